@@ -168,8 +168,7 @@ Evidence::Evidence(const cluster::Findings& findings, uint32_t epoch)
     if (note.epoch() >= epoch && !claims.disown(object, note.epoch()))
       epochs[note.epoch()][object] = std::move(note);
   }
-  // A cluster without a write has no note, but only one that is finalised has memos.
-  if (level == 0 && findings.memo.revision() != 0) level = kLevel6;
+  level = std::max(level, supplement_of(findings.memo).level());  // A cluster without a write has no note.
   Limits limits;
   for (const auto& notes : epochs | std::views::values) {
     for (const auto& [object, note] : notes) add_note(*this, note, object, limits);

@@ -43,7 +43,7 @@ struct Evidence {
 
   uint32_t last_epoch = 0;  // Of any note or memo, or of the catalog.
   bool is_forked = false;   // Two recoveries have had one epoch, and no claim tells their notes apart.
-  uint32_t level = 0;       // The highest of any note, or else what a memo implies.
+  uint32_t level = 0;       // The highest of any note or memo.
   std::map<std::string, std::multimap<uint64_t, pb::Note::Step>> steps;  // By dataset and revision.
   std::map<std::string, uint64_t> reached;  // By dataset: the last change that a memo knows to have a note.
   std::map<VersionId, RunEvidence> runs;

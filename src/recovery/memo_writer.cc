@@ -30,7 +30,7 @@ std::set<std::string> datasets_in(const CatalogView& view) {
 // nullopt if none may be written now.
 std::optional<cluster::Memo> MemoWriter::compose() const {
   const CatalogView view = context_.catalog.view();
-  if (!may_use(view, kLevel6) || pending_recovery(view)) return std::nullopt;
+  if (pending_recovery(view)) return std::nullopt;
   cluster::Memo memo;
   memo.set_epoch(epoch_of(view));
   memo.set_revision(view.revision());
@@ -42,6 +42,7 @@ std::optional<cluster::Memo> MemoWriter::compose() const {
   for (std::string& removal : removals_in(view)) memo.add_removed_users(std::move(removal));
   pb::Reached reached;
   pb::Supplement supplement;
+  supplement.set_level(level_in_force(view));
   for (const auto& [node, serial] : revoked_keys(view)) (*supplement.mutable_revoked_keys())[node] = serial;
   for (const std::string& dataset : datasets_in(view)) {
     const uint64_t noted = noted_revision(view, dataset);

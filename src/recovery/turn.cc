@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/release.h"
 #include "catalog/restore.h"
 
 namespace corrow::dataset {
@@ -17,13 +16,8 @@ std::optional<NodeId> first_willing(const Restore& restore, std::span<const Node
   return node == up.end() ? std::nullopt : std::optional(*node);
 }
 
-bool falls_to(NodeId self, const CatalogView& view, const Restore& restore, std::span<const NodeId> up) {
-  if (up.empty()) return false;
-  // To release 0.5.0 it is always the first node's.
-  const bool takes_turns = std::ranges::all_of(up, [&](NodeId node) {
-    return view.get<cluster::Member>(cluster::member_key(node))->level() >= kLevel6;
-  });
-  return self == (takes_turns ? first_willing(restore, up).value_or(up.front()) : up.front());
+bool falls_to(NodeId self, const Restore& restore, std::span<const NodeId> up) {
+  return !up.empty() && self == first_willing(restore, up).value_or(up.front());
 }
 
 void end_turn(Restore& restore, std::span<const NodeId> up) {
@@ -38,20 +32,17 @@ void end_turn(Restore& restore, std::span<const NodeId> up) {
 bool Turn::take() const {
   const NodeId self = context_.options.self;
   const std::vector<NodeId> up = salvage_.nodes_up();
-  {
-    const CatalogView view = context_.catalog.view();
-    if (!falls_to(self, view, last_restore(view)->restore(), up)) return false;
-  }
+  if (!falls_to(self, last_restore(context_.catalog.view())->restore(), up)) return false;
   bool taken = false;
   context_.catalog.transact([&](Transaction& transaction) {
     proto::Lineage lineage = get_recovery(transaction);
     Restore& restore = *lineage.mutable_restore();
-    taken = falls_to(self, transaction.unguarded(), restore, up);
+    taken = falls_to(self, restore, up);
     if (!taken || restore.recoverer() == process_) return;
     // That node is down, or is this one and has restarted.
     if (restore.recoverer() != 0 && restore.has_recoverer_node() && restore.recoverer_node() <= self)
       end_turn(restore, up);
-    taken = falls_to(self, transaction.unguarded(), restore, up);
+    taken = falls_to(self, restore, up);
     if (taken) {
       restore.set_recoverer(process_);
       restore.set_recoverer_node(self);

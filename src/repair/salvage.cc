@@ -10,7 +10,6 @@
 #include "catalog/node_keys.h"
 #include "catalog/restore.h"
 #include "membership/calls.h"
-#include "membership/upgrade.h"
 #include "repair/pack_code.h"
 #include "repair/seating.h"
 #include "volumes/holder.h"
@@ -21,8 +20,8 @@
 namespace corrow::cluster {
 namespace {
 
-// The request is the first volume to list, in decimal. The reply is a DiskListing. It has all labels, unless
-// kReadsLabels follows, which release 0.5.0 neither sends nor heeds.
+// The request is the first volume to list, in decimal. The reply is a DiskListing. Release 0.6.2 puts labels
+// of any size in it, unless kReadsLabels follows.
 constexpr std::string_view kListMethod = "storage.list";
 constexpr std::string_view kReadsLabels = " reads labels";
 constexpr Duration kListTimeout = 60s;
@@ -50,15 +49,6 @@ uint32_t parity_for(const StorageOptions& options, const Findings& findings, uin
   const Code code{options.raw_data_fragments, options.raw_parity_fragments};
   const size_t machines = findings.present.size() + findings.absent.size();
   return tier_of(id) == kRaw || (code.data > 1 && machines >= code.width() + 2) ? code.parity : Code().parity;
-}
-
-// Release 0.5.0 reads no memos, so its recovery would take `finalise` back. Only a finalised cluster has any.
-// This stops that node, and the recovery falls to another.
-void keep_finalised(Catalog& catalog, const Memo& memo) {
-  if (memo.revision() == 0 || may_use(catalog.view(), kLevel6)) return;
-  catalog.transact([](Transaction& transaction) {
-    if (pending_recovery(transaction.unguarded())) finalise_again(transaction, kLevel6);
-  });
 }
 
 // How far one node's listing has got. One that fails is asked again from there, for as long as the survey
@@ -172,9 +162,7 @@ void Salvage::list_volume(FragmentStore& store, uint64_t volume, size_t& room, D
 
 DiskListing Salvage::list_disks(std::string_view request) const {
   const auto first_volume = leading_number<uint64_t>(request);
-  const bool is_from_old_release = !request.ends_with(kReadsLabels);
-  if (is_from_old_release) keep_finalised(context_.catalog, memos_.kept());
-  size_t room = is_from_old_release ? SIZE_MAX : kCallBytes;
+  size_t room = kCallBytes;
   const std::vector<Disks::Store> stores = context_.store.stores();
   // This may be an old image, and the disk itself must not count as read with it.
   if (pending_recovery(context_.catalog.view())) context_.store.relabel();

@@ -313,12 +313,11 @@ TEST_P(RecoveryCommits, MayCrashAfterAny) {
   EXPECT_GT(commits, least_commits);
 }
 
-// A live run with one batch, and a backup from before it. Until an upgrade is finalised there are no memos,
-// and only the labels tell.
+// A live run with one batch, and a backup from before it. Without memos, only the labels tell.
 class LastBatches : public testing::Test {
  protected:
-  explicit LastBatches(Level level = kLevel5) {
-    set_level(site, level);
+  explicit LastBatches(bool has_memos = false) {
+    site.loses_memos = !has_memos;
     backup = site.kv.list();
     writer.open();
     writer.append(first, 20);
@@ -338,13 +337,13 @@ class LastBatches : public testing::Test {
   const Events other{{25, 1, 1, 2, "c"}};
 };
 
-class LastBatchesAtEachLevel : public LastBatches, public testing::WithParamInterface<Level> {
+class AnyLastBatches : public LastBatches, public testing::WithParamInterface<bool> {
  protected:
-  LastBatchesAtEachLevel() : LastBatches(GetParam()) {}
+  AnyLastBatches() : LastBatches(GetParam()) {}
 };
-INSTANTIATE_TEST_SUITE_P(Levels, LastBatchesAtEachLevel, testing::Values(kLevel5, kLevel6));
+INSTANTIATE_TEST_SUITE_P(WithMemosOrNot, AnyLastBatches, testing::Bool());
 
-TEST_P(LastBatchesAtEachLevel, OneThatWasNotAcknowledgedComesBackWholeAndMayBeSentAgain) {
+TEST_P(AnyLastBatches, OneThatWasNotAcknowledgedComesBackWholeAndMayBeSentAgain) {
   store_only(writer, one, 30);
   recover(site, backup);
   EXPECT_EQ(site[1].read(), first + one);
@@ -353,7 +352,7 @@ TEST_P(LastBatchesAtEachLevel, OneThatWasNotAcknowledgedComesBackWholeAndMayBeSe
   EXPECT_EQ(site[1].read(), (first + one + Events{{35, 1, 2}}));
 }
 
-TEST_P(LastBatchesAtEachLevel, OneWithSomeSegmentsMissingStaysAway) {
+TEST_P(AnyLastBatches, OneWithSomeSegmentsMissingStaysAway) {
   Events many;
   for (uint64_t event = 1; event <= 120; ++event) many.push_back({25, 1, event});
   store_only(writer, many, 30);
@@ -361,7 +360,7 @@ TEST_P(LastBatchesAtEachLevel, OneWithSomeSegmentsMissingStaysAway) {
   EXPECT_EQ(site[1].read(), first);
 }
 
-TEST_P(LastBatchesAtEachLevel, AFencedWritersBatchLosesToItsSuccessors) {
+TEST_P(AnyLastBatches, AFencedWritersBatchLosesToItsSuccessors) {
   store_only(writer, other, 30);
   const Writer successor{site, 1, "successor", 1};
   successor.open();
@@ -371,7 +370,7 @@ TEST_P(LastBatchesAtEachLevel, AFencedWritersBatchLosesToItsSuccessors) {
   EXPECT_THAT([&] { writer.append({}, 40); }, Fails(Fault::kConflict, "fenced"));
 }
 
-TEST_P(LastBatchesAtEachLevel, AFencedWritersBatchStaysAwayThoughItsSuccessorHasSentNone) {
+TEST_P(AnyLastBatches, AFencedWritersBatchStaysAwayThoughItsSuccessorHasSentNone) {
   store_only(writer, other, 30);
   Writer{site, 1, "between", 2}.open();
   const Writer successor{site, 1, "successor", 1};
@@ -382,7 +381,7 @@ TEST_P(LastBatchesAtEachLevel, AFencedWritersBatchStaysAwayThoughItsSuccessorHas
   EXPECT_EQ(site[1].read(id_of(successor.append(one, 30))), first + one);
 }
 
-TEST_P(LastBatchesAtEachLevel, TheLastWriterStaysAfterMoreTakeoversThanARunRemembers) {
+TEST_P(AnyLastBatches, TheLastWriterStaysAfterMoreTakeoversThanARunRemembers) {
   const Kv::Listing before_them = site.kv.list();
   store_only(writer, other, 30);
   for (int count = 0; count < 70; ++count) Writer{site, 1, std::format("between {}", count)}.open();
@@ -395,7 +394,7 @@ TEST_P(LastBatchesAtEachLevel, TheLastWriterStaysAfterMoreTakeoversThanARunRemem
   EXPECT_EQ(site[1].read(id_of(successor.append(one, 30))), first + one);
 }
 
-TEST_P(LastBatchesAtEachLevel, ALaterBatchShowsWhichOfTwoWasCommitted) {
+TEST_P(AnyLastBatches, ALaterBatchShowsWhichOfTwoWasCommitted) {
   store_only(writer, other, 30);
   writer.append(one, 30);
   const std::string id = id_of(writer.append({}, 40));
@@ -412,7 +411,7 @@ TEST_F(LastBatches, TwoTriesOfOneBatchGiveItAnotherId) {
   EXPECT_THAT([&] { site[1].timeline(id); }, Fails(Fault::kInput, "lost"));
 }
 
-TEST_P(LastBatchesAtEachLevel, ALaterBatchShowsWhichOfTwoTriesWasCommitted) {
+TEST_P(AnyLastBatches, ALaterBatchShowsWhichOfTwoTriesWasCommitted) {
   std::vector<std::string> ids;
   for (uint64_t event = 1; event <= 6; ++event) {  // Too few to be merged.
     const auto until = static_cast<Nanos>(20 + 10 * event);
@@ -428,7 +427,7 @@ TEST_P(LastBatchesAtEachLevel, ALaterBatchShowsWhichOfTwoTriesWasCommitted) {
   EXPECT_EQ(last_record(site), record);
 }
 
-TEST_P(LastBatchesAtEachLevel, ATagShowsWhichOfTwoTriesWasCommitted) {
+TEST_P(AnyLastBatches, ATagShowsWhichOfTwoTriesWasCommitted) {
   store_only(writer, one, 30);
   writer.append(one, 30);
   site[0].act("tag", {{"name", "paper"}});
@@ -438,7 +437,7 @@ TEST_P(LastBatchesAtEachLevel, ATagShowsWhichOfTwoTriesWasCommitted) {
   EXPECT_EQ(last_record(site), record);
 }
 
-TEST_P(LastBatchesAtEachLevel, ATakeoverIsNotedOnceHoweverOftenItIsAskedFor) {
+TEST_P(AnyLastBatches, ATakeoverIsNotedOnceHoweverOftenItIsAskedFor) {
   const Writer successor{site, 1, "successor", 1};
   successor.open();
   const size_t written = site[1].writer.written().size();
@@ -447,7 +446,7 @@ TEST_P(LastBatchesAtEachLevel, ATakeoverIsNotedOnceHoweverOftenItIsAskedFor) {
   EXPECT_EQ(site[1].writer.written().size(), written);
 }
 
-TEST_P(LastBatchesAtEachLevel, NoChangeIsAcknowledgedWithoutItsNote) {
+TEST_P(AnyLastBatches, NoChangeIsAcknowledgedWithoutItsNote) {
   const Writer successor{site, 1, "successor"};
   const std::function<Json()> changes[] = {[&] { return site[0].act("tag", {{"name", "paper"}}); },
                                            [&] { return successor.open(); },
@@ -464,7 +463,7 @@ TEST_P(LastBatchesAtEachLevel, NoChangeIsAcknowledgedWithoutItsNote) {
 
 TEST_F(LastBatches, DoubtsAreShownAfterANodeHasBeenWrittenOff) {
   Site wide(kOptions, 5);
-  set_level(wide, kLevel5);
+  wide.loses_memos = true;
   const Writer own{wide, 1};
   own.open();
   wide[0].writer.after_next_segment([] { fail(Fault::kRetry, "died"); });
@@ -535,7 +534,7 @@ TEST_F(LastBatches, TriesWhoseRecordsOnlyHaveEqualChecksumsAreRivals) {
 
 class LastBatchesWithMemos : public LastBatches, public testing::WithParamInterface<size_t> {
  protected:
-  LastBatchesWithMemos() : LastBatches(kLevel6) {}
+  LastBatchesWithMemos() : LastBatches(true) {}
 };
 INSTANTIATE_TEST_SUITE_P(ThroughEitherGateway, LastBatchesWithMemos, testing::Values(0, 1));
 
@@ -560,7 +559,7 @@ TEST_P(LastBatchesWithMemos, ATryThroughAnotherGatewayDoesNotCostTheUsualOnesId)
   EXPECT_EQ(last_record(site), record);
 }
 
-TEST_P(LastBatchesAtEachLevel, ThoseStoredAheadComeBackUnlessTheyWereRefused) {
+TEST_P(AnyLastBatches, ThoseStoredAheadComeBackUnlessTheyWereRefused) {
   const auto send_ahead = [&](const Events& events, Nanos after) {
     std::promise<void> stored;
     site[0].writer.after_next_segment([&] { stored.set_value(); });

@@ -98,7 +98,7 @@ TEST(Restores, AClusterWithoutAWriteStaysFinalised) {
   Site site(kOptions, 4);
   ASSERT_TRUE(eventually([&] { return site[0].salvage().memos().kept().revision() != 0; }));
   recover(site, {});
-  EXPECT_EQ(level_in_force(site[0].catalog.view()), kLevel6);
+  EXPECT_EQ(level_in_force(site[0].catalog.view()), kLevel7);
 }
 
 class OldLists : public testing::TestWithParam<NodeId> {};
@@ -106,7 +106,7 @@ INSTANTIATE_TEST_SUITE_P(OnOneNodeOrAll, OldLists, testing::Values(1, 3));
 
 TEST_P(OldLists, NodesThatJoinedAfterTheBackupAreAwaited) {
   Site site(kOptions, 4);
-  if (GetParam() == 1) set_level(site, kLevel5);
+  site.loses_memos = GetParam() == 1;
   site[0].load(make_run(1, 20));
   site.restore({});
   for (NodeId node = 0; node < GetParam(); ++node) site.listed[node] = 3;
@@ -237,7 +237,7 @@ TEST(Restores, WritesThatFollowAWriteOffComeBack) {
 // Three lacking machines make the first recovery give the last batch another appender.
 TEST(Restores, ABackupFromBeforeAnEarlierRestoreKeepsWhatFollowedIt) {
   Site site(kOptions, 6);
-  set_level(site, kLevel5);
+  site.loses_memos = true;
   site.stop();
   site.start({3, 4, 5});
   for (const NodeId node : {3, 4, 5})

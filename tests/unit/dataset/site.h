@@ -332,6 +332,8 @@ class Site {
       if (!entry.key.starts_with("alive/")) kv.MemoryKv::commit({}, {{entry.key, entry.value}});
     }
     lineage_ = {.id = lineage_.id + 1, .restored = true};
+    if (!loses_memos) return;
+    for (MemoryFileSystem& disk : disks) disk.remove("objects/memo");
   }
 
   // The same for a catalog that has lost its last commits, and starts because voters were declared lost.
@@ -358,6 +360,7 @@ class Site {
   std::deque<MemoryFileSystem> disks;
   LossyNetwork network;
   std::map<NodeId, size_t> listed;  // By node: how many its list has at its next start, if not all.
+  bool loses_memos = false;         // With each restore.
 
  private:
   const DatasetOptions options_;
