@@ -13,6 +13,8 @@ from corrow.config import Config
 
 from tests.client.samples import events
 
+pytestmark = pytest.mark.timed
+
 # Left alone, a call to a silent node lasts 4 s or more.
 PROMPT_SECONDS = 3
 PROLOGUE = """

@@ -12,6 +12,8 @@ from corrow.config import Config
 from corrow.connection import Connection
 from corrow.wire import Call, MissedPingError, TransportError
 
+pytestmark = pytest.mark.timed
+
 TIMEOUT = 60
 
 

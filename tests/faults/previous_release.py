@@ -48,3 +48,7 @@ def busy_clients(checkout, config, record):
             clients.kill()
             raise
     assert clients.returncode == 0, f"the clients of {NAME} have found the violations above"
+
+
+if __name__ == "__main__":
+    checkout()

@@ -5,12 +5,15 @@ import time
 from itertools import count, islice
 
 import pyarrow as pa
+import pytest
 from corrow.cli.status_report import report
 
 from tests.catalog import probes
 from tests.waiting import eventually
 
 from .machines import faulty_cluster
+
+pytestmark = pytest.mark.timed
 
 SYNC_SECONDS = 2
 

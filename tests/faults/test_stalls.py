@@ -12,6 +12,8 @@ from corrow.config import Config
 from .faults import FAULTS, controlled
 from .machines import faulty_cluster
 
+pytestmark = pytest.mark.timed
+
 RUNS, ROWS = 14, 40_000
 # Less than the timeouts that used to end such waits, and far more than a busy machine needs.
 LIMIT_SECONDS = 10

@@ -84,6 +84,7 @@ def expect_no_pause(folder):
     assert longest < LONGEST_STALL_SECONDS
 
 
+@pytest.mark.timed
 def test_an_upgrade_goes_forth_and_back_and_is_finalised_under_load(old_checkout, programs, tmp_path):
     with (
         faulty_cluster(tmp_path / "cluster", 7, program=programs[OLD]) as machines,
@@ -192,7 +193,7 @@ def test_a_restore_neither_finalises_an_upgrade_nor_takes_that_back(
                 assert (status["upgrade"]["finalised"], status["kept_out"]) == (OLD, [])
 
 
-def test_the_key_of_a_node_that_an_old_release_removed_can_still_be_revoked(programs, tmp_path):
+def test_the_key_of_a_node_that_an_old_release_removed_stays_refused(programs, tmp_path):
     with faulty_cluster(tmp_path / "cluster", 6, program=programs[OLD], down_after_seconds=3) as machines:
         cluster, gone = machines.cluster, machines[5].node
         gone.kill()
@@ -203,7 +204,8 @@ def test_the_key_of_a_node_that_an_old_release_removed_can_still_be_revoked(prog
             machines[number].program = programs[NEW]
             machines[number].start()
         cluster.wait_ready(cluster.nodes[:5])
-        eventually(lambda: all(ports_open_to(cluster, gone).values()))
+        eventually(lambda: all(ports_open_to(cluster, cluster.nodes[4]).values()))
+        assert not any(ports_open_to(cluster, gone).values())
 
         assert operate(cluster, "remove-node", 5) == 0
         eventually(lambda: not any(ports_open_to(cluster, gone).values()))
