@@ -124,7 +124,7 @@ void SlotCopy::write(const Step& step) {
     writes.push_back({range.id, part.fragment_length, range.offset, bytes_of(want.out)});
     bytes += range.length;
   }
-  context_.store.write(writes, Caching::kOn, Urgency::kBackground);
+  context_.store.write(writes, Urgency::kBackground);
   for (const FragmentPart& part : writes) {
     if (part.offset + part.bytes.size() == part.length) whole_.push_back(part.id.object);
   }

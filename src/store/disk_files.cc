@@ -102,9 +102,10 @@ class DiskFiles::GatedFile : public File {
     });
     std::copy_n(bytes.get(), out.size(), out.data());
   }
-  void write(uint64_t offset, std::string_view bytes) override { write_by(&File::write, offset, bytes); }
-  void write_uncached(uint64_t offset, std::string_view bytes) override {
-    write_by(&File::write_uncached, offset, bytes);
+  void write(uint64_t offset, std::string_view bytes) override {
+    if (!gate_->isolated()) return gate_->run_here(Fault::kRetry, [&] { file_->write(offset, bytes); });
+    gate_->run(Fault::kRetry,
+               [file = file_, offset, own = std::make_shared<Bytes>(bytes)] { file->write(offset, *own); });
   }
   void sync() override {
     gate_->run(Fault::kRetry, [file = file_] { file->sync(); });
@@ -125,12 +126,6 @@ class DiskFiles::GatedFile : public File {
  private:
   void on_range(void (File::*call)(uint64_t, uint64_t), Fault fault, uint64_t offset, uint64_t size) {
     gate_->run(fault, [file = file_, call, offset, size] { (*file.*call)(offset, size); });
-  }
-  void write_by(void (File::*how)(uint64_t, std::string_view), uint64_t offset, std::string_view bytes) {
-    if (!gate_->isolated()) return gate_->run_here(Fault::kRetry, [&] { (*file_.*how)(offset, bytes); });
-    gate_->run(Fault::kRetry, [file = file_, how, offset, own = std::make_shared<Bytes>(bytes)] {
-      (*file.*how)(offset, *own);
-    });
   }
 
   const std::shared_ptr<Gate> gate_;

@@ -57,8 +57,8 @@ class Disks {
   std::vector<uint64_t> volumes();
 
   // These are as in FragmentStore.
-  void write(std::span<const FragmentPart> parts, Caching caching, Urgency urgency) {
-    if (!parts.empty()) place(parts.front().id.volume)->write(parts, caching, urgency);
+  void write(std::span<const FragmentPart> parts, Urgency urgency) {
+    if (!parts.empty()) place(parts.front().id.volume)->write(parts, urgency);
   }
   // What the home can't give may come from spare files.
   void read(std::span<FragmentRead> reads, Urgency urgency, const std::stop_token& stop = {}) const;

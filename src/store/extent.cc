@@ -226,7 +226,7 @@ void Extent::reserve_ahead(File& file) {
   if (worthwhile) file.reserve(first * kBlock, blocks * kBlock);
 }
 
-bool Extent::write(std::span<const FragmentPart> parts, Caching caching) {
+bool Extent::write(std::span<const FragmentPart> parts) {
   load();
   const std::shared_ptr<File> file = open_to_change();
   forget_cut_off();
@@ -234,7 +234,7 @@ bool Extent::write(std::span<const FragmentPart> parts, Caching caching) {
   for (const FragmentPart& part : parts) frames.push_back(frame_for(part));
   reserve_ahead(*file);
   for (const auto& [part, frame] : std::views::zip(parts, frames))
-    FragmentFile(part.id, part.length, file, frame.start()).write(part, caching);
+    FragmentFile(part.id, part.length, file, frame.start()).write(part);
   sync_(*file);
   if (!name_synced_) {
     sync_(*files_.open_directory(directory_));

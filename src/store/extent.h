@@ -9,6 +9,9 @@
 
 namespace corrow {
 
+// Whether a read may use the kernel's cache.
+enum class Caching { kOn, kOff };
+
 // A fragment on a disk.
 struct FragmentEntry {
   FragmentId id;
@@ -46,7 +49,7 @@ class Extent {
 
   // Writes and syncs. The part that ends a fragment must not come before the others, and makes it readable.
   // False if an earlier part was removed meanwhile. Throws kMissing if the file is gone.
-  bool write(std::span<const FragmentPart> parts, Caching caching);
+  bool write(std::span<const FragmentPart> parts);
   void sync_table();
   // Frees their space.
   void remove(std::span<const FragmentEntry> entries);

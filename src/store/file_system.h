@@ -17,8 +17,6 @@ class File {
   // Fills `out`. Throws kMissing if the file ends first or the disk can't read it.
   virtual void read(uint64_t offset, std::span<char> out) = 0;
   virtual void write(uint64_t offset, std::string_view bytes) = 0;
-  // As write(), for megabytes that are not worth a place in the kernel's cache.
-  virtual void write_uncached(uint64_t offset, std::string_view bytes) { write(offset, bytes); }
   // After a failure the file's contents are unknown, whatever a second try says.
   virtual void sync() = 0;
   // Gives the space back. The bytes then read as zeros, and the file keeps its size.

@@ -58,7 +58,7 @@ void FragmentFile::damaged(uint64_t offset) const {
        offset);
 }
 
-void FragmentFile::write(const FragmentPart& part, Caching caching) const {
+void FragmentFile::write(const FragmentPart& part) const {
   std::vector<uint32_t> checksums;
   for (size_t at = 0; at < part.bytes.size() && part.checksums.empty(); at += kBlock) {
     checksums.push_back(block_checksum((part.offset + at) / kBlock, part.bytes.substr(at, kBlock)));
@@ -67,11 +67,7 @@ void FragmentFile::write(const FragmentPart& part, Caching caching) const {
     const Header header = header_for(id_, length_);
     file_->write(start_, bytes_of(std::span(&header, 1)));
   }
-  if (caching == Caching::kOff) {
-    file_->write_uncached(start_ + kHeader + part.offset, part.bytes);
-  } else {
-    file_->write(start_ + kHeader + part.offset, part.bytes);
-  }
+  file_->write(start_ + kHeader + part.offset, part.bytes);
   file_->write(place_of_checksum(part.offset / kBlock),
                part.checksums.empty() ? bytes_of(std::span(checksums)) : part.checksums);
 }

@@ -15,9 +15,6 @@ struct FragmentId {
   auto operator<=>(const FragmentId&) const = default;
 };
 
-// Whether written bytes stay in the kernel's cache. It changes nothing that is stored.
-enum class Caching { kOn, kOff };
-
 // A fragment to write, or some of it. A part starts at a block, and ends at one or at the fragment's end.
 struct FragmentPart {
   FragmentId id;
@@ -50,7 +47,7 @@ class FragmentFile {
   FragmentId id() const { return id_; }
   uint32_t length() const { return length_; }
 
-  void write(const FragmentPart& part, Caching caching) const;
+  void write(const FragmentPart& part) const;
 
   // These throw kMissing where the frame is damaged.
   // Reads just the bytes asked for, and checks them against the caller's own checksum.

@@ -211,7 +211,7 @@ void FragmentStore::recount(uint64_t volume) {
   if (size == 0) sizes_.erase(volume);
 }
 
-void FragmentStore::write(std::span<const FragmentPart> parts, Caching caching, Urgency urgency) {
+void FragmentStore::write(std::span<const FragmentPart> parts, Urgency urgency) {
   if (parts.empty()) return;
   const ExtentId id = extent_of(parts.front().id);
   uint64_t bytes = 0;
@@ -231,11 +231,11 @@ void FragmentStore::write(std::span<const FragmentPart> parts, Caching caching, 
     require_room(bytes);
     const auto extent = find_or_create(id);
     try {
-      finished = extent->write(parts, caching);
+      finished = extent->write(parts);
     } catch (const Error& error) {
       if (error.fault() != Fault::kMissing) throw;
       destroy(id, extent);  // Its file was swept, or lost.
-      finished = find_or_create(id)->write(parts, caching);
+      finished = find_or_create(id)->write(parts);
     }
   } catch (const Error& error) {
     if (error.fault() != Fault::kMissing) stop_writes(error);

@@ -31,7 +31,7 @@ class FragmentStore {
                 OnResize on_resize);
 
   // As Extent::write, for parts of one extent. Throws kRetry if the disk is not writable.
-  void write(std::span<const FragmentPart> parts, Caching caching, Urgency urgency);
+  void write(std::span<const FragmentPart> parts, Urgency urgency);
   // As read_extent(), for ranges of one extent. Throws kMissing if there is none.
   void read(std::span<FragmentRead> reads, Urgency urgency, const std::stop_token& stop = {});
   // For reads that take no turn. Throws as FileSystem::open.

@@ -88,19 +88,6 @@ class LocalFile : public File {
     }
   }
 
-  // Only whole pages can pass the cache by, so the ends go through it.
-  void write_uncached(uint64_t offset, std::string_view bytes) override {
-    const size_t first = std::min<size_t>(-offset % kLargestPage, bytes.size());
-    const size_t end = bytes.size() - (bytes.size() - first) % kLargestPage;
-    LocalFile direct("/proc/self/fd/" + std::to_string(descriptor_), O_WRONLY);
-    direct.pass_cache_by();
-    thread_local const HugePages page(kHugePage);
-    for (size_t at = first; at < end; at += kHugePage)
-      direct.write(offset + at, {page.data(), bytes.copy(page.data(), std::min(kHugePage, end - at), at)});
-    write(offset, bytes.substr(0, first));
-    write(offset + end, bytes.substr(end));
-  }
-
   void sync() override { require(::fsync(descriptor_), "sync", path_); }
 
   void discard(uint64_t offset, uint64_t size) override {
@@ -118,16 +105,15 @@ class LocalFile : public File {
   }
 
  protected:
-  // A file system that refuses this caches the bytes.
-  void pass_cache_by() const { ::fcntl(descriptor_, F_SETFL, O_DIRECT); }
-
   const std::string path_;
   const int descriptor_;
 };
 
 class UncachedFile : public LocalFile {
  public:
-  explicit UncachedFile(std::string path) : LocalFile(std::move(path), O_RDONLY) { pass_cache_by(); }
+  explicit UncachedFile(std::string path) : LocalFile(std::move(path), O_RDONLY) {
+    ::fcntl(descriptor_, F_SETFL, O_DIRECT);  // A file system that refuses this caches the bytes.
+  }
 
   // Only whole pages can pass the cache by.
   void read(uint64_t offset, std::span<char> out) override {

@@ -54,7 +54,7 @@ bool move_some(FileSystem& files, std::span<const OldFile> old, Extent& extent) 
       spdlog::warn("{} stays behind, and counts as lost: {}", each.path, error.what());
     }
   }
-  check(extent.write(parts, Caching::kOn), "whole fragments are finished");
+  check(extent.write(parts), "whole fragments are finished");
   extent.sync_table();  // A search of the extent would not take a damaged frame for a finished one.
   for (const std::string& path : moved) files.remove(path);
   return moved.size() == old.size();

@@ -41,12 +41,9 @@ Holder::Holder(Context context, std::function<void(FragmentId)> suspect)
 void Holder::serve() {
   for (const std::string_view method : {kPutMethod, kPutPatientMethod}) {
     context_.peers.serve(std::string(method), [this](const Bytes& request, const std::stop_token&) {
-      return answer_put(request, Caching::kOn);
+      return answer_put(request);
     });
   }
-  context_.peers.serve(std::string(kPutUncachedMethod), [this](const Bytes& request, const std::stop_token&) {
-    return answer_put(request, Caching::kOff);
-  });
   context_.peers.serve(std::string(kReadMethod), [this](const Bytes& request, const std::stop_token& stop) {
     return answer_read(request, Work::kRead, stop);
   });
@@ -70,13 +67,13 @@ Bytes Holder::answer_is_busy() {
   return busy_reply(queued);
 }
 
-Bytes Holder::answer_put(std::string_view request, Caching caching) {
+Bytes Holder::answer_put(std::string_view request) {
   PutHeader header;
   check(request.size() >= sizeof(header), "a put has a header");
   request.copy(reinterpret_cast<char*>(&header), sizeof(header));
   try {
     const FragmentPart part{header.id, header.length, header.offset, request.substr(sizeof(header))};
-    context_.store.write({&part, 1}, caching, Urgency::kAtOnce);
+    context_.store.write({&part, 1}, Urgency::kAtOnce);
   } catch (const Error& error) {
     if (error.fault() != Fault::kRetry) throw;
     throw Error(Fault::kMissing, error.what());  // kRetry would mark this node as stalled, for reads too.

@@ -10,8 +10,6 @@ namespace corrow::cluster {
 // A put's request is this header and the bytes of one part of a fragment. Its reply says that they are
 // synced, and by which incarnation, in decimal. Release 0.3.0 names none.
 inline constexpr std::string_view kPutMethod = "storage.put";
-// The same, for a part that is not worth a place in the cache. Only release 0.4.0 sends it.
-inline constexpr std::string_view kPutUncachedMethod = "storage.put_uncached";
 // The same, for a write that is not urgent. A node has room for each method apart, so loads can't crowd out
 // the live run. From level 5.
 inline constexpr std::string_view kPutPatientMethod = "storage.put_patient";
@@ -67,7 +65,7 @@ class Holder {
   bool read(const FragmentFile& frame, const Range& range, std::span<char> out);
 
  private:
-  Bytes answer_put(std::string_view request, Caching caching);
+  Bytes answer_put(std::string_view request);
   Bytes answer_read(std::string_view request, Work work, const std::stop_token& abandoned);
   Bytes answer_is_busy();
   void prefetch(std::span<const Range> ranges, ReadsInHand::Read* in_hand);

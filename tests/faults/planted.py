@@ -158,12 +158,12 @@ BUGS = {
     ),
     "writes_directly_after_the_last_sync": Bug(
         "src/store/extent.cc",
-        "FragmentFile(part.id, part.length, file, frame.start()).write(part, caching);",
+        "FragmentFile(part.id, part.length, file, frame.start()).write(part);",
         """if (part.offset > 0) {
              std::lock_guard lock(guard);
              late.insert({part.id, {part.offset, Bytes(part.bytes)}});
            } else {
-             FragmentFile(part.id, part.length, file, frame.start()).write(part, caching);
+             FragmentFile(part.id, part.length, file, frame.start()).write(part);
            }""",
         DURABLE,
         [],
@@ -178,7 +178,7 @@ BUGS = {
                while (auto held = late.extract(ends ? last.id : FragmentId())) {
                  const auto& [offset, bytes] = held.mapped();
                  FragmentFile(last.id, last.length, file, frames.back().start())
-                     .write({last.id, last.length, offset, bytes}, Caching::kOff);
+                     .write({last.id, last.length, offset, bytes});
                }
                return finish(parts, frames);""",
         },

@@ -516,7 +516,7 @@ class TwoDisks : public testing::Test {
   }
   void write(uint32_t object) {
     const FragmentPart part{{kVolume, object}, 5, 0, "bytes"};
-    store_->write({&part, 1}, Caching::kOn, Urgency::kAtOnce);
+    store_->write({&part, 1}, Urgency::kAtOnce);
   }
   bool has(uint32_t object) {
     Bytes bytes(5, 0);

@@ -37,22 +37,6 @@ TEST(ReadWrite, ALargeSegmentCrossesInParts) {
   for (const NodeId node : cluster.running()) EXPECT_TRUE(cluster.read_back(node));
 }
 
-// As release 0.4.0 sends most of a large segment.
-TEST(ReadWrite, UncachedPartsReadBackWhole) {
-  TestCluster cluster(5);
-  for (const NodeId node : cluster.running()) {
-    Peers& peers = cluster[node].peers;
-    peers.serve(std::string(kPutMethod), [&peers, node](const Bytes& request, const std::stop_token&) {
-      Calls calls(peers);
-      calls.start(0, node, kPutUncachedMethod, request, 1min);
-      return calls.wait(2min).at(0).reply.value();
-    });
-  }
-  cluster.saved = {cluster.write_segment(0, 2 * kCallBytes + 5)};
-  ASSERT_EQ(cluster.commit(cluster.saved[0].object()), Commit::kDone);
-  EXPECT_TRUE(cluster.read_back(1));
-}
-
 TEST(ReadWrite, WhatWasWrittenSurvivesAPowerCutEverywhereAndTwoDisks) {
   TestCluster cluster(5);
   cluster.fill(0, 5);

@@ -33,9 +33,8 @@ FragmentStore store_on(FileSystem& files, const std::string& directory = "data")
   return {files, directory, "me", [](uint64_t, int64_t) {}};
 }
 
-void put(FragmentStore& store, FragmentId id, uint32_t length, uint32_t offset, std::string_view bytes,
-         Caching caching = Caching::kOn) {
-  store.write(std::array{FragmentPart{id, length, offset, bytes}}, caching, Urgency::kAtOnce);
+void put(FragmentStore& store, FragmentId id, uint32_t length, uint32_t offset, std::string_view bytes) {
+  store.write(std::array{FragmentPart{id, length, offset, bytes}}, Urgency::kAtOnce);
 }
 
 FragmentId object(uint32_t number) { return {kId.volume, number, kId.index}; }
@@ -81,7 +80,7 @@ TEST(FragmentStore, WritesReadsListsAndRemovesOnARealDisk) {
   files.remove(directory);
 }
 
-TEST(FragmentStore, ALargeFragmentIsWholeThoughMostOfItPassedTheCacheBy) {
+TEST(FragmentStore, ALargeFragmentIsWholeThoughItsPartsCameSideBySide) {
   LocalFileSystem files;
   const std::string directory = std::format("{}corrow-store-{:x}", testing::TempDir(), random_id());
   FragmentStore store = store_on(files, directory);
@@ -90,7 +89,7 @@ TEST(FragmentStore, ALargeFragmentIsWholeThoughMostOfItPassedTheCacheBy) {
   const std::array<uint32_t, 8> ends = {0,           kBlock,  15 * kBlock, 16 * kBlock,
                                         49 * kBlock, 8 << 20, 27 << 20,    32 << 20};
   const auto write = [&](uint32_t from, uint32_t to) {
-    put(store, kId, bytes.size(), from, std::string_view(bytes).substr(from, to - from), Caching::kOff);
+    put(store, kId, bytes.size(), from, std::string_view(bytes).substr(from, to - from));
   };
   std::vector<std::jthread> writers;
   for (size_t part = 1; part < ends.size(); ++part) writers.emplace_back(write, ends[part - 1], ends[part]);
@@ -486,7 +485,7 @@ void make_old_files(FileSystem& files) {
       const Bytes bytes = pattern(number * 5000);
       const FragmentPart part{{volume, number, 3}, number * 5000, 0, bytes};
       const std::shared_ptr<File> file = files.open_to_write(std::format("{}/{}.3", folder, number));
-      FragmentFile(part.id, part.length, file, 0).write(part, Caching::kOn);
+      FragmentFile(part.id, part.length, file, 0).write(part);
       if (number == 1 || number == 2) file->write(number == 1 ? 25 : 9000, "rot");
       file->sync();
     }
