@@ -21,6 +21,17 @@ constexpr size_t kMostRealFailures = 2;
 constexpr size_t kNodesForEachRealFailure = 10;
 constexpr int kDelaysForACrowd = 15;
 
+using Failures = std::set<std::pair<Clock::time_point, NodeId>>;
+
+// Empty if they are no crowd. A node that was due before the crowd formed is not held up by it.
+std::set<NodeId> crowd_in(const Roster& roster, Failures down, Duration delay) {
+  const size_t credible = std::max(kMostRealFailures, roster.nodes.size() / kNodesForEachRealFailure);
+  if (down.size() <= credible) return {};
+  const Clock::time_point formed = std::next(down.begin(), credible)->first;
+  std::erase_if(down, [&](const auto& node) { return formed - node.first >= delay; });
+  return {std::from_range, down | std::views::values};
+}
+
 bool needs_seal(const Roster& roster, const Volume& volume) {
   return !volume.sealed() && !has_live_objects(volume) &&
          std::ranges::any_of(volume.slots(), [&](const Slot& slot) {
@@ -43,24 +54,37 @@ bool is_unsettled(const Roster& roster, const Volume& volume) {
          });
 }
 
-// Nodes whose data is rebuilt, or whose time is up, are no part of a crowd. One that was due before the crowd
-// formed is not held up by it.
+// Nodes whose data is rebuilt, or whose time is up, are no part of a crowd. A rack fails for a cause of its
+// own, so it makes no crowd with a few nodes elsewhere, whose volumes then have the least to spare.
 std::set<NodeId> RepairPlanner::find_awaited(const Roster& roster, const VolumeList& unsettled,
                                              Clock::time_point now) const {
-  std::set<std::pair<Clock::time_point, NodeId>> down;
+  std::map<std::string_view, Failures> by_rack;
   for (const auto& [id, volume] : unsettled) {
     if (!has_live_objects(*volume)) continue;
     for (const Slot& slot : volume->slots()) {
       const NodeState& holder = roster[slot.node()];
-      if (!holder.up && (now - holder.down_since) / kDelaysForACrowd < delay_)
-        down.emplace(holder.down_since, slot.node());
+      if (may_await(holder, now)) by_rack[holder.rack].emplace(holder.down_since, slot.node());
     }
   }
-  const size_t credible = std::max(kMostRealFailures, roster.nodes.size() / kNodesForEachRealFailure);
-  if (down.size() <= credible) return {};
-  const Clock::time_point formed = std::next(down.begin(), credible)->first;
-  std::erase_if(down, [&](const auto& node) { return formed - node.first >= delay_; });
-  return {std::from_range, down | std::views::values};
+  Failures all;
+  for (const Failures& each : by_rack | std::views::values) all.insert_range(each);
+  by_rack[""].clear();
+  const Failures rack = std::ranges::max(by_rack | std::views::values, {}, std::ranges::size);
+  Failures rest = all;
+  std::erase_if(rest, [&](const auto& node) { return rack.contains(node); });
+  return crowd_in(roster, crowd_in(roster, rest, delay_).empty() ? rack : all, delay_);
+}
+
+bool RepairPlanner::may_await(const NodeState& node, Clock::time_point now) const {
+  return !node.up && (now - node.down_since) / kDelaysForACrowd < delay_;
+}
+
+// The last of a crowd are most likely about to follow the others, so their delay starts again.
+Duration RepairPlanner::absence(const Roster& roster, NodeId node, Clock::time_point now) const {
+  const auto held = last_awaited_.find(node);
+  const Clock::time_point down = roster[node].down_since;
+  return now -
+         (held != last_awaited_.end() && may_await(roster[node], now) ? std::max(down, held->second) : down);
 }
 
 bool RepairPlanner::needs_successor(const Roster& roster, const Volume& volume, const Slot& slot,
@@ -68,7 +92,8 @@ bool RepairPlanner::needs_successor(const Roster& roster, const Volume& volume, 
   const NodeState& holder = roster[slot.node()];
   if (is_leaving(roster, slot)) return true;
   if (awaited_.contains(slot.node())) return false;
-  if (!holder.up) return now - holder.down_since >= (roster.tolerance(volume) > 0 ? delay_ : delay_ / 4);
+  if (!holder.up)
+    return absence(roster, slot.node(), now) >= (roster.tolerance(volume) > 0 ? delay_ : delay_ / 4);
   if (roster.is_whole(volume, slot)) return holder.unwritable && is_offered_remains(roster, volume, slot);
   return holder.unwritable ||
          (volume.slot_bytes() > kWorthSpreading && is_empty(live_objects(volume) - slot.missing()));
@@ -126,7 +151,9 @@ bool RepairPlanner::is_own_turn(const Roster& roster, uint64_t id, const Volume&
 
 std::vector<Job> RepairPlanner::plan(const Roster& roster, const VolumeList& unsettled,
                                      Clock::time_point now) {
-  awaited_ = find_awaited(roster, unsettled, now);
+  for (const NodeId node : std::exchange(awaited_, find_awaited(roster, unsettled, now)))
+    last_awaited_[node] = now;
+  if (!roster[self_].up) return {};
   since_last_plan_ = now - std::exchange(last_plan_, now);
   waits_before_ = std::exchange(waits_, {});
   std::multimap<int, Job> by_tolerance;

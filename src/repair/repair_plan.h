@@ -48,7 +48,7 @@ class RepairPlanner {
   RepairPlanner(
       NodeId self, Duration delay, std::function<bool(uint64_t)> is_here = [](uint64_t) { return false; })
       : self_(self), delay_(delay), is_here_(std::move(is_here)) {}
-  // The most endangered volume first.
+  // The most endangered volume first. None while this node counts as down.
   std::vector<Job> plan(const Roster& roster, const VolumeList& unsettled, Clock::time_point now);
   // The nodes whose repair the last plan held back, because too many went down at once.
   const std::set<NodeId>& awaited() const { return awaited_; }
@@ -56,6 +56,8 @@ class RepairPlanner {
  private:
   std::set<NodeId> find_awaited(const Roster& roster, const VolumeList& unsettled,
                                 Clock::time_point now) const;
+  bool may_await(const NodeState& node, Clock::time_point now) const;
+  Duration absence(const Roster& roster, NodeId node, Clock::time_point now) const;
   std::optional<Job> job_for(const Roster& roster, uint64_t id, const Volume& volume, Clock::time_point now);
   Duration note_wait(uint64_t id, int slot, bool counts);
   bool is_own_turn(const Roster& roster, uint64_t id, const Volume& volume, int slot, Duration waited) const;
@@ -66,6 +68,7 @@ class RepairPlanner {
   const Duration delay_;
   const std::function<bool(uint64_t)> is_here_;
   std::set<NodeId> awaited_;
+  std::map<NodeId, Clock::time_point> last_awaited_;
   Clock::time_point last_plan_;
   Duration since_last_plan_{};
   // For each slot that needs a successor: for how long no heir has been at work on it.

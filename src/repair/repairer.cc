@@ -80,8 +80,7 @@ std::optional<Job> Repairer::find_rebalance(const Roster& roster) {
 std::vector<Job> Repairer::find_jobs() {
   const auto roster = context_.map.roster();
   const auto unsettled = find_unsettled(roster);
-  std::vector<Job> jobs;
-  if ((*roster)[context_.self].up) jobs = planner_.plan(*roster, unsettled, Clock::now());
+  std::vector<Job> jobs = planner_.plan(*roster, unsettled, Clock::now());
   const int64_t awaited = std::ssize(planner_.awaited());
   if (context_.counters["repair_nodes_awaited"].exchange(awaited) == 0 && awaited > 0)
     spdlog::warn("{} nodes went down together; repair waits longer for them to return", awaited);

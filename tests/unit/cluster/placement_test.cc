@@ -239,6 +239,9 @@ class Brake : public testing::Test {
   void go_down(NodeId first, NodeId end, Duration at) {
     for (NodeId node = first; node < end; ++node) roster.nodes[node] = {.down_since = Clock::time_point(at)};
   }
+  void fill_racks_of(NodeId size) {
+    for (auto& [node, state] : roster.nodes) state.rack = std::to_string(node / size);
+  }
   // The nodes whose slots are being taken over.
   std::set<NodeId> replaced(Duration at) const {
     std::set<NodeId> holders;
@@ -275,6 +278,48 @@ TEST_F(Brake, HoldsUpNoFailureBeforeOrAfterTheCrowd) {
   EXPECT_EQ(replaced(60s), (std::set<NodeId>{0, 1}));
   for (NodeId node = 0; node < 14; ++node) roster.nodes[node].up = true;
   EXPECT_EQ(replaced(60s), std::set<NodeId>{14});
+}
+
+TEST_F(Brake, GivesTheLastOfACrowdTheirDelayAgain) {
+  for (const bool seemed_down : {false, true}) {
+    go_down(0, 15, 0s);
+    roster.nodes[30].up = !seemed_down;
+    RepairPlanner planner(30, 1min);
+    const auto jobs_at = [&](Duration at) {
+      return planner.plan(roster, volumes, Clock::time_point(at)).size();
+    };
+    EXPECT_EQ(jobs_at(100s), 0U);
+    for (NodeId node = 4; node < 40; ++node) roster.nodes[node] = {.up = true, .unwritable = node != 30};
+    EXPECT_EQ(jobs_at(101s), 0U);
+    EXPECT_EQ(jobs_at(160s), 0U);
+    EXPECT_EQ(jobs_at(161s), 4U);
+  }
+}
+
+TEST_F(Brake, AddsNoDelayOnceTheTimeOfACrowdIsUp) {
+  for (auto& [node, state] : roster.nodes) state.unwritable = node != 30;
+  go_down(0, 15, 0s);
+  RepairPlanner planner(30, 20s);
+  EXPECT_EQ(planner.plan(roster, volumes, Clock::time_point(299s)).size(), 0U);
+  EXPECT_EQ(planner.plan(roster, volumes, Clock::time_point(300s)).size(), 15U);
+}
+
+TEST_F(Brake, TakesARackAndOneMoreNodeForNoCrowd) {
+  go_down(0, 5, 0s);
+  fill_racks_of(4);
+  EXPECT_EQ(replaced(20s).size(), 5U);
+}
+
+TEST_F(Brake, AwaitsALargeRackButNoNodeBesideIt) {
+  go_down(0, 11, 0s);
+  fill_racks_of(10);
+  EXPECT_EQ(replaced(20s), std::set<NodeId>{10});
+}
+
+TEST_F(Brake, AwaitsSeveralRacks) {
+  go_down(0, 12, 0s);
+  fill_racks_of(4);
+  EXPECT_EQ(replaced(299s).size(), 0U);
 }
 
 TEST_F(Brake, DoesNotCountNodesWhoseDataIsAlreadyRebuilt) {
