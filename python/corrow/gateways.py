@@ -75,6 +75,9 @@ class Patience:
         self._deviation += (abs(seconds - self._mean) - self._deviation) / 4
         self._mean += (seconds - self._mean) / 8
 
+    def note_progress(self) -> None:
+        """A request has got something that no other try has to earn again."""
+
 
 class Pace(Patience):
     """For the many requests of one transfer: `at_first` at least, and less only as they prove quick.
@@ -87,7 +90,7 @@ class Pace(Patience):
         self._learnt = learnt
         self._at_first = at_first
         self._silent: set[Node] = set()  # Since the last answer.
-        self.last_answer = 0.0  # By time.monotonic.
+        self.last_answer = 0.0  # The last that was progress, by time.monotonic.
 
     def first(self) -> float:
         return max(self._least, self._learnt.first())
@@ -98,9 +101,12 @@ class Pace(Patience):
         return len(self._silent) <= _IMMEDIATE_RETRIES
 
     def observe(self, seconds: float) -> None:
-        self._silent, self.last_answer = set(), time.monotonic()
+        self._silent = set()
         self._learnt.observe(seconds)
         self._least = min(max(4 * seconds, 0.98 * self._least), self._at_first)
+
+    def note_progress(self) -> None:
+        self.last_answer = time.monotonic()
 
 
 def _in_order_of_choice(config: Config) -> list[str]:
@@ -300,6 +306,7 @@ class _Race(Generic[T]):
                     return
                 progress = is_progress(message)
                 if progress:
+                    self._patience.note_progress()
                     self._silence = max(3 * (time.monotonic() - self._last_message), 0.9 * self._silence)
                 yield message
                 self._last_message = time.monotonic()  # After the yield: a slow reader is no silent node.
@@ -359,12 +366,14 @@ class _Race(Generic[T]):
             return self._inbox.get(timeout=min(overslept, _JUST_NOW_SECONDS))
 
     def _start(self, now: float) -> None:
-        silent = self.nodes()
-        if silent and not self._may_race(silent):
+        if self._tries and not self._may_race(self.nodes()):
             self._next_try = now + self._patience.first()
-            return
+        else:
+            self._add_try(now)
+
+    def _add_try(self, now: float) -> None:
         self._next_try = now + self._patience.first() * 2 ** len(self._tries)
-        node = self._first or self._gateways.pick(silent)
+        node = self._first or self._gateways.pick(self.nodes())
         self._first = None
         if node is not None:
             attempt, work = _Try(self._call(node), now, SimpleQueue()), self._resume()
@@ -546,6 +555,8 @@ class _SharingRace(_Race[T]):
         if steady and now - steady[0].started >= SLOW_SECONDS:
             if len(self._tries) == 1 and not (self._crawls or self._transfer.crawls):
                 self._start(now)  # Its patience was long, and it may be this node alone that is slow.
+            elif self._transfer.falls_to(steady[0].carried / (now - steady[0].started)):
+                self._add_try(now)
             self._transfer.slow_down()
         if self._crawls or self._transfer.crawls:
             self._last_moved = now
@@ -571,8 +582,13 @@ class _SharingRace(_Race[T]):
         return Call(node, max(self._ping_seconds, self._transfer.ping_seconds), copy=bool(self._tries))
 
     def _won(self, winner: _Try) -> None:
-        if not winner.answered and (took := time.monotonic() - winner.started) < SLOW_SECONDS:
-            self._transfer.speed_up(at_once=took < _LOOK_SECONDS)
+        if not winner.answered:
+            took = time.monotonic() - winner.started
+            # The time of a small request tells nothing of the link's rate.
+            if winner.looks >= _STEADY_LOOKS or self._transfer.is_slow_for(self._share.size):
+                self._transfer.rate = self._share.size / took if took >= SLOW_SECONDS else math.inf
+            if took < SLOW_SECONDS:
+                self._transfer.speed_up(at_once=took < _LOOK_SECONDS)
         super()._won(winner)
 
     def _failed(self, attempt: _Try, error: BaseException) -> None:

@@ -1,5 +1,6 @@
 """Telling a slow link from a silent node, and sharing it among the requests of one transfer."""
 
+import math
 import threading
 from collections import Counter
 from collections.abc import Iterator
@@ -27,6 +28,7 @@ class Transfer:
     def __init__(self, widest: int) -> None:
         self.ping_seconds = PING_SECONDS
         self.silence = PING_SECONDS  # While it crawls, how long a try may seem to stand still.
+        self.rate = math.inf  # In bytes a second, if the last large request was slow.
         self._width = self._widest = widest
         self._open: dict[Share, _Trying] = {}
         self._lock = threading.Lock()
@@ -36,8 +38,20 @@ class Transfer:
         """Whether the link has lately proved slow."""
         return self.ping_seconds == SLOW_PING_SECONDS
 
+    def is_slow_for(self, size: int) -> bool:
+        return size >= self.rate * SLOW_SECONDS
+
+    def falls_to(self, rate: float) -> bool:
+        """Whether its only try is far slower than the link was, which may be its node's fault. Says so once."""
+        falls = 2 * rate < self.rate < math.inf and self.tries().total() == 1
+        if falls:
+            self.rate = rate
+        return falls
+
     @contextmanager
     def joined(self, share: "Share", request: "_Trying") -> Iterator[None]:
+        if not self.crawls and self.is_slow_for(share.size):
+            self.slow_down()
         with self._lock:
             self._open[share] = request
         try:

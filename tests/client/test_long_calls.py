@@ -9,8 +9,9 @@ from dataclasses import replace
 import corrow
 import pyarrow as pa
 import pytest
-from corrow import parts
+from corrow import fetch, parts
 from corrow.config import Config
+from corrow.database import Database
 from corrow.gateways import Gateways, Pace, Patience
 from corrow.wire import Call, TransportError
 
@@ -49,6 +50,23 @@ def test_a_long_call_outlives_two_gateways(works_and_fails):
 def test_a_long_call_that_always_fails_ends(works_and_fails):
     with pytest.raises(corrow.RetryableError, match="the gateway died"):
         works_and_fails(iter(lambda: True, None))
+
+
+def test_a_fetch_whose_tries_all_queue_and_then_fail_ends_on_time(monkeypatch):
+    clock, tries = time.monotonic, []
+    monkeypatch.setattr(time, "monotonic", lambda: clock() + 10 * len(tries))
+
+    def download(*_):
+        tries.append(None)
+        assert len(tries) <= 10  # Six fill the timeout, and the work of two is excused.
+        yield pa.RecordBatch.from_pylist([], fetch.SCHEMA), {"queued": True}
+        raise corrow.RetryableError("it is out of reach")
+
+    monkeypatch.setattr(Call, "download", download)
+    monkeypatch.setattr(Call, "ping", lambda call: call.node)
+    db = Database(Config(["a.invalid:1"], "token", ""), "events", timeout=60)
+    with pytest.raises(corrow.RetryableError, match="60 s: it is out of reach"):
+        list(db.fetch([bytes(32)]))
 
 
 class Tunnel:

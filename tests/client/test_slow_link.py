@@ -5,7 +5,6 @@ import threading
 import time
 from contextlib import closing, suppress
 from dataclasses import replace
-from types import SimpleNamespace
 
 import numpy as np
 import pyarrow as pa
@@ -118,13 +117,34 @@ def test_a_quick_answer_ends_a_slow_spell_so_that_a_slow_node_is_raced_again():
     assert not transfer.crawls
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="Any quick answer ends it: see the README's known issues")
-def test_an_empty_batch_does_not_end_a_slow_spell(monkeypatch):
-    monkeypatch.setattr("corrow.gateways.time", SimpleNamespace(monotonic=lambda: 0.0))
-    transfer, gateways = Transfer(8), Gateways(Config(["a.invalid:1"], "token", ""), timeout=60)
-    transfer.slow_down()
-    gateways.once(lambda _: None, Patience(1), share=Share(transfer, place=0, size=0))
-    assert transfer.crawls
+def test_a_large_append_is_sent_once_though_small_ones_were_quick(db, far, link):
+    def append(first, end):
+        run.append(EVENTS[first:end], until=time_at(EVENTS, end - 1) + 1)
+
+    with far.open_run(1) as run:
+        append(0, 250)
+        for row in range(250, 260):
+            append(row, row + 1)
+        before = link.carried
+        append(260, 560)
+    assert link.carried - before < 1.1 * 300 * RECORD_BYTES
+    assert_holds(db.snapshot(), EVENTS[:560])
+
+
+def test_a_node_that_is_far_slower_than_the_link_was_is_raced(monkeypatch):
+    transfer, ended = Transfer(8), threading.Event()
+    transfer.rate = BYTES_A_SECOND
+    gateways = Gateways(Config(["a.invalid:1", "b.invalid:1"], "token", ""), timeout=60)
+    slow = gateways.pick([])
+    monkeypatch.setattr(Share, "moved", lambda *_: {slow: BYTES_A_SECOND // 20})
+
+    def send(call):
+        ended.wait(30 if call.node is slow else 0)
+        return call.node
+
+    assert gateways.once(send, Patience(1), slow, share=Share(transfer, 0, RECORDS.nbytes)) is not slow
+    ended.set()
+    assert not transfer.is_slow_for(RECORDS.nbytes)
 
 
 def test_a_name_is_looked_up_again_after_the_name_server_has_failed(monkeypatch):
