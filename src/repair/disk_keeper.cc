@@ -69,7 +69,7 @@ void DiskKeeper::report_losses() {
   }
   if (news.empty()) return;
   fence(news);
-  spdlog::warn("{} volumes were on a disk that is out of service, and will be repaired", news.size());
+  spdlog::warn("{} volumes have lost their disk or their files here, and will be repaired", news.size());
   fenced_.insert_range(news);
   for (const uint64_t id : held | std::views::keys) {
     context_.store.forget(id);

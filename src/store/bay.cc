@@ -71,11 +71,11 @@ std::shared_ptr<Mount> Bay::find_disk() {
 void Bay::keep_looking(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   for (bool is_first = true; !stop.stop_requested(); is_first = false) {
-    is_asked_ = false;
+    const bool was_asked = std::exchange(is_asked_, false);
     std::promise<void> ended = std::exchange(next_look_, {});
     end_of_next_look_ = next_look_.get_future();
     lock.unlock();
-    look();
+    look(was_asked);
     ended.set_value();
     lock.lock();
     asked_.wait_for(lock, stop, shared_.period, [this] { return is_asked_; });
@@ -96,7 +96,7 @@ Clock::time_point Bay::last_look() const {
   return last_look_;
 }
 
-void Bay::look() {
+void Bay::look(bool thorough) {
   const auto began = Clock::now();
   std::unique_lock lock(mutex_);
   const std::shared_ptr<Mount> mount = condition_.mount;
@@ -105,7 +105,7 @@ void Bay::look() {
   looking_ = true;
   lock.unlock();
   try {
-    if (mount) mount->check();
+    if (mount) mount->check(thorough);
     std::shared_ptr<Mount> found = mount ? nullptr : find_disk();
     lock.lock();
     if (found) {

@@ -58,7 +58,7 @@ class Bay {
   Condition condition() const;
   // When the last look that has ended began.
   Clock::time_point last_look() const;
-  // Brings the next look forward. The result is ready once that has ended.
+  // Brings the next look forward, and makes it thorough. The result is ready once that has ended.
   std::shared_future<void> ask_for_look();
   // Waits for the first look at the folder.
   void await(Clock::time_point deadline) const;
@@ -67,7 +67,7 @@ class Bay {
 
  private:
   void keep_looking(const std::stop_token& stop);
-  void look();
+  void look(bool thorough);
   std::shared_ptr<void> claim(FileSystem::Place place);
   std::shared_ptr<Mount> find_disk();
   void set_out(DiskState state, std::string trouble);

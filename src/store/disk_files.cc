@@ -198,4 +198,8 @@ std::optional<FileSystem::Place> DiskFiles::locate(const std::string& path) {
   return gate_->run(Fault::kRetry, [&files = files_, path] { return files.locate(path); });
 }
 
+std::optional<FileSystem::Stamp> DiskFiles::stamp(const std::string& path) {
+  return gate_->run(Fault::kRetry, [&files = files_, path] { return files.stamp(path); });
+}
+
 }  // namespace corrow

@@ -35,6 +35,7 @@ class DiskFiles : public FileSystem {
   std::vector<Entry> list(const std::string& directory) override;
   Space space(const std::string& directory) override;
   std::optional<Place> locate(const std::string& path) override;
+  std::optional<Stamp> stamp(const std::string& path) override;
 
  private:
   class Gate;

@@ -18,7 +18,7 @@ std::vector<std::string> read_disk_list(FileSystem& files, const std::string& ow
   const std::vector<FileSystem::Entry> entries = files.list(own);
   const auto entry = std::ranges::find(entries, kName, &FileSystem::Entry::name);
   if (entry == entries.end()) return {};
-  std::string text(entry->size, 0);
+  std::string text(entry->stamp.size, 0);
   files.open(path_in(own))->read(0, text);
   auto folders = text | std::views::split('\0') | std::ranges::to<std::vector<std::string>>();
   if (folders.empty() || folders.front() != own) return {};

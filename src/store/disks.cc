@@ -303,7 +303,7 @@ std::vector<Disks::Report> Disks::report() const {
     const Clock::time_point checked = entry.bay.last_look();  // First, so that the rest is no older.
     const auto [state, trouble, mount] = condition_of(entry);
     reports.push_back({in_utf8(entry.folder), entry.for_index, entry.for_raw, state, in_utf8(trouble)});
-    if (has_lost(entry)) reports.back().state = DiskState::kSilent;
+    if (has_lost(entry) || (mount && !altered_in(mount).empty())) reports.back().state = DiskState::kSilent;
     if (!mount) continue;
     reports.back().device = mount->place().device;
     reports.back().space = mount->space();
@@ -341,17 +341,27 @@ std::optional<std::string> Disks::trouble() const {
   return first.transform(in_utf8);
 }
 
+// The catalog counts on no spare files.
+std::vector<uint64_t> Disks::altered_in(const std::shared_ptr<Mount>& home) const {
+  return {std::from_range, home->store().altered() | std::views::filter([&](uint64_t volume) {
+                             return copies_.contains(volume) && copies_.at(volume).front() == home;
+                           })};
+}
+
 std::vector<uint64_t> Disks::lost() const {
   std::lock_guard lock(mutex_);
   std::vector<uint64_t> volumes;
   for (const auto& [volume, copies] : copies_) {
     if (copies.front()->ended()) volumes.push_back(volume);
   }
+  for (const auto& mount : mounts_ | std::views::filter(std::not_fn(&Mount::ended)))
+    volumes.append_range(altered_in(mount));
   return volumes;
 }
 
 void Disks::forget(uint64_t volume) {
   std::lock_guard lock(mutex_);
+  for (const auto& mount : copies_[volume]) mount->store().note_reported(volume);
   for (const auto& mount : copies_[volume] | std::views::filter(&Mount::ended))
     dispensable_.erase({volume, store_of(mount)});
   std::erase_if(copies_[volume], [](const auto& mount) { return mount->ended(); });

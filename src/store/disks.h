@@ -103,9 +103,9 @@ class Disks {
   // Why the node takes no writes: it has no disk left that takes raw records.
   std::optional<std::string> trouble() const;
 
-  // The volumes whose home has failed.
+  // The volumes whose home has failed, or has found their files altered.
   std::vector<uint64_t> lost() const;
-  // Lets such a volume have another home.
+  // Ends that. If its home has failed, the volume may then have another.
   void forget(uint64_t volume);
   // The volumes whose home is on a disk in this state.
   std::set<uint64_t> volumes_on(DiskState state) const;
@@ -145,6 +145,7 @@ class Disks {
   std::shared_ptr<Mount> find_room(uint64_t volume, uint64_t bytes);
   void put_first(uint64_t volume, const std::shared_ptr<Mount>& mount);
   [[noreturn]] void fail_for_room() const;
+  std::vector<uint64_t> altered_in(const std::shared_ptr<Mount>& home) const;
   size_t volumes_of(const std::shared_ptr<Mount>& mount) const;
 
   const DiskOptions options_;

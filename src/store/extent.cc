@@ -29,12 +29,14 @@ bool covers(const std::map<uint32_t, uint32_t>& parts, uint32_t length) {
 
 std::string Extent::name_of(ExtentId id) { return std::format("{:016x}.{}", id.volume, id.index); }
 
-Extent::Extent(FileSystem& files, const std::string& directory, ExtentId id, Sync sync, ExtentSummary found,
-               bool complete)
+Extent::Extent(FileSystem& files, const std::string& directory, ExtentId id, Sync sync, uint64_t identity,
+               ExtentSummary found, bool complete)
     : files_(files),
       directory_(directory),
       id_(id),
       sync_(std::move(sync)),
+      identity_(identity),
+      synced_size_(found.size),
       table_(files, stem_ + std::string(kTableSuffix), id, found.table_size),
       summary_(std::move(found)) {
   if (!complete) load();
@@ -42,11 +44,14 @@ Extent::Extent(FileSystem& files, const std::string& directory, ExtentId id, Syn
 
 std::shared_ptr<Extent> Extent::create(FileSystem& files, const std::string& directory, ExtentId id,
                                        Sync sync) {
-  auto extent = std::make_shared<Extent>(files, directory, id, std::move(sync), ExtentSummary(), false);
+  const std::string stem = directory + '/' + name_of(id);
+  files.remove(stem + std::string(kTableSuffix));  // That of an extent which was lost.
+  files.open_to_write(stem + std::string(kTableSuffix));
+  files.open_to_write(stem + std::string(kSuffix));
+  const uint64_t identity = files.stamp(stem + std::string(kSuffix)).value_or(FileSystem::Stamp()).identity;
+  auto extent =
+      std::make_shared<Extent>(files, directory, id, std::move(sync), identity, ExtentSummary(), false);
   extent->name_synced_ = false;
-  files.remove(extent->stem_ + std::string(kTableSuffix));  // That of an extent which was lost.
-  files.open_to_write(extent->stem_ + std::string(kTableSuffix));
-  files.open_to_write(extent->path_);
   return extent;
 }
 
@@ -124,14 +129,18 @@ void Extent::load() {
   loaded_ = true;
 }
 
+void Extent::erase_rows(const std::set<uint32_t>& objects) {
+  require_present();
+  sync_(*table_.erase(objects));
+}
+
 // Only the file's size shows those frames to be gone, so their rows must go before the file grows.
 // A further row would not do, since the table may lose its end too.
 void Extent::forget_cut_off() {
   if (!has_cut_off_) return;
   std::lock_guard table_lock(table_mutex_);
   if (!has_cut_off_) return;
-  require_present();
-  sync_(*table_.erase(cut_off_));
+  erase_rows(cut_off_);
   cut_off_ = {};
   has_cut_off_ = false;
 }
@@ -182,13 +191,32 @@ void Extent::enter(uint32_t object, Frame frame) {
   objects_changed_ = true;
 }
 
+bool Extent::fits(FileSystem::Stamp stamp, uint64_t least_size) const {
+  std::lock_guard lock(mutex_);
+  return stamp.identity == identity_ && stamp.size >= least_size &&
+         stamp.size <= std::max(summary_.size, end_ * kBlock);
+}
+
+bool Extent::is_altered() const {
+  const uint64_t least_size = synced_size_;  // First, since a write may end meanwhile.
+  const auto stamp = files_.stamp(path_);
+  return !closed_ && (!stamp || !fits(*stamp, least_size));
+}
+
+void Extent::note_synced(uint64_t size) {
+  std::lock_guard lock(mutex_);
+  synced_size_ = std::max(synced_size_.load(), size);
+}
+
 void Extent::require_present() const {
-  if (destroyed_) fail(Fault::kMissing, "{} was deleted", path_);
+  if (closed_) fail(Fault::kMissing, "{} was deleted", path_);
 }
 
 // Checked afterwards, since another extent may take the name once this one is destroyed.
 std::unique_ptr<File> Extent::open_to_change() {
   auto file = files_.open_to_change(path_);
+  // Once it had grown over a cut, nothing but a read would show that.
+  if (is_altered()) fail(Fault::kMissing, "{} was altered", path_);
   require_present();
   return file;
 }
@@ -227,19 +255,22 @@ void Extent::reserve_ahead(File& file) {
 }
 
 bool Extent::write(std::span<const FragmentPart> parts) {
+  const std::shared_lock changing(changes_);
   load();
   const std::shared_ptr<File> file = open_to_change();
   forget_cut_off();
   std::vector<Frame> frames;
   for (const FragmentPart& part : parts) frames.push_back(frame_for(part));
   reserve_ahead(*file);
+  uint64_t size = 0;
   for (const auto& [part, frame] : std::views::zip(parts, frames))
-    FragmentFile(part.id, part.length, file, frame.start()).write(part);
+    size = std::max(size, FragmentFile(part.id, part.length, file, frame.start()).write(part));
   sync_(*file);
   if (!name_synced_) {
     sync_(*files_.open_directory(directory_));
     name_synced_ = true;
   }
+  note_synced(size);
   return finish(parts, frames);
 }
 
@@ -251,6 +282,7 @@ bool Extent::finish(std::span<const FragmentPart> parts, std::span<const Frame> 
     return found == last ? drafts_.end() : found;
   };
   std::vector<Row> rows;
+  std::set<uint32_t> replaced;
   std::unique_lock lock(mutex_);
   for (const auto& [part, frame] : std::views::zip(parts, frames)) {
     const auto draft = draft_of(part.id.object, frame);
@@ -260,9 +292,12 @@ bool Extent::finish(std::span<const FragmentPart> parts, std::span<const Frame> 
     if (synced[part.offset] < part.length) continue;
     if (!covers(synced, part.length)) return false;
     rows.push_back({part.id.object, frame});
+    if (holds(part.id.object)) replaced.insert(part.id.object);
   }
   lock.unlock();
   if (rows.empty()) return true;
+  // The frame before is most likely damaged, and must not count again if both files lose their ends.
+  if (!replaced.empty()) erase_rows(replaced);
   record(rows);
   lock.lock();
   for (const auto& [object, frame] : rows) {
@@ -280,14 +315,14 @@ void Extent::sync_table() {
 
 // The table first: it must never list a frame that is gone, since an older catalog may come to want it.
 void Extent::remove(std::span<const FragmentEntry> entries) {
+  const std::shared_lock changing(changes_);
   load();
   const auto file = open_to_change();
   std::unique_lock table_lock(table_mutex_);
   std::map<uint32_t, Row> doomed;  // By block.
   std::unique_lock lock(mutex_);
   for (const auto& [id, size, finished] : entries) {
-    if (finished && id.object < frames_.size() && frames_[id.object] != kNoFrame)
-      doomed[frames_[id.object].block] = {id.object, frames_[id.object]};
+    if (finished && holds(id.object)) doomed[frames_[id.object].block] = {id.object, frames_[id.object]};
     for (auto [at, end] = drafts_.equal_range(id.object); !finished && at != end; ++at)
       doomed[at->second.frame.block] = {id.object, at->second.frame};
   }
@@ -313,20 +348,26 @@ void Extent::remove(std::span<const FragmentEntry> entries) {
 
 void Extent::destroy() {
   std::lock_guard table_lock(table_mutex_);
-  destroyed_ = true;
+  closed_ = true;
   try {
     files_.remove(stem_ + std::string(kTableSuffix));
   } catch (const Error&) {
-    destroyed_ = false;  // It is as it was, and may be wanted again.
+    closed_ = false;  // It is as it was, and may be wanted again.
     throw;
   }
   files_.remove(path_);
 }
 
+void Extent::close() {
+  closed_ = true;
+  const std::lock_guard no_changes(changes_);
+  const std::lock_guard no_load(table_mutex_);
+}
+
 std::optional<Frame> Extent::find(uint32_t object) {
   load();
   std::lock_guard lock(mutex_);
-  if (object >= frames_.size() || frames_[object] == kNoFrame) return std::nullopt;
+  if (!holds(object)) return std::nullopt;
   return frames_[object];
 }
 
@@ -365,8 +406,7 @@ ExtentSummary Extent::summary() {
   if (std::exchange(objects_changed_, false)) {
     summary_.objects.clear();
     for (uint32_t object = 0; object <= frames_.size(); ++object) {
-      const bool held = object < frames_.size() && frames_[object] != kNoFrame;
-      if (held != (summary_.objects.size() % 2 == 1)) summary_.objects.push_back(object);
+      if (holds(object) != (summary_.objects.size() % 2 == 1)) summary_.objects.push_back(object);
     }
   }
   summary_.has_drafts = !drafts_.empty();

@@ -4,6 +4,7 @@
 #include <map>
 #include <mutex>
 #include <set>
+#include <shared_mutex>
 
 #include "store/extent_table.h"
 
@@ -38,9 +39,10 @@ class Extent {
   static constexpr std::string_view kTableSuffix = ".table";
   using Sync = std::function<void(File&)>;
 
-  // `found` has the sizes of the files. If it is `complete`, they are not read until a fragment is wanted.
-  Extent(FileSystem& files, const std::string& directory, ExtentId id, Sync sync, ExtentSummary found,
-         bool complete);
+  // `identity` is that of the file's stamp, and `found` has the sizes of the files. If it is `complete`, they
+  // are not read until a fragment is wanted.
+  Extent(FileSystem& files, const std::string& directory, ExtentId id, Sync sync, uint64_t identity,
+         ExtentSummary found, bool complete);
   // Makes the files. Their names are synced with the first write.
   static std::shared_ptr<Extent> create(FileSystem& files, const std::string& directory, ExtentId id,
                                         Sync sync);
@@ -48,13 +50,20 @@ class Extent {
   static std::string name_of(ExtentId id);
 
   // Writes and syncs. The part that ends a fragment must not come before the others, and makes it readable.
-  // False if an earlier part was removed meanwhile. Throws kMissing if the file is gone.
+  // False if an earlier part was removed meanwhile. Throws kMissing if the file is gone or altered.
   bool write(std::span<const FragmentPart> parts);
   void sync_table();
   // Frees their space.
   void remove(std::span<const FragmentEntry> entries);
   // Deletes the files.
   void destroy();
+  // Changes them no more, so that another can take them over.
+  void close();
+
+  // Whether the file may have this stamp if nothing else has touched it. One from before a write may not fit.
+  bool fits(FileSystem::Stamp stamp) const { return fits(stamp, synced_size_); }
+  // Something else has deleted, replaced or resized the file.
+  bool is_altered() const;
 
   std::unique_ptr<File> open(Caching caching) {
     return caching == Caching::kOn ? files_.open(path_) : files_.open_uncached(path_);
@@ -78,13 +87,17 @@ class Extent {
     std::map<uint32_t, uint32_t> synced;  // The end of each part, by its offset.
   };
 
+  bool fits(FileSystem::Stamp stamp, uint64_t least_size) const;
   void load();
   std::vector<Row> search(std::span<const std::pair<uint32_t, uint32_t>> gaps,
                           std::vector<Row>& unfinished) const;
+  void erase_rows(const std::set<uint32_t>& objects);
   void forget_cut_off();
+  bool holds(uint32_t object) const { return object < frames_.size() && frames_[object] != kNoFrame; }
   void enter(uint32_t object, Frame frame);
   Frame frame_for(const FragmentPart& part);
   void reserve_ahead(File& file);
+  void note_synced(uint64_t size);
   bool finish(std::span<const FragmentPart> parts, std::span<const Frame> frames);
   std::unique_ptr<File> open_to_change();
   void require_present() const;
@@ -96,12 +109,16 @@ class Extent {
   const std::string stem_ = directory_ + '/' + name_of(id_);
   const std::string path_ = stem_ + std::string(kSuffix);
   const Sync sync_;
+  const uint64_t identity_;
+  std::atomic<uint64_t> synced_size_;  // Counts drafts too.
   std::atomic<bool> loaded_ = false;
   std::atomic<bool> name_synced_ = true;
-  std::atomic<bool> destroyed_ = false;
+  std::atomic<bool> closed_ = false;
   std::atomic<bool> has_cut_off_ = false;
 
-  std::mutex table_mutex_;  // Held across calls to the disk, and taken first.
+  std::shared_mutex changes_;  // Shared by the writes and removals under way, and taken first.
+
+  std::mutex table_mutex_;  // Held across calls to the disk, and taken next.
   ExtentTable table_;
   std::set<uint32_t> cut_off_;  // Objects for which the table lists a frame beyond the end of the file.
 

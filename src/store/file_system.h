@@ -34,9 +34,13 @@ class File {
 // any other failure. Safe to use from many threads.
 class FileSystem {
  public:
+  struct Stamp {
+    uint64_t size = 0;
+    uint64_t identity = 0;  // Tells a file from another that takes its name.
+  };
   struct Entry {
     std::string name;
-    uint64_t size = 0;  // 0 for a directory.
+    Stamp stamp;
   };
   struct Space {
     uint64_t capacity = 0;
@@ -73,6 +77,8 @@ class FileSystem {
   virtual Space space(const std::string& directory) = 0;
   // nullopt if there is no such path.
   virtual std::optional<Place> locate(const std::string& path) = 0;
+  // nullopt if the path can't be reached. Throws only if this process is short of something.
+  virtual std::optional<Stamp> stamp(const std::string& path) = 0;
 };
 
 }  // namespace corrow

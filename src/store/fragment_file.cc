@@ -58,7 +58,7 @@ void FragmentFile::damaged(uint64_t offset) const {
        offset);
 }
 
-void FragmentFile::write(const FragmentPart& part) const {
+uint64_t FragmentFile::write(const FragmentPart& part) const {
   std::vector<uint32_t> checksums;
   for (size_t at = 0; at < part.bytes.size() && part.checksums.empty(); at += kBlock) {
     checksums.push_back(block_checksum((part.offset + at) / kBlock, part.bytes.substr(at, kBlock)));
@@ -70,6 +70,7 @@ void FragmentFile::write(const FragmentPart& part) const {
   file_->write(start_ + kHeader + part.offset, part.bytes);
   file_->write(place_of_checksum(part.offset / kBlock),
                part.checksums.empty() ? bytes_of(std::span(checksums)) : part.checksums);
+  return part.bytes.empty() ? 0 : place_of_checksum(blocks_in(part.offset + part.bytes.size()));
 }
 
 FragmentFile::Span FragmentFile::span_of_read(uint32_t offset, size_t size) const {

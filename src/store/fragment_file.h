@@ -47,7 +47,8 @@ class FragmentFile {
   FragmentId id() const { return id_; }
   uint32_t length() const { return length_; }
 
-  void write(const FragmentPart& part) const;
+  // Returns the least size that the file then has.
+  uint64_t write(const FragmentPart& part) const;
 
   // These throw kMissing where the frame is damaged.
   // Reads just the bytes asked for, and checks them against the caller's own checksum.

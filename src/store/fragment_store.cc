@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <ranges>
 #include <utility>
 
@@ -24,6 +25,12 @@ uint64_t reserve_of(FileSystem::Space space) { return std::min(kReserveBytes, sp
 
 ExtentId extent_of(FragmentId id) { return {id.volume, id.index}; }
 
+std::optional<ExtentId> extent_named(const std::string& name) {
+  const ExtentId id{leading_number<uint64_t>(name, 16),
+                    leading_number<uint32_t>(name.substr(name.find('.') + 1))};
+  return name == Extent::name_of(id) + std::string(Extent::kSuffix) ? std::optional(id) : std::nullopt;
+}
+
 }  // namespace
 
 // The owner is in a directory's name rather than in a file, so no rot can make a disk anonymous.
@@ -32,7 +39,7 @@ FragmentStore::FragmentStore(FileSystem& files, const std::string& directory, co
     : files_(files),
       root_(std::format("{}/{}{}", directory, kOwnerPrefix, owner)),
       on_resize_(std::move(on_resize)) {
-  for (const auto& [name, size] : files_.list(directory)) {
+  for (const auto& [name, stamp] : files_.list(directory)) {
     if (name.starts_with(kOwnerPrefix) && name.substr(kOwnerPrefix.size()) != owner) {
       fail(Fault::kInput, "{} belongs to {}, not to {}; give this node its own disk or an empty one",
            directory, name.substr(kOwnerPrefix.size()), owner);
@@ -58,16 +65,17 @@ void FragmentStore::note_caught_up() {
 void FragmentStore::make_root() {
   if (new_) files_.make_directory(new_mark_);
   files_.make_directory(folder_);
+  has_folder_ = true;
   for (const char* each : {"", "/..", "/../..", "/../../..", "/../../../.."})
     sync(*files_.open_directory(folder_ + each));
 }
 
 // One listing and one small read, unless an extent has changed since the summary.
 void FragmentStore::find_extents() {
-  for (const auto& [name, size] : files_.list(root_)) {
+  for (const auto& [name, stamp] : files_.list(root_)) {
     if (name != kSummaryName) continue;
     try {
-      saved_summary_.resize(size);
+      saved_summary_.resize(stamp.size);
       files_.open(root_ + '/' + name)->read(0, saved_summary_);
     } catch (const Error& error) {
       if (error.fault() != Fault::kMissing) throw;
@@ -77,24 +85,75 @@ void FragmentStore::find_extents() {
   scrubbed_ = summary.scrubbed;
   summarised_.insert_range(summary.extents | std::views::keys);
 
-  std::map<std::string, uint64_t> sizes;
-  for (auto& [name, size] : files_.list(folder_)) sizes[std::move(name)] = size;
-  for (const auto& [name, size] : sizes) {
-    const ExtentId id{leading_number<uint64_t>(name, 16),
-                      leading_number<uint32_t>(name.substr(name.find('.') + 1))};
-    const std::string stem = Extent::name_of(id);
-    if (name != stem + std::string(Extent::kSuffix)) continue;
-    const auto table = sizes.find(stem + std::string(Extent::kTableSuffix));
-    const ExtentSummary found{size, table == sizes.end() ? 0 : table->second};
-    const ExtentSummary& known = summary.extents[id];
+  std::map<std::string, FileSystem::Stamp> stamps;
+  for (auto& [name, stamp] : files_.list(folder_)) stamps[std::move(name)] = stamp;
+  for (const auto& [name, stamp] : stamps) {
+    const std::optional<ExtentId> id = extent_named(name);
+    if (!id) continue;
+    const auto table = stamps.find(Extent::name_of(*id) + std::string(Extent::kTableSuffix));
+    const ExtentSummary found{stamp.size, table == stamps.end() ? 0 : table->second.size};
+    const ExtentSummary& known = summary.extents[*id];
     const bool same = known.size == found.size && known.table_size == found.table_size;
-    extents_[id] = std::make_shared<Extent>(files_, folder_, id, sync_, same ? known : found, same);
-    recount(id.volume);
+    extents_[*id] =
+        std::make_shared<Extent>(files_, folder_, *id, sync_, stamp.identity, same ? known : found, same);
+    recount(id->volume);
   }
 }
 
+// The listing races with this node's own changes, so it only says which files need a second look.
+void FragmentStore::survey() {
+  if (has_folder_ && !files_.stamp(folder_ + "/.")) fail(Fault::kMissing, "{} is gone", folder_);
+  std::unique_lock lock(mutex_);
+  auto doubtful = extents_;
+  lock.unlock();
+  for (const auto& [name, stamp] : files_.list(folder_)) {
+    const std::optional<ExtentId> id = extent_named(name);
+    if (!id) continue;
+    const auto known = doubtful.try_emplace(*id).first;
+    if (known->second && known->second->fits(stamp)) doubtful.erase(known);
+  }
+  for (const auto& [id, extent] : doubtful) {
+    if (extent ? extent->is_altered() : !find(id) && stamp_of(id, Extent::kSuffix)) reopen(id, extent);
+  }
+}
+
+std::optional<FileSystem::Stamp> FragmentStore::stamp_of(ExtentId id, std::string_view suffix) {
+  return files_.stamp(std::format("{}/{}{}", folder_, Extent::name_of(id), suffix));
+}
+
+// Takes the files as a start would find them. It deletes nothing, since one that is away may be put back.
+void FragmentStore::reopen(ExtentId id, const std::shared_ptr<Extent>& before) {
+  std::lock_guard naming(naming_mutex_);
+  if (find(id) != before || (!before && !stamp_of(id, Extent::kSuffix))) return;
+  spdlog::warn("another program has deleted, replaced or resized {}/{}{}", folder_, Extent::name_of(id),
+               Extent::kSuffix);
+  std::unique_lock lock(mutex_);
+  altered_.insert(id.volume);
+  extents_.erase(id);
+  lock.unlock();
+  if (before) before->close();
+  if (const auto stamp = stamp_of(id, Extent::kSuffix)) {
+    const ExtentSummary found{stamp->size,
+                              stamp_of(id, Extent::kTableSuffix).value_or(FileSystem::Stamp()).size};
+    auto extent = std::make_shared<Extent>(files_, folder_, id, sync_, stamp->identity, found, false);
+    const std::lock_guard entering(mutex_);
+    extents_[id] = std::move(extent);
+  }
+  recount(id.volume);
+}
+
+std::set<uint64_t> FragmentStore::altered() const {
+  std::lock_guard lock(mutex_);
+  return altered_;
+}
+
+void FragmentStore::note_reported(uint64_t volume) {
+  std::lock_guard lock(mutex_);
+  altered_.erase(volume);
+}
+
 void FragmentStore::move_old_volumes() {
-  for (const auto& [name, size] : files_.list(root_)) {
+  for (const auto& [name, stamp] : files_.list(root_)) {
     const auto volume = leading_number<uint64_t>(name, 16);
     if (name != std::format("{:016x}", volume)) continue;
     try {
@@ -230,12 +289,19 @@ void FragmentStore::write(std::span<const FragmentPart> parts, Urgency urgency) 
   try {
     require_room(bytes);
     const auto extent = find_or_create(id);
+    const bool replaces = std::ranges::any_of(
+        parts, [&](const FragmentPart& part) { return extent->find(part.id.object).has_value(); });
     try {
       finished = extent->write(parts);
     } catch (const Error& error) {
       if (error.fault() != Fault::kMissing) throw;
-      destroy(id, extent);  // Its file was swept, or lost.
+      reopen(id, extent);  // Unless it was swept.
       finished = find_or_create(id)->write(parts);
+    }
+    if (replaces) {
+      std::lock_guard naming(naming_mutex_);
+      // Its line counts the frame that was replaced, and would fit again if both files lost their ends.
+      if (summarised_.contains(id)) write_summary();
     }
   } catch (const Error& error) {
     if (error.fault() != Fault::kMissing) stop_writes(error);
@@ -368,7 +434,7 @@ void FragmentStore::remove(std::span<const Entry> entries) {
       if (!own.empty()) extent->remove(own);
     } catch (const Error& error) {
       if (error.fault() != Fault::kMissing) throw;
-      destroy(id, extent);
+      reopen(id, extent);
     }
     recount(id.volume);
   }

@@ -59,6 +59,13 @@ class FragmentStore {
   // Notes what the extents hold and how far the scrub has come, for the next start. Throws kRetry.
   void save_summary();
 
+  // Lists the files, and opens anew each that another program has deleted, replaced, resized or added. A
+  // write does the same for its own. Throws kMissing if their folder is gone, and kRetry if it can't tell.
+  void survey();
+  // The volumes of such files, until they are reported. Any of their fragments may be lost.
+  std::set<uint64_t> altered() const;
+  void note_reported(uint64_t volume);
+
   // The disk was empty when it came into service, so what it lacks proves nothing. That outlasts a restart.
   bool is_new() const { return new_; }
   // Throws kRetry.
@@ -82,6 +89,8 @@ class FragmentStore {
 
   void make_root();
   void find_extents();
+  std::optional<FileSystem::Stamp> stamp_of(ExtentId id, std::string_view suffix);
+  void reopen(ExtentId id, const std::shared_ptr<Extent>& before);
   void move_old_volumes();
   std::shared_ptr<Extent> find(ExtentId id) const;
   Extents extents_in(uint64_t volume) const;
@@ -100,6 +109,7 @@ class FragmentStore {
   const Extent::Sync sync_ = [this](File& file) { sync(file); };
   std::atomic<bool> sync_failed_ = false;
   std::atomic<bool> new_ = false;
+  std::atomic<bool> has_folder_ = false;  // A disk that was found full may have none.
   DiskQueue queue_;
 
   std::mutex naming_mutex_;  // Held while files are made or deleted, and taken first.
@@ -110,6 +120,7 @@ class FragmentStore {
   std::optional<std::string> trouble_;
   std::map<ExtentId, std::shared_ptr<Extent>> extents_;
   std::map<uint64_t, uint64_t> sizes_;  // As `on_resize_` was told.
+  std::set<uint64_t> altered_;
   ScrubPlace scrubbed_;
 };
 

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <bit>
 #include <filesystem>
 
 #include "base/error.h"
@@ -183,9 +184,7 @@ std::vector<FileSystem::Entry> LocalFileSystem::list(const std::string& director
   std::error_code code;
   for (fs::directory_iterator at(directory, code); !code && at != fs::directory_iterator();
        at.increment(code)) {
-    std::error_code no_size;  // A directory, or a file renamed meanwhile.
-    const uint64_t size = at->file_size(no_size);
-    entries.push_back({at->path().filename(), no_size ? 0 : size});
+    entries.push_back({at->path().filename(), stamp(at->path()).value_or(Stamp())});
   }
   if (!is_absent(code)) require(code, "list", directory);
   return entries;
@@ -204,6 +203,18 @@ std::optional<FileSystem::Place> LocalFileSystem::locate(const std::string& path
   if (result < 0 && errno == ENOENT) return std::nullopt;
   require(result, "reach", path);
   return Place{status.st_dev, status.st_ino};
+}
+
+// A new file often gets the inode of one that was just deleted, so its birth counts too.
+std::optional<FileSystem::Stamp> LocalFileSystem::stamp(const std::string& path) {
+  struct statx status{};
+  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_SIZE | STATX_INO | STATX_BTIME, &status) < 0) {
+    const std::error_code code(errno, std::generic_category());
+    if (is_shortage(code)) require(code, "reach", path);
+    return std::nullopt;
+  }
+  const uint64_t birth = status.stx_btime.tv_sec * std::nano::den + status.stx_btime.tv_nsec;
+  return Stamp{status.stx_size, status.stx_ino ^ std::byteswap(birth)};
 }
 
 }  // namespace corrow

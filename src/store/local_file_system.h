@@ -18,6 +18,7 @@ class LocalFileSystem : public FileSystem {
   std::vector<Entry> list(const std::string& directory) override;
   Space space(const std::string& directory) override;
   std::optional<Place> locate(const std::string& path) override;
+  std::optional<Stamp> stamp(const std::string& path) override;
 };
 
 }  // namespace corrow

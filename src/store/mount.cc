@@ -16,6 +16,7 @@ constexpr size_t kLabelBytes = 16;
 // Btrfs and others keep a file that is small, or packs small, in their cached metadata. So noise follows.
 constexpr size_t kLabelFileBytes = 16 << 10;
 constexpr Duration kProbePause = 3s;
+constexpr uint64_t kChecksForEachSurvey = 10;
 
 std::string new_label() { return std::format("{:016x}", random_id()); }
 
@@ -105,12 +106,14 @@ std::optional<std::string> Mount::find_label() {
   }
 }
 
-void Mount::check() {
+void Mount::check(bool thorough) {
   files_.require_mounted();
   try {
-    std::lock_guard lock(labelling_);
+    std::unique_lock lock(labelling_);
     if (label_ && read_label() != *label_) fail(Fault::kMissing, "another disk has taken its place");
     if (store_.writable()) save_label();
+    lock.unlock();
+    if (++checks_ % kChecksForEachSurvey == 0 || thorough) store_.survey();
   } catch (const Error& error) {
     if (error.fault() != Fault::kRetry) throw;  // kRetry is a shortage in this process.
   }

@@ -18,7 +18,8 @@ class Mount {
   // Gives the disk a label if it has none, and checks it for the first time.
   void begin();
   // Makes sure that the disk still answers and is still the same one, and measures it. Throws if not.
-  void check();
+  // Every few calls, or if `thorough`, it also has the store survey its files.
+  void check(bool thorough = false);
   // Its bytes no longer count from then on.
   void end();
   bool ended() const { return files_.is_cut_off(); }
@@ -59,6 +60,7 @@ class Mount {
   std::atomic<uint64_t> capacity_ = 0;
   std::atomic<uint64_t> available_ = 0;
   Clock::time_point next_probe_;
+  uint64_t checks_ = 0;
 
   DiskFiles files_;
   std::optional<std::string> label_;  // A disk that was found full may have none.

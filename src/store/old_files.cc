@@ -65,12 +65,12 @@ bool move_some(FileSystem& files, std::span<const OldFile> old, Extent& extent) 
 void move_old_files(FileSystem& files, const std::string& folder, uint64_t volume,
                     const std::function<Extent&(ExtentId)>& extent_for) {
   std::vector<OldFile> old;
-  for (const auto& [name, size] : files.list(folder)) {
+  for (const auto& [name, stamp] : files.list(folder)) {
     const FragmentId id{volume, leading_number<uint32_t>(name),
                         leading_number<uint32_t>(name.substr(name.find('.') + 1))};
     // The others end in .part, and were never acknowledged.
     if (name == std::format("{}.{}", id.object, id.index) && id.object < Extent::kMostObjects)
-      old.push_back({id, folder + '/' + name, size});
+      old.push_back({id, folder + '/' + name, stamp.size});
   }
   std::ranges::sort(old, {}, [](const OldFile& file) { return std::pair(file.id.index, file.id.object); });
   bool all_moved = true;

@@ -156,9 +156,9 @@ BUGS = {
         DURABLE,
         ["stale_quorum"],
     ),
-    "writes_directly_after_the_last_sync": Bug(
+    "writes_after_the_last_sync": Bug(
         "src/store/extent.cc",
-        "FragmentFile(part.id, part.length, file, frame.start()).write(part);",
+        "size = std::max(size, FragmentFile(part.id, part.length, file, frame.start()).write(part));",
         """if (part.offset > 0) {
              std::lock_guard lock(guard);
              late.insert({part.id, {part.offset, Bytes(part.bytes)}});

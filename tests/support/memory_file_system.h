@@ -19,6 +19,9 @@ class MemoryFileSystem : public FileSystem {
     bool is_directory = false;
     Bytes bytes, synced_bytes;
     std::map<std::string, std::shared_ptr<Inode>> names, synced_names;
+    uint64_t identity = random_id();
+
+    Stamp stamp() const { return {bytes.size(), identity}; }
   };
 
  public:
@@ -104,7 +107,7 @@ class MemoryFileSystem : public FileSystem {
     std::lock_guard lock(mutex_);
     std::vector<Entry> entries;
     if (const auto directory = find(path)) {
-      for (const auto& [name, inode] : directory->names) entries.push_back({name, inode->bytes.size()});
+      for (const auto& [name, inode] : directory->names) entries.push_back({name, inode->stamp()});
     }
     return entries;
   }
@@ -117,6 +120,11 @@ class MemoryFileSystem : public FileSystem {
     const auto inode = find(path);
     if (!inode) return std::nullopt;
     return Place{reinterpret_cast<uintptr_t>(this), reinterpret_cast<uintptr_t>(inode.get())};
+  }
+  std::optional<Stamp> stamp(const std::string& path) override {
+    std::lock_guard lock(mutex_);
+    const auto inode = find(path);
+    return inode ? std::optional(inode->stamp()) : std::nullopt;
   }
 
  private:

@@ -87,6 +87,7 @@ class MountedDisks : public FileSystem {
   std::vector<Entry> list(const std::string& path) override { return call(&FileSystem::list, path); }
   Space space(const std::string& path) override { return call(&FileSystem::space, path); }
   std::optional<Place> locate(const std::string& path) override { return call(&FileSystem::locate, path); }
+  std::optional<Stamp> stamp(const std::string& path) override { return call(&FileSystem::stamp, path); }
 
  private:
   struct Route {

@@ -106,6 +106,59 @@ TEST_F(SeveralDisks, AWriteThatADeadOneAcknowledgedCannotBeCommitted) {
   EXPECT_EQ(cluster_.commit(object), Commit::kSealed);
 }
 
+TEST_F(SeveralDisks, OneThatIsEmptiedIsFilledAgainThoughNobodyAsks) {
+  start();
+  fill();
+  disks_[0]->remove("objects/" + disks_[0]->list("objects").at(0).name);
+  ASSERT_TRUE(eventually([&] { return cluster_.total("repair_bytes_written") > 0; }));
+  EXPECT_TRUE(becomes(0, "up"));
+  EXPECT_TRUE(has_everything());
+}
+
+// Node 0 has one disk here, on which something happens to a file of packs.
+class AlteredFile : public SeveralDisks, public testing::WithParamInterface<std::string_view> {
+ protected:
+  AlteredFile() {
+    for (NodeId node = 0; node < 3; ++node) cluster_.start(node);
+    cluster_.fill(1, 3);
+  }
+  void alter(uint64_t volume) {
+    MemoryFileSystem& files = cluster_.disks[0];
+    const std::string path =
+        std::format("data/objects/owner-cluster-test-node-0/extents/{:016x}.0.extent", volume);
+    if (GetParam() == "deleted") return files.remove(path);
+    if (GetParam() == "shortened") return files.damage(path, [](Bytes& file) { file.pop_back(); });
+    files.open_to_write("other")->write(0, Bytes(files.stamp(path).value().size, 'x'));
+    files.rename("other", path);
+  }
+};
+
+TEST_P(AlteredFile, IsRepairedThoughNobodyAsks) {
+  alter(cluster_.saved.back().address.volume);
+  ASSERT_TRUE(eventually([&] { return cluster_.total("repair_bytes_written") > 0; }));
+  EXPECT_TRUE(has_everything());
+}
+
+TEST_P(AlteredFile, DoesNotCountInTheNextStatus) {
+  alter(cluster_.saved.back().address.volume);
+  const auto altered = Clock::now();
+  ASSERT_TRUE(eventually([&] {
+    const std::chrono::duration<double> since = Clock::now() - altered;
+    return cluster_[0].storage.disks()[0]["checked_seconds_ago"] < since.count();
+  }));
+  EXPECT_TRUE(has_everything());
+  EXPECT_GT(cluster_.total("repair_bytes_written"), 0);
+}
+
+TEST_P(AlteredFile, KeepsAWriteThatItAcknowledgedFromBeingCommitted) {
+  const ObjectId object = cluster_.write_pack(1, 5, 9000).front().object();
+  alter(object.volume);
+  ASSERT_TRUE(eventually([&] { return cluster_.volume(object.volume)->sealed(); }));
+  EXPECT_EQ(cluster_.commit(object), Commit::kSealed);
+}
+
+INSTANTIATE_TEST_SUITE_P(, AlteredFile, testing::Values("deleted", "shortened", "replaced"));
+
 TEST_F(SeveralDisks, TheStatusCountsALossThatCannotBeRepaired) {
   start();
   fill();

@@ -1,6 +1,5 @@
 #include "store/fragment_store.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -303,7 +302,6 @@ TEST(Extents, AStartListsJustWhatIsWholeHoweverOftenTheFileWasCutAndMended) {
   }
 }
 
-// The next two are expected to fail: see the README's known issues.
 TEST(Extents, AStartFindsWhatWasCutOffWhileTheNodeRan) {
   MemoryFileSystem files;
   FragmentStore store = store_on(files);
@@ -311,7 +309,7 @@ TEST(Extents, AStartFindsWhatWasCutOffWhileTheNodeRan) {
   files.damage(kPath, [](Bytes& file) { file.resize(kBlock); });
   put(store, object(2), 5, 0, "again");
   FragmentStore again = store_on(files);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(bounds_in(again), (std::vector<uint32_t>{0, 1, 2, 3})), "{ 0, 3 }");
+  EXPECT_EQ(bounds_in(again), (std::vector<uint32_t>{0, 1, 2, 3}));
 }
 
 TEST(Extents, ADamagedFrameDoesNotStandInForARepairThatBothFilesLost) {
@@ -320,11 +318,74 @@ TEST(Extents, ADamagedFrameDoesNotStandInForARepairThatBothFilesLost) {
   fill(store, 2, 100);
   files.damage(kPath, [](Bytes& file) { file[kBlock + 50] ^= 1; });
   const Bytes extent = contents(files, kPath), table = contents(files, kTable);
+  store.save_summary();
   put(store, object(1), 101, 0, pattern(101));
   files.damage(kPath, [&](Bytes& file) { file.resize(extent.size()); });
   files.damage(kTable, [&](Bytes& file) { file.resize(table.size()); });
   FragmentStore again = store_on(files);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(bounds_in(again), (std::vector<uint32_t>{0, 1})), "{ 0, 2 }");
+  EXPECT_EQ(bounds_in(again), (std::vector<uint32_t>{0, 1}));
+}
+
+TEST(Extents, APartThatWasCutOffFinishesNothing) {
+  MemoryFileSystem files;
+  FragmentStore store = store_on(files);
+  const Bytes bytes = pattern(kBlock + 5);
+  put(store, kId, bytes.size(), 0, bytes.substr(0, kBlock));
+  files.damage(kPath, [](Bytes& file) { file.pop_back(); });
+  EXPECT_EQ(fault_of([&] { put(store, kId, bytes.size(), kBlock, bytes.substr(kBlock)); }), Fault::kRetry);
+  EXPECT_TRUE(bounds_in(store).empty());
+  EXPECT_EQ(store.altered(), std::set{kId.volume});
+}
+
+TEST(Survey, FindsEachKindOfChangeOnARealDiskOnce) {
+  namespace fs = std::filesystem;
+  LocalFileSystem files;
+  const std::string directory = std::format("{}corrow-store-{:x}/", testing::TempDir(), random_id());
+  const std::string path = directory + kPath;
+  const std::string aside = directory + "aside";
+  FragmentStore store = store_on(files, directory + "data");
+  fill(store, 3, 100);
+  const auto expect_found = [&](const std::vector<uint32_t>& bounds) {
+    store.survey();
+    EXPECT_EQ(store.altered(), std::set{kId.volume});
+    EXPECT_EQ(bounds_in(store), bounds);
+    store.note_reported(kId.volume);
+    store.survey();
+    EXPECT_TRUE(store.altered().empty());
+  };
+  fs::copy_file(path, aside);
+  fs::rename(aside, path);
+  expect_found({0, 3});
+  fs::resize_file(path, fs::file_size(path) - 1);
+  expect_found({0, 2});
+  fs::rename(path, aside);
+  expect_found({});
+  fs::rename(aside, path);
+  expect_found({0, 2});
+  files.remove(directory);
+  EXPECT_EQ(fault_of([&] { store.survey(); }), Fault::kMissing);
+}
+
+TEST(Survey, ReadsNothingAndTakesNoneOfTheStoresOwnChangesForAnothers) {
+  MemoryFileSystem files;
+  FragmentStore store = store_on(files);
+  {
+    const std::jthread surveyor([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) store.survey();
+    });
+    std::vector<std::jthread> writers;
+    for (uint32_t writer = 0; writer < 3; ++writer) {
+      writers.emplace_back([&, writer] {
+        for (uint32_t i = 0; i < 500; ++i) {
+          put(store, object(3 * i + writer), i, 0, pattern(i));
+          put(store, {writer, i}, 5, 0, "brief");
+          store.remove_volume(writer);
+        }
+      });
+    }
+  }
+  EXPECT_TRUE(store.altered().empty());
+  EXPECT_EQ(files.reads, 0);
 }
 
 TEST(Extents, ATornFrameIsNeverFinishedAndHidesNoLaterOne) {
