@@ -42,7 +42,7 @@ class Transfer:
         return size >= self.rate * SLOW_SECONDS
 
     def falls_to(self, rate: float) -> bool:
-        """Whether its only try is far slower than the link was, which may be its node's fault. Says so once."""
+        """Whether its only try is far slower than the link was, as if its node were. Says so once."""
         falls = 2 * rate < self.rate < math.inf and self.tries().total() == 1
         if falls:
             self.rate = rate
