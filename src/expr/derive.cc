@@ -221,14 +221,6 @@ bool Derivation::states_time_unit() const {
       steps_, [](const Step& step) { return step.name == "time" && step.value.root().kind != kPlain; });
 }
 
-bool Derivation::numbers_events() const {
-  std::set<std::string> needed = {"event"};
-  for (const Step& step : steps_ | std::views::reverse)
-    if (needed.erase(step.name) > 0)
-      for (const Input& input : step.value.inputs()) needed.insert(input.name);
-  return needed.contains("row");
-}
-
 std::vector<std::string> Derivation::notes() const {
   std::vector<std::string> notes;
   for (const Step& step : steps_) {

@@ -32,9 +32,6 @@ class Derivation {
   // The steps give `time` a unit, so it is not in nanoseconds merely by default.
   bool states_time_unit() const;
 
-  // `event` is made from `row`, in one step or several.
-  bool numbers_events() const;
-
   // For the user, after the last batch: the precision of a time that came from floats, and any rounding.
   std::vector<std::string> notes() const;
 

@@ -4,26 +4,12 @@
 #include <cmath>
 #include <ranges>
 
-#include "load/close_events.h"
+#include "load/saved_time.h"
 #include "snapshots/events.h"
 #include "snapshots/run_table.h"
-#include "writing/event_numbers.h"
 
 namespace corrow::dataset {
 namespace {
-
-constexpr size_t kMostToldApart = 256;  // In a larger crowd the rest count as alike.
-
-// What TimeWitness::Event::alike is for `row`. `stored` has kNoWatermark for the events that are not stored.
-double gap_to_alike(const CloseEvents& close, std::span<const Nanos> stored, size_t row) {
-  if (row == 0) return 0;
-  for (size_t other = row; other-- > 0;) {
-    if (row - other <= kMostToldApart && close.are_distinct(row, other)) continue;
-    if (stored[other] == kNoWatermark) return 0;
-    return static_cast<double>(std::abs(static_cast<long double>(stored[row]) - stored[other]));
-  }
-  return INFINITY;
-}
 
 [[noreturn]] void fail_lost(const Table& events, size_t row) {
   fail(Fault::kConflict,
@@ -37,79 +23,95 @@ bool may_hold(std::span<const SegmentInfo> segments, uint64_t event) {
       segments, [&](const SegmentInfo& each) { return each.min_event <= event && event <= each.max_event; });
 }
 
-// Each event that has no `stored` time counts at the time that it would have had, if it was corrected like
-// the known one before it, or else after it.
-void widen_by_unknown(Interval& range, std::span<const Nanos> given, std::span<const Nanos> stored) {
-  size_t known =
-      std::ranges::find_if(stored, [](Nanos time) { return time != kNoWatermark; }) - stored.begin();
-  for (size_t row = 0; row < given.size(); ++row) {
+// Those of the rows that no later version has `found`, by either of two times.
+std::vector<Ties::Claim> claims_of(std::span<const Nanos> found, std::span<const Nanos> first,
+                                   std::span<const Nanos> second) {
+  std::vector<Ties::Claim> claims;
+  claims.reserve(std::ranges::count(found, kNoWatermark));
+  for (uint32_t row = 0; row < found.size(); ++row) {
+    if (found[row] != kNoWatermark) continue;
+    claims.push_back({first[row], row});
+    if (second[row] != first[row]) claims.push_back({second[row], row});
+  }
+  return claims;
+}
+
+// `stored` has kNoWatermark for the events that no version has.
+void tally(Inherited& found, const Table& events, std::span<const Nanos> claimed,
+           std::span<const Nanos> stored) {
+  for (size_t row = 0; row < events.rows; ++row) {
+    const Nanos time = claimed[row];
     if (stored[row] != kNoWatermark) {
-      known = row;
+      found.moved_events += stored[row] != times_of(events)[row];
+      if (stored[row] != time && !found.mismatch)
+        found.mismatch = {numbers_of(events)[row], stored[row], time};
       continue;
     }
-    const long double correction =
-        known < given.size() ? static_cast<long double>(given[known]) - stored[known] : 0;
-    const auto time =
-        static_cast<Nanos>(std::clamp<long double>(given[row] - correction, INT64_MIN, INT64_MAX - 1));
-    range = {std::min(range.start, time), std::max(range.end, time + 1)};
+    ++found.unknown_events;
+    const Nanos place = time == kNoWatermark || time == INT64_MAX ? times_of(events)[row] : time;
+    found.unknown = {std::min(found.unknown.start, place), std::max(found.unknown.end, place + 1)};
   }
 }
 
 }  // namespace
 
-Inheritance::Inheritance(ObjectReader& reader, std::span<const Ancestor> versions)
-    : reader_(reader), versions_(versions), slips_(reader) {
-  for (const Ancestor& version : versions) witnesses_.emplace_back(reader, version.segments);
+Inheritance::Inheritance(ObjectReader& reader, std::span<const Ancestor> versions, bool trusts_numbers)
+    : reader_(reader), versions_(versions) {
+  if (trusts_numbers) return;
+  for (const Ancestor& version : versions) ties_.emplace_back(reader, version.segments);
 }
 
-void Inheritance::fill_addresses(Table& events) {
-  constexpr size_t kEventsAtOnce = 1 << 16;
-  EventNumbers numbers(events);
+void Inheritance::fill_addresses(Table& events, const Table& saved) {
+  using enum Inherited::From;
   const std::span<Address> addresses = addresses_of(events);
-  size_t unknown = events.rows;
-  std::vector<Nanos> taken(events.rows, kNoWatermark);  // The stored time of each that has been found.
-  std::vector<bool> doubted(events.rows);               // A later version may have had it, without a record.
-  for (size_t version = 0; version < versions_.size() && unknown > 0; ++version) {
-    std::vector<Nanos> stored(events.rows, kNoWatermark);
-    CloseEvents close(events);
-    numbers.take_each(reader_, versions_[version].segments, events.rows,
-                      [&](uint32_t row, const Table& old, uint32_t at) {
-                        addresses[row] = old.columns.back().values<Address>()[at];
-                        stored[row] = times_of(old)[at];
-                        close.compare(row, old, at);
-                        taken[row] = stored[row];
-                        if (doubted[row] && addresses[row].volume != 0) fail_lost(events, row);
-                      });
-    for (size_t row = 0; row < events.rows && !versions_[version].lost.empty(); ++row) {
-      if (taken[row] != kNoWatermark || !may_hold(versions_[version].lost, numbers_of(events)[row])) continue;
-      if (!versions_[version].has_all_records) fail_lost(events, row);
+  const std::span<const Nanos> times = times_of(events);
+  const std::span<const Nanos> stated = saved.columns.empty() ? times : saved.columns[0].values<Nanos>();
+  if (!saved.columns.empty()) stated_.from = saved.find(kSavedTime) != nullptr ? kColumn : kBeforeSet;
+  if (stated_.from == kBeforeSet && !after_set_) after_set_ = {.from = kAfterSet};
+
+  EventNumbers numbers(events);
+  std::vector<Nanos> stored(events.rows, kNoWatermark);  // The time of each that has been found.
+  std::vector<bool> doubted(events.rows);                // A later version may have had it, without a record.
+  for (size_t index = 0; index < versions_.size() && std::ranges::contains(stored, kNoWatermark); ++index) {
+    const Ancestor& version = versions_[index];
+    Ties* const ties = ties_.empty() || result().mismatch ? nullptr : &ties_[index];
+    const std::vector<Nanos> earlier = ties != nullptr ? stored : std::vector<Nanos>();
+    if (ties != nullptr) ties->begin(events);
+    numbers.take_each(reader_, version.segments, events.rows, [&](const Table& old, const SameEvents& same) {
+      for (const auto [row, at] : std::views::zip(same.rows, same.stored_rows)) {
+        addresses[row] = old.columns.back().values<Address>()[at];
+        stored[row] = times_of(old)[at];
+        if (doubted[row] && addresses[row].volume != 0) fail_lost(events, row);
+      }
+      if (ties != nullptr) ties->compare(old, same);
+    });
+    for (size_t row = 0; row < events.rows && !version.lost.empty(); ++row) {
+      if (stored[row] != kNoWatermark || !may_hold(version.lost, numbers_of(events)[row])) continue;
+      if (!version.has_all_records) fail_lost(events, row);
       doubted[row] = true;
     }
-    slips_.add(events, stored, versions_[version].segments, version == 0);
-    std::vector<TimeWitness::Event> found;
-    for (const auto rows : std::views::iota(size_t{0}, events.rows) | std::views::chunk(kEventsAtOnce)) {
-      found.clear();
-      for (const size_t row : rows) {
-        if (stored[row] == kNoWatermark) continue;
-        found.push_back(
-            {numbers_of(events)[row], stored[row], times_of(events)[row], gap_to_alike(close, stored, row)});
-        counts_.moved_events += stored[row] != times_of(events)[row];
-      }
-      witnesses_[version].add(found);
-      unknown -= found.size();
-    }
+    if (ties == nullptr) continue;
+    const bool fits_after_set =
+        after_set_ && !after_set_->mismatch && std::ranges::equal(stored, times, [](Nanos found, Nanos time) {
+          return found == kNoWatermark || found == time;
+        });
+    // The stated times claim even if they don't fit: a step may have shifted slipped events onto saved times.
+    ties->end(claims_of(earlier, stated, fits_after_set ? times : stated));
   }
-  counts_.unknown_events += unknown;
-  if (unknown > 0) widen_by_unknown(counts_.unknown, times_of(events), taken);
+  tally(stated_, events, stated, stored);
+  if (after_set_) tally(*after_set_, events, times, stored);
 }
 
 Inherited Inheritance::result() const {
-  Inherited result = counts_;
-  result.trade = slips_.trade();
-  result.slip = slips_.slip();
-  for (const TimeWitness& witness : witnesses_) {
-    if (!result.suspect) result.suspect = witness.suspect();
-    if (!result.too_close) result.too_close = witness.too_close();
+  // If neither fits, the one that misses by less is the one to report.
+  const auto miss = [](const Inherited& found) {
+    return found.mismatch
+               ? std::abs(static_cast<long double>(found.mismatch->claimed) - found.mismatch->stored)
+               : 0;
+  };
+  Inherited result = after_set_ && miss(*after_set_) < miss(stated_) ? *after_set_ : stated_;
+  for (const Ties& ties : ties_) {
+    if (!result.tie) result.tie = ties.unsettled();
   }
   return result;
 }

@@ -1,39 +1,53 @@
 #pragma once
 
-#include "base/table.h"
 #include "load/lost_index.h"
-#include "load/slips.h"
-#include "load/time_witness.h"
+#include "load/ties.h"
 
 namespace corrow::dataset {
 
-// How the events of an uploaded run compare with the stored ones whose raw records they take.
-struct Inherited {
-  uint64_t unknown_events = 0;             // No version has their numbers.
-  Interval unknown{INT64_MAX, INT64_MIN};  // From the first of those to just after the last.
-  uint64_t moved_events = 0;               // They have another time.
-  std::optional<TimeWitness::Event> suspect;
-  std::optional<Slip> trade;
-  std::optional<Slip> slip;
-  std::optional<TimeWitness::Event> too_close;  // Nothing would show if it had changed places with another.
+// An uploaded event whose number was saved at another time than it says.
+struct Mismatch {
+  uint64_t event = 0;
+  Nanos stored = 0;
+  Nanos claimed = 0;  // kNoWatermark for a null.
 };
 
-// Gives each event of a run the raw record that the first of `versions` with its number has.
+// How the events of an uploaded run compare with the stored ones whose raw records they take.
+struct Inherited {
+  // Where the saved times came from.
+  enum class From : uint8_t { kTime, kBeforeSet, kAfterSet, kColumn };
+
+  uint64_t unknown_events = 0;             // No version has their numbers.
+  Interval unknown{INT64_MAX, INT64_MIN};  // From the first saved time of those to just after the last.
+  uint64_t moved_events = 0;               // They have another time.
+  From from = From::kTime;
+  std::optional<Mismatch> mismatch;
+  std::optional<Tie> tie;
+};
+
+// Gives each event of a run the raw record that the first of `versions` with its number has, and finds out
+// whether that is the same event: it must have been saved at the time that the upload says, and Ties must
+// tell it from any other of that time.
+//
+// Without a column `saved_time`, that time is `time` either before or after the upload's steps, but the same
+// of the two for the whole run. It is the second where the steps are those of the first load.
 class Inheritance {
  public:
-  // `versions` outlive this. There is at least one.
-  Inheritance(ObjectReader& reader, std::span<const Ancestor> versions);
+  // `versions` outlive this. There is at least one. With `trusts_numbers` it looks for no ties.
+  Inheritance(ObjectReader& reader, std::span<const Ancestor> versions, bool trusts_numbers);
 
-  // `events` has rows, in event order. Throws kConflict if what would decide for one was written off.
-  void fill_addresses(Table& events);
+  // `events` has rows, in event order, and `saved` is theirs from derive_with_saved_times(). Calls may come
+  // in any order. Throws kConflict if what would decide for an event was written off.
+  void fill_addresses(Table& events, const Table& saved);
   Inherited result() const;
 
  private:
   ObjectReader& reader_;
   std::span<const Ancestor> versions_;
-  std::vector<TimeWitness> witnesses_;  // One for each version, since each may have its own correction.
-  Slips slips_;
-  Inherited counts_;
+  std::vector<Ties> ties_;  // One for each version, or none.
+  // By `saved` if it has a column, and else by `time`; and by `time` where that may stand in.
+  Inherited stated_;
+  std::optional<Inherited> after_set_;
 };
 
 }  // namespace corrow::dataset

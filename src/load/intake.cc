@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "load/lost_index.h"
+#include "load/saved_time.h"
 #include "snapshots/write_limits.h"
 #include "writing/digest.h"
 #include "writing/record_digest.h"
@@ -52,7 +53,7 @@ UploadedRun summary_of(const Table& events) {
 }  // namespace
 
 Intake::Intake(Context& context, ThreadPool& pool, LoadMemory& memory, Staging& staging, bool dry_run,
-               History replaced)
+               History replaced, bool trusts_numbers)
     : context_(context),
       pool_(pool),
       memory_(memory),
@@ -60,10 +61,11 @@ Intake::Intake(Context& context, ThreadPool& pool, LoadMemory& memory, Staging& 
       staging_(dry_run ? nullptr : &staging),
       numbers_(context, staging),
       replaced_(std::move(replaced)),
+      trusts_numbers_(trusts_numbers),
       segments_(pool, kSegmentTasks),
       batches_(pool, kBatchTasks, kBatchBytes) {}
 
-void Intake::add(Batch batch) {
+void Intake::add(Batch batch, Table saved) {
   if (batch.table.rows == 0) return;
   if (rows_ + joined_.table.rows == 0) {
     given_ = batch.table.schema();
@@ -72,7 +74,7 @@ void Intake::add(Batch batch) {
     fail(Fault::kInput, "the upload's columns change at row {}; load runs with other columns separately",
          rows_ + joined_.table.rows);
   }
-  if (!batch.raw) return submit(std::move(batch.table), std::nullopt);
+  if (!batch.raw) return submit(std::move(batch.table), std::nullopt, std::move(saved));
   join(std::move(batch));
   if (joined_.raw_bytes >= kEnoughRawBytes || joined_.table.bytes() >= kMostJoinedBytes ||
       joined_.table.rows * kPacksInSegment >= context_.options.segment_rows)
@@ -102,25 +104,30 @@ void Intake::submit_joined() {
   }
 }
 
-void Intake::submit(Table table, std::optional<RawColumn> raw) {
+void Intake::submit(Table table, std::optional<RawColumn> raw, Table saved) {
   // A worker adds an address for each record, in the table and in the pack, and lays the pack out.
   constexpr size_t kBytesForEachRecord = 2 * sizeof(Address) + sizeof(RawRecords::value_type);
-  const size_t bytes =
-      table.bytes() + (raw ? 2 * raw_bytes(raw->records) + table.rows * kBytesForEachRecord : 0);
+  const size_t bytes = table.bytes() + saved.bytes() +
+                       (raw ? 2 * raw_bytes(raw->records) + table.rows * kBytesForEachRecord : 0);
   const uint64_t first_row = std::exchange(rows_, rows_ + table.rows);
   batches_.submit(
       bytes,
-      [this, table = std::move(table), raw = std::move(raw), first_row]() mutable {
-        return prepare(std::move(table), raw, first_row);
+      [this, table = std::move(table), raw = std::move(raw), saved = std::move(saved), first_row]() mutable {
+        return prepare(std::move(table), raw, std::move(saved), first_row);
       },
       [this](Prepared batch) {
-        if (batch.runs.size() == 1) return gather(std::move(batch.events), batch.runs[0], batch.records);
-        for (size_t first = 0; const UploadedRun& part : batch.runs)
-          gather(batch.events.slice(std::exchange(first, first + part.rows), part.rows), part, batch.records);
+        if (batch.runs.size() == 1)
+          return gather(std::move(batch.events), std::move(batch.saved), batch.runs[0], batch.records);
+        for (size_t first = 0; const UploadedRun& part : batch.runs) {
+          gather(batch.events.slice(first, part.rows), batch.saved.slice(first, part.rows), part,
+                 batch.records);
+          first += part.rows;
+        }
       });
 }
 
-Intake::Prepared Intake::prepare(Table table, const std::optional<RawColumn>& raw, uint64_t first_row) const {
+Intake::Prepared Intake::prepare(Table table, const std::optional<RawColumn>& raw, Table saved,
+                                 uint64_t first_row) const {
   Prepared batch{to_events(std::move(table), raw, first_row)};
   Table& events = batch.events;
   std::map<uint32_t, uint64_t> digests;
@@ -135,7 +142,9 @@ Intake::Prepared Intake::prepare(Table table, const std::optional<RawColumn>& ra
       staging_->store_pack(raw->records, events);
     }
   }
+  events.columns.append_range(saved.columns | std::views::as_rvalue);
   sort_by_run(events);
+  batch.saved = split_off_saved_times(events, !saved.columns.empty());
   for (size_t first = 0; const auto rows : runs_of(events) | std::views::chunk_by(std::equal_to())) {
     batch.runs.push_back(rows.size() == events.rows ? summary_of(events)
                                                     : summary_of(events.slice(first, rows.size())));
@@ -161,11 +170,12 @@ Intake::Run& Intake::run_for(uint32_t number) {
          "the upload has over {} runs, the limit for {} columns; split it, or check its column 'run'",
          runs_.size(), given_.size());
   }
-  RunWriter writer({context_, staging_, numbers_, pool_, segments_, memory_}, inherited_by(number));
+  RunWriter writer({context_, staging_, numbers_, pool_, segments_, memory_, trusts_numbers_},
+                   inherited_by(number));
   return runs_.emplace(number, Run{{.number = number}, std::move(writer)}).first->second;
 }
 
-void Intake::gather(Table events, const UploadedRun& part, const HeldRecords& records) {
+void Intake::gather(Table events, Table saved, const UploadedRun& part, const HeldRecords& records) {
   if (uploaded_.schema.empty()) {
     Table sample = events.slice(0, 0);
     addresses_of(sample);
@@ -188,7 +198,7 @@ void Intake::gather(Table events, const UploadedRun& part, const HeldRecords& re
     buffered_bytes_ -= idle.writer.buffered_bytes();
     idle.writer.flush();
   }
-  run.writer.add(std::move(events), records);
+  run.writer.add(std::move(events), records, std::move(saved));
   run.buffering = buffering_.insert(buffering_.end(), &run);
   buffered_bytes_ += run.writer.buffered_bytes();
 }

@@ -32,10 +32,11 @@ class Intake {
   // A dry run uses `staging` only for scratch. If the upload has no raw records, the runs in `replaced` keep
   // theirs.
   Intake(Context& context, ThreadPool& pool, LoadMemory& memory, Staging& staging, bool dry_run,
-         History replaced);
+         History replaced, bool trusts_numbers);
 
   // This and finish() throw kInput if the events break a rule, perhaps those of an earlier batch.
-  void add(Batch batch);
+  // `saved` is from derive_with_saved_times().
+  void add(Batch batch, Table saved = {});
   Uploaded finish();
 
   // Only for a dry run.
@@ -47,6 +48,7 @@ class Intake {
     Table events;                   // By run, and then in event order.
     std::vector<UploadedRun> runs;  // Their rows in this batch.
     HeldRecords records;
+    Table saved;
   };
   struct Run {
     UploadedRun summary;
@@ -56,9 +58,9 @@ class Intake {
 
   void join(Batch batch);
   void submit_joined();
-  void submit(Table table, std::optional<RawColumn> raw);
-  Prepared prepare(Table table, const std::optional<RawColumn>& raw, uint64_t first_row) const;
-  void gather(Table events, const UploadedRun& part, const HeldRecords& records);
+  void submit(Table table, std::optional<RawColumn> raw, Table saved = {});
+  Prepared prepare(Table table, const std::optional<RawColumn>& raw, Table saved, uint64_t first_row) const;
+  void gather(Table events, Table saved, const UploadedRun& part, const HeldRecords& records);
   Run& run_for(uint32_t number);
   std::vector<Ancestor> inherited_by(uint32_t run) const;
 
@@ -69,6 +71,7 @@ class Intake {
   Staging* staging_;  // Null for a dry run.
   UniqueNumbers numbers_;
   History replaced_;
+  bool trusts_numbers_;
   uint64_t rows_ = 0;
   Schema given_;  // Of the batches as they arrive.
   // Batches with few raw bytes, which wait to share a pack and its commit.

@@ -5,6 +5,7 @@
 
 #include "expr/derive.h"
 #include "load/publication.h"
+#include "load/saved_time.h"
 #include "load/trim.h"
 #include "snapshots/request.h"
 #include "writing/notes.h"
@@ -104,7 +105,8 @@ Json Loads::trim(const Caller& caller, const Json& request) {
 Json Loads::run(const Caller& caller, const Json& request, const Upload& upload, bool reprocess,
                 std::shared_ptr<const RunTable> base) {
   const std::string dataset = dataset_of(request);
-  expr::Derivation derivation(texts_of(request, "set"));
+  const std::vector<std::string> steps = texts_of(request, "set");
+  expr::Derivation derivation(steps);
   const LoadRequest load{dataset,
                          receipt_key_of(request),
                          reprocess,
@@ -112,7 +114,6 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
                          Present(request),
                          derivation.states_time_unit(),
                          flag_of(request, "expect_dates"),
-                         derivation.numbers_events(),
                          Consent(request),
                          base != nullptr,
                          revision_of(request),
@@ -129,10 +130,15 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
   if (!dry_run) staging.open();
   History replaced =
       reprocess && !survey ? read_history(context_.catalog.view(), dataset, base->revision) : History();
-  Intake intake(context_, pool_, memory_, staging, dry_run, std::move(replaced));
+  Intake intake(context_, pool_, memory_, staging, dry_run, std::move(replaced), load.consent.trust_numbers);
   receive(upload, [&](Batch batch) {
-    derivation.apply(batch.table, std::move(batch.decimals));
-    intake.add(std::move(batch));
+    Table saved;
+    if (reprocess && !load.trims) {
+      saved = derive_with_saved_times(derivation, batch, !steps.empty());
+    } else {
+      derivation.apply(batch.table, std::move(batch.decimals));
+    }
+    intake.add(std::move(batch), std::move(saved));
     caller.working();
   });
   const Uploaded uploaded = intake.finish();

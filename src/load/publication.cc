@@ -27,10 +27,6 @@ void check_disjoint(const Range& runs, Span span, Number number) {
   }
 }
 
-uint64_t first_event(std::span<const SegmentInfo> segments) {
-  return std::ranges::min(segments | std::views::transform(&SegmentInfo::min_event));
-}
-
 // The upload's runs and those beside it, in order of time.
 std::vector<UploadedRun> all_runs(const Uploaded& uploaded, const LoadRequest& request) {
   std::vector<UploadedRun> all = request.beside;
@@ -139,9 +135,6 @@ Publication::Publication(Context& context, const Caller& caller, const LoadReque
     refuse_coarse_times(times, base, request.present.latest());
     if (request.expect_dates) refuse_undated_times(times, base);
   }
-  if (request.reprocess && request.numbers_events && !has_raw_ && !request.consent.trust_numbers) {
-    for (const UploadedRun& run : uploaded.runs) check_numbering(run);
-  }
 }
 
 // All of a dataset's loads publish by swapping one record, and losing that race would cost a whole upload. So
@@ -169,27 +162,6 @@ bool Publication::has_same_digests(const Candidate& candidate, const CatalogView
          (!request_.live || candidate.recorded == recorded_of(view, id, *saved)) &&
          // A reprocessing may do no more than vouch for the recorded time.
          (!request_.live || !request_.reprocess || request_.trims || is_vouched(*saved));
-}
-
-// Records are inherited by event number, and a row's number changes with every row that comes or goes before
-// it.
-void Publication::check_numbering(const UploadedRun& run) const {
-  const RunTable::Entry* saved = base_.find(run.number);
-  if (saved == nullptr) return;
-  const CatalogView view = context_.catalog.view();
-  const auto version = version_of(view, saved->id);
-  if (version->raw_digest() == 0) return;
-  // A dry run has no segments.
-  if (run.rows == version->rows() &&
-      (run.segments.empty() || first_event(run.segments) == first_event(segments_of(view, saved->id)))) {
-    return;
-  }
-  fail(Fault::kInput,
-       "'event = row' gives run {} other numbers than it has, so its events would get other events' raw "
-       "records; "
-       "include 'raw', or give the files and rows as they were loaded; if the numbers are right, say "
-       "'trust_numbers' (--trust-numbers)",
-       run.number);
 }
 
 bool Publication::has_same_records(const Candidate& candidate, std::span<const SegmentInfo> saved) const {
@@ -239,9 +211,8 @@ void Publication::check_edges(const CatalogView& view, const RunTable& table, co
     if (other == table.closed.end() || version_of(view, other->id)->raw_digest() == 0) continue;
     fail(Fault::kInput,
          "run {} would gain an event whose uncorrected time, {}, is that of run {}, and an event that "
-         "changes its run loses "
-         "its "
-         "raw record; include 'raw', or if the event is new, say 'trust_numbers' (--trust-numbers)",
+         "changes its run loses its raw record; include 'raw', or if the event is new, say 'trust_numbers' "
+         "(--trust-numbers)",
          run.number, time, other->id.run);
   }
 }
@@ -296,7 +267,7 @@ Publication::Plan Publication::plan(Transaction& transaction, const RunTable& ta
     if (saved == nullptr) continue;
     const auto replaced = version_of(transaction.unguarded(), saved->id);
     const Replacement replacement(candidate.run, candidate.version, *replaced, has_raw_);
-    replacement.check_same_events(request_.consent, request_.numbers_events);
+    replacement.check_same_events(request_.consent);
     const std::optional<std::string> objection = replacement.objection(request_.consent);
     if (write && objection) fail(Fault::kInput, "{}", *objection);
     if (!write) plan.report.back()["changes"] = replacement.report();

@@ -15,7 +15,6 @@ struct LoadRequest {
   Present present;
   bool has_time_unit = false;
   bool expect_dates = false;
-  bool numbers_events = false;  // By their rows in the upload.
   Consent consent;
   bool trims = false;               // `live` is what a trim leaves of the saved recorded time.
   Kv::Revision ordered = 0;         // The catalog's, before the first try.
@@ -55,7 +54,6 @@ class Publication {
   bool has_same_digests(const Candidate& candidate, const CatalogView& view, VersionId id) const;
   bool has_same_records(const Candidate& candidate, std::span<const SegmentInfo> saved) const;
   void examine_saved();
-  void check_numbering(const UploadedRun& run) const;
   void check_edges(const CatalogView& view, const RunTable& table, const UploadedRun& run) const;
   void check_same_upload() const;
   void check_restores(uint32_t run, const Losses& losses) const;

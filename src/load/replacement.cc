@@ -24,6 +24,37 @@ std::string joined(const std::vector<std::string>& texts, std::string_view betwe
   return texts | std::views::join_with(between) | std::ranges::to<std::string>();
 }
 
+std::string explain(const Mismatch& found, Inherited::From from) {
+  const std::string claimed = found.claimed == kNoWatermark ? "null" : std::to_string(found.claimed);
+  if (from == Inherited::From::kColumn) {
+    return std::format(
+        "event {} is saved at {}, but its 'saved_time' is {}. If that is from before an earlier correction, "
+        "give "
+        "the times that the run has now",
+        found.event, found.stored, claimed);
+  }
+  return std::format(
+      "event {} is saved at {}, but its 'time' is {}. If the times were corrected, give the saved ones in a "
+      "column 'saved_time', or make the correction with --set",
+      found.event, found.stored, claimed);
+}
+
+std::string explain(const Tie& tie, Inherited::From from) {
+  if (!tie.moved.empty()) {
+    return std::format(
+        "event {} has the '{}' of event {}, which is saved at the same time, {}, so they seem to have "
+        "changed places. If so, put them in their saved order",
+        tie.event, tie.moved, tie.other, tie.time);
+  }
+  return std::format(
+      "event {} has the same time as the saved event {}, {}, and no unchanged column tells them apart. Keep "
+      "one that does, such as 'module'{}",
+      tie.event, tie.other, tie.time,
+      from == Inherited::From::kAfterSet
+          ? "; or if that is only its time before --set, add --set 'saved_time = time'"
+          : "");
+}
+
 }  // namespace
 
 Consent::Consent(const Json& request)
@@ -33,7 +64,7 @@ Consent::Consent(const Json& request)
 
 Replacement::Replacement(const UploadedRun& run, const pb::Version& given, const pb::Version& saved,
                          bool has_raw)
-    : run_(run), saved_(saved) {
+    : run_(run), saved_(saved), has_saved_rows_(given.fields_digest() == saved.fields_digest()) {
   const auto before = types_of(saved);
   const auto after = types_of(given);
   for (const auto& [name, type] : before) {
@@ -62,41 +93,13 @@ Json Replacement::report() const {
   return report;
 }
 
-void Replacement::check_same_events(const Consent& consent, bool numbered_by_row) const {
-  if (!run_.inherited || consent.trust_numbers) return;
-  if (const auto& event = run_.inherited->suspect)
-    fail(Fault::kInput,
-         "the events of run {} would get other events' raw records, as their times show: event {} was at {} "
-         "and would be at {}; {}",
-         run_.number, event->number, event->stored, event->given, kHowToKeepRecords);
-  if (const auto& trade = run_.inherited->trade)
-    fail(
-        Fault::kInput,
-        "the events of run {} would get other events' raw records: event {} has the columns of another event "
-        "of the same time or nearly so, such as the '{}' of event {}; {}",
-        run_.number, trade->event, trade->column, trade->other, kHowToKeepRecords);
-  if (const auto& slip = run_.inherited->slip; slip && slip->column.empty())
-    fail(Fault::kInput,
-         "the events of run {} could get other events' raw records: "
-         "neither its corrected times nor a column tell whether those from event {} on are the saved ones "
-         "from event {} on; {}",
-         run_.number, slip->event, slip->other, kHowToKeepRecords);
-  if (const auto& slip = run_.inherited->slip)
-    fail(Fault::kInput,
-         "the events of run {} would get other events' raw records: those from event {} on have the '{}' of "
-         "those from event {} on; {}",
-         run_.number, slip->event, slip->column, slip->other, kHowToKeepRecords);
-  if (const auto& event = run_.inherited->too_close; event && numbered_by_row)
-    fail(Fault::kInput,
-         "the events of run {} are numbered by row, and could get other events' raw records: event {} {}, "
-         "and no "
-         "unchanged column tells the two apart; include 'raw', or if the rows are in the order in which they "
-         "were loaded, say 'trust_numbers' (--trust-numbers)",
-         run_.number, event->number,
-         event->alike == 0
-             ? "has the same time as another"
-             : std::format("is only {} ns from another, which is within the corrections of time",
-                           event->alike));
+void Replacement::check_same_events(const Consent& consent) const {
+  if (!run_.inherited || consent.trust_numbers || has_saved_rows_) return;
+  const Inherited& found = *run_.inherited;
+  if (!found.mismatch && !found.tie) return;
+  fail(Fault::kInput, "the events of run {} could get other events' raw records: {}. Otherwise {}",
+       run_.number, found.mismatch ? explain(*found.mismatch, found.from) : explain(*found.tie, found.from),
+       kHowToKeepRecords);
 }
 
 std::optional<std::string> Replacement::objection(const Consent& consent) const {

@@ -20,14 +20,15 @@ class Replacement {
 
   // The key "changes" of a run in a dry run's answer.
   Json report() const;
-  // Throws kInput if events would take the raw records of others; or if numbered by row, could unnoticed.
-  void check_same_events(const Consent& consent, bool numbered_by_row) const;
+  // Throws kInput if events could take the raw records of others.
+  void check_same_events(const Consent& consent) const;
   // What it would drop without consent, if anything.
   std::optional<std::string> objection(const Consent& consent) const;
 
  private:
   const UploadedRun& run_;
   const pb::Version& saved_;
+  bool has_saved_rows_;  // As when it makes up for a lost index.
   std::vector<std::string> added_;
   std::vector<std::string> dropped_;
   Json retyped_ = Json::object();

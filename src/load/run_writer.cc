@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "load/saved_time.h"
 #include "writing/digest.h"
 
 namespace corrow::dataset {
@@ -29,9 +30,11 @@ std::vector<EncodedSegment> encode(const RunWriter::Sink& sink, Table& rows,
 
 }  // namespace
 
-void RunWriter::add(Table events, const HeldRecords& records) {
+void RunWriter::add(Table events, const HeldRecords& records, Table saved) {
   if (!records.empty()) records_.adopt(records, addresses_of(events));
   const size_t segment_rows = full_segment_rows(sink_.context, events.schema());
+  has_saved_times_ = inheritance_ && !saved.columns.empty();
+  if (has_saved_times_) events.columns.push_back(std::move(saved.columns[0]));
   row_bytes_ = events.bytes() / events.rows;
   const size_t sortable = std::min<size_t>(sink_.context.options.sort_rows, kMostSortBytes / row_bytes_);
   const size_t unit = std::max<size_t>(sortable / segment_rows, 1) * segment_rows;
@@ -52,17 +55,13 @@ void RunWriter::cut(size_t rows) {
   scattered_ |= last_ && key_of(front, 0) < *last_;
   last_ = key_of(front, rows - 1);
   if (!merging_) sink_.numbers.add(front);
-  if (inheritance_) addresses_of(front);
-  // Scattered rows come this way again after the merge, when they lie closer together.
-  if (!scattered_ || sink_.staging == nullptr) {
-    if (inheritance_) inheritance_->fill_addresses(front);
-    raw_digest_ += dataset::raw_digest(front);
+  if (inheritance_ && !merging_) {
+    const Table saved = split_off_saved_times(front, has_saved_times_);
+    inheritance_->fill_addresses(front, saved);
   }
+  // Scattered rows come this way again after the merge.
+  if (!scattered_ || sink_.staging == nullptr) raw_digest_ += dataset::raw_digest(front);
   if (sink_.staging != nullptr) store(std::move(front), std::move(records));
-}
-
-void RunWriter::start_inheriting() {
-  if (!inherited_.empty()) inheritance_.emplace(sink_.context.reader, inherited_);
 }
 
 template <class Store>
@@ -107,7 +106,6 @@ std::vector<SegmentInfo> RunWriter::finish() {
     scattered_ = false;
     merging_ = true;
     raw_digest_ = 0;
-    start_inheriting();
     // The merge holds its rows twice, beside the buffer.
     const size_t rows = std::min<size_t>(sink_.context.options.sort_rows, kMostSortBytes / 2 / row_bytes_);
     merge_sequences(sink_.context.reader, unmerged, rows, [this](Table events) { add(std::move(events)); });

@@ -24,16 +24,17 @@ class RunWriter {
     ThreadPool& pool;
     TaskWindow& window;  // Its results must be drained or dropped while the writer lives.
     LoadMemory& memory;
+    bool trusts_numbers;
   };
 
   // Each event takes its raw record from the first of the versions `inherited` that has the event.
   RunWriter(Sink sink, std::vector<Ancestor> inherited) : sink_(sink), inherited_(std::move(inherited)) {
-    start_inheriting();
+    if (!inherited_.empty()) inheritance_.emplace(sink.context.reader, inherited_, sink.trusts_numbers);
   }
 
   // `events` has rows, in event order. This and the next throw kInput for an event that comes twice in one
-  // buffer. The sink's `numbers` find the others.
-  void add(Table events, const HeldRecords& records = {});
+  // buffer. The sink's `numbers` find the others. `saved` is for Inheritance.
+  void add(Table events, const HeldRecords& records = {}, Table saved = {});
   // Frees the buffer.
   void flush();
   // Call once, after flush(). Returns the run's segments.
@@ -46,7 +47,6 @@ class RunWriter {
 
  private:
   void cut(size_t rows);
-  void start_inheriting();
   void store(Table rows, std::shared_ptr<const HeldRecords> records);
   void store_large(Table rows, std::shared_ptr<const HeldRecords> records);
   template <class Store>
@@ -56,6 +56,7 @@ class RunWriter {
   std::vector<Ancestor> inherited_;
   std::optional<Inheritance> inheritance_;
   RowBuffer buffer_;
+  bool has_saved_times_ = false;  // As the last column of the buffer.
   size_t row_bytes_ = 0;
   HeldRecords records_;  // Of rows in the buffer.
   std::vector<Sequence> sequences_;

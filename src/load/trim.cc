@@ -46,7 +46,8 @@ Trimming plan_trim(Context& context, const Json& request) {
   }
   if (segments.empty() || segments.front().first_time >= until || live.empty())
     fail(Fault::kInput, "run {} has recorded no event before {}, so nothing would be left of it", run, until);
-  Json reprocessing = {{"dataset", dataset}, {"live", std::move(live)}, {"drop_events", true}};
+  Json reprocessing = {
+      {"dataset", dataset}, {"live", std::move(live)}, {"drop_events", true}, {"trust_numbers", true}};
   for (const char* key : {"request", "revision", "dataset_revision"}) {
     if (has(request, key)) reprocessing[key] = request[key];
   }

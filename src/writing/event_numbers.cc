@@ -45,8 +45,8 @@ bool EventNumbers::meets(const SegmentInfo& segment) const {
   return least != rows_.end() && least->key <= segment.max_event;
 }
 
-template <class Found>
-void EventNumbers::match(ObjectReader& source, std::span<const SegmentInfo> segments, Found found) const {
+void EventNumbers::match(ObjectReader& source, std::span<const SegmentInfo> segments,
+                         const Take& found) const {
   for (const SegmentInfo& segment : segments) {
     if (!meets(segment)) continue;
     const uint64_t step = rows_to_read(source, segment);
@@ -54,10 +54,14 @@ void EventNumbers::match(ObjectReader& source, std::span<const SegmentInfo> segm
       const Table stored = read_rows_in_bulk(source, segment, first, std::min(step, segment.rows - first));
       const std::vector<NumberedRow> theirs = by_number(stored);
       auto ours = std::ranges::lower_bound(rows_, theirs.front().key, {}, &NumberedRow::key);
+      SameEvents same;
       for (const auto& [stored_row, number] : theirs) {
         while (ours != rows_.end() && ours->key < number) ++ours;
-        if (ours != rows_.end() && ours->key == number) found(ours->value, stored, stored_row);
+        if (ours == rows_.end() || ours->key != number) continue;
+        same.rows.push_back(ours->value);
+        same.stored_rows.push_back(stored_row);
       }
+      if (!same.rows.empty()) found(stored, same);
     }
   }
 }
@@ -65,8 +69,9 @@ void EventNumbers::match(ObjectReader& source, std::span<const SegmentInfo> segm
 std::optional<uint64_t> EventNumbers::find_any(ObjectReader& source,
                                                std::span<const SegmentInfo> segments) const {
   std::optional<uint64_t> shared;
-  match(source, segments,
-        [&](uint32_t, const Table& stored, uint32_t row) { shared = numbers_of(stored)[row]; });
+  match(source, segments, [&](const Table& stored, const SameEvents& same) {
+    shared = numbers_of(stored)[same.stored_rows.back()];
+  });
   return shared;
 }
 
@@ -81,9 +86,9 @@ void EventNumbers::take_each(ObjectReader& source, std::span<const SegmentInfo> 
   std::vector<bool> taken(rows);
   for (const SegmentInfo& segment : nearest_first) {
     if (!meets(segment)) continue;
-    match(source, {&segment, 1}, [&](uint32_t row, const Table& stored, uint32_t stored_row) {
-      take(row, stored, stored_row);
-      taken[row] = true;
+    match(source, {&segment, 1}, [&](const Table& stored, const SameEvents& same) {
+      take(stored, same);
+      for (const uint32_t row : same.rows) taken[row] = true;
     });
     std::erase_if(rows_, [&](const NumberedRow& row) { return taken[row.value]; });
   }

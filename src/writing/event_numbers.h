@@ -12,6 +12,12 @@
 
 namespace corrow::dataset {
 
+// Rows of two tables that have the same numbers, pair by pair.
+struct SameEvents {
+  std::vector<uint32_t> rows;
+  std::vector<uint32_t> stored_rows;
+};
+
 // The event numbers of some rows of one run, for finding the same events in stored segments.
 class EventNumbers {
  public:
@@ -24,16 +30,14 @@ class EventNumbers {
   // A number that the segments hold too, if there is one.
   std::optional<uint64_t> find_any(ObjectReader& source, std::span<const SegmentInfo> segments) const;
 
-  // Calls `take` for each row whose event the segments hold, and then forgets that row. It tries the segments
+  // Calls `take` with the rows whose events the segments hold, and then forgets those. It tries the segments
   // nearest in time first, and so seldom reads the others.
-  using Take = std::function<void(uint32_t row, const Table& stored, uint32_t stored_row)>;
+  using Take = std::function<void(const Table& stored, const SameEvents& same)>;
   void take_each(ObjectReader& source, std::span<const SegmentInfo> segments, size_t rows, const Take& take);
 
  private:
-  // Calls found(row, stored, stored_row) for each event that the segments hold too. Reads only the segments
-  // that these meet.
-  template <class Found>
-  void match(ObjectReader& source, std::span<const SegmentInfo> segments, Found found) const;
+  // Reads only the segments that these meet, a part at a time, and skips parts that have none of these.
+  void match(ObjectReader& source, std::span<const SegmentInfo> segments, const Take& found) const;
 
   std::vector<hwy::K64V64> rows_;  // Each number with its row, by number.
   Nanos first_time_;

@@ -208,12 +208,12 @@ def test_events_that_are_numbered_by_row_do_not_take_the_records_of_others(db):
     first = db.load(runs, **numbered)
     bare = [make_run(run, 10, calibration=2, raw=False).drop_columns("event") for run in (1, 2)]
     for renumbered in ([bare[0][1:]], bare[1:], bare[::-1]):
-        with pytest.raises(corrow.InputError, match="other events' raw records"):
+        with pytest.raises(corrow.InputError, match="raw records.*trust_numbers"):
             db.reprocess(renumbered, **numbered)
     assert db.snapshot() == first
     both = db.reprocess(bare, **numbered)
     assert_holds(both, *(new.append_column("raw", old["raw"]) for new, old in zip(bare, runs, strict=True)))
-    assert db.reprocess(bare[0][:5], **numbered, trust_numbers=True).runs[1] == 3
+    assert db.reprocess(bare[0][:5], **numbered).runs[1] == 3
     assert_holds(db.reprocess([runs[0][1:], runs[1]], **numbered), runs[0][1:], runs[1])
 
 

@@ -23,6 +23,10 @@ def events(times, numbers=None, *, raw=False):
     return pa.table(columns).sort_by([("time", "ascending"), ("event", "ascending")])
 
 
+def with_saved(table, times):
+    return table.append_column("saved_time", [times[table["event"].to_numpy()]])
+
+
 def swapped(times, row):
     return times[np.r_[:row, row + 1, row, row + 2 : ROWS]]
 
@@ -49,7 +53,10 @@ CORRECTIONS = {
 def test_events_keep_their_records_through_a_correction_of_time(db, times, correction):
     db.load(events(times, raw=True))
     corrected = CORRECTIONS[correction](times)
-    assert_holds(db.reprocess(shuffled(events(corrected))), events(corrected, raw=True))
+    new = shuffled(events(corrected))
+    with pytest.raises(corrow.InputError, match="give the saved ones in a column 'saved_time'"):
+        db.reprocess(new)
+    assert_holds(db.reprocess(with_saved(new, times)), events(corrected, raw=True))
 
 
 MISTAKES = {
@@ -79,15 +86,17 @@ def test_events_with_other_numbers_are_refused(db, mistake):
 
 def test_events_that_are_numbered_afresh_do_not_lose_their_records_unasked(db):
     db.load(events(RANDOM, raw=True))
-    with pytest.raises(corrow.InputError, match="only 0 of its 3000 events"):
-        db.reprocess(events(RANDOM, ROW + 10**6))
+    for shift, cause in (0, "the same time as the saved event 0"), (1, "only 0 of its 3000 events"):
+        with pytest.raises(corrow.InputError, match=cause):
+            db.reprocess(events(RANDOM + shift, ROW + 10**6))
 
 
 def test_events_that_come_back_are_compared_with_the_version_that_had_them(db):
     db.load(events(RANDOM, raw=True))
     kept = ROW % 3 > 0
-    db.reprocess(events(RANDOM[kept] + SECOND, ROW[kept]))
-    assert_holds(db.reprocess(events(RANDOM + SECOND)), events(RANDOM + SECOND, raw=True))
+    db.reprocess(events(RANDOM[kept], ROW[kept]), set="time = time + 1 s")
+    whole = with_saved(events(RANDOM + SECOND), RANDOM + kept * SECOND)
+    assert_holds(db.reprocess(whole), events(RANDOM + SECOND, raw=True))
 
 
 def test_ends_that_move_alike_by_chance_are_no_shift(db):
@@ -150,7 +159,7 @@ def test_a_dry_run_shows_what_would_change(db, cli, tmp_path):
     first = db.load(make_run(1, 100).append_column("psd", pa.array(range(100))))
     times = make_run(1, 3)["time"].to_numpy() + 1
     new = {"time": times, "run": [1] * 3, "event": [0, 1, 500], "energy": [1.0] * 3, "hits": [7] * 3}
-    pq.write_table(pa.table(new), tmp_path / "new.parquet")
+    pq.write_table(pa.table(new | {"saved_time": times - [1, 1, 0]}), tmp_path / "new.parquet")
     shown = cli("reprocess", "new.parquet", "--dry-run", status=2)
     assert (
         "replaces 100 events; adds hits; drops psd; energy from float32 to float64; 2 change their time; "
@@ -188,31 +197,18 @@ def test_rows_of_one_time_keep_their_records_only_if_a_column_tells_them_apart(d
         for dry_run in [True, False]:
             with pytest.raises(corrow.InputError, match="other events' raw records"):
                 db.reprocess(wrong, set=steps, dry_run=dry_run)
-    result = db.reprocess(modules(TIED + 5, [1, 2, 3], **new), set=steps).search(prompt="module == 2")
+    result = db.reprocess(modules(TIED + 5, [1, 2, 3], saved_time=TIED, **new), set=steps).search(
+        prompt="module == 2"
+    )
     assert pa.Table.from_batches(result.fetch())["raw"].to_pylist() == [b"2"] * 100
 
 
 def test_rows_that_are_alike_and_not_next_to_each_other_could_have_changed_places(db):
     db.load(modules(TIED, [1, 2, 1], raw=True), set=BY_ROW)
-    with pytest.raises(corrow.InputError, match="has the same time as another"):
-        db.reprocess(modules(TIED + 5, [1, 2, 1]), set=BY_ROW)
-    assert db.reprocess(modules(TIED + 5, [1, 2, 1]), set=BY_ROW, trust_numbers=True).runs == {1: 2}
-
-
-def test_rows_that_are_closer_than_the_corrections_could_have_changed_places(db):
-    times = np.sort(np.r_[PULSED[:-1], PULSED[500] + 100])
-    db.load(modules(times, [1], raw=True), set=BY_ROW)
-    with pytest.raises(corrow.InputError, match="event 501 is only 100 ns from another"):
-        db.reprocess(modules(np.sort(times + JITTER), [1]), set=BY_ROW)
-    assert db.reprocess(modules(times + SECOND + JITTER // 10, [1]), set=BY_ROW).runs == {1: 2}
-
-
-def test_a_files_own_numbers_are_believed_unless_tied_events_have_traded_columns(db):
-    numbered = {"run": np.ones(300, int), "event": np.arange(300)}
-    db.load(modules(TIED, [1, 2, 3], raw=True, **numbered))
-    with pytest.raises(corrow.InputError, match="has the columns of another event of the same time"):
-        db.reprocess(modules(TIED, [2, 3, 1], **numbered))
-    assert db.reprocess(modules(TIED, [7], **numbered)).runs == {1: 2}
+    later = modules(TIED + 5, [1, 2, 1], saved_time=TIED)
+    with pytest.raises(corrow.InputError, match="event 0 has the same time as the saved event 2"):
+        db.reprocess(later, set=BY_ROW)
+    assert db.reprocess(later, set=BY_ROW, trust_numbers=True).runs == {1: 2}
 
 
 def test_runs_that_were_recorded_back_to_back_take_a_corrected_drift(db):
@@ -239,7 +235,7 @@ def test_events_that_change_their_run_do_not_lose_their_records_unasked(db, edge
     db.load(events | records | {"run": 1 + (ROW >= 1000)})
     moved = events | {"run": 1 + (edge <= ROW)}
     if by == "the times":
-        moved["time"] = RANDOM - (RANDOM[edge] - RANDOM[1000])
+        moved |= {"time": RANDOM - (RANDOM[edge] - RANDOM[1000]), "saved_time": RANDOM}
     with pytest.raises(corrow.InputError, match="changes its run loses its raw record"):
         db.reprocess(moved)
     assert db.reprocess(moved, trust_numbers=True, dry_run=True)["runs"]

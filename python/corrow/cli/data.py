@@ -78,7 +78,7 @@ def _add_consent(parser: argparse.ArgumentParser) -> None:
     )
     parser.add_argument("--drop-events", action="store_true", help="runs may lose over half of their events")
     parser.add_argument(
-        "--trust-numbers", action="store_true", help="events keep their records, whatever their times say"
+        "--trust-numbers", action="store_true", help="events keep their records by number alone"
     )
 
 

@@ -125,8 +125,8 @@ TEST(Load, HashedEventNumbersAreCheckedAcrossTheWholeRunEvenInADryRun) {
 TEST(Load, ReprocessingHashedEventNumbersReadsTheOldVersionAboutOnce) {
   Site site;
   site[0].load(with_hashed_numbers(make_run(1, 5000)));
-  const Events next = with_hashed_numbers(make_run(1, 5000, 2));
-  site[0].reprocess(next, Json::object(), false);
+  const Events next = with_hashed_numbers(make_run(1, 4999));
+  site[0].reprocess(next, {{"trust_numbers", false}}, false);
   EXPECT_LT(site.total("index_bytes_read"), 5000 * 200);
   EXPECT_EQ(site[1].read(), next);
 }
@@ -262,6 +262,24 @@ TEST(Reprocess, SwapsRunsAndKeepsOldSnapshotsAndRawRecords) {
   for (bool with_raw : {false, true})
     EXPECT_EQ(id_of(site[0].reprocess(second, Json::object(), with_raw)), id_of(answer));
   EXPECT_THAT([&] { site[0].reprocess(make_run(7, 1)); }, Fails(Fault::kInput, "no run 7"));
+}
+
+TEST(Reprocess, TellsTiedEventsApartAcrossSegmentsAndSortBuffers) {
+  Site site({.segment_rows = 16, .sort_rows = 32});
+  Events saved = make_run(1, 300);
+  for (Event& event : saved) {
+    event.time = saved[0].time + static_cast<Nanos>(event.event / 50);
+    event.energy = static_cast<float>(event.event * 7 % 300);
+  }
+  site[0].load(saved);
+  const Json later = {{"set", {"time = time + 1 ns"}}, {"trust_numbers", false}};
+  Events traded = saved;
+  std::swap(traded[251].energy, traded[298].energy);
+  for (const Events& events : {traded, shuffled(traded, 1)})
+    EXPECT_THAT([&] { site[0].reprocess(events, later, false); }, Fails(Fault::kInput, "changed places"));
+  site[0].reprocess(shuffled(saved, 1), later, false);
+  for (Event& event : saved) ++event.time;
+  EXPECT_EQ(site[1].read(), saved);
 }
 
 TEST(Reprocess, AnEventThatComesBackHasItsRawRecordAgain) {

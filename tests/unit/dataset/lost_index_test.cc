@@ -41,7 +41,7 @@ TEST(LostIndex, AVersionWithItsOwnPacksHandsOnThoseAndNotAnEarlierVersions) {
   const Stored second = stored_by(site[0], site[0].reprocess(edition('b', 20)));
   write_off(site, first.packs);
   write_off(site, second.index);
-  site[0].reprocess(edition('b', 20), {}, false);
+  site[0].reprocess(edition('b', 20), {{"trust_numbers", false}}, false);
   EXPECT_EQ(site[0].read(), edition('b', 20));
 }
 
@@ -83,8 +83,8 @@ TEST(LostIndex, TheTimesOfARunThatLostOneOfItsSegmentsCanBeCorrected) {
   const Stored stored = stored_by(site[0], site[0].load(events));
   ASSERT_GT(stored.index.size(), 1U);
   write_off(site, {stored.index.front()});
+  site[0].reprocess(events, {{"set", {"time = time + 3 ns"}}, {"trust_numbers", false}}, false);
   for (Event& event : events) event.time += 3;
-  site[0].reprocess(events, {}, false);
   EXPECT_EQ(site[0].read(), events);
 }
 

@@ -193,7 +193,9 @@ class Gateway {
   Json load(const Events& events, const Json& request = Json::object()) {
     return send("load", upload_of(make_batches(events)), request);
   }
-  Json reprocess(const Events& events, const Json& request = Json::object(), bool with_raw = true) {
+  // It trusts the numbers by default, since a new energy leaves nothing to tell tied events apart.
+  Json reprocess(const Events& events, Json request = Json::object(), bool with_raw = true) {
+    if (!with_raw) request.emplace("trust_numbers", true);
     return send("reprocess", upload_of(make_batches(events, 64, with_raw)), request);
   }
   std::string latest() { return act("snapshot").at("id"); }

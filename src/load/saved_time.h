@@ -1,0 +1,19 @@
+#pragma once
+
+#include "base/api.h"
+#include "expr/derive.h"
+
+namespace corrow::dataset {
+
+inline constexpr std::string_view kSavedTime = "saved_time";
+
+// Applies a reprocessing's steps, and returns what else the batch says about its events' saved times. That is
+// its `saved_time`, which it loses; or its `time` before the steps; or no column. The column keeps its name,
+// and holds int64, with kNoWatermark for null. Throws kInput.
+Table derive_with_saved_times(expr::Derivation& derivation, Batch& batch, bool has_steps);
+
+// The saved times ride along as the last column while rows are sorted. This takes them off again, if
+// `present`.
+Table split_off_saved_times(Table& events, bool present);
+
+}  // namespace corrow::dataset
