@@ -30,24 +30,26 @@ void Present::note_if_agreed(const Context& context, Nanos now) const {
     context.writer_clocks.note(dataset_, writer_, client_now());
 }
 
-// The client is ahead of most nodes. Either may be wrong, and only a third clock can tell.
+// The client is ahead of most nodes. They outvote it, unless an earlier writer shows that they were set back.
 bool Present::believes_client(const Context& context, Nanos end) const {
   const auto ask = [&](const std::string& dataset) {
     return std::max(context.writer_clocks.latest(dataset, writer_),
                     context.options.writers_clock(dataset, writer_));
   };
   std::optional<Nanos> known = ask(dataset_);
-  // A detector is not stopped on the word of other datasets' writers.
-  if (!known && writer_ == 0) known = ask("");
-  if (!known || is_near(client_now(), *known)) context.writer_clocks.note(dataset_, writer_, client_now());
-  return !known || is_near(end, *known);
+  if (!known) known = ask("");
+  if (known && is_near(client_now(), *known)) context.writer_clocks.note(dataset_, writer_, client_now());
+  return known && is_near(end, *known);
 }
 
 void Present::refuse_future(const Context& context, uint32_t run, Nanos end, Nanos watermark) const {
-  note_if_agreed(context, wall_clock());
+  // A load may come from this node's own machine, and can afford to ask the others. A live writer can't wait
+  // for a silent one.
+  const bool is_live = writer_ != 0;
+  if (is_live) note_if_agreed(context, wall_clock());
   if (future_is_meant_ || end <= watermark || end <= context.last_present) return;
   const bool is_clients_present = client_clock_ && is_near(end, *client_clock_);
-  if (is_clients_present && is_near(end, wall_clock())) return;
+  if (is_live && is_clients_present && is_near(end, wall_clock())) return;
   if (const auto known = context.writer_clocks.latest(dataset_, writer_);
       is_clients_present && known && is_near(client_now(), *known))
     return context.writer_clocks.note(dataset_, writer_, client_now());
@@ -55,14 +57,13 @@ void Present::refuse_future(const Context& context, uint32_t run, Nanos end, Nan
   context.last_present = now;
   note_if_agreed(context, now);
   if (is_near(end, now) || (is_clients_present && believes_client(context, end))) return;
-  fail(
-      Fault::kInput,
-      "run {} reaches {:%F %R} UTC, which is in the future: it is now {:%F %R} UTC. Its dataset could take "
-      "no "
-      "live events before then; check the time zone, unit and epoch of the times, or if they are meant, give "
-      "'future' (--future){}",
-      run, date_of(end), date_of(now),
-      is_clients_present ? ". This client's clock is ahead of the nodes' and of the earlier writers'" : "");
+  fail(Fault::kInput,
+       "run {} reaches {:%F %R} UTC, which is in the future: it is now {:%F %R} UTC. Its dataset could take "
+       "no live events before then; check the time zone, unit and epoch of the times, or if they are meant, "
+       "give "
+       "'future' (--future){}",
+       run, date_of(end), date_of(now),
+       is_clients_present ? ". This client's clock is ahead of the nodes': set whichever is wrong" : "");
 }
 
 void Present::refuse_future_step(const Context& context, uint32_t run, Nanos end,

@@ -358,8 +358,8 @@ TEST(Future, IsRefusedUnlessMeantAndLeavesTheLiveRunPossible) {
 }
 
 TEST(Future, AWriterWithARightClockGoesOnThoughAllNodesAreAMonthBehind) {
-  Site site;
   const Nanos truth = wall_clock() + 720 * kHour;
+  Site site({.writers_clock = [truth](const std::string&, uint64_t) { return truth; }});
   const Writer writer{site, 1};
   writer.open();
   for (const Nanos now : {truth, truth + kHour})
@@ -370,8 +370,8 @@ TEST(Future, AWriterWithARightClockGoesOnThoughAllNodesAreAMonthBehind) {
 }
 
 TEST(Future, ALoadWithARightClockIsTakenThoughAllNodesAreBehind) {
-  Site site;
   const Nanos truth = wall_clock() + 24 * kHour;
+  Site site({.writers_clock = [truth](const std::string&, uint64_t) { return truth; }});
   site[0].load(moved_to(truth - 48 * kHour, make_run(1, 4)), {{"clock", truth}});
   site[0].load(moved_to(truth - kHour, make_run(2, 4)), {{"clock", truth}});
   site[0].load(moved_to(truth - 72 * kHour, make_run(3, 4)),
@@ -387,6 +387,7 @@ TEST(Future, IsNotLoadedOnTheWordOfOneFastClock) {
   Site site({.cluster_clock = [truth] { return truth; }});
   const auto refused = Fails(Fault::kInput, "in the future");
   EXPECT_THAT([&] { site[0].load(moved_to(fast, make_run(1, 4)), {{"clock", truth}}); }, refused);
+  EXPECT_THAT([&] { site[1].load(moved_to(fast, make_run(1, 4)), {{"clock", fast}}); }, refused);
   const Nanos faster = fast + 24 * kHour;
   EXPECT_THAT([&] { site[0].load(moved_to(faster, make_run(1, 4)), {{"clock", faster}}); }, refused);
   const Writer writer{site, 1};
