@@ -25,6 +25,8 @@ class Origin:
     steps: list[str] | None = None  # What chose these rows from the search's, such as "part 3/200".
     # Of a saved part: its number of `rows`, and the `[run, event, time]` of some `members` of earlier parts.
     earlier: Json | None = None
+    # Of rows that name their events by number alone: see `corrow.seal`.
+    numbers: str | None = None
 
     @property
     def members(self) -> list[str]:

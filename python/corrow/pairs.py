@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any, Self
 
 import pyarrow as pa
 
-from corrow import display, saved
+from corrow import display, saved, seal
 from corrow.atomic import PathLike
 from corrow.connection import Connection
 from corrow.copies import copied
@@ -21,6 +21,11 @@ if TYPE_CHECKING:  # What needs NumPy is imported late, since a count from the c
     from corrow.lookup import Lookup
     from corrow.members import Members
 
+_OF_TWO_SNAPSHOTS = (
+    "These are pairs of two snapshots: fetch the rows whose `change` is -1 from the earlier one, and the "
+    "others from the later, by `--snapshot` or Snapshot.fetch"
+)
+
 
 class Pairs:
     """All of a `Result` but its `snapshot`. It calls `connect` once it needs the cluster."""
@@ -33,6 +38,9 @@ class Pairs:
         self._saved_earlier = origin.earlier["members"] if origin.earlier and whole else None
         self._earlier_rows: list[pa.Table] = []
         origin = replace(origin, earlier=None)
+        if origin.numbers is None and seal.is_bare(origin, table.column_names):
+            # Only rows from the cluster come with a report.
+            origin = seal.sealed(origin, table) if report else replace(origin, numbers=seal.BROKEN)
         self.table = table.replace_schema_metadata({ORIGIN_KEY: origin.to_json()})
         self.origin = origin
         self.members = origin.members
@@ -137,7 +145,11 @@ class Pairs:
 
     def _chosen(self, rows: pa.Table, step: str, earlier: list[list[int]] | None) -> Self:
         steps = [*(self.origin.steps or ()), step]
-        chosen = type(self)(rows, replace(self.origin, steps=steps), self.report, lambda: self._db)
+        origin = replace(self.origin, steps=steps)
+        if origin.numbers:
+            empty = replace(origin, numbers=seal.BROKEN)
+            origin = seal.sealed(empty, rows) if seal.is_intact(origin, self.table) else empty
+        chosen = type(self)(rows, origin, self.report, lambda: self._db)
         chosen._saved_earlier = earlier
         return chosen
 
@@ -166,15 +178,14 @@ class Pairs:
             return named
         if around is None and "address" in own.column_names and not self._lookup().with_two_records(named):
             return named
+        if seal.is_bare(self.origin, self.table.column_names):
+            raise InputError(f"the rows have neither times nor addresses. {_OF_TWO_SNAPSHOTS}")
         if "time" not in own.column_names:
-            own = own.append_column("time", pa.nulls(len(own), pa.int64()))
+            own = self._confirmed(own)
         try:
             own = self._lookup().verified(own)
         except InputError as error:
-            raise InputError(
-                f"{error}. These are pairs of two snapshots: fetch the rows whose `change` is -1 from the "
-                "earlier one, and the others from the later, by `--snapshot` or Snapshot.fetch"
-            ) from None
+            raise InputError(f"{error}. {_OF_TWO_SNAPSHOTS}") from None
         return Members(own, named.earlier.select(["run", "event"]))
 
     def _confirmed(self, numbers: pa.Table) -> pa.Table:
@@ -191,7 +202,16 @@ class Pairs:
                 if column is not None and column.type == EVENTS.field(field).type:
                     part = part.append_column(field, column)
             parts.append(part)
-        return self._lookup().confirmed(parts) if any(part.num_columns > 2 for part in parts) else numbers
+        if any(part.num_columns > 2 for part in parts):
+            return self._lookup().confirmed(parts)
+        if not seal.is_intact(self.origin, self.table):
+            raise InputError(
+                "these rows have neither times nor addresses, and are not known to be just those that one "
+                "search saved. If they were joined from the results of several snapshots, fetch each by "
+                "itself. If all are of one, name it: use `result.snapshot.fetch(result)`, or "
+                f"--snapshot {self.origin.snapshot}"
+            )
+        return numbers
 
     def _members(self) -> "Members":
         from corrow import event_numbers

@@ -162,8 +162,34 @@ def test_an_event_whose_time_was_corrected_has_one_record_but_no_one_window(db, 
         joined.fetch(around="1 us")
 
 
-@pytest.mark.xfail(strict=True, reason="numbers alone don't show that a row is of another snapshot")
 def test_a_joined_result_of_bare_numbers_does_not_lose_a_record(db, tmp_path):
     joined = joined_result(db, tmp_path / "all.parquet", RENUMBERED, NUMBERS)
-    with pytest.raises(corrow.InputError):
-        joined.fetch()
+    joined.part(1, 2).save(tmp_path / "again.parquet")
+    for rows in joined, joined.filter([False, True]), corrow.read_result(tmp_path / "again.parquet", db):
+        with pytest.raises(corrow.InputError, match="neither times nor addresses"):
+            rows.fetch()
+    assert fetched(joined.snapshot, joined) == [10]
+
+
+def test_a_joined_result_that_has_lost_its_times_and_addresses_is_refused(db, tmp_path):
+    joined = joined_result(db, tmp_path / "all.parquet", RENUMBERED)
+    pq.write_table(joined.table.select(NUMBERS), tmp_path / "bare.parquet")
+    with pytest.raises(corrow.InputError, match="neither times nor addresses"):
+        corrow.read_result(tmp_path / "bare.parquet", db).fetch()
+
+
+def test_the_bare_numbers_of_lost_pairs_are_not_fetched_from_the_later_snapshot(db, tmp_path):
+    first = db.load(events(TIMES, NAMES), set=BY_ROW)
+    second = db.reprocess(RENUMBERED, set=BY_ROW)
+    first.compare(second, prompt="name == 10", columns=NUMBERS).save(tmp_path / "changes.parquet")
+    with pytest.raises(corrow.InputError, match="pairs of two snapshots"):
+        corrow.read_result(tmp_path / "changes.parquet", db).fetch()
+
+
+@pytest.mark.parametrize("suffix", ["parquet", "arrow", "root", "csv"])
+def test_one_result_of_bare_numbers_is_fetched_however_it_was_saved(db, tmp_path, suffix):
+    snapshot, path = db.load(events(TIMES, NAMES), set=BY_ROW), tmp_path / f"bare.{suffix}"
+    snapshot.save(path, prompt="name < 4", columns=NUMBERS)
+    assert fetched(corrow.read_result(path, db), None) == [0, 1, 2, 3]
+    corrow.read_result(path, db).part(1, 2).save(path)
+    assert fetched(corrow.read_result(path, db), None) == [2, 3]

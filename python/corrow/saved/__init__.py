@@ -2,12 +2,14 @@
 
 import os
 from collections.abc import Callable, Iterator
+from dataclasses import replace
 from importlib import import_module
 from pathlib import Path
 from typing import Any
 
 import pyarrow as pa
 
+from corrow import seal
 from corrow.atomic import PathLike, replacing
 from corrow.errors import Error, InputError
 from corrow.origin import Origin
@@ -35,11 +37,30 @@ def save_table(path: PathLike, table: pa.Table, origin: Origin) -> None:
 def save_result(path: PathLike, batches: Iterator[pa.RecordBatch], origin: Callable[[], Origin]) -> None:
     """`batches` has at least one, perhaps without rows."""
     module = _module(path)
+    batches, origin = _sealing(batches, origin)
     if _is_csv(path):
         module.save(Path(path), _groups(batches), lambda: origin().to_json())
         return
     with replacing(path) as draft:
         module.write(draft, _groups(batches), lambda: origin().to_json())
+
+
+def _sealing(
+    batches: Iterator[pa.RecordBatch], origin: Callable[[], Origin]
+) -> tuple[Iterator[pa.RecordBatch], Callable[[], Origin]]:
+    """The same, with a checksum of the bare rows that have come so far, unless the origin has its own."""
+    so_far = origin()
+    if so_far.numbers is not None:
+        return batches, origin
+
+    def summed() -> Iterator[pa.RecordBatch]:
+        nonlocal so_far
+        for batch in batches:
+            if seal.is_bare(so_far, batch.column_names):
+                so_far = seal.sealed(so_far, batch)
+            yield batch
+
+    return summed(), lambda: replace(origin(), numbers=so_far.numbers)
 
 
 def save_records_file(
