@@ -14,7 +14,7 @@ from corrow import times
 from corrow.atomic import PathLike
 from corrow.copies import copied
 from corrow.errors import InputError
-from corrow.spans import Span, intersection, united
+from corrow.spans import Span, common_times, intersection, united
 from corrow.text_files import parse_json, read_text
 from corrow.wire import Json, encode
 
@@ -80,8 +80,6 @@ def narrowed(
     """`search` within these runs, times and lists, where given, as well as within its own scope."""
     spans = united(_run_spans(runs or (), "runs"), touching=False)
     within = intervals and times.intervals(intervals, "times")
-    if within and any(start > end for start, end in within):
-        raise InputError("times: an interval ends before it starts")
     if good_runs:
         search = search | {"good_runs": [*_each_list(search.get("good_runs")), *map(Path, good_runs)]}
     return _within(
@@ -102,7 +100,7 @@ def _within(
     elif run_names is not None:
         search["runs"] = list(run_names)
     if spans is not None and search.get("times") is not None:
-        search["times"] = intersection(times.intervals(search["times"], "times"), spans)
+        search["times"] = common_times(times.intervals(search["times"], "times"), spans)
     elif spans is not None:
         search["times"] = list(spans)
     return search
@@ -173,6 +171,13 @@ def _names(runs: list[Span], *entries: Iterable[Any]) -> list[int | str]:
 
 def _time_spans(ranges_by_run: Json, keys: list[Span], path: PathLike, runs: list[Json]) -> list[Span]:
     """A run's ranges count only within that run; null stands for all of it."""
+    whole = [key for key, ranges in zip(keys, ranges_by_run.values(), strict=True) if ranges is None]
+    timed = [key for key, ranges in zip(keys, ranges_by_run.values(), strict=True) if ranges is not None]
+    for before, after in pairwise(sorted(united(whole, touching=False) + timed)):
+        if after[0] < before[1]:
+            raise InputError(
+                f"{path}: run {after[0]} is listed twice, so split the range of runs that has it"
+            )
     runs = sorted((run for run in runs if run["start"] is not None), key=itemgetter("run"))
     numbers, extents = [run["run"] for run in runs], [(run["start"], run["end"]) for run in runs]
     known = times.read_at_once(ranges_by_run.values())
@@ -192,5 +197,5 @@ def _time_spans(ranges_by_run: Json, keys: list[Span], path: PathLike, runs: lis
                     "a range is [start, end), in ISO 8601 or nanoseconds since 1970. If these are luminosity "
                     "blocks or event numbers, give their times instead, or cut on their column"
                 )
-            spans += inside
+            spans += common_times([span], inside)
     return united(spans, touching=True)

@@ -4,7 +4,10 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Iterable
 from operator import itemgetter
 
+from corrow.errors import InputError
+
 Span = tuple[int, int]  # The end is excluded.
+_MISREAD = range(10**9 + 1, 365 * 86_400 * 10**9)  # Dates in seconds, ms or µs, taken for nanoseconds.
 
 
 def united(spans: Iterable[Span], touching: bool) -> list[Span]:
@@ -29,3 +32,15 @@ def intersection(these: list[Span], disjoint: list[Span]) -> list[Span]:
         ]
         if start < end
     ]
+
+
+def common_times(these: list[Span], disjoint: list[Span]) -> list[Span]:
+    """Their `intersection`, unless that would hide an end in the wrong unit, which the cluster refuses."""
+    for own, others in (these, disjoint), (disjoint, these):
+        early = next((end for span in own for end in span if end in _MISREAD), None)
+        if early and others and min(others)[0] >= _MISREAD.stop:
+            raise InputError(
+                f"times: {early} ns is in 1970, long before the other times, so it may be in Unix seconds "
+                "or another unit. Give nanoseconds or a date. For an open start, give 0"
+            )
+    return intersection(these, disjoint)

@@ -64,9 +64,12 @@ def intervals(pairs: Any, what: str, known: Mapping[str, int] | None = None) -> 
         return known[value] if known and isinstance(value, str) else instant(value, what)
 
     try:
-        return [(read(start), read(end)) for start, end in pairs]
+        spans = [(read(start), read(end)) for start, end in pairs]
     except (TypeError, ValueError):
         raise InputError(f"{what} must be a list of [start, end]") from None
+    if wrong := next((span for span in spans if span[0] > span[1]), None):
+        raise InputError(f"{what}: {list(wrong)} ends before it starts. Swap the two, or give a real end")
+    return spans
 
 
 def read_at_once(lists: Iterable[Any]) -> dict[str, int]:

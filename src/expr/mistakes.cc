@@ -1,6 +1,7 @@
 #include "expr/mistakes.h"
 
 #include <algorithm>
+#include <cmath>
 #include <format>
 
 #include "expr/suggest.h"
@@ -28,6 +29,10 @@ Wide varying_bits(const Node& node) {
   return node.op == Op::kBitNot ? varying_bits(*node.operands[0]) : mask_of(node);
 }
 
+bool is_comparison(const Node& node) {
+  return std::ranges::contains(std::array{Op::kLess, Op::kLessEqual, Op::kEqual, Op::kNotEqual}, node.op);
+}
+
 // An input compared with a constant.
 struct Limit {
   const Node* comparison;
@@ -37,8 +42,7 @@ struct Limit {
 };
 
 std::optional<Limit> as_limit(const Node& node) {
-  if (!std::ranges::contains(std::array{Op::kLess, Op::kLessEqual, Op::kEqual, Op::kNotEqual}, node.op))
-    return std::nullopt;
+  if (!is_comparison(node)) return std::nullopt;
   for (size_t side : {0, 1}) {
     const Node &input = *node.operands[side], &value = *node.operands[1 - side];
     if (input.op == Op::kInput && value.op == Op::kNumber)
@@ -123,9 +127,38 @@ bool is_inverted(const Node& node, const std::function<Sort(const Node&)>& sort_
   }
 }
 
+// As for a window. But the last digits of a long limit, such as `1 s / 3`, ask for no such precision.
+void refuse_limit_finer_than_times(const Node& node) {
+  for (size_t side : {0, 1}) {
+    const Node &time = *node.operands[side], &limit = *node.operands[1 - side];
+    const double picoseconds = std::round(limit.number.real * 1000);
+    const bool is_fine = std::abs(limit.number.real) < 1000 || limit.span.text().ends_with("ps");
+    if (limit.op == Op::kNumber && limit.kind == kTime && is_fine && std::fmod(picoseconds, 1000) != 0 &&
+        steps_by_nanoseconds(time))
+      limit.span.refuse(
+          std::format("{} is not a whole number of nanoseconds, as times are. Round it, or cut on a column "
+                      "that has the finer times.",
+                      quote(limit.span.text())));
+  }
+}
+
 }  // namespace
 
+bool steps_by_nanoseconds(const Node& node) {
+  using enum Op;
+  if (node.op == kInput)
+    return node.input.source == Source::kDt ||
+           (node.input.source == Source::kColumn && node.input.name == "time");
+  const bool keeps_steps =
+      std::ranges::contains(std::array{kAdd, kSubtract, kNegate, kAbs, kMin, kMax}, node.op) ||
+      (node.op == kModulo && integer_constant(*node.operands[1]));
+  return keeps_steps && std::ranges::all_of(node.operands, [](const NodePtr& operand) {
+           return operand->op == kNumber || steps_by_nanoseconds(*operand);
+         });
+}
+
 void refuse_mistaken_operator(const Node& node) {
+  if (is_comparison(node)) refuse_limit_finer_than_times(node);
   if (node.op == Op::kAnd || node.op == Op::kOr || node.op == Op::kNot) refuse_constant_operand(node);
   if (node.op == Op::kAnd || node.op == Op::kOr) refuse_swapped_list(node);
   if (node.op == Op::kBitAnd) refuse_bits_apart(node);

@@ -1,9 +1,11 @@
 """Scopes of thousands of intervals give the right events, and read each block about once."""
 
+import corrow
 import numpy as np
 import pyarrow as pa
+import pytest
 from corrow import times
-from corrow.good_runs import GoodRunLists
+from corrow.good_runs import GoodRunLists, narrowed
 
 from tests.counters import total
 
@@ -49,3 +51,44 @@ def test_a_list_of_ten_years_of_runs():
     assert sorted(search["runs"]) == [0, 1, 3, 4]
     changes = np.flatnonzero(np.diff(good, prepend=False, append=False)) + EPOCH
     assert np.array_equal(search["times"], changes.reshape(-1, 2))
+
+
+@pytest.fixture
+def three_runs(db):
+    rows = np.arange(30)
+    return db.load({"time": EPOCH + rows * MS, "run": 1 + rows // 10, "event": rows})
+
+
+@pytest.mark.parametrize(
+    ("wrong", "cause"),
+    [
+        ([[EPOCH, EPOCH + MS], [EPOCH + 5 * MS, 0]], "ends before it starts"),
+        ([[EPOCH // 10**9, EPOCH + 5 * MS]], "Unix seconds"),
+        ([[EPOCH // MS, EPOCH // MS + 5]], "Unix seconds"),
+    ],
+)
+def test_a_slip_in_times_is_refused_alone_and_beside_other_times(three_runs, wrong, cause):
+    right = [[EPOCH, EPOCH + 8 * MS]]
+    for call in [
+        lambda: three_runs.count(times=wrong),
+        lambda: three_runs.count(times=wrong, good_runs={"1": right}),
+        lambda: narrowed({"times": wrong}, None, right, None),
+        lambda: narrowed({"times": right}, None, wrong, None),
+    ]:
+        with pytest.raises(corrow.InputError, match=cause):
+            call()
+    with pytest.raises(corrow.InputError, match=f"{cause}|is outside run 1"):
+        three_runs.count(good_runs={"1": wrong})
+    assert three_runs.count(times=[[0, EPOCH + 5 * MS]], good_runs={"1": right}) == 5
+
+
+def test_times_of_1970_select_events_that_are_as_early(db):
+    snapshot = db.load({"time": [1, 2, 3]}, set=["time = time * 1 s", "run = 1", "event = row"])
+    assert snapshot.count(times=[[2 * 10**9, 9 * 10**9]], good_runs={"1": [[0, 3 * 10**9]]}) == 1
+
+
+def test_a_range_of_runs_does_not_swallow_the_times_of_one(three_runs):
+    own = {"2": [[EPOCH + 10 * MS, EPOCH + 12 * MS]]}
+    with pytest.raises(corrow.InputError, match="run 2 is listed twice"):
+        three_runs.count(good_runs={"1-3": None} | own)
+    assert three_runs.count(good_runs={"0-1": None, "1": None} | own) == 12

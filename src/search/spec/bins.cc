@@ -11,6 +11,7 @@
 #include <ranges>
 
 #include "base/error.h"
+#include "expr/mistakes.h"
 #include "expr/suggest.h"
 #include "search/spec/keyed_table.h"
 #include "search/spec/scope.h"
@@ -33,7 +34,7 @@ Number read_limit(const SpecEntry& entry, const expr::Kind& kind) {
   return json.is_number() ? Number::of(json.get<double>()) : expr::parse_constant(entry.expression(), kind);
 }
 
-Edges checked_edges(const SpecEntry& entry, const std::vector<Number>& limits, Level level) {
+Edges checked_edges(const SpecEntry& entry, const std::vector<Number>& limits, Level /*level*/) {
   constexpr std::string_view kRule = "an axis needs two or more finite edges, each above the last.";
   if (limits.size() < 2 ||
       !std::ranges::all_of(limits, [](const Number& edge) { return std::isfinite(edge.real); }))
@@ -45,10 +46,6 @@ Edges checked_edges(const SpecEntry& entry, const std::vector<Number>& limits, L
   for (size_t edge = 1; edge < limits.size(); ++edge)
     if (rank(edge) <= rank(edge - 1))
       entry.refuse(std::format("{} Here {} follows {}.", kRule, edges.real[edge], edges.real[edge - 1]));
-  if (level < kLevel6 && edges.part_large_integers() &&
-      std::max(-edges.real.front(), edges.real.back()) >= 0x1p63)
-    entry.refuse(
-        "until the cluster's upgrade is finalised, edges beyond 2^53 are exact only if all lie within 2^63.");
   return edges;
 }
 
@@ -232,7 +229,8 @@ expr::Lookup read_lookup(const std::string& name, const SpecEntry& table,
 
 }  // namespace
 
-Edges read_axis_edges(const SpecEntry& axis, const expr::Kind& kind, Level level) {
+Edges read_axis_edges(const SpecEntry& axis, const expr::Expression& of, Level level) {
+  const expr::Kind& kind = of.root().kind;
   Edges edges;
   if (axis["edges"].given()) {
     if (axis["bins"].given() || axis["range"].given())
@@ -248,6 +246,13 @@ Edges read_axis_edges(const SpecEntry& axis, const expr::Kind& kind, Level level
       axis.refuse(
           "these edges are too close for a float64 to tell apart. Subtract the first from the axis and from "
           "them.");
+  constexpr double kLeastWidth = 1 - 1e-6;  // Edges may be rounded.
+  const bool is_of_times = steps_by_nanoseconds(of.root());
+  for (size_t edge = 0; is_of_times && edge < edges.bins(); ++edge)
+    if (edges[edge + 1].real - edges[edge].real < kLeastWidth)
+      axis.refuse(
+          "a bin is under 1 ns wide, but times are whole nanoseconds. Use wider bins, or a column that has "
+          "the finer times.");
   return edges;
 }
 
@@ -332,10 +337,6 @@ expr::Expression read_table(const std::string& name, const SpecEntry& table, con
   search.tables.push_back(value);
   const expr::Unit* const unit = unit_of(table);
   if (!unit) return value;
-  if (scope.level < kLevel6) {
-    const expr::Expression one = expr::parse_value({table.place(), std::format("1 {}", unit->name)}, {});
-    value = expr::Expression::of(expr::Op::kMultiply, {value, one}, value.root().span);
-  }
   expr::Node measured = value.root();
   measured.kind = unit->kind;
   return expr::Expression(std::make_shared<expr::Node>(std::move(measured)));

@@ -242,7 +242,22 @@ PerSpec read_per(const SpecEntry& entry) {
   return {step};
 }
 
+void refuse_coarse_ends(std::span<const Interval> intervals, std::string_view key, const Timeline& timeline) {
+  // Any date since 2001 lies here if it is given in seconds, milliseconds or microseconds.
+  constexpr Interval kMisread{1'000'000'000, std::chrono::nanoseconds(std::chrono::days(365)).count()};
+  const auto is_misread = [&](Nanos time) { return kMisread.start < time && time < kMisread.end; };
+  if (timeline.segments.empty() || timeline.segments.front().stored.first_time < kMisread.end) return;
+  for (const auto& [start, end] : intervals) {
+    if (!is_misread(start) && !is_misread(end)) continue;
+    fail(Fault::kInput,
+         "{}: {} ns is in 1970, long before any event, so it may be in Unix seconds or another unit. Give "
+         "nanoseconds, or a date such as \"2026-01-31T12:00:00\". For an open start, give 0.",
+         key, is_misread(start) ? start : end);
+  }
+}
+
 PromptScope prompt_scope(const SearchSpec& search, const Timeline& timeline) {
+  if (search.times) refuse_coarse_ends(*search.times, "times", timeline);
   PromptScope scope{runs_in_scope(search, timeline), search.times.value_or(TimeSet{kAllTime})};
   if (search.gap_margin > 0)
     scope.times = times_without(scope.times, after_gaps(timeline, search.gap_margin));

@@ -14,6 +14,9 @@ expr::Expression time_lies_in(const TimeSet& times);
 // Reads live time's option `per`. Throws kInput.
 PerSpec read_per(const SpecEntry& entry);
 
+// Throws kInput for an end that looks like a date in a coarser unit, unless events are as early.
+void refuse_coarse_ends(std::span<const Interval> intervals, std::string_view key, const Timeline& timeline);
+
 std::optional<uint32_t> run_number(std::string_view text);
 // ISO 8601, or an integer of nanoseconds.
 std::optional<Nanos> as_time(const Json& json);

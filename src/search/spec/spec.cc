@@ -177,7 +177,7 @@ class SearchReader {
     for (const SpecEntry& axis : entry.items(2)) {
       axis.allow({"of", "bins", "range", "edges"});
       expr::Expression of = expr::parse_value(axis["of"].expression(), scope(Context::kPair));
-      axes.push_back({of, read_axis_edges(axis, of.root().kind, request.level)});
+      axes.push_back({of, read_axis_edges(axis, of, request.level)});
       axes.back().bare = bare_edges(axis[axis["edges"].given() ? "edges" : "range"], of, axes.back().edges);
       bins *= axes.back().edges.bins();
     }

@@ -36,7 +36,7 @@ TEST(Program, NanFailsEveryComparisonButUnequal) {
 
 TEST(Program, IntegersStayExact) {
   EXPECT_THAT(rows("time == 1700000000000000001 ns"), ElementsAre(1));
-  EXPECT_THAT(rows("time - 1.7e9 s > 1.5 ns"), ElementsAre(2));
+  EXPECT_THAT(rows("time - 1.7e9 s > 1 ns"), ElementsAre(2));
   EXPECT_THAT(rows("mask + 1 == 1 << 64"), ElementsAre(0));
   EXPECT_THAT(rows("(mask & 0x8000000000000001) == 1"), ElementsAre(2));
   EXPECT_THAT(rows("(mask & ~1) == mask"), ElementsAre(1));

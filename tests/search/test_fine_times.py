@@ -1,0 +1,33 @@
+"""Times are whole nanoseconds, so finer limits and bins would miscount."""
+
+import corrow
+import pytest
+
+from .random_events import EPOCH
+
+WINDOW = ["0 ns", "5 ns"]
+
+
+@pytest.fixture
+def snapshot(db):
+    events = {"time": [EPOCH, EPOCH + 1, EPOCH + 100, EPOCH + 100], "tag": [900, 1100, 100_000, 100_900]}
+    return db.load(events, set=["run = 1", "event = row"])
+
+
+def test_a_limit_between_two_nanoseconds_is_refused(snapshot):
+    for cut in "dt <= 500 ps", "1.5 ns < dt", "abs(delayed.time - prompt.time - 2 ns) < 1 ns / 2":
+        with pytest.raises(corrow.InputError, match="whole number of nanoseconds"):
+            snapshot.count(window=WINDOW, where=cut)
+    assert snapshot.count(window=WINDOW, where="1000 ps <= dt < 1 s / 3") == 1
+    assert snapshot.count(window=WINDOW, where="0 ps < (delayed.tag - prompt.tag) * 1 ps <= 500 ps") == 1
+
+
+def test_bins_under_a_nanosecond_are_refused(snapshot):
+    def counts(of, bins):
+        axis = {"of": of, "bins": bins, "range": ["0 ns", "2 ns"]}
+        return snapshot.histogram(axis, window=WINDOW).values().tolist()
+
+    with pytest.raises(corrow.InputError, match="under 1 ns"):
+        counts("dt", 4)
+    assert counts("dt", 2) == [1, 1]
+    assert counts("(delayed.tag - prompt.tag) * 1 ps", 4) == [1, 1, 0, 0]
