@@ -13,3 +13,17 @@
 **Cost.** A fetch sorts its members once more in the client. Records whose addresses differ only in their place are read to compare them.
 
 **Test.** tests/client/test_other_events.py: the four tests from `test_an_event_of_two_snapshots_does_not_lose_its_second_record` on. All failed before.
+
+## Bare numbers, in 0.7.0
+
+The rows can't tell, but the origin can say which rows it is about.
+
+| Option | |
+|---|---|
+| Refuse every saved result without times or addresses | Breaks a documented use |
+| Ask whether the runs ever had another version | Misses rows of another dataset |
+| A count of rows in the origin | Misses a join that was then filtered |
+| A sum of the rows' hashes in the origin | Chosen. Sorting keeps it, and `filter` and `part` renew it only if it held |
+
+Bare results from earlier releases, those that another program filtered, and streamed Arrow files of over 32 MB, whose origin is written first, now need their snapshot named.
+A saved comparison had the same fault: its lost pairs' bare numbers were fetched from the later snapshot. That is refused too.

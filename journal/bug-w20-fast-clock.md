@@ -17,3 +17,19 @@ Letting the live run in before a future run: no watermark could describe that.
 **Cost.** A right client is refused if most nodes are behind and all earlier writers were too, until it says `future`. A client that is ahead costs two or three broadcasts, once if it is believed. Older nodes don't answer the new one.
 
 **Tests.** `tests/ingest/test_wrong_times.py`, where a dataset's first writer is expected to fail; `Future` in `tests/unit/dataset`.
+
+## In 0.7.0 the nodes win when there is no third clock
+
+After a restart of all nodes, one load from a fast clock still locked the detector out (H2).
+
+| With no earlier writer | |
+|---|---|
+| Believe the client | One wrong machine stores wrong times, and stops later runs until a `trim` |
+| Believe only a live writer | Mends H2, and leaves the same fault to a fast detector |
+| Believe the nodes' median | Chosen. It takes most nodes' clocks to be wrong, nothing is stored, and `future` or the right time settles it |
+
+The two cases send the same bytes, and the tests held one of each, so the one for slow nodes now needs an earlier writer or `future`. This narrows a promise:
+a right detector is refused if all nodes restart with clocks that are behind. Other datasets' writers may now vouch for a live one, since they can only help it.
+
+A loader on a node's own machine shares that node's clock, and so vouched for itself. A load that ends within the last day now asks all nodes. Asking for every load was tried first, and dropped unmeasured:
+it has each of hundreds of loaders call every node. A live writer whose gateway is as fast is still believed, since asking would put the wait for a silent node into a failover.

@@ -1,5 +1,7 @@
 # Are these the same events?
 
+In 0.7.0 [a rule](saved-time.md) replaced these checks of a reprocessing.
+
 A reprocessing without `raw` passes records on by event number. Three rows in reverse order under `event = row` got each
 other's records, and every checksum passed. The only other thing that both versions know of an event is its time, and a
 reprocessing may rightly change that too.

@@ -111,8 +111,8 @@ class Database(Connection):
         """As `load`, but swaps in a new version of each run. Without `raw`, events keep their records.
 
         A run loses no column unless `drop_columns` names it, nor over half of its events without
-        `drop_events`. An event keeps its record if its number and saved time match: that is `time`, also before
-        `set`, or a column `saved_time`. With `trust_numbers`, the number alone decides.
+        `drop_events`. An event keeps its record if its number and saved time match: that is `time`,
+        also before `set`, or a column `saved_time`. With `trust_numbers`, the number alone decides.
         A `dry_run` gives each run's `changes`, and its `refusal` if it would drop more than it may.
         """
         return self._upload("reprocess", events, dry_run, options)

@@ -1,7 +1,7 @@
 """A checksum that ties a result's rows to its snapshot, where they have neither times nor addresses.
 
-Other programs keep the first table's origin when they join several, and numbers alone can't show that a row is
-another snapshot's. The checksum is a sum over the rows, so their order and their batches make no difference.
+Other programs keep the first table's origin when they join several, and numbers alone can't show that a row
+is another snapshot's. The checksum is a sum over the rows, so their order and batches make no difference.
 """
 
 from dataclasses import replace

@@ -6,6 +6,8 @@
 namespace corrow::dataset {
 namespace {
 
+constexpr Nanos kRecent = 24h / 1ns;
+
 bool is_near(Nanos end, Nanos known) { return end <= kLongestLead || end - kLongestLead <= known; }
 
 std::chrono::sys_seconds date_of(Nanos time) {
@@ -43,13 +45,13 @@ bool Present::believes_client(const Context& context, Nanos end) const {
 }
 
 void Present::refuse_future(const Context& context, uint32_t run, Nanos end, Nanos watermark) const {
-  // A load may come from this node's own machine, and can afford to ask the others. A live writer can't wait
-  // for a silent one.
+  // A load may come from this node's own machine, so a recent one asks the others. A live writer can't wait
+  // for a silent node, and hundreds of loaders of old runs should not each call every node.
   const bool is_live = writer_ != 0;
   if (is_live) note_if_agreed(context, wall_clock());
   if (future_is_meant_ || end <= watermark || end <= context.last_present) return;
   const bool is_clients_present = client_clock_ && is_near(end, *client_clock_);
-  if (is_live && is_clients_present && is_near(end, wall_clock())) return;
+  if (is_clients_present && is_near(end, wall_clock() - (is_live ? 0 : kRecent))) return;
   if (const auto known = context.writer_clocks.latest(dataset_, writer_);
       is_clients_present && known && is_near(client_now(), *known))
     return context.writer_clocks.note(dataset_, writer_, client_now());

@@ -158,7 +158,7 @@ def test_reprocess_revert_and_compare(db, cli, tmp_path):
     energy[[0, 3, 7]] = [1, 5, 9]  # Loses the first pair, changes the second, loses the third.
     table = with_column(events(raw_bytes=0), "energy", energy)
     late = with_column(table.slice(10, 1), "event", np.uint64([99]))  # A second partner for event 9.
-    new = db.reprocess([table, late])
+    new = db.reprocess([table, late], trust_numbers=True)
     difference = old.compare(new, **SEARCH)
     assert pairs_of(difference.lost) == [(0, 1), (6, 7)]
     assert pairs_of(difference.gained) == [(9, 99)]

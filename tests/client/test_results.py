@@ -299,10 +299,11 @@ def test_a_range_without_any_run_is_pointed_out(snapshot):
 
 
 def test_times_in_seconds_are_pointed_out(snapshot):
-    with pytest.warns(UserWarning, match="nanoseconds since 1970"):
-        assert snapshot.count(times=[[T0 // 10**9, T0 // 10**9 + 60]]) == 0
-    with pytest.warns(UserWarning, match="nanoseconds since 1970"):
-        snapshot.live_time(times=[[T0 // 10**9, T0 // 10**9 + 60]])
+    for call in snapshot.count, snapshot.live_time:
+        with pytest.raises(corrow.InputError, match="Unix seconds"):
+            call(times=[[T0 // 10**9, T0 // 10**9 + 60]])
+        with pytest.warns(UserWarning, match="nanoseconds since 1970"):
+            call(times=[[0, 60]])
 
 
 @pytest.mark.filterwarnings("error:no event is in scope")

@@ -208,7 +208,7 @@ def test_events_that_are_numbered_by_row_do_not_take_the_records_of_others(db):
     first = db.load(runs, **numbered)
     bare = [make_run(run, 10, calibration=2, raw=False).drop_columns("event") for run in (1, 2)]
     for renumbered in ([bare[0][1:]], bare[1:], bare[::-1]):
-        with pytest.raises(corrow.InputError, match="raw records.*trust_numbers"):
+        with pytest.raises(corrow.InputError, match=r"raw records.*trust_numbers"):
             db.reprocess(renumbered, **numbered)
     assert db.snapshot() == first
     both = db.reprocess(bare, **numbered)

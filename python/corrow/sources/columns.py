@@ -36,7 +36,9 @@ def to_events(
         if extension := _coded_as(field):
             raise InputError(f"its values are coded as {extension}")
         return (
-            _records(column) if name == options.raw else _converted(column, name == "time" or name in inputs)
+            _records(column)
+            if name == options.raw
+            else _converted(column, name in ("time", "saved_time") or name in inputs)
         )
 
     columns, causes = try_each(found, convert)
