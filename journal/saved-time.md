@@ -4,7 +4,7 @@ A reprocessing without `raw` passes records on by number. Up to 0.6.2, eight che
 numbers had slipped ([the first](same-events.md), [slips](bug-slip-with-gaps-in-numbers.md), [trades](bug-trades-pass.md)). Each release added one, and a smaller case got past.
 The cause was always the same: a corrected time says nothing sure. So the upload now states the saved time, and it must be equal.
 
-`tests/ingest/test_same_events.py` draws 300 reprocessings of 120 events, most with pulsed or tied times. The same draws, without `trust_numbers`:
+`tests/ingest/test_same_events.py` draws reprocessings of 120 events, most with pulsed or tied times. It runs 150. These are the first 300, without `trust_numbers`:
 
 | The numbers are | Draws | 0.6.2 takes | The rule takes |
 |---|---|---|---|

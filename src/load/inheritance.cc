@@ -48,7 +48,7 @@ void tally(Inherited& found, const Table& events, std::span<const Nanos> claimed
       continue;
     }
     ++found.unknown_events;
-    const Nanos place = time == kNoWatermark || time == INT64_MAX ? times_of(events)[row] : time;
+    const Nanos place = std::min(time, INT64_MAX - 1);
     found.unknown = {std::min(found.unknown.start, place), std::max(found.unknown.end, place + 1)};
   }
 }

@@ -9,7 +9,7 @@ namespace corrow::dataset {
 struct Mismatch {
   uint64_t event = 0;
   Nanos stored = 0;
-  Nanos claimed = 0;  // kNoWatermark for a null.
+  Nanos claimed = 0;
 };
 
 // How the events of an uploaded run compare with the stored ones whose raw records they take.

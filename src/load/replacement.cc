@@ -25,18 +25,17 @@ std::string joined(const std::vector<std::string>& texts, std::string_view betwe
 }
 
 std::string explain(const Mismatch& found, Inherited::From from) {
-  const std::string claimed = found.claimed == kNoWatermark ? "null" : std::to_string(found.claimed);
   if (from == Inherited::From::kColumn) {
     return std::format(
         "event {} is saved at {}, but its 'saved_time' is {}. If that is from before an earlier correction, "
         "give "
         "the times that the run has now",
-        found.event, found.stored, claimed);
+        found.event, found.stored, found.claimed);
   }
   return std::format(
       "event {} is saved at {}, but its 'time' is {}. If the times were corrected, give the saved ones in a "
       "column 'saved_time', or make the correction with --set",
-      found.event, found.stored, claimed);
+      found.event, found.stored, found.claimed);
 }
 
 std::string explain(const Tie& tie, Inherited::From from) {

@@ -1,6 +1,8 @@
 #include "load/saved_time.h"
 
-#include "snapshots/run_table.h"
+#include <algorithm>
+
+#include "base/error.h"
 
 namespace corrow::dataset {
 namespace {
@@ -11,11 +13,8 @@ std::optional<Column> as_times(const Column& column) {
     if constexpr (std::integral<T> && !std::same_as<T, bool>) {
       const std::span<const T> values = column.values<T>();
       Column times{{column.field.name, Type::kInt64}, Bytes(values.size() * sizeof(Nanos), 0)};
-      for (size_t row = 0; row < values.size(); ++row) {
-        const bool is_time =
-            (column.valid.empty() || column.valid[row] != 0) && std::in_range<Nanos>(+values[row]);
-        times.values<Nanos>()[row] = is_time ? static_cast<Nanos>(+values[row]) : kNoWatermark;
-      }
+      std::ranges::transform(values, times.values<Nanos>().begin(),
+                             [](T value) { return static_cast<Nanos>(+value); });
       return times;
     } else {
       return std::nullopt;
@@ -34,9 +33,7 @@ Table derive_with_saved_times(expr::Derivation& derivation, Batch& batch, bool h
     times = as_times(*stated);
     if (!times) {
       fail(Fault::kInput,
-           "column '{}' is {}, but must hold dates or integer nanoseconds; for a new event give a null, or "
-           "its "
-           "time",
+           "column '{}' is {}, but must hold dates or integer nanoseconds; for a new event give its time",
            kSavedTime, type_name(stated->field.type));
     }
     if (std::erase_if(table.columns, [](const Column& each) { return each.field.name == kSavedTime; }) > 1)

@@ -9,7 +9,7 @@ inline constexpr std::string_view kSavedTime = "saved_time";
 
 // Applies a reprocessing's steps, and returns what else the batch says about its events' saved times. That is
 // its `saved_time`, which it loses; or its `time` before the steps; or no column. The column keeps its name,
-// and holds int64, with kNoWatermark for null. Throws kInput.
+// and holds int64. Throws kInput.
 Table derive_with_saved_times(expr::Derivation& derivation, Batch& batch, bool has_steps);
 
 // The saved times ride along as the last column while rows are sorted. This takes them off again, if

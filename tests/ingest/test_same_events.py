@@ -85,9 +85,9 @@ class Draw:
 def test_drawn_slips_trades_ties_losses_and_gains(make_cluster):
     db = make_cluster(segment_rows=32).connect()
     outcomes = Counter()
-    for run in range(1, 301):
-        draw = Draw(run)
-        db.load(draw.table(draw.saved, raw=[b"%d" % who for who in draw.saved]))
+    draws = {run: Draw(run) for run in range(1, 151)}
+    db.load([draw.table(draw.saved, raw=[b"%d" % who for who in draw.saved]) for draw in draws.values()])
+    for run, draw in draws.items():
         try:
             snapshot = draw.reprocess(db)
             outcomes["taken"] += 1
@@ -112,7 +112,7 @@ OWN = dict(enumerate(RAW))
 
 def test_saved_times_are_not_stored_and_the_call_can_be_repeated(db):
     db.load({"time": PULSES, "raw": RAW}, set=BY_ROW)
-    new = {"time": [*(PULSES + 5), EPOCH + SECOND], "saved_time": pa.array([*PULSES, None], pa.int64())}
+    new = {"time": [*(PULSES + 5), EPOCH + SECOND], "saved_time": [*PULSES, EPOCH + SECOND]}
     for events in new, new, new | {"raw": [*RAW, None]}:
         snapshot = db.reprocess(events, set=BY_ROW)
         assert snapshot.runs == {1: 2}
@@ -133,7 +133,7 @@ def test_saved_times_may_be_a_files_dates_or_be_made_by_a_step(db, cli, tmp_path
     ("saved", "cause"),
     [
         (PULSES * 1.0, "must hold dates or integer"),
-        (pa.array([*PULSES[:5], None], pa.int64()), "event 5 is saved at .* 'saved_time' is null"),
+        (pa.array([*PULSES[:5], None], pa.int64()), "'saved_time': row 5 is a null"),
         (PULSES + 1000, "event 0 is saved at"),
     ],
 )

@@ -19,7 +19,7 @@ _MOST_BYTES = 256 << 20  # Of events that are read only to make a refusal comple
 
 def open_loadable(events: list[Any], options: ReadOptions) -> list[Source]:
     """As open_events, but reading also refuses missing values that the index has no way to store."""
-    for_the_cluster = {"time", "saved_time", "run", "event", *options.inputs(), *options.outputs()}
+    for_the_cluster = {"time", "run", "event", *options.inputs(), *options.outputs()}
 
     def batches(source: Source) -> Iterator[pa.RecordBatch]:
         rows = 0
