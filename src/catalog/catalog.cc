@@ -5,6 +5,7 @@
 #include <list>
 
 #include "base/threads.h"
+#include "catalog/urgent.h"
 
 namespace corrow {
 namespace {
@@ -141,6 +142,7 @@ struct Catalog::State {
   Kv::Revision announced = 0;
 
   std::timed_mutex contenders;
+  std::timed_mutex urgent_contenders;
   std::jthread follower;
 };
 
@@ -194,7 +196,7 @@ Catalog::Proposal Catalog::propose(const std::function<void(Transaction&)>& body
 
 void Catalog::transact(const std::function<void(Transaction&)>& body) {
   const auto deadline = Clock::now() + kLongestTransaction;
-  std::unique_lock turn(state_->contenders, std::defer_lock);
+  std::unique_lock turn(Urgent::applies() ? state_->urgent_contenders : state_->contenders, std::defer_lock);
   int conflicts = 0;
   for (int tries = 0;; ++tries) {
     // Writers on this node that keep colliding take turns, so that only one of them competes with other

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <ranges>
 #include <set>
 #include <shared_mutex>
 #include <utility>
@@ -40,6 +41,10 @@ class CatalogView {
     auto message = std::make_shared<Message>();
     record->parse_into(*message);
     return message;
+  }
+  // The records from that key on, in order.
+  auto from(std::string_view key) const {
+    return std::ranges::subrange(records_.lower_bound(key), records_.end());
   }
   // Calls visit(key, shared_ptr<const Message>) for each key with the prefix, in order. A message lasts
   // beyond the call only if the visitor copies the pointer.

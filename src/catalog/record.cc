@@ -17,7 +17,7 @@ Record::Record(std::string_view key, std::string_view value, Kv::Revision change
 }
 
 void Record::parse_into(google::protobuf::MessageLite& message) const {
-  check(message.ParseFromString({bytes() + key_size_, value_size_}), "a catalog record parses");
+  check(message.ParseFromString(value()), "a catalog record parses");
 }
 
 }  // namespace corrow

@@ -20,6 +20,7 @@ class Record {
   static void operator delete(void* record) { ::operator delete(record); }
 
   std::string_view key() const { return {bytes(), key_size_}; }
+  std::string_view value() const { return {bytes() + key_size_, value_size_}; }
   Kv::Revision changed() const { return changed_; }
 
   void parse_into(google::protobuf::MessageLite& message) const;

@@ -19,7 +19,7 @@ constexpr Duration kLongestWaitInScrape = 100ms;
 constexpr Duration kPingTimeout = 100ms;
 constexpr Duration kAdmissionTimeout = 1s;
 constexpr Duration kAdmissionPeriod = 10s;
-constexpr Duration kKeptOutPause = 10s;  // Each try to join reads the whole catalog.
+constexpr Duration kKeptOutPause = 10s;
 
 // The leader's node may not yet know that `nodes` have failed.
 void drop_voters(Json& catalog, const std::set<NodeId>& nodes) {
@@ -69,12 +69,18 @@ Daemon::Daemon(Config config)
 
 Daemon::~Daemon() {
   // Closing first makes the clients' calls fail at once, so that the server need not wait for them.
-  peers_.close();
+  close();
 }
 
 bool Daemon::close() {
+  etcd_.forget_relays();
   peers_.close();
   return etcd_.runs_member();
+}
+
+void Daemon::load_catalog() {
+  if (catalog_) return catalog_->set_precondition(nullptr);  // That of the last try.
+  relay_.emplace(kv_.upstream(), catalog_.emplace(kv_), etcd_, *transport_);
 }
 
 void Daemon::join(std::function<void()> replaced) {
@@ -83,6 +89,7 @@ void Daemon::join(std::function<void()> replaced) {
   options.storage.note_draining = std::bind_front(&Etcd::set_leaving, &etcd_);
   try {
     options.lineage = etcd_.lineage();
+    load_catalog();
   } catch (const Error&) {
     require_admitted();
     throw;
@@ -95,7 +102,7 @@ void Daemon::join(std::function<void()> replaced) {
     etcd_.set_leaving(true);
   };
   try {
-    node_ = std::make_unique<Node>(options, files_, etcd_.kv(), peers_, directory_, counters_);
+    node_ = std::make_unique<Node>(options, files_, kv_, *catalog_, peers_, directory_, counters_);
   } catch (const KeptOut& refusal) {
     kept_out_ = refusal.what();
     stay_out();

@@ -5,6 +5,8 @@
 #include "corrowd/revocation_list.h"
 #include "gateway/roll_call.h"
 #include "net/flight_server.h"
+#include "relay/relay.h"
+#include "relay/relayed_kv.h"
 #include "store/local_file_system.h"
 
 namespace corrow {
@@ -29,6 +31,7 @@ class Daemon {
     std::set<NodeId> silent;
   };
 
+  void load_catalog();
   KeyOptions key_options();
   bool refuses_key(NodeId node, Duration timeout);
   void require_admitted();
@@ -47,6 +50,9 @@ class Daemon {
   std::unique_ptr<Transport> transport_;
   Peers peers_;
   Etcd etcd_;
+  relay::RelayedKv kv_{etcd_.kv(), etcd_, *transport_, config_.nodes.size()};
+  std::optional<Catalog> catalog_;  // It outlasts failed tries to join, and other nodes may depend on it.
+  std::optional<relay::Relay> relay_;
   std::optional<std::string> kept_out_;  // Why, while this release can't join.
   std::exception_ptr refusal_;           // Which stands until `next_try_`.
   Clock::time_point next_try_;

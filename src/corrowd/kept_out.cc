@@ -6,7 +6,6 @@ namespace corrow {
 namespace {
 
 constexpr Duration kTimeout = 1s;
-constexpr std::string_view kWithoutName = "0.3.0 or earlier";
 
 }  // namespace
 
@@ -19,23 +18,20 @@ void serve_release(Transport& transport) {
 
 ReleaseSurvey::ReleaseSurvey(Transport& transport, const Directory& directory) {
   for (const NodeAddress& node : directory.all()) {
-    asked_[node.id] = {transport.start_call(node.id, kReleaseMethod, {}, kTimeout),
-                       transport.start_call(node.id, std::string(kWithoutLevel) + "ping", {}, kTimeout)};
+    asked_[node.id] = transport.start_call(node.id, kReleaseMethod, {}, kTimeout);
   }
 }
 
 void ReleaseSurvey::add_to(Json& status) {
   Json& kept_out = status["kept_out"];
   for (auto& [node, asked] : asked_) {
-    if (const Reply reply = asked.release.get()) {
+    if (const Reply reply = asked.get()) {
       const Json told = Json::parse(*reply);
       const Release theirs{.oldest = told["oldest"], .level = told["level"]};
       // A node that has not joined knows no level but its own.
       const bool fits = status.contains("upgrade") ? theirs.works_at(status["upgrade"]["level"])
                                                    : this_release().hears(theirs.level);
       if (!fits) kept_out.push_back({{"node", node}, {"release", told["name"]}});
-    } else if (asked.old_ping.get()) {
-      kept_out.push_back({{"node", node}, {"release", kWithoutName}});
     }
   }
 }

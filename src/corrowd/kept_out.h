@@ -20,11 +20,7 @@ class ReleaseSurvey {
   void add_to(Json& status);
 
  private:
-  struct Asked {
-    std::future<Reply> release;
-    std::future<Reply> old_ping;
-  };
-  std::map<NodeId, Asked> asked_;
+  std::map<NodeId, std::future<Reply>> asked_;
 };
 
 }  // namespace corrow

@@ -60,6 +60,11 @@ std::string client_address(const NodeAddress& node) {
   return host_and_port(node.host, node.etcd_client_port);
 }
 
+// One that has never run advertises nothing.
+bool may_relay(const api::Member& member) {
+  return member.client_urls().empty() || std::ranges::contains(member.client_urls(), kRelayUrl);
+}
+
 // Puts `self` first. Other nodes start at different voters, which spreads the load.
 std::vector<NodeId> in_order_of_preference(std::vector<NodeId> voters, NodeId self) {
   check(!voters.empty(), "the catalog has a voter");
@@ -213,6 +218,18 @@ std::vector<NodeId> Client::voters() {
   return voters_;
 }
 
+std::vector<NodeId> Client::relays() {
+  std::lock_guard lock(mutex_);
+  return voters_relay_ && voters_.front() != options_.self ? voters_ : std::vector<NodeId>();
+}
+
+relay::History Client::history() {
+  if (outdated_) fail(Fault::kRetry, "{}", kStartingAfresh);
+  std::lock_guard lock(mutex_);
+  if (!declarations_) fail(Fault::kRetry, "this node has not reached the catalog yet");
+  return {etcd_cluster_, *declarations_, last_declarations_};
+}
+
 Link& Client::best(const std::vector<Link*>& except) {
   std::vector<NodeId> voters = this->voters();
   for (const Link* link : except) std::erase(voters, link->node);
@@ -233,7 +250,8 @@ Link& Client::link(NodeId node) {
 // The directory learns of later nodes from the catalog, and reading that may need them as witnesses.
 std::optional<NodeId> Client::link_to_unlisted(const api::Member& member) {
   const std::optional<NodeId> node = node_named(options_.cluster_id, member.name());
-  const auto url = std::ranges::find_if_not(member.client_urls(), is_declaration_url);
+  const auto url =
+      std::ranges::find_if(member.client_urls(), [](const auto& each) { return each.starts_with("https"); });
   if (!node || directory_.find(*node) || url == member.client_urls().end()) return std::nullopt;
   std::lock_guard lock(mutex_);
   if (!links_.contains(*node))
@@ -266,6 +284,7 @@ void Client::check_declarations(const api::MemberListResponse& list) {
     declarations.insert_range(member.client_urls() | std::views::filter(is_declaration_url));
   std::unique_lock lock(mutex_);
   if (!declarations_) declarations_ = declarations;
+  last_declarations_ = declarations;
   if (std::ranges::includes(*declarations_, declarations)) return;
   lock.unlock();
   outdate("voters have been declared lost, and the last commits may be gone with them");
@@ -318,8 +337,7 @@ std::vector<Seat> Client::read_seats(Link& link, Duration timeout) {
   expect_ok(link.cluster.MemberList(&context, {}, &list));
   auto answering = std::ranges::find(list.members(), list.header().member_id(), &api::Member::id);
   if (answering == list.members().end() || answering->name() != member_name(options_.cluster_id, link.node))
-    fail(Fault::kRetry,
-         "the etcd at node {}'s port is not a member of this cluster, or is of 0.3.0 or earlier", link.node);
+    fail(Fault::kRetry, "the etcd at node {}'s port is not a member of this cluster", link.node);
   check_origin(list.header());
   check_declarations(list);
   link.term = list.header().term();
@@ -336,7 +354,9 @@ std::vector<Seat> Client::read_seats(Link& link, Duration timeout) {
   }
   std::lock_guard lock(mutex_);
   // The directory may be out of date, say from a restored catalog, and only the catalog can mend it.
-  if (std::ranges::contains(seats, kUnknownNode, &Seat::node))
+  const bool has_strangers = std::ranges::contains(seats, kUnknownNode, &Seat::node);
+  voters_relay_ = !has_strangers && std::ranges::all_of(list.members(), may_relay);
+  if (has_strangers)
     voters = std::views::join(std::array{voters, voters_}) | std::ranges::to<std::set>() |
              std::ranges::to<std::vector>();
   if (!voters.empty()) voters_ = in_order_of_preference(std::move(voters), options_.self);
@@ -380,7 +400,6 @@ std::vector<Seat> Client::seats_of(const google::protobuf::RepeatedPtrField<api:
     seat.set_member(member.id());
     seat.set_node(node_at(directory_, member.peer_urls(0)));
     seat.set_learner(member.is_learner());
-    seat.set_named_as_of_old(member.name() == old_member_name(options_.cluster_id, seat.node()));
     seat.set_parked(member.peer_urls(0) == parking_url(seat.node()));
   }
   std::ranges::sort(seats, {}, &Seat::node);

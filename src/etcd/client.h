@@ -13,6 +13,7 @@
 #include "etcd.grpc.pb.h"
 #include "etcd/options.h"
 #include "etcd_supervisor.pb.h"
+#include "relay/guide.h"
 
 namespace corrow::etcd {
 
@@ -78,6 +79,8 @@ class Client {
   // The best three, or fewer if the catalog was founded with so few that it survives fewer failures.
   std::vector<Link*> witnesses();
   std::vector<NodeId> voters();
+  // The same, but none unless all are relays that the directory leads to, and this node is not among them.
+  std::vector<NodeId> relays();
   size_t witnesses_needed() const;
   // A further witness has taken this much longer than the first. One that keeps doing so is passed over.
   void note_delay(Link& witness, Duration delay);
@@ -97,8 +100,8 @@ class Client {
   // Commits that this node may have seen are no longer the catalog's. Throws kRetry, as all calls do from now
   // on.
   [[noreturn]] void outdate(std::string_view why);
-  // That etcd's id; 0 until one is identified.
-  uint64_t origin() const { return etcd_cluster_; }
+  // That etcd's id, and its declarations. Throws kRetry until one is identified, and once outdated.
+  relay::History history();
   // How long to wait for one member. It grows while all of them are slow, since each move adds to their load.
   Duration patience() const;
   // After so many tries in a row have failed. All nodes lose the catalog together, and their tries must not
@@ -148,6 +151,8 @@ class Client {
   std::map<NodeId, Link> links_;
   std::vector<NodeId> voters_;                         // In order of preference.
   std::optional<std::set<std::string>> declarations_;  // Those of the first list of members.
+  std::set<std::string> last_declarations_;
+  bool voters_relay_ = false;
 };
 
 }  // namespace corrow::etcd

@@ -4,7 +4,6 @@
 #include "etcd/backup.h"
 #include "etcd/etcd_kv.h"
 #include "etcd/member.h"
-#include "etcd/old_members.h"
 #include "etcd/orders.h"
 #include "etcd/parking.h"
 #include "etcd/starter.h"
@@ -71,9 +70,9 @@ struct Etcd::State {
 
   void discover(const std::stop_token& stop) {
     const Report report = member.report();
+    in_doubt = false;
     const std::vector<Seat> seats = client.discover();
     if (!seats.empty()) {
-      if (report.running()) stop_old_members(transport, seats);
       if (!found_at) found_at = Clock::now();
       settled = settled || has_settled(seats, report) || Clock::now() - *found_at > kLongestSettling;
       member.mark_founded();
@@ -81,7 +80,9 @@ struct Etcd::State {
     if (seats.empty()) {
       sleep_for(std::max(kCalmPeriod, client.outage_pause()), stop);
     } else if (settled) {
-      sleep_for(kDiscoveryPeriod, stop);
+      const auto due = Clock::now() + kDiscoveryPeriod;
+      while (sleep_for(kCalmPeriod, stop) && !in_doubt && Clock::now() < due) {
+      }
     }
   }
 
@@ -158,6 +159,8 @@ struct Etcd::State {
   Steward steward;
   std::optional<Clock::time_point> found_at;
   std::atomic<bool> settled = false;
+  std::atomic<bool> in_doubt = false;  // About the voters.
+  std::atomic<bool> stopping = false;
   std::once_flag supervising;
   std::jthread poller;
   std::jthread prober;
@@ -195,16 +198,29 @@ Kv::Lineage Etcd::lineage() {
   state_->client.call([&](Link& member, Context&) {
     const Report report = survey(state_->transport, {member.node})[member.node];
     if (!report.running()) fail(Fault::kRetry, "node {} does not say that it runs a member", member.node);
-    lineage = {.id = state_->client.origin(),
+    lineage = {.id = state_->client.history().origin,
                .restored = report.generation() > 0,
                .declaration = report.declaration()};
   });
   return lineage;
 }
 
+// A learner's node is a relay already, so that it is one as soon as others hear that it votes.
+std::vector<NodeId> Etcd::relays() {
+  return state_->stopping || runs_member() ? std::vector<NodeId>() : state_->client.relays();
+}
+
+void Etcd::doubt() { state_->in_doubt = true; }
+
+relay::History Etcd::history() { return state_->client.history(); }
+
+void Etcd::outdate(std::string_view why) { state_->client.outdate(why); }
+
+void Etcd::forget_relays() { state_->stopping = true; }
+
 bool Etcd::settled() const { return state_->settled; }
 
-bool Etcd::runs_member() const { return state_->member.report().running(); }
+bool Etcd::runs_member() const { return state_->member.runs(); }
 
 void Etcd::set_leaving(bool leaving) { state_->member.set_leaving(leaving); }
 

@@ -8,20 +8,29 @@
 #include "base/transport.h"
 #include "catalog/kv.h"
 #include "etcd/options.h"
+#include "relay/guide.h"
 
 namespace corrow {
 
 // One node's part in running etcd: a client of it, and, on the nodes that vote, the supervisor of a member.
 // Close `transport` before destroying it.
-class Etcd {
+class Etcd : public relay::Guide {
  public:
   // Returns at once; kv() throws kRetry until there is a quorum.
   Etcd(EtcdOptions options, Transport& transport, const Directory& directory);
-  ~Etcd();
+  ~Etcd() override;
 
   Kv& kv();
   // Of kv(). Throws kRetry.
   Kv::Lineage lineage();
+
+  // The voters' nodes are the relays.
+  std::vector<NodeId> relays() override;
+  void doubt() override;
+  relay::History history() override;
+  void outdate(std::string_view why) override;
+  // For a node whose transport is about to close, so that its last calls need not time out.
+  void forget_relays();
 
   // True from when this node has its vote (back), or the catalog has no need of it. Until then, stopping
   // other nodes risks the quorum, so the node should not call itself ready.

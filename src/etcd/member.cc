@@ -129,6 +129,7 @@ void Member::mark_founded() {
 }
 
 void Member::stop() {
+  runs_ = false;
   process_.reset();
   status_.Clear();
   log_is_current_ = false;
@@ -153,6 +154,7 @@ void Member::start(const Order& order) {
       fail(Fault::kRetry, "can't restore {}", taken_backup_.string());
   }
   process_.emplace(command, member_environment());
+  runs_ = true;
   led_at_ = Clock::now();
   ++starts_;
   unusable_until_ = {};

@@ -20,6 +20,8 @@ class Member {
   // Returns the report after the order. Throws kRetry if the order's ticket is stale, or if it failed.
   Report obey(const Order& order);
   Report report() { return obey({}); }
+  // As in the report, but it waits for no order.
+  bool runs() const { return runs_; }
 
   // Asks the running member how it is, for later reports, and notices its end. False while it
   // runs without a leader.
@@ -64,6 +66,7 @@ class Member {
   bool backup_taken_ = false;
   bool without_backup_ = false;
   std::optional<Process> process_;
+  std::atomic<bool> runs_ = false;
   api::StatusResponse status_;
   Clock::time_point led_at_;          // When it last had a leader, or started.
   Clock::time_point unusable_until_;  // It ended before it ever answered, so its disk may be at fault.

@@ -37,7 +37,7 @@ std::vector<std::string> member_command(const EtcdOptions& options, const Direct
       std::format("--initial-cluster-state={}", order.kind() == Order::FOUND ? "new" : "existing"),
       "--listen-peer-urls=" + url(listen, self.etcd_peer_port),
       "--listen-client-urls=" + url(listen, self.etcd_client_port),
-      "--advertise-client-urls=" + url(self.host, self.etcd_client_port) +
+      std::format("--advertise-client-urls={},{}", url(self.host, self.etcd_client_port), kRelayUrl) +
           (order.declaration() != 0 ? "," + declaration_url(order.declaration()) : ""),
       "--enable-grpc-gateway=false",
       "--pre-vote",

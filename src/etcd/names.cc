@@ -40,17 +40,13 @@ NodeId node_at(const Directory& directory, const std::string& peer_url) {
 }
 
 std::string member_name(const std::string& cluster_id, NodeId node) {
-  return old_member_name(cluster_id, node) + "-levelled";
+  return std::format("{}-{}-levelled", cluster_id, node);
 }
 
 std::optional<NodeId> node_named(const std::string& cluster_id, const std::string& name) {
   if (name.size() <= cluster_id.size()) return std::nullopt;
   const auto node = leading_number<NodeId>(std::string_view(name).substr(cluster_id.size() + 1));
   return name == member_name(cluster_id, node) ? std::optional(node) : std::nullopt;
-}
-
-std::string old_member_name(const std::string& cluster_id, NodeId node) {
-  return std::format("{}-{}", cluster_id, node);
 }
 
 }  // namespace corrow::etcd

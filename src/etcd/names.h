@@ -21,13 +21,13 @@ std::string peer_url(const Directory& directory, const Seat& seat);
 // before they use it.
 std::string declaration_url(uint64_t declaration);
 bool is_declaration_url(std::string_view url);
+// It also advertises this if its node is a relay, as those of release 0.6.2 are not.
+constexpr std::string_view kRelayUrl = "unixs://relay:0";
 // kUnknownNode if the directory has no node with this peer URL.
 NodeId node_at(const Directory& directory, const std::string& peer_url);
-// A node talks only to members with the name that it expects. So releases up to 0.3.0, which give the old
-// name, and later ones never use each other's members.
+// A node talks only to members with the name that it expects.
 std::string member_name(const std::string& cluster_id, NodeId node);
 // The reverse of member_name().
 std::optional<NodeId> node_named(const std::string& cluster_id, const std::string& name);
-std::string old_member_name(const std::string& cluster_id, NodeId node);
 
 }  // namespace corrow::etcd

@@ -2,11 +2,10 @@
 
 namespace corrow::etcd {
 
-Reports send_orders(Transport& transport, const std::map<NodeId, Order>& orders, Duration timeout,
-                    std::string_view method) {
+Reports send_orders(Transport& transport, const std::map<NodeId, Order>& orders, Duration timeout) {
   std::map<NodeId, std::future<Reply>> replies;
   for (const auto& [node, order] : orders) {
-    replies[node] = transport.start_call(node, method, order.SerializeAsString(), timeout);
+    replies[node] = transport.start_call(node, kOrderMethod, order.SerializeAsString(), timeout);
   }
   Reports reports;
   for (auto& [node, future] : replies) {

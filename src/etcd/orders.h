@@ -10,8 +10,7 @@ namespace corrow::etcd {
 constexpr std::string_view kOrderMethod = "etcd.order";
 
 // Sends all orders at once. Returns the reports of the nodes that obeyed in time.
-Reports send_orders(Transport& transport, const std::map<NodeId, Order>& orders, Duration timeout,
-                    std::string_view method = kOrderMethod);
+Reports send_orders(Transport& transport, const std::map<NodeId, Order>& orders, Duration timeout);
 
 // Asks each node for its report.
 Reports survey(Transport& transport, const std::set<NodeId>& nodes);

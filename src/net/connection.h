@@ -25,9 +25,7 @@ struct Message {
     NodeId to = 0;  // Keeps a request from reaching another node that has taken over the port.
     Kind kind = Kind::kRequest;
     uint8_t fault = 0;
-    // Of the release that makes a request. Up to 0.3.0 the method began here, so those releases and later
-    // ones understand none of each other's calls.
-    Level level = 0;
+    Level level = 0;                // Of the release that makes a request.
     std::array<char, 25> method{};  // Ends with a 0.
   };
 

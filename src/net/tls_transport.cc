@@ -80,10 +80,6 @@ class TlsTransport : public Transport {
         {{.to = to}, std::move(request)}, Clock::now() + timeout, std::move(cancel), std::move(done)};
     auto& [head, body, room] = call.request;
     head.level = this_release().level;
-    if (method.starts_with(kWithoutLevel)) {
-      head.level = method.at(kWithoutLevel.size());
-      method.remove_prefix(kWithoutLevel.size() + 1);
-    }
     check(method.size() < head.method.size() && body.size() <= Message::kMostBytes, "a call fits a message");
     method.copy(head.method.data(), method.size());
     std::optional<NodeAddress> node = directory_.find(to);

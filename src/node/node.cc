@@ -1,5 +1,7 @@
 #include "node/node.h"
 
+#include "catalog/urgent.h"
+
 namespace corrow {
 namespace {
 
@@ -18,12 +20,23 @@ DatasetOptions wired(DatasetOptions options, const Storage& storage, Monitor* mo
   return options;
 }
 
+template <class Operations>
+void hurry_all_but_loads(Operations& operations) {
+  for (auto& [name, operation] : operations) {
+    if (name == "load" || name == "reprocess") continue;
+    operation.run = [inner = std::move(operation.run)](const auto&... arguments) {
+      const Urgent urgent;
+      return inner(arguments...);
+    };
+  }
+}
+
 }  // namespace
 
-Node::Node(const NodeOptions& options, FileSystem& files, Kv& kv, Peers& peers, Directory& directory,
-           Counters& counters)
+Node::Node(const NodeOptions& options, FileSystem& files, Kv& kv, Catalog& catalog, Peers& peers,
+           Directory& directory, Counters& counters)
     : peers_(peers),
-      catalog_(kv),
+      catalog_(catalog),
       restore_(catalog_, options.lineage),
       upgrade_(catalog_),
       keys_(options.keys, options.storage.self.id, catalog_, peers, directory),
@@ -79,6 +92,9 @@ void Node::add_operations(Api& api) {
   }
   for (const char* action : {"drain", "write_off", "remove_node", "remove_user"})
     datasets_.note_after(api, action);
+  hurry_all_but_loads(api.actions);
+  hurry_all_but_loads(api.uploads);
+  hurry_all_but_loads(api.downloads);
 }
 
 void Node::catch_up(Kv::Revision revision) {

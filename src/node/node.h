@@ -31,8 +31,8 @@ class Node {
  public:
   // Returns once the node may serve. Throws kRetry if the catalog is out of reach, and may then be tried
   // again.
-  Node(const NodeOptions& options, FileSystem& files, Kv& kv, Peers& peers, Directory& directory,
-       Counters& counters);
+  Node(const NodeOptions& options, FileSystem& files, Kv& kv, Catalog& catalog, Peers& peers,
+       Directory& directory, Counters& counters);
   // Closes `peers`.
   ~Node();
 
@@ -52,7 +52,7 @@ class Node {
   Json storage_status(const std::set<NodeId>& silent) const;
 
   Peers& peers_;
-  Catalog catalog_;
+  Catalog& catalog_;
   RestoreReview restore_;
   Upgrade upgrade_;  // Before all else that writes to the catalog or a disk.
   KeyKeeper keys_;

@@ -28,6 +28,7 @@ struct Life {
   HeldCommit::Link link;
   std::unique_ptr<Transport> transport;
   Peers peers;
+  std::optional<Catalog> catalog;
   std::unique_ptr<Node> node;
   Api api;
   std::atomic<bool> dead = false;

@@ -11,6 +11,7 @@
 #include "base/plain.h"
 #include "base/release.h"
 #include "base/threads.h"
+#include "net/call_service.h"
 #include "net/connection.h"
 #include "net/tls_transport.h"
 #include "support/eventually.h"
@@ -166,12 +167,19 @@ TEST_P(TlsTransport, AHandlersErrorReachesTheCaller) {
   EXPECT_EQ(ask("unknown").get().error().fault(), Fault::kRetry);
 }
 
-TEST_P(TlsTransport, OnlyThisReleaseAndItsNeighboursAreHeard) {
-  nodes[GetParam()]->serve(std::string(kReleaseMethod),
-                           [](const Bytes&, const std::stop_token&) { return Bytes(); });
-  // Without a level, the method's first letter takes its place.
+TEST(CallService, OnlyThisReleaseAndItsNeighboursAreHeard) {
+  asio::io_context loop;
+  CallService service(0, 1 << 20);
+  for (const std::string_view method : {std::string_view("echo"), kReleaseMethod})
+    service.serve(std::string(method), [](const Bytes&, const std::stop_token&) { return Bytes(); });
   const auto from = [&](int level, std::string_view method) {
-    return ask(std::format("{}{}{}", kWithoutLevel, static_cast<char>(level), method)).get().has_value();
+    Message message{{.level = static_cast<Level>(level)}};
+    method.copy(message.head.method.data(), method.size());
+    service.session(loop.get_executor(), [&](Message reply) { message = std::move(reply); })
+        .on_message(message);
+    loop.restart();
+    loop.run();
+    return message.head.kind == Message::Kind::kReply;
   };
   const Release& own = this_release();
   for (const int level : {int{own.oldest}, own.level + 1}) EXPECT_TRUE(from(level, "echo"));
@@ -179,7 +187,6 @@ TEST_P(TlsTransport, OnlyThisReleaseAndItsNeighboursAreHeard) {
     EXPECT_FALSE(from(level, "echo"));
     EXPECT_TRUE(from(level, kReleaseMethod));
   }
-  EXPECT_EQ(ask(std::string(kWithoutLevel) + "echo").get().error().fault(), Fault::kRetry);
 }
 
 TEST_P(TlsTransport, ATimeoutACancellationAndACloseEachAbandonTheHandler) {

@@ -1,0 +1,1 @@
+corrow_library(relay PROTOS relay.proto LINKS corrow_catalog)
