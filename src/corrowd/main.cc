@@ -15,6 +15,7 @@
 #include "base/threads.h"
 #include "corrowd/daemon.h"
 #include "corrowd/freed_memory.h"
+#include "etcd/version.h"
 #include "net/grpc_threads.h"
 
 // Freed memory is kept for some seconds, since fresh pages cost more than filling them. A thread of
@@ -107,6 +108,7 @@ int run(const std::string& file) {
     Config config = read_config(file);
     size_grpc_for(config.node.cores);
     const std::jthread returning = return_freed_memory_beyond(usable_memory() / 3 * 2);
+    config.etcd.series = etcd::installed_series();
     config.etcd.outdated = [] { kill(getpid(), kAfresh); };
     std::optional<Daemon> daemon(config);
     // In this process, which can vouch for its member's disk. A new one could not, and the quorum may need

@@ -8,6 +8,7 @@
 #include "etcd/parking.h"
 #include "etcd/starter.h"
 #include "etcd/steward.h"
+#include "etcd/version.h"
 
 namespace corrow {
 namespace {
@@ -18,6 +19,7 @@ constexpr Duration kBusyPeriod = 50ms;  // While members start or change.
 constexpr Duration kCalmPeriod = 250ms;
 constexpr Duration kDiskProbePeriod = 500ms;
 constexpr Duration kDiscoveryPeriod = 10s;
+constexpr Duration kSettlingPause = 2ms;    // For each node of the cluster, since all may ask together.
 constexpr Duration kLongestSettling = 30s;  // A node with a full disk, say, never gets its vote.
 constexpr Duration kStatusTimeout = 500ms;
 constexpr Duration kLongestStatus = 5s;
@@ -28,6 +30,7 @@ struct Etcd::State {
   State(EtcdOptions given, Transport& transport, const Directory& directory)
       : options(std::move(given)),
         transport(transport),
+        settling_pause(std::ssize(directory.all()) * kSettlingPause),
         client(options, directory),
         kv(client),
         member(options, directory, client, kv),
@@ -73,9 +76,9 @@ struct Etcd::State {
     in_doubt = false;
     const std::vector<Seat> seats = client.discover();
     if (!seats.empty()) {
-      if (!found_at) found_at = Clock::now();
-      settled = settled || has_settled(seats, report) || Clock::now() - *found_at > kLongestSettling;
       member.mark_founded();
+      if (!found_at) found_at = Clock::now();
+      settled = settled || has_settled(seats, report) || gives_up_settling(seats);
     }
     if (seats.empty()) {
       sleep_for(std::max(kCalmPeriod, client.outage_pause()), stop);
@@ -83,7 +86,21 @@ struct Etcd::State {
       const auto due = Clock::now() + kDiscoveryPeriod;
       while (sleep_for(kCalmPeriod, stop) && !in_doubt && Clock::now() < due) {
       }
+    } else if (!report.running()) {
+      sleep_for(settling_pause, stop);
     }
+  }
+
+  // Throws if the fault is the operator's, who would otherwise go on to the next node.
+  bool gives_up_settling(const std::vector<Seat>& seats) {
+    if (Clock::now() - *found_at < kLongestSettling) return false;
+    found_at = Clock::now();
+    const uint32_t own = series_of(member.report());
+    const uint32_t theirs = oldest_series(seats, survey(transport, {std::from_range, client.voters()}));
+    if (own < theirs)
+      fail(Fault::kRetry, "this node's etcd 3.{0} can't join members of 3.{1}; install 3.{1} here", own,
+           theirs);
+    return true;
   }
 
   bool has_settled(const std::vector<Seat>& seats, const Report& report) const {
@@ -152,6 +169,7 @@ struct Etcd::State {
 
   const EtcdOptions options;
   Transport& transport;
+  const Duration settling_pause;
   Client client;
   EtcdKv kv;
   Member member;
@@ -221,6 +239,13 @@ void Etcd::forget_relays() { state_->stopping = true; }
 bool Etcd::settled() const { return state_->settled; }
 
 bool Etcd::runs_member() const { return state_->member.runs(); }
+
+bool Etcd::is_ahead_of_voters() {
+  const auto is_behind = [&](const auto& voter) { return series_of(voter.second) < state_->options.series; };
+  return state_->options.series > kBundledSeries &&
+         std::ranges::any_of(survey(state_->transport, {std::from_range, state_->client.voters()}),
+                             is_behind);
+}
 
 void Etcd::set_leaving(bool leaving) { state_->member.set_leaving(leaving); }
 

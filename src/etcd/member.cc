@@ -258,6 +258,7 @@ Report Member::make_report() {
   report.set_highest_generation(highest_generation_.get());
   report.set_generation_by_clock(generation_by_clock());
   report.set_declaration(declaration_);
+  report.set_etcd_series(options_.series);
   report.set_founded(founded_);
   if (backup_checksum_) report.set_backup(*backup_checksum_);
   report.set_backup_taken(backup_taken_);

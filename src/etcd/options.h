@@ -17,6 +17,7 @@ struct EtcdOptions {
   std::string directory;         // For this node's member, if it runs one; made if absent.
   std::string generation_file;   // Outside `directory`; see generations.h. If empty, there is none.
   std::string program = "etcd";  // Restoring and defragmenting run this name with "ctl" added.
+  uint32_t series = 0;           // See version.h.
   TlsFiles tls;
   std::string revoked;  // A file that lists the certificates which the member refuses, if there is one.
   std::string listen;   // The IP address that the member binds; if empty, the node's host.

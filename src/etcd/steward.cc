@@ -5,6 +5,7 @@
 #include "etcd/names.h"
 #include "etcd/orders.h"
 #include "etcd/parking.h"
+#include "etcd/version.h"
 
 namespace corrow::etcd {
 namespace {
@@ -139,8 +140,8 @@ bool Steward::is_retired(NodeId node) const {
   return retired_.contains(node);
 }
 
-// Asks the seated nodes and `spares`, and drops from `spares` those that do not answer. A retired node counts
-// as dead unless it runs a member.
+// Asks the seated nodes and `spares`, and drops from `spares` those that do not answer or could not join. A
+// retired node counts as dead unless it runs a member.
 Reports Steward::hear_from(std::vector<NodeId>& spares) {
   std::set<NodeId> nodes(spares.begin(), spares.end());
   nodes.insert_range(seats_ | std::views::transform(&Seat::node));
@@ -148,7 +149,10 @@ Reports Steward::hear_from(std::vector<NodeId>& spares) {
   Reports reports = survey(transport_, nodes);
   std::erase_if(reports,
                 [this](const auto& entry) { return !entry.second.running() && is_retired(entry.first); });
-  drop_spares(spares, [&](NodeId node) { return !reports.contains(node) || is_retired(node); });
+  drop_spares(spares, [&](NodeId node) {
+    return !reports.contains(node) || is_retired(node) ||
+           series_of(reports.at(node)) < oldest_series(seats_, reports);
+  });
   return reports;
 }
 
