@@ -98,6 +98,8 @@ class Database(Connection):
         `events` is a path (`FILE[:TREE]`), an Arrow, pandas or awkward table, or a list of them.
         `set` derives columns ("time = sec * 1 s + nsec * 1 ns"); `live` lists the `[start, end]` when the
         detector was on; `columns` and `skip` choose what to read; `decimal` is a CSV's decimal mark.
+        `time_step` ("239 ns") accepts times from floats that step by that much. `standard_units` says that a
+        CSV's bare numbers are in ns, MeV and mm, whatever units its comments name.
         `future` allows times that are still to come, which shut out any live run until then.
         A `dry_run` saves nothing, and returns the `runs` and `columns` that it found.
         """

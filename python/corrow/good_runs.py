@@ -1,7 +1,7 @@
 """Good-run lists, which become a search's `runs` and `times`."""
 
 import os
-import re
+import warnings
 from bisect import bisect_left
 from collections.abc import Callable, Iterable, Sequence
 from itertools import pairwise
@@ -14,11 +14,10 @@ from corrow import times
 from corrow.atomic import PathLike
 from corrow.copies import copied
 from corrow.errors import InputError
+from corrow.run_lists import entries_of, run_spans, without_point
 from corrow.spans import Span, common_times, intersection, united
-from corrow.text_files import parse_json, read_text
+from corrow.text_files import CUT_SHORT, parse_json, read_text
 from corrow.wire import Json, encode
-
-_COMMENT = re.compile(r"#(?!N/A|[A-Z/0]+[!?]).*")  # But not a spreadsheet's #N/A or #REF! in place of a run.
 
 
 class GoodRunLists:
@@ -63,11 +62,13 @@ class _List:
                 f"{path} is XML, and a good-run list is text or JSON: write its runs one a line, "
                 'or as {"RUN": [[START, END]]} with times in place of luminosity blocks'
             )
-        content = parse_json(text, path) if text.lstrip().startswith(("{", "[")) else _entries(text, path)
+        content = parse_json(text, path) if text.lstrip().startswith(("{", "[")) else entries_of(text, path)
         if not content:
             raise InputError(f"{path} lists no runs")
-        self.content = content
-        self.runs = _run_spans(content, str(path))
+        if text[-1].isdecimal():
+            warnings.warn(f"{path}: {CUT_SHORT}", stacklevel=2)
+        self.content = content = [*map(without_point, content)] if isinstance(content, list) else content
+        self.runs = run_spans(content, str(path))
         self.run_names = _names(self.runs, content)
         self.times = None
         if isinstance(content, dict) and any(ranges is not None for ranges in content.values()):
@@ -78,7 +79,7 @@ def narrowed(
     search: Json, runs: Sequence[str] | None, intervals: Any, good_runs: Sequence[str] | None
 ) -> Json:
     """`search` within these runs, times and lists, where given, as well as within its own scope."""
-    spans = united(_run_spans(runs or (), "runs"), touching=False)
+    spans = united(run_spans(runs or (), "runs"), touching=False)
     within = intervals and times.intervals(intervals, "times")
     if good_runs:
         search = search | {"good_runs": [*_each_list(search.get("good_runs")), *map(Path, good_runs)]}
@@ -95,7 +96,7 @@ def _within(
         own = [own] if isinstance(own, str | Number) else list(own)
         # Runs that only touch stay apart, since a single run must exist.
         search["runs"] = _names(
-            intersection(runs, united(_run_spans(own, "runs"), touching=False)), own, run_names
+            intersection(runs, united(run_spans(own, "runs"), touching=False)), own, run_names
         )
     elif run_names is not None:
         search["runs"] = list(run_names)
@@ -118,49 +119,6 @@ def _each_list(good_runs: Any) -> list[Any]:
 
 def _text_and_name(one: PathLike | Json) -> tuple[str, PathLike]:
     return (encode(one).decode(), "good_runs") if isinstance(one, dict) else (read_text(one), one)
-
-
-def _entries(text: str, path: PathLike) -> list[str]:
-    text = re.sub(r"[ \t]*[-\N{EN DASH}][ \t]*", "-", _COMMENT.sub("", text))
-    rows = [cells for line in text.splitlines() if (cells := re.findall(r'[^\s,;"]+', line))]
-    if rows and rows[0][0].lower() in ("run", "runs"):
-        rows[0] = rows[0][1:]
-    _refuse_table([row for row in rows if row], path)
-    return [cell for row in rows for cell in row]
-
-
-def _refuse_table(rows: list[list[str]], path: PathLike) -> None:
-    """The flags, counts or dates beside a run must not pass for runs. They fall out of the runs' order."""
-    advice = "keep just the good runs' numbers, one a line"
-    if rows and all(len(row) == 2 and "".join(row).isdecimal() for row in rows):
-        raise InputError(
-            f"{path} has two columns, which may not both be runs: "
-            f"{advice}, or write a range as {rows[0][0]}-{rows[0][1]}"
-        )
-    if all(len(row) == 1 for row in rows):
-        return
-    cells = [cell for row in rows for cell in row]
-    try:
-        spans = _run_spans(cells, str(path))
-    except InputError as error:
-        raise InputError(f"{error}. If it is a table with other columns, {advice}") from None
-    any_order = len(rows) == 1 and all("-" in cell for cell in cells[1:])  # No flag or count is a range.
-    for before, after in pairwise(sorted(spans) if any_order else spans):
-        if after[0] < before[1]:
-            raise InputError(
-                f"{path} has {after[0]} after {before[1] - 1}, so it may be a table whose other columns are "
-                f"not runs: {advice}. Runs that share a line must rise through the file"
-            )
-
-
-def _run_spans(entries: Iterable[Any], where: str) -> list[Span]:
-    spans = []
-    for entry in entries:
-        match = re.fullmatch(r"\s*([0-9]+)(?:\s*-\s*([0-9]+))?\s*", str(entry))
-        if not match or int(match[2] or match[1]) < int(match[1]):
-            raise InputError(f"{where}: {entry!r} is neither a run, as 4100, nor a range, as 4200-4250")
-        spans.append((int(match[1]), int(match[2] or match[1]) + 1))
-    return spans
 
 
 def _names(runs: list[Span], *entries: Iterable[Any]) -> list[int | str]:

@@ -16,6 +16,7 @@ import pyarrow as pa
 from corrow import times, workers
 from corrow.connection import Connection
 from corrow.errors import Error
+from corrow.loading import accepting
 from corrow.snapshot import Snapshot
 from corrow.sources import ReadOptions, Steps, WidenedError, common_schema, fit, open_events
 from corrow.sources.survey import warn_of_remarks
@@ -64,24 +65,29 @@ class LiveRun:
         # Everything before it is saved. None until the first batch is.
         self.watermark: int | None = db.action("open_run", **self._names)["watermark"]
 
-    def append(self, events: Any, until: Any, *, since: Any = None, set: Steps = ()) -> Snapshot:
+    def append(
+        self, events: Any, until: Any, *, since: Any = None, set: Steps = (), **options: Any
+    ) -> Snapshot:
         """Saves a batch, which may be empty or None, and returns a snapshot that holds it.
 
         `until` is later than every time in it, and nothing earlier may follow. A `since` later than the last
         `until` declares that the detector was off in between. Without it, the first batch of a resumed run
         starts at its first new event, unless that follows the watermark as closely as events do.
+        `set`, `time_step` and `standard_units` are as for `load`.
         """
         self.flush()
-        batch = self._read(events, until, since, set)
+        batch = self._read(events, until, since, set, **options)
         return self._send(batch, self.watermark, self._share(batch), lane=0)
 
-    def submit(self, events: Any, until: Any, *, since: Any = None, set: Steps = ()) -> Future[Snapshot]:
+    def submit(
+        self, events: Any, until: Any, *, since: Any = None, set: Steps = (), **options: Any
+    ) -> Future[Snapshot]:
         """As `append`, but returns once the batch is on its way. It is saved when the future has its result.
 
         Batches travel side by side and are saved in order. If one fails, no later one is saved, and every
         call on this writer raises its error: open the run again, and go on from its watermark.
         """
-        batch = self._read(events, until, since, set)
+        batch = self._read(events, until, since, set, **options)
         share = self._share(batch)
         self._wait_until(_MOST_IN_FLIGHT - 1, _MOST_BYTES_IN_FLIGHT - share.size)
         ends = [self.watermark, *(earlier.until for earlier in self._in_flight)]
@@ -126,8 +132,16 @@ class LiveRun:
         if self._failure:
             raise self._failure
 
-    def _read(self, events: Any, until: Any, since: Any, steps: Steps) -> _Batch:
-        options = ReadOptions.of(steps)
+    def _read(
+        self,
+        events: Any,
+        until: Any,
+        since: Any,
+        steps: Steps,
+        time_step: Any = None,
+        standard_units: bool = False,
+    ) -> _Batch:
+        options = ReadOptions.of(steps, standard_units=standard_units)
         request = {"op": "append", "dataset": self._db.dataset, "future": self._future, **self._names}
         request["clock"] = self._clock_offset + time.monotonic_ns()
         request["until"] = times.instant(until, "until")
@@ -141,7 +155,7 @@ class LiveRun:
         warn_of_remarks(sources, stacklevel=4)
         if not pieces:
             return _Batch(request, _NO_EVENTS, [])
-        return _Batch(request | {"set": options.steps}, common_schema(sources), pieces)
+        return _Batch(request | {"set": options.steps} | accepting(time_step), common_schema(sources), pieces)
 
     def _share(self, batch: _Batch) -> Share:
         return Share(self._transfer, next(self._places), sum(piece.nbytes for piece in batch.pieces))

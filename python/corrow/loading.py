@@ -41,6 +41,7 @@ def load_runs(
     set: Steps = (),
     live: Any = None,
     future: bool = False,
+    time_step: Any = None,
     drop_columns: str | Iterable[str] = (),
     drop_events: bool = False,
     trust_numbers: bool = False,
@@ -56,6 +57,7 @@ def load_runs(
         "drop_events": bool(drop_events),
         "trust_numbers": bool(trust_numbers),
     }
+    request |= accepting(time_step)
     if live is not None:
         request["live"] = times.intervals(live, "live")
     events = read_once(events)
@@ -71,6 +73,13 @@ def load_runs(
         for note in answer.get("notes", ()):
             warnings.warn(note, stacklevel=4)
         return answer
+
+
+def accepting(time_step: Any) -> Json:
+    """The keys of a write whose times may come from floats that step by so much. 0.6.2 takes any step."""
+    if time_step is None:
+        return {}
+    return {"time_step": times.duration(time_step, "time_step"), "ignorable": ["time_step"]}
 
 
 def trim_run(db: Connection, run: int, until: int) -> Json:
@@ -132,7 +141,9 @@ def _owning_up(earlier: list[Json]) -> Iterator[None]:
 
 def _upload(db: Connection, request: Json, sources: list[Source]) -> Json:
     schema = common_schema(sources)
-    request = request | {"expect_dates": any(source.may_count_ticks for source in sources)}
+    dates = {field.name for field in schema if pa.types.is_timestamp(field.type)}
+    # A node of 0.6.2 refuses bare times only when asked.
+    request = request | {"expect_dates": not ReadOptions.of(request["set"]).time_inputs() <= dates}
     with _hinting(sources[0], request):
         return _send(db, request, schema, sources)
 

@@ -4,6 +4,7 @@ import hashlib
 import math
 import os
 import re
+import warnings
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from decimal import Decimal
@@ -19,9 +20,10 @@ from corrow.digits import float_loses
 from corrow.errors import InputError
 from corrow.sources import ReadOptions, WidenedError, open_events
 from corrow.sources.columns import STANDARD
+from corrow.sources.csv_comments import Mentions
 from corrow.sources.faults import ColumnsError, try_each
 from corrow.sources.source import identifier, refuse_repeats
-from corrow.sources.units import KINDS, all_of, alternatives, any_of, is_of_the_index, kind_of, known_unit
+from corrow.sources.units import is_of_the_index, kind_of, known_unit
 from corrow.table_rows import Ends, from_rows
 from corrow.wire import Json
 
@@ -47,6 +49,10 @@ def read_table(name: str, table: Json, event_columns: Callable[[], Collection[st
         layout = _Layout.of(file, name, by, column, event_columns)
         content = _content(file, layout, rest.get("unit"))
         _check_units(file, layout, rest.get("unit"))
+        if not rest.get("standard_units"):
+            _refuse_unstated(file, layout, rest.get("unit"))
+        if file.remark:
+            warnings.warn(f"{path}: {file.remark}", stacklevel=2)
         return rest | content
     except InputError as error:
         cause = str(error).removeprefix(f"{path}: ")
@@ -61,6 +67,7 @@ class _Chosen(ReadOptions):
     wanted: Collection[str] = ()
     spelt: Collection[str] = ()
     timed: Collection[str] = ()  # Those of `wanted` that count a unit of time.
+    values: Collection[str] = ()  # The one of `wanted` that holds the table's values.
     found: dict[str, str] = field(default_factory=dict)  # Each column's heading.
 
     def inputs(self) -> set[str]:
@@ -74,6 +81,9 @@ class _Chosen(ReadOptions):
     def assignments(self) -> list[tuple[str, str]]:
         """No column becomes one of the index, so none is held to its units."""
         return [(name, "0") for name in STANDARD]
+
+    def filled(self) -> Collection[str]:
+        return self.values
 
     def exact_inputs(self) -> set[str]:
         return super().exact_inputs() | set(self.timed)
@@ -113,6 +123,7 @@ class _File:
     def __init__(self, path: str, decimal: str | None, spelt: Sequence[str]) -> None:
         self._path, self._decimal, self._spelt = path, decimal, spelt
         self.units: dict[str, str] = {}  # Those that it states apart from the headings, of what was read.
+        self.remark, self.mentions = "", Mentions()  # Once a column was read.
         self.headings, self.read = cache(self._headings), cache(self._read)
 
     def _headings(self) -> dict[str, str]:
@@ -124,7 +135,9 @@ class _File:
                 raise
         return options.found
 
-    def _read(self, *names: str, timed: frozenset[str] = frozenset()) -> tuple[pa.Table, dict[str, str]]:
+    def _read(
+        self, *names: str, timed: frozenset[str] = frozenset(), values: tuple[str, ...] = ()
+    ) -> tuple[pa.Table, dict[str, str]]:
         """Those of the columns that can be read, and for each other one the cause."""
         wanted = set(names)
         unread: dict[str, str] = {}
@@ -138,12 +151,14 @@ class _File:
             wanted=wanted,
             spelt=self._spelt,
             timed=timed,
+            values=values,
         )
         while wanted:
             options.found.clear()
             try:
                 sources = open_events(self._path, options)
                 parts = [pa.Table.from_batches(each.batches(), each.schema) for each in sources]
+                self.remark, self.mentions = sources[0].remark, sources[0].mentions
                 return pa.concat_tables(parts), unread
             except WidenedError:
                 continue
@@ -157,6 +172,11 @@ class _File:
 
     def holds(self, name: str, is_of_type: Callable[[pa.DataType], bool]) -> bool:
         return any(map(is_of_type, self.read(name)[0].schema.types))
+
+    def has_fractions(self, name: str) -> bool:
+        """A key may have been saved as floats, or have a bad cell."""
+        values = (value for column in self.read(name)[0].columns for value in column.to_pylist())
+        return any(isinstance(value, float | Decimal) and float(value) % 1 > 0 for value in values)
 
 
 @dataclass
@@ -227,11 +247,11 @@ class _Layout:
         keys |= ranges
         taken = {each for own in (*keys.values(), *bins.values()) for each in own}
         others = [each for each in names if each not in taken and each != value]
-        for each in () if by or (value is None and len(others) == 1) else list(others):
+        for each in () if by else list(others):
             axis = axes[each]
             if (
                 (axis == "event" or axis not in STANDARD)
-                and file.holds(each, pa.types.is_integer)
+                and not file.has_fractions(each)
                 and axis in ("event", *event_columns())
             ):
                 keys[axis] = each, each
@@ -261,7 +281,7 @@ def _content(file: _File, layout: _Layout, unit: Any) -> Json:
         for each in own
     }
     timed = frozenset(name for name in units if times.size_of(units[name]))
-    rows, unread = file.read(*names, timed=timed)
+    rows, unread = file.read(*names, timed=timed, values=(layout.values,))
     columns, causes = try_each(
         (name for name in names if name not in unread),
         lambda name: _numbers(rows[name], complete=name != layout.values, whole=name in keys),
@@ -271,6 +291,8 @@ def _content(file: _File, layout: _Layout, unit: Any) -> Json:
         raise InputError("; ".join(f"`{name}`: {cause}" for name, cause in causes.items()))
     if not columns[layout.values]:
         raise InputError("it must have rows")
+    if all(value is None for value in columns[layout.values]):
+        raise InputError(f"`{layout.values}` has no value in any row: fill it in, or name another `column`")
 
     for name in edges:  # Both ends of a bin must be of one kind, or equal ones would differ.
         kind = _as_printed if name in timed else float
@@ -322,23 +344,33 @@ def _check_units(file: _File, layout: _Layout, given: Any) -> None:
         _check_unit(headed, f"its values are headed `{heading}`", given)
     if stated := file.units.get(layout.values):
         _check_unit(stated, f"it gives the unit of `{heading}` as {stated!r}", given)
-    for kind in () if stated or headed else KINDS:
-        general = file.units.get(any_of(kind), "")
-        of_bins = [_unit(low) for axis, (low, _) in layout.bins.items() if _AXES.get(axis) == kind]
-        is_of_values = all_of(kind) in file.units and all(
-            own and _contradicts(general, own) for own in of_bins
-        )
-        if _are_of_a_kind(alternatives(general)[0], given) or (given is None and is_of_values):
-            _check_unit(general, f"it gives its unit as {general!r}", given)
-    for axis, edge in ((axis, each) for axis, own in layout.bins.items() for each in own):
-        headed = _unit(edge)
-        names = [edge] if headed else [edge, axis, any_of(_AXES.get(axis, ""))]
-        stated = next((file.units[name] for name in names if name in file.units), "")
-        if _contradicts(stated, headed) and not file.holds(edge, pa.types.is_timestamp):
+    for edge in (each for own in layout.bins.values() for each in own):
+        stated = file.units.get(edge, "")
+        if _contradicts(stated, _unit(edge)) and not file.holds(edge, pa.types.is_timestamp):
             raise InputError(
                 f"it gives the unit of `{edge}` as {stated!r}: "
                 "if that is right, put that in the heading, in brackets"
             )
+
+
+def _refuse_unstated(file: _File, layout: _Layout, given: Any) -> None:
+    """The values may be of any kind, and so may the edges of an axis that is no standard one."""
+    ways = {
+        f"the unit of `{low}` and `{high}` in their headings, in brackets": doubt
+        for axis, (low, high) in layout.bins.items()
+        if axis not in ("run", "event")
+        and (doubt := file.mentions.doubt(_AXES.get(axis)))
+        and not _unit(low)
+        and not file.holds(low, pa.types.is_timestamp)
+    }
+    is_headed = known_unit((_unit_in(file.headings()[layout.values], given) or "").strip())
+    if given is None and not is_headed and (doubt := file.mentions.doubt(None)):
+        ways[f"the unit of `{layout.values}` as the table's `unit`"] = doubt
+    if ways:
+        raise InputError(
+            f"{next(iter(ways.values()))}, so state {', and '.join(ways)}. If those numbers have no unit, "
+            "or are in ns, MeV and mm already, give the table `standard_units = true`"
+        )
 
 
 def _unit_in(heading: str, given: Any) -> str | None:
@@ -358,15 +390,15 @@ def _are_of_a_kind(stated: str, given: Any) -> bool:
 
 def _contradicts(stated: str, unit: str | None) -> bool:
     """Whether a file's statement rules out that unit, or without one, leaves more than the index's own."""
-    known = [*filter(None, map(known_unit, alternatives(stated.strip())))]
-    return bool(known) and (unit not in known if unit else not all(map(is_of_the_index, known)))
+    known = known_unit(stated.strip())
+    return known is not None and (unit != known if unit else not is_of_the_index(known))
 
 
 def _check_unit(stated: str, says: str, given: Any) -> None:
     if given is None and _contradicts(stated, None):
-        ways = " or ".join(f'`unit = "{known_unit(each) or each}"`' for each in alternatives(stated.strip()))
+        way = f'`unit = "{known_unit(stated.strip())}"`'
         raise InputError(
-            f"{says}: give the table {ways} if its values are in that unit, "
+            f"{says}: give the table {way} if its values are in that unit, "
             "and the search does not convert them. Otherwise take the unit out of the file"
         )
     if (unit := known_unit(str(given).strip())) and _contradicts(stated, unit):

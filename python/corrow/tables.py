@@ -21,7 +21,7 @@ _SEQUENCES = (list, tuple)
 _RANGE = re.compile(r"\s*(-?[0-9]+)\s*(?:-\s*(-?[0-9]+)\s*)?")
 _EXACT_IN_FLOAT = 2**53
 # A result keeps them, for the file that may replace the content. The last is the `unit` as it was given.
-_OF_THE_FILE = ("column", "decimal", "file_unit")
+_OF_THE_FILE = ("column", "decimal", "standard_units", "file_unit")
 EventColumns = Callable[[], Collection[str]]  # Asked only if a file has columns that may be keys.
 
 

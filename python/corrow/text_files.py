@@ -10,6 +10,8 @@ from typing import Any
 from corrow.atomic import PathLike, write_text
 from corrow.errors import InputError
 
+CUT_SHORT = "its last number has no line end after it, and may have been cut short"
+
 
 def read_text(path: PathLike) -> str:
     try:

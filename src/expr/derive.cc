@@ -6,6 +6,7 @@
 #include <ranges>
 #include <set>
 
+#include "base/bare_time.h"
 #include "base/error.h"
 #include "expr/program.h"
 #include "expr/suggest.h"
@@ -85,6 +86,11 @@ Bytes narrowed(const std::vector<Wide>& values, Type type, const Span& span, uin
   return std::move(column.data);
 }
 
+// Its operands measure the same thing.
+bool joins_alike(Op op) {
+  return std::ranges::contains(std::array{Op::kAdd, Op::kSubtract, Op::kModulo, Op::kMin, Op::kMax}, op);
+}
+
 // An integer column could hold it, but a float has no room for its last digits.
 bool is_beyond_floats(double value) { return 0x1p53 <= std::abs(value) && std::abs(value) < 0x1p64; }
 
@@ -120,7 +126,9 @@ Derivation::Derivation(const std::vector<std::string>& steps) {
   }
 }
 
-void Derivation::apply(Table& batch, Decimals decimals) {
+void Derivation::apply(Table& batch, Decimals decimals, const std::vector<std::string>& timestamps) {
+  powers_of_time_.clear();
+  for (const std::string& name : timestamps) powers_of_time_[name] = 1;
   UnroundedColumns unrounded;
   for (auto& [name, values] : decimals)
     unrounded[name] = {std::move(values), std::vector<double>(batch.rows)};
@@ -129,6 +137,10 @@ void Derivation::apply(Table& batch, Decimals decimals) {
     Column column =
         step.numbers_rows() ? compute(step, Table{batch.rows}, unrounded) : compute(step, batch, unrounded);
     column.field.name = step.name;
+    powers_of_time_[step.name] = power_of_time(step.value.root());
+    if (step.rounded && !knows_time_unit())
+      step.value.root().span.refuse(
+          "this has fractions, and no unit. Multiply it by the one that it is in, such as `1 s` or `1 ns`.");
     if (Column* old = batch.find(step.name))
       *old = std::move(column);
     else
@@ -157,6 +169,7 @@ Column Derivation::compute(Step& step, const Table& batch, UnroundedColumns& unr
   for (size_t first = 0; first < table.rows; first += kRowsAtOnce) {
     const Table part = table.slice(first, std::min(kRowsAtOnce, table.rows - first));
     const ExactRows rows{part, rows_seen_ + first, unrounded, first};
+    if (step.leads_to_time) refuse_bare_terms(root, rows);
     if (keeps_digits) append_unrounded(step.value, rows, digits);
     if (!keeps_digits || !reads_digits) {
       column.data += step.compute(rows, column.field.type);
@@ -216,27 +229,52 @@ Bytes Derivation::Step::compute(const ExactRows& rows, Type type) {
   return narrow(integers.values, type, span, rows.first_row);
 }
 
-bool Derivation::states_time_unit() const {
-  return std::ranges::any_of(
-      steps_, [](const Step& step) { return step.name == "time" && step.value.root().kind != kPlain; });
+double Derivation::power_of_time(const std::string& column) const {
+  const auto found = powers_of_time_.find(column);
+  return found == powers_of_time_.end() ? 0 : found->second;
+}
+
+double Derivation::power_of_time(const Node& node) const {
+  const auto of = [&](size_t operand) { return power_of_time(*node.operands[operand]); };
+  if (node.op == Op::kInput) return power_of_time(node.input.name);
+  if (node.op == Op::kMultiply) return of(0) + of(1);
+  if (node.op == Op::kDivide || node.op == Op::kFloorDivide) return of(0) - of(1);
+  if (node.op == Op::kNegate || node.op == Op::kAbs) return of(0);
+  if (!joins_alike(node.op)) return node.kind.time;
+  const double left = of(0);
+  return left != 0 ? left : of(1);
+}
+
+void Derivation::refuse_bare_terms(const Node& node, const ExactRows& rows) const {
+  const bool joins_times = joins_alike(node.op) && power_of_time(node) == 1;
+  for (const NodePtr& term : node.operands) {
+    refuse_bare_terms(*term, rows);
+    if (!joins_times || power_of_time(*term) != 0) continue;
+    const auto is_in_doubt = [](double value) { return value != 0 && value < double{kEarliestBareTime}; };
+    if (std::ranges::none_of(evaluate_reals(Expression(term), rows), is_in_doubt)) continue;
+    const std::string_view text = term->span.text();
+    term->span.refuse(std::format(
+        "this is a bare number beside a time. Give it its unit, as in `{0} * 1 s` or `{0} * 1 ns`.",
+        term->operands.empty() ? std::string(text) : std::format("({})", text)));
+  }
+}
+
+void Derivation::refuse_coarse_floats(std::optional<Nanos> accepted) const {
+  double coarsest = 0;
+  for (const Step& step : steps_) coarsest = std::max(coarsest, step.coarsest);
+  if (coarsest <= static_cast<double>(std::max<Nanos>(accepted.value_or(1), 1))) return;
+  fail(
+      Fault::kInput,
+      "`time` comes from floats that step by up to {0:.0f} ns, so closer events can't be told apart. Make it "
+      "from integers or decimals, or accept that precision with --time-step '{0:.0f} ns' (in Python or a "
+      "request, time_step={0:.0f})",
+      std::ceil(coarsest));
 }
 
 std::vector<std::string> Derivation::notes() const {
   std::vector<std::string> notes;
-  for (const Step& step : steps_) {
-    if (step.coarsest > 0)
-      notes.push_back(
-          std::format("`{}` comes from floats, so its precision is {} ns: they step by that much. It was "
-                      "rounded to the nearest nanosecond.",
-                      step.name,
-                      step.coarsest >= 100 ? std::format("{:.0f}", step.coarsest)
-                                           : std::format("{:.2g}", step.coarsest)));
-    else if (step.rounded)
-      notes.push_back(std::format("`{}` was rounded to whole nanoseconds.", step.name));
-    if (step.rounded && step.value.root().kind == kPlain)
-      notes.back() +=
-          " It has no unit, and so counts as nanoseconds: if it is in seconds, multiply it by `1 s`.";
-  }
+  if (std::ranges::any_of(steps_, &Step::rounded))
+    notes.emplace_back("`time` was rounded to whole nanoseconds.");
   if (ignored_row_column_)
     notes.emplace_back(
         "`event = row` numbered the rows from 0. For the file's column of that name, write event = `row`, "

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -27,12 +28,16 @@ class Derivation {
 
   // Adds or replaces the named columns of the upload's next batch, which may have no rows. The source columns
   // stay. Throws kInput, naming the row, for a null integer or a result that doesn't fit.
-  void apply(Table& batch, Decimals decimals = {});
+  // So it does if `time` comes from a sum of which only one side has a unit, unless the other is 0 or a date.
+  void apply(Table& batch, Decimals decimals = {}, const std::vector<std::string>& timestamps = {});
 
-  // The steps give `time` a unit, so it is not in nanoseconds merely by default.
-  bool states_time_unit() const;
+  // After a batch: a step or a column's type gave `time` its unit, so it is no bare number.
+  bool knows_time_unit() const { return power_of_time("time") == 1; }
 
-  // For the user, after the last batch: the precision of a time that came from floats, and any rounding.
+  // After the last batch: throws kInput if `time` came from floats that step by over 1 ns and `accepted`.
+  void refuse_coarse_floats(std::optional<Nanos> accepted) const;
+
+  // For the user, after the last batch: any rounding, and what `row` meant.
   std::vector<std::string> notes() const;
 
  private:
@@ -49,8 +54,13 @@ class Derivation {
     void refuse_rounding(const ExactRows& rows, const Unrounded& digits, size_t first) const;
   };
   Column compute(Step& step, const Table& batch, UnroundedColumns& unrounded);
+  // 1 for a time, -1 for a rate, and 0 for a bare number.
+  double power_of_time(const std::string& column) const;
+  double power_of_time(const Node& node) const;
+  void refuse_bare_terms(const Node& node, const ExactRows& rows) const;
 
   std::vector<Step> steps_;
+  std::map<std::string, double> powers_of_time_;  // Of the columns so far.
   uint64_t rows_seen_ = 0;
   bool ignored_row_column_ = false;
 };

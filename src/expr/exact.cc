@@ -66,19 +66,26 @@ class Evaluator {
         return multiply(*node, operand(0), operand(1));
       case Op::kDivide:
         return divide(*node, operand(0), operand(1));
-      case Op::kFloorDivide:
-        if (Value ratio = divide(*node, operand(0), operand(1)); ratio.exact)
-          return round_down(std::move(ratio));
-        break;
+      case Op::kFloorDivide: {
+        Value ratio = divide(*node, operand(0), operand(1));
+        return ratio.exact ? round_down(std::move(ratio)) : no_finer(plainly(node), ratio);
+      }
+      case Op::kModulo:
+      case Op::kAbs:
+      case Op::kMin:
+      case Op::kMax: {
+        Value value = plainly(node);
+        for (size_t i = 0; i < node->operands.size() && !value.exact; ++i)
+          value = no_finer(std::move(value), operand(i));
+        return value;
+      }
       case Op::kPower:
         if (std::optional<Value> value = raise(*node, operand(0), operand(1))) return *value;
         break;
       default:
         break;
     }
-    Expression rest(node);
-    if (rest.inputs().empty()) return constant(Program::constant(rest));
-    return column(evaluate_plainly(rest, rows_.table));
+    return plainly(node);
   }
 
   static Value round_down(Value value) {
@@ -89,6 +96,23 @@ class Evaluator {
   }
 
  private:
+  Value plainly(const NodePtr& node) const {
+    Expression rest(node);
+    if (rest.inputs().empty()) return constant(Program::constant(rest));
+    return column(evaluate_plainly(rest, rows_.table));
+  }
+
+  // `value` was made from `source` as a float64, so it steps by at least as much as that does.
+  static Value no_finer(Value value, const Value& source) {
+    const auto denominator = static_cast<double>(source.denominator);
+    for (size_t row = 0; row < value.reals.size(); ++row) {
+      const Measured<Real> from = source.real(row);
+      value.reals[row].step =
+          std::max({value.reals[row].step, from.step / denominator, measure(from.size() / denominator).step});
+    }
+    return value;
+  }
+
   static Value fraction(Wide numerator, Wide denominator = 1) {
     return {.constant = true, .wholes = {numerator}, .denominator = denominator};
   }

@@ -15,10 +15,12 @@ using Keys = std::vector<std::string>;
 // Names the keys that a node may pass over if it does not know them. It is for clients of later releases.
 constexpr const char* kIgnorable = "ignorable";
 
-// As in docs/protocol.md. Released clients send all of these, so none may ever be taken out.
+// As in docs/protocol.md. Released clients send all of these, so none may ever be taken out,
+// though "expect_dates" no longer has an effect.
 Keys own_keys(const std::string& operation) {
-  static const Keys kOfLoads{"set",    "live",         "dry_run",     "expect_dates",  "survey",
-                             "beside", "drop_columns", "drop_events", "trust_numbers", "dataset_revision"};
+  static const Keys kOfLoads{"set",      "live",         "dry_run",     "expect_dates",  "survey",
+                             "beside",   "drop_columns", "drop_events", "trust_numbers", "dataset_revision",
+                             "time_step"};
   static const std::map<std::string, Keys> kKeys{
       {"snapshot", {"snapshot", "brief"}},
       {"runs", {"snapshot", "brief"}},
@@ -29,7 +31,7 @@ Keys own_keys(const std::string& operation) {
       {"trim", {"run", "until", "dataset_revision", "progress"}},
       {"revert", {"run", "version", "dataset_revision"}},
       {"open_run", {"run", "writer"}},
-      {"append", {"run", "writer", "until", "since", "after", "set"}},
+      {"append", {"run", "writer", "until", "since", "after", "set", "time_step"}},
       {"close_run", {"run", "writer"}},
       {"search", {"snapshot", "search", "output", "options", "sweep", "skims", "cursor", "until", "density"}},
       {"fetch", {"snapshot", "addresses", "bulk"}},

@@ -216,9 +216,8 @@ bool Appends::extend(const LiveBatch& batch, const Saved& saved, size_t first_ne
   if (rows.rows > 0) numbers_.check_new(saved.id, saved.segments, rows);
   pb::Version stepped = *saved.version;
   add_step(stepped, step, process_);
-  if (stepped.rows() == 0 && rows.rows > 0 && !batch.has_time_unit) {
-    refuse_coarse_times(std::array{RunTimes{batch.who.run, rows.rows, from_record(stepped.live().span())}},
-                        *context_.tables.latest(context_.catalog.view(), batch.who.dataset),
+  if (stepped.rows() == 0 && rows.rows > 0) {
+    refuse_coarse_start(batch.who.run, stepped.live().span().start(), times_of(rows).front(),
                         batch.present.latest());
   }
   if (!saved.watermark() && rewind_for(context_, batch.who, step)) return false;

@@ -6,6 +6,7 @@
 #include "snapshots/events.h"
 #include "snapshots/request.h"
 #include "snapshots/write_limits.h"
+#include "writing/time_unit.h"
 #include "writing/writing.h"
 
 namespace corrow::dataset {
@@ -68,7 +69,6 @@ Table LiveBatch::rows_to_store(const pb::Version& version, size_t first, size_t 
 void LiveBatch::receive(const Json& request, const Upload& upload, const IsEarly& is_early) {
   const std::vector<std::string> steps = texts_of(request, "set");
   expr::Derivation derivation(steps);
-  has_time_unit = derivation.states_time_unit();
   size_t bytes = 0;
   while (std::optional<Batch> batch = upload()) {
     if (batch->table.rows == 0) continue;
@@ -78,7 +78,7 @@ void LiveBatch::receive(const Json& request, const Upload& upload, const IsEarly
            kMaxAppendBytes >> 20);
     }
     memory_.grow(bytes_to_append(*batch, steps.size()), is_early(*this));
-    derivation.apply(batch->table, std::move(batch->decimals));
+    derivation.apply(batch->table, std::move(batch->decimals), batch->timestamps);
     if (batch->table.find("run") == nullptr) add_run_column(batch->table, who.run);
     Table part = to_events(std::move(batch->table), batch->raw, events.rows);
     if (batch->raw) {
@@ -89,6 +89,9 @@ void LiveBatch::receive(const Json& request, const Upload& upload, const IsEarly
     append_to(events, events.rows == 0 ? std::move(part) : conform(std::move(part), events.schema()));
   }
   if (!records.empty()) records.resize(events.rows);
+  derivation.refuse_coarse_floats(optional_time_of(request, "time_step"));
+  if (events.rows > 0 && !derivation.knows_time_unit())
+    refuse_undated_events(who.run, std::ranges::min(times_of(events)), present.latest());
 }
 
 void LiveBatch::sort() {

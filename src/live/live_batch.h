@@ -23,7 +23,6 @@ struct LiveBatch {
   std::optional<Nanos> since;
   std::optional<Nanos> after;  // The `until` of the batch before, if the writer gave it.
   Present present;
-  bool has_time_unit = false;
 
   Table events;  // Without addresses. It has no columns if it has no rows.
   std::vector<std::optional<std::string_view>> records;  // One for each row, or none at all.

@@ -10,6 +10,7 @@
 #include "snapshots/request.h"
 #include "writing/notes.h"
 #include "writing/receipts.h"
+#include "writing/time_unit.h"
 
 namespace corrow::dataset {
 namespace {
@@ -112,13 +113,12 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
                          reprocess,
                          live_intervals_of(request),
                          Present(request),
-                         derivation.states_time_unit(),
-                         flag_of(request, "expect_dates"),
                          Consent(request),
                          base != nullptr,
                          revision_of(request),
                          dataset_revision_of(request),
                          runs_beside(request)};
+  const std::optional<Nanos> time_step = optional_time_of(request, "time_step");
   const bool survey = flag_of(request, "survey");
   const bool dry_run = survey || flag_of(request, "dry_run");
   if (!slots_.try_acquire_for(kLongestWaitForSlot)) fail(Fault::kRetry, "this node is busy with other loads");
@@ -136,13 +136,18 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
     if (reprocess && !load.trims) {
       saved = derive_with_saved_times(derivation, batch, !steps.empty());
     } else {
-      derivation.apply(batch.table, std::move(batch.decimals));
+      derivation.apply(batch.table, std::move(batch.decimals), batch.timestamps);
     }
     intake.add(std::move(batch), std::move(saved));
     caller.working();
   });
   const Uploaded uploaded = intake.finish();
   if (caller.gone()) fail(Fault::kRetry, "the load was cancelled");
+  derivation.refuse_coarse_floats(time_step);
+  if (!load.trims && !derivation.knows_time_unit()) {
+    for (const UploadedRun& run : uploaded.runs)
+      refuse_undated_events(run.number, run.events.start, load.present.latest());
+  }
   if (survey) return {{"runs", to_survey(uploaded.runs)}};
 
   Publication publication(context_, caller, load, *base, uploaded);

@@ -129,12 +129,8 @@ Publication::Publication(Context& context, const Caller& caller, const LoadReque
                  [](const Candidate& candidate) { return candidate.run.number; });
   request.present.refuse_future(context, candidates_.back().run.number, candidates_.back().span.end,
                                 base.watermark);
-  if (!request.has_time_unit) {
-    std::vector<RunTimes> times;
-    for (const Candidate& each : candidates_) times.push_back({each.run.number, each.run.rows, each.span});
-    refuse_coarse_times(times, base, request.present.latest());
-    if (request.expect_dates) refuse_undated_times(times, base);
-  }
+  if (const Candidate& first = candidates_.front(); !request.trims)
+    refuse_coarse_start(first.run.number, first.span.start, first.run.events.start, request.present.latest());
 }
 
 // All of a dataset's loads publish by swapping one record, and losing that race would cost a whole upload. So

@@ -13,8 +13,6 @@ struct LoadRequest {
   bool reprocess = false;
   std::optional<std::vector<Interval>> live;
   Present present;
-  bool has_time_unit = false;
-  bool expect_dates = false;
   Consent consent;
   bool trims = false;               // `live` is what a trim leaves of the saved recorded time.
   Kv::Revision ordered = 0;         // The catalog's, before the first try.

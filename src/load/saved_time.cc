@@ -28,7 +28,7 @@ Table derive_with_saved_times(expr::Derivation& derivation, Batch& batch, bool h
   Table& table = batch.table;
   const Column* time = has_steps ? table.find("time") : nullptr;
   std::optional<Column> times = time != nullptr ? as_times(*time) : std::nullopt;
-  derivation.apply(table, std::move(batch.decimals));
+  derivation.apply(table, std::move(batch.decimals), batch.timestamps);
   if (const Column* stated = table.find(kSavedTime)) {
     times = as_times(*stated);
     if (!times) {

@@ -211,6 +211,7 @@ Batch from_arrow(const std::shared_ptr<arrow::RecordBatch>& batch, uint64_t firs
       add_decimals(result, field.name(), *batch->column(c), first_row);
     } else {
       result.table.columns.push_back(read_column(field, *batch->column(c), first_row));
+      if (field.type()->id() == arrow::Type::TIMESTAMP) result.timestamps.push_back(field.name());
     }
   }
   return result;

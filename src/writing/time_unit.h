@@ -1,23 +1,14 @@
 #pragma once
 
-#include <span>
+#include "base/types.h"
 
-#include "snapshots/run_table.h"
-
+// Unix seconds or clock ticks would pass for nanoseconds of 1970, in a run that can't be deleted.
 namespace corrow::dataset {
 
-struct RunTimes {
-  uint32_t run = 0;
-  uint64_t rows = 0;
-  Interval span;
-};
+// For events whose `time` is a bare number. Throws kInput unless the first is a date in nanoseconds.
+void refuse_undated_events(uint32_t run, Nanos first_event, Nanos now);
 
-// Unix seconds, milliseconds or microseconds would pass for nanoseconds of January 1970, in a run that can't
-// be deleted. Throws kInput if one of `runs`, which are about to join `table`, very likely has such times.
-void refuse_coarse_times(std::span<const RunTimes> runs, const RunTable& table, Nanos now);
-
-// Clock ticks can't be told from a simulation's nanoseconds, so the first run of a dataset whose times are no
-// recent dates must state their unit. Throws kInput if one of `runs` is that.
-void refuse_undated_times(std::span<const RunTimes> runs, const RunTable& table);
+// Throws kInput if a run of recent events has a `start`, from `since` or `live`, in a coarser unit.
+void refuse_coarse_start(uint32_t run, Nanos start, Nanos first_event, Nanos now);
 
 }  // namespace corrow::dataset

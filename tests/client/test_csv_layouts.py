@@ -121,11 +121,11 @@ def test_a_column_is_chosen_by_either_spelling(path, name):
 @pytest.mark.parametrize("form", ["# {0}\n# {1}", "{1}\n{0}", "{0}\n#{1}", "{0}\n# units: {1}"])
 def test_units_beside_the_header_must_be_converted(path, form):
     write(path, form.format("t,channel,energy", "ns,-,(keV)"), "{},{},{}")
-    with pytest.raises(corrow.InputError, match="its unit as 'keV'"):
+    with pytest.raises(corrow.InputError, match="names the unit keV"):
         read(path)
     assert len(read(path, "energy = energy * 1 keV")) == 3
-    with pytest.raises(corrow.InputError, match="its unit as 'ADC'"):
-        read(write(path, form.format("t,channel,energy", "ns,-,ADC"), "{},{},{}"))
+    with pytest.raises(corrow.InputError, match="its unit as 'counts'"):
+        read(write(path, form.format("t,channel,energy", "ns,-,counts"), "{},{},{}"))
     assert read(write(path, form.format("t,channel,energy", "ns,-,MeV"), "{},{},{}")).to_pydict() == COLUMNS
 
 
@@ -161,118 +161,3 @@ def test_what_a_step_reads_keeps_its_value_at_any_size(path, digits):
 def test_a_title_with_as_many_cells_is_no_header(path, title):
     write(path, f"{title}\nt,channel,edep", "{},{},{}")
     assert read(path, "energy = edep").column_names == ["t", "channel", "edep"]
-
-
-@pytest.mark.parametrize(
-    "comment",
-    [
-        "# energy [keV]",
-        "# Energy in keV",
-        "Deposited energy (keV)",
-        "# 1: t [ns], 2: channel, 3: energy [keV]",
-        "# energy: what the fit gives, summed; energy/keV",
-        "# energy - what the fit gives (keV)",
-        "# - {name: energy, unit: keV, datatype: float64}",
-        "# all energies are in units of keV",
-        "# energy (in keV)",
-        "# energy [units of keV]",
-        "# energy: in keV",
-        "# energy: 32-bit float (keV)",
-        "# energy: 0 to 3000 [keV]",
-        "# energy: 0..3000 [keV]",
-        "# energy_unit = keV",
-        "# energy is expressed in keV",
-    ],
-)
-def test_a_unit_in_words_must_be_converted(path, comment):
-    write(path, f"{comment}\nt,channel,energy", "{},{},{}")
-    with pytest.raises(corrow.InputError, match="its unit as 'keV'"):
-        read(path)
-    assert read(path, "energy = energy * 1 keV").to_pydict() == COLUMNS
-
-
-@pytest.mark.parametrize(
-    "comment",
-    ["# beam energy in GeV", "# energy (GeV): 3", "# energy: min 5 max 20", "# lengths in cm", "# t in ns/m"],
-)
-def test_words_about_other_things_are_no_units(path, comment):
-    assert read(write(path, f"{comment}\nt,channel,energy", "{},{},{}"), "time = t").to_pydict() == COLUMNS
-
-
-def event_with(path, comment, *steps, time=100):
-    path.write_text(f"{comment}\ntime,run,energy,x,y,z,drift\n{time},1,1.5,1,2,3,4\n")
-    return read(path, *steps)
-
-
-@pytest.mark.parametrize(
-    "comment",
-    [
-        "# drift: drift time in us",
-        "# drift time in us",
-        "# time in ns\n# drift: time (us)",
-        "# run time in hours",
-        "# time-of-flight in us",
-        "# source position (cm): (0, 0, 100)",
-        "# Source energy [keV]: Cs-137, 662",
-        "# energy in MeV, converted from the original energy in keV",
-        "# time - sampled at 250 MS/s",
-        "# resolution of x, y and z in cm",
-        "# Time: 300 [s]",
-        "# Time: 3e2 (in s)",
-        "# Time (in s): 300",
-        "# Energy: 662 (keV) Cs-137 source",
-        "# z = -12.5 +/- 0.1 [m]",
-        "# run time (in hours)",
-        "# dead_time_unit = us",
-        "# source position (x, y, z) in cm",
-        "# source: (x, y, z) in cm",
-        "# source position (r, z) in cm",
-        "# calibration points (channel, energy) in keV",
-    ],
-)
-def test_a_columns_name_within_another_is_not_that_column(path, comment):
-    assert len(event_with(path, comment)) == 1
-
-
-def test_dates_have_no_unit(path):
-    assert len(event_with(path, "# time in s", time="2026-01-01T00:00:00")) == 1
-
-
-@pytest.mark.parametrize(
-    "comment",
-    [
-        "# x in cm\n# resolution of x in mm",
-        "# x y z in cm",
-        "# x, y, z (in cm)",
-        "# position (x, y, z) in cm",
-        "# x, y and z are given in cm",
-        "# Run 5 of the source, x/y/z coordinates (cm)",
-        "# time: since 1970 (ns), x: to the east (cm)",
-        "# Simulated events with vertex positions in cm",
-        "# energy in MeV and x in cm",
-    ],
-)
-def test_a_plain_statement_counts_among_other_words(path, comment):
-    with pytest.raises(corrow.InputError, match="its unit as 'cm'"):
-        event_with(path, comment)
-
-
-@pytest.mark.parametrize(
-    "comment", ["# x in cm\n# x in mm", "# x in mm\n# x in cm", "# x in cm\n# ns,-,-,mm,-,-,-"]
-)
-def test_of_two_units_neither_wins(path, comment):
-    with pytest.raises(corrow.InputError, match="several units"):
-        event_with(path, comment)
-    assert len(event_with(path, comment, "x = x * 1 mm")) == 1
-
-
-@pytest.mark.xfail(strict=True, reason="a comment that names its column in other words is not understood")
-@pytest.mark.parametrize("comment", ["# pulse heights in keV", "# energy: 1 [keV] per count"])
-def test_a_unit_of_a_column_in_other_words_is_not_ignored(path, comment):
-    with pytest.raises(corrow.InputError, match="keV"):
-        event_with(path, comment)
-
-
-@pytest.mark.xfail(strict=True, raises=corrow.InputError, reason="only words before a unit say whose it is")
-def test_words_after_a_unit_can_make_it_another_things(path):
-    assert len(event_with(path, "# Energy (in keV) of the source: 662")) == 1

@@ -1,5 +1,7 @@
 """What an HDF5 file says of its numbers is honoured, or the column is refused. No cluster is needed."""
 
+import re
+
 import corrow
 import h5py
 import numpy as np
@@ -165,3 +167,35 @@ def test_an_arrays_attributes_hold_in_any_case_and_form(tmp_path, attribute):
 
 def test_a_list_of_one_right_unit_refuses_nothing(tmp_path):
     assert read(write(tmp_path, "energy", [0.5], units=[b"MeV"]))["energy"].to_pylist() == [0.5]
+
+
+@pytest.mark.parametrize(
+    "attributes",
+    [
+        {"units": "second", "offset": "2023-11-14T22:13:20Z"},
+        {"units": "s", "start": "2023-11-14T23:13:20+01:00"},
+        {"units": "seconds since 2023-11-14 22:13:20"},
+    ],
+)
+def test_the_date_that_times_count_from_must_be_added(tmp_path, attributes):
+    path, advice = write(tmp_path, "t", [3, 4], **attributes), "time = 1700000000 s + t * 1 s"
+    for step in ("time = t", "time = t * 1 s", "time = t * 1 s + 18 s"):
+        with pytest.raises(corrow.InputError, match=re.escape(advice)):
+            read(path, step)
+    for steps in (
+        advice,
+        "time = 0 s + t * 1 s",
+        {"t0": np.datetime64(1_700_000_000, "s"), "time": "t0 + t * 1 s"},
+        (),
+    ):
+        assert len(read(path, steps)) == 2
+    with pytest.raises(corrow.InputError, match="gives its unit"):
+        read(path, "time = 1700000000 s + t")
+
+
+def test_an_origin_that_is_no_date_is_asked_for_and_that_of_unix_is_not(tmp_path):
+    path = write(tmp_path, "time", [3, 4], units="ns since the start of the run")
+    with pytest.raises(corrow.InputError, match="the start of the run"):
+        read(path, "time = time * 1 ns")
+    assert len(read(path, "time = 1700000000 s + time * 1 ns")) == 2
+    assert len(read(write(tmp_path, "time", [3, 4], units="ns since 1970-01-01"))) == 2

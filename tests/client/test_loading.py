@@ -72,7 +72,7 @@ def test_times_are_exact(db, tmp_path, text, step):
 def test_float_seconds_load_only_through_set_and_state_their_precision(cli, tmp_path):
     pq.write_table(pa.table({"time": [1767225600.25], "run": [1], "event": [1]}), tmp_path / "a.parquet")
     assert "time" in cli("load", "a.parquet", status=2).stderr
-    assert "238" in cli("load", "a.parquet", "--set", "time = time * 1 s").stderr
+    assert "--time-step '239 ns'" in cli("load", "a.parquet", "--set", "time = time * 1 s", status=2).stderr
 
 
 def test_decimal_seconds_load_only_through_set_and_stay_exact(db, cli, tmp_path):

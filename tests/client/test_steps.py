@@ -56,7 +56,11 @@ def test_another_files_type_rounds_no_integer_and_no_time(db):
     with pytest.raises(corrow.InputError, match="'gps'"):
         db.load(two_tables("gps", [T0], [Decimal("0.5")]))
     with pytest.raises(corrow.InputError, match=r"would round 1767225600\.123456789"):
-        db.load(two_tables("t", [Decimal("1767225600.123456789")], [1767225601.5]), set="time = t * 1 s")
+        db.load(
+            two_tables("t", [Decimal("1767225600.123456789")], [1767225601.5]),
+            set="time = t * 1 s",
+            time_step=239,
+        )
 
 
 def test_an_append_warns_of_a_csv_that_may_be_cut(db, tmp_path):

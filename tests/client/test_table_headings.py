@@ -57,7 +57,7 @@ def test_a_unit_that_is_stated_apart_is_not_ignored(db, tmp_path, text):
     else:
         path = hdf5_table(tmp_path / "a.h5", "keV", run=[1], limit=[700])
     snapshot = db.load(events())
-    with pytest.raises(corrow.InputError, match="the unit of `limit` as 'keV'"):
+    with pytest.raises(corrow.InputError, match="the unit of `limit` as"):
         snapshot.count(prompt="energy > limit", tables={"limit": path})
     assert snapshot.count(prompt="energy > limit", tables={"limit": {"file": path, "unit": "keV"}}) == 20
 
@@ -71,7 +71,7 @@ BINS = {
     "run,Flags,limit\n1,0,0.7\n1,1,9": 10,
     "run,event,limit\n" + "".join(f"1,{event},{0.7 if event < 3 else 9}\n" for event in range(30)): 2,
     "run,energy_low (ADC),energy_high (ADC),limit\n1,0,3000,0.7": "a unit that is not known",
-    "run,energy_low,energy_high,limit\n# -,keV,keV,MeV\n1,0,3000,0.7": "put that in the heading",
+    "run,energy_low,energy_high,limit\n# -,keV,keV,MeV\n1,0,3000,0.7": "in their headings",
 }
 
 
@@ -120,26 +120,6 @@ def test_a_name_that_ends_like_another_unit_passes(tmp_path, heading, unit):
     assert table_in(tmp_path / "k.csv", f"run,{heading}\n1,70", unit=unit)["values"] == {1: 70}
 
 
-@pytest.mark.parametrize("rows", ["run,k\n1,70", "run k\n1 70", "run,z\n1,70"])
-@pytest.mark.parametrize(
-    "comment", ["# {} [cm]", "# {}: upper limit in cm", "# unit: cm", "# all lengths in cm"]
-)
-def test_a_unit_in_a_comment_is_not_ignored(tmp_path, comment, rows):
-    text = f"{comment.format(rows[4])}\n{rows}"
-    for unit in ({}, {"unit": "mm"}):
-        with pytest.raises(corrow.InputError, match="as 'cm'"):
-            table_in(tmp_path / "k.csv", text, **unit)
-    assert table_in(tmp_path / "k.csv", text, unit="cm")["values"] == {1: 70}
-
-
-@pytest.mark.parametrize("comment", ["# energy in keV", "# energies in keV"])
-def test_a_comments_unit_may_be_that_of_the_edges(tmp_path, comment):
-    with pytest.raises(corrow.InputError, match="put that in the heading"):
-        table_in(tmp_path / "k.csv", f"{comment}\nenergy_low,energy_high,k\n0,3000,2")
-    headed = table_in(tmp_path / "k.csv", f"{comment}\nenergy_low (keV),energy_high (keV),k\n0,3000,2")
-    assert headed["edges"] == [["0 keV", "3000 keV"]]
-
-
 @pytest.mark.parametrize(
     "ends", ["run_first (calib),run_last (calib)", "run_first,run_last", "run_low,run_high"]
 )
@@ -149,36 +129,42 @@ def test_a_range_does_not_displace_the_rows_own_run(tmp_path, ends):
     assert table_in(tmp_path / "k.csv", f"run,k,{ends}\n1,300,1,3")["by"] == ["run"]
 
 
-@pytest.mark.parametrize(
-    "head",
-    [
-        "# k: rate in 1/s\nrun,k",
-        "# k: pe/keV\nrun,k",
-        "# k - drift speed in cm / us\nrun,k",
-        "# Gains from the Cs source; energies in keV\nrun,k",
-        "run,E_CM",
-    ],
-)
-def test_a_unit_of_something_else_is_not_that_of_the_values(tmp_path, head):
-    assert table_in(tmp_path / "k.csv", f"{head}\n1,70")["values"] == {1: 70}
-
-
-@pytest.mark.parametrize(("bins", "column"), [("m", "value"), ("cm", "value"), ("m", "k")])
-def test_bins_with_their_own_unit_do_not_take_that_of_the_values(tmp_path, bins, column):
-    text = f"# values in cm\nr_low ({bins}),r_high ({bins}),{column}\n0,20,5"
-    with pytest.raises(corrow.InputError, match="as 'cm'"):
-        table_in(tmp_path / "k.csv", text)
-    assert table_in(tmp_path / "k.csv", text, unit="cm")["values"] == [5]
-
-
-def test_a_file_with_two_units_needs_one_of_them(tmp_path):
-    text = "# k in cm\n# k in mm\nrun,k\n1,70"
-    for unit in ({}, {"unit": "m"}):
-        with pytest.raises(corrow.InputError, match="as 'cm or mm'"):
-            table_in(tmp_path / "k.csv", text, **unit)
-    assert table_in(tmp_path / "k.csv", text, unit="cm")["values"] == {1: 70}
-
-
 def test_edges_that_are_dates_have_no_unit(tmp_path):
-    table = table_in(tmp_path / "k.csv", "# time in s\ntime_low,time_high,k\n2026-01-01,2026-01-02,7")
+    table = table_in(
+        tmp_path / "k.csv", "# time in s\ntime_low,time_high,k\n2026-01-01,2026-01-02,7", unit="mm"
+    )
     assert table["edges"][0][0] == 1767225600 * 10**9
+
+
+def test_a_table_that_may_end_inside_a_number_is_pointed_out_each_time(tmp_path):
+    (path := tmp_path / "k.csv").write_text("run,k\n1,1.0")
+    for _ in range(2):
+        with pytest.warns(match="k.csv: its last number has no line end"):
+            assert read_table("k", {"file": path}, list)["values"] == {1: 1}
+
+
+@pytest.mark.parametrize(
+    ("rows", "cause"), [("1,1.5\n2,", "empty cell"), ("1,1\n2, ", "empty cell"), ("1,NA\n2,NA", "in any row")]
+)
+def test_a_value_that_was_left_out_is_refused(tmp_path, rows, cause):
+    with pytest.raises(corrow.InputError, match=cause):
+        table_in(tmp_path / "k.csv", f"run,k\n{rows}")
+
+
+def test_a_value_may_be_marked_as_missing_and_other_cells_left_empty(tmp_path):
+    values = table_in(tmp_path / "k.csv", "run,k,error\n1,1.5,\n,,\n2,NaN,1\n3,NA,")["values"]
+    assert str(values) == "{1: 1.5, 2: nan, 3: None}"
+
+
+def test_a_key_counts_however_it_was_saved(tmp_path):
+    def table(text):
+        (tmp_path / "k.csv").write_text(text + "\n")
+        return read_table("k", {"file": tmp_path / "k.csv"}, lambda: ["module", "psd"])
+
+    assert table("run,module,psd,k\n1.0,2.0,0.5,7")["values"] == {(1, 2): 7}
+    for text, cause in [
+        ("run,module,k\n1,2,7\n2,#REF!,7", "`module`"),
+        ("run,module\n1,2", "name the column of values"),
+    ]:
+        with pytest.raises(corrow.InputError, match=cause):
+            table(text)

@@ -1,5 +1,6 @@
 """A reader accounts for the whole of one file, or refuses it. No cluster is needed."""
 
+import gzip
 import os
 
 import corrow
@@ -85,16 +86,24 @@ def test_a_stream_needs_its_end(tmp_path):
 CUT_SHORT = "time,energy\n1,12.75\n2,12.75\n3,1"
 
 
-def test_a_csv_file_that_may_end_inside_a_number_is_pointed_out(tmp_path):
+def test_a_csv_file_that_may_end_inside_a_number_loads_as_it_stands_and_is_pointed_out(tmp_path):
     (path := tmp_path / "a.csv").write_text(CUT_SHORT)
     with pytest.warns(match="a.csv: its last number has no line end"):
-        open_loadable([path], ReadOptions.of(()))
+        (source,) = open_loadable([path], ReadOptions.of(()))
+    assert pa.Table.from_batches(source.batches())["energy"].to_pylist() == [12.75, 12.75, 1]
 
 
-@pytest.mark.xfail(strict=True, reason="a finished file without a last line end has the same bytes")
-def test_a_csv_file_that_ends_inside_a_number_is_refused(tmp_path):
-    (path := tmp_path / "a.csv").write_text(CUT_SHORT)
-    with pytest.raises(corrow.InputError):
+def test_a_compressed_csv_file_is_refused_wherever_it_was_cut(tmp_path):
+    whole, path = gzip.compress(CUT_SHORT.encode()), tmp_path / "a.csv.gz"
+    for length in range(len(whole)):
+        path.write_bytes(whole[:length])
+        with pytest.raises(corrow.InputError):
+            read(path)
+
+
+def test_a_date_beyond_2262_does_not_wrap_round(tmp_path):
+    (path := tmp_path / "a.csv").write_text("time,energy\n2600-01-01T00:00:00,1\n")
+    with pytest.raises(corrow.InputError, match="2600"):
         read(path)
 
 

@@ -15,6 +15,7 @@ from .machines import faulty_cluster
 
 pytestmark = pytest.mark.timed
 
+IN_NS = "time = time * 1 ns"
 SYNC_SECONDS = 2
 
 
@@ -46,7 +47,9 @@ def test_appends_go_round_two_slow_disks(tmp_path):
             for event in range(30):
                 start = time.monotonic()
                 live.append(
-                    pa.table({"event": [event], "time": [event], "raw": [b"x" * 100]}), until=event + 1
+                    pa.table({"event": [event], "time": [event], "raw": [b"x" * 100]}),
+                    until=event + 1,
+                    set=IN_NS,
                 )
                 waited += time.monotonic() - start > SYNC_SECONDS
         assert waited < 10  # Nine in ten would have a copy on one of them, if they were placed at random.
@@ -59,7 +62,7 @@ def test_the_status_names_a_slow_disk_until_it_is_well_again(tmp_path):
 
         def is_named():
             event = next(events)
-            live.append({"event": [event], "time": [event]}, until=event + 1)
+            live.append({"event": [event], "time": [event]}, until=event + 1, set=IN_NS)
             return re.search(r"^ +3 +slow +write ", report(db.status()), re.MULTILINE)
 
         machines[3].control("sync_delay_ms", 1000 * SYNC_SECONDS)
@@ -78,7 +81,9 @@ def test_coded_appends_go_round_two_slow_disks_after_a_third_was_slow(tmp_path):
             waited = 0
             for event in islice(events, appends):
                 start = time.monotonic()
-                live.append({"event": [event], "time": [event], "raw": [b"x" * 100]}, until=event + 1)
+                live.append(
+                    {"event": [event], "time": [event], "raw": [b"x" * 100]}, until=event + 1, set=IN_NS
+                )
                 waited += time.monotonic() - start > SYNC_SECONDS
             return waited
 

@@ -43,7 +43,7 @@ def test_a_submitted_array_may_be_filled_again_at_once(db):
     numbers = np.arange(1000)
     with db.open_run(1) as run:
         for end in range(1000, 20_001, 1000):
-            run.submit({"time": numbers, "event": numbers}, until=end)
+            run.submit({"time": numbers, "event": numbers}, until=end, set="time = time * 1 ns")
             numbers += 1000
     assert db.snapshot().count() == 20_000
 

@@ -166,32 +166,24 @@ def test_unix_times_in_a_coarser_unit_are_refused_with_the_step_that_mends_them(
 
 
 @pytest.mark.parametrize("start", [0, 123_456, EPOCH // 16])
-def test_what_may_be_clock_ticks_must_state_its_unit_once(db, tmp_path, start):
+def test_what_may_be_clock_ticks_must_state_its_unit(db, tmp_path, start):
     path = tmp_path / "run.csv"
     path.write_text(f"time,event\n{start},0\n{start + 5},1\n")
     for steps in ([], ["time = time + 1"]):
         with pytest.raises(corrow.InputError, match="may count clock ticks"):
             db.load(path, set=["run = 1", *steps])
     assert db.load(path, set=["run = 1", "time = time * 1 ns"]).watermark == start + 6
-    assert db.load(path, set=["run = 2", "time = time + 10"]).watermark == start + 16
 
 
 def test_nanoseconds_that_count_from_zero_are_not_taken_for_unix_times(cluster, dataset):
     first, doubtful = run_at(1, 0, 1000), run_at(2, 1_500_000_000, 1000)
     meant = {"set": "time = time * 1 ns"}
     starts = [(10**9, 1000), (10**12, 1000), (1200 * SECOND, SECOND)]
-    unstated = [([first, doubtful], {}), (doubtful, {"live": [[0, 2 * SECOND]]})]
-    with cluster.connect(f"{dataset}-unstated") as db:
-        for events, options in unstated + [(run_at(1, *each), {}) for each in starts]:
-            with pytest.raises(corrow.InputError, match="may count clock ticks"):  # Not "January 1970".
-                db.load(events, **options)
     writes = [
         lambda db: db.load([first, doubtful], **meant),
-        lambda db: db.load(first, **meant) and db.load(doubtful),
         lambda db: db.load(doubtful, live=[[0, 2 * SECOND]], **meant),
-        lambda db: db.load(doubtful, **meant) and db.load(doubtful),
         lambda db: db.open_run(2).append(doubtful, until=1_500_010_000, **meant),
-        lambda db: db.open_run(2).append(doubtful, until=1_500_010_000, since=0),
+        lambda db: db.open_run(2).append(doubtful, until=1_500_010_000, since=0, **meant),
     ]
     for number, write in enumerate(writes):
         with cluster.connect(f"{dataset}-{number}") as db:

@@ -51,8 +51,8 @@ def begin_upload(config, request, schema, node=0, compression=None):
     return Node(config.nodes[node], config).client.do_put(descriptor, schema, options)
 
 
-def load(cluster, dataset, table, compression=None):
-    request = {"op": "load", "dataset": dataset}
+def load(cluster, dataset, table, compression=None, **keys):
+    request = {"op": "load", "dataset": dataset} | keys
     writer, answers = begin_upload(Config.read(cluster.config), request, table.schema, 0, compression)
     with writer:
         writer.write_table(table)

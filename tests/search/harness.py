@@ -33,15 +33,17 @@ def retyped(rng, table):
 
 def ingest(db, rng, table):
     """Loads the runs in any order, then appends the last in batches. Returns the snapshots of the batches."""
-    last = table["run"][-1].as_py()
+    last, in_ns = table["run"][-1].as_py(), "time = time * 1 ns"
     for run in rng.permutation(sorted(set(table["run"].to_pylist()) - {last})):
-        db.load(retyped(rng, shuffled(rng, table.filter(pc.field("run") == run))))
+        db.load(retyped(rng, shuffled(rng, table.filter(pc.field("run") == run))), set=in_ns)
     live = table.filter(pc.field("run") == last)
     times = live["time"].to_numpy()
     untils = sorted({*rng.choice(times, 4).tolist(), int(times[-1]) + 1} - {int(times[0])})
     with db.open_run(last) as writer:
         return [
-            writer.append(shuffled(rng, live.filter((since <= times) & (times < until))), until=until)
+            writer.append(
+                shuffled(rng, live.filter((since <= times) & (times < until))), until=until, set=in_ns
+            )
             for since, until in zip([0, *untils], untils, strict=False)
         ]
 

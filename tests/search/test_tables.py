@@ -90,7 +90,7 @@ def test_a_saved_result_holds_its_tables(snapshot, cli, tmp_path, suffix):
     folder = tmp_path / "analysis"
     folder.mkdir()
     (folder / "scale.csv").write_text("run,value\n1,2\n2,0.5\n3,1\n")
-    pd.DataFrame(SHAPE_ROWS).to_csv(folder / "shape.csv", index=False)
+    pd.DataFrame(SHAPE_ROWS).to_csv(folder / "shape.csv", index=False, na_rep="NaN")
     (folder / "search.toml").write_text(
         'prompt = "Ecal > 7"\n[define]\nEcal = "energy * scale * Shape"\n'
         '[tables]\nscale = "scale.csv"\nShape = { by = ["r", "z"], file = "shape.csv" }\n'

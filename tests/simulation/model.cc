@@ -54,6 +54,7 @@ Batch to_batch(const std::vector<Event>& events, bool with_raw) {
     batch.table.columns[3].values<double>()[row] = events[row].energy;
     records->push_back(raw_record(events[row]));
   }
+  batch.timestamps = {"time"};
   if (with_raw) batch.raw = RawColumn{{records->begin(), records->end()}, records};
   return batch;
 }

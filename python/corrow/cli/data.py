@@ -43,6 +43,14 @@ def register(commands: Commands) -> None:
             "--skip", action="extend", type=comma_list, default=[], metavar="A,B", help="leave these out"
         )
         parser.add_argument("--decimal", choices=[".", ","], metavar="MARK", help="a CSV file's decimal mark")
+        parser.add_argument(
+            "--standard-units",
+            action="store_true",
+            help="bare numbers are in ns, MeV and mm, whatever a comment says",
+        )
+        parser.add_argument(
+            "--time-step", metavar="DURATION", help="accept times from floats that step by this much"
+        )
         if handler is reprocess:
             _add_consent(parser)
 
@@ -149,9 +157,10 @@ def tags(options: Options) -> None:
 def _write(write: Callable[..., Any], options: Options, *more: str) -> None:
     from corrow.display import text_table
 
+    reading = ("columns", "skip", "decimal", "standard_units")
     chosen = {
         key: getattr(options, key)
-        for key in ("set", "live", "future", "columns", "skip", "decimal", "dry_run", *more)
+        for key in ("set", "live", "future", "time_step", "dry_run", *reading, *more)
     }
     answer = write(options.files, **chosen)
     if options.dry_run:

@@ -194,8 +194,7 @@ def _prepared(source: Source, index: int, options: ReadOptions) -> Source:
         schema = with_small_offsets(to_events(nothing, index, options, source.unreadable)).schema
     timed = [field.name for field in source.schema if pa.types.is_temporal(field.type)]
     options.units.update(dict.fromkeys(map(identifier, timed), "ns"))  # As they are after `to_events`.
-    is_dated = "time" in schema.names and pa.types.is_timestamp(schema.field("time").type)
-    return Source(source.name, schema, source.rows, batches, {}, not is_dated, source.remark)
+    return replace(source, schema=schema, batches=batches, unreadable={})
 
 
 def _pieces(batch: pa.RecordBatch) -> Iterator[pa.RecordBatch]:

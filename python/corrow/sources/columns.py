@@ -35,11 +35,12 @@ def to_events(
         field, column = found[name]
         if extension := _coded_as(field):
             raise InputError(f"its values are coded as {extension}")
-        return (
-            _records(column)
-            if name == options.raw
-            else _converted(column, name in ("time", "saved_time") or name in inputs)
-        )
+        if name == options.raw:
+            return _records(column)
+        numbers = _converted(column, name in ("time", "saved_time") or name in inputs)
+        if numbers.type == pa.int64() and types.is_temporal(column.type) and name in options.time_inputs():
+            return numbers.cast(pa.timestamp("ns"))  # The one type that tells the cluster its unit.
+        return numbers
 
     columns, causes = try_each(found, convert)
     if causes or unreadable:

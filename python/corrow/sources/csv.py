@@ -7,7 +7,8 @@ or rounded, are read as text. Every block is held to the same rules as the first
 
 import os
 import re
-from collections.abc import Iterator, Mapping
+import threading
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -21,11 +22,13 @@ import pyarrow.csv
 
 from corrow import workers
 from corrow.errors import InputError
+from corrow.sources.csv_comments import Mentions
 from corrow.sources.csv_layout import Layout, find_layout
 from corrow.sources.csv_lines import MISSING, Lines, finds, may_have_joined_lines, open_bytes
 from corrow.sources.faults import refusal, try_each
 from corrow.sources.source import COMPRESSIONS, ReadOptions, Source, WidenedError
-from corrow.sources.units import KINDS, any_of, unconverted
+from corrow.sources.units import unconverted
+from corrow.text_files import CUT_SHORT
 
 _TYPES = (pa.int64(), pa.uint64(), pa.float64(), pa.bool_())
 # For what a step reads. A float would lose the nanoseconds of decimal seconds.
@@ -47,17 +50,26 @@ def open_file(path: Path, _part: str, options: ReadOptions) -> list[Source]:
     with open_bytes(path) as file:
         head = file.read(_HEAD_BYTES)
     lines = head.splitlines(keepends=True)[: -1 if len(head) == _HEAD_BYTES else None]
-    layout = find_layout(
-        [line.decode("utf-8-sig", "replace").rstrip("\r\n") for line in lines], options.inputs()
-    )
+    texts = [line.decode("utf-8-sig", "replace").rstrip("\r\n") for line in lines]
+    layout = find_layout(texts, options.inputs())
     spellings = {name: [heading.strip()] for name, heading in zip(layout.names, layout.headings, strict=True)}
     names = options.choose((name for name in layout.names if name and name not in layout.blank), spellings)
-    options.units.update(layout.units)
     blank = [name for name in layout.blank if not options.columns and not options.skips(name)]
     layout = replace(layout, blank=blank)
-    body = Lines(path, sum(map(len, lines[: layout.lines_before_data])), layout)
+    *titles, header = texts[: layout.lines_before_data]
+    mentions, lock = Mentions(), threading.Lock()
+
+    def note(comment: str) -> None:
+        if comment != header:  # NumPy repeats it when it appends.
+            with lock:
+                mentions.add(comment)
+
+    for title in titles:
+        note(title)
+    body = Lines(path, sum(map(len, lines[: layout.lines_before_data])), layout, note)
 
     def split(block: pa.Buffer, schema: pa.Schema) -> pa.RecordBatch:
+        _refuse_empty_cells(block, body, layout, [name for name in names if name in options.filled()])
         rows = _split(block, layout, schema)
         if all(column.null_count for column in rows.columns):
             return _split(body.without_empty_rows(block), layout, schema)
@@ -69,7 +81,18 @@ def open_file(path: Path, _part: str, options: ReadOptions) -> list[Source]:
     _refuse_units(sample)
     cells = _Cells(str(path), options, options.decimal or _decimal_mark(sample))
     schema = pa.schema((name, cells.first_type(name, sample[name])) for name in names)
-    _refuse_unconverted([field.name for field in schema if field.type != pa.string()], layout.units, options)
+    numbers = [field.name for field in schema if field.type != pa.string()]  # Dates have no unit.
+
+    def check_units() -> None:
+        if options.standard_units:
+            return
+        stated = {name: unit for name, unit in layout.units.items() if name in numbers}
+        with lock:
+            mentions.refuse_unstated(numbers, options.assignments())
+        if causes := unconverted(stated, options.assignments()):
+            raise refusal(causes)
+
+    check_units()
     # Arrow's CSV reader has no decimals of this width. A column of huge floats would be split twice.
     direct = pa.schema(
         as_text.field(field.name)
@@ -91,20 +114,20 @@ def open_file(path: Path, _part: str, options: ReadOptions) -> list[Source]:
     def batches() -> Iterator[pa.RecordBatch]:
         tasks = (partial(parse, block) for block in body.blocks(_BLOCK_BYTES))
         at_once = min(pa.cpu_count() + 2, _MOST_BLOCKS_AT_ONCE)
-        return workers.in_order(tasks, at_once, at_first=at_once)
+        yield from workers.in_order(tasks, at_once, at_first=at_once)
+        check_units()  # A comment may stand anywhere.
 
-    return [Source(str(path), schema, None, batches, remark=_remark(path))]
+    return [Source(str(path), schema, None, batches, remark=_remark(path), mentions=mentions)]
 
 
-def _refuse_unconverted(names: list[str], stated: Mapping[str, str], options: ReadOptions) -> None:
-    """`names` are the columns of numbers, since dates have no unit."""
-    steps = options.assignments()
-    causes = unconverted({name: stated[name] for name in names if name in stated}, steps)
-    for kind in KINDS:
-        if unit := stated.get(any_of(kind)):
-            causes |= unconverted({name: unit for name in names if name not in stated}, steps, only=kind)
-    if causes:
-        raise refusal(causes)
+def _refuse_empty_cells(block: pa.Buffer, body: Lines, layout: Layout, names: list[str]) -> None:
+    def has_one(block: pa.Buffer, name: str) -> bool:
+        cells = _split(block, layout, pa.schema({name: pa.string()}), missing=[])[name]
+        return bool(pc.any(pc.match_substring_regex(cells, r"^\s*$")).as_py())
+
+    for name in names:
+        if has_one(block, name) and has_one(body.without_empty_rows(block), name):
+            raise refusal({name: "it has an empty cell: fill it in, or write NaN for no value"})
 
 
 def _remark(path: Path) -> str:
@@ -113,10 +136,12 @@ def _remark(path: Path) -> str:
         file.seek(-1, os.SEEK_END)
         if path.suffix.lower() in COMPRESSIONS or file.read() not in b"0123456789.":
             return ""
-    return "its last number has no line end after it, and may have been cut short"
+    return CUT_SHORT
 
 
-def _split(block: pa.Buffer, layout: Layout, schema: pa.Schema) -> pa.RecordBatch:
+def _split(
+    block: pa.Buffer, layout: Layout, schema: pa.Schema, missing: Sequence[str] = MISSING
+) -> pa.RecordBatch:
     """The cells of the schema's columns."""
     ragged: list[str] = []
 
@@ -134,7 +159,7 @@ def _split(block: pa.Buffer, layout: Layout, schema: pa.Schema) -> pa.RecordBatc
     converting = pyarrow.csv.ConvertOptions(
         column_types=pa.schema([*schema, *((name, pa.string()) for name in layout.blank)]),
         include_columns=[*schema.names, *layout.blank],
-        null_values=MISSING,
+        null_values=missing,
         strings_can_be_null=True,
     )
     try:
@@ -171,7 +196,7 @@ def _refuse_units(sample: pa.RecordBatch) -> None:
     has_number = [
         any(re.match(r"\W*([0-9]|(nan|inf|true|false)$)", cell, re.I) for cell in row) for row in rows
     ]
-    if has_number == [False, True]:
+    if has_number == [False, True] and any(cell.strip() for cell in rows[0]):
         raise InputError(
             f"the row under the header has no numbers: {', '.join(rows[0])}. "
             "If those are units, delete the row, "

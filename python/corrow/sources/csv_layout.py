@@ -9,9 +9,8 @@ from itertools import pairwise, takewhile
 
 from corrow.errors import InputError
 from corrow.sources.columns import STANDARD
-from corrow.sources.csv_comments import units_in
 from corrow.sources.source import identifier
-from corrow.sources.units import gathered, known_unit
+from corrow.sources.units import known_unit
 
 _SEPARATORS = "\t;,| "
 _NUMERIC = re.compile(r"\s*[-+]?([.,]?[0-9]|nan\s*$|inf\s*$)", re.IGNORECASE)
@@ -28,7 +27,7 @@ class Layout:
     names: Sequence[str] = ()  # A column without a heading is `column_N`, or "" if it is pandas' index.
     blank: Sequence[str] = ()  # Those without a heading that start with no values either.
     remarks: Sequence[str] = ()  # The comments between the header and the first row.
-    units: Mapping[str, str] = field(default_factory=dict)  # Those that comments and titles give, by column.
+    units: Mapping[str, str] = field(default_factory=dict)  # Those that a row of units gives, by column.
     aligned: bool = False  # Any number of spaces lies between cells, and may lie before the first.
 
 
@@ -59,17 +58,7 @@ def find_layout(lines: list[str], inputs: set[str]) -> Layout:
 
 
 def _units(layout: Layout, comments: list[str]) -> dict[str, str]:
-    """From the titles, and the comments right below the header."""
-    line, row = _row_of_units(layout, comments)
-    columns = {name.lower(): name for name in layout.names if name}
-    axes = {axis: axis for name in columns for axis in re.findall(r"^(\w+)_low$", name)}  # Of a lookup table.
-    in_words = units_in((each for each in comments if each != line), axes | columns)
-    cells = zip(layout.names, row, strict=False)
-    return gathered([*in_words, *((name, unit) for name, unit in cells if re.search(r"[^\W\d]", unit))])
-
-
-def _row_of_units(layout: Layout, comments: list[str]) -> tuple[str, list[str]]:
-    """Its line and its cells, most of which are units, or no words."""
+    """From a title or comment with a cell for each column, most of which are units, or no words."""
     for line in comments:
         row = [
             cell.strip(" ()[]") for cell in _cells([re.sub(r"(?i)^[# ]*(units?: *)?", "", line)], layout)[0]
@@ -82,8 +71,9 @@ def _row_of_units(layout: Layout, comments: list[str]) -> tuple[str, list[str]]:
             and 2 * len(others) <= len(row)
             and not is_named
         ):
-            return line, row
-    return "", []
+            cells = zip(layout.names, row, strict=True)
+            return {name: unit for name, unit in cells if re.search(r"[^\W\d]", unit)}
+    return {}
 
 
 def may_head_another_table(comment: str, layout: Layout) -> bool:

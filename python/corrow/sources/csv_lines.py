@@ -1,7 +1,7 @@
 """Cuts a CSV file into blocks of whole rows, and refuses lines that Arrow would join or mistake for rows."""
 
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import pairwise
 from pathlib import Path
 
@@ -45,8 +45,8 @@ def may_have_joined_lines(block: pa.Buffer, rows: int) -> bool:
 class Lines:
     """The part of a file below its header. A row is one line, unless a cell in quotes has more."""
 
-    def __init__(self, path: Path, start: int, layout: Layout) -> None:
-        self._path, self._start, self._layout = path, start, layout
+    def __init__(self, path: Path, start: int, layout: Layout, on_comment: Callable[[str], None]) -> None:
+        self._path, self._start, self._layout, self._on_comment = path, start, layout, on_comment
         self._separator = None if layout.aligned else layout.separator.encode()
         marks = rb" \t" if layout.aligned else re.escape(layout.separator.encode())
         quoted, bare = rb'"[^"]*+(?:""[^"]*+)*+"', rb"[^%b\r\n]*+" % marks
@@ -129,6 +129,7 @@ class Lines:
             start, lines = row.end(), row[0].splitlines()
             if row[1]:
                 self._refuse_if_row(row[1])
+                self._on_comment(row[1].decode(errors="replace"))
             elif len(lines) > 1 and sum(map(self._is_full, lines)) > 1:
                 raise InputError(
                     f"a quote in the row {_shown(lines[0])} closes only in {_shown(lines[-1])}, "

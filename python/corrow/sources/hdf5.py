@@ -8,14 +8,17 @@ from pathlib import Path
 
 import pyarrow as pa
 
+from corrow import times
 from corrow.errors import InputError
 from corrow.sources import hdf5_pandas
 from corrow.sources.faults import reading_column, try_each
 from corrow.sources.hdf5_file import Node, open_root_group, texts_in
 from corrow.sources.source import ReadOptions, Source, choose_parts, identifier, rows_per_batch, schema_of
-from corrow.sources.units import may_need_converting, unconverted
+from corrow.sources.units import added_times, known_unit, may_need_converting, one_of, unconverted
 
 _MOST_RAGGED_ROWS = 1024  # The first row says little about the size of the others.
+# Attributes for what times count from. NeXus has `offset` and `start`.
+_ORIGIN = "(?:time_?)?(?:offset|start|origin|epoch)(?:_?time)?|reference_time|t0"
 Contents = dict[str, Node | None]  # By path. None for what can't be opened.
 Read = Callable[[str], pa.Array]  # Some rows of the column with this name.
 
@@ -129,7 +132,7 @@ class _Table:
         self.names = options.choose(self._table.members)
         self.rows = self._table.rows or 0
         self.most_rows = _MOST_RAGGED_ROWS if self._table.is_ragged else self.rows
-        self._unconverted = _faults_of_units(self.names, self._unit, options)
+        self._unconverted = _faults_of_units(self.names, self._unit, self._origin, options)
 
     def reader(self, start: int, stop: int) -> Read:
         read = self._table.read_table(self.names, start, stop)
@@ -151,6 +154,11 @@ class _Table:
             return units[self._table.members.index(name)]
         return next((unit for unit in units if may_need_converting(unit, identifier(name))), "")
 
+    def _origin(self, name: str) -> str:
+        """A whole table's `start` is more likely that of its run."""
+        own = rf"(?:{re.escape(name)}|time)_(?:offset|origin|epoch)|offset|epoch"
+        return ", ".join(self._table.texts(own, name))
+
 
 class _Group:
     """A dataset for each column, at any depth. One that holds a single value is no column."""
@@ -166,7 +174,7 @@ class _Group:
         steps = options.assignments()
         self._fill_is_meant = {options.raw, *(name for name, value in steps if value == name)}
         self.names = options.choose(contents, {name: _above(name) for name in contents})
-        self._unconverted = _faults_of_units(self.names, self._unit, options)
+        self._unconverted = _faults_of_units(self.names, self._unit, self._origin, options)
         opened = {name: node for name in self.names if (node := contents[name]) and not node.is_group}
         depth = min((name.count("/") for name in opened), default=0)
         lengths = Counter(node.rows for name, node in opened.items() if name.count("/") == depth)
@@ -194,14 +202,26 @@ class _Group:
         units = [unit for key in ("units", "unit") for unit in texts_in(node.of_values(key), name) if unit]
         return next((unit for unit in units if may_need_converting(unit, "")), "".join(units[:1]))
 
+    def _origin(self, name: str) -> str:
+        node = self._dataset(name)
+        viewed = (text for key in ("offset", "start") for text in texts_in(node.of_values(key), name))
+        return ", ".join(node.texts(_ORIGIN, name) or viewed)
+
 
 def _refuse_packing(node: Node) -> None:
     if packing := [name for name in ("scale_factor", "add_offset") if node.of_values(name) is not None]:
         raise InputError(f"its values are packed with {packing[0]}: unpack them, and load them in Python")
 
 
-def _faults_of_units(names: list[str], stated: Callable[[str], str], options: ReadOptions) -> dict[str, str]:
+def _faults_of_units(
+    names: list[str], stated: Callable[[str], str], origin: Callable[[str], str], options: ReadOptions
+) -> dict[str, str]:
     units, causes = ({identifier(name): each[name] for name in each} for each in try_each(names, stated))
+    timed = [name for name in names if identifier(name) in options.time_inputs() & units.keys()]
+    origins, unread = ({identifier(name): each[name] for name in each} for each in try_each(timed, origin))
+    for name in origins:  # As in "seconds since 2026-01-01".
+        units[name], _, since = units[name].partition(" since ")
+        origins[name] = since or origins[name]
     options.units.update(units)
     steps = options.assignments()
     read = {word for _, value in steps for word in re.findall(r"\w+", value)}
@@ -211,4 +231,28 @@ def _faults_of_units(names: list[str], stated: Callable[[str], str], options: Re
         )
         if unit and (faults := unconverted(own, steps)):
             causes[name] = min(faults.values())
-    return causes
+    for name, text in origins.items():
+        if fault := _fault_of_origin(name, text.strip(), units[name], options):
+            causes[name] = fault
+    return causes | unread
+
+
+def _fault_of_origin(name: str, origin: str, unit: str, options: ReadOptions) -> str:
+    """The steps must add that date, or 0. If it is no ISO 8601 date, any time will do."""
+    if re.fullmatch(r"[0.]*|(?i:(the )?(unix|epoch|unix epoch))", origin):
+        return ""
+    added = {term for value in options.time_values() for term in added_times(value)}
+    try:
+        nanos = times.instant(origin, "the origin")
+    except InputError:
+        is_added, start = bool(added), "UNIX_SECONDS s"
+    else:
+        is_added = nanos == 0 or not added.isdisjoint({0, nanos})
+        start = f"{nanos} ns" if nanos % times.SECOND else f"{nanos // times.SECOND} s"
+    if is_added:
+        return ""
+    factor = one_of(unit, "time") if known_unit(unit) else "1 UNIT"
+    return (
+        f"the file counts it from the offset {origin!r}: add that, as in "
+        f"--set 'time = {start} + {name} * {factor}', or add `0 s` if it is not meant"
+    )

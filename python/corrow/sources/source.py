@@ -3,7 +3,7 @@
 import glob
 import re
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from fnmatch import fnmatchcase
 from itertools import permutations
@@ -12,6 +12,7 @@ import pyarrow as pa
 
 from corrow import times
 from corrow.errors import Error, InputError
+from corrow.sources.csv_comments import Mentions
 
 BATCH_BYTES = 4 << 20  # A batch has up to twice this.
 COMPRESSIONS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd"}  # Of text, by how its name ends.
@@ -32,8 +33,8 @@ class Source:
     unreadable: Mapping[str, str] = field(
         default_factory=dict
     )  # Chosen columns that `schema` lacks, and why.
-    may_count_ticks: bool = False  # `time` is a bare number.
     remark: str = ""  # For whoever loads it.
+    mentions: Mentions = field(default_factory=Mentions)  # Complete once all batches are read.
 
 
 class WidenedError(Error):
@@ -47,6 +48,7 @@ class ReadOptions:
     columns: Sequence[str] | None
     skip: Sequence[str]
     decimal: str | None
+    standard_units: bool = False  # Bare numbers are in ns, MeV and mm, whatever units a comment names.
     widened: dict[tuple[str, str], pa.DataType] = field(default_factory=dict)  # By file and column.
     exact: set[str] = field(
         default_factory=set
@@ -61,6 +63,7 @@ class ReadOptions:
         columns: Sequence[str] | None = None,
         skip: Sequence[str] = (),
         decimal: str | None = None,
+        standard_units: bool = False,
     ) -> "ReadOptions":
         if isinstance(steps, Mapping):
             steps = [f"{name} = {_written(name, value)}" for name, value in steps.items()]
@@ -79,7 +82,14 @@ class ReadOptions:
                 f"an event has one raw record, so `raw` can't be both {records[0]} and {records[1]}"
             )
         others = [step for step in steps if _target(step) != "raw"]
-        return ReadOptions(others, (*records, "raw")[0], columns and _listed(columns), _listed(skip), decimal)
+        return ReadOptions(
+            others,
+            (*records, "raw")[0],
+            columns and _listed(columns),
+            _listed(skip),
+            decimal,
+            bool(standard_units),
+        )
 
     def inputs(self) -> set[str]:
         """The names that the steps read."""
@@ -95,11 +105,23 @@ class ReadOptions:
 
     def time_inputs(self) -> set[str]:
         """The file's columns that `time` is made from, in one step or several."""
-        needed = {"time"}
+        return self._making_time()[0]
+
+    def time_values(self) -> list[str]:
+        """The values of the steps that lead to `time`."""
+        return self._making_time()[1]
+
+    def _making_time(self) -> tuple[set[str], list[str]]:
+        needed, values = {"time"}, []
         for step in reversed(self.steps):
             if _target(step) in needed:
                 needed = needed - {_target(step)} | _names_read(step)
-        return needed
+                values.append(_value(step).strip())
+        return needed, values
+
+    def filled(self) -> Collection[str]:
+        """The columns in which an empty cell of text is refused."""
+        return ()
 
     def kept_as_read(self, name: str) -> bool:
         """Whether a column is there for its own values: no step replaces it, or makes `time` from it."""

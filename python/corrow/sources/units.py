@@ -2,7 +2,7 @@
 
 import ast
 import re
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from fractions import Fraction
 
 from corrow.times import UNITS as _TIMES
@@ -18,8 +18,8 @@ for _kind, _powers in {
 _WORDS = {"pico": "p", "nano": "n", "micro": "u", "milli": "m", "centi": "c", "kilo": "k", "[µμ]": "u"}
 _WORDS |= {"met(er|re)s?$": "m", "sec(ond)?s?$": "s", "minutes?$": "min", "hours?$": "h", "days?$": "d"}
 _KINDS = {"time": "time", "energy": "energy", **dict.fromkeys("xyz", "length")}
-KINDS = ("time", "energy", "length")
-_QUANTITY = re.compile(r"(?<![\w.])(?:[0-9][0-9_]*\.?[0-9_]*|\.[0-9]+)(?:[eE][-+]?[0-9]+)?+ *([^\W\d]\w*)")
+_QUANTITY = re.compile(r"(?<![\w.])((?:[0-9][0-9_]*\.?[0-9_]*|\.[0-9]+)(?:[eE][-+]?[0-9]+)?+) *([^\W\d]\w*)")
+_TERM = re.compile(rf"(?:^|[+(])\s*(-?)\s*{_QUANTITY.pattern}(?=\s*(?:$|[-+)]))")
 _UNIT = "__unit__"
 # Columns that enter a value unconverted, with their own unit's size and their factor, if known.
 Bare = set[tuple[str, Fraction | None, Fraction | None]]
@@ -43,28 +43,6 @@ def kind_of(unit: str) -> str:
     return _UNITS[unit][0]
 
 
-def any_of(kind: str) -> str:
-    """In place of a column's name, where a file states a unit for no column in particular."""
-    return f"any {kind}"
-
-
-def all_of(kind: str) -> str:
-    """As `any_of`, where it also says that the file's numbers are of that kind."""
-    return f"all {kind}"
-
-
-def gathered(statements: Iterable[tuple[str, str]]) -> dict[str, str]:
-    """Each column's unit; or all of them, for `alternatives`, if the file contradicts itself."""
-    found: dict[str, dict[str, str]] = {}
-    for name, unit in statements:
-        found.setdefault(name, {})[known_unit(unit) or unit] = unit
-    return {name: " or ".join(units.values()) for name, units in found.items()}
-
-
-def alternatives(stated: str) -> list[str]:
-    return stated.split(" or ")
-
-
 def may_measure(unit: str, column: str) -> bool:
     """Unless it is of another kind than that standard column."""
     return _KINDS.get(column) in (None, kind_of(unit))
@@ -77,42 +55,64 @@ def may_need_converting(stated: str, column: str) -> bool:
     return not is_of_the_index(unit) and may_measure(unit, column)
 
 
-def unconverted(
-    stated: Mapping[str, str], steps: Sequence[tuple[str, str]], only: str | None = None
-) -> dict[str, str]:
+def one_of(stated: str, kind: str) -> str:
+    """The quantity that converts from that unit, or an example if it is none of that kind."""
+    if (unit := known_unit(stated)) and kind_of(unit) == kind:
+        return "1e-3 eV" if unit == "meV" else f"1 {unit}"
+    return {"time": "4 ns", "energy": "0.5 keV", "length": "2 cm"}[kind]
+
+
+def unconverted(stated: Mapping[str, str], steps: Sequence[tuple[str, str]]) -> dict[str, str]:
     """For each column whose stated unit would pass for ns, MeV or mm, the cause.
 
-    `steps` are names and values. With `only`, a kind, it looks just at what becomes one of that.
+    `steps` are names and values.
 
     A step converts a column if it multiplies it by a quantity with a unit, or by exactly the unit's size.
     Any factor converts what is no unit of that kind, such as `ADC`.
     """
-    made: dict[str, Bare] = {name: {(name, _size_of(unit), Fraction(1))} for name, unit in stated.items()}
-    for name, value in steps:
-        made[name] = _bare_in(value, made)
+    made = _made({name: _size_of(unit) for name, unit in stated.items()}, steps)
     causes = {}
     for target, kind in _KINDS.items():
-        for name, size, factor in made.get(target, ()) if only in (None, kind) else ():
+        for name, size, factor in made.get(target, ()):
             unit = known_unit(stated[name])
-            if len(alternatives(stated[name])) > 1:
+            if size != 1 if unit and kind_of(unit) == kind else factor == 1:
                 causes[name] = (
-                    f"the file gives it several units, {stated[name]}: multiply it by the right one, "
-                    f"as in --set '{target} = {name} * 1 UNIT'"
+                    f"the file gives its unit as {stated[name]!r}: multiply it by that, "
+                    f"as in --set '{target} = {name} * {one_of(stated[name], kind)}'"
                 )
-                continue
-            if unit and _UNITS[unit][0] == kind:
-                if size == 1:
-                    continue
-                way = "1e-3 eV" if unit == "meV" else f"1 {unit}"
-            elif factor == 1:
-                way = {"time": "4 ns", "energy": "0.5 keV", "length": "2 cm"}[kind]
-            else:
-                continue
-            causes[name] = (
-                f"the file gives its unit as {stated[name]!r}: multiply it by that, "
-                f"as in --set '{target} = {name} * {way}'"
-            )
     return causes
+
+
+def unstated(
+    names: Collection[str], steps: Sequence[tuple[str, str]], kind: str, units: Iterable[str]
+) -> dict[str, str]:
+    """For each standard column of that kind, one of `names` that enters it as a bare number.
+
+    It doesn't if a step multiplies it by a quantity with a unit, or by exactly the size of one of `units`.
+    """
+    tries = [_made(dict.fromkeys(names, _size_of(unit)), steps) for unit in units]
+    bare = {
+        target: set(names).intersection(*({name for name, _, _ in made.get(target, ())} for made in tries))
+        for target in _KINDS
+        if _KINDS[target] == kind
+    }
+    return {target: min(own) for target, own in bare.items() if own}
+
+
+def added_times(value: str) -> set[Fraction]:
+    """In nanoseconds, the constant times that are terms of a step's sums."""
+    return {
+        Fraction(sign + number.replace("_", "")) * _UNITS[unit][1]
+        for sign, number, unit in _TERM.findall(value)
+        if unit in _UNITS and kind_of(unit) == "time"
+    }
+
+
+def _made(sizes: Mapping[str, Fraction | None], steps: Sequence[tuple[str, str]]) -> dict[str, Bare]:
+    made: dict[str, Bare] = {name: {(name, size, Fraction(1))} for name, size in sizes.items()}
+    for name, value in steps:
+        made[name] = _bare_in(value, made)
+    return made
 
 
 def _size_of(stated: str) -> Fraction | None:
@@ -123,7 +123,7 @@ def _bare_in(value: str, made: Mapping[str, Bare]) -> Bare:
     """With its quantities replaced, an expression is Python's. The cluster refuses one that is not."""
 
     def replaced(found: re.Match[str]) -> str:
-        return _UNIT if found[1] in _UNITS or found[1].endswith("Hz") else found[0]
+        return _UNIT if found[2] in _UNITS or found[2].endswith("Hz") else found[0]
 
     try:
         tree = ast.parse(f"({_QUANTITY.sub(replaced, value).replace('`', ' ')})", mode="eval").body

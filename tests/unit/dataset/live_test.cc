@@ -409,7 +409,9 @@ TEST(Future, IsNotReachedInShortSteps) {
 TEST(Future, AGatewayWhoseClockIsBehindStillKnowsTodayInSeconds) {
   Site site;
   const Nanos truth = wall_clock() + 720 * kHour;
-  EXPECT_THAT([&] { site[0].load({{truth / 1'000'000'000, 1, 0}}, {{"clock", truth}}); },
+  Batch bare = make_batch({{truth / 1'000'000'000, 1, 0}});
+  bare.timestamps.clear();
+  EXPECT_THAT([&] { site[0].send("load", upload_of({bare}), {{"clock", truth}}); },
               Fails(Fault::kInput, "looks like Unix seconds"));
 }
 

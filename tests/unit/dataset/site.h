@@ -77,6 +77,7 @@ inline Batch make_batch(const Events& events, bool with_raw = true) {
   Batch batch{{events.size(),
                {column("energy", Type::kFloat32, &Event::energy), column("run", Type::kUInt32, &Event::run),
                 column("time", Type::kInt64, &Event::time), column("event", Type::kUInt64, &Event::event)}}};
+  batch.timestamps = {"time"};
   if (!with_raw) return batch;
   const auto owner = std::make_shared<Events>(events);
   batch.raw = RawColumn{{}, owner};

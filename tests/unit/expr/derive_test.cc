@@ -48,11 +48,30 @@ TEST(Derivation, TimesAreExact) {
   }
 }
 
-TEST(Derivation, FloatSecondsStateTheirPrecision) {
-  std::vector<std::string> notes;
-  EXPECT_THAT(derived<int64_t>("time = t * 1 s", Type::kInt64, &notes),
+Derivation applied(const std::vector<std::string>& steps, const std::vector<std::string>& timestamps = {}) {
+  Table table = kFile;
+  Derivation derivation(steps);
+  derivation.apply(table, {}, timestamps);
+  return derivation;
+}
+
+TEST(Derivation, CoarseFloatsNeedTheirStepAccepted) {
+  EXPECT_THAT(derived<int64_t>("time = t * 1 s", Type::kInt64),
               ElementsAre(1700000000'250000000, 1700000000'000000238));
-  EXPECT_THAT(notes, ElementsAre(HasSubstr("238 ns")));
+  for (const std::vector<std::string>& steps :
+       std::vector<std::vector<std::string>>{{"time = t * 1 s"},
+                                             {"since = t - 1700000000", "time = since * 1 s"},
+                                             {"time = t * 1 s", "time = time + 1 ns"},
+                                             {"time = sec * 1 s + t % 1 * 1 s"},
+                                             {"time = abs(t - 1700000000) * 1 s"},
+                                             {"time = (t - 1700000000) // 1e-9 * 1 ns"}}) {
+    const Derivation derivation = applied(steps);
+    for (std::optional<Nanos> accepted : {std::optional<Nanos>(), std::optional<Nanos>(238)})
+      EXPECT_THAT(refusal([&] { derivation.refuse_coarse_floats(accepted); }), HasSubstr("'239 ns'"))
+          << steps[0];
+    EXPECT_NO_THROW(derivation.refuse_coarse_floats(239)) << steps[0];
+  }
+  EXPECT_NO_THROW(applied({"time = t * 1 ms"}).refuse_coarse_floats(std::nullopt));
 }
 
 TEST(Derivation, ATimeSeesDecimalsAndEarlierStepsUnrounded) {
@@ -108,22 +127,28 @@ TEST(Derivation, AWholeResultIsNotRoundedIntoAFloat) {
     derived<double>(step, Type::kFloat64);
 }
 
-TEST(Derivation, AFloatsPrecisionIsStatedThroughEarlierSteps) {
-  Table table = kFile;
-  Derivation derivation({"since = t - 1700000000", "time = since * 1 s"});
-  derivation.apply(table);
-  EXPECT_THAT(derivation.notes(), ElementsAre(HasSubstr("238 ns")));
+TEST(Derivation, ARoundedTimeNeedsAUnit) {
+  for (const char* step : {"time = sec + nsec * 1e-9", "time = t"})
+    EXPECT_THAT(refused(step), HasSubstr("has fractions, and no unit")) << step;
 }
 
-TEST(Derivation, ARoundedTimeWithoutAUnitIsPointedOut) {
-  for (auto [step, pointed_out] : {std::pair{"time = sec + nsec * 1e-9", true},
-                                   {"time = t", true},
-                                   {"time = t * 1 s", false},
-                                   {"time = ticks * 2.5 ns", false}}) {
-    std::vector<std::string> notes;
-    derived<int64_t>(step, Type::kInt64, &notes);
-    EXPECT_EQ(notes.at(0).contains("multiply it by `1 s`"), pointed_out) << step;
-  }
+TEST(Derivation, ABareNumberBesideATimeIsRefusedUnlessItIsZeroOrADate) {
+  for (const std::vector<std::string>& steps :
+       std::vector<std::vector<std::string>>{{"time = sec * 1 s + nsec"},
+                                             {"time = sec * 1 s - 18"},
+                                             {"time = max(sec * 1 s, nsec)"},
+                                             {"time = nsec", "time = 1700000000 s + time"},
+                                             {"t0 = 1700000000 s", "sum = t0 + nsec", "time = sum"}})
+    EXPECT_THAT(refusal([&] { applied(steps); }), HasSubstr("bare number beside a time")) << steps[0];
+  for (const char* step :
+       {"time = ticks * 2 + 18 s", "time = sec * 1 s + 0", "time = (sec * 1 s // 1 d + 1) * 1 d"})
+    EXPECT_TRUE(applied({step}).knows_time_unit()) << step;
+}
+
+TEST(Derivation, AUnitOfTimeIsFollowedFromItsColumnThroughTheSteps) {
+  EXPECT_TRUE(applied({"copy = nsec", "time = copy"}, {"nsec"}).knows_time_unit());
+  EXPECT_TRUE(applied({"rate = 1 GHz", "time = nsec / rate"}).knows_time_unit());
+  EXPECT_FALSE(applied({"time = nsec * 1 ns", "time = sec"}).knows_time_unit());
 }
 
 TEST(Derivation, OtherColumnsGetTheirTypes) {

@@ -1,0 +1,115 @@
+"""Lists of runs in text, as people type them and spreadsheets save them."""
+
+import csv
+import re
+from collections.abc import Iterable
+from itertools import pairwise
+from typing import Any
+
+from corrow.atomic import PathLike
+from corrow.errors import InputError
+from corrow.spans import Span
+
+_COMMENT = re.compile(r"#(?!N/A|[A-Z/0]+[!?]).*")  # But not a spreadsheet's #N/A or #REF! in place of a run.
+_CELL = re.compile(r'[^\s,;|"]+')
+_RUNS = re.compile(r"\W*(good\W?_?)?runs?(\W?_?(numbers?|no|id))?\W*", re.IGNORECASE)
+_REMARKS = re.compile(r"\W*(remark|comment|note|description)s?\W*", re.IGNORECASE)
+_WHOLE_FLOAT = re.compile(r"[0-9]+\.00?|[0-9]\.[0-9]{18}e\+0[0-9]")  # Not 4.000, which may be 4000.
+_DATE = re.compile(r"[0-9]+([-/.])[0-9]+\1[0-9]+|[0-9]+(:[0-9]{2})+\b")
+_ADVICE = "keep just the good runs' numbers, one a line"
+
+
+def entries_of(text: str, path: PathLike) -> list[str]:
+    """Its runs and ranges, as text."""
+    lines = _below_headings([line for line in text.splitlines() if _cells(line)], path)
+    rows = [[*map(without_point, cells)] for line in lines if (cells := _cells(line))]
+    if rows and rows[0][0].lower() in ("run", "runs"):
+        rows[0] = rows[0][1:]
+    _refuse_table([row for row in rows if row], path)
+    return [cell for row in rows for cell in row]
+
+
+def without_point(entry: Any) -> Any:
+    """Run 4100.0 is run 4100."""
+    is_whole = _WHOLE_FLOAT.fullmatch(str(entry)) and float(entry).is_integer()
+    return str(int(float(entry))) if is_whole else entry
+
+
+def run_spans(entries: Iterable[Any], where: str) -> list[Span]:
+    spans = []
+    for entry in entries:
+        match = re.fullmatch(r"\s*([0-9]+)(?:\s*-\s*([0-9]+))?\s*", str(entry))
+        if not match or int(match[2] or match[1]) < int(match[1]):
+            raise InputError(f"{where}: {entry!r} is neither a run, as 4100, nor a range, as 4200-4250")
+        spans.append((int(match[1]), int(match[2] or match[1]) + 1))
+    return spans
+
+
+def _cells(line: str) -> list[str]:
+    return _CELL.findall(re.sub(r"[ \t]*[-\N{EN DASH}][ \t]*", "-", _COMMENT.sub("", line)))
+
+
+def _below_headings(lines: list[str], path: PathLike) -> list[str]:
+    """All above a heading `run` is titles. Without one, a title has no number that could be a run."""
+    first = next((at for at, line in enumerate(lines) if not re.match(r'[\s,;"]*[^\W\d]', line)), len(lines))
+    for at in reversed(range(first)):
+        for separator in ",;\t| ":
+            [headings] = csv.reader([_COMMENT.sub("", lines[at]).strip(" ")], delimiter=separator)
+            own = [index for index, cell in enumerate(headings) if _RUNS.fullmatch(cell)]
+            remarks = [index for index, cell in enumerate(headings) if _REMARKS.fullmatch(cell)]
+            if len(own) == 1 and 1 + len(remarks) == sum(bool(cell.strip()) for cell in headings):
+                below = lines[at + 1 :]
+                return _without_remarks(below, separator, own[0], remarks, path) if remarks else below
+    are_titles = all(
+        re.search(r"\b[^\W\d]+\b", line) and not re.search(r"(?<![\w.])[0-9]", _DATE.sub("", line))
+        for line in lines[:first]
+    )
+    heads_columns = 0 < first < len(lines) and len(_cells(lines[first - 1])) == len(_cells(lines[first])) > 1
+    return lines[first:] if are_titles and not heads_columns else lines
+
+
+def _without_remarks(
+    lines: list[str], separator: str, own: int, remarks: list[int], path: PathLike
+) -> list[str]:
+    """The cell of runs in each row."""
+    if separator == " ":
+        return [line.split()[0] for line in lines] if own == 0 else lines
+    try:
+        rows = list(csv.reader(lines, delimiter=separator, skipinitialspace=True, strict=True))
+    except csv.Error:
+        rows = []
+    if len(rows) != len(lines):
+        raise InputError(f"{path} has a stray quote, or a remark of several lines: mend it, or {_ADVICE}")
+    for line, row in zip(lines, rows, strict=True):
+        others = "".join(
+            cell for index, cell in enumerate(row[: max(remarks)]) if index not in (own, *remarks)
+        )
+        if others.strip() or not "".join(row[own : own + 1]).strip():
+            raise InputError(f"{path}: the row {line!r} lacks its run, or has a cell without a heading")
+    return [row[own] for row in rows]
+
+
+def _refuse_table(rows: list[list[str]], path: PathLike) -> None:
+    """The flags, counts or dates beside a run must not pass for runs. They fall out of the runs' order."""
+    if rows and all(len(row) == 2 and "".join(row).isdecimal() for row in rows):
+        raise InputError(
+            f"{path} has two columns, which may not both be runs: "
+            f"{_ADVICE}, or write a range as {rows[0][0]}-{rows[0][1]}"
+        )
+    if all(len(row) == 1 for row in rows):
+        return
+    cells = [cell for row in rows for cell in row]
+    try:
+        spans = run_spans(cells, str(path))
+    except InputError as error:
+        raise InputError(
+            f"{error}. If it is a table with other columns, {_ADVICE}. "
+            "Start a title or a remark with #, or head the columns `run` and `remark`"
+        ) from None
+    any_order = len(rows) == 1 and all("-" in cell for cell in cells[1:])  # No flag or count is a range.
+    for before, after in pairwise(sorted(spans) if any_order else spans):
+        if after[0] < before[1]:
+            raise InputError(
+                f"{path} has {after[0]} after {before[1] - 1}, so it may be a table whose other columns are "
+                f"not runs: {_ADVICE}. Runs that share a line must rise through the file"
+            )

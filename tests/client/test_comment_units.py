@@ -1,0 +1,117 @@
+"""If a CSV file's comment names a foreign unit, the columns of that kind need theirs stated."""
+
+import re
+
+import corrow
+import pytest
+
+from tests.client.samples import T0
+from tests.client.test_sources import read
+from tests.client.test_table_headings import table_in
+
+ROWS = "time,run,energy,x,y,z,drift\n100,1,1.5,1,2,3,4\n"
+COMMENTS = {
+    "# energy [keV]": ["energy"],
+    "Deposited energy (KEV)": ["energy"],
+    "# pulse heights in keV": ["energy"],
+    "# energy: 1 [keV] per count": ["energy"],
+    "# Energy (in keV) of the source: 662": ["energy"],
+    "# - {name: energy, unit: 'keV'}": ["energy"],
+    "# edep_keV above 20keV": ["energy"],
+    "# in kilo-electron-volts": ["energy"],
+    "# charge in ADC counts": ["energy"],
+    "# ns,-,a.u.,mm,mm,mm,-": ["energy"],
+    "# drift time in µs": ["time"],
+    "# Milliseconds since the start": ["time"],
+    "# source position (cm): (0, 0, 100)": ["x", "y", "z"],
+    "# x in mm\n# x in metres": ["x", "y", "z"],
+    "# units: s, GeV": ["time", "energy"],
+}
+
+
+@pytest.fixture
+def path(tmp_path):
+    return tmp_path / "a.csv"
+
+
+@pytest.mark.parametrize("comment", COMMENTS)
+def test_either_option_that_the_message_names_settles_it(path, comment):
+    path.write_text(f"{comment}\n{ROWS}")
+    with pytest.raises(corrow.InputError) as refusal:
+        read(path)
+    steps = re.findall(r"--set '([^']+)'", str(refusal.value))
+    assert [step.split()[0] for step in steps] == COMMENTS[comment]
+    assert len(read(path, steps)) == len(read(path, standard_units=True)) == 1
+    with pytest.raises(corrow.InputError):
+        read(path, steps[1:])
+
+
+@pytest.mark.parametrize("rows_before", [0, 1, 400_000])
+def test_a_comment_counts_wherever_it_stands(path, rows_before):
+    path.write_text("time,energy\n" + "1000000,1500.25\n" * rows_before + "# all in keV\n2,3\n")
+    with pytest.raises(corrow.InputError, match="'# all in keV' names the unit keV"):
+        read(path)
+
+
+@pytest.mark.parametrize(
+    ("step", "is_stated"),
+    [
+        ("energy = drift * 1 MeV", True),
+        ("energy = energy / 1000", True),
+        ("energy = energy * 1.02", False),
+        ("energy = drift", False),
+        ("energy = energy * 1 keV + drift", False),
+    ],
+)
+def test_a_unit_is_stated_by_its_name_or_its_exact_factor(path, step, is_stated):
+    path.write_text(f"# keV, from the ADC\n{ROWS}")
+    if is_stated:
+        assert len(read(path, step)) == 1
+    else:
+        with pytest.raises(corrow.InputError, match="state the unit"):
+            read(path, step)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        f"# Alice's run, in ns, MeV and mm\n{ROWS}",
+        "# lengths in cm\ntime,energy\n1,2\n",
+        "# time in s\ntime,energy\n2026-01-01T00:00:00,2\n",
+        "# time energy adc\n1 2 3\n# time energy adc\n",
+    ],
+)
+def test_nothing_is_asked_if_no_bare_number_is_of_a_foreign_units_kind(path, text):
+    path.write_text(text)
+    assert len(read(path)) == 1
+
+
+def test_every_write_takes_the_option(db, cli, path):
+    path.write_text(f"# Cs-137 at 662 keV\ntime,event,energy\n{T0},0,1.5\n")
+    assert "--standard-units" in cli("load", path, "--set", "run = 1", status=2).stderr
+    cli("load", path, "--set", "run = 1", "--standard-units", "--dry-run")
+    with db.open_run(1) as live:
+        with pytest.raises(corrow.InputError, match="standard_units=True"):
+            live.append(path, T0 + 1)
+        snapshot = live.submit(path, T0 + 1, standard_units=True).result()
+    path.write_text("# from the line at 662 keV\nrun,k\n1,2\n")
+    assert snapshot.count(prompt="energy * k == 3", tables={"k": {"file": path, "standard_units": True}}) == 1
+
+
+@pytest.mark.parametrize("rows", ["run,k\n1,70", "run z\n1 70", "r_low (cm),r_high (cm),k\n0,20,70"])
+@pytest.mark.parametrize("form", ["# values in cm\n{}", "Heights [cm] of the fill\n{}", "{}\n# (cm)"])
+def test_a_tables_values_may_be_of_any_kind(path, form, rows):
+    with pytest.raises(corrow.InputError, match=r"names the unit cm.*`unit`.*`standard_units = true`"):
+        table_in(path, form.format(rows))
+    for option in ({"unit": "cm"}, {"standard_units": True}):
+        assert table_in(path, form.format(rows), **option)["values"] in ({1: 70}, [70])
+
+
+def test_a_tables_edges_need_their_unit_if_it_is_of_their_kind(path):
+    bare = "energy_low,energy_high,k\n0,3000,2"
+    with pytest.raises(corrow.InputError, match="`energy_low` and `energy_high` in their headings"):
+        table_in(path, f"# bins of 3000 keV\n{bare}", unit="mm")
+    assert table_in(path, f"# bins of 3000 keV\n{bare}", standard_units=True)["edges"] == [[0, 3000]]
+    assert table_in(path, f"# in cm\n{bare}", unit="cm")["edges"] == [[0, 3000]]
+    headed = table_in(path, "# in keV\nenergy_low (keV),energy_high (keV),k (mm)\n0,3000,2")
+    assert headed["edges"] == [["0 keV", "3000 keV"]]

@@ -1,0 +1,54 @@
+"""A good-run list gives its runs however it was saved, or is refused. No cluster is needed."""
+
+import corrow
+import pytest
+from corrow.good_runs import GoodRunLists
+
+
+def runs_in(folder, text):
+    (folder / "good.txt").write_text(text)
+    return GoodRunLists(list).restrict({"good_runs": folder / "good.txt"})["runs"]
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "sep=;\n4100\n4102",
+        "Good runs\n\n4100\n4102",
+        "Physics list v3, of 2026-01-05 12:30\n4100\n4102",
+        "Good runs of 2026,,\n,,\nRun number,,\n4100,,\n4102,,",
+        'run,remark\n4100,"after 4099, see #12"\n4102,',
+        "sep=;\nNotes;Run\nHV at 1500, stable;4100\n;4102",
+        "run  comment\n4100 like 4101\n4102",
+        "4100.0\n4102.0",
+        "4.100000000000000000e+03\n4.102000000000000000e+03",
+        "[4100.0, 4102.0]",
+    ],
+)
+def test_titles_remarks_and_whole_floats_change_no_run(tmp_path, text):
+    assert runs_in(tmp_path, text + "\n") == [4100, 4102]
+
+
+@pytest.mark.parametrize(
+    ("text", "cause"),
+    [
+        ("4100,good\n4101,bad", "other columns"),
+        ("run,status\n4100,good\n4101,bad", "other columns"),
+        ("id,events,pairs\n1,5,7", "other columns"),
+        ("Good runs: 4099\n4100", "Start a title or a remark with #"),
+        ("r4099\n4100", "'r4099'"),
+        ("#N/A\n4100", "#N/A"),
+        ("4.000", "'4.000'"),
+        ("4100.5", "'4100.5'"),
+        ('run,remark\n4100,"8 inch\n4101,ok\n4102,5"', "stray quote"),
+        ("run,remark\n4100,ok\n,4101", "lacks its run"),
+    ],
+)
+def test_what_may_be_a_run_or_a_verdict_is_not_passed_over(tmp_path, text, cause):
+    with pytest.raises(corrow.InputError, match=cause):
+        runs_in(tmp_path, text + "\n")
+
+
+def test_a_list_that_may_end_inside_a_number_is_pointed_out(tmp_path):
+    with pytest.warns(match="cut short"):
+        assert runs_in(tmp_path, "10\n1") == [10, 1]
