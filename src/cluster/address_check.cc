@@ -1,11 +1,9 @@
 #include "cluster/address_check.h"
 
 #include <algorithm>
-#include <random>
 
 #include "base/text.h"
 #include "membership/calls.h"
-#include "membership/upgrade.h"
 
 namespace corrow::cluster {
 namespace {
@@ -13,9 +11,7 @@ namespace {
 // The request is a node's id. The reply is empty unless a process that serves answers at its address.
 constexpr std::string_view kIsServedMethod = "storage.is_served";
 constexpr Duration kIsServedTimeout = 500ms;
-// From level 6. The reply is the incarnation that answers, in decimal.
-constexpr std::string_view kIncarnationMethod = "storage.incarnation";
-// The same, but of the node whose id is the request. The reply is empty if none answers at its address.
+// As kIncarnationMethod, but of the node whose id is the request. The reply is empty if none answers there.
 constexpr std::string_view kWhoAnswersMethod = "storage.who_answers";
 constexpr Duration kIncarnationTimeout = 5s;
 constexpr size_t kWitnesses = 3;  // Any two may fail.
@@ -32,12 +28,7 @@ bool is_on_record(Context context) {
 std::vector<Bytes> ask_witnesses(Context context, std::string_view method, Duration timeout,
                                  const std::function<bool(const Bytes&)>& settles,
                                  const std::stop_token& stop = {}) {
-  const auto roster = context.map.roster();
-  std::vector<NodeId> witnesses;
-  for (const auto& [node, state] : roster->nodes) {
-    if (node != context.self && state.up) witnesses.push_back(node);
-  }
-  std::ranges::shuffle(witnesses, std::mt19937_64(random_id()));
+  const std::vector<NodeId> witnesses = context.map.roster()->others_up(context.self);
   Calls calls(context.peers);
   size_t asked = 0;
   for (const NodeId node : witnesses | std::views::take(kWitnesses))
@@ -53,6 +44,13 @@ std::vector<Bytes> ask_witnesses(Context context, std::string_view method, Durat
 }
 
 }  // namespace
+
+std::string unreached(const NodeAddress& self) {
+  return std::format(
+      "the other nodes don't find this process at {}; open that port, or leave this machine off if it was "
+      "replaced",
+      host_and_port(self.host, self.peer_port));
+}
 
 void answer_as_incarnation(Context context) {
   context.peers.serve(
@@ -85,7 +83,7 @@ void require_vacancy(Context context) {
 }
 
 std::optional<bool> address_leads_here(Context context, Duration patience, const std::stop_token& stop) {
-  if (!is_on_record(context) || !may_use(context.catalog.view(), kLevel6)) return std::nullopt;
+  if (!is_on_record(context)) return std::nullopt;
   const auto is_own = [&](const Bytes& reply) { return reply == std::to_string(context.incarnation); };
   const std::vector<Bytes> replies = ask_witnesses(context, kWhoAnswersMethod, patience, is_own, stop);
   if (std::ranges::any_of(replies, is_own)) return true;

@@ -7,6 +7,12 @@
 // itself.
 namespace corrow::cluster {
 
+// The reply is the incarnation that answers, in decimal.
+inline constexpr std::string_view kIncarnationMethod = "storage.incarnation";
+
+// What to tell the operator of a process that its address does not lead to.
+std::string unreached(const NodeAddress& self);
+
 // From now on this process says who it is, even if it fails to start.
 void answer_as_incarnation(Context context);
 // Starts answering the nodes that start later.

@@ -2,23 +2,20 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/text.h"
 #include "base/threads.h"
 #include "catalog/node_keys.h"
 #include "catalog/restore.h"
 #include "cluster/address_check.h"
+#include "cluster/power_cut.h"
 #include "membership/upgrade.h"
 
 namespace corrow::cluster {
 namespace {
 
-// Up to here each node has the configured lifetime. Beyond, the cluster's heartbeats a second stay the same.
-constexpr int64_t kNodesAtFullRate = 250;
 constexpr size_t kVolumesAtOnce = 256;
-// However long a heartbeat lasts, the catalog soon hears of the disks, and the node of a drain.
+// However long a node may be silent, the catalog soon hears of the disks, and the node of a drain.
 constexpr Duration kLongestTick = 1250ms;
 constexpr Duration kPatienceAtStart = 1s;
-constexpr Duration kPatienceForAddress = 10s;
 
 // What a member's record should say of its disks.
 struct DiskNews {
@@ -76,11 +73,12 @@ void reinstate_serving(Catalog& catalog, NodeId self) {
 
 }  // namespace
 
-Membership::Membership(Context context, Kv& kv) : context_(context), kv_(kv) {
+Membership::Membership(Context context, Kv& kv) : context_(context), kv_(kv), liveness_(context) {
   answer_as_incarnation(context_);
+  notice_power_cut(context_);
   require_vacancy(context_);
   is_reached_ = address_leads_here(context_, kPatienceAtStart);
-  if (is_reached_ == false) fail(Fault::kRetry, "{}", unreached());
+  if (is_reached_ == false) fail(Fault::kRetry, "{}", unreached(context_.options.self));
   context_.catalog.set_precondition(nullptr);  // That of an earlier try to start.
   reinstate_serving(context_.catalog, context_.self);
   enrol();
@@ -91,25 +89,6 @@ Membership::Membership(Context context, Kv& kv) : context_(context), kv_(kv) {
           fail(Fault::kRetry, "another process is now node {}, or it has been removed", self);
       });
   fence_volumes();
-}
-
-std::string Membership::unreached() const {
-  const NodeAddress& self = context_.options.self;
-  return std::format(
-      "the other nodes don't find this process at {}; open that port, or leave this machine off if it was "
-      "replaced",
-      host_and_port(self.host, self.peer_port));
-}
-
-// Until a node has found it. With no other node up it beats anyway, so that there is one to ask.
-void Membership::check_address(const std::stop_token& stop) {
-  if (is_reached_ == true) return;
-  is_reached_ =
-      address_leads_here(context_, kPatienceForAddress, stop).or_else([this] { return is_reached_; });
-  const auto is_witness = [this](const auto& node) { return node.first != context_.self && node.second.up; };
-  const auto roster = context_.map.roster();
-  const bool withholds = is_reached_ == false && std::ranges::any_of(roster->nodes, is_witness);
-  if (!withholds_beats_.exchange(withholds) && withholds) spdlog::error("{}", unreached());
 }
 
 void Membership::enrol() {
@@ -162,43 +141,14 @@ void Membership::fence_volumes() {
 }
 
 void Membership::come_up() {
-  beat();
-  context_.catalog.sync();
+  if (!may_use(context_.catalog.view(), kLevel7)) lease_.emplace(context_, kv_, is_reached_);
+  liveness_.come_up();
   const Duration tick = std::min(context_.options.down_after / 8, kLongestTick);
-  address_check_ = run_periodically("address", tick, std::bind_front(&Membership::check_address, this));
-  heartbeat_ = run_periodically("heartbeat", tick, [this](const std::stop_token&) {
-    if (!tenure()) return context_.options.replaced();
+  upkeep_ = run_periodically("membership", tick, [this](const std::stop_token&) {
+    if (!tenure(context_.catalog.view(), context_.self, context_.incarnation)) return context_.options.replaced();
     context_.options.note_draining((*context_.map.roster())[context_.self].draining);
-    beat();
     report_disks();
   });
-}
-
-Duration Membership::lifetime() {
-  const auto nodes = static_cast<int64_t>(context_.map.roster()->nodes.size());
-  return context_.options.down_after / kNodesAtFullRate * std::max(nodes, kNodesAtFullRate);
-}
-
-// Holds for as long as the member record stays as this node sees it; nullopt if that is no longer its own.
-std::optional<Kv::Guard> Membership::tenure() const {
-  const std::string key = member_key(context_.self);
-  const CatalogView view = context_.catalog.view();
-  const Record* record = view.find(key);
-  if (!record || record->as<Member>()->incarnation() != context_.incarnation ||
-      is_retired(view, context_.self))
-    return std::nullopt;
-  return Kv::Guard{key, record->changed()};
-}
-
-// A beat that fails is tried again at the next tick.
-void Membership::beat() {
-  const auto now = Clock::now();
-  const std::optional<Kv::Guard> guard = tenure();
-  if (now < next_beat_ || !guard || withholds_beats_) return;
-  Heartbeat heartbeat;
-  heartbeat.set_incarnation(context_.incarnation);
-  kv_.keep_alive(alive_key(context_.self), heartbeat.SerializeAsString(), lifetime(), *guard);
-  next_beat_ = now + lifetime() / 4;
 }
 
 void Membership::report_disks() {

@@ -2,7 +2,8 @@
 
 #include <thread>
 
-#include "volumes/context.h"
+#include "cluster/lease.h"
+#include "cluster/liveness.h"
 
 namespace corrow::cluster {
 
@@ -15,27 +16,20 @@ class Membership {
   // address, and kRetry, also if the address leads nowhere.
   Membership(Context context, Kv& kv);
 
-  // Starts the heartbeat, and keeps the catalog told how the disks are. The heartbeat stops while other nodes
-  // find that the address has never led here, so that the node's data is repaired. Throws kRetry.
+  // Marks the node up, and keeps the catalog told how the disks are. Throws kRetry.
   void come_up();
 
  private:
-  std::string unreached() const;
-  void check_address(const std::stop_token& stop);
   void enrol();
   void fence_volumes();
-  Duration lifetime();
-  std::optional<Kv::Guard> tenure() const;
-  void beat();
   void report_disks();
 
   Context context_;
   Kv& kv_;
-  Clock::time_point next_beat_;
-  std::optional<bool> is_reached_;  // The last verdict on its address.
-  std::atomic<bool> withholds_beats_ = false;
-  std::jthread address_check_;
-  std::jthread heartbeat_;
+  std::optional<bool> is_reached_;  // The verdict on its address at the start.
+  Liveness liveness_;
+  std::optional<Lease> lease_;
+  std::jthread upkeep_;
 };
 
 }  // namespace corrow::cluster

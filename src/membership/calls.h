@@ -18,7 +18,7 @@ class Calls {
     Clock::time_point arrived;
   };
 
-  explicit Calls(Peers& peers) : peers_(peers) {}
+  explicit Calls(Transport& peers) : peers_(peers) {}
   ~Calls() { cancel_.request_stop(); }
 
   void start(size_t tag, NodeId to, std::string_view method, Bytes request, Duration timeout) {
@@ -43,7 +43,7 @@ class Calls {
     std::vector<Answer> answers;
   };
 
-  Peers& peers_;
+  Transport& peers_;
   std::shared_ptr<Box> box_ = std::make_shared<Box>();
   std::stop_source cancel_;
 };

@@ -2,7 +2,18 @@
 
 #include <algorithm>
 
+#include "catalog/node_keys.h"
+
 namespace corrow::cluster {
+namespace {
+
+template <class Message>
+void write_again(Transaction& transaction, std::string_view prefix) {
+  transaction.unguarded().scan<Message>(
+      prefix, [&](const std::string& key, const auto&) { transaction.put(key, *transaction.get<Message>(key)); });
+}
+
+}  // namespace
 
 Member member_at(const NodeAddress& address) {
   Member member;
@@ -13,6 +24,12 @@ Member member_at(const NodeAddress& address) {
   member.set_etcd_client_port(address.etcd_client_port);
   member.set_etcd_peer_port(address.etcd_peer_port);
   return member;
+}
+
+Heartbeat heartbeat_of(uint64_t incarnation) {
+  Heartbeat heartbeat;
+  heartbeat.set_incarnation(incarnation);
+  return heartbeat;
 }
 
 NodeState state_of(const Member* member, const Heartbeat* heartbeat) {
@@ -30,6 +47,19 @@ NodeState state_of(const Member* member, const Heartbeat* heartbeat) {
 NodeState state_of(Transaction& transaction, NodeId node) {
   return state_of(transaction.get<Member>(member_key(node)).get(),
                   transaction.get<Heartbeat>(alive_key(node)).get());
+}
+
+std::optional<Kv::Guard> tenure(const CatalogView& view, NodeId node, uint64_t incarnation) {
+  const std::string key = member_key(node);
+  const Record* record = view.find(key);
+  if (!record || record->as<Member>()->incarnation() != incarnation || is_retired(view, node)) return std::nullopt;
+  return Kv::Guard{key, record->changed()};
+}
+
+// A key that is written again loses its lease, and a beat is guarded by its member's record.
+void end_leases(Transaction& transaction) {
+  write_again<Heartbeat>(transaction, kAlivePrefix);
+  write_again<Member>(transaction, kMemberPrefix);
 }
 
 }  // namespace corrow::cluster

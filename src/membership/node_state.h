@@ -13,13 +13,14 @@ inline std::string alive_key(NodeId node) { return std::format("{}{}", kAlivePre
 
 // A record with nothing but the address.
 Member member_at(const NodeAddress& address);
+Heartbeat heartbeat_of(uint64_t incarnation);
 
 // A node as the catalog shows it.
 struct NodeState {
   std::string rack;
   uint64_t incarnation = 0;
   std::string disk_trouble;  // Why it is unwritable.
-  bool up = false;           // Its present incarnation has checked its disk, and has a heartbeat.
+  bool up = false;           // Its present incarnation has checked its disk, and answers.
   bool unwritable = false;
   bool draining = false;
   bool has_silent_disk = false;  // Any of its slots may be out of reach.
@@ -33,5 +34,10 @@ struct NodeState {
 NodeState state_of(const Member* member, const Heartbeat* heartbeat);
 // Makes the transaction depend on the answer.
 NodeState state_of(Transaction& transaction, NodeId node);
+
+// Holds for as long as the member record stays as it is; nullopt if that is no longer this incarnation's.
+std::optional<Kv::Guard> tenure(const CatalogView& view, NodeId node, uint64_t incarnation);
+// For the commit that brings level 7. The nodes that are up stay so, and none can take another lease.
+void end_leases(Transaction& transaction);
 
 }  // namespace corrow::cluster

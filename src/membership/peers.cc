@@ -3,13 +3,12 @@
 namespace corrow {
 namespace {
 
-constexpr std::string_view kPing = "ping";
 constexpr Duration kPingTimeout = 1s;
 
 }  // namespace
 
 Peers::Peers(NodeId self, Transport& transport) : self_(self), transport_(transport) {
-  transport.serve(std::string(kPing), [](const Bytes&, const std::stop_token&) { return Bytes(); });
+  transport.serve(std::string(kPingMethod), [](const Bytes&, const std::stop_token&) { return Bytes(); });
   pinger_ = std::jthread(std::bind_front(&Peers::ping, this));
 }
 
@@ -18,7 +17,7 @@ Peers::~Peers() { Peers::close(); }
 void Peers::ping(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     for (const NodeId node : health_.next_pings(stop)) {
-      transport_.call(node, kPing, {}, kPingTimeout, stop,
+      transport_.call(node, kPingMethod, {}, kPingTimeout, stop,
                       [this, node](const Reply& reply) { health_.ping_ended(node, reply.has_value()); });
     }
   }

@@ -11,11 +11,16 @@ namespace corrow {
 // paused or cut-off node from a busy one within milliseconds. Safe to use from many threads.
 class Peers : public Transport {
  public:
+  // Answered from the start of the process.
+  static constexpr std::string_view kPingMethod = "ping";
+
   Peers(NodeId self, Transport& transport);
   ~Peers() override;
 
   NodeId self() const { return self_; }
   Health& health() { return health_; }
+  // For calls that are no work, and so should teach health() nothing.
+  Transport& unjudged() { return transport_; }
   // Standing::silent, which is the same for all kinds of work.
   bool stalled(NodeId node, Duration least_silence = {}) const {
     return health_.standing(node, Work::kRead, least_silence).silent;

@@ -1,6 +1,7 @@
 #include "volumes/roster.h"
 
 #include <algorithm>
+#include <random>
 
 namespace corrow::cluster {
 
@@ -13,6 +14,13 @@ const NodeState& Roster::operator[](NodeId node) const {
 std::vector<NodeId> Roster::staying() const {
   const auto stays = [](const auto& node) { return !node.second.draining; };
   return {std::from_range, nodes | std::views::filter(stays) | std::views::keys};
+}
+
+std::vector<NodeId> Roster::others_up(NodeId self) const {
+  const auto is_other = [self](const auto& node) { return node.first != self && node.second.up; };
+  std::vector<NodeId> others(std::from_range, nodes | std::views::filter(is_other) | std::views::keys);
+  std::ranges::shuffle(others, std::mt19937_64(random_id()));
+  return others;
 }
 
 double Roster::weight(NodeId node, Tier tier) const {

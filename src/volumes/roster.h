@@ -24,6 +24,8 @@ struct Roster {
   const NodeState& operator[](NodeId node) const;
   // Up or down, but not draining.
   std::vector<NodeId> staying() const;
+  // In random order, so that not all ask the same.
+  std::vector<NodeId> others_up(NodeId self) const;
   // In proportion to the share of a tier that the node should hold. Raw records follow capacity. The index is
   // small, and its holders do the searching, so all get the same.
   double weight(NodeId node, Tier tier) const;
