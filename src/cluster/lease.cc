@@ -30,7 +30,8 @@ void Lease::check_address(const std::stop_token& stop) {
   is_reached_ =
       address_leads_here(context_, kPatienceForAddress, stop).or_else([this] { return is_reached_; });
   const bool withholds = is_reached_ == false && !context_.map.roster()->others_up(context_.self).empty();
-  if (!withholds_beats_.exchange(withholds) && withholds) spdlog::error("{}", unreached(context_.options.self));
+  if (!withholds_beats_.exchange(withholds) && withholds)
+    spdlog::error("{}", unreached(context_.options.self));
 }
 
 Duration Lease::lifetime() {
@@ -45,7 +46,8 @@ void Lease::beat() {
   if (const CatalogView view = context_.catalog.view(); !may_use(view, kLevel7))
     guard = tenure(view, context_.self, context_.incarnation);
   if (now < next_beat_ || !guard || withholds_beats_) return;
-  kv_.keep_alive(alive_key(context_.self), heartbeat_of(context_.incarnation).SerializeAsString(), lifetime(), *guard);
+  kv_.keep_alive(alive_key(context_.self), heartbeat_of(context_.incarnation).SerializeAsString(), lifetime(),
+                 *guard);
   next_beat_ = now + lifetime() / 4;
 }
 

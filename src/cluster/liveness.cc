@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/node_keys.h"
+#include "catalog/urgent.h"
 #include "cluster/address_check.h"
 #include "membership/calls.h"
 #include "membership/upgrade.h"
@@ -40,16 +41,18 @@ bool Liveness::is_in_force() const {
 
 std::shared_ptr<const Ring> Liveness::ring() {
   std::lock_guard lock(ring_mutex_);
-  if (std::exchange(roster_, context_.map.roster()) != roster_) ring_ = std::make_shared<Ring>(roster_->nodes);
+  if (std::exchange(roster_, context_.map.roster()) != roster_)
+    ring_ = std::make_shared<Ring>(roster_->nodes);
   return ring_;
 }
 
 void Liveness::ping(const std::stop_token& stop) {
   if (!is_in_force()) return;
   for (const auto& [node, ping] : vigil_->round(*ring(), voters_of(context_))) {
-    context_.peers.unjudged().call(node, kMethod, ping.SerializeAsString(), Vigil::kFewestRounds * round_, stop,
-                                   [vigil = vigil_, node](const Reply& reply) {
-                                     if (Pong pong; reply && pong.ParseFromString(*reply)) vigil->hear(node, pong);
+    context_.peers.unjudged().call(node, kMethod, ping.SerializeAsString(), Vigil::kFewestRounds * round_,
+                                   stop, [vigil = vigil_, node](const Reply& reply) {
+                                     if (Pong pong; reply && pong.ParseFromString(*reply))
+                                       vigil->hear(node, pong);
                                    });
   }
 }
@@ -87,6 +90,7 @@ Verdict Liveness::put_to_voters(const Ping& motion, const std::stop_token& stop)
 }
 
 void Liveness::mark_up() {
+  const Urgent urgent;
   context_.catalog.transact([this](Transaction& transaction) {
     require_not_retired(transaction, context_.self);
     if (!state_of(transaction, context_.self).up)
@@ -104,13 +108,15 @@ void mark_down(Catalog& catalog, std::span<const Process> processes, Kv::Revisio
     std::set<NodeId> nodes;
     for (const auto& [node, incarnation] : processes) {
       const Record* record = view.find(alive_key(node));
-      if (record && record->changed() <= evidence_from && record->as<Heartbeat>()->incarnation() == incarnation)
+      if (record && record->changed() <= evidence_from &&
+          record->as<Heartbeat>()->incarnation() == incarnation)
         nodes.insert(node);
     }
     return nodes;
   };
   std::set<NodeId> nodes = still_up(catalog.view());
   if (nodes.empty()) return;  // Without asking etcd.
+  const Urgent urgent;
   catalog.transact([&](Transaction& transaction) {
     nodes = still_up(transaction.unguarded());
     for (const NodeId node : nodes) transaction.erase(alive_key(node));

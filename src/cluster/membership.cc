@@ -1,7 +1,5 @@
 #include "cluster/membership.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/threads.h"
 #include "catalog/node_keys.h"
 #include "catalog/restore.h"
@@ -50,27 +48,6 @@ struct DiskNews {
   std::optional<std::string> trouble;
 };
 
-// Release 0.5.0 knows nothing of keys, and lets a retired machine back in. One that serves since then stays.
-// So does this node if it did until its upgrade, since there may be no other that could let it in.
-void reinstate_serving(Catalog& catalog, NodeId self) {
-  const auto serves = [self](const CatalogView& view, NodeId node) {
-    const auto member = view.get<Member>(member_key(node));
-    if (pending_recovery(view) || !member || view.find(member_key(node))->changed() <= retired_at(view, node))
-      return false;
-    return state_of(member.get(), view.get<Heartbeat>(alive_key(node)).get()).up ||
-           (node == self && !member->draining() && member->incarnation() != 0 &&
-            member->level() < this_release().level);
-  };
-  const auto revoked = revoked_keys(catalog.view());
-  for (const NodeId node : revoked | std::views::keys) {
-    if (!serves(catalog.view(), node)) continue;
-    catalog.transact([&](Transaction& transaction) {
-      transaction.get<Member>(member_key(node));
-      if (serves(transaction.unguarded(), node)) reinstate_key(transaction, node);
-    });
-  }
-}
-
 }  // namespace
 
 Membership::Membership(Context context, Kv& kv) : context_(context), kv_(kv), liveness_(context) {
@@ -80,7 +57,6 @@ Membership::Membership(Context context, Kv& kv) : context_(context), kv_(kv), li
   is_reached_ = address_leads_here(context_, kPatienceAtStart);
   if (is_reached_ == false) fail(Fault::kRetry, "{}", unreached(context_.options.self));
   context_.catalog.set_precondition(nullptr);  // That of an earlier try to start.
-  reinstate_serving(context_.catalog, context_.self);
   enrol();
   context_.catalog.set_precondition(
       [self = context.self, own = context.incarnation](Transaction& transaction) {
@@ -145,7 +121,8 @@ void Membership::come_up() {
   liveness_.come_up();
   const Duration tick = std::min(context_.options.down_after / 8, kLongestTick);
   upkeep_ = run_periodically("membership", tick, [this](const std::stop_token&) {
-    if (!tenure(context_.catalog.view(), context_.self, context_.incarnation)) return context_.options.replaced();
+    if (!tenure(context_.catalog.view(), context_.self, context_.incarnation))
+      return context_.options.replaced();
     context_.options.note_draining((*context_.map.roster())[context_.self].draining);
     report_disks();
   });

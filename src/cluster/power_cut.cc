@@ -34,8 +34,8 @@ void notice_power_cut(Context context) {
   const auto roster = context.map.roster();
   const std::vector<NodeId> up = roster->others_up(context.self);
   const auto has_survivor = [&](size_t asked) {
-    return enough_reply(context, std::span(up).first(std::min(asked, up.size())), kIncarnationMethod, patience, 1,
-                        [&](NodeId node, const Bytes& reply) {
+    return enough_reply(context, std::span(up).first(std::min(asked, up.size())), kIncarnationMethod,
+                        patience, 1, [&](NodeId node, const Bytes& reply) {
                           return reply == std::to_string((*roster)[node].incarnation);
                         });
   };

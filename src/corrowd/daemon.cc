@@ -91,6 +91,7 @@ void Daemon::load_catalog() {
 void Daemon::join(std::function<void()> replaced) {
   if (Clock::now() < next_try_) std::rethrow_exception(refusal_);
   NodeOptions options = config_.node;
+  options.storage.voters = std::bind_front(&Etcd::voters, &etcd_);
   options.storage.note_draining = std::bind_front(&Etcd::set_leaving, &etcd_);
   try {
     options.lineage = etcd_.lineage();

@@ -247,6 +247,8 @@ bool Etcd::is_ahead_of_voters() {
                              is_behind);
 }
 
+std::vector<NodeId> Etcd::voters() const { return state_->client.voters(); }
+
 void Etcd::set_leaving(bool leaving) { state_->member.set_leaving(leaving); }
 
 void Etcd::set_retired(std::set<NodeId> nodes) { state_->steward.set_retired(std::move(nodes)); }

@@ -38,6 +38,8 @@ class Etcd : public relay::Guide {
   bool runs_member() const;
   // Whether this node's etcd is of a later series than some voter's.
   bool is_ahead_of_voters();
+  // As last known. It asks no one.
+  std::vector<NodeId> voters() const;
   // A node that is leaving passes its seat on, and takes one only if the catalog is short of voters.
   void set_leaving(bool leaving);
   // Their members are stopped, and lose their seats as those of dead nodes do.

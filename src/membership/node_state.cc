@@ -9,8 +9,9 @@ namespace {
 
 template <class Message>
 void write_again(Transaction& transaction, std::string_view prefix) {
-  transaction.unguarded().scan<Message>(
-      prefix, [&](const std::string& key, const auto&) { transaction.put(key, *transaction.get<Message>(key)); });
+  transaction.unguarded().scan<Message>(prefix, [&](const std::string& key, const auto&) {
+    transaction.put(key, *transaction.get<Message>(key));
+  });
 }
 
 }  // namespace
@@ -52,7 +53,8 @@ NodeState state_of(Transaction& transaction, NodeId node) {
 std::optional<Kv::Guard> tenure(const CatalogView& view, NodeId node, uint64_t incarnation) {
   const std::string key = member_key(node);
   const Record* record = view.find(key);
-  if (!record || record->as<Member>()->incarnation() != incarnation || is_retired(view, node)) return std::nullopt;
+  if (!record || record->as<Member>()->incarnation() != incarnation || is_retired(view, node))
+    return std::nullopt;
   return Kv::Guard{key, record->changed()};
 }
 

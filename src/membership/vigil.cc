@@ -36,10 +36,9 @@ void Vigil::note_touch(std::span<const NodeId> voters) {
   rounds_in_touch_ = in_touch ? rounds_in_touch_ + 1 : 0;
 }
 
-// Its observer has waited before telling. And while the voters could not hear each other, silence said
-// nothing.
+// While the voters could not hear each other, silence said nothing.
 bool Vigil::is_lost(const Watch& watch) const {
-  return std::min(missed(watch), rounds_in_touch_) >= rounds_to_down_ - kDoubtAfter;
+  return std::min(missed(watch), rounds_in_touch_) >= rounds_to_down_;
 }
 
 bool Vigil::is_cut_off() const { return rounds_unanswered_ > kDoubtAfter; }
@@ -92,7 +91,8 @@ Pong Vigil::answer(const Ping& ping) {
   pong.set_incarnation(self_.incarnation);
   pong.set_cut_off(is_cut_off());
   for (const auto& [node, incarnation] : ping.doubted()) {
-    watches_.try_emplace({node, incarnation}, round_ + 1);  // This round's pings have gone.
+    // The caller has counted the first rounds, and the next is this node's own first.
+    watches_.try_emplace({node, incarnation}, round_ + 1 - kDoubtAfter);
     const Watch& known = watch({node, incarnation}, kLately);
     if (is_lost(known)) pong.add_lost(node);
     if (known.has_answered && missed(known) < kDoubtAfter) pong.add_reached(node);

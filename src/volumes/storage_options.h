@@ -22,7 +22,7 @@ struct StorageOptions {
   uint32_t raw_data_fragments = 7;
   uint32_t raw_parity_fragments = 3;
 
-  Duration down_after = 10s;       // Without a heartbeat. Longer in a cluster of over 250 nodes.
+  Duration down_after = 10s;       // For a node that answers no pings, before it is down.
   Duration disk_timeout = 30s;     // For a disk that hangs, before its data is rebuilt.
   Duration repair_delay = 20s;     // For a node that is down to come back, before its data is rebuilt.
   Duration sweep_grace = 10min;    // For a writer to commit, and for readers of a released object to finish.
@@ -32,6 +32,8 @@ struct StorageOptions {
   uint64_t repair_bytes_per_second = uint64_t{std::min(12 * core_count(), 200U)} << 20;
   uint64_t scrub_bytes_per_second = 16 << 20;
 
+  // The catalog's voters, who also say which nodes are down. It must not wait. Without it, all nodes vote.
+  std::function<std::vector<NodeId>()> voters;
   // Told at the start of each removal of a user that this node's memo shows, before a newer memo replaces it.
   std::function<void(const std::string&)> recall_removal = [](const std::string&) {};
   // Told again and again whether this node is draining.

@@ -1,1 +1,2 @@
 corrow_test(simulation_test SOURCES machines.cc model.cc client.cc simulation_test.cc LINKS corrow_node SHARDS 4)
+corrow_test(vigil_test SOURCES vigil_test.cc LINKS corrow_membership)

@@ -32,6 +32,7 @@ class MemoryKv : public Kv {
     check(guards.size() <= kMaxOperations && changes.size() <= kMaxOperations, "a commit is within limits");
     std::lock_guard lock(mutex_);
     if (!std::ranges::all_of(guards, std::bind_front(&MemoryKv::holds, this))) return std::nullopt;
+    for (const Change& change : changes) leases_.erase(change.key);
     return apply(changes);
   }
 
@@ -51,6 +52,7 @@ class MemoryKv : public Kv {
   void keep_alive(const std::string& key, const Bytes& value, Duration lifetime,
                   const Guard& guard) override {
     std::lock_guard lock(mutex_);
+    ++renewals_;
     const auto now = Clock::now();
     if (auto found = entries_.find(key); found == entries_.end() || found->second.value != value) {
       if (!holds(guard)) fail(Fault::kRetry, "{} has changed", guard.key);
@@ -62,6 +64,8 @@ class MemoryKv : public Kv {
       return lease.second < now;
     });
   }
+
+  size_t renewals() const { return renewals_; }
 
   // Forgets history, so that a watch which is behind must list again.
   void compact() {
@@ -92,6 +96,7 @@ class MemoryKv : public Kv {
   std::map<std::string, Entry> entries_;
   std::vector<std::vector<Change>> history_;
   std::map<std::string, Clock::time_point> leases_;
+  std::atomic<size_t> renewals_ = 0;
   Revision compacted_ = 0;
 };
 

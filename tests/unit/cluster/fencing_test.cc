@@ -1,3 +1,4 @@
+#include "base/release.h"
 #include "test_cluster.h"
 
 namespace corrow::cluster {
@@ -61,7 +62,9 @@ TEST(Fencing, AProcessThatHasNotYetHeardOfItsSuccessorCannotBeatOrEdit) {
     std::atomic<bool> deaf = false;
     std::atomic<int> refused_beats = 0;
   };
-  TestCluster cluster(1);
+  TestCluster cluster(0);
+  cluster.hold_at(kLevel6);
+  cluster.start(0);
   DeafLink link(cluster.kv);
   TestCluster::Process old(link, cluster.network, cluster.options_of(1), cluster.disks[1]);
   link.deaf = true;

@@ -70,19 +70,31 @@ class TestCluster {
     StorageOptions own = options;
     own.self = {.id = node, .host = host_of(node), .rack = racks_ ? std::to_string(node % racks_) : ""};
     own.replaced = [this, node] { replaced = node; };
+    own.voters = [this] {
+      std::lock_guard lock(voters_mutex_);
+      return voters_;
+    };
     own.disks = [&list = listed[node]] {
       const auto folders = list.load();
       return folders ? *folders : std::vector<std::string>();
     };
     return own;
   }
+  // Before the first node starts.
+  void hold_at(uint32_t level) {
+    Levels levels;
+    levels.set_in_force(level);
+    catalog.transact([&](Transaction& transaction) { transaction.put(std::string(Kv::kLevelKey), levels); });
+  }
   MountedDisks& mounts(NodeId node) { return mounts_.try_emplace(node, disks[node]).first->second; }
   void start(NodeId node) {
     processes_[node] = std::make_unique<Process>(kv, network, options_of(node), mounts(node));
+    seat_voters();
     sync();
   }
   void crash(NodeId node) {
     processes_.erase(node);
+    seat_voters();
     disks[node].cut_power();
   }
   // A process takes time to end. Meanwhile no repair may copy from those whose turn has not come.
@@ -228,7 +240,15 @@ class TestCluster {
   std::atomic<std::optional<NodeId>> replaced;  // The last node that had a process told to end.
 
  private:
+  // The store never loses its quorum, as if seats passed on at once.
+  void seat_voters() {
+    std::lock_guard lock(voters_mutex_);
+    voters_.assign_range(running() | std::views::take(7));
+  }
+
   NodeId racks_;
+  std::mutex voters_mutex_;
+  std::vector<NodeId> voters_;
   std::map<NodeId, MountedDisks> mounts_;
   std::map<NodeId, std::unique_ptr<Process>> processes_;
 };
