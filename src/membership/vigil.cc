@@ -24,7 +24,8 @@ void Vigil::watch_successors(const Ring& ring) {
   if (!own) return;
   const std::vector<Process>& all = ring.all();
   for (size_t step = 1, reach = kSuccessors; step <= reach && step < all.size(); ++step) {
-    if (missed(watch(all[(*own + step) % all.size()], 0)) > 0 && !is_cut_off()) reach += kSuccessors;
+    const Process next = all[(*own + step) % all.size()];
+    if (missed(watch(next, 0)) > 0 && !was_just_heard(next.node) && !is_cut_off()) reach += kSuccessors;
   }
 }
 
@@ -34,6 +35,14 @@ void Vigil::note_touch(std::span<const NodeId> voters) {
   const bool in_touch = std::ranges::contains(voters, self_.node) &&
                         is_majority(std::ranges::count_if(voters, answers), voters.size());
   rounds_in_touch_ = in_touch ? rounds_in_touch_ + 1 : 0;
+  const bool hears_voter =
+      in_touch || std::ranges::any_of(voters, std::bind_front(&Vigil::was_just_heard, this));
+  rounds_without_voter_ = hears_voter ? 0 : rounds_without_voter_ + 1;
+}
+
+bool Vigil::was_just_heard(NodeId node) const {
+  const auto heard = heard_in_.find(node);
+  return heard != heard_in_.end() && heard->second == round_ - 1;
 }
 
 // While the voters could not hear each other, silence said nothing.
@@ -41,7 +50,10 @@ bool Vigil::is_lost(const Watch& watch) const {
   return std::min(missed(watch), rounds_in_touch_) >= rounds_to_down_;
 }
 
-bool Vigil::is_cut_off() const { return rounds_unanswered_ > kDoubtAfter; }
+// The second leaves time to try each voter.
+bool Vigil::is_cut_off() const {
+  return rounds_unanswered_ > kDoubtAfter || rounds_without_voter_ > kLately + kFewestRounds;
+}
 
 std::map<NodeId, Ping> Vigil::round(const Ring& ring, std::span<const NodeId> voters) {
   std::lock_guard lock(mutex_);
@@ -69,6 +81,8 @@ std::map<NodeId, Ping> Vigil::round(const Ring& ring, std::span<const NodeId> vo
   for (const NodeId voter : voters) {
     if (calls_voters && voter != self_.node) pings[voter] = report;
   }
+  if (rounds_without_voter_ >= kLately && !voters.empty())
+    pings.try_emplace(voters[(self_.node + rounds_without_voter_) % voters.size()]);
   rounds_unanswered_ = pings.size() > pings.count(self_.node) ? rounds_unanswered_ + 1 : 0;
   return pings;
 }

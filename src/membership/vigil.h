@@ -37,6 +37,7 @@ class Vigil {
   Watch& watch(Process process, int64_t rounds);
   void watch_successors(const Ring& ring);
   void note_touch(std::span<const NodeId> voters);
+  bool was_just_heard(NodeId node) const;
   int64_t missed(const Watch& watch) const { return round_ - watch.silent_from; }
   bool is_lost(const Watch& watch) const;
   bool is_cut_off() const;
@@ -49,7 +50,8 @@ class Vigil {
   std::map<Process, Watch> watches_;
   std::map<NodeId, int64_t> heard_in_;  // The round of each other node's last answer, if that is recent.
   int64_t rounds_unanswered_ = 0;       // By all. The present round is among them.
-  int64_t rounds_in_touch_ = 0;         // As a voter, with most of the voters.
+  int64_t rounds_without_voter_ = 0;
+  int64_t rounds_in_touch_ = 0;  // As a voter, with most of the voters.
 };
 
 // What most of the voters have said to a motion.

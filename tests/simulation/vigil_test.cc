@@ -74,6 +74,7 @@ class Vigils : public testing::TestWithParam<std::tuple<NodeId, int>> {
   std::set<NodeId> those(const std::function<bool(NodeId)>& chosen) const {
     return std::views::iota(4U, size_) | std::views::filter(chosen) | std::ranges::to<std::set>();
   }
+  double calls_at_rest() const { return 3.2 * size_ + 7 * 6; }  // In a round.
   NodeId any() { return random_() % size_; }
 
   // They go down in time, and nothing else happens.
@@ -118,10 +119,10 @@ class Vigils : public testing::TestWithParam<std::tuple<NodeId, int>> {
 INSTANTIATE_TEST_SUITE_P(Small, Vigils, testing::Combine(testing::Values(10, 40), testing::Range(0, 10)));
 INSTANTIATE_TEST_SUITE_P(Large, Vigils, testing::Values(std::tuple(1000, 0)));
 
-TEST_P(Vigils, RestCostsThreePingsANodeAndNoCommit) {
+TEST_P(Vigils, RestCostsAboutThreePingsANodeAndNoCommit) {
   calls_ = 0;
   run(10);
-  EXPECT_LE(calls_, 10 * (3 * size_ + 7 * 6));
+  EXPECT_LE(calls_, 10 * calls_at_rest());
   EXPECT_EQ(commits_, 0);
 }
 
@@ -131,11 +132,13 @@ TEST_P(Vigils, NeighboursAreInOtherRacks) {
 }
 
 TEST_P(Vigils, AFailureCostsOneCommitAndAFewPings) {
-  stopped_ = {any()};
   calls_ = 0;
+  run(5 * kDownAfter - 1);
+  const size_t at_rest = std::exchange(calls_, 0);
+  stopped_ = {any()};
   expect_down(stopped_);
   EXPECT_EQ(commits_, 1);
-  EXPECT_LE(calls_, (5 * kDownAfter - 1) * (3 * size_ + 7 * 6) + 300);
+  EXPECT_LE(calls_, at_rest + 300);
   mend();
   EXPECT_EQ(commits_, 2);
 }
@@ -185,6 +188,15 @@ TEST_P(Vigils, SoDoesOneThatCanMakeNone) {
   mend();
 }
 
+TEST_P(Vigils, SoInTheEndDoesOneThatCanCallNoVoter) {
+  is_cut_ = [](NodeId from, NodeId to) { return from == 9 && to < 6; };
+  expect_calm();
+  is_cut_ = [](NodeId from, NodeId to) { return from == 9 && to < 7; };
+  run(6 * kDownAfter);
+  EXPECT_THAT(changes_, testing::ElementsAre(9));
+  mend();
+}
+
 TEST_P(Vigils, OfTwoSidesTheOneWithFewerVotersGoesDownHoweverLarge) {
   const std::set<NodeId> side = those([this](NodeId node) { return node < 7 || random_() % 4; });
   is_cut_ = [&](NodeId from, NodeId to) { return side.contains(from) != side.contains(to); };
@@ -223,9 +235,11 @@ TEST_P(Vigils, ShortPausesMarkNobodyDown) {
 
 TEST_P(Vigils, VotersThatWerePausedMarkNobodyDown) {
   stopped_.insert_range(voters_);
+  calls_ = 0;
   run(3 * kDownAfter);
   stopped_.clear();
   expect_calm();
+  EXPECT_LE(calls_, 2 * 7 * kDownAfter * calls_at_rest());
 }
 
 TEST_P(Vigils, ANetworkThatReturnsFirstToTheVotersMarksNobodyDown) {
