@@ -34,6 +34,7 @@ void bring_into_force(Transaction& transaction, Levels& levels, Level level) {
     member.clear_incarnation();  // If its process still runs, or only hung, it stops.
     transaction.put(key, std::move(member));
   });
+  if (level == kLevel7) cluster::end_leases(transaction);
   const Release& own = this_release();
   levels.set_in_force(level);
   levels.set_highest(std::max<uint32_t>(levels.highest(), level));

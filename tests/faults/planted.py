@@ -360,6 +360,39 @@ BUGS |= {
         "sieve.cc", "layer.entry_from(end_row)", "layer.size()"
     ),
 }
+
+
+def in_liveness(program, tests, file, before, code):
+    return by_test(program, tests, f"src/{file}", before, code, "about which nodes are up")
+
+
+def in_the_vigil(before, code):
+    return in_liveness("vigil_test", "Small/*", "membership/vigil.cc", before, code)
+
+
+BUGS |= {
+    "looks_no_further_than_three_dead_neighbours": in_the_vigil("reach += kSuccessors;", "continue;"),
+    "marks_down_on_one_voters_word": in_the_vigil(
+        "is_majority(lost_by.count(node), voters)", "lost_by.contains(node)"
+    ),
+    "marks_up_on_one_voters_word": in_the_vigil(
+        "is_majority(reached_by.count(node), voters)", "reached_by.contains(node)"
+    ),
+    "counts_silence_while_cut_off": in_the_vigil(
+        "std::min(missed(watch), rounds_in_touch_)", "missed(watch)"
+    ),
+    "takes_a_node_that_can_call_nobody_for_up": in_the_vigil(" || pong.cut_off()", ""),
+    "leaves_the_leases_to_run_out": in_liveness(
+        "cluster_test",
+        "Liveness.*",
+        "membership/node_state.cc",
+        "write_again<Heartbeat>(transaction, kAlivePrefix);",
+        "",
+    ),
+    "takes_its_own_cut_for_a_power_cut": in_liveness(
+        "cluster_test", "Restart.*", "cluster/power_cut.cc", "majority_of(voters.size())", "1"
+    ),
+}
 BUGS |= by_schedule("counts_a_retried_page_twice", ["kill", "isolate"])
 BUGS |= by_schedule("resumes_a_damaged_file", ["pause"], 6, large=True)
 # These are caught only if a fault falls well, so they run only when they are named.

@@ -192,7 +192,9 @@ TEST_P(Vigils, SoInTheEndDoesOneThatCanCallNoVoter) {
   is_cut_ = [](NodeId from, NodeId to) { return from == 9 && to < 6; };
   expect_calm();
   is_cut_ = [](NodeId from, NodeId to) { return from == 9 && to < 7; };
-  run(6 * kDownAfter);
+  run(3 * kDownAfter);
+  EXPECT_THAT(down(), testing::ElementsAre(9));
+  run(3 * kDownAfter);
   EXPECT_THAT(changes_, testing::ElementsAre(9));
   mend();
 }
