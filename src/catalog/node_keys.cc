@@ -102,10 +102,6 @@ bool is_reinstated(const CatalogView& view, NodeId node) {
   return view.find(revoked_key(node)) != nullptr && !is_retired(view, node);
 }
 
-Kv::Revision retired_at(const CatalogView& view, NodeId node) {
-  return view.find(revoked_key(node))->changed();
-}
-
 void require_not_retired(Transaction& transaction, NodeId node) {
   transaction.get<Revocation>(revoked_key(node));
   if (is_retired(transaction.unguarded(), node)) throw Retired(node);

@@ -15,8 +15,6 @@ std::map<NodeId, std::string> revoked_keys(const CatalogView& view);
 bool is_retired(const CatalogView& view, NodeId node);
 // It was retired, and has been let back in.
 bool is_reinstated(const CatalogView& view, NodeId node);
-// For a node that is, or was.
-Kv::Revision retired_at(const CatalogView& view, NodeId node);
 // Throws Retired, and makes the transaction depend on the answer.
 void require_not_retired(Transaction& transaction, NodeId node);
 
