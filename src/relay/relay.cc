@@ -90,17 +90,15 @@ wire::Answer Relay::list(const wire::Request& request, const std::stop_token& ab
   const auto turn = pages_.enter(kLongestHold, abandoned);
   if (!turn) fail_busy();
   wire::Answer page;
-  size_t bytes = 0;
   const CatalogView view = catalog_.view();
   page.set_revision(view.revision());
   for (const auto& record : view.from(request.first_key())) {
-    page.set_more(bytes >= kAnswerBytes);
+    page.set_more(page.entries().size() >= kAnswerBytes);
     if (page.more()) break;
-    wire::Answer::Entry& entry = *page.add_entries();
-    entry.set_key(record->key());
-    entry.set_value(record->value());
-    entry.set_changed(record->changed());
-    bytes += sizeof(entry) + entry.key().size() + entry.value().size();
+    page.mutable_entries()->append(record->key()).append(record->value());
+    page.add_key_sizes(record->key().size());
+    page.add_value_sizes(record->value().size());
+    page.add_changed(record->changed());
   }
   return page;
 }

@@ -20,6 +20,16 @@ wire::Request request_to(wire::Request::Kind kind) {
   return request;
 }
 
+void unpack(const wire::Answer& page, std::vector<Kv::Entry>& entries) {
+  size_t taken = 0;
+  const auto take = [&](size_t size) {
+    return page.entries().substr(std::exchange(taken, taken + size), size);
+  };
+  for (const auto [key, value, changed] :
+       std::views::zip(page.key_sizes(), page.value_sizes(), page.changed()))
+    entries.push_back({take(key), take(value), changed});
+}
+
 }  // namespace
 
 RelayedKv::RelayedKv(Kv& store, Guide& guide, Transport& transport, size_t nodes, size_t log_bytes)
@@ -101,9 +111,7 @@ std::optional<Kv::Listing> RelayedKv::list_from_relays() {
   while (std::optional<wire::Answer> page = caller_.ask(request)) {
     if (!request.has_after()) request.set_after(page->revision());
     newest = std::max(newest, page->revision());
-    for (wire::Answer::Entry& entry : *page->mutable_entries())
-      entries.push_back(
-          {std::move(*entry.mutable_key()), std::move(*entry.mutable_value()), entry.changed()});
+    unpack(*page, entries);
     if (!page->more()) {
       Listing listing{request.after(), std::move(entries)};
       if (!bring_up_to(newest, listing)) break;
