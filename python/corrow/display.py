@@ -47,7 +47,9 @@ def summary_cells(table: pa.Table, labels: Container[str] = ()) -> tuple[list[st
             values = list(map(str, values))
         elif name in ("start", "end"):
             values = list(map(times.iso, values))
-        elif name in ("rate", "error") and "rate" in table.column_names and "rate" not in labels:
+        elif (
+            name in ("rate", "error", "low", "high") and "rate" in table.column_names and "rate" not in labels
+        ):
             name = f"{name} [Hz]"
         elif name in ("recorded", "live", "error"):
             name, values = f"{name} [s]", [value / times.SECOND for value in values]

@@ -185,20 +185,23 @@ class Snapshot:
 
         With `per`, a length of time or a list of [start, end], each row has `start` and `end` for `run`.
         Vetoes by distance are measured with probe pairs, which `probes`, `seed`, `dt` and `volume` describe.
-        Given `max_silence`, no longer stretch without events is live.
+        Given `max_silence`, no part is live for a longer stretch without events. `parts` is the column that
+        names the parts. Clauses that read a name in `efficiency` cost no time. The schema's metadata
+        `clauses` says how each was taken.
         """
         return self._summary(search, "live_time")[1]
 
     def rates(self, /, **search: Any) -> pa.Table:
         """For each `run`: the `count`, the time `live` in ns, and the `rate` and its `error` in Hz.
 
+        `low` and `high` are a 68% Poisson interval.
         It takes the options of `live_time`, such as `per`. With `by`, an integer column, each value that
         the prompts have gets rows of its own. The rate is NaN where nothing was live.
         """
         return self._summary(search, "rates")[1]
 
     def sweep(self, searches: Iterable[Json] | Json, /, output: str = "count", **shared: Any) -> list[Any]:
-        """For each search in order, what `count`, `cut_flow`, `histogram` or `live_time` would give.
+        """For each search in order, what the method that `output` names would give.
 
         Searches that differ only in cut values and window ends share their work. Other arguments, such as
         `axes`, hold for all. `searches` may also be one search that has the key `sweep`.

@@ -1,5 +1,6 @@
 """Cut flows, live times, rates and histograms, from the cluster's report to a table."""
 
+import json
 from math import nan
 
 import pyarrow as pa
@@ -8,7 +9,8 @@ from corrow import histograms
 from corrow.wire import Json
 
 OUTPUTS = ("cut_flow", "live_time", "histogram", "rates")
-_OF_LIVE_TIME = ("probes", "seed", "dt", "volume", "per", "max_silence")
+_OF_LIVE_TIME = ("probes", "seed", "dt", "volume", "per", "max_silence", "parts", "efficiency")
+_IN_HERTZ = ("rate", "error", "low", "high")
 _OPTIONS = {
     "rates": (*_OF_LIVE_TIME, "by"),
     "live_time": _OF_LIVE_TIME,
@@ -22,6 +24,8 @@ def split_options(arguments: Json, output: str) -> tuple[Json, Json]:
     options = {key: arguments[key] for key in names if arguments.get(key) is not None}
     if isinstance(options.get("axes"), dict):
         options["axes"] = [options["axes"]]
+    if isinstance(options.get("efficiency"), str):
+        options["efficiency"] = [options["efficiency"]]
     if isinstance(options.get("per"), str) and options["per"] == "run":
         del options["per"]
     return {key: value for key, value in arguments.items() if key not in names}, options
@@ -39,19 +43,25 @@ def steps(report: Json) -> dict[str, int]:
 def table(report: Json, output: str, arguments: Json) -> pa.Table:
     if output == "histogram":
         return pa.table(histograms.to_columns(report[output]))
+    rows = report[output]
     if output == "cut_flow":
-        types = {"step": pa.string(), "count": pa.int64()}
+        return pa.Table.from_pylist(rows, pa.schema({"step": pa.string(), "count": pa.int64()}))
+    by_run = "per" not in split_options(arguments, output)[1]
+    # The time under many shifts soon passes 64 bits of nanoseconds.
+    time = pa.int64() if arguments.get("shifts") is None else pa.float64()
+    types = {"run": pa.uint32()} if by_run else {"start": pa.int64(), "end": pa.int64()}
+    if output == "rates":
+        types |= {} if arguments.get("by") is None else {arguments["by"]: pa.int64()}
+        types |= {"count": pa.int64(), "live": time} | dict.fromkeys(_IN_HERTZ, pa.float64())
+        rows = [row | dict.fromkeys(_IN_HERTZ, nan) if row["rate"] is None else row for row in rows]
     else:
-        by_run = "per" not in split_options(arguments, output)[1]
-        # The time under many shifts soon passes 64 bits of nanoseconds.
-        time = pa.int64() if arguments.get("shifts") is None else pa.float64()
-        types = {"run": pa.uint32()} if by_run else {"start": pa.int64(), "end": pa.int64()}
-        if output == "rates":
-            types |= {} if arguments.get("by") is None else {arguments["by"]: pa.int64()}
-            types |= {"count": pa.int64(), "live": time, "rate": pa.float64(), "error": pa.float64()}
-            rows = [
-                row | {"rate": nan, "error": nan} if row["rate"] is None else row for row in report[output]
-            ]
-            return pa.Table.from_pylist(rows, pa.schema(types))
         types |= {"recorded": time, "live": time, "error": pa.float64()}
-    return pa.Table.from_pylist(report[output], pa.schema(types))
+    return pa.Table.from_pylist(rows, pa.schema(types, {"clauses": json.dumps(report.get("clauses", []))}))
+
+
+def clause_lines(table: pa.Table) -> list[str]:
+    """How the clauses behind a table of live times or rates were taken, with a line for each way."""
+    ways: dict[str, list[str]] = {}
+    for each in json.loads(table.schema.metadata[b"clauses"]):
+        ways.setdefault(each["taken_as"], []).append(each["clause"])
+    return [f"taken as {way}: {'; '.join(dict.fromkeys(clauses))}" for way, clauses in ways.items()]

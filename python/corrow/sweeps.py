@@ -20,7 +20,7 @@ from corrow.query import Query
 from corrow.times import numpy_kind
 from corrow.wire import Json
 
-OUTPUTS = ("count", "cut_flow", "live_time", "histogram")
+OUTPUTS = ("count", "cut_flow", "live_time", "rates", "histogram")
 _MOST_AT_ONCE = 1000  # The cluster's limit.
 _MOST_SEARCHES = 1_000_000  # That a search's `sweep` may stand for.
 _TOO_MUCH = "Split the sweep."

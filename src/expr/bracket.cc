@@ -157,25 +157,16 @@ bool has_brackets(const NodePtr& node) {
   return node->op == Op::kBracketed || std::ranges::any_of(node->operands, has_brackets);
 }
 
-NodePtr with_brackets(const NodePtr& node, Level level) {
-  if (is_calibrated(*node)) {
-    if (!has_brackets(node)) return Bracket(node).make().shared_root();
-    if (level < kLevel6)
-      node->span.refuse(
-          "this limit on a table's value has another cut on a calibrated value within it, which can be used "
-          "once "
-          "the cluster's upgrade is finalised.");
-  }
+NodePtr with_brackets(const NodePtr& node) {
+  if (is_calibrated(*node) && !has_brackets(node)) return Bracket(node).make().shared_root();
   if (node->op != Op::kAnd && node->op != Op::kOr && node->op != Op::kNot) return node;
   auto copy = std::make_shared<Node>(*node);
-  for (NodePtr& operand : copy->operands) operand = with_brackets(operand, level);
+  for (NodePtr& operand : copy->operands) operand = with_brackets(operand);
   return copy;
 }
 
 }  // namespace
 
-Expression bracketed(const Expression& cut, Level level) {
-  return Expression(with_brackets(cut.shared_root(), level));
-}
+Expression bracketed(const Expression& cut) { return Expression(with_brackets(cut.shared_root())); }
 
 }  // namespace corrow::expr

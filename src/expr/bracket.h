@@ -12,7 +12,7 @@ namespace corrow::expr {
 // stricter cut holds only for the runs that the tables list.
 //
 // They hold two more copies of what each table is `by`. So a limit that has a kBracketed node within it stays
-// as it is, or the cut would triple with each level. Before kLevel6 that throws kInput.
-Expression bracketed(const Expression& cut, Level level = kLevel6);
+// as it is, or the cut would triple with each level.
+Expression bracketed(const Expression& cut);
 
 }  // namespace corrow::expr

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 #include <charconv>
-#include <future>
 
-#include "gateway/rates.h"
+#include "gateway/inquiries.h"
 #include "gateway/scatter.h"
+#include "live_time/steps.h"
 #include "membership/upgrade.h"
 #include "search/spec/entry.h"
 #include "search/spec/shifts.h"
@@ -31,7 +31,7 @@ Cursor parse_cursor(const std::string& text) {
 
 bool gives_rows(const Json& request) { return request.value("output", "rows") == "rows"; }
 
-// Another output would answer as if they were not there. The search's reader sees to `per` and `by`.
+// Another output would answer as if they were not there. The search's reader sees to `per`.
 void refuse_idle_options(const Json& request) {
   const std::string output = request.value("output", "rows");
   const SpecEntry options = SpecEntry(request, "")["options"];
@@ -41,7 +41,8 @@ void refuse_idle_options(const Json& request) {
   };
   if (output != "histogram") refuse({"axes", "weight"}, "a histogram");
   if (output != "live_time" && output != "rates")
-    refuse({"probes", "seed", "dt", "volume", "max_silence"}, "live time or rates");
+    refuse({"probes", "seed", "dt", "volume", "max_silence", "parts", "efficiency"}, "live time or rates");
+  if (output != "rates") refuse({"by"}, "rates");
 }
 
 // The part of a result that a request asks for.
@@ -85,17 +86,16 @@ Stretch parse_stretch(const Json& request, uint64_t rows) {
 class Searches::Result : public Download {
  public:
   Result(Searches& owner, Caller caller, Query query, std::shared_ptr<const Timeline> timeline, Json request,
-         Stretch stretch, Admission::Ticket unanswered)
+         Stretch stretch, Admission::Ticket unanswered, Admission::Ticket ticket)
       : owner_(owner),
         caller_(std::move(caller)),
         query_(std::move(query)),
         timeline_(std::move(timeline)),
         stretch_(stretch),
         gives_rows_(gives_rows(request)),
-        may_report_slowly_(request.value("output", "rows") == "live_time"),
-        search_(request, timeline_),
+        search_(plan_search(request, timeline_)),
         unanswered_(std::move(unanswered)),
-        ticket_(owner.admission_.admit(caller_.user)),
+        ticket_(std::move(ticket)),
         bins_ticket_(owner.bins_.admit(caller_.user, search_.bins())) {
     if (!search_.has_long_scope()) {
       query_.request = request.dump();
@@ -110,16 +110,13 @@ class Searches::Result : public Download {
     };
   }
 
-  ~Result() override { abandoned_.request_stop(); }
-
   std::optional<Batch> next() override {
     if (done_) return std::nullopt;
     // The first batch goes out before any work: it pins the snapshot, and shows the client that this node is
     // alive.
     if (!std::exchange(started_, true)) return batch(Table::zeros(search_.schema()), stretch_.from);
     const Clock::time_point until = Clock::now() + kHeartbeat;
-    if (report_.valid()) return with_report(batch(Table::zeros(search_.schema()), {}), until);
-    end_if_cancelled();
+    if (ticket_->cancel.stop_requested()) fail(Fault::kConflict, "the search was cancelled");
 
     if (!scatter_) scatter();
     const size_t window = std::min(kAllWindowsBytes / owner_.admission_.count(), kMostWindowBytes);
@@ -133,27 +130,12 @@ class Searches::Result : public Download {
     if (scatter_->is_stalled()) next.note["stalled"] = true;
     if (next.table.rows > 0 || ledger.complete()) unanswered_.reset();
     if (!ledger.complete()) return next;
-    report_ = std::async(may_report_slowly_ ? std::launch::async : std::launch::deferred,
-                         [this, &ledger] { return search_.report(ledger.tally(), abandoned_.get_token()); });
-    return with_report(std::move(next), until);
-  }
-
- private:
-  void end_if_cancelled() const {
-    if (ticket_->cancel.stop_requested()) fail(Fault::kConflict, "the search was cancelled");
-  }
-
-  // Unless that is still being made, even for a cancelled search. A client that hears nothing asks other
-  // nodes.
-  Batch with_report(Batch next, Clock::time_point until) {
-    if (ticket_->cancel.stop_requested()) abandoned_.request_stop();
-    if (report_.wait_until(until) == std::future_status::timeout) return next;
-    end_if_cancelled();
     next.note["done"] = done_ = true;
-    next.note["report"] = report_.get();
+    next.note["report"] = search_.report(ledger.tally());
     return next;
   }
 
+ private:
   void scatter() {
     if (stretch_.from == Cursor{}) search_.check_sample(owner_.cache_);
     std::vector<Slice> slices = search_.slices(stretch_.from);
@@ -175,7 +157,6 @@ class Searches::Result : public Download {
   const std::shared_ptr<const Timeline> timeline_;
   const Stretch stretch_;
   const bool gives_rows_;
-  const bool may_report_slowly_;
   const Search search_;
   Admission::Ticket unanswered_;
   const Admission::Ticket ticket_;
@@ -184,8 +165,6 @@ class Searches::Result : public Download {
   uint64_t end_ = 0;  // Of the last slice.
   bool started_ = false;
   bool done_ = false;
-  std::stop_source abandoned_;
-  std::future<Json> report_;  // Comes last, since its thread reads the others.
 };
 
 Searches::Searches(const Catalog& catalog, Datasets& datasets, ObjectReader& reader, Peers& peers,
@@ -200,16 +179,11 @@ Searches::Searches(const Catalog& catalog, Datasets& datasets, ObjectReader& rea
       hedged_(counters["slice_calls_hedged"]) {}
 
 void Searches::add_operations(Api& api) {
-  auto search = [this](const Caller& caller, Json request) {
-    refuse_idle_options(request);
-    if (request.value("output", "rows") != "rates") return start(caller, std::move(request));
-    return rates_download(std::move(request), std::bind_front(&Searches::start, this, caller),
-                          std::bind_front(&Admission::admit, &rate_rows_, caller.user));
-  };
-  api.downloads["search"] = {Role::kRead, search};
+  api.downloads["search"] = {Role::kRead, std::bind_front(&Searches::start, this)};
 }
 
 std::unique_ptr<Download> Searches::start(const Caller& caller, Json request) {
+  refuse_idle_options(request);
   // A resumed search has work to lose, so only new ones are turned away.
   Admission::Ticket unanswered = request.contains("cursor") ? nullptr : door_.let_in(caller.user);
   ++searches_;
@@ -223,9 +197,21 @@ std::unique_ptr<Download> Searches::start(const Caller& caller, Json request) {
               .dataset = dataset,
               .snapshot = timeline->snapshot,
               .level = level_in_force(catalog_.view())};
+  const bool is_inquiry =
+      request.value("output", "rows") == "live_time" || request.value("output", "rows") == "rates";
+  // Nodes of release 0.6.2 refuse this level, and their slices then go to other holders, or stay here.
+  if (is_inquiry) query.level = std::max(query.level, kLevel7);
   request[kLevelKey] = query.level;
-  return std::make_unique<Result>(*this, caller, std::move(query), std::move(timeline), std::move(request),
-                                  stretch, std::move(unanswered));
+  const Admission::Ticket ticket = admission_.admit(caller.user);
+  if (!is_inquiry)
+    return std::make_unique<Result>(*this, caller, std::move(query), std::move(timeline), std::move(request),
+                                    stretch, std::move(unanswered), ticket);
+  auto start_step = [=, this](Json step) {
+    return std::make_unique<Result>(*this, caller, query, timeline, std::move(step), stretch, unanswered,
+                                    ticket);
+  };
+  return inquiry_download(std::move(request), timeline, ticket, start_step,
+                          std::bind_front(&Admission::admit, &rate_rows_, caller.user));
 }
 
 }  // namespace corrow

@@ -3,6 +3,7 @@
 #include "base/api.h"
 #include "dataset/datasets.h"
 #include "gateway/door.h"
+#include "live_time/inquiry.h"
 #include "membership/peers.h"
 #include "search/search.h"
 #include "worker/worker.h"

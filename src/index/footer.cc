@@ -9,7 +9,7 @@ namespace corrow {
 namespace {
 
 constexpr uint32_t kMagic = 0x53575243;  // "CRWS"
-constexpr uint32_t kVersion = 3;
+constexpr uint32_t kVersion = 4;         // The one before is the same without presences.
 constexpr size_t kTailBytes = 64 << 10;  // A segment of up to this size is read whole, with its contents.
 
 struct Trailer {
@@ -32,14 +32,15 @@ Schema parse_schema(WireReader& in) {
   return schema;
 }
 
-void parse_contents(WireReader& in, Footer& footer) {
+void parse_contents(WireReader& in, uint32_t version, Footer& footer) {
   footer.blocks = in.get_all<BlockBounds>(parts_for(footer.rows, kBlockRows));
   footer.block_places = in.get_all<PiecePlace>(footer.blocks.size());
   footer.unit_table = in.get<PiecePlace>();
   footer.ticks = in.get<PiecePlace>();
   footer.sketch = in.get_all<SketchPlace>(footer.sketch_columns());
   footer.longest_gap = in.get<uint64_t>();
-  require_well_formed(in.done(), "the contents end with the longest gap");
+  if (version == kVersion) footer.presences = in.get<PiecePlace>();
+  require_well_formed(in.done(), "nothing follows the contents");
 }
 
 }  // namespace
@@ -89,7 +90,9 @@ Address append_footer(const Footer& footer, Bytes& object) {
   put(object, footer.ticks);
   put_all(object, footer.sketch);
   put(object, footer.longest_gap);
-  put(object, Trailer{static_cast<uint32_t>(object.size() - contents), kVersion, kMagic});
+  if (footer.presences.length > 0) put(object, footer.presences);
+  put(object, Trailer{static_cast<uint32_t>(object.size() - contents),
+                      footer.presences.length > 0 ? kVersion : kVersion - 1, kMagic});
   if (object.size() > std::numeric_limits<uint32_t>::max())
     fail(Fault::kInput, "a segment of {} columns would exceed 4 GiB: lower segment_rows",
          footer.schema.size());
@@ -120,7 +123,7 @@ Footer read_footer(ByteSource& source, const SegmentInfo& segment) {
   if (trailer.version <= kLastBandedVersion)
     parse_bands(in, trailer.version, segment, footer);
   else
-    parse_contents(in, footer);
+    parse_contents(in, trailer.version, footer);
   return footer;
 }
 

@@ -74,6 +74,8 @@ struct Footer {
   std::vector<SketchPlace>
       sketch;                // For the schema's columns, `r`, `rho` and the two lowest bytes of `time`.
   uint64_t longest_gap = 0;  // No two neighbouring rows lie further apart in time.
+  PiecePlace
+      presences;  // See presence.h. It has no length in a short segment, or in one from before kLevel7.
 
   std::vector<Band> bands;  // In place of the first four, in an older segment.
 

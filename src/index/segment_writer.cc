@@ -7,6 +7,7 @@
 #include "base/parallel.h"
 #include "index/code_column.h"
 #include "index/coder.h"
+#include "index/presence.h"
 #include "index/ticks.h"
 #include "index/units.h"
 
@@ -71,10 +72,13 @@ Bytes filled(size_t size, auto fill) {
   return bytes;
 }
 
-void write_sketch_and_units(const Table& table, Footer& footer, Bytes& object, ThreadPool* helpers) {
+void write_sketch_and_units(const Table& table, Level level, Footer& footer, Bytes& object,
+                            ThreadPool* helpers) {
   const std::span<const Nanos> times = table.columns[kTimeColumn].values<Nanos>();
   std::vector<Part> parts;
+  Bytes presences;
   parts.emplace_back(&footer.ticks, [&] {
+    if (level >= kLevel7 && table.rows > kBlockRows) presences = encode_presences(table);
     for (size_t row = 1; row < times.size(); ++row)
       footer.longest_gap = std::max(footer.longest_gap, time_between(times[row - 1], times[row]));
     return filled(Ticks::stored_bytes(table.rows),
@@ -114,11 +118,12 @@ void write_sketch_and_units(const Table& table, Footer& footer, Bytes& object, T
   footer.unit_table = append_piece(bytes_of(std::span(units)), object);
   for (size_t column = 0; column < books.size(); ++column)
     if (footer.has_codes(column)) footer.sketch[column].book = append_piece(books[column], object);
+  if (!presences.empty()) footer.presences = append_piece(presences, object);
 }
 
 }  // namespace
 
-EncodedSegment encode_segment(const Table& rows, Level /*level*/, ThreadPool* helpers, Bytes room) {
+EncodedSegment encode_segment(const Table& rows, Level level, ThreadPool* helpers, Bytes room) {
   check(rows.rows > 0 && rows.columns.size() >= kFirstSelectionColumn,
         "a segment has rows, times and events");
   std::span<const Nanos> times = rows.columns[kTimeColumn].values<Nanos>();
@@ -133,7 +138,7 @@ EncodedSegment encode_segment(const Table& rows, Level /*level*/, ThreadPool* he
     fresh.fetch(helpers);
   }
   Footer footer{.schema = rows.schema(), .blocks = bounds_of_blocks(rows)};
-  write_sketch_and_units(rows, footer, segment.bytes, helpers);
+  write_sketch_and_units(rows, level, footer, segment.bytes, helpers);
   segment.info = {.rows = static_cast<uint32_t>(rows.rows),
                   .first_time = times.front(),
                   .last_time = times.back(),

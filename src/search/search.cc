@@ -13,20 +13,31 @@ struct Search::State {
   std::unique_ptr<const Plan> own_plan;  // A sweep has its own.
   const Plan& plan;
   std::unique_ptr<const Output> output;
+  bool may_narrow = false;
 };
 
-Search::Search(const Json& request, std::shared_ptr<const Timeline> timeline) {
+Search::Search(const Json& request, std::shared_ptr<const Timeline> timeline)
+    : Search(request, std::move(timeline), make_output) {}
+
+Search::Search(const Json& request, std::shared_ptr<const Timeline> timeline, const OutputMaker& make) {
   if (request.contains("sweep") && !request["sweep"].is_null()) {
-    auto sweep = std::make_unique<const Sweep>(request, timeline);
+    auto sweep = std::make_unique<const Sweep>(request, timeline, make);
     const Plan& plan = sweep->first_plan();
     state_ = std::make_unique<State>(nullptr, plan, std::move(sweep));
     return;
   }
   auto own = std::make_unique<const Plan>(request, std::move(timeline));
   const Plan& plan = *own;
-  state_ = std::make_unique<State>(std::move(own), plan, make_output(plan));
+  state_ = std::make_unique<State>(std::move(own), plan, make(plan, {}), true);
 }
 
+Search::Search(SearchRequest request, std::shared_ptr<const Timeline> timeline, const OutputMaker& make) {
+  auto own = std::make_unique<const Plan>(std::move(request), std::move(timeline));
+  const Plan& plan = *own;
+  state_ = std::make_unique<State>(std::move(own), plan, make(plan, {}));
+}
+
+Search::Search(Search&&) noexcept = default;
 Search::~Search() = default;
 
 const Schema& Search::schema() const { return state_->output->schema(); }
@@ -44,7 +55,7 @@ std::vector<Slice> Search::slices(Cursor from) const {
   return slices;
 }
 
-bool Search::has_long_scope() const { return state_->own_plan && narrowing_pays(state_->plan); }
+bool Search::has_long_scope() const { return state_->may_narrow && narrowing_pays(state_->plan); }
 
 Json Search::scope_of(std::span<const Slice> slices) const {
   return corrow::scope_of(state_->plan, *state_->output, slices);
@@ -79,7 +90,7 @@ void end_if(const std::stop_token& abandoned) {
 
 void Search::check_so_far(const Tally& total) const { state_->output->check_so_far(total); }
 
-Json Search::report(const Tally& total, const std::stop_token& abandoned) const {
+Json Search::report(const Tally& total) const {
   const Plan& plan = state_->plan;
   const auto& picks = plan.search().events;
   Json report = {{"count", total.at(kCountKey)},
@@ -87,7 +98,7 @@ Json Search::report(const Tally& total, const std::stop_token& abandoned) const 
                  {"watermark", plan.timeline->watermark},
                  {"final_until", shifted(plan.timeline->watermark, -plan.needs.reach.high)},
                  {"warnings", plan.search().warnings}};
-  state_->output->report(total, report, abandoned);
+  state_->output->report(total, report);
   return report;
 }
 

@@ -48,17 +48,28 @@ struct PageLimits {
 // Throws kRetry if it is.
 void end_if(const std::stop_token& abandoned);
 
-// Values of `by`, times runs or intervals. A gateway holds about a kilobyte for each.
-inline constexpr size_t kMostRateRows = 500'000;
-
+inline constexpr size_t kMostSweptSearches = 1000;
 // Ends the refusal of a sweep whose searches may be answered in smaller sweeps.
 inline constexpr std::string_view kSplitTheSweep = "Split the sweep.";
+
+class Output;
+struct Plan;
+
+// Gives the output that the plan's request names. `variants` are the searches that the plan stands for, if
+// several.
+using OutputMaker = std::function<std::unique_ptr<Output>(const Plan&, std::span<const SearchSpec> variants)>;
+// Knows all but live time and rates.
+std::unique_ptr<Output> make_output(const Plan& plan, std::span<const SearchSpec> variants);
 
 // One search on one snapshot. Knows nothing of the network. Safe to use from many threads.
 class Search {
  public:
   // `request` is a search request of docs/protocol.md. Throws kInput if it is refused. Reads no data.
   Search(const Json& request, std::shared_ptr<const Timeline> timeline);
+  Search(const Json& request, std::shared_ptr<const Timeline> timeline, const OutputMaker& make);
+  // For a request that no JSON spells, so its scope is never narrowed.
+  Search(SearchRequest request, std::shared_ptr<const Timeline> timeline, const OutputMaker& make);
+  Search(Search&&) noexcept;
   ~Search();
 
   // The columns of every page's rows.
@@ -83,9 +94,8 @@ class Search {
 
   // Throws kInput if the sum of some pages' tallies shows that the answer is beyond a limit.
   void check_so_far(const Tally& total) const;
-  // What the result's trailer says, given the sum of all pages' tallies. That of a live time can take
-  // seconds, and ends with kRetry if it is `abandoned`.
-  Json report(const Tally& total, const std::stop_token& abandoned = {}) const;
+  // What the result's trailer says, given the sum of all pages' tallies.
+  Json report(const Tally& total) const;
 
  private:
   struct State;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "live_time/steps.h"
 
 namespace corrow {
 namespace {
@@ -113,7 +114,7 @@ class Job : public std::enable_shared_from_this<Job> {
     if (!search_) {
       Json request = Json::parse(call_.query.request);
       request[kLevelKey] = call_.query.level;
-      search_.emplace(request, timeline_);
+      search_.emplace(plan_search(request, timeline_));
       std::lock_guard lock(mutex_);
       bins_ = budget_.admit_bins(call_.query.user, search_->bins());
       alone_until_ = Clock::now() + kWorthHelp;

@@ -32,6 +32,11 @@ def events(run=1, pairs=10, raw_bytes=20):
     return pa.table(columns)
 
 
+def load_declared(db, *runs):
+    """With each run's time declared, as the live time of so few events needs."""
+    return db.load(list(runs), live=[[run["time"][0].as_py(), run["time"][-1].as_py() + 1] for run in runs])
+
+
 def with_column(table, name, values):
     return table.set_column(table.schema.get_field_index(name), name, pa.array(values))
 

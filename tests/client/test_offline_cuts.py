@@ -11,7 +11,7 @@ import uproot
 from corrow import fetch, lookup, members
 
 from tests import reference
-from tests.client.samples import MS, SEARCH, SEARCH_TOML, T0, events, record, with_column
+from tests.client.samples import MS, SEARCH, SEARCH_TOML, T0, events, load_declared, record, with_column
 from tests.search import random_events
 
 RECORDS = ["run", "event", "time", "raw"]
@@ -396,7 +396,7 @@ def test_cut_flows_and_live_time_are_saved_with_their_search(db, cli, tmp_path, 
         reader = {".parquet": pd.read_parquet, ".arrow": pd.read_feather, ".csv": pd.read_csv}[suffix]
         return reader(path).to_dict("records")
 
-    snapshot = db.load([events(1), events(2)])
+    snapshot = load_declared(db, events(1), events(2))
     veto = '[[vetoes]]\nname = \'low, "late"\'\nevents = "event == 2"\nwindow = ["prompt", "prompt + 3 ms"]'
     (tmp_path / "search.toml").write_text(SEARCH_TOML + veto)
     search = corrow.read_search(tmp_path / "search.toml")

@@ -60,7 +60,7 @@ def test_a_later_client_can_name_the_keys_that_may_be_ignored(db):
 
 @pytest.mark.parametrize("output", ["count", "cut_flow", "live_time", "rates"])
 def test_only_rows_can_be_split_and_other_outputs_start_over(db, output):
-    whole = {"snapshot": db.load(EVENTS).id, "output": output}
+    whole = {"snapshot": db.load(make_run(1, 200)).id, "output": output}
     for key, value in {"until": 50, "cursor": "50.0"}.items():
         with pytest.raises(corrow.InputError, match=f"{key}: only rows can be split"):
             search(db, **whole, **{key: value})

@@ -13,7 +13,17 @@ import pytest
 import uproot
 from corrow import fetch, progress, times, wire
 
-from tests.client.samples import MS, SEARCH, SEARCH_TOML, T0, events, expected_pairs, pairs_of, record
+from tests.client.samples import (
+    MS,
+    SEARCH,
+    SEARCH_TOML,
+    T0,
+    events,
+    expected_pairs,
+    load_declared,
+    pairs_of,
+    record,
+)
 
 NEAR = {"last": {"events": "energy < 1", "window": ["prompt - 10 ms", "prompt"], "pick": "last"}}
 NEAR["last"]["columns"] = {"gap": "dt(prompt)"}
@@ -22,7 +32,7 @@ NEAR["last"]["columns"] = {"gap": "dt(prompt)"}
 @pytest.fixture
 def snapshot(db, tmp_path):
     (tmp_path / "search.toml").write_text(SEARCH_TOML)
-    return db.load(events())
+    return load_declared(db, events())
 
 
 def test_a_root_file_of_records_is_not_taken_for_a_result(snapshot, tmp_path):

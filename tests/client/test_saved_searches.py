@@ -8,14 +8,14 @@ import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
-from tests.client.samples import MS, T0, events, with_column
+from tests.client.samples import MS, T0, events, load_declared, with_column
 
 HOUR = 3600 * 10**9
 
 
 @pytest.fixture
 def snapshot(db):
-    return db.load([events(run, pairs=run * 10) for run in (1, 2, 3)])
+    return load_declared(db, *(events(run, pairs=run * 10) for run in (1, 2, 3)))
 
 
 def scan(search):
@@ -76,8 +76,8 @@ def test_a_whole_run_stays_whole_on_a_later_snapshot(db, snapshot, cli, tmp_path
     ("first", "own", "second", "column"),
     [
         ("--histogram prompt.energy 2 1 9", ["--weight", "0.5"], "--histogram prompt.energy 2 1 9", "sum"),
-        ("--live-time", ["--max-silence", "5 ms"], "--rates", "live"),
-        ("--rates", ["--max-silence", "5 ms"], "--live-time", "live"),
+        ("--live-time", ["--per", "1 h"], "--rates", "live"),
+        ("--rates", ["--per", "1 h"], "--live-time", "live"),
     ],
 )
 def test_a_saved_summary_keeps_its_options(snapshot, cli, tmp_path, first, own, second, column):

@@ -4,7 +4,7 @@ import corrow
 import pyarrow.parquet as pq
 import pytest
 
-from tests.client.samples import SEARCH, SEARCH_TOML, events
+from tests.client.samples import SEARCH, SEARCH_TOML, events, load_declared
 
 SWEEP_TOML = """
 prompt = "event < {Last}"
@@ -20,7 +20,7 @@ end = { from = 0.1, step = 0.1, count = 3 }
 def snapshot(db, tmp_path):
     (tmp_path / "search.toml").write_text(SEARCH_TOML)
     (tmp_path / "sweep.toml").write_text(SWEEP_TOML)
-    return db.load(events())
+    return load_declared(db, events())
 
 
 def words(done):

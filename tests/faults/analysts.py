@@ -136,7 +136,7 @@ def live_time(snapshot, spec, skims):
     try:
         return snapshot.live_time(**spec, **options, dt=spec.get("window", [0])[0]).to_pylist()
     except corrow.InputError as error:
-        if "tables" not in spec or "this cut stands for a place" not in str(error):
+        if "tables" not in spec or "too few to take it for a calibration" not in str(error):
             raise
         return [{"refused": str(error)}]
 

@@ -103,7 +103,7 @@ def store(db, rng, flaw):
         part = without_run
     elif flaw == "module off":
         db.load(pa.table(rows(events, events["module"] == 1)))
-        part = without_run
+        part = Part(refusal="module 2 has no event for .* of run 2", way_on=without_run.way_on)
     if flaw == "stray time":
         last["time"][-1] += 1000 * SECOND
         part = Part(
@@ -176,6 +176,7 @@ VETOES = [
         way_on=Part(NEAR_MUON, (INSIDE, "run > 1")),
     ),
 ]
+GROWING = VETOES[-1]  # It does not change once run 1 is shut out.
 
 
 def search_of(members, *parts):
@@ -199,7 +200,7 @@ def assert_closes(snapshot, members, rate, *parts):
         return assert_closes(
             snapshot, members, rate, *(part.way_on if part is blamed[0] else part for part in parts)
         )
-    assert not any(part.refusal for part in parts), context
+    assert not any(part.refusal for part in parts if part is not GROWING or runs["run"][0] == 1), context
     count = snapshot.count(**{key: search[key] for key in search.keys() - {"volume", "dt", "max_silence"}})
     expected = rate * np.prod(
         [part.share ** len(members) if "shifts" in search else part.share for part in parts]
@@ -249,7 +250,7 @@ PLACES = [
     Part(by_radius(1, 0), ("energy * m > 0.5",), CORE),
     Part(by_radius(1, None), ("0.5 < energy / m < 9",), CORE),
     Part(by_radius(1, -1), ("not energy * m < 0.5",), CORE),
-    Part(SHUTTING_LIMIT.keys, ("energy > m",), refusal="stands for a place", way_on=SHUTTING_LIMIT),
+    Part(SHUTTING_LIMIT.keys, ("energy > m",), refusal="changes with the run", way_on=SHUTTING_LIMIT),
 ]
 SELECTIONS = [Part(), Part(cuts=("psd < 0.8",), share=0.8), Part(cuts=("psd < 0.1",), share=0.1)]
 MOMENTS = [start(1) + second * SECOND for second in range(0, 301, 20)]
@@ -290,8 +291,6 @@ def assert_rates_close(snapshot, options, parts):
 @pytest.mark.parametrize("flaw", ["none", "NaN column", "module off"])
 def test_drawn_rates_are_true_in_every_row(db, flaw):
     snapshot, flawed = store(db, np.random.default_rng(FLAWS.index(flaw)), flaw)
-    if flaw == "module off":
-        flawed.refusal = "no event of run 2|module 2 seems to be off in run 2"
     veto = {"events": MUON, "window": ["prompt - 0.5 s", "prompt"], "where": "distance(prompt) < 3 m"}
     keys = {"window": [0, LATEST], "where": f"{SAME_POINT} and prompt.module == delayed.module"}
     pairs = Part(keys | {"vetoes": [veto], "define": {"side": "module % 2"}}, (INSIDE, "psd >= 0"))
@@ -319,13 +318,17 @@ def test_every_way_to_shut_a_modules_run_out_gives_the_same(sound):
         assert len(found) == 1
 
 
-def test_modules_with_different_runs_have_no_one_live_time(sound):
+def test_modules_with_different_runs_give_the_sum_of_their_rates(sound):
     vast = Part(by_run_and_module(9999, 0.5), ("energy > k",))
-    with pytest.raises(InputError, match="no event of run 1"):
-        sound.live_time(**search_of(SINGLES_ONLY, SELECTED, vast))
-    for way in [*WITHOUT_RUN_1[1:-2], vast]:
-        with pytest.raises(InputError, match="one module at a time"):
-            sound.live_time(**search_of(SINGLES_ONLY, way))
+    for parts in [[vast], [SELECTED, vast]]:
+        with pytest.raises(InputError, match=r'efficiency=\["k"\]'):
+            sound.live_time(**search_of(SINGLES_ONLY, *parts))
+    for way in WITHOUT_RUN_1[1:-2]:
+        with pytest.warns(UserWarning, match="module 2 is never live"):
+            rates = sound.rates(**search_of(SINGLES_ONLY, way))["rate"].to_pylist()
+        assert rates == pytest.approx([SINGLES, 2 * SINGLES, 2 * SINGLES], rel=0.03)
+        whole = sound.rates(**search_of(SINGLES_ONLY, way), per=[[start(1), start(4)]])
+        assert whole["rate"].to_pylist() == pytest.approx([2 * SINGLES], rel=0.01)
     assert_closes(sound, SINGLES_ONLY, 2 * SINGLES, WITHOUT_RUN_1[1], Part({"runs": [2, 3]}))
     assert_closes(sound, SINGLES_ONLY, 2 * SINGLES, Part(by_run_and_module(1.1), ("energy * k > 0.5",)))
 

@@ -53,7 +53,13 @@ def test_live_time_is_the_nanoseconds_in_which_a_pair_is_found(planted):
         search("run <= 4"),
         search("run % 2 == 0 or run == 7"),
         search("not (run == 3 or flags > 9)"),
-        search("(run < 4 and energy > 1) or (run > 4 and energy > 1.5)"),
+        search("time % 1 us < 500 ns"),
+        search("not 30 ns <= (time + 7 ns) % 100 ns < 41 ns or run == 3"),
+        search(delayed="time // 10 ns % 24 >= 6 and (time // 64 ns & 1) == 0"),
+        search(f"sin((time - {at(0)}) / 70 ns) > 0.3"),
+        search(f"sqrt(((time - {at(900)}) / 1 ns)**2) < 20 * run"),
+        search(where="mu_gap > 30 ns", **near()),
+        search(where="mu_gap > 30 ns", **near(where="energy > 100")),
         search("early", classes={"early": f"time < {at(1234)}"}),
         search(f"{at(17)} < time <= {at(2001)} and time != {at(500)}"),
         search(f"(time - {at(0)}) / 1 us >= 1.5 or run == 7"),
@@ -91,6 +97,7 @@ def test_a_cut_on_run_is_a_scope(planted):
 def test_efficiencies_cost_no_time(planted):
     whole = planted.live_time(**search())
     for spec in [
+        search("event % 10 == 0"),
         search("energy * (1 + run / 1000) > 1"),
         search("not high", classes={"high": AFTER | {"events": "energy > 20"}}),
         search(where="delayed.time - prompt.time < 1 ms and delayed.event > prompt.event"),
@@ -109,16 +116,14 @@ def test_what_has_no_one_live_time_is_refused_with_the_way_to_write_it(planted):
     by_module = {"window": ["prompt - 5 ns", "prompt"], "where": "module == prompt.module"}
     for spec, way in [
         (search("event < 100"), "`runs` or `times`"),
-        (search("time % 1 us < 500 ns"), "`times`"),
         ({"prompt": "not after", "classes": {"after": AFTER | {"events": "energy > 1"}}}, "`vetoes`"),
         (search(where="not (prompt.after and delayed.after)", classes={"after": AFTER}), "`vetoes`"),
-        (search(where="mu_gap > 30 ns", near={"mu": LAST}), "`vetoes`"),
         (search(where="mu_count < 2", near={"mu": LAST}), "`vetoes`"),
         (search(where="not mu_e > 100", near={"mu": LAST}), "`vetoes`"),
         (search(where="not mu_gap <= 30 ns", near={"mu": LAST | {"pick": "first"}}), "`vetoes`"),
         (search(where="not mu_gap >= 30 ns", near={"mu": LAST | {"pick": "first"}}), "`vetoes`"),
         (search(where="mu_count != 1", near={"mu": LAST}), "`vetoes`"),
-        (search("module < 2", vetoes=[by_module]), "`module == 1`"),
+        (search("module < 2", vetoes=[by_module]), 'parts="module"'),
     ]:
         with pytest.raises(InputError, match=way):
             planted.live_time(**spec)

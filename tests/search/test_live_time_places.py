@@ -73,7 +73,7 @@ def test_a_table_that_shuts_a_place_narrows_the_volume(snapshot, upper, cut):
 
 def test_a_correction_of_the_energy_is_an_efficiency_unless_the_events_say_otherwise(snapshot):
     assert_true_rate(snapshot, {"prompt": f"{SINGLES} and energy * (1 + r / 500 m) > 2"})
-    with pytest.raises(InputError, match="stands for a place"):
+    with pytest.raises(InputError, match="calibration"):
         snapshot.live_time(prompt=f"{SINGLES} and energy * gain > 1", tables=gain(0.01), vetoes=[NEAR])
 
 
@@ -94,14 +94,14 @@ def test_a_correction_of_the_energy_is_an_efficiency_unless_the_events_say_other
 def test_a_limit_or_offset_by_place_that_shuts_a_place_is_noticed(snapshot, cut, values):
     table = {"by": "r", "edges": ["0 m", "3.5 m", "6 m"], "values": values}
     search = {"prompt": f"{SINGLES} and {cut}", "tables": {"k": table}}
-    with pytest.raises(InputError, match="stands for a place"):
+    with pytest.raises(InputError, match="calibration"):
         snapshot.rates(**search, vetoes=[NEAR])
     if "k" in cut:
         inner = search | {"prompt": f"r < 3.5 m and {search['prompt']}"}
         assert_true_rate(snapshot, inner)
 
 
-@pytest.mark.parametrize("cut", ["energy > k", "energy - k > 2", "4 < energy * k < 4.2"])
+@pytest.mark.parametrize("cut", ["energy > k", "energy - k > 2", "4 < energy * k < 7"])
 def test_a_mild_limit_or_offset_by_place_is_an_efficiency(snapshot, cut):
     table = {"by": "r", "edges": ["0 m", "2 m", "3.5 m", "6 m"], "values": [0.9, 1, 1.1]}
     assert len(snapshot.live_time(prompt=f"{SINGLES} and {cut}", tables={"k": table}, vetoes=[NEAR])) == 6

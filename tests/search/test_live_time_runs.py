@@ -42,13 +42,11 @@ def live_seconds(snapshot, **search):
     return sum(snapshot.live_time(**search)["live"].to_pylist()) / SECOND
 
 
-@pytest.mark.parametrize(("cut", "run"), [("module == 1 and energy * scale > 3", 2), ("psd > 0.998", 3)])
-def test_a_barren_run_is_noticed_however_rare_the_selection(module_off, cut, run):
-    search = {"prompt": cut, "tables": {"scale": {"by": "run", "values": {"1-2": 1.01, "3-4": 0.99}}}}
-    with pytest.raises(InputError, match=f"no event of run {run} "):
-        module_off.live_time(**search)
-    kept = sorted({1, 3, 4} - {run})
-    assert live_seconds(module_off, **search, runs=kept) == 100 * len(kept)
+def test_a_barren_run_is_noticed_however_rare_the_selection(snapshot):
+    with pytest.raises(InputError, match=r'no event of run 3 .* efficiency=\["psd"\]'):
+        snapshot.live_time(prompt="psd > 0.998")
+    assert live_seconds(snapshot, prompt="psd > 0.998", runs=[1, 4]) == 200
+    assert live_seconds(snapshot, prompt="psd > 0.998", efficiency="psd") == 400
 
 
 @pytest.mark.parametrize("bad", [0, float("nan")])
@@ -87,7 +85,7 @@ def test_a_cut_that_lets_nothing_pass_for_a_while_is_noticed(snapshot, member, c
         "window": [0, "1 us"],
         "tables": {"peak": {"by": "time", "edges": edges, "values": [1, 0, 1]}},
     }
-    with pytest.raises(InputError, match=r"seem to let no event pass in run [24]|no event of run 2"):
+    with pytest.raises(InputError, match="changes with the run"):
         snapshot.live_time(**search)
     assert live_seconds(snapshot, **search, runs=[1, 3]) == pytest.approx(200)
 
@@ -190,9 +188,9 @@ def test_a_module_that_is_off_is_noticed_in_a_search_of_all(module_off):
     same = {"window": [0, "1 ms"], "where": "prompt.module == delayed.module"}
     for search in [{"prompt": "energy > 1"}, {"prompt": "energy > 5", "per": "1 s", "skims": False}, same]:
         for call in [module_off.rates, module_off.live_time]:
-            with pytest.raises(InputError, match="module 1 seems to be off in run 2"):
+            with pytest.raises(InputError, match=r"module 1 has no event for .* of run 2"):
                 call(**search)
-    with pytest.raises(InputError, match="module 1 seems to be off in run 2"):
+    with pytest.raises(InputError, match=r"module 1 has no event for .* of run 2"):
         module_off.sweep([{"prompt": "energy > 1"}, {"prompt": "energy > 2"}], output="live_time")
     assert [live_seconds(module_off, runs=runs) for runs in ([1, 3, 4], [2])] == [300, 100]
     for search in [
@@ -203,13 +201,13 @@ def test_a_module_that_is_off_is_noticed_in_a_search_of_all(module_off):
         assert live_seconds(module_off, **search) == pytest.approx(400, abs=0.01)
 
 
-@pytest.mark.parametrize(("start", "end", "named"), [(170, 200, "run 2"), (0, 300, "the runs from 1 to 3")])
+@pytest.mark.parametrize(("start", "end", "named"), [(170, 200, "run 2"), (0, 300, "runs 1 to 3")])
 def test_a_module_is_missed_in_part_of_a_run_or_in_most_runs(db, start, end, named):
     events = four_runs()
     seconds = (events["time"] - EPOCH) / SECOND
     snapshot = load(db, events, (events["module"] != 3) | (seconds < start) | (seconds >= end))
     for search in [{}, {"prompt": "module >= 2"}]:
-        with pytest.raises(InputError, match=f"module 3 seems to be off in {named}"):
+        with pytest.raises(InputError, match=f"module 3 has no event for .* of {named}"):
             snapshot.rates(**search)
     assert live_seconds(snapshot, times=[[EPOCH + end * SECOND, EDGES[-1]]]) == 400 - end
 
@@ -219,7 +217,7 @@ def test_no_module_hides_another_by_its_number(db, names):
     events = four_runs()
     kept = (events["run"] != 2) | (events["module"] != 1)
     snapshot = load(db, events | {"module": np.array(names)[events["module"]]}, kept)
-    with pytest.raises(InputError, match=f"module {names[1]} seems to be off in run 2"):
+    with pytest.raises(InputError, match=f"module {names[1]} has no event for .* of run 2"):
         snapshot.live_time()
     assert live_seconds(snapshot, runs=[1, 3, 4]) == 300
 
@@ -243,15 +241,14 @@ def test_a_trigger_with_its_own_module_may_come_and_go_if_the_cuts_drop_it(db):
     for search in [{"prompt": "not led"}, {"prompt": "1 < energy < 9"}, same | {"delayed": "not led"}]:
         assert live_seconds(snapshot, **search) == pytest.approx(400)
     for search in [{"prompt": "energy < 1"}, {"prompt": "not led", "window": [0, "1 us"]}]:
-        with pytest.raises(InputError, match="module 99 seems to be off"):
+        with pytest.raises(InputError, match="module 99 has no event"):
             snapshot.live_time(**search)
 
 
-@pytest.mark.xfail(strict=True, reason="only its name says that a column is a part of the detector")
 def test_a_module_is_missed_under_any_name(db):
     events = four_runs()
     events["tank"] = events.pop("module")
-    with pytest.raises(InputError):
+    with pytest.raises(InputError, match='parts="tank"'):
         load(db, events, (events["run"] != 2) | (events["tank"] != 1)).rates(prompt="energy > 1")
 
 

@@ -16,7 +16,10 @@ def test_a_long_list_of_runs_gives_what_their_range_gives(make_cluster):
     rng = np.random.default_rng(0)
     run = np.repeat(np.arange(1, RUNS + 1), rng.integers(2, 30, RUNS))
     columns = {"time": EPOCH + np.cumsum(rng.integers(1, MS, len(run))), "run": run, "event": range(len(run))}
-    snapshot = db.load(pa.table(columns | {axis: rng.normal(0, 1000, len(run)) for axis in "xyz"}))
+    snapshot = db.load(
+        pa.table(columns | {axis: rng.normal(0, 1000, len(run)) for axis in "xyz"}),
+        live=[[EPOCH, EPOCH + SECOND]],
+    )
     spec = {
         "prompt": "r < 2 m",
         "vetoes": [{"window": ["prompt - 1 ms", "prompt"], "where": "distance(prompt) < 1.5 m"}],

@@ -81,7 +81,11 @@ def test_rates_are_those_of_the_reference(make_cluster, segment_rows):
                 spec |= {"shifts": searches.shifts(), "scope_of": searches.pick("both", "prompt")}
             by = searches.pick(None, "module")
             intervals = searches.pick(None, np.sort(EPOCH + rng.integers(-20, 900, (6, 2))).tolist())
-            rows = snapshot.rates(**spec, dt=dt, per=intervals or "run", by=by).to_pylist()
+            rows = (
+                snapshot.rates(**spec, dt=dt, per=intervals or "run", by=by)
+                .drop_columns(["low", "high"])
+                .to_pylist()
+            )
             rates = [(row.pop("rate"), row.pop("error")) for row in rows]
             values = sorted({row[by] for row in rows}) if by else [0]
             if by:  # All in scope, less those that a test of just `module`, `run` or `time` shuts out.
@@ -95,7 +99,7 @@ def test_rates_are_those_of_the_reference(make_cluster, segment_rows):
                 per_second = SECOND / row["live"] if row["live"] else math.nan
                 wanted = (
                     row["count"] * per_second,
-                    (row["count"] * variance_per_count(spec)) ** 0.5 * per_second,
+                    (row["count"] * variance_per_count(spec) or 1) ** 0.5 * per_second,
                 )
                 assert found == pytest.approx(wanted, nan_ok=True)
                 counted += row["count"] > 0
@@ -136,7 +140,7 @@ def test_each_module_has_its_own_live_time(modules, tmp_path):
     (tmp_path / "search.toml").write_text(SEARCH)
     search = read_search(tmp_path / "search.toml")
     rates = modules.rates(**search, by="module").to_pydict()
-    assert list(rates) == ["run", "module", "count", "live", "rate", "error"]
+    assert list(rates) == ["run", "module", "count", "live", "rate", "error", "low", "high"]
     assert (rates["run"], rates["module"]) == ([1, 1, 2, 2], [1, 2, 1, 2])
     assert rates["live"] == [80 * SECOND, 0, 80 * SECOND, 100 * SECOND]
     assert rates["rate"] == pytest.approx([5, math.nan, 5, 5], nan_ok=True)
@@ -161,8 +165,20 @@ def test_the_command_prints_and_saves_rates_and_names_its_snapshot(modules, cli,
     (tmp_path / "by.toml").write_text(f'by = "module"\n{SEARCH}')
     (tmp_path / "all.toml").write_text('prompt = "true"')
     shown = cli("search", "search.toml", "--rates", "--by", "module")
-    assert " ".join(shown.stdout.splitlines()[0].split()) == "run module count live [s] rate [Hz] error [Hz]"
-    assert shown.stdout.splitlines()[1].split() == ["1", "1", "400", "80.000", "5.000", "0.250"]
+    assert (
+        " ".join(shown.stdout.splitlines()[0].split())
+        == "run module count live [s] rate [Hz] error [Hz] low [Hz] high [Hz]"
+    )
+    assert shown.stdout.splitlines()[1].split() == [
+        "1",
+        "1",
+        "400",
+        "80.000",
+        "5.000",
+        "0.250",
+        "4.750",
+        "5.263",
+    ]
     assert cli("search", "by.toml", "--rates").stdout == shown.stdout
     cli("search", "by.toml", "--rates", "-o", "rates.parquet")
     assert pq.read_table(tmp_path / "rates.parquet")["count"].to_pylist() == [400, 0, 400, 500]

@@ -1,4 +1,4 @@
-"""Live time is refused if a cut of any form shuts out a time or place, and given if it only changes."""
+"""Live time is refused if a cut of any form may shut out a time or place, and given if it changes little."""
 
 import numpy as np
 import pytest
@@ -9,7 +9,7 @@ from .random_events import EPOCH, SECOND, US
 PAIRS, SECONDS = 20_000, 400
 SEARCH = {"prompt": "kind == 0", "delayed": "kind == 1", "window": [0, 2 * US]}
 NEAR = {"events": "kind == 2", "window": ["prompt - 1 s", "prompt"], "where": "distance(prompt) < 3 m"}
-IN_TIME = r"seem to let no (event|pair) pass in run 2\."
+CHANGES = "changes with the run"
 
 
 def drawn():
@@ -95,7 +95,7 @@ CHANGING = {
 @pytest.mark.parametrize("cuts", CHANGING.values(), ids=CHANGING)
 def test_any_cut_that_shuts_for_a_while_is_noticed(snapshot, cuts):
     search = SEARCH | cuts
-    with pytest.raises(InputError, match=IN_TIME) as plain:
+    with pytest.raises(InputError, match=CHANGES) as plain:
         snapshot.rates(**search)
     with pytest.raises(InputError) as without_skims:
         snapshot.rates(**search, skims=False)
@@ -119,15 +119,14 @@ def test_the_verdict_is_the_same_in_small_segments(snapshot, make_cluster):
     ]:
         verdicts = set()
         for each in (snapshot, small):
-            with pytest.raises(InputError, match="seem to let no") as refused:
+            with pytest.raises(InputError, match=CHANGES) as refused:
                 each.live_time(**SEARCH | cuts)
             verdicts.add(str(refused.value))
         assert len(verdicts) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="so few pairs may all lie in one run by chance")
 def test_a_cut_that_shuts_for_a_while_is_noticed_however_few_its_pairs(snapshot):
-    with pytest.raises(InputError):
+    with pytest.raises(InputError, match=CHANGES):
         snapshot.live_time(
             **SEARCH | CHANGING["on both members"] | {"prompt": "kind == 0 and energy > 7.997"}
         )
@@ -135,7 +134,7 @@ def test_a_cut_that_shuts_for_a_while_is_noticed_however_few_its_pairs(snapshot)
 
 def test_a_long_scope_is_judged_as_a_short_one_is(snapshot):
     times = [[EPOCH + k * 4 * SECOND, EPOCH + (k * 4 + 3) * SECOND] for k in range(100)]
-    with pytest.raises(InputError, match=IN_TIME):
+    with pytest.raises(InputError, match=CHANGES):
         snapshot.live_time(**SEARCH | CHANGING["on both members"], times=times)
     assert live_seconds(snapshot, **SEARCH | SUM, tables={"k": by_run(1, 2)}, times=times) == pytest.approx(
         300
@@ -144,13 +143,13 @@ def test_a_long_scope_is_judged_as_a_short_one_is(snapshot):
 
 def test_each_search_of_a_sweep_is_judged_with_its_own_limits(snapshot):
     limits = [{"prompt": f"kind == 0 and energy > k and energy < {most}"} for most in (9, 7, 5)]
-    options = {"output": "live_time", "tables": {"k": by_run(3, 6)}}
+    options = {"output": "live_time", "tables": {"k": by_run(3, 5)}}
     assert len(snapshot.sweep(limits[:2], **options)) == 2
-    with pytest.raises(InputError, match=r"sweep\[2\].*" + IN_TIME):
+    with pytest.raises(InputError, match=r"sweep\[2\].*" + CHANGES):
         snapshot.sweep(limits, **options)
 
 
-def test_a_cut_that_only_changes_is_an_efficiency(db):
+def test_a_cut_that_changes_much_is_an_efficiency_once_it_is_named(db):
     """The gain drifts far, and the pairs of kind 0 truly stop before the end."""
     events = drawn()
     events["energy"] /= np.where(events["run"] == 2, 1.5, 1)
@@ -158,11 +157,14 @@ def test_a_cut_that_only_changes_is_an_efficiency(db):
     snapshot = load(db, events)
     for cuts in [
         {"delayed": "kind == 1 and 2.1 < energy * k < 2.3", "tables": {"k": by_run(1, 1.5)}},
-        SUM | {"tables": {"k": by_run(1, 6.6)}},
+        SUM | {"tables": {"k": by_run(1, 9)}},
         {"prompt": "kind == 0 and abs(time - spill) < 1 us"},
         {"prompt": "kind == 0 and time - spill < 1 us"},
     ]:
-        assert live_seconds(snapshot, **SEARCH | cuts) == pytest.approx(SECONDS)
+        name = "k" if "tables" in cuts else "time"
+        with pytest.raises(InputError, match=rf'efficiency=\["{name}"\]'):
+            snapshot.live_time(**SEARCH | cuts, efficiency="kind")
+        assert live_seconds(snapshot, **SEARCH | cuts, efficiency=["kind", name]) == pytest.approx(SECONDS)
 
 
 def by_run_and(column, usual, in_one):
@@ -175,19 +177,19 @@ def by_run_and_z(usual, in_one):
 
 
 @pytest.mark.parametrize(
-    ("cut", "table", "mild", "shut", "part"),
+    ("cut", "table", "mild", "shut"),
     [
-        ("prompt.energy < prompt.k", lambda k: by_run_and("module", 9, k), 5, 1, "module == 7"),
-        ("delayed.energy * delayed.k > 1", lambda k: by_run_and("tank", 1, k), 1.1, 0.1, "tank == 7"),
-        (SUM["where"], lambda k: by_run_and("module", 1, k), 8, 20, "module == 7"),
-        ("prompt.module < prompt.k", lambda k: by_run(10, k), 11, 9, "module == 9"),
-        ("prompt.k < 2", lambda k: by_run_and_z(1, k), 1.5, 2, "z from"),
-        ("prompt.r < prompt.k * 1 m", lambda k: by_run(5, k), 4.95, 4, "r from"),
+        ("prompt.energy < prompt.k", lambda k: by_run_and("module", 9, k), 6, 1),
+        ("delayed.energy * delayed.k > 1", lambda k: by_run_and("tank", 1, k), 1.1, 0.1),
+        (SUM["where"], lambda k: by_run_and("module", 1, k), 7, 20),
+        ("prompt.module < prompt.k", lambda k: by_run(10, k), 10, 9),
+        ("prompt.k < 2", lambda k: by_run_and_z(1, k), 1.5, 2),
+        ("prompt.r < prompt.k * 1 m", lambda k: by_run(5, k), 4.95, 3),
     ],
 )
-def test_a_cut_that_shuts_a_part_out_of_one_run_is_noticed(snapshot, cut, table, mild, shut, part):
+def test_a_cut_that_shuts_a_part_out_of_one_run_is_noticed(snapshot, cut, table, mild, shut):
     search = SEARCH | {"where": cut}
-    with pytest.raises(InputError, match=f"nothing with {part}.* pass in run 2"):
+    with pytest.raises(InputError, match=CHANGES):
         snapshot.rates(**search, tables={"k": table(shut)})
     assert live_seconds(snapshot, **search, tables={"k": table(mild)}) == pytest.approx(SECONDS)
 
@@ -207,14 +209,14 @@ INSIDE = {"prompt": "kind == 0 and r < 4.9 m", "vetoes": [NEAR]}
 )
 def test_any_cut_that_shuts_a_place_is_noticed(snapshot, cuts):
     search = SEARCH | INSIDE | cuts
-    with pytest.raises(InputError, match="stands for a place"):
+    with pytest.raises(InputError, match=CHANGES):
         snapshot.rates(**search)
     rates = snapshot.rates(**search | {"prompt": "kind == 0 and r < 4.9 m and z < 1.9 m"})
     assert len(rates) == 2
 
 
 def test_a_mild_map_on_both_members_is_an_efficiency(snapshot):
-    mapped = snapshot.live_time(**SEARCH | INSIDE | SUM, tables={"k": by_z(1, 8)})
+    mapped = snapshot.live_time(**SEARCH | INSIDE | SUM, tables={"k": by_z(1, 7)})
     assert mapped == snapshot.live_time(**SEARCH | INSIDE)
 
 
@@ -278,7 +280,7 @@ SHUT_PARTS = {
 @pytest.mark.filterwarnings("ignore:A pair needs another event")
 @pytest.mark.parametrize(("cuts", "table"), SHUT_PARTS.values(), ids=SHUT_PARTS)
 def test_a_part_that_is_shut_in_these_ways_is_noticed(snapshot, cuts, table):
-    with pytest.raises(InputError, match=r"seem to let nothing with .* pass in run 2"):
+    with pytest.raises(InputError, match=CHANGES):
         snapshot.live_time(**SEARCH | cuts, tables={"k": table(20)})
     assert live_seconds(snapshot, **SEARCH | cuts, tables={"k": table(3.9)}) > 200
 
@@ -297,7 +299,7 @@ def test_a_threshold_by_bins_of_hits_is_an_efficiency(db):
 
 @pytest.fixture(scope="module")
 def dense(cluster):
-    """Samples lie 0.1 s apart, and 400 events between two. None starts in the 60 ms after `BRIEFLY`."""
+    """About 80 of its events lie in each `STEP`."""
     rng = np.random.default_rng(4)
     events = {
         "time": EPOCH + rng.integers(1024 * SECOND // 10, size=400_000),
@@ -329,24 +331,24 @@ def brief_cuts(k):
 
 @pytest.mark.parametrize("form", range(4))
 def test_a_stretch_that_is_shut_between_two_samples_is_noticed(dense, form):
-    with pytest.raises(InputError, match="seem to let no event pass in run 1"):
+    with pytest.raises(InputError, match=CHANGES):
         dense.live_time(**brief_cuts(9)[form])
-    assert live_seconds(dense, **brief_cuts(7)[form]) == pytest.approx(102.4)
+    assert live_seconds(dense, **brief_cuts(4)[form], efficiency=None if form else "time") == pytest.approx(
+        102.4
+    )
 
 
 def test_such_a_stretch_is_noticed_in_a_long_scope(dense):
     times = [[EPOCH + k * SECOND, EPOCH + k * SECOND + 900_000_000] for k in range(100)]
-    with pytest.raises(InputError, match="seem to let no event pass in run 1"):
+    with pytest.raises(InputError, match=CHANGES):
         dense.live_time(**brief_cuts(9)[2], times=times)
 
 
-@pytest.mark.xfail(strict=True, reason="the cut lists no edges, and is open at every sample")
 def test_a_formula_that_shuts_between_samples_is_noticed(dense):
-    with pytest.raises(InputError):
+    with pytest.raises(InputError, match=CHANGES):
         dense.live_time(prompt=f"energy > 9 * ((time - {EPOCH} ns) % 100 ms > 50 ms)")
 
 
-@pytest.mark.xfail(strict=True, reason="a correction would move as much, and only two tags are followed")
 @pytest.mark.filterwarnings("ignore:A pair needs another event")
 @pytest.mark.parametrize("form", ["a thin slab", "three tags deep"])
 def test_any_part_that_is_shut_is_noticed(snapshot, form):
@@ -359,5 +361,5 @@ def test_any_part_that_is_shut_is_noticed(snapshot, form):
             "tables": {"k": by_run_and("module", 0, 20)},
         },
     }
-    with pytest.raises(InputError, match="seem to let"):
+    with pytest.raises(InputError, match=CHANGES):
         snapshot.live_time(**SEARCH | cuts[form])

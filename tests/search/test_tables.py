@@ -256,7 +256,6 @@ def test_live_time_is_where_a_table_has_numbers(planted):  # noqa: F811
         search("k == 2", tables={"k": by_run}),
         search(delayed="not isnan(energy * k)", tables={"k": by_run}),
         search("energy * k > 1", tables={"k": by_time}),
-        search("k > 1", tables={"k": by_time}),
         search(
             tables={"k": by_run},
             vetoes=[{"events": "energy * k > 90", "around": "either", "window": [-30, 0]}],
@@ -268,10 +267,11 @@ def test_live_time_is_where_a_table_has_numbers(planted):  # noqa: F811
     ]:
         assert sum(planted.live_time(**spec)["live"].to_pylist()) == planted.count(**spec) < LENGTH - 25, spec
     for spec, cause in [
-        (search("not many", classes={"many": AFTER | {"at_least": 2}}), "`at_least` of `many`"),
+        (search("not many", classes={"many": AFTER | {"at_least": 2}}), "by `many`"),
         (search(where="mu_total < 100", near=total), "by `mu`"),
         (search(where="not mu_gap <= 30 ns", near=total), "by `mu`"),
-        (search("k * 1 ns > time % 2 ns", tables={"k": by_time}), "no plain limit on `time`"),
+        (search("k > 1", tables={"k": by_time}), rf"times=\[\[{EPOCH + 900},{EPOCH + 2001}\]\]"),
+        (search("k * 1 ns > time % 2 ns", tables={"k": by_time}), "neither a gate nor"),
         (search(where="delayed.energy * delayed.k > 1", tables={"k": by_time}, shifts=[90]), "with `shifts`"),
     ]:
         with pytest.raises(InputError, match=cause):
@@ -297,5 +297,4 @@ def test_a_map_narrows_the_volume_of_live_time(db):
     assert share("energy * shape > 1 and r < 3 m") < share("r < 3 m") - 0.01
     with pytest.raises(InputError, match="no cut limits its z"):
         share("energy * shape > 1 and rho < 3 m")
-    with pytest.raises(InputError, match="changes with the run"):
-        share("r * scale < 3 m")
+    assert share("r * scale < 3 m") == share("r * 1.01 < 3 m")

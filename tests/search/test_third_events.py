@@ -12,7 +12,7 @@ from corrow.config import Config
 from corrow.wire import Call, Node
 
 from tests import reference
-from tests.client.samples import SEARCH, SEARCH_TOML, events, with_column
+from tests.client.samples import SEARCH, SEARCH_TOML, events, load_declared, with_column
 
 from . import random_events
 from .harness import check_search, ingest, seeds
@@ -135,7 +135,7 @@ def test_a_comparison_goes_by_the_third_event_too(db):
 
 
 def test_bad_input_names_its_cause(db):
-    snapshot = db.load(events())
+    snapshot = load_declared(db, events())
     for near, cause in [
         ({"a": LOW, "b": LOW}, 'near.b.pick: only one near can pick "all", and `a` does'),
         ({"a": LOW | {"by": "energy"}}, 'needs pick = "closest"'),

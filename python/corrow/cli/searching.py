@@ -28,18 +28,11 @@ def register(commands: Commands) -> None:
     parser = commands.add("search", search)
     _add_search(parser)
     answers = _add_answers(parser)
-    answers.add_argument(
-        "--rates", action="store_true", help="print the count, live time and rate of each run"
-    )
     answers.add_argument("--explain", action="store_true", help="print how the search would run")
-    parser.add_argument(
-        "--by", action=_Once, metavar="COLUMN", help="for --rates: rows for each value of this integer column"
-    )
 
     parser = commands.add("sweep", sweep)
     _add_search(parser)
     _add_answers(parser)
-    parser.set_defaults(rates=False, by=None)
     parser.add_argument(
         "--vary",
         action="append",
@@ -259,6 +252,9 @@ def _add_answers(parser: argparse.ArgumentParser) -> "argparse._MutuallyExclusiv
     answer.add_argument("--cut-flow", action="store_true", help="print what is left after each step")
     answer.add_argument("--live-time", action="store_true", help="print the live time of each run")
     answer.add_argument(
+        "--rates", action="store_true", help="print the count, live time and rate of each run"
+    )
+    answer.add_argument(
         "--histogram",
         action="append",
         nargs=4,
@@ -285,7 +281,23 @@ def _add_answers(parser: argparse.ArgumentParser) -> "argparse._MutuallyExclusiv
     parser.add_argument(
         "--max-silence",
         metavar="TIME",
-        help="for --live-time and --rates: no longer stretch without events is live",
+        help="for --live-time and --rates: no part is live for a longer stretch without events",
+    )
+    parser.add_argument(
+        "--parts",
+        action=_Once,
+        metavar="COLUMN",
+        help="for --live-time and --rates: the column that names the detector's parts",
+    )
+    parser.add_argument(
+        "--efficiency",
+        action="extend",
+        type=lambda names: [name.strip() for name in names.split(",")],
+        metavar="NAMES",
+        help="for --live-time and --rates: clauses that read these, as A,B, cost no live time",
+    )
+    parser.add_argument(
+        "--by", action=_Once, metavar="COLUMN", help="for --rates: rows for each value of this integer column"
     )
     return answer
 
@@ -306,7 +318,7 @@ def _read_options(options: Options) -> tuple[str | None, dict[str, Any]]:
         )
     if options.weight is not None and not options.histogram:
         raise InputError("--weight goes only with --histogram")
-    keys = ("volume", "per", "dt", "max_silence")
+    keys = ("volume", "per", "dt", "max_silence", "parts", "efficiency")
     given = {key: value for key in keys if (value := getattr(options, key)) is not None}
     if given and not (options.live_time or options.rates):
         raise InputError(f"--{next(iter(given)).replace('_', '-')} goes only with --live-time or --rates")
@@ -434,13 +446,15 @@ def _refuse_to_overwrite(source: str, output: str) -> None:
 
 def _answer(snapshot: "Snapshot", arguments: dict[str, Any], options: Options) -> str:
     from corrow.display import summary_cells, text_table
+    from corrow.summaries import clause_lines
 
     if options.cut_flow:
         return text_table(["step", "left"], snapshot.cut_flow(**arguments).items())
-    if options.live_time:
-        return text_table(*summary_cells(snapshot.live_time(**arguments)))
-    if options.rates:
-        return text_table(*summary_cells(snapshot.rates(**arguments)))
+    if options.live_time or options.rates:
+        table = (snapshot.rates if options.rates else snapshot.live_time)(**arguments)
+        for line in clause_lines(table):
+            print(line, file=sys.stderr)
+        return text_table(*summary_cells(table))
     if options.histogram:
         bins = snapshot.histogram_table(arguments.pop("axes"), **arguments).to_pydict()
         return text_table(list(bins), zip(*bins.values(), strict=True))

@@ -132,20 +132,10 @@ Variants runs_in_reach(const Timeline& timeline, const PromptScope& prompts, Off
 
 bool has_several_schemas(const Timeline& timeline) { return all_variants(timeline).size() > 1; }
 
-CommonSchema common_schema(const Timeline& timeline, const PromptScope& scope, Offsets reach, Level level) {
+CommonSchema common_schema(const Timeline& timeline, const PromptScope& scope, Offsets reach) {
   const Variants all = all_variants(timeline);
   if (all.size() <= 1 || scope.is_everything()) return {schema_of(all), all};
-  std::vector<Interval> spans = event_spans(timeline);
-  const Variants reached = variants_among(runs_in_reach(timeline, scope, reach, spans));
-  if (level < kLevel6) {
-    // Release 0.5.0 takes the live run to end where its last segment does.
-    spans[timeline.segments.back().run].end = shifted(timeline.segments.back().stored.last_time, 1);
-    if (variants_among(runs_in_reach(timeline, scope, reach, spans)) != reached)
-      fail(Fault::kInput,
-           "the search reaches only the very end of the live run, whose columns differ from the other runs'. "
-           "Until the "
-           "cluster's upgrade is finalised, take more of that run into `times`, or less.");
-  }
+  const Variants reached = variants_among(runs_in_reach(timeline, scope, reach));
   return {schema_of(reached.empty() ? all : reached), reached};
 }
 

@@ -23,7 +23,7 @@ std::vector<const Timeline::Run*> runs_in_reach(const Timeline& timeline, const 
 // If not, the common schema is the same for every scope and reach.
 bool has_several_schemas(const Timeline& timeline);
 
-CommonSchema common_schema(const Timeline& timeline, const PromptScope& scope, Offsets reach, Level level);
+CommonSchema common_schema(const Timeline& timeline, const PromptScope& scope, Offsets reach);
 // That of another plan on the same snapshot, given its variants' run numbers.
 CommonSchema common_schema(const Timeline& timeline, std::span<const uint32_t> variants);
 

@@ -271,13 +271,18 @@ Plan::Plan(SearchRequest parsed, std::shared_ptr<const Timeline> snapshot, const
       request(std::move(parsed)),
       needs(request.needs ? *request.needs : needs_of(request, search())) {
   scope = prompt_scope(search(), *timeline);
-  columns = variants.is_null() ? common_schema(*timeline, scope, needs.reach, request.level)
+  columns = variants.is_null() ? common_schema(*timeline, scope, needs.reach)
                                : common_schema(*timeline, variants.get<std::vector<uint32_t>>());
   position_columns = find_position(schema());
   if (variants.is_null()) check_names(*this);
   if (search().window && search().scope_of == SearchSpec::ScopeOf::kBoth &&
       request.output != SearchOutput::kLiveTime)
     request.search.delayed = Expression::all_of({search().delayed, time_lies_in(scope.all_times(*timeline))});
+  for (auto [cut, off] :
+       std::views::zip(std::array{&request.search.prompt, &request.search.delayed}, request.probes.off))
+    if (request.output == SearchOutput::kRates && !off.empty() &&
+        (search().window || cut == &search().prompt))
+      *cut = Expression::all_of({*cut, time_lies_in(off).negated()});
   Planner planner(*this);
   planner.plan_search();
   plan_event_checks(*this);

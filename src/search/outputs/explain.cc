@@ -54,7 +54,7 @@ class Explain : public Output {
     return page;
   }
 
-  void report(const Tally& total, Json& report, const std::stop_token& /*abandoned*/) const override {
+  void report(const Tally& total, Json& report) const override {
     Json roles = Json::array();
     int64_t scanned = 0;
     for (size_t role = 0; role < plan_.roles.size(); ++role) {

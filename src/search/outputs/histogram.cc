@@ -19,13 +19,7 @@ class Axis {
   Axis(const AxisSpec& spec, const Plan& plan)
       : spec_(spec),
         program_(plan.compile(spec.of)),
-        doubted_(spec.bare && !spec.bare->meet_events(*plan.timeline)) {
-    if (plan.request.level < kLevel6 && program_.type() == Type::kUInt64 && spec.edges.part_large_integers())
-      spec.of.root().span.refuse(
-          "a uint64 beyond 2^53 can be binned exactly once the cluster's upgrade is finalised. Until then, "
-          "subtract "
-          "the first edge from the axis and from the edges.");
-  }
+        doubted_(spec.bare && !spec.bare->meet_events(*plan.timeline)) {}
 
   // The underflow, the bins and the overflow.
   size_t cells() const { return spec_.edges.bins() + 2; }
@@ -205,7 +199,7 @@ class Histogram : public Output {
     return page;
   }
 
-  void report(const Tally& total, Json& report, const std::stop_token& /*abandoned*/) const override {
+  void report(const Tally& total, Json& report) const override {
     std::vector<int64_t> counts(cells_);
     for (const auto& [key, count] : total)
       if (key >= kFirstOutputKey && key - kFirstOutputKey < cells_) counts[key - kFirstOutputKey] = count;

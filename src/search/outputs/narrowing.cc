@@ -3,11 +3,19 @@
 #include <map>
 
 #include "search/exact/scan.h"
+#include "search/spec/cut_parts.h"
 
 namespace corrow {
 namespace {
 
 constexpr size_t kShortScope = 64;
+
+// Then the volume of its probes depends on the whole scope.
+bool has_moving_places(const SearchSpec& search) {
+  return std::ranges::any_of(clauses_of(search.pair_cut(), {}), [](const Clause& clause) {
+    return std::ranges::any_of(clause.cut.inputs(), is_run_or_time) && reads_place(clause.cut);
+  });
+}
 
 }  // namespace
 
@@ -16,7 +24,8 @@ bool narrowing_pays(const Plan& plan) {
   auto size = [](const auto& list) { return list ? list->size() : 0; };
   // The cells of `per` are numbered through the whole scope, and a delayed event may lie anywhere in it.
   return !plan.request.per && search.scope_of != SearchSpec::ScopeOf::kBoth &&
-         size(search.runs) + size(search.times) + size(search.events) > kShortScope;
+         size(search.runs) + size(search.times) + size(search.events) > kShortScope &&
+         !(plan.request.output == SearchOutput::kLiveTime && has_moving_places(search));
 }
 
 Json scope_of(const Plan& plan, const Output& output, std::span<const Slice> slices) {

@@ -17,7 +17,7 @@ class CutFlow : public Output {
       steps_.emplace_back(search.vetoes[veto].name, kFirstVetoStepKey + veto);
   }
 
-  void report(const Tally& total, Json& report, const std::stop_token& /*abandoned*/) const override {
+  void report(const Tally& total, Json& report) const override {
     for (const auto& [name, key] : steps_)
       report["cut_flow"].push_back({{"step", name}, {"count", total.at(key)}});
   }
@@ -52,11 +52,7 @@ Page Output::run(const Slice& slice, const PageLimits& limits, Reader& reader) c
   Page page = find_pairs(slice, limits, reader, *this);
   // A prompt belongs to the page that begins it.
   auto first_whole = [](Cursor from) { return from.prompt + (from.delayed > 0); };
-  RowRange rows{first_whole(slice.from), first_whole(page.resume.value_or(Cursor{slice.end}))};
-  // A node of release 0.5.0 may get the rest of the segment, and leaves the check to the page that begins it.
-  const Timeline::Segment& segment = reader.segment_at(slice.from.prompt);
-  if (reader.plan().request.level < kLevel6 && slice.from == Cursor{segment.first_row})
-    rows.end = segment.first_row + segment.rows;
+  const RowRange rows{first_whole(slice.from), first_whole(page.resume.value_or(Cursor{slice.end}))};
   check_events_around(rows, reader);
   return page;
 }
@@ -65,7 +61,7 @@ std::unique_ptr<Output> cut_flow_output(const SearchSpec& search) {
   return std::make_unique<CutFlow>(search);
 }
 
-std::unique_ptr<Output> make_output(const Plan& plan) {
+std::unique_ptr<Output> make_output(const Plan& plan, std::span<const SearchSpec> /*variants*/) {
   switch (plan.request.output) {
     case SearchOutput::kRows:
       return rows_output(plan);
@@ -78,11 +74,10 @@ std::unique_ptr<Output> make_output(const Plan& plan) {
     case SearchOutput::kHistogram:
       return histogram_output(plan);
     case SearchOutput::kLiveTime:
-      return live_time_output(plan);
     case SearchOutput::kRates:
-      return counts_by_cell_output(plan);
+      break;
   }
-  std::unreachable();
+  fail(Fault::kInternal, "live time and rates are planned by plan_search()");
 }
 
 }  // namespace corrow

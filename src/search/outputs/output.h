@@ -73,17 +73,12 @@ class Output {
   // Search::check_so_far().
   virtual void check_so_far(const Tally& /*total*/) const {}
   // Adds its own keys to the report.
-  virtual void report(const Tally& /*total*/, Json& /*report*/, const std::stop_token& /*abandoned*/) const {}
+  virtual void report(const Tally& /*total*/, Json& /*report*/) const {}
 };
-
-// The one that the plan's request names.
-std::unique_ptr<Output> make_output(const Plan& plan);
 
 std::unique_ptr<Output> rows_output(const Plan& plan);
 std::unique_ptr<Output> cut_flow_output(const SearchSpec& search);
 std::unique_ptr<Output> explain_output(const Plan& plan);
 std::unique_ptr<Output> histogram_output(const Plan& plan);
-std::unique_ptr<Output> counts_by_cell_output(const Plan& plan);
-std::unique_ptr<Output> live_time_output(const Plan& plan, std::span<const SearchSpec> variants = {});
 
 }  // namespace corrow

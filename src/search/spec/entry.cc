@@ -106,7 +106,7 @@ expr::Text SpecEntry::expression() const {
 }
 
 expr::Expression SpecEntry::cut(const expr::Scope& scope) const {
-  return given() ? expr::bracketed(expr::parse_cut(expression(), scope), scope.level) : expr::Expression();
+  return given() ? expr::bracketed(expr::parse_cut(expression(), scope)) : expr::Expression();
 }
 
 Nanos SpecEntry::offset() const {

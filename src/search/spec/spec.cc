@@ -2,19 +2,20 @@
 
 #include <algorithm>
 #include <format>
+#include <ranges>
 #include <set>
 
 #include "base/error.h"
 #include "expr/suggest.h"
-#include "search/live_time/cut_parts.h"
-#include "search/live_time/probe_dt.h"
-#include "search/live_time/table_cuts.h"
-#include "search/live_time/vetoes.h"
 #include "search/spec/bins.h"
+#include "search/spec/cut_parts.h"
+#include "search/spec/implied_vetoes.h"
 #include "search/spec/look_sides.h"
 #include "search/spec/names.h"
+#include "search/spec/probe_dt.h"
 #include "search/spec/scope.h"
 #include "search/spec/shifts.h"
+#include "search/spec/table_gaps.h"
 #include "search/spec/variants.h"
 
 namespace corrow {
@@ -28,6 +29,7 @@ constexpr size_t kMaxVetoes = 128;
 constexpr size_t kMaxNear = 32;
 constexpr size_t kMaxNearColumns = 64;
 constexpr size_t kMaxColumns = 4096;
+constexpr size_t kMaxEfficiencies = 256;
 constexpr size_t kMaxWeightedBins = 1 << 16;
 constexpr uint64_t kMaxProbes = 10'000'000;
 constexpr Nanos kOffTime = 1'000'000;  // A window that starts this late is taken for an off-time one.
@@ -87,7 +89,8 @@ expr::Expression read_by(const SpecEntry& entry, const SpecEntry& search, const 
   if (!entry.json().is_string() || entry.text().empty() || entry.text().contains('`'))
     entry.refuse_sort(R"(the name of one integer column, such as "module")");
   const std::string name = entry.text();
-  constexpr auto kTaken = std::to_array<std::string_view>({"start", "end", "count", "live", "rate", "error"});
+  constexpr auto kTaken =
+      std::to_array<std::string_view>({"start", "end", "count", "live", "rate", "error", "low", "high"});
   if (name == "time" || name == "event" || (name == "run" && !request.per))
     entry.refuse("to part the rates by run or time, use `per`.");
   if (std::ranges::contains(kTaken, name))
@@ -116,7 +119,8 @@ void complete(SearchSpec& search, const SearchRequest& request) {
   name_steps_apart(search);
   if (search.shifts) search.vetoes = in_both_places(search.vetoes);
   if (request.output != SearchOutput::kLiveTime) return;
-  spell_out_tables(search, request.level);
+  search.efficiency = request.search.efficiency;
+  spell_out_tables(search);
   spell_out_vetoes(search);
 }
 
@@ -202,6 +206,11 @@ class SearchReader {
     if (const SpecEntry longest = options["max_silence"]; longest.given()) {
       probes.max_silence = longest.offset();
       if (*probes.max_silence <= 0) longest.refuse(R"(this must be above 0, such as "10 s".)");
+    }
+    if (const SpecEntry parts = options["parts"]; parts.given()) {
+      if (!parts.json().is_string())
+        parts.refuse_sort(R"(the name of one integer column, such as "station")");
+      probes.parts = parts.text();
     }
     return probes;
   }
@@ -384,7 +393,8 @@ SearchRequest read_request(const Json& json, const SpecEntry& search, SearchRead
   SpecEntry options = entry["options"];
   // The gateway has checked the options of a request that it narrowed.
   if (options.given() && !json.contains(kVariantsKey))
-    options.allow({"axes", "weight", "probes", "seed", "dt", "volume", "per", "max_silence", "by"});
+    options.allow({"axes", "weight", "probes", "seed", "dt", "volume", "per", "max_silence", "by", "parts",
+                   "efficiency"});
   if (request.output == SearchOutput::kHistogram) reader.read_histogram(options, request);
   request.probes = reader.read_probes(options, request);
   const bool gives_rates = request.output == SearchOutput::kRates;
@@ -394,12 +404,15 @@ SearchRequest read_request(const Json& json, const SpecEntry& search, SearchRead
     if (per.json() != "run") request.per = read_per(per);
   }
   if (const SpecEntry by = options["by"]; by.given()) {
-    if (!gives_rates) by.refuse("this goes only with rates.");
     request.by = read_by(by, search, request, reader.event_scope());
   }
   request.search = reader.spec();
   read_scope(search, request.search);
-  if (request.by && entry[kEveryValueKey].given() && request.level >= kLevel6)
+  for (const SpecEntry& name : options["efficiency"].items(kMaxEfficiencies))
+    request.search.efficiency.push_back(name.text());
+  for (auto [times, given] : std::views::zip(request.probes.off, entry[kOffKey].items(2)))
+    for (const Json& each : given.json()) times.push_back({each.at(0), each.at(1)});
+  if (request.by && entry[kEveryValueKey].given())
     request.search.prompt = tests_of_values(request.search.prompt, *request.by);
   complete(request.search, request);
   return request;

@@ -59,6 +59,13 @@ enum class Around { kNone, kEither, kBoth };
 // The events that a veto or a near looks at: all but the pair's own that pass `events`, lie from `from` to
 // `to`, both included, and pass `where` (on kEvent, kPrompt, kDelayed and, given `around`, kMember).
 struct LookSpec {
+  // What it means to live time that one of SearchSpec::vetoes sees an event.
+  enum class Use : uint8_t {
+    kVeto,
+    kNeed,   // Only then is the time live.
+    kDoubt,  // Some pairs may be dropped, and not others.
+  };
+
   std::string name;  // A veto without one is called "veto N", from 1. No two steps of a cut flow share one.
   expr::Expression events;
   WindowEnd from;
@@ -66,6 +73,7 @@ struct LookSpec {
   Around around = Around::kNone;
   expr::Expression where;
   expr::Subject place = expr::Subject::kPrompt;  // In which it looks around a shifted pair: see shifts.h.
+  Use use = Use::kVeto;
 };
 
 struct NamedValue {
@@ -113,6 +121,14 @@ struct BareEdges {
   [[noreturn]] void refuse() const;
 };
 
+// A look-up in whose cells of 0 no event can pass a cut, and perhaps none in its negative ones.
+struct ShuttingTable {
+  expr::Expression lookup;
+  bool also_below = false;
+
+  bool shuts(double value) const { return also_below ? value <= 0 : value == 0; }
+};
+
 class Shifts;
 
 struct SearchSpec {
@@ -143,6 +159,8 @@ struct SearchSpec {
   std::vector<expr::Expression> tables;  // Each is a kLookup, on kEvent.
   std::vector<BareEdges> bare_edges;     // Of the tables.
   std::vector<std::string> warnings;
+  std::vector<std::string> efficiency;         // The option: what reads these names costs no live time.
+  std::vector<ShuttingTable> shutting_tables;  // For live time.
 
   // `prompt`, `delayed` and `where` as one cut on kPrompt, kDelayed and near outputs.
   expr::Expression pair_cut() const;
@@ -150,7 +168,7 @@ struct SearchSpec {
   expr::Expression window_cut() const;
 };
 
-// Of rates, a search gives only the counts. The gateway then asks for their live times.
+// Of rates, a search gives only the counts: see live_time/inquiry.h.
 enum class SearchOutput { kRows, kCount, kCutFlow, kHistogram, kLiveTime, kExplain, kRates };
 
 struct AxisSpec {
@@ -169,6 +187,10 @@ struct ProbeSpec {
   std::optional<uint64_t> scope_time;  // Recorded in the whole scope, if the request has only a part of that.
   std::optional<Nanos> sample_end;     // Likewise, where the whole scope's first sample of events ends.
   std::vector<Interval> later_samples;  // And its others.
+  std::optional<std::string> parts;     // The column whose values are the detector's parts.
+  // When something that the prompt needs is off, and the same for the delayed event. That time is neither
+  // live nor counted in rates.
+  std::array<TimeSet, 2> off;
 };
 
 // The intervals for which live time is wanted, in place of runs.
@@ -211,6 +233,8 @@ inline constexpr const char* kLevelKey = "level";
 inline constexpr const char* kScopeTimeKey = "scope_time";
 inline constexpr const char* kSampleEndKey = "sample_end";
 inline constexpr const char* kLaterSamplesKey = "later_samples";
+// The key that holds ProbeSpec::off, which the gateway sets.
+inline constexpr const char* kOffKey = "off";
 // The key by which rates ask for all values of `by` that the prompt's cut leaves open, whatever else it
 // tests.
 inline constexpr const char* kEveryValueKey = "every_value";

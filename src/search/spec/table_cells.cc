@@ -52,25 +52,19 @@ const expr::Unit* unit_of(const SpecEntry& table) {
   return unit;
 }
 
-expr::Cells cells_of(const GivenValues& values, const SpecEntry& table, Level level) {
+expr::Cells cells_of(const GivenValues& values, const SpecEntry& table, Level /*level*/) {
   const expr::Unit* const given = unit_of(table);
   const expr::Unit unit = given ? *given : expr::Unit{};
   const bool counts = !given || unit.kind == expr::kTime;
-  const auto one = static_cast<double>(converted(1, unit));
   expr::Cells cells;
-  bool all_whole = counts && level >= kLevel6, any_large = false;
+  bool all_whole = counts, any_large = false;
   std::optional<long double> rounded;
   for (const long double value : values) {
     const long double exact = converted(value, unit);
     if (std::isnan(exact) != std::isnan(value))
       table["values"].refuse(std::format("{} {} is out of range.", static_cast<double>(value), unit.name));
-    const double real = cells.real.emplace_back(level >= kLevel6 ? exact : value);
-    if (level < kLevel6 && !std::isnan(real) && real * one != exact)
-      table["values"].refuse(
-          std::format("{} can be converted exactly once the cluster's upgrade is finalised. Until then, give "
-                      "floats in mm, ns or MeV.",
-                      real));
-    if (level >= kLevel6 && counts && !std::isnan(real) && real != exact) rounded = exact;
+    const double real = cells.real.emplace_back(exact);
+    if (counts && !std::isnan(real) && real != exact) rounded = exact;
     any_large |= std::abs(real) >= kExactInFloat;
     all_whole &= std::isnan(real) || is_whole(exact);
     if (all_whole) cells.whole.push_back(std::isnan(real) ? 0 : static_cast<int64_t>(exact));

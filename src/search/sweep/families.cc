@@ -13,7 +13,6 @@
 namespace corrow {
 namespace {
 
-constexpr size_t kMostSearches = 1000;
 // Of what the searches after the first expand to. A term takes as much room as about 30 numbers.
 constexpr size_t kMostNumbers = 4'000'000;
 constexpr size_t kMostTerms = 400'000;
@@ -80,7 +79,7 @@ class SweepReader {
     if (!sweep.json().is_array() || sweep.json().empty())
       sweep.refuse_sort(
           R"(a list of one or more changes to the search, such as [{"where": "distance < 1 m"}])");
-    for (size_t place = 0; const Json& changes : sweep.list(kMostSearches)) {
+    for (size_t place = 0; const Json& changes : sweep.list(kMostSweptSearches)) {
       if (!changes.is_object()) sweep.item(place).refuse_sort("a table of keys of a search");
       for_place(place, [&] { add(changes, place); });
       if (place++ == 0) numbers_ = terms_ = 0;
@@ -116,9 +115,8 @@ class SweepReader {
     const size_t tables_before = tables_.size();
     const SearchRequest& whole =
         group.reader.emplace(request_, SpecEntry(changes, "").over(search_), tables_).first();
-    if (whole.output == SearchOutput::kRows || whole.output == SearchOutput::kExplain ||
-        whole.output == SearchOutput::kRates)
-      fail(Fault::kInput, "output: a sweep gives `count`, `cut_flow`, `histogram` or `live_time`.");
+    if (whole.output == SearchOutput::kRows || whole.output == SearchOutput::kExplain)
+      fail(Fault::kInput, "output: a sweep gives `count`, `cut_flow`, `histogram`, `live_time` or `rates`.");
     count(whole, group.reader->first_terms());
     if (tables_.size() > tables_before)
       for (const expr::Expression& table : whole.search.tables) numbers_ += table.root().table->values.size();
@@ -147,15 +145,9 @@ class SweepReader {
     families_[*found].places.push_back(place);
   }
 
-  // Release 0.5.0 asks only whether it fits, and all nodes must make the same families.
   bool joins(const Variant& variant, const expr::Expression& bearing, const SearchRequest& request,
              const Family& family) const {
-    if (!fits(variant, bearing, family)) return false;
-    if (agrees(variant, request, family, has_several_schemas_)) return true;
-    if (request.level >= kLevel6) return false;
-    fail(Fault::kInput,
-         "this can be in one request with the searches before it once the cluster's upgrade is finalised. {}",
-         kSplitTheSweep);
+    return fits(variant, bearing, family) && agrees(variant, request, family, has_several_schemas_);
   }
 
   void count(const SearchRequest& copy, size_t terms) {

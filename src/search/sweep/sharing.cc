@@ -54,14 +54,15 @@ bool have_same_classes(const SearchSpec& a, const SearchSpec& b) {
 
 bool look_alike(const LookSpec& a, const LookSpec& b) {
   return a.name == b.name && a.around == b.around && a.from.anchor == b.from.anchor &&
-         a.to.anchor == b.to.anchor && a.place == b.place;
+         a.to.anchor == b.to.anchor && a.place == b.place && a.use == b.use;
 }
 
 // Whether the same probes serve both, and only what vetoes ask of those differs.
 bool share_probes(const SearchSpec& a, const Expression& bearing, const Family& family) {
   const SearchSpec& b = family.variants.front();
   auto is_shared = [&](const LookSpec& one, const LookSpec& other) {
-    if (std::ranges::all_of(one.where.inputs(),
+    if (one.use != LookSpec::Use::kVeto ||
+        std::ranges::all_of(one.where.inputs(),
                             [](const expr::Input& input) { return input.subject == Subject::kEvent; }))
       return sees_no_more(one, a.classes, other, b.classes) && sees_no_more(other, b.classes, one, a.classes);
     return are_equal(one.events, a.classes, other.events, b.classes);
@@ -139,18 +140,7 @@ bool agrees(const Variant& variant, const SearchRequest& request, const Family& 
        request.search.gap_margin > 0) &&
       needs_of(request, search).reach != needs_of(request, first).reach)
     return false;
-  if (request.output == SearchOutput::kLiveTime && !differ_only_in_efficiencies(search, first)) return false;
-  if (request.level >= kLevel6) return true;
-
-  // Release 0.5.0 reads the tables anew for other names, and so may prove less. And it tests a variant's
-  // `delayed` after the shift.
-  auto reads_time = [](const Expression& cut) {
-    return std::ranges::contains(cut.inputs(), expr::Input::column("time"));
-  };
-  return std::ranges::equal(search.tables, first.tables, {}, &Expression::shared_root,
-                            &Expression::shared_root) &&
-         (!search.shifts || request.output == SearchOutput::kLiveTime ||
-          is_same(search.delayed, first.delayed) || !reads_time(search.delayed));
+  return request.output != SearchOutput::kLiveTime || differ_only_in_efficiencies(search, first);
 }
 
 }  // namespace corrow

@@ -20,19 +20,21 @@ constexpr uint64_t kMostProofSteps = 20'000'000;
 
 }  // namespace
 
-Sweep::Planned::Planned(Family family, const std::shared_ptr<const Timeline>& timeline, size_t its_slot)
+Sweep::Planned::Planned(Family family, const std::shared_ptr<const Timeline>& timeline, size_t its_slot,
+                        const OutputMaker& make)
     : plan(std::move(family.request), timeline), places(std::move(family.places)), slot(its_slot) {
+  check(!plan.request.by || plan.request.output != SearchOutput::kRates, "the keys of a search fit its slot");
   if (!plan.request.stands_for_several)
-    output = make_output(plan);
+    output = make(plan, {});
   else if (plan.request.output == SearchOutput::kLiveTime)
-    output = live_time_output(plan, family.variants);
+    output = make(plan, family.variants);
   else if (plan.request.output == SearchOutput::kCutFlow)
     output = varied_pairs_output(plan, family.variants, cut_flow_output(family.variants.front()));
   else
-    output = varied_pairs_output(plan, family.variants, make_output(plan));
+    output = varied_pairs_output(plan, family.variants, make(plan, {}));
 }
 
-Sweep::Sweep(const Json& request, const std::shared_ptr<const Timeline>& timeline) {
+Sweep::Sweep(const Json& request, const std::shared_ptr<const Timeline>& timeline, const OutputMaker& make) {
   const ProofLimit limit(
       kMostProofSteps,
       Error(Fault::kInput, std::format("comparing the sweep's cuts is over the limit of {} steps. {}",
@@ -43,8 +45,9 @@ Sweep::Sweep(const Json& request, const std::shared_ptr<const Timeline>& timelin
         if (!std::ranges::contains(warnings_, warning)) warnings_.push_back(warning);
     const size_t slot = searches_ + families_.size();
     const std::vector<size_t> places = family.places;
-    const Planned& planned = for_places(
-        places, [&]() -> Planned& { return families_.emplace_back(std::move(family), timeline, slot); });
+    const Planned& planned = for_places(places, [&]() -> Planned& {
+      return families_.emplace_back(std::move(family), timeline, slot, make);
+    });
     searches_ += planned.places.size();
     bins_ += planned.places.size() * (planned.output->bins() + kBinsPerSlot);
     if (bins_ > kMostBins && searches_ > 1)
@@ -102,7 +105,7 @@ Cursor Sweep::add_page(const Planned& family, const Slice& slice, const PageLimi
   return page.resume.value_or(Cursor{slice.end});
 }
 
-void Sweep::report(const Tally& total, Json& report, const std::stop_token& abandoned) const {
+void Sweep::report(const Tally& total, Json& report) const {
   std::vector<std::vector<Increment>> slots(searches_ + families_.size());
   for (const auto& [key, number] : total)
     slots[key >> kSlotBits].emplace_back(key % (uint64_t{1} << kSlotBits), number);
@@ -113,7 +116,7 @@ void Sweep::report(const Tally& total, Json& report, const std::stop_token& aban
       for (size_t slot : {family.slot, family.slot + 1 + variant}) corrow::add(own, slots[slot]);
       Json& answer = answers[family.places[variant]];
       answer["count"] = own.at(kCountKey);
-      for_place(family.places[variant], [&] { family.output->report(own, answer, abandoned); });
+      for_place(family.places[variant], [&] { family.output->report(own, answer); });
       if (variant == 0) report["entries"] = std::max(report["entries"].get<int64_t>(), own.at(kEntriesKey));
     }
     const Nanos final_until = shifted(family.plan.timeline->watermark, -family.plan.needs.reach.high);

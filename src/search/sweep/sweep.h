@@ -13,7 +13,7 @@ namespace corrow {
 class Sweep : public Output {
  public:
   // Throws kInput.
-  Sweep(const Json& request, const std::shared_ptr<const Timeline>& timeline);
+  Sweep(const Json& request, const std::shared_ptr<const Timeline>& timeline, const OutputMaker& make);
 
   const Plan& first_plan() const { return families_.front().plan; }
 
@@ -23,11 +23,12 @@ class Sweep : public Output {
   size_t bins() const override { return bins_; }
   bool has_work(const Plan& plan, const Timeline::Segment& segment) const override;
   Page run(const Slice& slice, const PageLimits& limits, Reader& reader) const override;
-  void report(const Tally& total, Json& report, const std::stop_token& abandoned) const override;
+  void report(const Tally& total, Json& report) const override;
 
  private:
   struct Planned {
-    Planned(Family family, const std::shared_ptr<const Timeline>& timeline, size_t its_slot);
+    Planned(Family family, const std::shared_ptr<const Timeline>& timeline, size_t its_slot,
+            const OutputMaker& make);
 
     Plan plan;
     std::unique_ptr<Output> output;

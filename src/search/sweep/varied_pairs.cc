@@ -71,9 +71,7 @@ class VariedPairs : public Output {
     each_->add_sets(pairs, left, tests_.size(), page);
   }
 
-  void report(const Tally& total, Json& report, const std::stop_token& abandoned) const override {
-    each_->report(total, report, abandoned);
-  }
+  void report(const Tally& total, Json& report) const override { each_->report(total, report); }
 
  private:
   // What a variant asks beyond the plan, by the step of its cut flow.

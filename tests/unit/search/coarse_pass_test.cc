@@ -62,13 +62,9 @@ class Trial {
       compare({{"search", search}, {"output", "histogram"}, {"options", drawn.histogram()}}, driving);
     if (dice.one_in(3)) compare(sweep_of(search, form, dice.pick({"count", "cut_flow"})), driving);
     if (dice.one_in(3)) {
-      Json request = {{"search", DrawnSearch(events_, form, ~form).live_time_search()},
-                      {"output", "live_time"},
-                      {"options", {{"probes", 300}, {"volume", "r < 20 m"}, {"dt", 0}}}};
-      if (dice.one_in(2))
-        request["options"]["max_silence"] = 20 * events_.usual_gap();
-      else
-        request[kLevelKey] = kLevel5;  // As during an upgrade.
+      const Json request = {{"search", DrawnSearch(events_, form, ~form).live_time_search()},
+                            {"output", "live_time"},
+                            {"options", {{"probes", 300}, {"volume", "r < 20 m"}, {"dt", 0}}}};
       live_times += !compare(request, driving).is_null();
     }
     return counted["count"];

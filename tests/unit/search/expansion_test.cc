@@ -32,7 +32,7 @@ Json vast_table() {
 }
 
 std::string refusal_to_plan(const Json& request) {
-  return refusal([&] { Search(request, std::make_shared<Timeline>()); });
+  return refusal([&] { plan_search(request, std::make_shared<Timeline>()); });
 }
 
 TEST(Expansion, TablesByClassesGrowOnlyAsTheyAreWritten) {
@@ -48,7 +48,6 @@ TEST(Expansion, TablesByClassesGrowOnlyAsTheyAreWritten) {
   TestSnapshot snapshot(runs_of(events), [] { return 500; });
   EXPECT_EQ(snapshot.search({{"search", search}}).rows.rows,
             std::ranges::count_if(events, [](const TestEvent& event) { return event.energy > 1; }));
-  EXPECT_THAT(refusal_to_plan({{"search", search}, {kLevelKey, kLevel5}}), HasSubstr("finalised"));
 }
 
 TEST(Expansion, OneSearchHasLimitsOnItsTermsAndCells) {

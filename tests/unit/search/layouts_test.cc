@@ -173,13 +173,6 @@ TEST_F(MissingKey, IsFoundByASliceThatStartsWithinASegment) {
               HasSubstr("no value for flags 1"));
 }
 
-TEST_F(MissingKey, IsSoughtInTheWholeSegmentWhileOlderNodesRelyOnThat) {
-  request[kLevelKey] = kLevel5;
-  const Search search(request, snapshot.timeline());
-  EXPECT_THAT(refusal([&] { search.run({{0}, 10}, {1000, Clock::time_point::max()}, snapshot.cache()); }),
-              HasSubstr("no value for flags 1"));
-}
-
 TEST_F(MissingKey, RefusesEveryOutputThatReachesIt) {
   for (const char* output : {"rows", "count", "cut_flow", "live_time", "rates"}) {
     request["output"] = output;
@@ -192,14 +185,12 @@ TEST_F(MissingKey, RefusesEveryOutputThatReachesIt) {
   }
 }
 
-TEST(LiveRun, ItsQuietEndIsRefusedWhileOtherNodesMayJudgeItOtherwise) {
+TEST(LiveRun, ItsQuietEndIsInReach) {
   std::vector<Table> runs = runs_of({{0, 1, 0}, {100, 2, 1}, {200, 2, 2}});
   set_column<uint8_t>(runs[1], {"psd", Type::kUInt8}, [](size_t) { return 1; });
   TestSnapshot snapshot(runs, [] { return 1; }, 190);
   Json request = Json::parse(R"({"search": {"times": [[0, 1], [150, 190]]}})");
   EXPECT_TRUE(snapshot.search(request).rows.find("prompt_psd"));
-  request[kLevelKey] = kLevel5;
-  EXPECT_THAT(refusal_of(snapshot, request), HasSubstr("finalised"));
 }
 
 TEST(TinyPositions, AreAsCloseInTheSketchAsTheyAreWorkedOut) {

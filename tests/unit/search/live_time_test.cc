@@ -4,7 +4,8 @@
 #include <random>
 
 #include "base/error.h"
-#include "search/live_time/exposure.h"
+#include "live_time/exposure.h"
+#include "live_time/inquiry.h"
 #include "snapshot.h"
 
 namespace corrow {
@@ -152,26 +153,71 @@ TEST(LiveTime, SeesLoneEvents) {
   EXPECT_NEAR(run["live"].get<double>() / run["recorded"].get<double>(), 0.8, 0.01);
 }
 
-TEST(LiveTime, CountsTheSamplesOfAChangingCutAmongItsBins) {
-  const TestSnapshot snapshot(runs_of(three_runs()), [] { return 1000; });
-  Json request = live_time_request(R"({"prompt": "energy / 1 MeV + z / 1 m > run"})");
-  EXPECT_GT(Search(request, snapshot.timeline()).bins(), 1000 * 16);
-  for (int limit = 0; limit < 200; ++limit)
-    request["sweep"].push_back(
-        {{"prompt", std::format("energy / 1 MeV + z / 1 m > run and energy < {}", 9 + limit)}});
-  EXPECT_THAT([&] { Search(request, snapshot.timeline()); },
-              ThrowsMessage<Error>(testing::EndsWith(kSplitTheSweep)));
+// Three parts with a mean gap of 3 us each. Part 1 is off from 9 to 13 ms, and part 2 for the last 10 ms.
+std::vector<Table> with_outages() {
+  std::mt19937 random(3);
+  std::exponential_distribution gap(1e-3);
+  std::vector<TestEvent> events;
+  for (Nanos time = 0; time < 60'000'000; time += static_cast<Nanos>(gap(random)))
+    if (const uint32_t part = random() % 3;
+        part == 0 || (part == 1 ? time < 9'000'000 || time >= 13'000'000 : time < 50'000'000))
+      events.push_back({.time = time, .event = events.size(), .flags = part});
+  return runs_of(events);
 }
 
-TEST(LiveTime, StopsJudgingAChangingCutOnceAbandoned) {
-  const TestSnapshot snapshot(runs_of(three_runs()), [] { return 1000; });
-  std::stop_source abandoned;
-  abandoned.request_stop();
-  Json request = live_time_request(R"({"prompt": "energy / 1 MeV + z / 1 m > run"})");
-  auto report = [&] { Search(request, snapshot.timeline()).report({}, abandoned.get_token()); };
-  EXPECT_THAT(report, ThrowsMessage<Error>(HasSubstr("abandoned")));
-  request["sweep"] = Json::parse(R"([{}, {"prompt": "energy / 1 MeV + z / 1 m > run and energy < 9"}])");
-  EXPECT_THAT(report, ThrowsMessage<Error>(HasSubstr("abandoned")));
+Json inquired(TestSnapshot& snapshot, const Json& request, const Driving& driving = {}) {
+  const Ask ask = [&](const Json& step, const std::function<void(const Table&)>& on_rows) {
+    const Answer answer = snapshot.search(step, driving);
+    if (on_rows) on_rows(answer.rows);
+    return answer.report;
+  };
+  try {
+    return inquire(request, snapshot.timeline(), ask, [](size_t) {});
+  } catch (const Error& error) {
+    return error.what();
+  }
+}
+
+TEST(LiveTime, SilencesAreTheSameFromFootersAndFromScans) {
+  const Json unnamed = {{"search", Json::object()}, {"output", "rates"}};
+  const Json named = {{"search", Json::object()},
+                      {"output", "rates"},
+                      {"options", {{"parts", "flags"}, {"max_silence", "100 us"}}}};
+  TestSnapshot whole(with_outages(), [] { return 100'000; });
+  const Json refusal = inquired(whole, unnamed), answer = inquired(whole, named);
+  EXPECT_THAT(refusal.dump(), HasSubstr("flags 1 has no event for 0.004"));
+  EXPECT_NEAR(answer["rates"][0]["rate"].get<double>(), 1e6, 2e4);
+  for (const Level level : {Level{kLevel5 - 1}, kLevel6, kLevel7}) {
+    for (const size_t segment_rows : {700, 10'000}) {
+      TestSnapshot snapshot(
+          with_outages(), [&] { return segment_rows; }, kAllTime.end, 256 << 20, [&] { return level; });
+      for (const uint64_t slice_rows : {0, 333}) {
+        EXPECT_EQ(inquired(snapshot, unnamed, {.slice_rows = slice_rows}), refusal);
+        EXPECT_EQ(inquired(snapshot, named, {.slice_rows = slice_rows}), answer);
+      }
+    }
+  }
+}
+
+TEST(LiveTime, ReadsNoEventWhereFootersShowNoSilence) {
+  for (const Level level : {kLevel6, kLevel7}) {
+    TestSnapshot snapshot(
+        {with_outages()[0].slice(15'000, 30'000)}, [] { return 10'000; }, kAllTime.end, 256 << 20,
+        [&] { return level; });
+    EXPECT_EQ(inquired(snapshot, {{"search", Json::object()}, {"output", "live_time"}})["live_time"].size(),
+              1);
+    EXPECT_EQ(snapshot.counters["index_bytes_searched"] > 30'000, level < kLevel7);
+  }
+}
+
+TEST(LiveTime, IsLeftToTheNodesOfAGatewayThatHasOtherRules) {
+  const TestSnapshot snapshot(steady_run(), [] { return 1000; });
+  for (const char* output : {"live_time", "rates"})
+    EXPECT_THAT(([&] {
+                  plan_search({{"search", Json::object()}, {"output", output}, {kLevelKey, kLevel6}},
+                              snapshot.timeline());
+                }),
+                testing::Throws<Error>(testing::Property(&Error::fault, Fault::kRetry)));
 }
 
 TEST(LiveTime, RefusesWhatProbesCannotAnswer) {

@@ -6,7 +6,7 @@
 #include <functional>
 #include <ranges>
 
-#include "search/search.h"
+#include "live_time/steps.h"
 #include "support/memory_segments.h"
 
 namespace corrow {
@@ -33,19 +33,20 @@ class TestSnapshot {
   TestSnapshot(
       const std::vector<Table>& runs, const std::function<size_t()>& segment_rows,
       Nanos watermark = std::numeric_limits<Nanos>::max(), size_t cache_bytes = 256 << 20,
-      std::function<Level()> level = [] { return kLevel5; }, uint32_t skim_after = 0)
+      std::function<Level()> level = [] { return kLevel7; }, uint32_t skim_after = 0)
       : level_(std::move(level)), cache_(store_, cache_bytes, skim_after, counters) {
     replace_runs(runs, segment_rows, watermark);
   }
 
   Answer search(const Json& request, const Driving& driving = {}) {
-    Search search(request, timeline_);
+    const Search search = plan_search(request, timeline_);
     Answer answer{Table::zeros(search.schema())};
     search.check_sample(cache_);
     Tally total;
     for (Slice whole : search.slices()) {
       std::optional<Search> own;
-      if (driving.narrowed) own.emplace(narrowed(request, search.scope_of({&whole, 1})), timeline_);
+      if (driving.narrowed)
+        own.emplace(plan_search(narrowed(request, search.scope_of({&whole, 1})), timeline_));
       const Search& runner = own ? *own : search;
       uint64_t step = driving.slice_rows > 0 ? driving.slice_rows : whole.end;
       for (uint64_t first = whole.from.prompt; first < whole.end; first += step) {

@@ -132,8 +132,7 @@ class SweepSharing : public testing::Test {
     for (const uint64_t seed : seeds(count)) {
       if (HasFailure()) return;
       load(seed % 4 == 0);
-      Json request = {
-          {"output", output}, {kLevelKey, seed % 5 == 0 ? kLevel5 : kLevel6}, {"skims", seed % 3 > 0}};
+      Json request = {{"output", output}, {"skims", seed % 3 > 0}};
       request["options"] = DrawnVariant(seed, 0, events).options(output);
       std::vector<Json> searches;
       for (uint64_t variant = 0; variant < 4; ++variant) {
@@ -156,6 +155,8 @@ TEST_F(SweepSharing, CutFlows) { expect_drawn_sweeps_to_agree("cut_flow", 100); 
 
 TEST_F(SweepSharing, Histograms) { expect_drawn_sweeps_to_agree("histogram", 100); }
 
+TEST_F(SweepSharing, CountsOfRates) { expect_drawn_sweeps_to_agree("rates", 60); }
+
 TEST_F(SweepSharing, LiveTimes) { expect_drawn_sweeps_to_agree("live_time", 150); }
 
 TEST_F(SweepSharing, ATableOnThePromptNeedsOnlyTheRunsInScope) {
@@ -163,23 +164,6 @@ TEST_F(SweepSharing, ATableOnThePromptNeedsOnlyTheRunsInScope) {
       "search": {"runs": [1], "window": [0, "9 ms"], "tables": {"scale": {"by": "run", "values": {"1": 1.1}}}},
       "sweep": [{"prompt": "energy * scale > 1"}, {"prompt": "energy * scale > 2"}]})");
   EXPECT_EQ(refusal_of(snapshot, request), "(accepted)");
-}
-
-// A node of release 0.5.0 would make one family of these, and give wrong answers.
-TEST_F(SweepSharing, BeforeAnUpgradeIsFinalisedSomeSweepsAreSplit) {
-  for (
-      const char* text : {
-          R"({"output": "count", "search": {"window": [0, "1 ms"], "shifts": ["1 s"]},
-               "sweep": [{"delayed": "time < 1700000001 s"}, {"delayed": "time < 1700000002 s"}]})",
-          R"({"output": "live_time", "options": {"volume": "inside"},
-               "sweep": [{"classes": {"inside": "r < 2 m"}}, {"classes": {"inside": "r < 5 m"}}]})",
-          R"({"output": "count", "search": {"prompt": "k > 1", "tables": {"k": {"by": "key", "values": {"0": 1, "1": 2}}}},
-               "sweep": [{"define": {"key": "flags // 2"}}, {"define": {"key": "flags // 1"}}]})"}) {
-    Json request = Json::parse(text);
-    EXPECT_EQ(refusal_of(snapshot, request), "(accepted)");
-    request[kLevelKey] = kLevel5;
-    EXPECT_THAT(refusal_of(snapshot, request), EndsWith(kSplitTheSweep));
-  }
 }
 
 }  // namespace

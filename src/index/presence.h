@@ -1,0 +1,47 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+
+#include "base/table.h"
+#include "index/times.h"
+#include "index/wire.h"
+
+// When each value of a column has events, and how long it is silent between them.
+namespace corrow {
+
+// A segment stores the presences of each integer column that has no more values than this.
+inline constexpr size_t kFewValues = 255;
+
+// Of some events in time order. It is the same however they were split and appended.
+struct Presence {
+  uint64_t count = 0;
+  Nanos first = 0;
+  Nanos last = 0;
+  uint64_t longest = 0;             // Of the gaps between neighbours.
+  std::array<uint64_t, 65> gaps{};  // How many have each number of bits.
+
+  uint64_t listed_over = UINT64_MAX;
+  std::vector<Interval> listed;  // The times inside the gaps that are longer than that.
+
+  void add(Nanos time);
+  void append(const Presence& later);
+};
+
+// By value; a float's is its bits as a float64, and NaN is left out. Nullopt if there are too many.
+using Presences = std::optional<std::map<int64_t, Presence>>;
+
+// Adds later events. Without `values`, each has the value 0.
+void add_events(Presences& presences, std::span<const Nanos> times, Type type, const void* values,
+                size_t most_values);
+
+void put_presences(Bytes& out, const Presences& presences);
+Presences get_presences(WireReader& in);
+
+// Whether a segment keeps the presences of a selection column of this type.
+inline bool has_presences(Type type) { return type >= Type::kInt8 && type <= Type::kUInt64; }
+// A segment's piece: the presences of each column in turn. That of `time` stands for all events.
+Bytes encode_presences(const Table& rows);
+
+}  // namespace corrow

@@ -1,0 +1,1 @@
+corrow_library(live_time LINKS corrow_search)

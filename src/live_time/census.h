@@ -1,0 +1,48 @@
+#pragma once
+
+#include "index/presence.h"
+#include "search/outputs/output.h"
+
+// A census gives the presences of some columns in each run. Nodes take them from the segments' footers, or
+// else by a scan, and send them as rows of bytes, which come in order.
+namespace corrow {
+
+// Of the column that names the parts.
+inline constexpr size_t kMostParts = 1 << 14;
+
+struct CensusSpec {
+  // The first is `time`, which stands for all events. Only the second may have over kFewValues, and only if
+  // `has_parts`.
+  std::vector<std::string> columns;
+  bool has_parts = false;
+  bool parts_are_floats = false;
+  // By the index of a run, of a column, and a value: the gaps that are longer than this are listed.
+  std::map<std::tuple<uint32_t, uint32_t, int64_t>, uint64_t> listed_over;
+
+  Json json() const { return Json::array({columns, has_parts, parts_are_floats, listed_over}); }
+  static CensusSpec of(const Json& json) {
+    return {json.at(0), json.at(1), json.at(2), json.at(3).get<decltype(listed_over)>()};
+  }
+};
+
+// Of the events that pass the plan's `prompt`, in the whole of each segment in its scope.
+std::unique_ptr<Output> census_output(const Plan& plan, CensusSpec spec);
+
+// Joins the rows of a census, and gives `on_run` each run's index and the presences of each column.
+class CensusReader {
+ public:
+  using OnRun = std::function<void(uint32_t run, std::span<const Presences>)>;
+  CensusReader(const CensusSpec& spec, OnRun on_run) : spec_(spec), on_run_(std::move(on_run)) {}
+
+  void add(const Table& rows);
+  // Call it after the last rows.
+  void end_run();
+
+ private:
+  const CensusSpec& spec_;
+  const OnRun on_run_;
+  uint32_t run_ = 0;
+  std::vector<Presences> columns_;  // Empty between runs.
+};
+
+}  // namespace corrow

@@ -1,0 +1,331 @@
+#include "live_time/inquiry.h"
+
+#include <algorithm>
+
+#include "expr/suggest.h"
+#include "live_time/clauses.h"
+#include "live_time/figures.h"
+#include "live_time/gates.h"
+#include "live_time/outages.h"
+#include "live_time/outputs.h"
+#include "live_time/questions.h"
+#include "live_time/run_ends.h"
+#include "search/spec/names.h"
+#include "search/sweep/families.h"
+
+namespace corrow {
+namespace {
+
+using expr::Expression;
+using expr::Subject;
+using Question = Questions::Question;
+
+// A row's run, or its start and end.
+std::pair<int64_t, int64_t> key_of(const Json& row) {
+  if (row.contains("start")) return {row["start"], row["end"]};
+  return {row["run"], 0};
+}
+
+void require_known_names(const Plan& plan, const SpecEntry& search) {
+  if (plan.search().efficiency.empty() || plan.timeline->segments.empty()) return;
+  std::set<std::string> known{"r", "rho", "dt", "distance"};
+  for (const Timeline::Run& run : plan.timeline->runs)
+    if (run.like_before == 0) known.insert_range(*run.schema | std::views::transform(&Field::name));
+  for (const char* sort : {"define", "tables", "classes", "near"})
+    known.insert_range(search[sort].members(SIZE_MAX) | std::views::keys);
+  known.insert_range(plan.near_schema | std::views::transform(&Field::name));
+  for (const std::string& name : plan.search().efficiency)
+    if (!known.contains(name))
+      fail(Fault::kInput, "options.efficiency: {} is no column, quantity, table, class or near. {}",
+           expr::quote(name), expr::suggest(name, std::vector(std::from_range, known), "names"));
+}
+
+// The pairs of one value of `by`, in one part or in all.
+struct Share {
+  Question* live_time = nullptr;  // Null if it was refused for a silence.
+  Question* counts = nullptr;     // Null if no count is needed.
+  std::string part;               // Such as "module 2".
+  std::string refusal;
+};
+
+// One search of the request.
+struct Asked {
+  std::vector<Json> rows;                        // The keys of each.
+  std::map<int64_t, std::vector<Share>> shares;  // By the value of `by`, or 0.
+  Json clauses;
+  double variance_per_count = 1;
+  RunEnds ends;
+};
+
+class Inquiry {
+ public:
+  Inquiry(const Json& request, std::shared_ptr<const Timeline> timeline, const Ask& ask)
+      : timeline_(std::move(timeline)),
+        ask_(ask),
+        base_(request),
+        gives_rates_(request.at("output") == "rates") {
+    if (SpecEntry(request, "")["sweep"].given()) {
+      read_families(request, *timeline_);
+      sweep_ = request["sweep"];
+    } else {
+      parse_search_request(request);
+    }
+    base_.erase("sweep");
+    for (const char* key : {"search", "options"})
+      if (base_[key].is_null()) base_[key] = Json::object();
+    by_ = base_["options"].value("by", Json());
+    base_["output"] = "live_time";
+  }
+
+  Json answer(const std::function<void(size_t)>& make_room) && {
+    const Json sweep = sweep_.is_null() ? Json::array({Json::object()}) : sweep_;
+    std::vector<Asked> searches;
+    size_t rows = 0;
+    for (const Json& changes : sweep) {
+      const std::string label = sweep_.is_null() ? "" : std::format("sweep[{}]: ", searches.size());
+      searches.push_back(in_place(searches.size(), [&] { return prepare(changes, label); }));
+      for (const auto& shares : searches.back().shares | std::views::values)
+        rows += shares.size() * searches.back().rows.size();
+      if (rows > kMostRateRows)
+        fail(Fault::kInput, "live time: the rows of all parts are over the limit of {}. {}", kMostRateRows,
+             searches.size() > 1 ? kSplitTheSweep : "Ask for fewer runs or intervals at a time.");
+      make_room(rows);
+    }
+    counts_.ask_all(by_.is_null() ? kMostSweptSearches : 1, whole_);
+    for (size_t place = 0; place < searches.size(); ++place)
+      in_place(place, [&] { judge_counts(searches[place]); });
+    live_times_.ask_all(kMostSweptSearches, whole_);
+    if (sweep_.is_null())
+      whole_.update(report_of(searches[0]));
+    else
+      for (const Asked& search : searches) {
+        Json report = report_of(search);
+        whole_["sweep"].push_back(std::move(report));
+      }
+    return std::move(whole_);
+  }
+
+ private:
+  template <class Work>
+  std::invoke_result_t<Work> in_place(size_t place, Work work) const {
+    return sweep_.is_null() ? work() : for_place(place, work);
+  }
+
+  Asked prepare(const Json& changes, const std::string& label) {
+    Json request = base_;
+    request["search"].update(changes);
+    const Plan plan(request, timeline_);
+    const SpecEntry search(request["search"], "");
+    if (plan.search().events)
+      fail(Fault::kInput, "live time: picked `events` cover no time. Use `runs` or `times`.");
+    require_known_names(plan, search);
+    const LiveCells cells(plan, probe_times(plan, Subject::kPrompt, plan.request.probes.dt.low));
+    const Parts parts(plan);
+    SortedClauses sorted = sort_clauses(plan, cells.times());
+    count_calibrations(request, sorted);
+    sorted.unruled.require_none(plan.search().efficiency);
+    Outages outages(plan, request, cells, parts, learnt_, ask_);
+
+    Asked asked{.clauses = sorted.report,
+                .variance_per_count = variance_per_count(plan.search()),
+                .ends = RunEnds(*timeline_, cells)};
+    const LiveCells rows = gives_rates_ ? LiveCells(plan, {kAllTime}) : cells;
+    for (size_t row = 0; row < rows.rows(); ++row) asked.rows.push_back(rows.keys_of(row));
+
+    const std::optional<Expression>& by = plan.request.by;
+    const Field column = parts.column.value_or(Field());
+    const bool is_by_part = by && !parts.inputs.empty() && by->root().input == parts.inputs[0];
+    const bool sums_parts =
+        !is_by_part && parts.hold_pairs &&
+        (sorted.gates_by_part || vetoes_read(plan.search(), column.name) || outages.differ_by_part());
+    for (const int64_t value : by ? values_of(request) : std::vector<int64_t>(1)) {
+      Expression also;
+      std::vector<std::string> cuts;
+      if (by) {
+        also = Expression::of(expr::Op::kEqual, {by->with_subject(Subject::kPrompt, Subject::kEvent),
+                                                 Expression::of(expr::Number::of(expr::Wide{value}))});
+        cuts.push_back(std::format("{} == {}", as_written_in(search, by_), value));
+      }
+      std::vector<Share>& shares = asked.shares[value];
+      for (const int64_t part : sums_parts ? outages.parts_with_pairs(also) : std::vector<int64_t>()) {
+        cuts.push_back(std::format("`{}` == {}", column.name, text_of(part, column.type)));
+        shares.push_back(
+            share_of(search, changes, label, cuts, true, [&] { return outages.off_for(part, also); }));
+        shares.back().part = std::format("{} {}", column.name, text_of(part, column.type));
+        cuts.pop_back();
+      }
+      if (!sums_parts)
+        shares.push_back(share_of(search, changes, label, cuts, false, [&] {
+          return outages.off_for(is_by_part ? std::optional(value) : std::nullopt, also);
+        }));
+    }
+    return asked;
+  }
+
+  static bool vetoes_read(const SearchSpec& search, std::string_view column) {
+    return std::ranges::any_of(search.vetoes, [&](const LookSpec& veto) {
+      return std::ranges::any_of(veto.where.inputs(), [&](const expr::Input& input) {
+        return input.name == column && input.subject != Subject::kEvent;
+      });
+    });
+  }
+
+  // `cuts` narrow the prompt to the share. If it `is_a_part`, the last does so to that.
+  Share share_of(const SpecEntry& search, const Json& changes, std::string label,
+                 std::span<const std::string> cuts, bool is_a_part,
+                 const std::function<std::array<TimeSet, 2>()>& off_times) {
+    auto narrowed = [&](std::span<const std::string> more) {
+      Json own = changes;
+      std::string cut = search["prompt"].given() ? search["prompt"].expression().text : "";
+      cut = std::ranges::all_of(cut, [](unsigned char letter) { return std::isspace(letter); })
+                ? "true"
+                : std::format("({})", cut);
+      for (const std::string& each : more) own["prompt"] = cut += " and " + each;
+      return own;
+    };
+    for (const std::string& each : cuts) label += std::format("for {}: ", each);
+    std::erase(label, '`');
+    Json keys = Json::object();
+    try {
+      for (const auto& [place, times] : std::views::enumerate(off_times()))
+        for (const auto& [start, end] : times) keys[kOffKey][place].push_back({start, end});
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kInput || cuts.empty()) throw;
+      return {.counts = &counts_.add({{"output", "rates"}}, narrowed(cuts.last(is_a_part)), label),
+              .refusal = label + error.what()};
+    }
+    Share share{&live_times_.add(keys, narrowed(cuts), label)};
+    keys["output"] = "rates";
+    if (gives_rates_ || is_a_part) share.counts = &counts_.add(keys, narrowed(cuts.last(is_a_part)), label);
+    share.live_time->may_fail = !cuts.empty();
+    return share;
+  }
+
+  void count_calibrations(Json request, SortedClauses& sorted) {
+    for (const auto& [index, calibration] : std::views::enumerate(sorted.calibrations)) {
+      if (std::ranges::any_of(mild_, std::bind_front(are_alike, calibration))) continue;
+      auto count = [&](bool is_strictest) -> int64_t {
+        request[kCalibrationKey] = {index, is_strictest};
+        return ask_(request, nullptr)["count"];
+      };
+      sorted.unruled.add_unless_mild(calibration, count(false), count(true));
+    }
+    mild_.assign_range(sorted.calibrations);
+  }
+
+  // Those that the prompt's cut leaves open, whether or not they are in a pair.
+  std::vector<int64_t> values_of(Json request) const {
+    for (const char* key : {"delayed", "window", "shifts", "scope_of", "vetoes", "near", "where", "columns"})
+      request["search"].erase(key);
+    request["options"].erase("dt");
+    request["output"] = "rates";
+    request[kEveryValueKey] = true;
+    const Json report = ask_(request, nullptr);
+    std::vector<int64_t> values;
+    for (const Json& each : report["counts"]) values.push_back(each["value"]);
+    return values;
+  }
+
+  // Null if it has no pairs.
+  static const Json* counts_of(const Share& share, int64_t value) {
+    if (share.counts == nullptr) return nullptr;
+    const auto& all = share.counts->report["counts"].get_ref<const Json::array_t&>();
+    const auto own = std::ranges::lower_bound(all, value, {},
+                                              [](const Json& each) { return each["value"].get<int64_t>(); });
+    const bool has_pairs =
+        own != all.end() && (*own)["value"] == value &&
+        std::ranges::any_of((*own)["counts"], [](const Json& count) { return count != 0; });
+    return has_pairs ? &*own : nullptr;
+  }
+
+  // A value without any pair, such as that of a few broken events, does not spoil the rates of the others.
+  void judge_counts(const Asked& asked) const {
+    std::set<uint32_t> runs;
+    for (const auto& [value, shares] : asked.shares) {
+      for (const Share& share : shares) {
+        const Json* counts = counts_of(share, value);
+        if (counts == nullptr) continue;
+        if (share.live_time) share.live_time->may_fail = false;
+        for (size_t index = 0; const Json& row : share.counts->report["rows"])
+          if ((*counts)["counts"][index++] != 0 && row.contains("run"))
+            runs.insert(row["run"].get<uint32_t>());
+      }
+    }
+    asked.ends.require_known(runs);
+  }
+
+  // By the keys of their rows.
+  std::map<std::pair<int64_t, int64_t>, PartFigures> figures_of(const Share& share, int64_t value,
+                                                                double variance_per_count) {
+    std::map<std::pair<int64_t, int64_t>, PartFigures> figures;
+    const Json* counts = counts_of(share, value);
+    if (const std::string& refusal = share.live_time ? share.live_time->refusal : share.refusal;
+        !refusal.empty()) {
+      if (counts) throw Error(Fault::kInput, refusal);
+      warn(whole_, "There is no pair, and no live time, " + refusal);
+      return figures;
+    }
+    for (const Json& row : share.live_time->report["live_time"]) figures[key_of(row)].live_time = &row;
+    if (counts == nullptr) return figures;
+    const Json& squares = (*counts)[counts->contains("squares") ? "squares" : "counts"];
+    for (size_t index = 0; const Json& row : share.counts->report["rows"]) {
+      PartFigures& own = figures[key_of(row)];
+      own.count = (*counts)["counts"][index];
+      own.variance = squares[index++].get<double>() * variance_per_count;
+    }
+    return figures;
+  }
+
+  // The rows go by run or interval, and then by value.
+  Json report_of(const Asked& asked) {
+    Json::array_t rows(asked.rows.size() * asked.shares.size());
+    int64_t count = 0;
+    std::set<std::string> lacking;
+    for (size_t place = 0; const auto& [value, shares] : asked.shares) {
+      std::vector all(std::from_range, shares | std::views::transform([&](const Share& share) {
+                                         return figures_of(share, value, asked.variance_per_count);
+                                       }));
+      for (const auto& [index, keys] : std::views::enumerate(asked.rows)) {
+        Json& row = rows[index * asked.shares.size() + place] = keys;
+        std::vector<PartFigures> parts;
+        for (auto& figures : all) count += parts.emplace_back(figures[key_of(keys)]).count;
+        if (!by_.is_null()) row[by_.get<std::string>()] = value;
+        gives_rates_ ? add_rate(row, parts, asked.variance_per_count) : add_live_time(row, parts);
+        for (const auto& [share, part] : std::views::zip(shares, parts))
+          if (row["live"] != 0 && !is_live(part)) lacking.insert(share.part);
+      }
+      ++place;
+    }
+    for (const std::string& part : lacking)
+      warn(
+          whole_,
+          std::format(
+              "In some rows {} is never live, so their rate is the sum of the others'. Use `by` to see each.",
+              part));
+    return {{"count", gives_rates_ ? count : 0},
+            {gives_rates_ ? "rates" : "live_time", std::move(rows)},
+            {"clauses", asked.clauses}};
+  }
+
+  const std::shared_ptr<const Timeline> timeline_;
+  const Ask& ask_;
+  Json base_;  // The request for the live time, without its sweep.
+  const bool gives_rates_;
+  Json sweep_, by_;
+  Json whole_{{"entries", 0},
+              {"watermark", timeline_->watermark},
+              {"final_until", timeline_->watermark},
+              {"warnings", Json::array()}};
+  Learnt learnt_;
+  std::vector<Calibration> mild_;  // Those of the search before.
+  Questions counts_{base_, ask_}, live_times_{base_, ask_};
+};
+
+}  // namespace
+
+Json inquire(const Json& request, const std::shared_ptr<const Timeline>& timeline, const Ask& ask,
+             const std::function<void(size_t)>& make_room) {
+  return Inquiry(request, timeline, ask).answer(make_room);
+}
+
+}  // namespace corrow

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "live_time/steps.h"
+
+namespace corrow {
+
+// Values of `by`, times runs or intervals. A gateway holds about a kilobyte for each.
+inline constexpr size_t kMostRateRows = 500'000;
+
+// Answers a request for live time or rates, or a sweep of those, by several searches on one snapshot:
+//
+// 1. Its clauses are sorted, and each calibration is counted.
+// 2. A census finds the silences, and so the times at which each part is off.
+// 3. The pairs are counted and the live time is measured: for each value of `by`, and for each part whose
+// time
+//    is its own.
+//
+// `make_room` is told how many rows the answer will have, before they are made. Returns the report.
+Json inquire(const Json& request, const std::shared_ptr<const Timeline>& timeline, const Ask& ask,
+             const std::function<void(size_t rows)>& make_room);
+
+}  // namespace corrow

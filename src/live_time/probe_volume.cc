@@ -1,0 +1,230 @@
+#include "live_time/probe_volume.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "live_time/gates.h"
+#include "search/spec/cut_parts.h"
+
+namespace corrow {
+namespace {
+
+using expr::Expression;
+using expr::Input;
+using expr::ValueSet;
+
+constexpr double kEndless = 1e9;        // In mm. A volume that reaches this far has no edge.
+constexpr double kHairsBreadth = 1e-3;  // In mm. `distance > 0` keeps no members apart.
+constexpr size_t kTrialPoints = 4096;
+constexpr size_t kFewestInside = 16;  // Of the trial points; with fewer, drawing would take too long.
+
+const Schema kPosition{{"x", Type::kFloat64}, {"y", Type::kFloat64}, {"z", Type::kFloat64}};
+
+bool is_edge_of_a_table(const Expression& test) {
+  return test.root().implicit &&
+         (test.root().op == expr::Op::kLess || test.root().op == expr::Op::kLessEqual);
+}
+
+// Vetoes around both members cost such pairs two places, and a probe only one. Shifts part those in time.
+void refuse_members_apart(const Expression& clause, const SearchSpec& search) {
+  auto is_watched = [&](expr::Subject member) {
+    return std::ranges::any_of(search.vetoes, [&](const LookSpec& veto) {
+      return std::ranges::any_of(veto.where.inputs(), [&](const Input& input) {
+        return is_position(input) && (input.subject == member || input.subject == expr::Subject::kMember);
+      });
+    });
+  };
+  if (!search.shifts && is_watched(expr::Subject::kPrompt) && is_watched(expr::Subject::kDelayed) &&
+      expr::can_pass(clause) && !expr::can_pass(at_one_point(clause)) &&
+      !expr::can_pass(at_one_point(clause, kHairsBreadth)))
+    tests_in(clause).front().root().span.refuse(
+        "live time: this keeps the members apart, and vetoes look around both, but a probe has both at one "
+        "point. Veto around one member only, or take accidentals from `shifts`.");
+}
+
+// A table's edges may lie far outside the detector, so they are no limit by themselves.
+Expression as_written(const Expression& cut) {
+  return cut.relaxed([](const Expression& test) { return !test.root().implicit; });
+}
+
+// Along `axis`, in `direction` (1 or -1).
+bool may_pass_beyond(const Expression& cut, const std::string& axis, double direction, double limit) {
+  ValueSet beyond = ValueSet::between(limit, expr::kInfinity);
+  expr::Assumptions assumed;
+  for (const Field& field : kPosition) assumed[Input::column(field.name)] = {{expr::Range{}}};
+  assumed[Input::column(axis)] = direction > 0 ? beyond : ValueSet::between(-expr::kInfinity, -limit);
+  assumed[{expr::Source::kR}] = beyond;
+  assumed[{expr::Source::kRho}] = axis == "z" ? ValueSet{{expr::Range{}}} : beyond;
+  return expr::can_pass(cut, assumed);
+}
+
+// A limit beyond which no point passes, found by bisection.
+double edge(const Expression& cut, const std::string& axis, double direction) {
+  auto passes_beyond = [&](double limit) { return may_pass_beyond(cut, axis, direction, limit); };
+  if (passes_beyond(kEndless))
+    fail(Fault::kInput,
+         "live time: a veto depends on where a pair lies, and no cut limits its {}. Add a cut on position "
+         "that keeps "
+         "within the detector to `prompt`, or give it as the option `volume`.",
+         axis);
+  double within = -kEndless, without = kEndless;
+  while (without - within > 1e-3) {
+    double middle = (within + without) / 2;
+    (passes_beyond(middle) ? within : without) = middle;
+  }
+  return direction * without;
+}
+
+std::vector<uint8_t> test_at(const expr::Program& program, std::span<const ProbeVolume::Point> points) {
+  std::array<std::vector<double>, 3> columns;
+  std::vector<expr::Values> inputs;
+  for (const Input& input : program.inputs()) {
+    size_t axis = input.name[0] - 'x';
+    columns[axis].resize(points.size());
+    for (size_t i = 0; i < points.size(); ++i) columns[axis][i] = points[i][axis];
+    inputs.push_back({columns[axis].data()});
+  }
+  std::vector<uint8_t> passed(points.size());
+  program.test(inputs, passed);
+  return passed;
+}
+
+}  // namespace
+
+// SplitMix64 (Steele, Lea and Flood, 2014), whose state is a counter.
+uint64_t seeded_random(uint64_t seed, uint64_t index) {
+  uint64_t bits = seed + (index + 1) * 0x9E3779B97F4A7C15;
+  bits = (bits ^ (bits >> 30)) * 0xBF58476D1CE4E5B9;
+  bits = (bits ^ (bits >> 27)) * 0x94D049BB133111EB;
+  return bits ^ (bits >> 31);
+}
+
+bool is_about_position(const Expression& cut) {
+  return std::ranges::all_of(cut.inputs(), [](const Input& input) {
+    return input.source == expr::Source::kColumn &&
+           std::ranges::contains(kPosition, input.name, &Field::name);
+  });
+}
+
+bool is_corrected_by_place(const Expression& test) {
+  auto is_place_or_when = [&](const Input& input) {
+    return is_position(input) || input.name == "run" ||
+           (input.name == "time" && moves_with(test.root(), "time"));
+  };
+  if (!reads_place(test) || std::ranges::all_of(test.inputs(), is_place_or_when)) return false;
+  const expr::Node& node = test.root().op == expr::Op::kBracketed ? *test.root().operands[0] : test.root();
+  if (std::ranges::contains(test.inputs(), "energy", &Input::name) &&
+      std::ranges::none_of(node.operands, [](const expr::NodePtr& side) { return side->kind.length != 0; }))
+    return true;
+  return !reads_place(with_parts_replaced(test, [](const Expression& part) {
+    return part.root().op == expr::Op::kLookup ? std::optional(Expression::of(expr::Number::of(1.0)))
+                                               : std::nullopt;
+  }));
+}
+
+bool needs_volume(const SearchSpec& search) {
+  return std::ranges::any_of(search.vetoes, [](const LookSpec& veto) {
+    return std::ranges::any_of(veto.where.inputs(), [](const Input& input) {
+      return input.subject != expr::Subject::kEvent && is_position(input);
+    });
+  });
+}
+
+Expression volume_of_cuts(const SearchRequest& request, const Changes& changes) {
+  if (!is_about_position(request.probes.volume))
+    fail(Fault::kInput, "options.volume: this may use only x, y, z, r and rho.");
+  auto places = [](const Expression& test) { return is_about_position(test) && reads_place(test); };
+  const SearchSpec& search = request.search;
+  std::vector<Expression> parts;
+  for (const Clause& clause : clauses_of(search.pair_cut(), search.efficiency)) {
+    if (std::ranges::none_of(clause.cut.inputs(), is_position)) continue;
+    const Expression cut = changes.at_middle(clause.cut);
+    parts.push_back(cut.relaxed(places));
+    if (clause.is_named) continue;
+    refuse_members_apart(clause.cut, search);
+    if (!request.probes.volume.passes_everything()) continue;
+    std::vector<Expression> tests = tests_in(cut);
+    std::erase_if(tests, [](const Expression& test) {
+      return is_edge_of_a_table(test) || std::ranges::all_of(test.inputs(), is_run_or_time);
+    });
+    const bool is_place_alone = std::ranges::all_of(tests, is_about_position);
+    for (const Expression& test : tests)
+      if (reads_place(test) && !is_place_alone && !is_corrected_by_place(test))
+        test.root().span.refuse(
+            "live time: a veto depends on where a pair lies, and the place that this cut allows is not one "
+            "that probes can follow. Say where the pairs lie by the option `volume` (--volume).");
+  }
+  return as_one_point(Expression::all_of(parts));
+}
+
+Expression as_one_point(const Expression& cut) {
+  using enum expr::Subject;
+  return at_one_point(cut).with_subject(kPrompt, kEvent).with_subject(kDelayed, kEvent);
+}
+
+ProbeVolume::ProbeVolume(const Expression& cut) : cut_(cut, expr::Layout::of(kPosition)) {
+  const Expression written = as_written(cut);
+  for (size_t axis = 0; axis < box_.size(); ++axis)
+    box_[axis] = {edge(written, kPosition[axis].name, -1), edge(written, kPosition[axis].name, 1)};
+  std::vector<Point> trials;
+  for (uint64_t i = 0; i < kTrialPoints; ++i) trials.push_back(in_box(seeded_random(0, i)));
+  if (std::cmp_less(std::ranges::count(inside(trials), 1), kFewestInside))
+    fail(Fault::kInput,
+         "live time: the cuts on position leave next to no volume for probe pairs, whose members lie at "
+         "one point. Widen them.");
+}
+
+bool ProbeVolume::is_bounded(const Expression& cut) {
+  return std::ranges::none_of(kPosition, [written = as_written(cut)](const Field& axis) {
+    return may_pass_beyond(written, axis.name, -1, kEndless) ||
+           may_pass_beyond(written, axis.name, 1, kEndless);
+  });
+}
+
+std::vector<ProbeVolume::Point> ProbeVolume::draw(std::span<const uint64_t> seeds) const {
+  std::vector<Point> points(seeds.size());
+  std::vector<uint32_t> missing(seeds.size());
+  std::ranges::iota(missing, 0);
+  for (uint64_t attempt = 0; !missing.empty(); ++attempt) {
+    std::vector<Point> tried;
+    tried.reserve(missing.size());
+    for (uint32_t i : missing) tried.push_back(points[i] = in_box(seeded_random(seeds[i], attempt)));
+    std::vector<uint8_t> accepted = inside(tried);
+    size_t left = 0;
+    for (size_t k = 0; k < tried.size(); ++k) {
+      missing[left] = missing[k];
+      left += !accepted[k];
+    }
+    missing.resize(left);
+  }
+  return points;
+}
+
+size_t ProbeVolume::cell_of(const Point& point) const {
+  size_t cell = 0;
+  for (size_t axis = 0; axis < point.size(); ++axis) {
+    const double along = (point[axis] - box_[axis].low) / (box_[axis].high - box_[axis].low) * kCellsAcross;
+    cell = cell * kCellsAcross +
+           (along > 0 ? static_cast<size_t>(std::min<double>(along, kCellsAcross - 1)) : 0);
+  }
+  return cell;
+}
+
+ProbeVolume::Point ProbeVolume::in_box(uint64_t seed) const {
+  Point point;
+  for (size_t axis = 0; axis < point.size(); ++axis) {
+    double fraction = static_cast<double>(seeded_random(seed, axis) >> 11) * 0x1p-53;
+    point[axis] = box_[axis].low + fraction * (box_[axis].high - box_[axis].low);
+  }
+  return point;
+}
+
+std::vector<uint8_t> ProbeVolume::inside(std::span<const Point> points) const {
+  return test_at(cut_, points);
+}
+
+std::vector<uint8_t> points_passing(const Expression& cut, std::span<const ProbeVolume::Point> points) {
+  return test_at({cut, expr::Layout::of(kPosition)}, points);
+}
+
+}  // namespace corrow

@@ -1,0 +1,133 @@
+#include "live_time/probes.h"
+
+#include <algorithm>
+
+#include "live_time/run_starts.h"
+#include "search/exact/scan.h"
+#include "search/exact/window.h"
+#include "search/spec/cut_parts.h"
+#include "search/spec/implied_vetoes.h"
+
+namespace corrow {
+namespace {
+
+using expr::Input;
+using expr::Subject;
+
+constexpr size_t kBatch = 8192;
+
+std::span<const Input> inputs_of(const Look& look) {
+  return look.condition.program ? look.condition.program->inputs() : std::span<const Input>();
+}
+
+Nanos member_offset(Nanos dt, Subject member) { return member == Subject::kDelayed ? dt : 0; }
+
+}  // namespace
+
+Offsets window_from_prompt(const Look& look, Nanos dt) {
+  return {look.from.offset + member_offset(dt, look.from.anchor),
+          look.to.offset + member_offset(dt, look.to.anchor)};
+}
+
+bool depends_on_pair(const Look& look) {
+  return std::ranges::any_of(inputs_of(look),
+                             [](const Input& input) { return input.subject != Subject::kEvent; });
+}
+
+bool ignores_dt(const Look& look) {
+  return look.from.anchor != Subject::kDelayed && look.to.anchor != Subject::kDelayed &&
+         std::ranges::none_of(inputs_of(look), [](const Input& input) {
+           return input.subject == Subject::kDelayed && is_run_or_time(input);
+         });
+}
+
+void require_probes_suffice(const Plan& plan) {
+  for (const LookSpec& veto : plan.search().vetoes) {
+    for (const Input& input : veto.where.inputs()) {
+      if (!probes_lack(input)) continue;
+      const auto field = std::ranges::find(plan.schema(), input.name, &Field::name);
+      const bool may_be_parts = field != plan.schema().end() && !is_float(field->type);
+      fail(Fault::kInput,
+           "live time: the veto `{0}` depends on `{1}` of the pair, so no one live time holds for all pairs. "
+           "{2}If the veto is to cost no live time, give {3}, and take its cost from the cut flow.",
+           veto.name, input.name,
+           may_be_parts
+               ? std::format("If `{0}` names the detector's parts, keep each pair within one, and give "
+                             "the option parts=\"{0}\" (--parts {0}). ",
+                             input.name)
+               : "",
+           efficiency_option(input.name));
+    }
+  }
+}
+
+void Probes::for_each_match(Reader& reader, const Look& look, const std::vector<uint8_t>& settled,
+                            const std::function<void(const Events&, const Matches&)>& visit) {
+  Offsets window = window_from_prompt(look, dt_);
+  Windows windows;
+  for (Nanos time : times_) {
+    windows.start.push_back(shifted(time, window.low));
+    windows.end.push_back(shifted(time, window.high + 1));
+  }
+  for (Scan scan(reader, look.role, windows.united()); !scan.done();) {
+    Reader::Scope scope(reader);
+    Events events = scan.next(kWindowChunk);
+    if (events.size() == 0) continue;
+    Spans spans = locate(events, windows);
+    Matches candidates;
+    auto test = [&] {
+      reader.pause_point();
+      visit(events, candidates.take(select(*look.condition.program, events, candidates)));
+      candidates.anchors.clear();
+      candidates.events.clear();
+    };
+    for (uint32_t probe = 0; probe < settled.size(); ++probe) {
+      for (uint32_t event = spans.first[probe]; event < spans.end[probe] && !settled[probe]; ++event) {
+        candidates.anchors.push_back(probe);
+        candidates.events.push_back(event);
+        if (candidates.size() == kBatch) test();
+      }
+    }
+    if (candidates.size() > 0) test();
+  }
+}
+
+Indices Probes::select(const expr::Program& condition, const Events& events, const Matches& candidates) {
+  std::vector<expr::Values> inputs;
+  for (const Input& input : condition.inputs()) {
+    if (input.subject != Subject::kEvent)
+      inputs.push_back({column_for(input).data.data(), candidates.anchors.data()});
+    else if (input.source == expr::Source::kClass)
+      inputs.push_back({events.in_class(index_of(plan_.classes, input.name)), candidates.events.data()});
+    else
+      inputs.push_back({events.values(index_of(plan_.schema(), input.name)), candidates.events.data()});
+  }
+  Indices passed;
+  condition.select(inputs, candidates.size(), passed);
+  return passed;
+}
+
+// In the type that conditions are compiled for.
+const Column& Probes::column_for(const Input& input) {
+  const bool is_time = input.name == "time";
+  const Nanos offset = is_run_or_time(input) ? member_offset(dt_, input.subject) : 0;
+  const auto [entry, added] = columns_.try_emplace({input.name, offset});
+  Column& column = entry->second;
+  if (!added) return column;
+  const Field& field = plan_.schema()[index_of(plan_.schema(), input.name)];
+  column = {field, Bytes(times_.size() * width(field.type), 0)};
+  const RunStarts runs = input.name == "run" ? RunStarts(*plan_.timeline) : RunStarts();
+  for (size_t i = 0; i < times_.size(); ++i) {
+    if (is_time)
+      column.values<Nanos>()[i] = shifted(times_[i], offset);
+    else if (input.name == "run")
+      column.values<uint32_t>()[i] = runs.run_at(shifted(times_[i], offset));
+    else if (field.type == Type::kFloat32)
+      column.values<float>()[i] = static_cast<float>(points_[i][field.name[0] - 'x']);
+    else
+      column.values<double>()[i] = points_[i][field.name[0] - 'x'];
+  }
+  return column;
+}
+
+}  // namespace corrow

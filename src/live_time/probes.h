@@ -1,0 +1,48 @@
+#pragma once
+
+#include "base/time_set.h"
+#include "live_time/probe_volume.h"
+#include "search/exact/events.h"
+#include "search/exact/window.h"
+
+// Probes are imagined pairs: a prompt at any time, and its delayed event `dt` later at the same
+// point.
+namespace corrow {
+
+// Whether the look's condition reads anything of the pair. If not, an event vetoes the whole detector.
+bool depends_on_pair(const Look& look);
+
+// Whether it sees the same around a probe of any `dt`.
+bool ignores_dt(const Look& look);
+
+// Throws kInput if a veto's condition reads something of a pair that a probe doesn't have, such as its
+// energy.
+void require_probes_suffice(const Plan& plan);
+
+// The look's window, measured from a probe's prompt.
+Offsets window_from_prompt(const Look& look, Nanos dt);
+
+// Some probes, in one of their places.
+class Probes {
+ public:
+  // `times` are their prompts'. `points` is empty unless a look needs it, and must outlive this.
+  Probes(const Plan& plan, Nanos dt, std::vector<Nanos> times, std::span<const ProbeVolume::Point> points)
+      : plan_(plan), dt_(dt), times_(std::move(times)), points_(points) {}
+
+  // Visits, in batches, the events that `look` matches for each probe until that is `settled`.
+  void for_each_match(Reader& reader, const Look& look, const std::vector<uint8_t>& settled,
+                      const std::function<void(const Events&, const Matches&)>& visit);
+  // The indices of those of `candidates` that pass `condition`.
+  Indices select(const expr::Program& condition, const Events& events, const Matches& candidates);
+
+ private:
+  const Column& column_for(const expr::Input& input);
+
+  const Plan& plan_;
+  Nanos dt_;
+  std::vector<Nanos> times_;
+  std::span<const ProbeVolume::Point> points_;
+  std::map<std::pair<std::string, Nanos>, Column> columns_;  // By name, and what is added to a time.
+};
+
+}  // namespace corrow

@@ -1,0 +1,53 @@
+#include "live_time/questions.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/error.h"
+
+namespace corrow {
+
+void warn(Json& report, const Json& warning) {
+  if (!std::ranges::contains(report["warnings"], warning)) report["warnings"].push_back(warning);
+}
+
+Questions::Question& Questions::add(const Json& keys, const Json& changes, const std::string& label) {
+  const auto [entry, is_new] = all_.try_emplace({keys.dump(), changes.dump()}, changes, label);
+  if (is_new) by_keys_[entry->first.first].push_back(&entry->second);
+  return entry->second;
+}
+
+void Questions::ask_all(size_t most_at_once, Json& whole) {
+  for (const auto& [keys, questions] : by_keys_)
+    for (const auto some : questions | std::views::chunk(most_at_once)) ask(Json::parse(keys), some, whole);
+}
+
+// A sweep that is refused is asked for in halves, which ends either in answers or at the search that is to
+// blame.
+void Questions::ask(const Json& keys, std::span<Question* const> some, Json& whole) const {
+  Json request = request_, report;
+  request.update(keys);
+  if (some.size() == 1)
+    request["search"].update(some[0]->changes);
+  else
+    for (const Question* question : some) request["sweep"].push_back(question->changes);
+  try {
+    report = ask_(request, nullptr);
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kInput) throw;
+    if (some.size() > 1) {
+      ask(keys, some.first(some.size() / 2), whole);
+      return ask(keys, some.subspan(some.size() / 2), whole);
+    }
+    some[0]->refusal = some[0]->label + error.what();
+    if (!some[0]->may_fail) throw Error(Fault::kInput, some[0]->refusal);
+    return;
+  }
+  for (const Json& warning : report["warnings"]) warn(whole, warning);
+  whole["entries"] = std::max(whole["entries"], report["entries"]);
+  whole["final_until"] = std::min(whole["final_until"], report["final_until"]);
+  for (const auto [place, question] : std::views::enumerate(some))
+    question->report = std::move(some.size() == 1 ? report : report["sweep"][place]);
+}
+
+}  // namespace corrow

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "live_time/steps.h"
+
+namespace corrow {
+
+// Gathers searches, and asks for them in as few sweeps as will do.
+class Questions {
+ public:
+  struct Question {
+    Json changes;       // To the search.
+    std::string label;  // Goes before its errors.
+    bool may_fail = false;
+    Json report;  // Null if it failed.
+    std::string refusal;
+  };
+
+  // `request` has the search that each one changes. Keeps references to both.
+  Questions(const Json& request, const Ask& ask) : request_(request), ask_(ask) {}
+
+  // `keys` replace the request's. Equal questions are one, which lasts as long as this does.
+  Question& add(const Json& keys, const Json& changes, const std::string& label);
+  // Throws kInput if one is refused that may not fail. Adds to `whole` what the reports say beside their
+  // figures.
+  void ask_all(size_t most_at_once, Json& whole);
+
+ private:
+  void ask(const Json& keys, std::span<Question* const> some, Json& whole) const;
+
+  const Json& request_;
+  const Ask& ask_;
+  std::map<std::pair<std::string, std::string>, Question> all_;
+  std::map<std::string, std::vector<Question*>> by_keys_;
+};
+
+// Adds a warning to a report, once.
+void warn(Json& report, const Json& warning);
+
+}  // namespace corrow

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "live_time/live_cells.h"
+#include "search/exact/scan.h"
+
+// A search counts members wherever they lie, but only recorded time is live, and only good runs are good.
+namespace corrow {
+
+// All of the snapshot's.
+TimeSet recorded_time(const Timeline& timeline);
+
+// Throws kInput if one of `rows`, which lie in one segment, could be a prompt outside its run's recorded
+// time.
+void refuse_unrecorded_prompts(Reader& reader, RowRange rows);
+
+// Throws kInput if a prompt in `prompts` could have a delayed event in `unrecorded`.
+void refuse_unrecorded_delayed(Reader& reader, const TimeSet& prompts, const TimeSet& unrecorded);
+
+// Throws kInput if shifts take delayed events from times that the scope leaves out, and the search doesn't
+// say whether they may. `delayed` holds the times of the probes whose delayed event can pass.
+void refuse_shifts_out_of_scope(const Plan& plan, const LiveCells& cells, const TimeSet& delayed);
+
+}  // namespace corrow

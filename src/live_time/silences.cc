@@ -1,0 +1,205 @@
+#include "live_time/silences.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+#include <numeric>
+
+namespace corrow {
+namespace {
+
+// A steady detector is silent for so many mean gaps once in 2e17 events.
+constexpr double kMostGaps = 40;
+// And for over so many in 0.05% of its time.
+constexpr double kSeldomGaps = 10;
+// With fewer events, a value's own mean gap could hide that it is off for half of a run.
+constexpr uint64_t kFewestForAMean = 80;
+constexpr uint64_t kOddGaps = 8;
+constexpr size_t kMostStays = 1 << 23;
+constexpr size_t kMostSilences = 1 << 20;
+
+// The mean gap, for events that come at random. It weighs each gap by its length, so a burst or a bunch of
+// events does not shorten it. It leaves out the gaps beyond chance, and the few longest of the rest.
+double usual_gap(const Presence& presence, double time) {
+  auto length_of = [](size_t bits) { return std::ldexp(std::numbers::sqrt2 / 2, static_cast<int>(bits)); };
+  double gap = 0;
+  for (double limit = kMostGaps * time / static_cast<double>(presence.count);; limit = kMostGaps * gap) {
+    double sum = 0, squares = 0;
+    uint64_t odd = std::min(kOddGaps, presence.count / 4);
+    for (size_t bits = presence.gaps.size() - 1; bits > 0; --bits) {
+      if (presence.gaps[bits] == 0 || length_of(bits) > limit) continue;
+      const uint64_t skipped = std::min(odd, presence.gaps[bits]);
+      odd -= skipped;
+      const double own = static_cast<double>(presence.gaps[bits] - skipped) * length_of(bits);
+      sum += own, squares += own * length_of(bits);
+    }
+    gap = sum > 0 ? squares / sum / 2 : 0;
+    if (kMostGaps * gap <= limit) return gap;
+  }
+}
+
+}  // namespace
+
+const Silences::Stay* Silences::Value::in(uint32_t run) const {
+  const auto stay = std::ranges::lower_bound(stays, run, {}, &Stay::run);
+  return stay != stays.end() && stay->run == run ? &*stay : nullptr;
+}
+
+Silences::Silences(const Timeline& timeline, std::vector<uint32_t> runs, CensusSpec spec, const Ask& ask)
+    : timeline_(timeline),
+      ask_(ask),
+      runs_(std::move(runs)),
+      spec_(std::move(spec)),
+      columns_(spec_.columns.size()) {
+  take_census(spec_, runs_, std::bind_front(&Silences::add_run, this));
+  for (auto [name, column] : std::views::zip(spec_.columns, columns_)) {
+    for (const uint32_t index : runs_)
+      if (const Timeline::Run& run = timeline.runs[index];
+          run.rows == 0 || std::ranges::contains(*run.schema, name, &Field::name))
+        for (const Interval& each : run.recorded) extend(column.recorded, each);
+    column.time = static_cast<double>(total_time(column.recorded));
+    if (!column.each) column.each.emplace();
+    for (Value& value : *column.each | std::views::values)
+      value.usual_gap = usual_gap(value.all, column.time);
+  }
+}
+
+void Silences::take_census(const CensusSpec& spec, std::span<const uint32_t> runs,
+                           const CensusReader::OnRun& on_run) const {
+  if (runs.empty()) return;
+  std::vector<Interval> numbers;
+  for (const uint32_t run : runs)
+    numbers.push_back({timeline_.runs[run].number, Nanos{timeline_.runs[run].number} + 1});
+  Json request{{"output", "live_time"}, {kCensusKey, spec.json()}};
+  for (const auto& [first, end] : united(std::move(numbers)))
+    request["search"]["runs"].push_back(std::format("{}-{}", first, end - 1));
+  CensusReader reader(spec, on_run);
+  ask_(request, std::bind_front(&CensusReader::add, &reader));
+  reader.end_run();
+}
+
+void Silences::add_run(uint32_t run, std::span<const Presences> found) {
+  const auto time = static_cast<double>(total_time(timeline_.runs[run].recorded));
+  for (size_t index = 0; index < found.size(); ++index) {
+    auto& values = columns_[index].each;
+    const Presences& presences = found[index];
+    if (!values) continue;
+    if (presences) {
+      for (const auto& [key, presence] : *presences) {
+        Value& value = (*values)[key];
+        value.all.append(presence);
+        value.stays.push_back({run, presence.count, presence.first, presence.last, presence.longest,
+                               usual_gap(presence, time)});
+      }
+      stays_ += presences->size();
+      columns_[index].labels_runs &= presences->size() < 2;
+    }
+    const bool is_of_parts = spec_.has_parts && index == 1;
+    const bool has_too_many = !presences || values->size() > (is_of_parts ? kMostParts : kFewValues);
+    if (has_too_many) values.reset();
+    if ((has_too_many && is_of_parts) || stays_ > kMostStays)
+      fail(Fault::kInput,
+           "live time: `{}` is over the limit of {} parts, or of {} values times runs. If it names no parts, "
+           "put "
+           "it in the option `efficiency`. Otherwise ask for fewer runs at a time.",
+           spec_.columns[index], kMostParts, kMostStays);
+  }
+}
+
+std::map<int64_t, uint64_t> Silences::counts(size_t column, std::span<const uint32_t> among) const {
+  std::map<int64_t, uint64_t> counts;
+  for (const auto& [key, value] : columns_[column].each.value())
+    for (const Stay& stay : value.stays)
+      if (std::ranges::binary_search(among, stay.run)) counts[key] += stay.count;
+  return counts;
+}
+
+// Where it has few events it is held against all the runs. A source elsewhere lowers its share of the events,
+// and a higher threshold its rate, so it is missed only as far as both say.
+double Silences::mean_gap(size_t column, const Value& value, uint32_t run) const {
+  const auto time = static_cast<double>(total_time(timeline_.runs[run].recorded));
+  if (const Stay* own = value.in(run); own && own->count >= kFewestForAMean)
+    return std::max(time / static_cast<double>(own->count), own->usual_gap);
+  const Value& whole = value_of(0, 0);
+  const Stay* all = whole.in(run);
+  const auto count = static_cast<double>(value.all.count);
+  const double by_share =
+      all ? time / static_cast<double>(all->count) * static_cast<double>(whole.all.count) / count : 0;
+  return std::max({columns_[column].time / count, value.usual_gap, by_share});
+}
+
+bool Silences::is_beyond_chance(size_t column, int64_t value, const Silence& silence) const {
+  if (silence.empty()) return false;
+  auto recorded = [&](uint32_t run) -> const TimeSet& { return timeline_.runs[run].recorded; };
+  double due = 0;
+  for (auto run = std::ranges::partition_point(
+           runs_, [&](uint32_t each) { return recorded(each).back().end <= silence.front().start; });
+       run != runs_.end() && recorded(*run).front().start < silence.back().end && due <= kMostGaps; ++run)
+    due += static_cast<double>(total_time(common_times(silence, recorded(*run)))) /
+           mean_gap(column, value_of(column, value), *run);
+  return due > kMostGaps;
+}
+
+double Silences::share_on(size_t column, int64_t value) {
+  const auto lengths = of(column).at(value) | std::views::transform(total_time);
+  return 1 - std::ranges::fold_left(lengths, 0.0, std::plus()) / columns_[column].time;
+}
+
+double Silences::seldom_reached(size_t column, int64_t value) const {
+  const Value& own = value_of(column, value);
+  const auto count = static_cast<double>(own.all.count);
+  double gap = count < kMostGaps ? columns_[column].time / count : own.usual_gap;
+  for (const Stay& stay : own.stays)
+    if (stay.count > kOddGaps) gap = std::max(gap, stay.usual_gap);
+  return kSeldomGaps * gap;
+}
+
+// A second census finds where they lie, and reads only the segments that have one.
+std::map<int64_t, std::vector<Interval>> Silences::inner_gaps(size_t column,
+                                                              std::optional<Nanos> longest) const {
+  CensusSpec spec{{spec_.columns[0]}, spec_.has_parts && column == 1, spec_.parts_are_floats};
+  if (column > 0) spec.columns.push_back(spec_.columns[column]);
+  std::set<uint32_t> runs;
+  for (const auto& [key, value] : columns_[column].each.value()) {
+    for (const Stay& stay : value.stays) {
+      const double limit =
+          longest ? static_cast<double>(*longest) : kMostGaps * mean_gap(column, value, stay.run);
+      if (static_cast<double>(stay.longest) <= limit) continue;
+      spec.listed_over[{stay.run, spec.columns.size() - 1, key}] = static_cast<uint64_t>(limit);
+      runs.insert(stay.run);
+    }
+  }
+  std::map<int64_t, std::vector<Interval>> gaps;
+  size_t count = 0;
+  take_census(spec, std::vector(std::from_range, runs), [&](uint32_t, std::span<const Presences> found) {
+    for (const auto& [key, presence] : found.back().value()) {
+      gaps[key].append_range(presence.listed);
+      count += presence.listed.size();
+    }
+    if (count > kMostSilences)
+      fail(Fault::kInput,
+           "live time: there are over {} silences. Make `max_silence` longer, or ask for fewer runs.",
+           kMostSilences);
+  });
+  return gaps;
+}
+
+const Silences::ByValue& Silences::of(size_t column, std::optional<Nanos> longest) {
+  if (const auto known = found_.find({column, longest}); known != found_.end()) return known->second;
+  std::map<int64_t, std::vector<Interval>> inner = inner_gaps(column, longest);
+  ByValue& found = found_[{column, longest}];
+  for (const auto& [key, value] : columns_[column].each.value()) {
+    std::vector<Interval>& gaps = inner[key];
+    Nanos start = kAllTime.start;
+    for (const Stay& stay : value.stays) gaps.push_back({std::exchange(start, stay.last + 1), stay.first});
+    gaps.push_back({start, kAllTime.end});
+    std::ranges::sort(gaps);
+    for (const Interval& gap : gaps)
+      if (Silence silence = common_times({&gap, 1}, columns_[column].recorded);
+          longest ? total_time(silence) > *longest : is_beyond_chance(column, key, silence))
+        found[key].push_back(std::move(silence));
+  }
+  return found;
+}
+
+}  // namespace corrow

@@ -1,0 +1,74 @@
+#pragma once
+
+#include "base/time_set.h"
+#include "live_time/census.h"
+#include "live_time/steps.h"
+
+namespace corrow {
+
+// The silences of each value of some columns in some runs: the stretches of recorded time in which it has no
+// event. They are exact, and the same however the runs are cut into segments.
+class Silences {
+ public:
+  // It may go on through several runs, and the unrecorded time between them is no part of it.
+  using Silence = TimeSet;
+  using ByValue = std::map<int64_t, std::vector<Silence>>;
+
+  // Takes a census of `runs`, which are ascending indices. Keeps references to `timeline` and `ask`.
+  Silences(const Timeline& timeline, std::vector<uint32_t> runs, CensusSpec spec, const Ask& ask);
+
+  // The events of each value in those of the runs that are `among`. Empty if the column has too many values.
+  std::map<int64_t, uint64_t> counts(size_t column, std::span<const uint32_t> among) const;
+
+  // Whether no run has two of its values, as for the number of a period or of a reconstruction.
+  bool labels_runs(size_t column) const { return columns_[column].labels_runs; }
+
+  // Those that are longer than `longest`, or without that, than chance allows.
+  const ByValue& of(size_t column, std::optional<Nanos> longest = std::nullopt);
+  bool is_beyond_chance(size_t column, int64_t value, const Silence& silence) const;
+  // Of the recorded time: what the silences beyond chance leave.
+  double share_on(size_t column, int64_t value);
+  // A length that the value's silences seldom reach by chance.
+  double seldom_reached(size_t column, int64_t value) const;
+
+ private:
+  struct Stay {
+    uint32_t run;
+    uint64_t count;
+    Nanos first, last;
+    uint64_t longest;
+    double usual_gap;
+  };
+  struct Value {
+    Presence all;
+    double usual_gap = 0;
+    std::vector<Stay> stays;  // For each run in which it has events.
+
+    const Stay* in(uint32_t run) const;
+  };
+  struct Values {
+    std::optional<std::map<int64_t, Value>> each{std::in_place};
+    TimeSet recorded;  // Of the runs that have the column.
+    double time = 0;
+    bool labels_runs = true;
+  };
+
+  void take_census(const CensusSpec& spec, std::span<const uint32_t> runs,
+                   const CensusReader::OnRun& on_run) const;
+  void add_run(uint32_t run, std::span<const Presences> found);
+  const Value& value_of(size_t column, int64_t value) const {
+    return columns_[column].each.value().at(value);
+  }
+  double mean_gap(size_t column, const Value& value, uint32_t run) const;
+  std::map<int64_t, std::vector<Interval>> inner_gaps(size_t column, std::optional<Nanos> longest) const;
+
+  const Timeline& timeline_;
+  const Ask& ask_;
+  const std::vector<uint32_t> runs_;
+  const CensusSpec spec_;
+  std::vector<Values> columns_;
+  size_t stays_ = 0;
+  std::map<std::pair<size_t, std::optional<Nanos>>, ByValue> found_;
+};
+
+}  // namespace corrow

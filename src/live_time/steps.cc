@@ -1,0 +1,46 @@
+#include "live_time/steps.h"
+
+#include "live_time/census.h"
+#include "live_time/clauses.h"
+#include "live_time/gates.h"
+#include "live_time/live_cells.h"
+#include "live_time/outputs.h"
+#include "live_time/parts.h"
+
+namespace corrow {
+namespace {
+
+std::unique_ptr<Output> any_output(const Plan& plan, std::span<const SearchSpec> variants) {
+  const bool counts = plan.request.output == SearchOutput::kRates;
+  if (!counts && plan.request.output != SearchOutput::kLiveTime) return make_output(plan, variants);
+  // A gateway of release 0.6.2 would miss the tallies of its checks. It then asks another node, or itself.
+  if (plan.request.level < kLevel7) fail(Fault::kRetry, "this node measures live time by later rules");
+  return counts ? counts_by_cell_output(plan) : live_time_output(plan, variants);
+}
+
+SearchRequest calibration_request(const Plan& plan, size_t index, bool is_strictest) {
+  const LiveCells cells(plan, probe_times(plan, expr::Subject::kPrompt, plan.request.probes.dt.low));
+  const Calibration calibration = sort_clauses(plan, cells.times()).calibrations.at(index);
+  return {.search = is_strictest ? calibration.strictest : calibration.as_written,
+          .output = SearchOutput::kCount,
+          .skims = plan.request.skims};
+}
+
+}  // namespace
+
+Search plan_search(const Json& request, const std::shared_ptr<const Timeline>& timeline) {
+  if (const auto step = request.find(kCalibrationKey); step != request.end())
+    return {calibration_request(Plan(request, timeline), step->at(0), step->at(1)), timeline, make_output};
+  if (!request.contains(kCensusKey)) return {request, timeline, any_output};
+  SearchRequest census = parse_search_request(request);
+  if (request.contains(kNeedKey))
+    census = {.search = {.prompt = events_needed(census.search).at(request[kNeedKey]).own_cut(),
+                         .runs = census.search.runs},
+              .output = census.output,
+              .skims = census.skims};
+  return {std::move(census), timeline, [&](const Plan& plan, std::span<const SearchSpec>) {
+            return census_output(plan, CensusSpec::of(request[kCensusKey]));
+          }};
+}
+
+}  // namespace corrow

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "search/spec/spec.h"
+
+namespace corrow {
+
+// Readies a search's vetoes for live time. Adds one for each class or near by which its cuts drop pairs, and
+// writes into every veto the columns that the cuts fix, such as the pair's module.
+//
+// A cut that asks for another event is a tag, and costs no time. One that is neither a tag nor a veto of
+// every pair gives a look of Use::kDoubt. With shifts, throws kInput for a veto that would not hold in both
+// places.
+void spell_out_vetoes(SearchSpec& search);
+
+// Whether no pair passes `cut` unless the near sees some event.
+bool asks_for(const expr::Expression& cut, const NearSpec& near);
+
+// Whether it is something of a pair that a probe does not have: anything but a time, a run or a position.
+bool probes_lack(const expr::Input& input);
+
+// A cut on the search's pairs, with a number for each column of the user's whose value the search fixes.
+expr::Expression with_fixed_columns(expr::Expression cut, const SearchSpec& search);
+
+}  // namespace corrow

@@ -1,0 +1,323 @@
+"""On drawn detectors a rate is the true one, or is refused with an option that makes it so."""
+
+import json
+import re
+from dataclasses import dataclass, field
+
+import numpy as np
+import pytest
+from corrow import InputError
+
+from . import drawn_detectors
+from .drawn_detectors import PAIRS, RUN, RUNS, WHOLE, rows
+from .harness import seeds
+from .random_events import EPOCH, SECOND
+
+pytestmark = pytest.mark.filterwarnings("ignore:In some rows")
+CORE = (2.5 / 3) ** 3
+
+
+@dataclass
+class Choice:
+    prompt: str = "true"
+    share: float = 1  # Of the true rate.
+    keys: dict = field(default_factory=dict)
+    where: str = "true"
+    needs: str | None = None  # The name that `efficiency` must be given.
+
+
+def selections(detector):
+    tables = {
+        "gain": {"by": "run", "values": detector.gains},
+        "vs": {"by": "run", "values": detector.stretches},
+    }
+    return [
+        Choice(),
+        Choice("psd < 0.6", 0.6),
+        Choice("event % 10 == 0", 0.1),
+        Choice(
+            "3 < energy * gain < 8",
+            5 / 8,
+            {"tables": tables, "delayed": "kind == 2 and 2 < energy * gain < 2.4"},
+        ),
+        Choice("(energy * gain / 1 MeV)**1.5 > 8", 5 / 8, {"tables": tables}),
+        Choice("not (run == 2 and (x - 1 m)**2 + y**2 + z**2 < (30 cm)**2)"),
+        Choice("psd < 0.5 or (run == 3 and psd < 0.501)", 0.5, needs="run"),
+    ]
+
+
+def gates(detector):
+    first = next(iter(detector.sizes))
+    moments = [EPOCH + seconds * SECOND for seconds in range(0, 801, 50)]
+    by_part = {
+        (run, part): float((run, part) != (3, first)) for run in detector.gains for part in detector.sizes
+    }
+    return [
+        Choice(),
+        Choice("run != 1"),
+        Choice("time % 40 s < 25 s"),
+        Choice(
+            "energy * k > 0.5",
+            keys={"tables": {"k": {"by": "time", "edges": moments, "values": [1, None, 1.1, 0] * 4}}},
+        ),
+        Choice(
+            "score > 0.5",
+            1,
+            {
+                "tables": {
+                    "score": {
+                        "by": "time",
+                        "edges": [moments[0], moments[9], moments[9] + 1, moments[-1]],
+                        "values": [1, 0.2, 1],
+                    }
+                }
+            },
+            needs="score",
+        ),
+        Choice(f"not ({detector.column} == {first} and run == 3)"),
+        Choice(
+            "energy * k > 0.5", keys={"tables": {"k": {"by": ["run", detector.column], "values": by_part}}}
+        ),
+    ]
+
+
+def vetoes(detector):
+    after = {"events": "kind == 3", "window": ["prompt - 100 ms", "prompt"]}
+    own = f"{detector.column} == prompt.{detector.column}"
+    last = after | {"window": ["prompt - 2 s", "prompt"], "where": own, "columns": {"gap": "dt(prompt)"}}
+    neutron = {"events": "energy > 5", "with": "kind == 3", "window": ["-1 ms", "-20 us"]}
+    return [
+        Choice(),
+        Choice(keys={"vetoes": [after]}),
+        Choice(keys={"vetoes": [after | {"where": own}]}),
+        Choice(keys={"vetoes": [after | {"where": f"{own} and distance(prompt) < 3 m"}]}),
+        Choice(keys={"near": {"mu": last}}, where="mu_gap > 100 ms"),
+        Choice(keys={"near": {"mu": last | {"where": "distance(prompt) < 3 m"}}}, where="mu_gap > 100 ms"),
+        Choice("not neutron", keys={"classes": {"neutron": neutron}}),
+    ]
+
+
+def search_of(detector, choices):
+    search = {
+        "delayed": "kind == 2",
+        "window": [0, "20 us"],
+        "tables": {"vs": {"by": "run", "values": detector.stretches}},
+    }
+    for choice in choices:
+        search |= choice.keys | {"tables": search["tables"] | choice.keys.get("tables", {})}
+    search["prompt"] = " and ".join(
+        ["kind == 1 and r * vs < 2.5 m", *(f"({each.prompt})" for each in choices)]
+    )
+    return search | {"where": " and ".join(each.where for each in choices)}
+
+
+def advice(message):
+    """The options that a refusal names for a detector whose parts were truly off."""
+    named = dict(re.findall(r'\b(parts|max_silence)="(.*?)"', message))
+    efficiency = re.search(r"efficiency=(\[.*?\])", message)
+    assert named or efficiency, message
+    return named or {"efficiency": json.loads(efficiency[1])}
+
+
+def settled(snapshot, search):
+    """The rates, and the options that it took."""
+    options = {}
+    while True:
+        try:
+            return snapshot.rates(**search, **options).to_pylist(), options
+        except InputError as error:
+            assert not advice(str(error)).keys() & options.keys(), f"{error}\n{search}"
+            options |= advice(str(error))
+
+
+def assert_true(row, rate, context):
+    due = rate * row["live"] / SECOND
+    spread = max(due**0.5, row["error"] * row["live"] / SECOND) if row["live"] else 0
+    assert abs(row["count"] - due) <= 0.02 * due + 4.5 * spread, (row, rate, context)
+
+
+@pytest.mark.parametrize("outages", [0, 1, 2])
+@pytest.mark.parametrize("column", ["module", "station"])
+def test_count_over_live_time_is_the_true_rate(cluster, column, outages):
+    for seed in seeds(1):
+        rng = np.random.default_rng([seed, outages, len(column)])
+        detector = drawn_detectors.draw(rng, column, outages)
+        db = cluster.connect(f"true-rates-{column}-{outages}-{seed}")
+        snapshot = db.load(detector.events, live=WHOLE if rng.random() < 0.5 else None)
+        counted = 0
+        for _ in range(25):
+            choices = [rng.choice(each(detector)) for each in (selections, gates, vetoes)]
+            within = column in repr(choices) or rng.random() < 0.5
+            choices.append(
+                Choice(where=f"prompt.{column} == delayed.{column}" if within else "distance < 1 mm")
+            )
+            search = search_of(detector, choices) | {"by": rng.choice([None, column])}
+            search["per"] = [WHOLE, "run", "70 s"][rng.integers(3)]
+            found, options = settled(snapshot, search)
+            assert set(options.get("efficiency", [])) <= {each.needs for each in choices}, search
+            assert outages or "max_silence" not in options, search
+            assert column != "module" or "parts" not in options, search
+            parts = (
+                found if search["by"] else snapshot.rates(**search | {"by": column}, **options).to_pylist()
+            )
+            for row in found:
+                same = [
+                    each
+                    for each in parts
+                    if all(each[key] == row[key] for key in row.keys() & {"run", "start", column})
+                ]
+                size = sum(detector.sizes[each[column]] for each in same if each["live"])
+                assert_true(
+                    row, PAIRS * CORE * size * np.prod([each.share for each in choices]), search | options
+                )
+                counted += row["count"]
+        assert counted > 100_000
+
+
+@pytest.mark.parametrize("per_run", [1, 3, 10, 50, 150, 300])
+def test_sparse_runs_give_the_true_rate_or_need_their_time_declared(db, per_run):
+    time = np.sort(np.random.default_rng(per_run).integers(100 * RUN, size=100 * per_run))
+    events = {"time": EPOCH + time, "run": 1 + time // RUN, "event": np.arange(len(time))}
+    snapshot = db.load(events)
+    if per_run < 200:
+        for call in (snapshot.rates, snapshot.live_time):
+            with pytest.raises(InputError, match=r"so few events.*`live`"):
+                call()
+        snapshot = db.reprocess(events, live=[[EPOCH, EPOCH + 100 * RUN]])
+    assert sum(snapshot.rates()["live"].to_pylist()) == pytest.approx(100 * RUN, rel=0.01)
+
+
+def test_one_short_run_is_refused_only_where_it_has_a_rate_of_its_own(db):
+    event = np.arange(1001)
+    snapshot = db.load(
+        {"time": EPOCH + event * SECOND, "run": 1 + event // 1000, "event": event, "energy": event / 1}
+    )
+    with pytest.raises(InputError, match="how long run 2 recorded"):
+        snapshot.rates()
+    assert len(snapshot.rates(prompt="energy < 500")) == len(snapshot.live_time()) == 2
+
+
+@pytest.fixture(scope="module")
+def tripped(cluster):
+    """Three stations at 50 Hz each. Station 1 is off from second 250 to 330."""
+    rng = np.random.default_rng(5)
+    time = np.sort(rng.integers(RUNS * RUN, size=120_000))
+    events = {"time": EPOCH + time, "run": 1 + time // RUN, "event": np.arange(len(time))}
+    events |= {"station": rng.integers(3, size=len(time)), "energy": rng.uniform(0, 10, len(time))}
+    on = (events["station"] != 1) | (time < 250 * SECOND) | (time >= 330 * SECOND)
+    return cluster.connect("tripped").load(rows(events, on), live=WHOLE)
+
+
+PARTS = {"parts": "station", "max_silence": "1 s"}
+
+
+def test_the_rate_of_all_parts_is_the_sum_of_theirs(tripped):
+    each = tripped.rates(by="station", max_silence="1 s").to_pandas()
+    assert list(each["live"] / SECOND) == pytest.approx([200] * 4 + [120] + [200] * 7, abs=0.2)
+    whole = tripped.rates(**PARTS)
+    assert whole["rate"].to_pylist() == pytest.approx(list(each.groupby("run")["rate"].sum()))
+    assert whole["error"][1].as_py() == pytest.approx(np.hypot.reduce(each["error"][3:6].to_numpy()))
+    assert tripped.live_time(**PARTS)["live"] == whole["live"]
+
+
+def test_pairs_across_parts_are_counted_only_while_all_are_on(tripped):
+    row = tripped.rates(window=[0, "10 ms"], **PARTS).to_pylist()[1]
+    assert (row["live"] / SECOND, row["rate"]) == pytest.approx((120, 225), rel=0.03)
+
+
+def test_a_refusal_names_the_edges_that_leave_an_outage_out(tripped):
+    with pytest.raises(InputError, match="station 1 has no event for 80") as refused:
+        tripped.rates(parts="station")
+    start, end = map(int, re.search(r"from (\d+) to (\d+)", str(refused.value)).groups())
+    rates = tripped.rates(times=[[EPOCH, start], [end, WHOLE[0][1]]])["rate"].to_pylist()
+    assert rates == pytest.approx([150] * 4, rel=0.03)
+    for search in [
+        {"efficiency": ["station"]},
+        {"prompt": "station != 1"},
+        {"by": "station", "efficiency": "station"},
+    ]:
+        assert min(tripped.rates(**search)["live"].to_pylist()) > 0.999 * RUN
+
+
+@pytest.mark.parametrize(
+    ("options", "cause"),
+    [
+        (PARTS | {"max_silence": "100 ms"}, 'chance alone gives station . silences.*max_silence="0.5 s"'),
+        ({"parts": "statoin"}, "options.parts.*`station`"),
+        ({"parts": ["station"]}, "options.parts"),
+        ({"efficiency": ["enrgy"]}, "options.efficiency.*`energy`"),
+        ({"efficiency": [3]}, "options.efficiency"),
+    ],
+)
+def test_bad_options_name_their_cause(tripped, options, cause):
+    with pytest.raises(InputError, match=cause):
+        tripped.rates(**options)
+
+
+def test_a_flagged_burst_or_a_source_that_is_cut_away_is_no_part(db):
+    rng = np.random.default_rng(0)
+    time = np.r_[
+        rng.integers(RUN, size=20_000), rng.integers(SECOND, size=20_000), rng.integers(RUN // 4, size=5000)
+    ]
+    flags = np.repeat([0, 1, 2], [20_000, 20_000, 5000])
+    snapshot = db.load(
+        {"time": EPOCH + time, "run": 0 * flags + 1, "event": np.arange(len(time)), "flags": flags}
+    )
+    search = {"prompt": "not flags & 2", "vetoes": [{"window": ["-1 us", 0]}]}
+    assert snapshot.rates(**search)["rate"].to_pylist() == pytest.approx([200], rel=0.02)
+    for change in [{"prompt": "true"}, {"vetoes": [{"events": "flags & 2", "window": ["-1 us", 0]}]}]:
+        with pytest.raises(InputError, match="flags 2 has no event"):
+            snapshot.rates(**search | change)
+
+
+def test_a_column_that_labels_runs_is_no_part(db):
+    event = np.arange(1000)
+    snapshot = db.load(
+        {"time": EPOCH + event * SECOND, "run": event // 500, "event": event, "period": event // 500}
+    )
+    assert snapshot.rates()["count"].to_pylist() == [500, 500]
+
+
+def test_the_report_says_how_each_clause_was_taken(tripped, cli, tmp_path):
+    (tmp_path / "a.toml").write_text("""
+        prompt = "run != 4 and e > 1 and energy < 9 and not busy and not (low or station == 2)"
+        window = [0, "1 ms"]
+        where = "dt > 1 us"
+        define = { e = "energy * gain" }
+        tables.gain = { by = "run", values = { 1 = 1.0, 2-4 = 1.1 } }
+        classes.busy = { with = "energy > 9.9", window = ["-1 ms", 0] }
+        classes.low = "energy < run"
+    """)
+    options = ["--parts", "station", "--max-silence", "1 s", "--efficiency", "low", "--dataset", "tripped"]
+    assert cli("search", "a.toml", "--rates", *options).stderr.splitlines()[:4] == [
+        "taken as gate: run != 4; not busy; not (station == 2)",
+        "taken as calibration: e > 1",
+        "taken as efficiency: energy < 9; not (low)",
+        "taken as probe: dt > 1 us",
+    ]
+
+
+def test_a_sweep_gives_the_rates_of_single_calls(tripped, cli, tmp_path):
+    searches = [{"prompt": f"energy > {limit}"} for limit in (1, 5, 99)]
+    for options in [PARTS, PARTS | {"by": "station"}, {"efficiency": "station", "per": "5 min"}]:
+        assert tripped.sweep(searches, output="rates", **options) == [
+            tripped.rates(**search, **options) for search in searches
+        ]
+    (tmp_path / "a.toml").write_text('prompt = "energy > {e}"\nruns = [1]')
+    shown = cli("sweep", "a.toml", "--vary", "e=1,5", "--rates", "--by", "station", "--dataset", "tripped")
+    assert [line.split()[:3] for line in shown.stdout.splitlines()[1:]] == [
+        [e, "1", s] for e in "15" for s in "012"
+    ]
+
+
+def test_low_and_high_are_the_central_poisson_interval(db):
+    """The limits are from Gehrels, ApJ 303, 336 (1986), tables 1 and 2."""
+    limits = {0: (0, 1.841), 1: (0.173, 3.300), 2: (0.708, 4.638), 10: (6.891, 14.27), 100: (90.02, 111.0)}
+    time = np.repeat(np.arange(len(limits)), list(limits)) * SECOND + EPOCH
+    per = [[EPOCH + k * SECOND, EPOCH + (k + 1) * SECOND] for k in range(len(limits))]
+    snapshot = db.load(
+        {"time": time, "run": [1] * len(time), "event": range(len(time))}, live=[[EPOCH, per[-1][1]]]
+    )
+    found = snapshot.rates(per=per).to_pandas()
+    assert found[["low", "high"]].to_numpy() == pytest.approx(np.array(list(limits.values())), rel=2e-3)
+    assert found["error"][0] == 1
