@@ -1,13 +1,16 @@
 """Several disks, as an operator configures and sees them."""
 
+import os
+import shutil
+import struct
 import time
 import tomllib
 
 import pytest
 from corrow import cli
 
-from tests.extents import fragments
-from tests.ingest.events import assert_holds, make_run
+from tests.extents import extents, fragments
+from tests.ingest.events import assert_holds, make_run, time_at
 from tests.waiting import eventually
 
 
@@ -69,6 +72,41 @@ def test_wait_knows_of_a_disk_that_was_replaced(make_cluster, monkeypatch):
     status["nodes"][node.id]["disks"][1]["checked_seconds_ago"] = 3600
     monkeypatch.setattr(type(db), "status", lambda *_, **__: status)
     assert cli.run(["--config", str(cluster.config), "wait", str(node.id), "--timeout", "2"]) == 75
+
+
+def replace_with_zeros(path):
+    size = path.stat().st_size
+    path.unlink()
+    path.write_bytes(bytes(size))
+
+
+@pytest.mark.parametrize("disks", [0, 1])
+def test_wait_knows_of_files_that_are_altered_under_a_live_run(make_cluster, disks):
+    cluster, events = make_cluster(5, disks=disks), make_run(1, 500)
+    db = cluster.connect()
+    batches = (events[first : first + 20] for first in range(0, len(events), 20))
+    with db.open_run(1) as run:
+
+        def append(count):
+            for _, batch in zip(range(count), batches, strict=False):
+                run.append(batch, until=time_at(batch, -1) + 1)
+
+        append(5)
+        for alter in (os.unlink, lambda path: os.truncate(path, 1), replace_with_zeros, shutil.rmtree):
+            node = max(cluster.nodes, key=lambda node: sum(one.is_raw for one in fragments(node.folder)))
+            for path in (
+                list(node.folder.glob("*/objects/*")) if alter is shutil.rmtree else extents(node.folder)
+            ):
+                alter(path)
+            append(5)
+            assert cli.run(["--config", str(cluster.config), "wait", str(node.id), "--timeout", "60"]) == 0
+            held = [
+                {(one.volume, one.object) for one in fragments(each.folder) if one.is_raw}
+                for each in cluster.nodes
+            ]
+            for address in db.snapshot().search().table["prompt_address"].to_pylist():
+                assert sum(struct.unpack_from("<QI", address) in each for each in held) >= 3
+    assert_holds(db.snapshot(), events)
 
 
 def test_a_new_node_waits_for_its_disk_without_filling_its_log(make_cluster):

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <mutex>
 #include <ranges>
@@ -30,6 +31,7 @@ class MemoryFileSystem : public FileSystem {
 
   std::atomic<int> reads = 0;
   std::atomic<int> prefetches = 0;
+  std::function<void()> before_write = [] {};
 
   // Forgets all that was not synced. Files that are open write to nowhere from then on.
   void cut_power() { restore(image()); }
@@ -141,6 +143,7 @@ class MemoryFileSystem : public FileSystem {
       inode_->bytes.copy(out.data(), out.size(), offset);
     }
     void write(uint64_t offset, std::string_view bytes) override {
+      disk_.before_write();
       std::lock_guard lock(disk_.mutex_);
       const uint64_t size = std::max(inode_->bytes.size(), offset + bytes.size());
       if (size - inode_->bytes.size() > disk_.available()) fail(Fault::kRetry, "no space left");

@@ -1,5 +1,6 @@
 #include "store/fragment_store.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -364,6 +365,28 @@ TEST(Survey, FindsEachKindOfChangeOnARealDiskOnce) {
   expect_found({0, 2});
   files.remove(directory);
   EXPECT_EQ(fault_of([&] { store.survey(); }), Fault::kMissing);
+}
+
+bool finds_cut_within_a_write(int calls_before) {
+  MemoryFileSystem files;
+  FragmentStore store = store_on(files);
+  fill(store, 3, 100);
+  files.before_write = [&] {
+    if (calls_before-- == 0) files.damage(kPath, [](Bytes& file) { file.resize(kBlock); });
+  };
+  put(store, object(3), 5, 0, "later");
+  store.survey();
+  return !store.altered().empty();
+}
+
+TEST(Survey, FindsACutWithinAWrite) {
+  EXPECT_TRUE(finds_cut_within_a_write(1));
+  EXPECT_TRUE(finds_cut_within_a_write(2));
+}
+
+// Expected to fail. The file is then as if it had been overwritten in place, which is the scrub's to find.
+TEST(Survey, FindsACutBetweenTheCheckOfAWriteAndItsFirstByte) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(finds_cut_within_a_write(0)), "false");
 }
 
 TEST(Survey, ReadsNothingAndTakesNoneOfTheStoresOwnChangesForAnothers) {
