@@ -26,6 +26,29 @@ Fourteen nodes on one machine, default delays, three runs each:
 The price: a real loss of a crowd waits five minutes, unless an operator drains the dead nodes. The starved bulk load itself
 was not run again.
 
+### A rack and one more, and the last of a crowd
+
+Ten racks make each a tenth, so one more node formed a crowd, and data with one failure to spare waited 300 s. And when a crowd came back,
+the brake lifted with a tenth still down, whose delay had long passed.
+
+| Option for the first | |
+|---|---|
+| Under the brake, repair the volumes that have lost two slots | With a third of the nodes away that is about 40% of those with four copies, and 90% of the coded ones. A start in stages would set it off. Not built |
+| A larger crowd | It only moves the edge |
+| Judge the rack that is hit worst, and the rest, each by itself | Chosen. If the rest is no crowd it is repaired as usual, and its volumes are those with the least to spare. A rack of over a tenth is still awaited |
+
+For the second, a node's delay starts again when the brake lets go of it. A node that seems down itself keeps track too, or it would come back and find the others overdue.
+
+Thirty nodes with default delays, one run each, on a machine with a load average of about 200:
+
+| | 0.6.2 | Now |
+|---|---|---|
+| A rack of three and one more node: from down until all is repaired | Waits 300 s | 23 s |
+| No racks. Ten are off for 45 s, and seven start: bytes read for repair in the next 5 s | 66 MB | 0 |
+| Ten racks lose power. 18 nodes start, 8 after 45 s, and the rest in two steps of 4 s: the same, in all | 70 MB | 0 |
+
+The first row needs only the first change, and the second only the second. Without labels for racks, or with two racks down, a crowd still waits five minutes.
+
 ## One object out of reach
 
 A slot changed hands only with every object, because the absent holder might have the last copy of one, and would delete it
