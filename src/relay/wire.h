@@ -7,8 +7,8 @@
 namespace corrow::relay {
 
 constexpr std::string_view kMethod = "catalog.relay";
-// An answer ends with the commit or the entry that takes it beyond this.
-constexpr size_t kAnswerBytes = 1 << 20;
+// An answer ends with the commit or the entry that takes it beyond this. One may wait for each node.
+constexpr size_t kAnswerBytes = 256 << 10;
 // How long a relay waits for news to give, or for a commit's turn.
 constexpr Duration kLongestHold = 2s;
 
