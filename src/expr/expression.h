@@ -7,7 +7,6 @@
 #include <string>
 #include <vector>
 
-#include "base/release.h"
 #include "expr/number.h"
 #include "expr/units.h"
 
@@ -172,7 +171,6 @@ struct Scope {
   std::shared_ptr<const std::vector<std::string>> class_names;
   std::map<std::string, Kind, std::less<>> near_outputs;
   std::function<void(const Expression&)> on_parsed;  // May refuse it.
-  Level level = this_release().level;                // By which the search is planned.
 };
 
 // These throw kInput, with the place, the cause and the fix. A blank cut passes everything.

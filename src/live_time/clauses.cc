@@ -24,7 +24,6 @@ using expr::Subject;
 constexpr double kLongestPrescale = 1000;
 constexpr const char* kLeaveOut =
     "If it shuts out bad times or places, leave those out by `runs`, `times`, NaN in a table or a plain cut";
-constexpr uint64_t kVolumePoints = 1 << 14;
 
 // Whether it reads event numbers other than to thin the events, as `event % 10 == 0` does.
 bool picks_events(const Node& node) {
@@ -90,6 +89,7 @@ class Sorter {
   // The clauses on one member alone, or the rest.
   struct Group {
     std::vector<Expression> cuts, settled;
+    std::vector<std::pair<Expression, Calibration>> switches;  // With the cut that holds either way.
     std::map<std::string, bool> classes;  // That they read, and whether they ask for each or against it.
     std::optional<expr::Span> written;
     std::set<std::string> names;
@@ -121,12 +121,12 @@ class Sorter {
                           {"event"});
       return "";
     }
-    if (cuts_a_small_spot(clause, cut)) return "probe";
     std::map<std::string, bool> classes;
     note_classes(cut.root(), true, classes);
     for (const auto& [name, is_wanted] : classes)
       if (is_wanted) group.classes[name] = true;
     const Changes::Box* box = volume_ ? &volume_->box() : nullptr;
+    if (add_switch(clause, cut)) return "calibration";
     const Expression settled = settled_tests(cut, clause.written, group, box);
     if (!settled.passes_everything()) {
       group.settled.push_back(settled);
@@ -167,23 +167,27 @@ class Sorter {
     });
   }
 
-  // Whether it is on place and time alone, and only ever drops a slight share of what the other cuts leave.
-  bool cuts_a_small_spot(const Clause& clause, const Expression& cut) const {
-    const std::vector<Expression> tests = tests_in(cut);
-    auto is_place = [](const Expression& test) { return is_about_position(test) && reads_place(test); };
-    auto is_when = [&](const Expression& test) { return is_gate(test, clause); };
-    const auto places = std::ranges::count_if(tests, is_place), whens = std::ranges::count_if(tests, is_when);
-    if (places == 0 || whens == 0 || places + whens != std::ssize(tests)) return false;
-    const Expression whole =
-        Expression::all_of({plan_.request.probes.volume,
-                            as_one_point(changes_.at_middle(search_.pair_cut()).relaxed(is_place))});
-    if (!ProbeVolume::is_bounded(whole)) return false;
-    const ProbeVolume volume(whole);
-    const std::vector seeds(std::from_range, std::views::iota(uint64_t{0}, kVolumePoints) |
-                                                 std::views::transform(std::bind_front(seeded_random, 2)));
-    const auto dropped = std::ranges::count(
-        points_passing(as_one_point(cut.negated().relaxed(is_place)), volume.draw(seeds)), 1);
-    return static_cast<double>(dropped) <= kSlightShare * kVolumePoints;
+  // A test of the run or the time may switch a cut on and off, as for a hot spot. That could as well shut a
+  // part out, so next to all that pass must do so either way.
+  bool add_switch(const Clause& clause, const Expression& cut) {
+    std::optional<Expression> first;
+    std::vector<Expression> settled;
+    const Expression either_way = cut.negated()
+                                      .relaxed([&](const Expression& test) {
+                                        const Expression own = changes_.settled(test).value_or(Expression());
+                                        if (!expr::can_pass(own) && !first) first = test;
+                                        if (expr::can_pass(own)) settled.push_back(own);
+                                        return expr::can_pass(own);
+                                      })
+                                      .negated();
+    if (!first || !expr::can_pass(either_way)) return false;
+    settled.push_back(either_way);
+    groups_[member_of(clause.cut)].switches.emplace_back(Expression::all_of(settled),
+                                                         Calibration{.written = clause.written,
+                                                                     .names = {cause_of(*first)},
+                                                                     .least_share = 1 - kSlightShare,
+                                                                     .cure = cure_for(cut)});
+    return true;
   }
 
   Expression settled_tests(const Expression& cut, const expr::Span& written, Group& group,
@@ -266,11 +270,19 @@ class Sorter {
                     .near = search_.near,
                     .every_third = search_.every_third,
                     .shifts = search_.shifts};
-    SearchSpec strictest = as_written;
-    if (member == kPair)
-      strictest.where = Expression::all_of({strictest.where, Expression::all_of(group.settled)});
-    else
-      strictest.prompt = Expression::all_of({strictest.prompt, on_one(group.settled)});
+    as_written.times = prompts_;
+    auto with_cut = [&](const Expression& more) {
+      SearchSpec search = as_written;
+      Expression& cut = member == kPair ? search.where : search.prompt;
+      cut = Expression::all_of({cut, member == kPair ? more : on_one({more})});
+      return search;
+    };
+    for (auto& [either_way, calibration] : group.switches) {
+      calibration.as_written = as_written;
+      calibration.strictest = with_cut(either_way);
+      sorted_.calibrations.push_back(calibration);
+    }
+    SearchSpec strictest = with_cut(Expression::all_of(group.settled));
     for (NearSpec& near : strictest.near)
       if (std::ranges::any_of(clauses_, [&](const Clause& clause) {
             return !clause.is_named && asks_for(clause.cut, near) && !acts_as_veto(clause.cut);
@@ -280,9 +292,8 @@ class Sorter {
       if (const auto read = group.classes.find(each.name); read != group.classes.end())
         for (Expression* cut : {&each.with, &each.where}) tighten(*cut, read->second, group);
     if (!group.written) return;
-    as_written.times = strictest.times = prompts_;
     sorted_.calibrations.push_back(
-        {std::move(as_written), std::move(strictest), *group.written, group.names});
+        {std::move(as_written), std::move(strictest), *group.written, group.names, 0.5, kLeaveOut});
   }
 
   const Plan& plan_;
@@ -316,11 +327,13 @@ void Unruled::add(const expr::Span& written, std::string why, const std::set<std
 }
 
 void Unruled::add_unless_mild(const Calibration& calibration, int64_t as_written, int64_t strictest) {
-  if (strictest > 0 && 2 * strictest >= as_written) return;
+  if (strictest > 0 &&
+      static_cast<double>(strictest) >= calibration.least_share * static_cast<double>(as_written))
+    return;
   add(calibration.written,
       std::format("this cut changes with the run, the time or the place, and of the {} that pass, only {} "
                   "would pass throughout, which is too few to take it for a calibration. {}",
-                  as_written, strictest, kLeaveOut),
+                  as_written, strictest, calibration.cure),
       calibration.names);
 }
 

@@ -13,13 +13,15 @@ struct Calibration {
   SearchSpec strictest;
   expr::Span written;           // Of the first that changes.
   std::set<std::string> names;  // By which `efficiency` would name them all.
+  double least_share = 0;       // That the strictest search must keep.
+  std::string cure;             // Beside `efficiency`, if it keeps less.
 };
 
 // The clauses that have no rule. They make one refusal, so that one option settles them all.
 class Unruled {
  public:
   void add(const expr::Span& written, std::string why, const std::set<std::string>& names);
-  // Adds it unless its strictest search finds half as much as the other, and something.
+  // Adds it unless its strictest search keeps enough, and something.
   void add_unless_mild(const Calibration& calibration, int64_t as_written, int64_t strictest);
   // Throws kInput if there is any. `named` is the option `efficiency` so far.
   void require_none(std::span<const std::string> named) const;

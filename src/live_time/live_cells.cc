@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "live_time/probe_volume.h"
+#include "search/spec/scope.h"
 
 namespace corrow {
 namespace {
@@ -44,6 +45,7 @@ TimeSet LiveCells::times() const {
 }
 
 void LiveCells::choose_intervals(const PerSpec& per) {
+  refuse_coarse_ends(per.intervals, "options.per", *plan_.timeline);
   intervals_ = per.intervals;
   if (per.step == 0 || cells_.empty()) return;
   const Wide first = steps_before(cells_.front().times.front().start, per.step);

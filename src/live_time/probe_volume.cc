@@ -154,12 +154,8 @@ Expression volume_of_cuts(const SearchRequest& request, const Changes& changes) 
             "live time: a veto depends on where a pair lies, and the place that this cut allows is not one "
             "that probes can follow. Say where the pairs lie by the option `volume` (--volume).");
   }
-  return as_one_point(Expression::all_of(parts));
-}
-
-Expression as_one_point(const Expression& cut) {
   using enum expr::Subject;
-  return at_one_point(cut).with_subject(kPrompt, kEvent).with_subject(kDelayed, kEvent);
+  return at_one_point(Expression::all_of(parts)).with_subject(kPrompt, kEvent).with_subject(kDelayed, kEvent);
 }
 
 ProbeVolume::ProbeVolume(const Expression& cut) : cut_(cut, expr::Layout::of(kPosition)) {
@@ -172,13 +168,6 @@ ProbeVolume::ProbeVolume(const Expression& cut) : cut_(cut, expr::Layout::of(kPo
     fail(Fault::kInput,
          "live time: the cuts on position leave next to no volume for probe pairs, whose members lie at "
          "one point. Widen them.");
-}
-
-bool ProbeVolume::is_bounded(const Expression& cut) {
-  return std::ranges::none_of(kPosition, [written = as_written(cut)](const Field& axis) {
-    return may_pass_beyond(written, axis.name, -1, kEndless) ||
-           may_pass_beyond(written, axis.name, 1, kEndless);
-  });
 }
 
 std::vector<ProbeVolume::Point> ProbeVolume::draw(std::span<const uint64_t> seeds) const {
@@ -221,10 +210,6 @@ ProbeVolume::Point ProbeVolume::in_box(uint64_t seed) const {
 
 std::vector<uint8_t> ProbeVolume::inside(std::span<const Point> points) const {
   return test_at(cut_, points);
-}
-
-std::vector<uint8_t> points_passing(const Expression& cut, std::span<const ProbeVolume::Point> points) {
-  return test_at({cut, expr::Layout::of(kPosition)}, points);
 }
 
 }  // namespace corrow

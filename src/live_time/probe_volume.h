@@ -19,9 +19,6 @@ bool is_about_position(const expr::Expression& cut);
 // Whether the place only corrects what the test is about: an energy, or another column by a table.
 bool is_corrected_by_place(const expr::Expression& test);
 
-// A cut on a pair whose members lie at one point, as a cut on that point.
-expr::Expression as_one_point(const expr::Expression& cut);
-
 class ProbeVolume {
  public:
   using Point = std::array<double, 3>;
@@ -31,7 +28,6 @@ class ProbeVolume {
 
   // Throws kInput unless `cut` encloses some space.
   explicit ProbeVolume(const expr::Expression& cut);
-  static bool is_bounded(const expr::Expression& cut);
 
   // For each seed a point, uniform in the volume, that depends on that seed alone.
   std::vector<Point> draw(std::span<const uint64_t> seeds) const;
@@ -47,7 +43,5 @@ class ProbeVolume {
   expr::Program cut_;
   std::array<expr::Range, 3> box_;
 };
-
-std::vector<uint8_t> points_passing(const expr::Expression& cut, std::span<const ProbeVolume::Point> points);
 
 }  // namespace corrow

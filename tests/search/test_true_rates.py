@@ -42,7 +42,7 @@ def selections(detector):
         ),
         Choice("(energy * gain / 1 MeV)**1.5 > 8", 5 / 8, {"tables": tables}),
         Choice("not (run == 2 and (x - 1 m)**2 + y**2 + z**2 < (30 cm)**2)"),
-        Choice("psd < 0.5 or (run == 3 and psd < 0.501)", 0.5, needs="run"),
+        Choice("(run != 3 and psd < 0.5) or (run == 3 and psd > 0.5)", 0.5, needs="run"),
     ]
 
 
@@ -246,6 +246,7 @@ def test_a_refusal_names_the_edges_that_leave_an_outage_out(tripped):
         ({"parts": "statoin"}, "options.parts.*`station`"),
         ({"parts": ["station"]}, "options.parts"),
         ({"efficiency": ["enrgy"]}, "options.efficiency.*`energy`"),
+        ({"per": [[1_700_000_000, 1_700_000_100]]}, "options.per"),
         ({"efficiency": [3]}, "options.efficiency"),
     ],
 )
@@ -276,6 +277,15 @@ def test_a_column_that_labels_runs_is_no_part(db):
         {"time": EPOCH + event * SECOND, "run": event // 500, "event": event, "period": event // 500}
     )
     assert snapshot.rates()["count"].to_pylist() == [500, 500]
+
+
+def test_a_cut_that_one_run_switches_on_may_touch_only_a_few_events(tripped):
+    assert len(tripped.rates(prompt="not (run == 3 and 5 < energy < 5.05)", **PARTS)) == RUNS
+    with pytest.raises(InputError, match=r'efficiency=\["run"\]'):
+        tripped.rates(prompt="not (run == 3 and 5 < energy < 5.2)", **PARTS)
+    with pytest.raises(InputError, match='parts="station"'):
+        tripped.rates(prompt="not (run == 2 and station == 1)")
+    assert len(tripped.rates(prompt="not (run == 2 and station == 1)", parts="station")) == RUNS
 
 
 def test_the_report_says_how_each_clause_was_taken(tripped, cli, tmp_path):

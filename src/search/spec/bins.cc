@@ -34,7 +34,7 @@ Number read_limit(const SpecEntry& entry, const expr::Kind& kind) {
   return json.is_number() ? Number::of(json.get<double>()) : expr::parse_constant(entry.expression(), kind);
 }
 
-Edges checked_edges(const SpecEntry& entry, const std::vector<Number>& limits, Level /*level*/) {
+Edges checked_edges(const SpecEntry& entry, const std::vector<Number>& limits) {
   constexpr std::string_view kRule = "an axis needs two or more finite edges, each above the last.";
   if (limits.size() < 2 ||
       !std::ranges::all_of(limits, [](const Number& edge) { return std::isfinite(edge.real); }))
@@ -49,10 +49,10 @@ Edges checked_edges(const SpecEntry& entry, const std::vector<Number>& limits, L
   return edges;
 }
 
-Edges read_edges(const SpecEntry& list, const expr::Kind& kind, Level level) {
+Edges read_edges(const SpecEntry& list, const expr::Kind& kind) {
   std::vector<Number> limits;
   for (const SpecEntry& edge : list.items(kMaxBins + 1)) limits.push_back(read_limit(edge, kind));
-  return checked_edges(list, limits, level);
+  return checked_edges(list, limits);
 }
 
 // As NumPy's linspace, so that the bins are those of a histogram made from the rows. Times since 1970 are
@@ -201,17 +201,17 @@ std::vector<SpecEntry> lists_of_edges(const SpecEntry& table, size_t by) {
 }
 
 expr::Lookup read_lookup(const std::string& name, const SpecEntry& table,
-                         std::span<const expr::Expression> place, Level level) {
+                         std::span<const expr::Expression> place) {
   const std::vector<SpecEntry> lists = lists_of_edges(table, place.size());
   const auto keys = place.first(place.size() - lists.size());
   std::vector<Edges> axes;
   std::vector<size_t> shape;
   for (const auto& [list, value] : std::views::zip(lists, place.last(lists.size()))) {
-    axes.push_back(read_edges(list, value.root().kind, level));
+    axes.push_back(read_edges(list, value.root().kind));
     shape.push_back(axes.back().bins());
   }
   if (keys.empty())
-    return {name, {}, std::move(axes), cells_of(read_values(table["values"], shape, "bin"), table, level)};
+    return {name, {}, std::move(axes), cells_of(read_values(table["values"], shape, "bin"), table)};
 
   KeyRows rows;
   GivenValues values;
@@ -224,22 +224,22 @@ expr::Lookup read_lookup(const std::string& name, const SpecEntry& table,
   } else {
     table.refuse("give `edges` for each of `by`, or `values` for each combination of keys.");
   }
-  return keyed_table(name, table, keys, rows, std::move(axes), cells_of(values, table, level));
+  return keyed_table(name, table, keys, rows, std::move(axes), cells_of(values, table));
 }
 
 }  // namespace
 
-Edges read_axis_edges(const SpecEntry& axis, const expr::Expression& of, Level level) {
+Edges read_axis_edges(const SpecEntry& axis, const expr::Expression& of) {
   const expr::Kind& kind = of.root().kind;
   Edges edges;
   if (axis["edges"].given()) {
     if (axis["bins"].given() || axis["range"].given())
       axis.refuse("give `edges`, or `bins` and `range`, but not both.");
-    edges = read_edges(axis["edges"], kind, level);
+    edges = read_edges(axis["edges"], kind);
   } else {
     const uint64_t bins = axis["bins"].whole(1, kMaxBins);
     const auto [from, to] = axis["range"].two(R"([0, 12] or ["0 m", "2 m"])");
-    edges = checked_edges(axis, even_limits(read_limit(from, kind), read_limit(to, kind), bins), level);
+    edges = checked_edges(axis, even_limits(read_limit(from, kind), read_limit(to, kind), bins));
   }
   for (size_t edge = 0; !edges.whole.empty() && edge < edges.bins(); ++edge)
     if (edges[edge].real == edges[edge + 1].real)
@@ -328,7 +328,7 @@ expr::Expression read_table(const std::string& name, const SpecEntry& table, con
     units += (kind.unknown ? "?" : expr::unit_name(kind)) + ",";
   }
   std::shared_ptr<const expr::Lookup>& lookup = read[{&table.json(), units}];
-  if (!lookup) lookup = std::make_shared<expr::Lookup>(read_lookup(name, table, place, scope.level));
+  if (!lookup) lookup = std::make_shared<expr::Lookup>(read_lookup(name, table, place));
   for (expr::Expression& key : place | std::views::take(lookup->keys.size())) key = as_key(key, read);
   for (const auto& [list, of, edges] : std::views::zip(
            lists_of_edges(table, place.size()), place | std::views::drop(lookup->keys.size()), lookup->axes))

@@ -12,7 +12,7 @@ inline constexpr size_t kMaxBins = 1 << 20;  // Of a histogram, and cells of a t
 // These throw kInput.
 
 // A histogram's axis, from its `edges`, or its `bins` and `range`.
-expr::Edges read_axis_edges(const SpecEntry& axis, const expr::Expression& of, Level level);
+expr::Edges read_axis_edges(const SpecEntry& axis, const expr::Expression& of);
 
 // Nullopt unless the unit of `edges`, which were read from `list`, is in doubt.
 std::optional<BareEdges> bare_edges(const SpecEntry& list, const expr::Expression& of,

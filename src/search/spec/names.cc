@@ -49,8 +49,8 @@ expr::NodePtr with_brief_classes(const expr::NodePtr& node) {
 
 Expression ClassSpec::brief_events() const { return Expression(with_brief_classes(events.shared_root())); }
 
-SearchNames::SearchNames(const SpecEntry& entry, Level level, ReadTables& tables, SearchSpec& search)
-    : has_shifts_(entry["shifts"].given()), level_(level), tables_(tables) {
+SearchNames::SearchNames(const SpecEntry& entry, ReadTables& tables, SearchSpec& search)
+    : has_shifts_(entry["shifts"].given()), tables_(tables) {
   declare(entry["classes"], Sort::kClass, "class");
   declare(entry["define"], Sort::kQuantity, "quantity");
   declare(entry["tables"], Sort::kTable, "table");
@@ -86,11 +86,7 @@ expr::Scope SearchNames::scope(expr::Context context) {
     return meaning;
   };
   auto on_parsed = [this](const Expression& parsed) { count_terms(terms_, parsed, parsed.root().span); };
-  return {.context = context,
-          .find_name = find_name,
-          .class_names = names_,
-          .on_parsed = on_parsed,
-          .level = level_};
+  return {.context = context, .find_name = find_name, .class_names = names_, .on_parsed = on_parsed};
 }
 
 void SearchNames::resolve(std::vector<std::string>& path, SearchSpec& search) {

@@ -12,7 +12,7 @@ class SearchNames {
  public:
   // Adds the classes that have `with`, the quantities, the tables and any warnings to `search`. Throws
   // kInput.
-  SearchNames(const SpecEntry& entry, Level level, ReadTables& tables, SearchSpec& search);
+  SearchNames(const SpecEntry& entry, ReadTables& tables, SearchSpec& search);
   SearchNames(const SearchNames&) = delete;
 
   // Must not outlive this.
@@ -38,7 +38,6 @@ class SearchNames {
   expr::Expression read_class(const std::string& name, const SpecEntry& entry, SearchSpec& search);
 
   const bool has_shifts_;
-  const Level level_;
   ReadTables& tables_;
   std::map<std::string, Name> known_;
   std::shared_ptr<std::vector<std::string>> names_ = std::make_shared<std::vector<std::string>>();

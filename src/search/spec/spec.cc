@@ -126,8 +126,7 @@ void complete(SearchSpec& search, const SearchRequest& request) {
 
 class SearchReader {
  public:
-  SearchReader(const SpecEntry& search, Level level, ReadTables& tables)
-      : names_(checked(search), level, tables, spec_) {
+  SearchReader(const SpecEntry& search, ReadTables& tables) : names_(checked(search), tables, spec_) {
     if (search["window"].given()) spec_.window = read_pair_window(search["window"]);
     if (search["shifts"].given()) {
       if (!spec_.window)
@@ -181,7 +180,7 @@ class SearchReader {
     for (const SpecEntry& axis : entry.items(2)) {
       axis.allow({"of", "bins", "range", "edges"});
       expr::Expression of = expr::parse_value(axis["of"].expression(), scope(Context::kPair));
-      axes.push_back({of, read_axis_edges(axis, of, request.level)});
+      axes.push_back({of, read_axis_edges(axis, of)});
       axes.back().bare = bare_edges(axis[axis["edges"].given() ? "edges" : "range"], of, axes.back().edges);
       bins *= axes.back().edges.bins();
     }
@@ -434,7 +433,7 @@ expr::Expression SearchSpec::window_cut() const {
 SearchRequest parse_search_request(const Json& json) {
   const SpecEntry search(SpecEntry(json, "")["search"].json(), "");
   ReadTables tables;
-  SearchReader reader(search, level_of(json), tables);
+  SearchReader reader(search, tables);
   return read_request(json, search, reader);
 }
 
@@ -445,7 +444,7 @@ struct VariantReader::State {
 };
 
 VariantReader::VariantReader(const Json& request, const SpecEntry& search, ReadTables& tables)
-    : state_(new State{SpecEntry(request, "")["options"], search, {search, level_of(request), tables}}),
+    : state_(new State{SpecEntry(request, "")["options"], search, {search, tables}}),
       first_(read_request(request, state_->search, state_->reader)),
       first_terms_(state_->reader.terms()) {}
 

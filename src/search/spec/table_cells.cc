@@ -52,7 +52,7 @@ const expr::Unit* unit_of(const SpecEntry& table) {
   return unit;
 }
 
-expr::Cells cells_of(const GivenValues& values, const SpecEntry& table, Level /*level*/) {
+expr::Cells cells_of(const GivenValues& values, const SpecEntry& table) {
   const expr::Unit* const given = unit_of(table);
   const expr::Unit unit = given ? *given : expr::Unit{};
   const bool counts = !given || unit.kind == expr::kTime;

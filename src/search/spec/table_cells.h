@@ -14,6 +14,6 @@ const expr::Unit* unit_of(const SpecEntry& table);
 // The values in ns, mm or MeV: each is just what the same number with that unit is in a cut. They are
 // integers if all are whole nanoseconds, or if they have no unit, are whole, and are too large for a float64.
 // Throws kInput if a value would not be exact.
-expr::Cells cells_of(const GivenValues& values, const SpecEntry& table, Level level);
+expr::Cells cells_of(const GivenValues& values, const SpecEntry& table);
 
 }  // namespace corrow
