@@ -50,7 +50,8 @@ def write(workload, rng):
     db, unsaved = workload.connect(workload.patience), list(RUNS)
     while not workload.stopping.wait(0 if unsaved else 1):
         op, run = ("load", unsaved.pop()) if unsaved else ("reprocess", int(rng.choice(RUNS)))
-        workload.describe(db, workload.upload(db, op, run, events(rng, run, next(workload.editions))).id)
+        table = events(rng, run, next(workload.editions))
+        workload.describe(db, workload.upload(db, op, run, table, live=[span_of(run)]).id)
 
 
 def intervals(rng, start, end, count):

@@ -127,8 +127,8 @@ class Workload:
             answer |= traffic.written(snapshot)
         return snapshot
 
-    def upload(self, db, op, run, table):
-        return self.write(op, lambda: getattr(db, op)(table, **traffic.REDRAWN), table, run=run)
+    def upload(self, db, op, run, table, live=None):
+        return self.write(op, lambda: getattr(db, op)(table, live=live, **traffic.REDRAWN), table, run=run)
 
     def write_live(self, rng):
         write_live_runs(self, rng)

@@ -103,7 +103,7 @@ def test_zeros_by_run_and_place_are_refused_if_they_move(snapshot):
         return live_seconds(snapshot, prompt="energy * gain > 4", tables={"gain": table})
 
     assert with_cells([1.1, 0]) == 400
-    with pytest.raises(InputError, match="has 0 at some places at some times"):
+    with pytest.raises(InputError, match="changes with the run"):
         with_cells([0, 0])
 
 

@@ -162,7 +162,7 @@ def test_a_cut_that_changes_much_is_an_efficiency_once_it_is_named(db):
         {"prompt": "kind == 0 and time - spill < 1 us"},
     ]:
         name = "k" if "tables" in cuts else "time"
-        with pytest.raises(InputError, match=rf'efficiency=\["{name}"\]'):
+        with pytest.raises(InputError, match=rf'efficiency=\[.*"{name}"'):
             snapshot.live_time(**SEARCH | cuts, efficiency="kind")
         assert live_seconds(snapshot, **SEARCH | cuts, efficiency=["kind", name]) == pytest.approx(SECONDS)
 
