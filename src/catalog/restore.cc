@@ -113,9 +113,13 @@ void RestoreReview::agree(const Json& request) {
         restore.add_doubts_agreed(doubt);
       }
     }
+    // The next reading keeps what those doubts have offered, and until then no file is deleted.
+    if (restore.late_doubts_size() < stored->restore().late_doubts_size()) {
+      restore.set_late(restore.late() + 1);
+      restore.set_read_again(restore.read_again() + 1);
+    }
     if (!nodes.empty() && !restore.late_doubts().empty()) {
-      fail(Fault::kConflict,
-           "the files hold writes that have not been given up: {}; run `corrow catalog review`",
+      fail(Fault::kConflict, "the files hold writes that are in doubt: {}; run `corrow catalog review`",
            restore.late_doubts(0));
     }
     for (const NodeId node : nodes) {

@@ -59,7 +59,8 @@ bool is_unfinalised(const Catalog& catalog) {
 Daemon::Daemon(Config config)
     : config_(std::move(config)),
       credentials_(config_.etcd.tls),
-      revoked_(config_.etcd.revoked, credentials_, revoked_serials(read_key_file(key_file_))),
+      revoked_(config_.etcd.revoked, credentials_,
+               revoked_serials(read_key_file(key_file_, config_.etcd.cluster_id))),
       directory_(config_.nodes),
       transport_(make_tls_transport(config_.etcd.self, config_.listen, directory_, credentials_,
                                     config_.node.cores, config_.memory.for_method,
@@ -135,11 +136,11 @@ void Daemon::join(std::function<void()> replaced) {
 
 KeyOptions Daemon::key_options() {
   return {.serial = own_serial(credentials_),
-          .stored = read_key_file(key_file_),
+          .stored = read_key_file(key_file_, config_.etcd.cluster_id),
           .keep = [this](const proto::KeyBook& book) {
             etcd_.set_retired(retired_nodes(book));
             revoked_.set(revoked_serials(book));
-            write_key_file(key_file_, book);
+            write_key_file(key_file_, config_.etcd.cluster_id, book);
           }};
 }
 

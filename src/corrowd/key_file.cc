@@ -16,13 +16,16 @@ std::optional<Bytes> content_of(const std::filesystem::path& file) try {
 
 }  // namespace
 
-proto::KeyBook read_key_file(const std::filesystem::path& file) {
+proto::KeyBook read_key_file(const std::filesystem::path& file, const std::string& cluster) {
   proto::KeyBook book;
-  if (!book.ParseFromString(content_of(file).value_or(""))) book.Clear();
+  if (!book.ParseFromString(content_of(file).value_or("")) ||
+      (!book.cluster().empty() && book.cluster() != cluster))
+    book.Clear();
   return book;
 }
 
-void write_key_file(const std::filesystem::path& file, const proto::KeyBook& book) {
+void write_key_file(const std::filesystem::path& file, const std::string& cluster, proto::KeyBook book) {
+  book.set_cluster(cluster);
   const Bytes content = book.SerializeAsString();
   if (content_of(file) != content) etcd::write_file(file, etcd::sealed("", content));
 }

@@ -9,7 +9,6 @@
 #include "membership/order.h"
 #include "recovery/memo_writer.h"
 #include "recovery/recovery.h"
-#include "recovery/second_tries.h"
 #include "snapshots/request.h"
 #include "snapshots/snapshots.h"
 #include "writing/notes.h"
@@ -27,7 +26,6 @@ struct Datasets::State {
   dataset::Context context;
   dataset::Recovery recovery;
   dataset::MemoWriter memos;
-  dataset::SecondTries second_tries{context};
   dataset::Snapshots snapshots{context};
   dataset::Stagings stagings{context};
   dataset::Loads loads{context, stagings};
@@ -91,7 +89,7 @@ void Datasets::add_operations(Api& api) {
     operations[name] = {
         Role::kWrite, [run, noted, &state](const Caller& caller, const Json& request, const auto&... upload) {
           Json answer = noted(request, [&] { return run(caller, request, upload...); });
-          state.memos.write();
+          state.memos.confirm(dataset::dataset_of(request));
           return answer;
         }};
   };
@@ -117,14 +115,9 @@ void Datasets::add_operations(Api& api) {
   write(api.uploads, "reprocess", std::bind_front(&dataset::Loads::reprocess, &state.loads));
   api.uploads["append"] = {Role::kWrite,
                            [noted, &state](const Caller&, const Json& request, const Upload& upload) {
-                             const auto watch = state.second_tries.watch(request);
                              const auto start = Clock::now();
                              Json answer = noted(request, [&] { return state.appends.run(request, upload); });
-                             if (watch.is_suspect) {
-                               state.memos.write();
-                             } else {
-                               state.memos.write_after_append(Clock::now() - start);
-                             }
+                             state.memos.confirm_append(dataset::dataset_of(request), Clock::now() - start);
                              return answer;
                            }};
 }

@@ -3,40 +3,12 @@
 #include <algorithm>
 #include <ranges>
 
-#include "base/release.h"
+#include "recovery/run_states.h"
 #include "recovery/supplement.h"
+#include "volumes/pack.h"
 
 namespace corrow::dataset {
 namespace {
-
-// What the recoveries after a note's epoch have left of it.
-struct Limits {
-  std::optional<std::map<std::string, uint64_t>> revisions;
-  std::set<VersionId> superseded;
-  std::map<std::string, uint64_t> affirmed_at;  // These count even if old images hide the restart.
-
-  bool allows(const std::string& dataset, uint64_t revision) const {
-    if (affirmed_at.contains(dataset) && revision > affirmed_at.at(dataset)) return false;
-    return !revisions || (revisions->contains(dataset) && revision <= revisions->at(dataset));
-  }
-
-  void add(const pb::Note& restart) {
-    std::map<std::string, uint64_t> kept;
-    for (const auto& [dataset, revision] : restart.restart().revisions()) {
-      if (allows(dataset, 0))
-        kept[dataset] = revisions ? std::min(revision, revisions->at(dataset)) : revision;
-    }
-    revisions = std::move(kept);
-    for (const pb::Note::Run& run : restart.runs()) superseded.insert({run.write(), run.run()});
-  }
-
-  void add_affirmations(const pb::Note& note) {
-    for (const pb::Note::Affirmation& each : note.affirmations()) {
-      uint64_t& revision = affirmed_at.try_emplace(note.dataset(), each.revision()).first->second;
-      revision = std::min(revision, each.revision());
-    }
-  }
-};
 
 pb::Note parse_note(const Bytes& label) {
   pb::Note note;
@@ -44,31 +16,36 @@ pb::Note parse_note(const Bytes& label) {
   return note;
 }
 
+// An era that has met another's notes in its own epochs goes on in a higher one, and says which are its own.
 class Claims {
  public:
-  explicit Claims(const cluster::Findings& findings) {
-    std::multimap<uint32_t, std::pair<ObjectId, pb::Note::Claim>, std::greater<>> found;
-    for (const auto& [object, label] : findings.labels) {
-      const pb::Note note = parse_note(label);
-      if (note.has_claim()) found.emplace(note.epoch(), std::pair(object, note.claim()));
-    }
-    for (const auto& [epoch, each] : found) {
-      const auto& [object, claim] = each;
-      if (!disown(object, epoch))
-        claims_.push_back({claim.first_epoch(), epoch, {std::from_range, claim.volumes()}});
+  explicit Claims(const std::map<ObjectId, pb::Note>& notes) {
+    for (const pb::Note& note : notes | std::views::values) {
+      if (note.has_claim())
+        claims_.push_back(
+            {note.claim().first_epoch(), note.epoch(), {std::from_range, note.claim().volumes()}});
     }
   }
 
-  bool disown(ObjectId note, uint32_t epoch) const {
-    return std::ranges::any_of(claims_, [&](const Claim& claim) {
-      return claim.first_epoch <= epoch && epoch < claim.end_epoch && !claim.volumes.contains(note.volume);
-    });
+  // The last epoch of the note's era.
+  uint32_t era_of(ObjectId note, uint32_t epoch) const {
+    uint32_t last = epoch;
+    for (const Claim& claim : claims_) {
+      if (claim.first_epoch <= epoch && claim.volumes.contains(note.volume))
+        last = std::max(last, claim.epoch);
+    }
+    return last;
+  }
+
+  bool is_shared(uint32_t epoch) const {
+    return std::ranges::any_of(
+        claims_, [&](const Claim& claim) { return claim.first_epoch <= epoch && epoch < claim.epoch; });
   }
 
  private:
   struct Claim {
     uint32_t first_epoch;
-    uint32_t end_epoch;
+    uint32_t epoch;
     std::set<uint64_t> volumes;
   };
   std::vector<Claim> claims_;
@@ -81,41 +58,99 @@ SegmentInfo own_segment(const pb::Note& note, ObjectId object) {
   return segment;
 }
 
-void add_note(Evidence& evidence, const pb::Note& note, ObjectId object, const Limits& limits) {
-  for (const pb::Note::Step& step : note.steps()) {
-    if (limits.allows(note.dataset(), step.revision()))
-      evidence.steps[note.dataset()].emplace(step.revision(), step);
-  }
-  if (!limits.revisions) evidence.tags.append_range(note.tags());  // A restart lists those that it kept.
-  if (!note.affirmations().empty()) evidence.affirmations[note.dataset()].append_range(note.affirmations());
+void add_segments(Evidence& evidence, const pb::Note& note, ObjectId object) {
   for (const pb::Note::Run& run : note.runs()) {
-    const VersionId id{run.write(), run.run()};
-    if (limits.superseded.contains(id)) continue;
-    RunEvidence& known = evidence.runs[id];
-    if (!note.dataset().empty()) known.dataset = note.dataset();
-    known.states.push_back(run.version());
-    for (const pb::Segment& segment : run.segments())
-      known.segments.try_emplace(from_record(segment).footer, segment);
-    if (!note.has_segment()) continue;
-    const SegmentInfo merged = own_segment(note, object);
-    known.segments.try_emplace(merged.footer, to_record(merged, note.segment().first_row()));
+    RunState state{{run.write(), run.run()}, run.version()};
+    if (note.has_segment()) {
+      state.segments = {to_record(own_segment(note, object), note.segment().first_row())};
+      evidence.rewritten.push_back({note.dataset(), state});
+    }
+    for (const pb::Segment& segment : run.segments()) {
+      if (segment.first_row() < run.version().rows()) state.segments.push_back(segment);
+    }
+    evidence.noted.emplace(state.id, state);
   }
-  const VersionId id{note.batch().write(), note.batch().run()};
-  if (!note.has_batch() || limits.superseded.contains(id)) return;
-  FoundBatch& batch = evidence.runs[id].batches[note.batch().id()];
-  batch.label = note.batch();
-  batch.dataset = note.dataset();
-  if (note.has_segment()) batch.segments[note.segment().first_row()] = own_segment(note, object);
 }
 
-void add_memo(Evidence& evidence, const cluster::Memo& memo) {
+// A `secret` of 0 stands for any. Null if there is none.
+const pb::Note::Step* find_step(const Era::Dataset& dataset, uint64_t revision, uint64_t secret) {
+  for (auto [at, end] = dataset.steps.equal_range(revision); at != end; ++at) {
+    if (secret == 0 || at->second.change().secret() == secret) return &at->second;
+  }
+  return nullptr;
+}
+
+void add_step(Era::Dataset& dataset, const pb::Note::Step& step) {
+  if (find_step(dataset, step.revision(), step.change().secret()) != nullptr) return;
+  dataset.steps.emplace(step.revision(), step);
+  if (step.revision() > 1) dataset.named[step.revision() - 1] = step.parent();
+}
+
+void add_note(Era& era, const pb::Note& note, ObjectId object, const cluster::Findings& findings) {
+  for (const pb::Note::Step& step : note.steps()) add_step(era.datasets[note.dataset()], step);
+  if (note.has_restart()) era.restarts.insert(note.restart().catalog());
+  for (const auto& [dataset, revision] : note.restart().revisions())
+    era.datasets[dataset].named.try_emplace(revision, 0);
+  era.tags.append_range(note.tags());
+  if (!note.affirmations().empty())
+    era.datasets[note.dataset()].affirmations.append_range(note.affirmations());
+  for (const pb::Note::Run& run : note.runs()) {
+    RunEvidence& known = era.runs[{run.write(), run.run()}];
+    if (!note.dataset().empty()) known.dataset = note.dataset();
+    known.states.push_back(run.version());
+  }
+  if (!note.has_batch()) return;
+  RunEvidence& run = era.runs[{note.batch().write(), note.batch().run()}];
+  run.dataset = note.dataset();
+  FoundBatch& batch = run.batches[note.batch().id()];
+  batch.label = note.batch();
+  if (note.has_segment()) batch.segments[note.segment().first_row()] = own_segment(note, object);
+  const auto has_it = [&](const auto& holding) { return contains(holding.objects, object.number); };
+  batch.lacks_copies |=
+      std::ranges::count_if(findings.volumes.at(object.volume).holdings, has_it) <= cluster::Code().parity;
+}
+
+void add_memo(Era& era, const cluster::Memo& memo) {
   pb::Reached reached;
   check(reached.ParseFromString(memo.datasets()), "a memo with a sound checksum can be parsed");
-  evidence.reached.insert_range(reached.revisions());
   const pb::Supplement supplement = supplement_of(memo);
-  evidence.tags.append_range(supplement.tags());
-  for (const pb::Note::Run& run : reached.live())
-    evidence.runs[{run.write(), run.run()}].reached = run.version();
+  for (const auto& [name, revision] : reached.revisions()) {
+    era.datasets[name].reached = revision;
+    if (supplement.secrets().contains(name))
+      era.datasets[name].named[revision] = supplement.secrets().at(name);
+  }
+  era.tags.append_range(supplement.tags());
+  for (const pb::Note::Run& run : reached.live()) era.runs[{run.write(), run.run()}].reached = run.version();
+}
+
+// A live run may have gone further in `earlier` than `era` has followed it.
+void inherit_runs(Era& era, const Era& earlier, const std::string& dataset, const pb::Change& change) {
+  for (const pb::Change::Run& entry : change.runs()) {
+    const VersionId id{entry.write(), entry.run()};
+    RunEvidence& run = era.runs[id];
+    run.dataset = dataset;
+    if (!run.states.empty()) continue;
+    const pb::Version* own = run.furthest();
+    for (const pb::Version& state : earlier.run(id).states) {
+      if (own == nullptr || leads_to(state, *own)) run.states.push_back(state);
+    }
+  }
+}
+
+// For an era whose first notes are missing, or that a release before 0.7.0 began.
+void inherit(Era& era, std::span<const Era> earlier) {
+  for (auto& [name, dataset] : era.datasets) {
+    // Each step names the one before.
+    for (auto at = dataset.named.end(); at != dataset.named.begin();) {
+      const auto [revision, secret] = *--at;
+      for (const Era& other : earlier) {
+        const pb::Note::Step* step = find_step(other.dataset(name), revision, secret);
+        if (step == nullptr || dataset.steps.contains(revision)) continue;
+        add_step(dataset, *step);
+        inherit_runs(era, other, name, step->change());
+      }
+    }
+  }
 }
 
 // Its packs were synced before its labels. If they can't all be on unread disks, they were swept as unwanted.
@@ -128,24 +163,64 @@ bool is_whole(const FoundBatch& batch, const cluster::Findings& findings) {
          }));
 }
 
-void mark_whole_batches(Evidence& evidence, const cluster::Findings& findings) {
-  for (RunEvidence& run : evidence.runs | std::views::values) {
-    for (FoundBatch& batch : run.batches | std::views::values) batch.whole = is_whole(batch, findings);
-  }
+template <class Map>
+const Map::mapped_type& or_empty(const Map& map, const typename Map::key_type& key) {
+  static const typename Map::mapped_type kNone;
+  return map.contains(key) ? map.at(key) : kNone;
 }
 
 }  // namespace
 
-std::vector<Rewritten> rewritten_segments(const cluster::Findings& findings) {
-  std::vector<Rewritten> all;
-  for (const auto& [object, label] : findings.labels) {
-    const pb::Note note = parse_note(label);
-    if (!note.has_segment() || note.runs().empty()) continue;
-    all.push_back({note.dataset(),
-                   {note.runs(0).write(), note.runs(0).run()},
-                   to_record(own_segment(note, object), note.segment().first_row())});
-  }
+std::vector<const pb::Version*> RunEvidence::committed() const {
+  std::vector<const pb::Version*> all;
+  for (const pb::Version& state : states) all.push_back(&state);
+  for (const FoundBatch& batch : batches | std::views::values) all.push_back(&batch.label.seen());
+  if (reached) all.push_back(&*reached);
   return all;
+}
+
+const pb::Version* RunEvidence::furthest() const {
+  const auto all = committed();
+  return all.empty() ? nullptr
+                     : std::ranges::max(all, {}, [](const auto* state) { return progress_of(*state); });
+}
+
+const Era::Dataset& Era::dataset(const std::string& name) const { return or_empty(datasets, name); }
+
+const RunEvidence& Era::run(VersionId id) const { return or_empty(runs, id); }
+
+Evidence::Evidence(const cluster::Findings& findings, const Filter& wanted)
+    : level(supplement_of(findings.memo).level()) {
+  std::map<ObjectId, pb::Note> notes;
+  for (const auto& [object, label] : findings.labels) notes[object] = parse_note(label);
+  const Claims claims(notes);
+  std::map<uint32_t, Era, std::greater<>> by_epoch;
+  for (const auto& [object, note] : notes) {
+    level = std::max(level, note.level());
+    add_segments(*this, note, object);
+    if (wanted(object, note.epoch()))
+      add_note(by_epoch[claims.era_of(object, note.epoch())], note, object, findings);
+  }
+  for (const cluster::Memo& memo : cluster::each_epoch_of(findings.memo)) {
+    if (wanted({}, memo.epoch()) && !claims.is_shared(memo.epoch())) add_memo(by_epoch[memo.epoch()], memo);
+  }
+  for (auto& [epoch, era] : by_epoch) {
+    for (RunEvidence& run : era.runs | std::views::values) {
+      for (FoundBatch& batch : run.batches | std::views::values) batch.whole = is_whole(batch, findings);
+    }
+    eras.emplace_back(std::move(era)).epoch = epoch;
+  }
+  for (auto era = eras.begin(); era != eras.end(); ++era) inherit(*era, {era + 1, eras.end()});
+}
+
+std::vector<pb::Segment> Evidence::segments_for(VersionId id, const pb::Version& state) const {
+  std::map<std::pair<uint64_t, Address>, pb::Segment> segments;
+  for (auto [at, end] = noted.equal_range(id); at != end; ++at) {
+    if (!same_history(at->second.version, state)) continue;
+    for (const pb::Segment& segment : at->second.segments)
+      segments.try_emplace({segment.first_row(), from_record(segment).footer}, segment);
+  }
+  return {std::from_range, segments | std::views::values};
 }
 
 std::map<uint64_t, uint32_t> volumes_with_notes_from(const cluster::Findings& findings, uint32_t epoch) {
@@ -155,51 +230,6 @@ std::map<uint64_t, uint32_t> volumes_with_notes_from(const cluster::Findings& fi
     if (own >= epoch) volumes[object.volume] = std::max(volumes[object.volume], own);
   }
   return volumes;
-}
-
-Evidence::Evidence(const cluster::Findings& findings, uint32_t epoch)
-    : last_epoch(std::max(epoch, findings.memo.epoch())) {
-  std::map<uint32_t, std::map<ObjectId, pb::Note>, std::greater<>> epochs;
-  const Claims claims(findings);
-  for (const auto& [object, label] : findings.labels) {
-    pb::Note note = parse_note(label);
-    last_epoch = std::max(last_epoch, note.epoch());
-    level = std::max(level, note.level());
-    if (note.epoch() >= epoch && !claims.disown(object, note.epoch()))
-      epochs[note.epoch()][object] = std::move(note);
-  }
-  level = std::max(level, supplement_of(findings.memo).level());  // A cluster without a write has no note.
-  Limits limits;
-  for (const auto& notes : epochs | std::views::values) {
-    for (const auto& [object, note] : notes) add_note(*this, note, object, limits);
-    std::set<uint64_t> catalogs;
-    for (const pb::Note& note : notes | std::views::values) {
-      limits.add_affirmations(note);
-      if (!note.has_restart()) continue;
-      limits.add(note);
-      catalogs.insert(note.restart().catalog());
-    }
-    is_forked |= catalogs.size() > 1;
-  }
-  if (findings.memo.epoch() == last_epoch) add_memo(*this, findings.memo);
-  mark_whole_batches(*this, findings);
-}
-
-std::multimap<uint32_t, Evidence> evidence_by_epoch(
-    const cluster::Findings& findings, const std::function<bool(ObjectId, uint32_t epoch)>& wanted) {
-  const Claims claims(findings);
-  std::map<std::pair<uint32_t, bool>, Evidence> histories;
-  for (const auto& [object, label] : findings.labels) {
-    const pb::Note note = parse_note(label);
-    if (wanted(object, note.epoch()))
-      add_note(histories[{note.epoch(), claims.disown(object, note.epoch())}], note, object, {});
-  }
-  std::multimap<uint32_t, Evidence> epochs;
-  for (auto& [history, evidence] : histories) {
-    mark_whole_batches(evidence, findings);
-    epochs.emplace(history.first, std::move(evidence));
-  }
-  return epochs;
 }
 
 }  // namespace corrow::dataset

@@ -5,55 +5,78 @@
 
 namespace corrow::dataset {
 
+// One version of a run, with all its recorded intervals.
+struct RunState {
+  VersionId id;
+  pb::Version version;
+  std::vector<pb::Segment> segments;
+};
+
 // One try to append, with those of its segments that were found.
 struct FoundBatch {
   pb::Note::Batch label;
   std::map<uint64_t, SegmentInfo> segments;  // By their first row in the batch.
-  std::string dataset;
-  bool whole = false;  // All its segments were found, and its packs may be stored.
+  bool whole = false;                        // All its segments were found, and its packs may be stored.
+  bool lacks_copies = false;                 // Fewer were found than a commit waits for.
 };
 
-// What the notes say of one version.
+// What one era's notes say of one version.
 struct RunEvidence {
-  std::string dataset;                      // Empty if only a restart or a batch tells of it.
-  std::vector<pb::Version> states;          // Each was committed once.
-  std::map<Address, pb::Segment> segments;  // Each holds committed rows. By their footers.
-  std::map<uint64_t, FoundBatch> batches;   // By their ids.
-  std::optional<pb::Version> reached;       // As a memo has it.
+  // `states`, `reached`, and those that the batches saw. The last two kinds lack their paged intervals.
+  std::vector<const pb::Version*> committed() const;
+  // Of those; null if there is none.
+  const pb::Version* furthest() const;
+
+  std::string dataset;                     // Empty if only a restart or a memo tells of it.
+  std::vector<pb::Version> states;         // Each was committed once.
+  std::map<uint64_t, FoundBatch> batches;  // By their ids.
+  std::optional<pb::Version> reached;      // As a memo has it.
 };
 
-// A segment that was made from others, by compaction or conversion.
-struct Rewritten {
-  std::string dataset;
-  VersionId id;
-  pb::Segment segment;
+// The history that the catalog had from one recovery to the next, as far as the disks show it. Of earlier
+// eras it has only the changes that it names, and their runs.
+struct Era {
+  struct Dataset {
+    std::multimap<uint64_t, pb::Note::Step> steps;  // By revision.
+    std::map<uint64_t, uint64_t> named;  // The secrets of changes that it had, by revision; 0 if not known.
+    std::optional<uint64_t> reached;     // The last change that a memo knows to have a note.
+    std::vector<pb::Note::Affirmation> affirmations;
+  };
+  // Empty if it has none.
+  const Dataset& dataset(const std::string& name) const;
+  const RunEvidence& run(VersionId id) const;
+
+  uint32_t epoch = 0;
+  std::set<uint64_t>
+      restarts;  // Several if two recoveries had this epoch, and no claim tells their notes apart.
+  std::map<std::string, Dataset> datasets;
+  std::map<VersionId, RunEvidence> runs;
+  std::vector<pb::Note::NamedTag> tags;
 };
-// All that were found, of whichever epoch.
-std::vector<Rewritten> rewritten_segments(const cluster::Findings& findings);
+
+// The notes and memos on the disks, sorted by what they are about.
+struct Evidence {
+  // A segment that was made from others, by compaction or conversion.
+  struct Rewritten {
+    std::string dataset;
+    RunState run;  // With just that segment.
+  };
+  using Filter = std::function<bool(ObjectId note, uint32_t epoch)>;
+
+  // The eras have only what is `wanted`.
+  explicit Evidence(
+      const cluster::Findings& findings, const Filter& wanted = [](ObjectId, uint32_t) { return true; });
+
+  // Those that any era has noted for the history of `state`, by their first rows.
+  std::vector<pb::Segment> segments_for(VersionId id, const pb::Version& state) const;
+
+  uint32_t level = 0;     // The highest of any note or memo.
+  std::vector<Era> eras;  // The latest first.
+  std::vector<Rewritten> rewritten;
+  std::multimap<VersionId, RunState> noted;
+};
 
 // Of that epoch or a later one. With each, the last epoch of its notes.
 std::map<uint64_t, uint32_t> volumes_with_notes_from(const cluster::Findings& findings, uint32_t epoch);
-
-// The notes on the disks, sorted by what they are about. It leaves out those of histories that an earlier
-// recovery has given up, or that a claim disowns.
-struct Evidence {
-  // The catalog has taken what it wanted from the notes before `epoch`.
-  Evidence(const cluster::Findings& findings, uint32_t epoch);
-  Evidence() = default;
-
-  uint32_t last_epoch = 0;  // Of any note or memo, or of the catalog.
-  bool is_forked = false;   // Two recoveries have had one epoch, and no claim tells their notes apart.
-  uint32_t level = 0;       // The highest of any note or memo.
-  std::map<std::string, std::multimap<uint64_t, pb::Note::Step>> steps;  // By dataset and revision.
-  std::map<std::string, uint64_t> reached;  // By dataset: the last change that a memo knows to have a note.
-  std::map<VersionId, RunEvidence> runs;
-  std::vector<pb::Note::NamedTag> tags;                                    // The latest epoch first.
-  std::map<std::string, std::vector<pb::Note::Affirmation>> affirmations;  // By dataset.
-};
-
-// What the notes that are `wanted` say, for each epoch by itself, whatever a restart has given up. Those that
-// a claim disowns are kept apart from the others of their epoch.
-std::multimap<uint32_t, Evidence> evidence_by_epoch(
-    const cluster::Findings& findings, const std::function<bool(ObjectId, uint32_t epoch)>& wanted);
 
 }  // namespace corrow::dataset

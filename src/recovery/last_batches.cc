@@ -3,8 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "live/live_steps.h"
-#include "snapshots/snapshot_id.h"
+#include "recovery/run_states.h"
 
 namespace corrow::dataset {
 namespace {
@@ -15,12 +14,24 @@ auto content_of(const pb::Version& version) {
   return std::tuple(version.rows(), version.fields_digest(), version.raw_digest());
 }
 
-// `seen` lacks the intervals of its pages.
+// Each lacks the intervals of its pages.
 bool is_same_state(const pb::Version& run, const pb::Version& seen) {
-  const auto interval = [](const pb::Interval& on) { return from_record(on); };
+  const auto unpaged = [paged =
+                            std::max(run.paged_intervals(), seen.paged_intervals())](const pb::Version& of) {
+    return of.recorded() | std::views::drop(paged - of.paged_intervals()) |
+           std::views::transform([](const pb::Interval& on) { return from_record(on); });
+  };
   return content_of(run) == content_of(seen) && run.tries_digest() == seen.tries_digest() &&
-         std::ranges::equal(run.recorded() | std::views::drop(seen.paged_intervals()), seen.recorded(), {},
-                            interval, interval);
+         std::ranges::equal(unpaged(run), unpaged(seen));
+}
+
+// Throws kInput if the run would have too many gaps.
+void add_batch(pb::Version& run, const pb::Note::Batch& batch, uint64_t process) {
+  add_step(run, from_record(batch.step()), process);
+  add_rows(run, batch.added());
+  run.mutable_live()->set_writer(batch.seen().live().writer());
+  *run.mutable_live()->mutable_fenced() = batch.seen().live().fenced();
+  run.mutable_live()->set_forgotten(batch.seen().live().forgotten());
 }
 
 class Trail {
@@ -99,31 +110,15 @@ std::string text_of(Watermark watermark) { return watermark ? std::to_string(*wa
 
 }  // namespace
 
-uint32_t takeovers_of(const pb::Version& state) {
-  return state.live().forgotten() + state.live().fenced_size();
-}
-
-bool has_same_tries(const pb::Version& a, const pb::Version& b) {
-  return a.tries_digest() != 0 && a.tries_digest() == b.tries_digest() &&
-         watermark_of(a) == watermark_of(b) && content_of(a) == content_of(b);
-}
-
-bool same_history(const pb::Version& a, const pb::Version& b) {
-  const auto stands_for = [](const pb::Version& later, const pb::Version& earlier) {
-    return std::ranges::any_of(later.live().appenders(), [&](const pb::Version::Appender& appender) {
-      return std::ranges::contains(appender.stands_for(), earlier.tries_digest());
-    });
-  };
-  const Watermark shared = std::min(watermark_of(a), watermark_of(b));
-  return !shared || process_at(a, *shared) == process_at(b, *shared) || stands_for(a, b) || stands_for(b, a);
-}
-
-void add_batch(pb::Version& run, const pb::Note::Batch& batch, uint64_t process) {
-  add_step(run, from_record(batch.step()), process);
-  add_rows(run, batch.added());
-  run.mutable_live()->set_writer(batch.seen().live().writer());
-  *run.mutable_live()->mutable_fenced() = batch.seen().live().fenced();
-  run.mutable_live()->set_forgotten(batch.seen().live().forgotten());
+void LastBatches::Entry::add_to(RunState& run, const cluster::Findings& findings,
+                                std::optional<uint64_t>& stand_in) const {
+  const bool is_summed = batch->label.added().tries_digest() != 0;  // From release 0.5.0 on.
+  if (!stand_in && !(only_try && confirmed && (is_summed || findings.is_complete()))) stand_in = random_id();
+  for (const auto& [first_row, segment] : batch->segments)
+    run.segments.push_back(to_record(segment, run.version.rows() + first_row));
+  add_batch(run.version, batch->label, stand_in.value_or(batch->label.process()));
+  if (stand_in && is_summed)
+    run.version.mutable_live()->mutable_appenders()->rbegin()->add_stands_for(run.version.tries_digest());
 }
 
 LastBatches find_last_batches(const pb::Version& run, const RunEvidence& evidence, Nanos closed_until,

@@ -7,23 +7,15 @@
 // come back, but only if it holds all of any other that could have been committed in its place.
 namespace corrow::dataset {
 
-// How often the live run has had a new writer.
-uint32_t takeovers_of(const pb::Version& state);
-// Both are the state after the very same tries, whoever is named as their appenders.
-bool has_same_tries(const pb::Version& a, const pb::Version& b);
-// Both are states of one history of a live run, as far as the earlier one goes.
-bool same_history(const pb::Version& a, const pb::Version& b);
-
 struct LastBatches {
   struct Entry {
     const FoundBatch* batch;
     bool only_try;   // No other that could have been committed would give other addresses or snapshot ids.
-    bool confirmed;  // A later label shows the run beyond it.
+    bool confirmed;  // A later label or a memo shows the run with it.
 
-    // Whether it counts as the very try that was committed.
-    bool keeps_its_id(const cluster::Findings& findings) const {
-      return only_try && (findings.is_complete() || (confirmed && batch->label.added().tries_digest() != 0));
-    }
+    // From the first that is not known to be the very try that was committed, a made-up `stand_in` takes the
+    // place of their appenders, so that their snapshots get ids that no other rows have had.
+    void add_to(RunState& run, const cluster::Findings& findings, std::optional<uint64_t>& stand_in) const;
   };
   std::vector<Entry> batches;  // In order.
   std::string doubt;           // Empty unless an acknowledged batch may follow them.
@@ -36,8 +28,5 @@ using Holds = std::function<bool(const FoundBatch&, const FoundBatch&)>;
 // watermark `closed_until`.
 LastBatches find_last_batches(const pb::Version& run, const RunEvidence& evidence, Nanos closed_until,
                               const Holds& holds);
-
-// Throws kInput if the run would have too many gaps.
-void add_batch(pb::Version& run, const pb::Note::Batch& batch, uint64_t process);
 
 }  // namespace corrow::dataset

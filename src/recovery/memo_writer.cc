@@ -8,6 +8,7 @@
 #include "memo.pb.h"
 #include "snapshots/snapshot_id.h"
 #include "writing/notes.h"
+#include "writing/receipts.h"
 
 namespace corrow::dataset {
 namespace {
@@ -47,6 +48,8 @@ std::optional<cluster::Memo> MemoWriter::compose() const {
   for (const std::string& dataset : datasets_in(view)) {
     const uint64_t noted = noted_revision(view, dataset);
     (*reached.mutable_revisions())[dataset] = noted;
+    if (const auto last = view.get<pb::Change>(key::change(dataset, noted)))
+      (*supplement.mutable_secrets())[dataset] = last->secret();
     pb::Note tagged;
     describe_tags(view, dataset, tagged);
     for (pb::Note::NamedTag& tag : *tagged.mutable_tags()) {
@@ -54,38 +57,60 @@ std::optional<cluster::Memo> MemoWriter::compose() const {
       if (SnapshotId::parse(tag.snapshot()).value().revision <= noted)
         *supplement.add_tags() = std::move(tag);
     }
-    const auto table = context_.tables.latest(view, dataset);
-    if (!table->live) continue;
-    pb::Note::Run& run = *reached.add_live();
-    run.set_write(table->live->id.write);
-    run.set_run(table->live->id.run);
-    (*run.mutable_version() = *version_of(view, table->live->id)).clear_schema();
+    const auto add_if_once_live = [&](VersionId id) {
+      const auto version = version_of(view, id);
+      if (!version->has_live()) return false;
+      pb::Note::Run& run = *reached.add_live();
+      run.set_write(id.write);
+      run.set_run(id.run);
+      (*run.mutable_version() = *version).clear_schema();
+      return true;
+    };
+    // To a recovery, a run is live until its closing has a note.
+    first_change(view, dataset, noted, [&](const pb::Change::Run& run) {
+      return run.has_span() && add_if_once_live({run.write(), run.run()});
+    });
+    if (const auto table = context_.tables.latest(view, dataset); table->live)
+      add_if_once_live(table->live->id);
   }
   memo.set_datasets(reached.SerializeAsString() + supplement.SerializeAsString());
   return memo;
 }
 
-void MemoWriter::write() const {
-  if (const auto memo = compose()) salvage_.memos().spread(*memo);
-}
-
-void MemoWriter::write_timed() {
+bool MemoWriter::write() const {
   const auto memo = compose();
-  if (!memo) return;
-  const auto start = Clock::now();
-  took_ = salvage_.memos().spread(*memo) ? Duration(Clock::now() - start) : Duration::max();
-  timed_revision_ = memo->revision();
+  return memo && salvage_.memos().spread(*memo);
 }
 
-void MemoWriter::write_after_append(Duration took) {
+bool MemoWriter::write_timed() {
+  const Kv::Revision revision = context_.catalog.view().revision();
+  const auto start = Clock::now();
+  const bool is_kept = write();
+  took_ = is_kept ? Duration(Clock::now() - start) : Duration::max();
+  if (is_kept) timed_revision_ = revision;
+  return is_kept;
+}
+
+// A note goes round slow disks, as a batch does.
+void MemoWriter::note_live_run(const std::string& dataset) const {
+  const auto table = context_.tables.latest(context_.catalog.view(), dataset);
+  note_changes(context_, dataset);  // The run may have been closed meanwhile.
+  if (table->live) note_run(context_, dataset, table->live->id);
+}
+
+void MemoWriter::confirm(const std::string& dataset) const {
+  if (!write()) note_live_run(dataset);
+}
+
+void MemoWriter::confirm_append(const std::string& dataset, Duration took) {
   const Kv::Revision revision = context_.catalog.view().revision();
   const auto is_slow = [&] { return took_.load() > std::max(kBrief, kSlowBeyond * took); };
   if (!is_slow()) {
     std::lock_guard lock(timing_);
-    if (timed_revision_ >= revision) return;
-    if (!is_slow()) return write_timed();
+    if (timed_revision_ >= revision || (!is_slow() && write_timed())) return;
   }
   is_owed_ = true;
+  note_live_run(dataset);
 }
 
 void MemoWriter::upkeep() {
@@ -97,7 +122,7 @@ void MemoWriter::upkeep() {
   const Kv::Revision revision = context_.catalog.view().revision();
   std::pair now(revision, salvage_.memos().keepers());
   if (now == spread_) return;
-  if (const auto memo = compose(); memo && salvage_.memos().spread(*memo)) spread_ = std::move(now);
+  if (write()) spread_ = std::move(now);
 }
 
 }  // namespace corrow::dataset

@@ -11,7 +11,7 @@
 #include "catalog/restore.h"
 #include "membership/upgrade.h"
 #include "recovery/hidden_history.h"
-#include "recovery/late_history.h"
+#include "recovery/late_writes.h"
 #include "recovery/memo_writer.h"
 #include "recovery/replay.h"
 #include "recovery/supplement.h"
@@ -109,24 +109,15 @@ void note_late_doubts(Restore& restore, std::vector<std::string> doubts) {
     return std::ranges::contains(restore.doubts_agreed(), doubt);
   });
   restore.mutable_late_doubts()->Assign(doubts.begin(), doubts.end());
-  if (doubts.empty()) return restore.clear_in_the_way();
+  if (doubts.empty()) return;
   restore.clear_all_nodes_agreed();
   restore.clear_nodes_agreed();
 }
 
-void note_in_the_way(Restore& restore, const std::set<uint64_t>& runs) {
-  restore.mutable_in_the_way()->mutable_writes()->Assign(runs.begin(), runs.end());
-}
-
-// By their writes.
-std::set<uint64_t> live_runs_in(Context& context) {
-  std::set<uint64_t> ids;
-  const CatalogView view = context.catalog.view();
-  for (const std::string& dataset : datasets_in(view)) {
-    if (const auto table = context.tables.latest(view, dataset); table->live)
-      ids.insert(table->live->id.write);
-  }
-  return ids;
+// Old images may hide any earlier epoch, but not the time. With a wrong clock it is left to a claim.
+uint32_t epoch_after(uint32_t last, Nanos now) {
+  constexpr Nanos kMostSeconds = 3LL << 30;  // It leaves room to count on.
+  return std::max<Nanos>(last + 1, std::min(now / 1'000'000'000, kMostSeconds));
 }
 
 // What the memo says of the keys that it, or the catalog, has as revoked.
@@ -228,60 +219,40 @@ void Recovery::attempt(const Progress& progress) {
   relink_recodings(context_.catalog, salvage_, findings, in_turn);
   salvage_.reseat(findings, in_turn);
   catalog.read_unread();
-  const Evidence evidence(findings, epoch_of(context_.catalog.view()));
-  if (evidence.is_forked && !may_go_on({std::string(kForked)})) return;
+  const Evidence evidence(findings);
+  // The backup has taken what it wanted from the eras before its own.
+  const Era of_backup{.epoch = epoch_of(context_.catalog.view())};
+  const Era& era = evidence.eras.empty() || evidence.eras.front().epoch < of_backup.epoch
+                       ? of_backup
+                       : evidence.eras.front();
+  if (era.restarts.size() > 1 && !may_go_on({std::string(kForked)})) return;
   catalog.transact([&](Transaction& transaction) { finalise_again(transaction, evidence.level); });
   std::set<std::string> datasets = datasets_in(context_.catalog.view());
-  datasets.insert_range(evidence.steps | std::views::keys);
-  datasets.insert_range(evidence.reached | std::views::keys);
+  datasets.insert_range(era.datasets | std::views::keys);
   std::list<Replay> replays;
   std::vector<std::string> doubts;
   for (const std::string& dataset : datasets)
-    doubts.append_range(replays.emplace_back(context_, findings, evidence, catalog, dataset).save_facts());
+    doubts.append_range(
+        replays.emplace_back(context_, findings, evidence, era, catalog, dataset).save_facts());
   if (!may_go_on(doubts)) return;
   for (Replay& replay : replays) replay.save_last_batches();
-  if (!may_go_on(catalog.put_tags(evidence.tags))) return;
-  for (const auto& [dataset, affirmations] : evidence.affirmations)
-    catalog.transact([&](Transaction& transaction) { affirm_again(transaction, dataset, affirmations); });
-  // An earlier recovery may have ended without some of these disks.
-  const auto is_older = [&](ObjectId, uint32_t epoch) { return epoch < evidence.last_epoch; };
-  const std::vector<std::string> late_doubts = bring_back(context_, findings, catalog, is_older);
+  if (!may_go_on(catalog.put_tags(era.tags))) return;
+  for (const auto& [name, dataset] : era.datasets)
+    catalog.transact(
+        [&](Transaction& transaction) { affirm_again(transaction, name, dataset.affirmations); });
+  const std::vector<std::string> late_doubts = bring_back(context_, findings, evidence, catalog);
   keep_unread_packs(context_, salvage_, findings, catalog, progress);
-  finish(catalog, findings, evidence.last_epoch + 1, late_doubts);
-}
-
-// No run may follow a live one, so its end can make way for late writes.
-void Recovery::read_again_if_unblocked() const {
-  const auto lineage = last_restore(context_.catalog.view());
-  if (!lineage || !lineage->restore().recovered() || lineage->restore().late_doubts().empty()) return;
-  const std::set<uint64_t> live = live_runs_in(context_);
-  const auto look = [&](Restore& restore) {
-    if (restore.late_doubts().empty() || restore.late() > 0) return false;
-    if (!restore.has_in_the_way()) {
-      note_in_the_way(restore, live);
-      return true;
-    }
-    std::set<uint64_t> left(std::from_range, restore.in_the_way().writes());
-    if (std::erase_if(left, [&](uint64_t write) { return !live.contains(write); }) == 0) return false;
-    note_in_the_way(restore, left);
-    restore.set_late(1);
-    restore.set_read_again(1);
-    return true;
-  };
-  if (Restore copy = lineage->restore(); !look(copy) || !salvage_.is_first_node()) return;
-  context_.catalog.transact([&](Transaction& transaction) { edit_restore(transaction, look); });
+  finish(catalog, findings, epoch_after(era.epoch, context_.options.own_clock()), late_doubts);
 }
 
 // Writes go on meanwhile. All that the catalog names becomes readable, if it is there, and the writes that it
 // lacks come back if they still can.
 void Recovery::hear_late_witnesses(const Progress& progress) {
-  read_again_if_unblocked();
   const auto lineage = last_restore(context_.catalog.view());
   if (!lineage || !lineage->restore().recovered() || lineage->restore().late() == 0 ||
       !salvage_.is_first_node())
     return;
   turn_.take_late();
-  const std::set<uint64_t> were_live = live_runs_in(context_);
   const auto unchanged = [&](Transaction& transaction) {
     turn_.check_late(transaction);
     if (last_restore(transaction.unguarded())->restore().late() != lineage->restore().late())
@@ -298,31 +269,27 @@ void Recovery::hear_late_witnesses(const Progress& progress) {
     relink_recodings(context_.catalog, salvage_, findings, unchanged);
   };
   const HiddenHistory hidden(context_, findings, unchanged);
-  const auto is_older = std::bind_front(&HiddenHistory::is_older, &hidden);
   relink();
   salvage_.reseat(findings, unchanged);
   Reinstatement catalog(context_, salvage_, findings, unchanged, progress);
   catalog.read_unread();
-  std::vector<std::string> doubts = bring_back(context_, findings, catalog, is_older);
+  const Evidence evidence(findings, std::bind_front(&HiddenHistory::is_older, &hidden));
+  std::vector<std::string> doubts = bring_back(context_, findings, evidence, catalog);
   const bool heard_all = findings.absent.empty() && findings.unread.empty();
-  std::optional<std::set<uint64_t>> in_the_way;
-  if (lineage->restore().late() > lineage->restore().read_again()) {
-    in_the_way = live_runs_in(context_);
-    if (!doubts.empty() && !std::ranges::includes(*in_the_way, were_live))
-      doubts = bring_back(context_, findings, catalog, is_older);
-  } else if (!heard_all || !findings.is_complete()) {
+  if (lineage->restore().late() <= lineage->restore().read_again() &&
+      (!heard_all || !findings.is_complete())) {
     // With no disk more and some fewer, a doubt may only seem to have gone.
     for (const std::string& doubt : lineage->restore().late_doubts()) {
       if (!std::ranges::contains(doubts, doubt)) doubts.push_back(doubt);
     }
   }
-  catalog.replace_lost_segments(listed_from, !doubts.empty());
+  catalog.replace_lost_segments(evidence, listed_from, !doubts.empty());
   relink();  // The segments have named more packs.
   keep_unread_packs(context_, salvage_, findings, catalog, progress);
   // The recovery's own notes may have left with the disks that stood in.
   const std::set<std::string> datasets = datasets_in(context_.catalog.view());
   if (heard_all) catalog.forget_lost_notes(notes, datasets);
-  for (const std::string& dataset : datasets) try_to_note_changes(context_, dataset);
+  for (const std::string& dataset : datasets) note_changes(context_, dataset);
   hidden.disown();
   catalog.transact([&](Transaction& transaction) {
     edit_restore(transaction, [&](Restore& restore) {
@@ -332,7 +299,6 @@ void Recovery::hear_late_witnesses(const Progress& progress) {
       heard.erase(std::remove_if(heard.begin(), heard.end(),
                                  [&](uint64_t disk) { return !findings.disks.contains(disk); }),
                   heard.end());
-      if (in_the_way) note_in_the_way(restore, *in_the_way);
       note_late_doubts(restore, doubts);
       restore.clear_late();
       restore.clear_read_again();
@@ -375,7 +341,7 @@ bool Recovery::may_go_on(const std::vector<std::string>& doubts, bool shows) con
   return open.empty();
 }
 
-// The notes that it read are not in the catalog, and will be deleted. So it writes them anew.
+// It notes all changes anew, so that the era needs no note of an earlier one. Those may be deleted.
 void Recovery::finish(const Reinstatement& catalog, const cluster::Findings& findings, uint32_t epoch,
                       const std::vector<std::string>& late_doubts) {
   const std::set<std::string> datasets = datasets_in(context_.catalog.view());
@@ -388,10 +354,10 @@ void Recovery::finish(const Reinstatement& catalog, const cluster::Findings& fin
     lineage.mutable_restore()->clear_doubts();
     lineage.mutable_restore()->set_progress("writing new notes");
     put_recovery(transaction, std::move(lineage));
+    for (const std::string& dataset : datasets) transaction.erase(key::noted(dataset));
   });
   for (const std::string& dataset : datasets) note_changes(context_, dataset);
   keep_note(context_, describe_restart(context_));
-  const std::set<uint64_t> live = live_runs_in(context_);
   edit([&](Restore& restore) {
     restore.set_recovered(true);
     if (!restore.doubts_agreed().empty()) {
@@ -399,7 +365,7 @@ void Recovery::finish(const Reinstatement& catalog, const cluster::Findings& fin
       restore.clear_nodes_agreed();
     }
     note_unheard(restore, findings);
-    note_in_the_way(restore, live);
+    if (!findings.is_complete()) restore.set_lacked_many(true);
     note_late_doubts(restore, late_doubts);
     restore.set_knows_disks(true);
     restore.mutable_heard()->Assign(findings.disks.begin(), findings.disks.end());

@@ -19,7 +19,6 @@ class Recovery {
 
  private:
   void attempt(const Progress& progress);
-  void read_again_if_unblocked() const;
   void hear_late_witnesses(const Progress& progress);
   cluster::Findings survey(const Progress& progress) const;
   Progress progress_until(const std::stop_token& stop) const;

@@ -6,10 +6,9 @@
 #include "base/threads.h"
 #include "catalog/restore.h"
 #include "live/compaction.h"
-#include "live/live_steps.h"
 #include "live/rewrite.h"
+#include "recovery/run_states.h"
 #include "snapshots/bulk_read.h"
-#include "snapshots/events.h"
 #include "snapshots/losses.h"
 #include "snapshots/snapshot_id.h"
 #include "volumes/volume.h"
@@ -103,13 +102,6 @@ void note_moved_rows(Transaction& transaction, const std::string& dataset) {
   layout.set_live_merges(layout.live_merges() + 1);
   layout.set_closed_merges(layout.closed_merges() + 1);
   transaction.put(key::layout(dataset), std::move(layout));
-}
-
-// The rows might be of a history that was given up.
-bool are_rows_of(const Table& rows, const SegmentInfo& segment) {
-  const auto [least, most] = std::ranges::minmax(numbers_of(rows));
-  return times_of(rows).front() == segment.first_time && times_of(rows).back() == segment.last_time &&
-         least == segment.min_event && most == segment.max_event;
 }
 
 // The saved pages stay.
@@ -249,16 +241,21 @@ void Reinstatement::read_unread() {
 }
 
 // The merged segment itself would not do: it may have more rows than the run has kept.
-void Reinstatement::replace_lost_segments(Kv::Revision listed_from, bool may_be_wanted) {
-  for (const auto& [dataset, id, source] : rewritten_segments(findings_)) {
+void Reinstatement::replace_lost_segments(const Evidence& evidence, Kv::Revision listed_from,
+                                          bool may_be_wanted) {
+  for (const auto& [dataset, run] : evidence.rewritten) {
+    const VersionId id = run.id;
+    const pb::Segment& source = run.segments.front();
     const SegmentInfo stored = from_record(source);
     std::vector<pb::Segment> lost;
     {
       const CatalogView view = context_.catalog.view();
-      if (is_released(view, object_of(stored))) continue;
+      const auto saved = view.read<pb::Version>(key::version(id));
+      if (!saved || is_released(view, object_of(stored))) continue;
+      const Nanos shared = saved->has_live() ? shared_until(*saved, run.version) : INT64_MAX;
       view.scan<pb::Segment>(key::segments(id), [&](const std::string& key, const auto& segment) {
         if (view.find(key)->changed() <= listed_from && !findings_.has(object_of(from_record(*segment))) &&
-            segment->first_row() >= source.first_row() &&
+            segment->last_time() < shared && segment->first_row() >= source.first_row() &&
             segment->first_row() + segment->rows() <= source.first_row() + source.rows())
           lost.push_back(*segment);
       });
@@ -269,7 +266,6 @@ void Reinstatement::replace_lost_segments(Kv::Revision listed_from, bool may_be_
       const SegmentInfo input = from_record(segment);
       Table rows =
           read_rows_in_bulk(context_.reader, stored, segment.first_row() - source.first_row(), input.rows);
-      if (!are_rows_of(rows, input)) continue;
       replace_segments(context_, {dataset, id, segment.first_row(), {&input, 1}}, std::move(rows), {},
                        [&](Transaction& transaction) {
                          note_moved_rows(transaction, dataset);
@@ -349,10 +345,6 @@ void Reinstatement::put_runs(const std::string& dataset, std::span<const RunStat
 
 void Reinstatement::extend_run(const std::string& dataset, const RunState& saved, const RunState& run) {
   const Swap swap = plan_swaps(saved.segments, run.segments, SIZE_MAX, UINT64_MAX).front();
-  if (2 * swap.out.size() + swap.in.size() > Kv::kMaxOperations - 2 * kKeysBesides) return;
-  adopt_contents({{run.id, {std::from_range, swap.in | std::views::transform([](const pb::Segment& segment) {
-                                               return from_record(segment);
-                                             })}}});
   transact([&](Transaction& transaction) {
     // Each write changes the version's record, and each merge the layout's.
     const RunState now = saved_state(transaction.unguarded(), run.id).value();
@@ -370,6 +362,14 @@ void Reinstatement::extend_run(const std::string& dataset, const RunState& saved
     claim_compaction(transaction, dataset, run.id, context_.options.self);
     put_once_live(transaction, dataset, run.id, run.version);
     owe_note(transaction, dataset);
+  });
+}
+
+void Reinstatement::put_copy(const std::string& dataset, const RunState& run) const {
+  transact([&](Transaction& transaction) {
+    if (transaction.get<pb::Version>(key::version(run.id))) return;
+    put_swap(transaction, run, {.in = run.segments});
+    put_once_live(transaction, dataset, run.id, run.version);
   });
 }
 

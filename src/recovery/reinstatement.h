@@ -5,13 +5,6 @@
 
 namespace corrow::dataset {
 
-// One version of a run, with all its recorded intervals.
-struct RunState {
-  VersionId id;
-  pb::Version version;
-  std::vector<pb::Segment> segments;
-};
-
 // nullopt if the catalog has no such version.
 std::optional<RunState> saved_state(const CatalogView& view, VersionId id);
 
@@ -31,6 +24,8 @@ std::set<ObjectId> notes_in(const CatalogView& view);
 // later backup would be, so a try may end anywhere.
 class Reinstatement {
  public:
+  using Contents = std::map<VersionId, std::vector<SegmentInfo>>;
+
   // `check_turn` begins every commit, and throws kRetry once this try may write no more.
   Reinstatement(Context& context, const cluster::Salvage& salvage, const cluster::Findings& findings,
                 cluster::Salvage::Precondition check_turn, Progress progress)
@@ -46,6 +41,8 @@ class Reinstatement {
 
   // Makes the segments readable.
   void adopt(const std::set<ObjectId>& objects) const;
+  // Their packs too, as those versions'.
+  void adopt_contents(const Contents& contents);
 
   // Adopts the packs of the segments that an earlier try or recovery could not find, and that this one has.
   void read_unread();
@@ -53,7 +50,7 @@ class Reinstatement {
   // For after a recovery, while writes go on. Each segment that the catalog had by `listed_from`, and that
   // was not found, is written anew if a merged or converted one has its rows. That one is then released,
   // unless its other rows `may_be_wanted`.
-  void replace_lost_segments(Kv::Revision listed_from, bool may_be_wanted);
+  void replace_lost_segments(const Evidence& evidence, Kv::Revision listed_from, bool may_be_wanted);
 
   // Whether the segment and all its packs were found, and can be adopted. The segment itself then is.
   bool is_whole(const pb::Segment& segment) const;
@@ -62,10 +59,11 @@ class Reinstatement {
   // it.
   void put_runs(const std::string& dataset, std::span<const RunState> runs);
 
-  // The same in one commit, for a live run that others may write to. Throws kRetry unless it still is as
-  // `saved`. It stays so if it has been closed, if other runs are in its way, or if one commit can't hold the
-  // difference.
+  // For a live run that others may write to, and whose objects are committed. Throws kRetry unless it still
+  // is as `saved`. It stays so if it has been closed, or if other runs are in its way.
   void extend_run(const std::string& dataset, const RunState& saved, const RunState& run);
+  // Saves a closed copy of a live run, unless it is there. Its objects are committed.
+  void put_copy(const std::string& dataset, const RunState& run) const;
 
   // Returns a doubt for each that can't come back.
   std::vector<std::string> put_tags(std::span<const pb::Note::NamedTag> tags) const;
@@ -77,11 +75,9 @@ class Reinstatement {
   void forget_lost_notes(std::set<ObjectId> notes, const std::set<std::string>& datasets) const;
 
  private:
-  using Contents = std::map<VersionId, std::vector<SegmentInfo>>;
   struct Part;
 
   void put_parts(const std::string& dataset, std::span<const Part> parts);
-  void adopt_contents(const Contents& contents);
   void drop_notes(VersionId id) const;
 
   Context& context_;

@@ -3,10 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
-#include "live/live_steps.h"
-#include "recovery/originals.h"
+#include "recovery/run_states.h"
 #include "recovery/tiling.h"
-#include "snapshots/snapshot_id.h"
 #include "writing/notes.h"
 
 namespace corrow::dataset {
@@ -21,29 +19,16 @@ bool is_final(const CatalogView& view, VersionId id) {
   return saved && watermark_of(*saved) && view.find(key::untidy(id)) == nullptr;
 }
 
-bool is_later(const pb::Version& state, const pb::Version& than) {
-  if (watermark_of(state) != watermark_of(than)) return watermark_of(state) > watermark_of(than);
-  // A recovery has given its last batches another appender, and ids have been made from that.
-  if (const auto end = watermark_of(state); end && process_at(state, *end) != process_at(than, *end))
-    return true;
-  if (takeovers_of(state) == takeovers_of(than) && originals_end(state) > originals_end(than)) return true;
-  return std::ranges::contains(state.live().fenced(), than.live().writer()) ||
-         state.live().forgotten() > takeovers_of(than);
-}
-
 }  // namespace
-
-const RunEvidence& Replay::evidence_of(VersionId id) const {
-  static const RunEvidence kNone;
-  return evidence_.runs.contains(id) ? evidence_.runs.at(id) : kNone;
-}
 
 // Whether the notes are of another history of the run than the catalog's.
 bool Replay::has_rival(const CatalogView& view, VersionId id) const {
   const auto saved = view.get<pb::Version>(key::version(id));
-  const std::vector<pb::Version>& states = evidence_of(id).states;
-  return saved && !std::ranges::all_of(states, std::bind_front(same_history, std::cref(*saved))) &&
-         std::ranges::none_of(states, std::bind_front(has_same_tries, std::cref(*saved)));
+  const pb::Version* furthest = era_.run(id).furthest();
+  // A made-up appender hides the likeness from all states but one with the same tries.
+  const auto follows_saved = [&](const pb::Version* state) { return leads_to(*saved, *state); };
+  return saved && furthest != nullptr && !leads_to(*furthest, *saved) &&
+         std::ranges::none_of(era_.run(id).committed(), follows_saved);
 }
 
 // The furthest state that is known to have been committed. nullopt if there is none.
@@ -69,12 +54,16 @@ std::optional<RunState> Replay::best_state(VersionId id) {
                     "whereas a restore without one keeps the later way",
                     id.run));
   } else {
-    for (const pb::Version& state : evidence_of(id).states) {
-      if (!best || is_later(state, *best)) best = state;
+    for (pb::Version state : era_.run(id).states) {
+      if (best && progress_of(state) <= progress_of(*best) && has_id_of(*best, state)) continue;
+      if (best && progress_of(state) < progress_of(*best)) std::swap(state, *best);
+      if (best && leads_to(*best, state)) keep_ids_of(state, *best);
+      best = std::move(state);
     }
-    for (const pb::Segment& segment : evidence_of(id).segments | std::views::values) add_tile(segment, false);
   }
-  auto segments = best ? choose_tiles(std::move(tiles), best->rows()) : std::nullopt;
+  if (!best) return std::nullopt;
+  for (const pb::Segment& segment : evidence_.segments_for(id, *best)) add_tile(segment, false);
+  auto segments = choose_tiles(std::move(tiles), best->rows());
   if (!segments) return std::nullopt;
   return RunState{id, *std::move(best), *std::move(segments)};
 }
@@ -97,7 +86,7 @@ bool Replay::gather_runs(const pb::Note::Step& step, std::map<VersionId, RunStat
 }
 
 void Replay::save_steps() {
-  if (!evidence_.steps.contains(dataset_)) return;
+  const auto& noted = era_.dataset(dataset_).steps;
   std::vector<uint64_t> secrets{0};  // By revision, saved or gathered.
   context_.catalog.view().scan<pb::Change>(
       key::changes(dataset_),
@@ -108,13 +97,13 @@ void Replay::save_steps() {
     catalog_.put_runs(dataset_, std::vector(std::from_range, std::exchange(runs, {}) | std::views::values));
     catalog_.put_steps(dataset_, std::exchange(steps, {}));
   };
-  for (const auto& [revision, step] : evidence_.steps.at(dataset_)) {
+  for (const auto& [revision, step] : noted) {
     if (revision < secrets.size() && secrets[revision] == step.change().secret()) continue;
     if (revision != secrets.size() || step.parent() != secrets.back() || !gather_runs(step, runs)) {
       doubts_.insert(
           std::format("the disks show changes of its runs up to number {}, which do not follow from what the "
                       "catalog has; it would end at change {}",
-                      evidence_.steps.at(dataset_).rbegin()->first, secrets.size() - 1));
+                      noted.rbegin()->first, secrets.size() - 1));
       break;
     }
     secrets.push_back(step.change().secret());
@@ -132,11 +121,11 @@ void Replay::save_compactions() {
     if (job->dataset() == dataset_) moved.insert({job->write(), job->run()});
   });
   const auto is_found = [&](const SegmentInfo& segment) { return findings_.has(object_of(segment)); };
-  for (const auto& [id, run] : evidence_.runs) {
+  for (const auto& [dataset, run] : evidence_.rewritten) {
     const CatalogView view = context_.catalog.view();
-    if (run.dataset == dataset_ && view.find(key::version(id)) != nullptr &&
-        !std::ranges::all_of(segments_of(view, id), is_found))
-      moved.insert(id);
+    if (dataset == dataset_ && view.find(key::version(run.id)) != nullptr &&
+        !std::ranges::all_of(segments_of(view, run.id), is_found))
+      moved.insert(run.id);
   }
   std::vector<RunState> runs;
   for (const VersionId id : moved) {
@@ -149,18 +138,19 @@ std::vector<std::string> Replay::save_facts() {
   save_compactions();
   save_steps();
   const auto table = context_.tables.latest(context_.catalog.view(), dataset_);
-  if (const auto known = evidence_.reached.find(dataset_);
-      doubts_.empty() && known != evidence_.reached.end() && known->second > table->revision) {
+  if (const auto reached = era_.dataset(dataset_).reached; doubts_.empty() && reached > table->revision) {
     doubts_.insert(
         std::format("its runs had changes up to number {}, but the last are missing from the disks, as when "
                     "more than two are old; it would end at change {}",
-                    known->second, table->revision));
+                    *reached, table->revision));
   }
   if (table->live) live_ = best_state(table->live->id);
   if (live_) {
     catalog_.put_runs(dataset_, {&*live_, 1});
-    last_ = find_last_batches(live_->version, evidence_of(live_->id), table->watermark,
-                              std::bind_front(&BatchChecks::holds, &checks_));
+    const bool is_rival = has_rival(context_.catalog.view(), live_->id);
+    if (!is_rival)
+      last_ = find_last_batches(live_->version, era_.run(live_->id), table->watermark,
+                                std::bind_front(&BatchChecks::holds, &checks_));
     if (!last_.doubt.empty())
       doubts_.insert(std::format("in its live run {}, {}", live_->id.run, last_.doubt));
   } else if (table->live) {
@@ -173,25 +163,14 @@ std::vector<std::string> Replay::save_facts() {
                            })};
 }
 
-// From the first batch that may not be the very try that was committed, snapshots get other ids.
-void add_last_batches(RunState& run, const LastBatches& last, const BatchChecks& checks,
-                      const cluster::Findings& findings, std::optional<uint64_t> stand_in) {
-  for (const LastBatches::Entry& entry : last.batches) {
-    const FoundBatch* batch = entry.batch;
-    if (!entry.confirmed && !checks.has_new_numbers(run, *batch)) break;
-    if (!stand_in && !entry.keeps_its_id(findings)) stand_in = random_id();
-    for (const auto& [first_row, segment] : batch->segments)
-      run.segments.push_back(to_record(segment, run.version.rows() + first_row));
-    add_batch(run.version, batch->label, stand_in.value_or(batch->label.process()));
-    if (stand_in && batch->label.added().tries_digest() != 0)
-      run.version.mutable_live()->mutable_appenders()->rbegin()->add_stands_for(run.version.tries_digest());
-  }
-}
-
 void Replay::save_last_batches() {
   if (!live_) return;
   RunState run = *live_;
-  add_last_batches(run, last_, checks_, findings_);
+  std::optional<uint64_t> stand_in;
+  for (const LastBatches::Entry& entry : last_.batches) {
+    if (!entry.confirmed && !checks_.has_new_numbers(run, *entry.batch)) break;
+    entry.add_to(run, findings_, stand_in);
+  }
   // The writer's next batch must not vouch for the time of batches that were given up.
   if (!findings_.is_complete() || !doubts_.empty())
     run.version.mutable_live()->set_resumed(watermark_of(run.version).has_value());

@@ -5,18 +5,15 @@
 
 namespace corrow::dataset {
 
-// A `stand_in` takes the place of their appenders.
-void add_last_batches(RunState& run, const LastBatches& last, const BatchChecks& checks,
-                      const cluster::Findings& findings, std::optional<uint64_t> stand_in = std::nullopt);
-
-// Brings one dataset from what the catalog has to what the disks show. The arguments outlive it.
+// Brings one dataset from what the catalog has to what the disks show of one era. The arguments outlive it.
 class Replay {
  public:
-  Replay(Context& context, const cluster::Findings& findings, const Evidence& evidence,
+  Replay(Context& context, const cluster::Findings& findings, const Evidence& evidence, const Era& era,
          Reinstatement& catalog, std::string dataset)
       : context_(context),
         findings_(findings),
         evidence_(evidence),
+        era_(era),
         catalog_(catalog),
         dataset_(std::move(dataset)) {}
 
@@ -27,7 +24,6 @@ class Replay {
   void save_last_batches();
 
  private:
-  const RunEvidence& evidence_of(VersionId id) const;
   bool has_rival(const CatalogView& view, VersionId id) const;
   std::optional<RunState> best_state(VersionId id);
   bool gather_runs(const pb::Note::Step& step, std::map<VersionId, RunState>& runs);
@@ -37,6 +33,7 @@ class Replay {
   Context& context_;
   const cluster::Findings& findings_;
   const Evidence& evidence_;
+  const Era& era_;
   Reinstatement& catalog_;
   const std::string dataset_;
   const BatchChecks checks_{context_, findings_, catalog_};

@@ -4,16 +4,19 @@
 
 #include "base/address.h"
 #include "base/plain.h"
+#include "catalog/restore.h"
 #include "membership/calls.h"
+#include "repair/witness.h"
 
 namespace corrow::cluster {
 namespace {
 
-// The request is a Memo. The reply says that it is synced, or a later one.
+// The request is a Memo. The reply says that it is synced, or a later one of its epoch.
 constexpr std::string_view kKeepMethod = "storage.keep_memo";
 constexpr Duration kKeepTimeout = 500ms;
 constexpr size_t kKeepers = 7;
 constexpr size_t kEnoughKeepers = 4;
+constexpr size_t kFewestKeepers = 3;
 
 // Empty if there is none, or it is damaged.
 Memo read_memo(FileSystem& files, const std::string& path) {
@@ -35,12 +38,42 @@ Memo read_memo(FileSystem& files, const std::string& path) {
 
 }  // namespace
 
-bool is_later(const Memo& memo, const Memo& than) {
-  return std::pair(memo.epoch(), memo.revision()) > std::pair(than.epoch(), than.revision());
+std::vector<Memo> each_epoch_of(Memo memo) {
+  std::vector<Memo> all(std::from_range, memo.earlier());
+  memo.clear_earlier();
+  if (memo.revision() != 0) all.push_back(std::move(memo));
+  return all;
 }
 
-Memos::Memos(Context context, FileSystem& files)
-    : context_(context), files_(files), kept_(read_memo(files, path_)) {}
+Memo merged(const Memo& one, const Memo& other) {
+  std::map<uint32_t, Memo, std::greater<>> last;
+  for (const Memo* memo : {&one, &other}) {
+    for (Memo& each : each_epoch_of(*memo)) {
+      if (Memo& known = last[each.epoch()]; each.revision() > known.revision()) known = std::move(each);
+    }
+  }
+  Memo all;
+  for (Memo& each : last | std::views::values)
+    (all.revision() == 0 ? all : *all.add_earlier()) = std::move(each);
+  return all;
+}
+
+Memos::Memos(Context context, FileSystem& files) : context_(context), files_(files) {
+  // One from before release 0.7.0 names no cluster. Only the fragments beside it show whose it is.
+  for (const Disks::Report& disk : context_.store.report()) {
+    if (!disk.is_new || !disk.came_empty) continue;
+    if (const Memo memo = read(disk.folder); memo.revision() != 0 && memo.cluster().empty())
+      files_.remove(disk.folder + "/memo");
+  }
+  kept_ = read(context_.options.directory);
+}
+
+Memo Memos::read(const std::string& folder) const {
+  Memo memo = read_memo(files_, folder + "/memo");
+  if (memo.cluster().empty() || memo.cluster() == context_.options.cluster_id) return memo;
+  spdlog::warn("{}/memo is of the cluster {:.80?}, and is ignored", folder, memo.cluster());
+  return {};
+}
 
 void Memos::serve() {
   context_.peers.serve(std::string(kKeepMethod), [this](const Bytes& request, const std::stop_token&) {
@@ -61,19 +94,29 @@ Memo Memos::kept() const {
 std::vector<Memo> Memos::on_all_disks() const {
   std::vector memos{kept()};
   for (const Disks::Report& disk : context_.store.report()) {
-    if (disk.device && disk.folder != context_.options.directory)
-      memos.push_back(read_memo(files_, disk.folder + "/memo"));
+    if (disk.device && disk.folder != context_.options.directory) memos.push_back(read(disk.folder));
   }
   return memos;
 }
 
 // Each is a new file, so no failed sync is tried again.
-void Memos::keep(const Bytes& bytes) {
+void Memos::keep(const Bytes& request) {
   Memo memo;
-  check(memo.ParseFromString(bytes), "a memo can be parsed");
+  check(memo.ParseFromString(request), "a memo can be parsed");
   const std::unique_lock writing(writing_, std::chrono::system_clock::now() + kKeepTimeout);
   if (!writing) fail(Fault::kRetry, "the disk is still busy with an earlier memo");
-  if (!is_later(memo, kept())) return;
+  const Memo before = kept();
+  // An unnamed one of this epoch may be a stranger's, whatever its revision.
+  if (!before.cluster().empty() || before.epoch() != memo.epoch()) {
+    if (before.epoch() == memo.epoch() && before.revision() >= memo.revision()) return;
+    for (const Memo& each : each_epoch_of(before)) {
+      // Those of other epochs may be all that shows a late write.
+      const bool is_present = each.epoch() == epoch_of(context_.catalog.view());
+      if (is_present || must_keep_files(context_)) memo = merged(memo, each);
+    }
+  }
+  memo.set_cluster(context_.options.cluster_id);
+  const Bytes bytes = memo.SerializeAsString();
   const std::array head{static_cast<uint32_t>(bytes.size()), checksum(bytes)};
   const std::string draft = path_ + ".part";
   files_.remove(draft);
@@ -86,13 +129,16 @@ void Memos::keep(const Bytes& bytes) {
   kept_ = std::move(memo);
 }
 
-// The lowest ids, since even an old list of nodes has those.
+// One on each machine. The lowest ids, since even an old list of nodes has those.
 std::map<NodeId, uint64_t> Memos::keepers() const {
   std::map<NodeId, uint64_t> nodes;
   const auto roster = context_.map.roster();
   for (const auto& [node, state] : roster->nodes) {
     if (state.up && !state.unwritable) nodes[node] = state.incarnation;
   }
+  std::set<NodeId> machines;
+  std::erase_if(nodes,
+                [&](const auto& node) { return !machines.insert(roster->machines.of(node.first)).second; });
   return {std::from_range, nodes | std::views::take(kKeepers)};
 }
 
@@ -102,7 +148,7 @@ bool Memos::spread(const Memo& memo) const {
   Calls calls(context_.peers);
   for (const NodeId node : nodes | std::views::keys)
     calls.start(node, node, kKeepMethod, request, kKeepTimeout);
-  const size_t enough = std::min(kEnoughKeepers, nodes.size());
+  const size_t enough = std::clamp(nodes.size(), kFewestKeepers, kEnoughKeepers);
   size_t synced = 0;
   for (size_t answered = 0; answered < nodes.size() && synced < enough;) {
     for (const Calls::Answer& answer : calls.wait(kKeepTimeout)) {

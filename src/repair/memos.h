@@ -4,8 +4,10 @@
 
 namespace corrow::cluster {
 
-// Whether it is of a later state of the catalog.
-bool is_later(const Memo& memo, const Memo& than);
+// The memo and its earlier ones, each by itself. None if it is empty.
+std::vector<Memo> each_epoch_of(Memo memo);
+// The latest of both, with the last of each earlier epoch.
+Memo merged(const Memo& one, const Memo& other);
 
 // A few nodes each keep the latest memo in a file, for a recovery to find. See docs/formats/notes.md. Safe to
 // use from many threads.
@@ -23,11 +25,13 @@ class Memos {
 
   // Names the processes that would now be sent a memo.
   std::map<NodeId, uint64_t> keepers() const;
-  // Waits until more nodes have synced it than hold a note, but only briefly. False if too few did.
+  // Waits until four machines have synced it, or three if no more are up, but only briefly. False if too few
+  // did.
   bool spread(const Memo& memo) const;
 
  private:
-  void keep(const Bytes& bytes);
+  Memo read(const std::string& folder) const;
+  void keep(const Bytes& request);
 
   Context context_;
   FileSystem& files_;

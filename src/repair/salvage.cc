@@ -99,8 +99,9 @@ void add_label(Findings& findings, ObjectId object, const Bytes& label) {
 void add_listing(Findings& findings, NodeId node, const DiskListing& listing) {
   for (const std::string& folder : listing.unread()) findings.unread.emplace(node, folder);
   if (listing.has_new_disk()) findings.with_new_disks.insert(node);
-  if (is_later(listing.memo(), findings.memo)) findings.memo = listing.memo();
-  findings.removed_users.insert_range(listing.memo().removed_users());
+  if (listing.has_memo()) findings.memo = merged(findings.memo, listing.memo());
+  for (const Memo& memo : each_epoch_of(listing.memo()))
+    findings.removed_users.insert_range(memo.removed_users());
   for (const DiskListing::Holding& holding : listing.holdings()) {
     if (is_empty(holding.objects())) continue;
     Findings::Volume& volume = findings.volumes[holding.volume()];
@@ -186,7 +187,7 @@ DiskListing Salvage::list_disks(std::string_view request) const {
     for (const NodeAddress& node : directory_.all()) listing.add_nodes(node.id);
     for (const Memo& memo : memos_.on_all_disks()) {
       recall_removals(memo);
-      if (is_later(memo, listing.memo())) *listing.mutable_memo() = memo;
+      *listing.mutable_memo() = merged(listing.memo(), memo);
     }
   }
   if (stores != context_.store.stores()) fail(Fault::kMissing, "a disk came or went while it was listed");

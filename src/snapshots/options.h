@@ -10,7 +10,7 @@
 
 namespace corrow {
 
-// It only ever decides whether a write's times are plausible.
+// No answer depends on it.
 inline Nanos wall_clock() { return std::chrono::system_clock::now().time_since_epoch() / 1ns; }
 
 struct DatasetOptions {
@@ -33,6 +33,7 @@ struct DatasetOptions {
   Duration memo_period = 5s;
   // Whether this node has room for writes that can wait.
   std::function<bool()> has_spare_room = [] { return true; };
+  std::function<Nanos()> own_clock = wall_clock;
   // The time by most of the nodes' clocks. It may be slow, and throw kRetry.
   std::function<Nanos()> cluster_clock = wall_clock;
   // The latest of what WriterClocks::latest says on all nodes. It may be slow.

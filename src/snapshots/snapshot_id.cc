@@ -6,7 +6,6 @@
 #include <ranges>
 
 #include "base/plain.h"
-#include "membership/upgrade.h"
 
 namespace corrow::dataset {
 namespace {
@@ -22,10 +21,6 @@ uint64_t digest_of(const RunTable& table, const pb::Version::Live& live, const S
 
 const pb::Version::Live& live_of(const pb::Version* version) {
   return version ? version->live() : pb::Version::Live::default_instance();
-}
-
-bool reaches(Nanos watermark, const pb::Version::Live& original) {
-  return watermark <= original.span().end();
 }
 
 }  // namespace
@@ -61,11 +56,7 @@ SnapshotId current_snapshot(const CatalogView& view, const RunTable& table) {
     id.watermark = live->live().span().end();
     id.live_rows = live->rows();
   }
-  const pb::Version::Live& own = live_of(live.get());
-  const auto original = std::ranges::find_if(own.originals(), std::bind_front(reaches, id.watermark));
-  // Every node must know the id, and releases before 0.6.2 overlook the originals.
-  const bool is_original = original != own.originals().end() && all_run_this_release(view);
-  id.digest = digest_of(table, is_original ? *original : own, id);
+  id.digest = digest_of(table, live_of(live.get()), id);
   return id;
 }
 
@@ -78,7 +69,7 @@ bool holds_snapshot(const CatalogView& view, const RunTable& table, const Snapsh
   const pb::Version::Live& own = live_of(live.get());
   return id.digest == digest_of(table, own, id) ||
          std::ranges::any_of(own.originals(), [&](const pb::Version::Live& original) {
-           return reaches(id.watermark, original) && id.digest == digest_of(table, original, id);
+           return id.watermark <= original.span().end() && id.digest == digest_of(table, original, id);
          });
 }
 

@@ -1,5 +1,6 @@
 """The disks supply what a restored catalog lacks."""
 
+import re
 import shutil
 
 import numpy as np
@@ -288,13 +289,14 @@ def test_disks_that_return_under_running_nodes_lose_no_load_unseen(make_cluster,
         mount("shelf")
         eventually(lambda: "writes to runs [2]" in review())
         mount("raw-shelf")
-        if not is_in_the_way:
-            eventually(lambda: db.snapshot().count() == 15)
-            assert answers(db, "latest")[2] == records + later["raw"]
-            eventually(lambda: "To delete them" in review())
-            return
         eventually(lambda: all(len(node["disks"]) == 4 for node in db.status()["nodes"]))
+        name = eventually(lambda: re.search(r"kept apart, as the dataset '(.*)'", review()))[1]
         assert "To delete them" not in review()
-        with pytest.raises(ConflictError, match="not been given up"):
+        with pytest.raises(ConflictError, match="are in doubt"):
             db.action("agree_to_restore", id=db.status()["restore"]["id"], nodes=[0])
+        probes.command(cluster, "agree", re.search(r"catalog agree (\w+)", review())[1])
+        eventually(lambda: "To delete them" in review())
+        agree_and_expect(db, {})
         assert answers(db, "latest")[2] == records[:5] + later["raw"]
+    with cluster.connect(dataset=name) as apart:
+        assert answers(apart, "latest")[2] == records[5:]

@@ -12,6 +12,7 @@
 #include "simulation/disk_faults.h"
 #include "simulation/late_tries.h"
 #include "simulation/model.h"
+#include "simulation/seeds.h"
 #include "store/extent.h"
 #include "support/errors.h"
 
@@ -311,14 +312,6 @@ class SimulationOnSeveralDisks : public Simulation {
 TEST_P(SimulationOnSeveralDisks, KeepsThePromises) {
   DiskFaults faults(machines_, seed_);
   keep_the_promises([&] { EXPECT_TRUE(faults.strike_and_recover()); });
-}
-
-auto seeds() {
-  uint64_t first = 1;
-  uint64_t last = 12;
-  char dash = 0;
-  if (const char* range = std::getenv("CORROW_SEEDS")) std::istringstream(range) >> first >> dash >> last;
-  return testing::Range(first, last + 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, Simulation, seeds(), testing::PrintToStringParamName());

@@ -20,9 +20,9 @@ _DURING_RECOVERY = (
     "To write the missing ones off, and go on as things are:",
 )
 _AFTER_RECOVERY = (
-    "Disks have turned up that a recovery had not read. It can't recover all that they hold:",
+    "The disks hold writes that a recovery ended without, and that can't come back in place:",
     "Writes go on, and nothing is deleted. Mount any disk that is still away, and this is tried again.\n"
-    "Otherwise make sure that you can load those events again. To give them up:",
+    "Otherwise make sure that you can load again what would be given up. To go on as listed:",
 )
 
 

@@ -1,6 +1,4 @@
 // Disks that turn up after a recovery has read old images of them, with writes that it never saw.
-#include <gtest/gtest-spi.h>
-
 #include "membership/node_state.h"
 #include "recovering.h"
 #include "snapshots/records.h"
@@ -40,6 +38,7 @@ class TrueDisks : public testing::Test {
   }
   void restore_on_old_images() {
     site.restore({});
+    now += time_to_restore;
     shelf = images();
     mount(old);
     site.start();
@@ -71,6 +70,16 @@ class TrueDisks : public testing::Test {
     site.start();
     return late_doubts(site);
   }
+  // Agrees to the doubts, and returns the dataset that the one which offers it names.
+  std::string keep_apart(const std::vector<std::string>& doubts) {
+    agree(site, doubts);
+    EXPECT_THAT(late_doubts(site), IsEmpty());
+    for (const std::string& doubt : doubts) {
+      if (const size_t at = doubt.find("main.late-"); at != std::string::npos)
+        return doubt.substr(at, doubt.size() - at - 1);
+    }
+    return "none";
+  }
   void close_and_merge(const Writer& writer) {
     writer.close();
     ASSERT_TRUE(eventually([&] { return site[0].count_keys("untidy/") == 0; }));
@@ -92,9 +101,10 @@ class TrueDisks : public testing::Test {
     close_and_merge(writer);
     return other;
   }
-  // Two restores get the same epoch. The first one's writes are on the shelf. Returns the second one's
-  // events.
-  Events fork_history() {
+  // With no time `between` them, two restores get the same epoch. The first one's writes are on the shelf.
+  // Returns the second one's events.
+  Events fork_history(Duration between = 0s) {
+    time_to_restore = between / 1ns;
     const Writer writer{site, 5};
     writer.open();
     append(writer, 0);
@@ -120,15 +130,19 @@ class TrueDisks : public testing::Test {
     const Images middle = images();
     revert(1);
     restore_on_old_images();
-    write_elsewhere();
-    site[0].load(make_run(2, 20));
     return middle;
   }
   Json append(const Writer& writer, size_t batch) const {
     return writer.append(part(live, 2 * batch, 2 * batch + 2), live[2 * batch].time + 1);
   }
 
-  Site site{{.segment_rows = 50, .sort_rows = 200, .upkeep_period = 5ms}, 6};
+  std::atomic<Nanos> now = 0;
+  Nanos time_to_restore = 1h / 1ns;
+  Site site{{.segment_rows = 50,
+             .sort_rows = 200,
+             .upkeep_period = 5ms,
+             .own_clock = [this] { return now.load(); }},
+            6};
   const Events first = make_run(1, 20);
   const Events live = make_run(5, 60);
   Images old;
@@ -168,7 +182,7 @@ TEST_F(TrueDisks, AllComesBackWithItsIdsAndOutlivesTheNextRestore) {
   answers.expect_in(site, ids);
 }
 
-TEST_F(TrueDisks, MergedBatchesFollowOneThatTheRecoveryGaveAnotherId) {
+TEST_F(TrueDisks, MergedBatchesAreKeptApartFromOneThatTheRecoveryGaveAnotherId) {
   const Writer writer{site, 5};
   writer.open();
   site[0].writer.after_next_segment([&] { old = images(); });
@@ -181,10 +195,13 @@ TEST_F(TrueDisks, MergedBatchesFollowOneThatTheRecoveryGaveAnotherId) {
   const std::string meanwhile = site[0].latest();
   const Answers answers(site, {meanwhile});
 
-  EXPECT_THAT(put_back(), IsEmpty());
-  EXPECT_EQ(site[0].read(), first + live + make_run(6, 20));
+  site.stop();
+  site.add_disk(0, shelf[0]);
+  site.start();
+  EXPECT_EQ(site[0].read("latest", keep_apart(late_doubts(site))), live + make_run(6, 20));
+  EXPECT_EQ(site[0].latest(), meanwhile);
   answers.expect_in(site, {meanwhile});
-  EXPECT_EQ(site[0].read(id), first + live);
+  EXPECT_THAT([&] { site[0].read(id); }, Fails(Fault::kInput, "has no snapshot"));
 }
 
 TEST_F(TrueDisks, BatchesKeepTheirIdsThoughAnEarlierRecoveryGaveAnotherIdToTheOneBefore) {
@@ -230,11 +247,10 @@ TEST_F(TrueDisks, MergedBatchesDoNotFollowOneThatWasNeverCommitted) {
   restore_with_a_stand_in();
   ASSERT_EQ(site[0].read(), first + other);
 
-  EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [5]")));
+  EXPECT_EQ(site[0].read("latest", keep_apart(put_back())), live);
   EXPECT_EQ(site[0].read(), first + other);
 }
 
-// A known issue, expected to fail: see journal/bug-late-batches-blocked-by-stand-in.md.
 TEST_F(TrueDisks, ATryThatWasNeverCommittedDoesNotTakeTheIdOfTheOneThatWas) {
   record_after_a_failed_try();
   sweep(site);
@@ -242,7 +258,7 @@ TEST_F(TrueDisks, ATryThatWasNeverCommittedDoesNotTakeTheIdOfTheOneThatWas) {
   const std::string id = site[0].latest();
   const Events meanwhile = site[0].read(id);
   put_back();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(site[0].read(id), meanwhile), "meanwhile");
+  EXPECT_EQ(site[0].read(id), meanwhile);
 }
 
 TEST_F(TrueDisks, BatchesKeepTheirIdsThoughOneOfThemComesLast) {
@@ -262,8 +278,7 @@ TEST_F(TrueDisks, BatchesKeepTheirIdsThoughOneOfThemComesLast) {
   restore_on_old_images();
   EXPECT_THAT(put_back(), testing::Contains(HasSubstr("'paper'")));
   const std::string meanwhile = site[0].latest();
-  ASSERT_EQ(site[0].read(meanwhile), first + part(live, 0, 4));
-  EXPECT_THAT([&] { site[0].read(ids[0]); }, Fails(Fault::kInput, "has no snapshot"));
+  ASSERT_EQ(site[0].read(meanwhile), first + part(live, 0, 2));
 
   mount(whole);
   site.start();
@@ -273,7 +288,7 @@ TEST_F(TrueDisks, BatchesKeepTheirIdsThoughOneOfThemComesLast) {
     EXPECT_EQ(site[0].read(), first + part(live, 0, 10));
     ASSERT_EQ(site[0].latest(), ids.back());
     answers.expect_in(site, ids);
-    EXPECT_EQ(site[0].read(meanwhile), first + part(live, 0, 4));
+    EXPECT_EQ(site[0].read(meanwhile), first + part(live, 0, 2));
   }
   writer.open();
   append(writer, 5);
@@ -294,14 +309,7 @@ TEST_F(TrueDisks, ALastBatchGetsItsIdBackFromTheNoteOfItsTag) {
   EXPECT_THAT(put_back(), IsEmpty());
   EXPECT_EQ(site[0].latest(), id);
   EXPECT_EQ(site[0].read("paper"), first + part(live, 0, 2));
-
-  // An earlier release would refuse that id, and with it every search of `latest`.
-  site[0].catalog.transact([&](Transaction& transaction) {
-    cluster::Member member = *transaction.get<cluster::Member>(cluster::member_key(5));
-    member.set_release("0.6.1");
-    transaction.put(cluster::member_key(5), std::move(member));
-  });
-  EXPECT_EQ(site[0].latest(), meanwhile);
+  EXPECT_EQ(site[0].read(meanwhile), first + part(live, 0, 2));
 }
 
 TEST_F(TrueDisks, AFailedTryWithAnotherIdDoesNotGetThatOfTheOneThatWasCommitted) {
@@ -383,7 +391,7 @@ TEST_F(TrueDisks, AWriteThatChangedNothingIsADoubtIfItTurnsUpAfterAnEarlierOneHa
   EXPECT_THAT(late_doubts(site), ElementsAre(HasSubstr("writes to runs [1]")));
 }
 
-TEST_F(TrueDisks, RunsComeBackBesideLaterOnesAndNeverInTheirPlace) {
+TEST_F(TrueDisks, RunsAreKeptApartFromLaterOnesAndOutliveTheirFiles) {
   old = images();
   const std::string lost = id_of(site[0].load(make_run(2, 20) + make_run(3, 20) + make_run(4, 20)));
   site[0].send("reprocess", upload_of(make_batches(make_run(1, 20, 2), 7)));
@@ -396,22 +404,30 @@ TEST_F(TrueDisks, RunsComeBackBesideLaterOnesAndNeverInTheirPlace) {
   const std::string later = id_of(site[0].load(make_run(3, 10) + make_run(4, 20) + make_run(7, 20)));
 
   const auto doubts = put_back();
-  EXPECT_THAT(doubts, ElementsAre(HasSubstr("writes to runs [3]")));
-  const Events all = make_run(1, 20, 2) + make_run(2, 20) + make_run(3, 10) + make_run(4, 20) +
-                     part(live, 0, 2) + make_run(7, 20);
-  EXPECT_EQ(site[0].read(), all);
-  EXPECT_EQ(site[0].read(later), first + make_run(3, 10) + make_run(4, 20) + make_run(7, 20));
-  EXPECT_THAT([&] { site[0].read(lost); }, Fails(Fault::kInput, "lost"));
+  EXPECT_THAT(doubts, ElementsAre(HasSubstr("writes to runs [1, 2, 3, 4, 5]")));
   EXPECT_TRUE(disk_awaits_review(site[0].catalog.view(), 5));
-  EXPECT_THAT([&] { agree_to_delete(site); }, Fails(Fault::kConflict, "not been given up"));
-  agree(site, doubts);
+  EXPECT_THAT([&] { agree_to_delete(site); }, Fails(Fault::kConflict, "are in doubt"));
+  const std::string apart = keep_apart(doubts);
   agree_to_delete(site);
+  for (size_t node = 0; node < site.disks.size(); ++node) {
+    site[node].act("tag", {{"name", std::to_string(node)}});
+    ASSERT_TRUE(eventually([&] { return site[node].salvage().memos().kept().earlier().empty(); }));
+  }
+  for (int restores = 0; restores < 2; ++restores) {
+    delete_unknown(site);
+    restore_again();
+    EXPECT_THAT(late_doubts(site), IsEmpty());
+    EXPECT_EQ(site[0].latest(), later);
+    EXPECT_THAT([&] { site[0].read(lost); }, Fails(Fault::kInput, "lost"));
+    EXPECT_EQ(site[0].read("latest", apart),
+              make_run(1, 20, 2) + make_run(2, 20) + make_run(3, 20) + make_run(4, 20) + part(live, 0, 2));
+  }
 }
 
 class TrueDisksOfEachRelease : public TrueDisks, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(ThisOrEarlier, TrueDisksOfEachRelease, testing::Bool());
 
-TEST_P(TrueDisksOfEachRelease, AVersionThatComesBackAloneDoesNotTakeTheRecordsOfTheOneNowBeforeIt) {
+TEST_P(TrueDisksOfEachRelease, AVersionThatComesBackAloneHasTheRecordsThatItInherited) {
   Events events = with_own_checksum("a");
   events[0].run = 0;
   site[0].load(events);
@@ -427,22 +443,9 @@ TEST_P(TrueDisksOfEachRelease, AVersionThatComesBackAloneDoesNotTakeTheRecordsOf
   restore_on_old_images();
   write_elsewhere();
   site[0].load(make_run(2, 20));
-  EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [0]")));
-  ASSERT_EQ(site[0].read(), events + first + make_run(2, 20));
-
-  write_off(site, {index_of(site).front()});
-  EXPECT_THAT([&] { site[0].reprocess(events, {}, false); }, Fails(Fault::kConflict, "include 'raw'"));
-}
-
-TEST_F(TrueDisks, ARevertFollowsTheVersionThatAnEarlierDiskHasBroughtBack) {
-  const Images middle = miss_a_revert();
-  mount(middle);
-  site.start();
-  EXPECT_THAT(late_doubts(site), IsEmpty());
-  ASSERT_EQ(site[0].read(), make_run(1, 20, 2) + make_run(2, 20));
-
-  EXPECT_THAT(put_back(), IsEmpty());
-  EXPECT_EQ(site[0].read(), first + make_run(2, 20));
+  const auto doubts = put_back();
+  EXPECT_THAT(doubts, testing::Contains(HasSubstr("writes to runs [0] that are incomplete")));
+  EXPECT_EQ(site[0].read("latest", keep_apart(doubts)), events);
 }
 
 TEST_F(TrueDisks, ARevertHoldsAgainstAnEarlierDiskThatComesLater) {
@@ -452,7 +455,7 @@ TEST_F(TrueDisks, ARevertHoldsAgainstAnEarlierDiskThatComesLater) {
   mount(middle);
   site.start();
   EXPECT_THAT(late_doubts(site), IsEmpty());
-  EXPECT_EQ(site[0].read(), first + make_run(2, 20));
+  EXPECT_EQ(site[0].read(), first);
 }
 
 TEST_F(TrueDisks, ARevertIsADoubtWhileTheWriteThatItUndidIsMissing) {
@@ -465,10 +468,10 @@ TEST_F(TrueDisks, ARevertIsADoubtWhileTheWriteThatItUndidIsMissing) {
   lose(site, notes);
   restore_on_old_images();
 
-  EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [1]")));
+  EXPECT_THAT(put_back(), ElementsAre(HasSubstr("change number 2 that is on no disk")));
 }
 
-TEST_F(TrueDisks, EveryVersionOfARunComesBackOrIsADoubt) {
+TEST_F(TrueDisks, EveryVersionOfARunIsKept) {
   old = images();
   site[0].load(make_run(2, 20) + make_run(3, 20));
   site[0].reprocess(make_run(2, 20, 2) + make_run(3, 20, 2));
@@ -476,13 +479,14 @@ TEST_F(TrueDisks, EveryVersionOfARunComesBackOrIsADoubt) {
   write_elsewhere();
   site[0].load(make_run(3, 20, 2));
 
-  EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [3]")));
-  EXPECT_EQ(site[0].read(), first + make_run(2, 20, 2) + make_run(3, 20, 2));
-  site[0].act("revert", {{"run", 2}, {"version", 1}});
-  EXPECT_EQ(site[0].read(), first + make_run(2, 20) + make_run(3, 20, 2));
+  const std::string apart = keep_apart(put_back());
+  EXPECT_EQ(site[0].read("latest", apart), make_run(2, 20, 2) + make_run(3, 20, 2));
+  site[0].act("revert", {{"dataset", apart}, {"run", 2}, {"version", 1}});
+  EXPECT_EQ(site[0].read("latest", apart), make_run(2, 20) + make_run(3, 20, 2));
+  EXPECT_EQ(site[0].read(), first + make_run(3, 20, 2));
 }
 
-TEST_F(TrueDisks, AVersionThatTurnsUpAfterALaterOneCanBeRevertedTo) {
+TEST_F(TrueDisks, AVersionThatTurnsUpAfterALaterOneIsOfferedToo) {
   old = images();
   site[0].load(make_run(2, 20));
   const ObjectId loaded = index_of(site).back();
@@ -493,17 +497,14 @@ TEST_F(TrueDisks, AVersionThatTurnsUpAfterALaterOneCanBeRevertedTo) {
   restore_on_old_images();
   write_elsewhere();
   site[0].load(make_run(3, 20));
-  EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [2]")));
+  EXPECT_EQ(site[0].read("latest", keep_apart(put_back())), make_run(2, 20, 2));
 
   mount(whole);
   site.start();
-  EXPECT_THAT(late_doubts(site), IsEmpty());
-  EXPECT_EQ(site[0].read(), first + make_run(2, 20, 2) + make_run(3, 20));
-  site[0].act("revert", {{"run", 2}, {"version", 2}});
-  EXPECT_EQ(site[0].read(), first + make_run(2, 20) + make_run(3, 20));
+  EXPECT_EQ(site[0].read("latest", keep_apart(late_doubts(site))), make_run(2, 20));
 }
 
-TEST_F(TrueDisks, ALiveRunThatWasClosedAndReprocessedLetsLaterRunsComeBack) {
+TEST_F(TrueDisks, ALiveRunThatWasClosedAndReprocessedStaysLive) {
   const Writer writer{site, 5};
   writer.open();
   append(writer, 0);
@@ -516,26 +517,9 @@ TEST_F(TrueDisks, ALiveRunThatWasClosedAndReprocessedLetsLaterRunsComeBack) {
   write_elsewhere();
   site[0].load(make_run(2, 20));
 
-  EXPECT_THAT(put_back(), IsEmpty());
-  EXPECT_EQ(site[0].read(), first + make_run(2, 20) + reprocessed + make_run(6, 20));
-}
-
-TEST_F(TrueDisks, AVersionThatWasChosenSinceStaysThoughItCameBackItself) {
-  old = images();
-  site[0].reprocess(make_run(1, 20, 2));
-  const Images middle = images();
-  site[0].reprocess(make_run(1, 20, 3));
-  restore_on_old_images();
-  write_elsewhere();
-  site[0].load(make_run(2, 20));
-  mount(middle);
-  site.start();
-  EXPECT_THAT(late_doubts(site), IsEmpty());
-  write_elsewhere();
-  for (const int version : {1, 2}) revert(version);
-
-  EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [1]")));
-  EXPECT_EQ(site[0].read(), make_run(1, 20, 2) + make_run(2, 20));
+  const auto doubts = put_back();
+  EXPECT_EQ(site[0].read("latest", keep_apart(doubts)), reprocessed + make_run(6, 20));
+  EXPECT_EQ(site[0].read(), first + make_run(2, 20) + part(live, 0, 2));
 }
 
 TEST_F(TrueDisks, ARevertThatCannotComeBackIsADoubt) {
@@ -562,8 +546,8 @@ TEST_F(TrueDisks, AWriteThatChangedNothingDoesNotGiveWay) {
   // A load only asks for the run to be there.
   EXPECT_EQ(id_of(site[0].load(make_run(3, 20))), id);
 
-  EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [1, 2]")));
-  EXPECT_EQ(site[0].read(), first + make_run(2, 20) + make_run(3, 20, 2));
+  EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [1, 2, 3]")));
+  EXPECT_EQ(site[0].latest(), id);
 }
 
 TEST_F(TrueDisks, ATagWhoseNameHasBeenGivenAgainIsADoubt) {
@@ -589,73 +573,45 @@ TEST_F(TrueDisks, ALiveRunThatHasGoneOnStaysAsItIs) {
   write_elsewhere();
   append(writer, 2);
 
-  EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [5]")));
+  const std::string apart = keep_apart(put_back());
   EXPECT_EQ(site[0].read(), first + make_run(2, 20) + part(live, 0, 2) + part(live, 4, 6));
+  EXPECT_EQ(site[0].read("latest", apart), part(live, 2, 4));
+  EXPECT_EQ(site[0].act("runs", {{"dataset", apart}})["runs"][0]["recorded"],
+            Json::array({Json::array({live[0].time + 1, live[2].time + 1})}));
 }
 
-class TrueDisksBehindALiveRun : public TrueDisks, public testing::WithParamInterface<bool> {};
-INSTANTIATE_TEST_SUITE_P(WithARestartOrNot, TrueDisksBehindALiveRun, testing::Bool());
-
-TEST_P(TrueDisksBehindALiveRun, ARunThatFollowsAStaleLiveOneComesBackOnceThatIsClosed) {
-  const Writer writer{site, 5};
-  writer.open();
-  append(writer, 0);
+TEST_F(TrueDisks, UntilAnUpgradeIsFinalisedTheirWritesAreKeptAtOnce) {
   old = images();
-  writer.close();
-  site[0].load(make_run(6, 20));
+  site[0].load(make_run(2, 20));
   restore_on_old_images();
+  set_level(site, kLevel6);
   write_elsewhere();
-  append(writer, 1);
-  ASSERT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [6]")));
+  site[0].load(make_run(3, 20));
 
-  if (GetParam()) site[0].datasets.reset();  // The node that would read them again misses the close.
-  Writer{.site = site, .run = 5, .node = 1}.close();
-  if (GetParam()) start_without({});
-  ASSERT_TRUE(eventually([&] { return late_doubts(site).empty(); }));
-  EXPECT_EQ(site[0].read(), first + part(live, 0, 4) + make_run(6, 20));
+  EXPECT_THAT(put_back(), ElementsAre(HasSubstr("kept apart")));
+  EXPECT_EQ(site[0].count_keys("dataset/main.late-"), 1);
 }
 
-TEST_F(TrueDisks, EventsThatWereSentAgainAreNotMissed) {
+TEST_F(TrueDisks, BatchesThatWereKeptApartDoNotDisplaceLaterOnesInTheNextRestore) {
   const Writer writer{site, 5};
+  old = images();
   writer.open();
   append(writer, 0);
-  old = images();
-  append(writer, 1);
+  const Images middle = images();
+  writer.append(part(live, 2, 8), live[6].time + 1);
+  site[0].act("tag", {{"name", "shift"}});
   restore_on_old_images();
+  mount(middle);
+  site.start();
+  ASSERT_THAT(late_doubts(site), IsEmpty());
   write_elsewhere();
-  writer.append(part(live, 2, 6), live[4].time + 1);
+  const std::string id = id_of(append(writer, 10));
+  const std::string apart = keep_apart(put_back());
 
-  EXPECT_THAT(put_back(), IsEmpty());
-  EXPECT_EQ(site[0].read(), first + part(live, 0, 6));
-}
-
-TEST_F(TrueDisks, AsManyOtherEventsDoNotStandForThoseOfALiveRun) {
-  const Writer writer{site, 5};
-  writer.open();
-  append(writer, 0);
-  old = images();
-  append(writer, 1);
-  restore_on_old_images();
-  write_elsewhere();
-  Events other = part(live, 2, 6);
-  other[0].energy += 1;
-  writer.append(other, live[4].time + 1);
-
-  EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [5]")));
-}
-
-TEST_F(TrueDisks, EventsThatWereLoadedWithoutTheirRecordsDoNotStandForThoseOfALiveRun) {
-  old = images();
-  const Writer writer{site, 5};
-  writer.open();
-  append(writer, 0);
-  restore_on_old_images();
-  write_elsewhere();
-  Events bare = live;
-  for (auto& event : bare) event.raw = {};
-  site[0].load(bare);
-
-  EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [5]")));
+  restore_again();
+  EXPECT_EQ(site[0].latest(), id);
+  EXPECT_EQ(site[0].read(), first + part(live, 0, 2) + part(live, 20, 22));
+  EXPECT_EQ(site[0].read("latest", apart), part(live, 2, 8));
 }
 
 TEST_F(TrueDisks, OtherRecordsWithTheSameChecksumsAreADoubt) {
@@ -671,13 +627,11 @@ TEST_F(TrueDisks, OtherRecordsWithTheSameChecksumsAreADoubt) {
   EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [0]")));
 }
 
-class TrueDisksOfARunThatWasSentAgain : public TrueDisks,
-                                        public testing::WithParamInterface<std::tuple<bool, bool>> {};
-INSTANTIATE_TEST_SUITE_P(MergedOrNotAndAlikeOrNot, TrueDisksOfARunThatWasSentAgain,
-                         testing::Combine(testing::Bool(), testing::Bool()));
+class TrueDisksOfARunThatWasSentAgain : public TrueDisks, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(MergedOrNot, TrueDisksOfARunThatWasSentAgain, testing::Bool());
 
-TEST_P(TrueDisksOfARunThatWasSentAgain, AreADoubtIfOneRecordOnlySharesItsChecksum) {
-  const auto [is_merged, is_alike] = GetParam();
+TEST_P(TrueDisksOfARunThatWasSentAgain, KeepJustTheBatchesThatItLacks) {
+  const bool is_merged = GetParam();
   Events events = part(live, 0, 8);
   events[5].raw = with_own_checksum("a")[0].raw;
   const Writer writer{site, 5};
@@ -691,10 +645,15 @@ TEST_P(TrueDisksOfARunThatWasSentAgain, AreADoubtIfOneRecordOnlySharesItsChecksu
   if (is_merged) close_and_merge(writer);
   restore_on_old_images();
   write_elsewhere();
-  if (!is_alike) events[5].raw = with_own_checksum("b")[0].raw;
+  const Events late = part(events, 2, 6);
+  events[5].raw = with_own_checksum("b")[0].raw;
   send(2, 8);
 
-  EXPECT_THAT(put_back(), testing::SizeIs(is_alike ? 0 : 1));
+  const std::string apart = keep_apart(put_back());
+  close_and_merge(writer);
+  delete_unknown(site);
+  site.start();
+  EXPECT_EQ(site[0].read("latest", apart), late);
   EXPECT_EQ(site[0].read(), first + events);
 }
 
@@ -759,10 +718,11 @@ TEST_F(TrueDisks, GivingUpSomeWritesOfARunDoesNotGiveUpThoseThatTurnUpLater) {
 
   EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [5]")));
   agree(site, shown);
-  EXPECT_THAT([&] { agree_to_delete(site); }, Fails(Fault::kConflict, "not been given up"));
+  EXPECT_THAT([&] { agree_to_delete(site); }, Fails(Fault::kConflict, "are in doubt"));
 }
 
 TEST_F(TrueDisks, ADoubtStaysAsTheyReturnOneByOneThoughTheirImagesHidAnEarlierRestore) {
+  time_to_restore = 0;
   old = images();
   site.restore({});
   site.start({3, 4, 5});
@@ -775,8 +735,8 @@ TEST_F(TrueDisks, ADoubtStaysAsTheyReturnOneByOneThoughTheirImagesHidAnEarlierRe
     site.stop();
     site.disks[node].restore(shelf[node]);
     site.start();
-    EXPECT_THAT(late_doubts(site), ElementsAre(HasSubstr("writes to runs [3]"))) << node;
-    EXPECT_EQ(site[0].read(), first + make_run(2, 1000) + make_run(3, 10));
+    EXPECT_THAT(late_doubts(site), ElementsAre(HasSubstr("writes to runs [2, 3]"))) << node;
+    EXPECT_EQ(site[0].read(), first + make_run(3, 10));
   }
 }
 
@@ -797,7 +757,16 @@ TEST_F(TrueDisks, AHiddenRestoresWritesDoNotDisplaceLaterOnesInTheNext) {
   }
 }
 
-TEST_F(TrueDisks, ARestoreThatIsTheFirstToSeeAHiddenOneAsks) {
+TEST_F(TrueDisks, ARestoreThatIsTheFirstToSeeAHiddenOneKeepsTheLater) {
+  const Events all = fork_history(1h);
+  site.stop();
+  site.add_disk(0, shelf[0]);
+  restore_again();
+  EXPECT_THAT(late_doubts(site), ElementsAre(HasSubstr("writes to runs [3, 5]")));
+  EXPECT_EQ(site[0].read(), all);
+}
+
+TEST_F(TrueDisks, ARestoreThatIsTheFirstToSeeAHiddenOneAsksIfTheClockStoodStill) {
   fork_history();
   mount({shelf[0]});  // The others keep the second restart.
   site.restore({});

@@ -112,8 +112,8 @@ inline void write_off(Site& site, const std::vector<ObjectId>& objects) {
 // Stops the nodes, and deletes the fragments from their disks.
 inline void lose_if(Site& site, const std::function<bool(FragmentId)>& is_lost, size_t first_node = 0) {
   site.stop();
-  for (size_t node = first_node; node < site.disks.size(); ++node) {
-    FragmentStore store(site.disks[node], "objects/objects", std::format("cluster-test-node-{}", node),
+  const auto clear = [&](size_t node, MemoryFileSystem& disk) {
+    FragmentStore store(disk, "objects/objects", std::format("cluster-test-node-{}", node),
                         [](uint64_t, int64_t) {});
     for (const uint64_t volume : store.volumes()) {
       std::vector<FragmentStore::Entry> entries = store.list(volume);
@@ -121,6 +121,10 @@ inline void lose_if(Site& site, const std::function<bool(FragmentId)>& is_lost, 
       if (!entries.empty()) store.remove(entries);
     }
     store.save_summary();
+  };
+  for (size_t node = first_node; node < site.disks.size(); ++node) {
+    clear(node, site.disks[node]);
+    for (const auto& disk : site.further[node]) clear(node, *disk);
   }
 }
 
@@ -136,6 +140,15 @@ inline void sweep(Site& site) {
   std::vector replaced(std::from_range, findings.labels | std::views::keys);
   std::erase_if(replaced, [&](ObjectId object) { return !is_released(site[0].catalog.view(), object); });
   lose(site, replaced);
+}
+
+// Stops the nodes, and deletes all that the catalog has no use for, as the sweepers would after an agreement.
+inline void delete_unknown(Site& site) {
+  site.stop();
+  const Catalog catalog(site.kv);
+  lose_if(site, [&](FragmentId id) {
+    return !std::ranges::contains(live_objects_in(catalog.view(), id.volume), ObjectId{id.volume, id.object});
+  });
 }
 
 // Leaves the catalog and the disks with versions that don't say whose records they have.

@@ -366,7 +366,8 @@ TEST_P(AnyLastBatches, AFencedWritersBatchLosesToItsSuccessors) {
   successor.open();
   const std::string id = id_of(successor.append(one, 30));
   recover(site, backup);
-  EXPECT_EQ(site[1].read(id), first + one);
+  EXPECT_EQ(site[1].latest() == id, GetParam());
+  EXPECT_EQ(site[1].read(), first + one);
   EXPECT_THAT([&] { writer.append({}, 40); }, Fails(Fault::kConflict, "fenced"));
 }
 
@@ -487,6 +488,7 @@ TEST_F(LastBatches, RivalsAreLeftToTheAdministratorAndNeverComeBackLater) {
 
   const Events third{{25, 1, 1, 3, "d"}};
   const std::string later = id_of(writer.append(third, 30));
+  writer.append({}, 40);
   recover(site, backup);
   EXPECT_EQ(site[1].read(later), first + third);
   EXPECT_THAT([&] { site[1].timeline(id); }, Fails(Fault::kInput, "lost"));
@@ -559,6 +561,20 @@ TEST_P(LastBatchesWithMemos, ATryThroughAnotherGatewayDoesNotCostTheUsualOnesId)
   EXPECT_EQ(last_record(site), record);
 }
 
+TEST_F(LastBatches, ANoteConfirmsOneWhoseMemoTooFewNodesKeep) {
+  for (const size_t node : {1, 2}) site[node].refuse_memos();
+  for (const Nanos until : {30, 40}) {
+    const Events batch{{until - 5, 1, static_cast<uint64_t>(until), 1, "b"}};
+    store_only({site, 1, "writer", 1}, batch, until);
+    writer.append(batch, until);
+  }
+  const std::string id = site[0].latest();
+  const Address record = last_record(site);
+  recover(site, backup);
+  EXPECT_EQ(site[1].latest(), id);
+  EXPECT_EQ(last_record(site), record);
+}
+
 TEST_P(AnyLastBatches, ThoseStoredAheadComeBackUnlessTheyWereRefused) {
   const auto send_ahead = [&](const Events& events, Nanos after) {
     std::promise<void> stored;
@@ -576,7 +592,7 @@ TEST_P(AnyLastBatches, ThoseStoredAheadComeBackUnlessTheyWereRefused) {
   EXPECT_THROW(repeats_a_number.get(), Error);
   const std::string id = site[0].latest();
   recover(site, backup);
-  EXPECT_EQ(site[1].latest(), id);
+  EXPECT_EQ(site[1].latest() == id, GetParam());
   EXPECT_EQ(site[1].read(), first + one + second);
 }
 

@@ -1,6 +1,7 @@
 // Restores of a cluster that has changed since its backup, or that does so meanwhile.
 #include <gtest/gtest-spi.h>
 
+#include "base/plain.h"
 #include "catalog/node_keys.h"
 #include "recovering.h"
 #include "repair/salvage.h"
@@ -373,6 +374,50 @@ TEST(Restores, ALastBatchThatOnlyThreeMachinesSawIsMissed) {
   auto doubts = outcome(site);
   if (testing::Value(doubts, Contains(HasSubstr("came back empty")))) doubts = agree(site, doubts);
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(doubts, Contains(HasSubstr("a batch is missing"))), "is missing");
+}
+
+class ForeignMemos : public testing::TestWithParam<std::string> {};
+INSTANTIATE_TEST_SUITE_P(NamedOrNot, ForeignMemos, testing::Values("trial", ""));
+
+TEST_P(ForeignMemos, NeitherExpelANodeNorKeepOthersOut) {
+  Site site(kOptions, 6);
+  cluster::Memo memo;
+  memo.set_cluster(GetParam());
+  memo.set_epoch(1);
+  memo.set_revision(1'000'000);
+  (*memo.mutable_removed_members())[5].set_removed(true);
+  const Bytes bytes = memo.SerializeAsString();
+  const std::array head{static_cast<uint32_t>(bytes.size()), checksum(bytes)};
+  site.stop();
+  site.disks[0].wipe();
+  site.disks[0].make_directory("objects");
+  site.disks[0]
+      .open_to_write("objects/memo")
+      ->write(0, Bytes(bytes_of(std::span<const uint32_t>(head))) + bytes);
+  site.start();
+  EXPECT_THAT(site[0].salvage().memos().kept().removed_members(), IsEmpty());
+  site[0].load(make_run(1, 20));
+  site.restore({});
+  site.start({5});
+  EXPECT_THAT(outcome(site), Contains(HasSubstr("node 5 does not answer")));
+}
+
+TEST(Restores, ALongerTryThatFailedIsNoDoubtWhenTwoDisksReturn) {
+  Site site(kOptions, 5);
+  const Writer writer{site, 1};
+  const Events live = make_run(1, 6);
+  writer.open();
+  writer.append(part(live, 0, 2), live[0].time + 1);
+  site[0].writer.after_next_segment([] { fail(Fault::kRetry, "died"); });
+  EXPECT_THROW(writer.append(part(live, 2, 6), live[4].time + 1), Error);
+  const std::string id = id_of(writer.append(part(live, 2, 4), live[2].time + 1));
+  site.restore({});
+  site.start({3, 4});
+  agree_to_all_doubts(site);
+  site.stop();
+  site.start();
+  EXPECT_THAT(late_doubts(site), IsEmpty());
+  EXPECT_EQ(site[0].latest(), id);
 }
 
 TEST(Restores, SpareCopiesDoNotWidenAVolume) {

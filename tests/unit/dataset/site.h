@@ -10,8 +10,8 @@
 #include "index/segment_rows.h"
 #include "support/eventually.h"
 #include "support/lossy_network.h"
-#include "support/memory_file_system.h"
 #include "support/memory_kv.h"
+#include "support/mounted_disks.h"
 
 // A cluster in one process, with real storage on disks in memory, and what the tests send to it.
 namespace corrow::dataset {
@@ -156,21 +156,43 @@ class WatchedWriter : public ObjectWriter {
   std::vector<ObjectId> written_;
 };
 
+// A machine's own disk, and its further ones.
+struct Mounts : MountedDisks {
+  Mounts(MemoryFileSystem& own, std::span<const std::shared_ptr<FaultyDisk>> further) : MountedDisks(own) {
+    for (const auto& disk : further) {
+      const std::string folder = std::format("/disk{}", folders.size());
+      mount(folder, disk);
+      folders.push_back(folder + "/objects");
+    }
+  }
+  void rename(const std::string& from, const std::string& to) override {
+    if (refuses_memos && to.ends_with("/memo")) fail(Fault::kRetry, "input/output error");
+    MountedDisks::rename(from, to);
+  }
+
+  std::vector<std::string> folders;
+  std::atomic<bool> refuses_memos = false;
+};
+
 class Gateway {
  public:
   Gateway(NodeId id, Kv& kv, LossyNetwork& network, MemoryFileSystem& disk,
-          const std::vector<NodeAddress>& nodes, DatasetOptions options, Duration sweep_grace,
-          Kv::Lineage lineage)
+          std::span<const std::shared_ptr<FaultyDisk>> further, const std::vector<NodeAddress>& nodes,
+          DatasetOptions options, Duration sweep_grace, Kv::Lineage lineage)
       : link(kv, id),
         catalog(link),
         review(catalog, lineage),
         options_(std::move(options)),
+        mounts_(disk, further),
         directory_(nodes),
         transport_(network.attach(id)),
         peers_(id, *transport_),
-        storage_(
-            {.cluster_id = "test", .self = {.id = id}, .directory = "objects", .sweep_grace = sweep_grace},
-            disk, link, catalog, peers_, directory_, counters) {
+        storage_({.cluster_id = "test",
+                  .self = {.id = id},
+                  .directory = "objects",
+                  .disks = [this] { return mounts_.folders; },
+                  .sweep_grace = sweep_grace},
+                 mounts_, link, catalog, peers_, directory_, counters) {
     review.add_operations(api_);
     storage_.add_operations(api_);
     options_.self = id;
@@ -205,23 +227,20 @@ class Gateway {
   }
 
   // Every event of the snapshot, with its raw record.
-  Events read(const std::string& snapshot = "latest") {
+  Events read(const std::string& snapshot = "latest", const std::string& dataset = "main") {
     Events events;
-    const auto resolved = timeline(snapshot);
+    const auto resolved = datasets->resolve(dataset, snapshot);
     for (const Timeline::Segment& segment : resolved->segments) {
       EXPECT_EQ(segment.first_row, events.size());
       const Table rows = read_rows(storage_.reader(), segment.stored, 0, segment.rows);
       EXPECT_EQ(rows.schema(), *resolved->runs[segment.run].schema);
-      for (size_t row = 0; row < rows.rows; ++row) {
-        events.push_back({rows.find("time")->values<Nanos>()[row], rows.find("run")->values<uint32_t>()[row],
-                          rows.find("event")->values<uint64_t>()[row],
-                          rows.find("energy")->values<float>()[row],
-                          fetch(rows.find("address")->values<Address>()[row])});
-      }
+      events.append_range(events_in(rows));
     }
     return events;
   }
+  Events read(const SegmentInfo& segment) { return events_in(read_rows(reader(), segment, 0, segment.rows)); }
 
+  void refuse_memos() { mounts_.refuses_memos = true; }
   ObjectReader& reader() { return storage_.reader(); }
   const cluster::Salvage& salvage() const { return storage_.salvage(); }
   Json redundancy() const { return storage_.status()["redundancy"]; }
@@ -237,6 +256,16 @@ class Gateway {
   Counters counters;
 
  private:
+  Events events_in(const Table& rows) {
+    Events events;
+    for (size_t row = 0; row < rows.rows; ++row) {
+      events.push_back({rows.find("time")->values<Nanos>()[row], rows.find("run")->values<uint32_t>()[row],
+                        rows.find("event")->values<uint64_t>()[row],
+                        rows.find("energy")->values<float>()[row],
+                        fetch(rows.find("address")->values<Address>()[row])});
+    }
+    return events;
+  }
   std::optional<std::string> fetch(const Address& address) {
     if (address.volume == 0) return std::nullopt;
     std::string raw(address.length, '\0');
@@ -245,6 +274,7 @@ class Gateway {
   }
 
   DatasetOptions options_;
+  Mounts mounts_;
   Directory directory_;
   std::unique_ptr<Transport> transport_;
   Peers peers_;
@@ -312,7 +342,7 @@ class Site {
       if (away.contains(id)) continue;
       const std::vector own(std::from_range,
                             nodes | std::views::take(listed.contains(id) ? listed[id] : nodes.size()));
-      gateways_.emplace_back(id, kv, network, disks[id], own, options_, sweep_grace_, lineage_);
+      gateways_.emplace_back(id, kv, network, disks[id], further[id], own, options_, sweep_grace_, lineage_);
     }
     for (Gateway& gateway : gateways_) gateway.catalog.sync();
     before_datasets();
@@ -326,6 +356,9 @@ class Site {
 
   // From the next start.
   void set_sweep_grace(Duration grace) { sweep_grace_ = grace; }
+  void add_disk(NodeId node, const MemoryFileSystem::Image& image) {
+    further[node].emplace_back(std::make_shared<FaultyDisk>())->restore(image);
+  }
 
   // Stops the nodes, and replaces the catalog.
   void restore(const Kv::Listing& backup) {
@@ -361,6 +394,7 @@ class Site {
 
   RecordingKv kv;
   std::deque<MemoryFileSystem> disks;
+  std::map<NodeId, std::vector<std::shared_ptr<FaultyDisk>>> further;
   LossyNetwork network;
   std::map<NodeId, size_t> listed;  // By node: how many its list has at its next start, if not all.
   bool loses_memos = false;         // With each restore.

@@ -1,0 +1,149 @@
+#include "recovery/late_batches.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "recovery/batch_checks.h"
+#include "recovery/last_batches.h"
+#include "recovery/run_states.h"
+#include "snapshots/bulk_read.h"
+#include "snapshots/events.h"
+#include "writing/digest.h"
+#include "writing/notes.h"
+#include "writing/writing.h"
+
+namespace corrow::dataset {
+namespace {
+
+// Whether a recovery gave `saved` one of the era's own tries to follow `state`. Any later batch has brought
+// an appender that is neither the era's nor made up.
+bool has_chosen_after(const pb::Version& saved, const pb::Version& state, const RunEvidence& run) {
+  const auto is_later = [&](const pb::Version::Appender& appender) {
+    const auto process = [](const FoundBatch& batch) { return batch.label.process(); };
+    return (appender.has_after() ? std::optional(appender.after()) : std::nullopt) == watermark_of(state) &&
+           appender.stands_for().empty() &&
+           !std::ranges::contains(run.batches | std::views::values, appender.process(), process);
+  };
+  return watermark_of(saved) > watermark_of(state) && leads_to(state, saved) &&
+         std::ranges::none_of(saved.live().appenders(), is_later);
+}
+
+}  // namespace
+
+LateBatches::LateBatches(const LateReading& reading, VersionId id, RunEvidence run,
+                         std::span<const RunState> saved, std::optional<Nanos> closed_until)
+    : reading_(reading), run_{id} {
+  const auto compare = [&](const pb::Version& state) {
+    for (const RunState& each : saved) since_ = std::max(since_, shared_until(state, each.version));
+  };
+  const pb::Version furthest = *run.furthest();
+  for (const pb::Version* state : run.committed()) {
+    if (leads_to(*state, furthest)) compare(*state);
+  }
+  take_noted_state(run);
+
+  // A try that was acknowledged has all its copies, and a memo or note that confirms it.
+  const bool has_chosen = std::ranges::any_of(
+      saved, [&](const RunState& each) { return has_chosen_after(each.version, furthest, run); });
+  for (FoundBatch& batch : run.batches | std::views::values) {
+    if (batch.label.step().end() > watermark_of(furthest))
+      batch.whole &= closed_until && (reading.lacks_many || (!batch.lacks_copies && !has_chosen));
+  }
+  const BatchChecks checks(reading.context, reading.findings, reading.catalog);
+  const LastBatches last = find_last_batches(run_.version, run, closed_until.value_or(kNoWatermark),
+                                             std::bind_front(&BatchChecks::holds, &checks));
+  const auto may_follow = [&](const LastBatches::Entry& entry) {
+    RunState before = run_;
+    if (!saved.empty()) before.segments.append_range(saved.front().segments);
+    std::erase_if(before.segments, [&](const pb::Segment& segment) {
+      return segment.first_time() >= entry.batch->label.step().start();
+    });
+    const auto is_whole = [&](const auto& at) { return reading.catalog.is_whole(to_record(at.second, 0)); };
+    // One before a gap waits for the disk that confirms it.
+    return std::ranges::all_of(entry.batch->segments, is_whole) &&
+           (entry.confirmed || (watermark_of(state()) >= watermark_of(furthest) &&
+                                checks.has_new_numbers(before, *entry.batch)));
+  };
+  std::optional<uint64_t> stand_in;
+  for (const LastBatches::Entry& entry : last.batches) {
+    RunState next{id, run_.version};
+    entry.add_to(next, reading.findings, stand_in);
+    compare(next.version);
+    if (watermark_of(next.version) > since_) {
+      if (!may_follow(entry)) break;
+      run_.segments.append_range(next.segments);
+    }
+    run_.version = std::move(next.version);
+  }
+  const auto is_held = [&](const pb::Version* committed) {
+    return leads_to(*committed, state()) ||
+           std::ranges::any_of(saved, std::bind_front(leads_to, std::cref(*committed)), &RunState::version);
+  };
+  const bool has_rivals = !last.doubt.empty() && watermark_of(state()) >= watermark_of(furthest);
+  is_all_ = std::ranges::all_of(run.committed(), is_held) && !(has_rivals && reading.lacks_many);
+}
+
+// The furthest of which the catalog or the disks have all rows.
+void LateBatches::take_noted_state(const RunEvidence& run) {
+  const pb::Version& furthest = *run.furthest();
+  const auto take = [&](const pb::Version& next) {
+    if (progress_of(next) >= progress_of(state()) && leads_to(next, furthest)) run_.version = next;
+  };
+  run_.version.set_declared(true);
+  for (const pb::Version* committed : run.committed()) {
+    if (watermark_of(*committed) <= since_) take(*committed);
+  }
+  uint64_t rows = state().rows();
+  for (const pb::Segment& segment : reading_.evidence.segments_for(run_.id, furthest)) {
+    const uint64_t end = segment.first_row() + segment.rows();
+    if (end <= rows || rows >= furthest.rows()) continue;
+    if (segment.last_time() >= since_) {
+      if ((segment.first_row() > rows && segment.first_time() >= since_) ||
+          !reading_.catalog.is_whole(segment))
+        continue;
+      run_.segments.push_back(segment);
+    }
+    rows = end;
+  }
+  for (const pb::Version& noted : run.states) {
+    if (noted.rows() <= rows) take(noted);
+  }
+}
+
+void LateBatches::copy_rows_to(RunState& run) const {
+  Context& context = reading_.context;
+  Table held;
+  const auto store = [&] {
+    set_schema(run.version, held.schema());
+    run.version.set_fields_digest(run.version.fields_digest() + fields_digest(held));
+    run.version.set_raw_digest(run.version.raw_digest() + raw_digest(held));
+    for (EncodedSegment& encoded :
+         encode_segments(context, held, full_segment_rows(context, held.schema()))) {
+      label_segment(context, encoded, {}, 0);
+      std::vector<SegmentInfo> stored;
+      write_and_commit(
+          context, [&] { return objects_of(stored = write_segments(context, {&encoded, 1})); },
+          [](Transaction&) { return true; });
+      run.segments.push_back(to_record(stored.front(), run.version.rows()));
+      run.version.set_rows(run.version.rows() + stored.front().rows);
+    }
+    held = {};
+  };
+  uint64_t row = 0;
+  for (const pb::Segment& segment : run_.segments) {
+    const SegmentInfo source = from_record(segment);
+    const uint64_t end = std::min(state().rows(), segment.first_row() + segment.rows());
+    reading_.catalog.adopt_contents({{run.id, {source}}});
+    for (row = std::max(row, segment.first_row()); row < end;) {
+      const uint64_t count = std::min<uint64_t>(rows_to_read(context.reader, source), end - row);
+      const Table rows = read_rows_in_bulk(context.reader, source, row - segment.first_row(), count);
+      const size_t shared = std::ranges::lower_bound(times_of(rows), since_) - times_of(rows).begin();
+      if (shared < count) append_to(held, rows.slice(shared, count - shared));
+      if (held.rows >= full_segment_rows(context, rows.schema())) store();
+      row += count;
+    }
+  }
+  if (held.rows > 0) store();
+}
+
+}  // namespace corrow::dataset

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "recovery/reinstatement.h"
+
+namespace corrow::dataset {
+
+// What one reading of the disks for late writes works with.
+struct LateReading {
+  Context& context;
+  const cluster::Findings& findings;
+  const Evidence& evidence;
+  Reinstatement& catalog;
+  bool lacks_many;  // Over two machines are lacking, or were in the recovery. So what is not found may have
+                    // been.
+};
+
+// The batches that one era gave a live run, and that the catalog lacks.
+class LateBatches {
+ public:
+  // `saved` are the catalog's versions of that run. If the era left it live, `closed_until` is the watermark
+  // of its other runs. `run` has a committed state.
+  LateBatches(const LateReading& reading, VersionId id, RunEvidence run, std::span<const RunState> saved,
+              std::optional<Nanos> closed_until);
+
+  // The catalog has the very same tries up to this watermark.
+  Nanos since() const { return since_; }
+  // As far as the disks have all of the run. It may lack its schema, and paged intervals before since().
+  const pb::Version& state() const { return run_.version; }
+  bool has_any() const { return state().live().has_span() && state().live().span().end() > since_; }
+  // Nothing that may have been acknowledged lies beyond both.
+  bool is_all() const { return is_all_; }
+
+  // Stores their rows anew for `run`, to follow those that its record counts, and adds them to both. A
+  // segment that two runs shared would be deleted when one of them merges it. Throws kRetry.
+  void copy_rows_to(RunState& run) const;
+
+ private:
+  void take_noted_state(const RunEvidence& run);
+
+  const LateReading& reading_;
+  Nanos since_ = kNoWatermark;
+  RunState run_;  // Its segments hold the rows from since_ on, in order, and may overlap.
+  bool is_all_ = false;
+};
+
+}  // namespace corrow::dataset
