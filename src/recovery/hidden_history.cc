@@ -4,8 +4,8 @@
 #include <ranges>
 
 #include "catalog/restore.h"
-#include "recovery/evidence.h"
 #include "recovery/memo_writer.h"
+#include "recovery/reinstatement.h"
 #include "volumes/volume.h"
 #include "writing/affirmed.h"
 #include "writing/notes.h"
@@ -40,7 +40,10 @@ HiddenHistory::HiddenHistory(Context& context, const cluster::Findings& findings
     lineage.mutable_restore()->set_first_epoch(first_epoch_);
     lineage.set_epoch(epoch);
     put_recovery(transaction, std::move(lineage));
-    for (const std::string& dataset : datasets_in(view)) carry_affirmed(transaction, dataset, epoch);
+    for (const std::string& dataset : datasets_in(view)) {
+      carry_affirmed(transaction, dataset, epoch);
+      owe_note(transaction, dataset);  // No memo of a shared epoch counts.
+    }
   });
 }
 

@@ -149,6 +149,10 @@ proto::KeyBook keys_in(const cluster::Memo& memo, const CatalogView& view) {
 
 bool Recovery::upkeep(const std::stop_token& stop) {
   if (!pending_recovery(context_.catalog.view())) return true;
+  // This stops a node of the release before, which would keep the turn and never get on.
+  if (const uint32_t level = supplement_of(salvage_.memos().kept()).level();
+      level > level_in_force(context_.catalog.view()))
+    context_.catalog.transact([&](Transaction& transaction) { finalise_again(transaction, level); });
   if (Clock::now() < next_attempt_ || !turn_.take()) return false;
   attempt(progress_until(stop));
   return false;
