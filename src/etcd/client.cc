@@ -65,6 +65,15 @@ bool may_relay(const api::Member& member) {
   return member.client_urls().empty() || std::ranges::contains(member.client_urls(), kRelayUrl);
 }
 
+// Erasing a key that does not exist needs a quorum, and makes no revision.
+api::ResponseHeader write_nothing(Link& member, Context& context) {
+  api::TxnRequest request;
+  request.add_success()->mutable_erase()->set_key(kAllKeys);
+  api::TxnResponse response;
+  expect_ok(member.kv.Txn(&context, request, &response));
+  return response.header();
+}
+
 // Puts `self` first. Other nodes start at different voters, which spreads the load.
 std::vector<NodeId> in_order_of_preference(std::vector<NodeId> voters, NodeId self) {
   check(!voters.empty(), "the catalog has a voter");
@@ -311,16 +320,9 @@ void Client::favour_local() {
 }
 
 // etcd 3.4 drops a read that reaches a leader before its first commit, and then holds up every read on the
-// member that asked for some 6 s. Erasing a key that does not exist takes the way of a write instead, and
-// makes no revision.
+// member that asked for some 6 s.
 api::ResponseHeader Client::read_current(Link& member, Context&& context) {
-  if (Clock::now() < reads_stuck_until_.load()) {
-    api::TxnRequest request;
-    request.add_success()->mutable_erase()->set_key(kAllKeys);
-    api::TxnResponse response;
-    expect_ok(member.kv.Txn(&context, request, &response));
-    return response.header();
-  }
+  if (Clock::now() < reads_stuck_until_.load()) return write_nothing(member, context);
   api::RangeRequest request;
   request.set_key(kAllKeys);
   api::RangeResponse response;
@@ -338,6 +340,8 @@ std::vector<Seat> Client::read_seats(Link& link, Duration timeout) {
   auto answering = std::ranges::find(list.members(), list.header().member_id(), &api::Member::id);
   if (answering == list.members().end() || answering->name() != member_name(options_.cluster_id, link.node))
     fail(Fault::kRetry, "the etcd at node {}'s port is not a member of this cluster", link.node);
+  // A voter that hung before a restore may still list its members, but has no quorum.
+  if (Context proof(timeout); etcd_cluster_ == 0) check_origin(write_nothing(link, proof));
   check_origin(list.header());
   check_declarations(list);
   link.term = list.header().term();

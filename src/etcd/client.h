@@ -94,7 +94,7 @@ class Client {
   Link& link(NodeId node);
   // Throws kRetry unless the member behind `link` belongs to this cluster.
   void identify(Link& link, Duration timeout);
-  // Throws kRetry if the answer came from another etcd than the one first identified, or from one that has
+  // Throws kRetry if the answer came from another etcd than the first that had a quorum, or from one that has
   // since been started without voters that were declared lost.
   void check_answer(Link& link, const api::ResponseHeader& header);
   // Commits that this node may have seen are no longer the catalog's. Throws kRetry, as all calls do from now
