@@ -1,0 +1,57 @@
+# A restore never mixes two histories
+
+## The problem
+
+Four bugs of 0.6.2, and three known issues:
+
+| | What happened | Cause |
+|---|---|---|
+| L1 | A second restore put given-up batches in place of acknowledged ones | Notes of all epochs were pooled, less what a restart named. A live run that came back after the restart was not named |
+| L2 | Another cluster's memo expelled a node, and hid a lost batch | A memo named no cluster, and a keeper acknowledged what it did not write |
+| L3 | A failed try answered under the saved batch's id | "No other try was found" counted as proof of a commit. Old images hide the other |
+| H4 | A longer failed try raised a doubt when two disks returned | The memo that had decided between them was overwritten by then |
+
+H4 is the likely cause of the doubt that the README listed as unexplained. That run's disks were not kept, so this is not proven.
+
+## The rules
+
+1. **A recovery replays one epoch, the latest.** An earlier one supplies a change only if the latest names it. A segment serves a run only if its note has the same appender or the same sum of tries.
+   Each recovery ends by noting all changes anew, so the next needs no earlier epoch at all.
+2. **A batch keeps its id only with evidence of its commit.** Any other whole try comes back under a new id.
+3. **No write is answered before that evidence is on three machines:** a memo, or a note of the live run while memos lag. So rule 2 costs no acknowledged id, and `SecondTries`, which guessed which appends needed a memo, is gone.
+4. **The evidence lasts as long as the files.** A keeper holds the last memo of each epoch until its review.
+5. **Late writes come back in place only where they follow on.** All others are offered as a dataset.
+6. **Memos and the book of keys name their cluster,** as the fragments and etcd's files did.
+
+An epoch is now at least the Unix time, so a restore that old images hid is ranked rightly. That was turned down while 0.6.1, which counted through all epochs, could run beside us. Claims stay, for wrong clocks.
+
+## Late writes: the options
+
+These were weighed on paper. Only the last was built.
+
+| Option | Against |
+|---|---|
+| Go on merging them run by run | 17 bugs, and a table of six rules that nobody could repeat |
+| Always a dataset of their own | A disk that is mounted a minute late, with no write since, would cost every id and tag |
+| A whole fork of the dataset, with its ids | Two datasets would share secrets, which key the cache of timelines, and the segments of once-live runs, which a merge releases |
+| The dataset as soon as a disk shows any write | Disks return one by one. That gives a dataset for each, which can't be deleted, or versions out of order |
+| In place if they follow on; else a dataset once the doubt is agreed | See the costs |
+
+`src/recovery` went from 3,884 lines to 3,288.
+
+**Costs.** After more than two machines were lacking, a late load no longer joins a dataset that has had any change since: someone must load it from the new dataset.
+Events that were sent again are a doubt too, since nothing compares records any more. Late batches' rows are stored twice, at about 27 bytes each; their records are not.
+While memos lag, an append takes a second write and commit.
+
+## What no fix can close
+
+If every machine that synced a trace of a write comes back with an old disk, the disks are bit for bit those of a cluster that was never sent it. No recovery can tell the two apart.
+A trace lies on four machines, or on three while a fourth does not sync promptly. Waiting for a fourth would stop ingest whenever two of five machines fail, since a hung disk can't be told from a slow one.
+That takes at least three faults at the restore, beyond the promise of two. The id is then refused, and the write comes back or is reported when a true disk returns.
+`ALastBatchThatOnlyThreeMachinesSawIsMissed` still shows it.
+
+## The drawn test
+
+`tests/simulation/drawn_restores_test.cc` draws 70 steps for five or six nodes with real storage: loads, reverts, tags, appends, takeovers and closings, of which a fifth fail half way; backups; images; restores; returning disks; deletions.
+Rival writes differ only in their values, so their ids would agree if they could.
+
