@@ -34,12 +34,18 @@ LateBatches::LateBatches(const LateReading& reading, VersionId id, RunEvidence r
                          std::span<const RunState> saved, std::optional<Nanos> closed_until)
     : reading_(reading), run_{id} {
   const auto compare = [&](const pb::Version& state) {
-    for (const RunState& each : saved) since_ = std::max(since_, shared_until(state, each.version));
+    for (const RunState& each : saved) {
+      // A copy lacks what the history before it had, and that may be gone.
+      if (each.version.live().span().start() <= std::max(since_, state.live().span().start()))
+        since_ = std::max(since_, shared_until(state, each.version));
+    }
   };
+  const auto own = std::ranges::find(saved, id, &RunState::id);
   const pb::Version furthest = *run.furthest();
   for (const pb::Version* state : run.committed()) {
     if (leads_to(*state, furthest)) compare(*state);
   }
+  compare(furthest);
   take_noted_state(run);
 
   // A try that was acknowledged has all its copies, and a memo or note that confirms it.
@@ -54,7 +60,7 @@ LateBatches::LateBatches(const LateReading& reading, VersionId id, RunEvidence r
                                              std::bind_front(&BatchChecks::holds, &checks));
   const auto may_follow = [&](const LastBatches::Entry& entry) {
     RunState before = run_;
-    if (!saved.empty()) before.segments.append_range(saved.front().segments);
+    if (own != saved.end()) before.segments.append_range(own->segments);
     std::erase_if(before.segments, [&](const pb::Segment& segment) {
       return segment.first_time() >= entry.batch->label.step().start();
     });
@@ -76,8 +82,7 @@ LateBatches::LateBatches(const LateReading& reading, VersionId id, RunEvidence r
     run_.version = std::move(next.version);
   }
   const auto is_held = [&](const pb::Version* committed) {
-    return leads_to(*committed, state()) ||
-           std::ranges::any_of(saved, std::bind_front(leads_to, std::cref(*committed)), &RunState::version);
+    return leads_to(*committed, state()) || (own != saved.end() && leads_to(*committed, own->version));
   };
   const bool has_rivals = !last.doubt.empty() && watermark_of(state()) >= watermark_of(furthest);
   is_all_ = std::ranges::all_of(run.committed(), is_held) && !(has_rivals && reading.lacks_many);

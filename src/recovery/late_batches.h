@@ -17,8 +17,8 @@ struct LateReading {
 // The batches that one era gave a live run, and that the catalog lacks.
 class LateBatches {
  public:
-  // `saved` are the catalog's versions of that run. If the era left it live, `closed_until` is the watermark
-  // of its other runs. `run` has a committed state.
+  // `saved` are the catalog's versions of that run, by their starts. If the era left it live, `closed_until`
+  // is the watermark of its other runs. `run` has a committed state.
   LateBatches(const LateReading& reading, VersionId id, RunEvidence run, std::span<const RunState> saved,
               std::optional<Nanos> closed_until);
 

@@ -18,26 +18,27 @@ namespace {
 
 using Entry = pb::Change::Run;
 
-constexpr size_t kMostRunsNamed = 100;
+constexpr size_t kMostNamed = 100;
 constexpr size_t kSuffixBytes = std::string_view(".late-01234567").size();
 
 std::string prefix_of_offers(const std::string& dataset) {
   return dataset.substr(0, kMaxNameBytes - kSuffixBytes) + ".late-";
 }
 
+// By their runs or revisions.
 struct Writes {
-  void add(uint32_t run, uint64_t which) {
-    runs.insert(run);
-    digest += mix(which + run);
+  void add(uint64_t number, uint64_t which) {
+    numbers.insert(number);
+    digest += mix(which + number);
   }
   std::string text() const {
     return std::format(
-        "runs {}{}", std::vector(std::from_range, runs | std::views::take(kMostRunsNamed)),
-        runs.size() > kMostRunsNamed ? std::format(" and {} more", runs.size() - kMostRunsNamed) : "");
+        "{}{}", std::vector(std::from_range, numbers | std::views::take(kMostNamed)),
+        numbers.size() > kMostNamed ? std::format(" and {} more", numbers.size() - kMostNamed) : "");
   }
 
-  std::set<uint32_t> runs;
-  uint64_t digest = 0;  // So that an agreement covers no other writes to the same runs.
+  std::set<uint64_t> numbers;
+  uint64_t digest = 0;  // So that an agreement covers no other writes with the same numbers.
 };
 
 // What neither the dataset nor those that were offered beside it have of one era's history.
@@ -104,9 +105,9 @@ Leftovers::Leftovers(const LateHistory& history) : history_(history) {
 void Leftovers::add_batches(VersionId id, const RunEvidence& run) {
   std::vector<RunState> saved;
   for (const VersionId each : kept_[id.run]) {
-    if (auto state = saved_state(view(), each))
-      saved.insert(each == id ? saved.begin() : saved.end(), *state);
+    if (auto state = saved_state(view(), each)) saved.push_back(*std::move(state));
   }
+  std::ranges::sort(saved, {}, [](const RunState& each) { return each.version.live().span().start(); });
   LateBatches late = history_.batches_of(id, saved);
   if (!late.is_all()) broken_.add(id.run, id.write ^ run.furthest()->tries_digest());
   if (!late.has_any()) return;
@@ -151,7 +152,8 @@ void Leftovers::add_step(const pb::Note::Step& step) {
 std::string Leftovers::offer() const {
   if (changes_.empty()) return {};
   return std::format(
-      "dataset '{}': the disks show writes to {} that do not follow on from what it has now; they would be "
+      "dataset '{}': the disks show writes to runs {} that do not follow on from what it has now; they would "
+      "be "
       "kept apart, as the dataset '{}'",
       history_.dataset, whole_.text(), name_);
 }
@@ -162,21 +164,24 @@ std::vector<std::string> Leftovers::doubts() const {
   const auto add = [&](const std::string& text, uint64_t digest) {
     doubts.push_back(std::format("dataset '{}': {} (digest {:016x})", history_.dataset, text, digest));
   };
-  if (!broken_.runs.empty()) {
+  if (!broken_.numbers.empty()) {
     add(std::format(
-            "the disks show writes to {} that are incomplete, or in conflict; those would be given up",
+            "the disks show writes to runs {} that are incomplete, or in conflict; those would be given up",
             broken_.text()),
         broken_.digest);
   }
   const auto table = history_.latest();
   std::map<uint64_t, uint64_t> named = history_.own.named;
   named.try_emplace(history_.own.reached.value_or(0), 0);
+  Writes missing;
   for (const auto& [revision, secret] : named) {
     if (!history_.own.steps.contains(revision) &&
         (secret == 0 ? revision > table->revision : !history_.has_secret(revision, secret)))
-      add(std::format("its runs had a change number {} that is on no disk; it would be given up", revision),
-          secret);
+      missing.add(revision, secret);
   }
+  if (!missing.numbers.empty())
+    add(std::format("its runs had changes {} that are on no disk; those would be given up", missing.text()),
+        missing.digest);
   History past = read_history(view(), history_.dataset, table->revision);
   Writes undone;
   for (const auto& [run, id] : wanted_) {
@@ -184,10 +189,11 @@ std::vector<std::string> Leftovers::doubts() const {
                             : std::ranges::contains(past[run], id, id_of) && id_of(past[run].back()) != id)
       undone.add(run, id.write);
   }
-  if (!undone.runs.empty()) {
-    add(std::format("the disks show writes to {} that closed them or chose another of their versions; they "
-                    "would stay as they are now",
-                    undone.text()),
+  if (!undone.numbers.empty()) {
+    add(std::format(
+            "the disks show writes to runs {} that closed them or chose another of their versions; they "
+            "would stay as they are now",
+            undone.text()),
         undone.digest);
   }
   return doubts;

@@ -12,6 +12,7 @@ import pytest
 from corrow import ConflictError, RetryableError
 from corrow.cli import run
 from corrow.deploy.authority import serial_of
+from corrow.local import LocalCluster
 from corrow.text_files import read_toml, write_toml
 
 from tests.catalog import probes
@@ -284,3 +285,15 @@ def test_a_users_removal_that_only_a_late_disk_knows_of_holds(make_cluster, tmp_
 
     late.start()
     eventually(lambda: "eve" not in probes.committed(cluster))
+
+
+def test_the_book_of_another_cluster_retires_no_node_in_a_restore(make_cluster, tmp_path):
+    with LocalCluster.up(tmp_path / "trial", 6, {"down_after_seconds": 3}) as trial:
+        retire_last(trial)
+        book = (trial.nodes[0].data / "keys").read_bytes()
+    cluster = make_cluster(6)
+    cluster.down()
+    for node in cluster.nodes:
+        (node.data / "keys").write_bytes(book)
+    probes.command(cluster, "restore", cluster.folder, "--without-backup")
+    eventually(lambda: state_of_last(cluster) == "up")

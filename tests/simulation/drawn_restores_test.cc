@@ -297,7 +297,13 @@ TEST_P(DrawnRestores, TwoMachinesCostNoWriteAndNoId) {
   });
   expect_a_restore_with_all_disks_to_change_nothing();
   expect_no_write_lost_unseen();
-  EXPECT_THAT(doubts_, testing::Each(testing::HasSubstr("different batches follow")));
+  // Of rival tries that were given up, one may be offered when its files return.
+  bool had_rivals = false;
+  for (const std::string& doubt : doubts_) {
+    const bool has_rivals = doubt.contains("different batches follow");
+    EXPECT_TRUE(has_rivals || (had_rivals && doubt.contains("kept apart"))) << doubt;
+    had_rivals |= has_rivals;
+  }
 }
 
 TEST_P(DrawnRestores, MoreChangeNoAnswerAndLoseNoWriteUnseen) {
@@ -307,7 +313,8 @@ TEST_P(DrawnRestores, MoreChangeNoAnswerAndLoseNoWriteUnseen) {
   expect_no_write_lost_unseen();
 }
 
-INSTANTIATE_TEST_SUITE_P(Seed, DrawnRestores, seeds(), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Seed, DrawnRestores, seeds(4), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(ThatFailed, DrawnRestores, testing::Values(12), testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace corrow::dataset

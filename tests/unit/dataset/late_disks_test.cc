@@ -468,7 +468,7 @@ TEST_F(TrueDisks, ARevertIsADoubtWhileTheWriteThatItUndidIsMissing) {
   lose(site, notes);
   restore_on_old_images();
 
-  EXPECT_THAT(put_back(), ElementsAre(HasSubstr("change number 2 that is on no disk")));
+  EXPECT_THAT(put_back(), ElementsAre(HasSubstr("changes [2] that are on no disk")));
 }
 
 TEST_F(TrueDisks, EveryVersionOfARunIsKept) {
