@@ -60,7 +60,11 @@ class Detector:
             return rng.uniform(0, self.end, count), rng.uniform(low, high, count), in_sphere(rng, count)
 
         def captures(t, places, spread):
-            return t + rng.exponential(200e-6, len(t)), rng.normal(2.2, 0.05, len(t)), rng.normal(places, spread)
+            return (
+                t + rng.exponential(200e-6, len(t)),
+                rng.normal(2.2, 0.05, len(t)),
+                rng.normal(places, spread),
+            )
 
         for part, rate in self.pairs.items():
             t, energy, places = poisson(rate, 3, 8)
@@ -81,7 +85,9 @@ class Detector:
     def events(self):
         rng = np.random.default_rng(self.seed)
         events = pd.concat(
-            pd.DataFrame(places, columns=list("xyz")).assign(part=part, t=t, energy=energy)[self.is_on(t, part)]
+            pd.DataFrame(places, columns=list("xyz")).assign(part=part, t=t, energy=energy)[
+                self.is_on(t, part)
+            ]
             for part, t, energy, places in self._sources(rng)
         )
         events["run"] = self.run_at(events.t.to_numpy())
@@ -102,7 +108,9 @@ class Detector:
         events = self.events.drop(columns=["t", *unused]).rename(columns={"part": self.column})
         for declared, rows in events.groupby(events.run.isin(self.declared)):
             live = [nanoseconds(span).tolist() for run in self.declared for span in self.runs[run]]
-            snapshot = db.load(pa.Table.from_pandas(rows, preserve_index=False), live=live if declared else None)
+            snapshot = db.load(
+                pa.Table.from_pandas(rows, preserve_index=False), live=live if declared else None
+            )
         return snapshot
 
 
@@ -111,9 +119,13 @@ DAY = 86_400
 DETECTORS = {
     "sphere": Detector(1, THREE_RUNS | {3: [(2460, 2900), (3100, 3600)]}, {1: 5}, declared=(3,), hot_run=2),
     "calibrated": Detector(
-        2, THREE_RUNS, {1: 5}, energy_scale={1: 1.0, 2: 1.04, 3: 0.95}, vertex_scale={1: 1.0, 2: 1.02, 3: 0.97}
+        2,
+        THREE_RUNS,
+        {1: 5},
+        energy_scale={1: 1.0, 2: 1.04, 3: 0.95},
+        vertex_scale={1: 1.0, 2: 1.02, 3: 0.97},
     ),
-    "modules": Detector(3, THREE_RUNS, {1: 3, 2: 3, 3: 1.5, 4: 0.5}, "module", pool=5),
+    "modules": Detector(3, THREE_RUNS, {0: 0, 1: 3, 2: 3, 3: 1.5, 4: 0.5}, "module", pool=5),
     "tripped": Detector(
         4, THREE_RUNS, {1: 2, 2: 3, 3: 1, 4: 2}, "module", off={2: [(1500, 2000)], 4: [(0, 1230)]}
     ),
@@ -121,6 +133,9 @@ DETECTORS = {
     "days": Detector(6, {d + 1: [(d * DAY + 600, (d + 1) * DAY)] for d in range(3)}, {1: 0.06}),
     "short": Detector(7, {r + 1: [(r * 100, r * 100 + 20 + 5 * r)] for r in range(12)}, {1: 5}),
     "sparse": Detector(
-        8, {r + 1: [(r * 1000, r * 1000 + 100 + 70 * r)] for r in range(12)}, {1: 0.02}, declared=(*range(1, 13),)
+        8,
+        {r + 1: [(r * 1000, r * 1000 + 100 + 70 * r)] for r in range(12)},
+        {1: 0.02},
+        declared=(*range(1, 13),),
     ),
 }

@@ -15,8 +15,12 @@ from .known_detectors import DAY, DETECTORS, FLAGGED, MUONS, SINGLES, in_sphere,
 class Request:
     detector: str
     search: dict
-    share: float | Callable  # The true rate over a part's rate of pairs, or a function of the row that gives it.
-    gate: Callable | None  # Given the detector, times and a part: which of those times the search leaves live.
+    share: (
+        float | Callable
+    )  # The true rate over a part's rate of pairs, or a function of the row that gives it.
+    gate: (
+        Callable | None
+    )  # Given the detector, times and a part: which of those times the search leaves live.
     parts: tuple | None  # The parts that it selects.
     command: bool  # It goes through the command line.
 
@@ -67,7 +71,9 @@ IN_WINDOW = 1 - np.exp(-5)
 PROMPT, DELAYED = "2.8 <= energy <= 12", "1.9 <= energy <= 2.5"
 MUON = {"muon": "(flags & 1) != 0"}
 NEUTRON = MUON | {"neutron": {"events": DELAYED, "with": "muon", "window": ["-2 ms", "-20 us"]}}
-LAST_MUON = {"mu": {"events": "muon", "window": ["prompt - 10 s", "prompt"], "columns": {"gap": "dt(prompt)"}}}
+LAST_MUON = {
+    "mu": {"events": "muon", "window": ["prompt - 10 s", "prompt"], "columns": {"gap": "dt(prompt)"}}
+}
 PAIRS = {"prompt": PROMPT, "delayed": DELAYED, "window": ["0 ns", "1 ms"], "classes": MUON}
 CLOSE = PAIRS | {"where": "distance <= 1.5 m"}
 SINGLE = {"prompt": "0.7 <= energy <= 1.5", "classes": MUON}
@@ -130,7 +136,12 @@ ask(
     delayed=f"{DELAYED} and not neutron",
     gate=after(ANY_MUON, 0.002),
 )
-ask("mu_gap > 2 ms", gate=after(ANY_MUON, 0.002), near=LAST_MUON, where="distance <= 1.5 m and mu_gap > 2 ms")
+ask(
+    "mu_gap > 2 ms",
+    gate=both(after(ANY_MUON, 0.002), lambda *arguments: ~after(ANY_MUON, 10)(*arguments)),
+    near=LAST_MUON,
+    where="distance <= 1.5 m and mu_gap > 2 ms",
+)
 ask("not mu_gap <= 0.5 s", gate=after(ANY_MUON, 0.5), near=LAST_MUON, where="not mu_gap <= 0.5 s")
 ask("no muon counted", gate=after(ANY_MUON, 0.2), near={"mu": veto("muon", "200 ms")}, where="mu_count == 0")
 ask("a near that only adds columns", near=LAST_MUON)
@@ -167,7 +178,8 @@ ask(
     where="(prompt.x + delayed.x)**2 + (prompt.y + delayed.y)**2 + (prompt.z + delayed.z)**2 < (16 m)**2",
 )
 ask("distance and dt together", where="distance + dt * (1 m / 600 us) < 2.5 m")
-ask("around alerts", per=nanoseconds([[100, 300], [1100, 1400], [2800, 3200]]).tolist())
+ALERTS = [(100, 300), (1100, 1400), (2800, 3200)]
+ask("around alerts", gate=during(*ALERTS), per=nanoseconds(ALERTS).tolist())
 
 ask = asker("calibrated", CLOSE)
 SCALE = {"scale": by_run(DETECTORS["calibrated"].energy_scale)}
@@ -182,7 +194,13 @@ ask("an energy scale by run", IN_WINDOW * 0.8, base=CORRECTED, command=True)
 ask("a narrow peak", IN_WINDOW * 0.8 * 0.9545, base=CORRECTED, delayed="2.1 <= e <= 2.3")
 ask("scaled singles", HALF_SINGLES, base=SINGLE, prompt="0.7 <= energy * scale <= 1.5", tables=SCALE)
 ask("a scale every ten minutes", IN_WINDOW * 0.8, base=CORRECTED, per="10 min")
-ask("a scale and a veto", IN_WINDOW * 0.8, after("hits > 50000", 0.2), base=CORRECTED, vetoes=[veto("e > 50", "200 ms")])
+ask(
+    "a scale and a veto",
+    IN_WINDOW * 0.8,
+    after("hits > 50000", 0.2),
+    base=CORRECTED,
+    vetoes=[veto("e > 50", "200 ms")],
+)
 STRETCHED = CORRECTED | {"prompt": "4 <= e <= 12 and r * stretch < 8 m", "tables": SCALE | VERTEX}
 ask("a vertex scale by run", IN_WINDOW * 0.8 * INNER, base=STRETCHED)
 ask(
@@ -211,7 +229,11 @@ ask(
     IN_WINDOW * 0.8,
     base=CORRECTED,
     tables={
-        "scale": {"by": ["time"], "edges": [nanoseconds([0, 1230, 2430, 3700]).tolist()], "values": [1.0, 1.04, 0.95]}
+        "scale": {
+            "by": ["time"],
+            "edges": [nanoseconds([0, 1230, 2430, 3700]).tolist()],
+            "values": [1.0, 1.04, 0.95],
+        }
     },
 )
 ask(
@@ -244,9 +266,15 @@ ask = asker("modules", SAME)
 ask("the sum", command=True)
 ask("each", by="module")
 ask("one", only=(3,), prompt=f"{PROMPT} and module == 3")
-ask("one, named twice", only=(2,), base=PAIRS, prompt=f"{PROMPT} and module == 2", delayed=f"{DELAYED} and module == 2")
+ask(
+    "one, named twice",
+    only=(2,),
+    base=PAIRS,
+    prompt=f"{PROMPT} and module == 2",
+    delayed=f"{DELAYED} and module == 2",
+)
 ask("the near hall", only=(1, 2), prompt=f"{PROMPT} and (module == 1 or module == 2)")
-ask("all but one", only=(1, 2, 3), prompt=f"{PROMPT} and module != 4", by="module")
+ask("all but one", only=(0, 1, 2, 3), prompt=f"{PROMPT} and module != 4", by="module")
 ask("each with its own muons", gate=after(OWN_MUON, 0.3), by="module", vetoes=[OWN_VETO])
 ask("the sum with their own muons", gate=after(OWN_MUON, 0.3), vetoes=[OWN_VETO])
 ask(
@@ -345,7 +373,13 @@ ask("odd runs", gate=during((0, DAY), (2 * DAY, 3 * DAY)), prompt=f"{PROMPT} and
 
 ask = asker("short", CLOSE)
 ask("pairs")
-ask("a volume and a veto", IN_WINDOW * INNER, after(ANY_MUON, 0.1), prompt=f"{PROMPT} and r < 8 m", vetoes=[veto("muon", "100 ms")])
+ask(
+    "a volume and a veto",
+    IN_WINDOW * INNER,
+    after(ANY_MUON, 0.1),
+    prompt=f"{PROMPT} and r < 8 m",
+    vetoes=[veto("muon", "100 ms")],
+)
 ask("all in one row", per="1 h")
 ask("rare muons", MUONS / 30, base=SINGLE, prompt="energy > 3 GeV")
 
@@ -354,5 +388,9 @@ ask("pairs", command=True)
 ask("a small volume", IN_WINDOW / 8, prompt=f"{PROMPT} and r < 5 m")
 ask("a long veto", gate=after(ANY_MUON, 20), vetoes=[veto("muon", "20 s")])
 ask("all in one row", per="1 d")
-ask("a scale by run", prompt="2.8 <= energy * scale <= 12", tables={"scale": by_run({"1-6": 1.01, "7-12": 0.99})})
+ask(
+    "a scale by run",
+    prompt="2.8 <= energy * scale <= 12",
+    tables={"scale": by_run({"1-6": 1.01, "7-12": 0.99})},
+)
 ask("singles by quadrant", HALF_SINGLES / 4, base=SINGLE, by="quadrant")

@@ -1,0 +1,123 @@
+"""Ordinary requests for rates get the true answer, at once or with the option that a refusal names."""
+
+import json
+import math
+import re
+from contextlib import ExitStack
+from functools import cache
+
+import corrow
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+
+from .known_detectors import DETECTORS, EPOCH
+from .ordinary_rates import REQUESTS
+
+STEPS = 360_000
+TAIL = 0.158655  # What a 68% interval leaves on each side.
+
+# The requests that are refused, and the option that each one's message names.
+SETTLED_BY = {
+    "sphere: isolation": {"dt": "200 us"},
+    "sphere: a hot spot cut from one run": {"efficiency": ["run"]},
+    "calibrated: a narrow peak": {"efficiency": ["scale"]},
+    "tripped: each, unaware of the trip": {"max_silence": "5 s"},
+    "tripped: the late one": {"max_silence": "5 s"},
+    "tripped: each in the runs without a trip": {"max_silence": "5 s"},
+    "stations: a sound one": {"parts": "station"},
+}
+OPEN = {
+    "modules: the sum with their own muons": pytest.mark.xfail(
+        reason="a part without pairs widens the interval", strict=True
+    )
+}
+
+
+def poisson_up_to(count, mean):
+    return sum(math.exp(k * math.log(mean) - mean - math.lgamma(k + 1)) for k in range(count + 1))
+
+
+def check(request, rows):
+    detector, search = DETECTORS[request.detector], request.search
+    step = detector.end / STEPS
+    t = (np.arange(STEPS) + 0.5) * step
+    run = detector.run_at(t)
+    live = {
+        part: (run > 0)
+        & detector.is_on(t, part)
+        & (request.gate(detector, t, part) if request.gate else True)
+        for part in request.parts or detector.pairs
+    }
+    unreported = {part: times.copy() for part, times in live.items()}
+    counted = expected = 0
+    for row in rows:
+        if "per" in search:
+            here = ((row["start"] - EPOCH) / 1e9 <= t) & (t < (row["end"] - EPOCH) / 1e9)
+        else:
+            here = run == row["run"]
+        parts = [part for part in live if row.get(detector.column, part) == part]
+        seconds = {part: total for part in parts if (total := (live[part] & here).sum() * step)}
+        for part in parts:
+            unreported[part] &= ~here
+        if not seconds:
+            assert row["live"] == row["count"] == 0 and math.isnan(row["rate"]), row
+            continue
+
+        # The edge of an undeclared run or an outage is known only to within a few gaps between events.
+        edges = (
+            0
+            if len(detector.declared) == len(detector.runs)
+            else 1 / min(detector.pairs[part] or detector.pool for part in seconds)
+        )
+        least, most = 0.997 * min(seconds.values()) - edges, 1.003 * max(seconds.values()) + edges
+        assert least <= row["live"] / 1e9 <= most, (row, seconds)
+
+        share = request.share(row) if callable(request.share) else request.share
+        rate = sum(share * detector.pairs[part] for part in seconds)
+        variance = sum(share * detector.pairs[part] / seconds[part] for part in seconds)
+        exposure = rate / variance if rate else most
+        assert abs(row["rate"] - rate) * exposure < 4 * math.sqrt(rate * exposure) + 2, (row, rate)
+        counted, expected = counted + row["rate"] * exposure, expected + rate * exposure
+
+        if len(parts) == 1:
+            count, low, high = (row[name] * row["live"] / 1e9 for name in ("rate", "low", "high"))
+            assert count == pytest.approx(row["count"]), row
+            assert poisson_up_to(row["count"], high) == pytest.approx(TAIL, abs=0.002), row
+            assert (low > 0) == (count > 0), row
+            assert not low or 1 - poisson_up_to(row["count"] - 1, low) == pytest.approx(TAIL, abs=0.002), row
+        else:
+            assert row["low"] < row["rate"] < row["high"], row
+            assert row["high"] - row["low"] == pytest.approx(2 * math.sqrt(variance), rel=0.05), row
+    assert abs(counted - expected) < 3.5 * math.sqrt(expected) + 0.005 * expected, (counted, expected)
+    assert not any(times.any() for times in unreported.values())
+
+
+@pytest.fixture(scope="module")
+def snapshots(cluster):
+    """Gives a detector's snapshot, from the dataset of its name."""
+    with ExitStack() as connections:
+        yield cache(lambda name: DETECTORS[name].load(connections.enter_context(cluster.connect(name))))
+
+
+@pytest.mark.filterwarnings("ignore:In some rows")
+@pytest.mark.parametrize("name", [pytest.param(name, marks=OPEN.get(name, ())) for name in REQUESTS])
+def test_an_ordinary_request_gets_the_true_rate(name, snapshots, cli, tmp_path):
+    request = REQUESTS[name]
+    snapshot, search = snapshots(request.detector), request.search
+    for option, value in SETTLED_BY.get(name, {}).items():
+        named = "the option `dt`" if option == "dt" else f"{option}={json.dumps(value)}"
+        with pytest.raises(corrow.InputError, match=re.escape(named)):
+            snapshot.rates(**search)
+        search = search | {option: value}
+    if request.command:
+        options = {key: search[key] for key in ("by", "per", "parts", "max_silence") if key in search}
+        (tmp_path / "search.json").write_text(
+            json.dumps({key: search[key] for key in search.keys() - options})
+        )
+        flags = [f"--{key.replace('_', '-')}={value}" for key, value in options.items()]
+        cli("search", "search.json", "--dataset", request.detector, "--rates", *flags, "-o", "rates.parquet")
+        rates = pq.read_table(tmp_path / "rates.parquet")
+    else:
+        rates = snapshot.rates(**search)
+    check(request, rates.to_pylist())
