@@ -20,7 +20,6 @@ TAIL = 0.158655  # What a 68% interval leaves on each side.
 # The requests that are refused, and the option that each one's message names.
 SETTLED_BY = {
     "sphere: isolation": {"dt": "200 us"},
-    "sphere: a hot spot cut from one run": {"efficiency": ["run"]},
     "calibrated: a narrow peak": {"efficiency": ["scale"]},
     "tripped: each, unaware of the trip": {"max_silence": "5 s"},
     "tripped: the late one": {"max_silence": "5 s"},
