@@ -48,5 +48,6 @@ A fifth of the cluster goes down in at most 10 commits, and half in at most 20. 
   When all voters are away, all nodes say so. The ring must not widen past those, or all would ping all.
 - Calls through `Peers` teach it how long calls take. Three quick pings a second would have made every search after a rest seem slow, so they go round it.
 - If each node took its own key off its lease after `finalise`, that would be N commits, each racing a lease. One commit now rewrites all keys, and the members' records that guard a late beat. Without it, four of five nodes went down in the test.
+- One node went down without a fault, in a test with `down_after_seconds` = 2 on 32 cores with a load of about 180. etcd's calls timed out just then too, so the test's network had probably stalled.
 - A machine without power refuses nothing, so it can't be told from a slow one. A starting node therefore marks others down only if no recorded incarnation at all answers.
   That costs a start 2 s, and up to 5 s more if only nodes with high ids return. If even one node survives, the dead go down in the usual time.
