@@ -36,6 +36,7 @@ The voters are the busiest machines. But `corrowd` answers and counts the pings 
 | 30 nodes restart: etcd's requests; proposals; watch events | 3,386; 579; 111,000 | 2,898; 414; 115,000 |
 
 So it does nothing for a restart, whose cost is in the volumes. Of the requests that remain at rest, only the leader's probe of renewals, 3 a second at any size, has to do with leases. The collapse on 240 machines was not repeated.
+With relays, a rack of 10 among 100 real processes on ten cores was down after 11.6 s.
 
 In simulated time (`tests/simulation/vigil_test.cc`), at 10, 40 and 1,000 nodes: a node sends 3.2 pings a round, and a voter six more. One failure costs one commit and under 300 calls.
 A fifth of the cluster goes down in at most 10 commits, and half in at most 20. Even 996 of 1,000 are down within 19 rounds.
