@@ -44,6 +44,6 @@ Which columns are unchanged is known only at the run's end. So each column's own
 
 ## Costs
 
-Records are now inherited when rows first come by, since the merge of a scattered run has no saved times. Such a run reads the saved version twice for each sort buffer, which is quadratic. It was not measured beyond ten million events.
+At first, records were inherited when rows first came by, since the merge of a scattered run had no saved times. That was quadratic, and [has been mended](testing-the-rules.md#a-shuffled-run).
 
 A written-off index leaves no columns to compare. An upload with the saved version's digest therefore passes unchecked, and other ones with ties need `trust_numbers`.

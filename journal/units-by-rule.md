@@ -43,6 +43,8 @@ An HDF5 array's origin is not added unasked, because a step that adds it already
 
 ## What no rule can tell
 
+The first two were [narrowed later](testing-the-rules.md).
+
 - A sum without any unit, as `1700000000000000000 + t`, is the same as integers that were computed outside.
 - Floats that were printed as decimal text are taken as exact.
 - A text file that was cut inside its last number has the bytes of a finished file. Refusing all that lack a last line end would refuse what many editors save,

@@ -12,6 +12,7 @@ from corrow.spans import Span
 
 _COMMENT = re.compile(r"#(?!N/A|[A-Z/0]+[!?]).*")  # But not a spreadsheet's #N/A or #REF! in place of a run.
 _CELL = re.compile(r'[^\s,;|"]+')
+_DASH = re.compile(r"[ \t]*[-\N{EN DASH}][ \t]*")
 _RUNS = re.compile(r"\W*(good\W?_?)?runs?(\W?_?(numbers?|no|id))?\W*", re.IGNORECASE)
 _REMARKS = re.compile(r"\W*(remark|comment|note|description)s?\W*", re.IGNORECASE)
 _WHOLE_FLOAT = re.compile(r"[0-9]+\.00?|[0-9]\.[0-9]{18}e\+0[0-9]")  # Not 4.000, which may be 4000.
@@ -46,7 +47,11 @@ def run_spans(entries: Iterable[Any], where: str) -> list[Span]:
 
 
 def _cells(line: str) -> list[str]:
-    return _CELL.findall(re.sub(r"[ \t]*[-\N{EN DASH}][ \t]*", "-", _COMMENT.sub("", line)))
+    return _CELL.findall(_DASH.sub("-", _COMMENT.sub("", line)))
+
+
+def _may_name_a_run(text: str) -> bool:
+    return bool(re.search(r"(?<![\w.])[0-9]", _DATE.sub("", text)))
 
 
 def _below_headings(lines: list[str], path: PathLike) -> list[str]:
@@ -60,10 +65,7 @@ def _below_headings(lines: list[str], path: PathLike) -> list[str]:
             if len(own) == 1 and 1 + len(remarks) == sum(bool(cell.strip()) for cell in headings):
                 below = lines[at + 1 :]
                 return _without_remarks(below, separator, own[0], remarks, path) if remarks else below
-    are_titles = all(
-        re.search(r"\b[^\W\d]+\b", line) and not re.search(r"(?<![\w.])[0-9]", _DATE.sub("", line))
-        for line in lines[:first]
-    )
+    are_titles = all(re.search(r"\b[^\W\d]+\b", line) and not _may_name_a_run(line) for line in lines[:first])
     heads_columns = 0 < first < len(lines) and len(_cells(lines[first - 1])) == len(_cells(lines[first])) > 1
     return lines[first:] if are_titles and not heads_columns else lines
 
@@ -71,9 +73,15 @@ def _below_headings(lines: list[str], path: PathLike) -> list[str]:
 def _without_remarks(
     lines: list[str], separator: str, own: int, remarks: list[int], path: PathLike
 ) -> list[str]:
-    """The cell of runs in each row."""
+    """The cell of runs in each row. A remark that spills over into further cells may not name a run."""
     if separator == " ":
-        return [line.split()[0] for line in lines] if own == 0 else lines
+        if own != 0:
+            return lines
+        remarks = [1]  # However many spaces there are.
+        lines = [
+            " ".join(re.sub(f"{_DASH.pattern}(?=[0-9])", "-", _COMMENT.sub("", line)).split())
+            for line in lines
+        ]
     try:
         rows = list(csv.reader(lines, delimiter=separator, skipinitialspace=True, strict=True))
     except csv.Error:
@@ -86,6 +94,11 @@ def _without_remarks(
         )
         if others.strip() or not "".join(row[own : own + 1]).strip():
             raise InputError(f"{path}: the row {line!r} lacks its run, or has a cell without a heading")
+        if "".join(row[max(own, *remarks) + 1 :]).strip() and _may_name_a_run(" ".join(row[own + 1 :])):
+            raise InputError(
+                f"{path}: the row {line!r} has a number that may be a run or part of a remark: "
+                f"put the remark in quotes, or {_ADVICE}"
+            )
     return [row[own] for row in rows]
 
 

@@ -59,9 +59,12 @@ std::pair<Table, Type> sources(const Expression& value, const Table& batch, uint
   return {std::move(table), program.type()};
 }
 
+// A reprocessing's `saved_time` must come out just as `time` once did.
+bool is_instant(std::string_view name) { return name == "time" || name == "saved_time"; }
+
 // Nullopt if the column keeps the type of what it is made from.
 std::optional<Type> fixed_type(std::string_view name, Type source) {
-  if (name == "time") return Type::kInt64;
+  if (is_instant(name)) return Type::kInt64;
   if (name == "run") return Type::kUInt32;
   if (name == "event") return Type::kUInt64;
   if (!column_kind(name).unknown && !is_float(source)) return Type::kFloat64;
@@ -118,7 +121,7 @@ Derivation::Derivation(const std::vector<std::string>& steps) {
                       describe(kind), name, describe(wanted), example_of(wanted)));
     steps_.push_back({name, value});
   }
-  std::set<std::string> needed = {"time"};
+  std::set<std::string> needed = {"time", "saved_time"};
   for (Step& step : steps_ | std::views::reverse) {
     step.leads_to_time = needed.erase(step.name) > 0;
     if (step.leads_to_time)
@@ -138,7 +141,7 @@ void Derivation::apply(Table& batch, Decimals decimals, const std::vector<std::s
         step.numbers_rows() ? compute(step, Table{batch.rows}, unrounded) : compute(step, batch, unrounded);
     column.field.name = step.name;
     powers_of_time_[step.name] = power_of_time(step.value.root());
-    if (step.rounded && !knows_time_unit())
+    if (step.rounded && power_of_time(step.name) < 1)
       step.value.root().span.refuse(
           "this has fractions, and no unit. Multiply it by the one that it is in, such as `1 s` or `1 ns`.");
     if (Column* old = batch.find(step.name))
@@ -169,7 +172,7 @@ Column Derivation::compute(Step& step, const Table& batch, UnroundedColumns& unr
   for (size_t first = 0; first < table.rows; first += kRowsAtOnce) {
     const Table part = table.slice(first, std::min(kRowsAtOnce, table.rows - first));
     const ExactRows rows{part, rows_seen_ + first, unrounded, first};
-    if (step.leads_to_time) refuse_bare_terms(root, rows);
+    if (step.leads_to_time) refuse_bare_terms(root, rows, false);
     if (keeps_digits) append_unrounded(step.value, rows, digits);
     if (!keeps_digits || !reads_digits) {
       column.data += step.compute(rows, column.field.type);
@@ -216,8 +219,8 @@ Bytes Derivation::Step::compute(const ExactRows& rows, Type type) {
   }
   Integers integers = evaluate_integers(value, rows);
   const Span& span = value.root().span;
-  if (name == "time") {
-    coarsest = std::max(coarsest, integers.coarsest);
+  if (name == "time") coarsest = std::max(coarsest, integers.coarsest);
+  if (is_instant(name)) {
     rounded |= integers.first_rounded.has_value();
   } else if (integers.first_rounded) {
     span.refuse(std::format("this is not a whole number in row {}. Round it down with `//`.",
@@ -245,10 +248,18 @@ double Derivation::power_of_time(const Node& node) const {
   return left != 0 ? left : of(1);
 }
 
-void Derivation::refuse_bare_terms(const Node& node, const ExactRows& rows) const {
-  const bool joins_times = joins_alike(node.op) && power_of_time(node) == 1;
+void Derivation::refuse_bare_terms(const Node& node, const ExactRows& rows, bool is_scaled) const {
+  // Such a column or number counts as nanoseconds, unless a factor says otherwise.
+  const auto is_date = [&](const NodePtr& term) {
+    return term->operands.empty() &&
+           std::ranges::any_of(evaluate_reals(Expression(term), rows),
+                               [](double value) { return value >= double{kEarliestBareTime}; });
+  };
+  const bool is_sum = node.op == Op::kAdd || node.op == Op::kSubtract;
+  const bool joins_times = (joins_alike(node.op) && power_of_time(node) >= 1) ||
+                           (is_sum && !is_scaled && std::ranges::any_of(node.operands, is_date));
   for (const NodePtr& term : node.operands) {
-    refuse_bare_terms(*term, rows);
+    refuse_bare_terms(*term, rows, is_scaled || !joins_alike(node.op));
     if (!joins_times || power_of_time(*term) != 0) continue;
     const auto is_in_doubt = [](double value) { return value != 0 && value < double{kEarliestBareTime}; };
     if (std::ranges::none_of(evaluate_reals(Expression(term), rows), is_in_doubt)) continue;

@@ -18,9 +18,9 @@ namespace corrow::expr {
 // A step sees decimal columns, and what was made from them or leads to `time`, before they are rounded to
 // float64. An exact result that float64 would move by a half or more is refused, unless it leads to `time`.
 // A time that falls between nanoseconds is rounded down, or if it came from those or a float, to the nearest.
-// `time` comes out as int64, `run` as uint32, `event` as uint64, energy and position as floats, a plain copy
-// of a column in its own type, and anything else as bool, int64, uint64 (if made of uint64s) or float64.
-// The types depend on the schema alone, never on the values.
+// `time` and `saved_time` come out as int64, `run` as uint32, `event` as uint64, energy and position as
+// floats, a plain copy of a column in its own type, and anything else as bool, int64, uint64 (if made of
+// uint64s) or float64. The types depend on the schema alone, never on the values.
 class Derivation {
  public:
   // Throws kInput if a step is malformed.
@@ -32,7 +32,7 @@ class Derivation {
   void apply(Table& batch, Decimals decimals = {}, const std::vector<std::string>& timestamps = {});
 
   // After a batch: a step or a column's type gave `time` its unit, so it is no bare number.
-  bool knows_time_unit() const { return power_of_time("time") == 1; }
+  bool knows_time_unit() const { return power_of_time("time") >= 1; }
 
   // After the last batch: throws kInput if `time` came from floats that step by over 1 ns and `accepted`.
   void refuse_coarse_floats(std::optional<Nanos> accepted) const;
@@ -54,10 +54,10 @@ class Derivation {
     void refuse_rounding(const ExactRows& rows, const Unrounded& digits, size_t first) const;
   };
   Column compute(Step& step, const Table& batch, UnroundedColumns& unrounded);
-  // 1 for a time, -1 for a rate, and 0 for a bare number.
+  // 1 for a time, -1 for a rate, and 0 for a bare number. A timestamp times `1 ns` has 2, and is a time too.
   double power_of_time(const std::string& column) const;
   double power_of_time(const Node& node) const;
-  void refuse_bare_terms(const Node& node, const ExactRows& rows) const;
+  void refuse_bare_terms(const Node& node, const ExactRows& rows, bool is_scaled) const;
 
   std::vector<Step> steps_;
   std::map<std::string, double> powers_of_time_;  // Of the columns so far.

@@ -15,10 +15,10 @@ struct Reader {
   uint32_t next_row = 0;  // In the first of them.
   Table held;
 
-  void fill(ObjectReader& source, size_t rows) {
+  void fill(ObjectReader& source, size_t rows, const std::function<Table(Table)>& conform) {
     while (!unread.empty() && held.rows < rows) {
       const auto count = static_cast<uint32_t>(std::min<size_t>(rows, unread.front().rows - next_row));
-      append_to(held, read_rows_in_bulk(source, unread.front(), next_row, count));
+      append_to(held, conform(read_rows_in_bulk(source, unread.front(), next_row, count)));
       next_row += count;
       if (next_row < unread.front().rows) continue;
       unread = unread.subspan(1);
@@ -36,14 +36,14 @@ struct Reader {
 }  // namespace
 
 void merge_sequences(ObjectReader& source, std::span<const Sequence> sequences, size_t memory_rows,
-                     const std::function<void(Table)>& emit) {
+                     const std::function<Table(Table)>& conform, const std::function<void(Table)>& emit) {
   std::vector<Reader> readers;
   for (const Sequence& sequence : sequences) readers.push_back({sequence});
   while (!readers.empty()) {
     // No row that is still unread comes before `bound`.
     std::optional<EventKey> bound;
     for (Reader& reader : readers) {
-      reader.fill(source, memory_rows / readers.size() + 1);
+      reader.fill(source, memory_rows / readers.size() + 1, conform);
       const EventKey last = key_of(reader.held, reader.held.rows - 1);
       if (!reader.unread.empty()) bound = std::min(bound.value_or(last), last);
     }

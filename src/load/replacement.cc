@@ -34,7 +34,7 @@ std::string explain(const Mismatch& found, Inherited::From from) {
   }
   return std::format(
       "event {} is saved at {}, but its 'time' is {}. If the times were corrected, give the saved ones in a "
-      "column 'saved_time', or make the correction with --set",
+      "column 'saved_time', which --set can make, or correct the file's 'time' with --set",
       found.event, found.stored, found.claimed);
 }
 

@@ -33,8 +33,8 @@ std::vector<EncodedSegment> encode(const RunWriter::Sink& sink, Table& rows,
 void RunWriter::add(Table events, const HeldRecords& records, Table saved) {
   if (!records.empty()) records_.adopt(records, addresses_of(events));
   const size_t segment_rows = full_segment_rows(sink_.context, events.schema());
-  has_saved_times_ = inheritance_ && !saved.columns.empty();
-  if (has_saved_times_) events.columns.push_back(std::move(saved.columns[0]));
+  if (inheritance_ && !saved.columns.empty())
+    saved_times_ = events.columns.emplace_back(std::move(saved.columns[0])).field;
   row_bytes_ = events.bytes() / events.rows;
   const size_t sortable = std::min<size_t>(sink_.context.options.sort_rows, kMostSortBytes / row_bytes_);
   const size_t unit = std::max<size_t>(sortable / segment_rows, 1) * segment_rows;
@@ -55,13 +55,36 @@ void RunWriter::cut(size_t rows) {
   scattered_ |= last_ && key_of(front, 0) < *last_;
   last_ = key_of(front, rows - 1);
   if (!merging_) sink_.numbers.add(front);
-  if (inheritance_ && !merging_) {
-    const Table saved = split_off_saved_times(front, has_saved_times_);
-    inheritance_->fill_addresses(front, saved);
-  }
+  if (inheritance_) merging_ ? inherit_merged(front) : inherit(front);
   // Scattered rows come this way again after the merge.
   if (!scattered_ || sink_.staging == nullptr) raw_digest_ += dataset::raw_digest(front);
   if (sink_.staging != nullptr) store(std::move(front), std::move(records));
+}
+
+// Scattered rows wait for the merge, or each buffer of them would read the whole saved version.
+void RunWriter::inherit(Table& rows) {
+  const Table saved = split_off_saved_times(rows, saved_times_.has_value());
+  if (scattered_ && sink_.staging != nullptr) return park_saved_times(rows, saved);
+  inheritance_->fill_addresses(rows, saved);
+}
+
+void RunWriter::inherit_merged(Table& rows) {
+  std::vector<uint32_t> places;
+  for (const auto [row, time] : std::views::enumerate(rows.columns.back().values<Nanos>())) {
+    if (time != kNoWatermark) places.push_back(row);
+  }
+  Table parked = rows.take(places);
+  rows.columns.pop_back();
+  if (places.empty()) return;
+  Table saved = split_off_saved_times(parked, true);
+  if (saved_times_) {
+    saved.columns[0].field = *saved_times_;
+  } else {
+    saved.columns.clear();
+  }
+  inheritance_->fill_addresses(parked, saved);
+  const std::span<Address> addresses = addresses_of(rows);
+  for (const auto [row, address] : std::views::zip(places, addresses_of(parked))) addresses[row] = address;
 }
 
 template <class Store>
@@ -108,7 +131,10 @@ std::vector<SegmentInfo> RunWriter::finish() {
     raw_digest_ = 0;
     // The merge holds its rows twice, beside the buffer.
     const size_t rows = std::min<size_t>(sink_.context.options.sort_rows, kMostSortBytes / 2 / row_bytes_);
-    merge_sequences(sink_.context.reader, unmerged, rows, [this](Table events) { add(std::move(events)); });
+    merge_sequences(
+        sink_.context.reader, unmerged, rows,
+        inheritance_ ? unpark_saved_times : +[](Table events) { return events; },
+        [this](Table events) { add(std::move(events)); });
     flush();
     sink_.window.drain();
     ++sink_.context.counters["runs_merged"];

@@ -47,6 +47,8 @@ class RunWriter {
 
  private:
   void cut(size_t rows);
+  void inherit(Table& rows);
+  void inherit_merged(Table& rows);
   void store(Table rows, std::shared_ptr<const HeldRecords> records);
   void store_large(Table rows, std::shared_ptr<const HeldRecords> records);
   template <class Store>
@@ -56,7 +58,7 @@ class RunWriter {
   std::vector<Ancestor> inherited_;
   std::optional<Inheritance> inheritance_;
   RowBuffer buffer_;
-  bool has_saved_times_ = false;  // As the last column of the buffer.
+  std::optional<Field> saved_times_;  // The upload's. They are the last column of the buffer.
   size_t row_bytes_ = 0;
   HeldRecords records_;  // Of rows in the buffer.
   std::vector<Sequence> sequences_;

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "snapshots/events.h"
+#include "snapshots/run_table.h"
 
 namespace corrow::dataset {
 namespace {
@@ -20,6 +22,12 @@ std::optional<Column> as_times(const Column& column) {
       return std::nullopt;
     }
   });
+}
+
+Column no_saved_times(size_t rows) {
+  Column times{{std::string(kSavedTime), Type::kInt64}, Bytes(rows * sizeof(Nanos), 0)};
+  std::ranges::fill(times.values<Nanos>(), kNoWatermark);
+  return times;
 }
 
 }  // namespace
@@ -50,6 +58,23 @@ Table split_off_saved_times(Table& events, bool present) {
   saved.columns.push_back(std::move(events.columns.back()));
   events.columns.pop_back();
   return saved;
+}
+
+void park_saved_times(Table& events, const Table& saved) {
+  Column parked = no_saved_times(events.rows);
+  std::ranges::replace_copy(saved.columns.empty() ? times_of(events) : saved.columns[0].values<Nanos>(),
+                            parked.values<Nanos>().begin(), kNoWatermark, kNoWatermark + 1);
+  addresses_of(events);
+  events.columns.insert(events.columns.end() - 1, std::move(parked));
+}
+
+Table unpark_saved_times(Table events) {
+  if (events.find(kSavedTime) == nullptr) {
+    events.columns.push_back(no_saved_times(events.rows));
+  } else {
+    std::iter_swap(events.columns.end() - 2, events.columns.end() - 1);
+  }
+  return events;
 }
 
 }  // namespace corrow::dataset

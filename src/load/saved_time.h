@@ -16,4 +16,9 @@ Table derive_with_saved_times(expr::Derivation& derivation, Batch& batch, bool h
 // `present`.
 Table split_off_saved_times(Table& events, bool present);
 
+// Rows that inherit only after a merge are stored with their saved times, and with no records yet.
+void park_saved_times(Table& events, const Table& saved);
+// Makes those the last column of rows that were read back. It is kNoWatermark for rows that parked none.
+Table unpark_saved_times(Table events);
+
 }  // namespace corrow::dataset

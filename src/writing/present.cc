@@ -32,14 +32,15 @@ void Present::note_if_agreed(const Context& context, Nanos now) const {
     context.writer_clocks.note(dataset_, writer_, client_now());
 }
 
-// The client is ahead of most nodes. They outvote it, unless an earlier writer shows that they were set back.
+// The client is ahead of most nodes. Either may be wrong, and only an earlier writer's clock can tell.
 bool Present::believes_client(const Context& context, Nanos end) const {
   const auto ask = [&](const std::string& dataset) {
     return std::max(context.writer_clocks.latest(dataset, writer_),
                     context.options.writers_clock(dataset, writer_));
   };
   std::optional<Nanos> known = ask(dataset_);
-  if (!known) known = ask("");
+  // Without one a load is refused, since it can be repeated. A detector's events can't wait.
+  if (!known) known = writer_ != 0 ? client_now() : ask("");
   if (known && is_near(client_now(), *known)) context.writer_clocks.note(dataset_, writer_, client_now());
   return known && is_near(end, *known);
 }

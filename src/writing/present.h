@@ -11,7 +11,8 @@ class Present {
   explicit Present(const Json& request, uint64_t writer = 0);
 
   // Throws kInput if `end` is past `watermark`, and in the future. It is not if most nodes' clocks say so.
-  // Nor if the client's does, and an earlier writer's sides with it.
+  // Nor if the client's does, and an earlier writer's sides with it, or it is a live writer and there is
+  // none.
   void refuse_future(const Context& context, uint32_t run, Nanos end, Nanos watermark) const;
   // The same for a batch of the live run, whose own `watermark` this is.
   void refuse_future_step(const Context& context, uint32_t run, Nanos end,

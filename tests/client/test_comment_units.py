@@ -115,3 +115,19 @@ def test_a_tables_edges_need_their_unit_if_it_is_of_their_kind(path):
     assert table_in(path, f"# in cm\n{bare}", unit="cm")["edges"] == [[0, 3000]]
     headed = table_in(path, "# in keV\nenergy_low (keV),energy_high (keV),k (mm)\n0,3000,2")
     assert headed["edges"] == [["0 keV", "3000 keV"]]
+
+
+@pytest.mark.parametrize(
+    ("words", "factor"),
+    [
+        ("EdepKeV", "1 keV"),
+        ("kilo-eV", "1 keV"),
+        ("kiloelectron volts", "1 keV"),
+        ("millielectronvolts", "1e-3 eV"),
+        ("micro-seconds", "1 us"),
+    ],
+)
+def test_the_advice_has_the_unit_however_it_is_spelt(path, words, factor):
+    path.write_text(f"# {words}\n{ROWS}")
+    with pytest.raises(corrow.InputError, match=re.escape(f"* {factor}'")):
+        read(path)

@@ -175,6 +175,9 @@ def test_a_list_of_one_right_unit_refuses_nothing(tmp_path):
         {"units": "second", "offset": "2023-11-14T22:13:20Z"},
         {"units": "s", "start": "2023-11-14T23:13:20+01:00"},
         {"units": "seconds since 2023-11-14 22:13:20"},
+        {"units": "Seconds Since 2023-11-14 22:13:20"},
+        {"units": "s after 2023-11-14 22:13:20"},
+        {"units": "seconds from 2023-11-14 22:13:20"},
     ],
 )
 def test_the_date_that_times_count_from_must_be_added(tmp_path, attributes):

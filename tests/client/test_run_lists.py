@@ -19,7 +19,7 @@ def runs_in(folder, text):
         "Good runs of 2026,,\n,,\nRun number,,\n4100,,\n4102,,",
         'run,remark\n4100,"after 4099, see #12"\n4102,',
         "sep=;\nNotes;Run\nHV at 1500, stable;4100\n;4102",
-        "run  comment\n4100 like 4101\n4102",
+        'run  comment\n4100 "like 4101"\n4102 - since 2026-01-05  # or 4103',
         "4100.0\n4102.0",
         "4.100000000000000000e+03\n4.102000000000000000e+03",
         "[4100.0, 4102.0]",
@@ -42,6 +42,9 @@ def test_titles_remarks_and_whole_floats_change_no_run(tmp_path, text):
         ("4100.5", "'4100.5'"),
         ('run,remark\n4100,"8 inch\n4101,ok\n4102,5"', "stray quote"),
         ("run,remark\n4100,ok\n,4101", "lacks its run"),
+        ("run remark\n4100 to 4102", "in quotes"),
+        ("run remark\n4100, 4102 fine", "in quotes"),
+        ("run,remark\n4100,4101,fine", "in quotes"),
     ],
 )
 def test_what_may_be_a_run_or_a_verdict_is_not_passed_over(tmp_path, text, cause):
@@ -52,3 +55,7 @@ def test_what_may_be_a_run_or_a_verdict_is_not_passed_over(tmp_path, text, cause
 def test_a_list_that_may_end_inside_a_number_is_pointed_out(tmp_path):
     with pytest.warns(match="cut short"):
         assert runs_in(tmp_path, "10\n1") == [10, 1]
+
+
+def test_a_range_beside_a_remark_keeps_its_end(tmp_path):
+    assert runs_in(tmp_path, "run remark\n4100 - 4102 all fine\n") == ["4100-4102"]

@@ -8,7 +8,8 @@ import pyarrow as pa
 import pytest
 from pyarrow import csv
 
-from tests.ingest.events import EPOCH, SECOND, shuffled
+from tests.counters import total
+from tests.ingest.events import EPOCH, SECOND, make_run, shuffled
 
 ROWS = 120
 BY_ROW = ["run = 1", "event = row"]
@@ -82,8 +83,9 @@ class Draw:
         return self.correction != "unstated" and (tells or len(set(self.times)) == ROWS)
 
 
-def test_drawn_slips_trades_ties_losses_and_gains(make_cluster):
-    db = make_cluster(segment_rows=32).connect()
+@pytest.mark.parametrize("sort_rows", [1000, 32], ids=["sorted at once", "merged"])
+def test_drawn_slips_trades_ties_losses_and_gains(make_cluster, sort_rows):
+    db = make_cluster(segment_rows=32, sort_rows=sort_rows).connect()
     outcomes = Counter()
     draws = {run: Draw(run) for run in range(1, 151)}
     db.load([draw.table(draw.saved, raw=[b"%d" % who for who in draw.saved]) for draw in draws.values()])
@@ -186,3 +188,42 @@ def test_an_event_with_a_new_number_does_not_lose_its_record_unasked(db):
 def test_a_trim_needs_no_column_to_tell_events_apart(db):
     db.load({"time": PAIRS, "raw": RAW}, set=BY_ROW)
     assert records(db.trim(1, int(PAIRS[-1]))) == dict(enumerate(RAW[:4]))
+
+
+@pytest.mark.filterwarnings("ignore:`time` was rounded")
+@pytest.mark.parametrize(
+    "old", ["t * 1 s", "1700000000 s + ticks * 2.5 ns", "1700000000 s + ticks / 62.5 MHz"]
+)
+def test_the_step_that_made_the_times_makes_the_saved_times(db, tmp_path, old):
+    (path := tmp_path / "a.csv").write_text("t,ticks\n1700000000.000000001,1\n1700000000.5,3\n")
+    times = db.load(path, set=[*BY_ROW, f"time = {old}"]).search().table["prompt_time"]
+    db.reprocess({"time": times, "raw": RAW[:2]}, set=BY_ROW, drop_columns=["t", "ticks"])
+    steps = [*BY_ROW, f"time = {old} + 18 s"]
+    with pytest.raises(corrow.InputError, match="saved_time"):
+        db.reprocess(path, set=steps)
+    assert records(db.reprocess(path, set=[*steps, f"saved_time = {old}"])) == {0: b"0", 1: b"1"}
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {},
+        {"set": "time = time + 1 us"},
+        pytest.param({"dry_run": True}, marks=pytest.mark.xfail(reason="it merges nothing", strict=True)),
+    ],
+)
+def test_a_shuffled_run_is_not_read_again_for_each_buffer(make_cluster, options):
+    db = make_cluster(segment_rows=50_000, sort_rows=50_000).connect()
+
+    def bytes_read_for_each_of(rows, run):
+        def addresses():
+            return db.snapshot().search(runs=[run]).table["prompt_address"]
+
+        db.load(make_run(run, rows))
+        saved, before = addresses(), total(db, "index_bytes_read")
+        db.reprocess(shuffled(make_run(run, rows, calibration=2, raw=False)), **options)
+        read = total(db, "index_bytes_read") - before
+        assert addresses() == saved
+        return read / rows
+
+    assert bytes_read_for_each_of(960_000, run=1) < 2 * bytes_read_for_each_of(320_000, run=2)

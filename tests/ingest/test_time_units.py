@@ -4,6 +4,7 @@ import itertools
 import re
 
 import corrow
+import h5py
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -97,3 +98,56 @@ def test_an_earlier_write_gives_no_later_one_its_unit(db):
     with pytest.raises(corrow.InputError, match="may count clock ticks"):
         live.append({"time": [30_000], "event": [0]}, 40_000)
     assert db.trim(1, 401).count() == 2
+
+
+@pytest.mark.parametrize("step", ["time = t0 + t", "time = t0 + t + 0 ns", f"time = {EPOCH} + t"])
+def test_a_date_in_bare_nanoseconds_gives_no_unit_to_what_is_added(db, step):
+    events = {"t0": [EPOCH] * 2, "t": [3, 3600], "run": [1, 1], "event": [0, 1]}
+    with refused("`t * 1 s`"):
+        db.load(events, set=step)
+    assert db.load(events, set="time = (t0 + t) * 1 ns").watermark == EPOCH + 3601
+
+
+@pytest.mark.parametrize("kind", ["M8[ns]", "m8[ns]"])
+def test_a_column_that_has_its_unit_may_be_given_it_again(db, kind):
+    events = {"time": np.array([3, 4], kind), "run": [1, 1], "event": [0, 1]}
+    with refused("bare number beside a time"):
+        db.load(events, set="time = time * 1 ns + event")
+    assert db.load(events, set="time = time * 1 ns").watermark == 5
+
+
+def still_open(*values):
+    return pytest.param(*values, marks=pytest.mark.xfail(reason="journal/testing-the-rules.md", strict=True))
+
+
+@pytest.mark.filterwarnings("ignore:`time` was rounded")
+@pytest.mark.parametrize(
+    ("text", "step", "size"),
+    [
+        ("1.700000000123456717e+09", "t * 1 s", 239),  # From NumPy.
+        ("1.7000000001234568e+18", "t * 1 ns", 256),  # From pandas.
+        still_open("1.70001e+09", "t * 1 s", 10_000 * SECOND),  # From C++. It is refused, but for 239 ns.
+        still_open("1700000000.1234567", "t * 1 s", 239),  # A clock of 10 MHz writes the same.
+    ],
+)
+def test_a_float_is_no_finer_for_being_printed(db, tmp_path, text, step, size):
+    (tmp_path / "a.csv").write_text(f"run,event,t\n1,0,{text}\n")
+    with refused(f"time_step={size})"):
+        db.load(tmp_path / "a.csv", set=f"time = {step}")
+    assert db.load(tmp_path / "a.csv", set=f"time = {step}", time_step=size).count() == 1
+
+
+@pytest.mark.filterwarnings("ignore:`time` was rounded")
+@pytest.mark.parametrize("value", ["abs(t)", still_open("t**1")])
+def test_a_function_makes_a_float32_no_finer(db, value):
+    with refused("time_step=244141"):
+        db.load({"t": np.float32([3000.1]), "run": [1], "event": [0]}, set=f"time = {value} * 1 s")
+
+
+@pytest.mark.parametrize("holder", ["t", still_open("/")])
+def test_the_start_that_a_file_gives_must_be_added(db, tmp_path, holder):
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        file["t"], file["event"] = [3, 4], [0, 1]
+        file[holder].attrs["start_time"] = "2026-01-01T00:00:00"
+    with refused("1767225600 s"):
+        db.load(tmp_path / "a.h5", set=["run = 1", "time = t * 1 s"])

@@ -52,6 +52,13 @@ def test_a_clock_that_jumps_ahead_does_not_vouch_for_its_own_times(db, monkeypat
             run.append(None, until=time.time_ns())
 
 
+def test_a_writer_goes_on_when_the_nodes_are_a_day_behind_its_clock(db, monkeypatch):
+    now = time.time_ns() + 24 * 60 * MINUTE
+    monkeypatch.setattr(time, "time_ns", lambda: now)
+    with db.open_run(1) as run:
+        assert run.append(event(1, 0, now), until=now + 1).count() == 1
+
+
 def test_trimming_undoes_a_batch_that_ran_ahead(db, cli):
     events, following = make_run(1, 300), make_run(2, 10)
     end = time_at(events, 200)
@@ -93,16 +100,29 @@ def test_a_clock_that_is_ahead_of_the_nodes_and_the_earlier_writers_is_refused(d
         assert run.append(event(2, 0, now + 1), until=now + 2).count() == 4
 
 
-def test_the_first_writer_of_a_dataset_is_refused_if_its_clock_is_fast(make_cluster, monkeypatch):
+def test_without_an_earlier_writer_the_nodes_outvote_a_load_but_not_a_detector(make_cluster, monkeypatch):
     db = make_cluster().connect()
     set_fast(monkeypatch)
     now = time.time_ns()
     with pytest.raises(corrow.InputError, match=r"future.*client's clock is ahead"):
         db.load(event(1, 0, now))
-    with pytest.raises(corrow.InputError, match=r"future.*client's clock is ahead"):
-        db.open_run(1).append(None, until=now)
-    with db.open_run(1, future=True) as run:  # As if the nodes were behind.
+    with db.open_run(1) as run:  # As if the nodes were behind.
         assert run.append(event(1, 0, now), until=now + 1).count() == 1
+    assert db.load(event(2, 0, time.time_ns())).count() == 2
+
+
+@pytest.mark.xfail(reason="it can't be told from a right writer among nodes that are behind", strict=True)
+def test_the_first_writer_of_a_dataset_is_refused_if_its_clock_is_fast(db, monkeypatch):
+    set_fast(monkeypatch)
+    with pytest.raises(corrow.InputError, match="future"):
+        db.open_run(1).append(None, until=time.time_ns())
+
+
+@pytest.mark.xfail(reason="it can't be told from a fast loader", raises=corrow.InputError, strict=True)
+def test_the_first_load_is_taken_when_the_nodes_are_a_day_behind_its_clock(make_cluster, monkeypatch):
+    db = make_cluster().connect()
+    set_fast(monkeypatch)
+    assert db.load(event(1, 0, time.time_ns())).count() == 1
 
 
 def test_right_clients_go_on_when_every_nodes_clock_is_set_back(make_cluster, tmp_path):

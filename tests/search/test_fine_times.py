@@ -31,3 +31,9 @@ def test_bins_under_a_nanosecond_are_refused(snapshot):
         counts("dt", 4)
     assert counts("dt", 2) == [1, 1]
     assert counts("(delayed.tag - prompt.tag) * 1 ps", 4) == [1, 1, 0, 0]
+
+
+@pytest.mark.xfail(reason="only a limit on the times themselves is judged", strict=True)
+def test_a_finer_limit_is_refused_however_it_is_written(snapshot):
+    with pytest.raises(corrow.InputError, match="whole number of nanoseconds"):
+        snapshot.count(window=WINDOW, where="dt / 1 ps <= 500")

@@ -11,6 +11,7 @@ import threading
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from dataclasses import replace
+from decimal import Decimal, InvalidOperation
 from functools import partial
 from itertools import islice
 from pathlib import Path
@@ -248,6 +249,23 @@ def _is_hexadecimal(texts: pa.Array) -> bool:
     return _may_hold(texts, b"xX") and bool(pc.any(pc.match_substring_regex(texts, r"(?i)^\W*0x")).as_py())
 
 
+def _are_printed_floats(texts: pa.Array) -> bool:
+    """Numbers with an exponent are, unless they have digits that no float64 has."""
+
+    def is_float(text: str) -> bool:
+        number = Decimal(text.replace(",", "."))
+        return Decimal(f"{float(number):.{len(number.as_tuple().digits)}g}") == number
+
+    if not _may_hold(texts, b"eE"):
+        return False
+    cells = texts.filter(pc.match_substring_regex(texts, r"[0-9.,][eE]\+?[0-9]"))
+    first = (text.as_py() for each in (cells, texts.drop_null()) for text in each[:_TYPICAL_CELLS])
+    try:
+        return len(cells) > 0 and all(map(is_float, first))
+    except InvalidOperation:  # It is refused as no number.
+        return False
+
+
 def _refuse_rounding(texts: pa.Array, floats: pa.Array) -> None:
     """Whole numbers, such as masks, must not lose their last bits because another cell needs a float."""
     whole = pc.match_substring_regex(texts, r"^\D*[0-9]{16,}([.,]0*)?\s*$")
@@ -292,7 +310,7 @@ class _Cells:
         if _is_hexadecimal(texts):
             return pa.uint64()
         if kind := self._type_for(_whole(name, texts), self._types(name)):
-            return pa.float64() if self._loses_a_sign(name, texts, kind) else kind
+            return pa.float64() if self._needs_floats(name, texts, kind) else kind
         numeric = pc.sum(pc.match_substring_regex(texts, _LIKE_A_NUMBER)).as_py()
         return pa.float64() if 2 * numeric >= len(texts) - texts.null_count else pa.string()
 
@@ -312,7 +330,7 @@ class _Cells:
         """None if they need a wider type, which is then noted."""
         if field.type == texts.type:
             return texts
-        if self._loses_a_sign(field.name, texts, field.type):
+        if self._needs_floats(field.name, texts, field.type):
             self._widened[self._file, field.name] = pa.float64()
             return None
         numbers = self._cast(texts, field.type)
@@ -327,9 +345,13 @@ class _Cells:
             _refuse_rounding(texts, self._cast(texts, pa.float64()))  # That is how it will be stored.
         return numbers
 
-    def _loses_a_sign(self, name: str, texts: pa.Array, kind: pa.DataType) -> bool:
-        """A decimal has no -0, which `atan2` tells from 0."""
-        if name in self._time_inputs or not pa.types.is_decimal(kind) or not _may_hold(texts, b"-"):
+    def _needs_floats(self, name: str, texts: pa.Array, kind: pa.DataType) -> bool:
+        """A decimal would hide the step of a float time. And it has no -0, which `atan2` tells from 0."""
+        if not pa.types.is_decimal(kind):
+            return False
+        if name in self._time_inputs:
+            return _are_printed_floats(texts)
+        if not _may_hold(texts, b"-"):
             return False
         return bool(pc.any(pc.match_substring_regex(texts, r"^\s*-[0.,]+([eE][-+]?[0-9]+)?\s*$")).as_py())
 

@@ -8,11 +8,15 @@ from corrow.errors import InputError
 from corrow.sources.units import is_of_the_index, kind_of, known_unit, one_of, unstated
 
 _WORD = re.compile(r"\bp\.e\b|[^\W\d_]+(?:['\N{RIGHT SINGLE QUOTATION MARK}][^\W\d_]+)?", re.IGNORECASE)
+_PARTED = re.compile(
+    r"(?i)(pico|nano|micro|milli|centi|kilo|mega|giga|electron)[- ](?=ev\b|electron|volt|sec|met)"
+)
+_GLUED = re.compile(r"(?=[kKGT]eV)")  # As in `EdepKeV`.
 # Those that an expression lacks.
 _OTHERS = {
     "time": r"fs|femtoseconds?|(?:mu|[pnum])s|mins|hrs?|weeks?|years?|ticks?|mjd",
     "length": r"[nd]m|(?:nano|deci)met(?:er|re)s?|microns?|inch(?:es)?|ft|feet",
-    "energy": r"[kmgtp]?ev(?:ee|nr)?|(?:kilo|mega|giga)?electronvolts?|joules?|ergs?"
+    "energy": r"[kmgtp]?ev(?:ee|nr)?|joules?|ergs?"
     r"|ad[cu]s?|n?pe|p\.e|photoelectrons?",
 }
 
@@ -24,7 +28,7 @@ class Mentions:
     of_kind: dict[str, dict[str, str]] = field(default_factory=dict)
 
     def add(self, comment: str) -> None:
-        for word in _WORD.findall(re.sub(r"(?i)(electron)[- ](volt)", r"\1\2", comment)):
+        for word in _WORD.findall(_GLUED.sub(" ", _PARTED.sub(r"\1", comment))):
             if not (unit := known_unit(word)):
                 kinds = [kind for kind, others in _OTHERS.items() if re.fullmatch(others, word.lower())]
             else:

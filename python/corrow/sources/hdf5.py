@@ -17,6 +17,7 @@ from corrow.sources.source import ReadOptions, Source, choose_parts, identifier,
 from corrow.sources.units import added_times, known_unit, may_need_converting, one_of, unconverted
 
 _MOST_RAGGED_ROWS = 1024  # The first row says little about the size of the others.
+_SINCE = r"(?i)\s+(?:since|after|from|ref)\s+|\s*@\s*"  # As UDUNITS spells it.
 # Attributes for what times count from. NeXus has `offset` and `start`.
 _ORIGIN = "(?:time_?)?(?:offset|start|origin|epoch)(?:_?time)?|reference_time|t0"
 Contents = dict[str, Node | None]  # By path. None for what can't be opened.
@@ -220,7 +221,7 @@ def _faults_of_units(
     timed = [name for name in names if identifier(name) in options.time_inputs() & units.keys()]
     origins, unread = ({identifier(name): each[name] for name in each} for each in try_each(timed, origin))
     for name in origins:  # As in "seconds since 2026-01-01".
-        units[name], _, since = units[name].partition(" since ")
+        units[name], _, since = re.sub(_SINCE, "@", units[name]).partition("@")
         origins[name] = since or origins[name]
     options.units.update(units)
     steps = options.assignments()

@@ -104,15 +104,15 @@ class ReadOptions:
         return [(_target(step), _value(step).strip()) for step in self.steps]
 
     def time_inputs(self) -> set[str]:
-        """The file's columns that `time` is made from, in one step or several."""
-        return self._making_time()[0]
+        """The file's columns that `time` or `saved_time` is made from, in one step or several."""
+        return self._making({"time"} | {"saved_time"} & self.outputs())[0]
 
     def time_values(self) -> list[str]:
         """The values of the steps that lead to `time`."""
-        return self._making_time()[1]
+        return self._making({"time"})[1]
 
-    def _making_time(self) -> tuple[set[str], list[str]]:
-        needed, values = {"time"}, []
+    def _making(self, needed: set[str]) -> tuple[set[str], list[str]]:
+        values = []
         for step in reversed(self.steps):
             if _target(step) in needed:
                 needed = needed - {_target(step)} | _names_read(step)

@@ -17,6 +17,7 @@ for _kind, _powers in {
     _UNITS |= {name: (_kind, Fraction(10) ** power) for name, power in _powers.items()}
 _WORDS = {"pico": "p", "nano": "n", "micro": "u", "milli": "m", "centi": "c", "kilo": "k", "[µμ]": "u"}
 _WORDS |= {"met(er|re)s?$": "m", "sec(ond)?s?$": "s", "minutes?$": "min", "hours?$": "h", "days?$": "d"}
+_WORDS |= {"^mega": "m", "^giga": "g", "^tera": "t", "electronvolts?$": "ev"}
 _KINDS = {"time": "time", "energy": "energy", **dict.fromkeys("xyz", "length")}
 _QUANTITY = re.compile(r"(?<![\w.])((?:[0-9][0-9_]*\.?[0-9_]*|\.[0-9]+)(?:[eE][-+]?[0-9]+)?+) *([^\W\d]\w*)")
 _TERM = re.compile(rf"(?:^|[+(])\s*(-?)\s*{_QUANTITY.pattern}(?=\s*(?:$|[-+)]))")
@@ -30,6 +31,8 @@ def known_unit(stated: str) -> str | None:
     if stated in _UNITS:
         return stated
     short = stated.lower()
+    if re.fullmatch("millie(v|lectronvolts?)", short):
+        return "meV"
     for word, sign in _WORDS.items():
         short = re.sub(word, sign, short)
     return next((name for name in _UNITS if name.lower() == short and name != "meV"), None)

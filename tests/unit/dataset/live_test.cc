@@ -358,8 +358,8 @@ TEST(Future, IsRefusedUnlessMeantAndLeavesTheLiveRunPossible) {
 }
 
 TEST(Future, AWriterWithARightClockGoesOnThoughAllNodesAreAMonthBehind) {
+  Site site;
   const Nanos truth = wall_clock() + 720 * kHour;
-  Site site({.writers_clock = [truth](const std::string&, uint64_t) { return truth; }});
   const Writer writer{site, 1};
   writer.open();
   for (const Nanos now : {truth, truth + kHour})
