@@ -104,6 +104,7 @@ def test_drawn_slips_trades_ties_losses_and_gains(make_cluster, sort_rows):
         own = [b"%d" % who if who in draw.saved else None for who in draw.new]
         assert records(snapshot, run) == dict(zip(draw.numbers(draw.new), own, strict=True)), run
     assert len(outcomes) == 4 and min(outcomes.values()) >= 5, outcomes
+    assert (total(db, "runs_merged") > 0) == (sort_rows < ROWS)
 
 
 PULSES = EPOCH + np.arange(6) * 1000
@@ -221,9 +222,9 @@ def test_a_shuffled_run_is_not_read_again_for_each_buffer(make_cluster, options)
 
         db.load(make_run(run, rows))
         saved, before = addresses(), total(db, "index_bytes_read")
-        db.reprocess(shuffled(make_run(run, rows, calibration=2, raw=False)), **options)
+        db.reprocess(shuffled(make_run(run, rows, calibration=2, raw=False)).to_batches(5000), **options)
         read = total(db, "index_bytes_read") - before
         assert addresses() == saved
         return read / rows
 
-    assert bytes_read_for_each_of(960_000, run=1) < 2 * bytes_read_for_each_of(320_000, run=2)
+    assert bytes_read_for_each_of(960_000, run=1) < 2 * bytes_read_for_each_of(240_000, run=2)
