@@ -186,7 +186,8 @@ TEST_F(Relays, AListingIsOfOneRevisionThoughCommitsLandAndRelaysDieBetweenItsPag
   TestNode& node = add();
   int calls = 0;
   node.transport.before = [&] {
-    if (++calls == 3 || calls == 6) network.unplug(calls / 6);
+    ++calls;
+    if (calls == 3 || calls == 6) network.unplug(calls / 6);
     for (const int tens : {10, 50, 70}) {
       const std::string key = std::to_string(tens + calls);
       store.commit({}, {{key, std::nullopt}, {key + "+", "new"}, {std::to_string(tens), Bytes(calls, 'v')}});
