@@ -333,6 +333,15 @@ api::ResponseHeader Client::read_current(Link& member, Context&& context) {
   return response.header();
 }
 
+// A voter that hung before a restore may still list its members, but has no quorum.
+api::ResponseHeader Client::prove_quorum(Link& member, Duration timeout) try {
+  Context context(timeout);
+  return write_nothing(member, context);
+} catch (const Error& error) {
+  if (!std::string_view(error.what()).contains(kNoSpace)) throw;
+  return read_current(member, Context(timeout));  // A full catalog refuses even that write.
+}
+
 std::vector<Seat> Client::read_seats(Link& link, Duration timeout) {
   Context context(timeout);
   api::MemberListResponse list;
@@ -340,8 +349,7 @@ std::vector<Seat> Client::read_seats(Link& link, Duration timeout) {
   auto answering = std::ranges::find(list.members(), list.header().member_id(), &api::Member::id);
   if (answering == list.members().end() || answering->name() != member_name(options_.cluster_id, link.node))
     fail(Fault::kRetry, "the etcd at node {}'s port is not a member of this cluster", link.node);
-  // A voter that hung before a restore may still list its members, but has no quorum.
-  if (Context proof(timeout); etcd_cluster_ == 0) check_origin(write_nothing(link, proof));
+  if (etcd_cluster_ == 0) check_origin(prove_quorum(link, timeout));
   check_origin(list.header());
   check_declarations(list);
   link.term = list.header().term();

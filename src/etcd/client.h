@@ -128,6 +128,7 @@ class Client {
 
  private:
   std::optional<NodeId> link_to_unlisted(const api::Member& member);
+  api::ResponseHeader prove_quorum(Link& member, Duration timeout);
   void check_origin(const api::ResponseHeader& header);
   void check_declarations(const api::MemberListResponse& list);
 

@@ -207,6 +207,17 @@ TEST(Members, AFullCatalogTakesCommitsAgainOnceItHasRoom) {
   EXPECT_TRUE(eventually([&] { return !fault_of([&] { kv.commit({}, {{"big", "small"}}); }); }));
 }
 
+TEST(Members, AFullCatalogCanBeReadAfterAPowerCut) {
+  TestMembers members(1, 1);
+  ASSERT_TRUE(members.settles_on(0, {0}));
+  for (const char* key : {"a", "b", "c"}) members[0].kv().commit({}, {{key, Bytes(1 << 20, 'x')}});
+  ASSERT_TRUE(eventually([&] { return members[0].status()["bytes"] > 3 << 20; }));
+  members.stop(0);
+  members.options.quota_bytes = 1 << 20;
+  members.start(0);
+  EXPECT_TRUE(eventually([&] { return !fault_of([&] { members[0].kv().list(); }); }));
+}
+
 TEST(Members, ThatAreSlowToStartStillFoundACatalog) {
   const auto program = std::filesystem::temp_directory_path() / std::format("slow-etcd-{:x}", random_id());
   std::ofstream(program) << std::format("#!/bin/sh\nPATH='{}'\nsleep 4\nexec etcd \"$@\"\n", getenv("PATH"));

@@ -225,18 +225,18 @@ TEST_F(Relays, ReadsThatWaitTogetherShareOneButNeverOneThatHadBegun) {
 TEST_F(Relays, BulkCommitsQueueWhileAnUrgentOnePasses) {
   constexpr size_t kLoads = 40;
   TestNode& node = add().join();
-  const auto commits = [&] { return nodes[0].tap.commits + nodes[1].tap.commits + nodes[2].tap.commits; };
-  for (NodeId id = 0; id < kRelays; ++id) nodes[id].tap.holds_bulk = true;
+  for (const NodeId other : {1, 2}) network.unplug(other);
+  nodes[0].tap.holds_bulk = true;
   std::vector<std::jthread> loads;
   for (size_t i = 0; i < kLoads; ++i) loads.emplace_back([&, i] { node.add(std::to_string(i)); });
-  EXPECT_TRUE(eventually([&] { return commits() >= Upstream::kMostBulk; }));
+  EXPECT_TRUE(eventually([&] { return nodes[0].tap.commits >= Upstream::kMostBulk; }));
   {
     const Urgent urgent;
     EXPECT_EQ(node.add("append"), 1);
   }
   EXPECT_EQ(store.revision(), 1);
-  EXPECT_LE(nodes[0].tap.commits, Upstream::kMostBulk + 1);
-  for (NodeId id = 0; id < kRelays; ++id) nodes[id].tap.holds_bulk = false;
+  EXPECT_EQ(nodes[0].tap.commits, Upstream::kMostBulk + 1);
+  nodes[0].tap.holds_bulk = false;
   loads.clear();
   EXPECT_EQ(store.revision(), kLoads + 1);
 }
