@@ -11,7 +11,7 @@
 // When each value of a column has events, and how long it is silent between them.
 namespace corrow {
 
-// A segment stores the presences of each integer column that has no more values than this.
+// A segment stores the presences of each integer or bool column that has no more values than this.
 inline constexpr size_t kFewValues = 255;
 
 // Of some events in time order. It is the same however they were split and appended.
@@ -40,7 +40,7 @@ void put_presences(Bytes& out, const Presences& presences);
 Presences get_presences(WireReader& in);
 
 // Whether a segment keeps the presences of a selection column of this type.
-inline bool has_presences(Type type) { return type >= Type::kInt8 && type <= Type::kUInt64; }
+inline bool has_presences(Type type) { return type <= Type::kUInt64; }
 // A segment's piece: the presences of each column in turn. That of `time` stands for all events.
 Bytes encode_presences(const Table& rows);
 

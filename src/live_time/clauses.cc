@@ -93,6 +93,7 @@ class Sorter {
     std::map<std::string, bool> classes;  // That they read, and whether they ask for each or against it.
     std::optional<expr::Span> written;
     std::set<std::string> names;
+    bool is_by_run_alone = true;
   };
 
   static Subject member_of(const Expression& cut) {
@@ -206,6 +207,11 @@ class Sorter {
         return {};
       }
       all.push_back(*settled);
+      group.is_by_run_alone &=
+          tests_in(cut).size() == 1 && std::ranges::all_of(test.inputs(), [&](const Input& input) {
+            return input.name == "run" || (input.source == Source::kColumn && !is_position(input) &&
+                                           plan_.compile(expression_of(input)).type() == Type::kFloat64);
+          });
       group.names.insert(cause_of(test));
       if (!group.written) group.written = written;
     }
@@ -292,8 +298,8 @@ class Sorter {
       if (const auto read = group.classes.find(each.name); read != group.classes.end())
         for (Expression* cut : {&each.with, &each.where}) tighten(*cut, read->second, group);
     if (!group.written) return;
-    sorted_.calibrations.push_back(
-        {std::move(as_written), std::move(strictest), *group.written, group.names, 0.5, kLeaveOut});
+    sorted_.calibrations.push_back({std::move(as_written), std::move(strictest), *group.written, group.names,
+                                    0.5, kLeaveOut, group.is_by_run_alone});
   }
 
   const Plan& plan_;

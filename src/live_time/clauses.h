@@ -15,6 +15,8 @@ struct Calibration {
   std::set<std::string> names;  // By which `efficiency` would name them all.
   double least_share = 0;       // That the strictest search must keep.
   std::string cure;             // Beside `efficiency`, if it keeps less.
+  bool is_by_run_alone =
+      false;  // It has one number for each run, so that run's own count shows if it is shut.
 };
 
 // The clauses that have no rule. They make one refusal, so that one option settles them all.

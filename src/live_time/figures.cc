@@ -8,10 +8,6 @@
 namespace corrow {
 namespace {
 
-double live_of(const PartFigures& part) {
-  return part.live_time ? (*part.live_time)["live"].get<double>() : 0;
-}
-
 // The quantile of a gamma distribution that lies `sigmas` from the middle. Wilson and Hilferty's cube is
 // right to a millionth for a large shape, and Newton's method mends it for the others.
 double gamma_quantile(double shape, double sigmas) {
@@ -28,6 +24,10 @@ double gamma_quantile(double shape, double sigmas) {
 }
 
 }  // namespace
+
+double live_of(const PartFigures& part) {
+  return part.live_time ? (*part.live_time)["live"].get<double>() : 0;
+}
 
 bool is_live(const PartFigures& part) { return live_of(part) > 0; }
 
@@ -67,12 +67,11 @@ void add_rate(Json& row, std::span<const PartFigures> parts, double per_count) {
   const double rate = row["count"].get<double>() / seconds;
   double variance = std::pow(rate * time["error"].get<double>() / 1e9 / seconds, 2);
   auto lives = parts | std::views::transform([](const PartFigures& part) { return live_of(part) / 1e9; });
-  const double usual_rate = rate * seconds / std::ranges::fold_left(lives, 0.0, std::plus()),
-               longest = std::ranges::max(lives);
+  const double longest = std::ranges::max(lives);
   // A part that was live only briefly may have a high rate, though it has no pair.
   for (const auto [part, live] : std::views::zip(parts, lives))
     if (live > 0)
-      variance += part.count > 0 ? part.variance / live / live : usual_rate * (1 / live - 1 / longest);
+      variance += part.count > 0 ? part.variance / live / live : part.usual_rate * (1 / live - 1 / longest);
   const double step = rate > 0 ? variance / rate : per_count / seconds;
   row["rate"] = rate;
   row["error"] = rate > 0 ? std::sqrt(variance) : 1 / seconds;

@@ -11,8 +11,10 @@ struct PartFigures {
   int64_t count = 0;
   double variance = 0;              // Of the count.
   const Json* live_time = nullptr;  // Its row of live time, if it has one.
+  double usual_rate = 0;            // Of the part in all rows, in Hz.
 };
 
+double live_of(const PartFigures& part);
 bool is_live(const PartFigures& part);
 
 // Gives `row` its `recorded`, `live` and `error`. For several parts, `live` is the time by which their count

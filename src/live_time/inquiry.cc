@@ -40,6 +40,18 @@ void require_known_names(const Plan& plan, const SpecEntry& search) {
            expr::quote(name), expr::suggest(name, std::vector(std::from_range, known), "names"));
 }
 
+// Whether each run has some of the counts in this report, at half the mean rate or more.
+bool fills_every_run(const Json& report, const LiveCells& cells) {
+  std::map<uint32_t, double> lacking;
+  const double least_rate =
+      std::max(report["count"].get<double>(), 1.0) / static_cast<double>(cells.scope_time()) / 2;
+  for (const LiveCells::Cell& cell : cells.all())
+    lacking[cell.run] += least_rate * static_cast<double>(cell.total);
+  for (size_t index = 0; const Json& row : report["rows"])
+    lacking[row["run"]] -= report["counts"][0]["counts"][index++].get<double>();
+  return std::ranges::all_of(lacking | std::views::values, [](double count) { return count <= 0; });
+}
+
 // The pairs of one value of `by`, in one part or in all.
 struct Share {
   Question* live_time = nullptr;  // Null if it was refused for a silence.
@@ -122,7 +134,7 @@ class Inquiry {
     const LiveCells cells(plan, probe_times(plan, Subject::kPrompt, plan.request.probes.dt.low));
     const Parts parts(plan);
     SortedClauses sorted = sort_clauses(plan, cells.times());
-    count_calibrations(request, sorted);
+    count_calibrations(request, cells, sorted);
     sorted.unruled.require_none(plan.search().efficiency);
     Outages outages(plan, request, cells, parts, learnt_, ask_);
 
@@ -201,14 +213,16 @@ class Inquiry {
     return share;
   }
 
-  void count_calibrations(Json request, SortedClauses& sorted) {
+  void count_calibrations(Json request, const LiveCells& cells, SortedClauses& sorted) {
     for (const auto& [index, calibration] : std::views::enumerate(sorted.calibrations)) {
       if (std::ranges::any_of(mild_, std::bind_front(are_alike, calibration))) continue;
-      auto count = [&](bool is_strictest) -> int64_t {
+      auto report = [&](bool is_strictest) {
         request[kCalibrationKey] = {index, is_strictest};
-        return ask_(request, nullptr)["count"];
+        return ask_(request, nullptr);
       };
-      sorted.unruled.add_unless_mild(calibration, count(false), count(true));
+      const Json as_written = report(false);
+      if (!calibration.is_by_run_alone || !fills_every_run(as_written, cells))
+        sorted.unruled.add_unless_mild(calibration, as_written["count"], report(true)["count"]);
     }
     mild_.assign_range(sorted.calibrations);
   }
@@ -273,6 +287,11 @@ class Inquiry {
       own.count = (*counts)["counts"][index];
       own.variance = squares[index++].get<double>() * variance_per_count;
     }
+    double count = 0, live = 0;
+    for (const PartFigures& each : figures | std::views::values)
+      count += static_cast<double>(each.count), live += live_of(each);
+    for (PartFigures& each : figures | std::views::values)
+      each.usual_rate = count / std::max(live, 1.0) * 1e9;
     return figures;
   }
 

@@ -202,7 +202,7 @@ class LiveTime : public Output {
     add(greatest, kFirstFarKey);
     const bool vetoes_follow_dt = std::ranges::any_of(
         plan_.vetoes, [](const VetoPlan& veto) { return !std::ranges::all_of(veto.looks, ignores_dt); });
-    if (!vetoes_follow_dt || plan_.request.level < kLevel6) return;
+    if (!vetoes_follow_dt) return;
     for (uint64_t key = kFirstInnerKey; const Nanos dt : inner_dts())
       add(dt, std::exchange(key, key + kFirstOutputKey));
   }

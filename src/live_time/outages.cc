@@ -77,10 +77,9 @@ Outages::Outages(const Plan& plan, const Json& request, const LiveCells& cells, 
     if (!common_times(plan.timeline->runs[run].recorded, reached).empty()) asked.push_back(run);
   }
   if (Json key = Json::array({asked, census_.json()}); key != learnt.silences.first)
-    learnt.silences = {std::move(key),
-                       std::make_shared<Silences>(*plan.timeline, std::move(asked), census_, ask)};
+    learnt.silences = {std::move(key), std::make_shared<Silences>(*plan.timeline, asked, census_, ask)};
   silences_ = learnt.silences.second;
-  if (parts.column) part_sizes_ = silences_->counts(kParts, runs_);
+  if (parts.column) part_sizes_ = census_of(kParts).counts(kParts, runs_);
 
   all_silent_ = joined(silences_->of(kWhole));
   TimeSet doubted;
@@ -101,6 +100,52 @@ Outages::Outages(const Plan& plan, const Json& request, const LiveCells& cells, 
              described(kWhole, value, silence), cure_for(parts.column ? kParts : kWhole, silence));
   }
   for (size_t column = first_unnamed; column < columns_.size(); ++column) require_named(column);
+  for (size_t column = first_unnamed; parts.hold_pairs && column < columns_.size() && !within_; ++column)
+    if (holds_equal(plan.search(), columns_[column].name) && !silences_->labels_runs(column))
+      look_within(column, asked);
+}
+
+Silences& Outages::census_of(size_t column) const {
+  return within_ && column == kParts ? *within_ : *silences_;
+}
+
+Need Outages::both_members() const { return {Expression::all_of({needs_[0].cut, needs_[1].cut})}; }
+
+// Those that the cuts allow for both members.
+std::vector<int64_t> Outages::shared_values(size_t column) const {
+  const std::vector all(std::from_range, silences_->counts(column, runs_) | std::views::keys);
+  std::vector<int64_t> values;
+  for (const auto [value, is_allowed] : std::views::zip(all, both_members().allows(columns_[column], all)))
+    if (is_allowed) values.push_back(value);
+  return values;
+}
+
+// Pairs that keep to one hall as well as to one module may have modules that are numbered within each hall.
+void Outages::look_within(size_t column, const std::vector<uint32_t>& runs) {
+  const std::vector<int64_t> values = shared_values(column);
+  const auto& [name, type] = columns_[column];
+  CensusSpec spec = census_;
+  spec.columns.resize(kParts + 1);
+  for (const int64_t value : values) {
+    within_ = std::make_unique<Silences>(*plan_.timeline, runs, spec, ask_,
+                                         std::format("`{}` == {}", name, text_of(value, type)));
+    if (values.size() == 1) {
+      part_sizes_ = within_->counts(kParts, runs_);
+      return;
+    }
+    const Silences::ByValue& known = silences_->of(kParts);
+    for (const auto& [part, silences] : within_->of(kParts)) {
+      const TimeSet everywhere = known.contains(part) ? bridged(known.at(part), 0) : TimeSet();
+      for (const Silence& silence : silences)
+        if (needs_[0].allows(columns_[kParts], {&part, 1})[0] &&
+            matters(times_without(silence, everywhere), times_, kParts, part))
+          fail(Fault::kInput,
+               "live time: in {0} {1}, {2}. Ask for each `{0}` apart, by a cut such as `{0} == {1}`, with "
+               "`max_silence`. Or if it was on, give {3}.",
+               name, text_of(value, type), described(kParts, part, silence), efficiency_option(name));
+    }
+  }
+  within_.reset();
 }
 
 // Exactly, in the whole of the runs in scope.
@@ -138,7 +183,7 @@ std::vector<int64_t> Outages::parts_with_pairs(const Expression& also) {
     const std::vector<int64_t> all = std::exchange(parts, {});
     for (const auto [part, is_allowed] : std::views::zip(
              all, Need{Expression::all_of({needs_[need].cut, also})}.allows(columns_[kParts], all)))
-      if (is_allowed && (!silences_->of(kParts, longest_).contains(part) || can_give(need, part)))
+      if (is_allowed && (!census_of(kParts).of(kParts, longest_).contains(part) || can_give(need, part)))
         parts.push_back(part);
   }
   return parts;
@@ -147,15 +192,15 @@ std::vector<int64_t> Outages::parts_with_pairs(const Expression& also) {
 bool Outages::differ_by_part() {
   if (!longest_ || part_sizes_.size() < 2) return false;
   return std::ranges::any_of(
-      silences_->of(kParts, longest_) | std::views::values | std::views::join,
+      census_of(kParts).of(kParts, longest_) | std::views::values | std::views::join,
       [&](const Silence& silence) { return total_time(times_without(silence, all_off_)) > longest_; });
 }
 
 std::array<TimeSet, 2> Outages::off_for(std::optional<int64_t> part, const Expression& also) {
   std::array off{all_off_, all_off_};
-  if (!parts_.column || silences_->of(kParts, longest_).empty()) return off;
+  if (!parts_.column || census_of(kParts).of(kParts, longest_).empty()) return off;
   const Field& column = *parts_.column;
-  const Silences::ByValue& silences = silences_->of(kParts, longest_);
+  const Silences::ByValue& silences = census_of(kParts).of(kParts, longest_);
   const std::vector silent(std::from_range,
                            silences | std::views::keys |
                                std::views::filter([&](int64_t each) { return part_sizes_.contains(each); }));
@@ -178,7 +223,7 @@ std::array<TimeSet, 2> Outages::off_for(std::optional<int64_t> part, const Expre
         continue;
       if (longest_) {
         require_beyond_chance(kParts, other);
-        const TimeSet own = bridged(silences.at(other), silences_->seldom_reached(kParts, other));
+        const TimeSet own = bridged(silences.at(other), census_of(kParts).seldom_reached(kParts, other));
         if (need.member != Subject::kDelayed) off[0].append_range(own);
         if (need.member != Subject::kPrompt) off[1].append_range(own);
         continue;
@@ -196,29 +241,32 @@ std::array<TimeSet, 2> Outages::off_for(std::optional<int64_t> part, const Expre
 bool Outages::matters(const Silence& silence, const TimeSet& times, size_t column, int64_t value) const {
   const Silence own = column == kWhole ? silence : times_without(silence, all_silent_);
   const Silence inside = common_times(own, times);
-  return !inside.empty() && silences_->is_beyond_chance(column, value, own) &&
-         (silences_->is_beyond_chance(column, value, inside) ||
+  return !inside.empty() && census_of(column).is_beyond_chance(column, value, own) &&
+         (census_of(column).is_beyond_chance(column, value, inside) ||
           static_cast<double>(total_time(inside)) > kSlightShare * static_cast<double>(total_time(times)));
 }
 
 // No data tells a station that is off from a beam that is.
 void Outages::require_named(size_t column) {
-  if (silences_->labels_runs(column) || silences_->of(column).empty()) return;
+  if (census_of(column).labels_runs(column) || census_of(column).of(column).empty()) return;
   std::vector<Interval> explained = all_off_;
-  if (parts_.column) explained.append_range(joined(silences_->of(kParts)));
+  if (parts_.column) explained.append_range(joined(census_of(kParts).of(kParts)));
   explained = united(std::move(explained));
   std::map<int64_t, const Silence*> silent;
-  for (const auto& [value, silences] : silences_->of(column))
+  for (const auto& [value, silences] : census_of(column).of(column))
     for (const Silence& silence : silences)
       if (!silent.contains(value) && matters(times_without(silence, explained), times_, column, value))
         silent[value] = &silence;
   // One that is next to never on is a burst.
-  std::erase_if(silent,
-                [&](const auto& each) { return silences_->share_on(column, each.first) < kSlightShare; });
+  std::erase_if(silent, [&](const auto& each) {
+    return census_of(column).share_on(column, each.first) < kSlightShare;
+  });
   const std::vector values(std::from_range, silent | std::views::keys);
   bool may_be_counted = false;
   for (size_t need = 0; need < needs_.size(); ++need) {
-    const std::vector<uint8_t> allowed = needs_[need].allows(columns_[column], values);
+    const bool is_shared = needs_[need].member && holds_equal(plan_.search(), columns_[column].name);
+    const std::vector<uint8_t> allowed =
+        (is_shared ? both_members() : needs_[need]).allows(columns_[column], values);
     if (!std::ranges::contains(allowed, 1)) continue;
     // Once the members' cuts drop them, they matter only to a veto that asks for them.
     may_be_counted |= needs_[need].member.has_value();
@@ -242,7 +290,7 @@ void Outages::require_named(size_t column) {
 }
 
 void Outages::require_beyond_chance(size_t column, int64_t value) const {
-  const double least = silences_->seldom_reached(column, value);
+  const double least = census_of(column).seldom_reached(column, value);
   if (static_cast<double>(longest_.value()) >= least) return;
   fail(
       Fault::kInput,
@@ -268,13 +316,13 @@ std::string Outages::described(size_t column, int64_t value, const Silence& sile
 
 // A `max_silence` must suit every part that the search may need.
 std::string Outages::cure_for(size_t column, const Silence& silence) {
-  const std::vector values(std::from_range, silences_->counts(column, runs_) | std::views::keys);
+  const std::vector values(std::from_range, census_of(column).counts(column, runs_) | std::views::keys);
   double least = silences_->seldom_reached(kWhole, 0);
   for (size_t need = 0; column != kWhole && need < needs_.size(); ++need)
     for (const auto [value, is_allowed] :
          std::views::zip(values, needs_[need].allows(columns_[column], values)))
       if (is_allowed && (columns_[column] != parts_.column || can_give(need, value)))
-        least = std::max(least, silences_->seldom_reached(column, value));
+        least = std::max(least, census_of(column).seldom_reached(column, value));
   for (const double longest : {rounded_up(2 * least), rounded_up(least)})
     if (longest < static_cast<double>(total_time(silence)))
       return std::format(

@@ -34,7 +34,11 @@ class Outages {
   const std::map<int64_t, uint64_t>& passing(size_t need, size_t column);
   bool can_give(size_t need, int64_t part);
   bool matters(const Silences::Silence& silence, const TimeSet& times, size_t column, int64_t value) const;
+  Silences& census_of(size_t column) const;
+  Need both_members() const;
+  std::vector<int64_t> shared_values(size_t column) const;
   void require_named(size_t column);
+  void look_within(size_t column, const std::vector<uint32_t>& runs);
   void require_beyond_chance(size_t column, int64_t value) const;
   std::string described(size_t column, int64_t value, const Silences::Silence& silence) const;
   std::string cure_for(size_t column, const Silences::Silence& silence);
@@ -51,6 +55,7 @@ class Outages {
   std::vector<Field> columns_;
   CensusSpec census_;
   std::shared_ptr<Silences> silences_;
+  std::unique_ptr<Silences> within_;  // Of the parts, if the pairs keep to one value of another column.
   std::map<int64_t, uint64_t> part_sizes_;
   TimeSet all_silent_;  // When the whole detector is, beyond chance.
   TimeSet all_off_;     // And for over `max_silence`.

@@ -48,15 +48,19 @@ std::string text_of(int64_t value, Type type) {
   return is_float(type) ? std::format("{}", number.real) : std::format("{}", number.whole());
 }
 
+bool holds_equal(const SearchSpec& search, const std::string& column) {
+  return std::ranges::any_of(search.where.conjuncts(), [&](const Expression& test) {
+    const expr::Node& node = test.root();
+    return node.op == expr::Op::kEqual && node.operands[0]->op == expr::Op::kInput &&
+           node.operands[1]->op == expr::Op::kInput &&
+           test.inputs() == std::vector{Input::column(column, kPrompt), Input::column(column, kDelayed)};
+  });
+}
+
 Parts::Parts(const Plan& plan) : column(column_of_parts(plan)) {
   if (!column) return;
   inputs = {Input::column(column->name, kPrompt), Input::column(column->name, kDelayed)};
-  hold_pairs = !plan.search().window ||
-               std::ranges::any_of(plan.search().where.conjuncts(), [&](const Expression& test) {
-                 const expr::Node& node = test.root();
-                 return node.op == expr::Op::kEqual && node.operands[0]->op == expr::Op::kInput &&
-                        node.operands[1]->op == expr::Op::kInput && test.inputs() == inputs;
-               });
+  hold_pairs = !plan.search().window || holds_equal(plan.search(), column->name);
   if (!hold_pairs) inputs.resize(plan.request.by && plan.request.by->root().input == inputs[0] ? 1 : 0);
 }
 

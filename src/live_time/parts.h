@@ -9,6 +9,9 @@ namespace corrow {
 expr::Number number_of(int64_t value, Type type);
 std::string text_of(int64_t value, Type type);
 
+// Whether `where` asks both members for the same value.
+bool holds_equal(const SearchSpec& search, const std::string& column);
+
 struct Parts {
   // Throws kInput if the option `parts` names no column.
   explicit Parts(const Plan& plan);

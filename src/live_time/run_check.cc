@@ -23,7 +23,12 @@ constexpr size_t kStretches = 16;
 
 // Passes what the member's cut does, and what fails it only by a limit on energy or position.
 Expression near_misses(const SearchSpec& search, Subject member) {
-  const Expression own = own_cut(without_named(search.pair_cut(), search.efficiency), member);
+  const Expression cut = without_named(search.pair_cut(), search.efficiency);
+  Expression own = own_cut(cut, member);
+  if (!expr::implied(cut, Input::distance()).nan &&
+      std::ranges::contains(cut.inputs(), Input::column("x", member)))
+    own =
+        Expression::all_of({own, Expression::of(Op::kIsNan, {expression_of(Input::column("x"))}).negated()});
   std::vector parts{own.relaxed([](const Expression& test) {
     return !std::ranges::all_of(
         test.inputs(), [](const Input& input) { return is_measured(input) || is_run_or_time(input); });
@@ -131,7 +136,7 @@ void RunCheck::conclude(const Tally& total) const {
     if (std::ranges::any_of(inputs, is_users_column)) std::erase_if(inputs, std::not_fn(is_users_column));
     const std::vector columns(std::from_range, inputs | std::views::transform(&Input::name));
     fail(Fault::kInput,
-         "live time: no event of {} could pass the cuts on the {}, though {:.2g}% of a usual run's "
+         "live time: no event of {} could pass the cuts on the {}, though {:.3g}% of a usual run's "
          "can. If a column is NaN or wrong there, that time is not live: leave it out of `runs`. If the "
          "rate there is truly 0, name the columns in the option efficiency={} (--efficiency).",
          runs_in_words(barren), member == Subject::kPrompt ? "prompt" : "delayed event", 100 * *median,

@@ -45,11 +45,13 @@ const Silences::Stay* Silences::Value::in(uint32_t run) const {
   return stay != stays.end() && stay->run == run ? &*stay : nullptr;
 }
 
-Silences::Silences(const Timeline& timeline, std::vector<uint32_t> runs, CensusSpec spec, const Ask& ask)
+Silences::Silences(const Timeline& timeline, std::vector<uint32_t> runs, CensusSpec spec, const Ask& ask,
+                   std::string cut)
     : timeline_(timeline),
       ask_(ask),
       runs_(std::move(runs)),
       spec_(std::move(spec)),
+      cut_(std::move(cut)),
       columns_(spec_.columns.size()) {
   take_census(spec_, runs_, std::bind_front(&Silences::add_run, this));
   for (auto [name, column] : std::views::zip(spec_.columns, columns_)) {
@@ -71,6 +73,7 @@ void Silences::take_census(const CensusSpec& spec, std::span<const uint32_t> run
   for (const uint32_t run : runs)
     numbers.push_back({timeline_.runs[run].number, Nanos{timeline_.runs[run].number} + 1});
   Json request{{"output", "live_time"}, {kCensusKey, spec.json()}};
+  request["search"]["prompt"] = cut_;
   for (const auto& [first, end] : united(std::move(numbers)))
     request["search"]["runs"].push_back(std::format("{}-{}", first, end - 1));
   CensusReader reader(spec, on_run);

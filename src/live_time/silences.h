@@ -14,8 +14,10 @@ class Silences {
   using Silence = TimeSet;
   using ByValue = std::map<int64_t, std::vector<Silence>>;
 
-  // Takes a census of `runs`, which are ascending indices. Keeps references to `timeline` and `ask`.
-  Silences(const Timeline& timeline, std::vector<uint32_t> runs, CensusSpec spec, const Ask& ask);
+  // Takes a census of `runs`, which are ascending indices. It sees only the events that pass `cut`. Keeps
+  // references to `timeline` and `ask`.
+  Silences(const Timeline& timeline, std::vector<uint32_t> runs, CensusSpec spec, const Ask& ask,
+           std::string cut = "");
 
   // The events of each value in those of the runs that are `among`. Empty if the column has too many values.
   std::map<int64_t, uint64_t> counts(size_t column, std::span<const uint32_t> among) const;
@@ -66,6 +68,7 @@ class Silences {
   const Ask& ask_;
   const std::vector<uint32_t> runs_;
   const CensusSpec spec_;
+  const std::string cut_;
   std::vector<Values> columns_;
   size_t stays_ = 0;
   std::map<std::pair<size_t, std::optional<Nanos>>, ByValue> found_;

@@ -21,16 +21,17 @@ std::unique_ptr<Output> any_output(const Plan& plan, std::span<const SearchSpec>
 SearchRequest calibration_request(const Plan& plan, size_t index, bool is_strictest) {
   const LiveCells cells(plan, probe_times(plan, expr::Subject::kPrompt, plan.request.probes.dt.low));
   const Calibration calibration = sort_clauses(plan, cells.times()).calibrations.at(index);
-  return {.search = is_strictest ? calibration.strictest : calibration.as_written,
-          .output = SearchOutput::kCount,
-          .skims = plan.request.skims};
+  return {
+      .search = is_strictest ? calibration.strictest : calibration.as_written,
+      .output = calibration.is_by_run_alone && !is_strictest ? SearchOutput::kRates : SearchOutput::kCount,
+      .skims = plan.request.skims};
 }
 
 }  // namespace
 
 Search plan_search(const Json& request, const std::shared_ptr<const Timeline>& timeline) {
   if (const auto step = request.find(kCalibrationKey); step != request.end())
-    return {calibration_request(Plan(request, timeline), step->at(0), step->at(1)), timeline, make_output};
+    return {calibration_request(Plan(request, timeline), step->at(0), step->at(1)), timeline, any_output};
   if (!request.contains(kCensusKey)) return {request, timeline, any_output};
   SearchRequest census = parse_search_request(request);
   if (request.contains(kNeedKey))

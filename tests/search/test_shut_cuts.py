@@ -156,7 +156,7 @@ def test_a_cut_that_changes_much_is_an_efficiency_once_it_is_named(db):
     events["kind"][(events["kind"] == 0) & (events["time"] > EPOCH + 300 * SECOND)] = 4
     snapshot = load(db, events)
     for cuts in [
-        {"delayed": "kind == 1 and 2.1 < energy * k < 2.3", "tables": {"k": by_run(1, 1.5)}},
+        {"delayed": "kind == 1 and 2.1 < energy * k < 2.3", "tables": {"k": by_time(1, 1.5, 200, 400)}},
         SUM | {"tables": {"k": by_run(1, 9)}},
         {"prompt": "kind == 0 and abs(time - spill) < 1 us"},
         {"prompt": "kind == 0 and time - spill < 1 us"},

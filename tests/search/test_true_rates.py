@@ -205,7 +205,7 @@ def tripped(cluster):
     events = {"time": EPOCH + time, "run": 1 + time // RUN, "event": np.arange(len(time))}
     events |= {"station": rng.integers(3, size=len(time)), "energy": rng.uniform(0, 10, len(time))}
     on = (events["station"] != 1) | (time < 250 * SECOND) | (time >= 330 * SECOND)
-    return cluster.connect("tripped").load(rows(events, on), live=WHOLE)
+    return cluster.connect("tripped-station").load(rows(events, on), live=WHOLE)
 
 
 PARTS = {"parts": "station", "max_silence": "1 s"}
@@ -288,6 +288,62 @@ def test_a_cut_that_one_run_switches_on_may_touch_only_a_few_events(tripped):
     assert len(tripped.rates(prompt="not (run == 2 and station == 1)", parts="station")) == RUNS
 
 
+def with_columns(db, tripped, **columns):
+    table = tripped.search(
+        columns=["prompt_time", "prompt_run", "prompt_event", "prompt_energy", "prompt_station"]
+    ).to_pandas()
+    return db.load(
+        table.rename(columns=lambda name: name.removeprefix("prompt_"))
+        .assign(**columns)
+        .drop(columns="station")
+    )
+
+
+def test_a_bool_that_falls_silent_is_asked_about(db, tripped):
+    with pytest.raises(InputError, match="far 1 has no event"):
+        with_columns(db, tripped, far=lambda table: table.station == 1).rates(prompt="far")
+
+
+def test_modules_may_be_numbered_within_each_hall(db, tripped):
+    snapshot = with_columns(
+        db, tripped, hall=lambda table: 1 * (table.station < 2), module=lambda table: 1 * (table.station > 0)
+    )
+    search = {
+        "window": [0, "10 ms"],
+        "max_silence": "1 s",
+        "where": "prompt.module == delayed.module and prompt.hall == delayed.hall",
+    }
+    with pytest.raises(InputError, match="in hall 1, module 0 has no event"):
+        snapshot.rates(**search)
+    assert snapshot.rates(**search, prompt="hall == 1")["rate"].to_pylist() == pytest.approx(
+        [50] * RUNS, rel=0.1
+    )
+
+
+def test_pairs_within_a_sound_station_need_no_option(tripped):
+    assert (
+        len(
+            tripped.rates(
+                prompt="station == 0", window=[0, "1 ms"], where="prompt.station == delayed.station"
+            )
+        )
+        == RUNS
+    )
+
+
+def test_a_run_without_positions_is_noticed_by_a_cut_on_distance(db, tripped):
+    snapshot = with_columns(db, tripped, x=lambda table: np.where(table.run == 3, np.nan, 0), y=0.0, z=0.0)
+    with pytest.raises(InputError, match="no event of run 3"):
+        snapshot.rates(window=[0, "1 ms"], where="distance < 1 m")
+
+
+def test_a_gain_by_run_may_move_a_narrow_window_if_every_run_keeps_its_share(tripped):
+    search = PARTS | {"prompt": "5 < energy * gain < 5.1"}
+    assert len(tripped.rates(**search, tables={"gain": {"by": "run", "values": {"1-3": 1, 4: 0.9}}})) == RUNS
+    with pytest.raises(InputError, match="calibration"):
+        tripped.rates(**search, tables={"gain": {"by": "run", "values": {"1-3": 1, 4: 0.4}}})
+
+
 def test_the_report_says_how_each_clause_was_taken(tripped, cli, tmp_path):
     (tmp_path / "a.toml").write_text("""
         prompt = "run != 4 and e > 1 and energy < 9 and not busy and not (low or station == 2)"
@@ -298,7 +354,7 @@ def test_the_report_says_how_each_clause_was_taken(tripped, cli, tmp_path):
         classes.busy = { with = "energy > 9.9", window = ["-1 ms", 0] }
         classes.low = "energy < run"
     """)
-    options = ["--parts", "station", "--max-silence", "1 s", "--efficiency", "low", "--dataset", "tripped"]
+    options = ["--parts", "station", "--max-silence", "1 s", "--efficiency", "low", "--dataset", "tripped-station"]
     assert cli("search", "a.toml", "--rates", *options).stderr.splitlines()[:4] == [
         "taken as gate: run != 4; not busy; not (station == 2)",
         "taken as calibration: e > 1",
@@ -314,7 +370,7 @@ def test_a_sweep_gives_the_rates_of_single_calls(tripped, cli, tmp_path):
             tripped.rates(**search, **options) for search in searches
         ]
     (tmp_path / "a.toml").write_text('prompt = "energy > {e}"\nruns = [1]')
-    shown = cli("sweep", "a.toml", "--vary", "e=1,5", "--rates", "--by", "station", "--dataset", "tripped")
+    shown = cli("sweep", "a.toml", "--vary", "e=1,5", "--rates", "--by", "station", "--dataset", "tripped-station")
     assert [line.split()[:3] for line in shown.stdout.splitlines()[1:]] == [
         [e, "1", s] for e in "15" for s in "012"
     ]
