@@ -255,12 +255,21 @@ class LiveTime : public Output {
   // could not matter, even as a veto.
   void require_slight_doubts(const Tally& total) const {
     if (!doubted_) return;
-    double live = 0, sure = 0;
+    std::map<uint32_t, std::pair<double, double>> by_run;
     for (const Cell& cell : cells_.all()) {
-      live += static_cast<double>(total.at(trials_.front().key(cell, kExactlyLive)));
-      sure += static_cast<double>(total.at(doubted_->key(cell, kExactlyLive)));
+      by_run[cell.run].first += static_cast<double>(total.at(trials_.front().key(cell, kExactlyLive)));
+      by_run[cell.run].second += static_cast<double>(total.at(doubted_->key(cell, kExactlyLive)));
     }
-    if (live - sure <= kSlightShare * live) return;
+    double live = 0, sure = 0;
+    for (const auto& [own_live, own_sure] : by_run | std::views::values) {
+      require_slight(own_live, own_sure, 2 * kSlightShare);  // One run of many may have more by chance.
+      live += own_live, sure += own_sure;
+    }
+    require_slight(live, sure, kSlightShare);
+  }
+
+  void require_slight(double live, double sure, double share) const {
+    if (live - sure <= share * live) return;
     std::set<std::string> names;
     for (const LookSpec& look : plan_.search().vetoes)
       if (look.use == LookSpec::Use::kDoubt) names.insert(look.name);

@@ -64,12 +64,12 @@ def unseen(case, reason):
     "case",
     [
         an_integer_that_marks_good_time,
-        unseen(a_bool_that_marks_good_time, "bools have no silences"),
+        a_bool_that_marks_good_time,
         unseen(one_bit_of_many_that_marks_bad_time, "a column of over 255 values has no silences"),
         unseen(a_float_that_stands_for_the_time, "a cut on a measured column is an efficiency"),
         unseen(energies_that_fail_for_a_while, "only whole runs are checked for NaN"),
-        unseen(positions_that_fail_for_a_run, "runs are not checked against cuts on both members"),
-        unseen(modules_that_are_numbered_within_halls, "one column must name the parts"),
+        positions_that_fail_for_a_run,
+        modules_that_are_numbered_within_halls,
         unseen(three_hundred_stations, "a column of over 255 values must be named in `parts`"),
     ],
 )

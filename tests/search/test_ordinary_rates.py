@@ -20,16 +20,9 @@ TAIL = 0.158655  # What a 68% interval leaves on each side.
 # The requests that are refused, and the option that each one's message names.
 SETTLED_BY = {
     "sphere: isolation": {"dt": "200 us"},
-    "calibrated: a narrow peak": {"efficiency": ["scale"]},
     "tripped: each, unaware of the trip": {"max_silence": "5 s"},
     "tripped: the late one": {"max_silence": "5 s"},
     "tripped: each in the runs without a trip": {"max_silence": "5 s"},
-    "stations: a sound one": {"parts": "station"},
-}
-OPEN = {
-    "modules: the sum with their own muons": pytest.mark.xfail(
-        reason="a part without pairs widens the interval", strict=True
-    )
 }
 
 
@@ -100,7 +93,7 @@ def snapshots(cluster):
 
 
 @pytest.mark.filterwarnings("ignore:In some rows")
-@pytest.mark.parametrize("name", [pytest.param(name, marks=OPEN.get(name, ())) for name in REQUESTS])
+@pytest.mark.parametrize("name", REQUESTS)
 def test_an_ordinary_request_gets_the_true_rate(name, snapshots, cli, tmp_path):
     request = REQUESTS[name]
     snapshot, search = snapshots(request.detector), request.search

@@ -313,7 +313,7 @@ def test_modules_may_be_numbered_within_each_hall(db, tripped):
         "max_silence": "1 s",
         "where": "prompt.module == delayed.module and prompt.hall == delayed.hall",
     }
-    with pytest.raises(InputError, match="in hall 1, module 0 has no event"):
+    with pytest.raises(InputError, match="in hall 1, module 1 has no event"):
         snapshot.rates(**search)
     assert snapshot.rates(**search, prompt="hall == 1")["rate"].to_pylist() == pytest.approx(
         [50] * RUNS, rel=0.1
@@ -344,6 +344,19 @@ def test_a_gain_by_run_may_move_a_narrow_window_if_every_run_keeps_its_share(tri
         tripped.rates(**search, tables={"gain": {"by": "run", "values": {"1-3": 1, 4: 0.4}}})
 
 
+def test_a_class_that_drops_some_pairs_must_be_slight_in_every_run(db):
+    event = np.arange(50_000)
+    snapshot = db.load(
+        {"time": EPOCH + event * SECOND, "run": event // 5000, "event": event, "energy": 1.0 * (event < 300)}
+    )
+    search = {
+        "prompt": "not noisy",
+        "classes": {"noisy": {"with": "energy > 0", "window": ["-2 s", 0], "at_least": 2}},
+    }
+    with pytest.raises(InputError, match=r'efficiency=\["noisy"\]'):
+        snapshot.rates(**search)
+
+
 def test_the_report_says_how_each_clause_was_taken(tripped, cli, tmp_path):
     (tmp_path / "a.toml").write_text("""
         prompt = "run != 4 and e > 1 and energy < 9 and not busy and not (low or station == 2)"
@@ -354,7 +367,16 @@ def test_the_report_says_how_each_clause_was_taken(tripped, cli, tmp_path):
         classes.busy = { with = "energy > 9.9", window = ["-1 ms", 0] }
         classes.low = "energy < run"
     """)
-    options = ["--parts", "station", "--max-silence", "1 s", "--efficiency", "low", "--dataset", "tripped-station"]
+    options = [
+        "--parts",
+        "station",
+        "--max-silence",
+        "1 s",
+        "--efficiency",
+        "low",
+        "--dataset",
+        "tripped-station",
+    ]
     assert cli("search", "a.toml", "--rates", *options).stderr.splitlines()[:4] == [
         "taken as gate: run != 4; not busy; not (station == 2)",
         "taken as calibration: e > 1",
@@ -370,7 +392,9 @@ def test_a_sweep_gives_the_rates_of_single_calls(tripped, cli, tmp_path):
             tripped.rates(**search, **options) for search in searches
         ]
     (tmp_path / "a.toml").write_text('prompt = "energy > {e}"\nruns = [1]')
-    shown = cli("sweep", "a.toml", "--vary", "e=1,5", "--rates", "--by", "station", "--dataset", "tripped-station")
+    shown = cli(
+        "sweep", "a.toml", "--vary", "e=1,5", "--rates", "--by", "station", "--dataset", "tripped-station"
+    )
     assert [line.split()[:3] for line in shown.stdout.splitlines()[1:]] == [
         [e, "1", s] for e in "15" for s in "012"
     ]
