@@ -56,6 +56,11 @@ def three_hundred_stations():
     return events.assign(station=events.part), PAIRS | {"where": "prompt.station == delayed.station"}
 
 
+def many_short_outages():
+    events = Detector(14, THREE_RUNS, {1: 1, 2: 1}, off={2: [(t, t + 4) for t in range(0, 3600, 10)]}).events
+    return events.assign(module=events.part), PAIRS | {"where": "prompt.module == delayed.module"}
+
+
 def unseen(case, reason):
     return pytest.param(case, marks=pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True))
 
@@ -70,6 +75,7 @@ def unseen(case, reason):
         unseen(energies_that_fail_for_a_while, "only whole runs are checked for NaN"),
         positions_that_fail_for_a_run,
         modules_that_are_numbered_within_halls,
+        unseen(many_short_outages, "each lasts under 40 mean gaps"),
         unseen(three_hundred_stations, "a column of over 255 values must be named in `parts`"),
     ],
 )

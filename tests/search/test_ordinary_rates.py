@@ -11,8 +11,8 @@ import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
-from .known_detectors import DETECTORS, EPOCH
-from .ordinary_rates import REQUESTS
+from .known_detectors import DETECTORS, EPOCH, nanoseconds
+from .ordinary_rates import IN_WINDOW, LAST_MUON, PAIRS, REQUESTS, SAME
 
 STEPS = 360_000
 TAIL = 0.158655  # What a 68% interval leaves on each side.
@@ -113,3 +113,24 @@ def test_an_ordinary_request_gets_the_true_rate(name, snapshots, cli, tmp_path):
     else:
         rates = snapshot.rates(**search)
     check(request, rates.to_pylist())
+
+
+def test_a_sum_allows_for_a_part_that_was_live_too_briefly_for_a_pair(snapshots):
+    until_just_after_the_trip = nanoseconds([[1600, 2000.1]]).tolist()
+    rates = snapshots("tripped").rates(**SAME, per=until_just_after_the_trip, max_silence="5 s")
+    (row,) = rates.to_pylist()
+    assert row["rate"] < 6 < 8 * IN_WINDOW < row["high"]
+
+
+@pytest.mark.xfail(reason="pairs of different shifts share their events", raises=AssertionError, strict=True)
+def test_the_error_under_many_shifts_is_the_spread_of_the_rate(snapshots):
+    shifts = {"from": "2 s", "step": "2 ms", "count": 1000}
+    rates = snapshots("calibrated").rates(**PAIRS, shifts=shifts, runs=[1], scope_of="both", per="30 s")
+    assert np.std(rates["rate"]) == pytest.approx(np.mean(rates["error"]), rel=0.4)
+
+
+@pytest.mark.xfail(reason="all clauses on one near are reported alike", raises=AssertionError, strict=True)
+def test_a_clause_that_costs_no_time_is_not_reported_as_a_gate(snapshots):
+    rates = snapshots("sphere").rates(**PAIRS, near=LAST_MUON, where="0.3 s < mu_gap < 0.8 s")
+    taken_as = {each["clause"]: each["taken_as"] for each in json.loads(rates.schema.metadata[b"clauses"])}
+    assert taken_as["mu_gap < 0.8 s"] == "efficiency"
