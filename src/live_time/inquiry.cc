@@ -280,14 +280,15 @@ class Inquiry {
       return figures;
     }
     for (const Json& row : share.live_time->report["live_time"]) figures[key_of(row)].live_time = &row;
-    if (counts == nullptr) return figures;
-    const Json& squares = (*counts)[counts->contains("squares") ? "squares" : "counts"];
-    for (size_t index = 0; const Json& row : share.counts->report["rows"]) {
-      PartFigures& own = figures[key_of(row)];
-      own.count = (*counts)["counts"][index];
-      own.variance = squares[index++].get<double>() * variance_per_count;
+    if (counts) {
+      const Json& squares = (*counts)[counts->contains("squares") ? "squares" : "counts"];
+      for (size_t index = 0; const Json& row : share.counts->report["rows"]) {
+        PartFigures& own = figures[key_of(row)];
+        own.count = (*counts)["counts"][index];
+        own.variance = squares[index++].get<double>() * variance_per_count;
+      }
     }
-    double count = 0, live = 0;
+    double count = 1, live = 0;  // One pair more, since none in a short time shows little.
     for (const PartFigures& each : figures | std::views::values)
       count += static_cast<double>(each.count), live += live_of(each);
     for (PartFigures& each : figures | std::views::values)
