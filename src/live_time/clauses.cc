@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "expr/suggest.h"
 #include "live_time/gates.h"
 #include "live_time/parts.h"
 #include "live_time/probe_volume.h"
@@ -328,7 +329,11 @@ bool are_alike(const Calibration& one, const Calibration& other) {
 }
 
 void Unruled::add(const expr::Span& written, std::string why, const std::set<std::string>& names) {
-  if (names_.empty()) first_ = written, why_ = std::move(why);
+  // Each has its own cure, and `efficiency` may be the wrong one for it.
+  if (names_.empty())
+    first_ = written, why_ = std::move(why);
+  else if (!std::ranges::includes(names_, names))
+    why_ += std::format(".\nAs for {}: {}", expr::quote(written.text()), why);
   names_.insert_range(names);
 }
 

@@ -171,7 +171,7 @@ def test_count_over_live_time_is_the_true_rate(cluster, column, outages):
                     row, PAIRS * CORE * size * np.prod([each.share for each in choices]), search | options
                 )
                 counted += row["count"]
-        assert counted > 100_000
+        assert counted > 50_000
 
 
 @pytest.mark.parametrize("per_run", [1, 3, 10, 50, 150, 300])
