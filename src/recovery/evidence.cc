@@ -126,7 +126,7 @@ void add_memo(Era& era, const cluster::Memo& memo) {
 // A live run may have gone further in `earlier` than `era` has followed it.
 void inherit_runs(Era& era, const Era& earlier, const std::string& dataset, const pb::Change& change) {
   for (const pb::Change::Run& entry : change.runs()) {
-    const VersionId id{entry.write(), entry.run()};
+    const VersionId id = id_of(entry);
     RunEvidence& run = era.runs[id];
     run.dataset = dataset;
     if (!run.states.empty()) continue;
@@ -183,6 +183,15 @@ const pb::Version* RunEvidence::furthest() const {
   const auto all = committed();
   return all.empty() ? nullptr
                      : std::ranges::max(all, {}, [](const auto* state) { return progress_of(*state); });
+}
+
+// Two histories may have shared an epoch.
+bool RunEvidence::may_be_named(const pb::Version& state, const pb::Change::Run& entry) const {
+  const auto is_rival = [&](const pb::Version& other) {
+    return watermark_of(other) == watermark_of(state) && !same_history(other, state);
+  };
+  return !entry.has_span() || !state.has_live() ||
+         (watermark_of(state) == entry.span().end() && std::ranges::none_of(states, is_rival));
 }
 
 const Era::Dataset& Era::dataset(const std::string& name) const { return or_empty(datasets, name); }

@@ -5,6 +5,8 @@
 
 namespace corrow::dataset {
 
+inline VersionId id_of(const pb::Change::Run& entry) { return {entry.write(), entry.run()}; }
+
 // One version of a run, with all its recorded intervals.
 struct RunState {
   VersionId id;
@@ -26,6 +28,8 @@ struct RunEvidence {
   std::vector<const pb::Version*> committed() const;
   // Of those; null if there is none.
   const pb::Version* furthest() const;
+  // False if the entry closes a live run, and may mean other batches than `state` has.
+  bool may_be_named(const pb::Version& state, const pb::Change::Run& entry) const;
 
   std::string dataset;                     // Empty if only a restart or a memo tells of it.
   std::vector<pb::Version> states;         // Each was committed once.

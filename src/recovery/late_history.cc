@@ -92,7 +92,7 @@ bool LateHistory::fits(Transaction& transaction, const RunTable& table, const pb
     if (entry.has_span()) {
       const auto version = transaction.unguarded().read<pb::Version>(key::version(id_of(entry)));
       if (!version || is_being_reclaimed(transaction, entry) ||
-          (version->has_live() && watermark_of(*version) != entry.span().end()))
+          !era.run(id_of(entry)).may_be_named(*version, entry))
         return false;
     } else if (entry.version() != 0 && era.run(id_of(entry)).furthest() == nullptr) {
       return false;

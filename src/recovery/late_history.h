@@ -36,6 +36,4 @@ class LateHistory {
   bool fits(Transaction& transaction, const RunTable& table, const pb::Change& change) const;
 };
 
-inline VersionId id_of(const pb::Change::Run& entry) { return {entry.write(), entry.run()}; }
-
 }  // namespace corrow::dataset

@@ -6,6 +6,7 @@
 #include "recovery/run_states.h"
 #include "recovery/tiling.h"
 #include "writing/notes.h"
+#include "writing/receipts.h"
 
 namespace corrow::dataset {
 namespace {
@@ -25,10 +26,12 @@ bool is_final(const CatalogView& view, VersionId id) {
 bool Replay::has_rival(const CatalogView& view, VersionId id) const {
   const auto saved = view.get<pb::Version>(key::version(id));
   const pb::Version* furthest = era_.run(id).furthest();
+  if (!saved || furthest == nullptr || leads_to(*furthest, *saved)) return false;
   // A made-up appender hides the likeness from all states but one with the same tries.
   const auto follows_saved = [&](const pb::Version* state) { return leads_to(*saved, *state); };
-  return saved && furthest != nullptr && !leads_to(*furthest, *saved) &&
-         std::ranges::none_of(era_.run(id).committed(), follows_saved);
+  const auto closes_it = [&](const pb::Change::Run& run) { return id_of(run) == id && run.has_span(); };
+  return std::ranges::none_of(era_.run(id).committed(), follows_saved) ||
+         first_change(view, dataset_, 0, closes_it);
 }
 
 // The furthest state that is known to have been committed. nullopt if there is none.
@@ -72,13 +75,11 @@ std::optional<RunState> Replay::best_state(VersionId id) {
 bool Replay::gather_runs(const pb::Note::Step& step, std::map<VersionId, RunState>& runs) {
   std::map<VersionId, RunState> own;
   for (const pb::Change::Run& run : step.change().runs()) {
-    const VersionId id{run.write(), run.run()};
+    const VersionId id = id_of(run);
     if (run.version() == 0 || is_final(context_.catalog.view(), id)) continue;
     if (has_rival(context_.catalog.view(), id)) return false;
     std::optional<RunState> state = best_state(id);
-    if (!state ||
-        (run.has_span() && state->version.has_live() && watermark_of(state->version) != run.span().end()))
-      return false;
+    if (!state || !era_.run(id).may_be_named(state->version, run)) return false;
     own.emplace(id, *std::move(state));
   }
   runs.merge(own);

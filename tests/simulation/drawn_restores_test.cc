@@ -75,7 +75,7 @@ class DrawnRestores : public testing::TestWithParam<uint64_t> {
   }
 
   void recover() {
-    ++hours_;
+    hours_ += clock_runs_;
     site_.start();
     for (auto doubts = outcome(site_); !doubts.empty(); doubts = agree(site_, doubts)) report(doubts);
     review();
@@ -85,8 +85,10 @@ class DrawnRestores : public testing::TestWithParam<uint64_t> {
     for (const auto& [name, events] : answers_) EXPECT_EQ(answer_to(name), events) << name;
   }
 
-  // Writes may be gone only with files whose deletion was agreed, after a doubt that gave some up.
+  // Writes may be gone only with files whose deletion was agreed, after a doubt that gave some up. If two
+  // histories may share an epoch, that doubt is enough.
   void expect_no_write_lost_unseen() {
+    if (!clock_runs_) doubts_before_deletion_ = doubts_.size();
     std::set<Event> kept;
     for (const SegmentInfo& segment : all_segments())
       fault_of([&] { kept.insert_range(site_[0].read(segment)); });
@@ -118,6 +120,7 @@ class DrawnRestores : public testing::TestWithParam<uint64_t> {
   size_t draw(size_t below) { return random_() % below; }
 
   const NodeId nodes_ = 5 + GetParam() % 2;
+  bool clock_runs_ = true;
   std::vector<std::string> doubts_;
 
  private:
@@ -261,7 +264,7 @@ class DrawnRestores : public testing::TestWithParam<uint64_t> {
   }
   // As the sweepers would, after an agreement.
   void delete_files() {
-    if (hours_ == 0) return;
+    if (!last_restore(site_[0].catalog.view())) return;
     tell("delete the files");
     doubts_before_deletion_ = doubts_.size();
     agree_to_delete(site_);
@@ -313,8 +316,15 @@ TEST_P(DrawnRestores, MoreChangeNoAnswerAndLoseNoWriteUnseen) {
   expect_no_write_lost_unseen();
 }
 
-INSTANTIATE_TEST_SUITE_P(Seed, DrawnRestores, seeds(4), testing::PrintToStringParamName());
-INSTANTIATE_TEST_SUITE_P(ThatFailed, DrawnRestores, testing::Values(12), testing::PrintToStringParamName());
+TEST_P(DrawnRestores, NoAnswerChangesThoughTheClockStandsStill) {
+  clock_runs_ = false;
+  play([&] { restore_without(2 + draw(nodes_ - 1)); });
+  expect_no_write_lost_unseen();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, DrawnRestores, seeds(3), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(ThatFailed, DrawnRestores, testing::Values(12, 18),
+                         testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace corrow::dataset

@@ -1,4 +1,5 @@
 // Disks that turn up after a recovery has read old images of them, with writes that it never saw.
+#include "live/compaction.h"
 #include "membership/node_state.h"
 #include "recovering.h"
 #include "snapshots/records.h"
@@ -578,6 +579,29 @@ TEST_F(TrueDisks, ALiveRunThatHasGoneOnStaysAsItIs) {
   EXPECT_EQ(site[0].read("latest", apart), part(live, 2, 4));
   EXPECT_EQ(site[0].act("runs", {{"dataset", apart}})["runs"][0]["recorded"],
             Json::array({Json::array({live[0].time + 1, live[2].time + 1})}));
+}
+
+TEST_F(TrueDisks, ARunThatTheBackupHasClosedGetsNoBatchOfALaterHistory) {
+  const Writer writer{site, 5};
+  writer.open();
+  append(writer, 0);
+  old = images();
+  site[0].datasets.reset();
+  const std::string id = id_of(Writer{.site = site, .run = 5, .node = 1}.close());
+  site[0].catalog.transact([&](Transaction& transaction) {  // As if it were yet to be merged.
+    const auto opening = transaction.get<pb::Change>(key::change("main", 2));
+    claim_compaction(transaction, "main", id_of(opening->runs(0)), 0);
+  });
+  const Kv::Listing backup = site.kv.list();
+  restore_on_old_images();
+  append(writer, 1);
+  writer.close();
+
+  site.restore(backup);
+  site.start();
+  agree_to_all_doubts();
+  EXPECT_EQ(site[0].read(id), first + part(live, 0, 2));
+  EXPECT_EQ(site[0].read("latest", keep_apart(late_doubts(site))), part(live, 2, 4));
 }
 
 TEST_F(TrueDisks, UntilAnUpgradeIsFinalisedTheirWritesAreKeptAtOnce) {
