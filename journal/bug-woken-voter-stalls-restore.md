@@ -12,6 +12,8 @@ Starting afresh on a mismatch would restart healthy nodes for as long as the old
 
 **Fix.** Identifying the first member now includes an empty write, which only a catalog with a quorum answers. So the binding still precedes every other call. A read would do, but etcd 3.4 holds up reads for 6 s if one reaches a new leader.
 
+That passed once, and then failed: the woken node itself stayed with the old catalog. It answered pings, so it counted as up, and the recovery fell to it. A node now starts afresh when another catalog of its cluster shows a quorum.
+
 **Cost.** One entry in etcd's log for each start of a node. It makes no revision.
 
 **Test.** `test_a_voter_that_hung_and_wakes_during_a_restore_does_not_stall_it`.

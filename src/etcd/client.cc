@@ -303,7 +303,7 @@ void Client::check_origin(const api::ResponseHeader& header) {
   if (outdated_) fail(Fault::kRetry, "{}", kStartingAfresh);
   uint64_t known = 0;
   if (!etcd_cluster_.compare_exchange_strong(known, header.cluster_id()) && known != header.cluster_id())
-    fail(Fault::kRetry, "this is not the catalog that the node started with; after a restore, restart it");
+    fail(Fault::kRetry, "this is not the catalog that the node started with");
   failing_since_ = Clock::time_point::max();
 }
 
@@ -349,7 +349,11 @@ std::vector<Seat> Client::read_seats(Link& link, Duration timeout) {
   auto answering = std::ranges::find(list.members(), list.header().member_id(), &api::Member::id);
   if (answering == list.members().end() || answering->name() != member_name(options_.cluster_id, link.node))
     fail(Fault::kRetry, "the etcd at node {}'s port is not a member of this cluster", link.node);
-  if (etcd_cluster_ == 0) check_origin(prove_quorum(link, timeout));
+  if (const uint64_t known = etcd_cluster_; known != list.header().cluster_id()) {
+    const api::ResponseHeader header = prove_quorum(link, timeout);
+    if (known != 0 && known != header.cluster_id()) outdate("it has been restored");
+    check_origin(header);
+  }
   check_origin(list.header());
   check_declarations(list);
   link.term = list.header().term();

@@ -90,8 +90,13 @@ class DrawnRestores : public testing::TestWithParam<uint64_t> {
   void expect_no_write_lost_unseen() {
     if (!clock_runs_) doubts_before_deletion_ = doubts_.size();
     std::set<Event> kept;
-    for (const SegmentInfo& segment : all_segments())
-      fault_of([&] { kept.insert_range(site_[0].read(segment)); });
+    for (const SegmentInfo& segment : all_segments()) {
+      try {
+        kept.insert_range(site_[0].read(segment));
+      } catch (const Error& error) {
+        tell("unreadable from time {}: {}", segment.first_time, error.what());
+      }
+    }
     for (const auto& [events, doubts_before] : acknowledged_) {
       const auto covers_it = [&](const std::string& doubt) {
         if (doubt.contains("kept apart") || doubt.contains("tag '")) return false;
