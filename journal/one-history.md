@@ -55,3 +55,14 @@ That takes at least three faults at the restore, beyond the promise of two. The 
 `tests/simulation/drawn_restores_test.cc` draws 70 steps for five or six nodes with real storage: loads, reverts, tags, appends, takeovers and closings, of which a fifth fail half way; backups; images; restores; returning disks; deletions.
 Rival writes differ only in their values, so their ids would agree if they could.
 
+| It found | Fix |
+|---|---|
+| A copy of a run's late batches counted as holding those before it, though a further restore had lost them | A copy counts only where it joins what is kept |
+| A snapshot id gave other rows. The backup had closed a run, a later history had gone on in it, and the recovery added those batches | A closed run's record never changes. `ARunThatTheBackupHasClosedGetsNoBatchOfALaterHistory` |
+
+At first a dataset's changes and its live run's batches came back each by itself, so `latest` could join one history's load to another's batches. Now any write to the dataset keeps both out.
+
+Two of its first demands were wrong. Two failed tries that conflict do raise a doubt with only two machines lacking, as the rule says. And if the clock stands still, histories share an epoch,
+and a whole batch of one may be reported as given up instead of kept.
+
+`python -m tests.faults restore --seed 1`, with eight restores under load, had no violation in 3,033 appends.

@@ -85,7 +85,8 @@ void LateHistory::save(VersionId id) const {
   if (const auto run = whole_state(id)) reading.catalog.put_runs(dataset, {&*run, 1});
 }
 
-// Whether its runs are saved, and it would pass the checks of the write that made it.
+// Whether its runs are saved, the live run has had no later write, and it would pass the checks of the write
+// that made it.
 bool LateHistory::fits(Transaction& transaction, const RunTable& table, const pb::Change& change) const {
   std::vector<Entry> placed;
   for (const Entry& entry : change.runs()) {
@@ -97,13 +98,12 @@ bool LateHistory::fits(Transaction& transaction, const RunTable& table, const pb
     } else if (entry.version() != 0 && era.run(id_of(entry)).furthest() == nullptr) {
       return false;
     }
-    if (table.is_live(entry.run())) {
-      const auto live = transaction.get<pb::Version>(key::version(table.live->id));
-      const pb::Version* last = era.run(table.live->id).furthest();
-      if (last == nullptr || !leads_to(*live, *last) || !knows_writer_of(*last, *live)) return false;
-    } else if (entry.has_span()) {
-      placed.push_back(entry);
-    }
+    if (entry.has_span() && !table.is_live(entry.run())) placed.push_back(entry);
+  }
+  if (table.live) {
+    const auto live = transaction.get<pb::Version>(key::version(table.live->id));
+    const pb::Version* last = era.run(table.live->id).furthest();
+    if (last == nullptr || !leads_to(*live, *last) || !knows_writer_of(*last, *live)) return false;
   }
   try {
     check_placement(transaction, table, placed);
@@ -140,11 +140,14 @@ bool LateHistory::commit(const std::string& name, const pb::Note::Step& step) co
   return is_there;
 }
 
-// Only if it has had no batch and no writer that the era lacks.
+// Only if the dataset has had no change, batch or writer that the era lacks.
 void LateHistory::extend_live_run() const {
   const auto table = latest();
   const pb::Version* furthest = table->live ? era.run(table->live->id).furthest() : nullptr;
-  if (furthest == nullptr) return;
+  const auto is_last = [&](const auto& step) { return step.second.change().secret() == table->secret; };
+  const auto named = own.named.find(table->revision);
+  const bool is_named = named != own.named.end() && named->second == table->secret;
+  if (furthest == nullptr || !(is_named || std::ranges::any_of(own.steps, is_last))) return;
   const RunState saved = saved_state(reading.context.catalog.view(), table->live->id).value();
   const LateBatches late = batches_of(saved.id, {&saved, 1});
   const pb::Version& state = late.state();

@@ -575,10 +575,23 @@ TEST_F(TrueDisks, ALiveRunThatHasGoneOnStaysAsItIs) {
   append(writer, 2);
 
   const std::string apart = keep_apart(put_back());
-  EXPECT_EQ(site[0].read(), first + make_run(2, 20) + part(live, 0, 2) + part(live, 4, 6));
-  EXPECT_EQ(site[0].read("latest", apart), part(live, 2, 4));
-  EXPECT_EQ(site[0].act("runs", {{"dataset", apart}})["runs"][0]["recorded"],
+  EXPECT_EQ(site[0].read(), first + part(live, 0, 2) + part(live, 4, 6));
+  EXPECT_EQ(site[0].read("latest", apart), make_run(2, 20) + part(live, 2, 4));
+  EXPECT_EQ(site[0].act("runs", {{"dataset", apart}})["runs"][1]["recorded"],
             Json::array({Json::array({live[0].time + 1, live[2].time + 1})}));
+}
+
+TEST_F(TrueDisks, BatchesDoNotJoinADatasetThatHasHadALoad) {
+  const Writer writer{site, 5};
+  writer.open();
+  old = images();
+  append(writer, 0);
+  restore_on_old_images();
+  write_elsewhere();
+  site[0].load(make_run(2, 20));
+
+  EXPECT_EQ(site[0].read("latest", keep_apart(put_back())), part(live, 0, 2));
+  EXPECT_EQ(site[0].read(), first + make_run(2, 20));
 }
 
 TEST_F(TrueDisks, ARunThatTheBackupHasClosedGetsNoBatchOfALaterHistory) {
