@@ -68,4 +68,4 @@ and a whole batch of one may be reported as given up instead of kept.
 `python -m tests.faults restore --seed 1`, with eight restores under load, had no violation in 3,033 appends.
 
 **Open.** Of about 250 seeds with more than two machines lacking, 352 fails in about a third of its runs. Four batches that the review had reported as given up are in no dataset once all disks are back, though no file of theirs was deleted.
-No id gave other rows. The cause is not known.
+No id gave other rows. The likely cause, from reading the code: a segment that was adopted only to be read counts as a note, so a further restore without its disks releases it (`forget_lost_notes`), and a released object never comes back.
