@@ -37,14 +37,18 @@ A fast first detector and a right first load remain, as tests that are expected 
 Of 185 of its own tests of the manual, loads, appends and reprocessing, 150 passed against the new server, before these fixes. The other 35 met refusals that have an upgrade step, or a reworded one:
 28 of saved times or ties, five of bare times before 2002, and two of float times.
 
+## Starts, steps and printed floats
+
+- **A group's `start_time`** is as often that of a run whose times are absolute. Telling by the values would be a guess, so a step that makes `time` must add it, or `0 s`. Without a step, bare times that are no dates are refused anyway.
+- **A power or a function** forgot that its operand was a float32. It is now computed again with each operand one step further, which needs no table of derivatives.
+- **`dt / 1 ps <= 500`** passed. Constant factors now move to the limit's side before it is judged. Other arithmetic is worked out on the whole nanoseconds.
+- **Printed floats have no fix.** `1700000000.1234567` is both a float's print and the exact time of a 10 MHz clock. `1.70001e+09` is both 1700012345 by `%g` and the shortest exact print of 1700010000.
+  Any verdict on those bytes falls on the sound file too, and counting digits over many rows would be a guess. The manual states the limit, and a test makes both pairs of files.
+
 ## Left open
 
-Each has a test that is expected to fail.
+This has a test that is expected to fail.
 
-- A float that was printed without an exponent has the bytes of a decimal clock's time. One printed with few digits, as `1.70001e+09`, is refused for a float64's step and not for its own.
-- The `start_time` of an HDF5 group is not read. It is as often that of a run whose times are absolute.
-- A power or a function such as `sqrt` forgets that its operand was a float32.
-- `dt / 1 ps <= 500` passes, and is worked out on the whole nanoseconds.
 - A dry run stores nothing to merge, so it stays quadratic, as in 0.6.2.
 
 These do as they are told, and were left: a list titled `Bad runs`, or a remark `BAD`; a duration times `1 us`, which scales its nanoseconds;

@@ -79,9 +79,20 @@ class Evaluator {
           value = no_finer(std::move(value), operand(i));
         return value;
       }
-      case Op::kPower:
-        if (std::optional<Value> value = raise(*node, operand(0), operand(1))) return *value;
-        break;
+      case Op::kPower: {
+        const std::vector<Value> both{operand(0), operand(1)};
+        if (std::optional<Value> value = raise(*node, both[0], both[1])) return *value;
+        return function_of(node, both);
+      }
+      case Op::kAtan2:
+        return function_of(node, {operand(0), operand(1)});
+      case Op::kSqrt:
+      case Op::kExp:
+      case Op::kLog:
+      case Op::kLog10:
+      case Op::kSin:
+      case Op::kCos:
+        return function_of(node, {operand(0)});
       default:
         break;
     }
@@ -100,6 +111,36 @@ class Evaluator {
     Expression rest(node);
     if (rest.inputs().empty()) return constant(Program::constant(rest));
     return column(evaluate_plainly(rest, rows_.table));
+  }
+
+  // A function steps by as much as one step of any operand moves it.
+  Value function_of(const NodePtr& node, const std::vector<Value>& operands) const {
+    Value value = plainly(node);
+    if (value.exact || value.constant || std::is_same_v<Real, double>) return value;
+    const auto moved = [&](size_t stepped) {
+      auto call = std::make_shared<Node>(*node);
+      Table table{rows_.table.rows};
+      for (size_t i = 0; i < operands.size(); ++i) {
+        Column given{{std::to_string(i), Type::kFloat64}, Bytes(table.rows * sizeof(double), 0)};
+        for (size_t row = 0; row < table.rows; ++row) {
+          const Measured<Real> real = operands[i].real(row);
+          given.values<double>()[row] = (static_cast<double>(real.value) + (i == stepped ? real.step : 0)) /
+                                        static_cast<double>(operands[i].denominator);
+        }
+        call->operands[i] = std::make_shared<Node>(
+            Node{.op = Op::kInput, .input = Input::column(given.field.name), .span = node->span});
+        table.columns.push_back(std::move(given));
+      }
+      return evaluate_plainly(Expression(call), table);
+    };
+    const Column from = moved(operands.size());
+    for (size_t i = 0; i < operands.size(); ++i) {
+      const Column to = moved(i);
+      for (size_t row = 0; row < value.reals.size(); ++row)
+        value.reals[row].step =
+            std::fmax(value.reals[row].step, std::abs(to.values<double>()[row] - from.values<double>()[row]));
+    }
+    return value;
   }
 
   // `value` was made from `source` as a float64, so it steps by at least as much as that does.

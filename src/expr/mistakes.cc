@@ -130,11 +130,23 @@ bool is_inverted(const Node& node, const std::function<Sort(const Node&)>& sort_
 // As for a window. But the last digits of a long limit, such as `1 s / 3`, ask for no such precision.
 void refuse_limit_finer_than_times(const Node& node) {
   for (size_t side : {0, 1}) {
-    const Node &time = *node.operands[side], &limit = *node.operands[1 - side];
-    const double picoseconds = std::round(limit.number.real * 1000);
-    const bool is_fine = std::abs(limit.number.real) < 1000 || limit.span.text().ends_with("ps");
-    if (limit.op == Op::kNumber && limit.kind == kTime && is_fine && std::fmod(picoseconds, 1000) != 0 &&
-        steps_by_nanoseconds(time))
+    const Node* time = node.operands[side].get();
+    const Node& limit = *node.operands[1 - side];
+    if (limit.op != Op::kNumber || limit.kind != time->kind) continue;
+    double nanoseconds = limit.number.real;
+    bool in_picoseconds = limit.span.text().ends_with("ps");
+    // Constant factors move to the limit's side: `dt / 1 ps <= 500` is `dt <= 500 ps`.
+    while (time->op == Op::kMultiply || time->op == Op::kDivide) {
+      const size_t at = time->op == Op::kMultiply && time->operands[0]->op == Op::kNumber ? 0 : 1;
+      const Node& factor = *time->operands[at];
+      if (factor.op != Op::kNumber || factor.number.real == 0) break;
+      nanoseconds =
+          time->op == Op::kDivide ? nanoseconds * factor.number.real : nanoseconds / factor.number.real;
+      in_picoseconds |= factor.span.text().ends_with("ps");
+      time = time->operands[1 - at].get();
+    }
+    const bool is_fine = std::abs(nanoseconds) < 1000 || in_picoseconds;
+    if (is_fine && std::fmod(std::round(nanoseconds * 1000), 1000) != 0 && steps_by_nanoseconds(*time))
       limit.span.refuse(
           std::format("{} is not a whole number of nanoseconds, as times are. Round it, or cut on a column "
                       "that has the finer times.",

@@ -116,18 +116,12 @@ def test_a_column_that_has_its_unit_may_be_given_it_again(db, kind):
     assert db.load(events, set="time = time * 1 ns").watermark == 5
 
 
-def still_open(*values):
-    return pytest.param(*values, marks=pytest.mark.xfail(reason="journal/testing-the-rules.md", strict=True))
-
-
 @pytest.mark.filterwarnings("ignore:`time` was rounded")
 @pytest.mark.parametrize(
     ("text", "step", "size"),
     [
         ("1.700000000123456717e+09", "t * 1 s", 239),  # From NumPy.
         ("1.7000000001234568e+18", "t * 1 ns", 256),  # From pandas.
-        still_open("1.70001e+09", "t * 1 s", 10_000 * SECOND),  # From C++. It is refused, but for 239 ns.
-        still_open("1700000000.1234567", "t * 1 s", 239),  # A clock of 10 MHz writes the same.
     ],
 )
 def test_a_float_is_no_finer_for_being_printed(db, tmp_path, text, step, size):
@@ -137,17 +131,42 @@ def test_a_float_is_no_finer_for_being_printed(db, tmp_path, text, step, size):
     assert db.load(tmp_path / "a.csv", set=f"time = {step}", time_step=size).count() == 1
 
 
+def test_a_rounded_print_has_a_sound_file_s_bytes_and_loads_as_written(db, tmp_path):
+    def loaded(text, run, **options):
+        (tmp_path / "a.csv").write_text(f"run,event,t\n{run},0,{text}\n")
+        return db.load(tmp_path / "a.csv", set="time = t * 1 s", **options).watermark - 1
+
+    ticks = f"{EPOCH // SECOND}.{1_234_567:07}"  # Of a clock of 10 MHz.
+    assert ticks == repr(1_700_000_000.123456789)
+    assert loaded(ticks, 1) == EPOCH + 123_456_700
+    shortest = np.format_float_scientific(1_700_010_000.0)
+    assert shortest == f"{1_700_012_345.0:g}"
+    with refused("time_step=239"):
+        loaded(shortest, 2)
+    assert loaded(shortest, 2, time_step=239) == 1_700_010_000 * SECOND
+
+
 @pytest.mark.filterwarnings("ignore:`time` was rounded")
-@pytest.mark.parametrize("value", ["abs(t)", still_open("t**1")])
+@pytest.mark.parametrize("value", ["abs(t)", "t**1", "sqrt(t)**2", "exp(log(t))"])
 def test_a_function_makes_a_float32_no_finer(db, value):
     with refused("time_step=244141"):
         db.load({"t": np.float32([3000.1]), "run": [1], "event": [0]}, set=f"time = {value} * 1 s")
 
 
-@pytest.mark.parametrize("holder", ["t", still_open("/")])
+@pytest.mark.parametrize("holder", ["t", "/"])
 def test_the_start_that_a_file_gives_must_be_added(db, tmp_path, holder):
     with h5py.File(tmp_path / "a.h5", "w") as file:
         file["t"], file["event"] = [3, 4], [0, 1]
         file[holder].attrs["start_time"] = "2026-01-01T00:00:00"
     with refused("1767225600 s"):
         db.load(tmp_path / "a.h5", set=["run = 1", "time = t * 1 s"])
+    assert db.load(tmp_path / "a.h5", set=["run = 1", "time = 1767225600 s + t * 1 s"]).count() == 2
+
+
+def test_a_table_has_the_start_of_a_group_above_unless_its_times_are_dates(db, tmp_path):
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        file["entry/data/events"] = np.rec.fromarrays([[1], [0], [3], [EPOCH]], names="run,event,t,time")
+        file["entry"].attrs["start_time"] = "2026-01-01T00:00:00"
+    with refused("1767225600 s"):
+        db.load(tmp_path / "a.h5", set="time = t * 1 s")
+    assert db.load(tmp_path / "a.h5").watermark == EPOCH + 1

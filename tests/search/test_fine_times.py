@@ -33,7 +33,9 @@ def test_bins_under_a_nanosecond_are_refused(snapshot):
     assert counts("(delayed.tag - prompt.tag) * 1 ps", 4) == [1, 1, 0, 0]
 
 
-@pytest.mark.xfail(reason="only a limit on the times themselves is judged", strict=True)
-def test_a_finer_limit_is_refused_however_it_is_written(snapshot):
-    with pytest.raises(corrow.InputError, match="whole number of nanoseconds"):
-        snapshot.count(window=WINDOW, where="dt / 1 ps <= 500")
+def test_a_finer_limit_is_refused_though_the_times_are_scaled(snapshot):
+    for cut in "dt / 1 ps <= 500", "0.5 < dt / 1 ns", "1000 * dt / 1 ns <= 500", "dt / 1 ps < 2000500":
+        with pytest.raises(corrow.InputError, match="whole number of nanoseconds"):
+            snapshot.count(window=WINDOW, where=cut)
+    for cut in "dt / 1 ps >= 1000", "dt / 1 us < 0.001":
+        assert snapshot.count(window=WINDOW, where=cut) == 1

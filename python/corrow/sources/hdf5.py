@@ -133,6 +133,7 @@ class _Table:
         self.names = options.choose(self._table.members)
         self.rows = self._table.rows or 0
         self.most_rows = _MOST_RAGGED_ROWS if self._table.is_ragged else self.rows
+        self._start = _start_above(root, where, options)
         self._unconverted = _faults_of_units(self.names, self._unit, self._origin, options)
 
     def reader(self, start: int, stop: int) -> Read:
@@ -158,7 +159,7 @@ class _Table:
     def _origin(self, name: str) -> str:
         """A whole table's `start` is more likely that of its run."""
         own = rf"(?:{re.escape(name)}|time)_(?:offset|origin|epoch)|offset|epoch"
-        return ", ".join(self._table.texts(own, name))
+        return ", ".join(self._table.texts(own, name)) or self._start
 
 
 class _Group:
@@ -175,6 +176,7 @@ class _Group:
         steps = options.assignments()
         self._fill_is_meant = {options.raw, *(name for name, value in steps if value == name)}
         self.names = options.choose(contents, {name: _above(name) for name in contents})
+        self._start: Callable[[str], str] = lambda name: _start_above(root, _joined(where, name), options)
         self._unconverted = _faults_of_units(self.names, self._unit, self._origin, options)
         opened = {name: node for name in self.names if (node := contents[name]) and not node.is_group}
         depth = min((name.count("/") for name in opened), default=0)
@@ -206,7 +208,15 @@ class _Group:
     def _origin(self, name: str) -> str:
         node = self._dataset(name)
         viewed = (text for key in ("offset", "start") for text in texts_in(node.of_values(key), name))
-        return ", ".join(node.texts(_ORIGIN, name) or viewed)
+        return ", ".join(node.texts(_ORIGIN, name) or viewed) or self._start(name)
+
+
+def _start_above(root: Node, path: str, options: ReadOptions) -> str:
+    """That of the nearest group. Times that no step makes need none: the cluster takes them only as dates."""
+    if all(name != "time" for name, _ in options.assignments()):
+        return ""
+    starts = (_find(root, group).texts(_ORIGIN, path) for group in reversed(["", *_above(path)]))
+    return ", ".join(next(filter(None, starts), []))
 
 
 def _refuse_packing(node: Node) -> None:
