@@ -124,6 +124,19 @@ void put_swap(Transaction& transaction, const RunState& run, const Swap& swap) {
     transaction.put(key::segment(run.id, segment.first_row()), segment);
 }
 
+// Undoes an adoption. A release would be for good, but what is only out of reach may turn up again.
+void forget_object(Transaction& transaction, ObjectId object) {
+  cluster::edit_volume(transaction, object.volume, [&](cluster::Volume& volume) {
+    if (!contains(live_objects(volume), object.number)) return false;
+    const cluster::NumberSet gone = cluster::set_of({object.number});
+    volume.set_sealed(true);
+    *volume.mutable_committed() = volume.committed() - gone;
+    *volume.mutable_written_off() = volume.written_off() - gone;
+    for (cluster::Slot& slot : *volume.mutable_slots()) *slot.mutable_missing() = slot.missing() - gone;
+    return true;
+  });
+}
+
 }  // namespace
 
 std::optional<RunState> saved_state(const CatalogView& view, VersionId id) {
@@ -424,7 +437,7 @@ void Reinstatement::forget_lost_notes(std::set<ObjectId> notes, const std::set<s
   for (const std::string& dataset : datasets)
     commits.add(1, 0, [&](Transaction& transaction) { transaction.erase(key::noted(dataset)); });
   for (const ObjectId& note : notes)
-    commits.add(1, 0, [&](Transaction& transaction) { release_object(transaction, note); });
+    commits.add(1, 0, [&](Transaction& transaction) { forget_object(transaction, note); });
   commits.flush();
 }
 

@@ -71,7 +71,8 @@ class Reinstatement {
   // Their runs are saved, and they follow the dataset's latest change.
   void put_steps(const std::string& dataset, std::span<const pb::Note::Step* const> steps) const;
 
-  // Releases those of the catalog's notes that the disks have not. Every change then needs a new one.
+  // Those of the catalog's notes that the disks have not no longer count as committed, and every change needs
+  // a new one. Some may be segments of late writes, which can be adopted again when their disks return.
   void forget_lost_notes(std::set<ObjectId> notes, const std::set<std::string>& datasets) const;
 
  private:

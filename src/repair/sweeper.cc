@@ -192,7 +192,7 @@ void Sweeper::offer_stranded(uint64_t id, const Volume& volume, Memory& memory) 
         Slot& same = *current.mutable_slots(index);
         if (same.node() != slot.node() || same.former() != slot.former()) return false;
         // A holder that is up may have fetched them meanwhile.
-        if (!holder.up) *same.mutable_missing() = same.missing() | offered;
+        if (!holder.up) *same.mutable_missing() = same.missing() | (offered & live_objects(current));
         same.set_former(context_.self);
         return true;
       });

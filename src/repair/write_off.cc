@@ -16,7 +16,8 @@ void revise(const Order& order, const Changes& changes) {
       for (const auto& [id, objects] : some) {
         edit_volume(transaction, id, [&](Volume& volume) {
           const NumberSet& before = volume.written_off();
-          *volume.mutable_written_off() = order.undoes() ? before - objects : before | objects;
+          *volume.mutable_written_off() =
+              order.undoes() ? before - objects : before | (objects & volume.committed());
           return true;
         });
       }

@@ -732,6 +732,48 @@ TEST_F(TrueDisks, ASecondRestoreReadsWhatTheFirstHadToDoWithout) {
   EXPECT_EQ(site[0].read(id), first + make_run(2, 20));
 }
 
+// Their segments were adopted to be checked, but no run has them until the doubt is agreed.
+class TrueDisksThatLeaveAgain : public TrueDisks {
+ protected:
+  TrueDisksThatLeaveAgain() {
+    old = images();
+    site[0].load(make_run(2, 20));
+    const Writer writer{site, 5};
+    writer.open();
+    append(writer, 0);
+    append(writer, 1);
+    restore_on_old_images();
+    write_elsewhere();
+    site[0].load(make_run(3, 20));
+    EXPECT_THAT(put_back(), ElementsAre(HasSubstr("runs [2, 5] that do not follow on")));
+  }
+
+  void expect_their_writes_once_they_are_back() {
+    const auto doubts = put_back();
+    ASSERT_THAT(doubts, ElementsAre(HasSubstr("runs [2, 5] that do not follow on")));
+    EXPECT_EQ(site[0].read("latest", keep_apart(doubts)), make_run(2, 20) + part(live, 0, 4));
+    EXPECT_EQ(site[0].read(), first + make_run(3, 20));
+    expect_whole(site);
+  }
+};
+
+TEST_F(TrueDisksThatLeaveAgain, LoseNoWriteToARestoreWithoutThem) {
+  site.restore(site.kv.list());
+  now += time_to_restore;
+  mount(old);
+  site.start();
+  agree_to_all_doubts();
+  expect_their_writes_once_they_are_back();
+}
+
+TEST_F(TrueDisksThatLeaveAgain, LoseNoWriteToAReadingOfOtherDisks) {
+  mount(old);
+  site.start();
+  late_doubts(site);
+  expect_whole(site);
+  expect_their_writes_once_they_are_back();
+}
+
 TEST_F(TrueDisks, GivingUpSomeWritesOfARunDoesNotGiveUpThoseThatTurnUpLater) {
   const Writer writer{site, 5};
   writer.open();
