@@ -67,5 +67,23 @@ and a whole batch of one may be reported as given up instead of kept.
 
 `python -m tests.faults restore --seed 1`, with eight restores under load, had no violation in 3,033 appends.
 
-**Open.** Of about 250 seeds with more than two machines lacking, 352 fails in about a third of its runs. Four batches that the review had reported as given up are in no dataset once all disks are back, though no file of theirs was deleted.
-No id gave other rows. The likely cause, from reading the code: a segment that was adopted only to be read counts as a note, so a further restore without its disks releases it (`forget_lost_notes`), and a released object never comes back.
+## Late writes that stayed incomplete
+
+Of about 250 seeds with more than two machines lacking, 352 failed in some of its runs. Four acknowledged batches were in no dataset once all disks were back, though no file of theirs was deleted.
+
+A trace showed three steps. A late segment is adopted so that its packs can be checked, but no run names it until the doubt is agreed. So it counted as a note, and a recovery that did not find it released it as a lost one.
+A release is for good, so the segment was refused when its disks returned. All 7 failures in 12 traced runs had such a segment of that run, and none of the 5 passes did.
+
+The fault was wider than the seed showed. It hit loads too, and needed no second restore: it was enough that late disks were swapped for others before the agreement.
+
+| Option | Against |
+|---|---|
+| Name such segments in the catalog, so that they are not taken for notes | A new record. While their disks are away, they would count as lost data that no run has |
+| Read them without adopting them | A second way to read segments, for each of the checks and copies that adopt first |
+| Let an adoption undo a release | Sweepers act on a lagging view because a release is for good. Segments that a merge has replaced would come back too |
+| **Take what is not found out of `committed`** | That set no longer only grows |
+
+Only the last was built. It leaves the object as any that a backup does not know, which a later reading can adopt and a review counts as unknown.
+A sweeper's offer and a write-off now check in their commit that the volume still has the objects. Those two races were found by reading, and have no test.
+
+The two `TrueDisksThatLeaveAgain` tests failed 10 times of 10 before, and passed 10 of 10 after. Seed 352 then passed 30 runs of 30, on a busy machine.
