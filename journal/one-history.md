@@ -86,4 +86,4 @@ The fault was wider than the seed showed. It hit loads too, and needed no second
 Only the last was built. It leaves the object as any that a backup does not know, which a later reading can adopt and a review counts as unknown.
 A sweeper's offer and a write-off now check in their commit that the volume still has the objects. Those two races were found by reading, and have no test.
 
-The two `TrueDisksThatLeaveAgain` tests failed 10 times of 10 before, and passed 10 of 10 after. Seed 352 then passed 30 runs of 30, on a busy machine.
+The two `TrueDisksThatLeaveAgain` tests failed 10 times of 10 before, and passed 10 of 10 after. Seed 352 then passed 30 runs of 30, on a busy machine, and the new seeds 2001 to 2030 passed all three drawn tests.
