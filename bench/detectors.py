@@ -12,6 +12,7 @@ from argparse import ArgumentParser, Namespace
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, closing, contextmanager
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from random import Random
@@ -20,7 +21,7 @@ from unittest.mock import patch
 import pyarrow.parquet as pq
 from corrow.local import LocalCluster
 
-from bench.harness import meter, processes, report, scorecard, setup, yardsticks
+from bench.harness import meter, processes, report, scorecard, setup, wording_costs, yardsticks
 from bench.harness.answers import require
 from bench.harness.asker import Asker
 from bench.harness.detector import Description, Detector
@@ -30,7 +31,7 @@ from bench.harness.history import History
 from bench.harness.mix import SHARES
 from bench.harness.observatory import Observatory, seconds_of_small
 from bench.harness.outputs import Outputs
-from bench.harness.scorecard import CROWDED, Kind, Score
+from bench.harness.scorecard import Kind, Score
 from bench.harness.selection import Selection
 from bench.harness.yardsticks import Expected, Yardsticks
 
@@ -47,7 +48,7 @@ _TRAITS: list[Callable[[Description], object]] = [
     lambda detector: "shape" in detector["columns"],
 ]
 
-ROWS = [*KINDS, *Outputs.ROWS, "traffic", "memory"]
+ROWS = [*KINDS, *Outputs.ROWS, "wordings", "picks", "traffic", "memory"]
 _TRAFFIC = Namespace(
     rate=5,
     users=40,
@@ -67,11 +68,12 @@ def add_arguments(parser: ArgumentParser) -> None:
     option("--detectors", nargs="+", metavar="NAME", help="instead: juno, harsh or numbers")
     option("--rows", nargs="+", choices=ROWS, default=ROWS, metavar="ROW", help="to measure")
     option("--searches", type=int, default=3, help="of each kind; twice as many standard ones")
+    option("--burst", type=int, metavar="SECONDS", help="add a shower to a history that has no burst")
     option("--give-up", type=float, default=15, metavar="SECONDS", help="on a search")
     option("--traffic", type=float, metavar="SECONDS", help="by default 1 for each 25 million entries, or 6")
     option("--programs", type=Path, metavar="FOLDER", help="time the corrowd in this folder")
     option("--no-skims", action="store_true", help="search with skims=False")
-    option("--baseline", type=Path, metavar="FOLDER", help="compare loads, dense and burst with its corrowd")
+    option("--baseline", type=Path, metavar="FOLDER", help="put the same searches to its corrowd too")
     option("--keep", type=Path, metavar="FOLDER", help="save each detector's events and searches there")
 
 
@@ -104,20 +106,23 @@ class Trial:
     """One detector, with its searches and what they are held against."""
 
     def __init__(self, detector: Detector, options: Namespace, all_cores: list[int]) -> None:
+        runs = detector.runs_for(options.entries)
+        if options.burst and not detector.describe(runs)["bursts"]:
+            detector = replace(detector, shower=detector.run_seconds // 2, burst_seconds=options.burst)
         self._detector = detector
         self._options = options
         self._all_cores = all_cores
-        self._runs = detector.runs_for(options.entries)
+        self._runs = runs
         self._described = detector.describe(self._runs)
         self._cold = self._draw("cold", Analyst.standard, 1)
         numbers = {name: options.searches * (2 if name == "standard" else 1) for name in KINDS}
-        rows = {*options.rows, *["standard"] * ("memory" in options.rows)}
+        rows = {*options.rows, *["standard"] * bool({"memory", "wordings"} & set(options.rows))}
         plan = {name: self._draw(name, draw, numbers[name]) for name, draw in KINDS.items() if name in rows}
         self._plan = {name: selections for name, selections in plan.items() if selections}
 
         with self._on_all_cores():
             events = generated(detector, [range(run, run + 1) for run in self._runs])
-            self._yardsticks = Yardsticks(events, self._described)
+            self._yardsticks = Yardsticks(events, self._described, 4 * options.give_up)
             self._outputs = Outputs(self._yardsticks, self._described, rows, self._draw)
             forms = sum(self._plan.values(), self._cold + self._outputs.forms())
             loops = [self._yardsticks.all_events, *[GeneralLoop(events)] * ("traffic" in rows)]
@@ -131,32 +136,59 @@ class Trial:
         skimmed = len(self._yardsticks.skim.columns["time"]) / self._entries
         print(f"\nDetector {name}: {self._entries:,} entries, {skimmed:.0%} of them in the skim")
         print(f"  {_summary(self._described)}\n  One core reads {bandwidth / 1e9:.1f} GB/s", flush=True)
-        expected = {
-            kind: [self._yardsticks.expect(selection, bandwidth) for selection in selections]
-            for kind, selections in ({"cold": self._cold} | self._plan).items()
-        }
+        expected = {"cold": [self._yardsticks.expect(self._cold[0], bandwidth)]}
+        drawn, self._plan = self._plan, {}
+        for kind, selection in ((row, each) for row in drawn for each in drawn[row]):
+            try:
+                answer = self._yardsticks.expect(selection, bandwidth)
+            except TimeoutError as error:
+                print(f"  Left out of {kind}, since {error}: {json.dumps(selection.search())}")
+                continue
+            expected.setdefault(kind, []).append(answer)
+            self._plan.setdefault(kind, []).append(selection)
         if options.keep:
             self._keep(options.keep / name, expected)
 
-        score = Score(name, _is_dirty(self._described))
+        score = Score(name, _is_dirty(self._described), self._entries)
         if options.baseline:
-            print("  The baseline, without skims:")
-            score.baseline = Score(name)
-            with self._loaded(scratch / "baseline", options.baseline, score.baseline) as cluster:
-                kinds = [kind for kind in CROWDED if kind in self._plan]
-                with Asker(cluster, options.give_up, skims=False) as asker:
-                    self._time(asker, kinds, expected, score.baseline)
+            print("  The baseline:")
+            score.baseline = Score(name, entries=self._entries)
+            with (
+                self._loaded(scratch / "baseline", options.baseline, score.baseline) as cluster,
+                Asker(cluster, options.give_up, not options.no_skims) as asker,
+            ):
+                self._time(asker, list(self._plan), expected, score.baseline)
+                score.baseline.figures |= self._wordings(asker, expected)
             print("  The candidate:")
         with self._loaded(scratch / name, options.programs, score) as cluster:
             with Asker(cluster, options.give_up, not options.no_skims) as asker:
                 self._time(asker, list(self._plan), expected, score)
-                score.figures |= self._outputs.measure(asker)
+                score.figures |= self._wordings(asker, expected)
+                try:
+                    score.figures |= self._outputs.measure(asker)
+                except TimeoutError as error:
+                    print(f"  The other outputs are left out, since {error}")
             if "traffic" in options.rows:
                 score.figures["traffic"] = self._traffic_p99(cluster)
             for share, size in _LESS_MEMORY.items() if "memory" in options.rows else ():
                 cost = self._cost_with(size, cluster, expected)
                 score.figures[f"{share} of the memory"] = cost / min(score.kinds["standard"].cost, 1e9)
         return score
+
+    def _wordings(self, asker: Asker, expected: dict[str, list[Expected]]) -> dict[str, float]:
+        figures = {}
+        if "wordings" in self._options.rows:
+            figures["wordings"] = wording_costs.of_selection(
+                asker, self._plan["standard"][0], expected["standard"][0].count
+            )
+        times = self._yardsticks.all_events.columns["time"]
+        edges = times.searchsorted([self._detector.start(run) for run in (*self._runs, self._runs.stop)])
+        rows = dict(zip(self._runs, (edges[1:] - edges[:-1]).tolist(), strict=True))
+        for number in (1, 1000) * ("picks" in self._options.rows):
+            figures[f"picks of {number}"] = wording_costs.of_picks(
+                asker, number, rows, times, Random(self._options.seed + number)
+            )
+        return figures
 
     def _traffic_p99(self, cluster: LocalCluster) -> float:
         seconds = self._options.traffic or max(6, round(self._entries / 2.5e7))

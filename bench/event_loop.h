@@ -7,16 +7,19 @@
 #include <array>
 #include <atomic>
 #include <bit>
+#include <chrono>
 #include <cmath>
 #include <cstdint>
 #include <cstring>
 #include <limits>
+#include <memory>
 #include <thread>
 #include <tuple>
 #include <vector>
 
 namespace loop {
 
+using Clock = std::chrono::steady_clock;
 using Nanos = int64_t;
 using Row = uint32_t;
 using Rows = std::vector<Row>;
@@ -37,6 +40,7 @@ struct Job {
   int threads;
   Way way;
   void (*take)(const Row* pairs, size_t size);  // Null to count only.
+  double patience;                              // Seconds, after which it gives up.
 };
 
 // The first row at or after `time`, looking outwards from `near`.
@@ -135,6 +139,77 @@ class Cursor {
   size_t next_ = 0;
 };
 
+// For a window of hours: each cell of a grid lists the events that come near it. Made once, before the pass.
+template <class Place>
+class Atlas {
+ public:
+  // The grid spans `half` either way. `direction` gives an event's track, or zeros if it is a point.
+  Atlas(const Job& job, auto events, Place place, auto direction, double distance, double half, Nanos before)
+      : place_(place),
+        half_(half),
+        side_(std::clamp<int>(half / distance, 1, 64)),
+        cells_(std::make_shared<Cells>(side_ * side_ * side_ + 1)) {
+    Rows rows;
+    events.select(first_at(job, 0, job.from - before), job.rows, rows);
+    for (const Row row : rows) {
+      const Entry entry{job.time[row], row};
+      cells_->back().push_back(entry);
+      const Point at = place(row);
+      const Point along = direction(row);
+      if (along == Point{}) {
+        enter(entry, at, 1.001 * distance);
+        continue;
+      }
+      // Cubes of this size at each step hold the cylinder.
+      const double length = std::hypot(at[0], at[1], at[2]) + 1.74 * half + distance;
+      for (double s = -length; s <= length; s += distance)
+        enter(entry, {at[0] + s * along[0], at[1] + s * along[1], at[2] + s * along[2]}, 1.12 * distance);
+    }
+  }
+
+  // As a Cursor's, but it passes over most events that are far from `row`.
+  bool any(size_t row, Nanos from, Nanos to, Nanos /*slack*/, auto hits) const {
+    const Point at = place_(row);
+    const auto& cell = inside(at, 0) ? (*cells_)[(index(at[0]) * side_ + index(at[1])) * side_ + index(at[2])]
+                                     : cells_->back();
+    for (auto entry = std::ranges::upper_bound(cell, to, {}, &Entry::time);
+         entry != cell.begin() && (--entry)->time >= from;)
+      if (hits(entry->row)) return true;
+    return false;
+  }
+
+ private:
+  struct Entry {
+    Nanos time;
+    Row row;
+  };
+  using Point = std::array<double, 3>;
+  using Cells = std::vector<std::vector<Entry>>;  // The last has all, for a member outside the grid.
+
+  bool inside(const Point& at, double margin) const {
+    return std::ranges::all_of(at, [&](double value) { return std::abs(value) <= half_ + margin; });
+  }
+
+  int index(double value) const {
+    return std::clamp<int>((value + half_) * side_ / (2 * half_), 0, side_ - 1);
+  }
+
+  void enter(Entry entry, const Point& at, double reach) {
+    if (!inside(at, reach)) return;
+    for (int x = index(at[0] - reach); x <= index(at[0] + reach); ++x)
+      for (int y = index(at[1] - reach); y <= index(at[1] + reach); ++y)
+        for (int z = index(at[2] - reach); z <= index(at[2] + reach); ++z)
+          if (auto& cell = (*cells_)[(x * side_ + y) * side_ + z];
+              cell.empty() || cell.back().row != entry.row)
+            cell.push_back(entry);
+  }
+
+  Place place_;
+  double half_;
+  int side_;
+  std::shared_ptr<Cells> cells_;
+};
+
 // As a veto sees it. With shifts it is seen twice, each time with one member's time moved to the other's.
 struct Pair {
   Row prompt;
@@ -147,15 +222,15 @@ struct Pair {
 
 enum class Around { kPrompt, kDelayed, kEither, kSpan };
 
-template <class Events, class Where>
+template <class Finder, class Where>
 struct Veto {
   bool on;
-  Cursor<Events> cursor;
-  Where where;  // Of a member and an event.
+  Finder cursor;  // Or an atlas.
+  Where where;    // Of a member and an event.
   Around around;
   Nanos start;
   Nanos end;
-  Cursor<Events> far_cursor = cursor;  // For a delayed event whose window is apart from its prompt's.
+  Finder far_cursor = cursor;  // For a delayed event whose window is apart from its prompt's.
 
   bool drops(const Pair& pair) {
     if (!on) return false;
@@ -172,6 +247,14 @@ struct Veto {
     return (around == Around::kEither || around == Around::kDelayed) &&
            hit(apart, pair.delayed, pair.delayed_time, pair.delayed_time, 0);
   }
+};
+
+// Keeps just what the veto would drop.
+template <class Inner>
+struct Wanted {
+  Inner veto;
+
+  bool drops(const Pair& pair) { return !veto.drops(pair); }
 };
 
 // Keeps a pair only if an event comes up to `before` ahead of its prompt, and the last such passes `where`.
@@ -237,6 +320,9 @@ struct Search {
   bool early_done = false;
   uint64_t count = 0;
   Rows pairs = {};
+  Clock::time_point begun = Clock::now();
+
+  bool overdue() const { return std::chrono::duration<double>(Clock::now() - begun).count() > job.patience; }
 
   static constexpr size_t kAxes = std::tuple_size_v<decltype(place(0))>;
 
@@ -333,6 +419,7 @@ struct Search {
     for (const Row row : delayed) {
       while (low < size && times[low] < job.time[row] - end) ++low;
       while (high < size && times[high] <= job.time[row] - start && prompts[high] < row) ++high;
+      if (high - low > 1000 && overdue()) return;
       const uint64_t found = count_close(buffers, row, low, high);
       if (no_vetoes_left && job.take == nullptr)
         count += found;
@@ -373,7 +460,8 @@ struct Search {
   }
 };
 
-uint64_t run(const auto& search) {
+// The count, or -1 if it gave up.
+int64_t run(const auto& search) {
   constexpr size_t kChunkRows = 1 << 16;
   const Job& job = search.job;
   const size_t last = first_at(job, 0, job.to + search.end + 1);
@@ -381,7 +469,7 @@ uint64_t run(const auto& search) {
   std::atomic<uint64_t> count = 0;
   const auto work = [&] {
     Buffers buffers;
-    for (size_t first = 0; (first = next.fetch_add(kChunkRows)) < last;) {
+    for (size_t first = 0; (first = next.fetch_add(kChunkRows)) < last && !search.overdue();) {
       auto chunk = search;
       chunk.run(first, std::min(last, first + kChunkRows), buffers);
       count += chunk.count;
@@ -391,7 +479,7 @@ uint64_t run(const auto& search) {
   std::vector<std::jthread> workers;
   for (int i = 0; i < job.threads; ++i) workers.emplace_back(work);
   workers.clear();
-  return count;
+  return search.overdue() ? -1 : static_cast<int64_t>(count);
 }
 
 }  // namespace loop

@@ -23,7 +23,7 @@ _TARGET_SECONDS = {"standard": 0.25, "off-time": 5, "low-threshold": 60}
 def add_arguments(parser: ArgumentParser) -> None:
     history.add_arguments(parser, remote=True)
     setup.add_detector(parser)
-    kinds = [kind for kind in KINDS if kind != "burst"]
+    kinds = [kind for kind in KINDS if not kind.startswith(("burst", "hours"))]
     parser.add_argument("--searches", nargs="+", choices=kinds, default=list(_TARGET_SECONDS), help="to time")
     parser.add_argument("--turns", type=int, default=3, help="after the first")
     parser.add_argument("--output", choices=["rows", "counts"], default="rows", help="to ask for")

@@ -33,15 +33,11 @@ class Asker:
         self._db.close()
 
     def ask(self, method: Callable[..., Any], searches: Sequence[Search]) -> list[tuple[float, Any]]:
-        """Each one's CPU seconds and answer, or infinity and None from the first that is given up."""
-        given_up = False
+        """Each one's CPU seconds and answer, or infinity and None if it is cut off."""
 
         def call(search: Search) -> Any:
-            nonlocal given_up
             with suppress(_GivenUp), _alarm(self._patience):
-                if not given_up:
-                    return method(self._snapshot, **search, skims=self._skims)
-            given_up = True
+                return method(self._snapshot, **search, skims=self._skims)
             return None
 
         seconds, answers = meter.measure(self._cluster, [partial(call, search) for search in searches])
@@ -58,7 +54,7 @@ class Asker:
         return [seconds for seconds, _ in answers]
 
     def kind(self, name: str, selections: Sequence[Selection], expected: list[Expected]) -> Kind:
-        kind = Kind(name, self.counts(selections, [each.count for each in expected]), expected)
+        kind = Kind(name, self.counts(selections, [each.count for each in expected]), expected, selections)
         print(kind, flush=True)
         return kind
 

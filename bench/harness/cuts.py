@@ -1,5 +1,6 @@
 """Cuts on one event, as data, in MeV and mm. Both Corrow's text and the C++ loop's are written from them."""
 
+import re
 from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any, NamedTuple
@@ -29,13 +30,75 @@ class Range:
 
 @dataclass(frozen=True)
 class Bits:
-    """Any of them is set."""
+    """Any of them is set; or is clear, and set in the column `applied` if there is one."""
 
     column: str
     mask: int
+    clear: bool = False
+    applied: str = ""
+
+    def word(self, index: str = "") -> str:
+        return f"{self.applied}{index} & " * bool(self.applied) + "~" * self.clear + self.column + index
 
     def __str__(self) -> str:
-        return f"({self.column} & {self.mask:#x}) != 0"
+        return f"({self.word()} & {self.mask:#x}) != 0"
+
+
+@dataclass(frozen=True)
+class ByRun:
+    """A table. Runs before and after those that it has get the nearest's value."""
+
+    name: str
+    values: tuple[float, ...]
+    first_run: int
+    run_seconds: int
+    unit: str = ""
+
+    def search(self) -> dict[str, Any]:
+        starts = [0, *range(self.first_run + 1, self.first_run + len(self.values)), 2**31]
+        values = {f"{starts[k]}-{starts[k + 1] - 1}": value for k, value in enumerate(self.values)}
+        return {"by": "run", "values": values} | ({"unit": self.unit} if self.unit else {})
+
+
+@dataclass(frozen=True)
+class ByBin:
+    """A table, with bins of one width from 0."""
+
+    name: str
+    values: tuple[float, ...]
+    by: str
+    width: int
+    unit: str  # Of the bins.
+
+    def search(self) -> dict[str, Any]:
+        edges = [f"{k * self.width} {self.unit}".strip() for k in range(len(self.values) + 1)]
+        return {"by": [self.by], "edges": [edges], "values": list(self.values)}
+
+
+@dataclass(frozen=True)
+class Quantity:
+    name: str
+    text: str
+
+
+Definition = ByRun | ByBin | Quantity
+
+
+@dataclass(frozen=True)
+class Formula:
+    """Arithmetic and comparisons in Corrow's language, with mm and MeV as the only units."""
+
+    text: str
+    uses: tuple[Definition, ...] = ()
+    loose: Range | None = None  # What it implies for one column, which the loop tries first.
+
+    def __str__(self) -> str:
+        return self.text
+
+    def columns(self) -> set[str]:
+        texts = [self.text, *(getattr(use, key, "") for use in self.uses for key in ("text", "by"))]
+        placed = bool(re.search(r"\b[xyzr]\b", " ".join(texts)))
+        return {*["r"] * placed, *([self.loose.column] if self.loose else [])}
 
 
 class _Form(NamedTuple):
@@ -106,7 +169,7 @@ class Not:
         return f"not {self.term}" if self.as_word else str(self.term).replace("!=", "==")
 
 
-Term = Range | Bits | Curve | Either | Named | Not
+Term = Range | Bits | Curve | Formula | Either | Named | Not
 
 
 @dataclass(frozen=True, init=False)
@@ -132,10 +195,14 @@ class Cut:
 
     def columns(self) -> set[str]:
         plain = {part.column for part in self.parts() if isinstance(part, Range | Bits)}
+        plain |= {part.applied for part in self.parts() if isinstance(part, Bits) and part.applied}
+        plain.update(*(part.columns() for part in self.parts() if isinstance(part, Formula)))
         return plain.union(*(CURVES[part.form].columns for part in self.parts() if isinstance(part, Curve)))
 
     def excludes(self, other: "Cut") -> bool:
         """True only if no event passes both."""
+        if any(isinstance(term, Not) and term.term in other.terms for term in self.terms):
+            return True
         clear: dict[str, int] = {}
         for bits in (bits for term in self.terms if isinstance(term, Not) for bits in any_bits(term.term)):
             clear[bits.column] = clear.get(bits.column, 0) | bits.mask

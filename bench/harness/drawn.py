@@ -3,12 +3,28 @@
 import math
 from collections.abc import Callable, Iterable
 from dataclasses import replace
+from functools import cached_property, partial
 from random import Random
 
-from bench.harness.cuts import Bits, Curve, Cut, Either, Named, Not, Range, Term
+from bench.harness.cuts import (
+    Bits,
+    ByBin,
+    ByRun,
+    Curve,
+    Cut,
+    Definition,
+    Either,
+    Formula,
+    Named,
+    Not,
+    Quantity,
+    Range,
+    Term,
+)
 from bench.harness.detector import SECOND, Description
 from bench.harness.searches import MILLISECOND
 from bench.harness.selection import After, Around, Selection, Shifts, Veto
+from bench.harness.wordings import WORDINGS
 
 _MUON, _GOOD_TRACK, _BAD_TRACK, _SHOWERING, _SOURCE = (Bits("flags", bit) for bit in (1, 2, 4, 8, 16))
 _CROSSING = Bits("flags", 6)
@@ -25,13 +41,22 @@ class Analyst:
         self._modules: int = detector["modules"]
         self._shaped = "shape" in detector["columns"]
         self._flag_hz = {
-            Bits(flag["column"], 1 << flag["bit"]): flag["share"] * detector["hz"]
-            for flag in detector["quality_flags"]
+            flag_bits(detector, flag): flag["share"] * detector["hz"] for flag in detector["quality_flags"]
         }
-        self._per_mev: float = detector["hits_per_mev"] * self._chance(0.5)
-        self._muon: Term = Named("muon", _MUON) if self._chance(0.5) else _MUON
+        self._per_mev: float = detector["hits_per_mev"] * self._chance(
+            0.5 if "energy" in detector["columns"] else 1
+        )
+        self._corrects = self._chance(0.75 if detector["drift"] else 0.25)
+        self._steady = False
+        muon: Term = _MUON
+        self._crossing, self._tracks = Cut(_CROSSING), Cut(_GOOD_TRACK)
+        if not detector["flags_muons"]:
+            muon = Range("outer_hits", round(self._moved(28)), 65_535)
+            self._crossing = Cut(muon, self._plain_size(self._moved(10), 1e6))
+            self._tracks = Cut(muon, Range("uz", -1, -0.1))
+        self._muon: Term = Named("muon", muon) if self._chance(0.5) else muon
         # Where an outer detector triggers often, only a muon that crosses makes neutrons.
-        self._parent = Cut(_CROSSING if detector["outer_hz"] else self._muon)
+        self._parent = self._crossing if detector["outer_hz"] else Cut(self._muon)
         self._checked = [flag for flag in self._flag_hz if self._chance(0.75)]
 
     def standard(self) -> Selection:
@@ -74,23 +99,27 @@ class Analyst:
 
     def singles(self) -> Selection:
         prompt = self._member(self._size(self._moved(4.5), self._moved(12)), *self._volume())
-        vetoes = [self._after_muon(), self._random.choice(self._flag_vetoes())]
+        others = [*self._flag_vetoes(), self._near_neutron(), *([] if self._modules else self._near_tracks())]
+        vetoes = [
+            self._after_muon(),
+            *self._random.sample(others, min(len(others), self._random.randint(1, 4))),
+        ]
         self._random.shuffle(vetoes)
         return Selection(prompt, vetoes=tuple(replace(veto, around="prompt") for veto in vetoes))
 
     def muon_followers(self) -> Selection:
         sizes = self._capture() if self._chance(0.5) else [self._size(self._moved(3.5), self._moved(12))]
         window = round(self._moved(20_000)), round(self._moved(2 * MILLISECOND))
-        muons = self._random.choice([Cut(self._muon), Cut(_CROSSING)])
+        muons = self._random.choice([Cut(self._muon), self._crossing])
         same_module = bool(self._modules) and self._chance(0.5)
         return Selection(muons, self._member(*sizes), window, same_module=same_module)
 
     def lithium(self) -> Selection:
         """Pairs soon after the last muon that crossed, and near its track."""
         selection = self.standard()
-        last = Veto("muon", Cut(_CROSSING), (-round(self._moved(SECOND)), 0), "prompt")
+        last = Veto("muon", self._crossing, (-round(self._moved(SECOND)), 0), "prompt")
         if not self._modules:
-            last = replace(last, events=Cut(_GOOD_TRACK), where="near its track", distance=self._length(3000))
+            last = replace(last, events=self._tracks, where="near its track", distance=self._length(3000))
         prompt = self._member(self._size(self._moved(3), self._moved(12)), *self._volume())
         return replace(selection, prompt=prompt, vetoes=(self._after_muon(),), last=last)
 
@@ -119,13 +148,59 @@ class Analyst:
             self._detector["radius"] / self._detector["length_scale"], Selection(prompt, delayed, window)
         )
 
-    def in_burst(self) -> Selection | None:
-        """A search of some kind, with or without its vetoes, in the start of the longest burst."""
+    def steady(self) -> Selection:
+        """A standard search whose volume is the same in every run, as live time needs."""
+        self._steady = True
+        return self.standard()
+
+    def fast(self) -> Selection:
+        """Pairs among the lowest energies, within 1 to 10 us."""
+        prompt, delayed = (
+            self._member(self._size(self._moved(low), self._moved(0.6))) for low in (0.1, 0.28)
+        )
+        return self._within(3000, Selection(prompt, delayed, (0, round(self._log_uniform(1000, 10_000)))))
+
+    def slow(self) -> Selection:
+        """A large event, and a decay up to 20 s later."""
+        volume = self._volume()
+        prompt, delayed = (
+            self._member(self._size(*map(self._moved, band)), *volume) for band in ((4, 12), (1.1, 2.8))
+        )
+        window = 2 * MILLISECOND, round(self._log_uniform(0.05, 20) * SECOND)
+        vetoes = (
+            replace(veto, around="either") for veto in (self._after_muon(), self._isolation(MILLISECOND))
+        )
+        return self._within(1000, Selection(prompt, delayed, window, vetoes=tuple(vetoes)))
+
+    def carbon(self) -> Selection | None:
+        """Events vetoed or tagged for hours near a neutron or a track, which covers about half of them."""
+        detector, radius = self._detector, self._detector["radius"]
+        if self._modules:
+            return None
+        seconds = self._log_uniform(1800, 5 * 3600)
+        veto, forms = self._near_neutron(), 5
+        reach = (0.5 / seconds / _CROSSING_HZ / (detector["neutrons_per_muon"] + 0.1)) ** (1 / 3)
+        if detector["flags_muons"] and self._chance(0.5):
+            veto = Veto("near a shower", Cut(_SHOWERING, _GOOD_TRACK), (0, 0), where="near its track")
+            reach, forms = (0.5 / seconds / _CROSSING_HZ / detector["showering_share"]) ** 0.5, 3
+        distance = round(self._moved(min(1000, reach * radius)), 2)
+        veto = replace(
+            veto, window=(-round(seconds * SECOND), 0), around="prompt", distance=distance, radius=radius
+        )
+        others = replace(veto, written="near"), replace(veto, written="class")
+        vetoes = [veto, *(replace(other, wanted=wanted) for other in others for wanted in (False, True))]
+        prompt = self._member(self._size(self._moved(1), self._moved(2.1)), *self._volume())
+        return Selection(prompt, vetoes=(self._random.choice(vetoes[:forms]),), wordings=self._wordings())
+
+    def in_burst(self, draw: Callable[["Analyst"], Selection] | None = None) -> Selection | None:
+        """In the start of the longest burst: that search, or one of some kind with or without its vetoes."""
         if not self._detector["bursts"]:
             return None
         burst = max(self._detector["bursts"], key=lambda burst: burst["seconds"])
         times = burst["time"], burst["time"] + min(_LONGEST_BURST_SCOPE, round(burst["seconds"] * SECOND))
         analyst = _SourceAnalyst(self._detector, self._random) if burst["kind"] == "source" else self
+        if draw:
+            return replace(draw(analyst), times=times)
         selection = self._random.choice([analyst.standard, analyst.standard, analyst.low_threshold])()
         return replace(selection, times=times, vetoes=selection.vetoes * self._chance(0.6))
 
@@ -171,13 +246,52 @@ class Analyst:
     def _signs(self) -> tuple[str, str]:
         return self._random.choice([("<=", "<="), ("<", "<"), ("<=", "<")])
 
-    def _size(self, low: float, high: float) -> Range:
+    def _wordings(self) -> tuple[str, ...]:
+        return tuple(wording for wording in WORDINGS if self._chance(0.2))
+
+    def _by_run(self, name: str, key: str, unit: str = "") -> ByRun:
+        """As this analyst has measured it."""
+        runs = self._detector["corrections"]
+        error = Random(f"{self._checked} {self._muon} {name}")
+        values = tuple(round(run[key] + error.gauss(0, 1 if unit else 0.002), 5) for run in runs)
+        return ByRun(name, values, runs[0]["run"], self._detector["run_seconds"], unit)
+
+    @cached_property
+    def _corrected(self) -> tuple[tuple[Definition, ...], float, float, float]:
+        """What defines `e`. It is a power of the measured size, times a factor between two limits."""
+        column, radius = "hits" if self._per_mev else "energy", round(self._detector["radius"])
+        scale = self._by_run("scale", "scale")
+        power = self._random.choice([1, 1, round(self._random.uniform(0.98, 1.02), 4)])
+        text = f"{column}{f'**{power}' * (power != 1)} * scale"
+        if power != 1 and not self._per_mev:
+            text = f"(energy / 1 MeV)**{power} * scale"
+        uses: list[Definition] = [scale]
+        least, most = min(scale.values), max(scale.values)
+        if self._chance(0.4):
+            values = tuple(round(self._random.uniform(0.97, 1.03), 4) for _ in range(self._modules or 12))
+            bins = ("module", 1, "") if self._modules else ("r", radius // 10, "mm")
+            uses.append(ByBin("uniformity", values, *bins))
+            text, least, most = f"{text} * uniformity", 0.97 * least, 1.03 * most
+        elif not self._modules and self._chance(0.5):
+            text, least = f"{text} / (1 + {self._moved(0.03):.4f} * (r / {radius} mm)**2)", 1e-20
+        return (*uses, Quantity("e", text)), power, least, most
+
+    def _size(self, low: float, high: float) -> Term:
+        plain = self._plain_size(low, high)
+        if not self._corrects:
+            return plain
+        uses, power, least, most = self._corrected
+        low, high = 0.999 * (plain.low / most) ** (1 / power), 1.001 * (plain.high / least) ** (1 / power)
+        loose = Range("hits", int(low), math.ceil(high)) if self._per_mev else Range("energy", low, high)
+        return Formula(str(replace(plain, column="e")), uses, loose)
+
+    def _plain_size(self, low: float, high: float) -> Range:
         """A range of energies, or of the hits that they give."""
         if self._per_mev:
             return Range("hits", round(low * self._per_mev), round(high * self._per_mev), self._signs())
         return Range("energy", round(low, 4), round(high, 4), self._signs())
 
-    def _peak(self, energy: float) -> Range:
+    def _peak(self, energy: float) -> Term:
         return self._size(energy * self._random.uniform(0.72, 0.92), energy * self._random.uniform(1.08, 1.4))
 
     def _capture(self) -> list[Term]:
@@ -216,6 +330,16 @@ class Analyst:
         angle = self._random.uniform(0.5, 0.9)
         cylinder = Curve("cylinder", (round(radius * math.cos(angle)), round(radius * math.sin(angle))))
         forms: list[list[Term]] = [[sphere], [sphere], [sphere], [sphere, plugs], [cylinder]]
+        if self._corrects and self._chance(0.75):
+            centre = tuple(self._by_run(f"{axis}0", axis, "mm") for axis in "xyz")
+            if self._steady or self._chance(0.4):
+                squares = (
+                    f"({axis} - {table.values[0]:.1f} mm)**2"
+                    for axis, table in zip("xyz", centre, strict=True)
+                )
+                return [Formula(f"sqrt({' + '.join(squares).replace('- -', '+ ')}) < {radius} mm")]
+            centred = Quantity("centred", "sqrt((x - x0)**2 + (y - y0)**2 + (z - z0)**2)")
+            return [Formula(f"centred < {radius} mm", (*centre, centred))]
         return self._random.choice(forms)
 
     def _unwanted(self) -> list[Bits]:
@@ -223,7 +347,7 @@ class Analyst:
 
     def _member(self, *terms: Term) -> Cut:
         """Also no muon, source, or flag that this analyst checks."""
-        masks = _merged(self._unwanted() + [_MUON] * (self._muon == _MUON))
+        masks = merged(self._unwanted() + [_MUON] * (self._muon == _MUON))
         clean: list[Term] = [Not(bits, as_word=self._chance(0.3)) for bits in masks]
         if len(masks) > 1 and self._chance(0.3):
             clean = [Not(Either(tuple(masks)))]
@@ -233,8 +357,17 @@ class Analyst:
         return Cut(*all_terms)
 
     def _within(self, distance: float, selection: Selection) -> Selection:
+        selection = replace(selection, wordings=self._wordings())
         if self._modules:
             return replace(selection, same_module=True)
+        if selection.delayed and not self._steady and self._chance(0.15):
+            middle = " + ".join(f"((prompt.{axis} + delayed.{axis}) / 2)**2" for axis in "xyz")
+            where = Formula(f"sqrt({middle}) < {self._detector['radius'] - self._length(1200):.2f} mm")
+            prompt, delayed = (
+                Cut(*(term for term in cut.terms if not is_volume(term)))
+                for cut in (selection.prompt, selection.delayed)
+            )
+            selection = replace(selection, prompt=prompt, delayed=delayed, where=where)
         return replace(selection, distance=self._length(distance))
 
     def _around(self) -> Around:
@@ -277,6 +410,7 @@ class Analyst:
             _BAD_TRACK: 0.01 * _CROSSING_HZ,
             _SHOWERING: self._detector["showering_share"] * _CROSSING_HZ,
         }
+        rates = rates if self._detector["flags_muons"] else {}
         vetoes = []
         for flag, hz in (rates | {flag: self._flag_hz[flag] for flag in self._checked}).items():
             before = round(min(self._moved(14), self._log_uniform(0.002, 0.1) / hz) * SECOND)
@@ -296,7 +430,7 @@ class Analyst:
             vetoes.append(
                 Veto(
                     f"near a track{name}",
-                    Cut(_GOOD_TRACK),
+                    self._tracks,
                     window,
                     self._around(),
                     "near its track",
@@ -323,11 +457,22 @@ class _SourceAnalyst(Analyst):
         return list(self._checked)
 
 
-def _merged(flags: Iterable[Bits]) -> list[Bits]:
-    masks: dict[str, int] = {}
+def flag_bits(detector: Description, flag: Description) -> Bits:
+    """The test for one of the detector's quality flags."""
+    column, applied = flag["column"], f"{flag['column']}_applied"
+    clear = detector["set_means_passed"] and column != "flags"
+    return Bits(column, 1 << flag["bit"], clear, applied * (applied in detector["columns"]))
+
+
+def is_volume(term: Term) -> bool:
+    return Cut(term).columns() == {"r"}
+
+
+def merged(flags: Iterable[Bits]) -> list[Bits]:
+    masks: dict[str, Bits] = {}
     for flag in flags:
-        masks[flag.column] = masks.get(flag.column, 0) | flag.mask
-    return [Bits(column, mask) for column, mask in masks.items()]
+        masks[flag.column] = replace(flag, mask=masks.get(flag.column, flag).mask | flag.mask)
+    return list(masks.values())
 
 
 KINDS: dict[str, Callable[[Analyst], Selection | None]] = {
@@ -339,6 +484,12 @@ KINDS: dict[str, Callable[[Analyst], Selection | None]] = {
     "li-9": Analyst.lithium,
     "off-time": Analyst.off_time,
     "shifts": Analyst.shifts,
+    "fast": Analyst.fast,
+    "slow": Analyst.slow,
+    "hours": Analyst.carbon,
     "dense": Analyst.dense,
     "burst": Analyst.in_burst,
+    "burst-vetoes": partial(Analyst.in_burst, draw=Analyst.standard),
+    "burst-off-time": partial(Analyst.in_burst, draw=Analyst.off_time),
+    "burst-shifts": partial(Analyst.in_burst, draw=Analyst.shifts),
 }

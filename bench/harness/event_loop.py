@@ -3,12 +3,13 @@
 import ctypes
 import fcntl
 import hashlib
+import math
 import platform
 import subprocess
 import time
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from functools import cache, partial
+from functools import cache
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -44,6 +45,7 @@ class _Job(ctypes.Structure):
         ("threads", ctypes.c_int),
         ("way", ctypes.c_int),
         ("take", _Take),
+        ("patience", ctypes.c_double),
     )
 
 
@@ -73,10 +75,12 @@ class EventLoop:
 
     name = "C++ loop"
 
-    def __init__(self, columns: Columns) -> None:
+    def __init__(self, columns: Columns, patience: float = math.inf) -> None:
+        """A search that takes more seconds than `patience` raises TimeoutError."""
         if len(columns["time"]) >= 2**32:
             raise SystemExit("the C++ loop holds at most 4 billion events: give fewer --entries")
         self.columns = columns
+        self._patience = patience
         self._types = {name: values.dtype for name, values in columns.items()}
 
     def compile(self, selections: Iterable[Selection]) -> None:
@@ -126,8 +130,16 @@ class EventLoop:
             setup.cores(),
             way,
             take,
+            self._patience,
         )
-        return partial(_compiled(source.text), ctypes.byref(job))
+        function = _compiled(source.text)
+
+        def call() -> int:
+            if (count := function(ctypes.byref(job))) < 0:
+                raise TimeoutError(f"the loop was cut off after {self._patience:g} s")
+            return count
+
+        return call
 
 
 class GeneralLoop(EventLoop):
@@ -164,5 +176,5 @@ def _compiled(source: str) -> Callable[[object], int]:
             subprocess.run(command, input=source, text=True, check=True)
             partly.rename(library)
     function = ctypes.CDLL(str(library)).search
-    function.restype = ctypes.c_uint64
+    function.restype = ctypes.c_int64
     return function

@@ -3,19 +3,39 @@
 Limits and masks are in `values`, not in the text, so that searches of one form are compiled once.
 """
 
+import ast
 import math
 from collections.abc import Callable, Iterable, Mapping
 from typing import Any, get_args
 
 import numpy as np
 
-from bench.harness.cuts import CURVES, Bits, Curve, Cut, Either, Named, Not, Range, Term
+from bench.harness.cuts import (
+    CURVES,
+    Bits,
+    ByBin,
+    ByRun,
+    Curve,
+    Cut,
+    Definition,
+    Either,
+    Formula,
+    Named,
+    Not,
+    Quantity,
+    Range,
+    Term,
+)
+from bench.harness.detector import SECOND, START
 from bench.harness.selection import MUON, After, Around, Selection, Veto, Where
 
 Types = Mapping[str, np.dtype[Any]]
 
 _OFFSET = {axis: f"(double({axis}[m]) - {axis}[i])" for axis in "xyz"}  # Between two rows.
 _MOST_VETOES = 8
+_LONGEST_CURSOR = 5 * SECOND  # A veto by place that looks back further has an atlas.
+_SIGNS = {ast.Add: "+", ast.Sub: "-", ast.Mult: "*", ast.Div: "/", ast.Lt: "<", ast.LtE: "<="}
+_ROWS = {"prompt": "m", "delayed": "i"}
 _NO_VETO = Veto("none", MUON, (0, 0), on=False)
 
 
@@ -26,11 +46,11 @@ class Source:
         self._lines = [
             f"const auto* {name} = static_cast<const {self._type(name)}*>(job.columns[{i}]);"
             for i, name in enumerate(types)
-        ]
+        ] + ["const uint64_t* cells = job.values;"]
 
     @property
     def text(self) -> str:
-        head = '#include "bench/event_loop.h"\nextern "C" uint64_t search(const loop::Job& job) {'
+        head = '#include "bench/event_loop.h"\nextern "C" int64_t search(const loop::Job& job) {'
         return "\n".join([head, *self._lines, "}"])
 
     def _type(self, column: str) -> str:
@@ -51,8 +71,10 @@ class Source:
             case Range(column):
                 low, high = (self._value(self._type(column), end) for end in term.ends(self._types[column]))
                 return f"(({column}[i] >= {low}) & ({column}[i] <= {high}))"
+            case Formula(text, uses):
+                return self._formula(text, {use.name: use for use in uses}, "i")
             case Bits(column, mask):
-                return f"(({column}[i] & {self._value(self._type(column), mask)}) != 0)"
+                return f"(({term.word('[i]')} & {self._value(self._type(column), mask)}) != 0)"
             case Curve(form, values):
                 return f"({CURVES[form].cpp.format(*(self._value('double', value) for value in values))})"
             case Either(terms):
@@ -61,6 +83,49 @@ class Source:
                 return f"(!{self._test(inner)})"
             case Named(_, inner):
                 return self._test(inner)
+
+    def _formula(self, text: str, uses: Mapping[str, Definition], row: str) -> str:
+        def cpp(node: ast.expr) -> str:
+            match node:
+                case ast.Constant(float() | int() as value):
+                    return self._value("double", value)
+                case ast.Name(name):
+                    return self._named(name, uses, row)
+                case ast.Attribute(ast.Name(member), name):
+                    return self._named(name, uses, _ROWS[member])
+                case ast.BinOp(base, ast.Pow(), ast.Constant(2)):
+                    return f"std::pow({cpp(base)}, 2)"  # Compiled to a product.
+                case ast.BinOp(base, ast.Pow(), power):
+                    return f"std::pow({cpp(base)}, {cpp(power)})"
+                case ast.BinOp(left, sign, right):
+                    return f"({cpp(left)} {_SIGNS[type(sign)]} {cpp(right)})"
+                case ast.Call(ast.Name(function), [argument]):
+                    return f"std::{function}({cpp(argument)})"
+                case ast.Compare(left, signs, others):
+                    sides = ", ".join(f"s{k} = {cpp(side)}" for k, side in enumerate([left, *others]))
+                    tests = " & ".join(
+                        f"(s{k} {_SIGNS[type(each)]} s{k + 1})" for k, each in enumerate(signs)
+                    )
+                    return f"[&] {{ const double {sides}; return {tests}; }}()"
+            raise ValueError(f"the loop can't work out {ast.unparse(node)}")
+
+        return cpp(ast.parse(text.replace(" mm", "").replace(" MeV", ""), mode="eval").body)
+
+    def _named(self, name: str, uses: Mapping[str, Definition], row: str) -> str:
+        match uses.get(name):
+            case Quantity(_, text):
+                return self._formula(text, uses, row)
+            case ByRun(_, values, first, seconds):
+                run = f"(time[{row}] - {START}) / {seconds * SECOND} + 1 - {first}"
+                return self._cell(values, f"std::clamp<int64_t>({run}, 0, {len(values) - 1})")
+            case ByBin(_, values, by, width):
+                place = f"{self._formula(by, uses, row)} / {self._value('double', width)}"
+                return self._cell((*values, math.nan), f"int(std::min({len(values)}.0, {place}))")
+        return self._formula("sqrt(x*x + y*y + z*z)", uses, row) if name == "r" else f"double({name}[{row}])"
+
+    def _cell(self, table: tuple[float, ...], index: str) -> str:
+        self.values += np.array(table, np.float64).view(np.uint64).tolist()
+        return f"std::bit_cast<double>(cells[{len(self.values) - len(table)} + {index}])"
 
 
 class TermSource(Source):
@@ -107,9 +172,10 @@ class SearchSource(Source):
         ]
 
     def _cut(self, cut: Cut, after: After | None = None) -> str:
-        leading = [term for term in cut.terms if _leads(term)] or cut.terms[:1]
-        lead = " & ".join(map(self._test, leading))
-        rest = " & ".join(self._test(term) for term in cut.terms if term not in leading) or "true"
+        leading = [term for term in cut.terms if _leads(_loose(term))] or cut.terms[:1]
+        lead = " & ".join(self._test(_loose(term)) for term in leading)
+        others = " & ".join(self._test(term) for term in cut.terms if term not in leading) or "true"
+        rest = " && ".join([f"({others})", *(self._test(term) for term in leading if _loose(term) != term)])
         if not after:
             return _cut(lead, rest)
         return _cut(
@@ -122,18 +188,26 @@ class SearchSource(Source):
     def _vetoes(self, vetoes: list[Veto]) -> list[str]:
         def written(veto: Veto) -> str:
             around = self._value("loop::Around", get_args(Around).index(veto.around))
-            return f"loop::Veto{{{self._looks(veto)}, {around}, {self._times(*veto.window)}}}"
+            text = f"loop::Veto{{{self._looks(veto)}, {around}, {self._times(*veto.window)}}}"
+            return f"loop::Wanted{{{text}}}" if veto.wanted else text
 
         return list(map(written, vetoes))
 
     def _looks(self, veto: Veto) -> str:
-        cursor = f"loop::Cursor(job, {self._cut(veto.events, veto.after)})"
+        events = self._cut(veto.events, veto.after)
+        cursor = f"loop::Cursor(job, {events})"
+        if veto.distance and -veto.window[0] > _LONGEST_CURSOR:
+            vectors = "x[i], y[i], z[i]", "ux[i], uy[i], uz[i]" * (veto.where == "near its track")
+            parts = [f"[=](size_t i) {{ return std::array<double, 3>{{{each}}}; }}" for each in vectors]
+            parts += [self._value("double", length) for length in (veto.distance, veto.radius)]
+            cursor = f"loop::Atlas(job, {events}, {', '.join(parts)}, {self._times(-veto.window[0])})"
         return f"{self._value('bool', veto.on)}, {cursor}, {self._where(veto)}"
 
     def _filters(self, selection: Selection) -> list[str]:
         return [
             *map(self._last, filter(None, [selection.last])),
             *(self._drift(selection) for _ in filter(None, [selection.drift])),
+            *(_filter(self._test(where)) for where in filter(None, [selection.where])),
         ]
 
     def _last(self, last: Veto) -> str:
@@ -141,12 +215,11 @@ class SearchSource(Source):
 
     def _drift(self, selection: Selection) -> str:
         drift, most = (self._value("double", limit) for limit in (selection.drift, selection.distance))
-        passes = f"{drift} == 0 || std::sqrt({_squares(_OFFSET.values())}) + dt / {drift} <= {most}"
-        return f"loop::Filter{{[=](size_t m, size_t i, int64_t dt) {{ return {passes}; }}}}"
+        return _filter(f"{drift} == 0 || std::sqrt({_squares(_OFFSET.values())}) + dt / {drift} <= {most}")
 
 
 class GeneralSource(SearchSource):
-    """One text for every search of a detector. It is slower, and needs a byte for each event and cut."""
+    """A few texts for all of a detector's traffic. It is slower, and needs a byte for each event and cut."""
 
     def __init__(self, selection: Selection, types: Types, address_of: Callable[[Cut], int]) -> None:
         self._address_of = address_of
@@ -183,6 +256,7 @@ class GeneralSource(SearchSource):
         return [
             self._last(selection.last or _NO_VETO),
             *([self._drift(selection)] if "x" in self._types else []),
+            *(_filter(self._test(where)) for where in filter(None, [selection.where])),
         ]
 
 
@@ -196,6 +270,20 @@ def _where(test: str) -> str:
     return f"[=](size_t m, size_t i) -> bool {{ return {test}; }}"
 
 
+def _filter(test: str) -> str:
+    return f"loop::Filter{{[=](size_t m, size_t i, int64_t dt) {{ return {test}; }}}}"
+
+
+def _loose(term: Term) -> Term:
+    """A plain cut that all events pass which pass this one."""
+    match term:
+        case Either(terms):
+            return Either(tuple(map(_loose, terms)))
+        case Formula(loose=Range() as loose):
+            return loose
+    return term
+
+
 def _leads(term: Term) -> bool:
     """Whether few events pass it, so that it is worth trying on all."""
     match term:
@@ -203,12 +291,12 @@ def _leads(term: Term) -> bool:
             return all(map(_leads, terms))
         case Named(_, inner):
             return _leads(inner)
-    return isinstance(term, Bits) or (isinstance(term, Range) and term.column != "rise")
+    return isinstance(term, Bits) or (isinstance(term, Range) and term.column not in ("rise", "uz"))
 
 
 def _may_go_first(veto: Veto, selection: Selection) -> bool:
     """It must not matter that a veto passes over the pair's other member."""
-    if not selection.delayed or veto.around == "span":
+    if not selection.delayed or veto.around == "span" or veto.wanted:
         return False
     out_of_reach = max(map(abs, veto.window)) < selection.reach[0]
     return out_of_reach or all(cut.excludes(veto.events) for cut in (selection.prompt, selection.delayed))

@@ -15,24 +15,24 @@ from corrow import InputError, Snapshot
 from bench.harness import report
 from bench.harness.answers import Times, require, times_of
 from bench.harness.asker import Asker
-from bench.harness.cuts import CURVES, Curve, Cut, Range
+from bench.harness.cuts import Cut, Range
 from bench.harness.detector import SECOND, Description, Detector
-from bench.harness.drawn import Analyst
+from bench.harness.drawn import Analyst, flag_bits, is_volume
 from bench.harness.event_loop import EventLoop
 from bench.harness.selection import Search, Selection, Shifts
 from bench.harness.yardsticks import Yardsticks
 
-Draw = Callable[[str, Callable[[Analyst], Selection], int], list[Selection]]
+Draw = Callable[[str, Callable[[Analyst], Selection | None], int], list[Selection]]
 Check = Callable[[Selection, Any], bool]
 
 _SEARCHES = 2
 _MOST_PAIRS = 1_000_000
 _PROBES = 200_000
-_PROBE = Range("energy", -1, -1)
+_PROBE = Range("probe", 1, 1)
 
 
 class Outputs:
-    ROWS = ("rows", "cut-flow", "histogram", "live-time", "sweep", "many-shifts")
+    ROWS = ("rows", "cut-flow", "burst-cut-flow", "histogram", "live-time", "sweep", "many-shifts")
 
     def __init__(
         self, yardsticks: Yardsticks, detector: Description, rows: Collection[str], draw: Draw
@@ -42,29 +42,36 @@ class Outputs:
         self._rows = [row for row in self.ROWS if row in rows]
         self._scattered = draw("bi-po", Analyst.bi_po, 1) + draw("muon-followers", Analyst.muon_followers, 1)
         self._dense = draw("dense", Analyst.dense, 1)
-        self._standard = list(map(_plain, draw("outputs", Analyst.standard, _SEARCHES)))
+        self._singles = draw("singles", Analyst.singles, 1) + draw("peak", Analyst.capture_peak, 1)
+        self._bursts = list(map(_plain, draw("burst", partial(Analyst.in_burst, draw=Analyst.steady), 1)))
+        self._size = "energy" if "energy" in detector["columns"] else "hits"
+        self._standard = list(map(_plain, draw("outputs", Analyst.steady, _SEARCHES)))
 
     def forms(self) -> list[Selection]:
         """To compile beforehand."""
         standard = self._standard * any(row != "rows" for row in self._rows)
-        forms = [*standard, *(self._scattered + self._dense) * ("rows" in self._rows)]
+        forms = [*standard, *(self._scattered + self._dense + self._singles) * ("rows" in self._rows)]
         forms += map(_window_alone, standard * ("cut-flow" in self._rows))
-        return forms + list(map(_of_probes, standard * bool({"live-time", "many-shifts"} & set(self._rows))))
+        return forms
 
     def measure(self, asker: Asker) -> dict[str, float]:
         figures: dict[str, float] = {}
         if "rows" in self._rows:
             figures |= self._per_pair(asker, "scattered rows", self._scattered)
             figures |= self._per_pair(asker, "dense rows", self._dense)
+            figures |= self._per_pair(asker, "single rows", self._singles)
         others: dict[str, tuple[str, Callable[..., Any], Callable[[Selection], Search], Check]] = {
             "cut-flow": ("cut flow", Snapshot.cut_flow, Selection.search, self._is_cut_flow),
-            "histogram": ("histogram", _histogram, _with_axes, self._is_histogram),
+            "burst-cut-flow": ("cut flow in a burst", Snapshot.cut_flow, Selection.search, self._is_cut_flow),
+            "histogram": ("histogram", _histogram, self._with_axes, self._is_histogram),
             "live-time": ("live time", _live_time, Selection.search, partial(self._is_live_time, 1)),
             "sweep": ("sweep of 100", _swept, self._as_sweep, self._is_sweep),
             "many-shifts": ("10,000 shifts", _live_time, _shifted, partial(self._is_live_time, 2)),
         }
         for name, method, request, check in (others[row] for row in self._rows if row in others):
             selections = self._standard[: 1 if method is _swept else None]  # A sweep takes long to check.
+            if name == "cut flow in a burst" and not (selections := self._bursts):
+                continue
             answers = asker.ask(method, list(map(request, selections)))
             one = mean(asker.counts(selections, list(map(self._count, selections))))
             for selection, (_, answer) in zip(selections, answers, strict=True):
@@ -115,12 +122,18 @@ class Outputs:
         prompts, delayed = loop.rows(selection).T
         values = (
             loop.columns["time"][delayed] - loop.columns["time"][prompts],
-            loop.columns["energy"][prompts],
+            loop.columns[self._size][prompts],
         )
-        edges = [axis["edges"] for axis in _with_axes(selection)["axes"]]
+        edges = [axis["edges"] for axis in self._with_axes(selection)["axes"]]
         x, y = (np.searchsorted(each, value, side="right") for each, value in zip(edges, values, strict=True))
         width, height = (len(each) + 1 for each in edges)
         return np.array_equal(table["count"], np.bincount(x * height + y, minlength=width * height))
+
+    def _with_axes(self, selection: Selection) -> Search:
+        dt = {"of": "dt", "edges": [selection.window[1] * k // 50 for k in range(51)]}
+        step = (1 if self._size == "energy" else self._detector["hits_per_mev"]) / 4
+        size = {"of": f"prompt.{self._size}", "edges": [k * step for k in range(49)]}
+        return selection.search() | {"axes": [dt, size]}
 
     def _sweep(self, selection: Selection) -> list[Selection]:
         return Analyst(self._detector, Random(str(selection))).sweep(selection, 100)
@@ -150,7 +163,10 @@ class Outputs:
         times = np.sort(events["time"][0] + random.integers(length, size=_PROBES))
         end = np.searchsorted(events["time"], times[-1] + SECOND)
         places = {axis: self._detector["radius"] * random.uniform(-1, 1, _PROBES) for axis in "xyz"}
-        probes = places | {"time": times, "energy": _PROBE.low}
+        probes = places | {"time": times, "probe": _PROBE.low}
+        flags = (flag_bits(self._detector, flag) for flag in self._detector["quality_flags"])
+        probes |= {bits.column: np.iinfo(events[bits.column].dtype).max for bits in flags if bits.clear}
+        events = events | {"probe": np.zeros(end, np.uint8)}
         at = np.searchsorted(events["time"], times)
         return EventLoop(
             {name: np.insert(values[:end], at, probes.get(name, 0)) for name, values in events.items()}
@@ -173,16 +189,10 @@ def _with_first_vetoes(selection: Selection, number: int) -> Selection:
 
 
 def _of_probes(selection: Selection) -> Selection:
-    curves = (term for term in selection.prompt.terms if isinstance(term, Curve))
-    volume = (curve for curve in curves if "r" in CURVES[curve.form].columns)
+    volume = filter(is_volume, selection.prompt.terms)
     return Selection(
         Cut(_PROBE, *volume), vetoes=tuple(replace(veto, around="prompt") for veto in selection.vetoes)
     )
-
-
-def _with_axes(selection: Selection) -> Search:
-    dt = {"of": "dt", "edges": [selection.window[1] * k // 50 for k in range(51)]}
-    return selection.search() | {"axes": [dt, {"of": "prompt.energy", "edges": [k / 4 for k in range(49)]}]}
 
 
 def _shifted(selection: Selection) -> Search:
@@ -207,4 +217,6 @@ def _swept(snapshot: Snapshot, searches: list[Search], **shared: Any) -> list[in
 
 
 def _times(snapshot: Snapshot, **search: Any) -> Times:
-    return np.concatenate([np.empty((0, 2), np.int64), *map(times_of, snapshot.stream(**search))])
+    return np.concatenate(
+        [np.empty((0, 1 + ("window" in search)), np.int64), *map(times_of, snapshot.stream(**search))]
+    )

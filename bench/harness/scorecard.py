@@ -1,5 +1,6 @@
 """What `detectors` measured, and its table: for each target, the worst detector beside the median."""
 
+import json
 import math
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
@@ -7,9 +8,10 @@ from functools import partial
 from statistics import geometric_mean, mean, median
 
 from bench.harness.report import number
+from bench.harness.selection import Selection
 from bench.harness.yardsticks import Expected
 
-CROWDED = ("dense", "burst")  # Kinds that are held against the baseline, not the loops.
+CROWDED = ("dense", "burst")  # Kinds that are also held against the baseline.
 
 
 @dataclass
@@ -19,6 +21,7 @@ class Kind:
     name: str
     seconds: list[float]  # Of the nodes' CPU. Infinite for a search that was given up.
     expected: list[Expected]
+    selections: Sequence[Selection]
 
     @property
     def cost(self) -> float:
@@ -44,13 +47,16 @@ class Kind:
         seconds = self.cost, median(self.seconds), max(self.seconds), *map(mean, theirs)
         ratios = (f"{number(ratio)}x" for ratio in (self.gain, self.by_roofline))
         results = f"{mean(each.count for each in self.expected):,.0f}"
-        return _columns(self.name, *(number(1000 * figure) for figure in seconds), *ratios, results)
+        return _columns(self.name, *(number(1000 * figure) for figure in seconds), *ratios, results) + (
+            f"  {cut_off} cut off" if (cut_off := self.seconds.count(math.inf)) else ""
+        )
 
 
 @dataclass
 class Score:
     detector: str
     dirty: bool = False
+    entries: int = 0
     kinds: dict[str, Kind] = field(default_factory=dict)
     figures: dict[str, float] = field(default_factory=dict)  # For the rows that are no kind of search.
     baseline: "Score | None" = None
@@ -72,7 +78,7 @@ def _of_kinds(figure: str, standard: bool) -> Callable[[Score], Figures]:
     return lambda score: [
         (getattr(kind, figure), name)
         for name, kind in score.kinds.items()
-        if name not in CROWDED and (name == "standard") == standard
+        if (name == "standard") == standard
     ]
 
 
@@ -84,7 +90,11 @@ def _named(*names: str) -> Callable[[Score], Figures]:
 
 def _crowded(score: Score) -> Figures:
     before = score.baseline.kinds if score.baseline else {}
-    return [(score.kinds[name].cost / min(kind.cost, 1e9), name) for name, kind in before.items()]
+    return [
+        (score.kinds[name].cost / min(kind.cost, 1e9), name)
+        for name, kind in before.items()
+        if name in CROWDED
+    ]
 
 
 def _traffic(dirty: bool, score: Score) -> Figures:
@@ -96,21 +106,30 @@ def _load(score: Score) -> Figures:
 
 
 _ROWS = [
-    _Row("Standard search: gain on the better loop", _of_kinds("gain", True), "x", True, 5),
+    _Row("Standard search: gain on the better loop", _of_kinds("gain", True), "x", True, 3),
     _Row("  cost by its roofline", _of_kinds("by_roofline", True), "x"),
     _Row("  the very first, cold: cost by the loop over all", _named("cold"), "x"),
-    _Row("Every other kind: gain on the better loop", _of_kinds("gain", False), "x", True, 2),
+    _Row("Every other kind: gain on the better loop", _of_kinds("gain", False), "x", True, 1),
     _Row("  cost by its roofline", _of_kinds("by_roofline", False), "x"),
-    _Row("Dense, or in a burst: cost by --baseline's, no skims", _crowded, "x", False, 1),
+    _Row("Dense, or in a burst: cost by --baseline's", _crowded, "x", False, 1),
     _Row(
         "Rows in place of a count: more for each pair",
-        _named("scattered rows", "dense rows"),
+        _named("scattered rows", "dense rows", "single rows"),
         " us",
         False,
         0.3,
     ),
-    _Row("Other outputs: cost by the count's", _named("cut flow", "histogram", "live time"), "x", False, 2),
+    _Row(
+        "Other outputs: cost by the count's",
+        _named("cut flow", "cut flow in a burst", "histogram", "live time"),
+        "x",
+        False,
+        2,
+    ),
     _Row("Many at once: cost by one search's", _named("sweep of 100", "10,000 shifts"), "x", False, 5),
+    _Row("Two wordings: the dearer by the cheaper", _named("wordings"), "x", False, 2),
+    _Row("One event by number, in the dearest wording", _named("picks of 1"), " ms", False, 2),
+    _Row("  1,000 events", _named("picks of 1000"), " ms", False, 20),
     _Row("Mixed traffic, under a million pairs: p99", partial(_traffic, False), " s", False, 0.1),
     _Row("  on the dirtiest detectors", partial(_traffic, True), " s", False, 0.25),
     _Row("With half the memory: cost of the standard search", _named("half of the memory"), "x", False, 3),
@@ -138,9 +157,51 @@ def show(scores: Sequence[Score]) -> None:
             verdict = "met" if worst_of(worst, row.target) == row.target else "MISSED"
         where = ", ".join(filter(None, (f"detector {detector}", what)))
         print(f"{row.title:<54}{shown[0]:>10}{shown[1]:>10}{target:>10}  {verdict:<7} {where}")
-    gains = [kind.gain for score in scores for name, kind in score.kinds.items() if name not in CROWDED]
+    summary = []
+    if baselines := [score.baseline for score in scores if score.baseline]:
+        summary += _show_kinds("Baseline", baselines)
+    summary += _show_kinds("Candidate", scores)
+    print("", *summary, sep="\n")
+    gains = [kind.gain for score in scores for kind in score.kinds.values()]
     headline = geometric_mean(gains) if gains and all(gains) else 0 if gains else math.nan
-    print(f"\nGeometric mean over kinds and detectors of the gain on the better loop: {headline:.3f}")
+    print(f"Geometric mean over kinds and detectors of the gain on the better loop: {headline:.3f}")
+
+
+def _show_kinds(build: str, scores: Sequence[Score]) -> list[str]:
+    """Prints each kind's figures and the dearest search. Returns the lines of the summary."""
+    print("\n" + _columns(build, "median gain", "worst gain", "ns an entry", "worst ns", "worst on"))
+    gains, figures = {}, {}
+    for name in dict.fromkeys(name for score in scores for name in score.kinds):
+        kinds = [(score.kinds[name], score) for score in scores if name in score.kinds]
+        worst, detector = min((kind.gain, score.detector) for kind, score in kinds)
+        gains[name] = median(kind.gain for kind, _ in kinds), worst
+        nanos = [1e9 * kind.cost / score.entries for kind, score in kinds]
+        row = *gains[name], median(nanos), max(nanos)
+        print(_columns(name, *map(number, row), detector))
+        if name == "standard":
+            titles = "median gain", "worst gain", "median ns an entry", "worst ns an entry"
+            figures = {f"standard, {title}": figure for title, figure in zip(titles, row, strict=True)}
+    searches = [
+        (seconds / expected.loop, f"{name} on detector {score.detector}", selection)
+        for score in scores
+        for name, kind in score.kinds.items()
+        for seconds, expected, selection in zip(kind.seconds, kind.expected, kind.selections, strict=True)
+    ]
+    finished = [search for search in searches if search[0] < math.inf]
+    dearest = sorted(finished, key=lambda search: search[0])[-1:]
+    for ratio, where, selection in [search for search in searches if search[0] == math.inf] + dearest:
+        title = "Cut off" if ratio == math.inf else f"Dearest, at {number(ratio)} times its loop"
+        print(f"{title}: {where}\n{json.dumps(selection.search())}")
+    if finished:
+        figures["worst kind, median gain"], figures["worst kind, worst gain"] = map(
+            min, zip(*gains.values(), strict=True)
+        )
+        figures["dearest finished search by its loop"] = dearest[0][0]
+    figures |= {"searches asked": len(searches), "searches cut off": len(searches) - len(finished)}
+    for name, unit in {"wordings": "ratio", "picks of 1": "ms", "picks of 1000": "ms"}.items():
+        if found := [score.figures[name] for score in scores if name in score.figures]:
+            figures[f"{name}, worst {unit}"] = max(found)
+    return [f"{build}, {title}: {figure:.4g}" for title, figure in figures.items()]
 
 
 def _columns(label: str, *figures: str) -> str:

@@ -4,7 +4,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any, Literal, NamedTuple
 
-from bench.harness.cuts import Bits, Cut, Named
+from bench.harness.cuts import Bits, Cut, Formula, Named, Quantity
+from bench.harness.wordings import reworded
 
 Search = dict[str, Any]
 Span = tuple[int, int]
@@ -39,8 +40,10 @@ class Veto:
     where: Where = "anywhere"
     distance: float = 0
     after: After | None = None  # Makes its events the class `neutron`.
-    # The other two ways mean the same for a veto anywhere, on events that can't be members, without shifts.
+    # The other two ways mean the same for single events, or on events that can't be members, without shifts.
     written: Literal["veto", "class", "near"] = "veto"
+    wanted: bool = False  # Keeps just what it would drop. It can't be written as a veto.
+    radius: float = 0  # The detector's, for the loop's grid if the window is long.
     on: bool = True  # If not, the loop passes over it and need not be compiled again.
 
     def search(self) -> Search:
@@ -65,10 +68,12 @@ class Selection:
     distance: float = 0  # 0 for any.
     same_module: bool = False
     drift: float = 0  # If any, each so many ns of `dt` count as 1 mm of the distance.
+    where: Formula | None = None  # Of `prompt.` and `delayed.` columns.
     vetoes: tuple[Veto, ...] = ()
     last: Veto | None = None  # The last of its events before the prompt must be one that it would veto for.
     shifts: Shifts | None = None
     times: Span | None = None
+    wordings: tuple[str, ...] = ()
 
     @property
     def reach(self) -> Span:
@@ -89,21 +94,28 @@ class Selection:
         if self.distance:
             drifted = f" + dt * (1 mm / {self.drift} ns)" if self.drift else ""
             where.append(f"distance{drifted} <= {self.distance} mm")
-        parts = (part for cut in self.cuts() for part in cut.parts())
+        where += [str(self.where)] * bool(self.where)
+        parts = [self.where, *(part for cut in self.cuts() for part in cut.parts())]
+        uses = [use for part in parts if isinstance(part, Formula) for use in part.uses]
         classes: Search = {part.name: str(part.term) for part in parts if isinstance(part, Named)}
         vetoes, near = [], {}
         for number, veto in enumerate(self.vetoes):
             if veto.after:
                 classes["neutron"] = {"events": str(veto.events), **_with(*veto.after)}
             if veto.written == "class":
-                classes[f"vetoed{number}"] = {"events": "true", **_with(veto.events, veto.window)}
+                beside = {"near": f"{veto.distance} mm >= distance", "same module": "module == other.module"}
+                classes[f"vetoed{number}"] = {
+                    "events": "true" if self.delayed else str(self.prompt),
+                    **_with(veto.search()["events"], veto.window),
+                    **({} if veto.where == "anywhere" else {"where": beside[veto.where]}),
+                }
                 for name in cuts.keys() & (
                     {"prompt", "delayed"} if veto.around == "either" else {veto.around}
                 ):
-                    cuts[name].append(f"not vetoed{number}")
+                    cuts[name].append("not " * (not veto.wanted) + f"vetoed{number}")
             elif veto.written == "near":
                 near[f"seen{number}"] = veto.search()
-                where.append(f"seen{number}_count == 0")
+                where.append(f"seen{number}_count {'>' if veto.wanted else '=='} 0")
             else:
                 vetoes.append({"name": veto.name} | veto.search())
         if last := self.last:
@@ -118,13 +130,17 @@ class Selection:
             "window": self.delayed and list(self.window),
             "where": " and ".join(where),
             "classes": classes,
+            "define": {use.name: use.text for use in uses if isinstance(use, Quantity)},
+            "tables": {
+                use.name: use.search() for use in dict.fromkeys(uses) if not isinstance(use, Quantity)
+            },
             "vetoes": vetoes,
             "near": near,
             "shifts": self.shifts and dict(zip(("from", "step", "count"), self.shifts, strict=True)),
             "times": self.times and [list(self.times)],
         }
-        return {key: value for key, value in found.items() if value}
+        return reworded({key: value for key, value in found.items() if value}, self.wordings)
 
 
-def _with(events: Cut, window: Span) -> Search:
+def _with(events: Cut | str, window: Span) -> Search:
     return {"with": str(events), "window": list(window)}

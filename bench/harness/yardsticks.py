@@ -9,8 +9,9 @@ import numpy as np
 
 from bench.harness import setup
 from bench.harness.answers import require
-from bench.harness.cuts import Either, Range, Term, any_bits
+from bench.harness.cuts import Either, Formula, Range, Term, any_bits
 from bench.harness.detector import Description
+from bench.harness.drawn import flag_bits, merged
 from bench.harness.event_loop import WAYS, Columns, EventLoop
 from bench.harness.selection import Selection
 
@@ -30,19 +31,20 @@ class Expected:
 
 
 class Yardsticks:
-    def __init__(self, events: Columns, detector: Description) -> None:
+    def __init__(self, events: Columns, detector: Description, patience: float = np.inf) -> None:
         # The skim keeps the flagged events, and those of at least these sizes.
         energy = min(0.5, 0.7 * detector["capture_energy"])
-        self._least = {"energy": energy, "hits": energy * detector["hits_per_mev"]}
+        self._least = {"energy": energy, "hits": energy * detector["hits_per_mev"], "outer_hits": 15}
         kept = events["flags"] != 0
-        for column in {flag["column"] for flag in detector["quality_flags"]}:
-            kept |= events[column] != 0
+        for bits in merged(flag_bits(detector, flag) for flag in detector["quality_flags"]):
+            word = ~events[bits.column] if bits.clear else events[bits.column]
+            kept |= word & bits.mask & events.get(bits.applied, bits.mask) != 0
         for column in self._least.keys() & events.keys():
             kept |= events[column] >= self._least[column]
         rows = np.flatnonzero(kept)
         with ThreadPoolExecutor(setup.cores()) as pool:
             skimmed = dict(zip(events, pool.map(lambda values: values[rows], events.values()), strict=True))
-        self.all_events, self.skim = EventLoop(events), EventLoop(skimmed)
+        self.all_events, self.skim = EventLoop(events, patience), EventLoop(skimmed, patience)
 
     def skim_serves(self, selection: Selection) -> bool:
         return all(any(map(self._within_skim, cut.terms)) for cut in selection.cuts())
@@ -62,6 +64,8 @@ class Yardsticks:
     def _within_skim(self, term: Term) -> bool:
         if isinstance(term, Either):
             return all(map(self._within_skim, term.terms))
+        if isinstance(term, Formula) and term.loose:
+            return self._within_skim(term.loose)
         if isinstance(term, Range):
             return bool(term.low > self._least.get(term.column, np.inf))
         return bool(any_bits(term))

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "base/error.h"
-#include "sim/physics.h"
+#include "sim/readout.h"
 
 namespace corrow::sim {
 namespace {
@@ -36,22 +36,34 @@ uint8_t module_of(const Detector& detector, const Event& event) {
 }
 
 // Tubes that fired. They are counted even when the fit fails.
-uint16_t hits_of(const Detector& detector, const Event& event) {
+uint16_t hits_of(double hits_per_mev, const Event& event) {
   Random random = Random(event.time).fork(2);
   const double energy = std::isnan(event.energy) ? random.uniform(0.1, 0.5) : std::abs(event.energy);
-  const double mean = energy * detector.hits_per_mev;
+  const double mean = energy * hits_per_mev;
   return static_cast<uint16_t>(std::clamp(mean + 0.5 * std::sqrt(mean) * random.normal(), 1.0, 18'000.0));
 }
 
+uint16_t outer_hits_of(const Event& event) {
+  Random random = Random(event.time).fork(6);
+  return static_cast<uint16_t>((event.flags & kMuon) != 0 ? random.log_uniform(40, 2000)
+                                                          : random.exponential(1));
+}
+
+bool is_outer(const Event& event) { return (event.flags & kMuon) != 0 && std::isnan(event.energy); }
+
 // The share of the light that comes late.
 float shape_of(const Event& event) {
+  if (is_outer(event)) return event.energy;
   return static_cast<float>((event.heavy ? 0.3 : 0.15) + 0.035 * Random(event.time).fork(3).normal());
 }
 
 // How soon the light peaks, in arbitrary units.
 float rise_of(const Event& event) {
+  if (is_outer(event)) return event.energy;
   return static_cast<float>((event.heavy ? 7 : 5) + 0.8 * Random(event.time).fork(4).normal());
 }
+
+uint64_t low_bits(size_t count) { return count == 0 ? 0 : ~uint64_t{0} >> (64 - count); }
 
 void append_flags(Table& table, const Detector& detector, const Field& column,
                   std::span<const Event> events) {
@@ -63,8 +75,20 @@ void append_flags(Table& table, const Detector& detector, const Field& column,
         bits |= uint64_t{1} << flag.bit;
     return bits;
   };
+  const uint64_t checks = bits_of({.quality = low_bits(detector.quality_flags.size())});
+  // One event in eight is spared about half of the checks.
+  const auto applied = [&](const Event& event) {
+    Random random = Random(event.time).fork(7);
+    return detector.applied_masks && random.chance(0.125) ? checks & random.bits() : checks;
+  };
+  const auto written = [&](const Event& event) {
+    return detector.set_means_passed && !first ? applied(event) & ~bits_of(event) : bits_of(event);
+  };
   visit_type(column.type, [&]<class T>(T) {
-    if constexpr (std::unsigned_integral<T>) append_column<T>(table, column.name, events, bits_of);
+    if constexpr (std::unsigned_integral<T>) {
+      append_column<T>(table, column.name, events, written);
+      append_column<T>(table, column.name + "_applied", events, applied);
+    }
   });
 }
 
@@ -80,8 +104,8 @@ bool Detector::is_on(Nanos time) const {
 }
 
 Schema Detector::schema() const {
-  Schema schema = {
-      {"time", Type::kInt64}, {"run", Type::kUInt32}, {"event", Type::kUInt64}, {"energy", Type::kFloat32}};
+  Schema schema = {{"time", Type::kInt64}, {"run", Type::kUInt32}, {"event", Type::kUInt64}};
+  if (has_energy) schema.push_back({"energy", Type::kFloat32});
   const auto add_vector = [&](const std::string& prefix) {
     for (const char axis : {'x', 'y', 'z'}) schema.push_back({prefix + axis, Type::kFloat32});
   };
@@ -92,8 +116,12 @@ Schema Detector::schema() const {
   if (user_columns) schema.push_back({"cleaning", Type::kUInt64});
   if (hits_per_mev > 0) schema.push_back({"hits", Type::kUInt16});
   if (pulse_shape) schema.insert(schema.end(), {{"shape", Type::kFloat32}, {"rise", Type::kFloat32}});
-  for (const QualityFlag& flag : quality_flags)
-    if (!std::ranges::contains(schema, flag.column)) schema.push_back(flag.column);
+  if (!flags_muons) schema.push_back({"outer_hits", Type::kUInt16});
+  for (const QualityFlag& flag : quality_flags) {
+    if (std::ranges::contains(schema, flag.column)) continue;
+    schema.push_back(flag.column);
+    if (applied_masks) schema.push_back({flag.column.name + "_applied", flag.column.type});
+  }
   return schema;
 }
 
@@ -115,7 +143,16 @@ Table RunGenerator::next(int64_t seconds) {
   for (const QualityFlag& flag : detector_.quality_flags) flag_columns.insert(flag.column);
 
   for (const int64_t end = second_ + seconds; second_ < end; ++second_) {
-    const std::vector<Event> events = events_in(detector_, second_);
+    std::vector<Event> events = events_in(detector_, second_);
+    const Correction correction = correction_at(detector_, detector_.start + second_ * kSecond);
+    const double hits_per_mev = detector_.hits_per_mev / correction.scale;
+    append_column<uint8_t>(table, "module", events, [&](const Event& e) { return module_of(detector_, e); });
+    append_column<uint16_t>(table, "hits", events, [&](const Event& e) { return hits_of(hits_per_mev, e); });
+    append_column<uint16_t>(table, "outer_hits", events, outer_hits_of);
+    append_column<float>(table, "shape", events, shape_of);
+    append_column<float>(table, "rise", events, rise_of);
+
+    for (Event& event : events) event = as_recorded(detector_, correction, event);
     append_column<Nanos>(table, "time", events, [](const Event& e) { return e.time; });
     append_column<uint32_t>(table, "run", events, [&](const Event&) { return run_; });
     append_column<uint64_t>(table, "event", events, [&](const Event&) { return next_event_++; });
@@ -126,11 +163,7 @@ Table RunGenerator::next(int64_t seconds) {
     append_column<float>(table, "ux", events, [](const Event& e) { return e.direction.x; });
     append_column<float>(table, "uy", events, [](const Event& e) { return e.direction.y; });
     append_column<float>(table, "uz", events, [](const Event& e) { return e.direction.z; });
-    append_column<uint8_t>(table, "module", events, [&](const Event& e) { return module_of(detector_, e); });
     append_column<uint64_t>(table, "cleaning", events, cleaning_mask);
-    append_column<uint16_t>(table, "hits", events, [&](const Event& e) { return hits_of(detector_, e); });
-    append_column<float>(table, "shape", events, shape_of);
-    append_column<float>(table, "rise", events, rise_of);
     for (const Field& column : flag_columns) append_flags(table, detector_, column, events);
     table.rows += events.size();
   }

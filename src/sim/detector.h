@@ -48,13 +48,17 @@ struct Range {
   double most = 0;
 };
 
+// What a fit writes when it fails.
+enum class FailedFit { kNaN, kSentinel, kOrigin, kWild };
+
 inline constexpr double kUsualHz = 1000;
+inline constexpr int64_t kUsualRunSeconds = 4000;
 
 struct Detector {
   uint64_t seed = 1;
-  Nanos start = 1'767'225'600 * kSecond;  // Of run 1: 2026-01-01.
-  int64_t run_seconds = 4000;             // From the start of one run to the start of the next.
-  int64_t gap_seconds = 0;                // The detector is off for this long at the end of each run.
+  Nanos start = 1'767'225'600 * kSecond;   // Of run 1: 2026-01-01.
+  int64_t run_seconds = kUsualRunSeconds;  // From the start of one run to the start of the next.
+  int64_t gap_seconds = 0;                 // The detector is off for this long at the end of each run.
 
   double low_energy_hz = 935;  // Below 0.7 MeV.
   double dirt = 1;             // Multiplies radioactivity above 0.7 MeV, Bi-Po and failed fits.
@@ -64,13 +68,25 @@ struct Detector {
   unsigned modules = 0;          // If any, an event has a `module` in place of a position.
   double radioactivity_hz = 59;  // Above 0.7 MeV.
   Range radon_hz{0.01, 0.01};    // Bi-Po 214. It drifts within this range from month to month.
+  double leak_hz = 0;            // More of it below the top, once a day, which fades within hours.
+  double isomer_hz = 0;          // Pairs among the lowest energies, about 1.5 us apart.
   std::vector<HotSpot> hot_spots;
   std::vector<QualityFlag> quality_flags;  // At most 64.
 
   double capture_energy = 2.223;
   double capture_nanos = 200'000;
-  double hits_per_mev = 0;   // If any, adds `hits`.
+  double hits_per_mev = 0;  // If any, adds `hits`.
+  bool has_energy = true;
   bool pulse_shape = false;  // Adds `shape` and `rise`, in which captures and alphas stand out.
+
+  Nanos tick = 1;         // Of the clock. It divides a second.
+  double echo_share = 0;  // Of events, which trigger again on the same tick.
+  FailedFit failed_fit = FailedFit::kNaN;
+  bool flags_muons = true;        // If not, adds `outer_hits`, of which a muon has many.
+  bool set_means_passed = false;  // In the columns of quality flags other than `flags`.
+  bool applied_masks = false;     // Adds NAME_applied to each. A check that was not applied is not passed.
+  Vector centre;
+  double drift = 0;  // Of the energy scale from run to run. The centre moves by as many metres.
 
   double outer_hz = 0;  // Triggers of an outer detector: muons with neither energy nor position.
 
@@ -79,6 +95,7 @@ struct Detector {
   Range cluster_neutrons;                             // At one point of a showering muon's track.
   double cluster_spread = 0;
   double boron_per_neutron = 0;
+  double carbon_per_neutron = 0;
 
   uint64_t history = 0;  // Decides radon's drift and the bursts below, whatever the seed.
 

@@ -92,6 +92,25 @@ void draw_backgrounds(Random random, Detector& detector) {
   }
 }
 
+void draw_quirks(Random random, Detector& detector) {
+  constexpr std::array kTicks = {1, 4, 8, 16, 20, 25};
+  detector.tick = kTicks[random.bits() % kTicks.size()];
+  if (detector.tick > 1) detector.echo_share = random.log_uniform(0.003, 0.04);
+  detector.failed_fit = static_cast<FailedFit>(random.bits() % 4);
+  detector.has_energy = random.chance(0.5) || detector.hits_per_mev == 0;
+  detector.flags_muons = random.chance(0.7);
+  detector.set_means_passed = random.chance(0.6);
+  detector.applied_masks = random.chance(0.6) && detector.set_means_passed;
+  if (random.chance(0.75)) {
+    detector.centre =
+        random.direction() * static_cast<float>(random.uniform(30, 200) * detector.length_scale());
+    detector.drift = random.log_uniform(0.005, 0.06);
+  }
+  if (random.chance(0.4)) detector.leak_hz = random.log_uniform(1, 100);
+  detector.isomer_hz = random.log_uniform(0.001, 1);
+  detector.carbon_per_neutron = random.uniform(0.1, 0.3);
+}
+
 Detector harsh() {
   Detector detector{.radioactivity_hz = 150,
                     .radon_hz = {0.1, 10},
@@ -117,13 +136,15 @@ Detector drawn(uint64_t seed) {
   draw_spallation(random.fork(1), detector);
   draw_quality(random.fork(2), detector);
   draw_backgrounds(random.fork(3), detector);
+  draw_quirks(random.fork(4), detector);
   return detector;
 }
 
 // Low energies fill up the trigger rate.
 Detector filled(Detector detector) {
   detector.low_energy_hz = 0;
-  detector.low_energy_hz = std::max(100.0, std::round(kUsualHz - steady_hz(detector)));
+  detector.low_energy_hz =
+      std::max(100.0, std::round((kUsualHz - steady_hz(detector)) / (1 + detector.echo_share)));
   return detector;
 }
 

@@ -32,7 +32,11 @@ enum class Process {
   kHotSpot,
   kNoise,
   kMark,
-  kOuter
+  kOuter,
+  kLeak,
+  kIsomer,
+  kCarbon,
+  kEcho
 };
 
 // A chord of the sphere.
@@ -100,8 +104,8 @@ class Stream {
     return {kind, deposit(time, energy, at), capture(time, at)};
   }
 
-  Pair bismuth_polonium(PairKind kind, Nanos time, double endpoint, double half_life, double alpha) {
-    const Vector at = anywhere();
+  Pair bismuth_polonium(PairKind kind, Nanos time, double endpoint, double half_life, double alpha,
+                        Vector at) {
     const double beta = endpoint * std::sqrt(random.uniform(0.02, 1));
     return {kind, deposit(time, beta, at),
             heavy(deposit(time + delay(half_life / std::numbers::ln2), alpha, at))};
@@ -158,6 +162,12 @@ class Stream {
 
 Random history_of(const Detector& detector, Process process, int64_t period) {
   return Random(detector.history).fork(std::to_underlying(process)).fork(period);
+}
+
+double leak_hz(const Detector& detector, int64_t second) {
+  const double phase =
+      history_of(detector, Process::kLeak, 0).uniform(1, 2) + static_cast<double>(second) / kDay;
+  return detector.leak_hz * detector.dirt * std::exp(-8 * std::fmod(phase, 1));
 }
 
 void add_low_energy(const Detector& detector, int64_t second, std::vector<Event>& events) {
@@ -253,6 +263,45 @@ void add_muons_and_neutrons(const Detector& detector, int64_t second, std::vecto
   });
 }
 
+// Carbon-11 lives for half an hour, where a neutron was knocked out. Each second samples a few earlier ones.
+void add_carbon(const Detector& detector, int64_t second, std::vector<Event>& events) {
+  if (detector.carbon_per_neutron == 0) return;
+  constexpr int kSamples = 4;
+  Stream stream(detector, Process::kCarbon, second);
+  std::vector<Event> earlier;
+  for (int i = 0; i < kSamples; ++i)
+    add_muons_and_neutrons(detector, second - 1 - stream.delay(1764e9) / kSecond, earlier);
+  for (const Event& capture : earlier) {
+    if (!capture.heavy || std::isnan(capture.at.x)) continue;
+    stream.at_rate(detector.carbon_per_neutron / kSamples, [&](Nanos time) {
+      const double energy = 1.022 + 0.48 * (stream.random.uniform() + stream.random.uniform());
+      events.push_back(stream.deposit(time, energy, capture.at));
+    });
+  }
+}
+
+// As from krypton-85.
+void add_isomers(const Detector& detector, int64_t second, std::vector<Event>& events) {
+  Stream stream(detector, Process::kIsomer, second);
+  stream.at_rate(detector.isomer_hz, [&](Nanos time) {
+    const Vector at = stream.anywhere();
+    events.push_back(stream.deposit(time, stream.random.uniform(0.1, 0.2), at));
+    events.push_back(stream.deposit(time + stream.delay(1460), 0.4, at));
+  });
+}
+
+void add_echoes(const Detector& detector, int64_t second, std::vector<Event>& events) {
+  if (detector.echo_share == 0) return;
+  Stream stream(detector, Process::kEcho, second);
+  const auto size = std::ssize(events);
+  for (int64_t i = 0; i < size; ++i) {
+    if (!stream.random.chance(detector.echo_share)) continue;
+    const double energy = stream.random.falling(0.1, 3, 0.2);
+    events.push_back(stream.fitted(events[i].time, energy, stream.anywhere()));
+  }
+  std::ranges::inplace_merge(events, events.begin() + size, {}, &Event::time);
+}
+
 // The muons that make Li-9 are a process of their own, so that the truth needs no others.
 void for_each_lithium(const Detector& detector, int64_t second, auto visit) {
   Stream stream(detector, Process::kLithium, second);
@@ -295,6 +344,8 @@ void add_rarer_events(const Detector& detector, int64_t second, std::vector<Even
   add_radioactivity(detector, second, events);
   add_hot_spots(detector, second, events);
   add_noise(detector, second, events);
+  add_carbon(detector, second, events);
+  add_isomers(detector, second, events);
   add_outer_triggers(detector, second, events);
   add_bursts(detector, second, events);
   add_muons_and_neutrons(detector, second - 1, events);
@@ -345,11 +396,11 @@ double steady_hz(const Detector& detector) {
   const double neutrons = detector.neutrons_per_muon + detector.showering_share * cluster;
   double hz = detector.low_energy_hz + detector.outer_hz + detector.radioactivity_hz * detector.dirt +
               kMuonHz * (1 + (1 - kPoolOnlyShare) * neutrons) + 2 * detector.reactor_per_day / kDay +
-              2 * radon_hz(detector, 0);
+              2 * (radon_hz(detector, 0) + leak_hz(detector, 0) + detector.isomer_hz);
   for (const HotSpot& spot : detector.hot_spots) hz += spot.hz;
   for (const QualityFlag& flag : detector.quality_flags)
     if (flag.kind != QualityFlag::Kind::kMark) hz += flag.share * kUsualHz;
-  return hz;
+  return hz * (1 + detector.echo_share);
 }
 
 std::vector<Event> events_in(const Detector& detector, int64_t second) {
@@ -365,6 +416,7 @@ std::vector<Event> events_in(const Detector& detector, int64_t second) {
   add_low_energy(detector, second, events);
   const auto middle = events.insert(events.end(), rarer.begin(), rarer.end());
   std::ranges::inplace_merge(events, middle, {}, &Event::time);
+  add_echoes(detector, second, events);
   set_marks(detector, second, events);
   return events;
 }
@@ -390,11 +442,16 @@ std::vector<Pair> pairs_from(const Detector& detector, int64_t second, bool with
   if (!with_bi_po) return pairs;
   Stream radon(detector, Process::kBiPo214, second);
   radon.at_rate(radon_hz(detector, second), [&](Nanos time) {
-    pairs.push_back(radon.bismuth_polonium(PairKind::kBiPo214, time, 3.27, 164'000, 0.85));
+    pairs.push_back(radon.bismuth_polonium(PairKind::kBiPo214, time, 3.27, 164'000, 0.85, radon.anywhere()));
+  });
+  Stream leak(detector, Process::kLeak, second);
+  leak.at_rate(leak_hz(detector, second), [&](Nanos time) {
+    const Vector at = leak.around({0, 0, 0.7F * detector.radius}, 0.15 * detector.radius);
+    pairs.push_back(leak.bismuth_polonium(PairKind::kBiPo214, time, 3.27, 164'000, 0.85, at));
   });
   Stream thoron(detector, Process::kBiPo212, second);
   thoron.at_rate(0.002 * detector.dirt, [&](Nanos time) {
-    pairs.push_back(thoron.bismuth_polonium(PairKind::kBiPo212, time, 2.25, 300, 1.05));
+    pairs.push_back(thoron.bismuth_polonium(PairKind::kBiPo212, time, 2.25, 300, 1.05, thoron.anywhere()));
   });
   return pairs;
 }

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "sim/physics.h"
+#include "sim/readout.h"
 
 namespace corrow::sim {
 namespace {
@@ -59,11 +59,14 @@ Table planted_pairs(const Detector& detector, uint32_t run, bool with_bi_po) {
   add("prompt_run", Type::kUInt32, [&](const Pair&) { return run; });
   for (const auto member : {&Pair::prompt, &Pair::delayed}) {
     const std::string prefix = member == &Pair::prompt ? "prompt_" : "delayed_";
-    add(prefix + "time", Type::kInt64, [&](const Pair& pair) { return (pair.*member).time; });
-    add(prefix + "energy", Type::kFloat32, [&](const Pair& pair) { return (pair.*member).energy; });
-    add(prefix + "x", Type::kFloat32, [&](const Pair& pair) { return (pair.*member).at.x; });
-    add(prefix + "y", Type::kFloat32, [&](const Pair& pair) { return (pair.*member).at.y; });
-    add(prefix + "z", Type::kFloat32, [&](const Pair& pair) { return (pair.*member).at.z; });
+    const auto seen = [&](const Pair& pair) {
+      return as_recorded(detector, correction_at(detector, (pair.*member).time), pair.*member);
+    };
+    add(prefix + "time", Type::kInt64, [&](const Pair& pair) { return seen(pair).time; });
+    add(prefix + "energy", Type::kFloat32, [&](const Pair& pair) { return seen(pair).energy; });
+    add(prefix + "x", Type::kFloat32, [&](const Pair& pair) { return seen(pair).at.x; });
+    add(prefix + "y", Type::kFloat32, [&](const Pair& pair) { return seen(pair).at.y; });
+    add(prefix + "z", Type::kFloat32, [&](const Pair& pair) { return seen(pair).at.z; });
   }
   add("since_muon", Type::kInt64, [&](const Pair& pair) {
     return since_last_muon(detector, pair.delayed.time, [](const Event&) { return true; });

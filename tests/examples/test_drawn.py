@@ -22,11 +22,13 @@ RUNS = range(1, 2)
 
 
 @pytest.mark.parametrize("name", ["harsh", "8", "4", "18"])  # Modules; a pulse shape; small, with hits.
-def test_the_loop_finds_the_pairs_of_the_reference(name):
+def test_corrow_and_the_loop_find_the_pairs_of_the_reference(name, cluster):
     detector = Detector(name, run_seconds=12, reactor_per_day=3e6, shower=6, burst_seconds=1, burst_hz=4000)
     events = detector.events(RUNS)
     described, random = detector.describe(RUNS), Random(name)
-    selections = [draw(Analyst(described, random)) for draw in KINDS.values()]
+    selections = list(filter(None, (draw(Analyst(described, random)) for draw in KINDS.values())))
+    detector.load(cluster.config, RUNS, f"drawn-{name}")
+    snapshot = cluster.connect(f"drawn-{name}").snapshot()
     standard = selections[0]
     yardsticks = Yardsticks(columns_of(events.to_batches()), described)
     loop, skim = yardsticks.all_events, yardsticks.skim
@@ -37,6 +39,7 @@ def test_the_loop_finds_the_pairs_of_the_reference(name):
     assert 0 < loop.count(standard) < len(reference.search(events, standard.search() | {"vetoes": []}))
     for selection in selections:
         expected = times_of(reference.search(events, selection.search()))
+        assert snapshot.count(**selection.search()) == len(expected), selection
         for peer in [loop, GeneralLoop(loop.columns), *[skim] * yardsticks.skim_serves(selection)]:
             for way in WAYS:
                 assert np.array_equal(peer.times(selection, way), expected), selection
@@ -60,10 +63,12 @@ def test_the_benchmark_measures_every_target_that_needs_no_baseline(tmp_path):
     table = output.partition("Of 1 detectors")[2].splitlines()
     judged = [line.split(":")[0] for line in table if " met " in line or " MISSED " in line]
     assert judged[:3] == ["Standard search", "Every other kind", "Rows in place of a count"]
-    assert len(judged) == 8 and "0 refused" in output
+    assert len(judged) == 11 and "0 refused" in output
     assert float(table[-1].split()[-1]) > 0
     kept = [json.loads(line) for line in (tmp_path / "8" / "searches.jsonl").read_text().splitlines()]
-    assert {line["kind"] for line in kept} == set(KINDS) - {"burst"}
+    assert {line["kind"] for line in kept} == {
+        kind for kind in KINDS if not kind.startswith(("burst", "hours"))
+    }
     assert pq.read_metadata(tmp_path / "8" / "events.parquet").num_rows > 3.9e6
 
 

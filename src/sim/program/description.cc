@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "sim/physics.h"
+#include "sim/readout.h"
 
 namespace corrow::sim {
 namespace {
@@ -45,9 +45,19 @@ Json bursts(const Detector& detector, std::span<const uint32_t> runs) {
   return found;
 }
 
+Json corrections(const Detector& detector, std::span<const uint32_t> runs) {
+  Json found = Json::array();
+  for (const uint32_t run : runs) {
+    const auto [centre, scale] = correction_at(detector, detector.recorded(run).start);
+    found.push_back({{"run", run}, {"scale", scale}, {"x", centre.x}, {"y", centre.y}, {"z", centre.z}});
+  }
+  return found;
+}
+
 }  // namespace
 
 Json description(const Detector& detector, std::span<const uint32_t> runs) {
+  constexpr std::array kFailedFits = {"NaN", "sentinel", "origin", "wild"};
   Json columns;
   for (const Field& field : detector.schema()) columns[field.name] = type_name(field.type);
   return {
@@ -63,6 +73,17 @@ Json description(const Detector& detector, std::span<const uint32_t> runs) {
       {"capture_energy", detector.capture_energy},
       {"capture_nanos", detector.capture_nanos},
       {"hits_per_mev", detector.hits_per_mev},
+      {"run_seconds", detector.run_seconds},
+      {"tick", detector.tick},
+      {"echo_share", detector.echo_share},
+      {"flags_muons", detector.flags_muons},
+      {"set_means_passed", detector.set_means_passed},
+      {"drift", detector.drift},
+      {"leak_hz", detector.leak_hz},
+      {"isomer_hz", detector.isomer_hz},
+      {"carbon_per_neutron", detector.carbon_per_neutron},
+      {"failed_fit", kFailedFits[std::to_underlying(detector.failed_fit)]},
+      {"corrections", corrections(detector, runs)},
       {"outer_hz", detector.outer_hz},
       {"neutrons_per_muon", detector.neutrons_per_muon},
       {"showering_share", detector.showering_share},
