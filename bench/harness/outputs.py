@@ -180,7 +180,7 @@ def _plain(selection: Selection) -> Selection:
 
 
 def _window_alone(selection: Selection) -> Selection:
-    return Selection(selection.prompt, selection.delayed, selection.window)
+    return Selection(selection.prompt, selection.delayed, selection.window, times=selection.times)
 
 
 def _with_first_vetoes(selection: Selection, number: int) -> Selection:
