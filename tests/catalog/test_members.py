@@ -1,11 +1,16 @@
 """Members that come and go while the catalog has a quorum."""
 
 import itertools
+import os
+import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
+import pytest
+
 from tests.catalog import probes
+from tests.waiting import eventually
 
 
 @contextmanager
@@ -87,3 +92,15 @@ def test_a_draining_leader_passes_its_seat_on_and_gets_one_back_when_it_is_neede
         probes.wait_for_voters(cluster, others[1:])
         db.action("drain", node=leader, undo=True)
         probes.wait_for_voters(cluster, sorted([leader, *others[1:]]))
+
+
+@pytest.mark.xfail(
+    reason="only the leader's node counts who follows, and its etcd keeps the lead", strict=False
+)
+def test_the_status_knows_who_follows_though_the_leaders_corrowd_hangs(make_cluster):
+    cluster = make_cluster(5, down_after_seconds=2)
+    leader = cluster.nodes[probes.catalog(cluster)["leader"]]
+    os.kill(leader.pid, signal.SIGSTOP)
+    with cluster.connect() as db:
+        other = db.through((leader.id + 1) % 5)
+        eventually(lambda: other.status(counters=False)["catalog"]["following"], 8)

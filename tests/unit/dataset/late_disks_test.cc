@@ -419,6 +419,7 @@ TEST_F(TrueDisks, RunsAreKeptApartFromLaterOnesAndOutliveTheirFiles) {
     restore_again();
     EXPECT_THAT(late_doubts(site), IsEmpty());
     EXPECT_EQ(site[0].latest(), later);
+    EXPECT_EQ(site[0].read(later), first + make_run(3, 10) + make_run(4, 20) + make_run(7, 20));
     EXPECT_THAT([&] { site[0].read(lost); }, Fails(Fault::kInput, "lost"));
     EXPECT_EQ(site[0].read("latest", apart),
               make_run(1, 20, 2) + make_run(2, 20) + make_run(3, 20) + make_run(4, 20) + part(live, 0, 2));
@@ -549,6 +550,7 @@ TEST_F(TrueDisks, AWriteThatChangedNothingDoesNotGiveWay) {
 
   EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [1, 2, 3]")));
   EXPECT_EQ(site[0].latest(), id);
+  EXPECT_EQ(site[0].read(), first + make_run(2, 20) + make_run(3, 20));
 }
 
 TEST_F(TrueDisks, ATagWhoseNameHasBeenGivenAgainIsADoubt) {

@@ -340,6 +340,13 @@ class LastBatches : public testing::Test {
 class AnyLastBatches : public LastBatches, public testing::WithParamInterface<bool> {
  protected:
   AnyLastBatches() : LastBatches(GetParam()) {}
+
+  // Only a memo can confirm the id of the last batch.
+  void expect_latest_or_refused(const std::string& id) {
+    EXPECT_EQ(site[1].latest() == id, GetParam());
+    if (GetParam()) return;
+    EXPECT_THAT([&] { site[1].timeline(id); }, Fails(Fault::kInput, "lost"));
+  }
 };
 INSTANTIATE_TEST_SUITE_P(WithMemosOrNot, AnyLastBatches, testing::Bool());
 
@@ -366,7 +373,7 @@ TEST_P(AnyLastBatches, AFencedWritersBatchLosesToItsSuccessors) {
   successor.open();
   const std::string id = id_of(successor.append(one, 30));
   recover(site, backup);
-  EXPECT_EQ(site[1].latest() == id, GetParam());
+  expect_latest_or_refused(id);
   EXPECT_EQ(site[1].read(), first + one);
   EXPECT_THAT([&] { writer.append({}, 40); }, Fails(Fault::kConflict, "fenced"));
 }
@@ -592,7 +599,7 @@ TEST_P(AnyLastBatches, ThoseStoredAheadComeBackUnlessTheyWereRefused) {
   EXPECT_THROW(repeats_a_number.get(), Error);
   const std::string id = site[0].latest();
   recover(site, backup);
-  EXPECT_EQ(site[1].latest() == id, GetParam());
+  expect_latest_or_refused(id);
   EXPECT_EQ(site[1].read(), first + one + second);
 }
 
