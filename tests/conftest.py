@@ -13,6 +13,23 @@ from corrow.local import LocalCluster
 from corrow.local.node import end_all
 
 
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    """For `--dist loadgroup`. Tests with clusters of their own are the longest, so they go first and singly.
+
+    The others go file by file, so that a file's fixtures are made once, and no shared cluster idles early on.
+    """
+
+    def goes_singly(item):
+        own_faults = item.path.parent.name == "faults" and "machines" not in item.fixturenames
+        return own_faults or "make_cluster" in item.fixturenames
+
+    for item in items:
+        if not goes_singly(item):
+            item.add_marker(pytest.mark.xdist_group(f"{item.path.parent.name}.{item.path.stem}"))
+    items.sort(key=lambda item: ("cluster" in item.fixturenames, item.path.parent.name != "faults"))
+
+
 @contextmanager
 def running_cluster(folder, nodes, settings, disks=None):
     """Ends the nodes whatever happens. Their data is deleted, and their logs stay."""
