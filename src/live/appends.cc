@@ -6,7 +6,6 @@
 #include "live/compaction.h"
 #include "live/live_steps.h"
 #include "live/resend.h"
-#include "membership/upgrade.h"
 #include "snapshots/events.h"
 #include "snapshots/snapshots.h"
 #include "snapshots/write_limits.h"
@@ -144,7 +143,7 @@ Appends::Stored Appends::store(const LiveBatch& batch, const Saved& saved, std::
   if (follows) label.set_follows(*follows);
   *label.mutable_step() = to_record(step);
   label.set_process(process_);
-  if (may_use(context_.catalog.view(), kLevel5)) label.mutable_added()->set_tries_digest(label.id());
+  label.mutable_added()->set_tries_digest(label.id());
   pb::Note note;
   note.set_dataset(batch.who.dataset);
   if (stored.rows.rows == 0) {
