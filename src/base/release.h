@@ -29,8 +29,6 @@ struct Release {
 
 const Release& this_release();
 
-// Put before a method's name, it makes the call as release 0.3.0 would. Only such nodes answer it.
-inline constexpr std::string_view kWithoutLevel = "old:";
 // Every release from 0.4.0 on answers this call from any other.
 inline constexpr std::string_view kReleaseMethod = "release";
 

@@ -92,14 +92,6 @@ Level level_in_force(const CatalogView& view) {
   return levels->in_force();
 }
 
-bool all_run_this_release(const CatalogView& view) {
-  bool all = true;
-  view.scan<Member>(cluster::kMemberPrefix, [&](const std::string&, const auto& member) {
-    all &= member->removed() || member->release() == this_release().name;
-  });
-  return all;
-}
-
 void finalise_again(Transaction& transaction, uint32_t level) {
   const Release& own = this_release();
   if (level > own.level)

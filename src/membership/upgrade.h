@@ -15,9 +15,6 @@ Level level_in_force(const CatalogView& view);
 // before must understand all that it does. Reading and answering need no gate.
 inline bool may_use(const CatalogView& view, Level level) { return level <= level_in_force(view); }
 
-// For what a release of the same level would not understand. Another may come back at any time.
-bool all_run_this_release(const CatalogView& view);
-
 // Thrown at the start of a node that can't work at the cluster's level, before it has changed anything.
 class KeptOut : public Error {
  public:
