@@ -13,6 +13,12 @@ from corrow.local import LocalCluster
 from corrow.local.node import end_all
 
 
+def pytest_configure(config):
+    """Linux shares cores by session, so all workers together would get only as much as one node."""
+    if hasattr(config, "workerinput"):
+        os.setsid()
+
+
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
     """For `--dist loadgroup`. Tests with clusters of their own are the longest, so they go first and singly.
@@ -21,13 +27,14 @@ def pytest_collection_modifyitems(items):
     """
 
     def goes_singly(item):
-        own_faults = item.path.parent.name == "faults" and "machines" not in item.fixturenames
-        return own_faults or "make_cluster" in item.fixturenames
+        scopes = {fixtures[-1].scope for fixtures in item._fixtureinfo.name2fixturedefs.values()}
+        has_cluster = item.path.parent.name == "faults" or "make_cluster" in item.fixturenames
+        return has_cluster and "module" not in scopes
 
     for item in items:
         if not goes_singly(item):
             item.add_marker(pytest.mark.xdist_group(f"{item.path.parent.name}.{item.path.stem}"))
-    items.sort(key=lambda item: ("cluster" in item.fixturenames, item.path.parent.name != "faults"))
+    items.sort(key=lambda item: "cluster" in item.fixturenames)
 
 
 @contextmanager

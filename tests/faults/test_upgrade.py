@@ -30,12 +30,12 @@ LONGEST_STALL_SECONDS = 2
 pytestmark = pytest.mark.timeout(900, func_only=True)  # The build has no limit.
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture(scope="session")
 def old_checkout():
     return previous_release.checkout()
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture(scope="session")
 def programs(old_checkout):
     return {OLD: previous_release.server(old_checkout), NEW: shutil.which("corrowd")}
 
