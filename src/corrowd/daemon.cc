@@ -123,10 +123,12 @@ void Daemon::join(std::function<void()> replaced) {
     throw;
   }
   kept_out_.reset();
-  admission_check_ = run_periodically("admission", kAdmissionPeriod,
-                                      [this, replaced = std::move(replaced)](const std::stop_token&) {
-                                        if (node_->is_cut_off_from_catalog() && is_shut_out()) replaced();
-                                      });
+  // Not at once: the catalog has just admitted this node, and the others' lists of keys may still lag.
+  admission_check_ = run_periodically(
+      "admission", kAdmissionPeriod,
+      [this, replaced = std::move(replaced), from = Clock::now() + kAdmissionPeriod](const std::stop_token&) {
+        if (Clock::now() >= from && node_->is_cut_off_from_catalog() && is_shut_out()) replaced();
+      });
   roll_call_ = std::make_unique<RollCall>(peers_, directory_);
   if (!config_.metrics.empty()) {
     metrics_ = serve_metrics(config_.metrics, counters_, [this] { return status_for_metrics(); });
