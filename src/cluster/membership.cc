@@ -10,7 +10,6 @@
 namespace corrow::cluster {
 namespace {
 
-constexpr size_t kVolumesAtOnce = 256;
 // However long a node may be silent, the catalog soon hears of the disks, and the node of a drain.
 constexpr Duration kLongestTick = 1250ms;
 constexpr Duration kPatienceAtStart = 1s;
@@ -64,7 +63,6 @@ Membership::Membership(Context context, Kv& kv) : context_(context), kv_(kv), li
         if (!member || member->incarnation() != own)
           fail(Fault::kRetry, "another process is now node {}, or it has been removed", self);
       });
-  fence_volumes();
 }
 
 void Membership::enrol() {
@@ -97,23 +95,6 @@ void Membership::enrol() {
     member.set_draining(before && before->draining() && !before->removed());
     transaction.put(member_key(self.id), std::move(member));
   });
-}
-
-// Also gives up the slots that an earlier incarnation was inheriting, so that its last word can't land late.
-void Membership::fence_volumes() {
-  const auto fence = [self = context_.self](Volume& volume) {
-    const auto inherited = slot_inherited_by(volume, self);
-    if (inherited) volume.mutable_slots(*inherited)->clear_heir();
-    const bool was_open = !volume.sealed();
-    volume.set_sealed(true);
-    return inherited || was_open;
-  };
-  for (const auto& some : context_.map.holdings() | std::views::chunk(kVolumesAtOnce) |
-                              std::ranges::to<std::vector<std::vector<uint64_t>>>()) {
-    context_.catalog.transact([&](Transaction& transaction) {
-      for (const uint64_t id : some) edit_volume(transaction, id, fence);
-    });
-  }
 }
 
 void Membership::come_up() {

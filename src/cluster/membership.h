@@ -10,8 +10,7 @@ namespace corrow::cluster {
 // This incarnation's entry in the catalog.
 class Membership {
  public:
-  // Registers a new incarnation, which counts as down until come_up(). Then seals the node's open volumes,
-  // so that nothing which its disk may have lost can still be committed. From then on all the catalog's
+  // Registers a new incarnation, which counts as down until come_up(). From then on all the catalog's
   // transactions depend on its being the latest. Throws kInput if another process serves at the node's
   // address, and kRetry, also if the address leads nowhere.
   Membership(Context context, Kv& kv);
@@ -21,7 +20,6 @@ class Membership {
 
  private:
   void enrol();
-  void fence_volumes();
   void report_disks();
 
   Context context_;

@@ -11,6 +11,7 @@
 #include "repair/sweeper.h"
 #include "repair/witness.h"
 #include "store/erasure.h"
+#include "volumes/fence.h"
 #include "volumes/reader.h"
 #include "volumes/writer.h"
 
@@ -92,6 +93,7 @@ Storage::Storage(StorageOptions options, FileSystem& files, Kv& kv, Catalog& cat
   counters["index_bytes_stored"] = counters["raw_bytes_stored"] = 0;
   state_.reset(new State{checked(std::move(options)), files, kv, catalog, peers, directory, counters});
   state_->salvage.recall_removals(state_->memos.kept());  // Before a new memo can replace it.
+  cluster::seal_volumes_without_fence(state_->context);
   state_->inspector.take_inventory();
   state_->keeper.report();
   state_->witness.tick();

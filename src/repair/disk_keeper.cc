@@ -8,17 +8,7 @@
 namespace corrow::cluster {
 namespace {
 
-constexpr size_t kVolumesAtOnce = 256;
 constexpr Duration kTidyPause = 3s;
-
-void edit_volumes(Catalog& catalog, std::span<const uint64_t> ids,
-                  const std::function<bool(uint64_t, Volume&)>& edit) {
-  for (const auto some : ids | std::views::chunk(kVolumesAtOnce)) {
-    catalog.transact([&](Transaction& transaction) {
-      for (const uint64_t id : some) edit_volume(transaction, id, std::bind_front(edit, id));
-    });
-  }
-}
 
 }  // namespace
 

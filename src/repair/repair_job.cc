@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "repair/slot_copy.h"
+#include "volumes/fence.h"
 
 namespace corrow::cluster {
 namespace {
@@ -15,7 +16,8 @@ class JobRun {
   void mend() {
     const VolumePtr before = context_.map.volume(job_.volume);
     if (!before || before->slots(job_.slot).node() != context_.self) return;
-    if (before->sealed() && context_.store.size(job_.volume) == 0) seek_room(*before);
+    if (context_.store.size(job_.volume) == 0 && is_closed(context_.catalog.view(), *before))
+      seek_room(*before);
     const NumberSet whole = copy(missing_objects(*before, before->slots(job_.slot)));
     bool lacking = false;
     edit_slot([&](Volume& volume, Slot& slot) {

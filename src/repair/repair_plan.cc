@@ -105,7 +105,9 @@ std::optional<Job> RepairPlanner::job_for(const Roster& roster, uint64_t id, con
     return Job{Job::kGiveUp, id, *slot, volume.slots(*slot).node()};
   }
   if (needs_seal(roster, volume)) {
-    const bool is_due = note_wait(id, 0, true) >= kTurn || slot_of(volume, self_);
+    const size_t turns = note_wait(id, 0, true) / kTurn;
+    const bool is_due =
+        slot_of(volume, self_) || (turns > 0 && precedence(roster, id, volume, 0, self_, turns));
     return is_due ? std::optional(Job{Job::kSeal, id}) : std::nullopt;
   }
   const bool can_rebuild = std::ranges::count_if(volume.slots(), [&](const Slot& slot) {

@@ -8,10 +8,10 @@
 namespace corrow::cluster {
 
 // A put's request is this header and the bytes of one part of a fragment. Its reply says that they are
-// synced, and by which incarnation, in decimal. Release 0.3.0 names none.
+// synced, and by which incarnation, in decimal.
 inline constexpr std::string_view kPutMethod = "storage.put";
 // The same, for a write that is not urgent. A node has room for each method apart, so loads can't crowd out
-// the live run. From level 5.
+// the live run.
 inline constexpr std::string_view kPutPatientMethod = "storage.put_patient";
 struct PutHeader {
   FragmentId id;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "volumes/fence.h"
+
 namespace corrow::cluster {
 namespace {
 
@@ -90,9 +92,9 @@ std::optional<Place> OpenVolumes::reuse(Code code, size_t bytes, bool steady,
   const auto roster = context_.map.roster();
   std::erase_if(open_, [&](const Open& open) {
     const VolumePtr volume = context_.map.volume(open.next.object.volume);
-    return !volume || volume->sealed() || std::ranges::any_of(volume->slots(), [&](const Slot& slot) {
-      return !(*roster)[slot.node()].takes_data();
-    });
+    return !volume || is_closed(context_.catalog.view(), *volume) ||
+           std::ranges::any_of(volume->slots(),
+                               [&](const Slot& slot) { return !(*roster)[slot.node()].takes_data(); });
   });
   const bool may_spread = !steady || Clock::now() - last_opened_ > kSteadyPause;
   if (may_spread && std::ranges::count(open_, code, &Open::code) + opening_ < lanes()) return std::nullopt;
@@ -118,6 +120,7 @@ Place OpenVolumes::create(Code code, const std::vector<NodeId>& nodes) {
       incarnation = state.incarnation;
       volume.add_slots()->set_node(node);
     }
+    set_fence(transaction, volume);
     transaction.put(volume_key(id), std::move(volume));
   });
   return place;

@@ -113,7 +113,7 @@ std::optional<UploadFailure> upload(Peers& peers, std::string_view method, const
         continue;
       }
       if (!answer.reply) return failure(*stream, answer.reply.error().what());
-      if (!answer.reply->empty() && *answer.reply != std::to_string(stream->incarnation))
+      if (*answer.reply != std::to_string(stream->incarnation))
         return failure(*stream, "another process answered in its place");
       health.learn(Work::kWrite, answer.arrived - began);
       if (++stream->synced == stream->parts()) health.answered(stream->node, Work::kWrite, waited, usual);

@@ -12,7 +12,7 @@ inline constexpr int kTriesThatLeaveLaggards = 3;
 struct Place {
   ObjectId object;
   std::vector<NodeId> nodes;  // By slot.
-  // As when the volume was made. A later one seals it, and an earlier one has another disk.
+  // As when the volume was made. A later one closes it, and an earlier one has another disk.
   std::vector<uint64_t> incarnations;
   // That of the best node which another try could use instead of one of these, if any is fit.
   std::optional<Duration> spare_lag;

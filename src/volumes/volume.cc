@@ -3,9 +3,12 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "volumes/fence.h"
 
 namespace corrow::cluster {
 namespace {
+
+constexpr size_t kVolumesAtOnce = 256;
 
 void visit_volumes(const CatalogView& view, std::string_view prefix, const VolumeVisit& visit) {
   view.scan<Volume>(prefix,
@@ -63,6 +66,15 @@ void edit_volume(Transaction& transaction, uint64_t id, const std::function<bool
   }
 }
 
+void edit_volumes(Catalog& catalog, std::span<const uint64_t> ids,
+                  const std::function<bool(uint64_t, Volume&)>& edit) {
+  for (const auto some : ids | std::views::chunk(kVolumesAtOnce)) {
+    catalog.transact([&](Transaction& transaction) {
+      for (const uint64_t id : some) edit_volume(transaction, id, std::bind_front(edit, id));
+    });
+  }
+}
+
 bool has_live_objects(const Volume& volume) {
   return !std::ranges::equal(volume.committed().bounds(), volume.released().bounds());
 }
@@ -105,7 +117,7 @@ Commit commit_object(Transaction& transaction, ObjectId object) {
   cluster::edit_volume(transaction, object.volume, [&](cluster::Volume& volume) {
     if (contains(volume.committed(), object.number)) {
       outcome = Commit::kAlready;
-    } else if (!volume.sealed()) {
+    } else if (!is_closed(transaction, volume)) {
       *volume.mutable_committed() = volume.committed() | cluster::set_of({object.number});
       outcome = Commit::kDone;
     }

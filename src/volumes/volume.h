@@ -42,6 +42,9 @@ VolumeWalk all_volumes(const Catalog& catalog);
 
 // Lets `edit` change a copy of the volume, if there is one, and writes the copy if it returns true.
 void edit_volume(Transaction& transaction, uint64_t id, const std::function<bool(Volume&)>& edit);
+// The same for many, in as few transactions as will hold them. Throws kRetry.
+void edit_volumes(Catalog& catalog, std::span<const uint64_t> ids,
+                  const std::function<bool(uint64_t, Volume&)>& edit);
 
 // The objects that must be kept: committed and not released.
 inline NumberSet live_objects(const Volume& volume) { return volume.committed() - volume.released(); }

@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "membership/upgrade.h"
+#include "catalog/urgent.h"
 #include "volumes/holder.h"
 #include "volumes/upload.h"
 
@@ -32,14 +32,15 @@ auto persist(const OpenVolumes& volumes, const Persistence& persistence, Attempt
 
 ObjectId Writer::write(OpenVolumes& volumes, Code code, std::span<const std::string_view> fragments,
                        int tries, const Persistence& persistence) {
+  std::optional<Urgent> urgent;  // For the opening of a volume.
+  if (persistence.urgent) urgent.emplace();
   // Going round each node that is busy for a moment opens ever more volumes, and fills the disks unevenly.
   const Duration least_silence =
       persistence.urgent ? 0s : WritePatience(context_.peers.health(), tries, 0).silence;
   const Place place =
       volumes.reserve(code, fragments.back().size() * code.data, persistence.steady, least_silence);
-  const bool patient = !persistence.urgent && may_use(context_.catalog.view(), kLevel5);
-  if (const auto failure =
-          upload(context_.peers, patient ? kPutPatientMethod : kPutMethod, place, fragments, tries)) {
+  if (const auto failure = upload(context_.peers, persistence.urgent ? kPutMethod : kPutPatientMethod, place,
+                                  fragments, tries)) {
     ++context_.counters["writes_moved"];
     spdlog::info("a write leaves node {}: {}", failure->node, failure->reason);
     fail(Fault::kRetry, "node {} did not take a write: {}", failure->node, failure->reason);
