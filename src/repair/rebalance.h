@@ -5,16 +5,28 @@
 namespace corrow::cluster {
 
 struct Balance {
-  // By tier: bytes, for each node that takes data, counting moves under way as made.
-  std::array<std::unordered_map<NodeId, double>, 2> loads;
-  uint64_t bytes = 0;  // Of one slot of each volume.
+  // Bytes, for each node that takes data, counting moves under way as made.
+  using Loads = std::unordered_map<NodeId, double>;
+  std::array<Loads, 2> loads;  // By tier.
+  Loads homes;                 // Of the index, in the first slots, whose holders do the searching.
+  uint64_t bytes = 0;          // Of one slot of each volume.
   int64_t volumes = 0;
 };
 Balance weigh(const Roster& roster, const VolumeWalk& volumes);
 
-// A slot for `self` to take from a node that is fuller for its size, if it holds well under its share of the
-// index or of the raw records. Each such move narrows the gap between the two, so moves come to an end.
-std::optional<Job> choose_rebalance(const Roster& roster, const Balance& balance, const VolumeWalk& volumes,
-                                    NodeId self);
+// Once a node holds well under its share of the index or of the raw records, it takes slots until it has all
+// of its share.
+class Rebalancer {
+ public:
+  explicit Rebalancer(NodeId self) : self_(self) {}
+
+  // A slot to take from a node that is fuller for its size. Each such move narrows the gap between the two,
+  // so moves come to an end.
+  std::optional<Job> choose(const Roster& roster, const Balance& balance, const VolumeWalk& volumes);
+
+ private:
+  const NodeId self_;
+  std::array<bool, 2> is_catching_up_{};  // By tier.
+};
 
 }  // namespace corrow::cluster

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "repair/rebalance.h"
 #include "repair/reshape.h"
 #include "volumes/placement.h"
 
@@ -67,8 +66,7 @@ std::optional<Job> Repairer::find_rebalance(const Roster& roster) {
   const Balance balance = weigh(roster, volumes);
   // A cluster that is filling fast is uneven by chance, and evens out by itself.
   const bool filling = balance.bytes > kFillingGrowth * std::exchange(bytes_at_last_look_, balance.bytes);
-  const std::optional<Job> job =
-      filling ? std::nullopt : choose_rebalance(roster, balance, volumes, context_.self);
+  const std::optional<Job> job = filling ? std::nullopt : rebalancer_.choose(roster, balance, volumes);
   if (!job) {
     std::lock_guard lock(mutex_);
     next_rebalance_ = Clock::now() + std::max<Duration>(context_.options.rebalance_pause,

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "base/threads.h"
+#include "repair/rebalance.h"
 #include "repair/repair_job.h"
 #include "repair/volume_locks.h"
 
@@ -35,6 +36,7 @@ class Repairer {
   // For tick() alone.
   RepairPlanner planner_{context_.self, context_.options.repair_delay,
                          [this](uint64_t volume) { return context_.store.find(volume) != nullptr; }};
+  Rebalancer rebalancer_{context_.self};
   std::shared_ptr<const Roster> reviewed_roster_;
   Clock::time_point next_review_;
 

@@ -44,7 +44,9 @@ void ClusterMap::note_volume(uint64_t id, const VolumePtr& stored) {
     holdings_.erase(id);
   }
   holders_.erase(id);
+  open_.erase(id);
   if (!volume || tier_of(id) != kIndex) return;
+  if (!volume->sealed()) open_.insert(id);
   Holders& holders = holders_[id];
   for (const Slot& slot : volume->slots()) {
     if (is_empty(missing_objects(*volume, slot))) holders.push_back(slot.node());
@@ -84,6 +86,18 @@ std::vector<Holders> ClusterMap::holders(std::span<const uint64_t> volumes) {
     nodes.erase(std::ranges::remove_if(nodes, [&](NodeId node) { return !(*now)[node].up; }).begin(),
                 nodes.end());
   return all;
+}
+
+size_t ClusterMap::index_volumes() const {
+  std::lock_guard lock(holdings_mutex_);
+  return holders_.size();
+}
+
+Seats ClusterMap::open_seats() const {
+  std::lock_guard lock(holdings_mutex_);
+  Seats seats;
+  for (const uint64_t id : open_) seats.add(holders_.at(id));
+  return seats;
 }
 
 std::set<uint64_t> ClusterMap::holdings() const {

@@ -3,9 +3,10 @@
 #include <atomic>
 #include <map>
 #include <set>
+#include <unordered_set>
 
 #include "volumes/objects.h"
-#include "volumes/roster.h"
+#include "volumes/placement.h"
 
 namespace corrow::cluster {
 
@@ -26,6 +27,9 @@ class ClusterMap {
   std::map<uint64_t, size_t> ranks() const;
   // As ObjectReader::holders. They are kept at hand, since a search of the whole history asks for all.
   std::vector<Holders> holders(std::span<const uint64_t> volumes);
+  size_t index_volumes() const;
+  // Of the index volumes that are not sealed, whoever writes to them.
+  Seats open_seats() const;
   // All of them, to go through without holding up the catalog.
   VolumeWalk volumes() const { return all_volumes(catalog_); }
 
@@ -41,6 +45,7 @@ class ClusterMap {
   std::set<uint64_t> holdings_;
   // Of index volumes: the nodes that lack nothing, up or not.
   std::unordered_map<uint64_t, Holders> holders_;
+  std::unordered_set<uint64_t> open_;  // Those of them that are not sealed.
 
   std::mutex roster_mutex_;
   std::shared_ptr<const Roster> roster_ = std::make_shared<Roster>();

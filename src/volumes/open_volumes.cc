@@ -10,6 +10,8 @@ namespace {
 // Bounds a volume's record, whose sets of numbers can break up, and its directory.
 constexpr std::array<uint32_t, 2> kMostObjects = {4096, 65536};
 constexpr std::array<size_t, 2> kMostLanes = {256, 12};
+// So many volumes fill their quotas side by side, to keep that many disks at work.
+constexpr size_t kFilledAtOnce = 8;
 constexpr uint64_t kBytesToEarnRawLane = 4 << 20;
 // Between the volumes that a steady stream opens just to spread. A backlog goes through eight nodes at once.
 constexpr Duration kSteadyPause = 10s;
@@ -64,6 +66,15 @@ size_t OpenVolumes::lanes() const {
   return tier_ == kIndex ? most : std::min(most, 1 + written_ / kBytesToEarnRawLane);
 }
 
+// The objects that a volume takes before it gives way to a new one. A lone writer goes round all nodes at
+// once. The more volumes each node has from others, the less one object more or less matters to it. So S
+// small objects make about the root of S times N volumes, however many nodes write them.
+size_t OpenVolumes::quota() const {
+  if (tier_ == kRaw) return 1;
+  const size_t others = std::max(context_.map.index_volumes(), open_.size()) - open_.size();
+  return 1 + 2 * others / context_.map.roster()->nodes.size();
+}
+
 // Raw volumes grow with the cluster's data: a small cluster has enough of them to spread and to move, and
 // a large one's catalog stays small.
 int64_t OpenVolumes::capacity() const {
@@ -97,13 +108,18 @@ std::optional<Place> OpenVolumes::reuse(Code code, size_t bytes, bool steady,
                                [&](const Slot& slot) { return !(*roster)[slot.node()].takes_data(); });
   });
   const bool may_spread = !steady || Clock::now() - last_opened_ > kSteadyPause;
-  if (may_spread && std::ranges::count(open_, code, &Open::code) + opening_ < lanes()) return std::nullopt;
-  const auto usable = std::ranges::find_if(open_, [&](const Open& open) {
-    return open.code == code && std::ranges::all_of(open.next.nodes, [&](NodeId node) {
-             return std::ranges::binary_search(candidates, node);
-           });
-  });
-  return usable == open_.end() ? std::nullopt : std::optional(take(usable, bytes));
+  const auto is_filled = [quota = quota()](const Open& open) { return open.next.object.number >= quota; };
+  const auto is_filling = [&](const Open& open) { return open.code == code && !is_filled(open); };
+  if (may_spread && std::ranges::count(open_, code, &Open::code) + opening_ < lanes() &&
+      std::ranges::count_if(open_, is_filling) + opening_ < kFilledAtOnce)
+    return std::nullopt;
+  auto usable = open_ | std::views::filter([&](const Open& open) {
+                  return open.code == code && std::ranges::all_of(open.next.nodes, [&](NodeId node) {
+                           return std::ranges::binary_search(candidates, node);
+                         });
+                });
+  const auto next = std::ranges::min_element(usable, {}, is_filled).base();
+  return next == open_.end() ? std::nullopt : std::optional(take(next, bytes));
 }
 
 // It depends on the nodes' records, so a node that starts again either finds the volume or is not in it.
@@ -155,7 +171,8 @@ Place OpenVolumes::reserve(Code code, size_t bytes, bool steady, Duration least_
 Place OpenVolumes::place_among(Code code, size_t bytes, bool steady, std::vector<NodeId> nodes) {
   std::unique_lock lock(mutex_);
   if (auto place = reuse(code, bytes, steady, nodes)) return *std::move(place);
-  nodes = dealer_.deal(*context_.map.roster(), std::move(nodes), code.width(), code.data);
+  nodes = dealer_.deal(*context_.map.roster(), std::move(nodes), code.width(), code.data,
+                       tier_ == kIndex ? context_.map.open_seats() : Seats());
   ++opening_;
   last_opened_ = Clock::now();
   lock.unlock();

@@ -37,6 +37,7 @@ class OpenVolumes {
   std::optional<Place> reuse(Code code, size_t bytes, bool steady, const std::vector<NodeId>& candidates);
   Place take(std::list<Open>::iterator volume, size_t bytes);
   size_t lanes() const;
+  size_t quota() const;
   int64_t capacity() const;
   Place create(Code code, const std::vector<NodeId>& nodes);
 

@@ -17,8 +17,17 @@ Code code_for(const Roster& roster, const StorageOptions& options) {
   return code.data > 1 && roster.machines.count(roster.staying()) >= code.width() + 2 ? code : Code();
 }
 
+void Seats::add(std::span<const NodeId> holders) {
+  for (const NodeId node : holders) ++slots[node];
+  if (!holders.empty()) ++firsts[holders.front()];
+}
+
 std::vector<NodeId> Dealer::deal(const Roster& roster, std::vector<NodeId> candidates, size_t count,
-                                 size_t leading) {
+                                 size_t leading, Seats taken) {
+  // The emptier half are all alike, or writers that deal at the same moment would all pick the emptiest.
+  const auto middle = candidates.begin() + std::ssize(candidates) / 2;
+  std::ranges::nth_element(candidates, middle, {}, [&](NodeId node) { return taken.slots[node]; });
+  const size_t usual = taken.slots[*middle];
   std::ranges::shuffle(candidates, random_);
   // A node that is new or was away goes first, but does not make up for all the turns that it missed.
   for (const NodeId node : candidates) turns_[node] = std::max(turns_[node] + 1, most_turns_) - 1;
@@ -35,7 +44,8 @@ std::vector<NodeId> Dealer::deal(const Roster& roster, std::vector<NodeId> candi
   while (hand.size() < count) {
     const auto best = std::ranges::min_element(candidates, {}, [&](NodeId node) {
       return std::tuple(std::ranges::count(machines, roster.machines.of(node)), in_rack[roster[node].rack],
-                        turns_[node], std::ranges::contains(last_hand_, node));
+                        std::max(taken.slots[node], usual), turns_[node],
+                        std::ranges::contains(last_hand_, node));
     });
     if (passes(*best)) {
       ++turns_[*best];
@@ -48,7 +58,8 @@ std::vector<NodeId> Dealer::deal(const Roster& roster, std::vector<NodeId> candi
     candidates.erase(best);
   }
   std::ranges::shuffle(hand, random_);
-  std::ranges::stable_sort(hand, std::greater(), [&](NodeId node) { return leads_owed_[node]; });
+  std::ranges::stable_sort(hand, {},
+                           [&](NodeId node) { return std::pair(taken.firsts[node], -leads_owed_[node]); });
   for (const NodeId node : hand) leads_owed_[node] += static_cast<int64_t>(leading);
   for (const NodeId node : std::span(hand).first(leading)) leads_owed_[node] -= std::ssize(hand);
   std::ranges::shuffle(std::span(hand).subspan(leading), random_);

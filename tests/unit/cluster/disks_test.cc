@@ -667,12 +667,13 @@ TEST(Capacity, GuidesRebalancing) {
     for (const auto& [id, volume] : volumes) visit(id, volume);
   };
   for (NodeId node = 0; node < 8; ++node) {
-    while (const auto job = choose_rebalance(roster, weigh(roster, walk), walk, node))
+    Rebalancer rebalancer(node);
+    while (const auto job = rebalancer.choose(roster, weigh(roster, walk), walk))
       volumes[job->volume]->mutable_slots(job->slot)->set_node(node);
   }
-  // The shares are 300 and 100 slots, and a node stops at 85% of its own.
+  // The shares are 300 and 100 slots.
   for (const auto& [node, bytes] : weigh(roster, walk).loads[kRaw]) {
-    EXPECT_GE(bytes, node < 2 ? 255'000 : 85'000);
+    EXPECT_GE(bytes, node < 2 ? 295'000 : 95'000);
     EXPECT_LE(bytes, node < 2 ? 300'000 : 150'000);
   }
 }

@@ -1,0 +1,137 @@
+// What each node costs the catalog must not grow with the cluster. So both sizes have the same limits.
+
+#include <iostream>
+
+#include "test_cluster.h"
+
+namespace corrow::cluster {
+namespace {
+
+class Size : public testing::TestWithParam<NodeId> {
+ protected:
+  static StorageOptions options(Duration rebalance_pause = 1h) {
+    StorageOptions options = TestCluster::quiet();
+    options.down_after = 1h;
+    options.repair_delay = 0s;
+    options.rebalance_pause = rebalance_pause;
+    return options;
+  }
+
+  static void load(TestCluster& cluster, NodeId via, size_t segments) {
+    std::vector<ObjectId> objects;
+    while (objects.size() < segments)
+      objects.push_back(cluster.write_segment(via, 100, {.urgent = false}).object());
+    cluster.catalog.sync();
+    cluster.catalog.transact([&](Transaction& transaction) {
+      for (const ObjectId object : objects) EXPECT_NE(commit_object(transaction, object), Commit::kSealed);
+    });
+    cluster.sync();
+  }
+
+  // Segments by node: all that it holds, and those that it is the home of.
+  struct Shares {
+    std::vector<size_t> held;
+    std::vector<size_t> homes;
+  };
+  static Shares shares(TestCluster& cluster) {
+    Shares found{std::vector<size_t>(cluster.running().size()), found.held};
+    cluster.catalog.sync();
+    all_volumes(cluster.catalog.view())([&](uint64_t, const VolumePtr& volume) {
+      const size_t segments = numbers_in(volume->committed()).size();
+      found.homes[volume->slots(0).node()] += segments;
+      for (const Slot& slot : volume->slots()) found.held[slot.node()] += segments;
+    });
+    return found;
+  }
+
+  static bool are_measured(TestCluster& cluster) {
+    bool all = true;
+    all_volumes(cluster.catalog.view())(
+        [&](uint64_t, const VolumePtr& volume) { all &= volume->slot_bytes() > 0; });
+    return all;
+  }
+
+  const NodeId nodes = GetParam();
+};
+
+struct Cost {
+  int64_t commits;
+  int64_t keys;
+};
+
+Cost cost_of(TestCluster& cluster, const std::function<void()>& act) {
+  cluster.catalog.sync();
+  const Kv::Revision before = cluster.kv.revision();
+  std::atomic<int64_t> keys = 0;
+  const auto watch = cluster.catalog.subscribe("", [&](const std::string&) { ++keys; });
+  act();
+  cluster.catalog.sync();
+  return {cluster.kv.revision() - before, keys};
+}
+
+TEST_P(Size, LeavesTheCostOfALoadAFailureAndAStartAlone) {
+  TestCluster cluster(nodes, options());
+  for (NodeId node = 0; node < nodes; ++node) load(cluster, node, 100);
+  const size_t volumes = cluster.status()["redundancy"]["volumes"];
+  EXPECT_LT(volumes, 15 * nodes);
+  const auto [held, homes] = shares(cluster);
+  EXPECT_LT(std::ranges::max(homes), 150U);
+  EXPECT_LT(std::ranges::max(held), 500U);
+  ASSERT_TRUE(eventually([&] { return are_measured(cluster); }));
+
+  const Cost failure = cost_of(cluster, [&] {
+    cluster.crash(3);
+    cluster.catalog.transact([](Transaction& transaction) { transaction.erase(alive_key(3)); });
+    EXPECT_TRUE(eventually([&] { return cluster.healed(); }));
+  });
+  EXPECT_LT(failure.keys, 2 * 4 * 15);  // A claim and a swap for each of its slots.
+  const auto heirs = std::ranges::count_if(
+      cluster.running(), [&](NodeId node) { return cluster[node].counters["repair_bytes_written"] > 0; });
+  EXPECT_GT(heirs, nodes / 3);
+
+  cluster.options.repair_delay = 1h;
+  cluster.crash_together(cluster.running());
+  const Cost starts = cost_of(cluster, [&] {
+    for (NodeId node = 0; node < nodes; ++node) cluster.start(node);
+  });
+  EXPECT_LE(starts.commits, 2 * nodes);  // It enrols, and comes up.
+  EXPECT_LE(starts.keys, 2 * nodes);
+  std::cout << std::format(
+      "{} volumes; homes {} to {}; held {} to {}; a failure changes {} keys, with {} heirs; all starts {}\n",
+      volumes, std::ranges::min(homes), std::ranges::max(homes), std::ranges::min(held),
+      std::ranges::max(held), failure.keys, heirs, starts.keys);
+}
+
+TEST_P(Size, LetsOneWriterUseAllNodesAlike) {
+  TestCluster cluster(nodes, options());
+  load(cluster, 0, 10 * nodes);
+  const Shares first = shares(cluster);
+  for (const size_t held : first.held) EXPECT_NEAR(held, 40, 10);
+  // The volumes of the first don't confine the next.
+  load(cluster, 1, 10 * nodes);
+  for (const auto [before, held] : std::views::zip(first.held, shares(cluster).held))
+    EXPECT_NEAR(held - before, 40, 20);
+}
+
+TEST_P(Size, GivesNewNodesAnEvenShareWhenItDoubles) {
+  TestCluster cluster(nodes / 2, options());
+  for (NodeId node = 0; node < nodes / 2; ++node) load(cluster, node, 100);
+  ASSERT_TRUE(eventually([&] { return are_measured(cluster); }));
+  cluster.options = options(100ms);
+  for (NodeId node = nodes / 2; node < nodes; ++node) cluster.start(node);
+  const auto share_of_new = [&](std::span<const size_t> all) {
+    return std::ranges::fold_left(all.subspan(nodes / 2), 0.0, std::plus()) /
+           std::ranges::fold_left(all, 0.0, std::plus());
+  };
+  Shares now;
+  EXPECT_TRUE(eventually([&] {
+    now = shares(cluster);
+    return share_of_new(now.held) > 0.475 && share_of_new(now.homes) > 0.45;
+  })) << share_of_new(now.held)
+      << " " << share_of_new(now.homes);
+}
+
+INSTANTIATE_TEST_SUITE_P(Cluster, Size, testing::Values(24, 48), testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace corrow::cluster
