@@ -85,17 +85,20 @@ void Datasets::add_operations(Api& api) {
     note_changes(context, dataset::dataset_of(request));
     return answer;
   };
+  // `run` sees to its notes, as loads do among themselves.
   const auto write = [&](auto& operations, const char* name, auto run) {
-    operations[name] = {
-        Role::kWrite, [run, noted, &state](const Caller& caller, const Json& request, const auto&... upload) {
-          Json answer = noted(request, [&] { return run(caller, request, upload...); });
-          state.memos.confirm(dataset::dataset_of(request));
-          return answer;
-        }};
+    operations[name] = {Role::kWrite,
+                        [run, &state](const Caller& caller, const Json& request, const auto&... upload) {
+                          require_recovered(state.context.catalog.view());
+                          Json answer = run(caller, request, upload...);
+                          state.memos.confirm(dataset::dataset_of(request));
+                          return answer;
+                        }};
   };
   const auto change = [&](const char* name, auto run) {
-    write(api.actions, name,
-          [run, &context](const Caller&, const Json& request) { return run(context, request); });
+    write(api.actions, name, [run, noted, &context](const Caller&, const Json& request) {
+      return noted(request, [&] { return run(context, request); });
+    });
   };
   change("revert", &dataset::revert);
   change("open_run", &dataset::open_run);
@@ -109,8 +112,7 @@ void Datasets::add_operations(Api& api) {
     if (upload()) fail(Fault::kInput, "the upload 'trim' takes no rows");
     return state.loads.trim(caller, request);
   });
-  write(api.actions, "abandon",
-        [&context](const Caller&, const Json& request) { return dataset::abandon(context, request); });
+  change("abandon", &dataset::abandon);
   write(api.uploads, "load", std::bind_front(&dataset::Loads::load, &state.loads));
   write(api.uploads, "reprocess", std::bind_front(&dataset::Loads::reprocess, &state.loads));
   api.uploads["append"] = {Role::kWrite,

@@ -1,1 +1,1 @@
-corrow_library(load LINKS corrow_writing corrow_expr)
+corrow_library(load PROTOS offer.proto LINKS corrow_writing corrow_expr)

@@ -127,7 +127,6 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
   context_.catalog.sync();
   if (!base) base = context_.tables.latest(context_.catalog.view(), load.dataset);
   Staging staging(stagings_, caller, dataset, load.receipt);
-  if (!dry_run) staging.open();
   History replaced =
       reprocess && !survey ? read_history(context_.catalog.view(), dataset, base->revision) : History();
   Intake intake(context_, pool_, memory_, staging, dry_run, std::move(replaced), load.consent.trust_numbers);
@@ -154,11 +153,9 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
   Json answer;
   if (dry_run) {
     answer = {{"runs", publication.rehearse()}, {"columns", intake.ranges().report()}};
+    note_changes(context_, dataset);
   } else {
-    publication.publish(staging);
-    const std::vector runs(std::from_range, uploaded.runs | std::views::transform(&UploadedRun::number));
-    answer = published(context_, dataset, load.receipt, runs);
-    note_changes(context_, dataset, std::nullopt, staging.persistence());
+    answer = publication.publish(staging);
     for (const UploadedRun& run : uploaded.runs)
       context_.counters["rows_loaded"] += static_cast<int64_t>(run.rows);
   }

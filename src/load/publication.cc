@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <ranges>
 
+#include "load/offers.h"
 #include "load/recorded.h"
-#include "load/turns.h"
+#include "membership/upgrade.h"
 #include "snapshots/bulk_read.h"
 #include "snapshots/request.h"
 #include "snapshots/snapshots.h"
 #include "writing/affirmed.h"
+#include "writing/notes.h"
 #include "writing/receipts.h"
 #include "writing/record_digest.h"
 #include "writing/time_unit.h"
@@ -298,14 +300,59 @@ Json Publication::rehearse() {
   return report;
 }
 
-void Publication::publish(Staging& staging) {
+// A refusal waits for publish_alone(). This commit must land first, or an earlier try of it might still make
+// the offer.
+void Publication::offer(Transaction& transaction, uint64_t write) const {
+  if (!may_use(transaction.unguarded(), kLevel7)) return;
+  const auto table = context_.tables.latest(transaction.unguarded(), request_.dataset);
+  Plan decided;
+  try {
+    decided = plan(transaction, *table, write);
+  } catch (const Error&) {
+    return;
+  }
+  if (!decided.unchanged.empty()) return;
+  pb::Offer offer;
+  offer.set_dataset(request_.dataset);
+  offer.set_receipt(request_.receipt);
+  offer.set_revision(table->revision);
+  offer.mutable_runs()->Add(decided.changes.begin(), decided.changes.end());
+  put_offer(transaction, write, std::move(offer));
+}
+
+Json Publication::publish(Staging& staging) {
+  const uint64_t write = staging.write();
   std::vector<Staging::Run> runs;
   for (const Candidate& candidate : candidates_) {
     runs.push_back({candidate.run.number, &candidate.version, candidate.run.segments});
   }
   examine_saved();  // Before it joins the queue.
-  staging.record(runs);
-  wait_for_turn(context_, request_.dataset, staging.write());
+  Turn turn(context_, request_.dataset, write,
+            staging.record(runs, [&](Transaction& transaction) { offer(transaction, write); }));
+  turn.wait(caller_.gone);
+  if (caller_.gone())
+    context_.catalog.transact([&](Transaction& transaction) { withdraw_offer(transaction, write); });
+  const bool leads = is_offered(context_.catalog.view(), write);
+  if (leads)
+    transact(
+        [&](Transaction& transaction) { publish_offers(context_, transaction, request_.dataset, write); });
+  const auto receipt = context_.catalog.view().get<pb::Receipt>(request_.receipt);
+  const bool is_alone = !receipt || receipt->write() != write;
+  if (is_alone) publish_alone(staging);
+
+  Json answer = published(context_, request_.dataset, request_.receipt,
+                          std::vector(std::from_range, runs | std::views::transform(&Staging::Run::number)));
+  std::optional<uint64_t> shown;
+  if (!leads && !is_alone) {
+    shown = latest_revision(context_.catalog.view(), request_.dataset);
+    turn.wait_for_notes(*shown);
+  }
+  note_changes(context_, request_.dataset, shown, staging.persistence());
+  return answer;
+}
+
+// For a load without an offer: it is refused, has runs that are saved already, or is a second try.
+void Publication::publish_alone(Staging& staging) {
   transact([&](Transaction& transaction) {
     const auto table = context_.tables.latest(transaction, request_.dataset);
     if (is_done(transaction, request_.receipt)) return;

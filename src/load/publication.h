@@ -30,8 +30,8 @@ class Publication {
 
   // Each throws kConflict or kInput and changes nothing. Where publish() would refuse to drop something,
   // rehearse() reports that.
-  Json rehearse();  // Returns the key "runs" of the answer.
-  void publish(Staging& staging);
+  Json rehearse();                 // Returns the key "runs" of the answer.
+  Json publish(Staging& staging);  // Returns the answer, once all that it shows has its notes.
 
  private:
   struct Candidate {
@@ -48,6 +48,8 @@ class Publication {
 
   // `write` is nullopt for a dry run.
   Plan plan(Transaction& transaction, const RunTable& table, std::optional<uint64_t> write) const;
+  void offer(Transaction& transaction, uint64_t write) const;
+  void publish_alone(Staging& staging);
   void transact(const std::function<void(Transaction&)>& body);
   bool has_same_digests(const Candidate& candidate, const CatalogView& view, VersionId id) const;
   bool has_same_records(const Candidate& candidate, std::span<const SegmentInfo> saved) const;

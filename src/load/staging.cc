@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/text.h"
+#include "load/offers.h"
 #include "snapshots/events.h"
 #include "volumes/label.h"
 #include "writing/receipts.h"
@@ -107,6 +108,7 @@ void Stagings::reclaim(uint64_t write, uint64_t heartbeat) {
         aborted.set_state(pb::Staging::ABORTED);
         transaction.put(key::staging(write), std::move(aborted));
       } else if (!remove_leftovers(transaction, write, *staging)) {
+        withdraw_offer(transaction, write);
         transaction.erase(key::staging(write));
         more = false;
       }
@@ -130,20 +132,9 @@ Staging::~Staging() {
   stagings_.running_.erase(write_);
 }
 
-void Staging::open() {
-  if (std::exchange(opened_, true)) return;
-  context_.catalog.transact([&](Transaction& transaction) {
-    // Without this guard, a try that timed out could land after the load was published and its staging record
-    // erased. The published runs would then look abandoned.
-    is_done(transaction, receipt_);
-    if (transaction.get<pb::Staging>(key::staging(write_))) return;
-    pb::Staging staging;
-    staging.set_node(context_.options.self);
-    transaction.put(key::staging(write_), std::move(staging));
-  });
-}
-
 pb::Staging Staging::require_open(Transaction& transaction) const {
+  // Without this guard, a first commit that timed out could land after the load was published and its staging
+  // record erased. The published runs would then look abandoned.
   is_done(transaction, receipt_);
   const auto staging = transaction.get<pb::Staging>(key::staging(write_));
   if (!staging || staging->state() != pb::Staging::OPEN) {
@@ -165,7 +156,8 @@ void Staging::commit(Transaction& transaction, Delivery& delivery) const {
     pb::Staged staged;
     staged.mutable_raw_of_runs()->Add(delivery.raw_of_runs.begin(), delivery.raw_of_runs.end());
     for (const ObjectId& object : delivery.objects) {
-      if (commit_object(transaction, object) == Commit::kSealed) continue;
+      // One that is committed but not listed has been reclaimed since an earlier try.
+      if (commit_object(transaction, object) != Commit::kDone) continue;
       *staged.add_objects() = to_record(object);
       if (!delivery.raw_of_runs.empty()) put_use(transaction, write_, object.volume, delivery.raw_of_runs);
     }
@@ -189,9 +181,15 @@ bool Staging::deliver(Delivery delivery) {
 
     try {
       context_.catalog.transact([&](Transaction& transaction) {
+        if (!opened_ && !transaction.get<pb::Staging>(key::staging(write_))) {
+          pb::Staging staging;
+          staging.set_node(context_.options.self);
+          transaction.put(key::staging(write_), std::move(staging));
+        }
         require_open(transaction);
         for (Delivery* member : group) commit(transaction, *member);
       });
+      opened_ = true;
     } catch (const std::exception&) {
       failure_ = current_error();
     }
@@ -232,22 +230,24 @@ std::vector<SegmentInfo> Staging::store_segments(std::span<const EncodedSegment>
 }
 
 ObjectId Staging::store_scratch(Bytes bytes) {
-  open();
   cluster::append_label(bytes, {});  // Or a user's bytes might pass for a label.
   ObjectId object;
   store([&] { return std::vector{object = context_.writer.write_segment(bytes, persistence_)}; }, {});
   return object;
 }
 
-void Staging::record(std::span<const Run> runs) {
+Duration Staging::record(std::span<const Run> runs, const std::function<void(Transaction&)>& also) {
   std::vector<std::pair<std::string, const pb::Version*>> versions;
   std::vector<std::pair<std::string, pb::Segment>> segments;
   size_t version_bytes = 0;
-  const auto commit = [&] {
+  const auto commit = [&](bool is_last) {
+    if (caller_.gone()) fail(Fault::kRetry, "the load was cancelled");
     context_.catalog.transact([&](Transaction& transaction) {
+      if (is_done(transaction, receipt_)) return;
       require_open(transaction);
       for (const auto& [key, version] : versions) transaction.put(key, *version);
       for (const auto& [key, segment] : segments) transaction.put(key, segment);
+      if (is_last) also(transaction);
     });
     versions.clear();
     segments.clear();
@@ -259,12 +259,15 @@ void Staging::record(std::span<const Run> runs) {
     version_bytes += run.version->ByteSizeLong();
     uint64_t first_row = 0;
     for (const SegmentInfo& segment : run.segments) {
-      if (versions.size() + segments.size() >= kKeysInCommit || version_bytes >= kBytesInCommit) commit();
+      if (versions.size() + segments.size() >= kKeysInCommit || version_bytes >= kBytesInCommit)
+        commit(false);
       segments.emplace_back(key::segment(id, first_row), to_record(segment, first_row));
       first_row += segment.rows;
     }
   }
-  if (!segments.empty()) commit();
+  const auto start = Clock::now();
+  commit(true);
+  return Clock::now() - start;
 }
 
 void Staging::publish(Transaction& transaction, std::span<const pb::Change::Run> runs) const {

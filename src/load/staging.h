@@ -47,11 +47,8 @@ class Staging {
   uint64_t write() const { return write_; }
   const Persistence& persistence() const { return persistence_; }
 
-  // Stores bytes that are reclaimed when the load ends, however it ends. It opens the staging if need be.
+  // Stores bytes that are reclaimed when the load ends, however it ends.
   ObjectId store_scratch(Bytes bytes);
-
-  // Comes before the steps below, and before other threads use this.
-  void open();
 
   // These two fill in the events' addresses. The second takes the events of one run.
   void store_pack(RawRecords records, Table& events);
@@ -63,8 +60,9 @@ class Staging {
     const pb::Version* version;
     std::span<const SegmentInfo> segments;
   };
-  // Writes the records that a change of the run table may then name.
-  void record(std::span<const Run> runs);
+  // Writes the records that a change of the run table may then name. `also` joins the last commit.
+  // Returns how long that took.
+  Duration record(std::span<const Run> runs, const std::function<void(Transaction&)>& also);
 
   // Keeps these runs, in the transaction that puts them in the run table.
   void publish(Transaction& transaction, std::span<const pb::Change::Run> runs) const;
@@ -85,11 +83,11 @@ class Staging {
   const std::string dataset_;
   const std::string receipt_;
   const uint64_t write_ = random_id();
-  bool opened_ = false;
 
   std::mutex queue_mutex_;
   std::vector<Delivery*> waiting_;
   std::mutex turn_mutex_;
+  bool opened_ = false;           // By the first commit.
   std::optional<Error> failure_;  // Of a commit. It ends the load, and `waiting_` is not read again.
 };
 
