@@ -72,7 +72,7 @@ size_t OpenVolumes::lanes() const {
 size_t OpenVolumes::quota() const {
   if (tier_ == kRaw) return 1;
   const size_t others = std::max(context_.map.index_volumes(), open_.size()) - open_.size();
-  return 1 + 2 * others / context_.map.roster()->nodes.size();
+  return 1 + 3 * others / context_.map.roster()->nodes.size();
 }
 
 // Raw volumes grow with the cluster's data: a small cluster has enough of them to spread and to move, and

@@ -339,6 +339,32 @@ BUGS |= {
 }
 
 
+def in_the_fence(program, tests, before, code):
+    return by_test(program, tests, "src/volumes/fence.cc", before, code)
+
+
+BUGS |= {
+    "commits_past_the_fence": in_the_fence(
+        "simulation_test", "*AreEmptied*", "volume.fence() != sum_of_incarnations(view, volume)", "false"
+    ),
+    "checks_the_fence_without_a_guard": in_the_fence(
+        "cluster_test", "Fence.*", "transaction.get<Member>", "transaction.unguarded().get<Member>"
+    ),
+    "stops_sealing_at_finalise": in_the_fence(
+        "cluster_test",
+        "Fence.*",
+        "!volume->has_fence()",
+        "!may_use(context.catalog.view(), kLevel7)",
+    ),
+    "relies_on_the_fence_before_finalise": in_the_fence(
+        "cluster_test", "Fence.*", "if (may_use(view, kLevel7))", ""
+    ),
+    "publishes_an_outdated_offer": by_test(
+        "dataset_test", "Offers.*", "src/load/offers.cc", "saved->changed > offer.revision()", "false", ATOMIC
+    ),
+}
+
+
 def in_the_coarse_pass(file, before, code):
     return by_test("coarse_pass_test", "*", f"src/search/coarse/{file}", before, code, EXACT)
 

@@ -39,6 +39,7 @@ class Simulation : public testing::TestWithParam<uint64_t> {
   }
 
   void keep_the_promises(const std::function<void()>& fault);
+  void destroy_holders_during_a_pause(bool they_return_empty);
 
   void swap(SimulatedClient& client, uint32_t version) {
     // Every other version keeps the raw records of the one before.
@@ -260,7 +261,7 @@ TEST_P(Simulation, KeepsThePromisesWhileSharesRot) {
 
 // A writer is paused before a commit, while the holders of what it wrote are destroyed one by one, each once
 // the status says that two machines can fail.
-TEST_P(Simulation, KeepsThePromisesWhileHoldersLeaveDuringAPause) {
+void Simulation::destroy_holders_during_a_pause(bool they_return_empty) {
   const auto restart = [this] {
     for (NodeId id = 0; id < Machines::kCount; ++id) machines_.cut_power(id);
     for (NodeId id = 0; id < Machines::kCount; ++id) machines_.start(id);
@@ -293,7 +294,8 @@ TEST_P(Simulation, KeepsThePromisesWhileHoldersLeaveDuringAPause) {
       EXPECT_TRUE(eventually([&] { return is_safe_without(gone); }));
       ended.push_back(machines_.life(holder));
       machines_.cut_power(holder);
-      machines_.disk(gone.emplace_back(holder)) = nullptr;
+      machines_.disk(holder) = nullptr;
+      they_return_empty ? machines_.start(holder) : gone.push_back(holder);
     }
     EXPECT_TRUE(eventually([&] { return is_safe_without(gone); }));
     held.release();
@@ -302,6 +304,13 @@ TEST_P(Simulation, KeepsThePromisesWhileHoldersLeaveDuringAPause) {
     EXPECT_TRUE(eventually([&] { return saved_version_ > version && saved_until_ > until; }));
     EXPECT_TRUE(eventually([&] { return is_safe_without(gone); }));
   });
+}
+
+TEST_P(Simulation, KeepsThePromisesWhileHoldersLeaveDuringAPause) { destroy_holders_during_a_pause(false); }
+
+// They are back before they count as down, so only the fence stops the commit.
+TEST_P(Simulation, KeepsThePromisesWhileHoldersAreEmptiedDuringAPause) {
+  destroy_holders_during_a_pause(true);
 }
 
 class SimulationOnSeveralDisks : public Simulation {

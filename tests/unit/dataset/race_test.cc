@@ -52,9 +52,11 @@ TEST(Races, OnlyWhatIsPublishedIsKept) {
 
 TEST(Races, ALoaderWhoseStagingWasReclaimedCannotPublish) {
   Site site({.segment_rows = 50, .sort_rows = 200, .upkeep_period = 5ms, .abandon_after = 200ms});
+  std::atomic<bool> has_staged = false;
+  const auto watch = site[0].catalog.subscribe("staged/", [&](const std::string&) { has_staged = true; });
   const auto reclaimed = [&] { return site[1].count_keys("staging/") == 0; };
   const auto pause = [&] {
-    EXPECT_TRUE(eventually([&] { return site[1].count_keys("staged/") == 1 || reclaimed(); }));
+    EXPECT_TRUE(eventually([&] { return has_staged.load(); }));
     site[0].link.cut(true);
     EXPECT_TRUE(eventually(reclaimed));
     site[0].link.cut(false);
