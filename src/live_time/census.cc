@@ -9,11 +9,6 @@ constexpr uint64_t kRowsPerPage = 1 << 19;
 
 const Schema kBytes{{"bytes", Type::kUInt8}};
 
-bool is_of_parts(const CensusSpec& spec, size_t column) { return spec.has_parts && column == 1; }
-size_t most_values(const CensusSpec& spec, size_t column) {
-  return is_of_parts(spec, column) ? kMostParts : kFewValues;
-}
-
 std::vector<Presences> nothing_yet(const CensusSpec& spec, uint32_t run) {
   std::vector<Presences> columns(spec.columns.size(), Presences(std::in_place));
   for (auto each = spec.listed_over.lower_bound({run, 0, INT64_MIN}); each != spec.listed_over.end();
@@ -25,9 +20,24 @@ std::vector<Presences> nothing_yet(const CensusSpec& spec, uint32_t run) {
   return columns;
 }
 
+template <class T>
+std::vector<T> those_that(std::span<const uint8_t> passed, const T* values) {
+  std::vector<T> kept(passed.size());
+  size_t count = 0;
+  for (size_t row = 0; row < passed.size(); ++row) {
+    kept[count] = values[row];
+    count += passed[row] != 0;
+  }
+  kept.resize(count);
+  return kept;
+}
+
 class Census : public Output {
  public:
-  Census(const Plan& plan, CensusSpec spec) : plan_(plan), spec_(std::move(spec)) {}
+  Census(const Plan& plan, CensusSpec spec, const std::map<size_t, expr::Expression>& cuts)
+      : plan_(plan), spec_(std::move(spec)) {
+    for (const auto& [column, cut] : cuts) cuts_.emplace(column, plan.compile(cut));
+  }
 
   const Schema& schema() const override { return kBytes; }
 
@@ -40,7 +50,8 @@ class Census : public Output {
 
     std::vector<Presences> found = nothing_yet(spec_, segment.run);
     RowRange rows{slice.from.prompt, slice.end};
-    if (rows.end - rows.first != segment.stored.rows || !take_stored(segment, reader, wanted, found))
+    if (rows.end - rows.first != segment.stored.rows || !all_pass(rows, reader) ||
+        !take_stored(segment, reader, wanted, found))
       rows.end = std::min(rows.end, rows.first + kRowsPerPage);
     if (!wanted.empty()) scan(rows, reader, wanted, found);
 
@@ -54,64 +65,94 @@ class Census : public Output {
   }
 
  private:
+  // The sketch mostly shows at once that a column has no NaN.
+  bool all_pass(RowRange rows, Reader& reader) const {
+    if (cuts_.empty()) return !expr::can_fail(plan_.search().prompt);
+    for (Scan failing(reader, Plan::kPromptRole, {kAllTime}, rows); !failing.done();) {
+      const Reader::Scope scope(reader);
+      if (failing.next(kBlockRows).size() > 0) return false;
+    }
+    return true;
+  }
+
   // Takes out of `wanted` the columns that need no scan. False if the segment can spare none.
   bool take_stored(const Timeline::Segment& segment, Reader& reader, std::vector<size_t>& wanted,
                    std::vector<Presences>& found) const {
     const std::shared_ptr<const Footer> footer = reader.footer(segment);
-    if (footer->presences.length == 0 || expr::can_fail(plan_.search().prompt)) return false;
+    if (footer->presences.length == 0) return false;
     const std::shared_ptr<const Buffer> piece = reader.cache().piece(*footer, footer->presences);
     WireReader in({piece->as<char>().data(), footer->presences.length});
     for (const Field& field : footer->schema) {
-      Presences stored = get_presences(in);
-      const size_t column = std::ranges::find(spec_.columns, field.name) - spec_.columns.begin();
-      if (column == spec_.columns.size()) continue;
+      const Presences stored = get_presences(in);
       auto has_gaps_to_list = [&](const auto& asked) {
         return stored->contains(asked.first) && stored->at(asked.first).longest > asked.second.listed_over;
       };
-      if (is_of_parts(spec_, column) && (!stored || spec_.parts_are_floats)) continue;
-      if (stored && std::ranges::any_of(found[column].value(), has_gaps_to_list)) continue;
-      found[column] = std::move(stored);
-      std::erase(wanted, column);
+      std::erase_if(wanted, [&](size_t column) {
+        if (spec_.columns[column] != field.name || (spec_.is_of_parts(column) && spec_.parts_are_floats))
+          return false;
+        if (stored ? std::ranges::any_of(found[column].value(), has_gaps_to_list)
+                   : spec_.most_values(column) > kFewValues)
+          return false;
+        found[column] = stored;
+        return true;
+      });
     }
     return true;
   }
 
   void scan(RowRange rows, Reader& reader, std::span<const size_t> wanted,
             std::vector<Presences>& found) const {
-    for (Scan scan(reader, Plan::kPromptRole, {kAllTime}, rows); !scan.done();) {
+    for (Scan scan(reader, cuts_.empty() ? Plan::kPromptRole : plan_.sample_role, {kAllTime}, rows);
+         !scan.done();) {
       const Reader::Scope scope(reader);
-      const Events events = scan.next(kBlockRows);
+      const Tuples chunk(expr::Subject::kEvent, scan.next(kBlockRows));
+      const Events& events = chunk[expr::Subject::kEvent];
       if (events.size() == 0) continue;
       std::vector<size_t> read;
       for (const size_t column : wanted)
         if (found[column]) read.push_back(index_of(plan_.schema(), spec_.columns[column]));
       events.load(read);
       for (const size_t column : wanted)
-        if (found[column]) add_column(events, column, found[column]);
+        if (found[column]) add_column(chunk, column, found[column]);
     }
   }
 
-  void add_column(const Events& events, size_t column, Presences& presences) const {
+  void add_column(const Tuples& chunk, size_t column, Presences& presences) const {
+    const Events& events = chunk[expr::Subject::kEvent];
     const size_t index = index_of(plan_.schema(), spec_.columns[column]);
     Type type = plan_.schema()[index].type;
-    const void* values = column == 0 ? nullptr : events.values(index);
+    const void* values = index == kTimeColumn ? nullptr : events.values(index);
     Buffer floats(0);
-    if (is_of_parts(spec_, column) && spec_.parts_are_floats) {
+    if (spec_.is_of_parts(column) && spec_.parts_are_floats) {
       floats = convert_values(values, events.size(), std::exchange(type, Type::kFloat64), Type::kFloat64,
                               [](size_t, expr::Wide) {});
       values = floats.data();
     }
-    add_events(presences, events.times(), type, values, most_values(spec_, column));
+    if (!cuts_.contains(column))
+      return add_events(presences, events.times(), type, values, spec_.most_values(column));
+    const expr::Program& cut = cuts_.at(column);
+    std::vector<uint8_t> passed(events.size());
+    cut.test(chunk.bind(cut), passed);
+    const std::vector<Nanos> times = those_that(passed, events.times().data());
+    if (times.empty()) return;
+    if (values == nullptr) return add_events(presences, times, type, nullptr, 1);
+    visit_type(type, [&]<class T>(T) {
+      using Stored = std::conditional_t<std::is_same_v<T, bool>, uint8_t, T>;
+      add_events(presences, times, type, those_that(passed, static_cast<const Stored*>(values)).data(),
+                 spec_.most_values(column));
+    });
   }
 
   const Plan& plan_;
   const CensusSpec spec_;
+  std::map<size_t, expr::Program> cuts_;
 };
 
 }  // namespace
 
-std::unique_ptr<Output> census_output(const Plan& plan, CensusSpec spec) {
-  return std::make_unique<Census>(plan, std::move(spec));
+std::unique_ptr<Output> census_output(const Plan& plan, CensusSpec spec,
+                                      const std::map<size_t, expr::Expression>& cuts) {
+  return std::make_unique<Census>(plan, std::move(spec), cuts);
 }
 
 void CensusReader::add(const Table& rows) {
@@ -125,7 +166,7 @@ void CensusReader::add(const Table& rows) {
       const Presences later = get_presences(in);
       if (all && later)
         for (const auto& [value, presence] : *later) (*all)[value].append(presence);
-      if (!later || (all && all->size() > most_values(spec_, column))) all.reset();
+      if (!later || (all && all->size() > spec_.most_values(column))) all.reset();
     }
   }
 }

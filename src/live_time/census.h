@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "index/presence.h"
 #include "search/outputs/output.h"
 
@@ -10,23 +12,42 @@ namespace corrow {
 // Of the column that names the parts.
 inline constexpr size_t kMostParts = 1 << 14;
 
+// Columns of a census.
+inline constexpr size_t kWhole = 0, kParts = 1;
+
 struct CensusSpec {
-  // The first is `time`, which stands for all events. Only the second may have over kFewValues, and only if
-  // `has_parts`.
+  // The first is `time`, which stands for all events. The second names the parts, if `has_parts`.
   std::vector<std::string> columns;
   bool has_parts = false;
   bool parts_are_floats = false;
   // By the index of a run, of a column, and a value: the gaps that are longer than this are listed.
   std::map<std::tuple<uint32_t, uint32_t, int64_t>, uint64_t> listed_over;
+  std::set<std::string> wide;  // Those that may have as many values as the parts. The rest have kFewValues.
+  // By the index of a column: it has only the events that pass this one of watched_in() the request's search.
+  std::map<size_t, size_t> watched;
 
-  Json json() const { return Json::array({columns, has_parts, parts_are_floats, listed_over}); }
+  bool is_of_parts(size_t column) const { return has_parts && columns[column] == columns[kParts]; }
+  size_t most_values(size_t column) const {
+    return is_of_parts(column) || wide.contains(columns[column]) ? kMostParts : kFewValues;
+  }
+
+  Json json() const {
+    return Json::array({columns, has_parts, parts_are_floats, listed_over, wide, watched});
+  }
   static CensusSpec of(const Json& json) {
-    return {json.at(0), json.at(1), json.at(2), json.at(3).get<decltype(listed_over)>()};
+    return {json.at(0),
+            json.at(1),
+            json.at(2),
+            json.at(3).get<decltype(listed_over)>(),
+            json.at(4).get<decltype(wide)>(),
+            json.at(5).get<decltype(watched)>()};
   }
 };
 
-// Of the events that pass the plan's `prompt`, in the whole of each segment in its scope.
-std::unique_ptr<Output> census_output(const Plan& plan, CensusSpec spec);
+// Of the events that pass the plan's `prompt`, in the whole of each segment in its scope. Given `cuts`, by
+// the index of a column, it is of all events, and `prompt` passes those that fail one.
+std::unique_ptr<Output> census_output(const Plan& plan, CensusSpec spec,
+                                      const std::map<size_t, expr::Expression>& cuts);
 
 // Joins the rows of a census, and gives `on_run` each run's index and the presences of each column.
 class CensusReader {

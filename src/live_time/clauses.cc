@@ -136,7 +136,8 @@ class Sorter {
         pair.settled.push_back(settled_tests(cut, clause.written, pair, box));
       return "calibration";
     }
-    if (acts_as_veto(cut)) return "gate";
+    if (acts_as_veto(cut) && std::ranges::none_of(search_.near, std::bind_front(passes_in_a_crowd, cut)))
+      return "gate";
     return std::ranges::all_of(cut.inputs(),
                                [](const Input& input) { return is_position(input) || input.name == "time"; })
                ? "probe"

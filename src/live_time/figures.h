@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <span>
 
 #include "base/json.h"
@@ -16,6 +17,11 @@ struct PartFigures {
 
 double live_of(const PartFigures& part);
 bool is_live(const PartFigures& part);
+
+// Adds to its variance what comes of one event being in the pairs of many `shifts`. `members` are the row's
+// events that could be a prompt, a delayed one, and both.
+void add_shared_events(PartFigures& part, const std::array<double, 3>& members,
+                       std::span<const int64_t> shifts);
 
 // Gives `row` its `recorded`, `live` and `error`. For several parts, `live` is the time by which their count
 // gives the sum of their rates.

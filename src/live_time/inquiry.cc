@@ -11,6 +11,7 @@
 #include "live_time/questions.h"
 #include "live_time/run_ends.h"
 #include "search/spec/names.h"
+#include "search/spec/shifts.h"
 #include "search/sweep/families.h"
 
 namespace corrow {
@@ -52,12 +53,37 @@ bool fills_every_run(const Json& report, const LiveCells& cells) {
   return std::ranges::all_of(lacking | std::views::values, [](double count) { return count <= 0; });
 }
 
+// The search for its prompts alone.
+Json of_prompts(Json search) {
+  for (const char* key : {"delayed", "window", "shifts", "scope_of", "vetoes", "near", "where", "columns"})
+    search.erase(key);
+  return search;
+}
+
+std::string joined(const SpecEntry& written, std::span<const std::string> more) {
+  std::string cut = written.given() ? written.expression().text : "";
+  cut = std::ranges::all_of(cut, [](unsigned char letter) { return std::isspace(letter); })
+            ? "true"
+            : std::format("({})", cut);
+  for (const std::string& each : more) cut += " and " + each;
+  return cut;
+}
+
+Json keys_for(const std::array<TimeSet, 2>& off) {
+  Json keys = Json::object();
+  for (const auto& [place, times] : std::views::enumerate(off))
+    for (const auto& [start, end] : times) keys[kOffKey][place].push_back({start, end});
+  return keys;
+}
+
 // The pairs of one value of `by`, in one part or in all.
 struct Share {
   Question* live_time = nullptr;  // Null if it was refused for a silence.
   Question* counts = nullptr;     // Null if no count is needed.
   std::string part;               // Such as "module 2".
   std::string refusal;
+  std::vector<Question*>
+      members;  // Under shifts: they count the events that could be a prompt, a delayed one, and both.
 };
 
 // One search of the request.
@@ -67,6 +93,7 @@ struct Asked {
   Json clauses;
   double variance_per_count = 1;
   RunEnds ends;
+  std::shared_ptr<const Shifts> shifts;
 };
 
 class Inquiry {
@@ -87,6 +114,9 @@ class Inquiry {
       if (base_[key].is_null()) base_[key] = Json::object();
     by_ = base_["options"].value("by", Json());
     base_["output"] = "live_time";
+    singles_ = base_;
+    singles_.update({{"output", "rates"}, {"search", of_prompts(base_["search"])}});
+    for (const char* key : {"dt", "by"}) singles_["options"].erase(key);
   }
 
   Json answer(const std::function<void(size_t)>& make_room) && {
@@ -107,6 +137,8 @@ class Inquiry {
     for (size_t place = 0; place < searches.size(); ++place)
       in_place(place, [&] { judge_counts(searches[place]); });
     live_times_.ask_all(kMostSweptSearches, whole_);
+    Json unused = whole_;
+    members_.ask_all(kMostSweptSearches, unused);
     if (sweep_.is_null())
       whole_.update(report_of(searches[0]));
     else
@@ -140,7 +172,8 @@ class Inquiry {
 
     Asked asked{.clauses = sorted.report,
                 .variance_per_count = variance_per_count(plan.search()),
-                .ends = RunEnds(*timeline_, cells)};
+                .ends = RunEnds(*timeline_, cells),
+                .shifts = plan.search().shifts};
     const LiveCells rows = gives_rates_ ? LiveCells(plan, {kAllTime}) : cells;
     for (size_t row = 0; row < rows.rows(); ++row) asked.rows.push_back(rows.keys_of(row));
 
@@ -150,6 +183,7 @@ class Inquiry {
     const bool sums_parts =
         !is_by_part && parts.hold_pairs &&
         (sorted.gates_by_part || vetoes_read(plan.search(), column.name) || outages.differ_by_part());
+    const bool needs_members = gives_rates_ && asked.shifts;
     for (const int64_t value : by ? values_of(request) : std::vector<int64_t>(1)) {
       Expression also;
       std::vector<std::string> cuts;
@@ -164,12 +198,15 @@ class Inquiry {
         shares.push_back(
             share_of(search, changes, label, cuts, true, [&] { return outages.off_for(part, also); }));
         shares.back().part = std::format("{} {}", column.name, text_of(part, column.type));
+        if (needs_members) shares.back().members = members_of(search, changes, cuts, true);
         cuts.pop_back();
       }
-      if (!sums_parts)
-        shares.push_back(share_of(search, changes, label, cuts, false, [&] {
-          return outages.off_for(is_by_part ? std::optional(value) : std::nullopt, also);
-        }));
+      if (sums_parts) continue;
+      shares.push_back(share_of(search, changes, label, cuts, false, [&] {
+        return outages.off_for(is_by_part ? std::optional(value) : std::nullopt, also);
+      }));
+      if (needs_members)
+        shares.back().members = members_of(search, changes, cuts, is_by_part && parts.hold_pairs);
     }
     return asked;
   }
@@ -188,32 +225,53 @@ class Inquiry {
                  const std::function<std::array<TimeSet, 2>()>& off_times) {
     auto narrowed = [&](std::span<const std::string> more) {
       Json own = changes;
-      std::string cut = search["prompt"].given() ? search["prompt"].expression().text : "";
-      cut = std::ranges::all_of(cut, [](unsigned char letter) { return std::isspace(letter); })
-                ? "true"
-                : std::format("({})", cut);
-      for (const std::string& each : more) own["prompt"] = cut += " and " + each;
+      if (!more.empty()) own["prompt"] = joined(search["prompt"], more);
       return own;
     };
     for (const std::string& each : cuts) label += std::format("for {}: ", each);
     std::erase(label, '`');
-    Json keys = Json::object();
+    std::array<TimeSet, 2> off;
     try {
-      for (const auto& [place, times] : std::views::enumerate(off_times()))
-        for (const auto& [start, end] : times) keys[kOffKey][place].push_back({start, end});
+      off = off_times();
     } catch (const Error& error) {
       if (error.fault() != Fault::kInput || cuts.empty()) throw;
       return {.counts = &counts_.add({{"output", "rates"}}, narrowed(cuts.last(is_a_part)), label),
               .refusal = label + error.what()};
     }
-    Share share{&live_times_.add(keys, narrowed(cuts), label)};
+    Share share{&live_times_.add(keys_for(off), narrowed(cuts), label)};
+    // The event that ends a silence starts the clock, so it came in no live time.
+    for (Interval& each : off[0]) each.end = shifted(each.end, 1);
+    off[0] = united(std::move(off[0]));
+    Json keys = keys_for(off);
     keys["output"] = "rates";
     if (gives_rates_ || is_a_part) share.counts = &counts_.add(keys, narrowed(cuts.last(is_a_part)), label);
     share.live_time->may_fail = !cuts.empty();
     return share;
   }
 
+  // The last of `cuts` holds for the delayed event too, if it `is_shared`.
+  std::vector<Question*> members_of(const SpecEntry& search, const Json& changes,
+                                    std::span<const std::string> cuts, bool is_shared) {
+    const std::string prompt = joined(search["prompt"], cuts),
+                      delayed = joined(search["delayed"], cuts.last(is_shared));
+    std::vector<Question*> members;
+    for (const std::string& cut : {prompt, delayed, std::format("{} and {}", prompt, delayed)}) {
+      Json own = of_prompts(changes);
+      own["prompt"] = cut;
+      members.push_back(&members_.add(Json::object(), own, "for the error under `shifts`: "));
+    }
+    return members;
+  }
+
   void count_calibrations(Json request, const LiveCells& cells, SortedClauses& sorted) {
+    // A wrong gain may fill a member's cut with events that never pair.
+    auto pairs_fill_every_run = [&, pairs = request, known = std::optional<bool>()] mutable {
+      if (pairs["search"]["window"].is_null()) return true;
+      for (const char* key : {"by", "per"}) pairs["options"].erase(key);
+      pairs["output"] = "rates";
+      if (!known) known = fills_every_run(ask_(pairs, nullptr), cells);
+      return *known;
+    };
     for (const auto& [index, calibration] : std::views::enumerate(sorted.calibrations)) {
       if (std::ranges::any_of(mild_, std::bind_front(are_alike, calibration))) continue;
       auto report = [&](bool is_strictest) {
@@ -221,7 +279,7 @@ class Inquiry {
         return ask_(request, nullptr);
       };
       const Json as_written = report(false);
-      if (!calibration.is_by_run_alone || !fills_every_run(as_written, cells))
+      if (!calibration.is_by_run_alone || !fills_every_run(as_written, cells) || !pairs_fill_every_run())
         sorted.unruled.add_unless_mild(calibration, as_written["count"], report(true)["count"]);
     }
     mild_.assign_range(sorted.calibrations);
@@ -229,8 +287,7 @@ class Inquiry {
 
   // Those that the prompt's cut leaves open, whether or not they are in a pair.
   std::vector<int64_t> values_of(Json request) const {
-    for (const char* key : {"delayed", "window", "shifts", "scope_of", "vetoes", "near", "where", "columns"})
-      request["search"].erase(key);
+    request["search"] = of_prompts(request["search"]);
     request["options"].erase("dt");
     request["output"] = "rates";
     request[kEveryValueKey] = true;
@@ -270,7 +327,7 @@ class Inquiry {
 
   // By the keys of their rows.
   std::map<std::pair<int64_t, int64_t>, PartFigures> figures_of(const Share& share, int64_t value,
-                                                                double variance_per_count) {
+                                                                const Asked& asked) {
     std::map<std::pair<int64_t, int64_t>, PartFigures> figures;
     const Json* counts = counts_of(share, value);
     if (const std::string& refusal = share.live_time ? share.live_time->refusal : share.refusal;
@@ -285,7 +342,16 @@ class Inquiry {
       for (size_t index = 0; const Json& row : share.counts->report["rows"]) {
         PartFigures& own = figures[key_of(row)];
         own.count = (*counts)["counts"][index];
-        own.variance = squares[index++].get<double>() * variance_per_count;
+        own.variance = squares[index++].get<double>() * asked.variance_per_count;
+      }
+    }
+    if (!share.members.empty()) {
+      for (const auto& [index, row] :
+           std::views::enumerate(share.members[0]->report["rows"].get_ref<const Json::array_t&>())) {
+        std::array<double, 3> members{};
+        for (auto [count, question] : std::views::zip(members, share.members))
+          count = question->report["counts"][0]["counts"][index].get<double>();
+        add_shared_events(figures[key_of(row)], members, asked.shifts->all());
       }
     }
     double count = 1, live = 0;  // One pair more, since none in a short time shows little.
@@ -303,7 +369,7 @@ class Inquiry {
     std::set<std::string> lacking;
     for (size_t place = 0; const auto& [value, shares] : asked.shares) {
       std::vector all(std::from_range, shares | std::views::transform([&](const Share& share) {
-                                         return figures_of(share, value, asked.variance_per_count);
+                                         return figures_of(share, value, asked);
                                        }));
       for (const auto& [index, keys] : std::views::enumerate(asked.rows)) {
         Json& row = rows[index * asked.shares.size() + place] = keys;
@@ -329,7 +395,8 @@ class Inquiry {
 
   const std::shared_ptr<const Timeline> timeline_;
   const Ask& ask_;
-  Json base_;  // The request for the live time, without its sweep.
+  Json base_;     // The request for the live time, without its sweep.
+  Json singles_;  // That for the counts of its prompts.
   const bool gives_rates_;
   Json sweep_, by_;
   Json whole_{{"entries", 0},
@@ -338,7 +405,7 @@ class Inquiry {
               {"warnings", Json::array()}};
   Learnt learnt_;
   std::vector<Calibration> mild_;  // Those of the search before.
-  Questions counts_{base_, ask_}, live_times_{base_, ask_};
+  Questions counts_{base_, ask_}, live_times_{base_, ask_}, members_{singles_, ask_};
 };
 
 }  // namespace

@@ -17,7 +17,6 @@
 #include "live_time/place_check.h"
 #include "live_time/probes.h"
 #include "live_time/recorded_check.h"
-#include "live_time/run_check.h"
 #include "search/exact/event_checks.h"
 #include "search/exact/prompt_rows.h"
 #include "search/spec/cut_parts.h"
@@ -37,10 +36,9 @@ constexpr size_t kProbesAtOnce = 1 << 15;
 // What is tallied for each cell.
 enum Sum : uint8_t { kExactlyLive, kProbesTried, kProbesVetoed, kSums };
 
-// Where the keys of the trial with the greatest `dt` start, those of the RunCheck, those of the trials
+// Where the keys of the trial with the greatest `dt` start, those of the trials
 // between, and those of the trial with the doubts.
 constexpr uint64_t kFirstFarKey = 2 * kFirstOutputKey;
-constexpr uint64_t kFirstRunCheckKey = 3 * kFirstOutputKey;
 constexpr uint64_t kFirstInnerKey = 4 * kFirstOutputKey;
 constexpr uint64_t kFirstDoubtKey = 8 * kFirstOutputKey;
 
@@ -104,7 +102,6 @@ class LiveTime : public Output {
       : plan_(plan),
         shifts_(plan.search().shifts.get()),
         cells_(plan, probe_times(plan, Subject::kPrompt, plan.request.probes.dt.low)),
-        run_check_(plan, cells_, kFirstRunCheckKey),
         variants_(variants.size()),
         varied_(varied_vetoes(plan, variants)) {
     for (const Cell& cell : cells_.all())
@@ -163,7 +160,6 @@ class LiveTime : public Output {
   }
 
   void report(const Tally& total, Json& report) const override {
-    run_check_.conclude(total);
     if (place_check_) place_check_->conclude(total);
     const std::vector<LiveCells::Figures> figures = figures_of(trials_.front(), total);
     require_cuts_to_ignore_dt();
@@ -411,15 +407,6 @@ class LiveTime : public Output {
     TimeSet times;
     for (const Cell& cell : cells)
       for (const Interval& each : common_times({&owned, 1}, cell.times)) extend(times, each);
-    // Rows that tie with the next own no time.
-    const Interval own_times{owned.start, shifted(owned.end, 1)};
-    TimeSet events;
-    for (const Cell& cell : cells_.within(own_times))
-      for (const Interval& each : common_times({&own_times, 1}, cell.times)) extend(events, each);
-    events = while_on(events);
-    run_check_.count(rows, Subject::kPrompt, events, reader, page);
-    run_check_.count(rows, Subject::kDelayed, common_times(events, trials_.front().delayed_times), reader,
-                     page);
     if (times.empty()) return;
     check_events_around(times, reader);
     refuse_unrecorded_delayed(reader, times, unrecorded_);
@@ -553,7 +540,6 @@ class LiveTime : public Output {
   const Plan& plan_;
   const Shifts* shifts_;
   const LiveCells cells_;
-  const RunCheck run_check_;
   const size_t variants_;  // That the plan stands for. They differ only in vetoes that are probed.
   const std::vector<std::vector<VariedLook>> varied_;
   std::vector<Trial> trials_;  // For the least `dt`, and for any others.

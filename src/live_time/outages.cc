@@ -14,7 +14,6 @@ using expr::Expression;
 using expr::Subject;
 using Silence = Silences::Silence;
 
-constexpr size_t kWhole = 0, kParts = 1;  // Columns of the census.
 // A cut drops a part if none of its events passes, though so many would by the other parts' share.
 constexpr double kMissing = 20;
 
@@ -65,6 +64,8 @@ Outages::Outages(const Plan& plan, const Json& request, const LiveCells& cells, 
   census_ = {{std::from_range, columns_ | std::views::transform(&Field::name)},
              parts.column.has_value(),
              parts.column && is_float(parts.column->type)};
+  for (const std::string& name : census_.columns | std::views::drop(first_unnamed))
+    if (holds_equal(plan.search(), name)) census_.wide.insert(name);
 
   TimeSet reached;
   for (const auto& [start, end] : times_)
@@ -101,8 +102,9 @@ Outages::Outages(const Plan& plan, const Json& request, const LiveCells& cells, 
   }
   for (size_t column = first_unnamed; column < columns_.size(); ++column) require_named(column);
   for (size_t column = first_unnamed; parts.hold_pairs && column < columns_.size() && !within_; ++column)
-    if (holds_equal(plan.search(), columns_[column].name) && !silences_->labels_runs(column))
+    if (holds_equal(plan.search(), columns_[column].name) && !silences_->labels_times(column))
       look_within(column, asked);
+  learnt.clauses.require_none(plan, request, parts, times_without(times_, all_off_), runs_, *silences_, ask);
 }
 
 Silences& Outages::census_of(size_t column) const {
@@ -123,12 +125,14 @@ std::vector<int64_t> Outages::shared_values(size_t column) const {
 // Pairs that keep to one hall as well as to one module may have modules that are numbered within each hall.
 void Outages::look_within(size_t column, const std::vector<uint32_t>& runs) {
   const std::vector<int64_t> values = shared_values(column);
+  if (values.size() > kFewValues) return;
   const auto& [name, type] = columns_[column];
   CensusSpec spec = census_;
   spec.columns.resize(kParts + 1);
   for (const int64_t value : values) {
-    within_ = std::make_unique<Silences>(*plan_.timeline, runs, spec, ask_,
-                                         std::format("`{}` == {}", name, text_of(value, type)));
+    within_ = std::make_unique<Silences>(
+        *plan_.timeline, runs, spec, ask_,
+        Json{{"search", {{"prompt", std::format("`{}` == {}", name, text_of(value, type))}}}});
     if (values.size() == 1) {
       part_sizes_ = within_->counts(kParts, runs_);
       return;
@@ -191,6 +195,11 @@ std::vector<int64_t> Outages::parts_with_pairs(const Expression& also) {
 
 bool Outages::differ_by_part() {
   if (!longest_ || part_sizes_.size() < 2) return false;
+  if (silences_->labels_times(kParts) && !silences_->labels_runs(kParts))
+    fail(Fault::kInput,
+         "live time: the values of `{0}` follow each other, so they are no parts whose rates add up. Leave "
+         "`parts` out, and give {1}. Or for the rate of each, give the option by=\"{0}\".",
+         columns_[kParts].name, efficiency_option(columns_[kParts].name));
   return std::ranges::any_of(
       census_of(kParts).of(kParts, longest_) | std::views::values | std::views::join,
       [&](const Silence& silence) { return total_time(times_without(silence, all_off_)) > longest_; });
@@ -237,18 +246,14 @@ std::array<TimeSet, 2> Outages::off_for(std::optional<int64_t> part, const Expre
   return {united(std::move(off[0])), united(std::move(off[1]))};
 }
 
-// A scope that leaves a silence out need not know its very ends.
 bool Outages::matters(const Silence& silence, const TimeSet& times, size_t column, int64_t value) const {
-  const Silence own = column == kWhole ? silence : times_without(silence, all_silent_);
-  const Silence inside = common_times(own, times);
-  return !inside.empty() && census_of(column).is_beyond_chance(column, value, own) &&
-         (census_of(column).is_beyond_chance(column, value, inside) ||
-          static_cast<double>(total_time(inside)) > kSlightShare * static_cast<double>(total_time(times)));
+  return census_of(column).matters(column, value,
+                                   column == kWhole ? silence : times_without(silence, all_silent_), times);
 }
 
 // No data tells a station that is off from a beam that is.
 void Outages::require_named(size_t column) {
-  if (census_of(column).labels_runs(column) || census_of(column).of(column).empty()) return;
+  if (census_of(column).labels_times(column) || census_of(column).of(column).empty()) return;
   std::vector<Interval> explained = all_off_;
   if (parts_.column) explained.append_range(joined(census_of(kParts).of(kParts)));
   explained = united(std::move(explained));
@@ -301,17 +306,12 @@ void Outages::require_beyond_chance(size_t column, int64_t value) const {
 }
 
 std::string Outages::described(size_t column, int64_t value, const Silence& silence) const {
-  const RunStarts starts(*plan_.timeline);
-  const auto margin = static_cast<Nanos>(kSlightShare * static_cast<double>(total_time(silence)));
-  const uint32_t first = starts.run_at(silence.front().start + margin),
-                 last = starts.run_at(silence.back().end - 1 - margin);
-  const std::string runs =
-      first == last ? std::format("run {}", first) : std::format("runs {} to {}", first, last);
-  return std::format(
-      "{} has no event for {:.6g} s of {}, from {} to {}",
-      column == kWhole ? "the detector"
-                       : std::format("{} {}", columns_[column].name, text_of(value, columns_[column].type)),
-      static_cast<double>(total_time(silence)) / 1e9, runs, silence.front().start, silence.back().end);
+  return std::format("{} has no event for {:.6g} s of {}, from {} to {}",
+                     column == kWhole
+                         ? "the detector"
+                         : std::format("{} {}", columns_[column].name, text_of(value, columns_[column].type)),
+                     static_cast<double>(total_time(silence)) / 1e9,
+                     RunStarts(*plan_.timeline).runs_of(silence), silence.front().start, silence.back().end);
 }
 
 // A `max_silence` must suit every part that the search may need.

@@ -2,7 +2,7 @@
 
 #include "live_time/live_cells.h"
 #include "live_time/parts.h"
-#include "live_time/silences.h"
+#include "live_time/silent_clauses.h"
 
 namespace corrow {
 
@@ -11,19 +11,21 @@ struct Learnt {
   std::pair<Json, std::shared_ptr<Silences>> silences;  // The latest, with what was asked.
   std::map<std::string, std::vector<std::map<int64_t, uint64_t>>>
       passing;  // By the request; for each column.
+  SilentClauses clauses;
 };
 
 // Decides which silences matter to one search: docs/live-time.md has the rules.
 class Outages {
  public:
-  // Throws kInput for a silence of the whole detector, or in a column that nobody named, that is not settled.
-  // Keeps references to its arguments. `request` is the plan's.
+  // Throws kInput for a silence of the whole detector, of a clause, or in a column that nobody named, that is
+  // not settled. Keeps references to its arguments. `request` is the plan's.
   Outages(const Plan& plan, const Json& request, const LiveCells& cells, const Parts& parts, Learnt& learnt,
           const Ask& ask);
 
   // Those that could hold a pair which passes `also`, a cut on the prompt.
   std::vector<int64_t> parts_with_pairs(const expr::Expression& also);
-  // Whether `max_silence` takes other times from some parts than from all.
+  // Whether `max_silence` takes other times from some parts than from all. Throws kInput if they are never on
+  // together, so that their rates don't add up.
   bool differ_by_part();
 
   // ProbeSpec::off for the pairs whose prompt passes `also`, and lies in `part` if that is given. Throws

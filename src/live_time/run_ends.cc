@@ -1,9 +1,17 @@
 #include "live_time/run_ends.h"
 
 #include "live_time/changes.h"
-#include "live_time/run_check.h"
 
 namespace corrow {
+namespace {
+
+std::string runs_in_words(std::span<const uint32_t> runs) {
+  constexpr size_t kMostNamed = 20;
+  return std::format("{} {:n}{}", runs.size() > 1 ? "the runs" : "run", runs | std::views::take(kMostNamed),
+                     runs.size() > kMostNamed ? std::format(" and {} more", runs.size() - kMostNamed) : "");
+}
+
+}  // namespace
 
 RunEnds::RunEnds(const Timeline& timeline, const LiveCells& cells) {
   const TimeSet times = cells.times();

@@ -5,6 +5,8 @@
 #include <numbers>
 #include <numeric>
 
+#include "live_time/changes.h"
+
 namespace corrow {
 namespace {
 
@@ -38,6 +40,14 @@ double usual_gap(const Presence& presence, double time) {
   }
 }
 
+bool follow_each_other(const std::map<int64_t, Presence>& presences) {
+  std::vector<std::pair<Nanos, Nanos>> spans;
+  for (const Presence& each : presences | std::views::values) spans.emplace_back(each.first, each.last);
+  std::ranges::sort(spans);
+  return std::ranges::adjacent_find(
+             spans, [](const auto& one, const auto& next) { return one.second > next.first; }) == spans.end();
+}
+
 }  // namespace
 
 const Silences::Stay* Silences::Value::in(uint32_t run) const {
@@ -46,12 +56,12 @@ const Silences::Stay* Silences::Value::in(uint32_t run) const {
 }
 
 Silences::Silences(const Timeline& timeline, std::vector<uint32_t> runs, CensusSpec spec, const Ask& ask,
-                   std::string cut)
+                   Json request)
     : timeline_(timeline),
       ask_(ask),
       runs_(std::move(runs)),
       spec_(std::move(spec)),
-      cut_(std::move(cut)),
+      request_(std::move(request)),
       columns_(spec_.columns.size()) {
   take_census(spec_, runs_, std::bind_front(&Silences::add_run, this));
   for (auto [name, column] : std::views::zip(spec_.columns, columns_)) {
@@ -72,8 +82,9 @@ void Silences::take_census(const CensusSpec& spec, std::span<const uint32_t> run
   std::vector<Interval> numbers;
   for (const uint32_t run : runs)
     numbers.push_back({timeline_.runs[run].number, Nanos{timeline_.runs[run].number} + 1});
-  Json request{{"output", "live_time"}, {kCensusKey, spec.json()}};
-  request["search"]["prompt"] = cut_;
+  Json request = spec.watched.empty() == spec_.watched.empty() ? request_ : Json::object();
+  request.update({{"output", "live_time"}, {kCensusKey, spec.json()}});
+  request["search"]["runs"] = Json::array();
   for (const auto& [first, end] : united(std::move(numbers)))
     request["search"]["runs"].push_back(std::format("{}-{}", first, end - 1));
   CensusReader reader(spec, on_run);
@@ -96,11 +107,11 @@ void Silences::add_run(uint32_t run, std::span<const Presences> found) {
       }
       stays_ += presences->size();
       columns_[index].labels_runs &= presences->size() < 2;
+      columns_[index].labels_times = columns_[index].labels_times && follow_each_other(*presences);
     }
-    const bool is_of_parts = spec_.has_parts && index == 1;
-    const bool has_too_many = !presences || values->size() > (is_of_parts ? kMostParts : kFewValues);
+    const bool has_too_many = !presences || values->size() > spec_.most_values(index);
     if (has_too_many) values.reset();
-    if ((has_too_many && is_of_parts) || stays_ > kMostStays)
+    if ((has_too_many && spec_.is_of_parts(index)) || stays_ > kMostStays)
       fail(Fault::kInput,
            "live time: `{}` is over the limit of {} parts, or of {} values times runs. If it names no parts, "
            "put "
@@ -140,7 +151,16 @@ bool Silences::is_beyond_chance(size_t column, int64_t value, const Silence& sil
        run != runs_.end() && recorded(*run).front().start < silence.back().end && due <= kMostGaps; ++run)
     due += static_cast<double>(total_time(common_times(silence, recorded(*run)))) /
            mean_gap(column, value_of(column, value), *run);
-  return due > kMostGaps;
+  // The silence has itself lengthened the mean gap: n events all miss a share f with a chance of (1 - f)^n.
+  const auto count = static_cast<double>(value_of(column, value).all.count);
+  return due > (count > kMostGaps ? -count * std::expm1(-kMostGaps / count) : kMostGaps);
+}
+
+bool Silences::matters(size_t column, int64_t value, const Silence& silence, const TimeSet& times) const {
+  const Silence inside = common_times(silence, times);
+  return !inside.empty() && is_beyond_chance(column, value, silence) &&
+         (is_beyond_chance(column, value, inside) ||
+          static_cast<double>(total_time(inside)) > kSlightShare * static_cast<double>(total_time(times)));
 }
 
 double Silences::share_on(size_t column, int64_t value) {
@@ -160,8 +180,9 @@ double Silences::seldom_reached(size_t column, int64_t value) const {
 // A second census finds where they lie, and reads only the segments that have one.
 std::map<int64_t, std::vector<Interval>> Silences::inner_gaps(size_t column,
                                                               std::optional<Nanos> longest) const {
-  CensusSpec spec{{spec_.columns[0]}, spec_.has_parts && column == 1, spec_.parts_are_floats};
+  CensusSpec spec{{spec_.columns[0]}, spec_.is_of_parts(column), spec_.parts_are_floats, {}, spec_.wide};
   if (column > 0) spec.columns.push_back(spec_.columns[column]);
+  if (spec_.watched.contains(column)) spec.watched[1] = spec_.watched.at(column);
   std::set<uint32_t> runs;
   for (const auto& [key, value] : columns_[column].each.value()) {
     for (const Stay& stay : value.stays) {

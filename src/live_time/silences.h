@@ -14,20 +14,26 @@ class Silences {
   using Silence = TimeSet;
   using ByValue = std::map<int64_t, std::vector<Silence>>;
 
-  // Takes a census of `runs`, which are ascending indices. It sees only the events that pass `cut`. Keeps
-  // references to `timeline` and `ask`.
+  // Takes a census of `runs`, which are ascending indices. It sees only the events that pass the `prompt` of
+  // `request`, unless it watches that search's cuts. Keeps references to `timeline` and `ask`.
   Silences(const Timeline& timeline, std::vector<uint32_t> runs, CensusSpec spec, const Ask& ask,
-           std::string cut = "");
+           Json request = Json::object());
+
+  const CensusSpec& spec() const { return spec_; }
 
   // The events of each value in those of the runs that are `among`. Empty if the column has too many values.
   std::map<int64_t, uint64_t> counts(size_t column, std::span<const uint32_t> among) const;
 
   // Whether no run has two of its values, as for the number of a period or of a reconstruction.
   bool labels_runs(size_t column) const { return columns_[column].labels_runs; }
+  // Whether no two of its values are ever on together, as for that or for the number of a subrun.
+  bool labels_times(size_t column) const { return columns_[column].labels_times; }
 
   // Those that are longer than `longest`, or without that, than chance allows.
   const ByValue& of(size_t column, std::optional<Nanos> longest = std::nullopt);
   bool is_beyond_chance(size_t column, int64_t value, const Silence& silence) const;
+  // Whether it is beyond chance, and `times` has more of it than its very ends.
+  bool matters(size_t column, int64_t value, const Silence& silence, const TimeSet& times) const;
   // Of the recorded time: what the silences beyond chance leave.
   double share_on(size_t column, int64_t value);
   // A length that the value's silences seldom reach by chance.
@@ -53,6 +59,7 @@ class Silences {
     TimeSet recorded;  // Of the runs that have the column.
     double time = 0;
     bool labels_runs = true;
+    bool labels_times = true;
   };
 
   void take_census(const CensusSpec& spec, std::span<const uint32_t> runs,
@@ -68,7 +75,7 @@ class Silences {
   const Ask& ask_;
   const std::vector<uint32_t> runs_;
   const CensusSpec spec_;
-  const std::string cut_;
+  const Json request_;
   std::vector<Values> columns_;
   size_t stays_ = 0;
   std::map<std::pair<size_t, std::optional<Nanos>>, ByValue> found_;

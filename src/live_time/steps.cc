@@ -6,6 +6,7 @@
 #include "live_time/live_cells.h"
 #include "live_time/outputs.h"
 #include "live_time/parts.h"
+#include "live_time/silent_clauses.h"
 
 namespace corrow {
 namespace {
@@ -34,14 +35,21 @@ Search plan_search(const Json& request, const std::shared_ptr<const Timeline>& t
     return {calibration_request(Plan(request, timeline), step->at(0), step->at(1)), timeline, any_output};
   if (!request.contains(kCensusKey)) return {request, timeline, any_output};
   SearchRequest census = parse_search_request(request);
-  if (request.contains(kNeedKey))
-    census = {.search = {.prompt = events_needed(census.search).at(request[kNeedKey]).own_cut(),
-                         .runs = census.search.runs},
+  const CensusSpec spec = CensusSpec::of(request[kCensusKey]);
+  std::map<size_t, expr::Expression> cuts;
+  std::optional<expr::Expression> prompt;
+  if (request.contains(kNeedKey)) prompt = events_needed(census.search).at(request[kNeedKey]).own_cut();
+  if (!spec.watched.empty()) {
+    const std::vector<Watched> watched = watched_in(census.search, spec);
+    for (const auto& [column, index] : spec.watched) cuts[column] = watched.at(index).cut;
+    prompt = expr::Expression::all_of({std::from_range, cuts | std::views::values}).negated();
+  }
+  if (prompt)
+    census = {.search = {.prompt = *prompt, .runs = census.search.runs},
               .output = census.output,
               .skims = census.skims};
-  return {std::move(census), timeline, [&](const Plan& plan, std::span<const SearchSpec>) {
-            return census_output(plan, CensusSpec::of(request[kCensusKey]));
-          }};
+  return {std::move(census), timeline,
+          [&](const Plan& plan, std::span<const SearchSpec>) { return census_output(plan, spec, cuts); }};
 }
 
 }  // namespace corrow

@@ -1,12 +1,15 @@
-"""In each case no pair can be counted for 500 s or more. The rate must allow for that, or be refused."""
+"""Time is lost though the detector has events throughout. The rate must allow for that, or be refused."""
+
+import json
+import re
 
 import corrow
 import numpy as np
 import pyarrow as pa
 import pytest
 
-from .known_detectors import THREE_RUNS, Detector
-from .ordinary_rates import CLOSE, IN_WINDOW, PAIRS, PROMPT
+from .known_detectors import EPOCH, THREE_RUNS, Detector
+from .ordinary_rates import CLOSE, IN_WINDOW, PAIRS, PROMPT, by_run
 
 OUTAGE = (1500, 2000)
 WHOLE = Detector(11, THREE_RUNS, {1: 2})
@@ -36,6 +39,25 @@ def a_float_that_stands_for_the_time():
     return WHOLE.events.assign(sun=lambda e: np.sin(e.t / 200)), cut("sun > 0")
 
 
+def a_counter_that_stands_for_the_time():
+    return WHOLE.events.assign(spill=lambda e: e.t.astype(int)), cut("not 1500 <= spill < 2000")
+
+
+def a_cut_on_subruns():
+    return WHOLE.events.assign(subrun=lambda e: (e.t % 1200 // 60).astype(int)), cut("subrun > 8")
+
+
+def energies_that_fail_in_one_module():
+    events = Detector(15, THREE_RUNS, {1: 1, 2: 1}).events
+    return events.assign(
+        module=events.part, energy=lambda e: e.energy.mask(in_outage(e) & (e.part == 2))
+    ), PAIRS
+
+
+def heights_that_fail_under_a_cut_on_the_radius():
+    return WHOLE.events.assign(z=lambda e: e.z.mask(in_outage(e))), cut("r < 11 m")
+
+
 def energies_that_fail_for_a_while():
     return WHOLE.events.assign(energy=lambda e: e.energy.mask(in_outage(e))), PAIRS
 
@@ -61,30 +83,93 @@ def many_short_outages():
     return events.assign(module=events.part), PAIRS | {"where": "prompt.module == delayed.module"}
 
 
-def unseen(case, reason):
-    return pytest.param(case, marks=pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True))
+def load(db, events):
+    return db.load(pa.Table.from_pandas(events.drop(columns=["t", "part"])))
+
+
+def assert_true(rates):
+    rates = rates.to_pandas().query("live > 100e9")
+    assert len(rates) > 0
+    assert list(rates.rate) == pytest.approx([2 * IN_WINDOW] * len(rates), rel=0.1)
+
+
+@pytest.mark.parametrize(
+    "case",
+    [an_integer_that_marks_good_time, a_bool_that_marks_good_time, modules_that_are_numbered_within_halls],
+)
+def test_a_silent_value_is_refused(case, db):
+    events, search = case()
+    with pytest.raises(corrow.InputError, match="has no event"):
+        load(db, events).rates(**search)
 
 
 @pytest.mark.parametrize(
     "case",
     [
-        an_integer_that_marks_good_time,
-        a_bool_that_marks_good_time,
-        unseen(one_bit_of_many_that_marks_bad_time, "a column of over 255 values has no silences"),
-        unseen(a_float_that_stands_for_the_time, "a cut on a measured column is an efficiency"),
-        unseen(energies_that_fail_for_a_while, "only whole runs are checked for NaN"),
+        one_bit_of_many_that_marks_bad_time,
+        a_float_that_stands_for_the_time,
+        a_counter_that_stands_for_the_time,
+        a_cut_on_subruns,
+        energies_that_fail_for_a_while,
+        energies_that_fail_in_one_module,
         positions_that_fail_for_a_run,
-        modules_that_are_numbered_within_halls,
-        unseen(many_short_outages, "each lasts under 40 mean gaps"),
-        unseen(three_hundred_stations, "a column of over 255 values must be named in `parts`"),
+        heights_that_fail_under_a_cut_on_the_radius,
     ],
 )
-def test_an_outage_is_taken_out_or_refused(case, db):
+def test_a_silent_clause_is_refused_with_the_times_that_settle_it(case, db):
     events, search = case()
-    snapshot = db.load(pa.Table.from_pandas(events.drop(columns=["t", "part"])))
-    try:
-        rows = snapshot.rates(**search).to_pylist()
-    except corrow.InputError as refusal:
-        assert "no event" in str(refusal)
-    else:
-        assert [row["rate"] for row in rows] == pytest.approx([2 * IN_WINDOW] * 3, rel=0.1)
+    snapshot = load(db, events)
+    with pytest.raises(corrow.InputError, match=r"no event of run.* passes") as refusal:
+        snapshot.rates(**search)
+    times, names = (
+        json.loads(re.search(rf"{key}=(\S*\])", str(refusal.value))[1]) for key in ("times", "efficiency")
+    )
+    assert_true(snapshot.rates(**search, times=times))
+    assert snapshot.live_time(**search, efficiency=names)["live"] == snapshot.live_time()["live"]
+
+
+def test_nan_that_a_cut_lets_pass_costs_no_time(db):
+    events = WHOLE.events.assign(z=lambda e: e.z.mask(in_outage(e)))
+    assert_true(load(db, events).rates(**cut("not r > 11 m")))
+
+
+def test_a_column_that_pairs_share_is_asked_about_however_many_values_it_has(db):
+    events, search = three_hundred_stations()
+    snapshot = load(db, events)
+    with pytest.raises(corrow.InputError, match='parts="station"') as refusal:
+        snapshot.rates(**search)
+    longest = re.search('max_silence="(.*?)"', str(refusal.value))[1]
+    assert_true(snapshot.rates(**search, parts="station", max_silence=longest, per="1 h"))
+    assert_true(snapshot.rates(prompt=PROMPT, parts="station", max_silence=longest, per="1 h"))
+
+
+def test_a_gate_declares_outages_that_are_too_short_to_show(db):
+    events, search = many_short_outages()
+    assert_true(load(db, events).rates(**search | cut("not (module == 2 and time % 10 s < 4 s)")))
+
+
+def test_subruns_need_no_option_and_are_no_parts(db):
+    snapshot = load(db, a_cut_on_subruns()[0])
+    assert_true(snapshot.rates(**PAIRS))
+    with pytest.raises(corrow.InputError, match="`subrun` follow each other"):
+        snapshot.rates(prompt=PROMPT, parts="subrun", max_silence="5 s")
+
+
+def test_the_event_that_ends_a_silence_is_not_counted(db):
+    """Module 1 has one event more, 2 ms before the end of the row."""
+    ms = np.r_[np.arange(0, 200_000, 100), np.arange(99_998, 200_000, 100)]
+    events = {
+        "time": EPOCH + ms * 10**6,
+        "run": 0 * ms + 1,
+        "event": np.arange(len(ms)),
+        "module": 1 * (ms % 100 > 0),
+    }
+    with pytest.warns(UserWarning, match="module 1 is never live"):
+        rates = db.load(events).rates(per="50 s", max_silence="5 s")
+    assert rates["rate"].to_pylist() == pytest.approx([10, 10, 20, 20], rel=0.01)
+
+
+def test_a_gain_that_leaves_a_run_without_pairs_is_refused(db):
+    search = PAIRS | {"delayed": "1.9 <= energy * gain <= 2.5"}
+    with pytest.raises(corrow.InputError, match=r'efficiency=\["gain"\]'):
+        load(db, WHOLE.events).rates(**search, tables={"gain": by_run({1: 1, 2: 2, 3: 1})})

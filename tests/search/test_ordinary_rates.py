@@ -122,14 +122,12 @@ def test_a_sum_allows_for_a_part_that_was_live_too_briefly_for_a_pair(snapshots)
     assert row["rate"] < 6 < 8 * IN_WINDOW < row["high"]
 
 
-@pytest.mark.xfail(reason="pairs of different shifts share their events", raises=AssertionError, strict=True)
 def test_the_error_under_many_shifts_is_the_spread_of_the_rate(snapshots):
     shifts = {"from": "2 s", "step": "2 ms", "count": 1000}
     rates = snapshots("calibrated").rates(**PAIRS, shifts=shifts, runs=[1], scope_of="both", per="30 s")
     assert np.std(rates["rate"]) == pytest.approx(np.mean(rates["error"]), rel=0.4)
 
 
-@pytest.mark.xfail(reason="all clauses on one near are reported alike", raises=AssertionError, strict=True)
 def test_a_clause_that_costs_no_time_is_not_reported_as_a_gate(snapshots):
     rates = snapshots("sphere").rates(**PAIRS, near=LAST_MUON, where="0.3 s < mu_gap < 0.8 s")
     taken_as = {each["clause"]: each["taken_as"] for each in json.loads(rates.schema.metadata[b"clauses"])}

@@ -101,6 +101,8 @@ def test_rates_are_those_of_the_reference(make_cluster, segment_rows):
                     row["count"] * per_second,
                     (row["count"] * variance_per_count(spec) or 1) ** 0.5 * per_second,
                 )
+                if "shifts" in spec and found[1] > wanted[1]:  # Pairs share their events: see the next tests.
+                    found, wanted = found[0], wanted[0]
                 assert found == pytest.approx(wanted, nan_ok=True)
                 counted += row["count"] > 0
     assert counted > 50
@@ -116,6 +118,31 @@ def test_the_error_is_the_scatter_of_the_rates_however_shifts_overlap(db, search
     per = [[EPOCH + start * SECOND, EPOCH + (start + 200) * SECOND] for start in range(0, 200_000, 200)]
     rates = snapshot.rates(**search, shifts=shifts, per=per, dt=0).to_pydict()
     assert np.std(rates["rate"]) == pytest.approx(np.mean(np.square(rates["error"])) ** 0.5, rel=0.15)
+
+
+@pytest.mark.parametrize("step", ["2 ms", "200 ms"])
+@pytest.mark.parametrize(
+    "cuts",
+    [
+        {},
+        {"prompt": "energy < 0.8", "delayed": "energy > 0.8"},
+        {
+            "vetoes": [{"events": "energy > 0.9", "window": ["prompt - 2 s", "prompt - 1 ms"]}],
+            "prompt": "energy < 0.4",
+            "delayed": "0.4 < energy < 0.8",
+        },
+    ],
+)
+def test_the_interval_under_many_shifts_holds_the_mean_in_68_percent(db, cuts, step):
+    rng = np.random.default_rng(2)
+    time = EPOCH + np.sort(rng.integers(0, 30_000 * SECOND, 100_000))
+    events = {"time": time, "run": np.ones(len(time), int), "event": np.arange(len(time))}
+    snapshot = db.load(events | {"energy": rng.random(len(time))})
+    shifts = {"from": "3 s", "step": step, "count": 1000}
+    per = [[EPOCH + start * SECOND, EPOCH + (start + 50) * SECOND] for start in range(50, 29_000, 50)]
+    rates = snapshot.rates(**cuts, window=[0, "1 ms"], shifts=shifts, per=per, dt=0).to_pandas()
+    mean = rates.rate.mean()
+    assert ((rates.low < mean) & (mean < rates.high)).mean() == pytest.approx(0.7, abs=0.08)
 
 
 @pytest.fixture

@@ -285,9 +285,11 @@ def test_a_part_that_is_shut_in_these_ways_is_noticed(snapshot, cuts, table):
     assert live_seconds(snapshot, **SEARCH | cuts, tables={"k": table(3.9)}) > 200
 
 
-def test_a_threshold_on_a_column_by_which_a_gain_goes_shuts_no_part(snapshot):
+def test_a_threshold_on_a_column_by_which_a_gain_goes_is_refused_if_it_shuts_a_part(snapshot):
     gain = in_second_run(["tank"], [0, 5, 10], where=np.s_[:])(0.4)
-    assert live_seconds(snapshot, prompt="tank * k > 1.9", tables={"k": gain}) == SECONDS
+    assert live_seconds(snapshot, prompt="tank * k > 0.3", tables={"k": gain}) == SECONDS
+    with pytest.raises(InputError, match="no event of run 2 in module"):
+        live_seconds(snapshot, prompt="tank * k > 1.9", tables={"k": gain})
 
 
 def test_a_threshold_by_bins_of_hits_is_an_efficiency(db):

@@ -274,6 +274,10 @@ bool asks_for(const Expression& cut, const NearSpec& near) {
   return !expr::can_pass(cut, sight_of(near).none);
 }
 
+bool passes_in_a_crowd(const Expression& cut, const NearSpec& near) {
+  return !expr::can_fail(cut, sight_of(near).crowd);
+}
+
 bool probes_lack(const Input& input) {
   return input.subject != Subject::kEvent && !is_run_or_time(input) && !is_position(input);
 }

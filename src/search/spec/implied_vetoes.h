@@ -14,6 +14,8 @@ void spell_out_vetoes(SearchSpec& search);
 
 // Whether no pair passes `cut` unless the near sees some event.
 bool asks_for(const expr::Expression& cut, const NearSpec& near);
+// Whether every pair does if the near sees countless events, at the very time and place. Then it is no veto.
+bool passes_in_a_crowd(const expr::Expression& cut, const NearSpec& near);
 
 // Whether it is something of a pair that a probe does not have: anything but a time, a run or a position.
 bool probes_lack(const expr::Input& input);
