@@ -41,9 +41,9 @@ Over a hundred awkward wordings of gates, nears, classes and vetoes gave no sile
 | Half of 300 stations are off, without `parts` | 0.61 | Open |
 | A module is off for 25 mean gaps in each 100 | 0.75 | Open |
 
-`test_hidden_outages.py` has the open ones. The flags matter most, since real detectors have tens of bits. Storing silences by bit would be a rule for them.
+[Silent clauses](silent-clauses.md) takes up the open ones, and those below.
 
-Lesser faults that stay:
+Lesser faults:
 
 - With 1,000 shifts at 2 Hz, `low` to `high` held the true rate in 35% of 200 runs, and with 5,000 in 15%. Each event is in many pairs. The mean is right.
 - A column such as `subrun`, which no cut reads, makes every request need `efficiency`. None of the eight detectors has one. The message also offers `parts`, which gave 20 times the singles' rate, with warnings.

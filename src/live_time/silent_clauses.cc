@@ -24,13 +24,14 @@ bool fails_on_nan(const Expression& cut, const Input& input) {
 }
 
 // False if the census of all events tells as much.
-bool needs_census(const Watched& watched, const Plan& plan, std::span<const uint32_t> runs, Silences& all) {
+bool needs_census(const Watched& watched, const Plan& plan, const Parts& parts,
+                  std::span<const uint32_t> runs, Silences& all) {
   const auto field = std::ranges::find(plan.schema(), *watched.columns.begin(), &Field::name);
   if (field == plan.schema().end()) return false;
   if (watched.is_of_nan) return is_float(field->type);
   const std::vector<std::string>& known = all.spec().columns;
   const size_t column = std::ranges::find(known, field->name) - known.begin();
-  if (watched.cut.inputs().size() > 1 || column == known.size()) return true;
+  if (parts.column || watched.cut.inputs().size() > 1 || column == known.size()) return true;
   if (all.counts(column, runs).empty()) return true;
   const std::vector silent(std::from_range, all.of(column) | std::views::keys);
   return std::ranges::contains(Need{watched.cut}.allows(*field, silent), 1);
@@ -116,7 +117,7 @@ void SilentClauses::require_none(const Plan& plan, const Json& request, const Pa
   const std::vector<Watched> watched = watched_in(parse_search_request(request).search, spec);
   std::map<size_t, size_t> columns;  // By the index among `watched`.
   for (size_t index = 0; index < watched.size(); ++index) {
-    if (!needs_census(watched[index], plan, runs, all)) continue;
+    if (!needs_census(watched[index], plan, parts, runs, all)) continue;
     const auto same = std::ranges::find_if(
         columns, [&](const auto& other) { return is_same(watched[other.first].cut, watched[index].cut); });
     columns[index] = same == columns.end() ? spec.columns.size() : same->second;
