@@ -16,9 +16,9 @@ inline constexpr size_t kMostParts = 1 << 14;
 inline constexpr size_t kWhole = 0, kParts = 1;
 
 struct CensusSpec {
-  // The first is `time`, which stands for all events. The second names the parts, if `has_parts`.
+  // The first is `time`, which stands for all events. The second names the parts, if there are any.
   std::vector<std::string> columns;
-  bool has_parts = false;
+  std::string parts;  // Their column's name, even in a census that leaves it out.
   bool parts_are_floats = false;
   // By the index of a run, of a column, and a value: the gaps that are longer than this are listed.
   std::map<std::tuple<uint32_t, uint32_t, int64_t>, uint64_t> listed_over;
@@ -26,14 +26,12 @@ struct CensusSpec {
   // By the index of a column: it has only the events that pass this one of watched_in() the request's search.
   std::map<size_t, size_t> watched;
 
-  bool is_of_parts(size_t column) const { return has_parts && columns[column] == columns[kParts]; }
+  bool is_of_parts(size_t column) const { return columns[column] == parts; }
   size_t most_values(size_t column) const {
     return is_of_parts(column) || wide.contains(columns[column]) ? kMostParts : kFewValues;
   }
 
-  Json json() const {
-    return Json::array({columns, has_parts, parts_are_floats, listed_over, wide, watched});
-  }
+  Json json() const { return Json::array({columns, parts, parts_are_floats, listed_over, wide, watched}); }
   static CensusSpec of(const Json& json) {
     return {json.at(0),
             json.at(1),

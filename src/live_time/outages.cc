@@ -62,7 +62,7 @@ Outages::Outages(const Plan& plan, const Json& request, const LiveCells& cells, 
         !std::ranges::contains(plan.search().efficiency, field.name))
       columns_.push_back(field);
   census_ = {{std::from_range, columns_ | std::views::transform(&Field::name)},
-             parts.column.has_value(),
+             parts.column.value_or(Field()).name,
              parts.column && is_float(parts.column->type)};
   for (const std::string& name : census_.columns | std::views::drop(first_unnamed))
     if (holds_equal(plan.search(), name)) census_.wide.insert(name);
@@ -104,7 +104,8 @@ Outages::Outages(const Plan& plan, const Json& request, const LiveCells& cells, 
   for (size_t column = first_unnamed; parts.hold_pairs && column < columns_.size() && !within_; ++column)
     if (holds_equal(plan.search(), columns_[column].name) && !silences_->labels_times(column))
       look_within(column, asked);
-  learnt.clauses.require_none(plan, request, parts, times_without(times_, all_off_), runs_, *silences_, ask);
+  learnt.clauses.require_none(plan, request, parts, times_without(times_, all_off_), runs_, *silences_,
+                              census_of(kParts), ask);
 }
 
 Silences& Outages::census_of(size_t column) const {

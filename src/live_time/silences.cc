@@ -180,7 +180,7 @@ double Silences::seldom_reached(size_t column, int64_t value) const {
 // A second census finds where they lie, and reads only the segments that have one.
 std::map<int64_t, std::vector<Interval>> Silences::inner_gaps(size_t column,
                                                               std::optional<Nanos> longest) const {
-  CensusSpec spec{{spec_.columns[0]}, spec_.is_of_parts(column), spec_.parts_are_floats, {}, spec_.wide};
+  CensusSpec spec{{spec_.columns[0]}, spec_.parts, spec_.parts_are_floats, {}, spec_.wide};
   if (column > 0) spec.columns.push_back(spec_.columns[column]);
   if (spec_.watched.contains(column)) spec.watched[1] = spec_.watched.at(column);
   std::set<uint32_t> runs;

@@ -66,10 +66,8 @@ TimeSet silent_times(Silences& silences, size_t column, int64_t value) {
 
 }  // namespace
 
-std::vector<Watched> watched_in(const SearchSpec& search, const CensusSpec& census) {
-  auto is_own = [&](const Input& input) {
-    return is_users_column(input) && !(census.has_parts && input.name == census.columns[kParts]);
-  };
+std::vector<Watched> watched_in(const SearchSpec& search, std::string_view parts) {
+  auto is_own = [&](const Input& input) { return is_users_column(input) && input.name != parts; };
   std::vector<Watched> all;
   std::set<Input> needed;
   for (const Clause& clause : clauses_of(search.pair_cut(), search.efficiency)) {
@@ -109,12 +107,12 @@ std::vector<Watched> watched_in(const SearchSpec& search, const CensusSpec& cens
 
 void SilentClauses::require_none(const Plan& plan, const Json& request, const Parts& parts,
                                  const TimeSet& times, const std::vector<uint32_t>& runs, Silences& all,
-                                 const Ask& ask) {
+                                 Silences& of_parts, const Ask& ask) {
   // The census has all events and their parts, and then the same of those that pass each distinct cut.
   CensusSpec spec = all.spec();
-  spec.columns.resize(1 + spec.has_parts);
+  spec.columns.resize(1 + parts.column.has_value());
   const std::vector<std::string> each = spec.columns;
-  const std::vector<Watched> watched = watched_in(parse_search_request(request).search, spec);
+  const std::vector<Watched> watched = watched_in(parse_search_request(request).search, spec.parts);
   std::map<size_t, size_t> columns;  // By the index among `watched`.
   for (size_t index = 0; index < watched.size(); ++index) {
     if (!needs_census(watched[index], plan, parts, runs, all)) continue;
@@ -147,7 +145,7 @@ void SilentClauses::require_none(const Plan& plan, const Json& request, const Pa
       TimeSet off = parts.column ? TimeSet{kAllTime} : TimeSet();  // Every part that ever passes it.
       if (parts.column)
         for (const int64_t part : silences_->counts(column + kParts, runs) | std::views::keys)
-          off = common_times(off, silent_times(*silences_, kParts, part));
+          off = common_times(off, silent_times(of_parts, kParts, part));
       if (const auto found = unexplained(column, 0, off, times); !found.empty())
         refuse(plan, own, "", found, times);
     }
@@ -161,8 +159,9 @@ void SilentClauses::require_none(const Plan& plan, const Json& request, const Pa
           parts.hold_pairs ? parts.inputs : std::vector{Input::column(parts.column->name, own.member)};
       const TimeSet open = common_times(times, probe_times(plan, Subject::kPrompt, plan.request.probes.dt.low,
                                                            fixed, number_of(part, parts.column->type)));
-      if (const auto found = unexplained(column + kParts, part, silent_times(*silences_, kParts, part), open);
-          !found.empty())
+      TimeSet off = silent_times(*silences_, kParts, part);
+      off.append_range(silent_times(of_parts, kParts, part));
+      if (const auto found = unexplained(column + kParts, part, united(std::move(off)), open); !found.empty())
         refuse(plan, own, std::format(" in {} {}", parts.column->name, text_of(part, parts.column->type)),
                found, times);
     }

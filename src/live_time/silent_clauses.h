@@ -18,15 +18,15 @@ struct Watched {
 // Each clause on the user's own columns but the parts, all those of a member together, and for each column
 // whose NaN fails a clause, that it is a number. Limits on energy and position are left out, since what they
 // select may truly come and go. In the same order on every node.
-std::vector<Watched> watched_in(const SearchSpec& search, const CensusSpec& census);
+std::vector<Watched> watched_in(const SearchSpec& search, std::string_view parts);
 
 // The searches of one inquiry mostly watch the same, so it keeps its latest census.
 class SilentClauses {
  public:
-  // Throws kInput if one is silent within `times`. `all` is the census of all events, and `runs` are the
-  // indices of those in scope.
+  // Throws kInput if one is silent within `times`. `all` is the census of all events, `of_parts` says when a
+  // part is off, and `runs` are the indices of those in scope.
   void require_none(const Plan& plan, const Json& request, const Parts& parts, const TimeSet& times,
-                    const std::vector<uint32_t>& runs, Silences& all, const Ask& ask);
+                    const std::vector<uint32_t>& runs, Silences& all, Silences& of_parts, const Ask& ask);
 
  private:
   Json asked_;

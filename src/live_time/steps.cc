@@ -40,7 +40,7 @@ Search plan_search(const Json& request, const std::shared_ptr<const Timeline>& t
   std::optional<expr::Expression> prompt;
   if (request.contains(kNeedKey)) prompt = events_needed(census.search).at(request[kNeedKey]).own_cut();
   if (!spec.watched.empty()) {
-    const std::vector<Watched> watched = watched_in(census.search, spec);
+    const std::vector<Watched> watched = watched_in(census.search, spec.parts);
     for (const auto& [column, index] : spec.watched) cuts[column] = watched.at(index).cut;
     prompt = expr::Expression::all_of({std::from_range, cuts | std::views::values}).negated();
   }
