@@ -1,0 +1,36 @@
+# A quicker suite
+
+`.ci/run` took 32 minutes with a warm compiler cache and 48 without. Its stages ran in series, five workers ran all Python tests, and three old releases were built under one lock
+while those workers waited.
+
+| Change | What it gains by itself |
+|---|---|
+| Only 0.6.2 is built, and before the tests | Two builds fewer. One of today's size takes 42 core-minutes |
+| The compiler's cache lies outside the checkout | A clean clone had always been cold. The programs take 7 s from the cache, and 98 s on 32 cores without |
+| `tools/tidy.py` remembers which sources have passed, by their contents, headers and flags | About 13 core-seconds for each unchanged file |
+| Six workers for the fault tests and nine for the rest, side by side | 9.3 and 8.3 minutes, on a machine that had other work |
+| Tests with clusters of their own go first and singly, and the others by file | Not measured apart. An idle cluster of five costs 0.45 cores, so the shared ones should start late |
+| The C++ tests run beside the Python tests | Their whole time |
+
+## What failed
+
+**Seventeen workers, longest tests first.** Twelve fault tests failed, on a machine at a load of 280, and the run was ended before it printed their causes. A fault test keeps about three
+cores busy, so they must not all go first. And Linux shares cores by session: each node has its own, while 104 workers, checkers and relays of faulty links had one between them.
+Now each worker starts a session, and the fault tests have a smaller pool. Both changed at once, and all of those tests then passed unchanged, at a load of up to 200.
+
+**Precompiled headers** took two files from 11.5 and 13.9 s to 8.8 and 10.6 s, for a header of 260 MB in each build, which clang-tidy can't use. Declaring libstdc++'s prebuilt
+formatter gained nothing on those files. Neither was kept.
+
+## Old segments without an old release
+
+Six fault tests needed 0.4.0, to write segments that are then converted under faults. A fixture would have lost the writes and swaps that go on in the same dataset. So the writer of
+those segments moved from the server to `tests/support`, and a test program links it into the server in place of `encode_segment`. The tests keep their workload, seeds and limits.
+The files that 0.4.0 itself wrote are still opened and converted from its fixture, but not under faults.
+
+One test went with the code that it covered: only 0.5.0 took a retired node back.
+
+## A race that it showed
+
+`test_an_old_book_of_keys_does_not_lock_out_a_node_that_was_taken_back` failed once: the node stopped a second after it had joined. A node counts as cut off from the catalog until
+its first refresh, and its check for a revoked key ran at once, while three others still had old lists. With "cut off" forced, one run of four failed in the same way. The first check now
+waits one period, and four of four passed. No test forces the race.
