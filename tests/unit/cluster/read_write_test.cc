@@ -266,12 +266,14 @@ TEST(ReadWrite, OnlyAnUrgentWriteLeavesASlowNode) {
   const auto write_twice = [](bool urgent) {
     std::atomic<bool> met = false;  // Outlives the handlers.
     TestCluster cluster(5);
+    const uint64_t incarnation = cluster[4].catalog.view().get<Member>(member_key(4))->incarnation();
     for (const std::string_view method : {kPutMethod, kPutPatientMethod}) {
-      cluster[4].peers.serve(std::string(method), [&](const Bytes&, const std::stop_token& abandoned) {
-        met = true;
-        sleep_for(800ms, abandoned);
-        return Bytes();
-      });
+      cluster[4].peers.serve(std::string(method),
+                             [&met, incarnation](const Bytes&, const std::stop_token& abandoned) {
+                               met = true;
+                               sleep_for(800ms, abandoned);
+                               return std::to_string(incarnation);
+                             });
     }
     bool kept = false;
     for (int write = 0; write < 2; ++write) {

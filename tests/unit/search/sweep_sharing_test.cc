@@ -6,8 +6,6 @@
 namespace corrow {
 namespace {
 
-using testing::EndsWith;
-
 // Searches of one `form` differ in a few of their values.
 class DrawnVariant {
  public:
