@@ -10,13 +10,16 @@ while those workers waited.
 | `tools/tidy.py` remembers which sources have passed, by their contents, headers and flags | About 13 core-seconds for each unchanged file |
 | Six workers for the fault tests and nine for the rest, side by side | 9.3 and 8.3 minutes, on a machine that had other work |
 | Tests with clusters of their own go first and singly, and the others by file | Not measured apart. An idle cluster of five costs 0.45 cores, so the shared ones should start late |
-| The C++ tests run beside the Python tests | Their whole time |
+| The tests of `cluster` run in five shards | In one piece they took 702 s under TSan |
 
 ## What failed
 
 **Seventeen workers, longest tests first.** Twelve fault tests failed, on a machine at a load of 280, and the run was ended before it printed their causes. A fault test keeps about three
 cores busy, so they must not all go first. And Linux shares cores by session: each node has its own, while 104 workers, checkers and relays of faulty links had one between them.
 Now each worker starts a session, and the fault tests have a smaller pool. Both changed at once, and all of those tests then passed unchanged, at a load of up to 200.
+
+**The C++ tests beside the Python tests.** The load rose to 280, and after six minutes only 56 of 145 had ended. `Liveness.FinalisingEndsTheLeasesAndMarksNobodyDown` saw two nodes go down,
+probably because its threads were starved. They have a stage of their own again.
 
 **Precompiled headers** took two files from 11.5 and 13.9 s to 8.8 and 10.6 s, for a header of 260 MB in each build, which clang-tidy can't use. Declaring libstdc++'s prebuilt
 formatter gained nothing on those files. Neither was kept.
@@ -34,3 +37,6 @@ One test went with the code that it covered: only 0.5.0 took a retired node back
 `test_an_old_book_of_keys_does_not_lock_out_a_node_that_was_taken_back` failed once: the node stopped a second after it had joined. A node counts as cut off from the catalog until
 its first refresh, and its check for a revoked key ran at once, while three others still had old lists. With "cut off" forced, one run of four failed in the same way. The first check now
 waits one period, and four of four passed. No test forces the race.
+
+Two more failed once each at a load of over 100, for no known cause, and then passed over 100 times: `Repair.TheScrubberFindsFlippedAndTruncatedFilesThatNoOneReads`, which under TSan
+counted one lost fragment for two though both were mended, and `ReadWrite.ACodedWriteThatNeedsASlowNodeTakesTheLeastSlow`.
