@@ -54,7 +54,9 @@ class MemoryKv : public Kv {
     std::lock_guard lock(mutex_);
     ++renewals_;
     const auto now = Clock::now();
-    if (auto found = entries_.find(key); found == entries_.end() || found->second.value != value) {
+    // As in etcd, only a write puts a key back on a lease.
+    if (auto found = entries_.find(key);
+        !leases_.contains(key) || found == entries_.end() || found->second.value != value) {
       if (!holds(guard)) fail(Fault::kRetry, "{} has changed", guard.key);
       apply({{key, value}});
     }
