@@ -153,8 +153,8 @@ bool RelayedKv::bring_up_to(Revision revision, Listing& listing) try {
 void RelayedKv::watch(Revision after, const std::stop_token& stop, const Upstream::Apply& apply) {
   followed_ = after;
   const auto pass_on = [&](Revision revision, std::vector<Change> changes) {
+    followed_ = revision;  // Before anyone can see it.
     apply(revision, std::move(changes));
-    followed_ = revision;
   };
   while (!stop.stop_requested()) {
     std::unique_lock lock(mutex_);
