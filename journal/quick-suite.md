@@ -18,8 +18,7 @@ while those workers waited.
 cores busy, so they must not all go first. And Linux shares cores by session: each node has its own, while 104 workers, checkers and relays of faulty links had one between them.
 Now each worker starts a session, and the fault tests have a smaller pool. Both changed at once, and all of those tests then passed unchanged, at a load of up to 200.
 
-**The C++ tests beside the Python tests.** The load rose to 280, and after six minutes only 56 of 145 had ended. `Liveness.FinalisingEndsTheLeasesAndMarksNobodyDown` saw two nodes go down,
-probably because its threads were starved. They have a stage of their own again.
+**The C++ tests beside the Python tests.** The load rose to 280, and after six minutes only 56 of 145 had ended. They have a stage of their own again, which takes about nine minutes. So the whole misses its 15.
 
 **Precompiled headers** took two files from 11.5 and 13.9 s to 8.8 and 10.6 s, for a header of 260 MB in each build, which clang-tidy can't use. Declaring libstdc++'s prebuilt
 formatter gained nothing on those files. Neither was kept.
@@ -32,11 +31,18 @@ The files that 0.4.0 itself wrote are still opened and converted from its fixtur
 
 One test went with the code that it covered: only 0.5.0 took a retired node back.
 
-## A race that it showed
+## Races that it showed
 
 `test_an_old_book_of_keys_does_not_lock_out_a_node_that_was_taken_back` failed once: the node stopped a second after it had joined. A node counts as cut off from the catalog until
 its first refresh, and its check for a revoked key ran at once, while three others still had old lists. With "cut off" forced, one run of four failed in the same way. The first check now
 waits one period, and four of four passed. No test forces the race.
 
-Two more failed once each at a load of over 100, for no known cause, and then passed over 100 times: `Repair.TheScrubberFindsFlippedAndTruncatedFilesThatNoOneReads`, which under TSan
-counted one lost fragment for two though both were mended, and `ReadWrite.ACodedWriteThatNeedsASlowNodeTakesTheLeastSlow`.
+Three more were first blamed on the busy machine or found beside those, and each had a cause.
+
+| Test | Cause | Wrong guesses |
+|---|---|---|
+| `Liveness.FinalisingEndsTheLeases...`, 13 of 150 runs | The tests' store let a late beat put a key back on a lease without its guard. etcd needs a guarded write for that | Starved threads |
+| `Repair.TheScrubberFindsFlipped...`, 9 of 32 under TSan | If the listing of files found the cut before the scrub, `fragments_lost` did not count it | Frames of writes that had moved; a counter that lags |
+| `Relays.ANodeStartsAfresh...`, once | A revision showed before it was noted as followed | |
+
+`ReadWrite.ACodedWriteThatNeedsASlowNodeTakesTheLeastSlow` failed once at a load of 130, for no known cause, and then passed 111 times.

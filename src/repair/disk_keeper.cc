@@ -38,14 +38,19 @@ bool DiskKeeper::is_all_repaired() const {
 // The seal stops the commit of a write that the disk had acknowledged. The record is written even if it stays
 // the same, so that a repair's last word, whose fate was unknown, can't land after it.
 void DiskKeeper::fence(std::span<const uint64_t> volumes) {
-  edit_volumes(context_.catalog, volumes, [self = context_.self](uint64_t, Volume& volume) {
+  std::map<uint64_t, NumberSet> lost;
+  edit_volumes(context_.catalog, volumes, [&lost, self = context_.self](uint64_t id, Volume& volume) {
     const auto held = slot_of(volume, self);
     const auto inherited = slot_inherited_by(volume, self);
-    if (held) *volume.mutable_slots(*held)->mutable_missing() = live_objects(volume);
+    if (held) {
+      lost[id] = lost[id] | (live_objects(volume) - volume.slots(*held).missing());
+      *volume.mutable_slots(*held)->mutable_missing() = live_objects(volume);
+    }
     if (inherited) volume.mutable_slots(*inherited)->clear_heir();
     volume.set_sealed(true);
     return held || inherited;
   });
+  for (const auto& [id, objects] : lost) context_.counters["fragments_lost"] += numbers_in(objects).size();
 }
 
 // A repair that is under way may yet report files of the dead disk as whole. So its volume is reported at
