@@ -18,7 +18,7 @@ while those workers waited.
 cores busy, so they must not all go first. And Linux shares cores by session: each node has its own, while 104 workers, checkers and relays of faulty links had one between them.
 Now each worker starts a session, and the fault tests have a smaller pool. Both changed at once, and all of those tests then passed unchanged, at a load of up to 200.
 
-**The C++ tests beside the Python tests.** The load rose to 280, and after six minutes only 56 of 145 had ended. They have a stage of their own again, which takes about nine minutes. So the whole misses its 15.
+**The C++ tests beside the Python tests.** The load rose to 280, and after six minutes only 56 of 145 had ended. They have a stage of their own again, which takes about ten minutes. So the whole misses its 15.
 
 **Precompiled headers** took two files from 11.5 and 13.9 s to 8.8 and 10.6 s, for a header of 260 MB in each build, which clang-tidy can't use. Declaring libstdc++'s prebuilt
 formatter gained nothing on those files. Neither was kept.
@@ -43,6 +43,7 @@ Three more were first blamed on the busy machine or found beside those, and each
 |---|---|---|
 | `Liveness.FinalisingEndsTheLeases...`, 13 of 150 runs | The tests' store let a late beat put a key back on a lease without its guard. etcd needs a guarded write for that | Starved threads |
 | `Repair.TheScrubberFindsFlipped...`, 9 of 32 under TSan | If the listing of files found the cut before the scrub, `fragments_lost` did not count it | Frames of writes that had moved; a counter that lags |
-| `Relays.ANodeStartsAfresh...`, once | A revision showed before it was noted as followed | |
+| `Relays.ANodeStartsAfresh...`, once | A revision showed before it was noted as followed. After that fix, 13 of 3,200 runs took another history's commit: a slow answer was checked only against what the node had when it asked | A watch that begins again forgets its checksum |
 
 `ReadWrite.ACodedWriteThatNeedsASlowNodeTakesTheLeastSlow` failed once at a load of 130, for no known cause, and then passed 111 times.
+`SimulationOnSeveralDisks.KeepsThePromises/9` failed once under ASan, with calls that timed out, just as other work raised the load to 220. It gave no wrong answer, and was not traced.

@@ -58,9 +58,18 @@ std::optional<wire::Answer> RelayedKv::ask(wire::Request request, const std::sto
   if (from) request.set_after(from->revision);
   std::optional<wire::Answer> answer = caller_.ask(std::move(request), stop);
   if (!answer || !from) return answer;
-  if (from->checksum && answer->has_overlap() && answer->overlap() != from->checksum)
-    guide_.outdate("the voter that this node followed had another history than the next");
+  const auto contradicts = [&](const Position& known) {
+    const Revision ahead = known.revision - from->revision;
+    if (!known.checksum || ahead < 0 || ahead > answer->commits_size()) return false;
+    if (ahead == 0) return answer->has_overlap() && answer->overlap() != known.checksum;
+    return checksum(answer->commits(ahead - 1)) != known.checksum;
+  };
   lock.lock();
+  // Other answers may have brought commits meanwhile.
+  if (contradicts(*from) || (received_ && contradicts(*received_))) {
+    lock.unlock();
+    guide_.outdate("the voter that this node followed had another history than the next");
+  }
   Revision previous = from->revision;
   for (Bytes& commit : *answer->mutable_commits()) {
     if (!received_ || previous++ != received_->revision) continue;
