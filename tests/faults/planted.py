@@ -245,7 +245,7 @@ BUGS = {
     ),
     "keeps_quiet_about_a_dead_disk": Bug(
         "src/repair/disk_keeper.cc",
-        "if (held) *volume.mutable_slots(*held)->mutable_missing() = live_objects(volume);",
+        "*volume.mutable_slots(*held)->mutable_missing() = live_objects(volume);",
         "",
         DURABLE,
         [],
