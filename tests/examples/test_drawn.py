@@ -59,7 +59,9 @@ def bench(options):
 
 
 def test_the_benchmark_measures_every_target_that_needs_no_baseline(tmp_path):
-    output = bench(f"detectors --detectors 8 --entries 4e6 --searches 1 --nodes 5 --keep {tmp_path}")
+    output = bench(
+        f"detectors --detectors 8 --entries 4e6 --searches 1 --nodes 5 --give-up 120 --keep {tmp_path}"
+    )
     table = output.partition("Of 1 detectors")[2].splitlines()
     judged = [line.split(":")[0] for line in table if " met " in line or " MISSED " in line]
     assert judged[:3] == ["Standard search", "Every other kind", "Rows in place of a count"]
