@@ -58,6 +58,7 @@ def bench(options):
     return subprocess.check_output([sys.executable, "-m", "bench", *options.split()], cwd=CHECKOUT, text=True)
 
 
+@pytest.mark.timeout(1800)  # Its dearest picks may each take the whole 120 s.
 def test_the_benchmark_measures_every_target_that_needs_no_baseline(tmp_path):
     output = bench(
         f"detectors --detectors 8 --entries 4e6 --searches 1 --nodes 5 --give-up 120 --keep {tmp_path}"
