@@ -36,10 +36,23 @@ Readers still try such a slot. A file that vanishes is forgotten and nothing is 
 For the third case, a repair blanks and syncs the rows that it replaces, and drops the extent's line from the summary. Without the second step a start would believe the summary and never read the table.
 Only a write that replaces a frame pays for this.
 
-## What is left
+## A cut during a write
 
-A cut that falls between a write's check and its first byte is hidden by that write. No call of Linux makes a write at an offset depend on the file's size.
-At first the gap lasted for the whole write. Writing the checksums first, which lie at the frame's end, narrowed it to that between two calls.
-Reading back each earlier end would close most of the rest, at a read for each write. That was not built: the result equals an overwrite in place, which is the scrub's to find.
+A cut between a write's check and its first byte was hidden by that write, since no call of Linux makes a write at an offset depend on the file's size.
+Writing the checksums first, which lie at the frame's end, narrowed the gap to that between two calls, but did not close it.
 
-**Tests.** `Survey.*` in `store_test`, of which the one for that gap is expected to fail; `AlteredFile` in `cluster_test`; and `test_wait_knows_of_files_that_are_altered_under_a_live_run`.
+A file that grows over a cut has zeros where its end was. So each extent keeps its furthest checksum in memory, the **end mark**. A write that moves the mark does so under a lock, and reads the old one back in between.
+Before its sync it reads the new one. That is two reads of four bytes from the page cache, and no sync.
+
+| First idea, or kin | Why it was not enough | Now |
+|---|---|---|
+| Read back the last *synced* end | Two writes overlap: one hides a cut in the other's frame, which is not synced yet | The mark is the furthest checksum *written* |
+| Only report the cut | The file has its size back, so a start before the report believes the table | The rows are blanked and synced, so every frame must be found whole |
+| The last frame is removed | Its hole looks like a cut, and zeros are no mark | The hole spares those four bytes, at the cost of one block |
+| A part is sent again | It would write the mark anew, over the cut | It writes around the mark |
+| The first write after a start | No mark is known | It is read from the last frame, before the check of the size. If that sector is bad, the write goes without |
+
+**What is left** equals silent rot, and is the scrub's to find: a cut in that gap when the mark is 0 (one in 4 billion), or when the node also dies in the next millisecond.
+
+**Tests.** `Survey.*` in `store_test`; `AlteredFile` in `cluster_test`; and `test_wait_knows_of_files_that_are_altered_under_a_live_run`.
+`Survey.ReadsNothing…` expected no read of its 3,000 writes and its surveys together. It now expects exactly the writes' 4,499.

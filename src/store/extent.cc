@@ -193,7 +193,7 @@ void Extent::enter(uint32_t object, Frame frame) {
 
 bool Extent::fits(FileSystem::Stamp stamp, uint64_t least_size) const {
   std::lock_guard lock(mutex_);
-  return stamp.identity == identity_ && stamp.size >= least_size &&
+  return !grew_over_cut_ && stamp.identity == identity_ && stamp.size >= least_size &&
          stamp.size <= std::max(summary_.size, end_ * kBlock);
 }
 
@@ -210,12 +210,31 @@ void Extent::note_synced(uint64_t size) {
 
 void Extent::require_present() const {
   if (closed_) fail(Fault::kMissing, "{} was deleted", path_);
+  if (grew_over_cut_) fail(Fault::kMissing, "{} was cut", path_);
+}
+
+uint64_t Extent::end_of_frames() const {
+  std::lock_guard lock(mutex_);
+  uint64_t end = 0;
+  for (const Frame& frame : frames_) {
+    if (frame != kNoFrame) end = std::max(end, frame.start() + frame.size());
+  }
+  return end;
+}
+
+// The file's size no longer shows what is lost. Without its row, a frame counts only if it is found whole.
+void Extent::fail_as_cut() {
+  std::lock_guard table_lock(table_mutex_);
+  require_present();
+  grew_over_cut_ = true;
+  sync_(*table_.erase({std::from_range, std::views::iota(uint32_t{0}, kMostObjects)}));
+  fail(Fault::kMissing, "{} was cut", path_);
 }
 
 // Checked afterwards, since another extent may take the name once this one is destroyed.
 std::unique_ptr<File> Extent::open_to_change() {
   auto file = files_.open_to_change(path_);
-  // Once it had grown over a cut, nothing but a read would show that.
+  mark_.find(*file, [this] { return end_of_frames(); });
   if (is_altered()) fail(Fault::kMissing, "{} was altered", path_);
   require_present();
   return file;
@@ -262,9 +281,13 @@ bool Extent::write(std::span<const FragmentPart> parts) {
   std::vector<Frame> frames;
   for (const FragmentPart& part : parts) frames.push_back(frame_for(part));
   reserve_ahead(*file);
+  const FragmentFile::WriteEnd write_end = [&](uint64_t offset, std::string_view bytes) {
+    if (!mark_.write(*file, offset, bytes)) fail_as_cut();
+  };
   uint64_t size = 0;
   for (const auto& [part, frame] : std::views::zip(parts, frames))
-    size = std::max(size, FragmentFile(part.id, part.length, file, frame.start()).write(part));
+    size = std::max(size, FragmentFile(part.id, part.length, file, frame.start()).write(part, write_end));
+  if (!mark_.stands(*file)) fail_as_cut();
   sync_(*file);
   if (!name_synced_) {
     sync_(*files_.open_directory(directory_));
@@ -342,7 +365,7 @@ void Extent::remove(std::span<const FragmentEntry> entries) {
   table_lock.unlock();
   for (auto run : rows | std::views::transform(&Row::frame) |
                       std::views::chunk_by([](Frame a, Frame b) { return a.block + a.length == b.block; })) {
-    file->discard(run.front().start(), run.back().start() + run.back().length * kBlock - run.front().start());
+    mark_.discard(*file, run.front().start(), run.back().start() + run.back().length * kBlock);
   }
 }
 

@@ -6,6 +6,7 @@
 #include <set>
 #include <shared_mutex>
 
+#include "store/end_mark.h"
 #include "store/extent_table.h"
 
 namespace corrow {
@@ -100,6 +101,8 @@ class Extent {
   void note_synced(uint64_t size);
   bool finish(std::span<const FragmentPart> parts, std::span<const Frame> frames);
   std::unique_ptr<File> open_to_change();
+  uint64_t end_of_frames() const;
+  [[noreturn]] void fail_as_cut();
   void require_present() const;
   std::unique_ptr<File> record(std::span<const Row> rows);
 
@@ -115,6 +118,8 @@ class Extent {
   std::atomic<bool> name_synced_ = true;
   std::atomic<bool> closed_ = false;
   std::atomic<bool> has_cut_off_ = false;
+  std::atomic<bool> grew_over_cut_ = false;
+  EndMark mark_;
 
   std::shared_mutex changes_;  // Shared by the writes and removals under way, and taken first.
 

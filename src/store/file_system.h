@@ -60,7 +60,7 @@ class FileSystem {
   virtual std::unique_ptr<File> open_uncached(const std::string& path) { return open(path); }
   // Makes the file if it is absent, and keeps its contents otherwise.
   virtual std::unique_ptr<File> open_to_write(const std::string& path) = 0;
-  // To write a file that exists.
+  // To read and write a file that exists.
   virtual std::unique_ptr<File> open_to_change(const std::string& path) = 0;
   // Replaces `to` in one step.
   virtual void rename(const std::string& from, const std::string& to) = 0;

@@ -58,20 +58,22 @@ void FragmentFile::damaged(uint64_t offset) const {
        offset);
 }
 
-uint64_t FragmentFile::write(const FragmentPart& part) const {
+uint64_t FragmentFile::write(const FragmentPart& part, const WriteEnd& write_end) const {
   std::vector<uint32_t> checksums;
   for (size_t at = 0; at < part.bytes.size() && part.checksums.empty(); at += kBlock) {
     checksums.push_back(block_checksum((part.offset + at) / kBlock, part.bytes.substr(at, kBlock)));
   }
-  // The end first, so that the rest can't hide a cut that comes meanwhile.
-  file_->write(place_of_checksum(part.offset / kBlock),
-               part.checksums.empty() ? bytes_of(std::span(checksums)) : part.checksums);
-  if (part.offset == 0) {
-    const Header header = header_for(id_, length_);
-    file_->write(start_, bytes_of(std::span(&header, 1)));
+  const Header header = header_for(id_, length_);
+  if (length_ == 0) {
+    write_end(start_, bytes_of(std::span(&header, 1)));
+    return start_ + kHeader;
   }
+  if (part.bytes.empty()) return 0;
+  write_end(place_of_checksum(part.offset / kBlock),
+            part.checksums.empty() ? bytes_of(std::span(checksums)) : part.checksums);
+  if (part.offset == 0) file_->write(start_, bytes_of(std::span(&header, 1)));
   file_->write(start_ + kHeader + part.offset, part.bytes);
-  return part.bytes.empty() ? 0 : place_of_checksum(blocks_in(part.offset + part.bytes.size()));
+  return place_of_checksum(blocks_in(part.offset + part.bytes.size()));
 }
 
 FragmentFile::Span FragmentFile::span_of_read(uint32_t offset, size_t size) const {

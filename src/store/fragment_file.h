@@ -47,8 +47,10 @@ class FragmentFile {
   FragmentId id() const { return id_; }
   uint32_t length() const { return length_; }
 
-  // Returns the least size that the file then has.
-  uint64_t write(const FragmentPart& part) const;
+  // Returns the least size that the file then has. `write_end` comes first, and writes the furthest bytes,
+  // which end in a checksum.
+  using WriteEnd = std::function<void(uint64_t offset, std::string_view bytes)>;
+  uint64_t write(const FragmentPart& part, const WriteEnd& write_end) const;
 
   // These throw kMissing where the frame is damaged.
   // Reads just the bytes asked for, and checks them against the caller's own checksum.

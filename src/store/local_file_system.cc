@@ -153,7 +153,7 @@ std::unique_ptr<File> LocalFileSystem::open_to_write(const std::string& path) {
 }
 
 std::unique_ptr<File> LocalFileSystem::open_to_change(const std::string& path) {
-  return std::make_unique<LocalFile>(path, O_WRONLY);
+  return std::make_unique<LocalFile>(path, O_RDWR);
 }
 
 void LocalFileSystem::rename(const std::string& from, const std::string& to) {

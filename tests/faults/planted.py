@@ -158,12 +158,12 @@ BUGS = {
     ),
     "writes_after_the_last_sync": Bug(
         "src/store/extent.cc",
-        "size = std::max(size, FragmentFile(part.id, part.length, file, frame.start()).write(part));",
+        "size = std::max(size, FragmentFile(part.id, part.length, file, frame.start()).write(part, write_end));",
         """if (part.offset > 0) {
              std::lock_guard lock(guard);
              late.insert({part.id, {part.offset, Bytes(part.bytes)}});
            } else {
-             FragmentFile(part.id, part.length, file, frame.start()).write(part);
+             FragmentFile(part.id, part.length, file, frame.start()).write(part, write_end);
            }""",
         DURABLE,
         [],
@@ -178,7 +178,7 @@ BUGS = {
                while (auto held = late.extract(ends ? last.id : FragmentId())) {
                  const auto& [offset, bytes] = held.mapped();
                  FragmentFile(last.id, last.length, file, frames.back().start())
-                     .write({last.id, last.length, offset, bytes});
+                     .write({last.id, last.length, offset, bytes}, write_end);
                }
                return finish(parts, frames);""",
         },

@@ -1,6 +1,5 @@
 #include "store/fragment_store.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -367,26 +366,67 @@ TEST(Survey, FindsEachKindOfChangeOnARealDiskOnce) {
   EXPECT_EQ(fault_of([&] { store.survey(); }), Fault::kMissing);
 }
 
-bool finds_cut_within_a_write(int calls_before) {
-  MemoryFileSystem files;
-  FragmentStore store = store_on(files);
-  fill(store, 3, 100);
-  files.before_write = [&] {
-    if (calls_before-- == 0) files.damage(kPath, [](Bytes& file) { file.resize(kBlock); });
-  };
-  put(store, object(3), 5, 0, "later");
-  store.survey();
-  return !store.altered().empty();
+// Cuts the file to every kind of size, before each call that `write` makes to it. The cut must be found, and
+// neither the store nor a start may list a frame that it took.
+void expect_cuts_found(const std::function<void(MemoryFileSystem&, FragmentStore&)>& prepare,
+                       const std::function<void(FragmentStore&)>& write) {
+  int cuts = 0;
+  for (int call = 0; call < 8; ++call) {
+    for (const size_t lost : {3U, 40U, kBlock, 2 * kBlock, ~0U}) {
+      MemoryFileSystem files;
+      FragmentStore first = store_on(files);
+      fill(first, 3, 100);
+      first.save_summary();
+      FragmentStore store = store_on(files);
+      prepare(files, store);
+      int calls_left = call;
+      bool was_cut = false;
+      const Bytes table = contents(files, kTable);
+      files.before_write = [&] {
+        if (calls_left-- != 0 || contents(files, kTable) != table) return;
+        files.damage(kPath, [&](Bytes& file) { file.resize(file.size() - std::min(lost, file.size())); });
+        was_cut = true;
+      };
+      fault_of([&] { write(store); });
+      if (!was_cut) continue;
+      ++cuts;
+      SCOPED_TRACE(std::format("{} bytes before call {}", lost, call));
+      store.survey();
+      EXPECT_EQ(store.altered(), std::set{kId.volume});
+      files.cut_power();
+      FragmentStore again = store_on(files);
+      for (const FragmentEntry& entry : again.list(kId.volume))
+        EXPECT_TRUE(!entry.finished || is_whole(again, entry.id)) << entry.id.object;
+    }
+  }
+  EXPECT_GE(cuts, 10);
 }
 
-TEST(Survey, FindsACutWithinAWrite) {
-  EXPECT_TRUE(finds_cut_within_a_write(1));
-  EXPECT_TRUE(finds_cut_within_a_write(2));
+void put_later(FragmentStore& store) { put(store, object(4), 5, 0, "later"); }
+
+TEST(Survey, FindsACutBetweenTheCheckOfAWriteAndItsFirstByteOrWithinIt) {
+  expect_cuts_found([](auto&, auto&) {}, put_later);
+  expect_cuts_found([](auto&, FragmentStore& store) { put(store, object(3), 0, 0, ""); }, put_later);
 }
 
-// Expected to fail. The file is then as if it had been overwritten in place, which is the scrub's to find.
-TEST(Survey, FindsACutBetweenTheCheckOfAWriteAndItsFirstByte) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(finds_cut_within_a_write(0)), "false");
+TEST(Survey, FindsACutWithinARepairOrBetweenTheFragmentsOfOneWrite) {
+  expect_cuts_found([](auto&, auto&) {}, [](FragmentStore& store) { put(store, object(1), 5, 0, "again"); });
+  expect_cuts_found(
+      [](auto&, auto&) {},
+      [](FragmentStore& store) {
+        store.write(std::array{FragmentPart{object(3), 3, 0, "one"}, FragmentPart{object(4), 3, 0, "two"}},
+                    Urgency::kAtOnce);
+      });
+}
+
+TEST(Survey, FindsACutWithinAWriteThoughTheLastFrameWasRemoved) {
+  expect_cuts_found([](auto&, FragmentStore& store) { store.remove(std::array{store.list(kId.volume)[2]}); },
+                    put_later);
+}
+
+TEST(Survey, FindsACutWithinAPartThatIsSentAgain) {
+  const auto put_first = [](FragmentStore& store) { put(store, kId, 3 * kBlock, 0, pattern(2 * kBlock)); };
+  expect_cuts_found([&](auto&, FragmentStore& store) { put_first(store); }, put_first);
 }
 
 TEST(Survey, ReadsNothingAndTakesNoneOfTheStoresOwnChangesForAnothers) {
@@ -408,7 +448,8 @@ TEST(Survey, ReadsNothingAndTakesNoneOfTheStoresOwnChangesForAnothers) {
     }
   }
   EXPECT_TRUE(store.altered().empty());
-  EXPECT_EQ(files.reads, 0);
+  // Just the writes read: each of them the end mark twice, but the first of a file once.
+  EXPECT_EQ(files.reads, 2 * 3000 - 1501);
 }
 
 TEST(Extents, ATornFrameIsNeverFinishedAndHidesNoLaterOne) {
@@ -569,7 +610,7 @@ void make_old_files(FileSystem& files) {
       const Bytes bytes = pattern(number * 5000);
       const FragmentPart part{{volume, number, 3}, number * 5000, 0, bytes};
       const std::shared_ptr<File> file = files.open_to_write(std::format("{}/{}.3", folder, number));
-      FragmentFile(part.id, part.length, file, 0).write(part);
+      FragmentFile(part.id, part.length, file, 0).write(part, std::bind_front(&File::write, file));
       if (number == 1 || number == 2) file->write(number == 1 ? 25 : 9000, "rot");
       file->sync();
     }
