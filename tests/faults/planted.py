@@ -158,7 +158,8 @@ BUGS = {
     ),
     "writes_after_the_last_sync": Bug(
         "src/store/extent.cc",
-        "size = std::max(size, FragmentFile(part.id, part.length, file, frame.start()).write(part, write_end));",
+        "size = std::max(size, FragmentFile(part.id, part.length, file, frame.start())"
+        ".write(part, write_end));",
         """if (part.offset > 0) {
              std::lock_guard lock(guard);
              late.insert({part.id, {part.offset, Bytes(part.bytes)}});
