@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "search/outputs/output.h"
+#include "search/exact/pager.h"
 
 namespace corrow {
 

@@ -5,9 +5,6 @@
 
 namespace corrow {
 
-// In a crowd a page works this many times as long as it took to get going, since the next must start anew.
-inline constexpr int kWorkPerLoad = 2;
-
 // The first few of some prompts whose windows each exceed a chunk. They go through the chunks together, since
 // reading a chunk takes as long as holding it against a hundred prompts.
 //

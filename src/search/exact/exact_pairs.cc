@@ -1,0 +1,251 @@
+#include "search/exact/exact_pairs.h"
+
+#include <algorithm>
+
+#include "search/exact/scan.h"
+#include "search/spec/shifts.h"
+
+namespace corrow {
+namespace {
+
+using expr::Subject;
+
+// Prompts are paired in groups whose columns stay in the processor's cache, unless their windows are so
+// crowded that loading those would then dominate.
+constexpr size_t kSmallestGroup = 2048;
+constexpr size_t kGroupPerWindow = 4;
+
+constexpr size_t kPromptChunk = 1 << 15;
+
+// Looking up the window of a shift costs less than making so many pairs and dropping them.
+constexpr size_t kPairsPerLookup = 256;
+
+}  // namespace
+
+// The delayed events in some windows, from `first_row` on, a chunk at a time.
+struct ExactPairs::Chunks {
+  Chunks(Reader& reader, const Windows& windows, uint64_t first_row)
+      : scope(std::in_place, reader),
+        scan(reader, Plan::kDelayedRole, windows.united(), {first_row}),
+        events(scan.next(kWindowChunk)) {}
+
+  void move_on() {
+    scope.emplace(events.reader());
+    events = scan.next(kWindowChunk);
+  }
+
+  std::optional<Reader::Scope> scope;
+  Scan scan;
+  Events events;
+};
+
+ExactPairs::ExactPairs(Reader& reader, Pager& pager, Judge& judge)
+    : reader_(reader),
+      plan_(reader.plan()),
+      pager_(pager),
+      judge_(judge),
+      stretches_(plan_.stretches),
+      group_(kSmallestGroup) {}
+
+void ExactPairs::step(uint64_t end) {
+  Reader::Scope scope(reader_);
+  Scan scan(reader_, Plan::kPromptRole, {kAllTime}, {pager_.cursor.prompt, end});
+  const Events prompts = scan.next(kPromptChunk);
+  for (size_t first = 0; first < prompts.size();) {
+    size_t size = plan_.search().window ? group_ : pager_.batch();
+    Tuples group(Subject::kPrompt, prompts.part(first, std::min(size, prompts.size() - first)));
+    size_t finished = !plan_.search().window  ? take_singles(std::move(group))
+                      : stretches_.size() > 1 ? pair_up_by_stretches(group)
+                                              : pair_up(group);
+    if (finished == 0) return;
+    first += finished;
+    if (first == prompts.size()) break;
+    pager_.cursor = {prompts.row(first)};
+    if (pager_.full()) return;
+  }
+  pager_.cursor = {scan.done() ? end : scan.row()};
+}
+
+size_t ExactPairs::take_singles(Tuples singles) {
+  auto began = Clock::now();
+  size_t count = singles.size();
+  pager_.page.count(kWindowStepKey, count);
+  if (const auto& where = plan_.pair_condition.program) singles = singles.take(singles.select(*where));
+  judge_.take({std::move(singles)});
+  if (count == pager_.batch()) pager_.pace(began);
+  return count;
+}
+
+size_t ExactPairs::pair_up(const Tuples& prompts) {
+  const auto began = Clock::now();
+  const Events& events = prompts[Subject::kPrompt];
+  const Offsets window = plan_.span();
+  const Windows windows =
+      Windows::of(prompts, {Subject::kPrompt, window.low}, {Subject::kPrompt, window.high});
+  Chunks delayed(reader_, windows, std::max(events.row(0) + 1, pager_.cursor.delayed));
+  if (part_stretches(delayed.events)) return pair_up_by_stretches(prompts);
+
+  // The prompts whose whole window is in the chunk.
+  const size_t covered =
+      delayed.scan.done() ? prompts.size()
+                          : std::ranges::upper_bound(windows.end, delayed.scan.time()) - windows.end.begin();
+  if (covered == 0)
+    return pair_up_in_convoy({events, convoy_size(events, delayed.scan.time()), 1, pager_.page, began},
+                             prompts, windows, delayed);
+  Spans spans = later_events(events, delayed.events, windows, covered);
+  group_ = std::max(reader_.shared_work > Duration() ? Pager::kLargestBatch : kSmallestGroup,
+                    kGroupPerWindow * spans.length(0));
+  return match(prompts, delayed.events, spans) ? covered : 0;
+}
+
+size_t ExactPairs::pair_up_by_stretches(const Tuples& prompts) {
+  const auto began = Clock::now();
+  const size_t stretches = stretches_.size(), most = Pager::kLargestBatch / stretches + 1;
+  const Events& events = prompts[Subject::kPrompt];
+  const size_t in_convoy =
+      std::min(convoy_size(events, shifted(events.times()[0], stretches_[0].high + 1)), most);
+  for (bool one_exceeds = false;; group_ = (std::min(group_, events.size()) + 1) / 2) {
+    group_ = std::min(group_, most);
+    const size_t count = one_exceeds ? in_convoy : std::min(group_, events.size());
+    Indices repeated;
+    Windows windows;
+    for (uint32_t prompt = 0; const Nanos time : events.times().first(count)) {
+      repeated.insert(repeated.end(), stretches, prompt++);
+      for (const auto& [low, high] : stretches_) {
+        windows.start.push_back(shifted(time, low));
+        windows.end.push_back(shifted(time, high + 1));
+      }
+    }
+    Chunks delayed(reader_, windows, std::max(events.row(0) + 1, pager_.cursor.delayed));
+    if (part_stretches(delayed.events)) return pair_up_by_stretches(prompts);
+    if (!delayed.scan.done()) {
+      one_exceeds |= count == 1;
+      if (!one_exceeds || count != in_convoy) continue;
+      return pair_up_in_convoy({events, count, stretches, pager_.page, began}, prompts.take(repeated),
+                               windows, delayed);
+    }
+    const Tuples anchors = prompts.take(repeated);
+    Spans spans = later_events(anchors[Subject::kPrompt], delayed.events, windows, repeated.size());
+    if (!match(anchors, delayed.events, spans)) return 0;
+    if (count == group_) group_ += group_ / 8 + 1;
+    return count;
+  }
+}
+
+bool ExactPairs::part_stretches(const Events& delayed) {
+  const SearchSpec& search = plan_.search();
+  if (!search.shifts || plan_.pair_condition.sphere || !finer_stretches_.empty() ||
+      delayed.size() <= kPairsPerLookup)
+    return false;
+  const std::span<const Nanos> times = delayed.times();
+  const size_t middle = (times.size() - kPairsPerLookup) / 2;
+  finer_stretches_ =
+      search.shifts->stretches(*search.window, times[middle + kPairsPerLookup] - times[middle]);
+  auto length_of = [](std::span<const Offsets> all) {
+    return std::ranges::fold_left(all, Nanos{0},
+                                  [](Nanos sum, Offsets each) { return sum + (each.high - each.low); });
+  };
+  if (length_of(finer_stretches_) >= length_of(stretches_) / 2) return false;
+  stretches_ = finer_stretches_;
+  return true;
+}
+
+size_t ExactPairs::convoy_size(const Events& prompts, Nanos before) const {
+  const std::span<const Nanos> times = prompts.times();
+  return std::clamp<size_t>(
+      std::ranges::lower_bound(times, shifted(before, -plan_.span().low)) - times.begin(), 1,
+      Convoy::kLongest);
+}
+
+size_t ExactPairs::pair_up_in_convoy(Convoy convoy, const Tuples& anchors, const Windows& windows,
+                                     Chunks& delayed) {
+  for (;; delayed.move_on()) {
+    Spans spans = later_events(anchors[Subject::kPrompt], delayed.events, windows, convoy.anchors());
+    if (!match(anchors, delayed.events, spans, &convoy)) return 0;
+    convoy.end_first_chunk();
+    if (delayed.scan.done() || windows.end[convoy.anchors() - 1] <= delayed.scan.time()) {
+      convoy.sort_rows();
+      return convoy.size();
+    }
+    if (convoy.size() == 1) {
+      pager_.cursor = {anchors[Subject::kPrompt].row(0), delayed.scan.row()};
+      return 0;
+    }
+  }
+}
+
+bool ExactPairs::match(const Tuples& prompts, const Events& delayed, Spans& spans, Convoy* convoy) {
+  // Screening costs about as much as vetoing a pair for each event, so it is done once that is in sight.
+  const size_t screened_after = plan_.vetoes.empty() ? SIZE_MAX : prompts.size() + delayed.size();
+  const bool only_counts = plan_.request.output == SearchOutput::kCount && plan_.vetoes.empty() &&
+                           !plan_.near_where && !plan_.search().shifts && !plan_.request.stands_for_several;
+  std::optional<Screen> screen;
+  size_t matched = 0;
+  Matcher matcher(prompts, delayed, spans, plan_.pair_condition);
+  while (!matcher.done()) {
+    auto began = Clock::now();
+    if (only_counts) {
+      pager_.page.count(kCountKey, matcher.count_next(pager_.batch()));
+    } else {
+      const Matches matches =
+          matcher.next(screen ? pager_.batch() : std::min(pager_.batch(), screened_after));
+      judge_.take(screen ? screen->sift(prompts, delayed, matches)
+                         : Candidates{joined(prompts, delayed, matches, Subject::kDelayed)},
+                  convoy);
+      matched += matches.size();
+    }
+    if (convoy) convoy->thin_out(matcher.anchor(), pager_.most_bytes(), spans);
+    matcher.skip_finished_anchors();
+    if (matcher.done()) break;
+    pager_.pace(began);
+    if (!screen && !plan_.vetoes.empty() &&
+        matches_in_sight(matched, matcher, spans) >= static_cast<double>(screened_after)) {
+      began = Clock::now();
+      screen.emplace(prompts[Subject::kPrompt], delayed).skip_dead_prompts(spans);
+      if (!std::exchange(screened_, true)) pager_.work_on_for(kWorkPerLoad * (Clock::now() - began));
+      matcher.skip_finished_anchors();
+      if (matcher.done()) break;
+    }
+    if (convoy && convoy->size() > 1) continue;
+    pager_.cursor = {prompts[Subject::kPrompt].row(matcher.anchor()), delayed.row(matcher.event())};
+    if (!pager_.full()) continue;
+    pager_.page.count(kWindowStepKey, tried(matcher, spans));
+    return false;
+  }
+  pager_.page.count(kWindowStepKey, spans.total(spans.first.size()));
+  return true;
+}
+
+uint64_t ExactPairs::tried(const Matcher& matcher, const Spans& spans) {
+  return spans.total(matcher.anchor()) + matcher.event() - spans.first[matcher.anchor()];
+}
+
+double ExactPairs::matches_in_sight(size_t matched, const Matcher& matcher, const Spans& spans) const {
+  auto ratio = [](uint64_t whole, uint64_t part) {
+    return static_cast<double>(whole) / static_cast<double>(part + 1);
+  };
+  double times = ratio(spans.total(spans.first.size()), tried(matcher, spans));
+  if (pager_.page.rows.rows > 0)
+    times = std::min(times, ratio(pager_.most_bytes(), pager_.page.rows.bytes()));
+  return static_cast<double>(matched) * std::max(times, 1.0);
+}
+
+Spans ExactPairs::later_events(const Events& prompts, const Events& delayed, const Windows& windows,
+                               size_t count) const {
+  std::span<const Nanos> times = delayed.times();
+  Indices end = locate(times, std::span(windows.end).first(count));
+  if (plan_.span().low > 0) return {locate(times, std::span(windows.start).first(count)), std::move(end)};
+
+  // Start after the prompt's time, and go back only for a tie with an event other than the prompt itself.
+  std::vector<Nanos> after(std::from_range, std::span(windows.start).first(count));
+  for (size_t i = 0; i < count; i += stretches_.size()) ++after[i];
+  Indices first = locate(times, after);
+  for (size_t i = 0; i < count; i += stretches_.size()) {
+    if (first[i] == 0) continue;
+    if (times[first[i] - 1] == windows.start[i] && delayed.row(first[i] - 1) > prompts.row(i)) [[unlikely]]
+      first[i] = delayed.first_after(prompts.row(i), first[i]);
+  }
+  return {std::move(first), std::move(end)};
+}
+
+}  // namespace corrow
