@@ -5,6 +5,7 @@
 #include <cmath>
 #include <format>
 
+#include "expr/fine_times.h"
 #include "expr/mistakes.h"
 #include "expr/program.h"
 #include "expr/suggest.h"
@@ -113,6 +114,8 @@ NodePtr Builder::apply(Op op, std::vector<NodePtr> operands, Span span) const {
   if (node->depth > kMaxDepth)
     node->span.refuse(std::format("this is over the limit of {} operators inside each other.", kMaxDepth));
   node->kind = kind_of(*node);
+  if (!loading_ && !logical && node->is_condition() && node->operands.size() == 2)
+    refuse_limit_finer_than_times(*node);
 
   bool constant =
       std::ranges::all_of(node->operands, [](const NodePtr& operand) { return operand->op == Op::kNumber; });

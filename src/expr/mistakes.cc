@@ -1,7 +1,6 @@
 #include "expr/mistakes.h"
 
 #include <algorithm>
-#include <cmath>
 #include <format>
 
 #include "expr/suggest.h"
@@ -127,50 +126,9 @@ bool is_inverted(const Node& node, const std::function<Sort(const Node&)>& sort_
   }
 }
 
-// As for a window. But the last digits of a long limit, such as `1 s / 3`, ask for no such precision.
-void refuse_limit_finer_than_times(const Node& node) {
-  for (size_t side : {0, 1}) {
-    const Node* time = node.operands[side].get();
-    const Node& limit = *node.operands[1 - side];
-    if (limit.op != Op::kNumber || limit.kind != time->kind) continue;
-    double nanoseconds = limit.number.real;
-    bool in_picoseconds = limit.span.text().ends_with("ps");
-    // Constant factors move to the limit's side: `dt / 1 ps <= 500` is `dt <= 500 ps`.
-    while (time->op == Op::kMultiply || time->op == Op::kDivide) {
-      const size_t at = time->op == Op::kMultiply && time->operands[0]->op == Op::kNumber ? 0 : 1;
-      const Node& factor = *time->operands[at];
-      if (factor.op != Op::kNumber || factor.number.real == 0) break;
-      nanoseconds =
-          time->op == Op::kDivide ? nanoseconds * factor.number.real : nanoseconds / factor.number.real;
-      in_picoseconds |= factor.span.text().ends_with("ps");
-      time = time->operands[1 - at].get();
-    }
-    const bool is_fine = std::abs(nanoseconds) < 1000 || in_picoseconds;
-    if (is_fine && std::fmod(std::round(nanoseconds * 1000), 1000) != 0 && steps_by_nanoseconds(*time))
-      limit.span.refuse(
-          std::format("{} is not a whole number of nanoseconds, as times are. Round it, or cut on a column "
-                      "that has the finer times.",
-                      quote(limit.span.text())));
-  }
-}
-
 }  // namespace
 
-bool steps_by_nanoseconds(const Node& node) {
-  using enum Op;
-  if (node.op == kInput)
-    return node.input.source == Source::kDt ||
-           (node.input.source == Source::kColumn && node.input.name == "time");
-  const bool keeps_steps =
-      std::ranges::contains(std::array{kAdd, kSubtract, kNegate, kAbs, kMin, kMax}, node.op) ||
-      (node.op == kModulo && integer_constant(*node.operands[1]));
-  return keeps_steps && std::ranges::all_of(node.operands, [](const NodePtr& operand) {
-           return operand->op == kNumber || steps_by_nanoseconds(*operand);
-         });
-}
-
 void refuse_mistaken_operator(const Node& node) {
-  if (is_comparison(node)) refuse_limit_finer_than_times(node);
   if (node.op == Op::kAnd || node.op == Op::kOr || node.op == Op::kNot) refuse_constant_operand(node);
   if (node.op == Op::kAnd || node.op == Op::kOr) refuse_swapped_list(node);
   if (node.op == Op::kBitAnd) refuse_bits_apart(node);

@@ -9,9 +9,6 @@ namespace corrow::expr {
 // Its operands are as written: none has been made a condition yet.
 void refuse_mistaken_operator(const Node& node);
 
-// Whether it is made of events' times by sums and the like, and so steps by whole nanoseconds.
-bool steps_by_nanoseconds(const Node& node);
-
 enum class Sort : uint8_t { kTruth, kInteger, kFloat };
 
 // The same for the slips in `==` and `!=` that depend on types. `sort_of` knows every node below.

@@ -39,3 +39,43 @@ def test_a_finer_limit_is_refused_though_the_times_are_scaled(snapshot):
             snapshot.count(window=WINDOW, where=cut)
     for cut in "dt / 1 ps >= 1000", "dt / 1 us < 0.001":
         assert snapshot.count(window=WINDOW, where=cut) == 1
+
+
+@pytest.mark.parametrize(
+    ("form", "half", "whole"),
+    [
+        ("dt / 1 ps - {} < 0", "500", "1000"),
+        ("dt + {} < 3 ns", "2500 ps", "2 ns"),
+        ("{} - dt > dt", "1 ns", "2 ns"),
+        ("-dt / 1 ns > -{}", "0.5", "1"),
+        ("abs(dt + {}) < 2 ns", "1.5 ns", "1 ns"),
+        ("abs(dt / 1 ps) < {}", "500", "1000"),
+        ("max(dt / 1 ps, 0) < {}", "500", "1000"),
+        ("dt**2 < ({})**2", "500 ps", "1 ns"),
+        ("dt * dt < ({})**2", "500 ps", "1 ns"),
+        ("sqrt(dt / 1 ns) < {}", "0.7", "1"),
+        ("exp(-dt / {}) > exp(-1)", "500 ps", "1 ns"),
+        ("log10(dt / 1 ps) < {}", "2.7", "3"),
+        ("1 / dt > {}", "2000 MHz", "1000 MHz"),
+        ("dt // {} == 0", "500 ps", "1 ns"),
+        ("(dt / 1 ps) % 5000 < {}", "500", "1000"),
+        ("(delayed.time - prompt.time) / 1 ps - {} < 0", "500", "1000"),
+        ("delayed.time < prompt.time + {}", "500 ps", "1 ns"),
+    ],
+)
+def test_a_limit_is_judged_by_the_time_that_it_comes_to(snapshot, form, half, whole):
+    with pytest.raises(corrow.InputError, match="whole number of nanoseconds"):
+        snapshot.count(window=WINDOW, where=form.format(half))
+    assert snapshot.count(window=WINDOW, where=form.format(whole)) == 1
+
+
+def test_halves_that_make_a_whole_are_no_finer_limit(snapshot):
+    assert snapshot.count(window=WINDOW, where="abs(dt - 1.5 ns) <= 0.5 ns") == 1
+
+
+def test_bins_are_judged_by_the_time_that_they_span(snapshot):
+    for of, end in ("dt / 1 ps", 2000), ("dt / 1 ns + 0", 2), ("dt // 500 ps", 4), ("sqrt(dt / 1 ns)", 2):
+        with pytest.raises(corrow.InputError, match="under 1 ns"):
+            snapshot.histogram({"of": of, "bins": 4, "range": [0, end]}, window=WINDOW)
+    axis = {"of": "dt / 1 ps", "bins": 2, "range": [0, 2000]}
+    assert snapshot.histogram(axis, window=WINDOW).values().tolist() == [1, 1]

@@ -11,7 +11,7 @@
 #include <ranges>
 
 #include "base/error.h"
-#include "expr/mistakes.h"
+#include "expr/fine_times.h"
 #include "expr/suggest.h"
 #include "search/spec/keyed_table.h"
 #include "search/spec/scope.h"
@@ -246,13 +246,10 @@ Edges read_axis_edges(const SpecEntry& axis, const expr::Expression& of) {
       axis.refuse(
           "these edges are too close for a float64 to tell apart. Subtract the first from the axis and from "
           "them.");
-  constexpr double kLeastWidth = 1 - 1e-6;  // Edges may be rounded.
-  const bool is_of_times = steps_by_nanoseconds(of.root());
-  for (size_t edge = 0; is_of_times && edge < edges.bins(); ++edge)
-    if (edges[edge + 1].real - edges[edge].real < kLeastWidth)
-      axis.refuse(
-          "a bin is under 1 ns wide, but times are whole nanoseconds. Use wider bins, or a column that has "
-          "the finer times.");
+  if (has_bin_finer_than_times(of.root(), edges))
+    axis.refuse(
+        "a bin is under 1 ns wide, but times are whole nanoseconds. Use wider bins, or a column that has "
+        "the finer times.");
   return edges;
 }
 
