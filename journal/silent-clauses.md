@@ -42,6 +42,4 @@ but some 40 to 60 times a count by sketches. A census on the sketch's codes woul
 They give the same events, and the request is the same, but the live times are 60% and 100%. So no answer from the data is right for both. A refusal needs some length from which a gap is doubted,
 and outages below any such length remain: as they shorten, the events become those of a steady detector with a lower rate. Only a declaration tells, and a gate is one. `test_hidden_outages.py` tries it.
 
-**Single events of over 255 stations, where the request never mentions the column.** Stations that are off, and a column such as a number of hits whose low values a source gave for a while,
-are the same data under the same request, with different live times. So again no answer is right for both. A refusal could exist here, but it would read every wide column for each live time,
-and refuse whenever a spectrum moves. `parts` declares it, and is tested.
+The argument that single events of over 255 stations had no fix was wrong: see [unnamed parts](unnamed-parts.md).

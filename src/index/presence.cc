@@ -1,5 +1,7 @@
 #include "index/presence.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <bit>
 #include <cmath>
@@ -12,28 +14,35 @@ namespace {
 
 constexpr uint32_t kTooMany = UINT32_MAX;
 
+// As a Label has it.
 template <class T>
-bool add_values(std::map<int64_t, Presence>& presences, std::span<const Nanos> times, const T* values,
-                size_t most) {
-  constexpr int kSlotBits = 10;
-  std::array<std::pair<int64_t, Presence*>, 1 << kSlotBits> recent{};
-  for (size_t row = 0; row < times.size(); ++row) {
-    int64_t value = 0;
-    if constexpr (std::is_floating_point_v<T>) {
-      if (std::isnan(values[row])) continue;
-      value = std::bit_cast<int64_t>(values[row] + 0.0);
-    } else if constexpr (std::is_integral_v<T>) {
-      value = static_cast<int64_t>(+values[row]);
-    }
-    auto& [known, presence] = recent[static_cast<uint64_t>(value) * 0x9E3779B97F4A7C15 >> (64 - kSlotBits)];
-    if (known != value || presence == nullptr) [[unlikely]] {
-      known = value;
-      presence = &presences[value];
-      if (presences.size() > most) return false;
-    }
-    presence->add(times[row]);
+int64_t label_of(T value) {
+  if constexpr (std::is_floating_point_v<T>) return std::bit_cast<int64_t>(value + 0.0);
+  if constexpr (std::is_integral_v<T>) return static_cast<int64_t>(+value);
+  return 0;
+}
+
+// Nullopt if it has a NaN.
+std::optional<Label> label_at(std::span<const ColumnValues> columns, size_t row) {
+  Label label;
+  for (const auto& [type, values] : columns) {
+    label.push_back(
+        visit_type(type, [&]<class T>(T) { return label_of(static_cast<const T*>(values)[row]); }));
+    if (is_float(type) && std::isnan(std::bit_cast<double>(label.back()))) return std::nullopt;
   }
-  return true;
+  return label;
+}
+
+// Equal labels have equal marks, and others do with a chance of 1 in 2^64, or for one column never.
+void mark(std::span<uint64_t> marks, std::span<const ColumnValues> columns, size_t first) {
+  std::ranges::fill(marks, 0);
+  for (const auto& [type, values] : columns)
+    visit_type(type, [&]<class T>(T) {
+      for (size_t row = 0; row < marks.size(); ++row)
+        marks[row] =
+            ((marks[row] ^ marks[row] >> 32) + label_of(static_cast<const T*>(values)[first + row])) *
+            0x9E3779B97F4A7C15;
+    });
 }
 
 }  // namespace
@@ -61,24 +70,35 @@ void Presence::append(const Presence& later) {
   listed.append_range(later.listed);
 }
 
-void add_events(Presences& presences, std::span<const Nanos> times, Type type, const void* values,
-                size_t most_values) {
-  if (!presences) return;
-  std::map<int64_t, Presence>& all = *presences;
-  if (values == nullptr) {
-    for (Presence& whole = all[0]; const Nanos time : times) whole.add(time);
-  } else if (!visit_type(type, [&]<class T>(T) {
-               return add_values(all, times, static_cast<const T*>(values), most_values);
-             })) {
-    presences.reset();
+void add_events(Presences& presences, std::span<const Nanos> times, std::span<const ColumnValues> columns,
+                size_t most_labels) {
+  if (!presences || times.empty()) return;
+  if (columns.empty()) {
+    for (Presence& whole = (*presences)[{}]; const Nanos time : times) whole.add(time);
+    return;
+  }
+  absl::flat_hash_map<uint64_t, Presence*> known;
+  std::vector<uint64_t> marks;
+  for (size_t first = 0; first < times.size(); first += kBlockRows) {
+    marks.resize(std::min<size_t>(kBlockRows, times.size() - first));
+    mark(marks, columns, first);
+    for (size_t row = 0; row < marks.size(); ++row) {
+      const auto [entry, is_new] = known.try_emplace(marks[row]);
+      if (is_new) [[unlikely]] {
+        if (const auto label = label_at(columns, first + row)) entry->second = &(*presences)[*label];
+        if (presences->size() > most_labels) return presences.reset();
+      }
+      if (entry->second != nullptr) entry->second->add(times[first + row]);
+    }
   }
 }
 
 void put_presences(Bytes& out, const Presences& presences) {
   if (!presences) return put(out, kTooMany);
   put<uint32_t>(out, presences->size());
-  for (const auto& [value, presence] : *presences) {
-    put(out, std::array{value, presence.first, presence.last});
+  for (const auto& [label, presence] : *presences) {
+    put_all(out, label);
+    put(out, std::array{presence.first, presence.last});
     uint64_t used = 0;
     for (size_t bit = 0; bit < 64; ++bit) used |= uint64_t{presence.gaps[bit + 1] > 0} << bit;
     put(out, std::array{presence.longest, used});
@@ -89,12 +109,12 @@ void put_presences(Bytes& out, const Presences& presences) {
   }
 }
 
-Presences get_presences(WireReader& in) {
+Presences get_presences(WireReader& in, size_t columns) {
   auto values = in.get<uint32_t>();
   if (values == kTooMany) return std::nullopt;
-  std::map<int64_t, Presence> presences;
+  std::map<Label, Presence> presences;
   for (; values > 0; --values) {
-    Presence& presence = presences[in.get<int64_t>()];
+    Presence& presence = presences[in.get_all<int64_t>(columns)];
     presence.first = in.get<Nanos>();
     presence.last = in.get<Nanos>();
     presence.longest = in.get<uint64_t>();
@@ -115,8 +135,9 @@ Bytes encode_presences(const Table& rows) {
     if (index == kTimeColumn ||
         (std::cmp_greater_equal(index, kFirstSelectionColumn) && has_presences(column.field.type)))
       presences.emplace();
-    add_events(presences, rows.columns[kTimeColumn].values<Nanos>(), column.field.type,
-               index == kTimeColumn ? nullptr : column.data.data(), kFewValues);
+    const ColumnValues values{column.field.type, column.data.data()};
+    add_events(presences, rows.columns[kTimeColumn].values<Nanos>(),
+               {&values, index == kTimeColumn ? 0U : 1U}, kFewValues);
     put_presences(piece, presences);
   }
   return piece;

@@ -29,15 +29,21 @@ struct Presence {
   void append(const Presence& later);
 };
 
-// By value; a float's is its bits as a float64, and NaN is left out. Nullopt if there are too many.
-using Presences = std::optional<std::map<int64_t, Presence>>;
+// A value of each of some columns. A float's is its bits as a float64.
+using Label = std::vector<int64_t>;
+// By label. Events with a NaN are left out. Nullopt if there are too many.
+using Presences = std::optional<std::map<Label, Presence>>;
 
-// Adds later events. Without `values`, each has the value 0.
-void add_events(Presences& presences, std::span<const Nanos> times, Type type, const void* values,
-                size_t most_values);
+struct ColumnValues {
+  Type type;
+  const void* values;
+};
+// Adds later events. Without `columns`, each has the empty label.
+void add_events(Presences& presences, std::span<const Nanos> times, std::span<const ColumnValues> columns,
+                size_t most_labels);
 
 void put_presences(Bytes& out, const Presences& presences);
-Presences get_presences(WireReader& in);
+Presences get_presences(WireReader& in, size_t columns);
 
 // Whether a segment keeps the presences of a selection column of this type.
 inline bool has_presences(Type type) { return type <= Type::kUInt64; }

@@ -11,24 +11,19 @@ const Schema kBytes{{"bytes", Type::kUInt8}};
 
 std::vector<Presences> nothing_yet(const CensusSpec& spec, uint32_t run) {
   std::vector<Presences> columns(spec.columns.size(), Presences(std::in_place));
-  for (auto each = spec.listed_over.lower_bound({run, 0, INT64_MIN}); each != spec.listed_over.end();
-       ++each) {
-    const auto [its_run, column, value] = each->first;
+  for (auto each = spec.listed_over.lower_bound({run, 0, {}}); each != spec.listed_over.end(); ++each) {
+    const auto& [its_run, column, value] = each->first;
     if (its_run != run) break;
     columns.at(column).value()[value].listed_over = each->second;
   }
   return columns;
 }
 
-template <class T>
-std::vector<T> those_that(std::span<const uint8_t> passed, const T* values) {
-  std::vector<T> kept(passed.size());
-  size_t count = 0;
-  for (size_t row = 0; row < passed.size(); ++row) {
-    kept[count] = values[row];
-    count += passed[row] != 0;
-  }
-  kept.resize(count);
+Buffer those_that(std::span<const uint8_t> passed, const void* values, size_t width) {
+  Buffer kept(passed.size() * width);
+  for (size_t row = 0, count = 0; row < passed.size(); count += passed[row++] != 0)
+    std::memcpy(kept.as<char>().data() + count * width, static_cast<const char*>(values) + row * width,
+                width);
   return kept;
 }
 
@@ -46,7 +41,7 @@ class Census : public Output {
     const Schema& stored = *plan_.timeline->runs[segment.run].schema;
     std::vector<size_t> wanted;
     for (size_t column = 0; column < spec_.columns.size(); ++column)
-      if (index_of(stored, spec_.columns[column]) < stored.size()) wanted.push_back(column);
+      if (has_columns(stored, spec_.columns[column])) wanted.push_back(column);
 
     std::vector<Presences> found = nothing_yet(spec_, segment.run);
     RowRange rows{slice.from.prompt, slice.end};
@@ -83,12 +78,13 @@ class Census : public Output {
     const std::shared_ptr<const Buffer> piece = reader.cache().piece(*footer, footer->presences);
     WireReader in({piece->as<char>().data(), footer->presences.length});
     for (const Field& field : footer->schema) {
-      const Presences stored = get_presences(in);
+      const auto names = field.name == "time" ? CensusSpec::Names() : CensusSpec::Names{field.name};
+      const Presences stored = get_presences(in, names.size());
       auto has_gaps_to_list = [&](const auto& asked) {
         return stored->contains(asked.first) && stored->at(asked.first).longest > asked.second.listed_over;
       };
       std::erase_if(wanted, [&](size_t column) {
-        if (spec_.columns[column] != field.name || (spec_.is_of_parts(column) && spec_.parts_are_floats))
+        if (spec_.columns[column] != names || (spec_.is_of_parts(column) && spec_.parts_are_floats))
           return false;
         if (stored ? std::ranges::any_of(found[column].value(), has_gaps_to_list)
                    : spec_.most_values(column) > kFewValues)
@@ -110,7 +106,9 @@ class Census : public Output {
       if (events.size() == 0) continue;
       std::vector<size_t> read;
       for (const size_t column : wanted)
-        if (found[column]) read.push_back(index_of(plan_.schema(), spec_.columns[column]));
+        for (const std::string& name : spec_.columns[column])
+          if (found[column]) read.push_back(index_of(plan_.schema(), name));
+      if (std::ranges::none_of(wanted, [&](size_t column) { return found[column].has_value(); })) return;
       events.load(read);
       for (const size_t column : wanted)
         if (found[column]) add_column(chunk, column, found[column]);
@@ -119,28 +117,30 @@ class Census : public Output {
 
   void add_column(const Tuples& chunk, size_t column, Presences& presences) const {
     const Events& events = chunk[expr::Subject::kEvent];
-    const size_t index = index_of(plan_.schema(), spec_.columns[column]);
-    Type type = plan_.schema()[index].type;
-    const void* values = index == kTimeColumn ? nullptr : events.values(index);
-    Buffer floats(0);
-    if (spec_.is_of_parts(column) && spec_.parts_are_floats) {
-      floats = convert_values(values, events.size(), std::exchange(type, Type::kFloat64), Type::kFloat64,
-                              [](size_t, expr::Wide) {});
-      values = floats.data();
+    std::vector<uint8_t> passed;
+    if (const auto cut = cuts_.find(column); cut != cuts_.end()) {
+      passed.resize(events.size());
+      cut->second.test(chunk.bind(cut->second), passed);
     }
-    if (!cuts_.contains(column))
-      return add_events(presences, events.times(), type, values, spec_.most_values(column));
-    const expr::Program& cut = cuts_.at(column);
-    std::vector<uint8_t> passed(events.size());
-    cut.test(chunk.bind(cut), passed);
-    const std::vector<Nanos> times = those_that(passed, events.times().data());
-    if (times.empty()) return;
-    if (values == nullptr) return add_events(presences, times, type, nullptr, 1);
-    visit_type(type, [&]<class T>(T) {
-      using Stored = std::conditional_t<std::is_same_v<T, bool>, uint8_t, T>;
-      add_events(presences, times, type, those_that(passed, static_cast<const Stored*>(values)).data(),
-                 spec_.most_values(column));
-    });
+    std::vector<Buffer> held;
+    auto of_passed = [&](Type type, const void* values) -> ColumnValues {
+      if (passed.empty()) return {type, values};
+      return {type, held.emplace_back(those_that(passed, values, width(type))).data()};
+    };
+    std::vector<ColumnValues> values;
+    for (const std::string& name : spec_.columns[column]) {
+      const size_t index = index_of(plan_.schema(), name);
+      ColumnValues own{plan_.schema()[index].type, events.values(index)};
+      if (spec_.is_of_parts(column) && spec_.parts_are_floats) {
+        held.push_back(
+            convert_values(own.values, events.size(), own.type, Type::kFloat64, [](size_t, expr::Wide) {}));
+        own = {Type::kFloat64, held.back().data()};
+      }
+      values.push_back(of_passed(own.type, own.values));
+    }
+    const auto* times = static_cast<const Nanos*>(of_passed(Type::kInt64, events.times().data()).values);
+    add_events(presences, {times, events.size() - std::ranges::count(passed, 0)}, values,
+               spec_.most_values(column));
   }
 
   const Plan& plan_;
@@ -149,6 +149,11 @@ class Census : public Output {
 };
 
 }  // namespace
+
+bool has_columns(const Schema& schema, const CensusSpec::Names& names) {
+  return std::ranges::all_of(
+      names, [&](const auto& name) { return std::ranges::contains(schema, name, &Field::name); });
+}
 
 std::unique_ptr<Output> census_output(const Plan& plan, CensusSpec spec,
                                       const std::map<size_t, expr::Expression>& cuts) {
@@ -163,7 +168,7 @@ void CensusReader::add(const Table& rows) {
     run_ = run;
     if (columns_.empty()) columns_ = nothing_yet(spec_, run);
     for (auto [column, all] : std::views::enumerate(columns_)) {
-      const Presences later = get_presences(in);
+      const Presences later = get_presences(in, spec_.columns[column].size());
       if (all && later)
         for (const auto& [value, presence] : *later) (*all)[value].append(presence);
       if (!later || (all && all->size() > spec_.most_values(column))) all.reset();

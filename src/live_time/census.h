@@ -9,38 +9,42 @@
 // else by a scan, and send them as rows of bytes, which come in order.
 namespace corrow {
 
-// Of the column that names the parts.
 inline constexpr size_t kMostParts = 1 << 14;
 
 // Columns of a census.
 inline constexpr size_t kWhole = 0, kParts = 1;
 
 struct CensusSpec {
-  // The first is `time`, which stands for all events. The second names the parts, if there are any.
-  std::vector<std::string> columns;
-  std::string parts;  // Their column's name, even in a census that leaves it out.
+  using Names = std::vector<std::string>;
+
+  // Each joins any number of stored columns. The first has none, so it stands for all events. The second
+  // names the parts, if there are any.
+  std::vector<Names> columns;
+  Names parts;  // Even in a census that leaves them out.
   bool parts_are_floats = false;
-  // By the index of a run, of a column, and a value: the gaps that are longer than this are listed.
-  std::map<std::tuple<uint32_t, uint32_t, int64_t>, uint64_t> listed_over;
-  std::set<std::string> wide;  // Those that may have as many values as the parts. The rest have kFewValues.
+  // By the index of a run, of a column, and a label: the gaps that are longer than this are listed.
+  std::map<std::tuple<uint32_t, uint32_t, Label>, uint64_t> listed_over;
+  std::set<Names> narrow;  // Those that count only with kFewValues. The rest may have kMostParts.
   // By the index of a column: it has only the events that pass this one of watched_in() the request's search.
   std::map<size_t, size_t> watched;
 
-  bool is_of_parts(size_t column) const { return columns[column] == parts; }
+  bool is_of_parts(size_t column) const { return !parts.empty() && columns[column] == parts; }
   size_t most_values(size_t column) const {
-    return is_of_parts(column) || wide.contains(columns[column]) ? kMostParts : kFewValues;
+    return narrow.contains(columns[column]) ? kFewValues : kMostParts;
   }
 
-  Json json() const { return Json::array({columns, parts, parts_are_floats, listed_over, wide, watched}); }
+  Json json() const { return Json::array({columns, parts, parts_are_floats, listed_over, narrow, watched}); }
   static CensusSpec of(const Json& json) {
-    return {json.at(0),
-            json.at(1),
+    return {json.at(0).get<decltype(columns)>(),
+            json.at(1).get<Names>(),
             json.at(2),
             json.at(3).get<decltype(listed_over)>(),
-            json.at(4).get<decltype(wide)>(),
+            json.at(4).get<decltype(narrow)>(),
             json.at(5).get<decltype(watched)>()};
   }
 };
+
+bool has_columns(const Schema& schema, const CensusSpec::Names& names);
 
 // Of the events that pass the plan's `prompt`, in the whole of each segment in its scope. Given `cuts`, by
 // the index of a column, it is of all events, and `prompt` passes those that fail one.

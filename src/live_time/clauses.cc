@@ -7,6 +7,7 @@
 #include "live_time/gates.h"
 #include "live_time/parts.h"
 #include "live_time/probe_volume.h"
+#include "live_time/silent_clauses.h"
 #include "live_time/times_where.h"
 #include "search/spec/implication.h"
 #include "search/spec/implied_vetoes.h"
@@ -112,7 +113,7 @@ class Sorter {
       return "gate";
     group.cuts.push_back(clause.cut);
     if (std::ranges::all_of(tests,
-                            [&](const Expression& test) { return is_gate(test, clause, parts_.inputs); })) {
+                            [&](const Expression& test) { return is_gate(test, clause, parts_.apart); })) {
       sorted_.gates_by_part |= std::ranges::any_of(cut.inputs(), is_run_or_time);
       return "gate";
     }
@@ -123,6 +124,11 @@ class Sorter {
                           {"event"});
       return "";
     }
+    if (const std::set<std::string> names = hidden_clocks(clause.cut, parts_.names()); !names.empty())
+      sorted_.unruled.add(clause.written,
+                          "this cut on both members may shut time out, if a column of yours in it stands for "
+                          "the time. If so, put a cut on one member, or `times`, in its place",
+                          names);
     std::map<std::string, bool> classes;
     note_classes(cut.root(), true, classes);
     for (const auto& [name, is_wanted] : classes)
@@ -149,15 +155,14 @@ class Sorter {
   bool is_tied_to_the_pair(const Expression& cut) const {
     std::vector<Input> own = cut.inputs();
     std::erase_if(own, [&](const Input& input) {
-      return is_position(input) || is_run_or_time(input) || std::ranges::contains(parts_.inputs, input);
+      return is_position(input) || is_run_or_time(input) || std::ranges::contains(parts_.apart, input);
     });
     return std::ranges::any_of(own, [&](const Input& input) { return of_both_.contains(input); });
   }
 
   bool picks_parts(const Expression& cut) const {
-    return std::ranges::all_of(cut.inputs(), [&](const Input& input) {
-      return is_run_or_time(input) || (parts_.column && input.name == parts_.column->name);
-    });
+    return std::ranges::all_of(
+        cut.inputs(), [&](const Input& input) { return is_run_or_time(input) || parts_.has(input.name); });
   }
 
   bool acts_as_veto(const Expression& cut) const {
@@ -238,12 +243,6 @@ class Sorter {
           R"(If `{0}` names the detector's parts, keep each pair within one, and give the option parts="{0}" (--parts {0}))",
           others[0].name);
     return kLeaveOut;
-  }
-
-  static void note_classes(const Node& node, bool is_wanted, std::map<std::string, bool>& classes) {
-    if (node.op == Op::kInput && node.input.source == Source::kClass) classes[node.input.name] |= is_wanted;
-    for (const expr::NodePtr& operand : node.operands)
-      note_classes(*operand, is_wanted != (node.op == Op::kNot), classes);
   }
 
   // Changes a cut within a tag so that the tag holds only if it would at any time.

@@ -123,11 +123,13 @@ bool is_gate(const Expression& test, const Clause& clause, std::span<const Input
   return node.op == Op::kIsNan || !(clause.is_named ? expr::has_lookup(node) : has_table_by_time(node));
 }
 
-TimeSet probe_times(const Plan& plan, Subject place, Nanos dt, std::span<const Input> fixed,
-                    const expr::Number& value) {
-  Expression cut = with_fixed_columns(cut_in(plan, place), plan.search());
-  for (const Input& input : fixed) cut = cut.with_value(input, value);
-  return times_passing(plan, cut, dt);
+Expression with_values(Expression cut, const Fixed& fixed) {
+  for (const auto& [input, value] : fixed) cut = cut.with_value(input, value);
+  return cut;
+}
+
+TimeSet probe_times(const Plan& plan, Subject place, Nanos dt, const Fixed& fixed) {
+  return times_passing(plan, with_values(with_fixed_columns(cut_in(plan, place), plan.search()), fixed), dt);
 }
 
 TimeSet moved(TimeSet times, Nanos by) {

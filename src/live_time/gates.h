@@ -7,6 +7,9 @@
 // A gate is a test that takes time out: the run or the time alone decides it.
 namespace corrow {
 
+using Fixed = std::map<expr::Input, expr::Number>;
+expr::Expression with_values(expr::Expression cut, const Fixed& fixed);
+
 // Whether `node` would change if every event's `column` rose by the same amount, as a difference would not.
 bool moves_with(const expr::Node& node, std::string_view column);
 
@@ -15,10 +18,9 @@ bool moves_with(const expr::Node& node, std::string_view column);
 bool is_gate(const expr::Expression& test, const Clause& clause, std::span<const expr::Input> fixed = {});
 
 // The times at which a probe pair could pass the search's gates, in and around its scope. With shifts,
-// `delayed` is tested in the delayed event's place, and all other cuts in the prompt's. The probe's `fixed`
-// inputs have `value`. Throws kInput for a gate that marks out no stretches of time.
-TimeSet probe_times(const Plan& plan, expr::Subject place, Nanos dt, std::span<const expr::Input> fixed = {},
-                    const expr::Number& value = {});
+// `delayed` is tested in the delayed event's place, and all other cuts in the prompt's. `fixed` is of the
+// probe. Throws kInput for a gate that marks out no stretches of time.
+TimeSet probe_times(const Plan& plan, expr::Subject place, Nanos dt, const Fixed& fixed = {});
 
 TimeSet moved(TimeSet times, Nanos by);
 

@@ -178,11 +178,10 @@ class Inquiry {
     for (size_t row = 0; row < rows.rows(); ++row) asked.rows.push_back(rows.keys_of(row));
 
     const std::optional<Expression>& by = plan.request.by;
-    const Field column = parts.column.value_or(Field());
-    const bool is_by_part = by && !parts.inputs.empty() && by->root().input == parts.inputs[0];
+    const bool is_by_part = by && parts.inputs(Subject::kPrompt) == std::vector{by->root().input};
     const bool sums_parts =
         !is_by_part && parts.hold_pairs &&
-        (sorted.gates_by_part || vetoes_read(plan.search(), column.name) || outages.differ_by_part());
+        (sorted.gates_by_part || vetoes_read(plan.search(), parts) || outages.differ_by_part());
     const bool needs_members = gives_rates_ && asked.shifts;
     for (const int64_t value : by ? values_of(request) : std::vector<int64_t>(1)) {
       Expression also;
@@ -193,17 +192,17 @@ class Inquiry {
         cuts.push_back(std::format("{} == {}", as_written_in(search, by_), value));
       }
       std::vector<Share>& shares = asked.shares[value];
-      for (const int64_t part : sums_parts ? outages.parts_with_pairs(also) : std::vector<int64_t>()) {
-        cuts.push_back(std::format("`{}` == {}", column.name, text_of(part, column.type)));
+      for (const Label& part : sums_parts ? outages.parts_with_pairs(also) : std::vector<Label>()) {
+        cuts.push_back(parts.cut_for(part));
         shares.push_back(
             share_of(search, changes, label, cuts, true, [&] { return outages.off_for(part, also); }));
-        shares.back().part = std::format("{} {}", column.name, text_of(part, column.type));
+        shares.back().part = parts.text_of(part);
         if (needs_members) shares.back().members = members_of(search, changes, cuts, true);
         cuts.pop_back();
       }
       if (sums_parts) continue;
       shares.push_back(share_of(search, changes, label, cuts, false, [&] {
-        return outages.off_for(is_by_part ? std::optional(value) : std::nullopt, also);
+        return outages.off_for(is_by_part ? std::optional(Label{value}) : std::nullopt, also);
       }));
       if (needs_members)
         shares.back().members = members_of(search, changes, cuts, is_by_part && parts.hold_pairs);
@@ -211,10 +210,10 @@ class Inquiry {
     return asked;
   }
 
-  static bool vetoes_read(const SearchSpec& search, std::string_view column) {
+  static bool vetoes_read(const SearchSpec& search, const Parts& parts) {
     return std::ranges::any_of(search.vetoes, [&](const LookSpec& veto) {
       return std::ranges::any_of(veto.where.inputs(), [&](const expr::Input& input) {
-        return input.name == column && input.subject != Subject::kEvent;
+        return parts.has(input.name) && input.subject != Subject::kEvent;
       });
     });
   }

@@ -8,9 +8,8 @@ namespace corrow {
 
 // What the searches of one inquiry have learnt of the events. Most of them need the same.
 struct Learnt {
-  std::pair<Json, std::shared_ptr<Silences>> silences;  // The latest, with what was asked.
-  std::map<std::string, std::vector<std::map<int64_t, uint64_t>>>
-      passing;  // By the request; for each column.
+  std::pair<Json, std::shared_ptr<Silences>> silences;                    // The latest, with what was asked.
+  std::map<std::string, std::vector<std::map<Label, uint64_t>>> passing;  // By the request; for each column.
   SilentClauses clauses;
 };
 
@@ -23,26 +22,26 @@ class Outages {
           const Ask& ask);
 
   // Those that could hold a pair which passes `also`, a cut on the prompt.
-  std::vector<int64_t> parts_with_pairs(const expr::Expression& also);
+  std::vector<Label> parts_with_pairs(const expr::Expression& also);
   // Whether `max_silence` takes other times from some parts than from all. Throws kInput if they are never on
   // together, so that their rates don't add up.
   bool differ_by_part();
 
   // ProbeSpec::off for the pairs whose prompt passes `also`, and lies in `part` if that is given. Throws
   // kInput if a part that they need is silent, and `max_silence` does not settle it.
-  std::array<TimeSet, 2> off_for(std::optional<int64_t> part, const expr::Expression& also);
+  std::array<TimeSet, 2> off_for(const std::optional<Label>& part, const expr::Expression& also);
 
  private:
-  const std::map<int64_t, uint64_t>& passing(size_t need, size_t column);
-  bool can_give(size_t need, int64_t part);
-  bool matters(const Silences::Silence& silence, const TimeSet& times, size_t column, int64_t value) const;
-  Silences& census_of(size_t column) const;
-  Need both_members() const;
-  std::vector<int64_t> shared_values(size_t column) const;
+  const std::map<Label, uint64_t>& passing(size_t need, size_t column);
+  bool can_give(size_t need, const Label& part);
+  bool matters(const Silences::Silence& silence, const TimeSet& times, size_t column,
+               const Label& value) const;
+  void take_census(const std::vector<uint32_t>& runs);
+  std::vector<CensusSpec::Names> combinations(const Silences& silences, std::span<const uint32_t> runs) const;
+  bool is_asked_widely(const std::string& column) const;
   void require_named(size_t column);
-  void look_within(size_t column, const std::vector<uint32_t>& runs);
-  void require_beyond_chance(size_t column, int64_t value) const;
-  std::string described(size_t column, int64_t value, const Silences::Silence& silence) const;
+  void require_beyond_chance(size_t column, const Label& value) const;
+  std::string described(size_t column, const Label& value, const Silences::Silence& silence) const;
   std::string cure_for(size_t column, const Silences::Silence& silence);
 
   const Plan& plan_;
@@ -53,15 +52,13 @@ class Outages {
   const std::optional<Nanos> longest_;
   const TimeSet times_;
   const std::vector<Need> needs_;
-  std::vector<uint32_t> runs_;  // Indices of those in scope.
-  std::vector<Field> columns_;
-  CensusSpec census_;
+  std::vector<uint32_t> runs_;   // Indices of those in scope.
+  std::vector<Naming> columns_;  // Of the census.
   std::shared_ptr<Silences> silences_;
-  std::unique_ptr<Silences> within_;  // Of the parts, if the pairs keep to one value of another column.
-  std::map<int64_t, uint64_t> part_sizes_;
+  std::map<Label, uint64_t> part_sizes_;
   TimeSet all_silent_;  // When the whole detector is, beyond chance.
   TimeSet all_off_;     // And for over `max_silence`.
-  std::map<size_t, const std::vector<std::map<int64_t, uint64_t>>*> passing_;
+  std::map<size_t, const std::vector<std::map<Label, uint64_t>>*> passing_;
 };
 
 }  // namespace corrow

@@ -14,28 +14,34 @@ using expr::Input;
 using expr::Source;
 using enum expr::Subject;
 
-std::optional<Field> column_of_parts(const Plan& plan) {
+std::vector<Field> columns_of_parts(const Plan& plan) {
   const SearchRequest& request = plan.request;
-  std::string name = request.probes.parts.value_or("module");
-  if (!request.probes.parts && request.by && request.by->root().op == expr::Op::kInput &&
-      is_users_column(request.by->root().input))
-    name = request.by->root().input.name;
-  if (!request.probes.parts && std::ranges::contains(plan.search().efficiency, name)) name = "module";
-  std::vector<std::string> known;
-  for (const Field& field : plan.schema()) {
-    if (field.type == Type::kAddress || !is_users_column(Input::column(field.name))) continue;
-    if (field.name == name &&
-        (request.probes.parts || !std::ranges::contains(plan.search().efficiency, name)))
-      return field;
-    known.push_back(field.name);
+  std::vector<Field> known, columns;
+  for (const Field& field : plan.schema())
+    if (field.type != Type::kAddress && is_users_column(Input::column(field.name))) known.push_back(field);
+  if (!request.probes.parts) {
+    const bool is_by_column = request.by && request.by->root().op == expr::Op::kInput &&
+                              is_users_column(request.by->root().input) &&
+                              !std::ranges::contains(plan.search().efficiency, request.by->root().input.name);
+    const std::string name = is_by_column ? request.by->root().input.name : "module";
+    std::erase_if(known, [&](const Field& field) {
+      return field.name != name || std::ranges::contains(plan.search().efficiency, name);
+    });
+    return known;
   }
-  if (request.probes.parts && !plan.timeline->segments.empty())
-    fail(Fault::kInput, "options.parts: {} is no column that could name parts. {}", expr::quote(name),
-         expr::suggest(name, known, "columns"));
-  return std::nullopt;
+  if (plan.timeline->segments.empty()) return {};
+  for (const std::string& name : *request.probes.parts) {
+    const auto field = std::ranges::find(known, name, &Field::name);
+    if (field == known.end())
+      fail(Fault::kInput, "options.parts: {} is no column that could name parts. {}", expr::quote(name),
+           expr::suggest(name, Naming{known}.names(), "columns"));
+    if (is_float(field->type) && request.probes.parts->size() > 1)
+      fail(Fault::kInput, "options.parts: {} is a float, but columns that name parts together are integers.",
+           expr::quote(name));
+    if (!std::ranges::contains(columns, *field)) columns.push_back(*field);
+  }
+  return columns;
 }
-
-}  // namespace
 
 expr::Number number_of(int64_t value, Type type) {
   if (is_float(type)) return expr::Number::of(std::bit_cast<double>(value));
@@ -43,9 +49,50 @@ expr::Number number_of(int64_t value, Type type) {
                                                 : expr::Wide{value});
 }
 
-std::string text_of(int64_t value, Type type) {
-  const expr::Number number = number_of(value, type);
-  return is_float(type) ? std::format("{}", number.real) : std::format("{}", number.whole());
+// `form` takes a column's name and its value.
+std::string listed(const Naming& naming, const Label& label, std::string_view form,
+                   std::string_view between) {
+  std::string text;
+  for (const auto& [field, each] : std::views::zip(naming.columns, label)) {
+    const expr::Number number = number_of(each, field.type);
+    const std::string value =
+        is_float(field.type) ? std::format("{}", number.real) : std::format("{}", number.whole());
+    if (!text.empty()) text += between;
+    text += std::vformat(form, std::make_format_args(field.name, value));
+  }
+  return text;
+}
+
+}  // namespace
+
+std::vector<std::string> Naming::names() const {
+  return {std::from_range, columns | std::views::transform(&Field::name)};
+}
+
+std::vector<Input> Naming::inputs(expr::Subject subject) const {
+  std::vector<Input> all;
+  for (const Field& field : columns) all.push_back(Input::column(field.name, subject));
+  return all;
+}
+
+Fixed Naming::fixed(std::span<const Input> inputs, const Label& label) const {
+  Fixed all;
+  for (const auto& [field, value] : std::views::zip(columns, label))
+    for (const Input& input : inputs)
+      if (input.name == field.name) all.emplace(input, number_of(value, field.type));
+  return all;
+}
+
+std::string Naming::text_of(const Label& label) const {
+  return columns.empty() ? "the detector" : listed(*this, label, "{} {}", ", ");
+}
+
+std::string Naming::cut_for(const Label& label) const { return listed(*this, label, "`{}` == {}", " and "); }
+
+std::string Naming::option() const {
+  const std::vector<std::string> all = names();
+  return std::format("the option parts={} (--parts {})", (all.size() == 1 ? Json(all[0]) : Json(all)).dump(),
+                     all.empty() ? "''" : std::string(std::from_range, all | std::views::join_with(',')));
 }
 
 bool holds_equal(const SearchSpec& search, const std::string& column) {
@@ -57,11 +104,14 @@ bool holds_equal(const SearchSpec& search, const std::string& column) {
   });
 }
 
-Parts::Parts(const Plan& plan) : column(column_of_parts(plan)) {
-  if (!column) return;
-  inputs = {Input::column(column->name, kPrompt), Input::column(column->name, kDelayed)};
-  hold_pairs = !plan.search().window || holds_equal(plan.search(), column->name);
-  if (!hold_pairs) inputs.resize(plan.request.by && plan.request.by->root().input == inputs[0] ? 1 : 0);
+Parts::Parts(const Plan& plan) : Naming{columns_of_parts(plan)} {
+  if (!exist()) return;
+  hold_pairs = !plan.search().window || std::ranges::all_of(names(), [&](const std::string& name) {
+    return holds_equal(plan.search(), name);
+  });
+  if (hold_pairs || (plan.request.by && inputs(kPrompt) == std::vector{plan.request.by->root().input}))
+    apart = inputs(kPrompt);
+  if (hold_pairs) apart.append_range(inputs(kDelayed));
 }
 
 Expression Need::own_cut() const {
@@ -70,18 +120,29 @@ Expression Need::own_cut() const {
   });
 }
 
-std::vector<uint8_t> Need::allows(const Field& column, std::span<const int64_t> values) const {
-  const Type wide = is_float(column.type)          ? Type::kFloat64
-                    : column.type == Type::kUInt64 ? Type::kUInt64
-                                                   : Type::kInt64;
-  const Schema schema{{column.name, wide}};
-  const expr::Program program(cut.relaxed([&](const Expression& test) {
-    return test.inputs() == std::vector{Input::column(column.name)};
-  }),
-                              expr::Layout::of(schema));
-  std::vector<uint8_t> allowed(values.size());
-  program.test(std::vector(program.inputs().size(), expr::Values{values.data()}), allowed);
+std::vector<uint8_t> Need::allows(const Naming& naming, std::span<const Label> labels) const {
+  Schema schema;
+  for (const auto& [name, type] : naming.columns)
+    schema.push_back({name, is_float(type) ? Type::kFloat64 : type == Type::kUInt64 ? type : Type::kInt64});
+  const expr::Program program(cut_on(cut, naming.inputs(kEvent)), expr::Layout::of(schema));
+  std::vector<std::vector<int64_t>> columns(schema.size());
+  for (const Label& label : labels)
+    for (auto [column, value] : std::views::zip(columns, label)) column.push_back(value);
+  std::vector<expr::Values> values;
+  for (const Input& input : program.inputs())
+    values.push_back({columns[std::ranges::find(schema, input.name, &Field::name) - schema.begin()].data()});
+  std::vector<uint8_t> allowed(labels.size());
+  program.test(values, allowed);
   return allowed;
+}
+
+Expression cut_on(const Expression& cut, std::span<const Input> inputs) {
+  return cut.relaxed([&](const Expression& test) {
+    const std::vector<Input> read = test.inputs();
+    return !read.empty() && std::ranges::all_of(read, [&](const Input& input) {
+      return std::ranges::contains(inputs, input);
+    });
+  });
 }
 
 std::vector<Need> events_needed(const SearchSpec& search) {

@@ -1,24 +1,39 @@
 #pragma once
 
-#include "search/exact/plan.h"
+#include "index/presence.h"
+#include "live_time/gates.h"
 
 // What a search's form says of the detector's parts.
 namespace corrow {
 
-// A value of a column, as Presences has it.
-expr::Number number_of(int64_t value, Type type);
-std::string text_of(int64_t value, Type type);
+// Some columns whose values together tell events apart, as a crate and a slot do.
+struct Naming {
+  std::vector<Field> columns;
+
+  std::vector<std::string> names() const;
+  bool has(std::string_view name) const { return std::ranges::contains(columns, name, &Field::name); }
+  // Each column of that subject.
+  std::vector<expr::Input> inputs(expr::Subject subject) const;
+  // What a label says of `inputs`, which are of these columns.
+  Fixed fixed(std::span<const expr::Input> inputs, const Label& label) const;
+
+  std::string text_of(const Label& label) const;  // Such as "crate 1, slot 2".
+  std::string cut_for(const Label& label) const;
+  std::string option() const;  // That makes them the parts.
+};
 
 // Whether `where` asks both members for the same value.
 bool holds_equal(const SearchSpec& search, const std::string& column);
 
-struct Parts {
+// No columns, if the detector is one part.
+struct Parts : Naming {
   // Throws kInput if the option `parts` names no column.
   explicit Parts(const Plan& plan);
 
-  std::optional<Field> column;
-  bool hold_pairs = false;          // Every pair lies within one.
-  std::vector<expr::Input> inputs;  // Those that have one value if each part is asked for apart.
+  bool exist() const { return !columns.empty(); }
+
+  bool hold_pairs = false;         // Every pair lies within one.
+  std::vector<expr::Input> apart;  // Those that have one value if each part is asked for apart.
 };
 
 // The events of one kind that a search needs: a member, or those that a veto, a class or a near looks for.
@@ -28,9 +43,11 @@ struct Need {
 
   // What `cut` asks of the event's own measured columns.
   expr::Expression own_cut() const;
-  // For each of `values`, whether `cut` allows an event that has it in `column`.
-  std::vector<uint8_t> allows(const Field& column, std::span<const int64_t> values) const;
+  // For each of `labels`, whether `cut` allows an event that has it.
+  std::vector<uint8_t> allows(const Naming& naming, std::span<const Label> labels) const;
 };
+// What `cut` asks of these inputs alone.
+expr::Expression cut_on(const expr::Expression& cut, std::span<const expr::Input> inputs);
 // In the same order on every node.
 std::vector<Need> events_needed(const SearchSpec& search);
 

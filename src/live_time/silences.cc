@@ -40,7 +40,7 @@ double usual_gap(const Presence& presence, double time) {
   }
 }
 
-bool follow_each_other(const std::map<int64_t, Presence>& presences) {
+bool follow_each_other(const std::map<Label, Presence>& presences) {
   std::vector<std::pair<Nanos, Nanos>> spans;
   for (const Presence& each : presences | std::views::values) spans.emplace_back(each.first, each.last);
   std::ranges::sort(spans);
@@ -61,13 +61,21 @@ Silences::Silences(const Timeline& timeline, std::vector<uint32_t> runs, CensusS
       ask_(ask),
       runs_(std::move(runs)),
       spec_(std::move(spec)),
-      request_(std::move(request)),
-      columns_(spec_.columns.size()) {
-  take_census(spec_, runs_, std::bind_front(&Silences::add_run, this));
-  for (auto [name, column] : std::views::zip(spec_.columns, columns_)) {
+      request_(std::move(request)) {
+  add_columns(std::exchange(spec_.columns, {}));
+}
+
+void Silences::add_columns(std::span<const CensusSpec::Names> more) {
+  if (more.empty()) return;
+  const size_t first = columns_.size();
+  CensusSpec spec = spec_;
+  spec.columns.assign_range(more);
+  spec_.columns.append_range(more);
+  columns_.resize(spec_.columns.size());
+  take_census(spec, runs_, std::bind_front(&Silences::add_run, this, first));
+  for (auto [names, column] : std::views::zip(more, columns_ | std::views::drop(first))) {
     for (const uint32_t index : runs_)
-      if (const Timeline::Run& run = timeline.runs[index];
-          run.rows == 0 || std::ranges::contains(*run.schema, name, &Field::name))
+      if (const Timeline::Run& run = timeline_.runs[index]; run.rows == 0 || has_columns(*run.schema, names))
         for (const Interval& each : run.recorded) extend(column.recorded, each);
     column.time = static_cast<double>(total_time(column.recorded));
     if (!column.each) column.each.emplace();
@@ -92,11 +100,11 @@ void Silences::take_census(const CensusSpec& spec, std::span<const uint32_t> run
   reader.end_run();
 }
 
-void Silences::add_run(uint32_t run, std::span<const Presences> found) {
+void Silences::add_run(size_t first, uint32_t run, std::span<const Presences> found) {
   const auto time = static_cast<double>(total_time(timeline_.runs[run].recorded));
-  for (size_t index = 0; index < found.size(); ++index) {
+  for (size_t index = first; index < columns_.size(); ++index) {
     auto& values = columns_[index].each;
-    const Presences& presences = found[index];
+    const Presences& presences = found[index - first];
     if (!values) continue;
     if (presences) {
       for (const auto& [key, presence] : *presences) {
@@ -110,18 +118,26 @@ void Silences::add_run(uint32_t run, std::span<const Presences> found) {
       columns_[index].labels_times = columns_[index].labels_times && follow_each_other(*presences);
     }
     const bool has_too_many = !presences || values->size() > spec_.most_values(index);
-    if (has_too_many) values.reset();
-    if ((has_too_many && spec_.is_of_parts(index)) || stays_ > kMostStays)
+    if (has_too_many) {
+      for (const Value& value : *values | std::views::values) stays_ -= value.stays.size();
+      values.reset();
+    }
+    if (has_too_many && spec_.is_of_parts(index))
       fail(Fault::kInput,
-           "live time: `{}` is over the limit of {} parts, or of {} values times runs. If it names no parts, "
-           "put "
-           "it in the option `efficiency`. Otherwise ask for fewer runs at a time.",
-           spec_.columns[index], kMostParts, kMostStays);
+           "live time: {} has over the limit of {} parts. Give another column, or [], as `parts`.",
+           Json(spec_.parts).dump(), kMostParts);
+    if (stays_ > kMostStays)
+      fail(
+          Fault::kInput,
+          "live time: the values of the integer columns, times the runs, are over the limit of {}. Say which "
+          "columns name the detector's parts by the option `parts`, which is [] for none. Or ask for fewer "
+          "runs at a time.",
+          kMostStays);
   }
 }
 
-std::map<int64_t, uint64_t> Silences::counts(size_t column, std::span<const uint32_t> among) const {
-  std::map<int64_t, uint64_t> counts;
+std::map<Label, uint64_t> Silences::counts(size_t column, std::span<const uint32_t> among) const {
+  std::map<Label, uint64_t> counts;
   for (const auto& [key, value] : columns_[column].each.value())
     for (const Stay& stay : value.stays)
       if (std::ranges::binary_search(among, stay.run)) counts[key] += stay.count;
@@ -134,7 +150,7 @@ double Silences::mean_gap(size_t column, const Value& value, uint32_t run) const
   const auto time = static_cast<double>(total_time(timeline_.runs[run].recorded));
   if (const Stay* own = value.in(run); own && own->count >= kFewestForAMean)
     return std::max(time / static_cast<double>(own->count), own->usual_gap);
-  const Value& whole = value_of(0, 0);
+  const Value& whole = value_of(kWhole, {});
   const Stay* all = whole.in(run);
   const auto count = static_cast<double>(value.all.count);
   const double by_share =
@@ -142,7 +158,7 @@ double Silences::mean_gap(size_t column, const Value& value, uint32_t run) const
   return std::max({columns_[column].time / count, value.usual_gap, by_share});
 }
 
-bool Silences::is_beyond_chance(size_t column, int64_t value, const Silence& silence) const {
+bool Silences::is_beyond_chance(size_t column, const Label& value, const Silence& silence) const {
   if (silence.empty()) return false;
   auto recorded = [&](uint32_t run) -> const TimeSet& { return timeline_.runs[run].recorded; };
   double due = 0;
@@ -156,19 +172,38 @@ bool Silences::is_beyond_chance(size_t column, int64_t value, const Silence& sil
   return due > (count > kMostGaps ? -count * std::expm1(-kMostGaps / count) : kMostGaps);
 }
 
-bool Silences::matters(size_t column, int64_t value, const Silence& silence, const TimeSet& times) const {
+bool Silences::matters(size_t column, const Label& value, const Silence& silence,
+                       const TimeSet& times) const {
   const Silence inside = common_times(silence, times);
   return !inside.empty() && is_beyond_chance(column, value, silence) &&
          (is_beyond_chance(column, value, inside) ||
           static_cast<double>(total_time(inside)) > kSlightShare * static_cast<double>(total_time(times)));
 }
 
-double Silences::share_on(size_t column, int64_t value) {
+bool Silences::cover_each_run(size_t column, std::span<const Label> values) const {
+  return std::ranges::all_of(runs_, [&](uint32_t run) {
+    const TimeSet& recorded = timeline_.runs[run].recorded;
+    const auto time = static_cast<double>(total_time(recorded));
+    double count = 0, longest = time;
+    for (const Label& value : values) {
+      const Stay* own = value_of(column, value).in(run);
+      if (own == nullptr) continue;
+      count += static_cast<double>(own->count);
+      // A silence at a run's end may go on in the next.
+      const Nanos at_ends = own->first - recorded.front().start + recorded.back().end - own->last;
+      longest =
+          std::min(longest, std::max(static_cast<double>(own->longest), 2 * static_cast<double>(at_ends)));
+    }
+    return (count > 0 || values.empty()) && longest * count <= kMostGaps * time;
+  });
+}
+
+double Silences::share_on(size_t column, const Label& value) {
   const auto lengths = of(column).at(value) | std::views::transform(total_time);
   return 1 - std::ranges::fold_left(lengths, 0.0, std::plus()) / columns_[column].time;
 }
 
-double Silences::seldom_reached(size_t column, int64_t value) const {
+double Silences::seldom_reached(size_t column, const Label& value) const {
   const Value& own = value_of(column, value);
   const auto count = static_cast<double>(own.all.count);
   double gap = count < kMostGaps ? columns_[column].time / count : own.usual_gap;
@@ -178,9 +213,9 @@ double Silences::seldom_reached(size_t column, int64_t value) const {
 }
 
 // A second census finds where they lie, and reads only the segments that have one.
-std::map<int64_t, std::vector<Interval>> Silences::inner_gaps(size_t column,
-                                                              std::optional<Nanos> longest) const {
-  CensusSpec spec{{spec_.columns[0]}, spec_.parts, spec_.parts_are_floats, {}, spec_.wide};
+std::map<Label, std::vector<Interval>> Silences::inner_gaps(size_t column,
+                                                            std::optional<Nanos> longest) const {
+  CensusSpec spec{{spec_.columns[0]}, spec_.parts, spec_.parts_are_floats, {}, spec_.narrow};
   if (column > 0) spec.columns.push_back(spec_.columns[column]);
   if (spec_.watched.contains(column)) spec.watched[1] = spec_.watched.at(column);
   std::set<uint32_t> runs;
@@ -193,7 +228,7 @@ std::map<int64_t, std::vector<Interval>> Silences::inner_gaps(size_t column,
       runs.insert(stay.run);
     }
   }
-  std::map<int64_t, std::vector<Interval>> gaps;
+  std::map<Label, std::vector<Interval>> gaps;
   size_t count = 0;
   take_census(spec, std::vector(std::from_range, runs), [&](uint32_t, std::span<const Presences> found) {
     for (const auto& [key, presence] : found.back().value()) {
@@ -210,7 +245,7 @@ std::map<int64_t, std::vector<Interval>> Silences::inner_gaps(size_t column,
 
 const Silences::ByValue& Silences::of(size_t column, std::optional<Nanos> longest) {
   if (const auto known = found_.find({column, longest}); known != found_.end()) return known->second;
-  std::map<int64_t, std::vector<Interval>> inner = inner_gaps(column, longest);
+  std::map<Label, std::vector<Interval>> inner = inner_gaps(column, longest);
   ByValue& found = found_[{column, longest}];
   for (const auto& [key, value] : columns_[column].each.value()) {
     std::vector<Interval>& gaps = inner[key];

@@ -12,17 +12,20 @@ class Silences {
  public:
   // It may go on through several runs, and the unrecorded time between them is no part of it.
   using Silence = TimeSet;
-  using ByValue = std::map<int64_t, std::vector<Silence>>;
+  using ByValue = std::map<Label, std::vector<Silence>>;
 
   // Takes a census of `runs`, which are ascending indices. It sees only the events that pass the `prompt` of
   // `request`, unless it watches that search's cuts. Keeps references to `timeline` and `ask`.
   Silences(const Timeline& timeline, std::vector<uint32_t> runs, CensusSpec spec, const Ask& ask,
            Json request = Json::object());
 
+  // Takes the census of more columns, which follow the others.
+  void add_columns(std::span<const CensusSpec::Names> more);
+
   const CensusSpec& spec() const { return spec_; }
 
   // The events of each value in those of the runs that are `among`. Empty if the column has too many values.
-  std::map<int64_t, uint64_t> counts(size_t column, std::span<const uint32_t> among) const;
+  std::map<Label, uint64_t> counts(size_t column, std::span<const uint32_t> among) const;
 
   // Whether no run has two of its values, as for the number of a period or of a reconstruction.
   bool labels_runs(size_t column) const { return columns_[column].labels_runs; }
@@ -31,13 +34,15 @@ class Silences {
 
   // Those that are longer than `longest`, or without that, than chance allows.
   const ByValue& of(size_t column, std::optional<Nanos> longest = std::nullopt);
-  bool is_beyond_chance(size_t column, int64_t value, const Silence& silence) const;
+  bool is_beyond_chance(size_t column, const Label& value, const Silence& silence) const;
   // Whether it is beyond chance, and `times` has more of it than its very ends.
-  bool matters(size_t column, int64_t value, const Silence& silence, const TimeSet& times) const;
+  bool matters(size_t column, const Label& value, const Silence& silence, const TimeSet& times) const;
+  // Whether some values' own gaps prove that they are never silent together, though none is beyond chance.
+  bool cover_each_run(size_t column, std::span<const Label> values) const;
   // Of the recorded time: what the silences beyond chance leave.
-  double share_on(size_t column, int64_t value);
+  double share_on(size_t column, const Label& value);
   // A length that the value's silences seldom reach by chance.
-  double seldom_reached(size_t column, int64_t value) const;
+  double seldom_reached(size_t column, const Label& value) const;
 
  private:
   struct Stay {
@@ -55,7 +60,7 @@ class Silences {
     const Stay* in(uint32_t run) const;
   };
   struct Values {
-    std::optional<std::map<int64_t, Value>> each{std::in_place};
+    std::optional<std::map<Label, Value>> each{std::in_place};
     TimeSet recorded;  // Of the runs that have the column.
     double time = 0;
     bool labels_runs = true;
@@ -64,17 +69,17 @@ class Silences {
 
   void take_census(const CensusSpec& spec, std::span<const uint32_t> runs,
                    const CensusReader::OnRun& on_run) const;
-  void add_run(uint32_t run, std::span<const Presences> found);
-  const Value& value_of(size_t column, int64_t value) const {
+  void add_run(size_t first, uint32_t run, std::span<const Presences> found);
+  const Value& value_of(size_t column, const Label& value) const {
     return columns_[column].each.value().at(value);
   }
   double mean_gap(size_t column, const Value& value, uint32_t run) const;
-  std::map<int64_t, std::vector<Interval>> inner_gaps(size_t column, std::optional<Nanos> longest) const;
+  std::map<Label, std::vector<Interval>> inner_gaps(size_t column, std::optional<Nanos> longest) const;
 
   const Timeline& timeline_;
   const Ask& ask_;
   const std::vector<uint32_t> runs_;
-  const CensusSpec spec_;
+  CensusSpec spec_;
   const Json request_;
   std::vector<Values> columns_;
   size_t stays_ = 0;

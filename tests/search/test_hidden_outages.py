@@ -35,6 +35,11 @@ def one_bit_of_many_that_marks_bad_time():
     return WHOLE.events.assign(flags=lambda e: e.hits % 1024 * 2 + in_outage(e)), cut("(flags & 1) == 0")
 
 
+def one_bit_among_values_that_are_each_too_rare_to_show():
+    events = WHOLE.events.assign(flags=lambda e: e.hits % 120 * 2 + e.t.between(1500, 1800))
+    return events, cut("(flags & 1) == 0")
+
+
 def a_float_that_stands_for_the_time():
     return WHOLE.events.assign(sun=lambda e: np.sin(e.t / 200)), cut("sun > 0")
 
@@ -72,6 +77,55 @@ def modules_that_are_numbered_within_halls():
     return events.assign(hall=events.part // 2, module=events.part % 2), cut("hall == 1") | {"where": where}
 
 
+def crates_and_slots():
+    events = Detector(12, THREE_RUNS, dict.fromkeys(range(4), 0.5), off={3: [OUTAGE]}).events
+    return events.assign(crate=events.part // 2, slot=events.part % 2), {"prompt": PROMPT}
+
+
+def crates_and_slots_of_pairs():
+    where = "prompt.crate == delayed.crate and prompt.slot == delayed.slot"
+    return crates_and_slots()[0], PAIRS | {"where": where}
+
+
+def three_columns_that_name_a_part():
+    events = Detector(12, THREE_RUNS, dict.fromkeys(range(8), 0.25), off={5: [OUTAGE]}).events
+    events = events.drop(columns="quadrant")
+    return events.assign(a=events.part // 4, b=events.part // 2 % 2, c=events.part % 2), {"prompt": PROMPT}
+
+
+def single_events_of_three_hundred_stations():
+    return three_hundred_stations()[0], {"prompt": PROMPT}
+
+
+def a_clause_on_both_members():
+    return a_float_that_stands_for_the_time()[0], PAIRS | {"where": "prompt.sun + delayed.sun > 0"}
+
+
+def a_clause_on_either_member():
+    where = "prompt.spill < 1500 or delayed.spill >= 2000"
+    return a_counter_that_stands_for_the_time()[0], PAIRS | {"where": where}
+
+
+def a_clause_that_only_muons_pass_for_a_while():
+    return a_float_that_stands_for_the_time()[0], cut("(sun > 0 or energy > 100)")
+
+
+def a_class_that_finds_no_partner_for_a_while():
+    paired = {"events": PROMPT, "with": "1.9 <= energy <= 2.5 and sun > 0", "window": PAIRS["window"]}
+    return a_float_that_stands_for_the_time()[0], {"prompt": "paired", "classes": {"paired": paired}}
+
+
+def a_near_that_finds_nothing_for_a_while():
+    near = {"capture": {"events": "1.9 <= energy <= 2.5 and sun > 0", "window": ["prompt", "prompt + 1 ms"]}}
+    search = {"prompt": PROMPT, "near": near, "where": "capture_count > 0"}
+    return a_float_that_stands_for_the_time()[0], search
+
+
+def a_cut_on_the_parts_before_the_silent_clause():
+    events = Detector(15, THREE_RUNS, {1: 1, 2: 1}).events
+    return events.assign(module=events.part, sun=np.sin(events.t / 200)), cut("module > 0 and sun > 0")
+
+
 def three_hundred_stations():
     rates, off = dict.fromkeys(range(300), 2 / 300), {part: [(1400, 3300)] for part in range(150)}
     events = Detector(13, THREE_RUNS, rates, off=off).events
@@ -107,6 +161,7 @@ def test_a_silent_value_is_refused(case, db):
     "case",
     [
         one_bit_of_many_that_marks_bad_time,
+        one_bit_among_values_that_are_each_too_rare_to_show,
         a_float_that_stands_for_the_time,
         a_counter_that_stands_for_the_time,
         a_cut_on_subruns,
@@ -114,6 +169,12 @@ def test_a_silent_value_is_refused(case, db):
         energies_that_fail_in_one_module,
         positions_that_fail_for_a_run,
         heights_that_fail_under_a_cut_on_the_radius,
+        a_clause_on_both_members,
+        a_clause_on_either_member,
+        a_clause_that_only_muons_pass_for_a_while,
+        a_class_that_finds_no_partner_for_a_while,
+        a_near_that_finds_nothing_for_a_while,
+        a_cut_on_the_parts_before_the_silent_clause,
     ],
 )
 def test_a_silent_clause_is_refused_with_the_times_that_settle_it(case, db):
@@ -126,6 +187,54 @@ def test_a_silent_clause_is_refused_with_the_times_that_settle_it(case, db):
     )
     assert_true(snapshot.rates(**search, times=times))
     assert snapshot.live_time(**search, efficiency=names)["live"] == snapshot.live_time()["live"]
+
+
+@pytest.mark.parametrize(
+    ("case", "parts"),
+    [
+        (crates_and_slots, ["crate", "slot"]),
+        (crates_and_slots_of_pairs, ["crate", "slot"]),
+        (three_columns_that_name_a_part, ["a", "b", "c"]),
+        (single_events_of_three_hundred_stations, "station"),
+    ],
+)
+def test_a_silent_part_is_refused_with_the_columns_that_name_it(case, parts, db):
+    events, search = case()
+    snapshot = load(db, events)
+    with pytest.raises(corrow.InputError, match="has no event") as refusal:
+        snapshot.rates(**search)
+    if_on, if_off = (
+        {key: json.loads(value) for key, value in re.findall(r'option (\w+)=(".*?"|\[.*?\])', half)}
+        for half in str(refusal.value).split("detector's parts")
+    )
+    assert if_off["parts"] == parts
+    assert_true(snapshot.rates(**search, **if_off, per="1 h"))
+    assert snapshot.live_time(**search, **if_on)["live"] == snapshot.live_time(parts=[])["live"]
+
+
+def test_a_cut_that_leaves_the_silent_part_out_needs_no_option(db):
+    events, search = crates_and_slots_of_pairs()
+    snapshot = load(db, events)
+    for clause in ("crate == 0", "not (crate == 1 and slot == 1)"):
+        live = snapshot.live_time(**search | cut(clause))["live"]
+        assert live == snapshot.live_time(parts=[])["live"]
+
+
+def test_more_combinations_than_can_be_followed_need_the_parts_declared(db):
+    bits = np.random.default_rng(0).integers(0, 2, (7, len(WHOLE.events)))
+    snapshot = load(db, WHOLE.events.assign(**{f"bit{index}": bit for index, bit in enumerate(bits)}))
+    with pytest.raises(corrow.InputError, match=re.escape("parts=[]")):
+        snapshot.rates(**PAIRS)
+    assert_true(snapshot.rates(**PAIRS, parts=[]))
+
+
+def test_a_clause_on_both_members_that_one_event_cannot_stand_for_needs_declaring(db):
+    snapshot = load(db, WHOLE.events.assign(least=lambda e: 100.0 * in_outage(e)))
+    search = PAIRS | {"where": "prompt.energy - delayed.energy > prompt.least"}
+    with pytest.raises(corrow.InputError, match=re.escape('efficiency=["least"]')):
+        snapshot.rates(**search)
+    assert snapshot.live_time(**search, efficiency="least")["live"] == snapshot.live_time()["live"]
+    assert_true(snapshot.rates(**PAIRS, where="abs(prompt.psd - delayed.psd) < prompt.energy"))
 
 
 def test_nan_that_a_cut_lets_pass_costs_no_time(db):

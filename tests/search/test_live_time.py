@@ -52,6 +52,17 @@ def draw_exact(searches):
     return spec | ({"window": [dt, 100]} if "window" in spec else {}), dt
 
 
+def measured(snapshot, **search):
+    """A drawn clause on both members may read a column that could stand for the time. None does."""
+    try:
+        return snapshot.live_time(**search).to_pylist()
+    except InputError as error:
+        if "this cut on both members" not in str(error):
+            raise
+        names = json.loads(re.search(r"efficiency=(\[.*?\])", str(error))[1])
+        return snapshot.live_time(**search, efficiency=names).to_pylist()
+
+
 def test_whole_detector_vetoes_cost_exactly_their_nanoseconds(make_cluster):
     cluster = make_cluster(segment_rows=7)
     for seed in seeds(4):
@@ -60,7 +71,7 @@ def test_whole_detector_vetoes_cost_exactly_their_nanoseconds(make_cluster):
         )
         for number in range(60):
             spec, dt = draw_exact(Searches(f"{seed} {number}", sample))
-            rows = snapshot.live_time(**spec, dt=dt).to_pylist()
+            rows = measured(snapshot, **spec, dt=dt)
             got = {row["run"]: (row["recorded"], row["live"]) for row in rows if row["recorded"]}
             expected = {run: v for run, v in live_time(sample.table, spec, recorded, dt).items() if v[0]}
             assert got == expected, f"seed {seed}: {json.dumps(spec)}"

@@ -25,7 +25,7 @@ def drawn():
     events |= {"time": EPOCH + time, "run": 1 + time // (100 * SECOND), "event": np.arange(len(time))}
     events |= {"kind": np.repeat([0, 1, 2], [PAIRS, PAIRS, MUONS]), "energy": rng.uniform(1, 8, len(time))}
     late = np.where(time > 300 * SECOND, events["z"] < 0, rng.random(len(time)) < 0.5)
-    return events | {"half": (events["z"] > 0).astype(int), "late": late}
+    return events | {"half": (events["z"] > 0).astype(int), "late": 1.0 * late}
 
 
 @pytest.fixture(scope="module")
@@ -133,8 +133,8 @@ def test_a_volume_must_hold_the_events_that_pass(snapshot):
 def test_a_cut_that_comes_to_stand_for_a_place_is_noticed(snapshot, runs):
     times = runs and [[EPOCH + k * 5 * SECOND, EPOCH + (k + 1) * 5 * SECOND - 1] for k in range(len(runs))]
     with pytest.raises(InputError, match="stands for a place"):
-        snapshot.live_time(prompt=f"{SINGLES} and late", vetoes=[NEAR], times=times)
-    assert len(snapshot.live_time(prompt=f"{SINGLES} and late", vetoes=[NEAR], runs=[1, 2, 3])) == 3
+        snapshot.live_time(prompt=f"{SINGLES} and late > 0", vetoes=[NEAR], times=times)
+    assert len(snapshot.live_time(prompt=f"{SINGLES} and late > 0", vetoes=[NEAR], runs=[1, 2, 3])) == 3
 
 
 def test_many_intervals_add_up_to_the_whole(snapshot):

@@ -244,7 +244,7 @@ def test_a_refusal_names_the_edges_that_leave_an_outage_out(tripped):
     [
         (PARTS | {"max_silence": "100 ms"}, 'chance alone gives station . silences.*max_silence="0.5 s"'),
         ({"parts": "statoin"}, "options.parts.*`station`"),
-        ({"parts": ["station"]}, "options.parts"),
+        ({"parts": 3}, "options.parts"),
         ({"efficiency": ["enrgy"]}, "options.efficiency.*`energy`"),
         ({"per": [[1_700_000_000, 1_700_000_100]]}, "options.per"),
         ({"efficiency": [3]}, "options.efficiency"),
@@ -313,11 +313,10 @@ def test_modules_may_be_numbered_within_each_hall(db, tripped):
         "max_silence": "1 s",
         "where": "prompt.module == delayed.module and prompt.hall == delayed.hall",
     }
-    with pytest.raises(InputError, match="in hall 1, module 1 has no event"):
+    with pytest.raises(InputError, match="module 1, hall 1 has no event"):
         snapshot.rates(**search)
-    assert snapshot.rates(**search, prompt="hall == 1")["rate"].to_pylist() == pytest.approx(
-        [50] * RUNS, rel=0.1
-    )
+    rates = snapshot.rates(**search, prompt="hall == 1", parts=["hall", "module"])
+    assert rates["rate"].to_pylist() == pytest.approx([50] * RUNS, rel=0.1)
 
 
 def test_pairs_within_a_sound_station_need_no_option(tripped):

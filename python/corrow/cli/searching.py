@@ -286,8 +286,9 @@ def _add_answers(parser: argparse.ArgumentParser) -> "argparse._MutuallyExclusiv
     parser.add_argument(
         "--parts",
         action=_Once,
-        metavar="COLUMN",
-        help="for --live-time and --rates: the column that names the detector's parts",
+        type=lambda names: [name.strip() for name in names.split(",") if name.strip()],
+        metavar="COLUMNS",
+        help="for --live-time and --rates: the columns that name the detector's parts, as A,B; '' for none",
     )
     parser.add_argument(
         "--efficiency",

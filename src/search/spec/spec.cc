@@ -207,9 +207,13 @@ class SearchReader {
       if (*probes.max_silence <= 0) longest.refuse(R"(this must be above 0, such as "10 s".)");
     }
     if (const SpecEntry parts = options["parts"]; parts.given()) {
-      if (!parts.json().is_string())
-        parts.refuse_sort(R"(the name of one integer column, such as "station")");
-      probes.parts = parts.text();
+      probes.parts.emplace();
+      if (parts.json().is_string())
+        probes.parts->emplace_back(parts.text());
+      else if (!parts.json().is_array())
+        parts.refuse_sort(R"(the name of an integer column, such as "station", or a list of those)");
+      else
+        for (const SpecEntry& name : parts.items(kMaxEfficiencies)) probes.parts->emplace_back(name.text());
     }
     return probes;
   }

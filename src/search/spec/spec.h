@@ -186,8 +186,8 @@ struct ProbeSpec {
   expr::Expression volume;             // Where they may lie, within the cuts on position.
   std::optional<uint64_t> scope_time;  // Recorded in the whole scope, if the request has only a part of that.
   std::optional<Nanos> sample_end;     // Likewise, where the whole scope's first sample of events ends.
-  std::vector<Interval> later_samples;  // And its others.
-  std::optional<std::string> parts;     // The column whose values are the detector's parts.
+  std::vector<Interval> later_samples;            // And its others.
+  std::optional<std::vector<std::string>> parts;  // The columns whose values together name a part.
   // When something that the prompt needs is off, and the same for the delayed event. That time is neither
   // live nor counted in rates.
   std::array<TimeSet, 2> off;
