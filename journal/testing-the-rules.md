@@ -47,9 +47,7 @@ Of 185 of its own tests of the manual, loads, appends and reprocessing, 150 pass
 
 ## Left open
 
-This has a test that is expected to fail.
-
-- A dry run stores nothing to merge, so it stays quadratic, as in 0.6.2.
+A dry run stored nothing to merge, so it stayed quadratic. It now stores the scattered rows, which are reclaimed with the rest of an unpublished load.
 
 These do as they are told, and were left: a list titled `Bad runs`, or a remark `BAD`; a duration times `1 us`, which scales its nanoseconds;
 `20260101` or an MJD as the start of `times`; a time copied from an `event` that was made from floats. A unit in Parquet's metadata is not read, which the manual now says.

@@ -170,8 +170,9 @@ Intake::Run& Intake::run_for(uint32_t number) {
          "the upload has over {} runs, the limit for {} columns; split it, or check its column 'run'",
          runs_.size(), given_.size());
   }
-  RunWriter writer({context_, staging_, numbers_, pool_, segments_, memory_, trusts_numbers_},
-                   inherited_by(number));
+  RunWriter writer(
+      {context_, scratch_, staging_ == nullptr, numbers_, pool_, segments_, memory_, trusts_numbers_},
+      inherited_by(number));
   return runs_.emplace(number, Run{{.number = number}, std::move(writer)}).first->second;
 }
 

@@ -22,7 +22,7 @@ size_t bytes_to_encode(const Table& rows) { return rows.bytes() * 3 / 4 + rows.r
 
 std::vector<EncodedSegment> encode(const RunWriter::Sink& sink, Table& rows,
                                    std::shared_ptr<const HeldRecords> records, Bytes room = {}) {
-  if (!records->empty()) sink.staging->store_held(*records, rows);
+  if (!records->empty()) sink.staging.store_held(*records, rows);
   records.reset();
   return encode_segments(sink.context, rows, full_segment_rows(sink.context, rows.schema()), &sink.pool,
                          std::move(room));
@@ -56,15 +56,16 @@ void RunWriter::cut(size_t rows) {
   last_ = key_of(front, rows - 1);
   if (!merging_) sink_.numbers.add(front);
   if (inheritance_) merging_ ? inherit_merged(front) : inherit(front);
-  // Scattered rows come this way again after the merge.
-  if (!scattered_ || sink_.staging == nullptr) raw_digest_ += dataset::raw_digest(front);
-  if (sink_.staging != nullptr) store(std::move(front), std::move(records));
+  // Scattered rows come this way again after the merge, if they are stored.
+  const bool is_stored = !sink_.is_dry_run || parks();
+  if (!scattered_ || !is_stored) raw_digest_ += dataset::raw_digest(front);
+  if (is_stored) store(std::move(front), std::move(records));
 }
 
 // Scattered rows wait for the merge, or each buffer of them would read the whole saved version.
 void RunWriter::inherit(Table& rows) {
   const Table saved = split_off_saved_times(rows, saved_times_.has_value());
-  if (scattered_ && sink_.staging != nullptr) return park_saved_times(rows, saved);
+  if (parks()) return park_saved_times(rows, saved);
   inheritance_->fill_addresses(rows, saved);
 }
 
@@ -100,7 +101,7 @@ void RunWriter::store_large(Table rows, std::shared_ptr<const HeldRecords> recor
   auto segments = encode(sink_, rows, std::move(records), sink_.memory.segments.take());
   sink_.memory.rows.give(std::move(rows));
   submit([sink = sink_, lease = std::move(lease), segments = std::move(segments)]() mutable {
-    Sequence stored = sink.staging->store_segments(segments);
+    Sequence stored = sink.staging.store_segments(segments);
     sink.memory.segments.give(std::move(segments.front().bytes));
     return stored;
   });
@@ -116,19 +117,19 @@ void RunWriter::store(Table rows, std::shared_ptr<const HeldRecords> records) {
     MemoryBudget::Lease lease =
         sink_.memory.storing.take(part.bytes() + bytes_to_encode(part) + records->bytes());
     submit([sink = sink_, lease = std::move(lease), part = std::move(part), records]() mutable {
-      return sink.staging->store_segments(encode(sink, part, std::move(records)));
+      return sink.staging.store_segments(encode(sink, part, std::move(records)));
     });
   }
 }
 
 std::vector<SegmentInfo> RunWriter::finish() {
   sink_.window.drain();
-  if (scattered_ && sink_.staging != nullptr) {
+  if (scattered_ && !sequences_.empty()) {
     const std::vector<Sequence> unmerged = std::exchange(sequences_, {});
     last_.reset();
     scattered_ = false;
     merging_ = true;
-    raw_digest_ = 0;
+    if (!sink_.is_dry_run) raw_digest_ = 0;
     // The merge holds its rows twice, beside the buffer.
     const size_t rows = std::min<size_t>(sink_.context.options.sort_rows, kMostSortBytes / 2 / row_bytes_);
     merge_sequences(

@@ -19,7 +19,8 @@ class RunWriter {
  public:
   struct Sink {
     Context& context;
-    Staging* staging;  // Null for a dry run.
+    Staging& staging;
+    bool is_dry_run;  // It stores only the rows that must be merged to inherit.
     UniqueNumbers& numbers;
     ThreadPool& pool;
     TaskWindow& window;  // Its results must be drained or dropped while the writer lives.
@@ -46,6 +47,7 @@ class RunWriter {
   std::optional<Inherited> inherited() const { return inheritance_.transform(&Inheritance::result); }
 
  private:
+  bool parks() const { return scattered_ && inheritance_; }
   void cut(size_t rows);
   void inherit(Table& rows);
   void inherit_merged(Table& rows);

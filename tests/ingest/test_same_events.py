@@ -210,7 +210,7 @@ def test_the_step_that_made_the_times_makes_the_saved_times(db, tmp_path, old):
     [
         {},
         {"set": "time = time + 1 us"},
-        pytest.param({"dry_run": True}, marks=pytest.mark.xfail(reason="it merges nothing", strict=True)),
+        {"dry_run": True},
     ],
 )
 def test_a_shuffled_run_is_not_read_again_for_each_buffer(make_cluster, options):
