@@ -16,12 +16,7 @@
 namespace corrow {
 namespace {
 
-using expr::Expression;
-using expr::Input;
-using expr::Node;
-using expr::Op;
-using expr::Source;
-using expr::Subject;
+using expr::Expression, expr::Input, expr::Node, expr::Op, expr::Source, expr::Subject;
 
 constexpr double kLongestPrescale = 1000;
 constexpr const char* kLeaveOut =

@@ -10,11 +10,7 @@
 namespace corrow {
 namespace {
 
-using expr::Expression;
-using expr::Input;
-using expr::Node;
-using expr::Op;
-using expr::Subject;
+using expr::Expression, expr::Input, expr::Node, expr::Op, expr::Subject;
 
 // NaN if it is not linear in the column.
 double slope_of(const Node& node, std::string_view column) {
