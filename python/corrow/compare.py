@@ -1,4 +1,4 @@
-"""How one search's answer differs between two snapshots."""
+"""How two results differ: those of one search on two snapshots, or any two."""
 
 import operator
 from collections.abc import Callable, Iterable, Sequence
@@ -16,6 +16,7 @@ from corrow.fetch import ADDRESS, same_records
 from corrow.origin import Origin
 from corrow.pairs import Pairs
 from corrow.saved import save_table
+from corrow.why import Ask, keys_of, reasons
 from corrow.wire import Json
 
 
@@ -63,23 +64,23 @@ class Comparison:
 
 @dataclass(frozen=True)
 class Side:
-    """One snapshot of the two."""
+    """One result of the two."""
 
     pairs: Pairs
     runs: Sequence[Json]  # As `Snapshot.describe_runs` gives them.
     stream: Callable[..., Iterable[pa.RecordBatch]]
+    ask: Ask | None = None  # Given this, it says why it lacks a pair, and covers all data.
 
 
 def compare(db: Connection, old_side: Side, new_side: Side, hidden: Sequence[str]) -> Comparison:
     """The `hidden` columns serve only to place the members in time."""
     earlier, later = old_side.pairs, new_side.pairs
-    keys = earlier.origin.columns_for("a comparison", ["run", "event"], earlier.table.column_names)
-    if "shifts" in earlier.search:
-        if "shift" not in earlier.table.column_names:
-            raise InputError(
-                "a comparison needs shift, which the result lacks: add it to the search's `columns`"
-            )
-        keys.append("shift")
+    keys = _keys(earlier)
+    if _keys(later) != keys:
+        raise InputError(
+            f"results can be compared only if they have the same members, but one's rows are named by "
+            f"{', '.join(keys)} and the other's by {', '.join(_keys(later))}"
+        )
     before, after = earlier.table.drop_columns(hidden), later.table.drop_columns(hidden)
     shown = {"columns": after.column_names} if hidden else {}
     both = _numbered(before, keys, "before").join(_numbered(after, keys, "after"), keys, join_type="inner")
@@ -87,7 +88,8 @@ def compare(db: Connection, old_side: Side, new_side: Side, hidden: Sequence[str
     old, new = before.take(both["before"]), after.take(both["after"])
     differs = np.zeros(len(both), bool)
     for name in set(before.column_names) & set(after.column_names):
-        differs |= ~_same(db, old[name], new[name])
+        if old[name].type != ADDRESS or earlier.origin.dataset == later.origin.dataset:
+            differs |= ~_same(db, old[name], new[name])
     gained, only_later = _unmatched(new_side, both["after"], old_side, hidden)
     lost, only_earlier = _unmatched(old_side, both["before"], new_side, hidden)
     return Comparison(
@@ -103,6 +105,18 @@ def compare(db: Connection, old_side: Side, new_side: Side, hidden: Sequence[str
     )
 
 
+def _keys(pairs: Pairs) -> list[str]:
+    """The columns that name a row, in the order in which the cluster takes them."""
+    keys = pairs.origin.columns_for("a comparison", ["run", "event"], pairs.table.column_names)
+    if "shifts" in pairs.origin.search:
+        if "shift" not in pairs.table.column_names:
+            raise InputError(
+                "a comparison needs shift, which the result lacks: add it to the search's `columns`"
+            )
+        keys.insert(4, "shift")
+    return keys
+
+
 def _numbered(table: pa.Table, keys: list[str], name: str) -> pa.Table:
     rows = pa.array(np.arange(len(table)))
     # Copied, because a join logs a warning for each buffer that lies unaligned, as it came from the network.
@@ -116,6 +130,10 @@ def _unmatched(
     kept = np.ones(len(side.pairs), bool)
     kept[matched.to_numpy()] = False
     rows = side.pairs.table.filter(kept)
+    if other.ask:
+        found = reasons(other.ask, keys_of(rows.select(_keys(side.pairs))))
+        found = found.set_column(0, "step", found["step"].fill_null("filter"))
+        return pa.table([*rows.columns, *found.columns], rows.column_names + found.column_names), rows[:0]
     covered = np.ones(len(rows), bool)
     for member in side.pairs.members:
         runs, events, times = (rows[f"{member}_{name}"].to_numpy() for name in ("run", "event", "time"))

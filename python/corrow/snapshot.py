@@ -33,6 +33,22 @@ class Result(Pairs):
         """The snapshot that was searched: `result.snapshot.search(**result.search)` gives the whole table."""
         return Snapshot(self._db, {"id": self.origin.snapshot, "watermark": self.origin.watermark})
 
+    def compare(self, other: "Result") -> "Comparison":
+        """The pairs that only this has are `lost`, and those that only `other` has are `gained`.
+
+        Each has the `step`, `clause`, `other_run` and `other_event` by which the search that lacks it drops
+        it, as in `Snapshot.why`. The step is "filter" if the search finds it, and it was taken out later.
+        """
+        from corrow.compare import Side, compare
+
+        if not isinstance(other, Result):
+            raise InputError("a result is compared with another result. For a saved one, use `read_result`")
+        ours, theirs = (
+            Side(each, (), each.snapshot.stream, partial(each.snapshot._why_query, each.search))
+            for each in (self, other)
+        )
+        return compare(self._db, ours, theirs, ())
+
 
 class Snapshot:
     """A version of each run, up to a watermark. Its answers never change.
@@ -185,9 +201,9 @@ class Snapshot:
 
         With `per`, a length of time or a list of [start, end], each row has `start` and `end` for `run`.
         Vetoes by distance are measured with probe pairs, which `probes`, `seed`, `dt` and `volume` describe.
-        Given `max_silence`, no part is live for a longer stretch without events. `parts` is the column, or list
-        of columns, that names the parts. Clauses that read a name in `efficiency` cost no time. The metadata
-        `clauses` says how each was taken.
+        Given `max_silence`, no part is live for a longer stretch without events. `parts` is the column, or a
+        list of those, that names the parts. Clauses that read a name in `efficiency` cost no time. The
+        schema's metadata `clauses` says how each was taken.
         """
         return self._summary(search, "live_time")[1]
 
@@ -231,6 +247,17 @@ class Snapshot:
         """For each role, whether it would test a skim, the sketch or exact values, why, and how many rows."""
         return dict(self._query(search, "explain").finish()["explain"])
 
+    def why(self, events: Any, /, **search: Any) -> pa.Table:
+        """Tries each of `events` as a prompt. They are a list of [run, event], or a table or file.
+
+        Each gets a row with its `run` and `event`, whether it is `selected`, and if not, the `step` and the
+        `clause` that drop it. `other_run` and `other_event` name the partner that got furthest, or the event
+        that vetoes it. The step is "missing" for an event that the snapshot lacks.
+        """
+        from corrow.why import why
+
+        return why(partial(self._why_query, search), events.table if isinstance(events, Pairs) else events)
+
     def compare(self, later: "Snapshot | str", /, **search: Any) -> "Comparison":
         """The pairs that a search gains, loses and changes from this snapshot to `later`."""
         from corrow.compare import Side, compare
@@ -248,6 +275,13 @@ class Snapshot:
         query = Query(self.db, self.id, self._good_runs.restrict(search), output, **options)
         query.search = self._good_runs.kept(search, query.search)
         return query
+
+    def origin_of(self, search: Json, output: str) -> Origin:
+        """What a saved table of this output records."""
+        return replace(self._origin(self._query(search)), output=output)
+
+    def _why_query(self, search: Json, events: list[Sequence[int]]) -> Query:
+        return self._query(search, "why", events=events)
 
     def _sweep(self, searches: Any, output: str, shared: Json) -> tuple[list[Json], list[Json]]:
         whole = sweeps.listed(searches, shared)

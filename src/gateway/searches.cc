@@ -200,7 +200,7 @@ std::unique_ptr<Download> Searches::start(const Caller& caller, Json request) {
   const bool is_inquiry =
       request.value("output", "rows") == "live_time" || request.value("output", "rows") == "rates";
   // Nodes of release 0.6.2 refuse this level, and their slices then go to other holders, or stay here.
-  if (is_inquiry) query.level = std::max(query.level, kLevel7);
+  if (is_inquiry || request.value("output", "rows") == "why") query.level = std::max(query.level, kLevel7);
   request[kLevelKey] = query.level;
   const Admission::Ticket ticket = admission_.admit(caller.user);
   if (!is_inquiry)

@@ -7,6 +7,7 @@
 #include "live_time/outputs.h"
 #include "live_time/parts.h"
 #include "live_time/silent_clauses.h"
+#include "search/outputs/why.h"
 
 namespace corrow {
 namespace {
@@ -31,6 +32,7 @@ SearchRequest calibration_request(const Plan& plan, size_t index, bool is_strict
 }  // namespace
 
 Search plan_search(const Json& request, const std::shared_ptr<const Timeline>& timeline) {
+  if (request.value("output", "") == "why") return why_search(request, timeline);
   if (const auto step = request.find(kCalibrationKey); step != request.end())
     return {calibration_request(Plan(request, timeline), step->at(0), step->at(1)), timeline, any_output};
   if (!request.contains(kCensusKey)) return {request, timeline, any_output};

@@ -44,12 +44,25 @@ def register(commands: Commands) -> None:
     parser = commands.add("compare", compare)
     _add_search(parser)
     parser.add_argument(
-        "before", metavar="OLD", nargs="?", help="a snapshot's id or tag; left out for a saved result's own"
+        "before",
+        metavar="OLD",
+        nargs="?",
+        help="a snapshot's id or tag, left out for a saved result's own; or a second saved result",
     )
     parser.add_argument("after", metavar="NEW", nargs="?", help="default: the latest")
     parser.add_argument(
         "-o", "--output", metavar="FILE", help="save the pairs that differ, with a column `change`"
     )
+
+    parser = commands.add("why", why)
+    _add_search(parser)
+    parser.add_argument(
+        "events", metavar="EVENT", nargs="+", help="RUN:EVENT; or one file of runs and events"
+    )
+    parser.add_argument(
+        "--snapshot", metavar="S", help="an id or a tag (default: a saved result's own, or the latest)"
+    )
+    parser.add_argument("-o", "--output", metavar="FILE", help="save the table")
 
     parser = commands.add("fetch", fetch)
     parser.add_argument(
@@ -135,7 +148,11 @@ def sweep(options: Options) -> None:
 
 
 def compare(options: Options) -> None:
-    """Show the pairs that a search gains, loses and changes between two snapshots."""
+    """Show the pairs that a search gains, loses and changes between two snapshots, or two results."""
+    from corrow.saved import is_saved_result
+
+    if options.before is not None and is_saved_result(options.before) and Path(options.before).is_file():
+        return _compare_results(options)
     arguments, own_snapshot = _read_search(options)
     if own_snapshot is None and options.before is None:
         raise InputError(f"name the snapshot to start from, as in `corrow compare {options.file} OLD`")
@@ -150,6 +167,59 @@ def compare(options: Options) -> None:
         comparison.save(options.output)
     print(comparison.heading, file=sys.stderr)
     print(comparison.counts)
+
+
+def _compare_results(options: Options) -> None:
+    from collections import Counter
+
+    from corrow.database import read_result
+    from corrow.display import text_table
+    from corrow.saved import read_origin
+
+    if options.after is not None or _with_options({}, options, {}):
+        raise InputError("two saved results are compared as they are: leave out what follows them")
+    results = []
+    for file in (options.file, options.before):
+        if options.output:
+            _refuse_to_overwrite(file, options.output)
+        own = Options(**vars(options) | {"dataset": options.dataset or read_origin(file).dataset})
+        results.append(read_result(file, connect(own)))
+    comparison = results[0].compare(results[1])
+    if options.output:
+        comparison.save(options.output)
+    print(comparison.counts)
+    reasons = [
+        [file, count, row[0], row[1] or ""]
+        for file, pairs in [(options.file, comparison.lost), (options.before, comparison.gained)]
+        for row, count in Counter(
+            zip(*pairs.select(["step", "clause"]).to_pydict().values(), strict=True)
+        ).most_common()
+    ]
+    if reasons:
+        print(text_table(["only in", "pairs", "the other's step", "clause"], reasons))
+
+
+def why(options: Options) -> None:
+    """Show what drops each of some events from a search."""
+    from corrow.display import text_table
+    from corrow.saved import save_table
+
+    numbers = [re.fullmatch(r"([0-9]+):([0-9]+)", each) for each in options.events]
+    if all(numbers):
+        events = [[int(each[1]), int(each[2])] for each in numbers if each]
+    elif len(numbers) == 1 and Path(options.events[0].partition(":")[0]).is_file():
+        events = options.events[0]
+    else:
+        raise InputError("name each event as RUN:EVENT, such as 4100:17, or give one file that lists them")
+    for file in (options.file, options.events[0]) if options.output else ():
+        _refuse_to_overwrite(file, options.output)
+    arguments, own_snapshot = _read_search(options)
+    snapshot = connect(options).snapshot(own_snapshot if options.snapshot is None else options.snapshot)
+    table = snapshot.why(events, **arguments)
+    if options.output:
+        return save_table(options.output, table, snapshot.origin_of(arguments, "why"))
+    rows = [["" if cell is None else cell for cell in row.values()] for row in table.to_pylist()]
+    print(text_table(table.column_names, rows))
 
 
 def fetch(options: Options) -> None:

@@ -142,7 +142,7 @@ def _branch(name: str, column: pa.Array, as_double: bool) -> Any:
         content = awkward.contents.NumpyArray(np.frombuffer(data, np.uint8))
         return awkward.Array(awkward.contents.ListOffsetArray(awkward.index.Index(offsets), content))
     if column.type == pa.string():
-        return column.to_pylist()
+        return column.fill_null("").to_pylist()
     if column.type == ADDRESS:
         filled, width = column.fill_null(bytes(ADDRESS.byte_width)), ADDRESS.byte_width
         return np.frombuffer(filled.buffers()[1], (np.uint8, width), len(filled), filled.offset * width)

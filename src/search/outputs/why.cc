@@ -1,0 +1,326 @@
+// A search is a list of tests. The engine runs looser searches for the events that are asked about, in which
+// each veto is a near, and what those find is put to the tests in turn.
+#include "search/outputs/why.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "search/exact/near.h"
+#include "search/outputs/output.h"
+#include "search/spec/cut_parts.h"
+#include "search/spec/entry.h"
+#include "search/spec/scope.h"
+
+namespace corrow {
+namespace {
+
+using expr::Expression;
+using expr::Subject;
+
+constexpr size_t kMostAsked = 100'000;
+constexpr uint64_t kRowsPerStep = 1 << 19;
+
+const Schema kAnswers{{"index", Type::kUInt32},
+                      {"reason", Type::kUInt32},
+                      {"other_run", Type::kUInt32},
+                      {"other_event", Type::kUInt64}};
+
+// The numbers that name a row of the result, or the first few: the prompt's run and event, the delayed
+// event's, the shift, and the third event's run and event.
+using Key = std::vector<uint64_t>;
+using Asked = std::multimap<Key, uint32_t>;  // With its place in the option.
+
+struct Test {
+  std::string step;
+  std::string clause;
+  Expression cut;                                // On the pair.
+  std::function<bool(EventId, Nanos)> in_scope;  // Or else of the prompt.
+  std::optional<std::string> near;               // That picks the event which fails it.
+};
+
+// One of the looser searches. What it finds has passed the tests before `first`.
+struct Stage {
+  SearchRequest request;
+  size_t first = 0;
+  size_t end = 0;
+};
+
+struct Steps {
+  std::vector<Test> tests;
+  std::vector<Stage> stages;
+};
+
+Asked read_asked(const SpecEntry& events, const SearchSpec& search) {
+  const size_t whole = 2 + (search.window ? 2 : 0) + (search.shifts ? 1 : 0) + (search.every_third ? 2 : 0);
+  if (!events.json().is_array()) events.refuse_sort("a list of [run, event]");
+  Asked asked;
+  for (const Json& item : events.list(kMostAsked)) {
+    const bool fits =
+        item.is_array() && (item.size() == 2 || item.size() == whole) &&
+        std::ranges::all_of(item, [](const Json& each) { return as_unsigned(each).has_value(); });
+    if (!fits || item[0] > UINT32_MAX)
+      events.item(asked.size())
+          .refuse_sort(whole == 2 ? "[run, event], two whole numbers"
+                                  : std::format("[run, event], or the {} whole numbers of a row", whole));
+    asked.emplace(item.get<Key>(), asked.size());
+  }
+  return asked;
+}
+
+// What stands between its `and`s as it was written, so a chained comparison or a class is one.
+std::vector<Expression> written_clauses(const Expression& cut) {
+  const expr::Node& node = cut.root();
+  bool is_list = node.op == expr::Op::kAnd;
+  for (uint32_t end = 0; const expr::NodePtr& operand : node.operands)
+    if (node.span.source)
+      is_list &= operand->span.source == node.span.source &&
+                 operand->span.begin >= std::exchange(end, operand->span.end);
+  if (!is_list) return {cut};
+  std::vector<Expression> clauses;
+  for (const expr::NodePtr& operand : node.operands)
+    clauses.append_range(written_clauses(Expression(operand)));
+  return clauses;
+}
+
+Expression saw_some(const std::string& near) {
+  const expr::Input count{.source = expr::Source::kNear, .name = near + "_count"};
+  return Expression::of(expr::Op::kLess,
+                        {Expression::of(expr::Number::of(expr::Wide{0})), expression_of(count)});
+}
+
+std::vector<Test> tests_of_scope(const SearchSpec& search, const Timeline& timeline) {
+  std::vector<Test> tests;
+  auto add = [&](const char* key, const SearchSpec& alone) {
+    tests.push_back({"prompt", key, {}, [scope = prompt_scope(alone, timeline)](EventId id, Nanos time) {
+                       return holds(scope.runs, id.run) && holds(scope.times, time);
+                     }});
+  };
+  if (search.runs) add("runs", {.runs = search.runs});
+  if (search.times) add("times", {.times = search.times});
+  if (search.events)
+    tests.push_back({"prompt", "events", {}, [picks = *search.events](EventId id, Nanos) {
+                       return std::ranges::binary_search(picks, id);
+                     }});
+  if (search.gap_margin > 0) add("gap_margin", {.gap_margin = search.gap_margin});
+  return tests;
+}
+
+// `request` is as it was parsed, and `whole` is its plan.
+Steps steps_of(SearchRequest request, const Plan& whole, const Json& written, const Asked& asked) {
+  const SearchSpec search = request.search;
+  Steps steps{tests_of_scope(search, *whole.timeline)};
+  std::vector<Test>& tests = steps.tests;
+  auto add = [&](const char* step, const Expression& cut, Subject member) {
+    for (const Expression& clause : written_clauses(cut))
+      tests.push_back({step, std::string(clause.text()), clause.with_subject(Subject::kEvent, member)});
+  };
+  auto end_stage = [&](const SearchSpec& own) {
+    request.search = own;
+    steps.stages.push_back({request, steps.stages.empty() ? 0 : steps.stages.back().end, tests.size()});
+  };
+  request.output = SearchOutput::kRows;
+  request.needs = whole.needs;
+
+  SearchSpec loose{.classes = search.classes, .tables = search.tables};
+  loose.events.emplace();
+  const std::set runs(std::from_range, whole.timeline->runs | std::views::transform(&Timeline::Run::number));
+  for (const Key& key : asked | std::views::keys)
+    if (const EventId id{static_cast<uint32_t>(key[0]), key[1]};
+        runs.contains(id.run) && (loose.events->empty() || loose.events->back() != id))
+      loose.events->push_back(id);
+  add("prompt", search.prompt, Subject::kPrompt);
+  end_stage(loose);
+
+  loose.prompt = search.prompt;
+  if (search.window) {
+    loose.window = search.window;
+    loose.shifts = search.shifts;
+    tests.push_back({"window", written["window"].dump()});
+    add("delayed", search.delayed.unshifted(), Subject::kDelayed);
+    if (search.scope_of == SearchSpec::ScopeOf::kBoth)
+      tests.push_back({"delayed", "scope_of",
+                       time_lies_in(whole.scope.all_times(*whole.timeline))
+                           .unshifted()
+                           .with_subject(Subject::kEvent, Subject::kDelayed)});
+  }
+  // A pair without a third event has no row, so those that get so far are found apart.
+  if (search.every_third) {
+    end_stage(loose);
+    const std::string& name = search.near[*search.every_third].look.name;
+    tests.push_back({"where", name + "_count > 0"});
+    loose.delayed = whole.search().delayed;
+    loose.where = saw_some(name);
+    loose.every_third = search.every_third;
+  }
+  add("where", search.where, Subject::kEvent);
+  loose.near = search.near;
+  for (const LookSpec& veto : search.vetoes) {
+    NearSpec& near = loose.near.emplace_back(veto, NearSpec::Pick::kFirst);
+    near.look.name = std::format("#{}", tests.size());
+    for (const char* column : {"run", "event"})
+      near.outputs.push_back(
+          {std::format("{}_{}", near.look.name, column), expression_of(expr::Input::column(column))});
+    tests.push_back(
+        {veto.name, std::string(veto.events.text()), saw_some(near.look.name).negated(), {}, near.look.name});
+  }
+  end_stage(loose);
+  return steps;
+}
+
+EventId id_in(const Table& near, const std::string& name, size_t row) {
+  auto number = [&](const char* end) {
+    const Column& column = *near.find(name + end);
+    return width(column.field.type) == 4 ? column.values<uint32_t>()[row] : column.values<uint64_t>()[row];
+  };
+  return {static_cast<uint32_t>(number("_run")), number("_event")};
+}
+
+EventId id_of(const Events& events, size_t index) {
+  return {static_cast<const uint32_t*>(events.values(kRunColumn))[index],
+          static_cast<const uint64_t*>(events.values(kEventColumn))[index]};
+}
+
+struct Answer {
+  size_t reason = 0;  // The test that it fails, or one past the last.
+  std::optional<EventId> other;
+};
+using Answers = std::map<uint32_t, Answer>;  // By the place in the option.
+
+// A stage, as it is run.
+struct Trial {
+  Trial(const Stage& stage, std::span<const Test> all, std::shared_ptr<const Timeline> timeline)
+      : plan(stage.request, std::move(timeline)),
+        first(stage.first),
+        tests(all.subspan(first, stage.end - first)) {
+    for (const Test& test : tests) cuts.push_back(plan.compile_cut(test.cut));
+  }
+
+  const Plan plan;
+  const size_t first;
+  const std::span<const Test> tests;
+  std::vector<std::optional<expr::Program>> cuts;
+};
+
+// Moves on the answers of one page by what a trial finds.
+class Examiner : public Output {
+ public:
+  Examiner(const Trial& trial, const Asked& asked, Answers& answers)
+      : trial_(trial), asked_(asked), answers_(answers) {}
+
+  void add(const Tuples& found, Page& /*page*/) const override {
+    Tuples left = found.take(all_below(found.size()));
+    for (const auto& [index, test] : std::views::enumerate(trial_.tests)) {
+      const std::optional<expr::Program>& cut = trial_.cuts[index];
+      if (left.size() == 0) return;
+      if (left.near.columns.empty() &&
+          std::ranges::contains(test.cut.inputs(), expr::Source::kNear, &expr::Input::source))
+        left.near = near_columns(left, trial_.plan);
+      const Events& prompts = left[Subject::kPrompt];
+      const Indices passed = cut ? left.select(*cut) : indices_where(left.size(), [&](uint32_t row) {
+        return !test.in_scope || test.in_scope(id_of(prompts, row), prompts.times()[row]);
+      });
+      for (uint32_t row = 0; row < left.size(); ++row)
+        if (!std::ranges::binary_search(passed, row)) note(left, row, trial_.first + index, test.near);
+      left = left.take(passed);
+    }
+    for (uint32_t row = 0; row < left.size(); ++row) note(left, row, trial_.first + trial_.tests.size(), {});
+  }
+
+ private:
+  void note(const Tuples& found, size_t row, size_t reason, const std::optional<std::string>& near) const {
+    const SearchSpec& search = trial_.plan.search();
+    Answer answer{reason};
+    Key key;
+    auto name = [&](EventId id) { key.insert(key.end(), {id.run, id.event}); };
+    name(id_of(found[Subject::kPrompt], row));
+    if (search.window) name(answer.other.emplace(id_of(found[Subject::kDelayed], row)));
+    if (search.shifts) key.push_back(-found[Subject::kDelayed].moves()[row]);
+    if (search.every_third) name(id_in(found.near, search.near[*search.every_third].look.name, row));
+    if (near) answer.other = id_in(found.near, *near, row);
+
+    auto move_on = [&](uint32_t place) {
+      Answer& known = answers_.try_emplace(place, answer).first->second;
+      if (known.reason >= trial_.first && (known.reason < reason || (known.reason == reason && !known.other)))
+        known = answer;
+    };
+    if (const Key prompt{key[0], key[1]}; key != prompt)
+      for (auto [each, end] = asked_.equal_range(prompt); each != end; ++each) move_on(each->second);
+    for (auto each = asked_.lower_bound(key);
+         each != asked_.end() && std::ranges::starts_with(each->first, key); ++each)
+      move_on(each->second);
+  }
+
+  const Trial& trial_;
+  const Asked& asked_;
+  Answers& answers_;
+};
+
+class Why : public Output {
+ public:
+  Why(Steps steps, Asked asked, const std::shared_ptr<const Timeline>& timeline)
+      : tests_(std::move(steps.tests)), asked_(std::move(asked)) {
+    for (const Stage& stage : steps.stages) trials_.emplace_back(stage, tests_, timeline);
+  }
+
+  const Schema& schema() const override { return kAnswers; }
+
+  // A page ends only between prompts, since a prompt's answer needs all its pairs.
+  Page run(const Slice& slice, const PageLimits& limits, Reader& outer) const override {
+    PageLimits endless = limits;
+    endless.until = Clock::time_point::max();
+    Answers answers;
+    uint64_t row = slice.from.prompt;
+    do {
+      const uint64_t first = std::exchange(row, std::min(row + kRowsPerStep, slice.end));
+      for (const Trial& trial : trials_) {
+        Reader reader(trial.plan, outer);
+        const Examiner examiner(trial, asked_, answers);
+        for (std::optional from = Cursor{first}; from;)
+          from = examiner.run({*from, row}, endless, reader).resume;
+      }
+    } while (row < slice.end && Clock::now() < limits.until);
+
+    Page page{Table::zeros(kAnswers, answers.size())};
+    std::vector<Column>& columns = page.rows.columns;
+    for (size_t at = 0; const auto& [place, answer] : answers) {
+      columns[0].values<uint32_t>()[at] = place;
+      columns[1].values<uint32_t>()[at] = answer.reason;
+      columns[2].values<uint32_t>()[at] = answer.other.value_or(EventId()).run;
+      columns[3].values<uint64_t>()[at++] = answer.other.value_or(EventId()).event;
+      for (Column& column : std::span(columns).last(2)) column.valid.push_back(answer.other ? '\1' : '\0');
+    }
+    if (row < slice.end) page.resume = Cursor{row};
+    return page;
+  }
+
+  void report(const Tally& /*total*/, Json& report) const override {
+    Json& reasons = report["reasons"] = Json::array();
+    for (const Test& test : tests_)
+      reasons.push_back({{"step", test.step}, {"clause", test.clause.empty() ? Json() : Json(test.clause)}});
+  }
+
+ private:
+  const std::vector<Test> tests_;
+  const Asked asked_;
+  std::list<Trial> trials_;
+};
+
+}  // namespace
+
+Search why_search(Json request, std::shared_ptr<const Timeline> timeline) {
+  if (SpecEntry(request, "")["sweep"].given())
+    fail(Fault::kInput, "a sweep can't say why. Ask for each search apart.");
+  const Json options = std::exchange(request["options"], Json());
+  request.update({{"output", "count"}, {"skims", false}});
+  const SearchRequest parsed = parse_search_request(request);
+  const SpecEntry entry(options, "options");
+  entry.allow({"events"});
+  Asked asked = read_asked(entry["events"], parsed.search);
+  Steps steps = steps_of(parsed, Plan(parsed, timeline), request["search"], asked);
+  SearchRequest prompts = steps.stages.front().request;
+  return {std::move(prompts), std::move(timeline), [&](const Plan& plan, std::span<const SearchSpec>) {
+            return std::make_unique<Why>(std::move(steps), std::move(asked), plan.timeline);
+          }};
+}
+
+}  // namespace corrow
