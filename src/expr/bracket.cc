@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <array>
-#include <bit>
 #include <cmath>
 #include <numeric>
 #include <ranges>
@@ -12,27 +11,13 @@
 
 #include "expr/estimate.h"
 #include "expr/lookup.h"
+#include "expr/ranks.h"
 
 namespace corrow::expr {
 namespace {
 
 // Each costs four bisections.
 constexpr size_t kMostInputs = 4;
-
-// Limits are the float64s whose lower half is 0, which lie a millionth apart. These number them in order.
-using Rank = int32_t;
-constexpr Rank kLastRank = static_cast<Rank>(std::bit_cast<uint64_t>(kExactInFloat) >> 32) - 1;
-
-double limit_at(Rank rank) {
-  const auto size = std::bit_cast<double>(static_cast<uint64_t>(std::abs(rank)) << 32);
-  return rank < 0 ? -size : size;
-}
-
-Rank rank_near(double limit) {
-  const auto size =
-      static_cast<Rank>(std::bit_cast<uint64_t>(std::fmin(std::abs(limit), kExactInFloat)) >> 32);
-  return limit < 0 ? -size : size;
-}
 
 bool can_take_limits(const Input& input) {
   if (input.source == Source::kColumn)

@@ -38,6 +38,12 @@ std::string with_unit_examples(std::string_view written, const Kind& kind) {
   return "to make it " + unit_name(kind);
 }
 
+void require_bare(const Node& value) {
+  if (value.kind.needs_unit())
+    value.span.refuse(std::format("{} is {}, but a bare number is needed. Divide it by a unit.",
+                                  quote(value.span.text()), describe(value.kind)));
+}
+
 [[noreturn]] void refuse_mismatch(const Node& measured, const Node& other) {
   std::string facts = std::format("{} is {}, but {} is {}.", quote(measured.span.text()),
                                   describe(measured.kind), quote(other.span.text()), describe(other.kind));
@@ -126,6 +132,20 @@ NodePtr Builder::apply(Op op, std::vector<NodePtr> operands, Span span) const {
       Node{.op = Op::kNumber, .number = value, .kind = node->kind, .span = node->span});
 }
 
+NodePtr Builder::floor(NodePtr value, const Span& span) const {
+  require_bare(*value);
+  auto one = std::make_shared<Node>(Node{.op = Op::kNumber, .number = Number::of(Wide{1}), .span = span});
+  return apply(Op::kFloorDivide, {std::move(value), std::move(one)}, span);
+}
+
+NodePtr Builder::choice(NodePtr test, NodePtr yes, NodePtr no, const Span& span) const {
+  test = condition(std::move(test));
+  if (!yes->is_condition() || !no->is_condition()) return apply(Op::kWhere, {test, yes, no}, span);
+  // Each is wrapped, so that the two are not taken for a slip in one list.
+  const NodePtr first = apply(Op::kAnd, {apply(Op::kAnd, {test}, span), yes}, span);
+  return apply(Op::kOr, {first, apply(Op::kAnd, {apply(Op::kNot, {test}, span), no}, span)}, span);
+}
+
 Kind Builder::kind_of(const Node& node) const {
   using enum Op;
   if (node.operands.empty()) return kPlain;
@@ -145,6 +165,8 @@ Kind Builder::kind_of(const Node& node) const {
     case kMin:
     case kMax:
       return common_kind(left, right);
+    case kWhere:
+      return common_kind(*node.operands[1], right);
     case kMultiply:
       return product(left.kind, right.kind);
     case kDivide:
@@ -165,9 +187,12 @@ Kind Builder::kind_of(const Node& node) const {
     case kLog10:
     case kSin:
     case kCos:
-      if (left.kind.needs_unit())
-        left.span.refuse(std::format("{} is {}, but a bare number is needed. Divide it by a unit.",
-                                     quote(left.span.text()), describe(left.kind)));
+    case kAsin:
+    case kAcos:
+    case kAtan:
+    case kTanh:
+    case kInt:
+      require_bare(left);
       return kPlain;
     case kLineDistance:
       for (size_t axis = 0; axis < 3; ++axis) common_kind(*node.operands[axis], *node.operands[3 + axis]);

@@ -18,6 +18,9 @@ class Builder {
   NodePtr apply(Op op, std::vector<NodePtr> operands, Span span) const;
   // `node` as true or false: an integer such as `flags & 1` is true unless it is 0.
   NodePtr condition(NodePtr node) const;
+  NodePtr floor(NodePtr value, const Span& span) const;
+  // `where(test, yes, no)`.
+  NodePtr choice(NodePtr test, NodePtr yes, NodePtr no, const Span& span) const;
 
  private:
   Kind kind_of(const Node& node) const;

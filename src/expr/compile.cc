@@ -52,7 +52,7 @@ class Compiler {
     for (const NodePtr& operand : node.operands) operands.push_back(value(*operand));
     const Operand& result = values_[&node] = apply(node, operands);
     if (!needs_every_digit(node.op)) return result;
-    if (operands[0].real() != operands[1].real()) note_conversion(node, operands);
+    if (operands.rbegin()[0].real() != operands.rbegin()[1].real()) note_conversion(node, operands);
     for (const NodePtr& operand : node.operands)
       if (values_.at(operand.get()).real()) note_factors(node, operand);
     return result;
@@ -76,7 +76,7 @@ class Compiler {
   }
 
   void note_conversion(const Node& node, const std::vector<Operand>& operands) {
-    const size_t side = operands[0].real() ? 1 : 0;
+    const size_t side = operands.size() - (operands.back().real() ? 2 : 1);
     const Operand& integer = operands[side];
     // A constant limit, as in `min(energy, 2**63 - 1)`, stands for none.
     if (is_small(integer) || (integer.constant && (node.op == Op::kMin || node.op == Op::kMax))) return;
@@ -127,6 +127,10 @@ class Compiler {
       case kShiftLeft:
       case kShiftRight:
         return bits(node, operands);
+      case kInt:
+        return truncated(operands[0]);
+      case kWhere:
+        return chosen(operands[0], operands[1], operands[2]);
       case kLookup:
         return table_value(node, operands);
       default:
@@ -276,6 +280,26 @@ class Compiler {
     if (operand.real()) return on_reals(op, {operand});
     Operand negated = arithmetic(Op::kSubtract, Operand::of(0), operand);
     return op == Op::kNegate ? negated : arithmetic(Op::kMax, operand, negated);
+  }
+
+  Operand truncated(const Operand& value) {
+    if (!value.real()) return value.rep == Rep::kBool ? arithmetic(Op::kAdd, value, Operand::of(0)) : value;
+    const Operand whole = emitter_.emit(kernels_.apply(Op::kInt, Rep::kReal), {value}, Rep::kReal, Rep::kInt,
+                                        Bounds::of(Type::kInt64));
+    return emitter_.restricted(
+        whole, compare(Op::kLess, on_reals(Op::kAbs, {value}), Operand::of(Number::of(0x1p63))));
+  }
+
+  // Null only where the value that is chosen is.
+  Operand chosen(const Operand& test, Operand yes, Operand no) {
+    const bool may_be_null = yes.valid || no.valid;
+    const std::vector validities{test, Emitter::validity(yes), Emitter::validity(no)};
+    yes.valid = no.valid = std::nullopt;
+    const Bounds bounds = yes.bounds.joined(no.bounds);
+    const Rep rep = yes.real() || no.real() ? Rep::kReal : bounds.rep();
+    Operand result = emitter_.emit(kernels_.apply(Op::kWhere, rep), {test, yes, no}, rep, rep, bounds);
+    result.is_date = yes.is_date || no.is_date;
+    return may_be_null ? emitter_.restricted(result, logic(Op::kWhere, validities)) : result;
   }
 
   Operand raise(const Operand& base, const Operand& exponent) {

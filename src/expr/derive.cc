@@ -91,7 +91,8 @@ Bytes narrowed(const std::vector<Wide>& values, Type type, const Span& span, uin
 
 // Its operands measure the same thing.
 bool joins_alike(Op op) {
-  return std::ranges::contains(std::array{Op::kAdd, Op::kSubtract, Op::kModulo, Op::kMin, Op::kMax}, op);
+  return std::ranges::contains(
+      std::array{Op::kAdd, Op::kSubtract, Op::kModulo, Op::kMin, Op::kMax, Op::kWhere}, op);
 }
 
 // An integer column could hold it, but a float has no room for its last digits.
@@ -244,8 +245,8 @@ double Derivation::power_of_time(const Node& node) const {
   if (node.op == Op::kDivide || node.op == Op::kFloorDivide) return of(0) - of(1);
   if (node.op == Op::kNegate || node.op == Op::kAbs) return of(0);
   if (!joins_alike(node.op)) return node.kind.time;
-  const double left = of(0);
-  return left != 0 ? left : of(1);
+  const double left = of(node.operands.size() - 2);
+  return left != 0 ? left : of(node.operands.size() - 1);
 }
 
 void Derivation::refuse_bare_terms(const Node& node, const ExactRows& rows, bool is_scaled) const {
@@ -258,7 +259,7 @@ void Derivation::refuse_bare_terms(const Node& node, const ExactRows& rows, bool
   const bool is_sum = node.op == Op::kAdd || node.op == Op::kSubtract;
   const bool joins_times = (joins_alike(node.op) && power_of_time(node) >= 1) ||
                            (is_sum && !is_scaled && std::ranges::any_of(node.operands, is_date));
-  for (const NodePtr& term : node.operands) {
+  for (const NodePtr& term : node.operands | std::views::drop(node.op == Op::kWhere ? 1 : 0)) {
     refuse_bare_terms(*term, rows, is_scaled || !joins_alike(node.op));
     if (!joins_times || power_of_time(*term) != 0) continue;
     const auto is_in_doubt = [](double value) { return value != 0 && value < double{kEarliestBareTime}; };

@@ -28,6 +28,10 @@ double log(double x) { return nearest<logl, logq>(x); }
 double log10(double x) { return nearest<log10l, log10q>(x); }
 double sin(double x) { return nearest<sinl, sinq>(x); }
 double cos(double x) { return nearest<cosl, cosq>(x); }
+double asin(double x) { return nearest<asinl, asinq>(x); }
+double acos(double x) { return nearest<acosl, acosq>(x); }
+double atan(double x) { return nearest<atanl, atanq>(x); }
+double tanh(double x) { return nearest<tanhl, tanhq>(x); }
 double atan2(double y, double x) { return nearest<atan2l, atan2q>(y, x); }
 double pow(double x, double y) { return nearest<powl, powq>(x, y); }
 

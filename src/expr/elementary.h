@@ -9,6 +9,10 @@ double log(double x);
 double log10(double x);
 double sin(double x);
 double cos(double x);
+double asin(double x);
+double acos(double x);
+double atan(double x);
+double tanh(double x);
 double atan2(double y, double x);
 double pow(double x, double y);
 

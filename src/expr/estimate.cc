@@ -5,23 +5,16 @@
 #include <bit>
 #include <cmath>
 #include <functional>
+#include <numeric>
 
-#include "expr/lookup.h"
+#include "expr/function_ranges.h"
+#include "expr/lengths.h"
+#include "expr/ranks.h"
 
 namespace corrow::expr {
 namespace {
 
 constexpr Range kNoNumber{kInfinity, -kInfinity};
-
-// Below 2^53 integer arithmetic is float arithmetic, and rounding keeps order, so limits worked out in
-// float64 hold as they are. Above, an exact integer may lie a rounding or two outside.
-Range widened(Range range) {
-  auto outward = [](double limit, double sign) {
-    bool doubtful = std::isfinite(limit) && std::abs(limit) >= kExactInFloat;
-    return doubtful ? limit + sign * std::abs(limit) * 0x1p-50 : limit;
-  };
-  return {outward(range.low, -1), outward(range.high, 1)};
-}
 
 Estimate truth(bool can_pass, bool can_fail) { return {{can_fail ? 0.0 : 1.0, can_pass ? 1.0 : 0.0}, false}; }
 
@@ -58,7 +51,9 @@ Estimate compare(Op op, const Estimate& left, const Estimate& right) {
   const Range &a = left.range, &b = right.range;
   bool less = numbers && a.low < b.high;
   bool greater = numbers && a.high > b.low;
-  bool equal = numbers && a.low <= b.high && a.high >= b.low;
+  bool equal = numbers && a.low <= b.high && a.high >= b.low &&
+               ((left.ones & ~right.bits) | (right.ones & ~left.bits)) == 0;
+  if (equal && left.bits == left.ones && right.bits == right.ones) less = greater = false;
   if (op == Op::kLess) return truth(less, equal || greater || nan);
   if (op == Op::kLessEqual) return truth(less || equal, greater || nan);
   return op == Op::kEqual ? truth(equal, less || greater || nan) : truth(less || greater || nan, equal);
@@ -92,6 +87,7 @@ Estimate mask(Op op, const Estimate& left, const Estimate& right) {
   auto is_point = [](const Range& r) { return r.low == r.high && std::abs(r.low) < kExactInFloat; };
   const Range &a = left.range, &b = right.range;
   Estimate result{.nan = left.nan || right.nan,
+                  .is_no_bool = left.is_no_bool || right.is_no_bool,
                   .ones = combine(left.ones, right.ones),
                   .bits = combine(left.bits, right.bits)};
   if (is_point(a) && is_point(b)) {
@@ -102,8 +98,36 @@ Estimate mask(Op op, const Estimate& left, const Estimate& right) {
   if (result.bits >= 0) result.range = {0, widened({0, static_cast<double>(result.bits)}).high};
   for (const Range& side : {a, b})
     if (op == Op::kBitAnd && side.low >= 0) result.range = {0, std::min(result.range.high, side.high)};
-  if (result.range.low >= 0) result.range.low = static_cast<double>(std::bit_floor(result.ones));
+  if (result.range.low >= 0) result.range.low = widened({static_cast<double>(result.ones), 0}).low;
   return result;
+}
+
+// That of a bool is 0 or 1.
+Estimate inverted(const Estimate& value) {
+  Estimate flipped{widened({-1 - value.range.high, -1 - value.range.low}), value.nan, true,
+                   ~static_cast<uint64_t>(value.bits), ~Wide{value.ones}};
+  if (value.is_no_bool || value.ones > 1 || value.range.low > 1 || value.range.high < 0) return flipped;
+  return {{std::min(flipped.range.low, 0.0), std::max(flipped.range.high, 1.0)},
+          value.nan,
+          false,
+          flipped.ones & 1,
+          flipped.bits};
+}
+
+Estimate either(const Estimate& a, const Estimate& b) {
+  return {{std::min(a.range.low, b.range.low), std::max(a.range.high, b.range.high)}, a.nan || b.nan};
+}
+
+Estimate both(const Estimate& a, const Estimate& b) {
+  return {{std::max(a.range.low, b.range.low), std::min(a.range.high, b.range.high)}, a.nan && b.nan};
+}
+
+Estimate chosen(const Estimate& test, const Estimate& yes, const Estimate& no) {
+  auto given = [&](bool outcome, const Estimate& value) {
+    return test.can_be(outcome) && value.has_numbers() ? Estimate{value.range, value.nan}
+                                                       : Estimate{kNoNumber, test.can_be(outcome)};
+  };
+  return either(given(true, yes), given(false, no));
 }
 
 // `left` and `right` both have numbers.
@@ -119,8 +143,10 @@ Estimate arithmetic(const Node& node, const Estimate& left, const Estimate& righ
     case Op::kDivide:
       return holds_zero(b) ? Estimate{} : at_corners(left, right, std::divides());
     case Op::kPower:
-      if (node.operands[1]->op != Op::kNumber || b != Range{2, 2}) return {};
-      return square(left);
+      return node.operands[1]->op == Op::kNumber && b == Range{2, 2} ? square(left)
+                                                                     : estimate_power(left, right);
+    case Op::kBitNot:
+      return inverted(left);
     case Op::kNegate:
       return {{-a.high, -a.low}, left.nan};
     case Op::kAbs:
@@ -138,7 +164,7 @@ Estimate arithmetic(const Node& node, const Estimate& left, const Estimate& righ
     case Op::kShiftRight:
       return shift(node.op, left, right);
     default:
-      return {};
+      return estimate_function(node.op, left, right);
   }
 }
 
@@ -149,6 +175,7 @@ Estimate estimate_input(const Input& input, const Assumptions& assumptions) {
   Range hull = assumed->second.hull();
   return {{std::max(possible.range.low, hull.low), std::min(possible.range.high, hull.high)},
           possible.nan && assumed->second.nan,
+          false,
           0,
           static_cast<int64_t>(assumed->second.bits)};
 }
@@ -194,7 +221,7 @@ Estimate line_distance(std::span<const Estimate> of) {
 Estimate estimate_number(const Number& number) {
   const Range point{number.real, number.real};
   if (!number.integer) return {point, false};
-  return {widened(point), false, static_cast<uint64_t>(number.whole()), number.whole()};
+  return {widened(point), false, true, static_cast<uint64_t>(number.whole()), number.whole()};
 }
 
 // Of a node that is neither a number nor an input.
@@ -212,19 +239,25 @@ Estimate combine(const Node& node, std::span<const Estimate> operands) {
     case Op::kEqual:
     case Op::kNotEqual:
       return compare(node.op, operands[0], operands[1]);
-    case Op::kBracketed:
-      return truth(operands[0].can_be(true) && operands[1].can_be(true),
-                   operands[0].can_be(false) && operands[2].can_be(false));
+    case Op::kWhere:
+      return chosen(operands[0], operands[1], operands[2]);
     case Op::kLookup:
-      return {node.table->range};
+      return estimate_lookup(*node.table, operands);
     case Op::kLineDistance:
       return line_distance(operands);
     default: {
       const Estimate &left = operands.front(), &right = operands.back();
       if (left.has_numbers() && right.has_numbers()) return arithmetic(node, left, right);
-      return node.op == Op::kPower ? Estimate{} : Estimate{kNoNumber};  // NaN to the power of 0 is 1.
+      return node.op == Op::kPower ? estimate_power(left, right) : Estimate{kNoNumber};
     }
   }
+}
+
+absl::InlinedVector<Estimate, 4> estimate_each(const std::vector<NodePtr>& nodes,
+                                               const Assumptions& assumptions) {
+  absl::InlinedVector<Estimate, 4> all;
+  for (const NodePtr& node : nodes) all.push_back(estimate(*node, assumptions));
+  return all;
 }
 
 }  // namespace
@@ -248,9 +281,40 @@ Estimate estimate(const Node& node, const Assumptions& assumptions) {
   if (node.op == Op::kNumber) return estimate_number(node.number);
   if (node.op == Op::kInput) return estimate_input(node.input, assumptions);
   if (node.op == Op::kBracketed) return estimate(*node.operands[0], assumptions);
-  absl::InlinedVector<Estimate, 4> operands;
-  for (const NodePtr& operand : node.operands) operands.push_back(estimate(*operand, assumptions));
-  return combine(node, operands);
+  const Estimate direct = combine(node, estimate_each(node.operands, assumptions));
+  const std::optional<SquaredLength> length = SquaredLength::of(node);
+  return length ? both(direct, length->estimate(estimate_each(length->parts(), assumptions))) : direct;
+}
+
+// By bisection, among limits at which an estimate proves that the cut fails.
+Estimate proved_values(const Expression& cut, const Input& input, const Assumptions& assumptions) {
+  const Estimator estimator(cut);
+  std::vector<Estimate> inputs;
+  for (const Input& each : estimator.inputs()) inputs.push_back(estimate_input(each, assumptions));
+  const Estimate given = estimate_input(input, assumptions);
+  const size_t own = std::ranges::find(estimator.inputs(), input) - estimator.inputs().begin();
+  if (own == inputs.size()) return given;
+  auto can_pass_with = [&](const Estimate& value) {
+    inputs[own] = value;
+    return estimator([&](size_t index) { return inputs[index]; }).can_be(true);
+  };
+  auto limit = [&](double side) {
+    const double end = side > 0 ? given.range.high : given.range.low;
+    auto fails_from = [&](Rank rank) {
+      const double from = side * limit_at(rank);
+      const Estimate beyond =
+          both(given, {side > 0 ? Range{from, kInfinity} : Range{-kInfinity, from}, false});
+      return !beyond.has_numbers() || !can_pass_with(beyond);
+    };
+    Rank open = -kLastRank, settled = kLastRank;
+    if (!fails_from(settled)) return end;
+    while (open + 1 < settled) {
+      const Rank middle = std::midpoint(open, settled);
+      (fails_from(middle) ? settled : open) = middle;
+    }
+    return side * std::min(limit_at(settled), side * end);
+  };
+  return {{limit(-1), limit(1)}, given.nan && can_pass_with({kNoNumber})};
 }
 
 Estimator::Estimator(Expression expression) : expression_(std::move(expression)) { add(expression_.root()); }
@@ -262,7 +326,20 @@ void Estimator::add(const Node& node) {
     if (index == inputs_.size()) inputs_.push_back(node.input);
     return steps_.push_back({.input = index});
   }
+  if (node.op == Op::kBracketed) return add(*node.operands[0]);
+  if (std::optional<SquaredLength> length = SquaredLength::of(node)) {
+    for (const NodePtr& part : length->parts()) add(*part);
+    if (!length->is_plain()) add_sum(node);
+    return steps_.push_back({.length = std::make_shared<SquaredLength>(*std::move(length))});
+  }
   for (const NodePtr& operand : node.operands) add(*operand);
+  steps_.push_back({&node});
+}
+
+void Estimator::add_sum(const Node& node) {
+  if (node.op == Op::kNumber || node.op == Op::kInput) return add(node);
+  if (node.op == Op::kBracketed) return add_sum(*node.operands[0]);
+  for (const NodePtr& operand : node.operands) add_sum(*operand);
   steps_.push_back({&node});
 }
 
@@ -274,6 +351,10 @@ Estimate Estimator::run(std::span<const Estimate> inputs) const {
     if (step.node) {
       top -= step.node->operands.size();
       *top = combine(*step.node, {top, step.node->operands.size()});
+    } else if (step.length) {
+      const Estimate sum = step.length->is_plain() ? Estimate{} : *--top;
+      top -= step.length->parts().size();
+      *top = both(sum, step.length->estimate({top, step.length->parts().size()}));
     } else {
       *top = step.input ? inputs[*step.input] : step.constant;
     }

@@ -9,12 +9,15 @@
 
 namespace corrow::expr {
 
+class SquaredLength;
+
 // Holds every value that a node can have: interval arithmetic. A condition's values are 0 and 1.
 struct Estimate {
   Range range;  // low > high if it is never a number.
   bool nan = true;
-  uint64_t ones = 0;  // If it is an integer, it has these bits,
-  Wide bits = -1;     // and none but these.
+  bool is_no_bool = false;  // So `~` flips all its bits.
+  uint64_t ones = 0;        // If it is an integer, it has these bits,
+  Wide bits = -1;           // and none but these.
 
   bool has_numbers() const { return range.low <= range.high; }
   bool can_be(bool truth) const { return range.low <= truth && truth <= range.high; }
@@ -26,13 +29,17 @@ Estimate possible_values(const Input& input);
 // Right whether the columns are integers, worked on exactly, or floats, rounded at each step.
 Estimate estimate(const Node& node, const Assumptions& assumptions);
 
+// Holds every value that `input` has in a row which meets the assumptions and passes `cut`. It sees through
+// any arithmetic, unlike implied(), but finds no gaps, and its limits may be a millionth too wide.
+Estimate proved_values(const Expression& cut, const Input& input, const Assumptions& assumptions);
+
 // The same estimates of one expression, made ready to be worked out for many rows. Safe to use from many
 // threads.
 class Estimator {
  public:
   explicit Estimator(Expression expression);
 
-  // As they are written: `distance` is one input.
+  // `distance` is one input, also where it is written out by hand. So are `r` and `rho`.
   const std::vector<Input>& inputs() const { return inputs_; }
   size_t steps() const { return steps_.size(); }
   // `value_of(index)` estimates each of inputs(). It may use any estimator itself.
@@ -48,9 +55,13 @@ class Estimator {
     const Node* node = nullptr;  // Takes its operands off a stack. Without it, the step pushes one of these.
     std::optional<size_t> input;
     Estimate constant;
+    // In place of `node`: takes its parts off the stack, and after them the sum, unless it is plain.
+    std::shared_ptr<const SquaredLength> length;
   };
 
   void add(const Node& node);
+  // Without looking for a length.
+  void add_sum(const Node& node);
   Estimate run(std::span<const Estimate> inputs) const;
 
   Expression expression_;

@@ -73,9 +73,10 @@ class Evaluator {
       case Op::kModulo:
       case Op::kAbs:
       case Op::kMin:
-      case Op::kMax: {
+      case Op::kMax:
+      case Op::kWhere: {
         Value value = plainly(node);
-        for (size_t i = 0; i < node->operands.size() && !value.exact; ++i)
+        for (size_t i = node->op == Op::kWhere ? 1 : 0; i < node->operands.size() && !value.exact; ++i)
           value = no_finer(std::move(value), operand(i));
         return value;
       }
@@ -92,6 +93,10 @@ class Evaluator {
       case Op::kLog10:
       case Op::kSin:
       case Op::kCos:
+      case Op::kAsin:
+      case Op::kAcos:
+      case Op::kAtan:
+      case Op::kTanh:
         return function_of(node, {operand(0)});
       default:
         break;

@@ -64,8 +64,9 @@ enum class Op : uint8_t {
   kLess, kLessEqual, kEqual, kNotEqual,
   kAdd, kSubtract, kMultiply, kDivide, kFloorDivide, kModulo, kPower, kNegate,
   kBitAnd, kBitOr, kBitNot, kShiftLeft, kShiftRight,
-  kSqrt, kAbs, kMin, kMax, kIsNan,
-  kExp, kLog, kLog10, kSin, kCos, kAtan2,
+  kSqrt, kAbs, kMin, kMax, kIsNan, kInt,
+  kExp, kLog, kLog10, kSin, kCos, kAsin, kAcos, kAtan, kTanh, kAtan2,
+  kWhere,         // A condition, the value where it holds, and the value elsewhere.
   kLineDistance,  // A point, a point on the line and its direction: nine operands.
   kLookup,        // In `table`, by its operands.
   kBracketed,     // The first of three conditions. The others are a looser and a stricter: see bracket.h.

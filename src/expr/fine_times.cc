@@ -167,8 +167,11 @@ class Solver {
         return solve(left, divided(level, {-1}));
       case kMin:
       case kMax:
-        solve(left, level);
+      case kWhere:
+        solve(*node.operands.rbegin()[1], level);
         return solve(right, level);
+      case kInt:
+        return solve(left, level);
       case kModulo:
         if (step_of(node)) solve(left, level);
         return;

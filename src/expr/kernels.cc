@@ -183,6 +183,7 @@ Kernel comparison_kernel(Op op) {
     case Op::kLessEqual: return each_row<T, 2>([](T a, T b) { return a <= b; });
     case Op::kEqual: return each_row<T, 2>([](T a, T b) { return a == b; });
     case Op::kNotEqual: return each_row<T, 2>([](T a, T b) { return a != b; });
+    case Op::kWhere: return each_row<T, 3>([](T test, T a, T b) { return test != 0 ? a : b; });
     default: return nullptr;
   }
 }
@@ -218,6 +219,11 @@ Kernel operator_kernel(Op op, double) {
     case Op::kLog10: return each_row<T, 1>([](T a) { return elementary::log10(a); });
     case Op::kSin: return each_row<T, 1>([](T a) { return elementary::sin(a); });
     case Op::kCos: return each_row<T, 1>([](T a) { return elementary::cos(a); });
+    case Op::kAsin: return each_row<T, 1>([](T a) { return elementary::asin(a); });
+    case Op::kAcos: return each_row<T, 1>([](T a) { return elementary::acos(a); });
+    case Op::kAtan: return each_row<T, 1>([](T a) { return elementary::atan(a); });
+    case Op::kTanh: return each_row<T, 1>([](T a) { return elementary::tanh(a); });
+    case Op::kInt: return each_row<T, 1>([](T a) { return std::abs(a) < 0x1p63 ? static_cast<int64_t>(a) : 0; });
     case Op::kAtan2: return each_row<T, 2>([](T a, T b) { return elementary::atan2(a, b); });
     case Op::kLineDistance: return each_row<T, 9>([](auto... values) { return line_distance(values...); });
     default: return comparison_kernel<T>(op);

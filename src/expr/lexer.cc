@@ -16,8 +16,8 @@ struct Spelling {
 
 // Longest first.
 constexpr auto kSymbols =
-    std::to_array<std::string_view>({"**", "//", "<<", ">>", "<=", ">=", "==", "!=", "<", ">", "+",
-                                     "-",  "*",  "/",  "%",  "&",  "|",  "~",  "(",  ")", ",", "."});
+    std::to_array<std::string_view>({"**", "//", "<<", ">>", "<=", ">=", "==", "!=", "<", ">", "+", "-",
+                                     "*",  "/",  "%",  "&",  "|",  "~",  "(",  ")",  "[", "]", ",", "."});
 constexpr auto kSynonyms = std::to_array<Spelling>({{"&&", "and"},
                                                     {"||", "or"},
                                                     {"!=", "!="},
@@ -31,7 +31,6 @@ constexpr auto kMistakes = std::to_array<Spelling>({
     {"=<", "`=<` is no comparison. Write `<=`."},
     {"=", "`=` is no comparison. Write `==`."},
     {"::", kNoPrefix},
-    {"[", "a cut has no lists. Write `1 <= energy <= 2` for a range, or `dir_0` for an element of an array."},
     {"#", "a cut has no comments. Put this one outside the quotes."},
     {"'", "a cut has no text values. Write a column's name bare, or in `backticks`."},
     {"\"", "a cut has no text values. Write a column's name bare, or in `backticks`."},

@@ -69,10 +69,21 @@ class Parser {
     auto found = std::ranges::find_if(choices, [&](const Infix& infix) { return peek().is(infix.symbol); });
     return found == choices.end() ? nullptr : &*found;
   }
+  // A column may be called `in` too.
+  bool is_in_at(size_t at) const {
+    return tokens_[at].sort == Token::Sort::kName && tokens_[at].text == "in" &&
+           (tokens_[at + 1].is("(") || tokens_[at + 1].is("["));
+  }
+  bool is_membership_next() const { return is_in_at(peek().is("not") ? next_ + 1 : next_); }
   // From the token `first` to the last one read.
   Span since(size_t first) const { return {source_, tokens_[first].span.begin, tokens_[next_ - 1].span.end}; }
 
   [[noreturn]] void refuse_next(std::string_view wanted) const {
+    if (peek().is("["))
+      peek().span.refuse(
+          "a list goes only after `in`. Write `1 <= energy <= 2` for a range, or `dir_0` for an element of "
+          "an "
+          "array.");
     bool end = peek().sort == Token::Sort::kEnd;
     peek().span.refuse(
         std::format("{} is missing {}.", wanted, end ? "at the end" : "before " + quote(peek().span.text())));
@@ -119,9 +130,10 @@ class Parser {
     NodePtr left = infixes(kShiftLevel);
     if (peek_among(kInfixes)) {
       left = continue_infixes(left, first, 0);
-      if (peek_among(kComparisons)) refuse_bit_operator(since(first));
+      if (peek_among(kComparisons) || is_membership_next()) refuse_bit_operator(since(first));
       return left;
     }
+    if (is_membership_next()) return membership(left, first);
     std::vector<NodePtr> links;
     size_t left_first = first;
     while (const Infix* infix = peek_among(kComparisons)) {
@@ -135,6 +147,24 @@ class Parser {
     }
     if (links.empty()) return left;
     return links.size() == 1 ? links.front() : builder_.apply(Op::kAnd, std::move(links), since(first));
+  }
+
+  NodePtr membership(const NodePtr& value, size_t first) {
+    const bool negated = accept("not");
+    const std::string_view closing = tokens_[++next_].is("(") ? ")" : "]";
+    ++next_;
+    std::vector<NodePtr> tests;
+    while (!accept(closing)) {
+      const NodePtr item = nested(&Parser::either);
+      tests.push_back(builder_.apply(Op::kEqual, {value, item}, since(first)));
+      if (!accept(",") && !peek().is(closing)) refuse_next(std::format("a `,` or a `{}`", closing));
+    }
+    if (tests.size() == 2 && !value->kind.unknown && value->kind != kPlain)
+      since(first).refuse(
+          "this looks like a range, but `in` asks for just these two values. Write `1 <= energy <= 2` for a "
+          "range, or else `==` and `or`.");
+    const NodePtr any = builder_.apply(Op::kOr, std::move(tests), since(first));
+    return negated ? builder_.apply(Op::kNot, {any}, since(first)) : any;
   }
 
   [[noreturn]] static void refuse_bit_operator(const Span& span) {
@@ -189,7 +219,8 @@ class Parser {
     }
     if (token.sort == Token::Sort::kNumber) {
       ++next_;
-      const bool has_unit = peek().sort == Token::Sort::kName && !is_logic_in_capitals(peek());
+      const bool has_unit =
+          peek().sort == Token::Sort::kName && !is_logic_in_capitals(peek()) && !is_in_at(next_);
       return builder_.number(token, has_unit ? &tokens_[next_++] : nullptr);
     }
     if (token.is("not")) token.span.refuse("put this negation in parentheses, as in `(not muon)`.");

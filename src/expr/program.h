@@ -43,7 +43,8 @@ struct Conversion {
 // Whether `op` can have a small result that needs every digit of a large operand, as a product can't.
 inline bool needs_every_digit(Op op) {
   using enum Op;
-  return op == kAdd || op == kSubtract || op == kModulo || op == kFloorDivide || op == kMin || op == kMax;
+  return op == kAdd || op == kSubtract || op == kModulo || op == kFloorDivide || op == kMin || op == kMax ||
+         op == kWhere;
 }
 
 struct Code;

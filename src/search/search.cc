@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "search/exact/name_check.h"
+#include "search/exact/scan.h"
 #include "search/outputs/narrowing.h"
 #include "search/outputs/output.h"
 #include "search/sweep/sweep.h"
@@ -14,6 +15,27 @@ struct Search::State {
   const Plan& plan;
   std::unique_ptr<const Output> output;
   bool may_narrow = false;
+
+  // Whether the prompt's cut on `run` and `event` rules out a segment that lies wholly in scope. Its rows are
+  // then entries that no node need look at.
+  bool passes_over(const Timeline::Segment& segment) const {
+    using enum SearchOutput;
+    if (!lacks_picks(plan, segment) || !own_plan || plan.search().events || !plan.event_checks.empty() ||
+        !std::ranges::contains(std::array{kRows, kCount, kCutFlow, kHistogram}, plan.request.output))
+      return false;
+    const SegmentInfo& stored = segment.stored;
+    const std::span times =
+        reaching(plan.scope.times_in(plan.timeline->runs[segment.run]), stored.first_time, stored.last_time);
+    return !times.empty() && times.front().start <= stored.first_time && stored.last_time < times.front().end;
+  }
+
+  int64_t entries_passed_over() const {
+    int64_t entries = 0;
+    if (plan.picks.is_everything()) return entries;
+    for (const Timeline::Segment& segment : plan.timeline->segments)
+      entries += passes_over(segment) ? segment.rows : 0;
+    return entries;
+  }
 };
 
 Search::Search(const Json& request, std::shared_ptr<const Timeline> timeline)
@@ -49,7 +71,7 @@ std::vector<Slice> Search::slices(Cursor from) const {
   std::vector<Slice> slices;
   for (const Timeline::Segment& segment : plan.timeline->segments) {
     uint64_t end = segment.first_row + segment.rows;
-    if (from.prompt < end && state_->output->has_work(plan, segment))
+    if (from.prompt < end && state_->output->has_work(plan, segment) && !state_->passes_over(segment))
       slices.push_back({std::max(from, {segment.first_row}), end});
   }
   return slices;
@@ -93,11 +115,12 @@ void Search::check_so_far(const Tally& total) const { state_->output->check_so_f
 Json Search::report(const Tally& total) const {
   const Plan& plan = state_->plan;
   const auto& picks = plan.search().events;
-  Json report = {{"count", total.at(kCountKey)},
-                 {"entries", picks ? std::ssize(*picks) : total.at(kEntriesKey)},
-                 {"watermark", plan.timeline->watermark},
-                 {"final_until", shifted(plan.timeline->watermark, -plan.needs.reach.high)},
-                 {"warnings", plan.search().warnings}};
+  Json report = {
+      {"count", total.at(kCountKey)},
+      {"entries", picks ? std::ssize(*picks) : total.at(kEntriesKey) + state_->entries_passed_over()},
+      {"watermark", plan.timeline->watermark},
+      {"final_until", shifted(plan.timeline->watermark, -plan.needs.reach.high)},
+      {"warnings", plan.search().warnings}};
   state_->output->report(total, report);
   return report;
 }

@@ -35,6 +35,10 @@ COMPARISONS = {
     ast.Eq: operator.eq,
     ast.NotEq: operator.ne,
 }
+FUNCTIONS = {
+    name: getattr(np, name) for name in ["sqrt", "exp", "log", "log10", "sin", "cos", "tanh", "isnan"]
+}
+FUNCTIONS |= {"asin": np.arcsin, "acos": np.arccos, "atan": np.arctan, "atan2": np.arctan2}
 
 
 def _in_base_units(match):
@@ -88,12 +92,16 @@ def _compare(op, left, right):
 
 
 def _call(name, arguments):
-    if name == "sqrt":
-        return np.sqrt(real(*arguments))
+    if name in FUNCTIONS:
+        return FUNCTIONS[name](*map(real, arguments))
     if name == "abs":
         return abs(exact(*arguments))
-    if name == "isnan":
-        return np.isnan(real(*arguments))
+    if name == "floor":
+        return exact(*arguments) // 1
+    if name == "int":  # As floats, which can be null.
+        return np.where(abs(real(*arguments)) < 2**63, np.trunc(real(*arguments)), np.nan)
+    if name == "where":
+        return np.where(_truth(arguments[0]), *_alike(*arguments[1:]))
     return reduce({"min": np.minimum, "max": np.maximum}[name], _alike(*arguments))
 
 
@@ -124,6 +132,9 @@ def _value(node, scope):
         case ast.BoolOp(op, operands):
             join = operator.and_ if isinstance(op, ast.And) else operator.or_
             return reduce(join, (_truth(_value(each, scope)) for each in operands))
+        case ast.Compare(first, [ast.In() | ast.NotIn() as op], [ast.Tuple(items) | ast.List(items)]):
+            tests = (_compare(ast.Eq, _value(first, scope), _value(item, scope)) for item in items)
+            return reduce(np.logical_or, tests, np.array([False])).astype(bool) ^ isinstance(op, ast.NotIn)
         case ast.Compare(first, ops, rest):
             values = [_value(each, scope) for each in [first, *rest]]
             links = (_compare(type(op), *values[i : i + 2]) for i, op in enumerate(ops))

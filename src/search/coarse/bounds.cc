@@ -32,8 +32,8 @@ Bounds::Bounds(const corrow::Plan& plan, const Timeline::Segment& segment, Sketc
   add(footer.r_column(), true);
   add(footer.rho_column(), true);
   coded_.push_back(kNoCodes);
-  for (const Field& field : footer.schema) is_unsigned_.push_back(field.type == Type::kUInt64);
-  is_unsigned_.resize(footer.sketch_columns());
+  for (const Field& field : footer.schema) types_.push_back(field.type);
+  types_.resize(footer.sketch_columns(), Type::kFloat64);
   if (plan.position_columns && footer.has_codes(footer.r_column())) {
     const auto [x, y, z] = *plan.position_columns;
     axes_ = {coded_[x], coded_[y], coded_[z]};
@@ -89,6 +89,10 @@ Estimate Bounds::without_codes(const Formula& formula, size_t input, const Subje
   if (written.source == Source::kColumn && formula.columns[input] == kTimeColumn) {
     const Moment time = written.unshifted ? event->own_time : event->time();
     return between(time.low, time.high);
+  }
+  if (written.source == Source::kColumn && formula.columns[input] == kEventColumn) {
+    const BlockBounds& block = sketch_.footer().blocks[event->row() / kBlockRows];
+    return between(block.min_event, block.max_event);
   }
   return of(formula, input);
 }

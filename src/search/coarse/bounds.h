@@ -65,11 +65,12 @@ class Bounds {
   // An input of a formula: for the rows of a book's entry; for any row; and for these events. The last is not
   // for a class or a near.
   expr::Estimate of(size_t coded_column, const Book::Entry& entry) const {
-    return {
-        {entry.least, entry.greatest},
-        entry.nans > 0,
-        entry.ones,
-        is_unsigned_[coded_column] ? expr::Wide{entry.bits} : expr::Wide{static_cast<int64_t>(entry.bits)}};
+    return {{entry.least, entry.greatest},
+            entry.nans > 0,
+            types_[coded_column] != Type::kBool,
+            entry.ones,
+            types_[coded_column] == Type::kUInt64 ? expr::Wide{entry.bits}
+                                                  : expr::Wide{static_cast<int64_t>(entry.bits)}};
   }
   expr::Estimate of(const Formula& formula, size_t input) const;
   expr::Estimate of(const Formula& formula, size_t input, const Subjects& subjects) const {
@@ -101,7 +102,7 @@ class Bounds {
   const uint32_t run_;
   std::vector<size_t> coded_;
   std::optional<std::array<size_t, 3>> axes_;
-  std::vector<uint8_t> is_unsigned_;  // Of 64 bits. By the sketch's columns.
+  std::vector<Type> types_;  // By the sketch's columns.
 };
 
 }  // namespace corrow::coarse

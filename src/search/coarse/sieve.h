@@ -42,9 +42,9 @@ class Sieve {
     uint64_t kept = 0;
   };
 
-  void add_term(const Formula& term, const Bounds& bounds);
-  void add_choice(std::vector<Sieve> options);
-  Table& table_for(size_t column);
+  class Maker;
+
+  explicit Sieve(uint32_t rows);
   const Table* find(size_t column) const;
 
   uint32_t rows_;

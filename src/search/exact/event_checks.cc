@@ -97,24 +97,19 @@ void refuse_any(const EventCheck& check, const TimeSet& times, Reader& reader,
 // The times of the search's `events` among these rows of the segment.
 TimeSet picked_times(const Timeline::Segment& segment, uint32_t first, uint32_t end, Reader& reader) {
   static const std::set<size_t> kNoOthers;
-  const Plan& plan = reader.plan();
   const std::shared_ptr<const Footer> footer = reader.footer(segment);
+  const PickedRows picked(reader, segment);
   TimeSet times;
   for (uint32_t block = first / kBlockRows; block * kBlockRows < end; ++block) {
-    const std::span picks = picks_within(*plan.search().events, plan.timeline->runs[segment.run].number,
-                                         footer->blocks[block].min_event, footer->blocks[block].max_event);
-    if (picks.empty()) continue;
+    Indices rows;
+    picked.append(footer->blocks[block], std::max(first, block * kBlockRows),
+                  std::min(end, (block + 1) * kBlockRows), rows);
+    if (rows.empty()) continue;
     reader.pause_point();
     const Reader::Scope scope(reader);
-    const Indices rows(std::from_range, std::views::iota(std::max(first, block * kBlockRows),
-                                                         std::min(end, (block + 1) * kBlockRows)));
     const uint32_t batch = reader.open(segment, rows, kNoOthers);
-    for (const auto [index, event] :
-         std::views::enumerate(std::span(reader.values<uint64_t>(batch, kEventColumn), rows.size()))) {
-      if (!std::ranges::binary_search(picks, event, {}, &EventId::event)) continue;
-      const Nanos time = reader.values<Nanos>(batch, kTimeColumn)[index];
+    for (const Nanos time : std::span(reader.values<Nanos>(batch, kTimeColumn), rows.size()))
       extend(times, {time, shifted(time, 1)});
-    }
   }
   return times;
 }

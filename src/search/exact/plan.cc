@@ -2,12 +2,12 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 
 #include "search/coarse/plan.h"
 #include "search/exact/event_checks.h"
 #include "search/exact/events.h"
 #include "search/exact/name_check.h"
+#include "search/exact/plain_forms.h"
 #include "search/spec/look_sides.h"
 #include "search/spec/reach.h"
 #include "search/spec/scope.h"
@@ -18,25 +18,6 @@ namespace {
 
 using expr::Expression;
 using expr::Subject;
-
-// Nullopt unless `where` fails for every distance above some finite one, and for NaN.
-std::optional<double> proved_radius(const Expression& where, const expr::Input& distance,
-                                    expr::Assumptions known) {
-  expr::ValueSet values = expr::implied(where, distance);
-  if (double radius = values.hull().high; !values.nan && radius >= 0 && radius < kFarthest) return radius;
-  // A cut on distance and time together may imply one too. It is sought from 1 um to 1,000 km.
-  auto holds_within = [&](double exponent) {
-    known[distance] = expr::ValueSet::between(std::exp2(exponent), expr::kInfinity, true);
-    return !expr::can_pass(where, known);
-  };
-  expr::Range exponents{-10, 30};
-  if (!holds_within(exponents.high)) return std::nullopt;
-  while (exponents.high - exponents.low > 0.2) {
-    const double middle = std::midpoint(exponents.low, exponents.high);
-    (holds_within(middle) ? exponents.high : exponents.low) = middle;
-  }
-  return std::exp2(exponents.high);
-}
 
 std::optional<std::array<size_t, 3>> find_position(const Schema& schema) {
   std::array<size_t, 3> columns{};
@@ -57,8 +38,11 @@ class Planner {
     const Offsets window = search.window.value_or(Offsets{});
     plan_.stretches = search.shifts ? search.shifts->stretches(window) : std::vector{window};
     bound_vetoes();
-    add_role("prompt", search.prompt);
-    if (search.window) add_role("delayed", search.delayed);
+    const bool needs_all =
+        plan_.request.output == SearchOutput::kCutFlow || plan_.request.output == SearchOutput::kLiveTime;
+    add_role("prompt", needs_all ? search.prompt : member_cut(search, Subject::kPrompt));
+    if (search.window)
+      add_role("delayed", needs_all ? search.delayed : member_cut(search, Subject::kDelayed));
     for (const ClassSpec& spec : search.classes) add_class(spec);
     for (const LookSpec& spec : search.vetoes) add_veto(spec);
     for (const NearSpec& spec : search.near) add_near(spec);
@@ -283,8 +267,10 @@ Plan::Plan(SearchRequest parsed, std::shared_ptr<const Timeline> snapshot, const
     if (request.output == SearchOutput::kRates && !off.empty() &&
         (search().window || cut == &search().prompt))
       *cut = Expression::all_of({*cut, time_lies_in(off).negated()});
+  spell_out_equalities(request.search, schema());
   Planner planner(*this);
   planner.plan_search();
+  picks = Picks(search().events, roles[kPromptRole].cut);
   plan_event_checks(*this);
   if (request.skims && !search().events) planner.use_sketches();
 }

@@ -7,6 +7,7 @@
 #include "expr/program.h"
 #include "search/exact/common_schema.h"
 #include "search/exact/role.h"
+#include "search/spec/picks.h"
 #include "search/spec/spec.h"
 #include "search/veto_yield.h"
 
@@ -115,6 +116,7 @@ struct Plan {
   std::shared_ptr<const Timeline> timeline;
   SearchRequest request;
   PromptScope scope;
+  Picks picks;
   Needs needs;
   CommonSchema columns;
   std::optional<std::array<size_t, 3>> position_columns;

@@ -16,9 +16,7 @@ std::span<const Interval> times_within(const Plan& plan, const Timeline::Segment
 
 bool may_hold_prompts(const Plan& plan, const Timeline::Segment& segment) {
   if (times_within(plan, segment).empty()) return false;
-  const auto& picks = plan.search().events;
-  uint32_t run = plan.timeline->runs[segment.run].number;
-  return !picks || !picks_within(*picks, run, segment.stored.min_event, segment.stored.max_event).empty();
+  return !plan.search().events || !lacks_picks(plan, segment);
 }
 
 PromptRows::PromptRows(Reader& reader, RowRange rows)

@@ -23,12 +23,6 @@ std::span<const Interval> reaching(std::span<const Interval> times, Nanos first,
   return {from, std::ranges::upper_bound(from, times.end(), last, {}, &Interval::start)};
 }
 
-std::span<const EventId> picks_within(const std::vector<EventId>& picks, uint32_t run, uint64_t min_event,
-                                      uint64_t max_event) {
-  auto first = std::ranges::lower_bound(picks, EventId{run, min_event});
-  return {first, std::upper_bound(first, picks.end(), EventId{run, max_event})};
-}
-
 Scan::Scan(Reader& reader, size_t role, std::vector<Interval> times, RowRange rows)
     : reader_(reader),
       role_(role),
@@ -44,8 +38,8 @@ Events Scan::next(size_t most_events, size_t room) {
     if (chunk.places.size() * shrinking >= most_events || chunk.places.size() >= room ||
         chunk.held * shrinking * shrinking >= kMostHeldRows || steps >= kMostSteps)
       break;
-    coarse::Pass* pass = reader_.coarse(*segment_);
-    pass ? read_listed(*pass, chunk) : read_block(chunk);
+    coarse::Pass* pass = picked_ ? nullptr : reader_.coarse(*segment_);
+    picked_ ? read_picked(*picked_, chunk) : pass ? read_listed(*pass, chunk) : read_block(chunk);
   }
   Events events(reader_, std::move(chunk.places));
   if (chunk.unclassed.empty()) return events;
@@ -71,6 +65,10 @@ bool Scan::seek() {
     const auto next = std::ranges::partition_point(segments, is_passed);
     if (next == segments.end()) break;
     segment_ = &*next;
+    picked_.reset();
+    if (role_ == Plan::kPromptRole && !reader_.plan().picks.is_everything() &&
+        !picked_.emplace(reader_, *segment_).serve())
+      picked_.reset();
     rows_.first = std::max(rows_.first, segment_->first_row);
     time_ = std::max(time_, segment_->stored.first_time);
   }
@@ -107,33 +105,33 @@ void Scan::read_block(Chunk& chunk) {
   if (end == start + kBlockRows && block + 1 != footer->blocks.end())
     time_ = std::max(time_, block[1].first_time);
 
-  const Plan& plan = reader_.plan();
-  std::span<const EventId> picks;
-  if (role_ == Plan::kPromptRole && plan.search().events) {
-    picks = picks_within(*plan.search().events, plan.timeline->runs[segment_->run].number, block->min_event,
-                         block->max_event);
-    if (picks.empty()) return;
-  }
   if (wanted.front().start > block->first_time)
     first = std::max(first, reader_.rows_before(*segment_, wanted.front().start));
   if (wanted.back().end <= block->last_time)
     end = std::min(end, reader_.rows_before(*segment_, wanted.back().end));
-  if (first >= end) return;
-  Indices rows(std::from_range, std::views::iota(first, end));
-  add(picks.empty() ? std::move(rows) : picked(std::move(rows), picks), {}, {}, chunk);
+  if (first < end) add({std::from_range, std::views::iota(first, end)}, {}, {}, chunk);
 }
 
-Indices Scan::picked(Indices rows, std::span<const EventId> picks) {
-  static const std::set<size_t> kNoOthers;
-  const Reader::Scope scope(reader_);
-  const std::span events(reader_.values<uint64_t>(reader_.open(*segment_, rows, kNoOthers), kEventColumn),
-                         rows.size());
-  Indices kept = indices_where(rows.size(), [&](uint32_t index) {
-    return picks.front().event <= events[index] && events[index] <= picks.back().event &&
-           std::ranges::binary_search(picks, events[index], {}, &EventId::event);
-  });
-  for (uint32_t& index : kept) index = rows[index];
-  return kept;
+// One batch takes those of many blocks.
+void Scan::read_picked(const PickedRows& picked, Chunk& chunk) {
+  const std::shared_ptr<const Footer> footer = reader_.footer(*segment_);
+  Indices rows;
+  uint32_t first = first_row();
+  while (first < last_row()) {
+    const BlockBounds& block = footer->blocks[first / kBlockRows];
+    const uint32_t end = std::min(last_row(), (first / kBlockRows + 1) * kBlockRows);
+    const size_t before = rows.size();
+    if (!reaching(times_, block.first_time, block.last_time).empty()) picked.append(block, first, end, rows);
+    if (rows.size() > kBatchRows) {
+      rows.resize(before);
+      break;
+    }
+    first = end;
+    time_ = std::max(time_, block.first_time);
+    reader_.pause_point();
+  }
+  rows_.first = segment_->first_row + first;
+  add(std::move(rows), {}, {}, chunk);
 }
 
 // `passed` has all of the batch. Where few are unsure, the cut's columns are read for those alone.

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "search/coarse/plan.h"
-#include "search/exact/events.h"
+#include "search/exact/picked_rows.h"
 #include "search/spec/reach.h"
 
 namespace corrow {
@@ -44,7 +44,7 @@ class Scan {
   uint32_t last_row() const;
   void read_listed(coarse::Pass& pass, Chunk& chunk);
   void read_block(Chunk& chunk);
-  Indices picked(Indices rows, std::span<const EventId> picks);
+  void read_picked(const PickedRows& picked, Chunk& chunk);
   void drop_failing(const expr::Program& cut, uint32_t batch, const Indices& unsure, Indices& passed);
   void add(Indices rows, std::span<const coarse::Verdict> verdicts, std::optional<Buffer> times,
            Chunk& chunk);
@@ -57,13 +57,10 @@ class Scan {
   Nanos time_ = kAllTime.start;
   bool done_ = false;
   const Timeline::Segment* segment_ = nullptr;
+  std::optional<PickedRows> picked_;  // If they serve for the segment.
 };
 
 // Those of `times`, which are ascending and disjoint, that hold any time from `first` to `last`.
 std::span<const Interval> reaching(std::span<const Interval> times, Nanos first, Nanos last);
-
-// Those of a search's event picks that lie in `run`, from `min_event` to `max_event`.
-std::span<const EventId> picks_within(const std::vector<EventId>& picks, uint32_t run, uint64_t min_event,
-                                      uint64_t max_event);
 
 }  // namespace corrow

@@ -2,13 +2,18 @@
 
 #include <map>
 
-#include "search/exact/scan.h"
 #include "search/spec/cut_parts.h"
 
 namespace corrow {
 namespace {
 
 constexpr size_t kShortScope = 64;
+
+std::span<const EventId> picks_within(const std::vector<EventId>& picks, uint32_t run, uint64_t min_event,
+                                      uint64_t max_event) {
+  auto first = std::ranges::lower_bound(picks, EventId{run, min_event});
+  return {first, std::upper_bound(first, picks.end(), EventId{run, max_event})};
+}
 
 // Then the volume of its probes depends on the whole scope.
 bool has_moving_places(const SearchSpec& search) {

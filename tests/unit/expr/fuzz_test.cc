@@ -133,7 +133,7 @@ TEST(Fuzz, AnalysisNeverRulesOutARow) {
 // What a sketch's book would say of a code that has these rows.
 Estimate estimate_of(const Column& column, std::span<const size_t> rows) {
   const bool is_integer = !is_float(column.field.type);
-  Estimate all{{kInfinity, -kInfinity}, false, is_integer ? ~uint64_t{0} : 0, is_integer ? 0 : -1};
+  Estimate all{{kInfinity, -kInfinity}, false, true, is_integer ? ~uint64_t{0} : 0, is_integer ? 0 : -1};
   for (const size_t row : rows) {
     const ValueSet one = around(column, row, row);
     all.nan |= one.nan;
@@ -169,6 +169,136 @@ TEST(Fuzz, AnEstimatorNeverRulesOutWhatARowGives) {
       }
     }
     EXPECT_GT(proofs, 10000);
+  }
+}
+
+bool holds(const Estimate& estimate, double value) {
+  return std::isnan(value) ? estimate.nan : estimate.range.low <= value && value <= estimate.range.high;
+}
+
+// Works `value` out for random numbers, and estimates it from ranges around them. Returns how often the
+// estimate was finite. `draw` gives a column's number.
+size_t hold_estimates(const Expression& value, Dice& dice, const std::function<double(const Input&)>& draw) {
+  Schema schema;
+  for (const char* name : {"x", "y", "z", "u", "v"}) schema.push_back({name, Type::kFloat64});
+  schema.push_back({"n", Type::kInt64});
+  const Estimator estimator(value);
+  size_t finite = 0;
+  for (int round = 0; round < 300; ++round) {
+    std::map<Input, std::pair<double, int64_t>> row;
+    auto value_of = [&](const Expression& part) {
+      const Program program(part, Layout::of(schema));
+      std::vector<Values> bound;
+      for (const Input& input : program.inputs()) {
+        auto& [real, whole] =
+            row.try_emplace(input, draw(input), dice.pick({-3, -1, 0, 1, 2, 3, 7})).first->second;
+        bound.push_back({input.name == "n" ? static_cast<void*>(&whole) : &real});
+      }
+      double found = 0;
+      program.evaluate(bound, {&found, 1});
+      return found;
+    };
+    const double exact = value_of(value);
+    Assumptions known;
+    for (const Input& input : estimator.inputs()) {
+      const double own = value_of(Expression(std::make_shared<Node>(Node{.op = Op::kInput, .input = input})));
+      auto width = [&] { return std::isfinite(own) ? dice.pick({0.0, 0.0, 0.01, 1.0, 4.0}) : 0; };
+      known[input] =
+          std::isnan(own) ? ValueSet{.nan = true} : ValueSet::between(own - width(), own + width());
+    }
+    const Estimate found = estimator([&](size_t index) {
+      const ValueSet& values = known[estimator.inputs()[index]];
+      return Estimate{values.hull(), values.nan};
+    });
+    EXPECT_TRUE(holds(found, exact) && holds(estimate(value.root(), known), exact))
+        << value.text() << " is " << exact << ", not " << found.range.low << " to " << found.range.high;
+    finite += std::isfinite(found.range.high - found.range.low);
+  }
+  return finite;
+}
+
+double hostile_number(Dice& dice) {
+  return dice.one_in(3) ? dice.pick<double>(
+                              {0, -0.0, 1, -1, 2, 0.5, 1e-320, 1e-170, 1e170, 710, INFINITY, -INFINITY, NAN})
+                        : dice.between(-8, 8);
+}
+
+TEST(Fuzz, AnEstimateHoldsEachFunction) {
+  Dice dice(1);
+  for (const char* text : {"exp(u)",
+                           "log(u)",
+                           "log10(u)",
+                           "sin(u)",
+                           "cos(u)",
+                           "asin(u / 8)",
+                           "acos(u / 8)",
+                           "atan(u)",
+                           "tanh(u)",
+                           "atan2(u, v)",
+                           "u**v",
+                           "u**n",
+                           "n**3",
+                           "n**u",
+                           "u**1.02",
+                           "u**3",
+                           "u**4",
+                           "u**-1",
+                           "u**-2",
+                           "u**0",
+                           "2**u",
+                           "u // v",
+                           "u // 0.1",
+                           "n // 2",
+                           "7 // n",
+                           "u % v",
+                           "u % 3",
+                           "n % -2",
+                           "floor(u)",
+                           "int(u)",
+                           "~n",
+                           "~n & 6",
+                           "(n & 3) == 2",
+                           "where(u < 1, v, n)",
+                           "where(n, 7 // n, 0)"})
+    EXPECT_GT(hold_estimates(parse_value({"value", text}, {}), dice,
+                             [&](const Input&) { return hostile_number(dice); }),
+              60)
+        << text;
+}
+
+TEST(Fuzz, AnEstimateHoldsWhatATableGives) {
+  Dice dice(2);
+  const auto table = std::make_shared<const Lookup>("k", std::vector{Keys{{-1, 0, 3}, {-1, 1, 7}}},
+                                                    std::vector{Edges{.real = {-4, 0, 0.5, 2, 8}}},
+                                                    Cells{{1, 2, 3, 4, -5, NAN, 7, 8, 9, 10, 11, 12}});
+  const Expression value =
+      look_up(table, {parse_value({"key", "n"}, {}), parse_value({"axis", "u"}, {})}, {});
+  EXPECT_GT(hold_estimates(value, dice, [&](const Input&) { return hostile_number(dice); }), 100);
+  const Estimate one = estimate(value.root(), {{Input::column("n"), ValueSet::between(4, 4)},
+                                               {Input::column("u"), ValueSet::between(0, 1)}});
+  EXPECT_EQ(one.range, (Range{10, 11}));
+  EXPECT_FALSE(one.nan);
+}
+
+TEST(Fuzz, AnEstimateHoldsALengthThatIsWrittenOut) {
+  Dice dice(3);
+  for (const std::string_view axis :
+       {"{0}", "{0} - 3 mm", "prompt.u * 1 mm - {0}", "{0} / 2 + 1 mm", "abs({0}) - 1 mm", "prompt.{0} - {0}",
+        "({0} - prompt.{0}) * 3 - 1 mm", "(prompt.{0} + delayed.{0}) / 2",
+        "0.5 * (prompt.{0} + delayed.{0}) - 2 mm"}) {
+    for (const std::string_view sum :
+         {"({0})**2 + ({1})**2 + ({2})**2", "({2}) * ({2}) + (({1})**2 + pow({0}, 2))",
+          "({0})**2 / 4 + 2 * ({1})**2 + (({2}) / 3)**2", "({0})**2 + ({1})**2"}) {
+      auto along = [&](char name) { return std::vformat(axis, std::make_format_args(name)); };
+      const std::string x = along('x'), y = along('y'), z = along('z');
+      const Expression value = parse_value({"value", std::vformat(sum, std::make_format_args(x, y, z))},
+                                           {.context = Context::kVeto});
+      EXPECT_TRUE(!sum.contains("{2}") || Estimator(value).inputs().front().source != Source::kColumn)
+          << value.text();
+      hold_estimates(value, dice, [&](const Input&) {
+        return dice.one_in(5) ? hostile_number(dice) : dice.between(-8, 8);
+      });
+    }
   }
 }
 

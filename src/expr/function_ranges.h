@@ -1,0 +1,19 @@
+#pragma once
+
+#include "expr/estimate.h"
+
+// Interval arithmetic for what is more than a sum or a product. Each operand has numbers, unless it says so.
+namespace corrow::expr {
+
+// Below 2^53 integer arithmetic is float arithmetic, and rounding keeps order, so limits worked out in
+// float64 hold as they are. Above, an exact integer may lie a rounding or two outside.
+Range widened(Range range);
+
+// For kFloorDivide, kModulo, kInt, and kExp to kAtan2. One of a single operand ignores `right`.
+Estimate estimate_function(Op op, const Estimate& left, const Estimate& right);
+
+// These take any operands.
+Estimate estimate_power(const Estimate& base, const Estimate& exponent);
+Estimate estimate_lookup(const Lookup& table, std::span<const Estimate> place);
+
+}  // namespace corrow::expr

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "expr/estimate.h"
+
+namespace corrow::expr {
+
+// A sum of squares that is a length written out by hand: `r`, `rho`, `distance`, or the `r` or `rho` of a
+// pair's midpoint. It may be about another centre, and its axes may be stretched. Limits on x, y and z say
+// little of such a sum, and limits on those lengths say much.
+class SquaredLength {
+ public:
+  static std::optional<SquaredLength> of(const Node& sum);
+
+  // The lengths that it follows from, as inputs, and then the centre's coordinates.
+  const std::vector<NodePtr>& parts() const { return parts_; }
+  // Whether the parts give it but for rounding, so that x, y and z have nothing to add.
+  bool is_plain() const { return parts_.size() == 1 && weights_.low == weights_.high; }
+  Estimate estimate(std::span<const Estimate> parts) const;
+
+ private:
+  std::vector<NodePtr> parts_;
+  std::vector<double> centre_scales_;
+  Range weights_{kInfinity, 0};  // Of the squares.
+  bool is_midpoint_ = false;
+};
+
+// 0, 1 or 2 for the column x, y or z.
+std::optional<size_t> axis_of(const Node& node);
+
+// Whether it is one event's value in a column, less another's.
+bool is_difference_of_events(const Node& node);
+
+}  // namespace corrow::expr
