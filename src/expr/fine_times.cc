@@ -122,6 +122,14 @@ std::optional<Constant> step_of(const Equation& sum) {
   return least;
 }
 
+// Wider slices may have edges between nanoseconds, as bins may.
+bool slices_nanoseconds(const Node& value, double width) {
+  Equation sum;
+  sum.add(value, {});
+  const std::optional<Constant> step = step_of(sum);
+  return step && std::abs(width) < step->value;
+}
+
 // Finds the times, in nanoseconds, at which an equation holds.
 class Solver {
  public:
@@ -176,7 +184,7 @@ class Solver {
         if (step_of(node)) solve(left, level);
         return;
       case kFloorDivide:
-        if (right.op != kNumber) return;
+        if (right.op != kNumber || !slices_nanoseconds(left, right.number.real)) return;
         solve(left, {whole * Constant::of(right)});
         return solve(left, {whole * Constant::of(right), Constant::of(right)});
       case kMultiply:

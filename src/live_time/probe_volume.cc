@@ -44,7 +44,13 @@ void refuse_members_apart(const Expression& clause, const SearchSpec& search) {
 
 // A table's edges may lie far outside the detector, so they are no limit by themselves.
 Expression as_written(const Expression& cut) {
-  return cut.relaxed([](const Expression& test) { return !test.root().implicit; });
+  const Expression written = cut.relaxed([](const Expression& test) { return !test.root().implicit; });
+  return with_parts_replaced(written, [](const Expression& part) -> std::optional<Expression> {
+    const expr::Node& node = part.root();
+    if (node.op != expr::Op::kLookup) return std::nullopt;
+    return look_up(node.table, std::vector(node.operands.size(), expression_of(Input::column("#place"))),
+                   node.span);
+  });
 }
 
 // Along `axis`, in `direction` (1 or -1).
