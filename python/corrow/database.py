@@ -1,12 +1,13 @@
 """A connection to one dataset of a cluster."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import replace
+from numbers import Real
 from typing import TYPE_CHECKING, Any, Literal, Self, overload
 
 import pyarrow as pa
 
-from corrow import saved, times
+from corrow import removal, saved, times
 from corrow.atomic import PathLike
 from corrow.config import Config, new_token
 from corrow.connection import Connection
@@ -144,6 +145,37 @@ class Database(Connection):
                 self.open_run(run).close()
         return Snapshot.after(self, trim_run(self, run, end))
 
+    def delete(
+        self, runs: int | Iterable[int] | None = None, *, all: bool = False, yes: bool = False
+    ) -> Json:
+        """Reports which `runs` would leave the latest snapshot, and their bytes. With `yes` they do.
+
+        Older snapshots keep them until those expire. `all` removes the dataset, with all its snapshots.
+        """
+        if (runs is None) != all:
+            raise InputError("name either the runs to delete, or all (--all)")
+        if runs is None:
+            return removal.remove(self, "delete", yes, all=True)
+        listed = list(runs) if isinstance(runs, Iterable) and not isinstance(runs, str | bytes) else [runs]
+        return removal.remove(self, "delete", yes, runs=listed)
+
+    def expire(self, older_than: Any, *, yes: bool = False) -> Json:
+        """Reports the untagged snapshots that were superseded that long ago, and what only they hold.
+
+        With `yes` they expire for good, and that is freed.
+        """
+        if isinstance(older_than, Real) and not times.is_timedelta(older_than) and older_than != 0:
+            raise InputError(f'older_than needs a unit, as in "90 d"; not {older_than!r}')
+        return removal.remove(self, "expire", yes, older_than=times.duration(older_than, "older_than"))
+
+    def untag(self, name: str) -> None:
+        """Removes a tag, so that its snapshot can expire. Its name is never used again."""
+        self.action("untag", name=name)
+
+    def usage(self) -> Json:
+        """The dataset's `index_bytes` and `raw_bytes`, and this user's `owned_bytes` and `quota`."""
+        return self.read("usage")
+
     def open_run(self, run: int, *, future: bool = False) -> "LiveRun":
         """Starts or resumes the live run, fencing any earlier writer. `future` is as for `load`."""
         from corrow.live_run import LiveRun
@@ -170,10 +202,26 @@ class Database(Connection):
         """The role of each user."""
         return dict(self.read("users")["users"])
 
-    def add_user(self, name: str, role: str = "read") -> Config:
-        """Returns the user's credentials, which the cluster does not keep: `write` them to a file."""
+    def add_user(
+        self,
+        name: str,
+        role: str = "read",
+        *,
+        write: str | Iterable[str] = (),
+        quota: str | int | None = None,
+    ) -> Config:
+        """Returns the user's credentials, which the cluster does not keep: `write` them to a file.
+
+        The user may load, tag, delete and expire in the datasets that `write` names, such as "ana.*".
+        A `quota` ("1 TB") bounds what those hold together.
+        """
+        rights: Json = {}
+        if patterns := [write] if isinstance(write, str) else list(write):
+            rights["write"] = patterns
+        if quota is not None:
+            rights["quota"] = removal.size_in_bytes(quota, "quota")
         token = new_token()
-        self.action("add_user", name=name, role=role, token=token)
+        self.action("add_user", name=name, role=role, token=token, **rights)
         return Config(self._all_nodes, token, self._config.authority)
 
     def remove_user(self, name: str) -> None:

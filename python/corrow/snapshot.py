@@ -100,7 +100,7 @@ class Snapshot:
                 yield {"run": run, **lost}
 
     def tag(self, name: str) -> None:
-        """Names this snapshot for good."""
+        """Names this snapshot, and keeps it from expiring."""
         self.db.action("tag", snapshot=self.id, name=name)
 
     def search(self, /, **search: Any) -> Result:

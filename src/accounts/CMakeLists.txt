@@ -1,1 +1,1 @@
-corrow_library(accounts PROTOS accounts.proto LINKS corrow_catalog OpenSSL::Crypto)
+corrow_library(accounts PROTOS accounts.proto LINKS corrow_membership OpenSSL::Crypto)

@@ -8,8 +8,10 @@
 #include "accounts.pb.h"
 #include "base/broadcast.h"
 #include "base/hex.h"
+#include "base/rights.h"
 #include "base/threads.h"
 #include "catalog/restore.h"
+#include "membership/upgrade.h"
 
 namespace corrow {
 namespace {
@@ -50,7 +52,31 @@ std::expected<Caller, std::string_view> admit(const CatalogView& view, const std
         "agreed to `corrow catalog review`");
   }
   const auto user = record->as<proto::User>();
-  return Caller{user->name(), static_cast<Role>(user->role())};
+  return Caller{.user = user->name(),
+                .role = static_cast<Role>(user->role()),
+                .datasets = {std::from_range, user->datasets()},
+                .quota = user->quota()};
+}
+
+// The keys "write" and "quota".
+void set_rights(proto::User& user, const Json& request) {
+  constexpr size_t kMostPatterns = 100;
+  if (const Json patterns = request.value("write", Json()); !patterns.is_null()) {
+    if (!patterns.is_array() || patterns.size() > kMostPatterns ||
+        !std::ranges::all_of(patterns, &Json::is_string))
+      fail(Fault::kInput, "write: it must be a list of up to {} patterns, as in [\"ana.*\"]", kMostPatterns);
+    for (const Json& pattern : patterns)
+      check_dataset_pattern(*user.add_datasets() = pattern.get<std::string>());
+  }
+  const Json quota = request.value("quota", Json());
+  if (quota.is_null()) return;
+  if (!quota.is_number_integer() || quota <= 0)
+    fail(Fault::kInput, "quota: it must be a whole number of bytes above 0, not {:.60}", quota.dump());
+  if (user.datasets().empty() || user.role() != std::to_underlying(Role::kRead))
+    fail(Fault::kInput,
+         "quota: it bounds a user's own datasets, so it needs 'write', and the role read; any other role may "
+         "write everywhere");
+  user.set_quota(quota.get<uint64_t>());
 }
 
 }  // namespace
@@ -114,7 +140,10 @@ Caller Users::authenticate(std::string_view token) {
   return *admission;
 }
 
-void Users::add(const std::string& name, const std::string& role, const std::string& token) {
+void Users::add(const Json& request) {
+  const std::string name = request.at("name");
+  const std::string role = request.at("role");
+  const std::string token = request.at("token");
   if (name.size() > 64 || !std::regex_match(name, std::regex(R"([\w][\w.@-]*)"))) {
     fail(Fault::kInput, "name: a user's name is up to 64 letters, digits and the signs _ . @ -");
   }
@@ -125,7 +154,9 @@ void Users::add(const std::string& name, const std::string& role, const std::str
   user.set_name(name);
   user.set_role(std::to_underlying(parse_role(role)));
   user.set_token_sha256(sha256(token));
+  set_rights(user, request);
   catalog_.transact([&](Transaction& transaction) {
+    if (!user.datasets().empty()) require_level(transaction.unguarded(), kLevel7, "owning datasets");
     auto old = transaction.get<proto::User>("user/" + name);
     if (old && old->SerializeAsString() == user.SerializeAsString()) return;
     if (old || name == kAdmin) fail(Fault::kConflict, "user '{}' exists already", name);
@@ -162,16 +193,20 @@ Json Users::list() {
   catalog_.sync();
   Json users = {{kAdmin, role_name(Role::kAdmin)}};
   Json accounts = Json::object();
+  Json rights = Json::object();
   catalog_.view().scan<proto::User>("user/", [&](const std::string&, const auto& user) {
     users[user->name()] = role_name(static_cast<Role>(user->role()));
     accounts[user->name()] = account_of(*user);
+    if (user->datasets().empty()) return;
+    rights[user->name()] = {{"write", std::vector(std::from_range, user->datasets())},
+                            {"quota", user->quota() > 0 ? Json(user->quota()) : Json()}};
   });
-  return {{"users", users}, {"accounts", accounts}};
+  return {{"users", users}, {"accounts", accounts}, {"rights", rights}};
 }
 
 void Users::add_operations(Api& api) {
   api.actions["add_user"] = {Role::kAdmin, [this](const Caller&, const Json& request) {
-                               add(request.at("name"), request.at("role"), request.at("token"));
+                               add(request);
                                return Json::object();
                              }};
   api.actions["remove_user"] = {Role::kAdmin, [this](const Caller&, const Json& request) {

@@ -40,7 +40,7 @@ class Users {
   void add_operations(Api& api);
 
  private:
-  void add(const std::string& name, const std::string& role, const std::string& token);
+  void add(const Json& request);
   // Only that account, unless it is empty.
   void remove(const std::string& name, std::string account);
   Json list();

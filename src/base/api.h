@@ -27,6 +27,8 @@ struct Caller {
   // An action calls this once before it builds an answer that grows with the data, with the memory that it
   // and its text will take. It waits for room, or throws kRetry.
   std::function<void(size_t bytes)> make_room = [](size_t) {};
+  std::vector<std::string> datasets;  // Patterns for the user's own: see base/rights.h.
+  uint64_t quota = 0;                 // In bytes, for those together; 0 for none.
 };
 
 // Rows travelling between a client and a gateway. Raw records are the column `raw` on the wire.
@@ -59,6 +61,7 @@ struct Api {
   struct Operation {
     Role needs;
     std::function<Signature> run;
+    bool or_owner = false;  // A user with a lesser role may do it in a dataset of their own.
   };
   template <class Signature>
   using Operations = std::map<std::string, Operation<Signature>, std::less<>>;

@@ -3,6 +3,7 @@
 #include "cluster/address_check.h"
 #include "cluster/membership.h"
 #include "cluster/operations.h"
+#include "cluster/reserve.h"
 #include "repair/disk_keeper.h"
 #include "repair/inspector.h"
 #include "repair/recoder.h"
@@ -111,9 +112,11 @@ Storage::Storage(StorageOptions options, FileSystem& files, Kv& kv, Catalog& cat
     state->keeper.tidy();
     state->recoder.tick(stop);
   });
-  state_->losses =
-      run_periodically("lost disks", disk_options(state_->options).period / 2,
-                       [state = state_.get()](const std::stop_token&) { state->keeper.report(); });
+  state_->losses = run_periodically("lost disks", disk_options(state_->options).period / 2,
+                                    [state = state_.get()](const std::stop_token&) {
+                                      state->keeper.report();
+                                      cluster::report_reserve(state->context);
+                                    });
 }
 
 Storage::~Storage() = default;
@@ -129,6 +132,8 @@ bool Storage::has_spare_room() const {
     return disk.for_index && disk.space.available > std::min(kSpareBytes, disk.space.capacity / 10);
   });
 }
+
+void Storage::require_room_for_loads() const { cluster::require_room_for_loads(state_->context); }
 
 Json Storage::disks() const {
   state_->store.check(kPatienceForDisks);

@@ -44,6 +44,8 @@ class Storage {
   Json disks() const;
   // Whether this node could take more of the index, and leave the live run and repair their room.
   bool has_spare_room() const;
+  // Throws kConflict if the cluster could not take a load, and do so.
+  void require_room_for_loads() const;
 
  private:
   struct State;

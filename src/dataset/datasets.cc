@@ -9,8 +9,11 @@
 #include "membership/order.h"
 #include "recovery/memo_writer.h"
 #include "recovery/recovery.h"
+#include "removal/actions.h"
+#include "removal/collector.h"
 #include "snapshots/request.h"
 #include "snapshots/snapshots.h"
+#include "snapshots/usage.h"
 #include "writing/notes.h"
 #include "writing/receipts.h"
 
@@ -20,10 +23,12 @@ struct Datasets::State {
   State(DatasetOptions options, Catalog& catalog, ObjectWriter& writer, ObjectReader& reader,
         const cluster::Salvage& salvage, Counters& counters)
       : context{std::move(options), catalog, writer, reader, counters},
+        salvage(salvage),
         recovery(context, salvage),
         memos(context, salvage) {}
 
   dataset::Context context;
+  const cluster::Salvage& salvage;
   dataset::Recovery recovery;
   dataset::MemoWriter memos;
   dataset::Snapshots snapshots{context};
@@ -45,6 +50,11 @@ struct Datasets::State {
   dataset::Converter converter{context};
   std::jthread conversion = run_periodically("conversion", 10 * context.options.upkeep_period,
                                              std::bind_front(&dataset::Converter::upkeep, &converter));
+  dataset::Collector collector{context};
+  std::jthread collection =
+      run_periodically("freeing", context.options.upkeep_period, [this](const std::stop_token& stop) {
+        if (salvage.is_first_node()) collector.upkeep(stop);
+      });
 };
 
 Datasets::Datasets(DatasetOptions options, Catalog& catalog, ObjectWriter& writer, ObjectReader& reader,
@@ -93,7 +103,8 @@ void Datasets::add_operations(Api& api) {
                           Json answer = run(caller, request, upload...);
                           state.memos.confirm(dataset::dataset_of(request));
                           return answer;
-                        }};
+                        },
+                        true};
   };
   const auto change = [&](const char* name, auto run) {
     write(api.actions, name, [run, noted, &context](const Caller&, const Json& request) {
@@ -113,15 +124,24 @@ void Datasets::add_operations(Api& api) {
     return state.loads.trim(caller, request);
   });
   change("abandon", &dataset::abandon);
+  change("untag", &dataset::untag);
+  change("delete", &dataset::delete_runs);
+  change("expire", &dataset::expire);
+  for (const char* name : {"untag", "delete", "expire"}) api.actions.at(name).needs = Role::kAdmin;
+  api.actions["usage"] = {Role::kRead, std::bind_front(&dataset::report_usage, std::ref(context))};
   write(api.uploads, "load", std::bind_front(&dataset::Loads::load, &state.loads));
   write(api.uploads, "reprocess", std::bind_front(&dataset::Loads::reprocess, &state.loads));
   api.uploads["append"] = {Role::kWrite,
-                           [noted, &state](const Caller&, const Json& request, const Upload& upload) {
+                           [noted, &state](const Caller& caller, const Json& request, const Upload& upload) {
+                             if (caller.quota > 0)
+                               dataset::require_quota(
+                                   caller, dataset::bytes_owned(state.context.catalog.view(), caller));
                              const auto start = Clock::now();
                              Json answer = noted(request, [&] { return state.appends.run(request, upload); });
                              state.memos.confirm_append(dataset::dataset_of(request), Clock::now() - start);
                              return answer;
-                           }};
+                           },
+                           true};
 }
 
 void Datasets::note_level() {

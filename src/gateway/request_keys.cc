@@ -26,6 +26,9 @@ Keys own_keys(const std::string& operation) {
       {"runs", {"snapshot", "brief"}},
       {"losses", {"snapshot", "run"}},
       {"tag", {"snapshot", "name"}},
+      {"untag", {"name"}},
+      {"delete", {"runs", "all", "yes", "dataset_revision"}},
+      {"expire", {"older_than", "yes", "dataset_revision"}},
       {"load", kOfLoads},
       {"reprocess", kOfLoads},
       {"trim", {"run", "until", "dataset_revision", "progress"}},
@@ -45,7 +48,7 @@ Keys own_keys(const std::string& operation) {
       {"declare_lost", {"nodes"}},
       // The status's `restore` may be sent back whole.
       {"agree_to_restore", {"id", "users", "nodes", "files", "doubts", "recovery", "progress"}},
-      {"add_user", {"name", "role", "token"}},
+      {"add_user", {"name", "role", "token", "write", "quota"}},
       {"remove_user", {"name", "account"}},
   };
   const auto found = kKeys.find(operation);

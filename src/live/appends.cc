@@ -159,6 +159,7 @@ Appends::Stored Appends::store(const LiveBatch& batch, const Saved& saved, std::
   added.set_rows(stored.rows.rows);
   added.set_fields_digest(fields_digest(stored.rows));
   added.set_raw_digest(raw_digest(stored.rows));
+  added.set_raw_bytes(raw_bytes(records));
   if (saved.version->rows() == 0) set_schema(added, stored.rows.schema());
   *note.mutable_batch() = label;
   stored.segments = store_rows(context_, pool_, stored.rows, note);

@@ -5,6 +5,7 @@
 
 #include "catalog/restore.h"
 #include "live/rewrite.h"
+#include "snapshots/expiry.h"
 
 namespace corrow::dataset {
 
@@ -24,9 +25,7 @@ std::vector<Converter::Job> Converter::jobs_in_order() const {
     const std::string dataset = key.substr(key::kHeads.size());
     const auto table = context_.tables.latest(view, dataset);
     std::map<VersionId, bool> versions;  // Whether each is current.
-    for (const pb::Change::Run& run :
-         read_history(view, dataset, table->revision) | std::views::values | std::views::join)
-      versions[{run.write(), run.run()}] = false;
+    for (const VersionId id : Lifetimes(view, dataset).all() | std::views::keys) versions[id] = false;
     for (const RunTable::Entry& entry : table->closed) versions[entry.id] = true;
     if (table->live) versions[table->live->id] = true;
     for (const auto& [id, current] : versions) {

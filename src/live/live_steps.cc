@@ -83,6 +83,7 @@ void add_rows(pb::Version& version, const pb::Version& added) {
   version.set_rows(version.rows() + added.rows());
   version.set_fields_digest(version.fields_digest() + added.fields_digest());
   version.set_raw_digest(version.raw_digest() + added.raw_digest());
+  version.set_raw_bytes(version.raw_bytes() + added.raw_bytes());
   version.set_tries_digest(version.tries_digest() + added.tries_digest());
 }
 

@@ -213,6 +213,7 @@ Uploaded Intake::finish() {
   for (auto& [number, run] : runs_) {
     run.summary.segments = run.writer.finish();
     run.summary.raw_digest = run.writer.raw_digest();
+    run.summary.raw_bytes = run.writer.raw_bytes();
     run.summary.inherited = run.writer.inherited();
     uploaded_.runs.push_back(std::move(run.summary));
   }

@@ -14,6 +14,7 @@ struct UploadedRun {
   Interval events{std::numeric_limits<Nanos>::max(), kNoWatermark};  // From the first to just after the last.
   uint64_t fields_digest = 0;
   uint64_t raw_digest = 0;
+  uint64_t raw_bytes = 0;
   uint64_t records_digest = 0;
   std::vector<SegmentInfo> segments;
   std::optional<Inherited> inherited;  // If it took its raw records from saved versions.

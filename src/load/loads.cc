@@ -7,6 +7,7 @@
 #include "load/publication.h"
 #include "load/saved_time.h"
 #include "load/trim.h"
+#include "snapshots/expiry.h"
 #include "snapshots/request.h"
 #include "writing/notes.h"
 #include "writing/receipts.h"
@@ -128,7 +129,7 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
   if (!base) base = context_.tables.latest(context_.catalog.view(), load.dataset);
   Staging staging(stagings_, caller, dataset, load.receipt);
   History replaced =
-      reprocess && !survey ? read_history(context_.catalog.view(), dataset, base->revision) : History();
+      reprocess && !survey ? kept_history(context_.catalog.view(), dataset, base->revision) : History();
   Intake intake(context_, pool_, memory_, staging, dry_run, std::move(replaced), load.consent.trust_numbers);
   receive(upload, [&](Batch batch) {
     Table saved;

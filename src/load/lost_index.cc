@@ -64,7 +64,9 @@ std::vector<VersionId> latest_first(std::span<const pb::Change::Run> history) {
 bool has_same_ancestors(VersionId id, std::span<const pb::Change::Run> history) {
   const auto first = std::ranges::find(history, id, id_of);
   const auto last = std::ranges::find_last(history, id, id_of).begin();
-  return latest_first({history.begin(), first + 1}) == latest_first({history.begin(), last + 1});
+  const std::vector<VersionId> then = latest_first({history.begin(), first + 1});
+  // Those that have expired are missing from the history.
+  return then.size() == first->version() && then == latest_first({history.begin(), last + 1});
 }
 
 // The version that it was made from, if asking that one instead is known to give the same records.

@@ -43,7 +43,8 @@ std::vector<Queued> queue_of(const CatalogView& view, const std::string& dataset
 // Loads that the dataset's latest change has overtaken may be dead, so they hold up only each other.
 size_t loads_ahead(const CatalogView& view, const std::string& dataset, uint64_t write) {
   Kv::Revision served = 0;
-  if (const auto change = view.read<pb::Change>(key::change(dataset, latest_revision(view, dataset)))) {
+  if (const auto change = view.read<pb::Change>(key::change(dataset, latest_revision(view, dataset)));
+      change && !change->has_removal()) {
     if (const Record* version = view.find(key::version({change->runs(0).write(), change->runs(0).run()})))
       served = version->changed();
   }
@@ -55,6 +56,7 @@ size_t loads_ahead(const CatalogView& view, const std::string& dataset, uint64_t
 
 // `added` has the runs that this transaction has put in the table, in any order.
 bool admits(Transaction& transaction, const RunTable& table, const RunTable& added, const pb::Offer& offer) {
+  if (table.last_removal > offer.revision()) return false;
   const std::vector runs(std::from_range, offer.runs());
   for (const pb::Change::Run& run : runs) {
     const RunTable::Entry* saved = table.find(run.run());

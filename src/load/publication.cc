@@ -7,6 +7,7 @@
 #include "load/recorded.h"
 #include "membership/upgrade.h"
 #include "snapshots/bulk_read.h"
+#include "snapshots/expiry.h"
 #include "snapshots/request.h"
 #include "snapshots/snapshots.h"
 #include "writing/affirmed.h"
@@ -122,6 +123,7 @@ Publication::Publication(Context& context, const Caller& caller, const LoadReque
       version.set_carried_over(!is_vouched(*replaced) || !fits);
     version.set_fields_digest(run.fields_digest);
     version.set_raw_digest(run.raw_digest);
+    version.set_raw_bytes(run.raw_bytes);
     version.set_inherits_from(old != nullptr && !has_raw_ ? old->id.write : 0);
     const Interval span{std::min(run.events.start, recorded.front().start),
                         std::max(run.events.end, recorded.back().end)};
@@ -215,6 +217,18 @@ void Publication::check_edges(const CatalogView& view, const RunTable& table, co
   }
 }
 
+// The records that the upload has inherited may be freed with the versions that it took them from.
+void Publication::check_ancestors(const CatalogView& view, const RunTable& table) const {
+  if (!request_.reprocess || has_raw_ || table.last_removal <= base_.revision) return;
+  History then = kept_history(view, request_.dataset, base_.revision);
+  History now = kept_history(view, request_.dataset, table.revision);
+  for (const Candidate& candidate : candidates_) {
+    const uint32_t run = candidate.run.number;
+    if (!std::ranges::starts_with(now[run], then[run], {}, &pb::Change::Run::write, &pb::Change::Run::write))
+      fail(Fault::kRetry, "an earlier version of run {} has expired during this upload", run);
+  }
+}
+
 void Publication::check_restores(uint32_t run, const Losses& losses) const {
   if (request_.reprocess && (has_raw_ || losses.records == 0)) return;
   fail(Fault::kConflict,
@@ -271,6 +285,7 @@ Publication::Plan Publication::plan(Transaction& transaction, const RunTable& ta
     if (!write) plan.report.back()["changes"] = replacement.report();
     if (objection) plan.report.back()["refusal"] = *objection;
   }
+  if (!plan.changes.empty()) check_ancestors(transaction.unguarded(), table);
   check_placement(transaction, table, plan.changes);
   for (const Candidate& candidate : candidates_) {
     if (request_.reprocess) check_edges(transaction.unguarded(), table, candidate.run);
@@ -303,7 +318,8 @@ Json Publication::rehearse() {
 // A refusal waits for publish_alone(). This commit must land first, or an earlier try of it might still make
 // the offer.
 void Publication::offer(Transaction& transaction, uint64_t write) const {
-  if (!may_use(transaction.unguarded(), kLevel7)) return;
+  // A load within a quota is charged as it is published, which no other load can do for it.
+  if (!may_use(transaction.unguarded(), kLevel7) || caller_.quota > 0) return;
   const auto table = context_.tables.latest(transaction.unguarded(), request_.dataset);
   Plan decided;
   try {
@@ -411,8 +427,11 @@ Json revert(Context& context, const Json& request) {
         return;
       }
     }
-    const History history = read_history(transaction.unguarded(), dataset, table->revision);
-    const std::vector changes{*std::ranges::find(history.at(run), version, &pb::Change::Run::version)};
+    const History history = kept_history(transaction.unguarded(), dataset, table->revision);
+    const auto wanted = std::ranges::find(history.at(run), version, &pb::Change::Run::version);
+    if (wanted == history.at(run).end())
+      fail(Fault::kInput, "version {} of run {} has expired", version, run);
+    const std::vector changes{*wanted};
     put_receipt(transaction, receipt_key, changes[0].write());
     if (version == saved->version) return affirm(transaction, dataset, {run});
     check_placement(transaction, *table, changes);

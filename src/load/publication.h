@@ -56,6 +56,7 @@ class Publication {
   void examine_saved();
   void check_edges(const CatalogView& view, const RunTable& table, const UploadedRun& run) const;
   void check_same_upload() const;
+  void check_ancestors(const CatalogView& view, const RunTable& table) const;
   void check_restores(uint32_t run, const Losses& losses) const;
   void check_replaceable(uint32_t run, const RunTable::Entry* saved) const;
 

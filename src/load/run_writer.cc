@@ -58,7 +58,10 @@ void RunWriter::cut(size_t rows) {
   if (inheritance_) merging_ ? inherit_merged(front) : inherit(front);
   // Scattered rows come this way again after the merge, if they are stored.
   const bool is_stored = !sink_.is_dry_run || parks();
-  if (!scattered_ || !is_stored) raw_digest_ += dataset::raw_digest(front);
+  if (!scattered_ || !is_stored) {
+    raw_digest_ += dataset::raw_digest(front);
+    raw_bytes_ += named_raw_bytes(front);
+  }
   if (is_stored) store(std::move(front), std::move(records));
 }
 
@@ -129,7 +132,7 @@ std::vector<SegmentInfo> RunWriter::finish() {
     last_.reset();
     scattered_ = false;
     merging_ = true;
-    if (!sink_.is_dry_run) raw_digest_ = 0;
+    if (!sink_.is_dry_run) raw_digest_ = raw_bytes_ = 0;
     // The merge holds its rows twice, beside the buffer.
     const size_t rows = std::min<size_t>(sink_.context.options.sort_rows, kMostSortBytes / 2 / row_bytes_);
     merge_sequences(

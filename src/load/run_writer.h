@@ -44,6 +44,7 @@ class RunWriter {
   size_t buffered_bytes() const { return buffer_.bytes() + records_.bytes(); }
   // These are valid after finish(). The second is nullopt if there is no version to inherit from.
   uint64_t raw_digest() const { return raw_digest_; }
+  uint64_t raw_bytes() const { return raw_bytes_; }
   std::optional<Inherited> inherited() const { return inheritance_.transform(&Inheritance::result); }
 
  private:
@@ -68,6 +69,7 @@ class RunWriter {
   bool scattered_ = false;        // Some sequence does not follow the one before.
   bool merging_ = false;          // The rows come by for the second time.
   uint64_t raw_digest_ = 0;
+  uint64_t raw_bytes_ = 0;
 };
 
 }  // namespace corrow::dataset

@@ -7,7 +7,9 @@
 #include "base/text.h"
 #include "load/offers.h"
 #include "snapshots/events.h"
+#include "snapshots/usage.h"
 #include "volumes/label.h"
+#include "writing/digest.h"
 #include "writing/receipts.h"
 
 namespace corrow::dataset {
@@ -208,7 +210,14 @@ void Staging::store(const std::function<std::vector<ObjectId>()>& write,
   caller_.working();
 }
 
+// What the user has already counts only at the end, since this may turn out to be the same again.
+void Staging::take_room(uint64_t bytes) {
+  context_.options.require_room();
+  require_quota(caller_, stored_bytes_ += bytes);
+}
+
 void Staging::store_pack(RawRecords records, Table& events) {
+  take_room(raw_bytes(records));
   const auto write = [&] {
     const std::optional<ObjectId> pack =
         write_pack(context_, {dataset_, write_}, events, 0, records, persistence_);
@@ -218,12 +227,14 @@ void Staging::store_pack(RawRecords records, Table& events) {
 }
 
 void Staging::store_held(const HeldRecords& records, Table& events) {
+  take_room(named_raw_bytes(events));
   const HeldRecords::Offsets offsets = HeldRecords::offsets_of(addresses_of(events));
   store([&] { return records.write(context_, {dataset_, write_}, offsets, events, persistence_); },
         {runs_of(events)[0]});
 }
 
 std::vector<SegmentInfo> Staging::store_segments(std::span<const EncodedSegment> encoded) {
+  for (const EncodedSegment& segment : encoded) take_room(segment.bytes.size());
   std::vector<SegmentInfo> segments;
   store([&] { return objects_of(segments = write_segments(context_, encoded, persistence_)); }, {});
   return segments;
@@ -272,6 +283,7 @@ Duration Staging::record(std::span<const Run> runs, const std::function<void(Tra
 
 void Staging::publish(Transaction& transaction, std::span<const pb::Change::Run> runs) const {
   transaction.put(key::staging(write_), published(require_open(transaction), runs));
+  charge(transaction, caller_, runs);
 }
 
 }  // namespace corrow::dataset

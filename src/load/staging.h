@@ -70,6 +70,8 @@ class Staging {
  private:
   struct Delivery;
 
+  // Throws kConflict unless the disks, and any quota, have room for so many more bytes.
+  void take_room(uint64_t bytes);
   pb::Staging require_open(Transaction& transaction) const;
   void commit(Transaction& transaction, Delivery& delivery) const;
   // False if the objects must be written again.
@@ -84,6 +86,7 @@ class Staging {
   const std::string receipt_;
   const uint64_t write_ = random_id();
 
+  std::atomic<uint64_t> stored_bytes_ = 0;
   std::mutex queue_mutex_;
   std::vector<Delivery*> waiting_;
   std::mutex turn_mutex_;

@@ -8,6 +8,7 @@
 #include <future>
 
 #include "base/overloaded.h"
+#include "base/rights.h"
 #include "base/text.h"
 #include "base/threads.h"
 #include "net/arrow_batch.h"
@@ -59,19 +60,16 @@ class Session {
   }
 
   template <class Signature, class... Arguments>
-  auto run(const Api::Operations<Signature>& operations, std::string_view name,
+  auto run(const Api::Operations<Signature>& operations, std::string_view name, const Json& request,
            const Arguments&... arguments) const {
     auto found = operations.find(name);
     if (found == operations.end()) {
       if (!service_->complete) fail(Fault::kRetry, "this node is starting");
       fail(Fault::kInput, "there is no operation '{}' for this kind of call", name);
     }
-    if (caller_.role < found->second.needs) {
-      fail(Fault::kDenied, "'{}' needs the role {}, and user '{}' has the role {}", name,
-           role_name(found->second.needs), caller_.user, role_name(caller_.role));
-    }
+    authorise(caller_, name, found->second.needs, found->second.or_owner, request);
     try {
-      return found->second.run(caller_, arguments...);
+      return found->second.run(caller_, request, arguments...);
     } catch (const Error& error) {
       if (error.fault() == Fault::kRetry && caller_.gone()) renew();
       throw;

@@ -17,6 +17,7 @@ DatasetOptions wired(DatasetOptions options, const Storage& storage, Monitor* mo
   options.cluster_clock = std::bind_front(&Monitor::cluster_clock, monitor);
   options.writers_clock = std::bind_front(&Monitor::writers_clock, monitor);
   options.has_spare_room = std::bind_front(&Storage::has_spare_room, &storage);
+  options.require_room = std::bind_front(&Storage::require_room_for_loads, &storage);
   return options;
 }
 

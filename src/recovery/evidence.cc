@@ -185,6 +185,17 @@ const pb::Version* RunEvidence::furthest() const {
                      : std::ranges::max(all, {}, [](const auto* state) { return progress_of(*state); });
 }
 
+pb::Version RunEvidence::as_opened() const {
+  const pb::Version::Live& first =
+      std::ranges::min(committed(), {}, [](const auto* state) { return progress_of(*state); })->live();
+  pb::Version version;
+  version.set_declared(true);
+  version.mutable_live()->set_writer(first.writer());
+  *version.mutable_live()->mutable_fenced() = first.fenced();
+  version.mutable_live()->set_forgotten(first.forgotten());
+  return version;
+}
+
 // Two histories may have shared an epoch.
 bool RunEvidence::may_be_named(const pb::Version& state, const pb::Change::Run& entry) const {
   const auto is_rival = [&](const pb::Version& other) {

@@ -28,6 +28,8 @@ struct RunEvidence {
   std::vector<const pb::Version*> committed() const;
   // Of those; null if there is none.
   const pb::Version* furthest() const;
+  // The live run before its first batch, with the earliest writer that is known.
+  pb::Version as_opened() const;
   // False if the entry closes a live run, and may mean other batches than `state` has.
   bool may_be_named(const pb::Version& state, const pb::Change::Run& entry) const;
 

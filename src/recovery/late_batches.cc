@@ -122,6 +122,7 @@ void LateBatches::copy_rows_to(RunState& run) const {
     set_schema(run.version, held.schema());
     run.version.set_fields_digest(run.version.fields_digest() + fields_digest(held));
     run.version.set_raw_digest(run.version.raw_digest() + raw_digest(held));
+    run.version.set_raw_bytes(run.version.raw_bytes() + named_raw_bytes(held));
     for (EncodedSegment& encoded :
          encode_segments(context, held, full_segment_rows(context, held.schema()))) {
       label_segment(context, encoded, {}, 0);

@@ -24,18 +24,6 @@ bool is_being_reclaimed(Transaction& transaction, const Entry& entry) {
          !std::ranges::contains(staging->published(), entry.run());
 }
 
-// The run before its first batch, with the earliest writer that is known.
-pb::Version as_opened(const RunEvidence& run) {
-  const pb::Version::Live& first =
-      std::ranges::min(run.committed(), {}, [](const auto* state) { return progress_of(*state); })->live();
-  pb::Version version;
-  version.set_declared(true);
-  version.mutable_live()->set_writer(first.writer());
-  *version.mutable_live()->mutable_fenced() = first.fenced();
-  version.mutable_live()->set_forgotten(first.forgotten());
-  return version;
-}
-
 }  // namespace
 
 std::shared_ptr<const RunTable> LateHistory::latest() const {
@@ -62,7 +50,7 @@ LateBatches LateHistory::batches_of(VersionId id, std::span<const RunState> save
 
 std::optional<RunState> LateHistory::whole_state(VersionId id) const {
   const pb::Version* version = era.run(id).furthest();
-  if (version == nullptr || version->has_live()) return std::nullopt;
+  if (version == nullptr || version->has_live() || version->freed()) return std::nullopt;
   std::vector<Tile> tiles;
   for (const pb::Segment& segment : reading.evidence.segments_for(id, *version)) {
     if (reading.catalog.is_whole(segment)) tiles.push_back({segment, true});
@@ -133,7 +121,7 @@ bool LateHistory::commit(const std::string& name, const pb::Note::Step& step) co
       transaction.put(key, *transaction.get<pb::Version>(key));
     }
     if (!first.has_span() && first.version() != 0)
-      transaction.put(key::version(id_of(first)), as_opened(era.run(id_of(first))));
+      transaction.put(key::version(id_of(first)), era.run(id_of(first)).as_opened());
     put_step(transaction, name, step);
     is_there = true;
   });
@@ -174,6 +162,7 @@ void LateHistory::follow() const {
   extend_live_run();
   for (const pb::Note::Step& step : own.steps | std::views::values) {
     if (step.parent() != latest()->secret) continue;
+    if (step.change().has_removal()) return;  // It knows of no tag that was made since.
     auto closed = step.change().runs() | std::views::filter(&Entry::has_span) | std::views::transform(id_of);
     if (!std::ranges::all_of(closed, std::bind_front(&LateHistory::is_whole, this))) return;
     for (const VersionId id : closed) save(id);

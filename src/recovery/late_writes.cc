@@ -19,10 +19,9 @@ namespace {
 using Entry = pb::Change::Run;
 
 constexpr size_t kMostNamed = 100;
-constexpr size_t kSuffixBytes = std::string_view(".late-01234567").size();
 
 std::string prefix_of_offers(const std::string& dataset) {
-  return dataset.substr(0, kMaxNameBytes - kSuffixBytes) + ".late-";
+  return dataset.substr(0, kMaxNameBytes - kLateSuffixBytes).append(kLateInfix);
 }
 
 // By their runs or revisions.
@@ -67,6 +66,7 @@ class Leftovers {
   std::string name_;
   Writes whole_;
   Writes broken_;
+  Writes removals_;  // By their revisions.
 };
 
 Leftovers::Leftovers(const LateHistory& history) : history_(history) {
@@ -134,6 +134,10 @@ void Leftovers::add_step(const pb::Note::Step& step) {
   // Its client has then tried again, or been told that it failed.
   const bool was_unanswered =
       !history_.reading.lacks_many && history_.own.reached && step.revision() > *history_.own.reached;
+  // What was only freed is freed again, if it has expired here too.
+  const pb::Removal& removal = step.change().removal();
+  if (step.change().has_removal() && removal.packs().empty() && removal.versions().empty() && !was_unanswered)
+    removals_.add(step.revision(), step.change().secret());
   std::vector<Entry> change;
   for (const Entry& entry : step.change().runs() | std::views::filter(&Entry::has_span)) {
     const VersionId id = id_of(entry);
@@ -169,6 +173,12 @@ std::vector<std::string> Leftovers::doubts() const {
             "the disks show writes to runs {} that are incomplete, or in conflict; those would be given up",
             broken_.text()),
         broken_.digest);
+  }
+  if (!removals_.numbers.empty()) {
+    add(std::format("the disks show that its changes {} deleted, expired or untagged something; that would "
+                    "stay as it is now",
+                    removals_.text()),
+        removals_.digest);
   }
   const auto table = history_.latest();
   std::map<uint64_t, uint64_t> named = history_.own.named;

@@ -16,6 +16,7 @@
 #include "recovery/replay.h"
 #include "recovery/supplement.h"
 #include "recovery/unread_packs.h"
+#include "removal/release.h"
 #include "repair/relink.h"
 #include "volumes/volume.h"
 #include "writing/affirmed.h"
@@ -240,6 +241,10 @@ void Recovery::attempt(const Progress& progress) {
         replays.emplace_back(context_, findings, evidence, era, catalog, dataset).save_facts());
   if (!may_go_on(doubts)) return;
   for (Replay& replay : replays) replay.save_last_batches();
+  // The backup may count on objects that are gone. No file is deleted before these changes are noted anew.
+  const std::vector<pb::Freeing> freeings = pending_freeings(context_.catalog.view());
+  for (const pb::Freeing& freeing : freeings)
+    release(context_, freeing, std::bind_front(&Reinstatement::transact, &catalog));
   if (!may_go_on(catalog.put_tags(era.tags))) return;
   for (const auto& [name, dataset] : era.datasets)
     catalog.transact(

@@ -8,9 +8,12 @@
 #include "live/compaction.h"
 #include "live/rewrite.h"
 #include "recovery/run_states.h"
+#include "removal/release.h"
 #include "snapshots/bulk_read.h"
+#include "snapshots/expiry.h"
 #include "snapshots/losses.h"
 #include "snapshots/snapshot_id.h"
+#include "snapshots/tags.h"
 #include "volumes/volume.h"
 #include "writing/notes.h"
 #include "writing/writing.h"
@@ -156,6 +159,7 @@ void owe_note(Transaction& transaction, const std::string& dataset) {
 void put_step(Transaction& transaction, const std::string& dataset, const pb::Note::Step& step) {
   if (transaction.get<pb::Change>(key::change(dataset, step.revision()))) return;
   put_change(transaction, dataset, step.revision(), step.change());
+  if (step.change().has_removal()) return;
   // A load that was under way at the backup would be taken for abandoned, and its objects released.
   const std::string key = key::staging(step.change().runs(0).write());
   const auto staging = transaction.get<pb::Staging>(key);
@@ -292,7 +296,8 @@ void Reinstatement::replace_lost_segments(const Evidence& evidence, Kv::Revision
 
 bool Reinstatement::is_whole(const pb::Segment& segment) const {
   const auto is_usable = [&](ObjectId object) {
-    return findings_.has(object) && !is_released(context_.catalog.view(), object);
+    const CatalogView view = context_.catalog.view();
+    return findings_.has(object) && !is_released(view, object) && !is_being_freed(view, object);
   };
   const SegmentInfo stored = from_record(segment);
   if (!is_usable(object_of(stored))) return false;
@@ -386,12 +391,23 @@ void Reinstatement::put_copy(const std::string& dataset, const RunState& run) co
   });
 }
 
-void Reinstatement::put_steps(const std::string& dataset,
-                              std::span<const pb::Note::Step* const> steps) const {
+void Reinstatement::put_freed(const std::map<VersionId, pb::Version>& versions) const {
+  Commits commits(*this, context_.options.keys_in_recovery_commit);
+  for (const auto& [id, version] : versions)
+    commits.add(1, version.ByteSizeLong(),
+                [&](Transaction& transaction) { transaction.put(key::version(id), version); });
+  commits.flush();
+}
+
+void Reinstatement::put_steps(const std::string& dataset, std::span<const pb::Note::Step* const> steps,
+                              const std::multimap<uint64_t, RunState>& freed_live) const {
   Commits commits(*this, context_.options.keys_in_recovery_commit);
   for (const pb::Note::Step* step : steps) {
-    commits.add(kKeysBesides, step->ByteSizeLong(),
-                [&dataset, step](Transaction& transaction) { put_step(transaction, dataset, *step); });
+    commits.add(kKeysBesides, step->ByteSizeLong(), [&, step](Transaction& transaction) {
+      for (auto [at, end] = freed_live.equal_range(step->revision()); at != end; ++at)
+        transaction.put(key::version(at->second.id), at->second.version);
+      put_step(transaction, dataset, *step);
+    });
   }
   commits.flush();
 }
@@ -400,20 +416,23 @@ std::vector<std::string> Reinstatement::put_tags(std::span<const pb::Note::Named
   std::set<std::string> doubts;
   for (const pb::Note::NamedTag& named : tags) {
     const std::string key = key::tags(named.dataset()) + named.name();
+    const std::string untagged = key::untagged(named.dataset(), named.name());
     const auto is_there = [&] {
-      const auto saved = context_.catalog.view().get<pb::Tag>(key);
-      return saved && saved->snapshot() == named.snapshot();
+      const CatalogView view = context_.catalog.view();
+      const auto saved = view.get<pb::Tag>(key);
+      return saved ? saved->snapshot() == named.snapshot() : view.find(untagged) != nullptr;
     };
     if (is_there()) continue;
     const SnapshotId id = SnapshotId::parse(named.snapshot()).value();
     transact([&](Transaction& transaction) {
       const CatalogView& view = transaction.unguarded();
-      if (transaction.get<pb::Tag>(key) || id.revision > latest_revision(view, named.dataset()) ||
-          !holds_snapshot(view, replay(view, named.dataset(), {}, id.revision), id))
+      if (transaction.get<pb::Tag>(key) || transaction.get<pb::Tag>(untagged) ||
+          id.revision > latest_revision(view, named.dataset()) ||
+          has_expired(view, named.dataset(), id.revision))
         return;
-      pb::Tag tag;
-      tag.set_snapshot(named.snapshot());
-      transaction.put(key, std::move(tag));
+      const RunTable table = replay(view, named.dataset(), {}, id.revision);
+      if (!holds_snapshot(view, table, id)) return;
+      put_tag(transaction, named.dataset(), named.name(), id, table);
       if (!pending_recovery(view)) owe_note(transaction, named.dataset());
     });
     if (is_there()) continue;

@@ -68,8 +68,12 @@ class Reinstatement {
   // Returns a doubt for each that can't come back.
   std::vector<std::string> put_tags(std::span<const pb::Note::NamedTag> tags) const;
 
-  // Their runs are saved, and they follow the dataset's latest change.
-  void put_steps(const std::string& dataset, std::span<const pb::Note::Step* const> steps) const;
+  // Saves just the records of versions whose objects are freed.
+  void put_freed(const std::map<VersionId, pb::Version>& versions) const;
+  // Their runs are saved, and they follow the dataset's latest change. But a live run whose objects are freed
+  // comes with the step that opens or closes it: `freed_live` has its record for that revision.
+  void put_steps(const std::string& dataset, std::span<const pb::Note::Step* const> steps,
+                 const std::multimap<uint64_t, RunState>& freed_live) const;
 
   // Those of the catalog's notes that the disks have not no longer count as committed, and every change needs
   // a new one. Some may be segments of late writes, which can be adopted again when their disks return.

@@ -5,6 +5,7 @@
 
 #include "recovery/run_states.h"
 #include "recovery/tiling.h"
+#include "removal/release.h"
 #include "writing/notes.h"
 #include "writing/receipts.h"
 
@@ -20,7 +21,57 @@ bool is_final(const CatalogView& view, VersionId id) {
   return saved && watermark_of(*saved) && view.find(key::untidy(id)) == nullptr;
 }
 
+bool is_among(std::span<const uint64_t> secrets, const pb::Note::Step& step) {
+  return step.revision() < secrets.size() && secrets[step.revision()] == step.change().secret();
+}
+
+bool follows_on(std::span<const uint64_t> secrets, const pb::Note::Step& step) {
+  return step.revision() == secrets.size() && step.parent() == secrets.back();
+}
+
 }  // namespace
+
+// By revision.
+std::vector<uint64_t> Replay::saved_secrets() const {
+  std::vector<uint64_t> secrets{0};
+  context_.catalog.view().scan<pb::Change>(
+      key::changes(dataset_),
+      [&](const std::string&, const auto& change) { secrets.push_back(change->secret()); });
+  return secrets;
+}
+
+// The versions that the catalog's changes have freed, or the steps that follow on from those. Their objects
+// may be gone, and are not looked for.
+std::set<VersionId> Replay::find_freed() const {
+  std::set<VersionId> freed;
+  const auto add = [&](const pb::Change& change) {
+    freed.insert_range(change.removal().versions() | std::views::transform(id_of));
+  };
+  context_.catalog.view().scan<pb::Change>(key::changes(dataset_),
+                                           [&](const std::string&, const auto& change) { add(*change); });
+  std::vector<uint64_t> secrets = saved_secrets();
+  for (const pb::Note::Step& step : era_.dataset(dataset_).steps | std::views::values) {
+    if (is_among(secrets, step)) continue;
+    if (!follows_on(secrets, step)) break;
+    secrets.push_back(step.change().secret());
+    add(step.change());
+  }
+  return freed;
+}
+
+// A live run looks as it was opened until it is closed. Should the steps end in between, it can then go on.
+bool Replay::gather_freed(uint64_t revision, const pb::Change::Run& entry, Gathered& gathered) const {
+  const RunEvidence& run = era_.run(id_of(entry));
+  const pb::Version* last = run.furthest();
+  if (last == nullptr) return false;
+  if (!last->has_live()) {
+    gathered.freed[id_of(entry)] = as_freed(*last);
+  } else {
+    gathered.freed_live.emplace(revision,
+                                RunState{id_of(entry), entry.has_span() ? as_freed(*last) : run.as_opened()});
+  }
+  return true;
+}
 
 // Whether the notes are of another history of the run than the catalog's.
 bool Replay::has_rival(const CatalogView& view, VersionId id) const {
@@ -58,6 +109,7 @@ std::optional<RunState> Replay::best_state(VersionId id) {
                     id.run));
   } else {
     for (pb::Version state : era_.run(id).states) {
+      if (state.freed()) continue;
       if (best && progress_of(state) <= progress_of(*best) && has_id_of(*best, state)) continue;
       if (best && progress_of(state) < progress_of(*best)) std::swap(state, *best);
       if (best && leads_to(*best, state)) keep_ids_of(state, *best);
@@ -72,35 +124,40 @@ std::optional<RunState> Replay::best_state(VersionId id) {
 }
 
 // False, with nothing added, if the notes do not describe all its runs.
-bool Replay::gather_runs(const pb::Note::Step& step, std::map<VersionId, RunState>& runs) {
-  std::map<VersionId, RunState> own;
+bool Replay::gather_runs(const pb::Note::Step& step, Gathered& gathered) {
+  Gathered own;
   for (const pb::Change::Run& run : step.change().runs()) {
     const VersionId id = id_of(run);
     if (run.version() == 0 || is_final(context_.catalog.view(), id)) continue;
     if (has_rival(context_.catalog.view(), id)) return false;
+    if (freed_.contains(id)) {
+      if (!gather_freed(step.revision(), run, own)) return false;
+      continue;
+    }
     std::optional<RunState> state = best_state(id);
     if (!state || !era_.run(id).may_be_named(state->version, run)) return false;
-    own.emplace(id, *std::move(state));
+    own.runs.emplace(id, *std::move(state));
   }
-  runs.merge(own);
+  gathered.runs.merge(own.runs);
+  gathered.freed.merge(own.freed);
+  gathered.freed_live.merge(own.freed_live);
+  gathered.steps.push_back(&step);
   return true;
 }
 
 void Replay::save_steps() {
   const auto& noted = era_.dataset(dataset_).steps;
-  std::vector<uint64_t> secrets{0};  // By revision, saved or gathered.
-  context_.catalog.view().scan<pb::Change>(
-      key::changes(dataset_),
-      [&](const std::string&, const auto& change) { secrets.push_back(change->secret()); });
-  std::map<VersionId, RunState> runs;
-  std::vector<const pb::Note::Step*> steps;
+  std::vector<uint64_t> secrets = saved_secrets();  // And those that are gathered.
+  Gathered gathered;
   const auto save = [&] {
-    catalog_.put_runs(dataset_, std::vector(std::from_range, std::exchange(runs, {}) | std::views::values));
-    catalog_.put_steps(dataset_, std::exchange(steps, {}));
+    catalog_.put_runs(dataset_, std::vector(std::from_range, gathered.runs | std::views::values));
+    catalog_.put_freed(gathered.freed);
+    catalog_.put_steps(dataset_, gathered.steps, gathered.freed_live);
+    gathered = {};
   };
-  for (const auto& [revision, step] : noted) {
-    if (revision < secrets.size() && secrets[revision] == step.change().secret()) continue;
-    if (revision != secrets.size() || step.parent() != secrets.back() || !gather_runs(step, runs)) {
+  for (const pb::Note::Step& step : noted | std::views::values) {
+    if (is_among(secrets, step)) continue;
+    if (!follows_on(secrets, step) || !gather_runs(step, gathered)) {
       doubts_.insert(
           std::format("the disks show changes of its runs up to number {}, which do not follow from what the "
                       "catalog has; it would end at change {}",
@@ -108,8 +165,7 @@ void Replay::save_steps() {
       break;
     }
     secrets.push_back(step.change().secret());
-    steps.push_back(&step);
-    if (runs.size() >= kRunsAtOnce) save();
+    if (gathered.runs.size() + gathered.freed.size() >= kRunsAtOnce) save();
   }
   save();
 }
@@ -130,6 +186,7 @@ void Replay::save_compactions() {
   }
   std::vector<RunState> runs;
   for (const VersionId id : moved) {
+    if (freed_.contains(id)) continue;
     if (auto state = best_state(id)) runs.push_back(*std::move(state));
   }
   catalog_.put_runs(dataset_, runs);

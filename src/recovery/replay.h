@@ -24,9 +24,20 @@ class Replay {
   void save_last_batches();
 
  private:
+  // What some steps need in the catalog before them.
+  struct Gathered {
+    std::map<VersionId, RunState> runs;
+    std::map<VersionId, pb::Version> freed;
+    std::multimap<uint64_t, RunState> freed_live;  // By revision.
+    std::vector<const pb::Note::Step*> steps;
+  };
+
+  std::vector<uint64_t> saved_secrets() const;
+  std::set<VersionId> find_freed() const;
+  bool gather_freed(uint64_t revision, const pb::Change::Run& entry, Gathered& gathered) const;
   bool has_rival(const CatalogView& view, VersionId id) const;
   std::optional<RunState> best_state(VersionId id);
-  bool gather_runs(const pb::Note::Step& step, std::map<VersionId, RunState>& runs);
+  bool gather_runs(const pb::Note::Step& step, Gathered& gathered);
   void save_compactions();
   void save_steps();
 
@@ -38,6 +49,7 @@ class Replay {
   const std::string dataset_;
   const BatchChecks checks_{context_, findings_, catalog_};
 
+  const std::set<VersionId> freed_ = find_freed();
   std::set<std::string> doubts_;
   std::optional<RunState> live_;
   LastBatches last_;

@@ -33,6 +33,8 @@ struct DatasetOptions {
   Duration memo_period = 5s;
   // Whether this node has room for writes that can wait.
   std::function<bool()> has_spare_room = [] { return true; };
+  // Throws kConflict if the cluster's disks have no more room than the live run and repair need.
+  std::function<void()> require_room = [] {};
   std::function<Nanos()> own_clock = wall_clock;
   // The time by most of the nodes' clocks. It may be slow, and throw kRetry.
   std::function<Nanos()> cluster_clock = wall_clock;

@@ -16,7 +16,14 @@ std::string changes(std::string_view dataset) { return std::format("change/{}/",
 std::string change(std::string_view dataset, uint64_t revision) {
   return std::format("{}{:012}", changes(dataset), revision);
 }
-std::string tags(std::string_view dataset) { return std::format("tag/{}/", dataset); }
+std::string tags(std::string_view dataset) { return std::format("{}{}/", kTags, dataset); }
+std::string untagged(std::string_view dataset, std::string_view tag) {
+  return std::format("untagged/{}/{}", dataset, tag);
+}
+std::string expiry(std::string_view dataset) { return std::format("{}{}", kExpiries, dataset); }
+std::string freeing(std::string_view dataset, uint64_t revision) {
+  return std::format("{}{}/{:012}", kFreeings, dataset, revision);
+}
 std::string receipt(std::string_view dataset, uint64_t request) {
   return std::format("receipt/{}/{:016x}", dataset, request);
 }

@@ -22,10 +22,13 @@ struct VersionId {
 
 namespace key {
 
+inline constexpr std::string_view kExpiries = "expired/";
+inline constexpr std::string_view kFreeings = "freeing/";
 inline constexpr std::string_view kHeads = "dataset/";
 inline constexpr std::string_view kSegments = "segment/";
 inline constexpr std::string_view kStaged = "staged/";
 inline constexpr std::string_view kStagings = "staging/";
+inline constexpr std::string_view kTags = "tag/";
 inline constexpr std::string_view kUnread = "unread/";
 inline constexpr std::string_view kUntidy = "untidy/";
 inline constexpr std::string_view kVersions = "version/";
@@ -35,6 +38,9 @@ std::string layout(std::string_view dataset);
 std::string changes(std::string_view dataset);
 std::string change(std::string_view dataset, uint64_t revision);
 std::string tags(std::string_view dataset);
+std::string untagged(std::string_view dataset, std::string_view tag);
+std::string expiry(std::string_view dataset);
+std::string freeing(std::string_view dataset, uint64_t revision);
 std::string receipt(std::string_view dataset, uint64_t request);
 std::string versions(uint64_t write);
 std::string version(VersionId version);

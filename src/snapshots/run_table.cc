@@ -4,18 +4,13 @@
 #include <ranges>
 
 #include "catalog/restore.h"
+#include "membership/upgrade.h"
+#include "snapshots/options.h"
 
 namespace corrow::dataset {
 namespace {
 
 uint32_t run_of(const RunTable::Entry& entry) { return entry.id.run; }
-
-std::shared_ptr<const pb::Change> change_at(const CatalogView& view, const std::string& dataset,
-                                            uint64_t revision) {
-  auto change = view.read<pb::Change>(key::change(dataset, revision));
-  check(change != nullptr, "a dataset has every change up to its revision");
-  return change;
-}
 
 // When the live run starts, if it has had a batch.
 std::optional<Nanos> live_start(Transaction& transaction, const RunTable& table) {
@@ -27,21 +22,71 @@ std::optional<Nanos> live_start(Transaction& transaction, const RunTable& table)
   return std::nullopt;
 }
 
+void put_new_change(Transaction& transaction, const std::string& dataset, const RunTable& table,
+                    pb::Change change, std::span<const pb::Change::Run> runs) {
+  change.set_secret(random_id());
+  change.mutable_runs()->Add(runs.begin(), runs.end());
+  if (may_use(transaction.unguarded(), kLevel7)) change.set_time(wall_clock());
+  put_change(transaction, dataset, table.revision + 1, std::move(change));
+}
+
+// The records that spare readers a search of all changes.
+void put_effects(Transaction& transaction, const std::string& dataset, uint64_t revision,
+                 const pb::Removal& removal) {
+  if (!removal.tag().empty()) {
+    transaction.erase(key::tags(dataset) + removal.tag());
+    transaction.put(key::untagged(dataset, removal.tag()), pb::Tag());
+  }
+  if (removal.has_expiry()) transaction.put(key::expiry(dataset), removal.expiry());
+  if (removal.packs().empty() && removal.versions().empty()) return;
+  pb::Freeing freeing;
+  freeing.set_dataset(dataset);
+  freeing.set_revision(revision);
+  transaction.put(key::freeing(dataset, revision), std::move(freeing));
+}
+
 }  // namespace
+
+std::shared_ptr<const pb::Change> change_at(const CatalogView& view, const std::string& dataset,
+                                            uint64_t revision) {
+  auto change = view.read<pb::Change>(key::change(dataset, revision));
+  check(change != nullptr, "a dataset has every change up to its revision");
+  return change;
+}
 
 RunTable replay(const CatalogView& view, const std::string& dataset, const RunTable& from,
                 uint64_t revision) {
-  RunTable table{.revision = revision, .secret = from.secret, .watermark = from.watermark, .live = from.live};
-  std::map<uint32_t, RunTable::Entry> changed;
+  RunTable table{.revision = revision,
+                 .secret = from.secret,
+                 .watermark = from.watermark,
+                 .live = from.live,
+                 .shown_revision = from.shown_revision,
+                 .shown_secret = from.shown_secret,
+                 .last_removal = from.last_removal,
+                 .is_deleted = from.is_deleted};
+  std::map<uint32_t, RunTable::Entry> changed;  // Those of version 0 have left.
   for (uint64_t step = from.revision + 1; step <= revision; ++step) {
     const auto change = change_at(view, dataset, step);
     table.secret = change->secret();
+    if (change->has_removal()) table.last_removal = step;
+    if (!changes_table(*change)) continue;
+    table.shown_revision = step;
+    table.shown_secret = change->secret();
+    table.is_deleted = change->removal().all();
+    if (table.is_deleted) {
+      changed.clear();
+      for (const RunTable::Entry& entry : from.closed) changed[entry.id.run] = {entry.id};
+      table.watermark = kNoWatermark;
+    }
     if (change->has_watermark()) table.watermark = change->watermark();
     for (const pb::Change::Run& run : change->runs()) {
       RunTable::Entry entry{
           {run.write(), run.run()}, run.version(), run.version(), step, from_record(run.span())};
       if (table.is_live(run.run())) table.live.reset();
-      if (run.version() == 0) continue;
+      if (run.version() == 0) {
+        changed[run.run()] = entry;
+        continue;
+      }
       if (!run.has_span()) {
         table.live = entry;
         continue;
@@ -57,6 +102,7 @@ RunTable replay(const CatalogView& view, const std::string& dataset, const RunTa
   // A union takes equal elements from its first range.
   std::ranges::set_union(changed | std::views::values, from.closed, std::back_inserter(table.closed), {},
                          run_of, run_of);
+  std::erase_if(table.closed, [](const RunTable::Entry& entry) { return entry.version == 0; });
   return table;
 }
 
@@ -121,8 +167,10 @@ History read_history(const CatalogView& view, const std::string& dataset, uint64
   History history;
   for (uint64_t step = 1; step <= revision; ++step) {
     const auto change = change_at(view, dataset, step);
+    if (change->removal().all()) history.clear();
     for (const pb::Change::Run& run : change->runs()) {
       if (run.has_span()) history[run.run()].push_back(run);
+      if (run.version() == 0) history.erase(run.run());
     }
   }
   return history;
@@ -167,12 +215,18 @@ void put_change(Transaction& transaction, const std::string& dataset, const RunT
                 std::span<const pb::Change::Run> runs, std::optional<Nanos> watermark) {
   pb::Change change;
   if (watermark) change.set_watermark(*watermark);
-  change.set_secret(random_id());
-  change.mutable_runs()->Add(runs.begin(), runs.end());
-  put_change(transaction, dataset, table.revision + 1, std::move(change));
+  put_new_change(transaction, dataset, table, std::move(change), runs);
+}
+
+void put_removal(Transaction& transaction, const std::string& dataset, const RunTable& table,
+                 pb::Removal removal, std::span<const pb::Change::Run> runs) {
+  pb::Change change;
+  *change.mutable_removal() = std::move(removal);
+  put_new_change(transaction, dataset, table, std::move(change), runs);
 }
 
 void put_change(Transaction& transaction, const std::string& dataset, uint64_t revision, pb::Change change) {
+  put_effects(transaction, dataset, revision, change.removal());
   transaction.put(key::change(dataset, revision), std::move(change));
   pb::Head head;
   head.set_format(kFormat);

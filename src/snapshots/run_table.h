@@ -25,6 +25,14 @@ struct RunTable {
   Nanos watermark = kNoWatermark;  // Leaving out the live run.
   std::vector<Entry> closed;       // By run number.
   std::optional<Entry> live;
+  // The last change that made other snapshots, and its secret. Their ids outlast one that only takes away a
+  // tag or old data.
+  uint64_t shown_revision = 0;
+  uint64_t shown_secret = 0;
+  uint64_t last_removal = 0;  // The last change that took anything away.
+  bool is_deleted = false;    // The whole dataset is, until its next run.
+
+  bool exists() const { return revision > 0 && !is_deleted; }
 
   // Null unless the run is closed.
   const Entry* find(uint32_t run) const;
@@ -48,6 +56,15 @@ class RunTables {
 
 // Whether the table is of the history that `view` holds. One from before a restore may not be.
 bool is_of_history(const CatalogView& view, const std::string& dataset, const RunTable& table);
+// False if it leaves the run table as it was.
+inline bool changes_table(const pb::Change& change) {
+  return !change.runs().empty() || change.removal().all();
+}
+
+// The view must have it.
+std::shared_ptr<const pb::Change> change_at(const CatalogView& view, const std::string& dataset,
+                                            uint64_t revision);
+
 // The table after the changes that follow `from`, up to `revision`. The view must have them.
 RunTable replay(const CatalogView& view, const std::string& dataset, const RunTable& from, uint64_t revision);
 
@@ -57,7 +74,8 @@ uint64_t latest_revision(const CatalogView& view, const std::string& dataset);
 // The dataset's revision when the catalog had the revision `then`.
 uint64_t revision_at(const CatalogView& view, const std::string& dataset, Kv::Revision then);
 
-// For each closed run, every change that made one of its versions current, oldest first.
+// For each closed run, every change that made one of its versions current, oldest first. A deletion ends a
+// run's history.
 using History = std::map<uint32_t, std::vector<pb::Change::Run>>;
 History read_history(const CatalogView& view, const std::string& dataset, uint64_t revision);
 
@@ -70,6 +88,9 @@ void check_placement(Transaction& transaction, const RunTable& table, std::span<
 // Makes the revision that follows `table`. A `watermark` takes the table's back.
 void put_change(Transaction& transaction, const std::string& dataset, const RunTable& table,
                 std::span<const pb::Change::Run> runs, std::optional<Nanos> watermark = std::nullopt);
+// The same for a change that takes something away.
+void put_removal(Transaction& transaction, const std::string& dataset, const RunTable& table,
+                 pb::Removal removal, std::span<const pb::Change::Run> runs = {});
 // The same for a change that has its secret. `revision` follows the latest.
 void put_change(Transaction& transaction, const std::string& dataset, uint64_t revision, pb::Change change);
 

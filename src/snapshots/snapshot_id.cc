@@ -16,7 +16,7 @@ namespace {
 uint64_t digest_of(const RunTable& table, const pb::Version::Live& live, const SnapshotId& id) {
   const uint64_t process = process_at(live, id.watermark);
   const std::array words{id.revision, static_cast<uint64_t>(id.watermark), id.live_rows, process};
-  return hash_bytes(bytes_of(std::span<const uint64_t>(words)), table.secret);
+  return hash_bytes(bytes_of(std::span<const uint64_t>(words)), table.shown_secret);
 }
 
 const pb::Version::Live& live_of(const pb::Version* version) {
@@ -50,7 +50,7 @@ std::string SnapshotId::text() const {
 }
 
 SnapshotId current_snapshot(const CatalogView& view, const RunTable& table) {
-  SnapshotId id{.revision = table.revision, .watermark = table.watermark};
+  SnapshotId id{.revision = table.shown_revision, .watermark = table.watermark};
   const auto live = table.live ? version_of(view, table.live->id) : nullptr;
   if (live && live->live().has_span()) {
     id.watermark = live->live().span().end();

@@ -4,8 +4,10 @@
 
 #include "catalog/restore.h"
 #include "snapshots/events.h"
+#include "snapshots/expiry.h"
 #include "snapshots/losses.h"
 #include "snapshots/request.h"
+#include "snapshots/tags.h"
 #include "snapshots/write_limits.h"
 
 namespace corrow::dataset {
@@ -15,8 +17,8 @@ constexpr std::string_view kLatest = "latest";
 // How long an unknown id is given to arrive by itself.
 constexpr Duration kUsualLag = 50ms;
 
-void require_dataset(const CatalogView& view, const std::string& dataset) {
-  if (latest_revision(view, dataset) == 0) {
+void require_dataset(const std::string& dataset, const RunTable& table) {
+  if (!table.exists()) {
     fail(Fault::kInput, "there is no dataset '{}'; its first load or open_run makes it", dataset);
   }
 }
@@ -88,7 +90,8 @@ std::optional<Snapshot> Snapshots::find(const CatalogView& view, const std::stri
     const auto tag = view.get<pb::Tag>(key::tags(dataset) + name);
     id = SnapshotId::parse(tag ? tag->snapshot() : name);
   }
-  return id ? timelines_.find(view, dataset, *id) : std::nullopt;
+  if (!id || has_expired(view, dataset, id->revision)) return std::nullopt;
+  return timelines_.find(view, dataset, *id);
 }
 
 // A search names its snapshot to hundreds of nodes just after the commit that made it. The commit is on its
@@ -107,14 +110,23 @@ std::optional<Snapshot> Snapshots::find_soon(const std::string& dataset, const s
 Snapshot Snapshots::resolve(const std::string& dataset, const std::string& name) {
   check_dataset_name(dataset);
   if (name != kLatest) {
-    if (auto known = find_soon(dataset, name)) return *std::move(known);
+    if (auto known = find_soon(dataset, name); known && !known->lacks_freed_runs) return *std::move(known);
   }
   context_.catalog.sync();
   const CatalogView view = context_.catalog.view();
   require_recovered(view);
-  require_dataset(view, dataset);
-  if (auto found = find(view, dataset, name)) return *std::move(found);
-  if (!SnapshotId::parse(name)) {
+  const auto id = SnapshotId::parse(name);
+  if (id && has_expired(view, dataset, id->revision)) fail_expired(dataset, name);
+  require_dataset(dataset, *context_.tables.latest(view, dataset));
+  if (auto found = find(view, dataset, name)) {
+    if (found->lacks_freed_runs) fail_expired(dataset, found->id.text());
+    return *std::move(found);
+  }
+  if (const auto tag = view.get<pb::Tag>(key::tags(dataset) + name)) fail_expired(dataset, tag->snapshot());
+  if (view.find(key::untagged(dataset, name)) != nullptr)
+    fail(Fault::kInput, "the tag '{}' of dataset '{}' was removed, and its snapshot may have expired", name,
+         dataset);
+  if (!id) {
     fail(Fault::kInput, "dataset '{}' has no snapshot or tag {:.200?}", dataset, name);
   }
   fail(Fault::kInput,
@@ -160,12 +172,17 @@ pb::Note::NamedTag Snapshots::tag(const Json& request) {
   const std::string dataset = dataset_of(request);
   const std::string name = text_of(request, "name");
   check_tag_name(name);
+  const Snapshot snapshot = resolve(dataset, snapshot_of(request));
   pb::Tag tag;
-  tag.set_snapshot(resolve(dataset, snapshot_of(request)).id.text());
+  tag.set_snapshot(snapshot.id.text());
   context_.catalog.transact([&](Transaction& transaction) {
     const auto saved = transaction.get<pb::Tag>(key::tags(dataset) + name);
     if (!saved) {
-      transaction.put(key::tags(dataset) + name, tag);
+      if (transaction.get<pb::Tag>(key::untagged(dataset, name)))
+        fail(Fault::kConflict, "the tag '{}' was removed, and a tag's name is never used again", name);
+      if (has_expired(transaction.unguarded(), dataset, snapshot.id.revision))
+        fail_expired(dataset, tag.snapshot());
+      put_tag(transaction, dataset, name, snapshot.id, *snapshot.table);
     } else if (saved->snapshot() != tag.snapshot()) {
       fail(Fault::kConflict, "the tag '{}' already names snapshot {}, and a tag never moves", name,
            saved->snapshot());
@@ -179,7 +196,7 @@ Json Snapshots::tags(const Json& request) {
   context_.catalog.sync();
   const CatalogView view = context_.catalog.view();
   require_recovered(view);
-  require_dataset(view, dataset);
+  require_dataset(dataset, *context_.tables.latest(view, dataset));
   const std::string prefix = key::tags(dataset);
   Json tags = Json::object();
   view.scan<pb::Tag>(prefix, [&](const std::string& key, const auto& tag) {
@@ -192,7 +209,8 @@ std::vector<std::shared_ptr<const Timeline>> Snapshots::latest_seen() {
   std::vector<std::shared_ptr<const Timeline>> timelines;
   const CatalogView view = context_.catalog.view();
   view.scan<pb::Head>(key::kHeads, [&](const std::string& key, const auto&) {
-    timelines.push_back(find(view, key.substr(key::kHeads.size()), std::string(kLatest)).value().timeline);
+    if (const auto latest = find(view, key.substr(key::kHeads.size()), std::string(kLatest)))
+      timelines.push_back(latest->timeline);
   });
   return timelines;
 }
@@ -202,6 +220,7 @@ Json Snapshots::status() {
   const CatalogView view = context_.catalog.view();
   view.scan<pb::Head>(key::kHeads, [&](const std::string& key, const auto&) {
     const std::string name = key.substr(key::kHeads.size());
+    if (!context_.tables.latest(view, name)->exists()) return;
     const Snapshot latest = find(view, name, std::string(kLatest)).value();
     datasets.push_back({{"name", name},
                         {"watermark", latest.timeline->watermark},

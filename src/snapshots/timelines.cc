@@ -110,6 +110,7 @@ void lay_out_closed(const CatalogView& view, ClosedRuns& closed, const ClosedRun
       const auto version = view.read<pb::Version>(key::version(entry.id));
       check(version != nullptr, "a run in the run table has its version's record");
       add_run(timeline, view, entry, *version, version->rows(), entry.span.end);
+      closed.lacks_freed_runs |= version->freed();
       // A run without rows borrows its neighbour's schema, so it is not copied either.
       if (version->rows() == 0 || view.find(key::untidy(entry.id)) != nullptr) continue;
     }
@@ -180,6 +181,8 @@ std::optional<Snapshot> Timelines::find(const CatalogView& view, const std::stri
   if (!closed) closed = make_closed(view, dataset, id, change->secret(), seen);
   if (!closed || !holds_snapshot(view, *closed->table, id)) return std::nullopt;
   Snapshot snapshot{id, closed->table, lay_out_whole(view, *closed->table, closed->timeline, id)};
+  const auto& live = closed->table->live;
+  snapshot.lacks_freed_runs = closed->lacks_freed_runs || (live && version_of(view, live->id)->freed());
   lock.lock();
   whole_.insert(key, snapshot);
   return snapshot;

@@ -12,6 +12,7 @@ struct Snapshot {
   SnapshotId id;
   std::shared_ptr<const RunTable> table;
   std::shared_ptr<const Timeline> timeline;
+  bool lacks_freed_runs = false;  // Only if it has expired, or a recovery has yet to find out that it has.
 };
 
 // What has moved the rows of closed runs so far.
@@ -34,6 +35,7 @@ struct ClosedRuns {
     size_t end_segment;
   };
   std::vector<std::optional<Place>> settled;
+  bool lacks_freed_runs = false;
   size_t own_bytes = 0;  // Roughly, beside what it shares with the one that it was made from.
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <string_view>
 
 #include "base/types.h"
 
@@ -15,6 +16,9 @@ inline constexpr size_t kMaxRunColumnsInLoad = 2'000'000;
 inline constexpr size_t kMaxRecordedIntervals = 50'000;
 inline constexpr size_t kMaxColumns = 1000;
 inline constexpr size_t kMaxNameBytes = 128;
+// A dataset of late writes has its origin's name, cut short if need be, then this and eight digits.
+inline constexpr std::string_view kLateInfix = ".late-";
+inline constexpr size_t kLateSuffixBytes = kLateInfix.size() + 8;
 
 // A live run's watermark moves at most this far, unless the batch says when it starts.
 inline constexpr Nanos kLongestImpliedStep = std::chrono::nanoseconds(1h).count();

@@ -17,7 +17,14 @@ bool is_in_stripes(const Want& want) { return want.outcome == kUnreadable && is_
   fail(Fault::kRetry, "object {} of volume {:016x} is no longer stored", id.object, id.volume);
 }
 
+// A record is not read during its grace period either, so that the answer does not depend on the sweepers.
+void refuse_if_freed(const Want& want) {
+  if (tier_of(want.range.id.volume) == kRaw && contains(want.volume->released(), want.range.id.object))
+    fail(Fault::kInput, "an address names a record that has expired, with all snapshots that held it");
+}
+
 [[noreturn]] void fail_as_unread(const Want& unread) {
+  refuse_if_freed(unread);
   const FragmentId& lost = unread.range.id;
   if (contains(unread.volume->written_off(), lost.object)) {
     fail(
@@ -100,9 +107,11 @@ void Reader::require_volumes(std::span<Want> wants) {
   const auto beyond = std::ranges::find_if(wants, [](const Want& want) {
     return !want.volume || want.range.id.index >= want.volume->data_fragments();
   });
-  if (beyond == wants.end()) return;
+  if (beyond == wants.end()) return void(std::ranges::for_each(wants, refuse_if_freed));
   if (!unknown && beyond->volume->code_unknown()) fail_as_unread(*beyond);
-  fail(Fault::kInput, "an address names nothing that this cluster stores; take addresses from its searches");
+  fail(Fault::kInput,
+       "an address names nothing that this cluster stores: its record has expired, or it is not from this "
+       "cluster's searches");
 }
 
 std::shared_ptr<const StripeMap> Reader::map_of(const Volume& recoded) {

@@ -44,6 +44,17 @@ void release_stripes(Transaction& transaction, Volume& volume) {
   volume.mutable_recoding()->clear_objects();
 }
 
+void release_objects(Transaction& transaction, uint64_t id, const NumberSet& numbers) {
+  const bool recoded = transaction.unguarded().find(recoded_key(id)) != nullptr;
+  const std::string key = recoded ? recoded_key(id) : volume_key(id);
+  const VolumePtr stored = transaction.get<Volume>(key);
+  if (!stored || is_empty(live_objects(*stored) & numbers)) return;
+  Volume volume = *stored;
+  *volume.mutable_released() = volume.released() | (numbers & volume.committed());
+  if (!has_live_objects(volume)) release_stripes(transaction, volume);
+  transaction.put(key, std::move(volume));
+}
+
 uint64_t volume_id(std::string_view key) {
   return leading_number<uint64_t>(key.substr(kVolumePrefix.size()), 16);
 }
@@ -127,15 +138,7 @@ Commit commit_object(Transaction& transaction, ObjectId object) {
 }
 
 void release_object(Transaction& transaction, ObjectId object) {
-  using namespace cluster;
-  const bool recoded = transaction.unguarded().find(recoded_key(object.volume)) != nullptr;
-  const std::string key = recoded ? recoded_key(object.volume) : volume_key(object.volume);
-  const VolumePtr stored = transaction.get<Volume>(key);
-  if (!stored || !contains(live_objects(*stored), object.number)) return;
-  Volume volume = *stored;
-  *volume.mutable_released() = volume.released() | set_of({object.number});
-  if (!has_live_objects(volume)) release_stripes(transaction, volume);
-  transaction.put(key, std::move(volume));
+  cluster::release_objects(transaction, object.volume, cluster::set_of({object.number}));
 }
 
 bool is_released(const CatalogView& view, ObjectId object) {

@@ -27,6 +27,8 @@ inline bool is_recoded(const Volume& volume) { return volume.recoding().has_map(
 VolumePtr find_volume(const CatalogView& view, uint64_t id);
 // `volume` names its map.
 void put_recoded(Transaction& transaction, uint64_t id, Volume volume);
+// As release_object(), for many of one volume.
+void release_objects(Transaction& transaction, uint64_t id, const NumberSet& numbers);
 // Releases what the latest attempt to recode the volume has written. The caller writes `volume`.
 void release_stripes(Transaction& transaction, Volume& volume);
 

@@ -76,5 +76,12 @@ uint64_t raw_digest(const Table& events) {
   return sum;
 }
 
+uint64_t named_raw_bytes(const Table& events) {
+  const Column* column = events.find(kAddress);
+  if (column == nullptr) return 0;
+  return std::ranges::fold_left(column->values<Address>() | std::views::transform(&Address::length),
+                                uint64_t{0}, std::plus());
+}
+
 }  // namespace corrow::dataset
 #endif

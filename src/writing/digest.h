@@ -13,4 +13,7 @@ uint64_t fields_digest(const Table& events);
 // Covers which events have a raw record, and its length and checksum; not where it lies.
 uint64_t raw_digest(const Table& events);
 
+// The sum of their records' lengths.
+uint64_t named_raw_bytes(const Table& events);
+
 }  // namespace corrow::dataset

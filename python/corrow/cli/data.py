@@ -64,7 +64,7 @@ def register(commands: Commands) -> None:
 
     parser = commands.add("snapshot", snapshot)
     parser.add_argument("--snapshot", metavar="S", help="an id or a tag (default: the latest)")
-    parser.add_argument("--tag", metavar="NAME", help="name it for good")
+    parser.add_argument("--tag", metavar="NAME", help="name it, and keep it from expiring")
     parser.add_argument("--json", action="store_true")
 
     parser = commands.add("runs", runs)

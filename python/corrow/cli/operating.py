@@ -42,6 +42,14 @@ def register(commands: Commands) -> None:
     parser.add_argument("name", metavar="NAME")
     parser.add_argument("--role", choices=["read", "write", "admin"], default="read", help="default: read")
     parser.add_argument(
+        "--write",
+        action="append",
+        default=[],
+        metavar="PATTERN",
+        help='their own datasets, such as "ana.*"; repeatable',
+    )
+    parser.add_argument("--quota", metavar="SIZE", help='for those together, such as "1 TB"')
+    parser.add_argument(
         "-o", "--output", type=Path, metavar="FILE", help="their client.toml (default: NAME.toml)"
     )
     users.add("remove", remove_user).add_argument("name", metavar="NAME")
@@ -148,8 +156,11 @@ def add_user(options: Options) -> None:
     if path.exists():
         raise InputError(f"{path} exists, and may hold someone's credentials: name another file with -o")
     with replacing(path, PRIVATE) as draft:  # First, so that no user is added whose token can't be written.
-        connect(options).add_user(options.name, options.role).write(draft)
-    print(f"{options.name} has the role {options.role}; give them {path}", file=sys.stderr)
+        connect(options).add_user(options.name, options.role, write=options.write, quota=options.quota).write(
+            draft
+        )
+    owning = f", and owns {', '.join(options.write)}" if options.write else ""
+    print(f"{options.name} has the role {options.role}{owning}; give them {path}", file=sys.stderr)
 
 
 def remove_user(options: Options) -> None:
@@ -158,7 +169,13 @@ def remove_user(options: Options) -> None:
 
 
 def list_users(options: Options) -> None:
-    """List the users and their roles."""
-    from corrow.display import text_table
+    """List the users and their roles, own datasets and quotas."""
+    from corrow.display import size, text_table
 
-    print(text_table(["user", "role"], sorted(connect(options).users().items())))
+    found = connect(options).read("users")
+    rights = found.get("rights", {})
+    rows = [[name, role] for name, role in sorted(found["users"].items())]
+    for row in rows if rights else []:
+        own = rights.get(row[0], {"write": [], "quota": None})
+        row += [" ".join(own["write"]), size(own["quota"]) if own["quota"] else ""]
+    print(text_table(["user", "role", *(["owns", "quota"] if rights else [])], rows))

@@ -1,0 +1,1 @@
+corrow_library(removal LINKS corrow_writing)

@@ -1,0 +1,239 @@
+#include "removal/actions.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "catalog/restore.h"
+#include "membership/upgrade.h"
+#include "snapshots/expiry.h"
+#include "snapshots/request.h"
+#include "snapshots/tags.h"
+#include "snapshots/usage.h"
+#include "snapshots/write_limits.h"
+#include "writing/receipts.h"
+
+namespace corrow::dataset {
+namespace {
+
+// Any number but 0, which marks an abandoned request.
+constexpr uint64_t kNoVersion = 1;
+
+// What one request takes away.
+struct Plan {
+  pb::Removal removal;
+  std::vector<pb::Change::Run> runs;
+  Json report;
+};
+
+Json report_of(const CatalogView& view, const std::map<VersionId, uint32_t>& versions, size_t snapshots,
+               const Usage& usage) {
+  std::vector in_order(std::from_range, versions | std::views::keys);
+  std::ranges::sort(in_order, {}, [&](VersionId id) { return std::pair(id.run, versions.at(id)); });
+  Json runs = Json::array();
+  for (const VersionId id : in_order)
+    runs.push_back({{"run", id.run},
+                    {"version", versions.at(id)},
+                    {"rows", view.read<pb::Version>(key::version(id))->rows()}});
+  return {{"runs", std::move(runs)},
+          {"snapshots", snapshots},
+          {"index_bytes", usage.index_bytes},
+          {"raw_bytes", usage.raw_bytes},
+          {"unmeasured", usage.unmeasured}};
+}
+
+// What goes if only the versions `left` stay, under `expiry`.
+Json report_of(const CatalogView& view, const Lifetimes& lifetimes, const pb::Expiry& expiry,
+               const std::set<VersionId>& left) {
+  const std::set<VersionId> kept = lifetimes.kept(view);
+  std::map<VersionId, uint32_t> gone = lifetimes.all();
+  std::erase_if(gone,
+                [&](const auto& each) { return !kept.contains(each.first) || left.contains(each.first); });
+  const size_t snapshots = std::ranges::count_if(lifetimes.revisions(), [&](uint64_t revision) {
+    return has_expired(expiry, revision) && !has_expired(lifetimes.expiry(), revision);
+  });
+  const Usage before = usage_of(view, kept);
+  const Usage after = usage_of(view, left);
+  return report_of(view, gone, snapshots,
+                   {before.index_bytes - after.index_bytes, before.raw_bytes - after.raw_bytes,
+                    before.unmeasured - std::min(before.unmeasured, after.unmeasured)});
+}
+
+std::set<uint32_t> runs_in(const Json& request) {
+  if (has(request, "runs") == flag_of(request, "all"))
+    fail(Fault::kInput, "give either the 'runs' to delete, or 'all'");
+  if (!has(request, "runs")) return {};
+  const Json& list = request["runs"];
+  if (!list.is_array() || list.empty() || list.size() > kMaxRunsInLoad)
+    fail(Fault::kInput, "'runs' must be a list of 1 to {} runs", kMaxRunsInLoad);
+  std::set<uint32_t> runs;
+  for (const Json& run : list) runs.insert(number_of({{"run", run}}, "run"));
+  return runs;
+}
+
+[[noreturn]] void fail_live(uint32_t run) {
+  fail(Fault::kConflict, "run {} is live, so it can't be deleted; close it first", run);
+}
+
+Plan plan_runs(const CatalogView& view, const std::string& dataset, const RunTable& table,
+               const std::set<uint32_t>& runs, uint64_t seen) {
+  Plan plan;
+  std::map<VersionId, uint32_t> versions;
+  for (const uint32_t run : runs) {
+    if (table.is_live(run)) fail_live(run);
+    const RunTable::Entry* saved = table.find(run);
+    if (saved == nullptr) fail(Fault::kInput, "dataset '{}' has no run {}", dataset, run);
+    if (saved->changed > seen)
+      fail(Fault::kConflict, "run {} has just become version {}; delete it again if that is to go too", run,
+           saved->version);
+    plan.runs.push_back(run_change(saved->id, 0, std::nullopt));
+    versions[saved->id] = saved->version;
+  }
+  plan.report = report_of(view, versions, 0, usage_of(view, {std::from_range, versions | std::views::keys}));
+  return plan;
+}
+
+Plan plan_all(const CatalogView& view, const std::string& dataset, const RunTable& table, uint64_t seen) {
+  if (table.live) fail_live(table.live->id.run);
+  if (const auto held = held_revisions(view, dataset); !held.empty())
+    fail(Fault::kConflict, "{} holds a snapshot of dataset '{}'; untag it first", held.begin()->second,
+         dataset);
+  if (table.shown_revision > seen)
+    fail(Fault::kConflict, "dataset '{}' has just changed; delete it again if that is to go too", dataset);
+  Plan plan;
+  plan.removal.set_all(true);
+  // Its own revision makes no snapshot.
+  plan.removal.mutable_expiry()->set_before(table.revision + 2);
+  plan.report = report_of(view, Lifetimes(view, dataset), plan.removal.expiry(), {});
+  return plan;
+}
+
+// A snapshot is superseded by the next change of the table. Only those up to `seen` count.
+std::optional<Plan> plan_expiry(const CatalogView& view, const std::string& dataset,
+                                std::optional<Nanos> superseded_by, uint64_t seen) {
+  const Lifetimes lifetimes(view, dataset);
+  const auto after_seen = std::ranges::upper_bound(lifetimes.revisions(), seen);
+  uint64_t before = after_seen == lifetimes.revisions().begin() ? 0 : *std::prev(after_seen);
+  if (superseded_by) before = std::min(before, lifetimes.last_made_by(*superseded_by));
+  const auto held = held_revisions(view, dataset);
+  Plan plan;
+  pb::Expiry& expiry = *plan.removal.mutable_expiry();
+  expiry.set_before(std::max(before, lifetimes.expiry().before()));
+  for (const uint64_t revision : lifetimes.revisions()) {
+    if (revision < expiry.before() && !has_expired(lifetimes.expiry(), revision) &&
+        (revision >= before || held.contains(revision)))
+      expiry.add_spared(revision);
+  }
+  plan.report = report_of(view, lifetimes, expiry, lifetimes.kept(view, expiry));
+  // A change that takes nothing still starts the clock for those that have no time.
+  if (plan.report["snapshots"] == 0 && lifetimes.is_dated()) plan.removal.clear_expiry();
+  return plan;
+}
+
+void require_dataset(const std::string& dataset, const RunTable& table) {
+  if (!table.exists()) fail(Fault::kInput, "there is no dataset '{}'", dataset);
+}
+
+// `plan` gives nullopt if an earlier try has landed, though a restore has taken its receipt.
+template <class Planner>
+Json carry_out(Context& context, const Json& request, std::string_view name, const Planner& plan) {
+  const std::string dataset = dataset_of(request);
+  const std::string receipt = receipt_key_of(request);
+  const bool acts = flag_of(request, "yes");
+  Json answer;
+  context.catalog.transact([&](Transaction& transaction) {
+    answer = Json::object();
+    require_level(transaction.unguarded(), kLevel7, name);
+    if (acts && is_done(transaction, receipt)) return;
+    const auto table = context.tables.latest(transaction, dataset);
+    const uint64_t seen = std::min(table->revision, dataset_revision_of(request).value_or(table->revision));
+    std::optional<Plan> planned = plan(transaction.unguarded(), dataset, *table, seen);
+    if (!planned) return;
+    if (!acts) {
+      answer = std::move(planned->report);
+      answer["dataset_revision"] = seen;
+      return;
+    }
+    put_receipt(transaction, receipt, kNoVersion);
+    if (planned->removal.has_expiry() || !planned->runs.empty())
+      put_removal(transaction, dataset, *table, std::move(planned->removal), planned->runs);
+  });
+  return answer;
+}
+
+// Whether a change after `seen` has deleted just these runs, or with none, the dataset.
+bool was_deleted(const CatalogView& view, const std::string& dataset, const RunTable& table,
+                 const std::set<uint32_t>& runs, uint64_t seen) {
+  return std::ranges::any_of(std::views::iota(seen + 1, table.revision + 1), [&](uint64_t revision) {
+    const auto change = change_at(view, dataset, revision);
+    return change->has_removal() && changes_table(*change) &&
+           std::ranges::equal(change->runs(), runs, {}, &pb::Change::Run::run);
+  });
+}
+
+}  // namespace
+
+Json untag(Context& context, const Json& request) {
+  const std::string dataset = dataset_of(request);
+  const std::string name = text_of(request, "name");
+  context.catalog.transact([&](Transaction& transaction) {
+    require_level(transaction.unguarded(), kLevel7, "untag");
+    const auto table = context.tables.latest(transaction, dataset);
+    if (transaction.get<pb::Tag>(key::untagged(dataset, name))) return;
+    if (!transaction.get<pb::Tag>(key::tags(dataset) + name))
+      fail(Fault::kInput, "dataset '{}' has no tag {:.200?}", dataset, name);
+    pb::Removal removal;
+    removal.set_tag(name);
+    put_removal(transaction, dataset, *table, std::move(removal));
+  });
+  return Json::object();
+}
+
+Json delete_runs(Context& context, const Json& request) {
+  const std::set<uint32_t> runs = runs_in(request);
+  return carry_out(context, request, "delete",
+                   [&](const CatalogView& view, const std::string& dataset, const RunTable& table,
+                       uint64_t seen) -> std::optional<Plan> {
+                     if (was_deleted(view, dataset, table, runs, seen)) return std::nullopt;
+                     require_dataset(dataset, table);
+                     return runs.empty() ? plan_all(view, dataset, table, seen)
+                                         : plan_runs(view, dataset, table, runs, seen);
+                   });
+}
+
+Json expire(Context& context, const Json& request) {
+  const Json age = request.value("older_than", Json());
+  if (!age.is_number_integer() || age < 0 || age > INT64_MAX)
+    fail(Fault::kInput, "'older_than' must be a whole number of nanoseconds, and not negative; not {:.60}",
+         age.dump());
+  // No clock has a say in what is older than 0.
+  const auto superseded_by =
+      age == 0 ? std::nullopt : std::optional(context.options.cluster_clock() - age.get<Nanos>());
+  return carry_out(
+      context, request, "expire",
+      [&](const CatalogView& view, const std::string& dataset, const RunTable& table, uint64_t seen) {
+        require_dataset(dataset, table);
+        return plan_expiry(view, dataset, superseded_by, seen);
+      });
+}
+
+Json report_usage(Context& context, const Caller& caller, const Json& request) {
+  const std::string dataset = dataset_of(request);
+  context.catalog.sync();
+  const CatalogView view = context.catalog.view();
+  require_recovered(view);
+  const Lifetimes lifetimes(view, dataset);
+  const std::set<VersionId> kept = lifetimes.kept(view);
+  const Usage usage = usage_of(view, kept);
+  const size_t unfreed = std::ranges::count_if(lifetimes.all() | std::views::keys, [&](VersionId id) {
+    return !kept.contains(id) && !view.read<pb::Version>(key::version(id))->freed();
+  });
+  return {{"index_bytes", usage.index_bytes},
+          {"raw_bytes", usage.raw_bytes},
+          {"unmeasured", usage.unmeasured},
+          {"versions", kept.size()},
+          {"to_free", unfreed},
+          {"quota", caller.quota > 0 ? Json(caller.quota) : Json()},
+          {"owned_bytes", bytes_owned(view, caller)}};
+}
+
+}  // namespace corrow::dataset

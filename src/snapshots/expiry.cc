@@ -1,0 +1,86 @@
+#include "snapshots/expiry.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace corrow::dataset {
+
+bool has_expired(const pb::Expiry& expiry, uint64_t revision) {
+  return revision < expiry.before() && !std::ranges::binary_search(expiry.spared(), revision);
+}
+
+bool has_expired(const CatalogView& view, const std::string& dataset, uint64_t revision) {
+  const auto expiry = view.get<pb::Expiry>(key::expiry(dataset));
+  return expiry && has_expired(*expiry, revision);
+}
+
+void fail_expired(const std::string& dataset, const std::string& snapshot) {
+  fail(Fault::kInput, "snapshot {} of dataset '{}' has expired; only a tag keeps a snapshot for good",
+       snapshot, dataset);
+}
+
+Lifetimes::Lifetimes(const CatalogView& view, const std::string& dataset, uint64_t revision) {
+  std::map<uint32_t, size_t> current;  // By run.
+  Nanos latest = kNoWatermark;
+  for (uint64_t step = 1; step <= revision; ++step) {
+    const auto change = change_at(view, dataset, step);
+    if (change->removal().has_expiry()) expiry_ = change->removal().expiry();
+    if (changes_table(*change)) revisions_.push_back(step);
+    is_dated_ = change->has_time();
+    if (is_dated_) made_by_.resize(revisions_.size(), latest = std::max(latest, change->time()));
+    if (change->removal().all()) {
+      for (const size_t stay : std::exchange(current, {}) | std::views::values) stays_[stay].end = step;
+    }
+    for (const pb::Change::Run& run : change->runs()) {
+      if (const auto replaced = current.extract(run.run())) stays_[replaced.mapped()].end = step;
+      if (run.version() == 0) continue;
+      current[run.run()] = stays_.size();
+      stays_.push_back({{run.write(), run.run()}, run.version(), step});
+    }
+  }
+}
+
+uint64_t Lifetimes::last_made_by(Nanos time) const {
+  const size_t count = std::ranges::upper_bound(made_by_, time) - made_by_.begin();
+  return count == 0 ? 0 : revisions_[count - 1];
+}
+
+std::map<VersionId, uint32_t> Lifetimes::all() const {
+  std::map<VersionId, uint32_t> versions;
+  for (const Stay& stay : stays_) versions[stay.id] = stay.version;
+  return versions;
+}
+
+std::set<VersionId> Lifetimes::shown(const pb::Expiry& expiry) const {
+  std::set<VersionId> versions;
+  for (const Stay& stay : stays_) {
+    const auto spared = std::ranges::lower_bound(expiry.spared(), stay.first);
+    if (stay.end > expiry.before() || (spared != expiry.spared().end() && *spared < stay.end))
+      versions.insert(stay.id);
+  }
+  return versions;
+}
+
+std::set<VersionId> Lifetimes::kept(const CatalogView& view, const pb::Expiry& expiry) const {
+  const std::set<VersionId> in_snapshots = shown(expiry);
+  std::set<VersionId> versions = in_snapshots;
+  for (const VersionId id : in_snapshots) {
+    const auto version = view.read<pb::Version>(key::version(id));
+    check(version != nullptr, "a run in the run table has its version's record");
+    for (const uint64_t write : version->addition().earlier()) versions.insert({write, id.run});
+  }
+  return versions;
+}
+
+History kept_history(const CatalogView& view, const std::string& dataset, uint64_t revision) {
+  History history = read_history(view, dataset, revision);
+  if (view.find(key::expiry(dataset)) == nullptr) return history;
+  const Lifetimes lifetimes(view, dataset, revision);
+  const std::set<VersionId> shown = lifetimes.shown(lifetimes.expiry());
+  for (auto& changes : history | std::views::values)
+    std::erase_if(changes,
+                  [&](const pb::Change::Run& each) { return !shown.contains({each.write(), each.run()}); });
+  return history;
+}
+
+}  // namespace corrow::dataset

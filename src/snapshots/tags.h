@@ -1,0 +1,16 @@
+#pragma once
+
+#include "snapshots/snapshot_id.h"
+
+// A tag keeps its snapshot from expiring. A friend's also keeps the snapshots that its columns were added to.
+namespace corrow::dataset {
+
+// The snapshot has not expired, and `table` is its. This writes the head of each dataset in which it holds
+// something, so it can't commit beside a change that has not seen it.
+void put_tag(Transaction& transaction, const std::string& dataset, const std::string& name,
+             const SnapshotId& id, const RunTable& table);
+
+// The dataset's revisions that tags hold, each with one such tag, for a person to read.
+std::map<uint64_t, std::string> held_revisions(const CatalogView& view, const std::string& dataset);
+
+}  // namespace corrow::dataset
