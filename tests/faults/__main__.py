@@ -25,8 +25,10 @@ from . import (
 )
 from .full_runs import FullRuns
 from .harsh import HarshWorkload
+from .owners import OwnersWorkload
 from .workload import Workload
 
+OWNERS = "an analyst also loads, deletes and expires in a dataset of her own"
 HARSH = "a harsh detector's events, and analysts who tune their cuts"
 
 
@@ -40,6 +42,8 @@ def local(arguments):
     plan = [arguments.seed, arguments.episodes, arguments.kinds, arguments.nodes]
     aimed = arguments.episodes // 4 if arguments.large else 0
     options = {"large": arguments.large, "aimed": aimed, "harsh": arguments.harsh}
+    if arguments.owners:
+        options["clients"] = OwnersWorkload
     return judge(arguments, schedule.run(arguments.folder, *plan, **options, **settings(arguments)))
 
 
@@ -97,7 +101,7 @@ def convert(arguments):
 def restore(arguments):
     """Lose all of a local cluster's catalog under load, recover it from the disks, and check the record."""
     trial = [arguments.folder, arguments.seed, arguments.nodes, arguments.harsh, arguments.changes]
-    return judge(arguments, restores.run(*trial))
+    return judge(arguments, restores.run(*trial, arguments.owners))
 
 
 def grow(arguments):
@@ -167,6 +171,7 @@ def parse():
         option(flag, action="store_true", help=meaning)
         if run is local:
             option("--harsh", action="store_true", help=HARSH)
+            option("--owners", action="store_true", help=OWNERS)
             node_settings(option)
     for run in [sketches, upgrade]:
         option = command(run)
@@ -190,6 +195,7 @@ def parse():
         option("--seed", type=int, default=1)
     option("--nodes", type=int, default=7)
     option("--harsh", action="store_true", help=HARSH)
+    option("--owners", action="store_true", help=OWNERS)
     option("--changes", action="store_true", help="ten nodes, which join, fail and retire after each backup")
     command(check)
     usual = [name for name in planted.BUGS if name not in planted.BY_CHANCE]

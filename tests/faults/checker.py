@@ -100,7 +100,7 @@ class Checker:
             self.listed_vetoes,
             self.fetches,
         ]
-        for part in [self.errors, *writes, *reads, self.tokens]:
+        for part in [self.errors, *writes, *reads, self.tokens, self.expiries]:
             yield from part()
 
     def errors(self):
@@ -406,6 +406,39 @@ class Checker:
                 self.digests.get(address, raw) != raw for address, raw in rows_of(got, "address", "raw")
             ):
                 yield Violation(RAW, call, "a record's bytes are not those written")
+
+    def expiries(self):
+        """An owner's snapshot is whole, unless an expiry has begun while it was superseded and had no tag.
+
+        Once such an expiry has been answered, the snapshot says that it has expired.
+        """
+        holds, latest, tags, expired_by = {}, None, {}, {}
+        for call in self.record.sent("own_change", "own_tag", "own_untag", "own_expire", "own_trespass"):
+            request, answer = call["request"], call.get("answer", {})
+            if "id" in answer:
+                holds[latest := answer["id"]] = request["holds"]
+            elif call["op"] == "own_tag":
+                tags[request["name"]] = request["id"]
+            elif call["op"] == "own_untag":
+                del tags[request["name"]]
+            elif call["op"] == "own_expire":
+                expired_by = dict.fromkeys(holds.keys() - {latest, *tags.values()}, call) | expired_by
+            elif "allowed" in answer:
+                yield Violation(ACCESS, call, "an owner expired snapshots of another's dataset")
+        audit = next(iter(self.record.sent("audit")), None)
+        for call in self.record.answered("own_read"):
+            snapshot, answer = call["request"]["id"], call["answer"]
+            expiry = expired_by.get(snapshot)
+            if "refusal" in answer:
+                if not expiry or call["end"] < expiry["start"] or "expired" not in answer["refusal"]:
+                    yield Violation(DURABLE, call, f"a kept snapshot is refused: {answer['refusal']}")
+            elif (
+                self.record.table(answer["table"]).to_pydict()
+                != self.record.table(holds[snapshot]).to_pydict()
+            ):
+                yield Violation(EXACT, call, "a snapshot has other events or records than were written")
+            elif expiry and "answer" in expiry and audit and audit["start"] < call["start"]:
+                yield Violation(DURABLE, call, "a snapshot that has expired is back")
 
     def tokens(self):
         """A token works until its user's removal. Then only a node that may not have heard of that takes it:

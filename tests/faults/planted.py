@@ -14,7 +14,7 @@ from unittest import mock
 
 import corrow
 
-from . import arranged, disks, full_runs, schedule, statuses, write_off
+from . import arranged, disks, full_runs, owners, schedule, statuses, write_off
 from .checker import ACCESS, ATOMIC, DURABLE, EXACT, HONEST, RAW, Violation
 
 ROOT = Path(__file__).parents[2]
@@ -418,6 +418,31 @@ BUGS |= {
     ),
     "takes_its_own_cut_for_a_power_cut": in_liveness(
         "cluster_test", "Restart.*", "cluster/power_cut.cc", "majority_of(voters.size())", "1"
+    ),
+}
+
+
+def in_the_drawn_removals(file, before, code):
+    return by_test("drawn_removals_test", "*", f"src/{file}", before, code)
+
+
+BUGS |= {
+    "frees_inherited_records": Bug(
+        "src/removal/unused.cc",
+        "if (unused.empty()) break;",
+        "break;",
+        DURABLE,
+        ["clock_jump"],
+        options={"clients": owners.OwnersWorkload},
+    ),
+    "frees_a_pack_that_spans_runs": in_the_drawn_removals(
+        "removal/unused.cc", "written_with(runs, history);", "runs;"
+    ),
+    "expires_what_a_tag_holds": in_the_drawn_removals(
+        "removal/actions.cc", " || held.contains(revision)", ""
+    ),
+    "inherits_from_a_version_that_has_expired": by_test(
+        "dataset_test", "Removal.*", "src/load/publication.cc", "table.last_removal <= base_.revision", "true"
     ),
 }
 BUGS |= by_schedule("counts_a_retried_page_twice", ["kill", "isolate"])

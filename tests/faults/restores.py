@@ -10,7 +10,7 @@ from corrow.text_files import read_toml, write_toml
 from tests.catalog import probes
 from tests.waiting import eventually
 
-from . import checker, large_runs, write_off
+from . import checker, large_runs, owners, write_off
 from .faults import power_cut
 from .harsh import HarshWorkload
 from .machines import faulty_cluster
@@ -161,12 +161,12 @@ class ChangingTrial(Trial):
             site.recover(PATIENCE)
 
 
-def run(folder, seed, nodes=7, harsh=False, changes=False):
+def run(folder, seed, nodes=7, harsh=False, changes=False, owning=False):
     settings = {"segment_rows": large_runs.SEGMENT_ROWS}
     shape = {"nodes": FOUNDERS + 3, "late": 3} if changes else {"nodes": nodes, "disks": 1}
     with faulty_cluster(folder / "cluster", **shape, **settings) as machines:
-        clients = HarshWorkload if harsh else Workload
+        clients = HarshWorkload if harsh else owners.RestoredOwnersWorkload if owning else Workload
         workload = clients(machines.cluster.config, folder / "record", seed, patience=PATIENCE)
         trial = (ChangingTrial if changes else Trial)(machines, workload, Random(seed), folder / "backup.db")
-        workload.run(trial.strike, None if harsh else CLIENTS)
+        workload.run(trial.strike, None if harsh else CLIENTS + [owners.own, owners.read] * owning)
     return checker.check(folder / "record")

@@ -112,6 +112,7 @@ def run(
     large=False,
     aimed=0,
     harsh=False,
+    clients=Workload,
     **settings,
 ):
     """Runs `count` episodes on a new cluster, and returns the problems. Records in folder/record.
@@ -123,7 +124,7 @@ def run(
         settings["segment_rows"] = large_runs.SEGMENT_ROWS
         settings.setdefault("skim_after", 2)  # Searches run both before and after their skims are made.
     with faulty_cluster(folder / "cluster", nodes, **settings) as machines:
-        clients = HarshWorkload if harsh else Workload
+        clients = HarshWorkload if harsh else clients
         workload = clients(machines.cluster.config, folder / "record", seed, patience=patience, large=large)
 
         def strike():

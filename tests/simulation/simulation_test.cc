@@ -40,6 +40,7 @@ class Simulation : public testing::TestWithParam<uint64_t> {
 
   void keep_the_promises(const std::function<void()>& fault);
   void destroy_holders_during_a_pause(bool they_return_empty);
+  void recode_copies();
 
   void swap(SimulatedClient& client, uint32_t version) {
     // Every other version keeps the raw records of the one before.
@@ -213,7 +214,7 @@ TEST_P(Simulation, LateTriesUndoNothing) {
 }
 
 // It writes copies at first. Later faults strike while those are recoded, and read by their old addresses.
-TEST_P(Simulation, KeepsThePromisesWhileCopiesAreRecoded) {
+void Simulation::recode_copies() {
   const auto restart = [this](bool coded) {
     machines_.set_coded(coded);
     for (NodeId id = 0; id < Machines::kCount; ++id) machines_.cut_power(id);
@@ -236,6 +237,38 @@ TEST_P(Simulation, KeepsThePromisesWhileCopiesAreRecoded) {
     if (faults > 5) std::this_thread::sleep_for(std::chrono::milliseconds(random_() % 600));
     inject_fault();
   });
+}
+
+TEST_P(Simulation, KeepsThePromisesWhileCopiesAreRecoded) { recode_copies(); }
+
+// Its packs lie in the same volumes and stripes as the others'. Every other version inherits its records.
+TEST_P(Simulation, KeepsThePromisesWhileAnotherDatasetIsExpired) {
+  const auto own = [](Json request) {
+    request["dataset"] = "own";
+    return request;
+  };
+  uint32_t version = 0;
+  const auto verify_own = [&](SimulatedClient& client) {
+    const Table rows = client.search(own({{"search", Json::object()}}));
+    const std::vector<model::Event> events = members(rows, "prompt");
+    EXPECT_TRUE(std::ranges::is_permutation(events, model::swapped_run(seed_, version)));
+    EXPECT_TRUE(std::ranges::equal(client.fetch(rows.find("prompt_address")->values<Address>()), events, {},
+                                   {}, model::raw_record));
+  };
+  std::jthread owner = repeat(5, [&](SimulatedClient& client) {
+    const Json request = own({{"request", std::format("own-{}", ++version)}, {"trust_numbers", true}});
+    client.upload(version == 1 ? "load" : "reprocess", request,
+                  model::to_batch(model::swapped_run(seed_, version), version % 2 == 1));
+    client.action("expire",
+                  own({{"older_than", 0}, {"yes", true}, {"request", std::format("expire-{}", version)}}));
+    verify_own(client);
+  });
+  recode_copies();
+  owner = {};
+  SimulatedClient client(machines_, seed_);
+  EXPECT_TRUE(eventually([&] { return client.action("usage", own({}))["to_free"] == 0; }));
+  EXPECT_GT(version, 2);
+  verify_own(client);
 }
 
 // A rebuild takes its shares unchecked, so one victim's records rot while the other's must be rebuilt.

@@ -196,6 +196,7 @@ class Gateway {
     review.add_operations(api_);
     storage_.add_operations(api_);
     options_.self = id;
+    options_.require_room = [this] { storage_.require_room_for_loads(); };
   }
   ~Gateway() {
     datasets.reset();
