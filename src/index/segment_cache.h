@@ -9,7 +9,20 @@ namespace corrow {
 class SegmentCache {
  public:
   // Of the keys in memory().
-  enum Kind : uint8_t { kFooter, kPiece, kRowsBefore, kBook, kCodes, kUnpacked, kTicks, kRows, kDemand };
+  enum Kind : uint8_t {
+    kFooter,
+    kPiece,
+    kRowsBefore,
+    kBook,
+    kCodes,
+    kUnpacked,
+    kTicks,
+    kRows,
+    kDemand,
+    kRoster,
+    kTurn,
+    kGrid
+  };
 
   SegmentCache(ByteSource& source, size_t capacity, uint32_t skim_after, Counters& counters);
 

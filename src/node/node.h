@@ -62,6 +62,7 @@ class Node {
   TimedSource index_source_{storage_.reader(), disk_pace_};
   SegmentCache cache_;
   Warming warming_;
+  RosterHomes rosters_;
   Worker worker_;
   Searches searches_;
   Fetches fetches_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "search/exact/name_check.h"
+#include "search/exact/roster.h"
 #include "search/exact/scan.h"
 #include "search/outputs/narrowing.h"
 #include "search/outputs/output.h"
@@ -97,6 +98,10 @@ Page Search::run(const Slice& slice, const PageLimits& limits, SegmentCache& cac
       continue;
     }
   }
+}
+
+Bytes Search::roster(const RosterWanted& wanted, const PageLimits& limits, SegmentCache& cache) const {
+  return roster_for_peer(state_->plan, wanted, limits, cache);
 }
 
 void Search::check_sample(SegmentCache& cache) const {

@@ -8,10 +8,11 @@
 namespace corrow {
 
 Worker::Worker(Datasets& datasets, SegmentCache& cache, const DiskPace& pace, const Warming& warming,
-               Transport& transport, Seal seal, unsigned cores, Counters& counters)
+               RosterHomes& rosters, Transport& transport, Seal seal, unsigned cores, Counters& counters)
     : datasets_(datasets),
       cache_(cache),
       warming_(warming),
+      rosters_(rosters),
       seal_(seal),
       slice_calls_(counters["slice_calls"]),
       pace_(pace),
@@ -31,7 +32,8 @@ Bytes Worker::work(const Bytes& request, const std::stop_token& abandoned) {
     return encode(handed_back(call, disk));
   const std::vector<Slice> declined =
       call.may_decline ? warming_.take_cold(call.slices, *timeline) : std::vector<Slice>();
-  SliceReply reply = run_slices(call, std::move(timeline), cache_, scheduler_, budget_, effort, abandoned);
+  SliceReply reply = run_slices(call, std::move(timeline), cache_, scheduler_, budget_, effort, abandoned,
+                                rosters_.for_search(call.query));
   reply.declined = !declined.empty();
   for (const Slice& slice : declined) reply.spans.push_back({slice.from});
   std::ranges::inplace_merge(reply.spans, reply.spans.end() - std::ssize(declined), {}, &Span::from);

@@ -4,6 +4,7 @@
 #include "dataset/datasets.h"
 #include "worker/admission.h"
 #include "worker/effort.h"
+#include "worker/roster_homes.h"
 #include "worker/scheduler.h"
 #include "worker/seal.h"
 #include "worker/search_budget.h"
@@ -18,7 +19,7 @@ class Worker {
  public:
   // `pace` is of the TimedSource that `cache` reads from.
   Worker(Datasets& datasets, SegmentCache& cache, const DiskPace& pace, const Warming& warming,
-         Transport& transport, Seal seal, unsigned cores, Counters& counters);
+         RosterHomes& rosters, Transport& transport, Seal seal, unsigned cores, Counters& counters);
 
   unsigned cores() const { return scheduler_.cores(); }
   SegmentCache& cache() const { return cache_; }
@@ -34,6 +35,7 @@ class Worker {
   Datasets& datasets_;
   SegmentCache& cache_;
   const Warming& warming_;
+  RosterHomes& rosters_;
   const Seal seal_;
   Counter& slice_calls_;
   const DiskPace& pace_;

@@ -12,6 +12,11 @@ using expr::Subject;
 constexpr size_t kMostTried = 512;
 // With fewer events than this for each window, it is quicker to list those between the windows too.
 constexpr double kEventsWorthALookup = 3;
+// A window that holds more rows, on average, is left to the exact engine if that has a grid for it.
+constexpr double kMostRowsInWindow = 1 << 19;
+
+// What a visitor of an anchor's events wants next.
+enum class Wish : uint8_t { kNone, kAny, kSure };
 
 // The events in the windows of some anchors.
 class Surroundings {
@@ -32,9 +37,12 @@ class Surroundings {
         (match.sphere || match.same || match.tube) &&
         spans_.total(among.size()) >= std::max(events_.size(), 2 * among.size()))
       screen_.emplace(pass, match, anchors, events_);
+    sure_.resize(events_.size() / kWordEntries + 2);
+    for (size_t index = 0; index < events_.size(); ++index)
+      sure_[index / kWordEntries] |= Mask{events_.verdicts[index] == kYes} << index % kWordEntries;
   }
 
-  // Calls `visit(event, verdict)`, while that returns true, for the events that may match anchor `at` of
+  // Calls `visit(event, verdict)`, as that wishes, for the events that may match anchor `at` of
   // `among`. Returns whether there can be no others.
   template <class Visit>
   bool for_each(size_t at, bool latest_first, Visit visit) {
@@ -47,10 +55,13 @@ class Surroundings {
                         shifted(anchors_.time(look_.to.anchor, anchor).low, look_.to.offset)};
     if (screen_) screen_->aim_at(anchor);
     size_t tried = 0;
+    Wish wish = Wish::kAny;
     for (uint32_t done = 0; done < count; done += kWordEntries) {
       const uint32_t some = std::min<uint32_t>(count - done, kWordEntries);
       const uint32_t start = first + (latest_first ? count - done - some : done);
-      for (Mask left = screen_ ? screen_->passes(start, some) : bits_below(some); left != 0; ++tried) {
+      Mask left = bits_below(some) & (wish == Wish::kSure ? sure_from(start) : ~Mask{0});
+      if (screen_ && left != 0) left &= screen_->passes(start, some);
+      for (; left != 0; ++tried) {
         const uint32_t bit = latest_first ? std::bit_width(left) - 1 : std::countr_zero(left);
         left ^= Mask{1} << bit;
         const uint32_t index = start + bit;
@@ -58,7 +69,9 @@ class Surroundings {
         const Event event = events_[index];
         if (verdict == kNo || is_own(anchor, event)) continue;
         if (event.own_time.low < surely.low || event.own_time.high > surely.high) verdict = kMaybe;
-        if (!visit(index, verdict)) return is_known;
+        wish = visit(index, verdict);
+        if (wish == Wish::kNone) return is_known;
+        if (wish == Wish::kSure) left &= sure_from(start);
       }
       if (++tried > kMostTried) return false;
     }
@@ -77,7 +90,17 @@ class Surroundings {
     return windows;
   }
 
+  Mask sure_from(size_t index) const {
+    const size_t word = index / kWordEntries, bit = index % kWordEntries;
+    return sure_[word] >> bit | sure_[word + 1] << 1 << (kWordEntries - 1 - bit);
+  }
+
   Pass::Found find(Pass& pass) const {
+    const SegmentInfo& stored = pass.segment().stored;
+    if ((look_.match.sphere || look_.match.tube) &&
+        static_cast<double>(look_.to.offset - look_.from.offset) * stored.rows >
+            kMostRowsInWindow * static_cast<double>(time_between(stored.first_time, stored.last_time)))
+      return {{}, {}, 0, kAllTime.start};
     const Interval hull{std::ranges::min(windows_.start), std::ranges::max(windows_.end)};
     if (hull.start >= hull.end) return {};
     if (pass.expected(look_.filter, hull) < kEventsWorthALookup * static_cast<double>(among_.size()))
@@ -100,6 +123,7 @@ class Surroundings {
   const Matcher matcher_;
   const Moment known_;  // The times in which it has every event.
   std::optional<Screen> screen_;
+  std::vector<Mask> sure_;  // The events that surely pass the filter.
 };
 
 // Fills in a near's columns for anchor `at`.
@@ -109,7 +133,7 @@ void estimate_near(const Near& near, std::span<const std::unique_ptr<Surrounding
   for (const auto& look : looks.first(counts ? looks.size() : 0)) {
     double sure = 0, possible = 0;
     const bool saw_all = look->for_each(
-        at, true, [&](uint32_t, Verdict verdict) { return ++possible, sure += verdict == kYes, true; });
+        at, true, [&](uint32_t, Verdict verdict) { return ++possible, sure += verdict == kYes, Wish::kAny; });
     count.range = {std::max(count.range.low, sure), saw_all ? count.range.high + possible : expr::kInfinity};
   }
   if (near.outputs.empty()) return;
@@ -117,7 +141,7 @@ void estimate_near(const Near& near, std::span<const std::unique_ptr<Surrounding
   const bool saw_all =
       looks.front()->for_each(at, near.pick == NearSpec::Pick::kLast, [&](uint32_t event, Verdict verdict) {
         picked = {event, verdict};
-        return false;
+        return Wish::kNone;
       });
   for (size_t output = 0; output < near.outputs.size(); ++output) {
     columns[1 + output] = !saw_all || (picked && picked->second != kYes) ? Estimate{}
@@ -190,7 +214,8 @@ Verdicts sees(Pass& pass, const Look& look, const Anchors& anchors, std::span<co
     uint32_t sure = 0, possible = 0;
     const bool saw_all = around.for_each(at, true, [&](uint32_t, Verdict verdict) {
       ++possible;
-      return (sure += verdict == kYes) < look.at_least;
+      sure += verdict == kYes;
+      return sure >= look.at_least ? Wish::kNone : possible >= look.at_least ? Wish::kSure : Wish::kAny;
     });
     verdicts[at] = sure >= look.at_least ? kYes : saw_all && possible < look.at_least ? kNo : kMaybe;
   }

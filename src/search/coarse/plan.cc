@@ -95,25 +95,8 @@ class Planner {
     return {{a.subject == visitor ? b.subject : a.subject, index_of(exact_.schema(), a.name)}};
   }
 
-  std::optional<Match::Tube> tube_in(const Expression& test, Subject visitor) const {
-    const expr::Node& node = test.root();
-    if ((node.op != Op::kLess && node.op != Op::kLessEqual) || node.operands[0]->op != Op::kLineDistance ||
-        node.operands[1]->op != Op::kNumber)
-      return std::nullopt;
-    const auto& operands = node.operands[0]->operands;
-    Match::Tube tube{operands[0]->input.subject, node.operands[1]->number.real};
-    for (size_t index = 0; index < tube.columns.size(); ++index) {
-      const expr::Input& input = operands[index]->input;
-      if (operands[index]->op != Op::kInput || input.source != Source::kColumn || tube.centre == visitor ||
-          input.subject != (index < 3 ? tube.centre : visitor))
-        return std::nullopt;
-      tube.columns[index] = index_of(exact_.schema(), input.name);
-    }
-    return tube;
-  }
-
   Match match_of(const Expression& where, const std::optional<Condition::Sphere>& sphere, Subject visitor) {
-    Match match{.visitor = visitor};
+    Match match{.visitor = visitor, .tube = tube_of(where, visitor, exact_.schema())};
     if (sphere) match.sphere = {sphere->centre, sphere->radius};
     std::vector<Expression> rest;
     for (const Expression& part : (sphere ? sphere->rest_cut : where).conjuncts()) {
@@ -121,7 +104,6 @@ class Planner {
         match.same = same;
       else
         rest.push_back(part);
-      if (!match.tube) match.tube = tube_in(part, visitor);
     }
     if (!rest.empty()) match.rest = formula_of(Expression::all_of(rest));
     return match;

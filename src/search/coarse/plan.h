@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "expr/estimate.h"
+#include "search/exact/tube.h"
 #include "search/spec/spec.h"
 #include "search/veto_yield.h"
 
@@ -61,18 +62,11 @@ struct Match {
     size_t column;
   };
 
-  // The centre lies within the radius of the visitor's line. It is part of `rest` too.
-  struct Tube {
-    expr::Subject centre;
-    double radius;
-    std::array<size_t, 9> columns;  // As the operands of Op::kLineDistance.
-  };
-
   expr::Subject visitor = expr::Subject::kEvent;
   std::optional<Sphere> sphere;
   std::optional<Same> same;
   std::optional<Formula> rest;  // All but those two.
-  std::optional<Tube> tube;
+  std::optional<Tube> tube;     // It is part of `rest` too.
 };
 
 struct Look {

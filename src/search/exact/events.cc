@@ -70,9 +70,9 @@ void Events::gather(size_t column, void* out) const {
              [&]<class T>(T) { gather<T, T>(column, static_cast<T*>(out)); });
 }
 
-kernels::Positions Events::positions() const {
+kernels::Positions Events::widened(std::span<const size_t, 3> columns) const {
   kernels::Positions positions{};
-  std::ranges::transform(*reader_->plan().position_columns, positions.begin(), [this](size_t column) {
+  std::ranges::transform(columns, positions.begin(), [this](size_t column) {
     auto make = [&] {
       Buffer values(size() * sizeof(double));
       visit_type(reader_->plan().schema()[column].type, [&]<class T>(T) {

@@ -59,13 +59,17 @@ class Events {
   }
 
   const uint8_t* in_class(size_t index) const;
-  kernels::Positions positions() const;
+  kernels::Positions positions() const { return widened(*reader_->plan().position_columns); }
+  // Any three columns, as float64.
+  kernels::Positions widened(std::span<const size_t, 3> columns) const;
 
   // Appends the column's values. Returns a byte for each, 0 where the event's run lacks the column; or none,
   // if no run can. Throws kInput for a value that the column's type can't hold.
   Bytes append_to(Bytes& out, size_t column) const;
   // Reads these columns at once, which is quicker than asking for each.
   void load(std::span<const size_t> columns) const;
+
+  const MemoryCache::Key* kept_as = nullptr;  // If they are all of a roster.
 
  private:
   enum class Kind { kColumn, kWidened, kClass, kMoved };

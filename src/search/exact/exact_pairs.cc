@@ -181,7 +181,8 @@ bool ExactPairs::match(const Tuples& prompts, const Events& delayed, Spans& span
                            !plan_.near_where && !plan_.search().shifts && !plan_.request.stands_for_several;
   std::optional<Screen> screen;
   size_t matched = 0;
-  Matcher matcher(prompts, delayed, spans, plan_.pair_condition);
+  Matcher matcher(prompts, delayed, spans, plan_.pair_condition,
+                  grid_for(prompts, delayed, spans, plan_.pair_condition));
   while (!matcher.done()) {
     auto began = Clock::now();
     if (only_counts) {
@@ -189,7 +190,7 @@ bool ExactPairs::match(const Tuples& prompts, const Events& delayed, Spans& span
     } else {
       const Matches matches =
           matcher.next(screen ? pager_.batch() : std::min(pager_.batch(), screened_after));
-      judge_.take(screen ? screen->sift(prompts, delayed, matches)
+      judge_.take(screen ? screen->sift(prompts, delayed, matches, pager_.page)
                          : Candidates{joined(prompts, delayed, matches, Subject::kDelayed)},
                   convoy);
       matched += matches.size();

@@ -1,28 +1,19 @@
 #pragma once
 
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include <algorithm>
 
 #include "search/exact/scan.h"
 #include "search/exact/window.h"
-#include "search/look_room.h"
 
 // The steps that vetoes, classes and nears share.
 namespace corrow {
 
 // Calls `visit(events, spans)` for each chunk of the events in the anchors' windows, while it returns true.
-template <class Visit>
-void for_each_chunk(const Tuples& anchors, const Look& look, Visit visit) {
-  if (anchors.size() == 0) return;
-  Reader& reader = anchors[look.from.anchor].reader();
-  Windows windows = Windows::of(anchors, look.from, look.to);
-  for (Scan scan(reader, look.role, windows.united()); !scan.done();) {
-    Reader::Scope scope(reader);
-    Events events = scan.next(kWindowChunk, room_for_look(reader.held_events()));
-    if (events.size() > 0 && !visit(events, locate(events, windows))) return;
-  }
-}
+void for_each_chunk(const Tuples& anchors, const Look& look,
+                    absl::FunctionRef<bool(const Events&, Spans)> visit);
 
 // An anchor's own events never count for it. Only an event at the same time can be one, so rows are seldom
 // read.
@@ -68,9 +59,9 @@ class OwnEvents {
 // Calls `visit(matches)` for each batch of the matches in `spans`, without the anchors' own events.
 template <class Visit>
 void for_each_batch(const Tuples& anchors, const Events& events, const Spans& spans, const Look& look,
-                    const OwnEvents& own, Visit visit) {
+                    const OwnEvents& own, const std::shared_ptr<const Grid>& grid, Visit visit) {
   constexpr size_t kBatch = 8192;
-  for (Matcher matcher(anchors, events, spans, look.condition); !matcher.done();) {
+  for (Matcher matcher(anchors, events, spans, look.condition, grid); !matcher.done();) {
     Matches matches = matcher.next(kBatch);
     size_t kept = 0;
     for (size_t i = 0; i < matches.size(); ++i) {
@@ -81,6 +72,12 @@ void for_each_batch(const Tuples& anchors, const Events& events, const Spans& sp
     matches.events.resize(kept);
     if (kept > 0) visit(matches);
   }
+}
+
+template <class Visit>
+void for_each_batch(const Tuples& anchors, const Events& events, const Spans& spans, const Look& look,
+                    const OwnEvents& own, Visit visit) {
+  for_each_batch(anchors, events, spans, look, own, grid_for(anchors, events, spans, look.condition), visit);
 }
 
 }  // namespace corrow

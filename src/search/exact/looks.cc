@@ -7,6 +7,8 @@
 namespace corrow {
 namespace {
 
+constexpr size_t kFirstRound = 16;  // The events that are tried for each anchor.
+
 // An event scores 2, or 1 if it is the first that may be the anchor's partner.
 uint32_t score_needed(const Look& look) { return 2 * look.at_least; }
 
@@ -37,14 +39,16 @@ void score_matches(const Tuples& anchors, const Events& events, Spans left, cons
         if (!own.include(anchor, event)) score(anchor, event);
     return;
   }
-  for (size_t length = 16;; length *= 4) {
+  const std::shared_ptr<const Grid> grid = grid_for(anchors, events, left, look.condition);
+  for (size_t length = grid ? static_cast<size_t>(kFirstRound / std::max(grid->share(), 1e-6)) : kFirstRound;;
+       length *= 4) {
     Spans round = left;
     for (size_t anchor = 0; anchor < anchors.size(); ++anchor) {
       left.first[anchor] += scores[anchor] == needed ? 0 : std::min(length, left.length(anchor));
       round.end[anchor] = left.first[anchor];
     }
     if (round.total(anchors.size()) == 0) return;
-    for_each_batch(anchors, events, round, look, own, [&](const Matches& matches) {
+    for_each_batch(anchors, events, round, look, own, grid, [&](const Matches& matches) {
       for (size_t i = 0; i < matches.size(); ++i) score(matches.anchors[i], matches.events[i]);
     });
   }

@@ -130,7 +130,8 @@ class Planner {
   }
 
   Condition condition(const Expression& where, Subject visitor) const {
-    return {visitor, plan_.compile_cut(where), plan_.sphere_of(where, visitor)};
+    return {visitor, plan_.compile_cut(where), plan_.sphere_of(where, visitor),
+            tube_of(where, visitor, plan_.schema())};
   }
 
   void bound_vetoes() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <mutex>
 #include <optional>
 #include <vector>
 
@@ -7,6 +8,7 @@
 #include "expr/program.h"
 #include "search/exact/common_schema.h"
 #include "search/exact/role.h"
+#include "search/exact/tube.h"
 #include "search/spec/picks.h"
 #include "search/spec/spec.h"
 #include "search/veto_yield.h"
@@ -28,6 +30,7 @@ struct Condition {
   expr::Subject visitor = expr::Subject::kEvent;  // What `program` calls that event.
   std::optional<expr::Program> program;           // Nullopt if every event matches.
   std::optional<Sphere> sphere;
+  std::optional<Tube> tube;  // It is part of `program`.
 };
 
 // For each anchor, the events of a role that lie in a window and meet a condition, the anchor's own aside.
@@ -79,6 +82,12 @@ struct EventCheck {
   std::optional<expr::Expression> table;       // That lacks their keys.
   std::optional<expr::Conversion> conversion;  // Or that would round their values. It is about kEvent.
   std::optional<size_t> column;                // Or whose common type may not hold their values.
+};
+
+// See role_digest.h.
+struct RoleDigest {
+  std::array<uint64_t, 2> digest;
+  Nanos reach;  // Of its classes, either way.
 };
 
 namespace coarse {
@@ -142,6 +151,8 @@ struct Plan {
   std::set<size_t> member_columns;  // That the search reads of either member.
 
   mutable std::vector<VetoYield> veto_yields;
+  mutable std::once_flag digested;
+  mutable std::vector<RoleDigest> role_digests;
 };
 
 }  // namespace corrow

@@ -61,10 +61,12 @@ coarse::Pass* Reader::coarse(const Timeline::Segment& segment) {
   // The coarse pass names the time before the next segment's first, and there may be none.
   if (segment.stored.last_time == kAllTime.start) return nullptr;
   if (!pass_) {
-    const bool is_picked = !plan_.picks.is_everything() && PickedRows(*this, segment).serve();
+    const bool is_picked =
+        !held_outside_ && !plan_.picks.is_everything() && PickedRows(*this, segment).serve();
     Sketch* sketch = is_picked ? nullptr : reads_.sketch();
-    const bool pays = sketch && is_worth_sketching(sketch->footer(),
-                                                   plan_.scope.times_in(plan_.timeline->runs[segment.run]));
+    const bool pays = sketch && (held_outside_ ||
+                                 is_worth_sketching(sketch->footer(),
+                                                    plan_.scope.times_in(plan_.timeline->runs[segment.run])));
     pass_ = pays ? std::make_unique<coarse::Pass>(plan_, segment, *sketch, cache(), [this] { pause_point(); })
                  : nullptr;
   }

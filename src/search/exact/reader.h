@@ -60,9 +60,15 @@ class Reader {
   Reader(const Plan& plan, PageReads& reads, const PageLimits& limits);
   // For other work within the same page.
   Reader(const Plan& plan, Reader& outer) : Reader(plan, outer.reads_, outer.limits_) {}
+  // For a look of `outer` that reaches into the home of `reads`, which need not be in scope.
+  Reader(Reader& outer, PageReads& reads) : Reader(outer.plan_, reads, outer.limits_) {
+    held_outside_ = outer.held_events();
+  }
   ~Reader();
 
   const Plan& plan() const { return plan_; }
+  const PageLimits& limits() const { return limits_; }
+  const Timeline::Segment& home() const { return reads_.home(); }
   SegmentCache& cache() { return reads_.cache(); }
   // Any loop that may be long calls this. Throws kRetry if the search was abandoned.
   void pause_point() const;
@@ -87,7 +93,9 @@ class Reader {
   void close_from(size_t batch);
   // Notes that so many of the last batch's rows are in a list of events. They count until it is closed.
   void hold(size_t events) { batches_.back().held_events += events; }
-  size_t held_events() const { return batches_.empty() ? 0 : batches_.back().held_events; }
+  size_t held_events() const {
+    return batches_.empty() ? held_outside_.value_or(0) : batches_.back().held_events;
+  }
 
   // A column that the batch's run lacks reads as NaN, or as 0.
   template <class T>
@@ -100,6 +108,8 @@ class Reader {
   void supply(uint32_t batch, size_t column, Buffer values) {
     data_[batch * stride_ + column] = batches_[batch].columns.emplace_back(std::move(values)).data();
   }
+  // The same, if they outlive the batch.
+  void lend(uint32_t batch, size_t column, const void* values) { data_[batch * stride_ + column] = values; }
   bool has_column(uint32_t batch, size_t column) const;
   // Whether the plan's type for a column that has been read holds the event's value.
   bool fits(Place place, size_t column) const {
@@ -130,6 +140,7 @@ class Reader {
   const PageLimits& limits_;
   const size_t stride_;
   const Timeline::Segment* segment_ = nullptr;  // The last that segment_at() found. Most reads are of it.
+  std::optional<size_t> held_outside_;          // By the reader whose look this serves.
   std::vector<Batch> batches_;
   std::vector<const void*> data_;                      // By batch, then column; null until it is read.
   std::optional<std::unique_ptr<coarse::Pass>> pass_;  // Once it is known whether there is one.

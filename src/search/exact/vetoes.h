@@ -28,17 +28,22 @@ class Screen {
  public:
   Screen(const Events& prompts, const Events& delayed);
 
-  // Empties the spans of the prompts that have only vetoed pairs.
+  // Empties the spans of the prompts that have only vetoed pairs, unless a cut flow must count those.
   void skip_dead_prompts(Spans& spans) const;
-  Candidates sift(const Tuples& prompts, const Events& delayed, const Matches& matches) const;
+  // The matches that it has not settled. For a cut flow it tallies the others.
+  Candidates sift(const Tuples& prompts, const Events& delayed, const Matches& matches, Page& page) const;
 
  private:
-  struct Member {
-    std::vector<uint8_t> dead;  // For each event, whether all its pairs are vetoed.
-    std::vector<Doubt> doubts;
+  // What the vetoes make of one event's pairs. In a cut flow, each is the first in order.
+  struct Fate {
+    uint16_t sure;      // A veto that drops them all, or the number of vetoes.
+    uint16_t doubtful;  // One that may drop some, likewise.
+    Doubt doubts;
   };
+  using Member = std::vector<Fate>;
   static Member look_around(expr::Subject member, const Events& events);
 
+  const Plan& plan_;
   Member prompts_;
   Member delayed_;
 };

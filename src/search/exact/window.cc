@@ -1,8 +1,11 @@
 #include "search/exact/window.h"
 
+#include <absl/hash/hash.h>
 #include <hwy/contrib/sort/vqsort.h>
 
 #include <algorithm>
+#include <cmath>
+#include <numeric>
 
 #include "search/spec/reach.h"
 
@@ -13,11 +16,18 @@ namespace {
 constexpr size_t kMostTried = 4 << 20;
 constexpr size_t kMostGridLookups = 1 << 14;
 
-// A grid pays where spans are this long, its events are tried this often, and this few of them are close.
+// A grid of spheres pays where spans are this long, its events are tried this often, and this few of them are
+// close.
 constexpr size_t kGridSpan = 768;
-constexpr size_t kGridTriesPerEvent = 64;
+constexpr size_t kGridTriesPerEvent = 128;
 constexpr size_t kGridTriesPerMatch = 256;
 constexpr size_t kGridTrial = 1 << 16;
+// One that is kept need not pay for itself in one batch, and a tube is far dearer to try than a sphere.
+constexpr size_t kShortGridSpan = 16;
+constexpr size_t kLeastGridTries = 1 << 12;
+constexpr double kLargestGridShare = 1.0 / 8;
+
+constexpr size_t kBoxUnits = 16;  // Of rows, in the sample.
 
 std::vector<Nanos> all_shifted(std::span<const Nanos> times, Nanos offset) {
   std::vector<Nanos> result(times.size());
@@ -25,7 +35,81 @@ std::vector<Nanos> all_shifted(std::span<const Nanos> times, Nanos offset) {
   return result;
 }
 
+Matches scan_for_close(const Tuples& anchors, const Events& events, const Condition::Sphere& sphere,
+                       kernels::Walk& walk, size_t most, size_t most_tried) {
+  size_t room = most + kernels::kSlack;
+  Buffer scratch(2 * room * sizeof(uint32_t));
+  uint32_t* close_anchors = scratch.as<uint32_t>().data();
+  uint32_t* close_events = close_anchors + room;
+  size_t found = kernels::find_close(walk, anchors[sphere.centre].positions(), events.positions(),
+                                     sphere.squared, most, most_tried, close_anchors, close_events);
+  return {{close_anchors, close_anchors + found}, {close_events, close_events + found}};
+}
+
+// Holds nearly all events of the page's segment, by a sample of them.
+Grid::Box usual_places(Reader& reader, std::span<const size_t, 3> columns) {
+  static const std::set<size_t> kNoOthers;
+  const Timeline::Segment& home = reader.home();
+  const uint32_t stride = parts_for(parts_for(home.rows, kUnitRows), kBoxUnits) * kUnitRows;
+  Indices rows;
+  for (uint32_t first = 0; first < home.rows; first += stride)
+    rows.append_range(std::views::iota(first, std::min(first + kUnitRows, home.rows)));
+  const Reader::Scope scope(reader);
+  std::vector<Place> places(rows.size());
+  std::ranges::iota(places, reader.open(home, std::move(rows), kNoOthers) * kBatchRows);
+  const Events sample(reader, std::move(places));
+  Grid::Box box{};
+  for (size_t axis = 0; const double* all : sample.widened(columns)) {
+    std::vector<double> values(all, all + sample.size());
+    std::erase_if(values, [](double value) { return !std::isfinite(value); });
+    std::ranges::sort(values);
+    // The outer ones may be failed fits. The margin makes up for them.
+    const double low = values.empty() ? 0 : values[values.size() / 16];
+    const double high = values.empty() ? 0 : values[values.size() - 1 - values.size() / 16];
+    box.low[axis] = low - (high / 4 - low / 4);
+    box.high[axis++] = high + (high / 4 - low / 4);
+  }
+  return box;
+}
+
+Grid grid_of(const Events& events, const Condition& condition) {
+  if (const auto& sphere = condition.sphere)
+    return {events.positions(), events.size(), sphere->radius, sphere->squared};
+  const std::span columns(condition.tube->columns);
+  return {events.widened(columns.subspan<3, 3>()), events.widened(columns.last<3>()), events.size(),
+          condition.tube->radius, usual_places(events.reader(), columns.first<3>())};
+}
+
 }  // namespace
+
+std::shared_ptr<const Grid> grid_for(const Tuples& anchors, const Events& events, const Spans& spans,
+                                     const Condition& condition) {
+  const auto& [visitor, program, sphere, tube] = condition;
+  if (!sphere && !tube) return nullptr;
+  const uint64_t tries = spans.total(spans.first.size());
+  if (tries < std::max(kLeastGridTries, spans.first.size() * kShortGridSpan)) return nullptr;
+  if (const MemoryCache::Key* roster = events.kept_as) {
+    const uint64_t shape = sphere ? absl::HashOf(sphere->radius) : absl::HashOf(tube->radius, tube->columns);
+    const auto began = Clock::now();
+    auto grid = events.reader().cache().memory().get(
+        {roster->object, roster->kind - SegmentCache::kRoster + SegmentCache::kGrid, roster->detail + shape},
+        [&] {
+          Grid made = grid_of(events, condition);
+          events.reader().shared_work += Clock::now() - began;
+          return made;
+        });
+    return !sphere || grid->share() < kLargestGridShare ? grid : nullptr;
+  }
+  if (tries < events.size() * kGridTriesPerEvent) return nullptr;
+  if (sphere) {
+    constexpr size_t kTooMany = kGridTrial / kGridTriesPerMatch;
+    kernels::Walk trial{spans.first, spans.end, 0, spans.first[0]};
+    if (tries <= spans.first.size() * kGridSpan ||
+        scan_for_close(anchors, events, *sphere, trial, kTooMany, kGridTrial).size() >= kTooMany)
+      return nullptr;
+  }
+  return std::make_shared<const Grid>(grid_of(events, condition));
+}
 
 Windows Windows::of(const Tuples& anchors, WindowEnd from, WindowEnd to) {
   return {all_shifted(anchors[from.anchor].times(), from.offset),
@@ -84,21 +168,15 @@ Matches Matches::take(const Indices& indices) const {
   return taken;
 }
 
-Matcher::Matcher(const Tuples& anchors, const Events& events, const Spans& spans, const Condition& condition)
-    : anchors_(anchors), events_(events), condition_(condition), walk_{spans.first, spans.end} {
+Matcher::Matcher(const Tuples& anchors, const Events& events, const Spans& spans, const Condition& condition,
+                 std::shared_ptr<const Grid> grid)
+    : anchors_(anchors),
+      events_(events),
+      condition_(condition),
+      walk_{spans.first, spans.end},
+      grid_(std::move(grid)) {
   if (!done()) walk_.event = walk_.first[0];
   skip_finished_anchors();
-  if (condition.sphere && grid_pays(spans))
-    grid_.emplace(events.positions(), events.size(), condition.sphere->radius, condition.sphere->squared);
-}
-
-bool Matcher::grid_pays(const Spans& spans) const {
-  if (events_.size() < kGridSpan) return false;
-  uint64_t total = spans.total(spans.first.size());
-  if (total <= spans.first.size() * kGridSpan || total < events_.size() * kGridTriesPerEvent) return false;
-  kernels::Walk trial = walk_;
-  constexpr size_t kTooMany = kGridTrial / kGridTriesPerMatch;
-  return scan_for_close(trial, kTooMany, kGridTrial).size() < kTooMany;
 }
 
 void Matcher::skip_finished_anchors() {
@@ -121,19 +199,11 @@ Matches Matcher::all_candidates(size_t most) {
   return found;
 }
 
-Matches Matcher::scan_for_close(kernels::Walk& walk, size_t most, size_t most_tried) const {
-  const Condition::Sphere& sphere = *condition_.sphere;
-  size_t room = most + kernels::kSlack;
-  Buffer scratch(2 * room * sizeof(uint32_t));
-  uint32_t* anchors = scratch.as<uint32_t>().data();
-  uint32_t* events = anchors + room;
-  size_t found = kernels::find_close(walk, anchors_[sphere.centre].positions(), events_.positions(),
-                                     sphere.squared, most, most_tried, anchors, events);
-  return {{anchors, anchors + found}, {events, events + found}};
-}
-
 Matches Matcher::look_up_close(size_t most) {
-  const auto [xs, ys, zs] = anchors_[condition_.sphere->centre].positions();
+  const auto [xs, ys, zs] =
+      condition_.sphere
+          ? anchors_[condition_.sphere->centre].positions()
+          : anchors_[condition_.tube->centre].widened(std::span(condition_.tube->columns).first<3>());
   Matches found;
   for (size_t lookups = 0; !done() && found.size() < most && lookups < kMostGridLookups; ++lookups) {
     uint32_t anchor = walk_.anchor;
@@ -148,9 +218,10 @@ Matches Matcher::look_up_close(size_t most) {
 
 Matches Matcher::next(size_t most) {
   events_.reader().pause_point();
-  Matches found = grid_               ? look_up_close(most)
-                  : condition_.sphere ? scan_for_close(walk_, most, kMostTried)
-                                      : all_candidates(most);
+  Matches found = grid_ ? look_up_close(most)
+                  : condition_.sphere
+                      ? scan_for_close(anchors_, events_, *condition_.sphere, walk_, most, kMostTried)
+                      : all_candidates(most);
   skip_finished_anchors();
   const auto& left = condition_.sphere ? condition_.sphere->rest : condition_.program;
   if (!left) return found;

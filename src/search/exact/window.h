@@ -42,10 +42,15 @@ struct Matches {
   Matches take(const Indices& indices) const;
 };
 
+// Null unless a grid of `events` is the quickest way to the matches in these spans.
+std::shared_ptr<const Grid> grid_for(const Tuples& anchors, const Events& events, const Spans& spans,
+                                     const Condition& condition);
+
 // Visits the events in each anchor's span, a batch at a time.
 class Matcher {
  public:
-  Matcher(const Tuples& anchors, const Events& events, const Spans& spans, const Condition& condition);
+  Matcher(const Tuples& anchors, const Events& events, const Spans& spans, const Condition& condition,
+          std::shared_ptr<const Grid> grid);
 
   // At most about `most` matches. May be empty before the matcher is done.
   Matches next(size_t most);
@@ -61,15 +66,13 @@ class Matcher {
 
  private:
   Matches all_candidates(size_t most);
-  Matches scan_for_close(kernels::Walk& walk, size_t most, size_t most_tried) const;
   Matches look_up_close(size_t most);
-  bool grid_pays(const Spans& spans) const;
 
   const Tuples& anchors_;
   const Events& events_;
   const Condition& condition_;
   kernels::Walk walk_;
-  std::optional<Grid> grid_;
+  const std::shared_ptr<const Grid> grid_;
 };
 
 // Each match's anchor, with its event as `visitor`.

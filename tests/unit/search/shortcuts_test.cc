@@ -65,6 +65,21 @@ TEST_F(Shortcuts, VetoingByMemberDropsTheSamePairs) {
             expected)
             << look;
   }
+  for (const bool reversed : {false, true}) {
+    Json vetoed = pairs, counted = pairs;
+    vetoed["vetoes"] = looks;
+    if (reversed) std::reverse(vetoed["vetoes"].begin(), vetoed["vetoes"].end());
+    const Json flow = crowded().search({{"search", vetoed}, {"output", "cut_flow"}, {"skims", false}}).report;
+    counted["where"] = "true";
+    for (size_t veto = 0; veto < looks.size(); ++veto) {
+      counted["near"][std::format("n{}", veto)] = vetoed["vetoes"][veto];
+      counted["where"] = std::format("{} and n{}_count == 0", counted["where"].get<std::string>(), veto);
+      const Json& steps = flow["cut_flow"];
+      EXPECT_EQ(steps[steps.size() - looks.size() + veto]["count"],
+                crowded().search({{"search", counted}, {"output", "count"}}).report["count"])
+          << veto;
+    }
+  }
 }
 
 TEST_F(Shortcuts, AnAbandonedPageStops) {

@@ -1,0 +1,58 @@
+#include "worker/roster_homes.h"
+
+#include "index/wire.h"
+#include "live_time/steps.h"
+
+namespace corrow {
+namespace {
+
+constexpr std::string_view kRosterMethod = "roster";  // A RosterWanted, and then a SliceCall without slices.
+constexpr Duration kPatience = 2s;                    // With each holder. A cold one must read the sketch.
+constexpr size_t kHoldersAsked = 2;
+
+}  // namespace
+
+RosterHomes::RosterHomes(NodeId self, Datasets& datasets, ObjectReader& objects, SegmentCache& cache,
+                         Transport& transport, Counters& counters)
+    : self_(self),
+      datasets_(datasets),
+      objects_(objects),
+      cache_(cache),
+      transport_(transport),
+      given_(counters["rosters_given"]) {
+  transport.serve(std::string(kRosterMethod), std::bind_front(&RosterHomes::give, this));
+}
+
+AskHome RosterHomes::for_search(const Query& query) {
+  if (query.level < kLevel7) return {};
+  return [this, &query](const SegmentInfo& segment, const RosterWanted& wanted,
+                        const std::function<void()>& pause_point) -> std::optional<Bytes> {
+    Bytes request;
+    put(request, wanted);
+    request += encode(SliceCall{.query = query});
+    const Holders holders = objects_.holders({&segment.footer.volume, 1}).front();
+    for (const NodeId holder : holders | std::views::take(kHoldersAsked)) {
+      if (holder == self_) break;
+      std::future<Reply> call = transport_.start_call(holder, kRosterMethod, request, kPatience);
+      while (call.wait_for(10ms) != std::future_status::ready) pause_point();
+      if (Reply reply = call.get()) return *std::move(reply);
+    }
+    return std::nullopt;
+  };
+}
+
+// It takes no turn of the scheduler: the caller holds one of its own meanwhile, and may be this node's callee
+// too.
+Bytes RosterHomes::give(const Bytes& request, const std::stop_token& abandoned) {
+  const auto wanted = WireReader(request).get<RosterWanted>();
+  const Query query = decode_call(request.substr(sizeof wanted)).query;
+  const Admission::Ticket counted = calls_.admit(query.user);
+  Json search = Json::parse(query.request);
+  search[kLevelKey] = query.level;
+  Bytes roster = plan_search(search, datasets_.resolve(query.dataset, query.snapshot))
+                     .roster(wanted, {.abandoned = abandoned}, cache_);
+  ++given_;
+  return roster;
+}
+
+}  // namespace corrow
