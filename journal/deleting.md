@@ -40,6 +40,11 @@ A freed version keeps its record, without rows or segments. Keeping the segments
 
 A removal that only a late disk shows never comes back, since it knows of no tag made after the restore. It is reported as a doubt.
 
+## What the drawn test found
+
+`drawn_removals_test.cc` demands that exactly the needed packs stay. Seed 8 kept one more: a tag from early in a live run keeps the whole version, and the model had counted only the tagged rows.
+Versions are freed whole, since a merged segment holds rows from both sides of the tag. The model now says so.
+
 ## Ages
 
 A change has its node's clock. Times count as their running maximum, so a clock that is behind makes a snapshot no older than the one before it. `--older-than 0` asks no clock.

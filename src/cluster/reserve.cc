@@ -57,9 +57,8 @@ void require_room_for_loads(Context context) {
   const size_t all = std::ranges::count_if(roster->nodes | std::views::values, takes_writes);
   if (nodes.size() <= kFailures || 2 * nodes.size() < all) return;
   fail(Fault::kConflict,
-       "{} of {} nodes have only the room left that the live run and repair need, so loads are refused; add "
-       "disks, or "
-       "make room with `corrow delete` and `corrow expire`",
+       "{} of {} nodes have only the room left that the live run and repair need, so loads are refused; "
+       "add disks, or make room with `corrow delete` and `corrow expire`",
        nodes.size(), all);
 }
 

@@ -130,7 +130,10 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
   Staging staging(stagings_, caller, dataset, load.receipt);
   History replaced =
       reprocess && !survey ? kept_history(context_.catalog.view(), dataset, base->revision) : History();
-  Intake intake(context_, pool_, memory_, staging, dry_run, std::move(replaced), load.consent.trust_numbers);
+  // A try that follows a saved one is only compared with that, and needs no room.
+  const bool is_repeat = context_.catalog.view().find(load.receipt) != nullptr;
+  Intake intake(context_, pool_, memory_, staging, dry_run || is_repeat, std::move(replaced),
+                load.consent.trust_numbers);
   receive(upload, [&](Batch batch) {
     Table saved;
     if (reprocess && !load.trims) {

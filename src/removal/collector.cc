@@ -14,6 +14,8 @@ namespace {
 constexpr size_t kBytesInChange = 256 << 10;
 constexpr size_t kBoundsAtOnce = 4096;
 constexpr size_t kVersionsInChange = 4096;
+// A try that fails leaves the disks alone for this many times as long as it took.
+constexpr int kRest = 4;
 
 // The packs come first. Until its version is freed, they can be found again.
 std::vector<pb::Removal> as_removals(const PackSet& packs, std::span<const VersionId> versions) {
@@ -104,12 +106,15 @@ void Collector::upkeep(const std::stop_token& stop) {
   }
   std::exception_ptr failure;  // One dataset whose segments are out of reach does not hold up the others.
   for (const auto& [dataset, expiry] : due) {
+    const auto start = Clock::now();
+    if (start < next_try_[dataset]) continue;
     try {
       release_pending(dataset);
       collect(dataset, stop);
       collected_[dataset] = expiry;
     } catch (const Error&) {
       failure = std::current_exception();
+      next_try_[dataset] = Clock::now() + kRest * (Clock::now() - start);
     }
   }
   if (failure) std::rethrow_exception(failure);

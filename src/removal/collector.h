@@ -18,7 +18,8 @@ class Collector {
   void collect(const std::string& dataset, const std::stop_token& stop);
 
   Context& context_;
-  std::map<std::string, Kv::Revision> collected_;  // By dataset: its last expiry of which all is freed.
+  std::map<std::string, Kv::Revision> collected_;      // By dataset: its last expiry of which all is freed.
+  std::map<std::string, Clock::time_point> next_try_;  // By dataset, after a failure.
 };
 
 }  // namespace corrow::dataset

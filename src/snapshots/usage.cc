@@ -49,9 +49,8 @@ uint64_t bytes_owned(const CatalogView& view, const Caller& caller, const std::s
 void require_quota(const Caller& caller, uint64_t bytes) {
   if (caller.quota == 0 || bytes <= caller.quota) return;
   fail(Fault::kConflict,
-       "user '{}' has a quota of {} bytes, and this would take at least {}; `corrow usage` shows what is in "
-       "use, "
-       "and `corrow delete` and `corrow expire` make room",
+       "user '{}' has a quota of {} bytes, and this would take at least {}; `corrow usage` shows what is "
+       "in use, and `corrow delete` and `corrow expire` make room",
        caller.user, caller.quota, bytes);
 }
 

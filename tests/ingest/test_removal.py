@@ -135,6 +135,7 @@ def test_a_live_run_stops_at_the_quota(dataset, add_owner):
             live.append(events[first : first + 1000], until=time_at(events, first + 1000))
         with pytest.raises(corrow.ConflictError, match="quota"):
             live.append(events[2000:], until=time_at(events, 2999) + 1)
+        db.open_run(1).append(events[1000:2000], until=time_at(events, 2000))  # It is saved already.
 
 
 def test_nothing_goes_without_yes_and_what_has_gone_says_so(db):

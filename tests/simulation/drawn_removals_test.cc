@@ -173,7 +173,10 @@ class DrawnRemovals : public testing::TestWithParam<uint64_t> {
     tell("append to {}", live_run_);
     const Events all = make_run(live_run_, saved.size() + 21);
     const Events batch = part(all, saved.size(), saved.size() + 20);
+    const std::set<ObjectId> before = packs_of(any());
     writer.append(batch, all.back().time);
+    std::ranges::set_difference(packs_of(any()), before,
+                                std::back_inserter(appended_[runs_[live_run_].current().id]));
     saved.append_range(batch);
     note_snapshot();
   }
@@ -283,6 +286,8 @@ class DrawnRemovals : public testing::TestWithParam<uint64_t> {
         }
         EXPECT_EQ(any().read(id), events) << id;
         needed.merge(packs_of(any(), id));
+        // A snapshot keeps all of its live run, also what came later.
+        for (const uint64_t version : revision.versions) needed.insert_range(appended_[version]);
       }
     }
     EXPECT_EQ(live_packs(site_[0]), needed);
@@ -298,8 +303,9 @@ class DrawnRemovals : public testing::TestWithParam<uint64_t> {
   std::vector<Kv::Listing> backups_{1};
   std::map<uint32_t, ModelRun> runs_;
   std::vector<Revision> revisions_;
-  std::map<std::string, size_t> tags_;   // With their revisions.
-  uint32_t live_run_ = kLoadedRuns + 1;  // Or the next.
+  std::map<std::string, size_t> tags_;                  // With their revisions.
+  uint32_t live_run_ = kLoadedRuns + 1;                 // Or the next.
+  std::map<uint64_t, std::vector<ObjectId>> appended_;  // The packs of each version that was live.
   uint64_t writes_ = 0;
   std::string story_;
 };
@@ -307,6 +313,8 @@ class DrawnRemovals : public testing::TestWithParam<uint64_t> {
 TEST_P(DrawnRemovals, FreeAllThatHasExpiredAndNothingElse) { play(); }
 
 INSTANTIATE_TEST_SUITE_P(Seed, DrawnRemovals, seeds(2), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(ThatTagALiveRun, DrawnRemovals, testing::Values(8),
+                         testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace corrow::dataset

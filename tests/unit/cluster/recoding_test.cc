@@ -85,7 +85,7 @@ TEST_F(Recodes, TheStripesGoOnceEveryPackIsReleased) {
   cluster.release(cluster.saved[0].object());
   EXPECT_TRUE(eventually(
       [&] { return cluster.total("raw_bytes_stored") + cluster.total("index_bytes_stored") == 0; }));
-  EXPECT_EQ(fault_of([&] { cluster.read_back(0); }), Fault::kRetry);
+  EXPECT_EQ(fault_of([&] { cluster.read_back(0); }), Fault::kInput);  // It has expired.
 }
 
 TEST_F(Recodes, AStripeThatIsWrittenOffCostsOnlyItsOwnRecords) {

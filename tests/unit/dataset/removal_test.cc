@@ -259,7 +259,7 @@ TEST(Removal, LoadsLeaveRoomForTheLiveRunAndForRepair) {
   Site site({.segment_rows = 50, .upkeep_period = 5ms}, kNodes, 200ms);
   Events heavy = make_run(1, 2000);
   for (Event& event : heavy) event.raw = std::string(4000, 'r');
-  site[0].load(heavy);
+  const Json first = site[0].load(heavy, {{"request", "first"}});
   // Each disk is 70% full. Three of them could not take over from the other two.
   for (NodeId node = 0; node < kNodes; ++node)
     site.disks[node].set_capacity(std::ranges::fold_left(site.disks[node].files() | std::views::values,
@@ -268,6 +268,7 @@ TEST(Removal, LoadsLeaveRoomForTheLiveRunAndForRepair) {
   ASSERT_TRUE(eventually([&] { return site[0].count_keys("short_of_room/") >= 3; }));
   site[0].catalog.sync();
   EXPECT_THAT([&] { site[0].load(make_run(2, 10)); }, Fails(Fault::kConflict, "live run and repair"));
+  EXPECT_EQ(id_of(site[0].load(heavy, {{"request", "first"}})), id_of(first));
   const Writer writer{site, 9};
   writer.open();
   writer.append(make_run(9, 10), make_run(9, 10).back().time + 1);
