@@ -59,13 +59,6 @@ def cluster(tmp_path_factory):
         yield shared
 
 
-@pytest.fixture(scope="module")
-def skimming_cluster(tmp_path_factory):
-    """Five nodes that make a skim for the first search that wants it."""
-    with running_cluster(tmp_path_factory.mktemp("skimming"), 5, {"skim_after": 0}) as skimming:
-        yield skimming
-
-
 @pytest.fixture
 def dataset():
     """The name of a dataset that no other test uses."""

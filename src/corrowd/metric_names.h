@@ -64,7 +64,6 @@ inline const std::map<std::string_view, std::string_view> kTotals = {
     {"segments_compacted", "The inputs of this node's merges."},
     {"sketch_rows_searched", "Rows that searches tested in whole sketches."},
     {"skim_rows_searched", "Rows that searches tested in skims."},
-    {"skims_built", "Skims that searches made."},
     {"slice_calls", "Calls from gateways to work on a search."},
     {"slice_calls_hedged", "Calls that this gateway also offered to other holders."},
     {"swept_bytes", "Deleted from this node's disks."},

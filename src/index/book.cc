@@ -4,8 +4,8 @@
 
 namespace corrow {
 
-Book::Book(const Buffer& stored, uint32_t rows) {
-  WireReader in({stored.data(), stored.size()});
+Book::Book(std::string_view stored, uint32_t rows) {
+  WireReader in(stored);
   step_ = std::bit_cast<double>(in.get<uint64_t>());
   const size_t codes = in.get<uint32_t>();
   require_well_formed(codes > 0 && codes <= kCodes, "a code is one byte");

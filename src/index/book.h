@@ -30,7 +30,7 @@ class Book {
   };
 
   // Throws kInternal if it is malformed.
-  Book(const Buffer& stored, uint32_t rows);
+  Book(std::string_view stored, uint32_t rows);
 
   // 0 unless the codes lie on a grid.
   double step() const { return step_; }

@@ -3,6 +3,7 @@
 #include <cstring>
 #include <memory>
 #include <span>
+#include <string_view>
 
 #include "base/pages.h"
 
@@ -20,6 +21,7 @@ class Buffer {
   size_t size() const { return size_; }
   size_t bytes() const { return size_ + kPadding; }
   const char* data() const { return data_.get(); }
+  std::string_view view() const { return {data(), size_}; }
 
   template <class T>
   std::span<T> as() {

@@ -7,7 +7,7 @@
 
 namespace corrow {
 
-// The loops that encoding a segment and making a skim spend their time in, compiled for this processor. Every
+// The loops that encoding a segment spends its time in, compiled for this processor. Every
 // processor gives the same results.
 class EncodeKernels {
  public:

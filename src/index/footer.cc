@@ -9,7 +9,7 @@ namespace corrow {
 namespace {
 
 constexpr uint32_t kMagic = 0x53575243;  // "CRWS"
-constexpr uint32_t kVersion = 4;         // The one before is the same without presences.
+constexpr uint32_t kVersion = 4;         // The one before is the same without presences or skims.
 constexpr size_t kTailBytes = 64 << 10;  // A segment of up to this size is read whole, with its contents.
 
 struct Trailer {
@@ -39,7 +39,7 @@ void parse_contents(WireReader& in, uint32_t version, Footer& footer) {
   footer.ticks = in.get<PiecePlace>();
   footer.sketch = in.get_all<SketchPlace>(footer.sketch_columns());
   footer.longest_gap = in.get<uint64_t>();
-  if (version == kVersion) footer.presences = in.get<PiecePlace>();
+  if (version == kVersion) footer.presences = in.get<PiecePlace>(), footer.skims = in.get<PiecePlace>();
   require_well_formed(in.done(), "nothing follows the contents");
 }
 
@@ -90,9 +90,9 @@ Address append_footer(const Footer& footer, Bytes& object) {
   put(object, footer.ticks);
   put_all(object, footer.sketch);
   put(object, footer.longest_gap);
-  if (footer.presences.length > 0) put(object, footer.presences);
-  put(object, Trailer{static_cast<uint32_t>(object.size() - contents),
-                      footer.presences.length > 0 ? kVersion : kVersion - 1, kMagic});
+  const bool is_latest = footer.presences.length + footer.skims.length > 0;
+  if (is_latest) put(object, footer.presences), put(object, footer.skims);
+  put(object, Trailer{static_cast<uint32_t>(object.size() - contents), kVersion - !is_latest, kMagic});
   if (object.size() > std::numeric_limits<uint32_t>::max())
     fail(Fault::kInput, "a segment of {} columns would exceed 4 GiB: lower segment_rows",
          footer.schema.size());

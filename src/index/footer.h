@@ -74,8 +74,9 @@ struct Footer {
   std::vector<SketchPlace>
       sketch;                // For the schema's columns, `r`, `rho` and the two lowest bytes of `time`.
   uint64_t longest_gap = 0;  // No two neighbouring rows lie further apart in time.
-  PiecePlace
-      presences;  // See presence.h. It has no length in a short segment, or in one from before kLevel7.
+  // These two have no length in a short segment, or in one from before kLevel7.
+  PiecePlace presences;  // See presence.h.
+  PiecePlace skims;      // Their table.
 
   std::vector<Band> bands;  // In place of the first four, in an older segment.
 

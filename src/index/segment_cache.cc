@@ -4,12 +4,10 @@
 
 namespace corrow {
 
-SegmentCache::SegmentCache(ByteSource& source, size_t capacity, uint32_t skim_after, Counters& counters)
-    : searches_before_skim(skim_after),
-      sketch_rows(counters["sketch_rows_searched"]),
+SegmentCache::SegmentCache(ByteSource& source, size_t capacity, Counters& counters)
+    : sketch_rows(counters["sketch_rows_searched"]),
       skim_rows(counters["skim_rows_searched"]),
       exact_rows(counters["exact_rows_searched"]),
-      skims_built(counters["skims_built"]),
       source_(source),
       bytes_read_(counters["index_bytes_searched"]),
       memory_(capacity, counters["index_cache_bytes"]) {}
@@ -48,7 +46,7 @@ bool SegmentCache::preload(const SegmentInfo& segment) {
   const std::shared_ptr<const Footer> contents = footer(segment);
   const std::unique_ptr<ByteSource> own = session();
   try {
-    return Sketch(*this, contents, own.get(), false).preload();
+    return Sketch(*this, contents, own.get()).preload();
   } catch (const SketchLost&) {
     return true;
   }

@@ -17,14 +17,14 @@ class SegmentCache {
     kCodes,
     kUnpacked,
     kTicks,
-    kRows,
-    kDemand,
+    kSkims,
+    kSkim,
     kRoster,
     kTurn,
     kGrid
   };
 
-  SegmentCache(ByteSource& source, size_t capacity, uint32_t skim_after, Counters& counters);
+  SegmentCache(ByteSource& source, size_t capacity, Counters& counters);
 
   std::shared_ptr<const Footer> footer(const SegmentInfo& segment);
   // For the reads below: see ByteSource::session().
@@ -38,18 +38,15 @@ class SegmentCache {
   // asks for the same times in search after search.
   uint32_t rows_before(const SegmentInfo& segment, Nanos time, const std::function<uint32_t()>& count);
 
-  // Reads the parts of the segment's sketch that most searches test. False if no room is free for them.
+  // Reads the parts of the segment that most searches test. False if no room is free for them.
   bool preload(const SegmentInfo& segment);
 
   MemoryCache& memory() { return memory_; }
-
-  const uint32_t searches_before_skim;  // See Sketch::skim_from().
 
   // For searches to add to.
   Counter& sketch_rows;  // That they tested in whole sketches.
   Counter& skim_rows;    // The same, in skims.
   Counter& exact_rows;   // Whose exact values they read.
-  Counter& skims_built;
 
  private:
   ByteSource& source_;

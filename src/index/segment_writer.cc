@@ -8,6 +8,7 @@
 #include "index/code_column.h"
 #include "index/coder.h"
 #include "index/presence.h"
+#include "index/skim_writer.h"
 #include "index/ticks.h"
 #include "index/units.h"
 
@@ -26,9 +27,9 @@ std::vector<BlockBounds> bounds_of_blocks(const Table& table) {
   return blocks;
 }
 
-// Of the sketch and the units.
+// Of the sketch, the units and the skims.
 size_t most_bytes(const Table& table) {
-  size_t row_bytes = 10;
+  size_t row_bytes = 18;
   for (const Column& column : table.columns) row_bytes += width(column.field.type) + 1;
   return parts_for(table.rows, kUnitRows) * (kUnitRows + 2) * row_bytes;
 }
@@ -88,20 +89,24 @@ void write_sketch_and_units(const Table& table, Level level, Footer& footer, Byt
   const Coder coder(table);
   footer.sketch.resize(footer.sketch_columns());
   std::vector<Bytes> books(footer.rho_column() + 1);
+  const bool has_skims = level >= kLevel7 && table.rows >= kLeastSkimmedRows;
+  std::vector<std::vector<uint8_t>> plain(footer.sketch_columns());
   for (size_t column = 0; column < books.size(); ++column) {
     if (!footer.has_codes(column)) continue;
     parts.emplace_back(&footer.sketch[column].codes, [&, column] {
       return filled(table.rows, [&](char* out, size_t size) {
         const std::span codes(reinterpret_cast<uint8_t*>(out), size);
         books[column] = coder.encode(column, codes.data());
+        if (has_skims) plain[column].assign_range(codes);
         return pack_codes(codes);
       });
     });
   }
   for (const size_t byte : {0, 1}) {
     parts.emplace_back(&footer.sketch[footer.time_byte_column(byte)].codes, [&, byte] {
-      return filled(table.rows,
-                    [&](char* out, size_t size) { return encode_time_byte(table, byte, out), size; });
+      Bytes codes = filled(table.rows, [&](char* out, size_t size) { return encode_time_byte(table, byte, out), size; });
+      if (has_skims) plain[footer.time_byte_column(byte)].assign_range(codes);
+      return codes;
     });
   }
 
@@ -119,6 +124,12 @@ void write_sketch_and_units(const Table& table, Level level, Footer& footer, Byt
   for (size_t column = 0; column < books.size(); ++column)
     if (footer.has_codes(column)) footer.sketch[column].book = append_piece(books[column], object);
   if (!presences.empty()) footer.presences = append_piece(presences, object);
+  if (!has_skims) return;
+
+  CodedRows coded{footer, times, {plain.begin(), plain.end()}};
+  for (const Bytes& book : books)
+    book.empty() ? coded.books.emplace_back() : coded.books.emplace_back(std::in_place, book, table.rows);
+  footer.skims = write_skims(coded, object, helpers);
 }
 
 }  // namespace

@@ -7,8 +7,7 @@ namespace {
 
 constexpr unsigned kMostShift = 62;
 
-// `times(first, out)` fills in the earliest times of a word's entries, and returns the least shift that they
-// allow.
+// `times(first, out)` fills in the times of a word's entries.
 template <class Count>
 void encode_words(size_t entries, char* out, auto times) {
   const size_t words = parts_for(entries, kWordEntries);
@@ -19,9 +18,9 @@ void encode_words(size_t entries, char* out, auto times) {
   for (size_t word = 0; word < words; ++word) {
     const std::span some =
         std::span(room).first(std::min<size_t>(kWordEntries, entries - word * kWordEntries));
-    int shift = times(word * kWordEntries, some);
+    times(word * kWordEntries, some);
     std::fill(room.begin() + some.size(), room.end(), some.back());
-    shift = std::max<int>(shift, std::bit_width(time_between(room.front(), room.back())) - 8 * sizeof(Count));
+    int shift = std::max<int>(0, std::bit_width(time_between(room.front(), room.back())) - 8 * sizeof(Count));
     while (time_between(room.front() >> shift, room.back() >> shift) > std::numeric_limits<Count>::max())
       ++shift;
     for (size_t i = 0; i < kWordEntries; ++i)
@@ -37,36 +36,28 @@ void encode_words(size_t entries, char* out, auto times) {
 void Ticks::encode(std::span<const Nanos> times, char* out) {
   encode_words<uint16_t>(times.size(), out, [&](size_t first, std::span<Nanos> word) {
     std::ranges::copy(times.subspan(first, word.size()), word.begin());
-    return 0;
   });
+}
+
+Bytes Ticks::encode_wide(std::span<const Nanos> times, std::span<const uint32_t> chosen) {
+  Bytes stored(wide_bytes(chosen.size()), '\0');
+  encode_words<uint32_t>(chosen.size(), stored.data(), [&](size_t first, std::span<Nanos> word) {
+    for (size_t i = 0; i < word.size(); ++i) word[i] = times[chosen[first + i]];
+  });
+  return stored;
 }
 
 Ticks::Ticks(Buffer stored, size_t entries)
     : buffer_(std::move(stored)), entries_(entries), words_(parts_for(entries, kWordEntries)) {
-  require_well_formed(buffer_.size() == stored_bytes(entries), "each row has a tick");
-  narrow_ = buffer_.as<uint16_t>().data();
-  firsts_ = reinterpret_cast<const Nanos*>(narrow_ + words_ * kWordEntries);
-  shifts_ = reinterpret_cast<const uint8_t*>(firsts_ + words_);
+  if (buffer_.size() == wide_bytes(entries))
+    wide_ = buffer_.as<uint32_t>().data();
+  else
+    narrow_ = buffer_.as<uint16_t>().data();
+  require_well_formed(wide_ || buffer_.size() == stored_bytes(entries), "each row has a tick");
+  shifts_ = buffer_.as<uint8_t>().last(words_).data();
+  firsts_ = reinterpret_cast<const Nanos*>(shifts_) - words_;
   require_well_formed(std::ranges::max(std::span(shifts_, words_)) <= kMostShift,
                       "a tick is a length of time");
-}
-
-// Aligned ticks nest, so a tick that is no shorter than an entry's old one holds all of that.
-Ticks::Ticks(const Ticks& all, std::span<const uint32_t> chosen)
-    : buffer_(Buffer::for_scans(bytes_for(chosen.size(), sizeof(uint32_t)))),
-      entries_(chosen.size()),
-      words_(parts_for(entries_, kWordEntries)),
-      wide_(buffer_.as<uint32_t>().data()),
-      firsts_(reinterpret_cast<const Nanos*>(wide_ + words_ * kWordEntries)),
-      shifts_(reinterpret_cast<const uint8_t*>(firsts_ + words_)) {
-  encode_words<uint32_t>(entries_, buffer_.as<char>().data(), [&](size_t first, std::span<Nanos> word) {
-    uint8_t shift = 0;
-    for (size_t i = 0; i < word.size(); ++i) {
-      word[i] = all[chosen[first + i]].low;
-      shift = std::max(shift, all.shifts_[chosen[first + i] / kWordEntries]);
-    }
-    return shift;
-  });
 }
 
 }  // namespace corrow

@@ -26,11 +26,12 @@ class Ticks {
   // The stored form, with counts of 16 bits. `times` ascend.
   static size_t stored_bytes(size_t entries) { return bytes_for(entries, sizeof(uint16_t)); }
   static void encode(std::span<const Nanos> times, char* out);
+  // That of the `chosen` times, with counts of 32 bits, since they lie further apart.
+  static size_t wide_bytes(size_t entries) { return bytes_for(entries, sizeof(uint32_t)); }
+  static Bytes encode_wide(std::span<const Nanos> times, std::span<const uint32_t> chosen);
 
-  // Throws kInternal if `stored` is malformed.
+  // Of either form. Throws kInternal if `stored` is malformed.
   Ticks(Buffer stored, size_t entries);
-  // Some entries of `all`, in order. Their counts have 32 bits, so that they lose no precision.
-  Ticks(const Ticks& all, std::span<const uint32_t> chosen);
 
   size_t bytes() const { return buffer_.bytes(); }
 

@@ -44,7 +44,7 @@ Node::Node(const NodeOptions& options, FileSystem& files, Kv& kv, Catalog& catal
       storage_(wired(options.storage, catalog_), files, kv, catalog_, peers, directory, counters),
       datasets_(wired(options.datasets, storage_, &monitor_), catalog_, storage_.writer(), storage_.reader(),
                 storage_.salvage(), counters),
-      cache_(index_source_, options.cache_bytes, options.skim_after, counters),
+      cache_(index_source_, options.cache_bytes, counters),
       warming_({.snapshots = [this] { return datasets_.latest_seen(); },
                 .ranks = [this] { return storage_.ranks(); },
                 .free_share = [this, all = std::max<double>(options.cache_bytes,

@@ -23,7 +23,6 @@ struct NodeOptions {
   std::string admin_token_sha256;
   unsigned cores = core_count();
   size_t cache_bytes = usable_memory() / 3;  // Loads may take another third.
-  uint32_t skim_after = 32;
 };
 
 // Everything that a node does, on any file system, catalog store and transport.

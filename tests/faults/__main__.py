@@ -33,7 +33,7 @@ HARSH = "a harsh detector's events, and analysts who tune their cuts"
 
 
 def settings(arguments):
-    given = {name: getattr(arguments, name) for name in ["cache_bytes", "skim_after"]}
+    given = {name: getattr(arguments, name) for name in ["cache_bytes"]}
     return {name: value for name, value in given.items() if value is not None}
 
 
@@ -157,7 +157,6 @@ def parse():
 
     def node_settings(option):
         option("--cache-bytes", type=int, help="each node's; a few million make it evict sketches")
-        option("--skim-after", type=int, help="each node's; with 0 it makes skims at once")
 
     for run, kinds, flag, meaning in [
         (local, schedule.KINDS, "--large", "large runs and segments too, instead of many small segments"),

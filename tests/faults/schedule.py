@@ -122,7 +122,6 @@ def run(
     problems, others = [], [kind for kind in kinds if kind not in CATALOG_FAULTS]
     if large or harsh:
         settings["segment_rows"] = large_runs.SEGMENT_ROWS
-        settings.setdefault("skim_after", 2)  # Searches run both before and after their skims are made.
     with faulty_cluster(folder / "cluster", nodes, **settings) as machines:
         clients = HarshWorkload if harsh else clients
         workload = clients(machines.cluster.config, folder / "record", seed, patience=patience, large=large)

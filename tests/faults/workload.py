@@ -28,7 +28,7 @@ from .live_writer import write_live_runs
 from .record import Recorder
 from .traffic import FIRST_LIVE_RUN, MS, NEVER_SAVED, ORIGIN, REACH, READER_TIMEOUT, RUN_SPAN, SPACING
 
-COUNTERS = ["skims_built", "sketch_rows_searched", "skim_rows_searched", "segments_compacted"]
+COUNTERS = ["sketch_rows_searched", "skim_rows_searched", "segments_compacted"]
 
 
 class Workload:

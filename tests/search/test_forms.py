@@ -80,10 +80,10 @@ class Wordings(Searches):
 
 
 @pytest.mark.parametrize("seed", seeds(4))
-def test_drawn_wordings(skimming_cluster, seed):
+def test_drawn_wordings(cluster, seed):
     rng = np.random.default_rng(seed)
     sample = random_events.sparse(rng, 30_000) if seed % 2 else random_events.dense(rng, 1500)
-    snapshot = skimming_cluster.connect(f"wordings{seed}").load(sample.table)
+    snapshot = cluster.connect(f"wordings{seed}").load(sample.table)
     found = [
         len(check_search(snapshot, sample.table, Wordings(100 * seed + k, sample).draw(), f"search {k}"))
         for k in range(20)
@@ -92,7 +92,7 @@ def test_drawn_wordings(skimming_cluster, seed):
 
 
 @pytest.fixture(scope="module")
-def ball(skimming_cluster):
+def ball(cluster):
     """Three runs of events that fill a cube. The last run's numbers have gaps, and come out of order."""
     rng, size = np.random.default_rng(0), 100_000
     rows = np.arange(3 * size)
@@ -104,7 +104,7 @@ def ball(skimming_cluster):
     columns["passed"] = np.where(rng.random(len(rows)) < 0.02, 0xFD, 0xFF).astype(np.uint8)
     columns["applied"] = np.where(rng.random(len(rows)) < 0.02, 0xF0, 0xFF).astype(np.uint8)
     table = pa.table(columns)
-    return skimming_cluster.connect("ball").load(table), table
+    return cluster.connect("ball").load(table), table
 
 
 @pytest.mark.parametrize(

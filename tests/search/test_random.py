@@ -37,11 +37,11 @@ def test_dense_events_and_edge_cases(make_cluster, segment_rows):
         assert check_sample(cluster.connect(f"seed-{seed}"), rng, (segment_rows, seed), sample, 40) >= 10
 
 
-@pytest.mark.parametrize("skim_after", [0, 32])
+@pytest.mark.parametrize("first_seed", [0, 1000])
 @pytest.mark.parametrize("segment_rows", [9_000, 4_194_304])
-def test_sparse_events(make_cluster, segment_rows, skim_after):
-    cluster = make_cluster(segment_rows=segment_rows, skim_after=skim_after)
-    for seed in seeds(2):
+def test_sparse_events(make_cluster, segment_rows, first_seed):
+    cluster = make_cluster(segment_rows=segment_rows)
+    for seed in (first_seed + each for each in seeds(2)):
         rng = np.random.default_rng([segment_rows, seed])
         sample = random_events.sparse(rng, 60_000)
         assert check_sample(cluster.connect(f"seed-{seed}"), rng, (segment_rows, seed), sample, 50) >= 10

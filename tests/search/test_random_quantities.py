@@ -58,7 +58,7 @@ def test_with_shifts(make_cluster, segment_rows):
 def test_each_calibration_meets_the_skims_of_the_last(make_cluster, segment_rows):
     """The same cuts and the same names, with other content."""
     sample = random_events.sparse(np.random.default_rng(segment_rows), 20_000)
-    snapshot = make_cluster(segment_rows=segment_rows, skim_after=0).connect().load(sample.table)
+    snapshot = make_cluster(segment_rows=segment_rows).connect().load(sample.table)
     found = 0
     for seed in seeds(25):
         for turn in range(3):

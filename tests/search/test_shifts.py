@@ -41,7 +41,7 @@ def test_dense_events(make_cluster, segment_rows):
 def test_sparse_events_with_skims(make_cluster):
     rng = np.random.default_rng(0)
     sample = random_events.sparse(rng, 40_000)
-    snapshot = make_cluster(segment_rows=9_000, skim_after=0).connect().load(sample.table)
+    snapshot = make_cluster(segment_rows=9_000).connect().load(sample.table)
     skimmed = 0
     for seed in seeds(40):
         spec = draw_shifted(Searches(f"sparse shifts {seed}", sample))

@@ -17,10 +17,10 @@ MUON = "(flags & 1) != 0"
 
 
 @pytest.fixture(scope="module")
-def check(skimming_cluster):
+def check(cluster):
     """Checks a search, and returns whether a skim serves its prompts."""
     sample = random_events.sparse(np.random.default_rng(0), 100_000)
-    snapshot = skimming_cluster.connect("sketches").load(sample.table)
+    snapshot = cluster.connect("sketches").load(sample.table)
 
     def check(spec):
         assert len(check_search(snapshot, sample.table, spec)) > 0, spec
@@ -59,21 +59,14 @@ def test_a_search_like_the_last_reads_no_sketch_again_and_few_exact_values(make_
             "near": {"muon": {"events": MUON, "window": ["prompt - 4.5 s", "delayed"]}},
         }
 
-    with make_cluster(nodes=7, skim_after=0).connect() as db:
+    with make_cluster(nodes=7).connect() as db:
         snapshot = db.load(table)
         assert {role["skim"] for role in snapshot.explain(**spec())["roles"]} == {"skim"}
 
-        def is_warm():
-            """On a busy machine a slice may go to another holder, which has no skim yet."""
-            built, exact = total(db, "skims_built"), total(db, "exact_rows_searched")
-            assert len(snapshot.search(**spec())) > 0
-            return (
-                total(db, "skims_built") == built
-                and total(db, "exact_rows_searched") - exact < len(table) / 5
-            )
-
-        assert not is_warm()
-        eventually(is_warm)
+        assert len(snapshot.search(**spec())) > 0
+        assert total(db, "skim_rows_searched") > 0
+        assert total(db, "sketch_rows_searched") == 0
+        assert total(db, "exact_rows_searched") < len(table) / 5
         check_search(snapshot, table, spec())
         sample.table = table
         for seed in seeds(10):

@@ -94,9 +94,9 @@ def test_dense_events(make_cluster, segment_rows):
 
 
 @pytest.fixture(scope="module")
-def sparse(skimming_cluster):
+def sparse(cluster):
     sample = random_events.sparse(np.random.default_rng(0), 40_000)
-    return sample, skimming_cluster.connect("sweeps").load(sample.table)
+    return sample, cluster.connect("sweeps").load(sample.table)
 
 
 def test_sparse_events_with_skims(sparse):
@@ -140,19 +140,19 @@ def test_scales_and_classes_may_vary(sparse):
     assert check_sweep(snapshot, sample.table, searches)
 
 
-def test_a_sweep_makes_no_more_skims_than_one_search(skimming_cluster, sparse):
-    sample, _ = sparse
-    db = skimming_cluster.connect("skims")
-    snapshot = db.load(sample.table)
+def test_a_sweep_tests_no_more_rows_than_its_widest_search(cluster, sparse):
+    sample, snapshot = sparse
+    search = {"prompt": "energy > 0.7", "delayed": "energy > 0.7", "window": [0, MS]}
+    searches = [search | {"where": f"distance <= {radius} mm"} for radius in range(100, 10_000, 100)]
 
-    def skims_for(column, radii):
-        before = total(db, "skims_built")
-        search = {"prompt": f"{column} > 0.7", "delayed": f"{column} > 0.7", "window": [0, MS]}
-        snapshot.sweep([search | {"where": f"distance <= {radius} mm"} for radius in radii])
-        return total(db, "skims_built") - before
+    def tested(ask):
+        with cluster.connect("sweeps") as db:
+            before = total(db, "skim_rows_searched") + total(db, "sketch_rows_searched")
+            ask()
+            return total(db, "skim_rows_searched") + total(db, "sketch_rows_searched") - before
 
     # On a busy machine a slice may go to each of its three holders.
-    assert 0 < skims_for("energy", range(100, 10_000, 100)) <= 3 * len(snapshot.runs)
+    assert 0 < tested(lambda: snapshot.sweep(searches)) <= 3 * tested(lambda: snapshot.count(**searches[-1]))
 
 
 def test_live_times_with_whole_detector_vetoes(make_cluster):

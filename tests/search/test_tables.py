@@ -231,18 +231,11 @@ def test_a_new_calibration_is_served_by_the_plain_searchs_skim(make_cluster):
         cuts = {"prompt": "0.7 <= e <= 12", "delayed": "1.9 <= e <= 2.5"}
         return pairs | CALIBRATED | cuts | {"tables": {"scale": scale, "shape": shape}}
 
-    with make_cluster(skim_after=0).connect() as db:
+    with make_cluster().connect() as db:
         snapshot = db.load(table)
         assert snapshot.explain(**calibrated())["rows"] < len(table) / 2, "it tests skims"
-
-        def is_served():
-            """On a busy machine a slice may go to another holder, which has no skim yet."""
-            snapshot.count(**pairs, prompt="0.7 <= energy <= 12", delayed="1.9 <= energy <= 2.5")
-            before = total(db, "skims_built"), total(db, "sketch_rows_searched")
-            assert snapshot.count(**calibrated()) > 0
-            return before == (total(db, "skims_built"), total(db, "sketch_rows_searched"))
-
-        eventually(is_served)
+        assert snapshot.count(**calibrated()) > 0
+        assert total(db, "sketch_rows_searched") == 0
         check_search(snapshot, table, calibrated())
 
 

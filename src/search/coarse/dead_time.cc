@@ -9,8 +9,14 @@ constexpr size_t kMostWordsBack = 256;
 
 }  // namespace
 
-DeadTimes::DeadTimes(Pass& pass, std::span<const DeadTime> planned) : pass_(pass) {
-  for (const DeadTime& dead : planned) all_.push_back({dead});
+DeadTimes::DeadTimes(Pass& pass, std::span<const DeadTime> planned, const Layer& layer) : pass_(pass) {
+  // Any of the vetoing events will do, so those beside the pairs spare the whole sketch.
+  const bool of_pairs = !layer.is_whole() && layer.skim() == pass.pair_skim();
+  for (DeadTime dead : planned) {
+    if (of_pairs && (dead.before.high <= layer.skim()->span || !pass.list_of(dead.filter)))
+      dead.filter = pass.beside(dead.filter);
+    all_.push_back({dead});
+  }
 }
 
 std::optional<Nanos> DeadTimes::dead_until(const DeadTime& dead, Moment time) {

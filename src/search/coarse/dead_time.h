@@ -8,7 +8,8 @@ namespace corrow::coarse {
 // neighbours. This takes such events out before any pair is formed.
 class DeadTimes {
  public:
-  DeadTimes(Pass& pass, std::span<const DeadTime> planned);
+  // The events are those of `layer`.
+  DeadTimes(Pass& pass, std::span<const DeadTime> planned, const Layer& layer);
 
   // Clears bits of `masks`, which are the layer's from word `first` on.
   void thin(Layer& layer, size_t first, std::span<Mask> masks);

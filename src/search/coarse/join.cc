@@ -23,15 +23,18 @@ Nanos difference(Nanos later, Nanos earlier) {
 
 }  // namespace
 
-Join::Join(Pass& pass)
+Join::Join(Pass& pass, bool in_burst)
     : pass_(pass),
       exact_(pass.exact()),
       plan_(pass.plan()),
-      pairing_(pass),
+      pairing_(pass, in_burst),
       edge_(find_edge()),
       prompts_{&pairing_.prompts().layer()},
       delayed_{&pairing_.delayed().layer()},
-      pairs_{.prompt = &prompts_, .delayed = exact_.search().window ? &delayed_ : nullptr} {}
+      pairs_{.prompt = &prompts_, .delayed = exact_.search().window ? &delayed_ : nullptr} {
+  if (const Skim* skim = prompts_.layer->skim(); skim && skim->kind == Skim::kOfPairs)
+    prompts_.surrounded = delayed_.surrounded = skim->span;
+}
 
 uint32_t Join::find_edge() {
   Selection& prompts = pairing_.prompts();

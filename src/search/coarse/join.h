@@ -9,7 +9,8 @@ namespace corrow::coarse {
 // Forms pairs from the sketch, and puts them through the cuts, `where` and the vetoes.
 class Join {
  public:
-  explicit Join(Pass& pass);
+  // For prompts in the segment's bursts, or else for the others.
+  Join(Pass& pass, bool in_burst);
 
   // Goes on from row `first` towards `end`, and holds not many more than `most` candidates.
   Survey survey(uint32_t first, uint32_t end, size_t most);

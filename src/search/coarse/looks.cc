@@ -103,9 +103,11 @@ class Surroundings {
       return {{}, {}, 0, kAllTime.start};
     const Interval hull{std::ranges::min(windows_.start), std::ranges::max(windows_.end)};
     if (hull.start >= hull.end) return {};
-    if (pass.expected(look_.filter, hull) < kEventsWorthALookup * static_cast<double>(among_.size()))
-      return pass.find(look_.filter, {&hull, 1}, kMostFound);
-    return pass.find(look_.filter, windows_.united(), kMostFound);
+    const bool is_beside = !anchors_.for_all && reach_of(look_) <= anchors_.part(look_.from.anchor)->surrounded;
+    const size_t filter = is_beside ? pass.beside(look_.filter) : look_.filter;
+    if (pass.expected(filter, hull) < kEventsWorthALookup * static_cast<double>(among_.size()))
+      return pass.find(filter, {&hull, 1}, kMostFound);
+    return pass.find(filter, windows_.united(), kMostFound);
   }
 
   bool is_own(uint32_t anchor, const Event& event) const {

@@ -3,6 +3,7 @@
 #include <hwy/contrib/sort/vqsort.h>
 
 #include "search/coarse/looks.h"
+#include "search/coarse/skim_choice.h"
 #include "search/exact/plan.h"
 
 namespace corrow::coarse {
@@ -19,15 +20,16 @@ constexpr double kCostOfNeighbours = 20;
 constexpr double kFewCloseTests = 0.5;
 constexpr double kFewCandidates = 0.1;
 constexpr double kFewAnchors = 0.5;
+constexpr double kMembersOfPairs = 0.05;
 
 constexpr double kMostEntriesInReach = Kernels::kNeighbours / 2.0;  // On average.
 constexpr int64_t kEffort = 1 << 19;
 
 uint64_t candidate(uint64_t prompt, uint32_t delayed) { return prompt << 32 | delayed; }
 
-std::unique_ptr<Selection> select(Pass& pass, size_t role, std::optional<Skim> common) {
+std::unique_ptr<Selection> select(Pass& pass, size_t role, std::optional<const Skim*> common) {
   if (!pass.exact().is_member(role)) return nullptr;
-  return pass.select(role, common ? *common : pass.sieve(role).skim_with(pass.sieve(role), pass.sketch()));
+  return pass.select(role, common ? *common : pass.list_of(role));
 }
 
 // Appends to the first `count` of `room`, and returns them all.
@@ -55,7 +57,7 @@ void set_bits(std::span<Mask> masks, size_t first, size_t end) {
 
 }  // namespace
 
-Pairing::Choice Pairing::choose(Pass& pass) {
+Pairing::Choice Pairing::choose(Pass& pass, bool in_burst) {
   const corrow::Plan& plan = pass.exact();
   if (!plan.search().window || plan.stretches.size() > 1) return {};
   const Sieve &prompts = pass.sieve(kPrompts), &delayed = pass.sieve(kDelayed);
@@ -65,21 +67,30 @@ Pairing::Choice Pairing::choose(Pass& pass) {
   const double share = static_cast<double>(plan.span().high) /
                        (static_cast<double>(time_between(stored.first_time, stored.last_time)) + 1);
   if (std::max(prompts.most_rows(), delayed.most_rows()) * share > kMostEntriesInReach) return {};
-  const Skim common = prompts.skim_with(delayed, pass.sketch());
-  const double in_reach = common.rows * share;
+  const Skim* common = common_list(pass, prompts, delayed);
+  if (const Skim* pairs = in_burst ? nullptr : pass.pair_skim(); pairs && (!common || pairs->rows < common->rows))
+    common = pairs;
+  const double entries = common ? common->rows : stored.rows;
+  // A skim of pairs has stretches of all the rows, in which each member is commoner than elsewhere.
+  const bool of_pairs = common && common == pass.pair_skim();
+  const double in_reach = (of_pairs ? stored.rows : entries) * share;
   if (in_reach > kMostEntriesInReach) return {};
+  auto cost_from = [&](const Sieve& member) {
+    const double rows = member.most_rows();
+    return kCostOfNeighbours * (of_pairs ? std::min(rows, entries * (rows / stored.rows + kMembersOfPairs)) : rows);
+  };
   // By Way, from kForward on.
-  const std::array costs{kCostOfNeighbours * prompts.most_rows(), kCostOfNeighbours * delayed.most_rows(),
-                         (kCostOfGaps + kCostOfLag * (1 + 2 * in_reach)) * common.rows / kWordEntries};
+  const std::array costs{cost_from(prompts), cost_from(delayed),
+                         (kCostOfGaps + kCostOfLag * (1 + 2 * in_reach)) * entries / kWordEntries};
   return {static_cast<Way>(kForward + (std::ranges::min_element(costs) - costs.begin())), common, in_reach};
 }
 
-Pairing::Pairing(Pass& pass)
+Pairing::Pairing(Pass& pass, bool in_burst)
     : pass_(pass),
-      choice_(choose(pass)),
+      choice_(choose(pass, in_burst)),
       prompts_(select(pass, kPrompts, choice_.common)),
       delayed_(select(pass, kDelayed, choice_.common)),
-      dead_{{{pass, pass.plan().dead_times[0]}, {pass, pass.plan().dead_times[1]}}},
+      dead_{{{pass, pass.plan().dead_times[0], prompts().layer()}, {pass, pass.plan().dead_times[1], delayed().layer()}}},
       // A cut flow counts the pairs that fail `where` too.
       close_(pass, pass.exact().request.output == SearchOutput::kCutFlow ? Match{} : pass.plan().pair) {
   lists_[0].layer = &prompts().layer();

@@ -20,12 +20,13 @@ class Pairing {
   };
   struct Choice {
     Way way = kByLists;
-    std::optional<Skim> common;
+    std::optional<const Skim*> common;
     double in_reach = 0;  // The entries of `common` in a window, on average.
   };
-  static Choice choose(Pass& pass);
+  static Choice choose(Pass& pass, bool in_burst = false);
 
-  explicit Pairing(Pass& pass);
+  // For prompts in the segment's bursts, or else for the others.
+  Pairing(Pass& pass, bool in_burst);
 
   Selection& prompts() const { return *prompts_; }
   // For single events, the prompts again.

@@ -1,6 +1,7 @@
 #include "search/coarse/pass.h"
 
 #include "search/coarse/looks.h"
+#include "search/coarse/skim_choice.h"
 #include "search/exact/events.h"
 #include "search/look_room.h"
 
@@ -28,7 +29,7 @@ Pass::Pass(const corrow::Plan& exact, const Timeline::Segment& segment, Sketch& 
       pause_point_(std::move(pause_point)),
       bounds_(exact, segment, sketch),
       sieves_(plan_.filters.size()),
-      selections_(plan_.filters.size()) {
+      selections_(2 * plan_.filters.size()) {
   const auto& segments = exact.timeline->segments;
   const size_t index = exact.timeline->segment_of(segment.first_row);
   if (index > 0) alone_.low = shifted(segments[index - 1].stored.last_time, 1);
@@ -36,10 +37,23 @@ Pass::Pass(const corrow::Plan& exact, const Timeline::Segment& segment, Sketch& 
 }
 
 Sieve& Pass::sieve(size_t filter) {
+  if (filter >= sieves_.size()) filter -= sieves_.size();
   return sieves_[filter] ? *sieves_[filter] : sieves_[filter].emplace(plan_.filters[filter], bounds_);
 }
 
-std::unique_ptr<Selection> Pass::select(size_t filter, Skim skim) {
+const Skim* Pass::list_of(size_t filter) { return choose_list(*this, filter); }
+
+const Skim* Pass::pair_skim() {
+  if (!pair_skim_) pair_skim_ = choose_pair_skim(*this);
+  return *pair_skim_;
+}
+
+size_t Pass::beside(size_t filter) {
+  const Skim* const list = list_of(filter);
+  return list && list->rows < pair_skim()->rows ? filter : sieves_.size() + filter;
+}
+
+std::unique_ptr<Selection> Pass::select(size_t filter, const Skim* skim) {
   Layer& layer = sketch().layer(skim);
   return std::make_unique<Selection>(sieve(filter), layer, segment_.rows,
                                      layer.is_whole() ? cache_.sketch_rows : cache_.skim_rows);
@@ -83,7 +97,8 @@ Verdicts Pass::judge_class(size_t index, const Entries& events, Indices among) {
   for (const uint32_t each : among) verdicts[each] = cramped_ ? kMaybe : kYes;
   if (cramped_) return verdicts;
   sift(plan.events, events, among, verdicts);
-  const Verdicts seen = sees(*this, plan.look, {.event = &events}, among);
+  // What is remembered of a nested class must be true of any event.
+  const Verdicts seen = sees(*this, plan.look, {.event = &events, .for_all = exact_.classes[index].is_nested}, among);
   for (size_t at = 0; at < among.size(); ++at) verdicts[among[at]] = std::min(verdicts[among[at]], seen[at]);
   return verdicts;
 }
@@ -126,7 +141,8 @@ double Pass::expected(size_t filter, Interval times) {
   Selection& among = selection(filter);
   if (among.size() == 0) return 0;
   const size_t last = among.word_at(times.end), words = last + 1 - std::min(last, among.word_at(times.start));
-  return static_cast<double>(words * kWordEntries) * among.sieve().most_rows() / among.layer().size();
+  return static_cast<double>(words * kWordEntries) * std::min(among.sieve().most_rows(), among.layer().size()) /
+ among.layer().size();
 }
 
 // A class that needs a rare event beside it, such as a muon, has members only at the times around those.

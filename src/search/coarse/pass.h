@@ -47,14 +47,22 @@ class Pass {
     pause_point();
   }
 
+  // The number of a filter may be one that beside() has given.
   Sieve& sieve(size_t filter);
-  // In the filter's smallest skim.
+  // The smallest skim that has all the events of a filter, or null.
+  const Skim* list_of(size_t filter);
+  // In that skim.
   Selection& selection(size_t filter) {
     if (!selections_[filter])
-      selections_[filter] = select(filter, sieve(filter).skim_with(sieve(filter), sketch()));
+      selections_[filter] = select(filter, filter < sieves_.size() ? list_of(filter) : pair_skim());
     return *selections_[filter];
   }
-  std::unique_ptr<Selection> select(size_t filter, Skim skim);
+  std::unique_ptr<Selection> select(size_t filter, const Skim* skim);
+
+  // The smallest that has the members of the search's pairs, but for prompts in bursts. Null if none does.
+  const Skim* pair_skim();
+  // The filter's events in that skim alone, as a filter, unless a list of them all is shorter.
+  size_t beside(size_t filter);
 
   // Lowers the verdicts of those of `events` at `among` to the filter's, and drops the noes from `among`.
   void sift(size_t filter, const Entries& events, Indices& among, Verdicts& verdicts) {
@@ -112,6 +120,7 @@ class Pass {
   Moment alone_{kAllTime.start, kAllTime.end};
   std::vector<std::optional<Sieve>> sieves_;
   std::vector<std::unique_ptr<Selection>> selections_;
+  std::optional<const Skim*> pair_skim_;
   ClassMemo class_memo_;  // By the segment's rows.
   size_t unpaused_ = 0;
   size_t held_ = 0;  // The events in all that are Found, before sifting.

@@ -77,6 +77,9 @@ struct Look {
   uint32_t at_least = 1;
 };
 
+// How far its window reaches from the events that it is measured from.
+inline Nanos reach_of(const Look& look) { return std::max({Nanos{0}, -look.from.offset, look.to.offset}); }
+
 struct Class {
   size_t events;  // A filter.
   Look look;

@@ -64,21 +64,10 @@ void Sieve::keep(Layer& layer, size_t first, std::span<Mask> masks, double enoug
   }
 }
 
-Skim Sieve::skim_with(const Sieve& other, Sketch& sketch) const {
-  // Only the skim that would be the best is asked for.
-  const Table* lead = nullptr;
-  size_t least = 0, fewest = rows_;
-  for (const Table& table : tables_) {
-    const Table* its = other.find(table.column);
-    if (!its) continue;
-    const size_t code = std::min(table.least, its->least);
-    size_t rows = 0;
-    for (const Book& book = sketch.book(table.column);
-         const Book::Entry& entry : book.tree().subspan(book.size() + code))
-      rows += entry.rows;
-    if (rows < fewest) lead = &table, least = code, fewest = rows;
-  }
-  return lead ? sketch.skim_from(lead->column, least) : sketch.whole();
+bool Sieve::lies_in(const Skim& skim) const {
+  if (skim.kind == Skim::kOfRarity) return skim.least <= rarity_;
+  const Table* table = skim.kind == Skim::kOfCodes ? find(skim.column) : nullptr;
+  return table && skim.least <= table->least;
 }
 
 Selection::Selection(Sieve& sieve, Layer& layer, uint32_t end_row, Counter& tested)

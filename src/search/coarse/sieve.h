@@ -28,8 +28,10 @@ class Sieve {
 
   // No more of the segment's rows pass.
   uint32_t most_rows() const { return at_most_ == kNo ? 0 : tables_.empty() ? rows_ : tables_.front().rows; }
-  // The smallest skim that holds every row which passes this, or `other`.
-  Skim skim_with(const Sieve& other, Sketch& sketch) const;
+  // No row that passes is less rare.
+  Rarity rarity() const { return rarity_; }
+  // Whether the skim is a list that has every row which passes.
+  bool lies_in(const Skim& skim) const;
 
  private:
   struct Table {
@@ -50,6 +52,7 @@ class Sieve {
   uint32_t rows_;
   const std::vector<Filter::Literal>* classes_;
   Verdict at_most_ = kYes;
+  Rarity rarity_ = 0;
   std::vector<Table> tables_;  // Those that pass the fewest rows first.
   std::vector<std::vector<Sieve>> choices_;
   std::vector<const Formula*> rest_;

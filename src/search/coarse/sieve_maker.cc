@@ -94,6 +94,8 @@ class Sieve::Maker {
   void finish() {
     std::erase_if(sieve_.tables_, [&](Table& table) {
       const Book& book = book_of(table.column);
+      const Rarity* const rarities = bounds_.sketch().skims().rarities_of(table.column);
+      Rarity rarity = rarities ? kRarest : 0;
       bool passes_all = true;
       for (size_t code = book.size(); code-- > 0;) {
         if (book[code].rows == 0) continue;
@@ -101,7 +103,9 @@ class Sieve::Maker {
         if (table.verdicts[code] == kNo) continue;
         table.may_pass.insert(table.least = code);
         table.rows += book[code].rows;
+        if (rarities) rarity = std::min(rarity, rarities[code]);
       }
+      sieve_.rarity_ = std::max(sieve_.rarity_, rarity);
       if (table.rows == 0) sieve_.at_most_ = kNo;
       return passes_all;
     });
@@ -279,6 +283,7 @@ class Sieve::Maker {
       }
       lower(first.column, [&](size_t code) { return merges || any[code] == kNo ? any[code] : kYes; });
     }
+    sieve_.rarity_ = std::max(sieve_.rarity_, std::ranges::min(options | std::views::transform(&Sieve::rarity)));
     if (!merges) sieve_.choices_.push_back(std::move(options));
   }
 

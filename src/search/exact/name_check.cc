@@ -41,7 +41,7 @@ std::vector<double> sample_of(const expr::Program& program, const Plan& plan, Se
   std::vector<double> values;
   for (const Timeline::Segment& segment : plan.timeline->segments) {
     if (values.size() == kSampleEvents) break;
-    PageReads reads(cache, segment, /*is_first=*/false);
+    PageReads reads(cache, segment);
     reads.give_up_sketch();
     Reader reader(plan, reads, limits);
     PromptRows scope(reader, {segment.first_row, segment.first_row + segment.rows});

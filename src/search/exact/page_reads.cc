@@ -32,8 +32,8 @@ const PageReads::Stored& PageReads::of(const Timeline::Segment& segment) {
 }
 
 Sketch* PageReads::sketch() {
-  if (has_sketch_ && !sketch_) sketch_.emplace(cache_, of(home_).footer, session(), is_first_);
-  return has_sketch_ ? &*sketch_ : nullptr;
+  if (losses_ < 2 && !sketch_) sketch_.emplace(cache_, of(home_).footer, session(), losses_ == 0);
+  return sketch_ ? &*sketch_ : nullptr;
 }
 
 }  // namespace corrow

@@ -12,9 +12,7 @@ namespace corrow {
 // Other segments may lie on other nodes, so their blocks are read whole, and kept in the node's cache.
 class PageReads {
  public:
-  // `is_first` says that the page begins at the segment's first row.
-  PageReads(SegmentCache& cache, const Timeline::Segment& home, bool is_first)
-      : cache_(cache), home_(home), is_first_(is_first) {}
+  PageReads(SegmentCache& cache, const Timeline::Segment& home) : cache_(cache), home_(home) {}
 
   SegmentCache& cache() const { return cache_; }
   const Timeline::Segment& home() const { return home_; }
@@ -29,18 +27,18 @@ class PageReads {
 
   // That of `home`; null once it is given up.
   Sketch* sketch();
-  void give_up_sketch() { has_sketch_ = false; }
+  // After SketchLost: first it goes on without skims, and then without the sketch.
+  void give_up_sketch() { sketch_.reset(), ++losses_; }
 
  private:
   ByteSource* session();
 
   SegmentCache& cache_;
   const Timeline::Segment& home_;
-  const bool is_first_;
   std::unique_ptr<ByteSource> session_;
   std::list<Stored> recent_;  // The latest first.
   std::optional<Sketch> sketch_;
-  bool has_sketch_ = true;
+  int losses_ = 0;
 };
 
 }  // namespace corrow

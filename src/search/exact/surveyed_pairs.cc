@@ -21,14 +21,20 @@ SurveyedPairs::SurveyedPairs(coarse::Pass& pass, Reader& reader, Pager& pager, J
       segment_(pass.segment()),
       pager_(pager),
       judge_(judge),
-      join_(pass),
+      pass_(pass),
       crowd_rows_(kFirstCrowdRows) {}
 
 void SurveyedPairs::step(uint64_t end) {
   reader_.pause_point();
   const uint64_t base = segment_.first_row;
+  const std::span<const Skims::Burst> bursts = pass_.sketch().skims().bursts;
+  const auto burst = std::ranges::upper_bound(bursts, pager_.cursor.prompt - base, {}, &Skims::Burst::end);
+  const bool in_burst = burst != bursts.end() && base + burst->first <= pager_.cursor.prompt;
+  if (burst != bursts.end()) end = std::min(end, base + (in_burst ? burst->end : burst->first));
+  std::optional<coarse::Join>& join = joins_[in_burst];
+  if (!join) join.emplace(pass_, in_burst);
   const coarse::Survey found =
-      join_.survey(pager_.cursor.prompt - base, end - base,
+      join->survey(pager_.cursor.prompt - base, end - base,
                    std::clamp(pager_.largest_batch(), kFewestCandidates, kMostCandidates));
   const bool is_flow = plan_.request.output == SearchOutput::kCutFlow;
   for (size_t step = 0; is_flow && step < found.passed.size(); ++step)

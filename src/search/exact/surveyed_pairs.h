@@ -24,7 +24,8 @@ class SurveyedPairs {
   const Timeline::Segment& segment_;
   Pager& pager_;
   Judge& judge_;
-  coarse::Join join_;
+  coarse::Pass& pass_;
+  std::array<std::optional<coarse::Join>, 2> joins_;  // Outside bursts, and in them.
   uint64_t exact_until_ = 0;
   uint64_t crowd_rows_;
 };

@@ -27,17 +27,17 @@ class Explain : public Output {
   Page run(const Slice& slice, const PageLimits& /*limits*/, Reader& reader) const override {
     const Timeline::Segment& segment = reader.segment_at(slice.from.prompt);
     coarse::Pass* pass = reader.coarse(segment);
-    const std::optional<Skim> members = pass ? coarse::Pairing::choose(*pass).common : std::nullopt;
+    const std::optional<const Skim*> members = pass ? coarse::Pairing::choose(*pass).common : std::nullopt;
     Page page;
     PromptRows scope(reader, {slice.from.prompt, slice.end});
     while (const std::optional<RowRange> range = scope.next()) {
       page.count(kEntriesKey, range->end - range->first);
       for (size_t role = 0; role < plan_.roles.size(); ++role) {
-        Skim skim{.rows = segment.stored.rows};
-        uint64_t passing = skim.rows;
+        const Skim* skim = nullptr;
+        uint64_t passing = segment.stored.rows;
         if (pass) {
           const coarse::Sieve& sieve = pass->sieve(role);
-          skim = members && plan_.is_member(role) ? *members : sieve.skim_with(sieve, pass->sketch());
+          skim = members && plan_.is_member(role) ? *members : pass->list_of(role);
           passing = sieve.most_rows();
         }
         // Shares that add up to the whole, however the segment is sliced.
@@ -45,8 +45,8 @@ class Explain : public Output {
           auto before = [&](uint64_t row) { return (row - segment.first_row) * whole / segment.stored.rows; };
           return before(range->end) - before(range->first);
         };
-        const Layer layer = !pass ? kExact : skim.least > 0 ? kSkim : kSketch;
-        page.count(key(role, layer), share(passing > 0 ? skim.rows : 0));
+        const Layer layer = !pass ? kExact : skim ? kSkim : kSketch;
+        page.count(key(role, layer), share(passing == 0 ? 0 : skim ? skim->rows : segment.stored.rows));
         page.count(key(role, layer) + kEntries, range->end - range->first);
         page.count(key(role, kSkim) + kPassing, share(passing));
       }

@@ -189,7 +189,7 @@ TEST(SegmentCache, ThreadsGetTheRightPiecesWhileTheyEvictEachOther) {
   for (uint64_t seed = 0; seed < 20; ++seed)
     segments.push_back(store.add(tables.emplace_back(detector_rows(2000, seed))));
   Counters counters;
-  SegmentCache cache(store, 512 << 10, 0, counters);
+  SegmentCache cache(store, 512 << 10, counters);
   std::vector<std::jthread> threads;
   for (size_t thread = 0; thread < 4; ++thread) {
     threads.emplace_back([&, thread] {

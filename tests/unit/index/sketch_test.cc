@@ -12,10 +12,10 @@ namespace corrow {
 namespace {
 
 struct Stored {
-  Stored(uint64_t seed, size_t rows, size_t cache_bytes = 64 << 20, uint32_t skim_after = 0)
-      : events(seed, rows), info(store.add(events.all())), cache(store, cache_bytes, skim_after, counters) {}
+  Stored(uint64_t seed, size_t rows, size_t cache_bytes = 64 << 20)
+      : events(seed, rows), info(store.add(events.all())), cache(store, cache_bytes, counters) {}
 
-  Sketch sketch(bool counts = true) { return {cache, cache.footer(info), nullptr, counts}; }
+  Sketch sketch() { return {cache, cache.footer(info), nullptr}; }
 
   // Columns are numbered as in Footer::sketch.
   long double value(size_t column, size_t row) const {
@@ -48,7 +48,7 @@ TEST(Sketch, EachBookIsTrueOfItsRows) {
     for (const size_t column : coded_columns(sketch.footer())) {
       SCOPED_TRACE(std::format("seed {}, column {}", seed, column));
       const Book& book = sketch.book(column);
-      const CodeColumn& codes = sketch.layer(sketch.whole()).codes(column);
+      const CodeColumn& codes = sketch.layer().codes(column);
       std::map<long double, uint8_t> code_of;
       std::vector<uint32_t> rows(book.size());
       for (size_t row = 0; row < stored.info.rows; ++row) {
@@ -77,59 +77,6 @@ TEST(Sketch, EachBookIsTrueOfItsRows) {
   }
 }
 
-// A skim is made from a wider one if that is in memory, so they are asked for in any order.
-TEST(Sketch, ASkimHasExactlyTheRowsFromItsCodeOn) {
-  size_t skims = 0, exact_times = 0;
-  for (const uint64_t seed : seeds(12)) {
-    Dice dice(seed);
-    Stored stored(seed, seed % 6 == 0 ? 140'000 : 5000, dice.pick({100'000, 2 << 20, 64 << 20, 64 << 20}));
-    for (int turn = 0; turn < 20; ++turn) {
-      SCOPED_TRACE(std::format("seed {}, turn {}", seed, turn));
-      Sketch sketch = stored.sketch();
-      const std::vector<size_t> columns = coded_columns(sketch.footer());
-      const size_t by = columns[dice.below(2) * 4], other = columns[dice.below(columns.size())];
-      const size_t least = dice.below(sketch.book(by).size());
-      const Skim skim = sketch.skim_from(by, least);
-      ASSERT_LE(skim.least, least);
-      skims += skim.least > 0;
-      Layer &layer = sketch.layer(skim), &all = sketch.layer(sketch.whole());
-      uint32_t entry = 0;
-      for (uint32_t row = 0; row < all.size(); ++row) {
-        if (row % 61 == 0) {
-          ASSERT_EQ(layer.entry_from(row), entry);
-        }
-        if (all.codes(by)[row] < skim.least) continue;
-        const Nanos time = stored.events.times()[row];
-        ASSERT_EQ(layer.row(entry), row);
-        ASSERT_EQ(layer.codes(other)[entry], all.plain_codes(other)[row]);
-        ASSERT_TRUE(layer.ticks()[entry].low <= time && time <= layer.ticks()[entry].high);
-        if (std::optional<Buffer> exact = layer.exact_times({&entry, 1})) {
-          ASSERT_EQ(exact->as<Nanos>()[0], time);
-          ++exact_times;
-        }
-        ++entry;
-      }
-      ASSERT_EQ(entry, layer.size());
-    }
-  }
-  EXPECT_GT(skims, 50);
-  EXPECT_GT(exact_times, 10'000);
-}
-
-TEST(Sketch, ASkimIsMadeOnlyOnceItIsOftenWantedAndHasRoom) {
-  for (const size_t cache_bytes : {64 << 20, 30'000}) {
-    Stored stored(3, 20'000, cache_bytes, 3);
-    const uint32_t wait = 3 + stored.info.footer.checksum % 4;
-    for (uint32_t page = 0; page < 16; ++page) {
-      Sketch sketch = stored.sketch(page % 2 == 1);
-      const Skim skim =
-          sketch.skim_from(kFirstSelectionColumn, sketch.book(kFirstSelectionColumn).last_code());
-      EXPECT_EQ(skim.least > 0, page / 2 >= wait && cache_bytes > 30'000) << page;
-      sketch.layer(skim).ticks();
-    }
-  }
-}
-
 TEST(Sketch, EveryInstructionSetWritesTheSameBytes) {
   for (const uint64_t seed : seeds(8)) {
     const HostileEvents events(seed, 5000);
@@ -146,7 +93,7 @@ TEST(Sketch, ItsLossLeavesEveryValue) {
   Stored stored(1, 5000);
   Sketch sketch = stored.sketch();
   stored.store.objects[0][sketch.footer().ticks.offset] ^= 1;
-  EXPECT_THROW(sketch.layer(sketch.whole()).ticks(), SketchLost);
+  EXPECT_THROW(sketch.layer().ticks(), SketchLost);
   EXPECT_TRUE(stored.cache.preload(stored.info));
   const Table rows = read_rows(stored.store, stored.info, 0, stored.info.rows);
   for (const auto& [got, want] : std::views::zip(rows.columns, stored.events.all().columns))
@@ -154,15 +101,21 @@ TEST(Sketch, ItsLossLeavesEveryValue) {
 }
 
 TEST(Sketch, PreloadingUsesOnlyFreeRoomAndSparesTheReads) {
-  Stored roomy(1, 20'000), tight(1, 20'000, 150'000);
+  Stored roomy(1, 20'000), tight(1, 20'000, 1000);
   EXPECT_FALSE(tight.cache.preload(tight.info));
   EXPECT_TRUE(roomy.cache.preload(roomy.info));
-  const int64_t read = roomy.counters["index_bytes_searched"];
+  int64_t read = roomy.counters["index_bytes_searched"];
   Sketch sketch = roomy.sketch();
-  Layer& all = sketch.layer(sketch.whole());
-  all.ticks();
+  sketch.layer(&sketch.skims().all.front()).ticks();
+  EXPECT_EQ(roomy.counters["index_bytes_searched"], read);
+
+  const SegmentInfo without_skims = roomy.store.add(roomy.events.all(), kLevel7 - 1);
+  EXPECT_TRUE(roomy.cache.preload(without_skims));
+  read = roomy.counters["index_bytes_searched"];
+  Sketch older(roomy.cache, roomy.cache.footer(without_skims), nullptr);
+  older.layer().ticks();
   for (const char* name : {"energy", "x", "y", "z", "flags"})
-    all.codes(roomy.events.all().find(name) - roomy.events.all().columns.data());
+    older.layer().codes(roomy.events.all().find(name) - roomy.events.all().columns.data());
   EXPECT_EQ(roomy.counters["index_bytes_searched"], read);
 }
 

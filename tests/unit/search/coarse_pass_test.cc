@@ -41,8 +41,7 @@ class Trial {
                                      : 1 + dice_.below(conditions.largest_segment);
             },
             watermark_, conditions.cache_bytes,
-            [&] { return kLevel5 - (conditions.has_old_segments && dice_.one_in(2)); },
-            dice_.pick({0, 0, 3, 1 << 30})) {}
+            [&] { return conditions.has_old_segments ? dice_.pick<Level>({kLevel5 - 1, kLevel5, kLevel7}) : kLevel7; }) {}
 
   // Returns its number of pairs, or nullopt if it is refused. Safe to call from many threads.
   std::optional<int64_t> check(uint64_t number, const std::function<void()>& give_way = {}) {
@@ -76,7 +75,7 @@ class Trial {
     const Plan plan(Json{{"search", DrawnSearch(events_, form, ~form).search()}}, sketched.timeline());
     const PageLimits limits{1, Clock::now()};
     const Timeline::Segment& segment = plan.timeline->segments.front();
-    PageReads reads(sketched.cache(), segment, true);
+    PageReads reads(sketched.cache(), segment);
     Reader reader(plan, reads, limits);
     coarse::Pass* const pass = reader.coarse(segment);
     if (!pass || !plan.search().window) return std::nullopt;
@@ -147,7 +146,7 @@ class CoarsePass : public testing::Test {
 
   void expect_every_path_taken() {
     for (const char* name :
-         {"sketch_rows_searched", "skim_rows_searched", "exact_rows_searched", "skims_built", "live_times"})
+         {"sketch_rows_searched", "skim_rows_searched", "exact_rows_searched", "live_times"})
       EXPECT_GT(totals[name], 0) << name;
     for (const auto way : {coarse::Pairing::kByLists, coarse::Pairing::kForward, coarse::Pairing::kBackward,
                            coarse::Pairing::kByLags})
@@ -168,7 +167,7 @@ TEST_F(CoarsePass, AgreesInTinySegments) {
     Trial trial(seed, {.rows = 300, .largest_segment = 1 + seed * 11 % 140});
     run(trial);
   }
-  EXPECT_GT(std::min(totals["sketch_rows_searched"], totals["skim_rows_searched"]), 0);
+  EXPECT_GT(totals["sketch_rows_searched"], 0);
 }
 
 TEST_F(CoarsePass, AgreesInSegmentsWithFullBooks) {
@@ -189,7 +188,7 @@ TEST_F(CoarsePass, AgreesInLargeSegments) {
 
 TEST_F(CoarsePass, AgreesInOldSegmentsBesideNewOnes) {
   for (const uint64_t seed : seeds(6)) {
-    Trial trial(3'000'000 + seed, {.largest_segment = 700, .has_old_segments = true});
+    Trial trial(3'000'000 + seed, {.rows = 6000, .largest_segment = seed % 2 == 0 ? 700U : 2500U, .has_old_segments = true});
     run(trial);
   }
   expect_every_path_taken();
@@ -213,7 +212,7 @@ TEST_F(CoarsePass, AgreesOnEveryInstructionSet) {
 
 TEST_F(CoarsePass, AgreesWithLittleOrNoCache) {
   for (const uint64_t seed : seeds(9)) {
-    const size_t cache_bytes = seed % 3 * 40'000 + seed % 9 / 6 * 300'000;  // Skims need free memory.
+    const size_t cache_bytes = seed % 3 * 40'000 + seed % 9 / 6 * 300'000;
     Trial trial(5'000'000 + seed, {.cache_bytes = cache_bytes});
     run(trial);
     EXPECT_LE(trial.sketched.counters["index_cache_bytes"], cache_bytes);
@@ -233,7 +232,7 @@ TEST_F(CoarsePass, AgreesWhenAllIsEvictedInMidSearch) {
       if (++pauses % 3 == 0) trial.sketched.cache().memory().get({.detail = pauses}, [] { return Flood(); });
     });
   }
-  EXPECT_GT(totals["skims_built"], 100);
+  EXPECT_GT(totals["skim_rows_searched"], 0);
 }
 
 TEST_F(CoarsePass, AgreesWhileThreadsEvictEachOther) {
@@ -253,7 +252,10 @@ std::vector<Address> pieces_of_sketches(TestSnapshot& snapshot) {
   std::vector<Address> found;
   for (const Timeline::Segment& segment : snapshot.timeline()->segments) {
     const Footer footer = read_footer(snapshot.store(), segment.stored);
-    std::vector pieces{footer.ticks};
+    std::vector pieces{footer.ticks, footer.skims};
+    if (footer.skims.length > 0)
+      for (const Skim& skim : Skims::parse(footer.read(snapshot.store(), footer.skims), footer).all)
+        pieces.push_back(skim.place);
     for (const auto& [book, codes] : footer.sketch) pieces.insert(pieces.end(), {book, codes});
     for (const PiecePlace& piece : pieces)
       if (piece.length > 0 && !footer.in_tail(piece)) found.push_back(footer.address_of(piece));

@@ -34,8 +34,8 @@ class TestSnapshot {
   TestSnapshot(
       const std::vector<Table>& runs, const std::function<size_t()>& segment_rows,
       Nanos watermark = std::numeric_limits<Nanos>::max(), size_t cache_bytes = 256 << 20,
-      std::function<Level()> level = [] { return kLevel7; }, uint32_t skim_after = 0)
-      : level_(std::move(level)), cache_(store_, cache_bytes, skim_after, counters) {
+      std::function<Level()> level = [] { return kLevel7; })
+      : level_(std::move(level)), cache_(store_, cache_bytes, counters) {
     replace_runs(runs, segment_rows, watermark);
   }
 
