@@ -6,8 +6,8 @@
 #include <ranges>
 
 // Pairs fall into cells: by each member's rarity, their distance and their time apart. Each axis starts with
-// its most unlikely pairs, so a search needs a box of cells that starts at the origin, and is named by its far
-// corner. A skim holds one box, and serves every search whose box lies inside.
+// its most unlikely pairs, so a search needs a box of cells that starts at the origin, and is named by its
+// far corner. A skim holds one box, and serves every search whose box lies inside.
 namespace corrow {
 namespace {
 
@@ -19,7 +19,8 @@ constexpr std::array<int, 7> kHalvings = {9, 6, 4, 3, 2, 1, 0};  // Of the horiz
 // The prompt's rarity, the delayed event's, the reach and the span.
 using Corner = std::array<size_t, 4>;
 constexpr Corner kExtents = {kRarities, kRarities, kReaches.size(), kHalvings.size()};
-constexpr Corner kStrides = {kExtents[1] * kExtents[2] * kExtents[3], kExtents[2] * kExtents[3], kExtents[3], 1};
+constexpr Corner kStrides = {kExtents[1] * kExtents[2] * kExtents[3], kExtents[2] * kExtents[3], kExtents[3],
+                             1};
 constexpr size_t kCells = kExtents[0] * kStrides[0];
 
 // A bit for each skim.
@@ -65,8 +66,12 @@ class Pairs {
 
   uint64_t span_of(size_t corner) const { return horizon_ >> kHalvings[along(3, corner)]; }
   // Whether a search can have that limit.
-  bool has_reach(size_t reach) const { return axes_[0] || (key_ && reach == 0) || reach + 1 == kReaches.size(); }
-  uint32_t reach_of(size_t corner) const { return key_ && along(2, corner) == 0 ? 0 : kReaches[along(2, corner)]; }
+  bool has_reach(size_t reach) const {
+    return axes_[0] || (key_ && reach == 0) || reach + 1 == kReaches.size();
+  }
+  uint32_t reach_of(size_t corner) const {
+    return key_ && along(2, corner) == 0 ? 0 : kReaches[along(2, corner)];
+  }
 
   // Of a stretch's rows. Calls `pair(prompt, delayed, cell)`, or else `crowded(prompt, cell)` with the most
   // unlikely cell that a pair of it could lie in.
@@ -117,7 +122,8 @@ std::vector<float> shares_of(const Pairs& pairs, const Pace& pace) {
   std::vector<uint32_t> counts(kCells), crowds(kCells);
   for (const uint32_t first : pace.sample)
     pairs.visit(
-        first, [&](size_t, size_t, size_t cell) { ++counts[cell]; }, [&](size_t, size_t cell) { ++crowds[cell]; });
+        first, [&](size_t, size_t, size_t cell) { ++counts[cell]; },
+        [&](size_t, size_t cell) { ++crowds[cell]; });
   for (size_t axis = 0; axis < kExtents.size(); ++axis)
     for (size_t cell = 0; cell < kCells; ++cell)
       if (along(axis, cell) > 0)
@@ -125,8 +131,9 @@ std::vector<float> shares_of(const Pairs& pairs, const Pace& pace) {
   std::vector<float> shares(kCells);
   for (size_t cell = 0; cell < kCells; ++cell) {
     const double rows_of_pair = 2 + std::ldexp(10, -kHalvings[along(3, cell)]);
-    shares[cell] = static_cast<float>(-std::expm1(-(counts[cell] * rows_of_pair + 1.5 * crowds[cell]) /
-                                                  static_cast<double>(pace.sample.size() * kStretchRows + 1)));
+    shares[cell] =
+        static_cast<float>(-std::expm1(-(counts[cell] * rows_of_pair + 1.5 * crowds[cell]) /
+                                       static_cast<double>(pace.sample.size() * kStretchRows + 1)));
   }
   return shares;
 }
@@ -203,7 +210,9 @@ std::vector<Member> find_members(const Pairs& pairs, const Pace& pace, std::span
           if (of_cell[cell] != 0) [[unlikely]]
             holders[prompt - first] |= of_cell[cell], holders[delayed - first] |= of_cell[cell];
         },
-        [&](size_t prompt, size_t cell) { holders[prompt - first] |= crowded[prompt - first] = of_cell[cell]; });
+        [&](size_t prompt, size_t cell) {
+          holders[prompt - first] |= crowded[prompt - first] = of_cell[cell];
+        });
     const bool goes_on = index + 1 < pace.calm.size() && pace.calm[index + 1] == first + kStretchRows;
     const size_t done = std::min(goes_on ? kStretchRows : holders.size(), rows - first);
     for (size_t at = 0; at < done; ++at)
@@ -223,7 +232,8 @@ std::vector<uint32_t> rows_around(std::span<const Member> members, Holders own, 
     size_t first = std::max<size_t>(row, end);
     while (first > end && time_between(times[first - 1], times[row]) <= span) --first;
     const uint64_t after = (crowded & own) != 0 ? 2 * span : span;
-    for (end = std::max<size_t>(row, end); end < times.size() && time_between(times[row], times[end]) <= after;)
+    for (end = std::max<size_t>(row, end);
+         end < times.size() && time_between(times[row], times[end]) <= after;)
       ++end;
     for (; first < end; ++first) rows.push_back(first);
   }

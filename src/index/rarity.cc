@@ -64,7 +64,8 @@ Skims::Rarities by_company(uint32_t column, const Book& book, const Counts& rare
     if (tells([&](size_t code) { return (book[code].ones & bit) != 0; })) bits |= bit;
   Skims::Rarities table{column, {}};
   for (size_t code = 0; code < book.size(); ++code)
-    if ((book[code].bits & bits) != 0 || (rarest[code] > 0 && rarest[code] * kTellingShare >= book[code].rows))
+    if ((book[code].bits & bits) != 0 ||
+        (rarest[code] > 0 && rarest[code] * kTellingShare >= book[code].rows))
       table.of_code[code] = kRarest;
   return table;
 }
@@ -75,8 +76,9 @@ RareRows::RareRows(const CodedRows& rows, const Pace& pace) : of_row(rows.size()
   auto add = [&](const Skims::Rarities& table) {
     if (std::ranges::max(table.of_code) == 0) return;
     tables.push_back(table);
-    std::ranges::transform(rows.codes[table.column], of_row, of_row.begin(),
-                           [&](uint8_t code, Rarity so_far) { return std::max(so_far, table.of_code[code]); });
+    std::ranges::transform(
+        rows.codes[table.column], of_row, of_row.begin(),
+        [&](uint8_t code, Rarity so_far) { return std::max(so_far, table.of_code[code]); });
   };
   const Schema& schema = rows.footer.schema;
   const auto axes = position_columns(schema);

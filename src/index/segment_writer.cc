@@ -104,7 +104,8 @@ void write_sketch_and_units(const Table& table, Level level, Footer& footer, Byt
   }
   for (const size_t byte : {0, 1}) {
     parts.emplace_back(&footer.sketch[footer.time_byte_column(byte)].codes, [&, byte] {
-      Bytes codes = filled(table.rows, [&](char* out, size_t size) { return encode_time_byte(table, byte, out), size; });
+      Bytes codes = filled(table.rows,
+                           [&](char* out, size_t size) { return encode_time_byte(table, byte, out), size; });
       if (has_skims) plain[footer.time_byte_column(byte)].assign_range(codes);
       return codes;
     });

@@ -56,8 +56,9 @@ const uint8_t* Layer::plain_codes(size_t column) {
   if (!own.others) return own.codes;
   unpacked_.resize(codes_.size());
   if (!unpacked_[column])
-    unpacked_[column] = sketch_.held(SegmentCache::kUnpacked, (skim_ ? uint64_t{skim_->place.offset} << 32 : 0) | column,
-                                     [&] { return own.unpacked(); });
+    unpacked_[column] =
+        sketch_.held(SegmentCache::kUnpacked, (skim_ ? uint64_t{skim_->place.offset} << 32 : 0) | column,
+                     [&] { return own.unpacked(); });
   return unpacked_[column]->as<uint8_t>().data();
 }
 
@@ -76,7 +77,8 @@ void Layer::load_codes(size_t column) {
 
 void Layer::load_ticks() {
   ticks_ = skim_ ? &parts().ticks() : sketch_.held(SegmentCache::kTicks, 0, [&] {
-    return Ticks(sketch_.sketcher_ ? sketch_.sketcher_->ticks() : sketch_.read(sketch_.footer().ticks), size());
+    return Ticks(sketch_.sketcher_ ? sketch_.sketcher_->ticks() : sketch_.read(sketch_.footer().ticks),
+                 size());
   });
 }
 
@@ -94,7 +96,8 @@ std::optional<Buffer> Layer::exact_times(std::span<const uint32_t> entries) {
   return times;
 }
 
-Sketch::Sketch(SegmentCache& cache, std::shared_ptr<const Footer> footer, ByteSource* session, bool with_skims)
+Sketch::Sketch(SegmentCache& cache, std::shared_ptr<const Footer> footer, ByteSource* session,
+               bool with_skims)
     : cache_(cache),
       footer_(std::move(footer)),
       session_(session),
@@ -116,12 +119,14 @@ Buffer Sketch::read(const PiecePlace& piece) {
 
 void Sketch::load_book(size_t column) {
   books_[column] = held(SegmentCache::kBook, column, [&] {
-    return Book((sketcher_ ? sketcher_->book(column) : read(footer_->sketch[column].book)).view(), footer_->rows);
+    return Book((sketcher_ ? sketcher_->book(column) : read(footer_->sketch[column].book)).view(),
+                footer_->rows);
   });
 }
 
 const Skims& Sketch::skims() {
-  if (!skims_) skims_ = held(SegmentCache::kSkims, 0, [&] { return Skims::parse(read(footer_->skims), *footer_); });
+  if (!skims_)
+    skims_ = held(SegmentCache::kSkims, 0, [&] { return Skims::parse(read(footer_->skims), *footer_); });
   return *skims_;
 }
 
@@ -143,7 +148,8 @@ bool Sketch::preload() {
     layer(&skim).parts();
   }
   const bool needs_all = skims().all.empty();
-  if (needs_all && cache_.memory().room() < Ticks::stored_bytes(footer_->rows) + columns.size() * footer_->rows)
+  if (needs_all &&
+      cache_.memory().room() < Ticks::stored_bytes(footer_->rows) + columns.size() * footer_->rows)
     return false;
   if (needs_all) layer().ticks();
   for (const size_t column : columns) {

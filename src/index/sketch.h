@@ -72,7 +72,8 @@ class Layer {
 class Sketch {
  public:
   // `session` may be null.
-  Sketch(SegmentCache& cache, std::shared_ptr<const Footer> footer, ByteSource* session, bool with_skims = true);
+  Sketch(SegmentCache& cache, std::shared_ptr<const Footer> footer, ByteSource* session,
+         bool with_skims = true);
   Sketch(const Sketch&) = delete;
 
   const Footer& footer() const { return *footer_; }

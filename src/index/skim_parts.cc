@@ -59,7 +59,8 @@ SkimParts::SkimParts(const Buffer& stored, uint32_t entries, const Footer& foote
 
 size_t SkimParts::bytes() const {
   size_t sum = sizeof(SkimParts) + 2 * (lows_.size() + highs_.size()) + 4 * starts_.size() + ticks_->bytes();
-  for (const std::optional<CodeColumn>& column : codes_) sum += sizeof column + (column ? column->bytes() : 0);
+  for (const std::optional<CodeColumn>& column : codes_)
+    sum += sizeof column + (column ? column->bytes() : 0);
   return sum;
 }
 

@@ -42,7 +42,8 @@ void add_lists(Skim skim, std::span<const uint8_t> codes, std::span<const size_t
 std::vector<ChosenSkim> choose_lists(const CodedRows& rows, const RareRows& rare) {
   std::vector<ChosenSkim> lists;
   std::array<size_t, kRarest + 1> by_rarity{};
-  for (Rarity rarity = 0; rarity <= kRarest; ++rarity) by_rarity[rarity] = std::ranges::count(rare.of_row, rarity);
+  for (Rarity rarity = 0; rarity <= kRarest; ++rarity)
+    by_rarity[rarity] = std::ranges::count(rare.of_row, rarity);
   add_lists({.kind = Skim::kOfRarity}, rare.of_row, by_rarity, lists);
   for (const uint32_t column : rare.marks) {
     const Book& book = *rows.books[column];
@@ -55,12 +56,14 @@ std::vector<ChosenSkim> choose_lists(const CodedRows& rows, const RareRows& rare
 
 ChosenSkim followers_of_rarest(const CodedRows& rows, const Pace& pace, const RareRows& rare) {
   const std::span<const Nanos> times = rows.times;
-  ChosenSkim followers{{.span = static_cast<Nanos>(pace.horizon), .kind = Skim::kOfFollowers, .least = kRarest}};
+  ChosenSkim followers{
+      {.span = static_cast<Nanos>(pace.horizon), .kind = Skim::kOfFollowers, .least = kRarest}};
   size_t end = 0;
   auto follow = [&](size_t row) {
     size_t next = std::max(row, end);
     while (next > end && times[next - 1] == times[row]) --next;
-    for (; next < times.size() && (next < row || time_between(times[row], times[next]) <= pace.horizon); ++next)
+    for (; next < times.size() && (next < row || time_between(times[row], times[next]) <= pace.horizon);
+         ++next)
       followers.rows.push_back(next);
     end = next;
   };
@@ -78,10 +81,12 @@ PiecePlace write_skims(const CodedRows& rows, Bytes& object, ThreadPool* helpers
   // Live time needs the exact times of vetoing events, which come from lists.
   std::vector<std::span<const uint8_t>> without_time = rows.codes;
   for (const size_t byte : {0, 1}) without_time[rows.footer.time_byte_column(byte)] = {};
-  const size_t entry_bytes = 6 + std::ranges::count(without_time, rows.size(), &std::span<const uint8_t>::size) -
+  const size_t entry_bytes = 6 +
+                             std::ranges::count(without_time, rows.size(), &std::span<const uint8_t>::size) -
                              rare.marks.size() * 3 / 4;
 
-  std::vector<ChosenSkim> chosen = choose_pair_skims(rows, pace, rare, rows.size() * kPairBytesPerRow / entry_bytes);
+  std::vector<ChosenSkim> chosen =
+      choose_pair_skims(rows, pace, rare, rows.size() * kPairBytesPerRow / entry_bytes);
   const size_t pair_skims = chosen.size();
   chosen.push_back(followers_of_rarest(rows, pace, rare));
   std::ranges::move(choose_lists(rows, rare), std::back_inserter(chosen));
@@ -98,8 +103,9 @@ PiecePlace write_skims(const CodedRows& rows, Bytes& object, ThreadPool* helpers
   std::vector<Bytes> pieces(chosen.size());
   for_each_index(helpers, chosen.size(), [&](size_t index) {
     const Skim::Kind kind = chosen[index].skim.kind;
-    pieces[index] = SkimParts::encode(chosen[index].rows, rows.times,
-                                      kind == Skim::kOfCodes || kind == Skim::kOfRarity ? rows.codes : without_time);
+    pieces[index] =
+        SkimParts::encode(chosen[index].rows, rows.times,
+                          kind == Skim::kOfCodes || kind == Skim::kOfRarity ? rows.codes : without_time);
   });
   Skims skims{.rarities = rare.tables, .bursts = pace.bursts, .key = rare.key};
   for (size_t index = 0; index < chosen.size(); ++index) {

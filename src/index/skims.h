@@ -17,13 +17,13 @@ inline constexpr Rarity kRarest = 7;
 
 struct Skim {
   enum Kind : uint8_t {
-    kOfCodes,      // The rows whose code in `column` is at least `least`.
-    kOfRarity,     // The rows whose rarity is.
+    kOfCodes,   // The rows whose code in `column` is at least `least`.
+    kOfRarity,  // The rows whose rarity is.
     // Every row from the time of such a row until `span` after. The first and last rows count as such.
     kOfFollowers,
-    // Every row within `span` of a member of a pair. Its prompt lies in no burst, and has a rarity of at least
-    // `least`; its delayed event has `least_delayed`, follows within `span`, and lies within `reach`. A prompt
-    // within `span` of the segment's last row needs no partner.
+    // Every row within `span` of a member of a pair. Its prompt lies in no burst, and has a rarity of at
+    // least `least`; its delayed event has `least_delayed`, follows within `span`, and lies within `reach`. A
+    // prompt within `span` of the segment's last row needs no partner.
     kOfPairs,
   };
   static constexpr uint32_t kAnyReach = UINT32_MAX;

@@ -103,7 +103,8 @@ class Surroundings {
       return {{}, {}, 0, kAllTime.start};
     const Interval hull{std::ranges::min(windows_.start), std::ranges::max(windows_.end)};
     if (hull.start >= hull.end) return {};
-    const bool is_beside = !anchors_.for_all && reach_of(look_) <= anchors_.part(look_.from.anchor)->surrounded;
+    const bool is_beside =
+        !anchors_.for_all && reach_of(look_) <= anchors_.part(look_.from.anchor)->surrounded;
     const size_t filter = is_beside ? pass.beside(look_.filter) : look_.filter;
     if (pass.expected(filter, hull) < kEventsWorthALookup * static_cast<double>(among_.size()))
       return pass.find(filter, {&hull, 1}, kMostFound);

@@ -13,7 +13,7 @@ struct Anchors {
   const Entries* delayed = nullptr;
   const Nanos* shifts = nullptr;                 // For each pair, if the search has any.
   expr::Subject place = expr::Subject::kPrompt;  // The member that a shift leaves where it is.
-  bool for_all = false;  // See Entries::surrounded: it matters for the others too.
+  bool for_all = false;                          // See Entries::surrounded: it matters for the others too.
 
   const Entries* part(expr::Subject subject) const {
     return subject == expr::Subject::kPrompt    ? prompt

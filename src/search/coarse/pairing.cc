@@ -68,7 +68,8 @@ Pairing::Choice Pairing::choose(Pass& pass, bool in_burst) {
                        (static_cast<double>(time_between(stored.first_time, stored.last_time)) + 1);
   if (std::max(prompts.most_rows(), delayed.most_rows()) * share > kMostEntriesInReach) return {};
   const Skim* common = common_list(pass, prompts, delayed);
-  if (const Skim* pairs = in_burst ? nullptr : pass.pair_skim(); pairs && (!common || pairs->rows < common->rows))
+  if (const Skim* pairs = in_burst ? nullptr : pass.pair_skim();
+      pairs && (!common || pairs->rows < common->rows))
     common = pairs;
   const double entries = common ? common->rows : stored.rows;
   // A skim of pairs has stretches of all the rows, in which each member is commoner than elsewhere.
@@ -77,7 +78,8 @@ Pairing::Choice Pairing::choose(Pass& pass, bool in_burst) {
   if (in_reach > kMostEntriesInReach) return {};
   auto cost_from = [&](const Sieve& member) {
     const double rows = member.most_rows();
-    return kCostOfNeighbours * (of_pairs ? std::min(rows, entries * (rows / stored.rows + kMembersOfPairs)) : rows);
+    return kCostOfNeighbours *
+           (of_pairs ? std::min(rows, entries * (rows / stored.rows + kMembersOfPairs)) : rows);
   };
   // By Way, from kForward on.
   const std::array costs{cost_from(prompts), cost_from(delayed),
@@ -90,7 +92,8 @@ Pairing::Pairing(Pass& pass, bool in_burst)
       choice_(choose(pass, in_burst)),
       prompts_(select(pass, kPrompts, choice_.common)),
       delayed_(select(pass, kDelayed, choice_.common)),
-      dead_{{{pass, pass.plan().dead_times[0], prompts().layer()}, {pass, pass.plan().dead_times[1], delayed().layer()}}},
+      dead_{{{pass, pass.plan().dead_times[0], prompts().layer()},
+             {pass, pass.plan().dead_times[1], delayed().layer()}}},
       // A cut flow counts the pairs that fail `where` too.
       close_(pass, pass.exact().request.output == SearchOutput::kCutFlow ? Match{} : pass.plan().pair) {
   lists_[0].layer = &prompts().layer();

@@ -98,7 +98,8 @@ Verdicts Pass::judge_class(size_t index, const Entries& events, Indices among) {
   if (cramped_) return verdicts;
   sift(plan.events, events, among, verdicts);
   // What is remembered of a nested class must be true of any event.
-  const Verdicts seen = sees(*this, plan.look, {.event = &events, .for_all = exact_.classes[index].is_nested}, among);
+  const Verdicts seen =
+      sees(*this, plan.look, {.event = &events, .for_all = exact_.classes[index].is_nested}, among);
   for (size_t at = 0; at < among.size(); ++at) verdicts[among[at]] = std::min(verdicts[among[at]], seen[at]);
   return verdicts;
 }
@@ -141,8 +142,8 @@ double Pass::expected(size_t filter, Interval times) {
   Selection& among = selection(filter);
   if (among.size() == 0) return 0;
   const size_t last = among.word_at(times.end), words = last + 1 - std::min(last, among.word_at(times.start));
-  return static_cast<double>(words * kWordEntries) * std::min(among.sieve().most_rows(), among.layer().size()) /
- among.layer().size();
+  return static_cast<double>(words * kWordEntries) *
+         std::min(among.sieve().most_rows(), among.layer().size()) / among.layer().size();
 }
 
 // A class that needs a rare event beside it, such as a muon, has members only at the times around those.

@@ -283,7 +283,8 @@ class Sieve::Maker {
       }
       lower(first.column, [&](size_t code) { return merges || any[code] == kNo ? any[code] : kYes; });
     }
-    sieve_.rarity_ = std::max(sieve_.rarity_, std::ranges::min(options | std::views::transform(&Sieve::rarity)));
+    sieve_.rarity_ =
+        std::max(sieve_.rarity_, std::ranges::min(options | std::views::transform(&Sieve::rarity)));
     if (!merges) sieve_.choices_.push_back(std::move(options));
   }
 

@@ -77,8 +77,9 @@ const Skim* choose_pair_skim(Pass& pass) {
   for (const Skim& skim : pass.sketch().skims().all)
     if (surrounds(skim)) widest = std::max(widest, skim.span);
   const Nanos around = reach_without_lists(pass, widest);
-  return first_skim(pass,
-                    [&](const Skim& skim) { return around == 0 ? has_pairs(skim) : surrounds(skim) && around <= skim.span; });
+  return first_skim(pass, [&](const Skim& skim) {
+    return around == 0 ? has_pairs(skim) : surrounds(skim) && around <= skim.span;
+  });
 }
 
 }  // namespace corrow::coarse

@@ -41,7 +41,10 @@ class Trial {
                                      : 1 + dice_.below(conditions.largest_segment);
             },
             watermark_, conditions.cache_bytes,
-            [&] { return conditions.has_old_segments ? dice_.pick<Level>({kLevel5 - 1, kLevel5, kLevel7}) : kLevel7; }) {}
+            [&] {
+              return conditions.has_old_segments ? dice_.pick<Level>({kLevel5 - 1, kLevel5, kLevel7})
+                                                 : kLevel7;
+            }) {}
 
   // Returns its number of pairs, or nullopt if it is refused. Safe to call from many threads.
   std::optional<int64_t> check(uint64_t number, const std::function<void()>& give_way = {}) {
@@ -188,7 +191,8 @@ TEST_F(CoarsePass, AgreesInLargeSegments) {
 
 TEST_F(CoarsePass, AgreesInOldSegmentsBesideNewOnes) {
   for (const uint64_t seed : seeds(6)) {
-    Trial trial(3'000'000 + seed, {.rows = 6000, .largest_segment = seed % 2 == 0 ? 700U : 2500U, .has_old_segments = true});
+    Trial trial(3'000'000 + seed,
+                {.rows = 6000, .largest_segment = seed % 2 == 0 ? 700U : 2500U, .has_old_segments = true});
     run(trial);
   }
   expect_every_path_taken();
