@@ -157,7 +157,8 @@ EncodedSegment encode_segment(const Table& rows, Level level, ThreadPool* helper
                   .min_event = std::ranges::min(footer.blocks, {}, &BlockBounds::min_event).min_event,
                   .max_event = std::ranges::max(footer.blocks, {}, &BlockBounds::max_event).max_event,
                   .footer = append_footer(footer, segment.bytes),
-                  .sketched = true};
+                  .sketched = true,
+                  .lacks_skims = rows.rows >= kLeastSkimmedRows && level < kLevel7};
   return segment;
 }
 

@@ -5,9 +5,6 @@
 
 namespace corrow {
 
-// A shorter segment has no skims: searching all of it costs less than opening them.
-inline constexpr size_t kLeastSkimmedRows = 2048;
-
 // Appends the segment's skims to `object`, and then their table, whose place it returns.
 PiecePlace write_skims(const CodedRows& rows, Bytes& object, ThreadPool* helpers);
 

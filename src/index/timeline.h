@@ -10,6 +10,9 @@
 
 namespace corrow {
 
+// A shorter segment has no skims: searching all of it costs less than opening them.
+inline constexpr size_t kLeastSkimmedRows = 2048;
+
 // What the catalog records about a stored segment: at least one row of one run version, in event order.
 struct SegmentInfo {
   uint32_t rows = 0;
@@ -18,7 +21,8 @@ struct SegmentInfo {
   uint64_t min_event = 0;
   uint64_t max_event = 0;
   Address footer;  // Every other piece of the segment lies in the same object, and the footer addresses it.
-  bool sketched = false;  // It has stored format 4.
+  bool sketched = false;     // It has stored format 4.
+  bool lacks_skims = false;  // It is long enough for them, and from before kLevel7.
 };
 
 // A snapshot as one sequence of rows in event order, numbered from 0, and where they lie just now.

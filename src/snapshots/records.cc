@@ -87,6 +87,7 @@ pb::Segment to_record(const SegmentInfo& segment, uint64_t first_row) {
   record.set_max_event(segment.max_event);
   record.set_footer(&segment.footer, sizeof(Address));
   record.set_sketched(segment.sketched);
+  record.set_skimmed(segment.sketched && segment.rows >= kLeastSkimmedRows && !segment.lacks_skims);
   return record;
 }
 
@@ -96,7 +97,8 @@ SegmentInfo from_record(const pb::Segment& segment) {
                    .last_time = segment.last_time(),
                    .min_event = segment.min_event(),
                    .max_event = segment.max_event(),
-                   .sketched = segment.sketched()};
+                   .sketched = segment.sketched(),
+                   .lacks_skims = segment.rows() >= kLeastSkimmedRows && !segment.skimmed()};
   check(segment.footer().size() == sizeof(Address), "a segment's record holds an address");
   std::memcpy(&info.footer, segment.footer().data(), sizeof(Address));
   return info;

@@ -19,7 +19,7 @@ class DetectorEvents {
   DetectorEvents(uint64_t seed, size_t count, bool is_quiet = false)
       : has_positions(seed % 3 != 0), dice_(seed) {
     const Nanos clock = dice_.pick<Nanos>({1, 25, kGap / 64});
-    const uint64_t paired = is_quiet ? 1000 : dice_.pick({20, 100, 1000}), muons = dice_.pick({200, 500});
+    const uint64_t paired = is_quiet ? 1000 : dice_.pick({50, 200, 1000}), muons = dice_.pick({200, 500});
     const size_t burst = !is_quiet && dice_.one_in(2) ? dice_.below(count) : SIZE_MAX;
     for (double time = 1.8e12; events_.size() < count; time += dice_.exponential() * kGap) {
       const Event own = drawn(time);
@@ -94,7 +94,7 @@ class DetectorEvents {
     muon.flags |= 1;
     if (!dice_.one_in(10)) muon.energy = static_cast<float>(50 + dice_.below(3000));
     events_.push_back(muon);
-    add_beside(drawn(time + 1000), dice_.pick({0, 0, 0, 0, 0, 0, 0, 1, 1, 3, 25}), kGap / 2);
+    add_beside(drawn(time + 1000), dice_.one_in(40) ? 25 : dice_.pick({0, 0, 0, 1, 3}), kGap / 2);
   }
 
   Dice dice_;

@@ -17,6 +17,10 @@ constexpr size_t kEventsPerLookup = 4;
 // For Pass::spend(): what costs as much as one test.
 constexpr size_t kStepsPerTest = 8;
 constexpr size_t kSiftedPerTest = 16;
+// Reading the sketch costs as much as the exact values of one row in so many. Finding a time among those
+// costs as much as so many rows.
+constexpr double kLeastListedShare = 16;
+constexpr double kRowsPerLookup = 256;
 
 }  // namespace
 
@@ -226,6 +230,17 @@ Pass::Found Pass::find(size_t filter, std::span<const Interval> times, size_t mo
   }
   entries.resize(kept.size()), found.times.resize(kept.size()), found.verdicts.resize(kept.size());
   return found;
+}
+
+bool Pass::is_worth_listing(size_t role, std::span<const Interval> times, uint32_t rows) {
+  if (selections_[role] || list_of(role) || sketch().skims().all.empty() || sketch().is_warm()) return true;
+  const SegmentInfo& stored = segment_.stored;
+  const double rate =
+      stored.rows / (static_cast<double>(time_between(stored.first_time, stored.last_time)) + 1);
+  double wanted = 0;
+  for (const auto& [start, end] : times)
+    wanted += kRowsPerLookup + rate * static_cast<double>(time_between(start, end));
+  return std::min<double>(wanted, rows) * kLeastListedShare >= stored.rows;
 }
 
 Pass::Listing Pass::list(size_t role, std::span<const Interval> times, uint32_t first, uint32_t end) {

@@ -100,6 +100,8 @@ class Pass {
     Nanos time = kAllTime.start;  // No row from `end` on that may pass is earlier.
     std::optional<Buffer> times;  // Exact. Only for live time, which needs those of every vetoing event.
   };
+  // False if that would read the whole sketch for the sake of a few rows.
+  bool is_worth_listing(size_t role, std::span<const Interval> times, uint32_t rows);
   Listing list(size_t role, std::span<const Interval> times, uint32_t first, uint32_t end);
 
  private:

@@ -6,16 +6,21 @@ namespace corrow {
 namespace {
 
 // What a role reads in a segment. The numbers are in the keys of a tally, where release 0.4.0 has their like.
-enum Layer : uint8_t { kSkim = 0, kSketch = 2, kExact = 4, kLayers };
+enum Layer : uint8_t { kSkim, kPairSkim, kSketch, kOnlySketch, kExact, kLayers };
 
 struct Words {
   Layer layer;
   const char* name;
   std::string_view reason;
 };
-constexpr std::array<Words, 3> kWords = {{
-    {kSkim, "skim", "its cut passes only high or rare values of one column, so it tests a skim"},
-    {kSketch, "sketch", "no skim holds all that its cut passes, so it tests the whole sketch"},
+constexpr std::array<Words, kLayers> kWords = {{
+    {kSkim, "skim", "its cut passes only large, flagged or following events, so it tests a skim of those"},
+    {kPairSkim, "skim", "a skim holds all pairs that are so close and so rare, and it tests that"},
+    {kSketch, "sketch",
+     "no skim holds events so common, or their pairs at such a distance and time, so it tests the whole "
+     "sketch"},
+    {kOnlySketch, "sketch",
+     "their segments are too short or too old for skims, so it tests the whole sketch"},
     {kExact, "exact", "it reads exact values, since skims are off or few rows are in scope"},
 }};
 
@@ -45,7 +50,10 @@ class Explain : public Output {
           auto before = [&](uint64_t row) { return (row - segment.first_row) * whole / segment.stored.rows; };
           return before(range->end) - before(range->first);
         };
-        const Layer layer = !pass ? kExact : skim ? kSkim : kSketch;
+        const Layer layer = !pass  ? kExact
+                            : skim ? (skim == pass->pair_skim() && plan_.is_member(role) ? kPairSkim : kSkim)
+                            : pass->sketch().skims().all.empty() ? kOnlySketch
+                                                                 : kSketch;
         page.count(key(role, layer), share(passing == 0 ? 0 : skim ? skim->rows : segment.stored.rows));
         page.count(key(role, layer) + kEntries, range->end - range->first);
         page.count(key(role, kSkim) + kPassing, share(passing));
@@ -78,7 +86,7 @@ class Explain : public Output {
     for (const auto& [layer, name, reason] : kWords) {
       const int64_t entries = total.at(key(role, layer) + kEntries);
       if (entries == 0) continue;
-      layers[name] = total.at(key(role, layer));
+      layers[name] = layers.value(name, int64_t{0}) + total.at(key(role, layer));
       rows += total.at(key(role, layer));
       if (!why.empty()) why += "; ";
       if (entries < total.at(kEntriesKey)) why += std::format("for {} entries, ", entries);

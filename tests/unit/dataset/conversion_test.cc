@@ -68,6 +68,25 @@ struct OldData {
   std::map<std::string, Events> snapshots;
 };
 
+TEST(Conversion, GivesLongSegmentsTheirSkims) {
+  DatasetOptions options = kOptions;
+  options.segment_rows = options.sort_rows = kLeastSkimmedRows;
+  options.encode = [](const Table& rows, Level level, ThreadPool*, const Bytes&) {
+    return encode_segment(rows, level - is_old);
+  };
+  Site site(options, 5);
+  is_old = true;
+  const std::string id = id_of(site[0].load(make_run(1, kLeastSkimmedRows + 10)));
+  const Events events = site[0].read(id);
+  EXPECT_EQ(rows_left(site), kLeastSkimmedRows);
+
+  is_old = false;
+  ASSERT_TRUE(converts(site));
+  std::this_thread::sleep_for(kOptions.upkeep_period);  // For so long a layout may lag.
+  EXPECT_EQ(site[0].read(id), events);
+  EXPECT_GT(read_footer(site[0].reader(), site[0].timeline(id)->segments.front().stored).skims.length, 0);
+}
+
 TEST(Conversion, RewritesEveryVersionOnceAndReleasesTheOld) {
   Site site(kOptions, 5);
   const OldData data(site);

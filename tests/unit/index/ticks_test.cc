@@ -59,11 +59,14 @@ TEST(Ticks, AreTrueOfAnyTimesAndOfAnyChoiceAmongThem) {
       std::vector<uint32_t> chosen;
       for (uint32_t entry = 0; entry < times.size(); ++entry) {
         if (!dice.one_in(share) && !(chosen.empty() && entry + 1 == times.size())) continue;
-        times[chosen.size()] = times[entry];
         chosen.push_back(entry);
       }
+      const Bytes wide = Ticks::encode_wide(times, chosen);
+      Buffer stored(wide.size());
+      wide.copy(stored.as<char>().data(), wide.size());
+      ticks = Ticks(std::move(stored), chosen.size());
+      for (size_t at = 0; at < chosen.size(); ++at) times[at] = times[chosen[at]];
       times.resize(chosen.size());
-      ticks = Ticks(ticks, chosen);
     }
   }
 }

@@ -91,7 +91,7 @@ TEST(Skims, ChangeNoAnswer) {
         {rows}, [&] { return 9000 + dice.below(20'000); },
         dice.one_in(2) ? rows.columns[0].values<Nanos>()[36'000] : kAllTime.end);
     Analyst analyst(seed, events.has_positions);
-    for (int turn = 0; turn < 30 && !HasFailure(); ++turn) {
+    for (int turn = 0; turn < 50 && !HasFailure(); ++turn) {
       const Json search = analyst.search();
       SCOPED_TRACE(std::format("seed {}: {}", seed, search.dump()));
       const Driving driving = turn % 4 == 0 ? Driving{.page_bytes = 20'000, .slice_rows = 7001} : Driving{};
@@ -118,7 +118,7 @@ const Json kStandard = Json::parse(R"json({
     "classes": {"neutron": {"events": "energy > 1.5", "with": "(flags & 1) != 0", "window": ["-2 ms", "-20 us"]}},
     "vetoes": [{"events": "(flags & 1) != 0", "around": "either", "window": ["-1.5 ms", "0 ns"]},
                {"events": "energy > 0.3", "window": ["prompt - 1 ms", "delayed + 1 ms"]},
-               {"events": "neutron", "window": ["-300 ms", "0 ns"], "where": "distance(member) < 3 m"}]})json");
+               {"events": "neutron", "around": "prompt", "window": ["-300 ms", "0 ns"], "where": "distance(member) < 3 m"}]})json");
 
 Table quiet_events() { return DetectorEvents(1, 600'000, true).table(); }
 
