@@ -190,7 +190,9 @@ bool holds_flags(std::span<const T> values, std::span<const uint32_t> sample) {
          static_cast<double>(bits) <= kMostFlagBits * static_cast<double>(sample.size() - rows);
 }
 
-// The commonest value first, so that rare flags have high codes. The rarest share the last.
+// The commonest value first, so that rare flags have high codes. Those that get no code of their own share
+// one with all that have the same rarest flag. So a veto on a rare flag, whose window is long, meets few
+// maybes.
 template <class T>
 auto by_frequency(std::span<const T> values, size_t codes) {
   std::unordered_map<T, uint32_t> counts;
@@ -199,8 +201,25 @@ auto by_frequency(std::span<const T> values, size_t codes) {
   std::vector<std::pair<uint32_t, T>> order;
   for (const auto& [value, count] : counts) order.emplace_back(count, value);
   std::ranges::sort(order, std::greater());
-  for (size_t rank = 0; rank < order.size(); ++rank)
-    counts[order[rank].second] = std::min(rank + 1, codes - 1);
+  auto flags_of = [&](T value) { return static_cast<uint64_t>(+value ^ +order.front().second); };
+  std::array<uint64_t, 64> rows_with{};
+  for (const auto& [count, value] : order)
+    for (uint64_t bits = flags_of(value); bits != 0; bits &= bits - 1)
+      rows_with[std::countr_zero(bits)] += count;
+  std::vector<int> flags(std::from_range, std::views::iota(0, 64) | std::views::filter([&](int bit) {
+                                            return rows_with[bit] > 0;
+                                          }));
+  std::ranges::stable_sort(flags, std::greater(), [&](int bit) { return rows_with[bit]; });
+  const size_t shared = order.size() < codes ? 0 : std::min(flags.size(), codes / 4);
+  for (size_t rank = 0; rank < order.size(); ++rank) {
+    size_t code = rank + 1;
+    if (code >= codes - shared) {
+      const auto rarest = std::ranges::find_if(
+          flags | std::views::reverse, [&](int bit) { return flags_of(order[rank].second) >> bit & 1; });
+      code = codes - 1 - std::min<size_t>(rarest - flags.rbegin(), shared - 1);
+    }
+    counts[order[rank].second] = code;
+  }
   return [counts = std::move(counts), usual = order.front().second](std::span<const T> some, uint8_t* out) {
     for (const T value : some) *out++ = value == usual ? 1 : counts.find(value)->second;
   };

@@ -12,8 +12,8 @@ namespace corrow {
 namespace {
 
 constexpr size_t kRarities = kRarest + 1;
-constexpr std::array<uint32_t, 8> kReaches = {4 * 4,   7 * 7,   11 * 11, 16 * 16,
-                                              23 * 23, 34 * 34, 50 * 50, Skim::kAnyReach};
+constexpr std::array<uint32_t, 10> kReaches = {5 * 5,   9 * 9,   13 * 13, 18 * 18,   26 * 26,
+                                               38 * 38, 54 * 54, 76 * 76, 108 * 108, Skim::kAnyReach};
 constexpr std::array<int, 7> kHalvings = {9, 6, 4, 3, 2, 1, 0};  // Of the horizon.
 
 // The prompt's rarity, the delayed event's, the reach and the span.
@@ -30,8 +30,10 @@ constexpr size_t kMostSkims = 16;
 constexpr size_t kCrowd = 16;
 // As shares of the segment's rows. Searching a skim costs its rows and the first of these. Choosing one costs
 // its rows and the second, so that the few that there may be are not all tiny.
-constexpr double kFixedCost = 1.0 / 256;
-constexpr double kFixedPrice = 1.0 / 96;
+constexpr double kFixedCost = 1.0 / 64;
+constexpr double kFixedPrice = 1.0 / 48;
+// The whole sketch costs more than its rows, since it is seldom in memory.
+constexpr float kCostOfSketch = 4;
 // A box is not worth a place beside a wider one that has hardly more rows.
 constexpr double kHardlyMore = 1.15;
 
@@ -59,7 +61,7 @@ class Pairs {
     for (size_t squares = 0; squares < reaches_.size(); ++squares)
       reaches_[squares] = std::ranges::lower_bound(kReaches, squares) - kReaches.begin();
     for (int apart = -255; apart <= 255; ++apart)
-      squares_[apart + 255] = std::pow(std::clamp(std::abs(apart) - 1, 0, 63), 2);
+      squares_[apart + 255] = std::pow(std::clamp(std::abs(apart) - 1, 0, 127), 2);
     for (size_t halvings = 0; halvings < spans_.size(); ++halvings)
       spans_[halvings] = std::ranges::count_if(kHalvings, [&](size_t each) { return each > halvings; });
   }
@@ -140,7 +142,7 @@ std::vector<float> shares_of(const Pairs& pairs, const Pace& pace) {
 
 // How likely a search is to have these limits. Most look over a good part of the horizon, and close by.
 float weight_of(const Pairs& pairs, size_t corner) {
-  constexpr std::array<float, kReaches.size()> kByReach = {1, 1, 2, 2, 2, 2, 1, 0.5};
+  constexpr std::array<float, kReaches.size()> kByReach = {1, 1, 2, 2, 2, 2, 2, 2, 1, 0.5};
   constexpr std::array<float, kHalvings.size()> kBySpan = {0.5, 0.5, 1, 1, 2, 2, 0.5};
   const size_t reach = along(2, corner);
   if (!pairs.has_reach(reach)) return 0;
@@ -150,7 +152,7 @@ float weight_of(const Pairs& pairs, size_t corner) {
 // Each in turn takes the most off the logarithm of a search's cost, for its price.
 std::vector<size_t> choose_corners(const Pairs& pairs, std::span<const float> shares, double room) {
   std::vector<size_t> candidates, chosen;
-  std::vector<float> weights(kCells), costs(kCells);
+  std::vector<float> weights(kCells), costs(kCells, std::log(kCostOfSketch));
   for (size_t cell = 0; cell < kCells; ++cell) {
     weights[cell] = weight_of(pairs, cell);
     auto is_outdone = [&](size_t axis) {

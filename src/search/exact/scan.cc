@@ -39,6 +39,8 @@ Events Scan::next(size_t most_events, size_t room) {
         chunk.held * shrinking * shrinking >= kMostHeldRows || steps >= kMostSteps)
       break;
     coarse::Pass* pass = picked_ ? nullptr : reader_.coarse(*segment_);
+    const auto wanted = reaching(times_, segment_->stored.first_time, segment_->stored.last_time);
+    if (pass && !pass->is_worth_listing(role_, wanted, last_row() - first_row())) pass = nullptr;
     picked_ ? read_picked(*picked_, chunk) : pass ? read_listed(*pass, chunk) : read_block(chunk);
   }
   Events events(reader_, std::move(chunk.places));

@@ -77,6 +77,27 @@ TEST(Sketch, EachBookIsTrueOfItsRows) {
   }
 }
 
+TEST(Sketch, ARareFlagIsSeldomInDoubtThoughCodesRunOut) {
+  Table rows = HostileEvents(1, 200'000).all();
+  Dice dice(1);
+  const size_t column = rows.find("flags") - rows.columns.data();
+  for (uint32_t& flags : rows.columns[column].values<uint32_t>()) {
+    flags = 0;
+    for (int bit = 0; bit < 30; ++bit) flags |= uint32_t{dice.one_in(bit < 28 ? 50 : 5000)} << bit;
+  }
+  MemorySegments store;
+  const SegmentInfo info = store.add(rows);
+  Counters counters;
+  SegmentCache cache(store, 64 << 20, counters);
+  Sketch sketch(cache, cache.footer(info), nullptr);
+  const Book& book = sketch.book(column);
+  ASSERT_EQ(book.size(), Book::kCodes);
+  size_t in_doubt = 0;
+  for (const Book::Entry& entry : book.tree().subspan(book.size()))
+    in_doubt += (entry.bits & ~entry.ones & 1 << 29) != 0 ? entry.rows : 0;
+  EXPECT_LT(in_doubt, 100);
+}
+
 TEST(Sketch, EveryInstructionSetWritesTheSameBytes) {
   for (const uint64_t seed : seeds(8)) {
     const HostileEvents events(seed, 5000);

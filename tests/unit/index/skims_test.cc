@@ -34,10 +34,11 @@ class Segment {
       ASSERT_EQ(layer.entry_from(row), entry);
       ASSERT_TRUE(layer.ticks()[entry].low <= times_[row] && times_[row] <= layer.ticks()[entry].high);
       for (size_t column = 0; column <= sketch.footer().rho_column(); ++column) {
-        if (sketch.footer().has_codes(column)) ASSERT_EQ(layer.plain_codes(column)[entry], code(column, row));
+        ASSERT_TRUE(!sketch.footer().has_codes(column) ||
+                    layer.plain_codes(column)[entry] == code(column, row));
       }
-      if (std::optional<Buffer> exact = layer.exact_times({&entry, 1}))
-        ASSERT_EQ(exact->as<Nanos>()[0], times_[row]);
+      std::optional<Buffer> exact = layer.exact_times({&entry, 1});
+      ASSERT_TRUE(!exact || exact->as<Nanos>()[0] == times_[row]);
     }
     const std::vector<bool> due = due_in(skim);
     for (size_t row = 0; row < rows_.rows; ++row) ASSERT_TRUE(has[row] || !due[row]) << "row " << row;
