@@ -7,7 +7,6 @@ import pyarrow as pa
 import pytest
 
 from tests.counters import total
-from tests.waiting import eventually
 
 from . import random_events
 from .harness import check_search, seeds

@@ -12,7 +12,6 @@ import pytest
 from corrow import InputError
 
 from tests.counters import total
-from tests.waiting import eventually
 
 from . import random_events
 from .harness import check_search

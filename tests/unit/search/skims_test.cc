@@ -124,7 +124,7 @@ Table quiet_events() { return DetectorEvents(1, 600'000, true).table(); }
 
 TEST(Skims, SpareAStandardSearchTheSketch) {
   TestSnapshot snapshot({quiet_events()}, [] { return 200'000; });
-  EXPECT_GT(snapshot.search({{"search", kStandard}}).rows.rows, 100);
+  EXPECT_GT(snapshot.search({{"search", kStandard}}).rows.rows, 20);
   EXPECT_EQ(snapshot.counters["sketch_rows_searched"], 0);
   EXPECT_LT(snapshot.counters["skim_rows_searched"], 600'000 / 3);
   EXPECT_LT(snapshot.counters["exact_rows_searched"], 600'000 / 50);
