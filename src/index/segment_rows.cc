@@ -63,9 +63,21 @@ uint32_t rows_before(const Footer& footer, RowSource& rows, Nanos time) {
     return std::min<size_t>(block * kBlockRows, footer.rows);
   };
   const uint32_t first = first_row(&BlockBounds::last_time);
-  const auto among = std::views::iota(first, std::max(first, first_row(&BlockBounds::first_time)));
+  uint32_t low = first, high = std::max(first, first_row(&BlockBounds::first_time));
+  if (low == high) return low;
   auto is_before = [&](uint32_t row) { return time_of_row(rows, row) < time; };
-  return first + (std::ranges::partition_point(among, is_before) - among.begin());
+  // Each unit is a read, so it starts where even times would put the row, and takes ever longer steps.
+  const BlockBounds& block = footer.blocks[first / kBlockRows];
+  const double share = static_cast<double>(time_between(block.first_time, time)) /
+                       (static_cast<double>(time_between(block.first_time, block.last_time)) + 1);
+  for (int64_t row = low + static_cast<uint32_t>(share * (high - low)), step = kUnitRows / 2;
+       low <= row && row < high; step *= 2) {
+    const bool before = is_before(row);
+    before ? low = row + 1 : high = row;
+    row += before ? step : -step;
+  }
+  const auto among = std::views::iota(low, high);
+  return low + (std::ranges::partition_point(among, is_before) - among.begin());
 }
 
 Nanos time_of_row(RowSource& rows, uint32_t row) {

@@ -21,6 +21,10 @@ constexpr size_t kLengthLane = offsetof(Address, length) / sizeof(uint32_t);
 
 // A block costs as much to read as this many single units. See journal/sketches.md.
 constexpr size_t kUnitsWorthABlock = 24;
+// The kernel's copy leaves a block out of the cache, and each unit and lane says where the next starts. So
+// memory is asked for this far ahead.
+constexpr size_t kBytesAhead = 6144;
+constexpr size_t kLineBytes = 64;
 // Each veto passes over the same rows again.
 constexpr size_t kMostHeldBytes = 32 << 20;
 
@@ -128,14 +132,20 @@ class UnitSource : public RowSource {
                          held_.contains(key_of(place));
       const Buffer* all = whole ? &held(place) : nullptr;
       std::string_view rest = all ? std::string_view(all->data(), all->size()) : "";
+      const char* fetched = rest.begin();
+      auto fetch_ahead = [&] {
+        for (; fetched < rest.begin() + std::min(rest.size(), kBytesAhead); fetched += kLineBytes)
+          __builtin_prefetch(fetched);
+      };
       for (size_t passed = block * kBlockUnits; first < end;) {
         const size_t unit = rows[first] / kUnitRows;
         if (!all) {
           const Buffer& one = held(place_of(unit));
           rest = {one.data(), one.size()};
+          fetched = rest.begin();
           passed = unit;
         }
-        for (; passed < unit; ++passed) rest.remove_prefix(length_of_unit(rest));
+        for (fetch_ahead(); passed < unit; ++passed, fetch_ahead()) rest.remove_prefix(length_of_unit(rest));
         parse(rest.substr(0, length_of_unit(rest)), unit, lanes);
         size_t next = first + 1;
         while (next < end && rows[next] / kUnitRows == unit) ++next;
@@ -209,7 +219,11 @@ class UnitSource : public RowSource {
             std::memcpy(std::exchange(out, out + lanes * sizeof word), &word, sizeof word);
           }
         };
-        if (index == kOffsetLane) {
+        if (index == kOffsetLane && lane.size + lanes_[first_lane + kLengthLane].size == 0) {
+          write([&, step = lane.base + lanes_[first_lane + kLengthLane].base](uint32_t row) {
+            return lane.base + row % kUnitRows * step;
+          });
+        } else if (index == kOffsetLane) {
           write([&, &lengths = lanes_[first_lane + kLengthLane], sum = lane[0],
                  at = size_t{0}](uint32_t row) mutable {
             for (; at < row % kUnitRows; ++at) sum += lengths[at] + lane[at + 1];
