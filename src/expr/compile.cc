@@ -15,6 +15,7 @@ namespace {
 
 // Of two events that windows join. Leaves room for `abs` and a constant within 64 bits.
 constexpr Bounds kTimeDifferences{-(Wide{1} << 62), Wide{1} << 62};
+constexpr size_t kFewestLookedUp = 64;
 constexpr Bounds kShiftCounts{0, 63};
 constexpr Bounds kConstantShiftCounts{0, 126};
 
@@ -23,6 +24,22 @@ bool is_small(const Operand& value) {
   constexpr auto kMost = static_cast<Wide>(kExactInFloat) - 1;
   if (!value.real()) return value.bounds.within({-kMost, kMost});
   return value.constant && std::abs(value.constant->real) < kExactInFloat;
+}
+
+// False unless it only asks whether one input is any of some integers.
+bool add_listed(const Node& test, const Node*& tested, std::vector<Wide>& numbers) {
+  if (test.op == Op::kOr)
+    return std::ranges::all_of(test.operands,
+                               [&](const NodePtr& each) { return add_listed(*each, tested, numbers); });
+  if (test.op != Op::kEqual) return false;
+  const size_t side = test.operands[0]->op == Op::kInput ? 0 : 1;
+  const Node &input = *test.operands[side], &number = *test.operands[1 - side];
+  if (input.op != Op::kInput || number.op != Op::kNumber || !number.number.integer ||
+      (tested && tested->input != input.input))
+    return false;
+  tested = &input;
+  numbers.push_back(number.number.whole());
+  return true;
 }
 
 class Compiler {
@@ -48,6 +65,7 @@ class Compiler {
   Operand value(const Node& node) {
     if (node.op == Op::kBracketed) return values_[&node] = value(*node.operands[0]);
     if (auto known = values_.find(&node); known != values_.end()) return known->second;
+    if (const std::optional<Operand> found = membership(node)) return values_[&node] = *found;
     std::vector<Operand> operands;
     for (const NodePtr& operand : node.operands) operands.push_back(value(*operand));
     const Operand& result = values_[&node] = apply(node, operands);
@@ -56,6 +74,28 @@ class Compiler {
     for (const NodePtr& operand : node.operands)
       if (values_.at(operand.get()).real()) note_factors(node, operand);
     return result;
+  }
+
+  // A long list of an integer's values is looked up, where each would be a step.
+  std::optional<Operand> membership(const Node& list) {
+    const Node* tested = nullptr;
+    std::vector<Wide> numbers;
+    if (list.op != Op::kOr || !add_listed(list, tested, numbers) || numbers.size() < kFewestLookedUp)
+      return std::nullopt;
+    const Operand own = value(*tested);
+    if (own.real()) return std::nullopt;
+    Keys keys;
+    for (const Wide number : numbers)
+      if (own.bounds.holds(number))
+        keys.first.push_back(static_cast<int64_t>(number));  // A uint64 wraps alike.
+    if (keys.first.empty()) return std::nullopt;
+    std::ranges::sort(keys.first);
+    keys.first.erase(std::ranges::unique(keys.first).begin(), keys.first.end());
+    keys.last = keys.first;
+    const auto table =
+        std::make_shared<Lookup>("list", std::vector{std::move(keys)}, std::vector<Edges>(), Cells{});
+    const Operand index = emitter_.consult(kernels_.find_key(), table, 0, own, Rep::kInt);
+    return compare(Op::kEqual, index, index);
   }
 
   // A product of integers is a float if their types let it pass 128 bits, even if it is just a time times 1.

@@ -23,7 +23,7 @@ void add_conjuncts(const NodePtr& node, std::vector<Expression>& conjuncts) {
 
 void add_inputs(const Node& node, std::set<Input>& inputs) {
   for (const NodePtr& operand : node.operands) add_inputs(*operand, inputs);
-  if (node.op == Op::kInput) inputs.insert_range(node.input.supplied());
+  if (node.op == Op::kInput && !inputs.contains(node.input)) inputs.insert_range(node.input.supplied());
 }
 
 NodePtr replace_subject(const Node& node, Subject from, Subject to) {

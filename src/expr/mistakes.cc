@@ -63,7 +63,7 @@ void refuse_swapped_list(const Node& list) {
   std::vector<Limit> earlier;
   for (const NodePtr& operand : list.operands) {
     std::optional<Limit> limit = as_limit(*operand);
-    if (!limit) continue;
+    if (!limit || operand->op == (list.op == Op::kOr ? Op::kEqual : Op::kNotEqual)) continue;
     for (const Limit& other : earlier) {
       if (!leave_no_choice(list.op, other, *limit) || *other.input != *limit->input) continue;
       list.span.refuse(std::format("every number {} {} or {}, so this is always {}. Join them with `{}`.",

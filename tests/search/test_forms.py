@@ -51,6 +51,7 @@ class Wordings(Searches):
             f"where({of}flags & 1, {of}energy > 1, {of}module == 0)",
             f"{of}module {self.pick('in', 'not in')} {self.pick('(1, -2)', '[0]', '()', '(2,)')}",
             f"{of}event {self.pick('in', 'not in')} ({events})",
+            f"{of}mask in {[*range(-70, 0), *self.random.sample(random_events.MASKS, 3)]}",
             f"abs({of}event - {self.stored('event')}) < 30 and {of}run != {self.stored('run')}",
         )
 
