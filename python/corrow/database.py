@@ -2,7 +2,9 @@
 
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
+from functools import partial
 from numbers import Real
+from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self, overload
 
 import pyarrow as pa
@@ -31,7 +33,12 @@ def connect(
     """
     if not timeout > 0:
         raise InputError(f"timeout must be a positive number of seconds, not {timeout}")
-    return Database(Config.read(config), dataset, timeout)
+    return Database(Config.read(config), dataset, timeout, Config.find(config).absolute())
+
+
+def _reconnect(config: Path | None, dataset: str, timeout: float) -> "Database":
+    """On a machine that lacks the file, $CORROW_CONFIG names the cluster."""
+    return connect(config if config and config.exists() else None, dataset, timeout=timeout)
 
 
 def read_result(path: PathLike, db: "Database | None" = None) -> Result:
@@ -39,18 +46,24 @@ def read_result(path: PathLike, db: "Database | None" = None) -> Result:
     origin = saved.read_origin(path)
     if origin.output != "rows":
         raise InputError(f"{path} holds a {origin.output.replace('_', ' ')}, not pairs")
-    return Result(saved.read_table(path), origin, {}, lambda: db or connect(dataset=origin.dataset))
+    opener = (lambda: db) if db else partial(connect, dataset=origin.dataset)
+    return Result(saved.read_table(path), origin, {}, opener)
 
 
 class Database(Connection):
     """Safe to share between threads."""
 
-    def __init__(self, config: Config, dataset: str, timeout: float) -> None:
+    def __init__(self, config: Config, dataset: str, timeout: float, path: Path | None = None) -> None:
         super().__init__(config, dataset, timeout)
+        self._path = path
         self._all_nodes = config.nodes  # Also those that `through` has left out.
 
     def __repr__(self) -> str:
         return f"<corrow.Database {self.dataset!r} on {len(self.gateways)} nodes>"
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A pickle names client.toml, and holds no token."""
+        return _reconnect, (self._path, self.dataset, self._timeout)
 
     def __enter__(self) -> Self:
         return self
@@ -66,7 +79,7 @@ class Database(Connection):
         if not 0 <= node < len(self._config.nodes):
             raise InputError(f"client.toml lists nodes 0 to {len(self._config.nodes) - 1}, and not {node}")
         single = Database(
-            replace(self._config, nodes=[self._config.nodes[node]]), self.dataset, self._timeout
+            replace(self._config, nodes=[self._config.nodes[node]]), self.dataset, self._timeout, self._path
         )
         single._all_nodes = self._all_nodes
         return single

@@ -84,7 +84,7 @@ class _JustNumbers(ReadOptions):
                 raise InputError(f"it has `{has}` but no `{lacks}`, and it takes both to name an event")
         if not chosen:
             raise InputError(
-                "a fetch needs the columns `run` and `event`, bare or after `prompt_` and `delayed_`, "
+                "naming events needs the columns `run` and `event`, bare or after `prompt_` and `delayed_`, "
                 f"but it has only {', '.join(names) or 'none'}"
             )
         refuse_repeats(chosen := [name for name in names if name in chosen and name not in self.skip])

@@ -24,7 +24,7 @@ class Hist(hist.Hist, family=None):
 
 
 def _combined(operation: str, left: Any, right: Any) -> Hist:
-    if [axis.edges.tolist() for axis in left.axes] != [axis.edges.tolist() for axis in right.axes]:
+    if [*map(_bins, left.axes)] != [*map(_bins, right.axes)]:
         raise ValueError("these histograms have different bins")
     with np.errstate(divide="ignore", invalid="ignore"):
         values, variances = _RULES[operation](*_moments(left), *_moments(right))
@@ -36,6 +36,10 @@ def _combined(operation: str, left: Any, right: Any) -> Hist:
     else:
         view.value, view.variance = values, variances
     return result
+
+
+def _bins(axis: Any) -> Any:
+    return axis.edges.tolist() if axis.traits.ordered else list(axis)
 
 
 def _holds_counts(histogram: Any) -> bool:

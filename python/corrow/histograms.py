@@ -4,6 +4,7 @@ from itertools import pairwise, product
 from math import inf
 from typing import Any
 
+from corrow import times
 from corrow.extras import require
 from corrow.wire import Json
 
@@ -13,7 +14,8 @@ def to_hist(found: Json) -> Any:
     hist = require("hist", "plot")
     from corrow.hist_arithmetic import Hist
 
-    axes = [hist.axis.Variable(axis["edges"], label=_label(axis)) for axis in found["axes"]]
+    axes = [_categories(hist, group) for group in found.get("groups", ())]
+    axes += [hist.axis.Variable(axis["edges"], label=_label(axis)) for axis in found["axes"]]
     histogram = Hist(*axes, storage=hist.storage.Weight() if "sums" in found else hist.storage.Double())
     view: Any = histogram.view(flow=True)
     if "sums" in found:
@@ -26,14 +28,36 @@ def to_hist(found: Json) -> Any:
 
 def to_columns(found: Json) -> dict[str, list[Any]]:
     """A row for each bin, with the underflows and overflows."""
-    bins = product(*(pairwise([-inf, *map(float, axis["edges"]), inf]) for axis in found["axes"]))
-    columns: dict[str, list[Any]] = {}
-    for name, edges in zip("xy", zip(*bins, strict=True), strict=False):
-        columns[f"{name}_low"], columns[f"{name}_high"] = map(list, zip(*edges, strict=True))
+    along: list[tuple[list[str], list[Any]]] = [
+        (["start", "end"], group["values"])
+        if group["of"] == "time"
+        else ([group["of"]], [*zip(group["values"])])
+        for group in found.get("groups", ())
+    ]
+    along += [
+        ([f"{name}_low", f"{name}_high"], [*pairwise([-inf, *map(float, axis["edges"]), inf])])
+        for name, axis in zip("xyzw", found["axes"], strict=False)
+    ]
+    bins = [*product(*(values for _, values in along))]
+    columns: dict[str, list[Any]] = {
+        name: [each[axis][part] for each in bins]
+        for axis, (names, _) in enumerate(along)
+        for part, name in enumerate(names)
+    }
     columns["count"] = found["counts"]
     if "sums" in found:
         columns |= {"sum": [*map(float, found["sums"])], "variance": [*map(float, found["squares"])]}
     return columns
+
+
+def _categories(hist: Any, group: Json) -> Any:
+    """The library's integers have 32 bits, so larger values and intervals are text."""
+    values = group["values"]
+    if group["of"] == "time":
+        values = ["/".join(map(times.iso, ends)) for ends in values]
+    elif all(abs(value) < 2**31 for value in values):
+        return hist.axis.IntCategory(values, name=group["of"], overflow=False)
+    return hist.axis.StrCategory([*map(str, values)], name=group["of"], overflow=False)
 
 
 def _label(axis: Json) -> str:

@@ -1,8 +1,9 @@
 """The rows that a search found, and what can be done with them."""
 
+import pickle
 from collections.abc import Callable, Iterator
 from dataclasses import replace
-from functools import cached_property
+from functools import cached_property, partial
 from typing import TYPE_CHECKING, Any, Self
 
 import pyarrow as pa
@@ -27,6 +28,24 @@ _OF_TWO_SNAPSHOTS = (
 )
 
 
+class _Opener:
+    """Connects once, when first called. So does one that is unpickled."""
+
+    def __init__(self, connect: Callable[[], Connection]) -> None:
+        self._connect = connect
+
+    @cached_property
+    def _db(self) -> Connection:
+        return self._connect()
+
+    def __call__(self) -> Connection:
+        return self._db
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        is_unopened = isinstance(self._connect, partial) and "_db" not in vars(self)
+        return _Opener, (self._connect if is_unopened else partial(pickle.loads, pickle.dumps(self._db)),)
+
+
 class Pairs:
     """All of a `Result` but its `snapshot`. It calls `connect` once it needs the cluster."""
 
@@ -47,7 +66,10 @@ class Pairs:
         # Later appends can't change the pairs whose prompt is before it.
         self.final_until = origin.final_until
         self.report = report  # As docs/protocol.md describes it; empty if read from a file.
-        self._connect = connect
+        self._connect = connect if isinstance(connect, _Opener) else _Opener(connect)
+
+    def __getstate__(self) -> dict[str, Any]:
+        return {name: value for name, value in vars(self).items() if name not in ("_db", "snapshot")}
 
     @cached_property
     def search(self) -> Json:
@@ -149,7 +171,7 @@ class Pairs:
         if origin.numbers:
             empty = replace(origin, numbers=seal.BROKEN)
             origin = seal.sealed(empty, rows) if seal.is_intact(origin, self.table) else empty
-        chosen = type(self)(rows, origin, self.report, lambda: self._db)
+        chosen = type(self)(rows, origin, self.report, self._connect)
         chosen._saved_earlier = earlier
         return chosen
 

@@ -28,8 +28,9 @@ def read_search(path: PathLike) -> dict[str, Any]:
         raise InputError(f'{path} holds no search; to list every event, write prompt = "true"')
     changes = search["sweep"] if isinstance(search.get("sweep"), list) else []
     for keys in (search, *(each for each in changes if isinstance(each, dict))):
-        if isinstance(good_runs := keys.get("good_runs"), str):
-            keys["good_runs"] = Path(path).parent / good_runs
+        for key in "good_runs", "events":
+            if isinstance(keys.get(key), str):
+                keys[key] = Path(path).parent / keys[key]
         if isinstance(tables := keys.get("tables"), dict):
             keys["tables"] = {name: _beside(path, table) for name, table in tables.items()}
     return search

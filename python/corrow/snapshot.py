@@ -80,6 +80,9 @@ class Snapshot:
     def __eq__(self, other: object) -> bool:
         return isinstance(other, Snapshot) and (self.db.dataset, self.id) == (other.db.dataset, other.id)
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Snapshot, (self.db, {"id": self.id, "watermark": self.watermark}, self.written)
+
     def __hash__(self) -> int:
         return hash(self.id)
 
@@ -184,10 +187,11 @@ class Snapshot:
         return summaries.steps(self._query(search, "cut_flow").finish())
 
     def histogram(self, axes: Json | Sequence[Json], /, **search: Any) -> Any:
-        """A `hist.Hist` over one or two axes, each `{"of": "dt", "bins": 50, "range": ["0 ns", "1 ms"]}`.
+        """A `hist.Hist` over up to four axes, each `{"of": "dt", "bins": 50, "range": ["0 ns", "1 ms"]}`.
 
         An axis may have `edges` instead of `bins` and `range`. The nodes fill it, so no pair travels.
-        With `weight`, an expression, each pair adds that instead of 1.
+        With `weight`, an expression, each pair adds that instead of 1. `per` and `by` are as for `rates`,
+        and each adds an axis of categories before the others.
         """
         search["axes"] = axes
         return histograms.to_hist(self._query_with_options(search, "histogram").finish()["histogram"])

@@ -14,7 +14,7 @@ _IN_HERTZ = ("rate", "error", "low", "high")
 _OPTIONS = {
     "rates": (*_OF_LIVE_TIME, "by"),
     "live_time": _OF_LIVE_TIME,
-    "histogram": ("axes", "weight"),
+    "histogram": ("axes", "weight", "per", "by"),
 }
 
 
@@ -26,13 +26,15 @@ def split_options(arguments: Json, output: str) -> tuple[Json, Json]:
         options["axes"] = [options["axes"]]
     if isinstance(options.get("efficiency"), str):
         options["efficiency"] = [options["efficiency"]]
-    if isinstance(options.get("per"), str) and options["per"] == "run":
+    if output != "histogram" and isinstance(options.get("per"), str) and options["per"] == "run":
         del options["per"]
     return {key: value for key, value in arguments.items() if key not in names}, options
 
 
 def options_for(output: str, options: Json) -> Json:
     """Those of another output's options that this one takes too."""
+    if output == "histogram" and "axes" not in options:
+        return {}
     return {key: value for key, value in options.items() if key in _OPTIONS.get(output, ())}
 
 

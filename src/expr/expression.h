@@ -169,6 +169,8 @@ struct Scope {
   std::optional<Subject> member;  // What `member` means, given `around`.
   // What the name of a class, a quantity or a table stands for, on kEvent; nullopt for any other name.
   std::function<std::optional<Expression>(const std::string& name, const Span& use)> find_name;
+  // The same for one that is about a pair.
+  std::function<std::optional<Expression>(const std::string& name, const Span& use)> find_of_pair;
   std::shared_ptr<const std::vector<std::string>> class_names;
   std::map<std::string, Kind, std::less<>> near_outputs;
   std::function<void(const Expression&)> on_parsed;  // May refuse it.

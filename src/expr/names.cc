@@ -45,7 +45,11 @@ NodePtr Names::bare(const Token& name) const {
     return builder_.input(Input::column(std::string(name.text)), kPlain, name.span);
   if (scope_.context != Context::kEvent && (is_word(name, "distance") || is_word(name, "dt")))
     return bare_separation(name);
-  if (scope_.context == Context::kPair) return near_output(name);
+  if (scope_.context == Context::kPair) {
+    const std::optional<Expression> meant =
+        scope_.find_of_pair ? scope_.find_of_pair(std::string(name.text), name.span) : std::nullopt;
+    return meant ? written_out(meant->root(), name.span) : near_output(name);
+  }
   return of_subject(Subject::kEvent, name, name.span);
 }
 
@@ -138,18 +142,20 @@ NodePtr Names::of_subject(Subject subject, const Token& name, const Span& span) 
   if (is_word(name, "rho")) return builder_.input({Source::kRho, subject}, kLength, span);
   std::string text(name.text);
   if (name.sort == Token::Sort::kName && scope_.find_name) {
-    if (std::optional<Expression> meant = scope_.find_name(text, span)) {
-      Node value = meant->with_subject(Subject::kEvent, subject).root();
-      if (value.is_condition()) return builder_.apply(Op::kAnd, {std::make_shared<Node>(value)}, span);
-      value.span = span;
-      return std::make_shared<Node>(std::move(value));
-    }
+    if (std::optional<Expression> meant = scope_.find_name(text, span))
+      return written_out(meant->with_subject(Subject::kEvent, subject).root(), span);
   }
   return std::make_shared<Node>(Node{.op = Op::kInput,
                                      .input = Input::column(text, subject),
                                      .class_names = scope_.class_names,
                                      .kind = column_kind(text),
                                      .span = span});
+}
+
+NodePtr Names::written_out(Node value, const Span& use) const {
+  if (value.is_condition()) return builder_.apply(Op::kAnd, {std::make_shared<Node>(value)}, use);
+  value.span = use;
+  return std::make_shared<Node>(std::move(value));
 }
 
 NodePtr Names::separation(std::string_view name, Subject to, Subject from, const Span& span) const {

@@ -42,7 +42,7 @@ void refuse_idle_options(const Json& request) {
   if (output != "histogram") refuse({"axes", "weight"}, "a histogram");
   if (output != "live_time" && output != "rates")
     refuse({"probes", "seed", "dt", "volume", "max_silence", "parts", "efficiency"}, "live time or rates");
-  if (output != "rates") refuse({"by"}, "rates");
+  if (output != "rates" && output != "histogram") refuse({"by"}, "rates or a histogram");
 }
 
 // The part of a result that a request asks for.

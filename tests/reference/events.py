@@ -1,5 +1,7 @@
 """A snapshot's events, and what an expression sees of them."""
 
+import re
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -25,6 +27,14 @@ class Events:
         }
         self.defined, self.tables = spec.get("define", {}), spec.get("tables", {})
         self._members = {}
+
+    def is_of_pair(self, name):
+        text = str(self.defined[name] if name in self.defined else self.tables[name]["by"])
+        return any(
+            word in ("prompt", "delayed", "dt", "distance")
+            or (word in self.defined | self.tables and self.is_of_pair(word))
+            for word in re.findall(r"\w+", text)
+        )
 
     def passing(self, cut):
         """The numbers of the rows that pass `cut`."""
@@ -85,10 +95,11 @@ class Rows:
             return self.extra[name]
         if name in self.events.classes:
             return self.events.members(name)[self.rows]
-        if name in self.events.defined:
-            return evaluate(self.events.defined[name], Rows(self.events, self.rows))
-        if name in self.events.tables:
-            return look_up(self.events.tables[name], Rows(self.events, self.rows))
+        if name in self.events.defined | self.events.tables:
+            scope = self if self.events.is_of_pair(name) else Rows(self.events, self.rows)
+            if name in self.events.tables:
+                return look_up(self.events.tables[name], scope)
+            return evaluate(self.events.defined[name], scope)
         if name in ("r", "rho") and name not in self.events.columns:
             x, y, z = self.position()
             return np.sqrt(x * x + y * y + z * z if name == "r" else x * x + y * y)

@@ -92,9 +92,15 @@ class Pairs:
             for member, rows in self.rows.items()
             for name, values in self.events.columns.items()
         }
+        of_pair = [*filter(self.events.is_of_pair, self.events.defined)]
         for member in self.rows:
             rows = self._members(slice(None), member)[member]
-            columns |= {f"{member}_{name}": rows.name(name).tolist() for name in self.events.defined}
+            columns |= {
+                f"{member}_{name}": rows.name(name).tolist()
+                for name in self.events.defined
+                if name not in of_pair
+            }
+        columns |= {name: self.scope().name(name).tolist() for name in of_pair}
         columns |= self._measures(self._members(slice(None)))
         columns |= {"shift": self.shift} if "shifts" in self.spec else {}
         near = {name: pa.array(values.data.tolist(), mask=values.mask) for name, values in self.near.items()}

@@ -329,7 +329,7 @@ def _add_answers(parser: argparse.ArgumentParser) -> "argparse._MutuallyExclusiv
         action="append",
         nargs=4,
         metavar=("OF", "BINS", "LOW", "HIGH"),
-        help='print a histogram, as of dt 50 "0 ns" "1 ms"; twice for two axes',
+        help='print a histogram, as of dt 50 "0 ns" "1 ms"; once for each axis, up to four',
     )
     parser.add_argument(
         "--weight", action=_Once, metavar="EXPRESSION", help="for --histogram: what each pair adds"
@@ -341,7 +341,9 @@ def _add_answers(parser: argparse.ArgumentParser) -> "argparse._MutuallyExclusiv
         help="for --live-time and --rates: where pairs occur, if no cut says so",
     )
     parser.add_argument(
-        "--per", metavar="TIME", help='for --live-time and --rates: a row for each such time, as "1 h"'
+        "--per",
+        metavar="TIME",
+        help='for --live-time, --rates and --histogram: rows for each such time, as "1 h", or for each "run"',
     )
     parser.add_argument(
         "--dt",
@@ -368,7 +370,10 @@ def _add_answers(parser: argparse.ArgumentParser) -> "argparse._MutuallyExclusiv
         help="for --live-time and --rates: clauses that read these, as A,B, cost no live time",
     )
     parser.add_argument(
-        "--by", action=_Once, metavar="COLUMN", help="for --rates: rows for each value of this integer column"
+        "--by",
+        action=_Once,
+        metavar="COLUMN",
+        help="for --rates and --histogram: rows for each value of this integer column",
     )
     return answer
 
@@ -389,13 +394,17 @@ def _read_options(options: Options) -> tuple[str | None, dict[str, Any]]:
         )
     if options.weight is not None and not options.histogram:
         raise InputError("--weight goes only with --histogram")
-    keys = ("volume", "per", "dt", "max_silence", "parts", "efficiency")
+    keys = ("volume", "dt", "max_silence", "parts", "efficiency")
     given = {key: value for key in keys if (value := getattr(options, key)) is not None}
     if given and not (options.live_time or options.rates):
         raise InputError(f"--{next(iter(given)).replace('_', '-')} goes only with --live-time or --rates")
+    if options.per is not None:
+        if not (options.live_time or options.rates or options.histogram):
+            raise InputError("--per goes only with --live-time or --rates, or with --histogram")
+        given["per"] = options.per
     if options.by is not None:
-        if not options.rates:
-            raise InputError("--by goes only with --rates")
+        if not (options.rates or options.histogram):
+            raise InputError("--by goes only with --rates or --histogram")
         given["by"] = options.by
     if options.histogram:
         given["axes"] = [_axis(*words) for words in options.histogram]

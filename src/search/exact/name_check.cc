@@ -75,6 +75,7 @@ void check_names(const Plan& plan) {
            expr::quote(name));
     plan.compile(value);
   }
+  for (const NamedValue& each : plan.search().defined_of_pair) plan.compile(each.value);
   for (const BareEdges& edges : plan.search().bare_edges)
     if (!edges.meet_events(*plan.timeline)) edges.refuse();
   for (const auto& [value, reach] : std::views::zip(plan.search().tables, plan.needs.table_reaches)) {

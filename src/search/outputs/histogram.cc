@@ -5,6 +5,8 @@
 
 #include "search/outputs/exact_sums.h"
 #include "search/outputs/output.h"
+#include "search/outputs/pair_groups.h"
+#include "search/spec/bins.h"
 #include "search/sweep/ladders.h"
 
 namespace corrow {
@@ -77,6 +79,7 @@ class Axis {
 class WeightSums {
  public:
   explicit WeightSums(size_t cells) : cells_(cells), sums_(2 * cells) {}
+  static uint64_t keys_for(size_t cells) { return 2 * cells * ExactSums::kPlanes; }
   WeightSums(size_t cells, const Tally& total) : WeightSums(cells) {
     for (const auto& [key, count] : total)
       if (key >= first_key())
@@ -174,14 +177,49 @@ class PageFiller : public Output {
   mutable WeightSums sums_;
 };
 
+// The same for each group of the pairs.
+class GroupFiller : public Output {
+ public:
+  GroupFiller(const PairGroups& groups, PageFiller empty) : groups_(groups), empty_(std::move(empty)) {}
+
+  bool needs_near() const override { return empty_.needs_near(); }
+
+  void add(const Tuples& pairs, Page& page) const override {
+    for (const auto& [group, own] : groups_.part(pairs)) {
+      const PageFiller& filler = fillers_.try_emplace(group, empty_).first->second;
+      groups_.check_size(fillers_.size());
+      in_group(group, page, [&] { filler.add(pairs.take(own), page); });
+    }
+  }
+
+  void flush(Page& page) const {
+    for (const auto& [group, filler] : fillers_) in_group(group, page, [&] { filler.flush(page); });
+  }
+
+ private:
+  void in_group(uint64_t group, Page& page, auto count) const {
+    const size_t before = page.tally.size();
+    count();
+    for (auto& [key, number] : std::span(page.tally).subspan(before)) key = groups_.key_in(group, key);
+  }
+
+  const PairGroups& groups_;
+  const PageFiller empty_;
+  mutable std::map<uint64_t, PageFiller> fillers_;
+};
+
 class Histogram : public Output {
  public:
   explicit Histogram(const Plan& plan) {
     for (const AxisSpec& spec : plan.request.axes) cells_ *= axes_.emplace_back(spec, plan).cells();
     if (plan.request.weight) weight_ = plan.compile(*plan.request.weight);
+    groups_.emplace(plan, cells_ + (weight_ ? WeightSums::keys_for(cells_) : 0), bins_of_one());
   }
 
   size_t bins() const override {
+    return groups_->are_several() ? std::max(bins_of_one(), kMaxBins) : bins_of_one();
+  }
+  size_t bins_of_one() const {
     // A bin's count, and the digits that its two exact sums usually take.
     constexpr size_t kCountsWithWeight = 16;
     return cells_ * (weight_ ? kCountsWithWeight : 1);
@@ -193,28 +231,45 @@ class Histogram : public Output {
   }
 
   Page run(const Slice& slice, const PageLimits& limits, Reader& reader) const override {
-    PageFiller filler(axes_, cells_, weight_);
-    Page page = filler.run(slice, limits, reader);
-    filler.flush(page);
-    return page;
+    auto fill = [&](const auto& filler) {
+      Page page = filler.run(slice, limits, reader);
+      filler.flush(page);
+      return page;
+    };
+    const PageFiller filler(axes_, cells_, weight_);
+    return groups_->are_several() ? fill(GroupFiller(*groups_, filler)) : fill(filler);
   }
 
+  void check_so_far(const Tally& total) const override { groups_->check_size(total); }
+
   void report(const Tally& total, Json& report) const override {
-    std::vector<int64_t> counts(cells_);
-    for (const auto& [key, count] : total)
-      if (key >= kFirstOutputKey && key - kFirstOutputKey < cells_) counts[key - kFirstOutputKey] = count;
+    Json& histogram = report["histogram"];
+    std::vector<int64_t> counts;
+    auto append = [&](const Tally& own) {
+      const size_t first = counts.size();
+      counts.resize(first + cells_);
+      for (const auto& [key, count] : own)
+        if (key >= kFirstOutputKey && key - kFirstOutputKey < cells_)
+          counts[first + key - kFirstOutputKey] = count;
+      if (weight_) WeightSums(cells_, own).report(histogram);
+    };
+    if (weight_) histogram["sums"] = histogram["squares"] = Json::array();
+    if (groups_->are_several())
+      std::ranges::for_each(groups_->split(total, histogram["groups"]), append);
+    else
+      append(total);
     for (size_t stride = cells_; const Axis& axis : axes_) {
       axis.check_unit(counts, stride /= axis.cells());
-      report["histogram"]["axes"].push_back(axis.describe());
+      histogram["axes"].push_back(axis.describe());
     }
-    report["histogram"]["counts"] = counts;
-    if (weight_) WeightSums(cells_, total).report(report["histogram"]);
+    histogram["counts"] = counts;
   }
 
  private:
   std::vector<Axis> axes_;
   size_t cells_ = 1;
   std::optional<expr::Program> weight_;
+  std::optional<PairGroups> groups_;
 };
 
 }  // namespace

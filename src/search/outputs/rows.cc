@@ -43,6 +43,11 @@ std::vector<Source> all_sources(const Plan& plan) {
     if (plan.position_columns) sources.push_back({{"distance"}, Source::Kind::kComputed});
     if (plan.search().shifts) sources.push_back({{"shift", Type::kInt64}, Source::Kind::kShift});
   }
+  for (const auto& [name, value] : plan.search().defined_of_pair) {
+    if (std::ranges::any_of(sources, [&](const Source& other) { return other.field.name == name; }))
+      fail(Fault::kInput, "define.{}: the result already has a column of this name. Choose another.", name);
+    sources.push_back({.field = {name}, .kind = Source::Kind::kComputed, .defined = value});
+  }
   for (size_t column = 0; column < plan.near_schema.size(); ++column) {
     const Field& field = plan.near_schema[column];
     if (std::ranges::any_of(sources, [&](const Source& other) { return other.field.name == field.name; }))

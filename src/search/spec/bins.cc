@@ -326,12 +326,16 @@ expr::Expression read_table(const std::string& name, const SpecEntry& table, con
   }
   std::shared_ptr<const expr::Lookup>& lookup = read[{&table.json(), units}];
   if (!lookup) lookup = std::make_shared<expr::Lookup>(read_lookup(name, table, place));
+  const bool is_of_pair = scope.context == expr::Context::kPair;
+  if (is_of_pair && !lookup->keys.empty())
+    table.refuse("a table about a pair has no keys. Give `edges` for each of `by`.");
   for (expr::Expression& key : place | std::views::take(lookup->keys.size())) key = as_key(key, read);
   for (const auto& [list, of, edges] : std::views::zip(
            lists_of_edges(table, place.size()), place | std::views::drop(lookup->keys.size()), lookup->axes))
-    if (auto doubt = bare_edges(list, of, edges)) search.bare_edges.push_back(*std::move(doubt));
+    if (auto doubt = bare_edges(list, of, edges); doubt && !(is_of_pair && doubt->is_large))
+      search.bare_edges.push_back(*std::move(doubt));
   expr::Expression value = look_up(lookup, place, place[0].root().span);
-  search.tables.push_back(value);
+  if (!is_of_pair) search.tables.push_back(value);
   const expr::Unit* const unit = unit_of(table);
   if (!unit) return value;
   expr::Node measured = value.root();

@@ -22,7 +22,7 @@ std::optional<BareEdges> bare_edges(const SpecEntry& list, const expr::Expressio
 std::vector<SpecEntry> table_axes(const SpecEntry& table);
 // The tables that a request's searches have read, by their JSON and the units of their `by`.
 using ReadTables = std::map<std::pair<const Json*, std::string>, std::shared_ptr<const expr::Lookup>>;
-// What the table's name stands for. Adds the table to `search`.
+// What the table's name stands for. Adds a table about one event to `search`.
 expr::Expression read_table(const std::string& name, const SpecEntry& table, const expr::Scope& scope,
                             ReadTables& read, SearchSpec& search);
 

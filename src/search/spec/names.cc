@@ -50,7 +50,7 @@ expr::NodePtr with_brief_classes(const expr::NodePtr& node) {
 Expression ClassSpec::brief_events() const { return Expression(with_brief_classes(events.shared_root())); }
 
 SearchNames::SearchNames(const SpecEntry& entry, ReadTables& tables, SearchSpec& search)
-    : has_shifts_(entry["shifts"].given()), tables_(tables) {
+    : has_shifts_(entry["shifts"].given()), has_pairs_(entry["window"].given()), tables_(tables) {
   declare(entry["classes"], Sort::kClass, "class");
   declare(entry["define"], Sort::kQuantity, "quantity");
   declare(entry["tables"], Sort::kTable, "table");
@@ -58,7 +58,7 @@ SearchNames::SearchNames(const SpecEntry& entry, ReadTables& tables, SearchSpec&
     std::vector<std::string> path{name};
     resolve(path, search);
     if (const Name& read = known_.at(name); read.sort == Sort::kQuantity)
-      search.defined.push_back({name, *read.meaning});
+      (read.is_of_pair ? search.defined_of_pair : search.defined).push_back({name, *read.meaning});
   }
 }
 
@@ -81,12 +81,28 @@ expr::Scope SearchNames::scope(expr::Context context) {
   auto find_name = [this](const std::string& name, const expr::Span& use) -> std::optional<Expression> {
     auto found = known_.find(name);
     if (found == known_.end()) return std::nullopt;
+    if (found->second.is_of_pair)
+      use.refuse(
+          std::format("{} is about a pair, so it goes bare, in the search's `where` or a histogram. If it "
+                      "means a column called `dt` or `distance`, put that in backticks.",
+                      expr::quote(name)));
     const Expression& meaning = found->second.meaning.value();
     count_terms(nodes_written_out_, meaning, use);
     return meaning;
   };
   auto on_parsed = [this](const Expression& parsed) { count_terms(terms_, parsed, parsed.root().span); };
-  return {.context = context, .find_name = find_name, .class_names = names_, .on_parsed = on_parsed};
+  auto find_of_pair = [this](const std::string& name, const expr::Span& use) -> std::optional<Expression> {
+    auto found = known_.find(name);
+    if (found == known_.end() || !found->second.is_of_pair) return std::nullopt;
+    count_terms(nodes_written_out_, found->second.meaning.value(), use);
+    return found->second.meaning;
+  };
+  return {.context = context,
+          .has_delayed = has_pairs_,
+          .find_name = find_name,
+          .find_of_pair = find_of_pair,
+          .class_names = names_,
+          .on_parsed = on_parsed};
 }
 
 void SearchNames::resolve(std::vector<std::string>& path, SearchSpec& search) {
@@ -106,26 +122,27 @@ void SearchNames::resolve(std::vector<std::string>& path, SearchSpec& search) {
     resolve(path, search);
     path.pop_back();
     self.nesting = std::max(self.nesting, known_.at(used).nesting + 1);
+    self.is_of_pair |= self.sort != Sort::kClass && known_.at(used).is_of_pair;
   }
   if (self.nesting > kMaxNameNesting)
     self.entry.refuse(
         std::format("this is over the limit of {} {} inside each other.", kMaxNameNesting, called));
-  const expr::Scope of_event = scope(expr::Context::kEvent);
+  const expr::Scope own = scope(self.is_of_pair ? expr::Context::kPair : expr::Context::kEvent);
   self.meaning = self.sort == Sort::kClass   ? read_class(path.back(), self.entry, search)
-                 : self.sort == Sort::kTable ? read_table(path.back(), self.entry, of_event, tables_, search)
-                                             : expr::parse_value(quantity_of(self.entry), of_event);
-  if (self.sort == Sort::kTable) cells_ += search.tables.back().root().table->values.size();
+                 : self.sort == Sort::kTable ? read_table(path.back(), self.entry, own, tables_, search)
+                                             : expr::parse_value(quantity_of(self.entry), own);
+  if (self.sort == Sort::kTable) cells_ += self.meaning->root().table->values.size();
   if (cells_ > kMaxCells)
     self.entry.refuse(
         std::format("with this, the search's tables are over the limit of {} cells in all.", kMaxCells));
-  // A name is about one event, so a shift of the pair must not change it.
-  if (has_shifts_) self.meaning = self.meaning->unshifted();
+  // A shift of the pair must not change what is about one event.
+  if (has_shifts_ && !self.is_of_pair) self.meaning = self.meaning->unshifted();
   if (self.meaning->root().size > expr::kMaxNodes || self.meaning->root().depth > expr::kMaxDepth)
     self.entry.refuse("with its names written out, this is over the limit of one expression.");
 }
 
 // From the tokens, so that no parse has to run inside another.
-std::vector<std::string> SearchNames::names_used(const Name& name) const {
+std::vector<std::string> SearchNames::names_used(Name& name) const {
   using Token = expr::Token;
   const SpecEntry& entry = name.entry;
   std::vector<expr::Text> texts;
@@ -145,6 +162,10 @@ std::vector<std::string> SearchNames::names_used(const Name& name) const {
       bool is_value = tokens[i].sort == Token::Sort::kName && !is_unit && !tokens[i + 1].is("(") &&
                       !tokens[i + 1].is(".");
       if (std::string word(tokens[i].text); is_value && known_.contains(word)) used.push_back(word);
+      const std::string_view word = tokens[i].text;
+      const bool is_member = (word == "prompt" || word == "delayed") && tokens[i + 1].is(".");
+      name.is_of_pair |= name.sort != Sort::kClass &&
+                         (is_member || (has_pairs_ && is_value && (word == "dt" || word == "distance")));
     }
   }
   return used;

@@ -17,6 +17,9 @@ class SearchNames {
 
   // Must not outlive this.
   expr::Scope scope(expr::Context context);
+  bool is_of_pair(const std::string& name) const {
+    return known_.contains(name) && known_.at(name).is_of_pair;
+  }
   // The limit on terms holds for each search of a sweep.
   void begin_search() { nodes_written_out_ = terms_ = 0; }
   // Of all that was parsed in its scopes since then.
@@ -29,15 +32,18 @@ class SearchNames {
     SpecEntry entry;
     std::optional<expr::Expression> meaning;
     int nesting = 1;
+    bool is_of_pair = false;
   };
 
   void declare(const SpecEntry& all, Sort sort, std::string_view called);
   // Reads the name `path.back()`, after those that it uses.
   void resolve(std::vector<std::string>& path, SearchSpec& search);
-  std::vector<std::string> names_used(const Name& name) const;
+  // Notes too whether its own text is about a pair.
+  std::vector<std::string> names_used(Name& name) const;
   expr::Expression read_class(const std::string& name, const SpecEntry& entry, SearchSpec& search);
 
   const bool has_shifts_;
+  const bool has_pairs_;
   ReadTables& tables_;
   std::map<std::string, Name> known_;
   std::shared_ptr<std::vector<std::string>> names_ = std::make_shared<std::vector<std::string>>();

@@ -73,6 +73,10 @@ std::vector<expr::Expression> beyond_the_prompt(const SearchRequest& request, co
     for (const auto& [name, value] : search.defined)
       if (search.columns.empty() || std::ranges::contains(search.columns, "delayed_" + name))
         used.push_back(value);
+  for (const auto& [name, value] : search.defined_of_pair)
+    if (request.output == SearchOutput::kRows &&
+        (search.columns.empty() || std::ranges::contains(search.columns, name)))
+      used.push_back(value);
   return used;
 }
 
@@ -87,6 +91,7 @@ Offsets reach_of(const SearchRequest& request, const SearchSpec& search) {
   add(search.where);
   for (const AxisSpec& axis : request.axes) add(axis.of);
   if (request.weight) add(*request.weight);
+  for (const NamedValue& defined : search.defined_of_pair) add(defined.value);
   for (const NamedValue& defined : search.defined)
     reach = hull(reach, reaches.of(defined.value, {{Subject::kEvent, {0, delayed.high}}}));
 

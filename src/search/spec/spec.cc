@@ -30,6 +30,7 @@ constexpr size_t kMaxNear = 32;
 constexpr size_t kMaxNearColumns = 64;
 constexpr size_t kMaxColumns = 4096;
 constexpr size_t kMaxEfficiencies = 256;
+constexpr size_t kMaxHistogramAxes = 4;
 constexpr size_t kMaxWeightedBins = 1 << 16;
 constexpr uint64_t kMaxProbes = 10'000'000;
 constexpr Nanos kOffTime = 1'000'000;  // A window that starts this late is taken for an off-time one.
@@ -92,7 +93,7 @@ expr::Expression read_by(const SpecEntry& entry, const SpecEntry& search, const 
   constexpr auto kTaken =
       std::to_array<std::string_view>({"start", "end", "count", "live", "rate", "error", "low", "high"});
   if (name == "time" || name == "event" || (name == "run" && !request.per))
-    entry.refuse("to part the rates by run or time, use `per`.");
+    entry.refuse("to part the answer by run or time, use `per`.");
   if (std::ranges::contains(kTaken, name))
     entry.refuse(std::format("the rates have a column {} of their own.", quote(name)));
   ReadTables tables;
@@ -176,20 +177,22 @@ class SearchReader {
       request.weight = expr::parse_value(options["weight"].expression(), scope(Context::kPair));
     const SpecEntry entry = options["axes"];
     std::vector<AxisSpec>& axes = request.axes;
-    size_t bins = 1;
-    for (const SpecEntry& axis : entry.items(2)) {
+    expr::Wide bins = 1, cells = 1;
+    for (const SpecEntry& axis : entry.items(kMaxHistogramAxes)) {
       axis.allow({"of", "bins", "range", "edges"});
       expr::Expression of = expr::parse_value(axis["of"].expression(), scope(Context::kPair));
       axes.push_back({of, read_axis_edges(axis, of)});
       axes.back().bare = bare_edges(axis[axis["edges"].given() ? "edges" : "range"], of, axes.back().edges);
       bins *= axes.back().edges.bins();
+      cells *= axes.back().edges.bins() + 2;
     }
     if (axes.empty())
       entry.refuse(
-          R"(a histogram needs one axis or two, such as {"of": "dt", "bins": 50, "range": ["0 ns", "1 ms"]}.)");
-    if (const size_t most = request.weight ? kMaxWeightedBins : kMaxBins; bins > most)
-      entry.refuse(std::format("this makes {} bins, and the limit is {}{}.", bins, most,
-                               request.weight ? " with a weight" : ""));
+          R"(a histogram needs one to four axes, such as {"of": "dt", "bins": 50, "range": ["0 ns", "1 ms"]}.)");
+    if (const size_t most = request.weight ? kMaxWeightedBins : kMaxBins; bins > most || cells > 4 * most)
+      entry.refuse(std::format("this makes {} bins, and the limit is {}{}{}.", bins, most,
+                               request.weight ? " with a weight" : "",
+                               bins > most ? "" : ", or four times that with the underflows and overflows"));
   }
 
   ProbeSpec read_probes(const SpecEntry& options, const SearchRequest& request) {
@@ -369,7 +372,7 @@ class SearchReader {
           std::format("{} would look like a member's column. Choose a name that doesn't start with `prompt` "
                       "or `delayed`.",
                       quote(name)));
-    if (!near_outputs_.emplace(name, kind).second)
+    if (!near_outputs_.emplace(name, kind).second || names_.is_of_pair(name))
       entry.refuse(std::format("the result already has a column {}. Choose another name.", quote(name)));
   }
 
@@ -402,12 +405,15 @@ SearchRequest read_request(const Json& json, const SpecEntry& search, SearchRead
   request.probes = reader.read_probes(options, request);
   const bool gives_rates = request.output == SearchOutput::kRates;
   if (const SpecEntry per = options["per"]; per.given()) {
-    if (request.output != SearchOutput::kLiveTime && !gives_rates)
-      per.refuse("this goes only with live time or rates.");
-    if (per.json() != "run") request.per = read_per(per);
+    if (request.output != SearchOutput::kLiveTime && request.output != SearchOutput::kHistogram &&
+        !gives_rates)
+      per.refuse("this goes only with live time or rates, or a histogram.");
+    request.per_run = per.json() == "run";
+    if (!request.per_run) request.per = read_per(per);
   }
   if (const SpecEntry by = options["by"]; by.given()) {
     request.by = read_by(by, search, request, reader.event_scope());
+    request.by_name = by.text();
   }
   request.search = reader.spec();
   read_scope(search, request.search);

@@ -154,10 +154,11 @@ struct SearchSpec {
   enum class ScopeOf : uint8_t { kPrompt, kBoth };
   std::optional<ScopeOf> scope_of;
 
-  std::vector<std::string> columns;      // Of the rows: distinct, or empty for all.
-  std::vector<NamedValue> defined;       // On kEvent. The rows have each for each member.
-  std::vector<expr::Expression> tables;  // Each is a kLookup, on kEvent.
-  std::vector<BareEdges> bare_edges;     // Of the tables.
+  std::vector<std::string> columns;         // Of the rows: distinct, or empty for all.
+  std::vector<NamedValue> defined;          // On kEvent. The rows have each for each member.
+  std::vector<NamedValue> defined_of_pair;  // On kPrompt and kDelayed.
+  std::vector<expr::Expression> tables;     // Each is a kLookup, on kEvent.
+  std::vector<BareEdges> bare_edges;        // Of the tables.
   std::vector<std::string> warnings;
   std::vector<std::string> efficiency;         // The option: what reads these names costs no live time.
   std::vector<ShuttingTable> shutting_tables;  // For live time.
@@ -215,11 +216,13 @@ struct SearchRequest {
   SearchSpec search;
   SearchOutput output = SearchOutput::kRows;
   bool skims = true;
-  std::vector<AxisSpec> axes;              // Of a histogram: one or two.
+  std::vector<AxisSpec> axes;              // Of a histogram: one to four.
   std::optional<expr::Expression> weight;  // Likewise. It sees what an axis sees.
   ProbeSpec probes;
   std::optional<PerSpec> per;
-  std::optional<expr::Expression> by;  // Of rates: a column or quantity of kPrompt.
+  bool per_run = false;                // `per` is "run", as it is for live time and rates unless it is given.
+  std::optional<expr::Expression> by;  // Of rates or a histogram: a column or quantity of kPrompt.
+  std::string by_name;
   bool stands_for_several = false;     // Its pairs are those of a sweep's searches, and perhaps more.
   std::optional<Needs> needs;          // If so, those of its searches together.
   Level level = this_release().level;  // Query::level, by which all nodes must plan.

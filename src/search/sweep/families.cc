@@ -117,6 +117,8 @@ class SweepReader {
         group.reader.emplace(request_, SpecEntry(changes, "").over(search_), tables_).first();
     if (whole.output == SearchOutput::kRows || whole.output == SearchOutput::kExplain)
       fail(Fault::kInput, "output: a sweep gives `count`, `cut_flow`, `histogram`, `live_time` or `rates`.");
+    if (whole.output == SearchOutput::kHistogram && (whole.per_run || whole.per || whole.by))
+      fail(Fault::kInput, "options: the histograms of a sweep take no `per` or `by`. Make it an axis.");
     count(whole, group.reader->first_terms());
     if (tables_.size() > tables_before)
       for (const expr::Expression& table : whole.search.tables) numbers_ += table.root().table->values.size();
