@@ -22,7 +22,6 @@ constexpr uint64_t kNoVersion = 1;
 struct Plan {
   pb::Removal removal;
   std::vector<pb::Change::Run> runs;
-  Json report;
 };
 
 Json report_of(const CatalogView& view, const std::map<VersionId, uint32_t>& versions, size_t snapshots,
@@ -41,19 +40,30 @@ Json report_of(const CatalogView& view, const std::map<VersionId, uint32_t>& ver
           {"unmeasured", usage.unmeasured}};
 }
 
-// What goes if only the versions `left` stay, under `expiry`.
-Json report_of(const CatalogView& view, const Lifetimes& lifetimes, const pb::Expiry& expiry,
-               const std::set<VersionId>& left) {
+size_t newly_expired(const Lifetimes& lifetimes, const pb::Expiry& expiry) {
+  return std::ranges::count_if(lifetimes.revisions(), [&](uint64_t revision) {
+    return has_expired(expiry, revision) && !has_expired(lifetimes.expiry(), revision);
+  });
+}
+
+// It reads every version, so a transaction that did this would seldom commit beside loads.
+Json report_of(const CatalogView& view, const std::string& dataset, const RunTable& table, const Plan& plan) {
+  if (!plan.removal.has_expiry()) {
+    std::map<VersionId, uint32_t> deleted;
+    for (const pb::Change::Run& run : plan.runs)
+      deleted[{run.write(), run.run()}] = table.find(run.run())->version;
+    return report_of(view, deleted, 0, usage_of(view, {std::from_range, deleted | std::views::keys}));
+  }
+  const Lifetimes lifetimes(view, dataset);
   const std::set<VersionId> kept = lifetimes.kept(view);
+  const std::set<VersionId> left =
+      plan.removal.all() ? std::set<VersionId>() : lifetimes.kept(view, plan.removal.expiry());
   std::map<VersionId, uint32_t> gone = lifetimes.all();
   std::erase_if(gone,
                 [&](const auto& each) { return !kept.contains(each.first) || left.contains(each.first); });
-  const size_t snapshots = std::ranges::count_if(lifetimes.revisions(), [&](uint64_t revision) {
-    return has_expired(expiry, revision) && !has_expired(lifetimes.expiry(), revision);
-  });
   const Usage before = usage_of(view, kept);
   const Usage after = usage_of(view, left);
-  return report_of(view, gone, snapshots,
+  return report_of(view, gone, newly_expired(lifetimes, plan.removal.expiry()),
                    {before.index_bytes - after.index_bytes, before.raw_bytes - after.raw_bytes,
                     before.unmeasured - std::min(before.unmeasured, after.unmeasured)});
 }
@@ -74,10 +84,9 @@ std::set<uint32_t> runs_in(const Json& request) {
   fail(Fault::kConflict, "run {} is live, so it can't be deleted; close it first", run);
 }
 
-Plan plan_runs(const CatalogView& view, const std::string& dataset, const RunTable& table,
-               const std::set<uint32_t>& runs, uint64_t seen) {
+Plan plan_runs(const std::string& dataset, const RunTable& table, const std::set<uint32_t>& runs,
+               uint64_t seen) {
   Plan plan;
-  std::map<VersionId, uint32_t> versions;
   for (const uint32_t run : runs) {
     if (table.is_live(run)) fail_live(run);
     const RunTable::Entry* saved = table.find(run);
@@ -86,9 +95,7 @@ Plan plan_runs(const CatalogView& view, const std::string& dataset, const RunTab
       fail(Fault::kConflict, "run {} has just become version {}; delete it again if that is to go too", run,
            saved->version);
     plan.runs.push_back(run_change(saved->id, 0, std::nullopt));
-    versions[saved->id] = saved->version;
   }
-  plan.report = report_of(view, versions, 0, usage_of(view, {std::from_range, versions | std::views::keys}));
   return plan;
 }
 
@@ -103,13 +110,12 @@ Plan plan_all(const CatalogView& view, const std::string& dataset, const RunTabl
   plan.removal.set_all(true);
   // Its own revision makes no snapshot.
   plan.removal.mutable_expiry()->set_before(table.revision + 2);
-  plan.report = report_of(view, Lifetimes(view, dataset), plan.removal.expiry(), {});
   return plan;
 }
 
 // A snapshot is superseded by the next change of the table. Only those up to `seen` count.
-std::optional<Plan> plan_expiry(const CatalogView& view, const std::string& dataset,
-                                std::optional<Nanos> superseded_by, uint64_t seen) {
+Plan plan_expiry(const CatalogView& view, const std::string& dataset, std::optional<Nanos> superseded_by,
+                 uint64_t seen) {
   const Lifetimes lifetimes(view, dataset);
   const auto after_seen = std::ranges::upper_bound(lifetimes.revisions(), seen);
   uint64_t before = after_seen == lifetimes.revisions().begin() ? 0 : *std::prev(after_seen);
@@ -123,9 +129,8 @@ std::optional<Plan> plan_expiry(const CatalogView& view, const std::string& data
         (revision >= before || held.contains(revision)))
       expiry.add_spared(revision);
   }
-  plan.report = report_of(view, lifetimes, expiry, lifetimes.kept(view, expiry));
   // A change that takes nothing still starts the clock for those that have no time.
-  if (plan.report["snapshots"] == 0 && lifetimes.is_dated()) plan.removal.clear_expiry();
+  if (newly_expired(lifetimes, expiry) == 0 && lifetimes.is_dated()) plan.removal.clear_expiry();
   return plan;
 }
 
@@ -149,7 +154,7 @@ Json carry_out(Context& context, const Json& request, std::string_view name, con
     std::optional<Plan> planned = plan(transaction.unguarded(), dataset, *table, seen);
     if (!planned) return;
     if (!acts) {
-      answer = std::move(planned->report);
+      answer = report_of(transaction.unguarded(), dataset, *table, *planned);
       answer["dataset_revision"] = seen;
       return;
     }
@@ -196,7 +201,7 @@ Json delete_runs(Context& context, const Json& request) {
                      if (was_deleted(view, dataset, table, runs, seen)) return std::nullopt;
                      require_dataset(dataset, table);
                      return runs.empty() ? plan_all(view, dataset, table, seen)
-                                         : plan_runs(view, dataset, table, runs, seen);
+                                         : plan_runs(dataset, table, runs, seen);
                    });
 }
 
