@@ -28,10 +28,15 @@ using Holders = uint16_t;
 constexpr size_t kMostSkims = 16;
 // A row with so many others within the horizon counts as a prompt of every pair that its rarity allows.
 constexpr size_t kCrowd = 16;
-// As shares of the segment's rows. Searching a skim costs its rows and the first of these. Choosing one costs
-// its rows and the second, so that the few that there may be are not all tiny.
-constexpr double kFixedCost = 1.0 / 64;
-constexpr double kFixedPrice = 1.0 / 48;
+// As a share of the segment's rows. Searching a skim costs its rows, and this.
+constexpr double kFixedCost = 1.0 / 128;
+// Choosing one costs its rows and a price. A high one first gets a few wide skims, which leave few searches
+// to the sketch. A low one then gets narrow skims, which speed up the commonest.
+struct Round {
+  double price;
+  double room_left;  // A share of all the room.
+};
+constexpr std::array<Round, 2> kRounds = {{{1.0 / 12, 0.3}, {1.0 / 128, 0}}};
 // The whole sketch costs more than its rows, since it is seldom in memory.
 constexpr float kCostOfSketch = 4;
 // A box is not worth a place beside a wider one that has hardly more rows.
@@ -132,7 +137,9 @@ std::vector<float> shares_of(const Pairs& pairs, const Pace& pace) {
         counts[cell] += counts[cell - kStrides[axis]], crowds[cell] += crowds[cell - kStrides[axis]];
   std::vector<float> shares(kCells);
   for (size_t cell = 0; cell < kCells; ++cell) {
-    const double rows_of_pair = 2 + std::ldexp(10, -kHalvings[along(3, cell)]);
+    const double rows_of_pair =
+        2 + std::ldexp(10, -kHalvings[along(3, cell)] -
+                               static_cast<int>(kRarest - std::max(along(0, cell), along(1, cell))));
     shares[cell] =
         static_cast<float>(-std::expm1(-(counts[cell] * rows_of_pair + 1.5 * crowds[cell]) /
                                        static_cast<double>(pace.sample.size() * kStretchRows + 1)));
@@ -140,13 +147,17 @@ std::vector<float> shares_of(const Pairs& pairs, const Pace& pace) {
   return shares;
 }
 
-// How likely a search is to have these limits. Most look over a good part of the horizon, and close by.
+// How likely a search is to have these limits. Most look over a good part of the horizon and close by, with a
+// low threshold for the prompt.
 float weight_of(const Pairs& pairs, size_t corner) {
   constexpr std::array<float, kReaches.size()> kByReach = {1, 1, 2, 2, 2, 2, 2, 2, 1, 0.5};
-  constexpr std::array<float, kHalvings.size()> kBySpan = {0.5, 0.5, 1, 1, 2, 2, 0.5};
+  constexpr std::array<float, kHalvings.size()> kBySpan = {0.25, 0.25, 0.5, 0.5, 1, 2, 0.25};
+  constexpr std::array<float, kRarities> kByPrompt = {0.25, 0.5, 1, 1, 2, 2, 2, 1};
+  constexpr std::array<float, kRarities> kByDelayed = {0.25, 1, 2, 2, 2, 2, 1, 0.5};
   const size_t reach = along(2, corner);
   if (!pairs.has_reach(reach)) return 0;
-  return (pairs.reach_of(corner) == 0 ? 4 : kByReach[reach]) * kBySpan[along(3, corner)];
+  return (pairs.reach_of(corner) == 0 ? 4 : kByReach[reach]) * kBySpan[along(3, corner)] *
+         kByPrompt[along(0, corner)] * kByDelayed[along(1, corner)];
 }
 
 // Each in turn takes the most off the logarithm of a search's cost, for its price.
@@ -163,32 +174,36 @@ std::vector<size_t> choose_corners(const Pairs& pairs, std::span<const float> sh
       candidates.push_back(cell);
   }
   auto cost_of = [&](size_t corner) { return static_cast<float>(std::log(shares[corner] + kFixedCost)); };
-  // A gain only falls as others are chosen, so one that is still the best when it is worked out again is.
-  std::vector<std::pair<double, size_t>> gains;
-  for (const size_t corner : candidates) gains.emplace_back(INFINITY, corner);
-  std::ranges::make_heap(gains);
-  while (!gains.empty() && chosen.size() < kMostSkims) {
-    std::ranges::pop_heap(gains);
-    const size_t corner = gains.back().second;
-    gains.pop_back();
-    if (shares[corner] > room) continue;
-    const float own = cost_of(corner);
-    float gain = 0;
-    for_box(corner, [&](size_t first, size_t end) {
-      for (size_t cell = first; cell < end; ++cell) gain += weights[cell] * std::max(costs[cell] - own, 0.0F);
-    });
-    const double worth = gain / (shares[corner] + kFixedPrice);
-    if (gain == 0) continue;
-    if (!gains.empty() && worth < gains.front().first) {
-      gains.emplace_back(worth, corner);
-      std::ranges::push_heap(gains);
-      continue;
+  const double all_room = room;
+  for (const auto [price, room_left] : kRounds) {
+    // A gain only falls as others are chosen, so one that is still the best when it is worked out again is.
+    std::vector<std::pair<double, size_t>> gains;
+    for (const size_t corner : candidates) gains.emplace_back(INFINITY, corner);
+    std::ranges::make_heap(gains);
+    while (!gains.empty() && chosen.size() < kMostSkims && room > room_left * all_room) {
+      std::ranges::pop_heap(gains);
+      const size_t corner = gains.back().second;
+      gains.pop_back();
+      if (shares[corner] > room) continue;
+      const float own = cost_of(corner);
+      float gain = 0;
+      for_box(corner, [&](size_t first, size_t end) {
+        for (size_t cell = first; cell < end; ++cell)
+          gain += weights[cell] * std::max(costs[cell] - own, 0.0F);
+      });
+      const double worth = gain / (shares[corner] + price);
+      if (gain == 0) continue;
+      if (!gains.empty() && worth < gains.front().first) {
+        gains.emplace_back(worth, corner);
+        std::ranges::push_heap(gains);
+        continue;
+      }
+      chosen.push_back(corner);
+      room -= shares[corner];
+      for_box(corner, [&](size_t first, size_t end) {
+        for (size_t cell = first; cell < end; ++cell) costs[cell] = std::min(costs[cell], own);
+      });
     }
-    chosen.push_back(corner);
-    room -= shares[corner];
-    for_box(corner, [&](size_t first, size_t end) {
-      for (size_t cell = first; cell < end; ++cell) costs[cell] = std::min(costs[cell], own);
-    });
   }
   return chosen;
 }
@@ -226,7 +241,9 @@ std::vector<Member> find_members(const Pairs& pairs, const Pace& pace, std::span
 }
 
 std::vector<uint32_t> rows_around(std::span<const Member> members, Holders own, std::span<const Nanos> times,
-                                  uint64_t span) {
+                                  std::span<const Rarity> rarities, const Skim& skim) {
+  const auto span = static_cast<uint64_t>(skim.span);
+  const Rarity least = skim.least_around();
   std::vector<uint32_t> rows;
   size_t end = 0;
   for (const auto& [row, holders, crowded] : members) {
@@ -237,7 +254,8 @@ std::vector<uint32_t> rows_around(std::span<const Member> members, Holders own, 
     for (end = std::max<size_t>(row, end);
          end < times.size() && time_between(times[row], times[end]) <= after;)
       ++end;
-    for (; first < end; ++first) rows.push_back(first);
+    for (; first < end; ++first)
+      if (rarities[first] >= least) rows.push_back(first);
   }
   return rows;
 }
@@ -257,13 +275,12 @@ std::vector<ChosenSkim> choose_pair_skims(const CodedRows& rows, const Pace& pac
   const std::vector<Member> members = find_members(pairs, pace, of_cell, rows.size());
   std::vector<ChosenSkim> skims;
   for (const size_t corner : corners) {
-    const uint64_t span = pairs.span_of(corner);
-    skims.push_back({{.span = static_cast<Nanos>(span),
-                      .reach = pairs.reach_of(corner),
-                      .kind = Skim::kOfPairs,
-                      .least = static_cast<Rarity>(kRarest - along(0, corner)),
-                      .least_delayed = static_cast<Rarity>(kRarest - along(1, corner))},
-                     rows_around(members, 1 << skims.size(), rows.times, span)});
+    const Skim skim{.span = static_cast<Nanos>(pairs.span_of(corner)),
+                    .reach = pairs.reach_of(corner),
+                    .kind = Skim::kOfPairs,
+                    .least = static_cast<Rarity>(kRarest - along(0, corner)),
+                    .least_delayed = static_cast<Rarity>(kRarest - along(1, corner))};
+    skims.emplace_back(skim, rows_around(members, 1 << skims.size(), rows.times, rare.of_row, skim));
   }
   return skims;
 }

@@ -21,12 +21,15 @@ struct Skim {
     kOfRarity,  // The rows whose rarity is.
     // Every row from the time of such a row until `span` after. The first and last rows count as such.
     kOfFollowers,
-    // Every row within `span` of a member of a pair. Its prompt lies in no burst, and has a rarity of at
-    // least `least`; its delayed event has `least_delayed`, follows within `span`, and lies within `reach`. A
-    // prompt within `span` of the segment's last row needs no partner.
+    // The members of pairs, and every row within `span` of one that is as rare as the commoner member must
+    // be. A prompt lies in no burst, and has a rarity of at least `least`; its delayed event has
+    // `least_delayed`, follows within `span`, and lies within `reach`. A prompt within `span` of the last row
+    // needs no partner.
     kOfPairs,
   };
   static constexpr uint32_t kAnyReach = UINT32_MAX;
+
+  Rarity least_around() const { return least < least_delayed ? least : least_delayed; }
 
   Nanos span = 0;
   PiecePlace place;

@@ -141,7 +141,7 @@ def test_scales_and_classes_may_vary(sparse):
 
 
 def test_a_sweep_tests_no_more_rows_than_its_widest_search(cluster, sparse):
-    sample, snapshot = sparse
+    _, snapshot = sparse
     search = {"prompt": "energy > 0.7", "delayed": "energy > 0.7", "window": [0, MS]}
     searches = [search | {"where": f"distance <= {radius} mm"} for radius in range(100, 10_000, 100)]
 

@@ -26,8 +26,8 @@ struct Entries {
   Layer* layer = nullptr;
   std::vector<uint32_t> entries;
   std::vector<Moment> times;
-  // The layer has every event within so long of each entry that is a member of one of the search's pairs. For
-  // the others it does not matter what is seen around them.
+  // The layer has every rare enough event within so long of each entry that is a member of one of the
+  // search's pairs. For the others it does not matter what is seen around them.
   Nanos surrounded = -1;
 
   size_t size() const { return entries.size(); }

@@ -72,9 +72,9 @@ Pairing::Choice Pairing::choose(Pass& pass, bool in_burst) {
       pairs && (!common || pairs->rows < common->rows))
     common = pairs;
   const double entries = common ? common->rows : stored.rows;
-  // A skim of pairs has stretches of all the rows, in which each member is commoner than elsewhere.
+  // A skim of pairs has stretches of the rare rows, in which each member is commoner than elsewhere.
   const bool of_pairs = common && common == pass.pair_skim();
-  const double in_reach = (of_pairs ? stored.rows : entries) * share;
+  const double in_reach = (of_pairs ? stored.rows >> common->least_around() : entries) * share;
   if (in_reach > kMostEntriesInReach) return {};
   auto cost_from = [&](const Sieve& member) {
     const double rows = member.most_rows();

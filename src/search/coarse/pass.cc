@@ -54,7 +54,8 @@ const Skim* Pass::pair_skim() {
 
 size_t Pass::beside(size_t filter) {
   const Skim* const list = list_of(filter);
-  return list && list->rows < pair_skim()->rows ? filter : sieves_.size() + filter;
+  const bool has_them = sieve(filter).rarity() >= pair_skim()->least_around();
+  return !has_them || (list && list->rows < pair_skim()->rows) ? filter : sieves_.size() + filter;
 }
 
 std::unique_ptr<Selection> Pass::select(size_t filter, const Skim* skim) {

@@ -61,7 +61,8 @@ class Pass {
 
   // The smallest that has the members of the search's pairs, but for prompts in bursts. Null if none does.
   const Skim* pair_skim();
-  // The filter's events in that skim alone, as a filter, unless a list of them all is shorter.
+  // The filter's events in that skim alone, as a filter, unless they are too common for it or a list is
+  // shorter.
   size_t beside(size_t filter);
 
   // Lowers the verdicts of those of `events` at `among` to the filter's, and drops the noes from `among`.

@@ -33,19 +33,18 @@ uint32_t reach_of_pairs(Pass& pass) {
   return steps < Book::kCodes ? static_cast<uint32_t>(steps * steps) : Skim::kAnyReach;
 }
 
-// The longest window around a pair, up to `most`, for whose events there is no list.
-Nanos reach_without_lists(Pass& pass, Nanos most) {
+// The looks around a pair for whose events there is no list.
+std::vector<const Look*> looks_without_lists(Pass& pass) {
   const Plan& plan = pass.plan();
-  Nanos longest = 0;
+  std::vector<const Look*> looks;
   auto note = [&](const Look& look) {
-    if (const Nanos reach = reach_of(look); longest < reach && reach <= most && !pass.list_of(look.filter))
-      longest = reach;
+    if (!pass.list_of(look.filter)) looks.push_back(&look);
   };
   for (const Veto& veto : plan.vetoes) std::ranges::for_each(veto.looks, note);
   for (const Near& near : plan.near) std::ranges::for_each(near.looks, note);
   for (const size_t role : {corrow::Plan::kPromptRole, corrow::Plan::kDelayedRole})
     for (const Filter::Literal& literal : plan.filters[role].classes) note(plan.classes[literal.index].look);
-  return longest;
+  return looks;
 }
 
 }  // namespace
@@ -72,14 +71,18 @@ const Skim* choose_pair_skim(Pass& pass) {
     return skim.kind >= Skim::kOfFollowers && skim.least <= prompt && skim.least_delayed <= delayed &&
            reach <= skim.reach && exact.span().high <= skim.span;
   };
-  auto surrounds = [&](const Skim& skim) { return skim.kind == Skim::kOfPairs && has_pairs(skim); };
-  Nanos widest = 0;
-  for (const Skim& skim : pass.sketch().skims().all)
-    if (surrounds(skim)) widest = std::max(widest, skim.span);
-  const Nanos around = reach_without_lists(pass, widest);
-  return first_skim(pass, [&](const Skim& skim) {
-    return around == 0 ? has_pairs(skim) : surrounds(skim) && around <= skim.span;
-  });
+  if (!first_skim(pass, has_pairs)) return nullptr;
+  const std::vector<const Look*> looks = looks_without_lists(pass);
+  const Skim* best = nullptr;
+  ptrdiff_t most_served = -1;
+  for (const Skim& skim : pass.sketch().skims().all | std::views::filter(has_pairs)) {
+    const ptrdiff_t served = std::ranges::count_if(looks, [&](const Look* look) {
+      return skim.kind == Skim::kOfPairs && reach_of(*look) <= skim.span &&
+             skim.least_around() <= pass.sieve(look->filter).rarity();
+    });
+    if (served > most_served) best = &skim, most_served = served;
+  }
+  return best;
 }
 
 }  // namespace corrow::coarse

@@ -88,6 +88,8 @@ class Segment {
            other-- > 0 && within(other, row, skim.kind == Skim::kOfPairs ? skim.span : 0);)
         due[other] = true;
     }
+    for (size_t row = 0; skim.kind == Skim::kOfPairs && row < size; ++row)
+      due[row] = due[row] && rarities_[row] >= skim.least_around();
     return due;
   }
 
