@@ -36,22 +36,8 @@ std::vector<Queued> queue_of(const CatalogView& view, const std::string& dataset
       queue.push_back(
           {view.find(key)->changed(), leading_number<uint64_t>(key.substr(kOffers.size()), 16), offer});
   });
-  std::ranges::sort(queue, {}, &Queued::since);
+  std::ranges::stable_sort(queue, {}, &Queued::since);
   return queue;
-}
-
-// Loads that the dataset's latest change has overtaken may be dead, so they hold up only each other.
-size_t loads_ahead(const CatalogView& view, const std::string& dataset, uint64_t write) {
-  Kv::Revision served = 0;
-  if (const auto change = view.read<pb::Change>(key::change(dataset, latest_revision(view, dataset)));
-      change && !change->has_removal()) {
-    if (const Record* version = view.find(key::version({change->runs(0).write(), change->runs(0).run()})))
-      served = version->changed();
-  }
-  const Kv::Revision own = view.find(offer_key(write))->changed();
-  return std::ranges::count_if(queue_of(view, dataset), [&](const Queued& other) {
-    return other.since < own && (served < other.since || own <= served);
-  });
 }
 
 // `added` has the runs that this transaction has put in the table, in any order.
@@ -108,10 +94,13 @@ bool is_offered(const CatalogView& view, uint64_t write) { return view.find(offe
 void publish_offers(Context& context, Transaction& transaction, const std::string& dataset, uint64_t write) {
   const auto table = context.tables.latest(transaction, dataset);
   const std::vector<Queued> queue = queue_of(transaction.unguarded(), dataset);
+  const auto own = std::ranges::find(queue, write, &Queued::write);
+  if (own == queue.end()) return;
+  for (const Queued& passed : std::span(queue.begin(), own) | std::views::take(kEnoughInCommit))
+    withdraw_offer(transaction, passed.write);
   RunTable added{.revision = table->revision};
   size_t size = 0;
-  for (auto next = std::ranges::find(queue, write, &Queued::write);
-       next != queue.end() && size < kEnoughInCommit; ++next) {
+  for (auto next = own; next != queue.end() && size < kEnoughInCommit; ++next) {
     const pb::Offer& offer = *next->offer;
     withdraw_offer(transaction, next->write);
     size += kKeysOfLoad + offer.runs_size();
@@ -129,15 +118,17 @@ void publish_offers(Context& context, Transaction& transaction, const std::strin
   }
 }
 
-Turn::Turn(Context& context, std::string dataset, uint64_t write, Duration commit_time)
-    : context_(context), dataset_(std::move(dataset)), write_(write), step_(kLeastStep + 2 * commit_time) {}
+Turn::Turn(Context& context, std::string dataset, uint64_t write)
+    : context_(context), dataset_(std::move(dataset)), write_(write) {}
 
 // Twice as many step in each time, so even a long queue of dead loads is soon passed.
 Duration Turn::patience() const { return std::bit_width(ahead_) * step_; }
 
 void Turn::pause() const { std::this_thread::sleep_for(std::min(ahead_, kMostPauses) * kPause); }
 
-void Turn::wait(const std::function<bool()>& gone) {
+void Turn::wait(Duration commit_time, const std::function<bool()>& gone) {
+  step_ = kLeastStep + 2 * commit_time;
+  ahead_ = 1;
   std::optional<uint64_t> seen;
   for (auto moved = Clock::now(); !gone() && Clock::now() - moved < patience(); pause()) {
     const CatalogView view = context_.catalog.view();
@@ -145,7 +136,8 @@ void Turn::wait(const std::function<bool()>& gone) {
     const uint64_t revision = latest_revision(view, dataset_);
     if (std::exchange(seen, revision) == revision) continue;
     moved = Clock::now();
-    ahead_ = loads_ahead(view, dataset_, write_);
+    const std::vector<Queued> queue = queue_of(view, dataset_);
+    ahead_ = std::ranges::find(queue, write_, &Queued::write) - queue.begin();
   }
 }
 

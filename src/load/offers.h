@@ -14,17 +14,18 @@ void withdraw_offer(Transaction& transaction, uint64_t write);
 bool is_offered(const CatalogView& view, uint64_t write);
 
 // Takes up that offer, if it still stands, and as many later ones as fit the transaction. It withdraws those
-// that the run table no longer admits, and their loads then find out why.
+// that the run table no longer admits, and the earlier ones. Their loads then offer again, or find out why
+// not.
 void publish_offers(Context& context, Transaction& transaction, const std::string& dataset, uint64_t write);
 
 // One load's place in the queue. The order is only advice: a load steps in once the queue stands still.
 class Turn {
  public:
-  // `commit_time` is what the offer took, and tells a busy catalog from a load that has died.
-  Turn(Context& context, std::string dataset, uint64_t write, Duration commit_time);
+  Turn(Context& context, std::string dataset, uint64_t write);
 
-  // Returns once the offer is gone, or its load is to publish, or `gone` says so.
-  void wait(const std::function<bool()>& gone);
+  // Returns once the offer is gone, or its load is to publish, or `gone` says so. `commit_time` is what the
+  // offer took, and tells a busy catalog from a load that has died.
+  void wait(Duration commit_time, const std::function<bool()>& gone);
   // Leaves those ahead time to note the changes up to `revision`.
   void wait_for_notes(uint64_t revision) const;
 
@@ -35,7 +36,7 @@ class Turn {
   Context& context_;
   const std::string dataset_;
   const uint64_t write_;
-  const Duration step_;
+  Duration step_{};
   size_t ahead_ = 1;
 };
 

@@ -317,23 +317,24 @@ Json Publication::rehearse() {
 
 // A refusal waits for publish_alone(). This commit must land first, or an earlier try of it might still make
 // the offer.
-void Publication::offer(Transaction& transaction, uint64_t write) const {
+bool Publication::offer(Transaction& transaction, uint64_t write) const {
   // A load within a quota is charged as it is published, which no other load can do for it.
-  if (!may_use(transaction.unguarded(), kLevel7) || caller_.quota > 0) return;
+  if (!may_use(transaction.unguarded(), kLevel7) || caller_.quota > 0) return false;
   const auto table = context_.tables.latest(transaction.unguarded(), request_.dataset);
   Plan decided;
   try {
     decided = plan(transaction, *table, write);
   } catch (const Error&) {
-    return;
+    return false;
   }
-  if (!decided.unchanged.empty()) return;
+  if (!decided.unchanged.empty()) return false;
   pb::Offer offer;
   offer.set_dataset(request_.dataset);
   offer.set_receipt(request_.receipt);
   offer.set_revision(table->revision);
   offer.mutable_runs()->Add(decided.changes.begin(), decided.changes.end());
   put_offer(transaction, write, std::move(offer));
+  return true;
 }
 
 Json Publication::publish(Staging& staging) {
@@ -342,17 +343,23 @@ Json Publication::publish(Staging& staging) {
   for (const Candidate& candidate : candidates_) {
     runs.push_back({candidate.run.number, &candidate.version, candidate.run.segments});
   }
-  examine_saved();  // Before it joins the queue.
-  Turn turn(context_, request_.dataset, write,
-            staging.record(runs, [&](Transaction& transaction) { offer(transaction, write); }));
-  turn.wait(caller_.gone);
-  if (caller_.gone())
-    context_.catalog.transact([&](Transaction& transaction) { withdraw_offer(transaction, write); });
-  const bool leads = is_offered(context_.catalog.view(), write);
-  if (leads)
-    transact(
-        [&](Transaction& transaction) { publish_offers(context_, transaction, request_.dataset, write); });
-  const auto receipt = context_.catalog.view().get<pb::Receipt>(request_.receipt);
+  Turn turn(context_, request_.dataset, write);
+  std::shared_ptr<const pb::Receipt> receipt;
+  bool leads = false;
+  // Each offer writes the records again, so that no earlier try of it can land later.
+  for (bool offered = true; offered && !receipt;) {
+    examine_saved();  // Before it joins the queue.
+    offered = false;
+    turn.wait(staging.record(runs, [&](Transaction& transaction) { offered = offer(transaction, write); }),
+              caller_.gone);
+    if (caller_.gone())
+      context_.catalog.transact([&](Transaction& transaction) { withdraw_offer(transaction, write); });
+    leads = is_offered(context_.catalog.view(), write);
+    if (leads)
+      transact(
+          [&](Transaction& transaction) { publish_offers(context_, transaction, request_.dataset, write); });
+    receipt = context_.catalog.view().get<pb::Receipt>(request_.receipt);
+  }
   const bool is_alone = !receipt || receipt->write() != write;
   if (is_alone) publish_alone(staging);
 

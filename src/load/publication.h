@@ -48,7 +48,7 @@ class Publication {
 
   // `write` is nullopt for a dry run.
   Plan plan(Transaction& transaction, const RunTable& table, std::optional<uint64_t> write) const;
-  void offer(Transaction& transaction, uint64_t write) const;
+  bool offer(Transaction& transaction, uint64_t write) const;
   void publish_alone(Staging& staging);
   void transact(const std::function<void(Transaction&)>& body);
   bool has_same_digests(const Candidate& candidate, const CatalogView& view, VersionId id) const;

@@ -205,10 +205,12 @@ void note_changes(Context& context, const std::string& dataset, std::optional<ui
         [&](Transaction& transaction) {
           pb::Noted next = noted_of(transaction.unguarded(), dataset);
           if (next.write_off() != from.write_off() || next.revision() < from.revision()) return true;
+          const Bytes before = next.SerializeAsString();
           next.set_revision(std::max<uint64_t>(next.revision(), from.revision() + note.steps_size()));
           next.set_tags(true);
           add_noted_affirmations(next, note);
-          transaction.put(key::noted(dataset), std::move(next));
+          // All who note at once would otherwise have to take turns at this key.
+          if (next.SerializeAsString() != before) transaction.put(key::noted(dataset), std::move(next));
           return true;
         });
   }

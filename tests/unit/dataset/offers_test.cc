@@ -1,5 +1,8 @@
 #include "load/offers.h"
 
+#include <future>
+
+#include "support/eventually.h"
 #include "writer.h"
 #include "writing/notes.h"
 
@@ -45,7 +48,23 @@ class Offers : public testing::Test {
 TEST_F(Offers, OneCommitPublishesThoseBehindButNoneFromBefore) {
   for (const uint32_t write : {4, 3, 2, 1}) offer(write, write, second(write));
   EXPECT_EQ(publish_from(3), (std::set<uint64_t>{1, 2, 3}));
-  EXPECT_EQ(site[0].count_keys("offer/") + site[0].count_keys("staging/"), 2);
+  EXPECT_EQ(site[0].count_keys("staging/"), 1);
+  EXPECT_EQ(site[0].count_keys("offer/"), 0) << "one that is passed over would start a second queue";
+}
+
+TEST_F(Offers, ALoadThatIsPassedOverOffersAgain) {
+  for (uint32_t write = 1; write <= 31; ++write) offer(write, write, second(write));
+  auto load = std::async(std::launch::async, [&] { site[1].load(make_run(50, 5)); });
+  const auto offers = [&] { return site[0].count_keys("offer/"); };
+  ASSERT_TRUE(eventually([&] { return offers() == 32; }));
+  std::atomic<int> changes = 0;
+  const auto watch = site[0].catalog.subscribe("offer/", [&](const auto&) { ++changes; });
+  offer(99, 60, second(60), pb::Staging::ABORTED);
+  publish_from(99);
+  load.get();
+  site[0].catalog.sync();
+  EXPECT_EQ(offers(), 0);
+  EXPECT_EQ(changes, 1 + 33 + 2);
 }
 
 TEST_F(Offers, OfTwoForOneRunOrOneTimeOnlyTheFirstIsPublished) {
