@@ -75,6 +75,7 @@ void Sweeper::tick(const std::stop_token& stop) {
   sweeps_foreign_ = !on_hold_ || (!awaits_reading(context_) &&
                                   std::ranges::contains(context_.store.report(), DiskState::kRetiring,
                                                         &Disks::Report::state));
+  to_measure_.clear();
   std::set<uint64_t> ids = context_.map.holdings();
   ids.insert_range(context_.store.volumes());
   std::erase_if(memories_, [&](const auto& memory) { return !ids.contains(memory.first); });
@@ -91,6 +92,7 @@ void Sweeper::tick(const std::stop_token& stop) {
   context_.counters["volumes_with_last_spares"] =
       std::ranges::count_if(memories_ | std::views::values, &Memory::has_last_spare);
   if (on_hold_ ? recovered && memories_.size() == ids.size() : was_on_hold) publish_tally();
+  record_sizes();
 }
 
 // The counters first appear once the whole disk has been seen, after the recovery took what it needed.
@@ -350,23 +352,28 @@ void Sweeper::tidy_record(uint64_t id, const Volume& volume, const Memory& memor
   const bool idle =
       !on_hold_ && (Clock::now() - memory.unchanged_since) / graces > context_.options.sweep_grace;
   const auto [less, more] = std::minmax({memory.live_bytes, volume.slot_bytes()});
-  // Each change costs every voter a sync, and may make a writer's commit start again.
+  // Each change may make a writer's commit start again.
   const bool is_being_written = Clock::now() - memory.unchanged_since < pause() / 2;
-  if (more - less <= (is_being_written ? more / 2 : more / 8) && !(idle && (empty || !volume.sealed())))
-    return;
+  if (more - less > (is_being_written ? more / 2 : more / 8)) to_measure_.push_back(id);
+  if (!idle || (!empty && volume.sealed())) return;
 
   context_.catalog.transact([&](Transaction& transaction) {
+    if (revision_of(transaction.unguarded(), id) != memory.revision) return;
     edit_volume(transaction, id, [&](Volume& now) {
-      const bool still_idle = idle && revision_of(transaction.unguarded(), id) == memory.revision;
-      if (still_idle && empty && now.sealed()) {
-        transaction.erase(volume_key(id));
-        return false;
-      }
-      const bool differs = now.slot_bytes() != memory.live_bytes || (still_idle && !now.sealed());
-      now.set_slot_bytes(memory.live_bytes);
-      now.set_sealed(now.sealed() || still_idle);
-      return differs;
+      const bool was_open = !now.sealed();
+      if (!was_open) transaction.erase(volume_key(id));
+      now.set_sealed(true);
+      return was_open;
     });
+  });
+}
+
+// All in one commit, or a load of small runs would make one for nearly each object.
+void Sweeper::record_sizes() {
+  edit_volumes(context_.catalog, to_measure_, [this](uint64_t id, Volume& volume) {
+    const uint64_t recorded = volume.slot_bytes();
+    volume.set_slot_bytes(memories_.at(id).live_bytes);
+    return volume.slot_bytes() != recorded;
   });
 }
 

@@ -57,12 +57,14 @@ class Sweeper {
   void sweep_files(uint64_t id, const Volume& volume, int slot, Memory& memory);
   void seal_against(FragmentId uncommitted);
   void tidy_record(uint64_t id, const Volume& volume, const Memory& memory);
+  void record_sizes();
   Duration pause() const;  // Between passes.
   bool past_grace(Clock::time_point since) const;
 
   Context context_;
   VolumeLocks& locks_;
   std::map<uint64_t, Memory> memories_;
+  std::vector<uint64_t> to_measure_;  // Volumes whose recorded size this pass has found wrong.
   Clock::time_point next_pass_;
   size_t disks_ = 0;             // In service, as of this pass.
   bool on_hold_ = false;         // As of this pass.

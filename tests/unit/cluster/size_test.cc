@@ -102,6 +102,28 @@ TEST_P(Size, LeavesTheCostOfALoadAFailureAndAStartAlone) {
       std::ranges::max(held), failure.keys, heirs, starts.keys);
 }
 
+TEST_P(Size, HasEachNodeRecordItsVolumesSizesInOneCommit) {
+  TestCluster cluster(nodes, options());
+  for (NodeId node = 0; node < nodes; ++node) load(cluster, node, 30);
+  cluster.crash_together(cluster.running());
+  std::vector<uint64_t> ids;
+  all_volumes(cluster.catalog.view())([&](uint64_t id, const VolumePtr&) { ids.push_back(id); });
+  edit_volumes(cluster.catalog, ids, [](uint64_t, Volume& volume) {
+    volume.clear_slot_bytes();
+    return true;
+  });
+  std::set<Kv::Revision> commits;
+  {
+    const auto watch = cluster.catalog.subscribe(std::string(kVolumePrefix), [&](const std::string& key) {
+      commits.insert(cluster.catalog.view().find(key)->changed());
+    });
+    for (NodeId node = 0; node < nodes; ++node) cluster.start(node);
+    ASSERT_TRUE(eventually([&] { return are_measured(cluster); }));
+  }
+  EXPECT_GT(ids.size(), 4 * nodes);
+  EXPECT_LE(commits.size(), 2 * nodes);
+}
+
 TEST_P(Size, LetsOneWriterUseAllNodesAlike) {
   TestCluster cluster(nodes, options());
   load(cluster, 0, 10 * nodes);
