@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kLongestLag = 3s;
 constexpr Duration kLongestTransaction = 10s;
+constexpr Duration kUsualLag = 50ms;
 
 struct Subscriber {
   std::string prefix;
@@ -28,6 +29,13 @@ struct Awaited {
 void back_off(int tries) {
   if (tries < 3) return;
   std::this_thread::sleep_for(std::chrono::microseconds(random_id() % (250 << std::min(tries, 12))));
+}
+
+bool breaks_any(const CatalogView& view, const std::vector<Kv::Guard>& guards) {
+  return std::ranges::any_of(guards, [&](const Kv::Guard& guard) {
+    const Record* record = view.find(guard.key);
+    return (record ? record->changed() : 0) != guard.changed;
+  });
 }
 
 }  // namespace
@@ -60,7 +68,8 @@ struct Catalog::State {
   void apply(Kv::Revision at, std::vector<Kv::Change> changes) {
     {
       std::lock_guard lock(awaited_mutex);
-      for (Awaited& commit : awaited) commit.landed = commit.landed || commit.changes == changes;
+      for (Awaited& commit : awaited)
+        commit.landed = commit.landed || std::ranges::contains_subrange(changes, commit.changes);
     }
     std::vector<std::string> changed;
     {
@@ -107,6 +116,18 @@ struct Catalog::State {
     if (!reaches(wanted, Clock::now() + kLongestLag)) {
       fail(Fault::kRetry, "this node's copy of the catalog is behind");
     }
+  }
+
+  // Whether the copy soon shows why a commit was refused. Its next try then needs no sync.
+  bool shows_breach(const std::vector<Kv::Guard>& guards) {
+    const auto deadline = Clock::now() + kUsualLag;
+    Kv::Revision seen = 0;
+    do {
+      const CatalogView view(records_mutex, records, revision);
+      if (breaks_any(view, guards)) return true;
+      seen = view.revision();
+    } while (Clock::now() < deadline && reaches(seen + 1, deadline));
+    return false;
   }
 
   // Tells of `changes`, which must outlive the result.
@@ -198,13 +219,14 @@ void Catalog::transact(const std::function<void(Transaction&)>& body) {
   const auto deadline = Clock::now() + kLongestTransaction;
   std::unique_lock turn(Urgent::applies() ? state_->urgent_contenders : state_->contenders, std::defer_lock);
   int conflicts = 0;
+  bool is_outdone = false;
   for (int tries = 0;; ++tries) {
     // Writers on this node that keep colliding take turns, so that only one of them competes with other
     // nodes.
     if (conflicts >= 2 && !turn && !turn.try_lock_until(deadline)) {
       fail(Fault::kRetry, "the catalog is busy with other changes");
     }
-    const bool synced = tries > 0;
+    const bool synced = !std::exchange(is_outdone, false) && tries > 0;
     try {
       if (synced) sync();
     } catch (const Error& error) {
@@ -225,6 +247,7 @@ void Catalog::transact(const std::function<void(Transaction&)>& body) {
         if (state_->has_landed(*awaited)) return;
       }
       ++conflicts;
+      is_outdone = state_->shows_breach(proposal.guards);
     } catch (const Error& error) {
       if (error.fault() != Fault::kRetry) throw;
     }

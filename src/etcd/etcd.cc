@@ -209,7 +209,7 @@ Etcd::~Etcd() {
   if (own.leader() != 0 && own.leader() == own.member()) state_->steward.hand_over(own.member());
 }
 
-Kv& Etcd::kv() { return state_->kv; }
+relay::Store& Etcd::kv() { return state_->kv; }
 
 Kv::Lineage Etcd::lineage() {
   Kv::Lineage lineage;

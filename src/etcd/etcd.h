@@ -9,6 +9,7 @@
 #include "catalog/kv.h"
 #include "etcd/options.h"
 #include "relay/guide.h"
+#include "relay/store.h"
 
 namespace corrow {
 
@@ -20,7 +21,7 @@ class Etcd : public relay::Guide {
   Etcd(EtcdOptions options, Transport& transport, const Directory& directory);
   ~Etcd() override;
 
-  Kv& kv();
+  relay::Store& kv();
   // Of kv(). Throws kRetry.
   Kv::Lineage lineage();
 

@@ -25,6 +25,25 @@ void add_guard(api::TxnRequest& request, const Kv::Guard& guard) {
   compare.set_mod_revision(guard.changed);
 }
 
+void describe(const relay::Store::Commit& commit, api::TxnRequest& request) {
+  size_t bytes = 0;
+  for (const Kv::Guard& guard : commit.guards) {
+    add_guard(request, guard);
+    bytes += guard.key.size();
+  }
+  for (const auto& [key, value] : commit.changes) {
+    if (value) {
+      add_put(request, key, *value);
+    } else {
+      request.add_success()->mutable_erase()->set_key(key);
+    }
+    bytes += key.size() + (value ? value->size() : 0);
+  }
+  check(std::max(commit.guards.size(), commit.changes.size()) <= Kv::kMaxOperations &&
+            bytes <= Kv::kMaxCommitBytes,
+        "a commit is within the catalog's limits");
+}
+
 bool same_keys(const api::RangeResponse& a, const api::RangeResponse& b) {
   const auto identity = [](const api::KeyValue& kv) {
     return std::pair(std::string_view(kv.key()), kv.mod_revision());
@@ -48,7 +67,7 @@ Kv::Revision EtcdKv::note(Link& member, const api::ResponseHeader& header) {
   return header.revision();
 }
 
-std::optional<Kv::Revision> EtcdKv::write(const api::TxnRequest& request) {
+api::TxnResponse EtcdKv::write(const api::TxnRequest& request) {
   api::TxnResponse response;
   client_.call(
       [&](Link& member, Context& context) {
@@ -56,7 +75,7 @@ std::optional<Kv::Revision> EtcdKv::write(const api::TxnRequest& request) {
         note(member, response.header());
       },
       request.ByteSizeLong());
-  return response.succeeded() ? std::optional(response.header().revision()) : std::nullopt;
+  return response;
 }
 
 Kv::Revision EtcdKv::read_revision(Link& member, Context&& context) {
@@ -119,25 +138,21 @@ Kv::Listing EtcdKv::list() {
   return listing;
 }
 
-std::optional<Kv::Revision> EtcdKv::commit(const std::vector<Guard>& guards,
-                                           const std::vector<Change>& changes) {
+// etcd leaves nested transactions out when it checks whether a request fits the quota, so one is never nested
+// needlessly.
+std::vector<std::optional<Kv::Revision>> EtcdKv::commit_each(std::span<const Commit> commits) {
+  const bool is_nested = commits.size() > 1;
   api::TxnRequest request;
-  size_t bytes = 0;
-  for (const Guard& guard : guards) {
-    add_guard(request, guard);
-    bytes += guard.key.size();
+  for (const Commit& commit : commits)
+    describe(commit, is_nested ? *request.add_success()->mutable_txn() : request);
+  const api::TxnResponse response = write(request);
+  std::vector<std::optional<Revision>> outcomes(commits.size());
+  check(!is_nested || std::cmp_equal(response.responses_size(), commits.size()), "etcd answers each commit");
+  for (auto [index, outcome] : std::views::enumerate(outcomes)) {
+    if ((is_nested ? response.responses(index).txn() : response).succeeded())
+      outcome = response.header().revision();
   }
-  for (const auto& [key, value] : changes) {
-    if (value) {
-      add_put(request, key, *value);
-    } else {
-      request.add_success()->mutable_erase()->set_key(key);
-    }
-    bytes += key.size() + (value ? value->size() : 0);
-  }
-  check(guards.size() <= kMaxOperations && changes.size() <= kMaxOperations && bytes <= kMaxCommitBytes,
-        "a commit is within the catalog's limits");
-  return write(request);
+  return outcomes;
 }
 
 EtcdKv::Kept EtcdKv::grant(Duration lifetime) {
@@ -187,9 +202,9 @@ void EtcdKv::keep_alive(const std::string& key, const Bytes& value, Duration lif
   api::TxnRequest request;
   add_put(request, key, value).set_lease(kept.lease);
   add_guard(request, guard);
-  const std::optional<Revision> written = write(request);
-  if (!written) fail(Fault::kRetry, "{} has changed", guard.key);
-  kept.written = *written;
+  const api::TxnResponse written = write(request);
+  if (!written.succeeded()) fail(Fault::kRetry, "{} has changed", guard.key);
+  kept.written = written.header().revision();
   kept.value = value;
   lock.lock();
   kept_[key] = std::move(kept);

@@ -1,18 +1,17 @@
 #pragma once
 
-#include "catalog/kv.h"
 #include "etcd/client.h"
+#include "relay/store.h"
 
 namespace corrow::etcd {
 
-class EtcdKv : public Kv {
+class EtcdKv : public relay::Store {
  public:
   explicit EtcdKv(Client& client) : client_(client) {}
 
   Revision revision() override;
   Listing list() override;
-  std::optional<Revision> commit(const std::vector<Guard>& guards,
-                                 const std::vector<Change>& changes) override;
+  std::vector<std::optional<Revision>> commit_each(std::span<const Commit> commits) override;
   void watch(Revision after, const std::stop_token& stop,
              const std::function<void(Revision, std::vector<Change>)>& apply) override;
   void keep_alive(const std::string& key, const Bytes& value, Duration lifetime, const Guard& guard) override;
@@ -35,7 +34,7 @@ class EtcdKv : public Kv {
   Revision note(Link& member, const api::ResponseHeader& header);
   Revision read_revision(Link& member, Context&& context);
 
-  std::optional<Revision> write(const api::TxnRequest& request);
+  api::TxnResponse write(const api::TxnRequest& request);
   Kept grant(Duration lifetime);
   // False if the key needs a new lease.
   bool renew(const Kept& kept);

@@ -32,7 +32,7 @@ void unpack(const wire::Answer& page, std::vector<Kv::Entry>& entries) {
 
 }  // namespace
 
-RelayedKv::RelayedKv(Kv& store, Guide& guide, Transport& transport, size_t nodes, size_t log_bytes)
+RelayedKv::RelayedKv(Store& store, Guide& guide, Transport& transport, size_t nodes, size_t log_bytes)
     : store_(store),
       guide_(guide),
       upstream_(store, log_bytes),

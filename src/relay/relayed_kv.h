@@ -10,7 +10,7 @@ namespace corrow::relay {
 class RelayedKv : public Kv {
  public:
   // A node that is further behind than `log_bytes` of commits must list the catalog again.
-  RelayedKv(Kv& store, Guide& guide, Transport& transport, size_t nodes, size_t log_bytes = 32 << 20);
+  RelayedKv(Store& store, Guide& guide, Transport& transport, size_t nodes, size_t log_bytes = 32 << 20);
 
   Revision revision() override;
   Listing list() override;
@@ -39,7 +39,7 @@ class RelayedKv : public Kv {
   void follow_relays(Revision after, const std::stop_token& stop, const Upstream::Apply& apply);
   void poll(const std::stop_token& stop);
 
-  Kv& store_;
+  Store& store_;
   Guide& guide_;
   Upstream upstream_;
   RelayCaller caller_;

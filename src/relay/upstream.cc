@@ -17,13 +17,14 @@ std::optional<Kv::Revision> Upstream::commit(const std::vector<Kv::Guard>& guard
                                              const std::vector<Kv::Change>& changes,
                                              const std::stop_token& stop,
                                              const std::function<bool()>& is_doomed) {
-  const auto turn = lane().commits.enter(kLongestHold, stop);
-  if (!turn) fail(Fault::kRetry, "the catalog is busy with other changes");
-  if (is_doomed()) return std::nullopt;
-  const std::optional<Kv::Revision> revision = store_.commit(guards, changes);
+  return lane().commits.commit({guards, changes}, is_doomed, stop);
+}
+
+std::vector<CommitQueue::Outcome> Upstream::send(std::span<const Store::Commit> commits) {
+  std::vector outcomes = store_.commit_each(commits);
   // The turn lasts until then, so that commits can't outrun the watch.
-  if (revision) log_.reaches(*revision, kLongestHold, stop);
-  return revision;
+  if (const auto revision = std::ranges::max(outcomes)) log_.reaches(*revision, kLongestHold, {});
+  return outcomes;
 }
 
 void Upstream::watch(Kv::Revision after, const std::stop_token& stop, const Apply& apply) {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "relay/commit_log.h"
-#include "relay/gate.h"
+#include "relay/commit_queue.h"
 #include "relay/shared_read.h"
 
 namespace corrow::relay {
@@ -12,11 +12,11 @@ class Upstream {
  public:
   using Apply = std::function<void(Kv::Revision, std::vector<Kv::Change>)>;
 
-  // Commits in the store at once. Seven relays' bulk ones fill a sync of its log, and delay others by that.
-  static constexpr size_t kMostBulk = 8;
+  // Requests in the store at once. The fewer there are, the more of the commits that wait go together.
+  static constexpr size_t kMostBulk = 1;
   static constexpr size_t kMostUrgent = 32;
 
-  Upstream(Kv& store, size_t log_bytes) : store_(store), log_(log_bytes) {}
+  Upstream(Store& store, size_t log_bytes) : store_(store), log_(log_bytes) {}
 
   // These are as in Kv.
   Kv::Revision revision(const std::stop_token& stop);
@@ -33,15 +33,16 @@ class Upstream {
 
  private:
   struct Lane {
-    Gate commits;
+    CommitQueue commits;
     SharedRead read;
   };
   Lane& lane();
+  std::vector<CommitQueue::Outcome> send(std::span<const Store::Commit> commits);
 
-  Kv& store_;
+  Store& store_;
   CommitLog log_;
-  Lane bulk_{Gate(kMostBulk)};
-  Lane urgent_{Gate(kMostUrgent)};
+  Lane bulk_{{kMostBulk, std::bind_front(&Upstream::send, this)}};
+  Lane urgent_{{kMostUrgent, std::bind_front(&Upstream::send, this)}};
 };
 
 }  // namespace corrow::relay

@@ -360,6 +360,14 @@ BUGS |= {
     "relies_on_the_fence_before_finalise": in_the_fence(
         "cluster_test", "Fence.*", "if (may_use(view, kLevel7))", ""
     ),
+    "shares_a_revision_with_a_commit_that_it_has_read": by_test(
+        "relay_test",
+        "WaitingCommits.*",
+        "src/relay/commit_queue.cc",
+        "footprint.collides(next->commit)",
+        "false",
+        ATOMIC,
+    ),
     "publishes_an_outdated_offer": by_test(
         "dataset_test", "Offers.*", "src/load/offers.cc", "saved->changed > offer.revision()", "false", ATOMIC
     ),

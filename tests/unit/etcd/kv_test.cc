@@ -63,6 +63,22 @@ TEST_F(KvTest, CommitsOnlyWhileItsGuardsHold) {
   EXPECT_THAT(follower.once_it_has(3), ElementsAre("a=1", "b=", "a=(erased)"));
 }
 
+TEST_F(KvTest, CommitsThatGoTogetherShareARevisionAndFailEachByItself) {
+  const Kv::Revision before = kv.revision();
+  Follower follower(kv, before);
+  const std::vector<Kv::Guard> holds{{"g", 0}};
+  const std::vector<Kv::Guard> fails{{"g", 0}, {"h", 1}};
+  const std::vector<Kv::Change> first{{"y", "1"}, {"z", "2"}};
+  const std::vector<Kv::Change> second{{"m", "3"}};
+  const std::vector<Kv::Change> third{{"a", "4"}};
+  using Commits = std::vector<relay::Store::Commit>;
+  EXPECT_THAT(members[1].kv().commit_each(Commits{{fails, first}, {fails, second}}),
+              ElementsAre(std::nullopt, std::nullopt));
+  EXPECT_THAT(members[1].kv().commit_each(Commits{{holds, first}, {fails, second}, {holds, third}}),
+              ElementsAre(before + 1, std::nullopt, before + 1));
+  EXPECT_THAT(follower.once_it_has(3), ElementsAre("y=1", "z=2", "a=4"));
+}
+
 TEST_F(KvTest, TakesTheLargestCommitsAndListsThemInPages) {
   const Bytes value(Kv::kMaxCommitBytes / Kv::kMaxOperations - 10, 'v');
   for (size_t commit = 0; commit < 3; ++commit) {

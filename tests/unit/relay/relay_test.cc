@@ -23,41 +23,62 @@ void wait_while(const std::atomic<bool>& held, const std::stop_token& stop = {})
 }
 
 // Counts a node's requests to the store, and holds them up on demand.
-class Tap : public KvLink {
+class Tap : public Store {
  public:
-  using KvLink::KvLink;
+  explicit Tap(MemoryKv& store) : link(store), store_(store) {}
 
   Revision revision() override {
-    const Revision revision = KvLink::revision();
+    const Revision revision = link.revision();
     ++reads_made;
     wait_while(holds_reads);
     return revision;
   }
   Listing list() override {
     ++others;
-    return KvLink::list();
+    return link.list();
   }
-  std::optional<Revision> commit(const std::vector<Guard>& guards,
-                                 const std::vector<Change>& changes) override {
+  // It finds the guards that hold, and commits under just those until none has changed meanwhile.
+  std::vector<std::optional<Revision>> commit_each(std::span<const Commit> each) override {
     ++commits;
     if (!Urgent::applies()) wait_while(holds_bulk);
-    return KvLink::commit(guards, changes);
+    while (true) {
+      std::map<std::string, Revision> changed;
+      for (const Entry& entry : store_.list().entries) changed[entry.key] = entry.changed;
+      const auto holds = [&](const Commit& commit) {
+        return std::ranges::all_of(commit.guards,
+                                   [&](const Guard& it) { return changed[it.key] == it.changed; });
+      };
+      std::vector<Guard> guards;
+      std::vector<Change> changes;
+      for (const Commit& commit : each | std::views::filter(holds)) {
+        guards.append_range(commit.guards);
+        changes.append_range(commit.changes);
+      }
+      const std::optional<Revision> revision = changes.empty() ? std::nullopt : link.commit(guards, changes);
+      const auto outcome = [&](const Commit& commit) { return holds(commit) ? revision : std::nullopt; };
+      if (revision || changes.empty()) return {std::from_range, each | std::views::transform(outcome)};
+    }
   }
+  void keep_alive(const std::string&, const Bytes&, Duration, const Guard&) override {}
   void watch(Revision after, const std::stop_token& stop, const Upstream::Apply& apply) override {
     ++others;
-    KvLink::watch(after, stop, [&](Revision revision, std::vector<Change> changes) {
+    link.watch(after, stop, [&](Revision revision, std::vector<Change> changes) {
       wait_while(lags, stop);
       apply(revision, std::move(changes));
     });
   }
-  size_t requests() const { return reads() + commits + others; }
+  size_t requests() const { return link.reads() + commits + others; }
 
+  KvLink link;
   std::atomic<size_t> reads_made = 0;
   std::atomic<size_t> commits = 0;
   std::atomic<size_t> others = 0;
   std::atomic<bool> holds_reads = false;
   std::atomic<bool> holds_bulk = false;
   std::atomic<bool> lags = false;
+
+ private:
+  MemoryKv& store_;
 };
 
 // Calls `before` ahead of each call that a node makes.
@@ -81,7 +102,7 @@ class Hooked : public Transport {
 };
 
 struct TestNode : Guide {
-  TestNode(NodeId id, Kv& store, LossyNetwork& network, size_t log_bytes)
+  TestNode(NodeId id, MemoryKv& store, LossyNetwork& network, size_t log_bytes)
       : votes(id < kRelays),
         tap(store),
         transport(network.attach(id)),
@@ -219,7 +240,7 @@ TEST_F(Relays, ReadsThatWaitTogetherShareOneButNeverOneThatHadBegun) {
   std::this_thread::sleep_for(100ms);
   relay.tap.holds_reads = false;
   readers.clear();
-  EXPECT_LT(relay.tap.reads(), kReaders / 2);
+  EXPECT_LT(relay.tap.link.reads(), kReaders / 2);
 }
 
 TEST_F(Relays, BulkCommitsQueueWhileAnUrgentOnePasses) {
@@ -238,7 +259,50 @@ TEST_F(Relays, BulkCommitsQueueWhileAnUrgentOnePasses) {
   EXPECT_EQ(nodes[0].tap.commits, Upstream::kMostBulk + 1);
   nodes[0].tap.holds_bulk = false;
   loads.clear();
-  EXPECT_EQ(store.revision(), kLoads + 1);
+  EXPECT_EQ(store.list().entries.size(), kLoads + 1);
+  for (size_t i = 0; i < kLoads; ++i) EXPECT_EQ(node.seen(std::to_string(i)), 1);
+}
+
+// Commits that wait together behind one that the store holds up.
+class WaitingCommits : public Relays {
+ protected:
+  using Commit = std::pair<std::vector<Kv::Guard>, std::vector<Kv::Change>>;
+
+  std::vector<std::optional<Kv::Revision>> outcomes_of(const std::vector<Commit>& commits) {
+    TestNode& relay = nodes[0];
+    relay.tap.holds_bulk = true;
+    std::vector<std::optional<Kv::Revision>> outcomes(commits.size());
+    std::vector<std::jthread> threads;
+    threads.emplace_back([&] { relay.kv.commit({}, {{"first", ""}}); });
+    EXPECT_TRUE(eventually([&] { return relay.tap.commits == 1; }));
+    for (size_t i = 0; i < commits.size(); ++i)
+      threads.emplace_back([&, i] { outcomes[i] = relay.kv.commit(commits[i].first, commits[i].second); });
+    std::this_thread::sleep_for(500ms);
+    relay.tap.holds_bulk = false;
+    threads.clear();
+    return outcomes;
+  }
+};
+
+TEST_F(WaitingCommits, ShareARevisionAndFailEachByItself) {
+  std::vector<Commit> commits;
+  for (int i = 0; i < 40; ++i) {
+    const std::string key = std::to_string(i);
+    commits.push_back({{{"read by all", 0}, {key, i == 7 ? 99 : 0}}, {{key, ""}}});
+  }
+  const auto outcomes = outcomes_of(commits);
+  for (int i = 0; i < 40; ++i) EXPECT_EQ(outcomes[i].has_value(), i != 7) << i;
+  EXPECT_LT(nodes[0].tap.commits, 10);
+}
+
+TEST_F(WaitingCommits, ThatReadWhatTheOtherChangesNeverBothLand) {
+  const auto outcomes = outcomes_of({{{{"a", 0}}, {{"b", ""}}}, {{{"b", 0}}, {{"a", ""}}}});
+  EXPECT_EQ(outcomes[0].has_value() + outcomes[1].has_value(), 1);
+}
+
+TEST_F(WaitingCommits, ThatChangeOneKeyShareNoRevision) {
+  const auto outcomes = outcomes_of({{{}, {{"a", ""}}}, {{}, {{"a", ""}}}});
+  EXPECT_NE(outcomes[0], outcomes[1]);
 }
 
 TEST_F(Relays, ACommitThatMustFailIsNotSentToTheStore) {
@@ -253,23 +317,23 @@ TEST_F(Relays, ACommitThatMustFailIsNotSentToTheStore) {
 TEST_F(Relays, ANodeThatOnlyListensLeavesRelaysThatLagOrAreCutOff) {
   TestNode& node = add().join();
   nodes[0].tap.lags = true;
-  nodes[1].tap.cut(true);
+  nodes[1].tap.link.cut(true);
   nodes[2].add("a");
   EXPECT_TRUE(eventually([&] { return node.seen("a") == 1; }));
 }
 
 TEST_F(Relays, NoSyncSucceedsWhileAllAreCutOff) {
   TestNode& node = add().join();
-  for (NodeId id = 0; id < kRelays; ++id) nodes[id].tap.cut(true);
+  for (NodeId id = 0; id < kRelays; ++id) nodes[id].tap.link.cut(true);
   EXPECT_EQ(fault_of([&] { node.catalog->sync(); }), Fault::kRetry);
 }
 
 TEST_F(Relays, ASyncShowsEveryEarlierCommitWhileAnyTwoFailAndNodesChangeRoles) {
   const std::vector<std::function<void(NodeId, bool)>> faults = {
       [&](NodeId id, bool on) { network.isolate(id, on); },
-      [&](NodeId id, bool on) { nodes[id].tap.cut(on); },
+      [&](NodeId id, bool on) { nodes[id].tap.link.cut(on); },
       [&](NodeId id, bool on) { nodes[id].tap.lags = on; },
-      [&](NodeId id, bool on) { nodes[id].tap.lose_commits(on); }};
+      [&](NodeId id, bool on) { nodes[id].tap.link.lose_commits(on); }};
   TestNode& writer = add().join();
   TestNode& reader = add().join();
   network.set_faults(0, 2ms);
