@@ -28,6 +28,16 @@ auto persist(const OpenVolumes& volumes, const Persistence& persistence, Attempt
   }
 }
 
+// A volume has a slot in each rack. So if one has failed whole, each try would find another of its nodes.
+void call_rack_of(Context context, NodeId silent) {
+  const auto roster = context.map.roster();
+  const std::string& rack = (*roster)[silent].rack;
+  for (const auto& [node, state] : roster->nodes) {
+    if (!rack.empty() && state.rack == rack && state.up)
+      context.peers.call(node, Peers::kPingMethod, {}, 1s, {}, [](const Reply&) {});
+  }
+}
+
 }  // namespace
 
 ObjectId Writer::write(OpenVolumes& volumes, Code code, std::span<const std::string_view> fragments,
@@ -42,6 +52,7 @@ ObjectId Writer::write(OpenVolumes& volumes, Code code, std::span<const std::str
   if (const auto failure = upload(context_.peers, persistence.urgent ? kPutMethod : kPutPatientMethod, place,
                                   fragments, tries)) {
     ++context_.counters["writes_moved"];
+    if (context_.peers.stalled(failure->node)) call_rack_of(context_, failure->node);
     spdlog::info("a write leaves node {}: {}", failure->node, failure->reason);
     fail(Fault::kRetry, "node {} did not take a write: {}", failure->node, failure->reason);
   }

@@ -88,6 +88,15 @@ TEST(Placement, WritesAndRepairsKeepCopiesInDistinctRacks) {
   }
 }
 
+TEST(Placement, AWriteLeavesASilentRackWithoutTryingEachOfItsNodes) {
+  StorageOptions options = TestCluster::quiet();
+  options.down_after = 1h;
+  TestCluster cluster(36, options, 3);
+  for (NodeId node = 1; node < 36; node += 3) cluster.network.isolate(node, true);
+  cluster.write_segment(0, 100);
+  EXPECT_LE(cluster.total("writes_moved"), 4);
+}
+
 // Whether no volume has two slots on nodes whose ids are the same modulo `groups`.
 bool is_spread(TestCluster& cluster, NodeId groups) {
   return std::ranges::all_of(cluster.saved, [&](const Saved& one) {

@@ -57,6 +57,7 @@ TEST_F(Offers, ALoadThatIsPassedOverOffersAgain) {
   auto load = std::async(std::launch::async, [&] { site[1].load(make_run(50, 5)); });
   const auto offers = [&] { return site[0].count_keys("offer/"); };
   ASSERT_TRUE(eventually([&] { return offers() == 32; }));
+  site[0].catalog.sync();
   std::atomic<int> changes = 0;
   const auto watch = site[0].catalog.subscribe("offer/", [&](const auto&) { ++changes; });
   offer(99, 60, second(60), pb::Staging::ABORTED);
@@ -77,11 +78,11 @@ TEST_F(Offers, OfTwoForOneRunOrOneTimeOnlyTheFirstIsPublished) {
 }
 
 TEST_F(Offers, LapseOnceAnotherWriteIsInTheirWay) {
+  site[1].load(make_run(1, 5));  // First, or it would erase them. They still name the revision before it.
   offer(1, 1, second(0));
   offer(2, 2, second(1));
   offer(3, 9, second(3));
   offer(4, 4, second(4));
-  site[1].load(make_run(1, 5));
   Writer{site, 9}.open();
   EXPECT_EQ(publish_from(1), std::set<uint64_t>{4});
 }
