@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <random>
 
+#include "base/text.h"
 #include "base/threads.h"
 #include "corrowd/kept_out.h"
 #include "corrowd/key_file.h"
@@ -10,6 +11,7 @@
 #include "etcd/quorum.h"
 #include "gateway/request_keys.h"
 #include "membership/machines.h"
+#include "membership/node_state.h"
 #include "net/tls_transport.h"
 
 namespace corrow {
@@ -87,6 +89,13 @@ bool Daemon::close() {
 void Daemon::load_catalog() {
   if (catalog_) return catalog_->set_precondition(nullptr);  // That of the last try.
   relay_.emplace(kv_.upstream(), catalog_.emplace(kv_), etcd_, *transport_);
+  const auto pass_on = [this](const std::string& key) {
+    const CatalogView view = catalog_->view();
+    etcd_.set_down(leading_number<NodeId>(key.substr(cluster::kAlivePrefix.size())),
+                   view.find(key) == nullptr);
+  };
+  liveness_watch_ = catalog_->subscribe(std::string(cluster::kAlivePrefix), pass_on);
+  for (const NodeAddress& node : directory_.all()) pass_on(cluster::alive_key(node.id));
 }
 
 void Daemon::join(std::function<void()> replaced) {

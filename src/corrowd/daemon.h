@@ -53,6 +53,7 @@ class Daemon {
   relay::RelayedKv kv_{etcd_.kv(), etcd_, *transport_, config_.nodes.size()};
   std::optional<Catalog> catalog_;  // It outlasts failed tries to join, and other nodes may depend on it.
   std::optional<relay::Relay> relay_;
+  std::shared_ptr<void> liveness_watch_;
   std::optional<std::string> kept_out_;  // Why, while this release can't join.
   std::exception_ptr refusal_;           // Which stands until `next_try_`.
   Clock::time_point next_try_;

@@ -253,6 +253,8 @@ void Etcd::set_leaving(bool leaving) { state_->member.set_leaving(leaving); }
 
 void Etcd::set_retired(std::set<NodeId> nodes) { state_->steward.set_retired(std::move(nodes)); }
 
+void Etcd::set_down(NodeId node, bool down) { state_->steward.set_down(node, down); }
+
 void Etcd::add_operations(Api& api) {
   api.actions["declare_lost"] = {Role::kAdmin, [this](const Caller&, const Json& request) {
                                    state_->starter.declare_lost(request.at("nodes").get<std::set<NodeId>>());

@@ -45,6 +45,8 @@ class Etcd : public relay::Guide {
   void set_leaving(bool leaving);
   // Their members are stopped, and lose their seats as those of dead nodes do.
   void set_retired(std::set<NodeId> nodes);
+  // The member of a node that is down, and does not answer, loses the lead.
+  void set_down(NodeId node, bool down);
 
   // Adds the operators' actions. They work without a quorum where that makes sense.
   void add_operations(Api& api);

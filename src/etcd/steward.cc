@@ -118,16 +118,32 @@ bool Steward::step(const Report& own) {
   return change || probe_.in_doubt() || std::ranges::any_of(seats_, &Seat::learner);
 }
 
-// A key is checked only on the calls that its node makes. So a retired node's member may go on voting, and
-// even be elected, though its node can't look after any other.
+// A member may go on voting, and even be elected, though its node can't look after any other: the node hangs,
+// or is retired, and a key is checked only on the calls that a node makes. One that is down but answers is
+// starting.
 void Steward::follow(const Report& own) {
   rest();
-  if (std::lock_guard lock(mutex_); retired_.empty()) return;
+  const std::vector<NodeId> voters = client_.voters();
+  const auto is_suspect = [this](NodeId node) { return is_retired(node) || is_down(node); };
+  if (!std::ranges::contains(voters, options_.self) || std::ranges::none_of(voters, is_suspect)) return;
   if (!std::ranges::contains(seats_, own.leader(), &Seat::member)) seats_ = read_seats();
   const auto leader = std::ranges::find(seats_, own.leader(), &Seat::member);
-  if (leader == seats_.end() || !is_retired(leader->node())) return;
-  spdlog::warn("catalog: node {} leads though it is retired, so this node asks for the lead", leader->node());
-  move_lead(leader->node(), own.member());
+  if (leader == seats_.end() || !is_suspect(leader->node())) return;
+  const NodeId node = leader->node();
+  if (!is_retired(node) && !survey(transport_, {node}).empty()) return;
+  spdlog::warn("catalog: node {} leads though it is {}, so this node asks for the lead", node,
+               is_retired(node) ? "retired" : "down");
+  move_lead(node, own.member());
+}
+
+void Steward::set_down(NodeId node, bool down) {
+  std::lock_guard lock(mutex_);
+  down ? void(down_.insert(node)) : void(down_.erase(node));
+}
+
+bool Steward::is_down(NodeId node) const {
+  std::lock_guard lock(mutex_);
+  return down_.contains(node);
 }
 
 void Steward::set_retired(std::set<NodeId> nodes) {

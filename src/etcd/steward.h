@@ -26,6 +26,8 @@ class Steward {
   void follow(const Report& own);
   // The nodes whose keys are revoked. Safe to call from any thread.
   void set_retired(std::set<NodeId> nodes);
+  // As the catalog has it. Safe to call from any thread.
+  void set_down(NodeId node, bool down);
   // As of the last step; none while resting. Safe to call from any thread.
   std::set<NodeId> voters_following() const;
   // Passes the lead to another voter, which spares the catalog an election.
@@ -34,6 +36,7 @@ class Steward {
  private:
   std::vector<Seat> read_seats();
   bool is_retired(NodeId node) const;
+  bool is_down(NodeId node) const;
   Reports hear_from(std::vector<NodeId>& spares);
   void drop_spares(std::vector<NodeId>& spares, const std::function<bool(NodeId)>& unfit);
   std::vector<SeatHealth> assess(const std::vector<Seat>& seats, const Reports& reports);
@@ -81,6 +84,7 @@ class Steward {
   mutable std::mutex mutex_;
   std::set<NodeId> voters_following_;
   std::set<NodeId> retired_;
+  std::set<NodeId> down_;
 };
 
 }  // namespace corrow::etcd

@@ -94,9 +94,6 @@ def test_a_draining_leader_passes_its_seat_on_and_gets_one_back_when_it_is_neede
         probes.wait_for_voters(cluster, sorted([leader, *others[1:]]))
 
 
-@pytest.mark.xfail(
-    reason="only the leader's node counts who follows, and its etcd keeps the lead", strict=False
-)
 def test_the_status_knows_who_follows_though_the_leaders_corrowd_hangs(make_cluster):
     cluster = make_cluster(5, down_after_seconds=2)
     leader = cluster.nodes[probes.catalog(cluster)["leader"]]
