@@ -29,5 +29,5 @@ From `ManyLoads` in `offers_test.cc`: five loads a node, in one process, on a ve
 
 The test first limited the sum of both columns to the number of loads, which twelve nodes missed. It now limits each, at 24 and 48 nodes.
 
-The 240 nodes were not run, and the parts of this change were not measured apart. What may limit it next: each load still sends a memo to seven nodes, and holders record a small volume's size
+[Real machines](large-runs.md#the-queue-of-loads-fell-apart) later showed a flaw in the queue. At first the 240 nodes were not run, and the parts of this change were not measured apart. What may limit it next: each load still sends a memo to seven nodes, and holders record a small volume's size
 after nearly every object. Below level 7 there are no offers, and loads no longer take turns, so they collide more until `finalise`.

@@ -91,6 +91,7 @@ were not held to two cores. The queue stays because it bounds what etcd has in h
 
 **No batching.** A commit costs a member 0.4 to 0.65 ms of CPU and a relay 0.25 to 0.4, so two cores should take 2,000 a second or more. Receipts find their snapshot by
 their commit's revision, and loads take turns by it, so commits that shared one would need a new format.
+Both halves proved wrong on real machines, and [commits now go together](large-runs.md#commits-that-go-together).
 
 ## etcd 3.5
 
