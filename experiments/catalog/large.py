@@ -1,6 +1,7 @@
 """large.py FOLDER NODES STEP...: observer.py's steps on one machine. Node K is in rack K % 10.
 
-The steps are `load=RUNS` for each node, `restart`, `failure`, `empty` and `double`. Hold it to some cores with taskset.
+The steps are `load=RUNS` for each node, `restart`, `failure`, `empty` and `double`.
+Hold it to some cores with taskset. It needs about 200 MB for each node.
 """
 
 import collections
