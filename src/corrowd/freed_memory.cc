@@ -6,6 +6,7 @@
 #include <format>
 #include <fstream>
 
+#include "base/error.h"
 #include "base/threads.h"
 
 namespace corrow {
@@ -21,6 +22,18 @@ uint64_t resident_bytes() {
 }
 
 }  // namespace
+
+void keep_freed_stretches() {
+  unsigned arenas = 0;  // The one for large blocks comes after these.
+  size_t size = sizeof arenas;
+  mallctl("opt.narenas", &arenas, &size, nullptr, 0);
+  for (unsigned arena = 0; arena < arenas; ++arena) {
+    dallocx(mallocx(1, MALLOCX_ARENA(arena) | MALLOCX_TCACHE_NONE), 0);  // An arena is made when it is used.
+    size_t never = SIZE_MAX;
+    const std::string setting = std::format("arena.{}.oversize_threshold", arena);
+    check(mallctl(setting.c_str(), nullptr, nullptr, &never, sizeof never) == 0, "the allocator is set");
+  }
+}
 
 std::jthread return_freed_memory_beyond(uint64_t bytes) {
   return run_periodically("memory", kLookEvery, [bytes](const std::stop_token&) {

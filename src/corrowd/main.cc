@@ -107,6 +107,7 @@ int run(const std::string& file) {
   try {
     Config config = read_config(file);
     size_grpc_for(config.node.cores);
+    keep_freed_stretches();
     const std::jthread returning = return_freed_memory_beyond(usable_memory() / 3 * 2);
     config.etcd.series = etcd::installed_series();
     config.etcd.outdated = [] { kill(getpid(), kAfresh); };

@@ -38,13 +38,15 @@ void require(ssize_t result, std::string_view verb, const std::string& path) {
 }
 
 // A disk takes huge pages twice as fast as small ones, which lie scattered and so need more requests.
+// The shortest read, such as that of a label, is not worth clearing one.
 class HugePages {
  public:
   explicit HugePages(size_t bytes)
       : size_((bytes + 2 * kHugePage - 1) / kHugePage * kHugePage),
         mapped_(mmap(nullptr, size_, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)) {
     if (mapped_ == MAP_FAILED) throw std::bad_alloc();
-    data_ = ask_for_huge_pages({static_cast<char*>(mapped_), size_}).data();
+    data_ = from_huge_page({static_cast<char*>(mapped_), size_}).data();
+    if (bytes > kLargestPage) ask_for_huge_pages({static_cast<char*>(mapped_), size_});
   }
   HugePages(const HugePages&) = delete;
   ~HugePages() { munmap(mapped_, size_); }

@@ -1,5 +1,6 @@
 // corrow-sim: writes the synthetic detector's runs to files, to standard output, or into a cluster.
 
+#include <malloc.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 
@@ -153,6 +154,9 @@ void generate(const Options& options) {
 
 int run(int argc, char** argv) {
   spdlog::set_default_logger(spdlog::stderr_color_mt("corrow-sim"));
+  // Or each batch has fresh pages, which cost nearly as much as its events.
+  mallopt(M_MMAP_THRESHOLD, 32 << 20);
+  mallopt(M_TRIM_THRESHOLD, 256 << 20);
   CLI::App app("A seeded synthetic neutrino detector.");
   Options options;
   declare(app, options);
