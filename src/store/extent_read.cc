@@ -1,6 +1,7 @@
 #include "store/extent_read.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/error.h"
@@ -60,6 +61,7 @@ struct Placed {
   FragmentFile frame;
   FragmentFile::Span span;
 
+  bool is_empty() const { return span.begin == span.end; }
   void make() const {
     try {
       if (read->checksum) {
@@ -76,40 +78,65 @@ struct Placed {
   }
 };
 
-}  // namespace
-
-void read_extent(Extent& extent, std::span<FragmentRead> reads, Caching caching, DiskQueue::Turn& turn,
-                 const std::stop_token& stop) {
-  const auto window = std::make_shared<Window>(extent.open(caching), turn);
+// In the order of the file.
+std::vector<Placed> place(Extent& extent, std::span<FragmentRead> reads, const std::shared_ptr<File>& file) {
   std::vector<Placed> placed;
   for (FragmentRead& read : reads) {
     std::optional<Frame> found = extent.find(read.id.object);
     if (!found && read.from_draft) found = extent.find_draft(read.id.object);
     if (!found) continue;
-    const FragmentFile frame(read.id, found->length, window, found->start());
+    const FragmentFile frame(read.id, found->length, file, found->start());
     placed.push_back({&read, frame,
                       read.by_blocks() ? frame.span_of_blocks(read.offset, read.out.size())
                                        : frame.span_of_read(read.offset, read.out.size())});
   }
-  std::erase_if(placed, [](const Placed& each) {
-    if (each.span.begin == each.span.end) each.make();
-    return each.span.begin == each.span.end;
-  });
   std::ranges::sort(placed, {}, [](const Placed& each) { return each.span.begin; });
+  return placed;
+}
 
-  for (auto first = placed.begin(); first != placed.end() && !stop.stop_requested();) {
-    FragmentFile::Span span = first->span;
-    auto last = std::next(first);
-    for (; last != placed.end() && last->span.begin <= span.end + kWidestGap &&
-           last->span.end <= span.begin + kLongestRead;
-         ++last) {
-      span.end = std::max(span.end, last->span.end);
-    }
-    if (last - first > 1 || first->read->by_blocks()) window->hold(span);
-    for (const Placed& each : std::span(first, last)) each.make();
-    first->read->disk_reads = std::exchange(window->disk_reads, 0);
-    first = last;
+// Reads that the disk makes as one.
+struct Neighbours {
+  FragmentFile::Span span;
+  std::vector<Placed> members;
+};
+
+std::vector<Neighbours> join(std::span<const Placed> placed) {
+  std::vector<Neighbours> joined;
+  for (const Placed& each : placed) {
+    if (each.is_empty()) continue;
+    if (joined.empty() || each.span.begin > joined.back().span.end + kWidestGap ||
+        each.span.end > joined.back().span.begin + kLongestRead)
+      joined.push_back({each.span});
+    joined.back().span.end = std::max(joined.back().span.end, each.span.end);
+    joined.back().members.push_back(each);
   }
+  return joined;
+}
+
+}  // namespace
+
+void read_extent(Extent& extent, std::span<FragmentRead> reads, Caching caching, DiskQueue::Turn& turn,
+                 const std::stop_token& stop) {
+  const auto window = std::make_shared<Window>(extent.open(caching), turn);
+  const std::vector<Placed> placed = place(extent, reads, window);
+  for (const Placed& each : placed) {
+    if (each.is_empty()) each.make();
+  }
+  for (const auto& [span, members] : join(placed)) {
+    if (stop.stop_requested()) break;
+    FragmentRead& first = *members.front().read;
+    if (members.size() > 1 || first.by_blocks()) window->hold(span);
+    for (const Placed& each : members) each.make();
+    first.disk_reads = std::exchange(window->disk_reads, 0);
+  }
+}
+
+size_t prefetch_extent(Extent& extent, std::span<FragmentRead> reads, size_t most) {
+  const std::shared_ptr<File> file = extent.open(Caching::kOn);
+  const std::vector<Neighbours> joined = join(place(extent, reads, file));
+  for (const auto& [span, members] : joined | std::views::take(most))
+    file->prefetch(span.begin, span.end - span.begin);
+  return std::min(most, joined.size());
 }
 
 }  // namespace corrow

@@ -25,4 +25,7 @@ struct FragmentRead {
 void read_extent(Extent& extent, std::span<FragmentRead> reads, Caching caching, DiskQueue::Turn& turn,
                  const std::stop_token& stop);
 
+// Sets the disk making the first `most` of the reads that read_extent() would, and returns how many that is.
+size_t prefetch_extent(Extent& extent, std::span<FragmentRead> reads, size_t most);
+
 }  // namespace corrow

@@ -81,10 +81,6 @@ FragmentFile::Span FragmentFile::span_of_read(uint32_t offset, size_t size) cons
           start_ + kHeader + std::min<uint64_t>(offset + size, length_)};
 }
 
-void FragmentFile::prefetch(uint32_t offset, size_t size) const {
-  if (const auto [begin, end] = span_of_read(offset, size); begin < end) file_->prefetch(begin, end - begin);
-}
-
 void FragmentFile::read_unchecked(uint32_t offset, std::span<char> out) const {
   const auto [begin, end] = span_of_read(offset, out.size());
   file_->read(begin, out.first(end - begin));

@@ -61,9 +61,6 @@ class FragmentFile {
   // For a caller that checks what it makes of the bytes. Past the end it gives zeros.
   void read_unchecked(uint32_t offset, std::span<char> out) const;
 
-  // Sets the disk reading the bytes, and does not wait for them.
-  void prefetch(uint32_t offset, size_t size) const;
-
   // What those read. Unless read_blocks() reaches the fragment's end, it reads checksums elsewhere too.
   Span span_of_read(uint32_t offset, size_t size) const;
   Span span_of_blocks(uint32_t offset, size_t size) const;

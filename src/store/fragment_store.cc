@@ -337,6 +337,11 @@ void FragmentStore::read(std::span<FragmentRead> reads, Urgency urgency, const s
   read_extent(*extent, reads, urgency == Urgency::kBackground ? Caching::kOff : Caching::kOn, turn, stop);
 }
 
+size_t FragmentStore::prefetch(std::span<FragmentRead> reads, size_t most) {
+  const auto extent = find(extent_of(reads.front().id));
+  return extent ? prefetch_extent(*extent, reads, most) : 0;
+}
+
 FragmentFile FragmentStore::open(FragmentId id, Caching caching) {
   const auto extent = find(extent_of(id));
   const std::optional<Frame> frame = extent ? extent->find(id.object) : std::nullopt;

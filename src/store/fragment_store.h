@@ -34,6 +34,8 @@ class FragmentStore {
   void write(std::span<const FragmentPart> parts, Urgency urgency);
   // As read_extent(), for ranges of one extent. Throws kMissing if there is none.
   void read(std::span<FragmentRead> reads, Urgency urgency, const std::stop_token& stop = {});
+  // As prefetch_extent(), for ranges of one extent.
+  size_t prefetch(std::span<FragmentRead> reads, size_t most);
   // For reads that take no turn. Throws as FileSystem::open.
   FragmentFile open(FragmentId id, Caching caching = Caching::kOn);
   // Whether the fragment is whole on the disk itself. Calls `pace` with the size of each read. Throws kRetry

@@ -104,32 +104,38 @@ Bytes Holder::answer_read(std::string_view request, Work work, const std::stop_t
 }
 
 // One after another, each read of a small fetch would queue anew behind the disk's other work.
-void Holder::prefetch(std::span<const Range> ranges, ReadsInHand::Read* in_hand) {
-  for (const Range& range : ranges | std::views::take(kMostPrefetched)) {
-    if (in_hand) in_hand->volume = range.id.volume;
-    try {
-      context_.store.open(range.id).prefetch(range.offset, range.length);
-    } catch (const Error& error) {
-      spdlog::debug("a read will fail: {}", error.what());
-    }
+void Holder::prefetch(std::span<FragmentRead> reads, size_t& left, ReadsInHand::Read* in_hand) {
+  const uint64_t volume = reads.front().id.volume;
+  if (in_hand) in_hand->volume = volume;
+  try {
+    if (const Disks::Store store = context_.store.find(volume)) left -= store->prefetch(reads, left);
+  } catch (const Error& error) {
+    spdlog::debug("a read will fail: {}", error.what());
   }
 }
 
 std::vector<Outcome> Holder::read(std::span<const Range> ranges, std::span<const std::span<char>> out,
                                   Work work, const std::stop_token& stop, ReadsInHand::Read* in_hand) {
-  if (ranges.size() > 1 && urgency_of(ranges.front(), work) == Urgency::kAwaited) prefetch(ranges, in_hand);
-  std::map<ExtentId, std::vector<size_t>> by_extent;
-  for (size_t i = 0; i < ranges.size(); ++i)
-    by_extent[{ranges[i].id.volume, ranges[i].id.index}].push_back(i);
-  std::vector<Outcome> outcomes(ranges.size(), kUnreadable);
-  for (const std::vector<size_t>& some : by_extent | std::views::values) {
+  struct OfExtent {
+    std::vector<size_t> places;  // In `ranges`.
     std::vector<FragmentRead> reads;
-    for (const size_t i : some) {
-      reads.push_back({ranges[i].id, ranges[i].offset, out[i]});
-      if (ranges[i].purpose == Range::kRecord) reads.back().checksum = ranges[i].checksum;
-      reads.back().unchecked = ranges[i].purpose == Range::kShare;
-      reads.back().from_draft = ranges[i].purpose == Range::kRepair;
-    }
+  };
+  std::map<ExtentId, OfExtent> by_extent;
+  for (const auto& [i, range] : std::views::enumerate(ranges)) {
+    auto& [some, reads] = by_extent[{range.id.volume, range.id.index}];
+    some.push_back(i);
+    reads.push_back({range.id, range.offset, out[i]});
+    if (range.purpose == Range::kRecord) reads.back().checksum = range.checksum;
+    reads.back().unchecked = range.purpose == Range::kShare;
+    reads.back().from_draft = range.purpose == Range::kRepair;
+  }
+  size_t left =
+      ranges.size() > 1 && urgency_of(ranges.front(), work) == Urgency::kAwaited ? kMostPrefetched : 0;
+  for (auto& [some, reads] : by_extent | std::views::values) {
+    if (left > 0) prefetch(reads, left, in_hand);
+  }
+  std::vector<Outcome> outcomes(ranges.size(), kUnreadable);
+  for (auto& [some, reads] : by_extent | std::views::values) {
     if (in_hand) in_hand->volume = reads.front().id.volume;
     try {
       context_.store.read(reads, urgency_of(ranges[some.front()], work), stop);

@@ -68,7 +68,7 @@ class Holder {
   Bytes answer_put(std::string_view request);
   Bytes answer_read(std::string_view request, Work work, const std::stop_token& abandoned);
   Bytes answer_is_busy();
-  void prefetch(std::span<const Range> ranges, ReadsInHand::Read* in_hand);
+  void prefetch(std::span<FragmentRead> reads, size_t& left, ReadsInHand::Read* in_hand);
   void count(const Range& range, bool sound);
 
   Context context_;

@@ -221,15 +221,15 @@ TEST_F(Rebuilding, PrefersTheDisksThatHaveNothingElseToRead) {
 
 TEST(ReadWrite, OnlyASmallFetchPutsItsReadsInTheDisksQueueAtOnceAndNotTooMany) {
   TestCluster cluster(5);
-  const std::vector<Saved> pack = cluster.write_pack(0, 40, 9000);
+  const std::vector<Saved> pack = cluster.write_pack(0, 1300, 9000);
   cluster.commit(pack[0].object());
   const NodeId holder = cluster.nodes_of(pack[0].address.volume)[0];
   cluster.sync();
-  const auto prefetches = [&](size_t count, bool bulk) {
+  const auto prefetches = [&](size_t count, bool bulk, size_t stride = 40) {
     std::vector<Address> addresses;
     std::vector<Bytes> got;
     for (const Saved& one : pack | std::views::filter([](auto& each) { return !each.bytes.empty(); }) |
-                                std::views::take(count)) {
+                                std::views::stride(stride) | std::views::take(count)) {
       addresses.push_back(one.address);
       got.push_back(one.bytes);
     }
@@ -240,6 +240,8 @@ TEST(ReadWrite, OnlyASmallFetchPutsItsReadsInTheDisksQueueAtOnceAndNotTooMany) {
   EXPECT_EQ(prefetches(5, false), 5);
   EXPECT_EQ(prefetches(30, false), 16);
   EXPECT_EQ(prefetches(5, true), 0);
+  EXPECT_EQ(prefetches(2, false, 1), 1);
+  EXPECT_EQ(prefetches(30, false, 2), 1);
 }
 
 TEST(ReadWrite, PacksStayCodedWhileNodesAreSilentForLessThanAWriteWouldWait) {
