@@ -57,26 +57,37 @@ std::map<uint64_t, cluster::NumberSet> packs_to_read(const CatalogView& view, co
   return packs;
 }
 
-// One node's first fragment of a pack that the catalog need not know. It throws kMissing if the node can't
-// read it, and kInput for other bytes than were asked for.
-class FirstFragment : public ByteSource {
+// The fragments of a pack that the catalog need not know. It throws kMissing if no node can read one, and
+// kInput for other bytes than were asked for.
+class FoundFragments : public ByteSource {
  public:
-  FirstFragment(const cluster::Salvage& salvage, NodeId node) : salvage_(salvage), node_(node) {}
+  FoundFragments(const cluster::Salvage& salvage, const Findings& findings)
+      : salvage_(salvage), findings_(findings) {}
 
   void read(const Address& address, std::span<char> out) override {
-    for (size_t done = 0; done < out.size();) {
-      const size_t length = std::min(cluster::kCallBytes, out.size() - done);
-      const auto piece =
-          salvage_.read_from(node_, {address.volume, address.object, 0}, address.offset + done, length);
-      if (!piece || piece->size() != length) fail(Fault::kMissing, "node {} can't read a pack", node_);
-      done += piece->copy(out.data() + done, length);
+    for (const Findings::Holding& holding : findings_.volumes.at(address.volume).holdings) {
+      if (holding.fragment != address.fragment || !contains(holding.objects, address.object)) continue;
+      if (!read_from(holding.node, address, out)) continue;
+      if (checksum({out.data(), out.size()}) != address.checksum) fail(Fault::kInput, "a pack has no label");
+      return;
     }
-    if (checksum({out.data(), out.size()}) != address.checksum) fail(Fault::kInput, "a pack has no label");
+    fail(Fault::kMissing, "no node can read a pack's fragment");
   }
 
  private:
+  bool read_from(NodeId node, const Address& address, std::span<char> out) const {
+    const FragmentId id{address.volume, address.object, address.fragment};
+    for (size_t done = 0; done < out.size();) {
+      const size_t length = std::min(cluster::kCallBytes, out.size() - done);
+      const auto piece = salvage_.read_from(node, id, address.offset + done, length);
+      if (!piece || piece->size() != length) return false;
+      done += piece->copy(out.data() + done, length);
+    }
+    return true;
+  }
+
   const cluster::Salvage& salvage_;
-  const NodeId node_;
+  const Findings& findings_;
 };
 
 // What the labels in one volume have shown.
@@ -121,23 +132,18 @@ class LabelReader {
                               is_recoded ? 1 : findings_.volumes.at(pack.volume).data_fragments);
   }
 
-  // False if no node can give its first fragment.
+  // False if no node can give some fragment that has its label.
   bool read_on_disk(ObjectId pack, Needs& needs) const {
     if (findings_.recoded.contains(pack.volume)) return false;
-    for (const Findings::Holding& holding : findings_.volumes.at(pack.volume).holdings) {
-      if (holding.fragment != 0 || !contains(holding.objects, pack.number)) continue;
-      try {
-        FirstFragment fragment(salvage_, holding.node);
-        note(pack, read_label(fragment, pack), needs);
-        return true;
-      } catch (const Error& error) {
-        if (error.fault() == Fault::kMissing) continue;
-        if (error.fault() != Fault::kInput) throw;
-        note(pack, std::nullopt, needs);
-        return true;
-      }
+    try {
+      FoundFragments fragments(salvage_, findings_);
+      note(pack, read_label(fragments, pack), needs);
+    } catch (const Error& error) {
+      if (error.fault() == Fault::kMissing) return false;
+      if (error.fault() != Fault::kInput) throw;
+      note(pack, std::nullopt, needs);
     }
-    return false;
+    return true;
   }
 
   // Without a label it is a pack of an early release, or a stripe, whose map may yet turn up.

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/address.h"
+#include "base/release.h"
 #include "base/types.h"
 
 namespace corrow::cluster {
@@ -22,7 +23,8 @@ struct PackLayout {
 };
 
 // With a label, the pack starts with a table of its contents, so its records can be found without addresses.
-PackLayout lay_out_pack(std::span<const std::string_view> records, std::string_view label, Code code);
+PackLayout lay_out_pack(std::span<const std::string_view> records, std::string_view label, Code code,
+                        Level level);
 
 // The first bytes of a labelled pack. They end in their own checksum.
 struct PackHead {
@@ -32,6 +34,9 @@ struct PackHead {
   uint32_t contents_checksum = 0;
   uint32_t checksum = 0;
 
+  // In place of `records`, from level 7: the contents only list the pieces of a table that is spread over the
+  // fragments.
+  static constexpr uint32_t kSpread = ~uint32_t{0};
   // The checksum of any bytes that end in their own. So the head has an address that needs no index.
   static constexpr uint32_t kResidue = 0x2144df1c;
 };

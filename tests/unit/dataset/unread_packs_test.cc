@@ -99,6 +99,19 @@ TEST(UnreadCodedPacks, AreKeptWithoutTheFragmentThatHasTheirLabel) {
   expect_inherited(site, make_run(1, 130, 7));
 }
 
+TEST(UnreadCodedPacks, AreKeptIfTheirLabelIsSpreadOverTheFragmentsEvenWithoutOneOfThem) {
+  for (const bool lacks_one : {false, true}) {
+    Site site({.upkeep_period = 5ms}, 12);
+    site[0].send("load", upload_of(make_batches(make_run(1, 5000), 5000)));
+    const std::vector<ObjectId> index = index_of(site);
+    lose_if(site, [&](FragmentId id) {
+      return lacks_one && cluster::tier_of(id.volume) == cluster::kRaw && id.index == 3;
+    });
+    restore_without(site, index);
+    expect_inherited(site, make_run(1, 5000, 7));
+  }
+}
+
 TEST(UnreadCodedPacks, AreFoundInStripes) {
   Site site(kOptions, 12);
   site.stop();
