@@ -18,6 +18,7 @@ import corrow
 import numpy as np
 import pyarrow as pa
 from corrow.fetch import as_addresses, lengths
+from corrow.local import LocalCluster
 
 from bench.harness import report, setup
 from bench.harness.answers import check_records
@@ -178,10 +179,26 @@ def add_arguments(parser: ArgumentParser) -> None:
     parser.add_argument("--batch-seconds", type=float, default=0.1, help="of detector time in a batch")
 
 
+def _device_bytes(cluster: LocalCluster) -> int:
+    """What the kernel has read from the disks for the nodes, with all that it read ahead."""
+    counts = (Path(f"/proc/{node.pid}/io").read_text().split() for node in cluster.nodes)
+    return sum(int(words[words.index("read_bytes:") + 1]) for words in counts)
+
+
 def _evict(folder: Path) -> None:
     for path in folder.glob("*/data/objects/*/extents/*.extent"):
         with path.open("rb") as file:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def _run_locally(cluster: LocalCluster, step: str, options: Namespace) -> None:
+    _evict(cluster.folder)
+    with cluster.connect() as db:
+        device, asked = _device_bytes(cluster), setup.counter(db, "raw_bytes_read")
+        _STEPS[step](cluster.config, options)
+        if asked := setup.counter(db, "raw_bytes_read") - asked:
+            read = _device_bytes(cluster) - device
+            report.at_most("bytes that the disks read", [read / asked], 1.1, "times those asked of them")
 
 
 def run(options: Namespace) -> None:
@@ -189,5 +206,6 @@ def run(options: Namespace) -> None:
         cluster = None if options.config else stack.enter_context(setup.cluster(options))
         for step in options.steps:
             if cluster:
-                _evict(cluster.folder)
-            _STEPS[step](cluster.config if cluster else options.config, options)
+                _run_locally(cluster, step, options)
+            else:
+                _STEPS[step](options.config, options)

@@ -50,9 +50,16 @@ class Detector:
         return dict(json.loads(subprocess.check_output(self._command(runs, "--describe"))))
 
     def load(
-        self, config: Path, runs: range, dataset: str = "main", reprocess: bool = False, per_upload: int = 1
+        self,
+        config: Path,
+        runs: range,
+        dataset: str = "main",
+        reprocess: bool = False,
+        per_upload: int = 1,
+        via: str | None = None,
     ) -> None:
         how = [f"--runs-per-upload={per_upload}", *(["--reprocess"] if reprocess else [])]
+        how += [f"--gateway={via}"] if via else []
         subprocess.run(self._command(runs, "--config", str(config), "--dataset", dataset, *how), check=True)
 
     def write(self, folder: Path, runs: range) -> list[Path]:
