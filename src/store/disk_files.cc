@@ -157,6 +157,11 @@ std::unique_ptr<File> DiskFiles::open_uncached(const std::string& path) {
       gate_, gate_->run(Fault::kMissing, [&files = files_, path] { return files.open_uncached(path); }));
 }
 
+std::unique_ptr<File> DiskFiles::open_exact(const std::string& path) {
+  return std::make_unique<GatedFile>(
+      gate_, gate_->run(Fault::kMissing, [&files = files_, path] { return files.open_exact(path); }));
+}
+
 std::unique_ptr<File> DiskFiles::open_to_write(const std::string& path) {
   return std::make_unique<GatedFile>(
       gate_, gate_->run(Fault::kRetry, [&files = files_, path] { return files.open_to_write(path); }));

@@ -11,8 +11,8 @@
 
 namespace corrow {
 
-// Whether a read may use the kernel's cache.
-enum class Caching { kOn, kOff };
+// Whether a read may use the kernel's cache. With kExact it does, but the kernel reads nothing ahead.
+enum class Caching { kOn, kExact, kOff };
 
 // A fragment on a disk.
 struct FragmentEntry {
@@ -67,6 +67,7 @@ class Extent {
   bool is_altered() const;
 
   std::unique_ptr<File> open(Caching caching) {
+    if (caching == Caching::kExact) return files_.open_exact(path_);
     return caching == Caching::kOn ? files_.open(path_) : files_.open_uncached(path_);
   }
   std::optional<Frame> find(uint32_t object);

@@ -58,6 +58,8 @@ class FileSystem {
   virtual std::unique_ptr<File> open(const std::string& path) = 0;
   // As open(), but every read comes from the disk and leaves the kernel's cache as it is.
   virtual std::unique_ptr<File> open_uncached(const std::string& path) { return open(path); }
+  // As open(), but the kernel reads no further than it is asked to.
+  virtual std::unique_ptr<File> open_exact(const std::string& path) { return open(path); }
   // Makes the file if it is absent, and keeps its contents otherwise.
   virtual std::unique_ptr<File> open_to_write(const std::string& path) = 0;
   // To read and write a file that exists.

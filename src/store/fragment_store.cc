@@ -23,6 +23,13 @@ constexpr uint64_t kReserveBytes = 1 << 30;
 
 uint64_t reserve_of(FileSystem::Space space) { return std::min(kReserveBytes, space.capacity / 20); }
 
+// A scrub must see the disk itself, and a repair would push the index out of the cache. A fetched record says
+// nothing of the next, though the kernel would read ahead if the one before were cached.
+Caching caching_for(Urgency urgency) {
+  if (urgency == Urgency::kBackground) return Caching::kOff;
+  return urgency == Urgency::kAtOnce ? Caching::kOn : Caching::kExact;
+}
+
 ExtentId extent_of(FragmentId id) { return {id.volume, id.index}; }
 
 std::optional<ExtentId> extent_named(const std::string& name) {
@@ -333,8 +340,7 @@ void FragmentStore::read(std::span<FragmentRead> reads, Urgency urgency, const s
   const auto extent = find(extent_of(reads.front().id));
   if (!extent) fail(Fault::kMissing, "volume {:016x} is not on this disk", reads.front().id.volume);
   DiskQueue::Turn turn(queue_, urgency, stop);
-  // A scrub must see the disk itself. A repair would push the index out of the cache.
-  read_extent(*extent, reads, urgency == Urgency::kBackground ? Caching::kOff : Caching::kOn, turn, stop);
+  read_extent(*extent, reads, caching_for(urgency), turn, stop);
 }
 
 size_t FragmentStore::prefetch(std::span<FragmentRead> reads, size_t most) {

@@ -112,6 +112,13 @@ class LocalFile : public File {
   const int descriptor_;
 };
 
+class ExactFile : public LocalFile {
+ public:
+  explicit ExactFile(std::string path) : LocalFile(std::move(path), O_RDONLY) {
+    ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_RANDOM);
+  }
+};
+
 class UncachedFile : public LocalFile {
  public:
   explicit UncachedFile(std::string path) : LocalFile(std::move(path), O_RDONLY) {
@@ -148,6 +155,10 @@ std::unique_ptr<File> LocalFileSystem::open(const std::string& path) {
 
 std::unique_ptr<File> LocalFileSystem::open_uncached(const std::string& path) {
   return std::make_unique<UncachedFile>(path);
+}
+
+std::unique_ptr<File> LocalFileSystem::open_exact(const std::string& path) {
+  return std::make_unique<ExactFile>(path);
 }
 
 std::unique_ptr<File> LocalFileSystem::open_to_write(const std::string& path) {

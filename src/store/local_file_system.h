@@ -9,6 +9,7 @@ class LocalFileSystem : public FileSystem {
  public:
   std::unique_ptr<File> open(const std::string& path) override;
   std::unique_ptr<File> open_uncached(const std::string& path) override;
+  std::unique_ptr<File> open_exact(const std::string& path) override;
   std::unique_ptr<File> open_to_write(const std::string& path) override;
   std::unique_ptr<File> open_to_change(const std::string& path) override;
   void rename(const std::string& from, const std::string& to) override;
