@@ -1,5 +1,7 @@
 """Fetches from twelve local nodes whose disks seek, through gateways and straight from the holders.
 
+It applies to commit 02bcd2fd. A step is warm, gateways, straight, paused, or the MB/s of ingest beside 40.
+
     PYTHONPATH=python:. python experiments/storage/seeks.py STEP...
 
 The straight fetch learns the holders from their files' names, and leaves the records out of order. So it
@@ -43,8 +45,8 @@ def cpu_seconds(cluster):
     return sum(int(stat[13]) + int(stat[14]) for stat in stats) / 100
 
 
-def fetch(db, events):
-    return list(db.fetch(events["prompt_address"]))
+def fetch_all(pool, parts):
+    return list(pool.map(lambda part: list(part[0].fetch(part[1]["prompt_address"])), parts))
 
 
 def compare(cluster, events, ways, limit):
@@ -57,7 +59,7 @@ def compare(cluster, events, ways, limit):
     for way in ways:
         before = cpu_seconds(cluster)
         with ThreadPoolExecutor(12) as pool:
-            seconds, got = report.timed(lambda: list(pool.map(lambda part: fetch(*part), parts[way])))
+            seconds, got = report.timed(partial(fetch_all, pool, parts[way]))
         cpu = cpu_seconds(cluster) - before
         for batches, (_, asked) in zip(got, parts[way], strict=True):
             check_records(batches, asked["prompt_run"], asked["prompt_event"], cold_fetch._detector(OPTIONS))
