@@ -37,7 +37,8 @@ class DrawnRestores : public testing::TestWithParam<uint64_t> {
                                                            {3, [&] { copy_disks(); }},
                                                            {3, restore},
                                                            {3, [&] { put_back(draw(nodes_)); }},
-                                                           {1, [&] { delete_files(); }}};
+                                                           {1, [&] { delete_files(); }},
+                                                           {removes_ ? 6 : 0, [&] { remove(); }}};
     const auto weights = deeds | std::views::keys;
     std::discrete_distribution<size_t> next(weights.begin(), weights.end());
     for (int step = 0; step < kSteps && !HasFailure(); ++step) deeds[next(random_)].second();
@@ -98,6 +99,7 @@ class DrawnRestores : public testing::TestWithParam<uint64_t> {
       }
     }
     for (const auto& [events, doubts_before] : acknowledged_) {
+      if (removes_ && (events[0].run < 200 || events[0].run % 2 == 1)) continue;
       const auto covers_it = [&](const std::string& doubt) {
         if (doubt.contains("kept apart") || doubt.contains("tag '")) return false;
         return !doubt.contains("writes to runs") || doubt.contains(std::to_string(events[0].run));
@@ -126,6 +128,7 @@ class DrawnRestores : public testing::TestWithParam<uint64_t> {
 
   const NodeId nodes_ = 5 + GetParam() % 2;
   bool clock_runs_ = true;
+  bool removes_ = false;  // Then only the live runs with even numbers are sure to stay.
   std::vector<std::string> doubts_;
 
  private:
@@ -214,6 +217,22 @@ class DrawnRestores : public testing::TestWithParam<uint64_t> {
     const std::string name = std::format("tag {}", ++writes_);
     write(name, {}, [&](size_t node) { return site_[node].act("tag", {{"name", name}}); });
     remember(name);
+  }
+
+  void remove() {
+    const Json runs = latest_runs();
+    if (runs.empty()) return;
+    const uint32_t run = runs[draw(runs.size())]["run"];
+    const auto act = [&](const char* name, const Json& request) {
+      write(name + request.dump(), {}, [&](size_t node) { return site_[node].act(name, request); });
+    };
+    if (runs.size() > 1 && (run < 200 || run % 2 == 1)) act("delete", {{"runs", {run}}, {"yes", true}});
+    const Json tags = site_[0].act("tags")["tags"];
+    if (!tags.empty() && draw(2) == 0) act("untag", {{"name", tags.begin().key()}});
+    const auto before = answer_to("latest");
+    act("expire", {{"older_than", 0}, {"yes", true}});
+    std::this_thread::sleep_for(draw(40) * 1ms);
+    EXPECT_EQ(answer_to("latest"), before);
   }
 
   // Or the one that would be opened next.
@@ -324,6 +343,14 @@ TEST_P(DrawnRestores, MoreChangeNoAnswerAndLoseNoWriteUnseen) {
 TEST_P(DrawnRestores, NoAnswerChangesThoughTheClockStandsStill) {
   clock_runs_ = false;
   play([&] { restore_without(2 + draw(nodes_ - 1)); });
+  expect_no_write_lost_unseen();
+}
+
+TEST_P(DrawnRestores, MoreChangeNoAnswerBesideDeletions) {
+  removes_ = true;
+  play([&] { restore_without(2 + draw(nodes_ - 1)); });
+  expect_no_write_lost_unseen();
+  expect_a_restore_with_all_disks_to_change_nothing();
   expect_no_write_lost_unseen();
 }
 
