@@ -15,6 +15,7 @@ from corrow.config import Config, new_token
 from corrow.connection import Connection
 from corrow.errors import InputError
 from corrow.snapshot import Result, Snapshot
+from corrow.watch import Watch
 from corrow.wire import Json
 
 if TYPE_CHECKING:
@@ -87,6 +88,14 @@ class Database(Connection):
     def snapshot(self, id_or_tag: "str | Snapshot | None" = None) -> Snapshot:
         """The named snapshot, or the latest."""
         return Snapshot.named(self, "latest" if id_or_tag is None else id_or_tag)
+
+    def watch(self, /, since: Any = None, **search: Any) -> Watch:
+        """Yields a result whenever more pairs may have become final: each pair once, in order, without end.
+
+        It starts now, or at `since`, so `since=result.final_until` resumes. It waits through failures, and
+        warns if a `trim` takes time back.
+        """
+        return Watch(self, search, since)
 
     def runs(self) -> list[Json]:
         """Each run of the latest snapshot: its version, rows, times and columns."""

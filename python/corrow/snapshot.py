@@ -12,7 +12,7 @@ from corrow import histograms, summaries, sweeps
 from corrow.atomic import PathLike
 from corrow.connection import Connection
 from corrow.errors import InputError
-from corrow.good_runs import GoodRunLists
+from corrow.good_runs import GoodRunLists, narrowed
 from corrow.origin import Origin
 from corrow.pairs import Pairs
 from corrow.query import Query
@@ -108,11 +108,17 @@ class Snapshot:
 
     def search(self, /, **search: Any) -> Result:
         """Every pair that qualifies. More than `max_rows` (100 million) is an error."""
-        query = self._query(search)
-        batches = list(query.batches(limited=True))
-        return Result(
-            pa.Table.from_batches(batches, query.schema), self._origin(query), query.report, lambda: self.db
-        )
+        return self._result(self._query(search), hints=True)
+
+    def search_between(self, start: int, end: int, search: Json) -> Result:
+        """Those whose prompt also lies in these times, which may hold no event."""
+        return self._result(self._query(narrowed(search, None, [[start, end]], None)), hints=False)
+
+    def final_until(self, /, **search: Any) -> int:
+        """Later appends can't change this search's pairs whose prompt is before it."""
+        query = self._query(search | {"times": []}, "count")
+        list(query.batches(limited=False, hints=False))
+        return int(query.report["final_until"])
 
     def stream(self, /, **search: Any) -> Iterator[pa.RecordBatch]:
         """The same rows in batches, however many. Leaving the loop cancels the search."""
@@ -283,6 +289,12 @@ class Snapshot:
     def origin_of(self, search: Json, output: str) -> Origin:
         """What a saved table of this output records."""
         return replace(self._origin(self._query(search)), output=output)
+
+    def _result(self, query: Query, hints: bool) -> Result:
+        batches = list(query.batches(limited=True, hints=hints))
+        return Result(
+            pa.Table.from_batches(batches, query.schema), self._origin(query), query.report, lambda: self.db
+        )
 
     def _why_query(self, search: Json, events: list[Sequence[int]]) -> Query:
         return self._query(search, "why", events=events)

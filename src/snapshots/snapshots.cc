@@ -136,8 +136,12 @@ Snapshot Snapshots::resolve(const std::string& dataset, const std::string& name)
 }
 
 Json Snapshots::describe(const Json& request) {
-  const auto timeline = resolve(dataset_of(request), snapshot_of(request)).timeline;
-  Json answer = {{"id", timeline->snapshot}, {"watermark", timeline->watermark}, {"rows", timeline->rows()}};
+  const Snapshot snapshot = resolve(dataset_of(request), snapshot_of(request));
+  const auto& timeline = snapshot.timeline;
+  Json answer = {{"id", timeline->snapshot},
+                 {"revision", snapshot.id.revision},
+                 {"watermark", timeline->watermark},
+                 {"rows", timeline->rows()}};
   if (is_brief(request)) return answer;
   Json& runs = answer["runs"] = Json::object();
   for (const Timeline::Run& run : timeline->runs) add_new_key(runs, std::to_string(run.number), run.version);

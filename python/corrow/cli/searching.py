@@ -1,9 +1,11 @@
 """Commands that search, and that work on saved results."""
 
 import argparse
+import json
 import re
 import sys
 from collections.abc import Mapping
+from math import isfinite
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -63,6 +65,12 @@ def register(commands: Commands) -> None:
         "--snapshot", metavar="S", help="an id or a tag (default: a saved result's own, or the latest)"
     )
     parser.add_argument("-o", "--output", metavar="FILE", help="save the table")
+
+    parser = commands.add("watch", watch)
+    _add_search(parser)
+    parser.add_argument(
+        "--since", type=instant, metavar="TIME", help="where to start or resume (default: now)"
+    )
 
     parser = commands.add("fetch", fetch)
     parser.add_argument(
@@ -220,6 +228,26 @@ def why(options: Options) -> None:
         return save_table(options.output, table, snapshot.origin_of(arguments, "why"))
     rows = [["" if cell is None else cell for cell in row.values()] for row in table.to_pylist()]
     print(text_table(table.column_names, rows))
+
+
+def watch(options: Options) -> None:
+    """Print each pair of the live run once it is final, as a line of JSON."""
+    arguments, _ = _read_search(options)
+    results = connect(options).watch(options.since, **arguments)
+    printed_until = results.since
+    try:
+        print(f"watching from {printed_until}", file=sys.stderr, flush=True)
+        for result in results:
+            for row in result.table.to_pylist():
+                finite = {
+                    key: None if isinstance(value, float) and not isfinite(value) else value
+                    for key, value in row.items()
+                }
+                print(json.dumps(finite, default=bytes.hex))
+            sys.stdout.flush()
+            printed_until = results.since
+    finally:
+        print(f"to resume, give --since {printed_until}", file=sys.stderr)
 
 
 def fetch(options: Options) -> None:

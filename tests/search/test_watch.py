@@ -1,0 +1,140 @@
+"""A watch gives each pair once it is final: once, in order, and whatever fails meanwhile."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+import corrow
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pytest
+
+from tests import reference
+from tests.client.samples import MS, SEARCH, T0, events
+from tests.waiting import eventually
+
+from . import random_events
+from .random_searches import Searches
+
+HOUR = 3600_000 * MS
+
+
+def until(watch, end):
+    results = [next(watch)]
+    while results[-1].final_until < end:
+        results.append(next(watch))
+    return results
+
+
+def prompts(results):
+    return [event for result in results for event in result.table["prompt_event"].to_pylist()]
+
+
+def append(run, rows, first, end):
+    """Those of the sample's rows, whose every third begins a pair."""
+    last = rows["time"][end].as_py() if end < len(rows) else rows["time"][-1].as_py() + 5 * MS
+    return run.append(rows[first:end], until=last)
+
+
+@pytest.mark.parametrize("segment_rows", [1, 7])
+def test_watches_give_the_references_pairs_through_new_runs(make_cluster, segment_rows):
+    db = make_cluster(segment_rows=segment_rows).connect()
+    sample = random_events.dense(np.random.default_rng(segment_rows), 150)
+    specs = [Searches(f"watch {number}", sample).draw() for number in range(25)]
+    specs = [{key: value for key, value in spec.items() if key not in ("runs", "events")} for spec in specs]
+    db.open_run(sample.table["run"][0].as_py())
+    watches = [db.watch(**spec) for spec in specs]
+    found = [[] for _ in specs]
+
+    def follow(snapshot):
+        for spec, watch, results in zip(specs, watches, found, strict=True):
+            if snapshot.final_until(**spec) > watch.since:
+                results.append(next(watch))
+
+    runs = list(dict.fromkeys(sample.table["run"].to_pylist()))
+    for number in runs:
+        rows = sample.table.filter(pc.field("run") == number)
+        times = rows["time"].to_numpy()
+        ends = sorted(
+            {*times[9::10].tolist(), int(times[-1]) + (HOUR // 2 if number == runs[-1] else 1)} - {times[0]}
+        )
+        with db.open_run(number) as run:
+            for since, end in zip([0, *ends], ends, strict=False):
+                follow(
+                    run.append(
+                        rows.filter((since <= times) & (times < end)), until=end, set="time = time * 1 ns"
+                    )
+                )
+    for spec, results in zip(specs, found, strict=True):
+        tables = [result.table for result in results if len(result)] or [results[-1].table]
+        reference.assert_same(pa.concat_tables(tables), reference.search(sample.table, spec), spec)
+    assert sum(sum(map(bool, results)) > 1 for results in found) >= 5
+
+
+def test_a_watch_starts_now_and_resumes_where_it_ended(db):
+    rows = events(pairs=9)
+    run = db.open_run(1)
+    append(run, rows, 0, 9)
+    watch = db.watch(**SEARCH)
+    append(run, rows, 9, 19)  # It ends within a pair.
+    first = next(watch)
+    assert prompts([first]) == [9, 12, 15]
+    append(run, rows, 19, 27)
+    assert prompts([next(db.watch(**SEARCH, since=first.final_until))]) == [18, 21, 24]
+    assert first.snapshot.search(**first.search).table == first.table
+    with pytest.raises(corrow.InputError, match="enrgy"):
+        next(db.watch(prompt="enrgy > 1", since=0))
+
+
+def test_a_watch_outlasts_the_whole_cluster(make_cluster):
+    cluster = make_cluster()
+    rows = events(pairs=9)
+    run = cluster.connect().open_run(1)
+    watch = cluster.connect(timeout=1).watch(**SEARCH)
+    with ThreadPoolExecutor() as pool, pytest.warns(UserWarning, match="the watch goes on") as warned:
+        results = pool.submit(until, watch, rows["time"][-1].as_py())
+        append(run, rows, 0, 10)
+        for node in cluster.nodes:
+            node.kill()
+        eventually(lambda: len(warned) > 0)
+        cluster.start()
+        run = cluster.connect().open_run(1)
+        run.append(rows[10:], since=run.watermark, until=rows["time"][-1].as_py() + 5 * MS)
+        assert prompts(results.result()) == list(range(0, 27, 3))
+
+
+@pytest.mark.parametrize("is_overtaken", [False, True])
+def test_a_trim_is_told_and_the_time_after_it_is_watched_again(db, is_overtaken):
+    rows = events(pairs=9)
+    run = db.open_run(1)
+    watch = db.watch(**SEARCH)
+    run.append(rows[:9], until=T0 + HOUR)
+    assert prompts([next(watch)]) == [0, 3, 6]
+    db.trim(1, T0 + 25 * MS)
+    later = rows[9:].drop_columns("run")
+    db.open_run(2).append(later, since=T0 + 25 * MS, until=T0 + (2 * HOUR if is_overtaken else 100 * MS))
+    with pytest.warns(UserWarning, match="taken back"):
+        assert prompts([next(watch)]) == list(range(9, 27, 3))
+
+
+def test_the_command_prints_pairs_and_where_to_resume(cluster, db, dataset, tmp_path):
+    (tmp_path / "search.json").write_text(json.dumps(SEARCH))
+    run = db.open_run(1)
+    with subprocess.Popen(
+        [sys.executable, "-m", "corrow", "--dataset", dataset, "watch", tmp_path / "search.json"],
+        env=os.environ | {"CORROW_CONFIG": str(cluster.config)},
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+        text=True,
+        preexec_fn=partial(signal.signal, signal.SIGINT, signal.SIG_DFL),  # A background job ignores it.
+    ) as command:
+        assert "watching from" in command.stderr.readline()
+        append(run, events(pairs=2), 0, 6)
+        assert [json.loads(command.stdout.readline())["delayed_event"] for _ in range(2)] == [1, 4]
+        command.send_signal(signal.SIGINT)
+        assert "to resume, give --since" in command.stderr.read()
