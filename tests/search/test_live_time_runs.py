@@ -103,8 +103,9 @@ def test_zeros_by_run_and_place_are_refused_if_they_move(snapshot):
         return live_seconds(snapshot, prompt="energy * gain > 4", tables={"gain": table})
 
     assert with_cells([1.1, 0]) == 400
+    assert with_cells([0, 0]) == 300  # Nothing can pass in run 4, so that is a gate.
     with pytest.raises(InputError, match="changes with the run"):
-        with_cells([0, 0])
+        with_cells([0, 1])
 
 
 GOOD = {"tables": {"good": {"by": "run", "values": {1: 1, 2: 0, 3: 1, 4: 0}}}}
