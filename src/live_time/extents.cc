@@ -55,46 +55,21 @@ size_t Extents::step_of(size_t way, float reach) const {
   return along > 0 ? static_cast<size_t>(std::min<float>(along, kSteps - 1)) : 0;
 }
 
-void Extents::count(const Positions& events, std::span<const uint32_t> chosen, uint64_t first_key,
-                    Page& page) const {
-  if (chosen.empty()) return;
-  Reaches farthest = least_;
-  bool all_alike = true;
-  auto point_of = [&](uint32_t i) { return ProbeVolume::Point{events[0][i], events[1][i], events[2][i]}; };
-  const ProbeVolume::Point first = point_of(chosen.front());
-  for (uint32_t i : chosen) {
-    const Reaches reaches = reaches_of(point_of(i));
-    for (size_t way = 0; way < kWays; ++way) farthest[way] = std::max(farthest[way], reaches[way]);
-    all_alike &= point_of(i) == first;
-  }
-  for (size_t way = 0; way < kWays; ++way)
-    page.count(first_key + way * kSteps + step_of(way, farthest[way]), 1);
-  // Each bit of a hash of the point has a key for 0 and one for 1.
-  uint64_t hash = 0;
-  for (double coordinate : first) hash = seeded_random(hash, std::bit_cast<uint64_t>(coordinate + 0.0));
-  for (uint64_t bit = 0; bit < 64; ++bit)
-    for (uint64_t value : {0, 1})
-      if (!all_alike || (hash >> bit) % 2 == value)
-        page.count(first_key + kWays * kSteps + 2 * bit + value, 1);
-}
-
-bool Extents::is_one_point(const Tally& total, uint64_t first_key) {
-  auto has_both = [&, first = first_key + kWays * kSteps](uint64_t bit) {
-    return total.at(first + 2 * bit) > 0 && total.at(first + 2 * bit + 1) > 0;
-  };
-  return std::ranges::none_of(std::views::iota(0U, 64U), has_both);
+void Extents::add(const ProbeVolume::Point& event, Reach& reach) const {
+  if (!reach.first) reach = {event, least_};
+  reach.is_one_point &= event == reach.first;
+  const Reaches own = reaches_of(event);
+  for (size_t way = 0; way < kWays; ++way) reach.farthest[way] = std::max(reach.farthest[way], own[way]);
 }
 
 double Extents::share_in(const std::function<bool(size_t)>& chosen) const {
   return static_cast<double>(std::ranges::count_if(cells_, chosen)) / kPoints;
 }
 
-double Extents::share_beyond(const Tally& total, uint64_t first_key) const {
+double Extents::share_beyond(const Reach& reach) const {
+  if (!reach.first) return 1;
   std::array<uint8_t, kWays> farthest;
-  for (size_t way = 0; way < kWays; ++way)
-    for (farthest[way] = kSteps - 1;
-         farthest[way] > 0 && total.at(first_key + way * kSteps + farthest[way]) == 0;)
-      --farthest[way];
+  for (size_t way = 0; way < kWays; ++way) farthest[way] = step_of(way, reach.farthest[way]);
   const auto beyond = std::ranges::count_if(
       points_, [&](const auto& steps) { return !std::ranges::equal(steps, farthest, std::less_equal()); });
   return static_cast<double>(beyond) / kPoints;

@@ -118,7 +118,7 @@ class LiveTime : public Output {
     if (needs_volume(plan.search())) {
       const expr::Expression of_cuts = volume_of_cuts(plan.request, Changes(plan, cells_.times()));
       volume_.emplace(expr::Expression::all_of({plan.request.probes.volume, of_cuts}));
-      place_check_.emplace(plan, of_cuts, *volume_, cells_, kFirstOutputKey + cells_.indices() * kSums);
+      place_check_.emplace(plan, of_cuts, *volume_, cells_);
     }
   }
 
@@ -136,7 +136,9 @@ class LiveTime : public Output {
   std::vector<ScopePart> scope_used(const Plan& plan, const Timeline::Segment& segment) const override {
     std::vector<ScopePart> parts;
     if (may_hold_prompts(plan, segment)) parts = Output::scope_used(plan, segment);
-    for (const Cell& cell : cells_.within(owned_by(segment)))
+    Interval used = owned_by(segment);
+    for (const Interval& stretch : stretches_from(used)) used.end = std::max(used.end, stretch.end);
+    for (const Cell& cell : cells_.within(used))
       parts.push_back({cell.run, {cell.times.front().start, cell.times.back().end}});
     return parts;
   }
@@ -160,7 +162,6 @@ class LiveTime : public Output {
   }
 
   void report(const Tally& total, Json& report) const override {
-    if (place_check_) place_check_->conclude(total);
     const std::vector<LiveCells::Figures> figures = figures_of(trials_.front(), total);
     require_cuts_to_ignore_dt();
     for (const Trial& trial : trials_ | std::views::drop(1))
@@ -400,17 +401,26 @@ class LiveTime : public Output {
     return reader.time_of(segment, row - segment.first_row);
   }
 
+  TimeSet in_scope(Interval stretch) const {
+    TimeSet times;
+    for (const Cell& cell : cells_.within(stretch))
+      for (const Interval& each : common_times({&stretch, 1}, cell.times)) extend(times, each);
+    return times;
+  }
+
+  std::span<const Interval> stretches_from(Interval owned) const {
+    return place_check_ ? place_check_->stretches_from(owned) : std::span<const Interval>();
+  }
+
   void step(RowRange rows, Interval owned, Reader& reader, Page& page) const {
     check_events_around(rows, reader);
     refuse_unrecorded_prompts(reader, rows);
-    const std::span<const Cell> cells = cells_.within(owned);
-    TimeSet times;
-    for (const Cell& cell : cells)
-      for (const Interval& each : common_times({&owned, 1}, cell.times)) extend(times, each);
+    const TimeSet times = in_scope(owned);
     if (times.empty()) return;
     check_events_around(times, reader);
     refuse_unrecorded_delayed(reader, times, unrecorded_);
-    if (place_check_) place_check_->count(while_on(times), reader, page);
+    for (const Interval& stretch : stretches_from(owned))
+      place_check_->judge(stretch, while_on(in_scope(stretch)), reader);
     if (!needs_events()) return;
     const TimeSet reached = reached_from(times);
     std::vector<Interval> all = times;

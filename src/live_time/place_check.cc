@@ -14,8 +14,8 @@ using expr::Expression;
 using expr::Input;
 using expr::Subject;
 
-constexpr double kSampleEvents = 1 << 17;
-constexpr double kMostLaterSamples = 7;
+constexpr double kStretchEvents = 1 << 17;
+constexpr size_t kEventsAtOnce = 1 << 13;
 constexpr int64_t kMostUsualCells = 4;
 // A cut stands for another place if this many times fewer of the volume's events pass it than of those
 // beside.
@@ -52,51 +52,31 @@ Expression on_own_columns(const Expression& cut) {
   });
 }
 
-// Stretches of about kSampleEvents: one from the scope's start, and more, up to its end.
-std::vector<Interval> samples_of(const Plan& plan, const LiveCells& cells) {
-  const ProbeSpec& probes = plan.request.probes;
-  std::vector<Interval> samples{{kAllTime.start, probes.sample_end.value_or(kAllTime.end)}};
-  samples.append_range(probes.later_samples);
-  if (probes.sample_end) return samples;
-  auto rate_in = [&](const LiveCells::Cell& cell) {
-    const Timeline::Run& run = plan.timeline->runs[cell.run_index];
-    return static_cast<double>(run.rows) / static_cast<double>(total_time(run.recorded));
-  };
-  std::vector<double> rates;
-  double all = 0;
-  for (const LiveCells::Cell* before = nullptr; const LiveCells::Cell& cell : cells.all()) {
-    rates.push_back(before && before->run == cell.run ? rates.back() : rate_in(cell));
-    all += rates.back() * static_cast<double>(cell.total);
-    before = &cell;
+// Each ends with a run, once it has about kStretchEvents.
+std::vector<Interval> stretches_of(const Plan& plan, const LiveCells& cells) {
+  if (!plan.request.probes.stretches.empty()) return plan.request.probes.stretches;
+  std::vector<Interval> stretches;
+  double events = kStretchEvents;
+  for (const auto own : cells.all() | std::views::chunk_by([](const auto& one, const auto& next) {
+                          return one.run == next.run;
+                        })) {
+    if (events >= kStretchEvents) stretches.push_back(own.front().times.front()), events = 0;
+    stretches.back().end = own.back().times.back().end;
+    const Timeline::Run& run = plan.timeline->runs[own.front().run_index];
+    const double rate = static_cast<double>(run.rows) / static_cast<double>(total_time(run.recorded));
+    for (const LiveCells::Cell& cell : own) events += rate * static_cast<double>(cell.total);
   }
-  auto time_after = [&](double wanted) {
-    for (const auto& [cell, rate] : std::views::zip(cells.all(), rates)) {
-      for (const auto& [start, end] : cell.times) {
-        const double events = rate * static_cast<double>(end - start);
-        if (events > wanted) return start + static_cast<Nanos>(wanted / rate);
-        wanted -= events;
-      }
-    }
-    return kAllTime.end;
-  };
-  samples[0].end = time_after(kSampleEvents);
-  const auto later = static_cast<int>(std::min(std::ceil(all / kSampleEvents) - 1, kMostLaterSamples));
-  for (int index = 1; index <= later; ++index) {
-    const double end = kSampleEvents + (all - kSampleEvents) * index / later;
-    samples.push_back({std::max(samples.back().end, time_after(end - kSampleEvents)), time_after(end)});
-  }
-  return samples;
+  return stretches;
 }
 
 }  // namespace
 
 PlaceCheck::PlaceCheck(const Plan& plan, const Expression& of_cuts, const ProbeVolume& volume,
-                       const LiveCells& cells, uint64_t first_key)
+                       const LiveCells& cells)
     : volume_(volume),
       volume_is_given_(!plan.request.probes.volume.passes_everything()),
       extents_(volume),
-      first_key_(first_key),
-      samples_(samples_of(plan, cells)) {
+      stretches_(stretches_of(plan, cells)) {
   const Expression inside = Expression::all_of({plan.request.probes.volume, of_cuts});
   for (const auto& [part, written, is_negated, is_named] :
        clauses_of(plan.search().pair_cut(), plan.search().efficiency)) {
@@ -130,64 +110,49 @@ PlaceCheck::PlaceCheck(const Plan& plan, const Expression& of_cuts, const ProbeV
 }
 
 void PlaceCheck::complete_narrowed(Json& options) const {
-  options[kSampleEndKey] = samples_.front().end;
-  for (const auto& [start, end] : samples_ | std::views::drop(1))
-    options[kLaterSamplesKey].push_back({start, end});
+  for (const auto& [start, end] : stretches_) options[kStretchesKey].push_back({start, end});
 }
 
-void PlaceCheck::count(const TimeSet& times, Reader& reader, Page& page) const {
-  for (const auto& [index, sample] : std::views::enumerate(samples_))
-    if (sample.start < sample.end) count(keys_of(index), common_times({&sample, 1}, times), reader, page);
+std::span<const Interval> PlaceCheck::stretches_from(Interval owned) const {
+  return {std::ranges::lower_bound(stretches_, owned.start, {}, &Interval::start),
+          std::ranges::lower_bound(stretches_, owned.end, {}, &Interval::start)};
 }
 
-void PlaceCheck::conclude(const Tally& total) const {
-  for (size_t index = 0; index < samples_.size(); ++index) conclude(keys_of(index), total);
-}
-
-void PlaceCheck::count(const Keys& keys, const TimeSet& times, Reader& reader, Page& page) const {
-  if (times.empty()) return;
-  for (Scan scan(reader, reader.plan().sample_role, times); !scan.done();) {
-    Reader::Scope scope(reader);
-    const Tuples events(Subject::kEvent, scan.next(kWindowChunk));
-    if (events.size() == 0) continue;
-    Extents::Positions positions;
-    for (size_t axis = 0; axis < positions.size(); ++axis) {
-      positions[axis].resize(events.size());
-      axes_[axis].evaluate(events.bind(axes_[axis]), positions[axis]);
+void PlaceCheck::count(const Tuples& events, const TimeSet& times, std::span<Seen> all) const {
+  Extents::Positions positions;
+  for (size_t axis = 0; axis < positions.size(); ++axis) positions[axis] = events.evaluate(axes_[axis]);
+  const std::span<const Nanos> time = events[Subject::kEvent].times();
+  std::vector<uint8_t> passed(events.size());
+  for (auto [suspect, seen] : std::views::zip(suspects_, all)) {
+    if (seen.fills) continue;
+    suspect.cut.test(events.bind(suspect.cut), passed);
+    for (const uint32_t i : events.select(suspect.sampled)) {
+      if (!holds(times, time[i])) continue;
+      const ProbeVolume::Point point{positions[0][i], positions[1][i], positions[2][i]};
+      ++seen.counts[volume_.cell_of(point)][passed[i]];
+      if (passed[i]) extents_.add(point, seen.reach);
     }
-    const std::span<const Nanos> time = events[Subject::kEvent].times();
-    std::vector<uint8_t> passed(events.size());
-    for (size_t index = 0; index < suspects_.size(); ++index) {
-      const Suspect& suspect = suspects_[index];
-      suspect.cut.test(events.bind(suspect.cut), passed);
-      std::array<int64_t, 2 * (kBeside + 1)> counts{};
-      Indices passing;
-      for (uint32_t i : events.select(suspect.sampled)) {
-        if (!holds(times, time[i])) continue;
-        ++counts[2 * volume_.cell_of({positions[0][i], positions[1][i], positions[2][i]}) + passed[i]];
-        if (passed[i]) passing.push_back(i);
-      }
-      for (uint32_t i : suspect.beside ? events.select(*suspect.beside) : Indices())
-        counts[2 * kBeside + passed[i]] += holds(times, time[i]);
-      for (size_t i = 0; i < counts.size(); ++i)
-        if (counts[i] > 0) page.count(keys.of(index, i / 2, i % 2), counts[i]);
-      extents_.count(positions, passing, keys.extent(index), page);
-    }
+    for (const uint32_t i : suspect.beside ? events.select(*suspect.beside) : Indices())
+      seen.counts[kBeside][passed[i]] += holds(times, time[i]);
+    seen.fills = share_without(seen) <= (suspect.written ? kNegligibleShare : kLargestEmptyShare) &&
+                 extents_.share_beyond(seen.reach) <= kNegligibleShare;
   }
 }
 
-int64_t PlaceCheck::refuse_shut_cells(const Keys& keys, size_t suspect, const Tally& total) const {
+double PlaceCheck::share_without(const Seen& seen) const {
+  return extents_.share_in([&](size_t cell) { return seen.counts[cell][1] == 0; });
+}
+
+int64_t PlaceCheck::refuse_shut_cells(const Suspect& suspect, const Seen& seen) const {
   // A source at one spot says nothing of the other cells, so none counts for more than a few usual ones.
+  const auto cells = std::span(seen.counts).first(ProbeVolume::kCells);
   std::vector<int64_t> sizes;
-  for (size_t cell = 0; cell < ProbeVolume::kCells; ++cell)
-    if (const int64_t size = total.at(keys.of(suspect, cell, true)) + total.at(keys.of(suspect, cell, false));
-        size > 0)
-      sizes.push_back(size);
+  for (const auto [failed, passed] : cells)
+    if (failed + passed > 0) sizes.push_back(failed + passed);
   std::ranges::sort(sizes);
   const int64_t most = sizes.empty() ? 0 : kMostUsualCells * sizes[sizes.size() / 2];
   int64_t passing = 0, beside_them = 0, most_in_a_shut_cell = 0, inside = 0;
-  for (size_t cell = 0; cell < ProbeVolume::kCells; ++cell) {
-    int64_t passed = total.at(keys.of(suspect, cell, true)), failed = total.at(keys.of(suspect, cell, false));
+  for (auto [failed, passed] : cells) {
     if (const int64_t size = passed + failed; size > most) {
       passed = (passed * most + size - 1) / size;
       failed = most - passed;
@@ -199,39 +164,42 @@ int64_t PlaceCheck::refuse_shut_cells(const Keys& keys, size_t suspect, const Ta
     else
       most_in_a_shut_cell = std::max(most_in_a_shut_cell, failed);
   }
-  const auto passed_beside = static_cast<double>(total.at(keys.of(suspect, kBeside, true)));
-  const double expected =
-      static_cast<double>(inside) * passed_beside /
-      (passed_beside + static_cast<double>(total.at(keys.of(suspect, kBeside, false))) + 1);
+  const auto passed_beside = static_cast<double>(seen.counts[kBeside][1]);
+  const double expected = static_cast<double>(inside) * passed_beside /
+                          (passed_beside + static_cast<double>(seen.counts[kBeside][0]) + 1);
   if (std::min(passed_beside, expected) >= kMissing && kFewerInside * static_cast<double>(passing) < expected)
-    suspects_[suspect]
-        .written.value_or(expr::Span())
+    suspect.written.value_or(expr::Span())
         .refuse(
             "live time: a veto depends on where a pair lies, and the events that pass this cut lie outside "
             "the "
             "option `volume`. Ask for each place apart, with its own `volume`.");
   const double share = static_cast<double>(passing) / static_cast<double>(passing + beside_them + 1);
-  if (share * static_cast<double>(most_in_a_shut_cell) >= kMissing) refuse_place(suspects_[suspect].written);
-  if (!suspects_[suspect].written && static_cast<double>(passing) >= kMissing * ProbeVolume::kCells &&
-      extents_.share_in([&](size_t cell) { return total.at(keys.of(suspect, cell, true)) == 0; }) >
-          kLargestEmptyShare &&
-      !extents_.is_one_point(total, keys.extent(suspect)))
+  if (share * static_cast<double>(most_in_a_shut_cell) >= kMissing) refuse_place(suspect.written);
+  if (!suspect.written && static_cast<double>(passing) >= kMissing * ProbeVolume::kCells &&
+      share_without(seen) > kLargestEmptyShare && !seen.reach.is_one_point)
     refuse_place(std::nullopt);
   return passing;
 }
 
-void PlaceCheck::conclude(const Keys& keys, const Tally& total) const {
+void PlaceCheck::judge(const Interval& stretch, const TimeSet& times, Reader& reader) const {
+  std::vector<Seen> all(suspects_.size());
+  for (Scan scan(reader, reader.plan().sample_role, times);
+       !scan.done() && !std::ranges::all_of(all, &Seen::fills);) {
+    const Reader::Scope scope(reader);
+    if (const Tuples events(Subject::kEvent, scan.next(kEventsAtOnce)); events.size() > 0)
+      count(events, times, all);
+  }
   std::vector<int64_t> passing;
-  for (size_t index = 0; index < suspects_.size(); ++index)
-    passing.push_back(refuse_shut_cells(keys, index, total));
-  if (extents_.is_one_point(total, keys.extent(suspects_.size() - 1))) return;
+  for (const auto& [suspect, seen] : std::views::zip(suspects_, all))
+    passing.push_back(seen.fills ? 0 : refuse_shut_cells(suspect, seen));
+  if (all.back().reach.is_one_point) return;
   // All the events first, since no cut is to blame where there is none.
   for (size_t index = suspects_.size(); index-- > 0;) {
     if (passing[index] == 0) continue;
-    const double beyond = extents_.share_beyond(total, keys.extent(index));
+    const double beyond = extents_.share_beyond(all[index].reach);
     const double missing = -std::log(1 - std::min(beyond, 0.99)) * static_cast<double>(passing[index]);
     if (beyond > kNegligibleShare && missing >= kMissingBeyond) refuse_place(suspects_[index].written);
-    if (beyond > kLargestUnseenShare && !volume_is_given_ && keys.first == first_key_)
+    if (beyond > kLargestUnseenShare && !volume_is_given_ && stretch == stretches_.front())
       suspects_[index]
           .written.value_or(expr::Span())
           .refuse(std::format(

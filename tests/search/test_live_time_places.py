@@ -137,6 +137,21 @@ def test_a_cut_that_comes_to_stand_for_a_place_is_noticed(snapshot, runs):
     assert len(snapshot.live_time(prompt=f"{SINGLES} and late > 0", vetoes=[NEAR], runs=[1, 2, 3])) == 3
 
 
+@pytest.mark.parametrize("run", [2, 9])
+def test_a_cut_that_stands_for_a_place_in_one_run_of_many_is_noticed(db, run):
+    rng, index = np.random.default_rng(run), np.arange(16 * 135_000)
+    events = dict(zip("xyz", rng.uniform(-5000, 5000, (3, len(index))).astype(np.float32), strict=True))
+    events |= {
+        "time": EPOCH + index * MS,
+        "run": index // 135_000,
+        "event": index,
+        "kind": 2 * (index % 500 == 0),
+    }
+    events["side"] = np.where(events["run"] == run, events["z"], rng.normal(size=len(index)))
+    with pytest.raises(InputError, match="stands for a place"):
+        db.load(events).live_time(prompt="r < 5 m and side > 0", vetoes=[NEAR])
+
+
 def test_many_intervals_add_up_to_the_whole(snapshot):
     everywhere = {"events": "kind == 2", "window": ["-50 ms", "0 s"]}
     search = {"prompt": SINGLES, "vetoes": [everywhere, NEAR]}

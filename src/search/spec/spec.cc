@@ -200,10 +200,8 @@ class SearchReader {
     if (options["probes"].given()) probes.count = options["probes"].whole(1, kMaxProbes);
     if (options["seed"].given()) probes.seed = options["seed"].whole(0, std::numeric_limits<uint64_t>::max());
     probes.scope_time = as_unsigned(options[kScopeTimeKey].json());
-    if (SpecEntry end = options[kSampleEndKey]; end.json().is_number_integer())
-      probes.sample_end = end.json().get<Nanos>();
-    for (const SpecEntry& sample : options[kLaterSamplesKey].items(kMaxProbes))
-      probes.later_samples.push_back({sample.json().at(0), sample.json().at(1)});
+    for (const Json& stretch : options[kStretchesKey].list(kMaxProbes))
+      probes.stretches.push_back({stretch.at(0), stretch.at(1)});
     probes.dt = read_probe_dt(options, spec_, request);
     if (const SpecEntry longest = options["max_silence"]; longest.given()) {
       probes.max_silence = longest.offset();

@@ -186,8 +186,7 @@ struct ProbeSpec {
   std::optional<Nanos> max_silence;    // No longer stretch without events is live.
   expr::Expression volume;             // Where they may lie, within the cuts on position.
   std::optional<uint64_t> scope_time;  // Recorded in the whole scope, if the request has only a part of that.
-  std::optional<Nanos> sample_end;     // Likewise, where the whole scope's first sample of events ends.
-  std::vector<Interval> later_samples;            // And its others.
+  std::vector<Interval> stretches;     // Likewise, those in which the whole scope's places are checked.
   std::optional<std::vector<std::string>> parts;  // The columns whose values together name a part.
   // When something that the prompt needs is off, and the same for the delayed event. That time is neither
   // live nor counted in rates.
@@ -234,8 +233,7 @@ inline constexpr const char* kVariantsKey = "variants";
 inline constexpr const char* kLevelKey = "level";
 // The options, of a narrowed request only, that hold those fields of ProbeSpec.
 inline constexpr const char* kScopeTimeKey = "scope_time";
-inline constexpr const char* kSampleEndKey = "sample_end";
-inline constexpr const char* kLaterSamplesKey = "later_samples";
+inline constexpr const char* kStretchesKey = "stretches";
 // The key that holds ProbeSpec::off, which the gateway sets.
 inline constexpr const char* kOffKey = "off";
 // The key by which rates ask for all values of `by` that the prompt's cut leaves open, whatever else it
