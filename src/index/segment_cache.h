@@ -19,6 +19,7 @@ class SegmentCache {
     kTicks,
     kSkims,
     kSkim,
+    kPresences,
     kRoster,
     kTurn,
     kGrid

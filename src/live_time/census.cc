@@ -1,11 +1,11 @@
 #include "live_time/census.h"
 
-#include "search/exact/scan.h"
+#include <absl/hash/hash.h>
+
+#include "search/coarse/pass.h"
 
 namespace corrow {
 namespace {
-
-constexpr uint64_t kRowsPerPage = 1 << 19;
 
 const Schema kBytes{{"bytes", Type::kUInt8}};
 
@@ -27,54 +27,140 @@ Buffer those_that(std::span<const uint8_t> passed, const void* values, size_t wi
   return kept;
 }
 
+// As a node remembers some presences.
+struct Encoded {
+  Bytes presences;
+  size_t bytes() const { return presences.size(); }
+};
+
+// The same for equal cuts. Nullopt if it has a table, or a column that is not among the `stored`.
+std::optional<size_t> hash_of(const expr::Node& node, const Schema& stored) {
+  if (node.table || (node.op == expr::Op::kInput &&
+                     std::ranges::any_of(node.input.supplied(), [&](const expr::Input& input) {
+                       return !has_columns(stored, {input.name});
+                     })))
+    return std::nullopt;
+  std::vector<size_t> operands;
+  for (const expr::NodePtr& operand : node.operands) {
+    const std::optional<size_t> own = hash_of(*operand, stored);
+    if (!own) return std::nullopt;
+    operands.push_back(*own);
+  }
+  const expr::Fraction exact = node.number.exact.value_or(expr::Fraction());
+  return absl::HashOf(node.op, operands, node.input.source, node.input.name, node.number.real,
+                      node.number.integer, exact.numerator, exact.denominator);
+}
+
+// Each column of a page comes from the cheapest source that has it: the node's memory of an earlier census,
+// the segment's stored presences, the sketch, or a scan.
 class Census : public Output {
  public:
-  Census(const Plan& plan, CensusSpec spec, const std::map<size_t, expr::Expression>& cuts)
-      : plan_(plan), spec_(std::move(spec)) {
-    for (const auto& [column, cut] : cuts) cuts_.emplace(column, plan.compile(cut));
+  Census(const Plan& plan, CensusSpec spec, std::map<size_t, CodedCut> cuts)
+      : plan_(plan), spec_(std::move(spec)), cuts_(std::move(cuts)) {
+    for (const auto& [index, each] : cuts_) programs_.emplace(index, plan.compile(each.cut));
   }
 
   const Schema& schema() const override { return kBytes; }
 
   Page run(const Slice& slice, const PageLimits& /*limits*/, Reader& reader) const override {
     const Timeline::Segment& segment = reader.segment_at(slice.from.prompt);
-    const Schema& stored = *plan_.timeline->runs[segment.run].schema;
-    std::vector<size_t> wanted;
+    const RowRange rows{slice.from.prompt, slice.end};
+    MemoryCache& memory = reader.cache().memory();
+    std::vector<std::optional<MemoryCache::Key>> keys;
+    std::vector<size_t> unknown;
     for (size_t column = 0; column < spec_.columns.size(); ++column)
-      if (has_columns(stored, spec_.columns[column])) wanted.push_back(column);
-
-    std::vector<Presences> found = nothing_yet(spec_, segment.run);
-    RowRange rows{slice.from.prompt, slice.end};
-    if (rows.end - rows.first != segment.stored.rows || !all_pass(rows, reader) ||
-        !take_stored(segment, reader, wanted, found))
-      rows.end = std::min(rows.end, rows.first + kRowsPerPage);
-    if (!wanted.empty()) scan(rows, reader, wanted, found);
+      if (const auto& key = keys.emplace_back(key_of(column, rows, reader)); !key || !memory.has(*key))
+        unknown.push_back(column);
+    const std::vector<Presences> found = take(unknown, rows, reader);
 
     Page page{Table::zeros(kBytes)};
     Bytes& bytes = page.rows.columns[0].data;
     put(bytes, segment.run);
-    for (const Presences& each : found) put_presences(bytes, each);
+    for (size_t column = 0; column < keys.size(); ++column) {
+      auto encode = [&] {
+        Encoded encoded;
+        put_presences(encoded.presences, std::ranges::contains(unknown, column)
+                                             ? found[column]
+                                             : take({&column, 1}, rows, reader)[column]);
+        return encoded;
+      };
+      const auto& key = keys[column];
+      bytes += key ? memory.get(*key, encode, MemoryCache::Use::kInPassing)->presences : encode().presences;
+    }
     page.rows.rows = bytes.size();
-    if (rows.end < slice.end) page.resume = Cursor{rows.end};
     return page;
   }
 
  private:
-  // The sketch mostly shows at once that a column has no NaN.
-  bool all_pass(RowRange rows, Reader& reader) const {
-    if (cuts_.empty()) return !expr::can_fail(plan_.search().prompt);
-    for (Scan failing(reader, Plan::kPromptRole, {kAllTime}, rows); !failing.done();) {
-      const Reader::Scope scope(reader);
-      if (failing.next(kBlockRows).size() > 0) return false;
-    }
-    return true;
+  // Nullopt unless the segment alone decides the column's presences.
+  std::optional<MemoryCache::Key> key_of(size_t column, RowRange rows, Reader& reader) const {
+    const Timeline::Segment& segment = reader.segment_at(rows.first);
+    const coarse::Pass* pass = reader.coarse(segment);
+    if (pass == nullptr || !spec_.listed_over.empty() || expr::can_fail(plan_.search().prompt))
+      return std::nullopt;
+    const Footer& footer = pass->sketch().footer();
+    const std::optional<size_t> cut =
+        spec_.watched.contains(column) ? hash_of(cuts_.at(spec_.watched.at(column)).cut.root(), footer.schema)
+                                       : 0;
+    if (!cut || !has_columns(footer.schema, spec_.columns[column])) return std::nullopt;
+    return {{footer.address, SegmentCache::kPresences,
+             absl::HashOf(spec_.columns[column], *cut, spec_.is_rough, spec_.most_values(column),
+                          are_floats(column), rows.first - segment.first_row, rows.end - rows.first)}};
   }
 
-  // Takes out of `wanted` the columns that need no scan. False if the segment can spare none.
-  bool take_stored(const Timeline::Segment& segment, Reader& reader, std::vector<size_t>& wanted,
+  // Only those of the `wanted` columns are filled.
+  std::vector<Presences> take(std::span<const size_t> wanted, RowRange rows, Reader& reader) const {
+    const Timeline::Segment& segment = reader.segment_at(rows.first);
+    std::vector<Presences> found = nothing_yet(spec_, segment.run);
+    std::vector<size_t> of_all, of_some;  // The columns still wanted, by whether they are of all events.
+    const bool takes_all = !expr::can_fail(plan_.search().prompt);
+    for (const size_t column : wanted)
+      if (has_columns(*plan_.timeline->runs[segment.run].schema, spec_.columns[column]))
+        (takes_all && !spec_.watched.contains(column) ? of_all : of_some).push_back(column);
+    if (!cuts_.empty() && !of_some.empty()) take_coded(rows, reader, of_all, of_some, found);
+    if (rows.end - rows.first == segment.stored.rows && !of_all.empty())
+      take_stored(segment, reader, of_all, found);
+    of_some.append_range(of_all);
+    if (!of_some.empty()) scan(rows, reader, of_some, found);
+    return found;
+  }
+
+  bool are_floats(size_t column) const { return spec_.is_of_parts(column) && spec_.parts_are_floats; }
+
+  // Takes out of `of_some` the columns that the sketch gives, and moves those that it shows to be of all
+  // events.
+  void take_coded(RowRange rows, Reader& reader, std::vector<size_t>& of_all, std::vector<size_t>& of_some,
+                  std::vector<Presences>& found) const {
+    coarse::Pass* pass = reader.coarse(reader.segment_at(rows.first));
+    if (pass == nullptr) return;
+    CodedCensus census(reader, *pass, rows);
+    std::map<size_t, std::optional<CodedCensus::Rows>> passing;
+    std::vector<size_t> taken;
+    for (const size_t column : std::exchange(of_some, {})) {
+      const size_t index = spec_.watched.at(column);
+      if (!passing.contains(index)) passing[index] = census.passing(cuts_.at(index), programs_.at(index));
+      const CensusSpec::Names& names = spec_.columns[column];
+      if (!passing[index]) {
+        of_all.push_back(column);
+      } else if (!spec_.is_rough || are_floats(column) || !census.can_label(names)) {
+        of_some.push_back(column);
+      } else {
+        // A failed fit leaves NaN in each of x, y and z.
+        const auto same = std::ranges::find_if(taken, [&](size_t other) {
+          return spec_.columns[other] == names && passing[spec_.watched.at(other)] == passing[index];
+        });
+        found[column] =
+            same == taken.end() ? census.presences(*passing[index], names, found[column]) : found[*same];
+        taken.push_back(column);
+      }
+    }
+  }
+
+  // Takes out of `wanted` the columns that need no scan.
+  void take_stored(const Timeline::Segment& segment, Reader& reader, std::vector<size_t>& wanted,
                    std::vector<Presences>& found) const {
     const std::shared_ptr<const Footer> footer = reader.footer(segment);
-    if (footer->presences.length == 0) return false;
+    if (footer->presences.length == 0) return;
     const std::shared_ptr<const Buffer> piece = reader.cache().piece(*footer, footer->presences);
     WireReader in({piece->as<char>().data(), footer->presences.length});
     for (const Field& field : footer->schema) {
@@ -84,8 +170,7 @@ class Census : public Output {
         return stored->contains(asked.first) && stored->at(asked.first).longest > asked.second.listed_over;
       };
       std::erase_if(wanted, [&](size_t column) {
-        if (spec_.columns[column] != names || (spec_.is_of_parts(column) && spec_.parts_are_floats))
-          return false;
+        if (spec_.columns[column] != names || are_floats(column)) return false;
         if (stored ? std::ranges::any_of(found[column].value(), has_gaps_to_list)
                    : spec_.most_values(column) > kFewValues)
           return false;
@@ -93,15 +178,13 @@ class Census : public Output {
         return true;
       });
     }
-    return true;
   }
 
   void scan(RowRange rows, Reader& reader, std::span<const size_t> wanted,
             std::vector<Presences>& found) const {
-    for (Scan scan(reader, cuts_.empty() ? Plan::kPromptRole : plan_.sample_role, {kAllTime}, rows);
-         !scan.done();) {
+    for (Scan scan(reader, Plan::kPromptRole, {kAllTime}, rows); !scan.done();) {
       const Reader::Scope scope(reader);
-      const Tuples chunk(expr::Subject::kEvent, scan.next(kBlockRows));
+      const Tuples chunk(expr::Subject::kEvent, scan.next(kWindowChunk));
       const Events& events = chunk[expr::Subject::kEvent];
       if (events.size() == 0) continue;
       std::vector<size_t> read;
@@ -118,9 +201,10 @@ class Census : public Output {
   void add_column(const Tuples& chunk, size_t column, Presences& presences) const {
     const Events& events = chunk[expr::Subject::kEvent];
     std::vector<uint8_t> passed;
-    if (const auto cut = cuts_.find(column); cut != cuts_.end()) {
+    if (spec_.watched.contains(column)) {
+      const expr::Program& cut = programs_.at(spec_.watched.at(column));
       passed.resize(events.size());
-      cut->second.test(chunk.bind(cut->second), passed);
+      cut.test(chunk.bind(cut), passed);
     }
     std::vector<Buffer> held;
     auto of_passed = [&](Type type, const void* values) -> ColumnValues {
@@ -131,7 +215,7 @@ class Census : public Output {
     for (const std::string& name : spec_.columns[column]) {
       const size_t index = index_of(plan_.schema(), name);
       ColumnValues own{plan_.schema()[index].type, events.values(index)};
-      if (spec_.is_of_parts(column) && spec_.parts_are_floats) {
+      if (are_floats(column)) {
         held.push_back(
             convert_values(own.values, events.size(), own.type, Type::kFloat64, [](size_t, expr::Wide) {}));
         own = {Type::kFloat64, held.back().data()};
@@ -145,7 +229,8 @@ class Census : public Output {
 
   const Plan& plan_;
   const CensusSpec spec_;
-  std::map<size_t, expr::Program> cuts_;
+  const std::map<size_t, CodedCut> cuts_;
+  std::map<size_t, expr::Program> programs_;
 };
 
 }  // namespace
@@ -155,9 +240,8 @@ bool has_columns(const Schema& schema, const CensusSpec::Names& names) {
       names, [&](const auto& name) { return std::ranges::contains(schema, name, &Field::name); });
 }
 
-std::unique_ptr<Output> census_output(const Plan& plan, CensusSpec spec,
-                                      const std::map<size_t, expr::Expression>& cuts) {
-  return std::make_unique<Census>(plan, std::move(spec), cuts);
+std::unique_ptr<Output> census_output(const Plan& plan, CensusSpec spec, std::map<size_t, CodedCut> cuts) {
+  return std::make_unique<Census>(plan, std::move(spec), std::move(cuts));
 }
 
 void CensusReader::add(const Table& rows) {

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "index/presence.h"
+#include "live_time/coded_census.h"
 #include "search/outputs/output.h"
 
 // A census gives the presences of some columns in each run. Nodes take them from the segments' footers, or
@@ -27,29 +27,32 @@ struct CensusSpec {
   std::set<Names> narrow;  // Those that count only with kFewValues. The rest may have kMostParts.
   // By the index of a column: it has only the events that pass this one of watched_in() the request's search.
   std::map<size_t, size_t> watched;
+  bool is_rough = false;  // Those columns may be as CodedCensus gives them.
 
   bool is_of_parts(size_t column) const { return !parts.empty() && columns[column] == parts; }
   size_t most_values(size_t column) const {
     return narrow.contains(columns[column]) ? kFewValues : kMostParts;
   }
 
-  Json json() const { return Json::array({columns, parts, parts_are_floats, listed_over, narrow, watched}); }
+  Json json() const {
+    return Json::array({columns, parts, parts_are_floats, listed_over, narrow, watched, is_rough});
+  }
   static CensusSpec of(const Json& json) {
     return {json.at(0).get<decltype(columns)>(),
             json.at(1).get<Names>(),
             json.at(2),
             json.at(3).get<decltype(listed_over)>(),
             json.at(4).get<decltype(narrow)>(),
-            json.at(5).get<decltype(watched)>()};
+            json.at(5).get<decltype(watched)>(),
+            json.at(6)};
   }
 };
 
 bool has_columns(const Schema& schema, const CensusSpec::Names& names);
 
-// Of the events that pass the plan's `prompt`, in the whole of each segment in its scope. Given `cuts`, by
-// the index of a column, it is of all events, and `prompt` passes those that fail one.
-std::unique_ptr<Output> census_output(const Plan& plan, CensusSpec spec,
-                                      const std::map<size_t, expr::Expression>& cuts);
+// Of the events that pass the plan's `prompt`, in the whole of each segment in its scope. `cuts` are the
+// watched ones, by their index.
+std::unique_ptr<Output> census_output(const Plan& plan, CensusSpec spec, std::map<size_t, CodedCut> cuts);
 
 // Joins the rows of a census, and gives `on_run` each run's index and the presences of each column.
 class CensusReader {

@@ -93,7 +93,11 @@ Outages::Outages(const Plan& plan, const Json& request, const LiveCells& cells, 
 
 // Any column may name parts, or help to, unless the user has said which do.
 bool Outages::is_asked_widely(const std::string& column) const {
-  return !plan_.request.probes.parts || parts_.has(column) || holds_equal(plan_.search(), column);
+  return !plan_.request.probes.parts || ties_pairs(column);
+}
+
+bool Outages::ties_pairs(const std::string& column) const {
+  return parts_.has(column) || holds_equal(plan_.search(), column);
 }
 
 void Outages::take_census(const std::vector<uint32_t>& runs) {
@@ -299,8 +303,10 @@ void Outages::require_named(size_t column) {
          "live time: {}. If such events truly come and go, give {}. If {} the detector's parts, give {}, and "
          "{}.",
          described(column, value, *silent[value]),
-         is_combination && !plan_.request.probes.parts && shared.empty() ? parts_.option()
-                                                                         : efficiency_option(names.back()),
+         is_combination && !plan_.request.probes.parts &&
+                 !std::ranges::all_of(names, std::bind_front(&Outages::ties_pairs, this))
+             ? parts_.option()
+             : efficiency_option(names.back()),
          is_combination ? "these columns together name" : std::format("`{}` names", names[0]),
          naming.option(), cure_for(column, *silent[value]));
   }

@@ -39,6 +39,7 @@ class Outages {
   void take_census(const std::vector<uint32_t>& runs);
   std::vector<CensusSpec::Names> combinations(const Silences& silences, std::span<const uint32_t> runs) const;
   bool is_asked_widely(const std::string& column) const;
+  bool ties_pairs(const std::string& column) const;
   void require_named(size_t column);
   void require_beyond_chance(size_t column, const Label& value) const;
   std::string described(size_t column, const Label& value, const Silences::Silence& silence) const;

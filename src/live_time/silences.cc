@@ -199,8 +199,11 @@ bool Silences::cover_each_run(size_t column, std::span<const Label> values) cons
 }
 
 double Silences::share_on(size_t column, const Label& value) {
-  const auto lengths = of(column).at(value) | std::views::transform(total_time);
-  return 1 - std::ranges::fold_left(lengths, 0.0, std::plus()) / columns_[column].time;
+  const Presence& all = value_of(column, value).all;
+  const Interval span{all.first, all.last + 1};
+  const TimeSet on = times_without(common_times({&span, 1}, columns_[column].recorded),
+                                   united({std::from_range, of(column).at(value) | std::views::join}));
+  return static_cast<double>(total_time(on)) / columns_[column].time;
 }
 
 double Silences::seldom_reached(size_t column, const Label& value) const {
@@ -218,6 +221,7 @@ std::map<Label, std::vector<Interval>> Silences::inner_gaps(size_t column,
   CensusSpec spec{{spec_.columns[0]}, spec_.parts, spec_.parts_are_floats, {}, spec_.narrow};
   if (column > 0) spec.columns.push_back(spec_.columns[column]);
   if (spec_.watched.contains(column)) spec.watched[1] = spec_.watched.at(column);
+  spec.is_rough = spec_.is_rough;
   std::set<uint32_t> runs;
   for (const auto& [key, value] : columns_[column].each.value()) {
     for (const Stay& stay : value.stays) {

@@ -39,7 +39,7 @@ class Silences {
   bool matters(size_t column, const Label& value, const Silence& silence, const TimeSet& times) const;
   // Whether some values' own gaps prove that they are never silent together, though none is beyond chance.
   bool cover_each_run(size_t column, std::span<const Label> values) const;
-  // Of the recorded time: what the silences beyond chance leave.
+  // Of the recorded time: what the silences beyond chance leave between its first event and its last.
   double share_on(size_t column, const Label& value);
   // A length that the value's silences seldom reach by chance.
   double seldom_reached(size_t column, const Label& value) const;

@@ -188,12 +188,27 @@ void SilentClauses::require_none(const Plan& plan, const Json& request, const Pa
     }
   }
   if (columns.empty()) return;
+  spec.is_rough = true;
   if (Json asked = Json::array({runs, spec.json()});
       asked != asked_ || !std::ranges::equal(watched, watched_, is_same, &Watched::cut, &Watched::cut)) {
     silences_ = std::make_unique<Silences>(*plan.timeline, runs, spec, ask, request);
     asked_ = std::move(asked), watched_ = watched;
   }
 
+  try {
+    judge(plan, parts, times, runs, all, watched, columns);
+  } catch (const Error& error) {
+    // A refusal names exact edges, and must not depend on how the segments are coded.
+    if (error.fault() != Fault::kInput || !silences_->spec().is_rough) throw;
+    spec.is_rough = false;
+    silences_ = std::make_unique<Silences>(*plan.timeline, runs, spec, ask, request);
+    judge(plan, parts, times, runs, all, watched, columns);
+  }
+}
+
+void SilentClauses::judge(const Plan& plan, const Parts& parts, const TimeSet& times,
+                          const std::vector<uint32_t>& runs, Silences& all, std::span<const Watched> watched,
+                          const std::map<size_t, size_t>& columns) {
   auto unexplained = [&](size_t column, const Label& value, const TimeSet& off, const TimeSet& open) {
     std::vector<Silences::Silence> found = silences_->of(column).at(value);
     std::erase_if(found, [&, all_off = silent_times(*silences_, kWhole, {})](const TimeSet& silence) {

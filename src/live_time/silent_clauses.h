@@ -37,6 +37,10 @@ class SilentClauses {
                     const std::vector<uint32_t>& runs, Silences& all, const Ask& ask);
 
  private:
+  // `columns` has the census's first column for each of `watched` that needs one.
+  void judge(const Plan& plan, const Parts& parts, const TimeSet& times, const std::vector<uint32_t>& runs,
+             Silences& all, std::span<const Watched> watched, const std::map<size_t, size_t>& columns);
+
   Json asked_;
   std::vector<Watched> watched_;
   std::unique_ptr<Silences> silences_;

@@ -38,18 +38,14 @@ Search plan_search(const Json& request, const std::shared_ptr<const Timeline>& t
   if (!request.contains(kCensusKey)) return {request, timeline, any_output};
   SearchRequest census = parse_search_request(request);
   const CensusSpec spec = CensusSpec::of(request[kCensusKey]);
-  std::map<size_t, expr::Expression> cuts;
-  std::optional<expr::Expression> prompt;
-  if (request.contains(kNeedKey)) prompt = events_needed(census.search).at(request[kNeedKey]).own_cut();
-  if (!spec.watched.empty()) {
-    const std::vector<Watched> watched = watched_in(census.search, spec.parts);
-    for (const auto& [column, index] : spec.watched) cuts[column] = watched.at(index).cut;
-    prompt = expr::Expression::all_of({std::from_range, cuts | std::views::values}).negated();
-  }
-  if (prompt)
-    census = {.search = {.prompt = *prompt, .runs = census.search.runs},
-              .output = census.output,
-              .skims = census.skims};
+  SearchSpec search{.runs = census.search.runs};
+  std::map<size_t, CodedCut> cuts;
+  if (request.contains(kNeedKey))
+    search.prompt = events_needed(census.search).at(request[kNeedKey]).own_cut();
+  const std::vector<Watched> watched = watched_in(census.search, spec.parts);
+  for (const size_t index : spec.watched | std::views::values)
+    cuts.try_emplace(index, watched.at(index).cut, search);
+  census = {.search = std::move(search), .output = census.output, .skims = census.skims};
   return {std::move(census), timeline,
           [&](const Plan& plan, std::span<const SearchSpec>) { return census_output(plan, spec, cuts); }};
 }

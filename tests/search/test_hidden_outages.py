@@ -8,6 +8,8 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from tests.counters import total
+
 from .known_detectors import EPOCH, THREE_RUNS, Detector
 from .ordinary_rates import CLOSE, IN_WINDOW, PAIRS, PROMPT, by_run
 
@@ -210,6 +212,52 @@ def test_a_silent_part_is_refused_with_the_columns_that_name_it(case, parts, db)
     assert if_off["parts"] == parts
     assert_true(snapshot.rates(**search, **if_off, per="1 h"))
     assert snapshot.live_time(**search, **if_on)["live"] == snapshot.live_time(parts=[])["live"]
+
+
+@pytest.mark.parametrize("share", [0.99, 0.3, 0.02])
+@pytest.mark.parametrize("modules", [1, 3])
+def test_a_short_silence_among_many_events_shows_on_the_sketch_as_it_does_exactly(db, share, modules):
+    rng, rows = np.random.default_rng(modules), 3_000_000
+    events = {"time": EPOCH + np.cumsum(rng.exponential(1e6, rows).astype(int)), "event": np.arange(rows)}
+    events |= {"module": rng.integers(modules, size=rows), "psd": rng.random(rows, np.float32)}
+    events["run"] = np.ones(rows, int)
+    own = np.flatnonzero((events["psd"] < share) & (events["module"] == 0))
+    events["shut"] = events["psd"].copy()
+    events["shut"][own[rng.integers(len(own) - 80) :][:80]] = 1
+    snapshot = db.load(events)
+    assert snapshot.live_time(prompt=f"psd < {share}")["live"] == snapshot.live_time()["live"]
+    refusals = []
+    for skims in [True, False]:
+        with pytest.raises(corrow.InputError, match="passes `shut") as refusal:
+            snapshot.live_time(prompt=f"shut < {share}", skims=skims)
+        refusals.append(str(refusal.value))
+    assert refusals[0] == refusals[1]
+
+
+def test_live_time_does_not_read_every_event_each_time(db):
+    rng, rows = np.random.default_rng(0), 300_000
+    events = {"time": EPOCH + np.cumsum(rng.exponential(1e6, rows).astype(int)), "event": np.arange(rows)}
+    events |= {"run": np.ones(rows, int), "module": rng.integers(3, size=rows), "psd": rng.random(rows)}
+    snapshot = db.load(events | {"hits": rng.integers(1000, size=rows)})
+
+    def exact_rows(**search):
+        before = total(db, "exact_rows_searched")
+        snapshot.live_time(**search)
+        return total(db, "exact_rows_searched") - before
+
+    assert exact_rows(prompt="psd < 0.5", parts="module") < rows / 20
+    # The search for unnamed parts reads `hits`, once on each node that gets the segment.
+    assert min(exact_rows(prompt=f"psd < 0.{digit}") for digit in range(3, 9)) < rows / 20
+
+
+def test_the_few_stray_events_of_a_burst_are_no_part_that_is_off(db):
+    """Each of its values is too rare for the time after it to be a silence."""
+    events = Detector(16, {1: [(0, 3600)]}, {1: 2}).events
+    burst = np.flatnonzero(events.t > 3000)[:600]
+    events["kind"] = 0
+    events.loc[burst, "kind"] = 1 + np.arange(600) % 10
+    events.loc[burst, "time"] = events.time[burst[0]] + np.arange(600) * 10**6
+    assert len(load(db, events).live_time(max_silence="10 s")) == 1
 
 
 def test_a_cut_that_leaves_the_silent_part_out_needs_no_option(db):
