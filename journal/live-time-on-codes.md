@@ -18,7 +18,7 @@ Adding each event to a `Presence` took two thirds of what was left. It now steps
 
 ## Unnamed parts
 
-Their census doesn't depend on the search, so a node keeps each segment's in spare memory. Storing it would slow each load by a pass for each set of columns. The first call still reads those columns, unless `parts` is given.
+Their census doesn't depend on the search, so a node keeps each segment's in spare memory, as it does that of each clause without a table. Storing it would slow each load by a pass for each set of columns. The first call still reads those columns, unless `parts` is given.
 
 On the drawn detector 5, with six integer columns, a source burst was refused: its rare combinations each seemed to be on for 3% of the time, since the 250 s after them were no silence for so few events.
 A value is now on only from its first event to its last.
@@ -32,4 +32,17 @@ detector of 17 m. But the events that fill a volume prove it, whatever follows. 
 
 CPU ms of five nodes for one call on 8 million events: the median of seven, on a busy machine. The searches are for pairs, with cuts on energy and `r`, and `parts` is given.
 
-FIGURES
+| Detector, further cut | 0.6.2's count | Before | On codes | With steps | With memory: a new limit each call | The same search again |
+|---|---|---|---|---|---|---|
+| 4, none | 12 | 628 | 96 | 36 | | 17 |
+| 4, a float | 14 | 862 | 122 | 48 | 26 | 18 |
+| `juno`, none, eight parts | 11 | 1,659 | 202 | 50 | | 13 |
+| `juno`, a flag, eight parts | 10 | 1,823 | 293 | 77 | 39 | 12 |
+| 4, a float against the energy | 11 | 1,453 | 389 | 173 | 129 | 16 |
+| `harsh`, a veto by distance | 30 | 682 | 194 | 149 | 85 | 94 |
+| 4, a float, such a veto and a small `volume` | 10 | 1,251 | 277 | 198 | 131 | 159 |
+
+The target is met for plain cuts and for a limit on a float. It is missed for a new clause with parts (4 times), a clause on two columns, whose doubts are read (12), and vetoes by distance (3 to 13), where probes and the check of places remain.
+A node's first call also reads the sketch of all rows: 30 to 150 ms.
+
+Without `parts`, the first call took 0.6 to 1.2 s with two to three integer columns, and 9.7 s with the six of detector 5. Later ones took 11 to 30 ms, and 210 ms.

@@ -23,7 +23,7 @@ CPU ms of five nodes for one search for pairs in 8 million events: the mean of t
 | A flag, with eight parts | 21 | 950 | 1,870 |
 
 The first needs no scan: the sketch shows that no column has a NaN, and the stored presences serve. The others read every event, as does any segment with a NaN. That is half of an exact count,
-but some 40 to 60 times a count by sketches. A census on the sketch's codes would mend that, and was not tried.
+but some 40 to 60 times a count by sketches. [A census on the sketch's codes](live-time-on-codes.md) has since mended that.
 
 ## The other faults
 

@@ -1,0 +1,22 @@
+# Why not, and watching
+
+## Why
+
+**Problem.** To say what drops an event, without a second implementation of pairs, shifts, third events or vetoes.
+
+| Considered | Why not |
+|---|---|
+| One request for each step, from the client | The client would have to take cuts apart, and every pair in each window would travel |
+| Marking reasons in the engine | It drops pairs in many places, in an order that follows their yield |
+
+**Decision.** A node runs up to three looser searches on the events that are asked about, and tries each clause on what they find. A veto becomes a near that picks its first event.
+The third search exists because a pair without a third event has no row. To compare two results, the request names whole rows, since a prompt may be selected with another partner.
+
+1,000 events of 8 million took 0.02 to 0.11 s for eight of the example selections, and 0.06 to 0.36 s for that of accidentals: wall time, three calls each, on a busy machine.
+
+## Watching
+
+**Decision.** The client asks for the latest snapshot four times a second, and searches the times that have become final. A snapshot never changes, so a failed search is asked again, and no node holds any state.
+A stream from the nodes would save up to a quarter of a second, and would need its own way to resume.
+
+A trim can't be told by the watermark alone, since the next run may have passed the old one by the next look. So when the runs' revision changes, the watch reads their ends.
