@@ -3,7 +3,7 @@
 import multiprocessing
 import os
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Generator, Sequence
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import AbstractContextManager
 from dataclasses import dataclass, replace
@@ -13,6 +13,8 @@ import corrow
 import numpy as np
 import pyarrow as pa
 from corrow.config import Config
+from corrow.gateways import Gateways, T, Work
+from corrow.wire import Call
 
 from bench.harness import report
 from bench.harness.answers import Times, check_records, require, times_of
@@ -40,6 +42,15 @@ class Outcome:
         return self.times is None and self.counts is None
 
 
+class _SingleTries(Gateways):
+    """Shows the refusals that the client would wait out."""
+
+    def stream(self, resume: Callable[[], Work[T]], *_: object, **__: object) -> Generator[T, None, None]:
+        node = self.pick([])
+        assert node is not None
+        return resume()(Call(node))
+
+
 def send(
     history: History,
     stretches: Stretches,
@@ -47,6 +58,7 @@ def send(
     requests: Sequence[Request],
     processes: int,
     meanwhile: Callable[[], AbstractContextManager[object]],
+    retry: bool = True,
 ) -> list[Outcome]:
     """`meanwhile` is entered as the first request is due, and left after the last answer."""
     # Or a process that `meanwhile` starts would keep every core busy for 0.1 s, as it imports NumPy.
@@ -58,7 +70,9 @@ def send(
         shares[processes if request.kind == "big fetch" else request.user % processes].append(request)
     with context.Manager() as manager, ProcessPoolExecutor(len(shares), context) as pool:
         ready = manager.Barrier(len(shares) + 1, timeout=300)
-        futures = [pool.submit(_send_share, history, stretches, users, share, ready) for share in shares]
+        futures = [
+            pool.submit(_send_share, history, stretches, users, share, ready, retry) for share in shares
+        ]
         ready.wait()
         with meanwhile():
             return [outcome for future in futures for outcome in future.result()]
@@ -70,12 +84,16 @@ def _send_share(
     users: Sequence[Config],
     requests: Sequence[Request],
     ready: Barrier,
+    retry: bool,
 ) -> list[Outcome]:
     dbs = {
         user: corrow.Database(users[user], history.dataset, timeout=60)
         for user in {request.user for request in requests}
     }
     snapshots = {user: db.snapshot() for user, db in dbs.items()}
+    if not retry:
+        for db in dbs.values():
+            db.gateways.__class__ = _SingleTries
     # The first check imports pandas, which would hold up this process's other users for 0.2 s.
     times_of(pa.table({"prompt_time": [0]}))
     ready.wait()

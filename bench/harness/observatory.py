@@ -15,6 +15,7 @@ from bench.harness.daq import Daq
 from bench.harness.detector import FULL_RECORD_BYTES
 from bench.harness.history import History
 from bench.harness.mix import SHARES, Mix, Request
+from bench.harness.readings import Reading
 
 Disturbance = Callable[[], AbstractContextManager[object]]
 
@@ -49,6 +50,7 @@ class Observatory:
         self._audit = Audit(history)
         self._mix = Mix(history, self._audit.stretches.spans(), int.from_bytes(os.urandom(4)), options.users)
         self._db = history.connect()
+        self.used = Reading({})  # By the last phase.
         self._names = [f"bench-{os.urandom(4).hex()}-{user}" for user in range(options.users)]
         with ThreadPoolExecutor(8) as pool:
             self._users = list(pool.map(self._db.add_user, self._names))
@@ -66,19 +68,41 @@ class Observatory:
                 f"  first {kind} searches", f"{'; '.join(report.number(1000 * s) for s in seconds)} ms"
             )
 
-    def phase(self, title: str, disturbance: Disturbance = nullcontext) -> list[Outcome]:
-        """Runs the traffic for `--seconds`, prints the latencies, and checks the answers."""
-        options, alone = self._options, self._options.standard_alone
+    def phase(self, title: str, disturbance: Disturbance = nullcontext, **changes: object) -> list[Outcome]:
+        """Runs the traffic for `--seconds`, prints the latencies, and checks the answers.
+
+        `changes` override options.
+        """
+        options = Namespace(**vars(self._options) | changes)
+        return self.send(title, self.draw(**changes), options.seconds, disturbance)
+
+    def draw(self, **changes: object) -> list[Request]:
+        options = Namespace(**vars(self._options) | changes)
+        alone = options.standard_alone
+        kinds = ["reactor"] if alone else options.kinds
         drawn = self._mix.requests(
-            options.rate, options.seconds, self._kinds, alone or options.whole_history, alone
+            options.rate, options.seconds, kinds, alone or options.whole_history, alone
         )
-        requests = [_with_output(request, options.output) for request in drawn]
-        print(f"\n{title}: {len(requests)} searches in {options.seconds:g} s", flush=True)
+        return [_with_output(request, options.output) for request in drawn]
+
+    def send(
+        self,
+        title: str,
+        requests: Sequence[Request],
+        duration: float,
+        disturbance: Disturbance = nullcontext,
+        retry: bool = True,
+    ) -> list[Outcome]:
+        options = self._options
+        print(f"\n{title}: {len(requests)} searches in {duration:g} s", flush=True)
+        before = Reading.of(self._db)
 
         @contextmanager
         def meanwhile() -> Iterator[None]:
             with ExitStack() as stack:
-                delays = None if options.no_ingest else stack.enter_context(self._daq().in_background())
+                delays = (
+                    None if options.no_ingest else stack.enter_context(self._daq(duration).in_background())
+                )
                 stack.enter_context(disturbance())
                 print("  started", flush=True)
                 yield
@@ -86,9 +110,11 @@ class Observatory:
                     report.latencies("  live batches acknowledged", delays.result())
 
         outcomes = analysts.send(
-            self._history, self._audit.stretches, self._users, requests, options.processes, meanwhile
+            self._history, self._audit.stretches, self._users, requests, options.processes, meanwhile, retry
         )
-        for kind in self._kinds:
+        self.used = Reading.of(self._db) - before
+        self.used.show(len(requests))
+        for kind in SHARES:
             if seconds := seconds_of(outcomes, kind):
                 report.latencies(f"  {kind}", seconds)
         report.latencies("  all of under a million pairs", seconds_of_small(outcomes))
@@ -96,19 +122,19 @@ class Observatory:
             report.latencies("  fetches", fetches)
         worst = [0.0] * 10
         for outcome in outcomes:
-            tenth = int(10 * outcome.request.at / options.seconds)
+            tenth = int(10 * outcome.request.at / duration)
             worst[tenth] = max(worst[tenth], outcome.seconds)
         report.note("  the worst in each tenth of the time", f"{'; '.join(map(report.number, worst))} s")
         self._check([outcome for outcome in outcomes if not outcome.refused], len(outcomes))
         return outcomes
 
-    def _daq(self) -> Daq:
+    def _daq(self, duration: float) -> Daq:
         history = self._history
         detector = replace(history.detector, raw_bytes=self._options.live_raw_bytes)
         latest = self._db.runs()[-1]
         if latest["live"]:  # An interrupted benchmark left it open.
             self._db.open_run(latest["run"]).close()
-        seconds = min(self._options.seconds, detector.run_seconds)
+        seconds = min(duration, detector.run_seconds)
         return Daq(history.config, history.dataset, detector, latest["run"] + 1, seconds)
 
     def _check(self, answered: Sequence[Outcome], asked: int) -> None:
@@ -121,8 +147,14 @@ class Observatory:
             rows = audit.check_stretches(times, request.selection, request.scope)
             return rows, audit.check_truth(times, request.cuts, request.scope) if request.cuts else 0
 
+        def gist(outcome: Outcome) -> object:
+            """A search that came again with the same counts needs no second check."""
+            request = outcome.request
+            return repr((request.search, outcome.counts)) if outcome.counts else id(outcome)
+
+        distinct = {gist(outcome): outcome for outcome in answered}.values()
         with ThreadPoolExecutor(setup.cores()) as pool:
-            rows, planted = map(sum, zip((0, 0), *pool.map(compared, answered), strict=True))
+            rows, planted = map(sum, zip((0, 0), *pool.map(compared, distinct), strict=True))
         checked = f"{rows:,} rows compared with the C++ loop, {planted:,} with the truth"
         report.note("  answers", f"{len(answered)} right ({checked}), {asked - len(answered)} refused")
 
