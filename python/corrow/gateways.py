@@ -43,6 +43,7 @@ _LONGEST_SILENCE_SECONDS = 60.0
 _MESSAGES_AHEAD = 4
 _IMMEDIATE_RETRIES = 2  # As many as nodes may be down.
 _OVERLOAD_PAUSE_SECONDS = 0.25, 10.0  # The least and the most.
+_SHARE_OF_RACES = 0.05
 _END = object()
 _LAST_HEARD: dict[str, float] = {}  # By address, from any call of this process.
 _RANDOM = random.SystemRandom()  # Scripts that share a seed must not share a gateway.
@@ -77,6 +78,34 @@ class Patience:
 
     def note_progress(self) -> None:
         """A request has got something that no other try has to earn again."""
+
+
+class Thrifty(Patience):
+    """For requests that cost the cluster much, which gateways that are merely slow must not multiply.
+
+    Races come out of a budget, as a gateway's hedges do: a twentieth of the requests, and one a second.
+    """
+
+    def __init__(self, least: float, between_messages: float = 0) -> None:
+        super().__init__(least, between_messages)
+        self._races = float(_IMMEDIATE_RETRIES)
+        self._counted = time.monotonic()
+
+    def may_race(self, _silent: list[Node]) -> bool:
+        now = time.monotonic()
+        self._earn(now - self._counted)
+        self._counted = now
+        if self._races < 1:
+            return False
+        self._races -= 1
+        return True
+
+    def observe(self, seconds: float) -> None:
+        super().observe(seconds)
+        self._earn(_SHARE_OF_RACES)
+
+    def _earn(self, races: float) -> None:
+        self._races = min(self._races + races, _IMMEDIATE_RETRIES)
 
 
 class Pace(Patience):
@@ -137,9 +166,11 @@ class Gateways:
         for node in self._nodes:
             node.disconnect()
 
-    def patience(self, kind: str, least: float = 0.02, between_messages: float = 0) -> Patience:
+    def patience(
+        self, kind: str, least: float = 0.02, between_messages: float = 0, policy: type[Patience] = Patience
+    ) -> Patience:
         """What this client has learnt about requests of one kind."""
-        return self._patience.get(kind) or self._patience.setdefault(kind, Patience(least, between_messages))
+        return self._patience.get(kind) or self._patience.setdefault(kind, policy(least, between_messages))
 
     def read(self, action: str, request: Json, least_patience: float = 0.05) -> Json:
         """An action that changes nothing, so that two nodes may be at it at once."""

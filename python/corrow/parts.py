@@ -13,7 +13,7 @@ import pyarrow as pa
 
 from corrow import workers
 from corrow.errors import RetryableError
-from corrow.gateways import LANES, Gateways, Work
+from corrow.gateways import LANES, Gateways, Thrifty, Work
 from corrow.wire import Call, Json, Node, encode
 
 Message = tuple[pa.RecordBatch, Json]
@@ -66,8 +66,8 @@ def _stream(gateways: Gateways, request: Json, first: Node | None = None) -> Gen
 
         return work
 
-    kind, least = ("part of a result", 0.25) if first else ("search", 0.02)
-    patience = gateways.patience(kind, least, _MISSED_SIGN_OF_LIFE_SECONDS)
+    kind, least = ("part of a result", 0.25) if first else ("search", 0.15)
+    patience = gateways.patience(kind, least, _MISSED_SIGN_OF_LIFE_SECONDS, Thrifty)
     with closing(gateways.stream(resume, patience, is_progress, first, _shows_work, watched=True)) as stream:
         for batch, metadata in stream:
             request["snapshot"] = metadata["snapshot"]

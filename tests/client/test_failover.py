@@ -14,7 +14,7 @@ from corrow import fetch
 from corrow.config import Config
 from corrow.database import Database
 from corrow.deploy.authority import issue, new_authority
-from corrow.gateways import LANES, Gateways, Pace, Patience
+from corrow.gateways import LANES, Gateways, Pace, Patience, Thrifty
 from corrow.snapshot import Snapshot
 from pyarrow import flight
 
@@ -189,6 +189,28 @@ def test_a_client_that_was_itself_held_up_asks_no_second_node():
         patch.setattr(gateways, "pick", lambda busy: asked.append(busy) or Gateways.pick(gateways, busy))
         assert gateways.once(lambda _: answer.wait(), Patience(0.5))
     assert (asked, waits) == ([[]], [0.05])
+
+
+def test_gateways_that_are_all_slow_get_few_more_searches(monkeypatch):
+    """Each answers after five times the client's patience, which it is not let to learn."""
+    gateways = Gateways(Config([f"node{number}.invalid:1" for number in range(8)], "token", ""), timeout=30)
+    patience, asked, searches = Thrifty(0.002), [], 100
+    monkeypatch.setattr(Patience, "first", lambda _: 0.002)
+    start = time.monotonic()
+    for _ in range(searches):
+        gateways.once(lambda call: asked.append(call) or time.sleep(0.01), patience)
+    assert searches < len(asked) <= 1.05 * searches + 2 + (time.monotonic() - start)
+
+
+def test_a_silent_gateway_is_left_even_when_no_race_is_to_spare():
+    gateways = Gateways(Config(["a.invalid:1", "b.invalid:1"], "token", ""), timeout=30)
+    patience, silent, over = Thrifty(0.05), gateways.pick([]), threading.Event()
+    while patience.may_race([]):
+        pass
+    assert (
+        gateways.once(lambda call: over.wait() if call.node is silent else call.node, patience) is not silent
+    )
+    over.set()
 
 
 def test_a_silent_gateway_is_not_asked_next_time(scripted):
