@@ -125,6 +125,9 @@ ObjectWriter& Storage::writer() { return state_->writer; }
 const cluster::Salvage& Storage::salvage() const { return state_->salvage; }
 ObjectReader& Storage::reader() { return state_->reader; }
 std::map<uint64_t, size_t> Storage::ranks() const { return state_->map.ranks(); }
+std::vector<Holders> Storage::all_holders(std::span<const uint64_t> volumes) const {
+  return state_->map.all_holders(volumes);
+}
 
 void Storage::add_operations(Api& api) { cluster::add_node_operations(state_->context, api); }
 bool Storage::has_spare_room() const {

@@ -31,9 +31,10 @@ class Storage {
   ObjectWriter& writer();
   ObjectReader& reader();
   const cluster::Salvage& salvage() const;
-  // This node's place among the holders of each index volume that it has, up or not. Searches go to the
-  // first.
+  // This node's place among the holders of each index volume that it has, up or not.
   std::map<uint64_t, size_t> ranks() const;
+  // As ObjectReader::holders, but up or not.
+  std::vector<Holders> all_holders(std::span<const uint64_t> volumes) const;
 
   // Adds the operators' actions.
   void add_operations(Api& api);

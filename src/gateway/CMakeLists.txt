@@ -1,1 +1,1 @@
-corrow_library(gateway LINKS corrow_worker)
+corrow_library(gateway PROTOS branch.proto LINKS corrow_worker)

@@ -14,6 +14,8 @@ Duration worth_a_move(uint32_t segment_rows);
 inline constexpr size_t kMostInTrouble = 2;
 // A call that has had no work for this long is hedged, whatever the other nodes give theirs.
 inline constexpr Duration kOverdue = 4s;
+// And one that has had none for this long is given up.
+inline constexpr Duration kLost = 15s;
 
 // What a search expects of a sound node.
 struct Norm {

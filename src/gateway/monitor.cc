@@ -4,6 +4,7 @@
 
 #include "base/broadcast.h"
 #include "base/text.h"
+#include "base/threads.h"
 #include "dataset/datasets.h"
 
 namespace corrow {
@@ -96,7 +97,9 @@ Json Monitor::activity() const {
     searches.push_back(
         {{"id", call.id}, {"user", call.user}, {"node", peers_.self()}, {"seconds", age.count()}});
   }
-  return {{"counters", counters_.read()},
+  Json counters = counters_.read();
+  counters["cpu_microseconds"] = thread_time(CLOCK_PROCESS_CPUTIME_ID) / 1us;
+  return {{"counters", std::move(counters)},
           {"disks", disks_()},
           {"searches", searches},
           {"health", peers_.health().report()}};

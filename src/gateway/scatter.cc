@@ -1,26 +1,18 @@
 #include "gateway/scatter.h"
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 #include <utility>
 
-#include "base/plain.h"
+#include "base/mix.h"
 #include "worker/slice_job.h"
 
 namespace corrow {
 namespace {
 
-// How often a search looks for nodes in trouble, once it is old enough that moving work could pay.
-constexpr Duration kReviewPeriod = kWorthAMove / 4;
-// A call that has had no work for this long is given up. One that is being worked on may take far longer: a
-// page can't be handed over half done.
-constexpr Duration kLost = 15s;
-// Between questions about a call that does not stand out.
-constexpr Duration kFirstEffortPeriod = 3 * kWorthAMove;
-constexpr Duration kEffortPeriod = 1s;
+// A page can't be handed over half done, so a call that is being worked on may take very long.
 constexpr Duration kCallTimeout = kLongestPage + 2 * kLost;
-// When all holders of a slice have been silent this long, it is more likely this node that is cut off.
-constexpr Duration kOutOfReach = 400ms;
 // A slice that is dense with pairs goes out in pieces of about this many bytes, so that several nodes and
 // cores work on the rows that are wanted next.
 constexpr size_t kPieceBytes = 1 << 20;
@@ -32,88 +24,135 @@ constexpr size_t kMostWindows = 3;
 
 }  // namespace
 
-Scatter::Scatter(Query query, std::shared_ptr<const Timeline> timeline, Schema schema, Ledger ledger,
-                 Peers& peers, ObjectReader& reader, Counter& hedged, OnBacklog on_backlog)
+Scatter::Counts::Counts(Counters& counters)
+    : hedged(counters["slice_calls_hedged"]),
+      lost(counters["slice_calls_lost"]),
+      bypassed(counters["branches_bypassed"]),
+      repeated(counters["search_calls_repeated"]),
+      questions(counters["search_questions"]) {}
+
+Scatter::Scatter(Query query, std::shared_ptr<const Timeline> timeline, Schema schema,
+                 std::span<const Slice> slices, Ledger ledger, Context context)
     : query_(std::move(query)),
       timeline_(std::move(timeline)),
-      peers_(peers),
-      hedged_(hedged),
-      on_backlog_(std::move(on_backlog)),
+      context_(std::move(context)),
       ledger_(std::move(ledger)) {
   inbox_->schema = std::move(schema);
-  std::vector<uint64_t> volumes;
-  auto segment = timeline_->segments.begin();
-  for (const Ledger::Entry& entry : ledger_) {
-    while (segment->first_row + segment->rows <= entry.slice.from.prompt) ++segment;
-    volumes.push_back(segment->stored.footer.volume);
-    patience_ = std::max(patience_, worth_a_move(segment->rows));
-  }
-  holders_ = reader.holders(volumes);
+  open(slices);
 }
 
 Scatter::~Scatter() {
   for (auto& [id, call] : calls_) call.cancel.request_stop();
+  for (auto& [id, branch] : branches_) branch.cancel.request_stop();
+}
+
+// This is all that most slices cost the gateway: they go into the bundle of their home, or of the spare that
+// stands in for a silent one. Those that need more thought wait for dispatch().
+void Scatter::open(std::span<const Slice> slices) {
+  std::vector<uint64_t> volumes;
+  std::vector<std::pair<const Address*, uint32_t>> places;
+  places.reserve(slices.size());
+  uint32_t most_rows = 0;
+  auto segment = timeline_->segments.begin();
+  for (const Slice& slice : slices) {
+    while (segment->first_row + segment->rows <= slice.from.prompt) ++segment;
+    const Address& footer = segment->stored.footer;
+    const auto [volume, is_new] = volumes_.try_emplace(footer.volume, volumes.size());
+    if (is_new) volumes.push_back(footer.volume);
+    places.emplace_back(&footer, volume->second);
+    most_rows = std::max(most_rows, segment->rows);
+  }
+  cold_patience_ = worth_a_move(most_rows);
+  holders_ = context_.reader.holders(volumes);
+
+  std::vector<Holders> answering(holders_.size());
+  for (const auto& [all, some] : std::views::zip(holders_, answering))
+    std::ranges::copy_if(all, std::back_inserter(some),
+                         [this](NodeId node) { return !worker(node).stalled; });
+  const bool expects_rows = ledger_.density() > 0;
+  absl::flat_hash_map<NodeId, std::vector<Slice>> bundles;
+  for (const auto& [slice, place] : std::views::zip(slices, places)) {
+    const Holders& holders = answering[place.second];
+    if (holders.empty() || expects_rows) {
+      wait_again(ledger_.open(slice));
+      continue;
+    }
+    std::vector<Slice>& bundle = bundles[Homes::home(*place.first, holders, *prices_)];
+    if (bundle.empty()) bundle.reserve(5 * slices.size() / (4 * workers_.size()));
+    bundle.push_back(slice);
+  }
+  for (auto& [node, bundle] : bundles) {
+    uint64_t rows = 0;
+    for (const Slice& slice : bundle) rows += slice.end - slice.from.prompt;
+    const Part part = ledger_.open_bundle(std::move(bundle));
+    if (worker(node).slow()) {
+      for (const Part each : ledger_.unbundle(part)) wait_again(each);
+    } else {
+      assign(part, {node}, rows, 0);
+      worker(node).forming = {};
+    }
+  }
+}
+
+Holders Scatter::holders_of(Part part) {
+  const Address& footer = segment_of(part).stored.footer;
+  return Homes::home_first(footer, holders_[volumes_.at(footer.volume)], *prices_);
 }
 
 void Scatter::advance(size_t window_bytes, Clock::time_point until, const std::function<bool()>& gone) {
+  window_bytes_ = window_bytes;
   receive({});
   while (true) {
     if (gone()) fail(Fault::kRetry, "the client has gone");
+    dispatch();
     review();
-    dispatch(window_bytes);
     if (ledger_.has_rows() || ledger_.complete() || Clock::now() >= until) return;
     receive(std::min(until, next_review_));
   }
 }
 
-bool Scatter::is_stalled() const { return Clock::now() - last_work_ > 2 * kEffortPeriod; }
-
-void Scatter::dispatch(size_t window_bytes) {
-  const uint32_t first_call = next_call_;
+void Scatter::dispatch() {
   size_t held_before = 0;
   Part counted = ledger_.begin();
-  while (!waiting_.empty() || unsent_ != ledger_.end()) {
-    const Part part = waiting_.empty() ? unsent_ : waiting_.begin()->second;
+  while (!waiting_.empty()) {
+    const Part part = waiting_.begin()->second;
     const bool idle = part->calls.empty();
-    if (idle && ledger_.held_bytes() + expected_bytes_ >= window_bytes && part != ledger_.begin()) {
-      for (; counted != part && held_before + expected_bytes_ < window_bytes; ++counted)
+    if (idle && ledger_.held_bytes() + expected_bytes_ >= window_bytes_ && part != ledger_.begin()) {
+      for (; counted != part && held_before + expected_bytes_ < window_bytes_; ++counted)
         held_before += counted->bytes;
-      if (held_before + expected_bytes_ >= window_bytes ||
-          ledger_.held_bytes() + expected_bytes_ >= kMostWindows * window_bytes) {
+      if (held_before + expected_bytes_ >= window_bytes_ ||
+          ledger_.held_bytes() + expected_bytes_ >= kMostWindows * window_bytes_) {
         break;
       }
     }
-    if (part == unsent_) {
-      ++unsent_;
-    } else {
-      waiting_.erase(waiting_.begin());
-    }
+    waiting_.erase(waiting_.begin());
 
     const Slice& slice = part->slice;
     const double density = ledger_.density(part);
     const bool whole = !idle || density * (slice.end - slice.from.prompt - 1) < 2 * kPieceBytes;
     if (!whole) wait_again(ledger_.split(part, std::max(1.0, kPieceBytes / density)));
 
-    const std::optional<Choice> choice = choose(part, /*by_rank=*/whole || density < kCrowdDensity);
-    if (!choice) continue;
-    Worker& chosen = worker(choice->node);
-    std::optional<uint32_t>& forming = chosen.forming[choice->most_slowness < kAnySlowness];
-    if (!forming) forming = next_call_++;
-    Call& call = calls_[*forming];
     const uint64_t rows = slice.end - slice.from.prompt;
-    const size_t bytes = density * rows;
-    call.node = choice->node;
-    call.most_slowness = std::min(call.most_slowness, choice->most_slowness);
-    call.parts.push_back(part);
-    call.rows += rows;
-    call.expected_bytes += bytes;
-    part->calls.push_back(*forming);
-    chosen.rows += rows;
-    expected_bytes_ += bytes;
+    if (const std::optional<Choice> choice = choose(part, /*by_rank=*/whole || density < kCrowdDensity))
+      assign(part, *choice, rows, density * rows);
   }
-  if (first_call == 0) first_round_ = next_call_;
-  const size_t share = window_bytes / std::max<size_t>(first_round_, 1);
-  for (uint32_t id = first_call; id < next_call_; ++id) send(id, std::max(share, kLeastCallBytes));
+  if (unsent_ < next_call_) send_formed();
+}
+
+void Scatter::assign(Part part, Choice choice, uint64_t rows, size_t bytes) {
+  Worker& chosen = worker(choice.node);
+  std::optional<uint32_t>& forming = chosen.forming[choice.most_slowness < kAnySlowness];
+  if (!forming) forming = next_call_++;
+  Call& call = calls_[*forming];
+  call.node = choice.node;
+  call.most_slowness = std::min(call.most_slowness, choice.most_slowness);
+  call.repeats |= std::exchange(part->again, false);
+  call.parts.push_back(part);
+  call.rows += rows;
+  call.expected_bytes += bytes;
+  part->calls.push_back(*forming);
+  chosen.rows += rows;
+  expected_bytes_ += bytes;
 }
 
 Scatter::Worker& Scatter::worker(NodeId node) {
@@ -123,7 +162,7 @@ Scatter::Worker& Scatter::worker(NodeId node) {
 }
 
 void Scatter::look_up_health(NodeId node, Worker& worker) const {
-  const Standing standing = peers_.health().standing(node, Work::kSearch, patience_);
+  const Standing standing = peers_.health().standing(node, Work::kSearch, patience());
   worker.stalled = standing.silent;
   worker.lagging = standing.lag > 0s;
 }
@@ -140,7 +179,7 @@ std::optional<Scatter::Choice> Scatter::choose(Part part, bool by_rank) {
   auto answers = [&](uint32_t call) { return !worker(calls_.at(call).node).stalled; };
   const bool is_attended = std::ranges::any_of(part->calls, answers);
   float most_slowness = slowest_relief(part);
-  for (NodeId node : holders_[part->origin]) {
+  for (NodeId node : holders_of(part)) {
     auto goes_there = [&](uint32_t call) { return calls_.at(call).node == node; };
     if (std::ranges::contains(part->tried, node) || std::ranges::any_of(part->calls, goes_there)) continue;
     const Worker& holder = worker(node);
@@ -160,53 +199,107 @@ float Scatter::slowest_relief(Part part) {
   float most = kAnySlowness;
   for (const uint32_t id : part->calls) {
     const Call& call = calls_.at(id);
-    if (!worker(call.node).stalled) most = std::min(most, call.known.slowest_relief(patience_));
+    if (!worker(call.node).stalled) most = std::min(most, call.known.slowest_relief(patience()));
   }
   return most;
 }
 
-void Scatter::send(uint32_t id, size_t least_bytes) {
+// A first call teaches the record of health nothing, since that pings every node that keeps a call waiting.
+// The review asks about the few that stand out.
+void Scatter::send_formed() {
+  const bool is_first_round = unsent_ == 0;
+  if (is_first_round) first_round_ = next_call_;
+  std::vector<uint32_t> ids(std::from_range, std::views::iota(unsent_, next_call_));
+  unsent_ = next_call_;
+  const size_t repeats = std::ranges::count_if(ids, [this](uint32_t id) { return calls_.at(id).repeats; });
+  context_.allowance.note_calls(ids.size() - repeats, repeats);
+  context_.counts.repeated += repeats;
+  const Bytes common = encode(query_);
+  if (is_first_round && ids.size() > context_.most_direct) return send_by_branches(common, std::move(ids));
+  for (const uint32_t id : ids) {
+    Bytes request = common + own_part_of_request(id);
+    const Call& call = calls_.at(id);
+    Transport& transport = call.repeats ? peers_ : peers_.unjudged();
+    transport.call(call.node, kSliceMethod, std::move(request), kCallTimeout, call.cancel.get_token(),
+                   [inbox = inbox_, id, sent = call.sent](Reply reply) {
+                     inbox->put(id, std::move(reply), Clock::now() - sent);
+                   });
+  }
+}
+
+Bytes Scatter::own_part_of_request(uint32_t id) {
   Call& call = calls_.at(id);
   Worker& callee = worker(call.node);
   callee.forming = {};
   callee.called = true;
   call.sent = Clock::now();
-  SliceCall request{.query = query_,
-                    .id = first_id_ + id,
-                    .began = started_,
-                    .long_running = callee.work > kShortWork || callee.out_of_time,
-                    .may_decline = !callee.warming,
-                    .byte_budget = std::max(2 * call.expected_bytes, least_bytes),
-                    .most_slowness = call.most_slowness};
-  request.slices.reserve(call.parts.size());
-  for (const Part part : call.parts) request.slices.push_back(part->slice);
+  SliceCall request{
+      .query = {.level = query_.level},
+      .id = first_id_ + id,
+      .began = started_,
+      .long_running = callee.work > kShortWork || callee.out_of_time,
+      .may_decline = !callee.warming,
+      .may_leave_out = true,
+      .byte_budget = std::max({2 * call.expected_bytes, window_bytes_ / first_round_, kLeastCallBytes}),
+      .most_slowness = call.most_slowness};
+  for (const Part part : call.parts) request.slices.append_range(part->slices());
   if (query_.request_for) request.query.request = query_.request_for(request.slices);
-  peers_.call(call.node, kSliceMethod, encode(request), kCallTimeout, call.cancel.get_token(),
-              [inbox = inbox_, id](Reply reply) {
-                std::expected<SliceReply, Error> decoded;
-                try {
-                  if (!reply) throw Error(reply.error());
-                  decoded = decode_reply(*reply, inbox->schema);
-                } catch (const Error& error) {
-                  decoded = std::unexpected(Error(error.fault(), error.what()));
-                }
-                const bool urgent =
-                    !decoded || reply->size() >= kLeastCallBytes ||
-                    std::ranges::any_of(decoded->spans, [](const Span& span) { return !span.rows; });
-                std::unique_lock lock(inbox->mutex);
-                inbox->replies.emplace_back(id, std::move(decoded));
-                inbox->urgent |= urgent;
-                if (!inbox->is_due()) return;
-                lock.unlock();
-                inbox->arrived.notify_one();
-              });
+  return encode(request);
+}
+
+// Nodes with neighbouring ids form a branch. Each gateway has its own heads, and keeps to them, so that the
+// work is shared and the connections are open.
+void Scatter::send_by_branches(const Bytes& common, std::vector<uint32_t> ids) {
+  std::ranges::sort(ids, {}, [this](uint32_t id) { return calls_.at(id).node; });
+  const auto width = static_cast<size_t>(std::ceil(std::sqrt(ids.size())));
+  for (const auto& [number, some] : ids | std::views::chunk(width) | std::views::enumerate) {
+    Branch& branch = branches_[number] = {.calls = {std::from_range, some}, .open = some.size()};
+    std::vector<Branches::Leaf> leaves;
+    for (const uint32_t id : some) {
+      calls_.at(id).branch = number;
+      leaves.emplace_back(calls_.at(id).node, own_part_of_request(id));
+    }
+    branch.head =
+        std::ranges::min_element(leaves, {}, [this](const Branches::Leaf& leaf) {
+          return std::tuple(worker(leaf.node).stalled, worker(leaf.node).slow(), leaf.node != peers_.self(),
+                            mix(uint64_t{peers_.self()} << 32 | leaf.node));
+        })->node;
+    context_.branches.call(branch.head, common, std::move(leaves), kCallTimeout, branch.cancel.get_token(),
+                           [inbox = inbox_, number = number, calls = branch.calls](auto news) {
+                             if (news) {
+                               for (Branches::Answer& answer : *news)
+                                 inbox->put(calls.at(answer.leaf), std::move(answer.reply), answer.took);
+                             }
+                             std::lock_guard lock(inbox->mutex);
+                             inbox->branches.emplace_back(number, news.has_value());
+                             inbox->urgent |= !news;
+                             if (!news) inbox->arrived.notify_one();
+                           });
+  }
+}
+
+void Scatter::Inbox::put(uint32_t call, Reply reply, Duration took) {
+  std::expected<SliceReply, Error> decoded;
+  try {
+    if (!reply) throw Error(reply.error());
+    decoded = decode_reply(*reply, schema);
+  } catch (const Error& error) {
+    decoded = std::unexpected(Error(error.fault(), error.what()));
+  }
+  const bool is_urgent = !decoded || reply->size() >= kLeastCallBytes ||
+                         std::ranges::any_of(decoded->spans, [](const Span& span) { return !span.rows; });
+  std::unique_lock lock(mutex);
+  replies.emplace_back(call, std::move(decoded), took);
+  urgent |= is_urgent;
+  if (!is_due()) return;
+  lock.unlock();
+  arrived.notify_one();
 }
 
 // Waking for each of hundreds of small replies would cost more than taking them in, and send the client many
 // small batches. Any reply may make room for a part that is not sent yet, or end a race.
 size_t Scatter::replies_to_await() {
-  return waiting_.empty() && unsent_ == ledger_.end() && !has_hedged_ ? std::max<size_t>(calls_.size(), 1)
-                                                                      : 1;
+  return waiting_.empty() && !has_hedged_ ? std::max<size_t>(calls_.size(), 1) : 1;
 }
 
 void Scatter::receive(Clock::time_point until) {
@@ -216,86 +309,44 @@ void Scatter::receive(Clock::time_point until) {
   inbox_->urgent = false;
   auto replies = std::exchange(inbox_->replies, {});
   const auto efforts = std::exchange(inbox_->efforts, {});
+  const auto branches = std::exchange(inbox_->branches, {});
   lock.unlock();
-  for (auto& [id, reply, arrived] : replies) {
+  judge(replies);
+  for (auto& [id, reply, took] : replies) {
     if (!calls_.contains(id)) continue;  // Withdrawn.
-    if (reply)
-      judge(calls_.at(id).node,
-            {arrived - calls_.at(id).sent, reply->work, reply->busy, reply->backlog, reply->disk});
-    reply ? accept(id, *std::move(reply)) : give_up(id, reply.error());
+    if (reply) {
+      accept(id, *std::move(reply));
+      continue;
+    }
+    if (reply.error().fault() == Fault::kRetry) note_no_answer(calls_.at(id).node);
+    give_up(id, reply.error());
+  }
+  for (const auto& [number, heard] : branches) {
+    if (!branches_.contains(number)) continue;
+    branches_.at(number).heard = true;
+    if (heard) continue;
+    note_no_answer(branches_.at(number).head);
+    bypass(number);
   }
   for (const auto& [id, known] : efforts) {
-    if (!calls_.contains(id)) continue;
-    Call& call = calls_.at(id);
-    // Any call takes a little work to get to its first read.
-    if (known.busy || (call.known.took > 0s && known.work > call.last_worked.work)) last_work_ = Clock::now();
-    call.known = known;
-    worker(call.node).slowness = known.disk.slowness;
-    pass_on_backlog(call.node, known);
-    if (known.work > call.last_worked.work) call.last_worked = known;
-    call.asking = false;
-    call.told = true;
-    if (call.idle() > kLost) {
-      call.cancel.request_stop();
-      give_up(id, Error(Fault::kRetry, std::format("node {} has stopped working on it", call.node)));
-    }
+    if (calls_.contains(id)) take_word(id, known);
   }
 }
 
-// The queue of a node that is not busy comes from a fault, and searches go round it.
-void Scatter::pass_on_backlog(NodeId node, const Attention& attention) const {
-  if (on_backlog_) on_backlog_(node, attention.busy ? attention.backlog : 0);
-}
-
-// A node with a slow disk still answers in time, but has done next to nothing. It must not get the rest.
-void Scatter::judge(NodeId node, Attention attention) {
-  pass_on_backlog(node, attention);
-  Worker& judged = worker(node);
-  judged.share = attention.standard();
-  judged.work += attention.work;
-  judged.slowness = attention.disk.slowness;
-  judged.suspect = false;
-  const Norm norm = attention.may_be_poor() ? norm_of_replies() : Norm();
-  if (attention.is_poor(norm)) return blame(node, attention.took, norm);
-  peers_.health().answered(node, Work::kSearch, attention.took, /*usual=*/attention.took);
-}
-
-// Later searches avoid the node too, unless a cold disk alone could explain it.
-void Scatter::blame(NodeId node, Duration took, const Norm& norm) {
-  if (norm.presumed) {
-    worker(node).suspect = true;
-    return;
-  }
-  peers_.health().overdue(node, Work::kSearch, took);
-  worker(node).lagging = true;
-}
-
-Norm Scatter::norm_among(std::vector<double> shares, size_t nodes) const {
-  Norm norm = norm_of(std::move(shares), nodes, patience_);
-  std::vector<float> slownesses;
-  for (const Worker& each : workers_ | std::views::values) {
-    if (each.slowness) slownesses.push_back(*each.slowness);
-  }
-  norm.slowness = usual_slowness(std::move(slownesses));
-  return norm;
-}
-
-Norm Scatter::norm_of_replies() const {
-  std::vector<double> shares;
-  size_t called = 0;
-  for (const Worker& each : workers_ | std::views::values) {
-    called += each.called;
-    if (each.share) shares.push_back(*each.share);
-  }
-  return norm_among(std::move(shares), called);
+// Later searches go round it until it answers a ping.
+void Scatter::note_no_answer(NodeId node) {
+  if (node == peers_.self()) return;
+  peers_.health().call_started(node);
+  peers_.health().call_ended(node, {}, /*answered=*/false, /*cancelled=*/false);
 }
 
 // A reply has one tally for all its parts, so it counts whole, and every other call for one of them not at
 // all.
 void Scatter::accept(uint32_t id, SliceReply reply) {
   worker(calls_.at(id).node).warming |= reply.declined;
-  const bool worked =
-      std::ranges::any_of(reply.spans, [](const Span& span) { return span.rows.has_value(); });
+  const bool worked = reply.left_out > 0 || std::ranges::any_of(reply.spans, [](const Span& span) {
+                        return span.rows.has_value();
+                      });
   if (worked || reply.busy) last_work_ = Clock::now();
   // A node that has done nothing must not end the work of another.
   if (!worked && std::ranges::any_of(calls_.at(id).parts, [](Part part) { return part->calls.size() > 1; }))
@@ -305,7 +356,10 @@ void Scatter::accept(uint32_t id, SliceReply reply) {
     while (!part->calls.empty()) withdraw(part->calls.back());
   }
   for (const Part part : call.parts) waiting_.erase(part->slice.from);
+  const size_t spans = reply.spans.size() + reply.left_out;
+  work_done_ += reply.work;
   const std::vector<Part> left = ledger_.settle(call.parts, std::move(reply));
+  slices_done_ += spans - left.size();
   if (worked && !left.empty() && Clock::now() - call.sent > kSliceWorkTime)
     worker(call.node).out_of_time = true;
   for (const Part part : left) wait_again(part);
@@ -313,14 +367,14 @@ void Scatter::accept(uint32_t id, SliceReply reply) {
 
 void Scatter::give_up(uint32_t id, const Error& error) {
   if (error.fault() != Fault::kRetry && error.fault() != Fault::kMissing) throw error;
-  const Call call = end_call(id);
+  Call call = end_call(id);
+  requeue(call);
   std::set<uint32_t> lost_runs;
   for (const Part part : call.parts) {
     part->tried.push_back(call.node);
-    if (wants_call(part)) wait_again(part);
     if (!part->calls.empty()) continue;
     auto tried = [&](NodeId holder) { return std::ranges::contains(part->tried, holder); };
-    if (call.node == peers_.self() && std::ranges::all_of(holders_[part->origin], tried)) {
+    if (call.node == peers_.self() && std::ranges::all_of(holders_of(part), tried)) {
       lost_runs.insert(run_of(part));
     }
   }
@@ -331,8 +385,8 @@ void Scatter::refuse(const std::set<uint32_t>& runs, std::string_view why) {
   fail(Fault::kRetry, "data needed to search run(s) {:n} is out of reach: {}", runs, why);
 }
 
-uint32_t Scatter::run_of(Part part) const {
-  return timeline_->runs[timeline_->segments[timeline_->segment_of(part->slice.from.prompt)].run].number;
+const Timeline::Segment& Scatter::segment_of(Part part) const {
+  return timeline_->segments[timeline_->segment_of(part->slice.from.prompt)];
 }
 
 Scatter::Call Scatter::end_call(uint32_t id) {
@@ -340,6 +394,8 @@ Scatter::Call Scatter::end_call(uint32_t id) {
   worker(call.node).rows -= call.rows;
   expected_bytes_ -= call.expected_bytes;
   for (const Part part : call.parts) part->calls.erase(std::ranges::find(part->calls, id));
+  if (call.branch && --branches_.at(*call.branch).open == 0)
+    branches_.extract(*call.branch).mapped().cancel.request_stop();
   return call;
 }
 
@@ -354,92 +410,22 @@ void Scatter::withdraw(uint32_t id) {
   requeue(call);
 }
 
-void Scatter::requeue(const Call& call) {
+// The calls of the branch go out again, each straight to its node.
+void Scatter::bypass(uint32_t branch) {
+  ++context_.counts.bypassed;
+  for (const uint32_t id : std::vector(branches_.at(branch).calls)) {
+    if (calls_.contains(id)) withdraw(id);
+  }
+}
+
+// Each slice has its own other holders.
+void Scatter::requeue(Call& call) {
+  if (!call.parts.front()->bundle.empty()) call.parts = ledger_.unbundle(call.parts.front());
   for (const Part part : call.parts) {
-    if (wants_call(part)) wait_again(part);
+    if (!wants_call(part)) continue;
+    part->again = true;
+    wait_again(part);
   }
-}
-
-void Scatter::review() {
-  const auto now = Clock::now();
-  if (now < next_review_) return;
-  next_review_ = now + kReviewPeriod;
-  for (auto& [node, worker] : workers_) look_up_health(node, worker);
-  refuse_if_cut_off();
-  auto in_doubt = [&](const Call& call) { return call.at_least(now).may_be_poor(); };
-  const Norm norm = std::ranges::any_of(calls_ | std::views::values, in_doubt) ? norm_at(now) : Norm();
-  for (auto& [id, call] : calls_) {
-    if (!call.asking &&
-        now - call.sent - call.known.took > std::clamp(call.known.took, kFirstEffortPeriod, kEffortPeriod))
-      ask_effort(id);
-    if (call.hedged) {
-      // Its other holders may have been slow then, or their disks too slow to relieve a node that answered.
-      if (std::exchange(call.told, false) || worker(call.node).stalled) requeue(call);
-      continue;
-    }
-    const bool neglected = call.known.is_poor(norm);
-    const bool overdue =
-        call.idle() > kOverdue && !call.known.busy && norm.slowness <= call.known.slowest_relief(patience_);
-    if (worker(call.node).stalled || overdue || neglected) {
-      if (!worker(call.node).stalled) blame(call.node, now - call.sent, norm);
-      hedge(call);
-    } else if (!call.asking && call.at_least(now).is_poor(norm) && call.word_is_old(now)) {
-      ask_effort(id);
-    }
-  }
-}
-
-// Calls under way count too, so that none stands out while all nodes keep theirs waiting.
-Norm Scatter::norm_at(Clock::time_point now) const {
-  std::unordered_map<NodeId, double> shares;
-  for (const auto& [node, worker] : workers_) {
-    if (worker.called) shares[node] = worker.share.value_or(1);
-  }
-  for (const Call& call : calls_ | std::views::values)
-    shares[call.node] = std::min(shares[call.node], call.known.busy ? 1 : call.at_least(now).share());
-  return norm_among(shares | std::views::values | std::ranges::to<std::vector>(), shares.size());
-}
-
-void Scatter::ask_effort(uint32_t id) {
-  Call& call = calls_.at(id);
-  call.asking = true;
-  const uint64_t name = first_id_ + id;
-  // No answer counts as no work.
-  peers_.call(call.node, kEffortMethod, Bytes(bytes_of(std::span(&name, 1))), kSliceWorkTime,
-              call.cancel.get_token(), [inbox = inbox_, id, sent = call.sent](const Reply& reply) {
-                const EffortReply effort = reply ? decode_effort(*reply) : EffortReply();
-                const Attention known{Clock::now() - sent, effort.work, effort.busy, effort.backlog,
-                                      effort.disk};
-                std::lock_guard lock(inbox->mutex);
-                inbox->efforts.emplace_back(id, known);
-              });
-}
-
-// The call's parts go to other holders as well. The first reply wins.
-void Scatter::hedge(Call& call) {
-  call.hedged = has_hedged_ = true;
-  ++hedged_;
-  for (const Part part : call.parts) wait_again(part);
-}
-
-// The client hears from this node all the while, so only a refusal sends it to another.
-void Scatter::refuse_if_cut_off() const {
-  std::set<NodeId> silent;
-  for (const auto& [node, worker] : workers_) {
-    if (worker.stalled && peers_.stalled(node, kOutOfReach)) silent.insert(node);
-  }
-  std::set<uint32_t> lost_runs;
-  for (const Call& call : calls_ | std::views::values) {
-    if (!call.hedged || !silent.contains(call.node)) continue;
-    for (const Part part : call.parts) {
-      auto is_lost = [&](NodeId node) {
-        return silent.contains(node) || std::ranges::contains(part->tried, node);
-      };
-      if (std::ranges::all_of(holders_[part->origin], is_lost)) lost_runs.insert(run_of(part));
-    }
-  }
-  if (!lost_runs.empty())
-    refuse(lost_runs, std::format("node {} hears from none of their holders", peers_.self()));
 }
 
 }  // namespace corrow

@@ -1,28 +1,52 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include <condition_variable>
 #include <map>
 #include <set>
-#include <unordered_map>
 
-#include "base/counters.h"
+#include "gateway/allowance.h"
 #include "gateway/attention.h"
+#include "gateway/branches.h"
 #include "gateway/ledger.h"
 #include "membership/peers.h"
-#include "volumes/objects.h"
+#include "worker/homes.h"
 
 namespace corrow {
 
 // Runs one search across the cluster: one call to each node carries all its slices, and what comes back
 // unfinished goes out again. It asks only for as many rows as it may hold, and only while advance() is being
 // called, so a slow reader occupies no worker. For one thread.
+//
+// scatter.cc sends calls and takes replies. scatter_review.cc deals with the calls that are late.
 class Scatter {
  public:
-  // Told of each busy node's number of calls in hand.
-  using OnBacklog = std::function<void(NodeId, size_t)>;
+  struct Counts {
+    explicit Counts(Counters& counters);
 
-  Scatter(Query query, std::shared_ptr<const Timeline> timeline, Schema schema, Ledger ledger, Peers& peers,
-          ObjectReader& reader, Counter& hedged, OnBacklog on_backlog = {});
+    Counter& hedged;     // Calls whose slices went to other holders as well,
+    Counter& lost;       // and those of them that could not wait for the allowance.
+    Counter& bypassed;   // Heads of branches.
+    Counter& repeated;   // Calls that came out of the allowance.
+    Counter& questions;  // About calls that were late.
+  };
+  // What the searches of a gateway share.
+  struct Context {
+    Peers& peers;
+    ObjectReader& reader;
+    const Homes& homes;
+    Branches& branches;
+    Allowance& allowance;
+    Counts& counts;
+    size_t most_direct = SIZE_MAX;  // With more first calls than this, they go by branches.
+    // Told of each busy node's backlog.
+    std::function<void(NodeId, size_t)> on_backlog;
+  };
+
+  // `ledger` is empty.
+  Scatter(Query query, std::shared_ptr<const Timeline> timeline, Schema schema, std::span<const Slice> slices,
+          Ledger ledger, Context context);
   ~Scatter();
 
   // Sends what fits a window of `window_bytes`, and takes replies, until the ledger has rows or is complete,
@@ -42,6 +66,8 @@ class Scatter {
     uint64_t rows = 0;
     size_t expected_bytes = 0;
     float most_slowness = kAnySlowness;
+    bool repeats = false;
+    std::optional<uint32_t> branch;
     Clock::time_point sent;
     Attention known;        // By the node's last word on it.
     Attention last_worked;  // Its last word that showed more work.
@@ -57,10 +83,18 @@ class Scatter {
     bool word_is_old(Clock::time_point now) const { return now - sent >= 2 * known.took; }
     Duration idle() const { return known.took - last_worked.took; }
   };
+  struct Branch {
+    NodeId head = 0;
+    std::vector<uint32_t> calls;
+    size_t open = 0;
+    bool heard = false;  // Until then its calls may have been answered long ago.
+    bool doubted = false;
+    std::stop_source cancel;
+  };
   struct Answer {
     uint32_t call = 0;
     std::expected<SliceReply, Error> reply;
-    Clock::time_point arrived = Clock::now();
+    Duration took{};
   };
   struct Inbox {
     std::mutex mutex;
@@ -69,8 +103,10 @@ class Scatter {
     size_t enough = 1;                                    // Replies to wake the search for.
     bool urgent = false;                                  // One of them is reason enough.
     std::vector<std::pair<uint32_t, Attention>> efforts;  // By call.
+    std::vector<std::pair<uint32_t, bool>> branches;      // That were heard from, or else have failed.
     Schema schema;
 
+    void put(uint32_t call, Reply reply, Duration took);
     bool is_due() const { return urgent || replies.size() >= enough; }
   };
   struct Worker {
@@ -94,56 +130,80 @@ class Scatter {
     float most_slowness = kAnySlowness;
   };
 
-  void dispatch(size_t window_bytes);
+  void open(std::span<const Slice> slices);
+  Holders holders_of(Part part);
+  void dispatch();
   std::optional<Choice> choose(Part part, bool by_rank);
+  void assign(Part part, Choice choice, uint64_t rows, size_t bytes);
   float slowest_relief(Part part);
   Worker& worker(NodeId node);
   void look_up_health(NodeId node, Worker& worker) const;
-  void send(uint32_t id, size_t least_bytes);
+  void send_formed();
+  Bytes own_part_of_request(uint32_t id);
+  void send_by_branches(const Bytes& common, std::vector<uint32_t> ids);
   size_t replies_to_await();
   void receive(Clock::time_point until);
   void accept(uint32_t id, SliceReply reply);
   void give_up(uint32_t id, const Error& error);
+  void note_no_answer(NodeId node);
   Call end_call(uint32_t id);
   bool wants_call(Part part) const;
   void withdraw(uint32_t id);
-  void requeue(const Call& call);
+  void bypass(uint32_t branch);
+  void requeue(Call& call);
   void wait_again(Part part) { waiting_.emplace(part->slice.from, part); }
   [[noreturn]] static void refuse(const std::set<uint32_t>& runs, std::string_view why);
-  uint32_t run_of(Part part) const;
-  void judge(NodeId node, Attention attention);
+  const Timeline::Segment& segment_of(Part part) const;
+  uint32_t run_of(Part part) const { return timeline_->runs[segment_of(part).run].number; }
+
+  Duration patience() const;
+  void judge(std::span<const Answer> answers);
+  void take_word(uint32_t id, const Attention& known);
   void pass_on_backlog(NodeId node, const Attention& attention) const;
   void review();
+  void review_branches(Clock::time_point now);
+  void review_call(uint32_t id, const Norm& norm, Clock::time_point now);
+  void ask_questions(Norm norm, Clock::time_point now);
+  bool is_heard(const Call& call) const { return !call.branch || branches_.at(*call.branch).heard; }
+  bool is_lost(NodeId node);
   Norm norm_among(std::vector<double> shares, size_t nodes) const;
   Norm norm_of_replies() const;
   Norm norm_at(Clock::time_point now) const;
   void ask_effort(uint32_t id);
-  void hedge(Call& call);
+  void ping(NodeId node);
   void blame(NodeId node, Duration took, const Norm& norm);
-  void refuse_if_cut_off() const;
+  void refuse_if_cut_off();
 
   const Query query_;
   const std::shared_ptr<const Timeline> timeline_;
-  Peers& peers_;
-  Counter& hedged_;
-  const OnBacklog on_backlog_;
+  const Context context_;
+  Peers& peers_ = context_.peers;
+  const std::shared_ptr<const Homes::Prices> prices_ = context_.homes.prices();
   const Clock::time_point started_ = Clock::now();
   const uint64_t first_id_ = random_id();  // Nodes know a call by this plus its number.
 
   Ledger ledger_;
-  std::vector<Holders> holders_;  // By the parts' origin.
-  std::unordered_map<NodeId, Worker> workers_;
-  // The parts that want a call: those that have had one, and after them all from `unsent_` on.
-  std::map<Cursor, Part> waiting_;
-  Part unsent_ = ledger_.begin();
+  size_t window_bytes_ = 0;
+  absl::flat_hash_map<uint64_t, uint32_t> volumes_;  // Their places in `holders_`.
+  std::vector<Holders> holders_;
+  absl::node_hash_map<NodeId, Worker> workers_;
+  std::map<Cursor, Part> waiting_;  // The parts that want a call.
   std::map<uint32_t, Call> calls_;
+  std::map<uint32_t, Branch> branches_;
   uint32_t next_call_ = 0;
+  uint32_t unsent_ = 0;        // The first call that is still forming.
   uint32_t first_round_ = 0;   // Its number of calls.
   size_t expected_bytes_ = 0;  // From all calls.
   bool has_hedged_ = false;
+  size_t replies_ = 0;
+  Duration half_answered_after_{};  // Of the first round.
+  Duration work_done_{};
+  size_t slices_done_ = 0;
   Clock::time_point last_work_ = started_;
-  Duration patience_ = kWorthAMove;  // For its largest segment.
+  Duration cold_patience_ = kWorthAMove;  // For its largest segment.
   Clock::time_point next_review_ = started_ + kWorthAMove;
+  size_t questions_left_ = 0;
+  Clock::time_point next_questions_;
   std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>();
 };
 

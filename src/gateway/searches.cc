@@ -17,6 +17,8 @@ namespace {
 constexpr size_t kAllWindowsBytes = 128 << 20;
 constexpr size_t kMostWindowBytes = 32 << 20;
 constexpr size_t kBatchBytes = 2 << 20;
+// With more calls than this, branches save more than their round trip costs. See journal/spreading.md.
+constexpr size_t kMostDirectCalls = 24;
 
 std::string to_text(Cursor cursor) { return std::format("{}.{}", cursor.prompt, cursor.delayed); }
 
@@ -43,6 +45,15 @@ void refuse_idle_options(const Json& request) {
   if (output != "live_time" && output != "rates")
     refuse({"probes", "seed", "dt", "volume", "max_silence", "parts", "efficiency"}, "live time or rates");
   if (output != "rates" && output != "histogram") refuse({"by"}, "rates or a histogram");
+}
+
+// It leaves out what differs between two tries at one search.
+uint64_t shape_of(const Json& request) {
+  std::string text;
+  for (const char* key : {"output", "skims", "search", "sweep"}) {
+    if (request.contains(key)) text += request[key].dump();
+  }
+  return shape_of_text(text);
 }
 
 // The part of a result that a request asks for.
@@ -141,9 +152,10 @@ class Searches::Result : public Download {
     std::vector<Slice> slices = search_.slices(stretch_.from);
     std::erase_if(slices, [&](const Slice& slice) { return slice.from.prompt >= stretch_.until; });
     if (!slices.empty()) end_ = slices.back().end = std::min(slices.back().end, stretch_.until);
-    scatter_.emplace(std::move(query_), timeline_, search_.schema(),
-                     Ledger(slices, stretch_.until, stretch_.density), owner_.peers_, owner_.reader_,
-                     owner_.hedged_, std::bind_front(&Door::note_backlog, &owner_.door_));
+    Scatter::Context context = owner_.context_;
+    if (level_in_force(owner_.catalog_.view()) >= kLevel7) context.most_direct = kMostDirectCalls;
+    scatter_.emplace(std::move(query_), timeline_, search_.schema(), slices,
+                     Ledger(stretch_.until, stretch_.density), std::move(context));
   }
 
   Batch batch(Table rows, Cursor cursor) const {
@@ -168,15 +180,22 @@ class Searches::Result : public Download {
 };
 
 Searches::Searches(const Catalog& catalog, Datasets& datasets, ObjectReader& reader, Peers& peers,
-                   const Worker& worker, Counters& counters)
+                   const Homes& homes, const Worker& worker, Counters& counters)
     : catalog_(catalog),
       datasets_(datasets),
-      reader_(reader),
-      peers_(peers),
       cache_(worker.cache()),
-      door_(peers, worker.backlog(), worker.cores(), counters["searches_refused"]),
-      searches_(counters["searches"]),
-      hedged_(counters["slice_calls_hedged"]) {}
+      door_(peers.unjudged(), worker.backlog(), worker.forecast(), worker.cores(),
+            counters["searches_refused"]),
+      branches_(peers.self(), peers.unjudged(), counters),
+      counts_(counters),
+      context_{.peers = peers,
+               .reader = reader,
+               .homes = homes,
+               .branches = branches_,
+               .allowance = allowance_,
+               .counts = counts_,
+               .on_backlog = std::bind_front(&Door::note_backlog, &door_)},
+      searches_(counters["searches"]) {}
 
 void Searches::add_operations(Api& api) {
   api.downloads["search"] = {Role::kRead, std::bind_front(&Searches::start, this)};
@@ -184,8 +203,9 @@ void Searches::add_operations(Api& api) {
 
 std::unique_ptr<Download> Searches::start(const Caller& caller, Json request) {
   refuse_idle_options(request);
+  const uint64_t shape = level_in_force(catalog_.view()) >= kLevel7 ? shape_of(request) : 0;
   // A resumed search has work to lose, so only new ones are turned away.
-  Admission::Ticket unanswered = request.contains("cursor") ? nullptr : door_.let_in(caller.user);
+  Admission::Ticket unanswered = request.contains("cursor") ? nullptr : door_.let_in(caller.user, shape);
   ++searches_;
   const std::string dataset = request.value("dataset", "main");
   const std::string snapshot = request.value("snapshot", "latest");
@@ -202,6 +222,7 @@ std::unique_ptr<Download> Searches::start(const Caller& caller, Json request) {
   // Nodes of release 0.6.2 refuse this level, and their slices then go to other holders, or stay here.
   if (is_inquiry || request.value("output", "rows") == "why") query.level = std::max(query.level, kLevel7);
   request[kLevelKey] = query.level;
+  query.shape = shape;
   const Admission::Ticket ticket = admission_.admit(caller.user);
   if (!is_inquiry)
     return std::make_unique<Result>(*this, caller, std::move(query), std::move(timeline), std::move(request),

@@ -3,6 +3,7 @@
 #include "base/api.h"
 #include "dataset/datasets.h"
 #include "gateway/door.h"
+#include "gateway/scatter.h"
 #include "live_time/inquiry.h"
 #include "membership/peers.h"
 #include "search/search.h"
@@ -13,7 +14,7 @@ namespace corrow {
 // The gateway of this node's clients' searches.
 class Searches {
  public:
-  Searches(const Catalog& catalog, Datasets& datasets, ObjectReader& reader, Peers& peers,
+  Searches(const Catalog& catalog, Datasets& datasets, ObjectReader& reader, Peers& peers, const Homes& homes,
            const Worker& worker, Counters& counters);
 
   void add_operations(Api& api);
@@ -28,12 +29,13 @@ class Searches {
 
   const Catalog& catalog_;
   Datasets& datasets_;
-  ObjectReader& reader_;
-  Peers& peers_;
   SegmentCache& cache_;
   Door door_;
+  Branches branches_;
+  Allowance allowance_;
+  Scatter::Counts counts_;
+  const Scatter::Context context_;
   Counter& searches_;
-  Counter& hedged_;
   Admission admission_{"searches", {.each_user = 32, .all = 256}};
   Admission bins_{"histogram bins", {.each_user = 4'500'000, .all = 9'000'000}};
   Admission rate_rows_{"rows of rates", {.each_user = kMostRateRows, .all = 2 * kMostRateRows}};

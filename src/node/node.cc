@@ -45,16 +45,27 @@ Node::Node(const NodeOptions& options, FileSystem& files, Kv& kv, Catalog& catal
       datasets_(wired(options.datasets, storage_, &monitor_), catalog_, storage_.writer(), storage_.reader(),
                 storage_.salvage(), counters),
       cache_(index_source_, options.cache_bytes, counters),
-      warming_({.snapshots = [this] { return datasets_.latest_seen(); },
+      warming_({.snapshots =
+                    [this] {
+                      auto snapshots = datasets_.latest_seen();
+                      homes_.follow(snapshots, std::bind_front(&Storage::all_holders, &storage_));
+                      return snapshots;
+                    },
                 .ranks = [this] { return storage_.ranks(); },
                 .free_share = [this, all = std::max<double>(options.cache_bytes,
                                                             1)] { return cache_.memory().room() / all; },
-                .preload = [this](const SegmentInfo& segment) { return cache_.preload(segment); }},
+                .preload = [this](const SegmentInfo& segment) { return cache_.preload(segment); },
+                .is_home =
+                    [this, self = peers.self()](const SegmentInfo& segment) {
+                      const Holders holders = storage_.all_holders({&segment.footer.volume, 1}).front();
+                      return !holders.empty() &&
+                             Homes::home(segment.footer, holders, *homes_.prices()) == self;
+                    }},
                counters),
-      rosters_(options.storage.self.id, datasets_, storage_.reader(), cache_, peers, counters),
+      rosters_(options.storage.self.id, datasets_, storage_.reader(), homes_, cache_, peers, counters),
       worker_(datasets_, cache_, disk_pace_, warming_, rosters_, peers, Seal(options.storage.cluster_id),
               options.cores, counters),
-      searches_(catalog_, datasets_, storage_.reader(), peers, worker_, counters),
+      searches_(catalog_, datasets_, storage_.reader(), peers, homes_, worker_, counters),
       fetches_(storage_.reader(), Seal(options.storage.cluster_id)),
       users_(options.admin_token_sha256, kTrustInOldAccounts, catalog_, peers, directory,
              std::bind_front(&cluster::Departures::member_until, &departures_)),

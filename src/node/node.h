@@ -60,6 +60,7 @@ class Node {
   DiskPace disk_pace_;
   TimedSource index_source_{storage_.reader(), disk_pace_};
   SegmentCache cache_;
+  Homes homes_;
   Warming warming_;
   RosterHomes rosters_;
   Worker worker_;

@@ -71,17 +71,20 @@ std::shared_ptr<const Roster> ClusterMap::roster() {
   return roster_ = std::move(fresh);
 }
 
+std::vector<Holders> ClusterMap::all_holders(std::span<const uint64_t> volumes) const {
+  std::vector<Holders> all(volumes.size());
+  std::lock_guard lock(holdings_mutex_);
+  for (auto [id, nodes] : std::views::zip(volumes, all)) {
+    const auto known = holders_.find(id);
+    if (known != holders_.end()) nodes = known->second;
+  }
+  return all;
+}
+
 // What is remembered does not depend on which nodes are up, so a failure costs the next search nothing.
 std::vector<Holders> ClusterMap::holders(std::span<const uint64_t> volumes) {
   const auto now = roster();
-  std::vector<Holders> all(volumes.size());
-  {
-    std::lock_guard lock(holdings_mutex_);
-    for (auto [id, nodes] : std::views::zip(volumes, all)) {
-      const auto known = holders_.find(id);
-      if (known != holders_.end()) nodes = known->second;
-    }
-  }
+  std::vector<Holders> all = all_holders(volumes);
   for (Holders& nodes : all)
     nodes.erase(std::ranges::remove_if(nodes, [&](NodeId node) { return !(*now)[node].up; }).begin(),
                 nodes.end());

@@ -27,6 +27,8 @@ class ClusterMap {
   std::map<uint64_t, size_t> ranks() const;
   // As ObjectReader::holders. They are kept at hand, since a search of the whole history asks for all.
   std::vector<Holders> holders(std::span<const uint64_t> volumes);
+  // The same, up or not.
+  std::vector<Holders> all_holders(std::span<const uint64_t> volumes) const;
   size_t index_volumes() const;
   // Of the index volumes that are not sealed, whoever writes to them.
   Seats open_seats() const;

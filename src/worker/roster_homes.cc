@@ -12,11 +12,12 @@ constexpr size_t kHoldersAsked = 2;
 
 }  // namespace
 
-RosterHomes::RosterHomes(NodeId self, Datasets& datasets, ObjectReader& objects, SegmentCache& cache,
-                         Transport& transport, Counters& counters)
+RosterHomes::RosterHomes(NodeId self, Datasets& datasets, ObjectReader& objects, const Homes& homes,
+                         SegmentCache& cache, Transport& transport, Counters& counters)
     : self_(self),
       datasets_(datasets),
       objects_(objects),
+      homes_(homes),
       cache_(cache),
       transport_(transport),
       given_(counters["rosters_given"]) {
@@ -30,7 +31,8 @@ AskHome RosterHomes::for_search(const Query& query) {
     Bytes request;
     put(request, wanted);
     request += encode(SliceCall{.query = query});
-    const Holders holders = objects_.holders({&segment.footer.volume, 1}).front();
+    const Holders holders = Homes::home_first(
+        segment.footer, objects_.holders({&segment.footer.volume, 1}).front(), *homes_.prices());
     for (const NodeId holder : holders | std::views::take(kHoldersAsked)) {
       if (holder == self_) break;
       std::future<Reply> call = transport_.start_call(holder, kRosterMethod, request, kPatience);

@@ -3,6 +3,7 @@
 #include "base/transport.h"
 #include "dataset/datasets.h"
 #include "worker/admission.h"
+#include "worker/homes.h"
 #include "worker/slice_call.h"
 
 namespace corrow {
@@ -12,7 +13,7 @@ namespace corrow {
 // it.
 class RosterHomes {
  public:
-  RosterHomes(NodeId self, Datasets& datasets, ObjectReader& objects, SegmentCache& cache,
+  RosterHomes(NodeId self, Datasets& datasets, ObjectReader& objects, const Homes& homes, SegmentCache& cache,
               Transport& transport, Counters& counters);
 
   // Keeps a reference to `query`.
@@ -24,6 +25,7 @@ class RosterHomes {
   const NodeId self_;
   Datasets& datasets_;
   ObjectReader& objects_;
+  const Homes& homes_;
   SegmentCache& cache_;
   Transport& transport_;
   Counter& given_;

@@ -1,5 +1,7 @@
 #include "worker/slice_call.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 #include "base/plain.h"
 #include "index/column_codec.h"
@@ -14,6 +16,17 @@ constexpr size_t kMostRowsBytes = 1 << 30;
 // send only the work if they are not busy, and never a DiskWork.
 constexpr char kBusyMark = 'B';
 constexpr char kIdleMark = 'I';
+
+proto::SliceCall to_message(const Query& query) {
+  proto::SliceCall message;
+  message.set_user(query.user);
+  message.set_dataset(query.dataset);
+  message.set_snapshot(query.snapshot);
+  message.set_request(query.request);
+  message.set_level(query.level);
+  message.set_shape(query.shape);
+  return message;
+}
 
 proto::DiskWork to_message(DiskWork disk) {
   proto::DiskWork message;
@@ -42,17 +55,32 @@ SliceReply handed_back(const SliceCall& call, DiskWork disk) {
   return reply;
 }
 
+void leave_out_empty(SliceReply& reply, std::span<const Slice> slices) {
+  std::vector<Span> kept;
+  auto first = reply.spans.begin();
+  for (const Slice& slice : slices) {
+    const auto end = std::find_if(first, reply.spans.end(),
+                                  [&](const Span& span) { return span.from.prompt >= slice.end; });
+    if (first != end && std::all_of(first, end, [](const Span& span) { return span.rows == 0U; })) {
+      ++reply.left_out;
+    } else {
+      kept.insert(kept.end(), first, end);
+    }
+    first = end;
+  }
+  reply.spans = std::move(kept);
+}
+
+Bytes encode(const Query& query) { return to_message(query).SerializeAsString(); }
+
 Bytes encode(const SliceCall& call) {
-  proto::SliceCall message;
-  message.set_user(call.query.user);
-  message.set_dataset(call.query.dataset);
-  message.set_snapshot(call.query.snapshot);
-  message.set_request(call.query.request);
-  message.set_level(call.query.level);
+  proto::SliceCall message = to_message(call.query);
   message.set_id(call.id);
   message.set_age_ns((Clock::now() - call.began) / 1ns);
   message.set_long_running(call.long_running);
   message.set_may_decline(call.may_decline);
+  message.set_may_leave_out(call.may_leave_out);
+  message.mutable_slices()->Reserve(3 * call.slices.size());
   message.set_byte_budget(call.byte_budget);
   if (call.most_slowness < kAnySlowness) message.set_most_slowness(call.most_slowness);
   for (const Slice& slice : call.slices) {
@@ -67,11 +95,12 @@ SliceCall decode_call(const Bytes& bytes) {
   if (!this_release().works_at(message.level()))
     fail(Fault::kRetry, "release {} can't plan a search at level {}", this_release().name, message.level());
   SliceCall call{.query = {message.user(), message.dataset(), message.snapshot(), message.request(),
-                           static_cast<Level>(message.level())},
+                           static_cast<Level>(message.level()), message.shape()},
                  .id = message.id(),
                  .began = Clock::now() - message.age_ns() * 1ns,
                  .long_running = message.long_running(),
                  .may_decline = message.may_decline(),
+                 .may_leave_out = message.may_leave_out(),
                  .byte_budget = message.byte_budget()};
   if (message.has_most_slowness()) call.most_slowness = message.most_slowness();
   for (int i = 0; i < message.slices_size(); i += 3) {
@@ -82,6 +111,7 @@ SliceCall decode_call(const Bytes& bytes) {
 
 Bytes encode(SliceReply reply) {
   proto::SliceReply message;
+  message.set_left_out(reply.left_out);
   message.set_work_ns(reply.work / 1ns);
   message.set_busy(reply.busy);
   message.set_declined(reply.declined);
@@ -107,7 +137,8 @@ SliceReply decode_reply(const Bytes& bytes, const Schema& schema) {
   proto::SliceReply message;
   check(message.ParseFromString(bytes) && message.spans_size() % 3 == 0 && message.tally_size() % 2 == 0,
         "a slice reply parses");
-  SliceReply reply{.rows = Table::zeros(schema),
+  SliceReply reply{.left_out = message.left_out(),
+                   .rows = Table::zeros(schema),
                    .work = message.work_ns() * 1ns,
                    .busy = message.busy(),
                    .backlog = message.backlog(),

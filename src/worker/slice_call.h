@@ -26,6 +26,7 @@ struct Query {
   std::string request;   // The client's, in JSON.
   // The cluster's when the search began. Each node plans for itself, and all must plan as this level does.
   Level level = this_release().level;
+  uint64_t shape = 0;  // For the Forecast.
   // If set, it makes the request of each call instead, for just those slices. It does not travel.
   std::function<std::string(std::span<const Slice>)> request_for;
 };
@@ -36,6 +37,7 @@ struct SliceCall {
   Clock::time_point began = Clock::now();  // The search. It travels as an age.
   bool long_running = false;
   bool may_decline = false;            // Slices for which the node is not warm yet.
+  bool may_leave_out = false;          // The gateway knows of SliceReply::left_out.
   size_t byte_budget = 0;              // The node starts no more pages once it has this many bytes of rows.
   std::vector<Slice> slices;           // Disjoint and in order.
   float most_slowness = kAnySlowness;  // A node whose disk is slower hands all slices back.
@@ -55,6 +57,7 @@ struct DiskWork {
 
 struct SliceReply {
   std::vector<Span> spans;  // They tile the call's slices, in order.
+  size_t left_out = 0;      // But for so many, which are finished and gave no rows.
   Tally tally;              // Of the finished spans.
   Table rows;               // Of the finished spans, in order.
   Duration work{};          // Processor time.
@@ -75,6 +78,11 @@ struct EffortReply {
 // A reply with all slices still to do.
 SliceReply handed_back(const SliceCall& call, DiskWork disk = {});
 
+// Takes the spans of the slices that are finished and gave no rows out of the reply.
+void leave_out_empty(SliceReply& reply, std::span<const Slice> slices);
+
+// The bytes of a query may be put before those of a call. They then fill in what that one's query lacks.
+Bytes encode(const Query& query);
 Bytes encode(const SliceCall& call);
 Bytes encode(SliceReply reply);
 Bytes encode(const EffortReply& reply);

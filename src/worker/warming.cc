@@ -44,7 +44,7 @@ Warming::Found Warming::find_new_segments() {
     for (const Timeline::Segment& segment : timeline->segments) {
       const auto rank = ranks.find(segment.stored.footer.volume);
       if (rank == ranks.end() || kept.insert(tried_.extract(segment.stored.footer)).inserted) continue;
-      (rank->second == 0 ? found.own : found.spare).push_back(segment.stored);
+      (sources_.is_home(segment.stored) ? found.own : found.spare).push_back(segment.stored);
     }
   }
   tried_ = std::move(kept);

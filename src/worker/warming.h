@@ -22,6 +22,7 @@ class Warming {
     std::function<std::map<uint64_t, size_t>()> ranks;                        // As Storage::ranks.
     std::function<double()> free_share;                                       // Of the cache.
     std::function<bool(const SegmentInfo&)> preload;                          // False if there is no room.
+    std::function<bool(const SegmentInfo&)> is_home;  // Whether this node is, of a segment that it holds.
   };
 
   Warming(Sources sources, Counters& counters);

@@ -6,6 +6,12 @@
 #include "worker/slice_job.h"
 
 namespace corrow {
+namespace {
+
+// A search counts as younger by this many times the work that it is expected to need.
+constexpr int kYieldsToLess = 4;
+
+}  // namespace
 
 Worker::Worker(Datasets& datasets, SegmentCache& cache, const DiskPace& pace, const Warming& warming,
                RosterHomes& rosters, Transport& transport, Seal seal, unsigned cores, Counters& counters)
@@ -16,6 +22,7 @@ Worker::Worker(Datasets& datasets, SegmentCache& cache, const DiskPace& pace, co
       seal_(seal),
       slice_calls_(counters["slice_calls"]),
       pace_(pace),
+      forecast_(cores),
       budget_(cores),
       scheduler_(cores, backlog_) {
   transport.serve(std::string(kSliceMethod), std::bind_front(&Worker::work, this));
@@ -26,10 +33,14 @@ Bytes Worker::work(const Bytes& request, const std::stop_token& abandoned) {
   ++slice_calls_;
   SliceCall call = decode_call(request);
   const Admission::Ticket counted = backlog_.admit(call.query.user);
+  const Forecast::Ticket foreseen = forecast_.take(call.query.shape, call.began);
+  // Less work goes first, but only by so much that none waits for ever.
+  call.began += kYieldsToLess * std::min(forecast_.work(call.query.shape), kShortWork);
   auto timeline = datasets_.resolve(call.query.dataset, call.query.snapshot);
   const auto effort = new_effort(call.id);
   if (const DiskWork disk = effort->disk_work(); disk.slowness > call.most_slowness)
     return encode(handed_back(call, disk));
+  const std::vector<Slice> asked = call.slices;
   const std::vector<Slice> declined =
       call.may_decline ? warming_.take_cold(call.slices, *timeline) : std::vector<Slice>();
   SliceReply reply = run_slices(call, std::move(timeline), cache_, scheduler_, budget_, effort, abandoned,
@@ -37,6 +48,9 @@ Bytes Worker::work(const Bytes& request, const std::stop_token& abandoned) {
   reply.declined = !declined.empty();
   for (const Slice& slice : declined) reply.spans.push_back({slice.from});
   std::ranges::inplace_merge(reply.spans, reply.spans.end() - std::ssize(declined), {}, &Span::from);
+  if (call.may_leave_out) leave_out_empty(reply, asked);
+  if (!call.long_running && declined.empty() && !abandoned.stop_requested())
+    forecast_.learn(call.query.shape, reply.work);
   reply.busy = effort->is_amid_work(cores());
   reply.backlog = backlog_.count();
   reply.disk = effort->disk_work();

@@ -4,6 +4,7 @@
 #include "dataset/datasets.h"
 #include "worker/admission.h"
 #include "worker/effort.h"
+#include "worker/forecast.h"
 #include "worker/roster_homes.h"
 #include "worker/scheduler.h"
 #include "worker/seal.h"
@@ -25,6 +26,7 @@ class Worker {
   SegmentCache& cache() const { return cache_; }
   // The calls that this node has in hand.
   const Admission& backlog() const { return backlog_; }
+  const Forecast& forecast() const { return forecast_; }
 
  private:
   Bytes work(const Bytes& request, const std::stop_token& abandoned);
@@ -40,6 +42,7 @@ class Worker {
   Counter& slice_calls_;
   const DiskPace& pace_;
   Admission backlog_{"calls for slices", {.each_user = 256, .all = 768}};
+  Forecast forecast_;
   SearchBudget budget_;
   std::mutex mutex_;
   std::multimap<uint64_t, Effort> efforts_;  // By call.

@@ -25,9 +25,9 @@ std::vector<int64_t> take(Ledger& ledger) {
 }
 
 TEST(Ledger, HoldsRowsBackUntilAllBeforeThemAreIn) {
-  Ledger ledger({{{0, 0}, 10}, {{20, 0}, 30}}, 40);
-  const auto first = ledger.begin();
-  ledger.settle(std::array{std::next(first)}, reply({{{20, 0}, 2}}, {4, 5}));
+  Ledger ledger(40);
+  const auto first = ledger.open({{0, 0}, 10});
+  ledger.settle(std::array{ledger.open({{20, 0}, 30})}, reply({{{20, 0}, 2}}, {4, 5}));
   EXPECT_THAT(take(ledger), ElementsAre());
 
   const auto left = ledger.settle(std::array{first}, reply({{{0, 0}, 1}, {{3, 7}}, {{6, 0}, 1}}, {1, 3}));
@@ -53,10 +53,38 @@ TEST(Ledger, RefusesRepliesThatDoNotTileWhatWasAsked) {
                                               {{{0, 0}, 0}, {{0, 0}, 0}, {{10, 0}, 0}},
                                               {{{0, 0}, 0}, {{10, 0}, 0}, {{20, 0}, 0}}};
   for (const std::vector<Span>& spans : bad) {
-    Ledger ledger({{{0, 0}, 10}, {{10, 0}, 20}}, 30);
-    EXPECT_THROW(ledger.settle(std::array{ledger.begin(), std::next(ledger.begin())}, reply(spans, {})),
-                 Error);
+    Ledger ledger(30);
+    EXPECT_THROW(
+        ledger.settle(std::array{ledger.open({{0, 0}, 10}), ledger.open({{10, 0}, 20})}, reply(spans, {})),
+        Error);
+    Ledger bundled(30);
+    EXPECT_THROW(
+        bundled.settle(std::array{bundled.open_bundle({{{0, 0}, 10}, {{10, 0}, 20}})}, reply(spans, {})),
+        Error);
   }
+}
+
+TEST(Ledger, ABundleHoldsBackOnlyTheRowsAfterItsFirstSlice) {
+  const std::vector<Slice> even = {{{0, 0}, 10}, {{20, 0}, 30}, {{40, 0}, 50}, {{60, 0}, 70}};
+  Ledger ledger(70);
+  const auto first = ledger.open_bundle(even);
+  const auto odd = ledger.open_bundle({{{10, 0}, 20}, {{30, 0}, 40}});
+  SliceReply terse =
+      reply({{{0, 0}, 1}, {{20, 0}, 0}, {{25, 0}, 0}, {{40, 0}, 1}, {{60, 0}, 0}, {{65, 0}}}, {1, 3});
+  leave_out_empty(terse, even);
+  EXPECT_EQ(terse.left_out, 1);
+  const auto left = ledger.settle(std::array{first}, decode_reply(encode(std::move(terse)), kSchema));
+  ASSERT_EQ(left.size(), 1);
+  EXPECT_EQ(left[0]->slice.from, (Cursor{65, 0}));
+  EXPECT_THAT(take(ledger), ElementsAre(1));
+  EXPECT_EQ(ledger.cursor(), (Cursor{10, 0}));
+
+  const auto parts = ledger.unbundle(odd);
+  ledger.settle(std::array{parts.at(0)}, {.left_out = 1});
+  EXPECT_EQ(ledger.cursor(), (Cursor{30, 0}));
+  ledger.settle(std::array{parts.at(1)}, reply({{{30, 0}, 1}}, {2}));
+  EXPECT_THAT(take(ledger), ElementsAre(2, 3));
+  EXPECT_THROW(ledger.settle(left, {.left_out = 2}), Error);
 }
 
 }  // namespace

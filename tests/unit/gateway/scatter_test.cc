@@ -44,11 +44,26 @@ class ScatterTest : public testing::Test {
     for (NodeId node = 0; node < kNodes; ++node) {
       peers.emplace_back(node, *transports.emplace_back(network.attach(node)))
           .serve(std::string(kSliceMethod), std::bind_front(&ScatterTest::work, this, node));
+      branches.emplace_back(node, peers.back().unjudged(), counters);
       peers.back().serve(std::string(kEffortMethod), [this, node](const Bytes&, const std::stop_token&) {
         return encode(
             EffortReply{.work = effort + (effort > 0s ? Clock::now() - started : 0s), .disk = disk_of(node)});
       });
     }
+  }
+
+  ~ScatterTest() override {
+    for (Peers& each : peers) each.close();
+  }
+
+  Scatter::Context context() {
+    return {.peers = peers.front(),
+            .reader = ring,
+            .homes = homes,
+            .branches = branches.front(),
+            .allowance = allowance,
+            .counts = counts,
+            .most_direct = most_direct};
   }
 
   void set_homes(const std::function<uint32_t(uint32_t row)>& home) {
@@ -60,6 +75,7 @@ class ScatterTest : public testing::Test {
 
   Bytes work(NodeId node, const Bytes& request, const std::stop_token& abandoned) {
     const SliceCall call = decode_call(request);
+    ++slice_calls;
     if (disk_of(node).slowness > call.most_slowness) return encode(handed_back(call, disk_of(node)));
     if (call.may_decline && cold.contains(node)) {
       SliceReply reply = handed_back(call);
@@ -84,7 +100,7 @@ class ScatterTest : public testing::Test {
   }
 
   void expect_each_pair_once() {
-    Scatter scatter({}, timeline, kSchema, Ledger(slices, kSegments), peers.front(), ring, hedged);
+    Scatter scatter({}, timeline, kSchema, slices, Ledger(kSegments), context());
     std::vector<uint64_t> rows;
     while (!scatter.ledger().complete()) {
       scatter.advance(1 << 20, Clock::now() + 1s, [] { return false; });
@@ -108,10 +124,17 @@ class ScatterTest : public testing::Test {
   std::shared_ptr<Timeline> timeline = std::make_shared<Timeline>();
   std::vector<Slice> slices;
   Ring ring;
-  Counter hedged = 0;
+  Homes homes;
+  Allowance allowance;
+  size_t most_direct = kNodes;
+  std::atomic<int> slice_calls = 0;
+  Counters counters;
+  Scatter::Counts counts{counters};
+  Counter& hedged = counts.hedged;
   LossyNetwork network;
   std::vector<std::unique_ptr<Transport>> transports;
   std::list<Peers> peers;
+  std::list<Branches> branches;
 };
 
 TEST_F(ScatterTest, ANodeThatAnswersPingsButNotItsCallIsGoneAround) {
@@ -264,7 +287,7 @@ TEST_F(ScatterTest, AFurtherCallIsLongOnlyAfterMuchWork) {
   for (const Duration work : {1ms, 40ms}) {
     crawler_work = work;
     calls = long_calls = 0;
-    Scatter scatter({}, timeline, kSchema, Ledger(slices, kSegments), peers.front(), ring, hedged);
+    Scatter scatter({}, timeline, kSchema, slices, Ledger(kSegments), context());
     const auto start = Clock::now();
     while (!scatter.ledger().complete()) {
       scatter.advance(1 << 20, Clock::now() + 1s, [] { return false; });
@@ -302,7 +325,7 @@ TEST_F(ScatterTest, APageThatTakesLongOnEveryHolderIsNeverStartedAgain) {
 TEST_F(ScatterTest, CallsThatNoNodeWorksOnAreGivenUp) {
   slices.resize(1);
   trouble = [](NodeId, const std::stop_token& abandoned) { sleep_for(1h, abandoned); };
-  Scatter scatter({}, timeline, kSchema, Ledger(slices, kSegments), peers.front(), ring, hedged);
+  Scatter scatter({}, timeline, kSchema, slices, Ledger(kSegments), context());
   EXPECT_THAT([&] { scatter.advance(1 << 20, Clock::now() + 2min, [] { return false; }); },
               testing::ThrowsMessage<Error>(testing::HasSubstr("out of reach")));
 }
@@ -312,7 +335,7 @@ class StallTest : public ScatterTest {
   // No call is ever answered.
   bool stalls_within(Duration time) {
     trouble = [](NodeId, const std::stop_token& abandoned) { sleep_for(1h, abandoned); };
-    Scatter scatter({}, timeline, kSchema, Ledger(slices, kSegments), peers.front(), ring, hedged);
+    Scatter scatter({}, timeline, kSchema, slices, Ledger(kSegments), context());
     for (const auto end = Clock::now() + time; Clock::now() < end;) {
       scatter.advance(1 << 20, Clock::now() + 50ms, [] { return false; });
       if (scatter.is_stalled()) return true;
@@ -361,6 +384,120 @@ TEST_F(ScatterTest, TheOneHolderLeftIsAskedAgainAfterItWasSlow) {
     expect_each_pair_once();
     ASSERT_LT(Clock::now() - start, 14s);
   }
+}
+
+// The parameter is the most calls that the gateway makes itself. With fewer than nodes, it uses branches.
+class BudgetTest : public ScatterTest, public testing::WithParamInterface<size_t> {
+ protected:
+  static constexpr int kSearches = 240;
+  static constexpr int kAtOnce = 16;
+  static constexpr int kFirstCalls = kSearches * kNodes;
+
+  BudgetTest() { most_direct = GetParam(); }
+
+  // Each search may be in the middle of a hedge as the allowance runs out. A machine that holds a node up
+  // for long makes it lost, and its slices rightly move.
+  void expect_calls_within_the_budget() {
+    std::vector<std::jthread> analysts;
+    for (int analyst = 0; analyst < kAtOnce; ++analyst) {
+      analysts.emplace_back([this] {
+        for (int search = 0; search < kSearches / kAtOnce; ++search) expect_each_pair_once();
+      });
+    }
+    analysts.clear();
+    EXPECT_LE(slice_calls - kNodes * counts.lost, kFirstCalls * (1 + Allowance::kShare) + Allowance::kBurst +
+                                                      4 * kAtOnce + (Clock::now() - started) / 1s);
+  }
+};
+
+TEST_P(BudgetTest, NodesThatAreSlowByTurnsAddAtMostTheBudget) {
+  trouble = [](NodeId, const std::stop_token& abandoned) {
+    if ((random_id() >> 8) % 4 == 0) sleep_for(300ms, abandoned);
+  };
+  expect_calls_within_the_budget();
+  EXPECT_GT(hedged, 0);
+}
+
+TEST_P(BudgetTest, SoDoesOverload) {
+  busy = true;
+  effort = 1h;
+  std::array<std::mutex, kNodes> cores;
+  trouble = [&](NodeId node, const std::stop_token& abandoned) {
+    std::lock_guard turn(cores[node]);
+    sleep_for(node < 2 ? 20ms : 10ms, abandoned);
+  };
+  expect_calls_within_the_budget();
+  for (Peers& each : peers) each.close();
+}
+
+TEST_P(BudgetTest, NodesThatAreLostAreLeftWithoutAnyAllowance) {
+  trouble = [](NodeId, const std::stop_token&) {};
+  allowance.note_calls(0, 2 * Allowance::kBurst);
+  for (NodeId node = 1; node < kNodes; ++node) {
+    if (node % 4 == 3) network.unplug(node);
+    if (node % 4 == 1) network.isolate(node, true);
+  }
+  expect_each_pair_once();
+  EXPECT_FALSE(allowance.has_room());
+}
+
+TEST_P(BudgetTest, RacesAndFailuresCountNothingTwice) {
+  network.set_faults(0, 5ms);
+  trouble = [](NodeId node, const std::stop_token& abandoned) {
+    const uint64_t luck = random_id() >> 8;
+    if (luck % 8 == 0) sleep_for(luck / 8 % 150 * 1ms, abandoned);
+    if (node != 0 && luck % 8 == 1) fail(Fault::kRetry, "not now");
+  };
+  for (int search = 0; search < 20; ++search) expect_each_pair_once();
+}
+
+INSTANTIATE_TEST_SUITE_P(DirectAndByBranches, BudgetTest, testing::Values(kNodes, 1));
+
+class BranchesTest : public ScatterTest {
+ protected:
+  BranchesTest() {
+    most_direct = 1;
+    trouble = [](NodeId, const std::stop_token&) {};
+  }
+};
+
+TEST_F(BranchesTest, TheGatewayCallsOneNodeOfEachBranch) {
+  expect_each_pair_once();
+  EXPECT_EQ(counters["branch_calls"], 3);
+  if (counts.repeated == 0) {
+    EXPECT_EQ(slice_calls, kNodes);
+  }
+}
+
+TEST_F(BranchesTest, ANodeThatHangsDoesNotHoldUpItsBranch) {
+  trouble = [](NodeId node, const std::stop_token& abandoned) {
+    if (node == 5) sleep_for(1h, abandoned);
+  };
+  expect_each_pair_once();
+  if (counts.bypassed == 0) {
+    EXPECT_EQ(asked[4][4], 1);
+  }
+}
+
+TEST_F(BranchesTest, AnyNodeMayBeCutOff) {
+  for (NodeId lost = 1; lost < kNodes; ++lost) {
+    network.isolate(lost, true);
+    expect_each_pair_once();
+    network.isolate(lost, false);
+  }
+}
+
+TEST_F(BranchesTest, AGatewayThatIsCutOffRefuses) {
+  for (NodeId node = 1; node < kNodes; ++node) network.isolate(node, true);
+  EXPECT_THAT([&] { expect_each_pair_once(); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("hears from none")));
+}
+
+TEST_F(BranchesTest, ANodesRefusalOfTheSearchReachesTheClient) {
+  trouble = [](NodeId node, const std::stop_token&) {
+    if (node == 5) fail(Fault::kInput, "too heavy");
+  };
+  EXPECT_THAT([&] { expect_each_pair_once(); }, testing::ThrowsMessage<Error>(testing::StrEq("too heavy")));
 }
 
 }  // namespace

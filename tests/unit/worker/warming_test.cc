@@ -62,7 +62,8 @@ class WarmingTest : public testing::Test {
                                                            {7, 1}, {8, 0}, {9, 2}, {10, 0}};
                        },
                    .free_share = [this] { return free_share.load(); },
-                   .preload = std::bind_front(&WarmingTest::preload, this)},
+                   .preload = std::bind_front(&WarmingTest::preload, this),
+                   .is_home = [](const SegmentInfo& segment) { return segment.footer.volume % 2 == 0; }},
                   counters};
 };
 

@@ -1,0 +1,255 @@
+// The one policy for calls that are late. Slowness never makes more work than the allowance has room for:
+//
+// 1. A search asks about a few calls at a time: those that stand out from its others, then the oldest.
+// 2. If a node is silent, or neglects its call while it is not busy, the slices go to their other holders as
+//    well, if there is room. The first reply counts.
+// 3. If a node is lost, they go whether there is room or not. It does no work that they would repeat.
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+#include "base/plain.h"
+#include "gateway/scatter.h"
+#include "worker/slice_job.h"
+
+namespace corrow {
+namespace {
+
+// How often a search looks for nodes in trouble, once it is old enough that moving work could pay.
+constexpr Duration kReviewPeriod = kWorthAMove / 4;
+// Between questions about a call that does not stand out.
+constexpr Duration kFirstEffortPeriod = 3 * kWorthAMove;
+constexpr Duration kEffortPeriod = 1s;
+// A search has one question for so many of its calls, and a few more, each time that its age grows by half.
+constexpr size_t kCallsForEachQuestion = 50;
+constexpr Duration kLongestBetweenQuestions = 500ms;
+// A node that has been silent this long is lost. If all holders of a slice are, it is more likely this node
+// that is cut off.
+constexpr Duration kOutOfReach = 400ms;
+// Bytes come from a disk about this many times slower than they are searched in memory.
+constexpr int kColdToWarm = 100;
+// A head speaks by twice the time that half its leaves took.
+constexpr int kLateBranch = 3;
+
+}  // namespace
+
+bool Scatter::is_stalled() const { return Clock::now() - last_work_ > 2 * kEffortPeriod; }
+
+// What a move costs, if the spare has to read what the search looks at. That is little if it looks at little.
+Duration Scatter::patience() const {
+  if (slices_done_ == 0) return cold_patience_;
+  const Duration each = std::min<Duration>(work_done_ / slices_done_, cold_patience_);
+  return std::clamp(kColdToWarm * each, kWorthAMove, cold_patience_);
+}
+
+bool Scatter::is_lost(NodeId node) { return worker(node).stalled && peers_.stalled(node, kOutOfReach); }
+
+// A node with a slow disk still answers in time, but has done next to nothing. It must not get the rest.
+void Scatter::judge(std::span<const Answer> answers) {
+  std::vector<std::pair<NodeId, Attention>> given;
+  for (const auto& [id, reply, took] : answers) {
+    if (!reply || !calls_.contains(id)) continue;
+    const auto& [node, attention] = given.emplace_back(
+        calls_.at(id).node, Attention{took, reply->work, reply->busy, reply->backlog, reply->disk});
+    pass_on_backlog(node, attention);
+    Worker& judged = worker(node);
+    judged.share = attention.standard();
+    judged.work += attention.work;
+    judged.slowness = attention.disk.slowness;
+    judged.suspect = false;
+    if (2 * ++replies_ <= first_round_ + 1) half_answered_after_ = std::max(half_answered_after_, took);
+  }
+  const bool in_doubt = std::ranges::any_of(given | std::views::values, &Attention::may_be_poor);
+  const Norm norm = in_doubt ? norm_of_replies() : Norm();
+  for (const auto& [node, attention] : given) {
+    if (!attention.is_poor(norm)) {
+      peers_.health().answered(node, Work::kSearch, attention.took, /*usual=*/attention.took);
+    } else if (context_.allowance.has_room()) {
+      context_.allowance.note_calls(0, 1);
+      blame(node, attention.took, norm);
+    }
+  }
+}
+
+void Scatter::take_word(uint32_t id, const Attention& known) {
+  Call& call = calls_.at(id);
+  // Any call takes a little work to get to its first read.
+  const Duration least = call.known.took > 0s ? call.last_worked.work : kShortWork;
+  if (known.busy || known.work > least) last_work_ = Clock::now();
+  call.known = known;
+  worker(call.node).slowness = known.disk.slowness;
+  pass_on_backlog(call.node, known);
+  if (known.work > call.last_worked.work) call.last_worked = known;
+  call.asking = false;
+  call.told = true;
+  if (call.idle() > kLost) {
+    call.cancel.request_stop();
+    give_up(id, Error(Fault::kRetry, std::format("node {} has stopped working on it", call.node)));
+  }
+}
+
+// The queue of a node that is not busy comes from a fault, and searches go round it.
+void Scatter::pass_on_backlog(NodeId node, const Attention& attention) const {
+  if (context_.on_backlog) context_.on_backlog(node, attention.busy ? attention.backlog : 0);
+}
+
+// Later searches avoid the node too, unless a cold disk alone could explain it.
+void Scatter::blame(NodeId node, Duration took, const Norm& norm) {
+  if (norm.presumed) {
+    worker(node).suspect = true;
+    return;
+  }
+  peers_.health().overdue(node, Work::kSearch, took);
+  worker(node).lagging = true;
+}
+
+Norm Scatter::norm_among(std::vector<double> shares, size_t nodes) const {
+  Norm norm = norm_of(std::move(shares), nodes, patience());
+  std::vector<float> slownesses;
+  for (const Worker& each : workers_ | std::views::values) {
+    if (each.slowness) slownesses.push_back(*each.slowness);
+  }
+  norm.slowness = usual_slowness(std::move(slownesses));
+  return norm;
+}
+
+Norm Scatter::norm_of_replies() const {
+  std::vector<double> shares;
+  size_t called = 0;
+  for (const Worker& each : workers_ | std::views::values) {
+    called += each.called;
+    if (each.share) shares.push_back(*each.share);
+  }
+  return norm_among(std::move(shares), called);
+}
+
+// Calls under way count too, so that none stands out while all nodes keep theirs waiting.
+Norm Scatter::norm_at(Clock::time_point now) const {
+  absl::flat_hash_map<NodeId, double> shares;
+  for (const auto& [node, worker] : workers_) {
+    if (worker.called) shares[node] = worker.share.value_or(1);
+  }
+  for (const Call& call : calls_ | std::views::values)
+    shares[call.node] = std::min(shares[call.node], call.known.busy ? 1 : call.at_least(now).share());
+  return norm_among(shares | std::views::values | std::ranges::to<std::vector>(), shares.size());
+}
+
+void Scatter::review() {
+  const auto now = Clock::now();
+  if (now < next_review_) return;
+  next_review_ = now + kReviewPeriod;
+  for (auto& [node, worker] : workers_) look_up_health(node, worker);
+  refuse_if_cut_off();
+  review_branches(now);
+  auto in_doubt = [&](const Call& call) { return call.at_least(now).may_be_poor(); };
+  const Norm norm = std::ranges::any_of(calls_ | std::views::values, in_doubt) ? norm_at(now) : Norm();
+  for (const uint32_t id : std::vector(std::from_range, calls_ | std::views::keys))
+    review_call(id, norm, now);
+  ask_questions(norm, now);
+}
+
+void Scatter::review_branches(Clock::time_point now) {
+  for (const uint32_t number : std::vector(std::from_range, branches_ | std::views::keys)) {
+    const NodeId head = branches_.at(number).head;
+    const Duration waited = now - started_;
+    const bool is_late = !branches_.at(number).heard && 2 * replies_ >= first_round_ &&
+                         waited > std::max(patience(), kLateBranch * half_answered_after_);
+    if (is_late && !std::exchange(branches_.at(number).doubted, true)) ping(head);
+    const bool has_failed = is_lost(head) || (!branches_.at(number).heard && waited > kOverdue);
+    if (!has_failed && !((is_late || worker(head).stalled) && context_.allowance.has_room())) continue;
+    context_.counts.lost += has_failed;
+    bypass(number);
+    dispatch();
+  }
+}
+
+// Each hedge goes out by itself. If it also had the slices of another call, either reply would cancel it.
+void Scatter::review_call(uint32_t id, const Norm& norm, Clock::time_point now) {
+  Call& call = calls_.at(id);
+  if (!is_heard(call)) return;
+  const bool is_silent = worker(call.node).stalled;
+  const bool is_overdue =
+      call.idle() > kOverdue && !call.known.busy && norm.slowness <= call.known.slowest_relief(patience());
+  // After a hedge, its other holders may have been slow, or their disks too slow to relieve a node that
+  // answered.
+  if (call.hedged ? !call.told && !is_silent : !is_silent && !is_overdue && !call.known.is_poor(norm)) return;
+  const bool has_room = context_.allowance.has_room();
+  if (!has_room && !is_overdue && !is_lost(call.node)) return;
+  call.told = false;
+  if (!std::exchange(call.hedged, true)) {
+    has_hedged_ = true;
+    ++context_.counts.hedged;
+    context_.counts.lost += !has_room;
+    if (!is_silent) blame(call.node, now - call.sent, norm);
+  }
+  requeue(call);
+  dispatch();
+}
+
+void Scatter::ask_questions(Norm norm, Clock::time_point now) {
+  if (now >= next_questions_) {
+    next_questions_ = now + std::min((now - started_) / 2, kLongestBetweenQuestions);
+    questions_left_ = kMostInTrouble + 1 + first_round_ / kCallsForEachQuestion;
+  }
+  norm.patience = std::min(norm.patience, (1 + norm.presumed) * kWorthAMove);
+  std::vector<std::tuple<bool, Clock::time_point, uint32_t>> due;
+  for (const auto& [id, call] : calls_) {
+    const bool stands_out =
+        is_heard(call) && !call.hedged && call.at_least(now).is_poor(norm) && call.word_is_old(now);
+    const Clock::time_point last_word = call.sent + call.known.took;
+    const Duration period = is_heard(call) ? std::clamp(call.known.took, kFirstEffortPeriod, kEffortPeriod)
+                                           : Branches::kLongestSilence;
+    if (!call.asking && (stands_out || now - last_word > period))
+      due.emplace_back(!stands_out, last_word, id);
+  }
+  std::ranges::sort(due);
+  for (const uint32_t id : due | std::views::elements<2>) {
+    if (questions_left_ == 0) return;
+    if (is_heard(calls_.at(id))) {
+      ask_effort(id);
+    } else if (Branch& branch = branches_.at(*calls_.at(id).branch); !std::exchange(branch.doubted, true)) {
+      ping(branch.head);
+    } else {
+      continue;
+    }
+    --questions_left_;
+  }
+}
+
+// If no answer comes soon, the record of health takes the node for silent. So it does after a ping.
+void Scatter::ask_effort(uint32_t id) {
+  ++context_.counts.questions;
+  Call& call = calls_.at(id);
+  call.asking = true;
+  const uint64_t name = first_id_ + id;
+  // No answer counts as no work.
+  peers_.call(call.node, kEffortMethod, Bytes(bytes_of(std::span(&name, 1))), kSliceWorkTime,
+              call.cancel.get_token(), [inbox = inbox_, id, sent = call.sent](const Reply& reply) {
+                const EffortReply effort = reply ? decode_effort(*reply) : EffortReply();
+                const Attention known{Clock::now() - sent, effort.work, effort.busy, effort.backlog,
+                                      effort.disk};
+                std::lock_guard lock(inbox->mutex);
+                inbox->efforts.emplace_back(id, known);
+              });
+}
+
+void Scatter::ping(NodeId node) {
+  ++context_.counts.questions;
+  peers_.call(node, Peers::kPingMethod, {}, kSliceWorkTime, {}, [](const Reply&) {});
+}
+
+// The client hears from this node all the while, so only a refusal sends it to another.
+void Scatter::refuse_if_cut_off() {
+  std::set<uint32_t> lost_runs;
+  for (const Call& call : calls_ | std::views::values) {
+    if (!call.hedged || !is_lost(call.node)) continue;
+    for (const Part part : call.parts) {
+      auto is_gone = [&](NodeId node) { return is_lost(node) || std::ranges::contains(part->tried, node); };
+      if (std::ranges::all_of(holders_of(part), is_gone)) lost_runs.insert(run_of(part));
+    }
+  }
+  if (!lost_runs.empty())
+    refuse(lost_runs, std::format("node {} hears from none of their holders", peers_.self()));
+}
+
+}  // namespace corrow

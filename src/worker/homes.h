@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <mutex>
+
+#include "index/timeline.h"
+#include "volumes/objects.h"
+
+namespace corrow {
+
+// Says which of a segment's holders searches it, so that just one need keep its sketch in memory, and all
+// nodes have about as many rows. Safe to use from many threads.
+//
+// A segment goes to its cheapest holder. The first slot of its volume costs nothing, and each other a sum
+// drawn from the segment's address. Nodes with too many rows add a price, which rises until they have shed
+// enough. Every node works the prices out for itself. Where two nodes' views differ a little, so do their
+// prices, and few homes with them; and any choice gives the same answers.
+class Homes {
+ public:
+  using Prices = absl::flat_hash_map<NodeId, uint32_t>;
+
+  // A segment, with all its holders in the order of their slots.
+  struct Held {
+    Address footer;
+    uint32_t rows = 0;
+    Holders holders;
+  };
+
+  // For each volume, all its holders, up or not. A failure then moves no homes but those of the failed node.
+  using HoldersOf = std::function<std::vector<Holders>(std::span<const uint64_t> volumes)>;
+
+  // Deals the segments of closed runs again if their number has changed, and else now and then. For one
+  // thread.
+  void follow(std::span<const std::shared_ptr<const Timeline>> snapshots, const HoldersOf& holders_of);
+  void deal(std::span<const Held> segments);
+
+  std::shared_ptr<const Prices> prices() const;
+  // The home among some of a segment's holders, which are in the order of their slots. There is at least one.
+  static NodeId home(const Address& footer, std::span<const NodeId> holders, const Prices& prices);
+  static Holders home_first(const Address& footer, Holders holders, const Prices& prices);
+
+ private:
+  size_t dealt_segments_ = 0;
+  uint64_t dealt_digest_ = 0;
+  Clock::time_point deal_again_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<const Prices> prices_ = std::make_shared<Prices>();
+};
+
+}  // namespace corrow
