@@ -6,6 +6,7 @@ namespace {
 constexpr int kCrowd = 4;  // Entries of one word.
 constexpr uint32_t kLongestPause = 32;
 constexpr size_t kMostWordsBack = 256;
+constexpr int kMostDoubtful = 8;  // Events that it passes over.
 
 }  // namespace
 
@@ -25,6 +26,7 @@ std::optional<Nanos> DeadTimes::dead_until(const DeadTime& dead, Moment time) {
   if (among.size() == 0) return std::nullopt;
   const Ticks& ticks = among.layer().ticks();
   const size_t last = std::min(among.word_at(window.high), among.words() - 1);
+  int doubtful = 0;
   for (size_t word = last; last - word < kMostWordsBack; --word) {
     Mask mask = among[word];
     if (mask != 0 && word == last) mask &= bits_below(ticks.count_before(word, window.high));
@@ -34,6 +36,7 @@ std::optional<Nanos> DeadTimes::dead_until(const DeadTime& dead, Moment time) {
       if (its.low < window.low) return std::nullopt;
       if (its.high <= window.high && among.sieve().surely_passes(among.layer(), entry))
         return shifted(its.low, dead.before.high);
+      if (++doubtful > kMostDoubtful) return std::nullopt;
     }
     if (word == 0 || ticks.start_of(word) <= window.low) break;
   }

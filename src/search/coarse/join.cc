@@ -1,5 +1,7 @@
 #include "search/coarse/join.h"
 
+#include <hwy/contrib/sort/vqsort.h>
+
 #include "search/exact/events.h"
 #include "search/spec/shifts.h"
 
@@ -86,13 +88,12 @@ Survey Join::survey(uint32_t first, uint32_t end, size_t most) {
   take_those_in_window();
   const SearchRequest& request = exact_.request;
   const bool is_flow = request.output == SearchOutput::kCutFlow;
-  if (!is_flow) lower(where());
-  pass_.sift(corrow::Plan::kPromptRole, prompts_, alive_, own_);
-  if (pairs_.delayed) pass_.sift(corrow::Plan::kDelayedRole, delayed_, alive_, own_);
   if (!is_flow) {
-    apply_vetoes();
-    lower(passes_near_where(pass_, pairs_, alive_));
+    take_quick_steps();
+    take_dear_steps();
   } else {
+    pass_.sift(corrow::Plan::kPromptRole, prompts_, alive_, own_);
+    if (pairs_.delayed) pass_.sift(corrow::Plan::kDelayedRole, delayed_, alive_, own_);
     if (!request.stands_for_several) count_steps(survey);
     untried_.append_range(std::exchange(alive_, {}));
   }
@@ -162,50 +163,108 @@ void Join::lower(const Verdicts& verdicts) {
   drop(alive_, own_);
 }
 
-Verdicts Join::where() {
-  const Matcher matcher(pass_, plan_.pair, pairs_, delayed_);
-  Verdicts verdicts(alive_.size());
-  for (size_t at = 0; at < alive_.size(); ++at) verdicts[at] = matcher(alive_[at], alive_[at]);
+Verdicts Join::where(const Match& match, std::span<const uint32_t> among) {
+  const Matcher matcher(pass_, match, pairs_, delayed_);
+  Verdicts verdicts(among.size());
+  for (size_t at = 0; at < among.size(); ++at) verdicts[at] = matcher(among[at], among[at]);
+  return verdicts;
+}
+
+// Where it can, it looks around each member once, and in their order.
+Verdicts Join::seen_by(const Look& look, Subject place, std::span<const uint32_t> among) {
+  if (!look.is_of_one_member) {
+    Anchors pairs = pairs_;
+    pairs.place = place;
+    return sees(pass_, look, pairs, among);
+  }
+  const bool by_prompt = look.from.anchor == Subject::kPrompt;
+  const Entries& members = by_prompt ? prompts_ : delayed_;
+  std::vector<uint64_t> order(among.size());  // An entry, and an index into `among`.
+  for (size_t at = 0; at < among.size(); ++at) order[at] = uint64_t{members.entries[among[at]]} << 32 | at;
+  if (!by_prompt) hwy::VQSort(order.data(), order.size(), hwy::SortAscending());
+  auto is_new = [&](size_t at) { return at == 0 || order[at] >> 32 != order[at - 1] >> 32; };
+  Indices distinct = indices_where(order.size(), is_new);
+  for (uint32_t& pair : distinct) pair = among[static_cast<uint32_t>(order[pair])];
+  const Verdicts seen =
+      sees(pass_, look, by_prompt ? Anchors{.prompt = &members} : Anchors{.delayed = &members}, distinct);
+  Verdicts verdicts(among.size());
+  for (size_t at = 0, passed = 0; at < order.size(); ++at)
+    verdicts[static_cast<uint32_t>(order[at])] = seen[(passed += is_new(at)) - 1];
   return verdicts;
 }
 
 Verdicts Join::vetoed(const Veto& veto, const std::vector<Look>& looks, std::span<const uint32_t> among) {
-  Anchors pairs = pairs_;
-  pairs.place = veto.place;
-  Verdicts any = sees(pass_, looks.front(), pairs, among);
+  Verdicts any = seen_by(looks.front(), veto.place, among);
   for (const Look& look : looks | std::views::drop(1)) {
     const Indices open = indices_where(among.size(), [&](uint32_t at) { return any[at] != kYes; });
     Indices anchors = open;
     for (uint32_t& anchor : anchors) anchor = among[anchor];
-    const Verdicts seen = sees(pass_, look, pairs, anchors);
+    const Verdicts seen = seen_by(look, veto.place, anchors);
     for (size_t at = 0; at < open.size(); ++at) any[open[at]] = std::max(any[open[at]], seen[at]);
   }
   return any;
 }
 
-void Join::apply_vetoes() {
-  // Returns those that it leaves.
-  auto apply = [&](uint32_t index, std::span<const uint32_t> among) {
-    const Veto& veto = plan_.vetoes[index];
-    const auto began = Clock::now() - pass_.sketch().loading;
+// Those that only look codes up.
+void Join::take_quick_steps() {
+  lower(where({plan_.pair.visitor, plan_.pair.sphere, plan_.pair.same}, alive_));
+  for (size_t role = 0; role < exact_.roles.size() && exact_.is_member(role); ++role) {
+    pass_.sieve(role).lower(role == corrow::Plan::kPromptRole ? prompts_ : delayed_, alive_, own_.data());
+    drop(alive_, own_);
+  }
+}
+
+// A formula or a class may cost more than a veto, so all go by their yield.
+void Join::take_dear_steps() {
+  auto is_needed = [&](size_t step) {
+    if (step < plan_.vetoes.size()) return true;
+    step -= plan_.vetoes.size();
+    if (step >= Plan::kWhere)
+      return step == Plan::kWhere ? plan_.pair.rest.has_value() : plan_.near_where.has_value();
+    if (!exact_.is_member(step)) return false;
+    const Sieve& sieve = pass_.sieve(step);
+    return !sieve.rest().empty() || !sieve.choices().empty() || !sieve.classes().empty();
+  };
+  auto needed_steps = [&] {
+    return Indices(std::from_range, by_yield(plan_.yields) | std::views::filter(is_needed));
+  };
+  Indices steps = needed_steps();
+  if (steps.size() > 1 && alive_.size() >= kTrialPairs * kTrialPairs) {
+    const Indices trial(std::from_range, alive_ | std::views::stride(alive_.size() / kTrialPairs));
+    for (const uint32_t step : steps) {
+      if (plan_.yields[step].nanoseconds > 0) continue;
+      Verdicts before = own_;
+      take_dear_step(step, trial);
+      own_ = std::move(before);
+    }
+    steps = needed_steps();
+  }
+  for (const uint32_t step : steps)
+    if (!alive_.empty()) alive_ = take_dear_step(step, std::move(alive_));
+}
+
+Indices Join::take_dear_step(size_t step, Indices among) {
+  const auto began = Clock::now() - pass_.sketch().loading;
+  const size_t before = among.size();
+  if (step < plan_.vetoes.size()) {
+    const Veto& veto = plan_.vetoes[step];
     Verdicts verdicts = vetoed(veto, veto.looks, among);
     for (size_t at = 0; at < among.size(); ++at)
-      doubts_[among[at]] |= verdicts[at] != kNo ? doubt_of(index) : 0;
+      doubts_[among[at]] |= verdicts[at] != kNo ? doubt_of(step) : 0;
     if (veto.sure_looks) verdicts = vetoed(veto, *veto.sure_looks, among);
-    Indices left = indices_where(among.size(), [&](uint32_t at) { return verdicts[at] != kYes; });
-    for (uint32_t& pair : left) pair = among[pair];
-    plan_.yields[index].dropped += among.size() - left.size();
-    plan_.yields[index].nanoseconds +=
-        std::chrono::nanoseconds(Clock::now() - pass_.sketch().loading - began).count();
-    return left;
-  };
-  if (plan_.vetoes.size() > 1 && alive_.size() >= kTrialPairs * kTrialPairs) {
-    const Indices trial(std::from_range, alive_ | std::views::stride(alive_.size() / kTrialPairs));
-    for (uint32_t index = 0; index < plan_.vetoes.size(); ++index)
-      if (plan_.yields[index].nanoseconds == 0) apply(index, trial);
+    for (size_t at = 0; at < among.size(); ++at)
+      own_[among[at]] = verdicts[at] == kYes ? kNo : own_[among[at]];
+  } else if (const size_t other = step - plan_.vetoes.size(); other < Plan::kWhere) {
+    pass_.sift(other, other == Plan::kPromptCut ? prompts_ : delayed_, among, own_);
+  } else {
+    const Verdicts verdicts =
+        other == Plan::kWhere ? where(plan_.pair, among) : passes_near_where(pass_, pairs_, among);
+    for (size_t at = 0; at < among.size(); ++at) own_[among[at]] = std::min(own_[among[at]], verdicts[at]);
   }
-  for (const uint32_t index : by_yield(plan_.yields))
-    if (!alive_.empty()) alive_ = apply(index, alive_);
+  drop(among, own_);
+  plan_.yields[step].dropped += before - among.size();
+  plan_.yields[step].nanoseconds += (Clock::now() - pass_.sketch().loading - began) / 1ns;
+  return among;
 }
 
 // A pair is counted here only if it is sure of each step that it reaches. The others stay alive.
@@ -225,7 +284,7 @@ void Join::count_steps(Survey& survey) {
     survey.passed[step] = static_cast<int64_t>(kept);
   };
   take_step(0, {std::from_range, alive_ | std::views::transform([&](uint32_t pair) { return own_[pair]; })});
-  take_step(1, where());
+  take_step(1, where(plan_.pair, alive_));
   take_step(1, passes_near_where(pass_, pairs_, alive_));
   for (size_t veto = 0; veto < plan_.vetoes.size(); ++veto) {
     Verdicts verdicts = vetoed(plan_.vetoes[veto], plan_.vetoes[veto].looks, alive_);

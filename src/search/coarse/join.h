@@ -22,9 +22,13 @@ class Join {
   uint32_t gather(uint32_t first, uint32_t end, size_t most, bool& crowded);
   void take_those_in_window();
   void lower(const Verdicts& verdicts);
-  Verdicts where();
+  Verdicts where(const Match& match, std::span<const uint32_t> among);
+  Verdicts seen_by(const Look& look, expr::Subject place, std::span<const uint32_t> among);
   Verdicts vetoed(const Veto& veto, const std::vector<Look>& looks, std::span<const uint32_t> among);
-  void apply_vetoes();
+  void take_quick_steps();
+  void take_dear_steps();
+  // Returns those of `among` that it leaves.
+  Indices take_dear_step(size_t step, Indices among);
   void count_steps(Survey& survey);
 
   Pass& pass_;

@@ -180,7 +180,8 @@ Matcher::Matcher(Pass& pass, const Match& match, const Anchors& anchors, const E
     auto squared = [](double steps) {
       return static_cast<uint32_t>(std::pow(std::clamp(steps, 0.0, 1e3), 2));
     };
-    const auto [least, most] = bounds.steps_in(match.sphere->radius);
+    const double least = bounds.steps_in(match.sphere->sure_radius).low,
+                 most = bounds.steps_in(match.sphere->radius).high;
     squared_steps_ = {squared(least - kGridRounding), squared(most + kGridRounding)};
   }
   if (const size_t column = match.same ? bounds.coded(match.same->column) : Bounds::kNoCodes;

@@ -23,6 +23,7 @@ constexpr double kFewAnchors = 0.5;
 constexpr double kMembersOfPairs = 0.05;
 
 constexpr double kMostEntriesInReach = Kernels::kNeighbours / 2.0;  // On average.
+constexpr size_t kCandidatesWorthThinning = 2;                      // For each member.
 constexpr int64_t kEffort = 1 << 19;
 
 uint64_t candidate(uint64_t prompt, uint32_t delayed) { return prompt << 32 | delayed; }
@@ -94,6 +95,7 @@ Pairing::Pairing(Pass& pass, bool in_burst)
       delayed_(select(pass, kDelayed, choice_.common)),
       dead_{{{pass, pass.plan().dead_times[0], prompts().layer()},
              {pass, pass.plan().dead_times[1], delayed().layer()}}},
+      members_{{{pass, kPrompts, prompts().layer()}, {pass, kDelayed, delayed().layer()}}},
       // A cut flow counts the pairs that fail `where` too.
       close_(pass, pass.exact().request.output == SearchOutput::kCutFlow ? Match{} : pass.plan().pair) {
   lists_[0].layer = &prompts().layer();
@@ -224,31 +226,56 @@ bool Pairing::list_delayed(Moment times, List& list) {
 
 bool Pairing::by_lists(std::span<const uint32_t> entries, size_t most, Candidates& out) {
   if (entries.empty()) return true;
+  const size_t before = out.size();
+  const int64_t effort = effort_;
+  for (std::array thins{thins_prompts_, false};; effort_ = effort, out.resize(before)) {
+    List& prompts = lists_[kPrompts];
+    prompts.entries.assign_range(entries);
+    if (thins[kPrompts]) members_[kPrompts].thin(prompts.entries);
+    thins_prompts_ = 2 * prompts.size() < entries.size();
+    if (prompts.size() == 0) return true;
+    complete(prompts);
+    size_t expected = 0;
+    auto joins = [&](Offsets stretch) { return join_stretch(stretch, thins[kDelayed], most, out, expected); };
+    if (std::ranges::all_of(pass_.exact().stretches, joins)) return true;
+    // So few prompts would else go to the exact engine.
+    const bool is_last_try = entries.size() <= kWordEntries;
+    if (!thins[kPrompts] && (is_last_try || expected > kCandidatesWorthThinning * prompts.size()))
+      thins[kPrompts] = true;
+    else if (!thins[kDelayed] && expected > kCandidatesWorthThinning * lists_[kDelayed].size())
+      thins[kDelayed] = true;
+    else
+      return false;
+  }
+}
+
+bool Pairing::join_stretch(Offsets stretch, bool thins, size_t most, Candidates& out, size_t& expected) {
   auto& [prompts, delayed] = lists_;
-  prompts.entries.assign_range(entries);
-  complete(prompts);
-  for (const auto& [low, high] : pass_.exact().stretches) {
-    if (!list_delayed({shifted(prompts.times.front().low, low), shifted(prompts.times.back().high, high)},
-                      delayed))
-      return false;
-    const bool forward = prompts.size() <= delayed.size();
-    const List &anchors = forward ? prompts : delayed, &others = forward ? delayed : prompts;
-    Windows windows{std::vector<Nanos>(anchors.size()), std::vector<Nanos>(anchors.size())};
-    for (size_t at = 0; at < anchors.size(); ++at) {
-      windows.start[at] = shifted(anchors.times[at].low, forward ? low : -high);
-      windows.end[at] = shifted(anchors.times[at].high, 1 + (forward ? high : -low));
-    }
-    const Spans spans = spans_of(others, windows);
-    effort_ -= static_cast<int64_t>(anchors.size() + spans.total(anchors.size()) / kWordEntries);
-    const size_t before = out.size();
-    if (effort_ < 0 || !kernels_.join_lists(close_.closeness(), anchors.columns, others.columns, spans.first,
-                                            spans.end, most, out))
-      return false;
-    for (uint64_t& pair : std::span(out).subspan(before)) {
-      const uint32_t anchor = anchors.entries[pair >> 32],
-                     other = others.entries[static_cast<uint32_t>(pair)];
-      pair = forward ? candidate(anchor, other) : candidate(other, anchor);
-    }
+  const auto [low, high] = stretch;
+  if (!list_delayed({shifted(prompts.times.front().low, low), shifted(prompts.times.back().high, high)},
+                    delayed))
+    return false;
+  if (thins) members_[kDelayed].thin(delayed.entries), complete(delayed);
+  const bool forward = prompts.size() <= delayed.size();
+  const List &anchors = forward ? prompts : delayed, &others = forward ? delayed : prompts;
+  Windows windows{std::vector<Nanos>(anchors.size()), std::vector<Nanos>(anchors.size())};
+  for (size_t at = 0; at < anchors.size(); ++at) {
+    windows.start[at] = shifted(anchors.times[at].low, forward ? low : -high);
+    windows.end[at] = shifted(anchors.times[at].high, 1 + (forward ? high : -low));
+  }
+  const Spans spans = spans_of(others, windows);
+  const uint64_t tries = spans.total(anchors.size());
+  effort_ -= static_cast<int64_t>(anchors.size() + tries / kWordEntries);
+  if (effort_ < 0) return expected = tries / kWordEntries, false;
+  const size_t before = out.size();
+  if (!kernels_.join_lists(close_.closeness(), anchors.columns, others.columns, spans.first, spans.end, most,
+                           out)) {
+    if (out.size() > before) expected = (out.size() - before) * tries / spans.total((out.back() >> 32) + 1);
+    return false;
+  }
+  for (uint64_t& pair : std::span(out).subspan(before)) {
+    const uint32_t anchor = anchors.entries[pair >> 32], other = others.entries[static_cast<uint32_t>(pair)];
+    pair = forward ? candidate(anchor, other) : candidate(other, anchor);
   }
   return true;
 }

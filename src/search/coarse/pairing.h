@@ -1,6 +1,7 @@
 #pragma once
 
 #include "search/coarse/dead_time.h"
+#include "search/coarse/member_vetoes.h"
 #include "search/coarse/screen.h"
 
 namespace corrow::coarse {
@@ -47,6 +48,8 @@ class Pairing {
   // Clears the bits of the prompts that no delayed event follows closely.
   void mark_backward(size_t first_word, std::span<Mask> prompts);
   bool by_lists(std::span<const uint32_t> prompts, size_t most, Candidates& out);
+  // For the listed prompts. If it fails for too many candidates, it says about how many are `expected`.
+  bool join_stretch(Offsets stretch, bool thins, size_t most, Candidates& out, size_t& expected);
   // False if they are too many.
   bool list_delayed(Moment times, List& list);
   void complete(List& list) const;
@@ -57,6 +60,8 @@ class Pairing {
   const std::unique_ptr<Selection> prompts_;
   const std::unique_ptr<Selection> delayed_;
   std::array<DeadTimes, 2> dead_;
+  std::array<MemberVetoes, 2> members_;
+  bool thins_prompts_ = false;  // While that drops most of them.
   const CloseTest close_;
   std::optional<Kernels::Reach> reach_;
   int64_t effort_ = 0;  // What add() has left, in words.

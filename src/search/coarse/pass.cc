@@ -133,11 +133,16 @@ void Pass::sift(const Sieve& sieve, const Entries& events, Indices& among, Verdi
     drop(among, verdicts);
   }
   for (const Formula* term : sieve.rest()) {
+    if (among.empty()) return;
+    TermMemo& memo = term_memos_.try_emplace(term, *term, bounds_).first->second;
     for (const uint32_t index : among) {
       const Event event = events[index];
-      Subjects subjects;
-      subjects[Subject::kEvent] = &event;
-      verdicts[index] = std::min(verdicts[index], verdict_of(estimate(*term, subjects)));
+      auto judge = [&] {
+        Subjects subjects;
+        subjects[Subject::kEvent] = &event;
+        return verdict_of(estimate(*term, subjects));
+      };
+      verdicts[index] = std::min(verdicts[index], memo.of(event, judge));
     }
     drop(among, verdicts);
   }

@@ -5,6 +5,7 @@
 #include "base/time_set.h"
 #include "search/class_memo.h"
 #include "search/coarse/sieve.h"
+#include "search/coarse/term_memo.h"
 
 namespace corrow::coarse {
 
@@ -125,6 +126,7 @@ class Pass {
   std::vector<std::unique_ptr<Selection>> selections_;
   std::optional<const Skim*> pair_skim_;
   ClassMemo class_memo_;  // By the segment's rows.
+  std::map<const Formula*, TermMemo> term_memos_;
   size_t unpaused_ = 0;
   size_t held_ = 0;  // The events in all that are Found, before sifting.
   // A look has lacked room. Classes would then cost much and settle little, so they get a maybe.

@@ -11,6 +11,8 @@ using expr::Op;
 using expr::Source;
 using expr::Subject;
 
+constexpr double kNearlyAll = 1 - 1e-4;  // Of a radius that was proved, and so may be a little too wide.
+
 class Planner {
  public:
   Planner(const corrow::Plan& exact, Plan& plan) : exact_(exact), plan_(plan) {}
@@ -28,8 +30,10 @@ class Planner {
     for (size_t index = 0; index < exact_.vetoes.size(); ++index) add_veto(index);
     for (size_t role = 0; role < exact_.roles.size() && exact_.is_member(role); ++role)
       add_dead_classes(role);
-    if (exact_.request.output == SearchOutput::kCutFlow) plan_.dead_times = {};
-    plan_.yields = std::vector<VetoYield>(plan_.vetoes.size());
+    if (exact_.request.output == SearchOutput::kCutFlow) plan_.dead_times = {}, plan_.member_looks = {};
+    plan_.yields = std::vector<VetoYield>(plan_.vetoes.size() + Plan::kDearSteps);
+    for (auto [yields, looks] : std::views::zip(plan_.member_yields, plan_.member_looks))
+      yields = std::vector<VetoYield>(looks.size());
   }
 
  private:
@@ -95,13 +99,26 @@ class Planner {
     return {{a.subject == visitor ? b.subject : a.subject, index_of(exact_.schema(), a.name)}};
   }
 
+  // Whether `test` asks only for the distance between two events, in any wording, and passes up to `radius`.
+  static bool holds_within(const Expression& test, double radius, std::pair<Subject, Subject> events) {
+    const expr::Estimator estimator(test);
+    auto is_their_distance = [&](const expr::Input& input) {
+      return input.source == Source::kDistance &&
+             std::minmax(input.subject, input.from) == std::minmax(events.first, events.second);
+    };
+    return std::ranges::all_of(estimator.inputs(), is_their_distance) &&
+           !estimator([&](size_t) { return expr::Estimate{{0, radius}, false}; }).can_be(false);
+  }
+
   Match match_of(const Expression& where, const std::optional<Condition::Sphere>& sphere, Subject visitor) {
     Match match{.visitor = visitor, .tube = tube_of(where, visitor, exact_.schema())};
-    if (sphere) match.sphere = {sphere->centre, sphere->radius};
+    if (sphere) match.sphere = {sphere->centre, sphere->radius, sphere->radius};
     std::vector<Expression> rest;
     for (const Expression& part : (sphere ? sphere->rest_cut : where).conjuncts()) {
       if (const auto same = same_in(part, visitor); same && !match.same)
         match.same = same;
+      else if (sphere && holds_within(part, sphere->radius * kNearlyAll, {visitor, sphere->centre}))
+        match.sphere->sure_radius = sphere->radius * kNearlyAll;
       else
         rest.push_back(part);
     }
@@ -114,11 +131,32 @@ class Planner {
             match_of(look.where, look.condition.sphere, look.condition.visitor), look.at_least};
   }
 
+  // The looks around the prompt and around the delayed event ask the same, and leave no gap.
+  bool are_one_window(const corrow::Look& first, const corrow::Look& second) const {
+    return !first.where.uses(Subject::kPrompt) && !second.where.uses(Subject::kDelayed) &&
+           first.to.offset - second.from.offset >= exact_.search().window->high;
+  }
+
+  // Neither a shift nor the other member bears on it, since that lies outside its window.
+  bool is_of_one_member(const corrow::Look& look, Subject place) const {
+    const Subject own = look.from.anchor,
+                  other = own == Subject::kPrompt ? Subject::kDelayed : Subject::kPrompt;
+    const Nanos toward = own == Subject::kPrompt ? look.to.offset : -look.from.offset;
+    return exact_.search().window && look.to.anchor == own && !look.where.uses(other) &&
+           (!exact_.search().shifts || own == place) && toward < exact_.span().low;
+  }
+
   void add_veto(size_t index) {
     const VetoPlan& exact = exact_.vetoes[index];
     Veto& veto = plan_.vetoes.emplace_back();
     veto.place = exact.place;
-    for (const corrow::Look& look : exact.looks) veto.looks.push_back(look_of(look));
+    for (const corrow::Look& look : exact.looks)
+      veto.looks.emplace_back(look_of(look)).is_of_one_member = is_of_one_member(look, exact.place);
+    if (exact.looks.size() == 2 && are_one_window(exact.looks[0], exact.looks[1])) {
+      veto.looks[0].to = veto.looks[1].to;
+      veto.looks[0].is_of_one_member = false;
+      veto.looks.pop_back();
+    }
     if (exact_.request.stands_for_several) {
       const LookSpec& sure = exact_.search().sure_vetoes[index];
       const size_t filter = add_filter(sure.events);
@@ -128,7 +166,22 @@ class Planner {
             {filter, side.from, side.to,
              match_of(side.where, exact_.sphere_of(side.where, Subject::kEvent), Subject::kEvent)});
     }
-    for (const corrow::Look& look : exact.surely) add_dead_time(look, look.from.anchor);
+    for (const corrow::Look& look : exact.surely) {
+      add_dead_time(look, look.from.anchor);
+      add_member_look(look);
+    }
+  }
+
+  // The other member never counts. So the window ends before it, if that costs little, or else takes two
+  // events.
+  void add_member_look(const corrow::Look& exact) {
+    Look& look = plan_.member_looks[exact.from.anchor == Subject::kDelayed].emplace_back(look_of(exact));
+    const auto [low, high] = exact.partner.value();
+    if (high < look.from.offset || low > look.to.offset) return;
+    if (low > look.from.offset && look.to.offset - low < (low - look.from.offset) / 4)
+      look.to.offset = low - 1;
+    else
+      look.at_least = 2;
   }
 
   // `look` is measured from `member` alone, and a match drops all its pairs. An earlier event is no prompt of

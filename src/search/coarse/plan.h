@@ -56,6 +56,7 @@ struct Match {
   struct Sphere {
     expr::Subject centre;
     double radius;
+    double sure_radius;  // Within it, only `rest` is left to test.
   };
   struct Same {
     expr::Subject other;
@@ -75,6 +76,8 @@ struct Look {
   WindowEnd to;
   Match match;
   uint32_t at_least = 1;
+  bool is_of_one_member =
+      false;  // Of a veto: it sees the same for all pairs of the one that it is measured from.
 };
 
 // How far its window reaches from the events that it is measured from.
@@ -113,11 +116,15 @@ struct Plan {
   std::vector<Class> classes;
   std::vector<Veto> vetoes;
   std::array<std::vector<DeadTime>, 2> dead_times;  // Of the prompt, and of the delayed event.
+  std::array<std::vector<Look>, 2> member_looks;    // Likewise. A match drops all the event's pairs.
   Match pair;                                       // The part of `where` that reads no near.
   std::optional<Formula> near_where;                // The rest.
   std::vector<Near> near;                           // That it reads.
 
+  // Of the vetoes, and then of the other steps that may be dear: see Join::take_dear_steps().
+  enum DearStep : uint8_t { kPromptCut, kDelayedCut, kWhere, kNearWhere, kDearSteps };
   mutable std::vector<VetoYield> yields;
+  mutable std::array<std::vector<VetoYield>, 2> member_yields;
 };
 
 }  // namespace corrow::coarse

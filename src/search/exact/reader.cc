@@ -10,6 +10,7 @@ namespace {
 
 // With fewer than one of so many blocks in scope, their exact values are quicker to read than the sketch.
 constexpr size_t kLeastScopeShare = 16;
+constexpr size_t kLeastScopeBlocks = 3;  // Are enough if it is in memory.
 
 Buffer absent_values(Type type, size_t rows) {
   Buffer values(rows * width(type));
@@ -20,13 +21,14 @@ Buffer absent_values(Type type, size_t rows) {
   return values;
 }
 
-bool is_worth_sketching(const Footer& footer, std::span<const Interval> times) {
+bool is_worth_sketching(const Sketch& sketch, std::span<const Interval> times) {
+  const Footer& footer = sketch.footer();
   size_t blocks = 0;
   for (const BlockBounds& block : footer.blocks) {
     blocks += !reaching(times, block.first_time, block.last_time).empty();
     if (blocks * kLeastScopeShare >= footer.blocks.size()) return true;
   }
-  return false;
+  return blocks >= kLeastScopeBlocks && sketch.is_warm();
 }
 
 }  // namespace
@@ -64,9 +66,9 @@ coarse::Pass* Reader::coarse(const Timeline::Segment& segment) {
     const bool is_picked =
         !held_outside_ && !plan_.picks.is_everything() && PickedRows(*this, segment).serve();
     Sketch* sketch = is_picked ? nullptr : reads_.sketch();
-    const bool pays = sketch && (held_outside_ ||
-                                 is_worth_sketching(sketch->footer(),
-                                                    plan_.scope.times_in(plan_.timeline->runs[segment.run])));
+    const bool pays =
+        sketch && (held_outside_ ||
+                   is_worth_sketching(*sketch, plan_.scope.times_in(plan_.timeline->runs[segment.run])));
     pass_ = pays ? std::make_unique<coarse::Pass>(plan_, segment, *sketch, cache(), [this] { pause_point(); })
                  : nullptr;
   }
