@@ -397,6 +397,28 @@ BUGS |= {
 }
 
 
+def in_the_skims(file, before, code):
+    return by_test("search_test", "Skims.*", f"src/{file}", before, code, EXACT)
+
+
+BUGS |= {
+    "skims_nothing_before_a_pair": in_the_skims("index/pair_skims.cc", "<= span) --first;", "== 0) --first;"),
+    "skims_no_partner_in_a_crowd": in_the_skims("index/pair_skims.cc", "? 2 * span : span", "? 0 : span"),
+    "takes_a_skim_of_closer_pairs": in_the_skims(
+        "search/coarse/skim_choice.cc", "reach <= skim.reach", "reach / 4 <= skim.reach"
+    ),
+    "takes_a_skim_of_rarer_prompts": in_the_skims(
+        "search/coarse/skim_choice.cc", "skim.least <= prompt", "skim.least <= prompt + 1"
+    ),
+    "looks_beside_pairs_for_common_events": in_the_skims(
+        "search/coarse/pass.cc", "return !has_them ||", "return (has_them && false) ||"
+    ),
+    "pairs_a_burst_in_a_skim": in_the_skims(
+        "search/coarse/pairing.cc", "in_burst ? nullptr :", "in_burst && false ? nullptr :"
+    ),
+}
+
+
 def in_liveness(program, tests, file, before, code):
     return by_test(program, tests, f"src/{file}", before, code, "about which nodes are up")
 

@@ -12,6 +12,7 @@ using expr::Subject;
 
 constexpr size_t kMostWordsFound = 1 << 16;
 constexpr size_t kWordsAtOnce = 512;
+constexpr size_t kWindowsAhead = 8;
 // Looking around an event costs about as much as listing so many.
 constexpr size_t kEventsPerLookup = 4;
 // For Pass::spend(): what costs as much as one test.
@@ -190,9 +191,24 @@ Pass::Found Pass::find(size_t filter, std::span<const Interval> times, size_t mo
   Indices& entries = found.entries;
   size_t count = 0, words = 0;
   uint32_t next = first;  // No entry before it is still to come.
-  for (const auto& [start, stop] : narrowed ? *narrowed : times) {
-    const size_t first_word = std::max<size_t>(among.word_at(start), next / kWordEntries);
-    size_t end_word = among.word_at(stop);
+  if (narrowed) times = *narrowed;
+  std::array<size_t, kWindowsAhead> words_ahead{};
+  size_t fetched = 0, fetched_word = times.empty() ? 0 : among.word_at(times.front().start);
+  for (size_t index = 0; index < times.size(); ++index) {
+    // Scattered windows would each wait for memory several times in turn.
+    for (; fetched < std::min(index + kWindowsAhead, times.size()); ++fetched) {
+      fetched_word = ticks.word_at(times[fetched].start, fetched_word);
+      ticks.visit_counts([&](const auto* counts) {
+        for (size_t at = 0; at < kWordEntries; at += 64 / sizeof *counts)
+          __builtin_prefetch(counts + fetched_word * kWordEntries + at);
+      });
+      among.sieve().prefetch(among.layer(), fetched_word);
+      words_ahead[fetched % kWindowsAhead] = fetched_word;
+    }
+    const auto [start, stop] = times[index];
+    const size_t start_word = words_ahead[index % kWindowsAhead];
+    const size_t first_word = std::max<size_t>(start_word, next / kWordEntries);
+    size_t end_word = ticks.word_at(stop, start_word);
     while (end_word < among.words() && ticks.start_of(end_word) < stop) ++end_word;
     end_word = std::min(end_word, parts_for(end, kWordEntries));
     for (size_t word = first_word; word < end_word;) {

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <mutex>
 #include <optional>
 #include <vector>
 
@@ -37,6 +40,13 @@ struct Formula {
   expr::Estimator estimator;
   std::vector<size_t> columns;  // SIZE_MAX for an input that is none.
   std::vector<size_t> others;   // Of a class or a near column: its number.
+
+  // Of a formula of one integer: what it has said of values. The flags of all segments are much the same.
+  struct Known {
+    std::mutex mutex;
+    absl::flat_hash_map<uint64_t, Verdict> verdicts;
+  };
+  std::shared_ptr<Known> known = std::make_shared<Known>();
 };
 
 // A cut on one event. It passes if every term and class does, and one filter of each choice.

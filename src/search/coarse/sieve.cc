@@ -64,6 +64,17 @@ void Sieve::keep(Layer& layer, size_t first, std::span<Mask> masks, double enoug
   }
 }
 
+void Sieve::prefetch(Layer& layer, size_t word) const {
+  for (const Table& table : tables_ | std::views::take(2)) {
+    const CodeColumn& column = layer.codes(table.column);
+    if (column.others)
+      __builtin_prefetch(column.others + word), __builtin_prefetch(column.before + word);
+    else
+      __builtin_prefetch(column.codes + word * kWordEntries),
+          __builtin_prefetch(column.codes + (word ^ 1) * kWordEntries);
+  }
+}
+
 bool Sieve::lies_in(const Skim& skim) const {
   if (skim.kind == Skim::kOfRarity) return skim.least <= rarity_;
   const Table* table = skim.kind == Skim::kOfCodes ? find(skim.column) : nullptr;

@@ -26,6 +26,9 @@ class Sieve {
   // has seen to clear few, and tries no more once a word has `enough` bits on average.
   void keep(Layer& layer, size_t first, std::span<Mask> masks, double enough);
 
+  // For keep(), which will soon be asked for that word.
+  void prefetch(Layer& layer, size_t word) const;
+
   // No more of the segment's rows pass.
   uint32_t most_rows() const { return at_most_ == kNo ? 0 : tables_.empty() ? rows_ : tables_.front().rows; }
   // No row that passes is less rare.
@@ -87,7 +90,7 @@ class Selection {
   size_t word_at(Nanos time) { return last_word_ = layer_.ticks().word_at(time, last_word_); }
 
  private:
-  static constexpr size_t kStripWords = 8;
+  static constexpr size_t kStripWords = 2;
 
   void fill(size_t strip, size_t end);
 

@@ -16,6 +16,7 @@ using Verdicts = std::array<Verdict, Book::kCodes>;
 
 // A column nearly decides a term if, of the rows that may pass, it leaves under one in so many in doubt.
 constexpr size_t kDoubtfulShare = 4;
+constexpr size_t kMostKnown = 4 * Book::kCodes;
 
 bool varies(const Estimate& value) { return value.nan || value.range.low != value.range.high; }
 
@@ -62,6 +63,33 @@ class CodeJudge {
   std::array<std::optional<Verdict>, 2 * Book::kCodes> known_{};
   Verdicts verdicts_;
 };
+
+// Integers whose codes are in no order, so that ranges of them are seldom settled as a whole.
+bool is_of_flags(const Book& book) {
+  for (size_t code = 2; code < std::min<size_t>(book.size(), 16); ++code)
+    if (book[code].rows > 0 && book[code].least < book[code - 1].least && book[code].bits == book[code].ones)
+      return true;
+  return false;
+}
+
+Verdicts by_values(const Book& book, Formula::Known& known, auto judge) {
+  Verdicts verdicts;
+  verdicts.fill(kYes);
+  const std::lock_guard lock(known.mutex);
+  if (known.verdicts.size() > kMostKnown) known.verdicts.clear();
+  for (size_t code = 0; code < book.size(); ++code) {
+    const Book::Entry& entry = book[code];
+    if (entry.rows == 0) continue;
+    // The same bits may stand for a negative number in one run, and a large one in another.
+    if (entry.bits != entry.ones || entry.least < 0) {
+      verdicts[code] = judge(entry);
+      continue;
+    }
+    const auto [at, is_new] = known.verdicts.try_emplace(entry.bits);
+    verdicts[code] = is_new ? at->second = judge(entry) : at->second;
+  }
+  return verdicts;
+}
 
 }  // namespace
 
@@ -206,7 +234,9 @@ class Sieve::Maker {
         any[input] = bounds_.of(column, entry);
         return verdict_of(term.estimator([&](size_t each) { return any[each]; }));
       };
-      const Verdicts own = CodeJudge(book_of(column), judge, is_alone).verdicts();
+      const Verdicts own = any.size() == 1 && is_of_flags(book_of(column))
+                               ? by_values(book_of(column), *term.known, judge)
+                               : CodeJudge(book_of(column), judge, is_alone).verdicts();
       std::array<size_t, 3> rows{};
       if (!is_alone)
         for_codes_left(column, [&](size_t code, const Book::Entry& entry) { rows[own[code]] += entry.rows; });
