@@ -34,9 +34,9 @@ constexpr double kFixedCost = 1.0 / 128;
 // to the sketch. A low one then gets narrow skims, which speed up the commonest.
 struct Round {
   double price;
-  double room_left;  // A share of all the room.
+  double room_left;  // A share of all the room. Sizes are overestimated, so the last round takes more.
 };
-constexpr std::array<Round, 2> kRounds = {{{1.0 / 12, 0.3}, {1.0 / 128, 0}}};
+constexpr std::array<Round, 2> kRounds = {{{1.0 / 12, 0.3}, {1.0 / 128, -0.5}}};
 // The whole sketch costs more than its rows, since it is seldom in memory.
 constexpr float kCostOfSketch = 4;
 // A box is not worth a place beside a wider one that has hardly more rows.
@@ -153,7 +153,7 @@ float weight_of(const Pairs& pairs, size_t corner) {
   constexpr std::array<float, kReaches.size()> kByReach = {1, 1, 2, 2, 2, 2, 2, 2, 1, 0.5};
   constexpr std::array<float, kHalvings.size()> kBySpan = {0.25, 0.25, 0.5, 0.5, 1, 2, 0.25};
   constexpr std::array<float, kRarities> kByPrompt = {0.25, 0.5, 1, 1, 2, 2, 2, 1};
-  constexpr std::array<float, kRarities> kByDelayed = {0.25, 1, 2, 2, 2, 2, 1, 0.5};
+  constexpr std::array<float, kRarities> kByDelayed = {0.5, 2, 2, 2, 2, 2, 1, 0.5};
   const size_t reach = along(2, corner);
   if (!pairs.has_reach(reach)) return 0;
   return (pairs.reach_of(corner) == 0 ? 4 : kByReach[reach]) * kBySpan[along(3, corner)] *
@@ -184,7 +184,7 @@ std::vector<size_t> choose_corners(const Pairs& pairs, std::span<const float> sh
       std::ranges::pop_heap(gains);
       const size_t corner = gains.back().second;
       gains.pop_back();
-      if (shares[corner] > room) continue;
+      if (shares[corner] > room - std::min(room_left, 0.0) * all_room) continue;
       const float own = cost_of(corner);
       float gain = 0;
       for_box(corner, [&](size_t first, size_t end) {
@@ -282,6 +282,9 @@ std::vector<ChosenSkim> choose_pair_skims(const CodedRows& rows, const Pace& pac
                     .least_delayed = static_cast<Rarity>(kRarest - along(1, corner))};
     skims.emplace_back(skim, rows_around(members, 1 << skims.size(), rows.times, rare.of_row, skim));
   }
+  std::erase_if(skims, [&](const ChosenSkim& each) {
+    return each.rows.size() > most_rows || (most_rows -= each.rows.size(), false);
+  });
   return skims;
 }
 

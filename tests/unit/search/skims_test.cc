@@ -27,6 +27,8 @@ class Analyst {
                        {"with", dice_.pick({"(flags & 1) != 0", "energy > 40"})},
                        {"window", {-time(), dice_.pick({0, 0, -1})}}}},
                      {"crowded", {{"with", size()}, {"window", {-time(), time()}}}}}}};
+    if (dice_.one_in(4))
+      search["classes"]["follower"]["with"] = "(flags & 1) != 0 or (energy > 3 and crowded)";
     if (!dice_.one_in(6))
       search["where"] = has_positions_ ? "distance <= " + length() : "prompt.module == delayed.module";
     if (dice_.one_in(4))
