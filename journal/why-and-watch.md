@@ -16,7 +16,17 @@ The third search exists because a pair without a third event has no row. To comp
 
 ## Watching
 
-**Decision.** The client asks for the latest snapshot four times a second, and searches the times that have become final. A snapshot never changes, so a failed search is asked again, and no node holds any state.
-A stream from the nodes would save up to a quarter of a second, and would need its own way to resume.
+**Decision.** The client asks for the latest snapshot twice a second, and searches the times that have become final. A snapshot never changes, so a failed search is asked again, and no node holds any state.
+A stream from the nodes would save up to half a second, and would need its own way to resume.
+
+At first it looked again as soon as it had a result, so a hundred watchers searched after every append. With 100 watchers and ten appends a second, on a machine with four times as much work as cores:
+
+| | An append's median, ms: alone, watched | A pair's delay, s: median, p99, longest |
+|---|---|---|
+| Looking at once | 32, 102 | 0.28, 0.90, 1.35 |
+| Twice a second | 36, 88; 47, 104 | 0.29, 0.64, 0.90; 0.30, 0.73, 1.20 |
+| The same, with the five nodes on four cores of their own | 23, 52 | 0.29, 0.57, 0.72 |
+
+Every watcher got each pair once. But 200 searches a second do slow the appends of so small a cluster, so that target is missed. Where the time goes was not measured.
 
 A trim can't be told by the watermark alone, since the next run may have passed the old one by the next look. So when the runs' revision changes, the watch reads their ends.

@@ -10,7 +10,7 @@ from corrow.errors import RetryableError
 from corrow.snapshot import Result, Snapshot
 from corrow.wire import Json
 
-_POLL_SECONDS = 0.25
+_POLL_SECONDS = 0.5
 
 
 class Watch(Iterator[Result]):
@@ -24,22 +24,23 @@ class Watch(Iterator[Result]):
         self._seen: Json = {}  # The last snapshot's description.
         self._runs: set[int] = set()  # That it has.
         self.since = 0  # Pairs with an earlier prompt have come. `db.watch(since=...)` resumes there.
-        now = self._latest().final_until(**search)
-        self.since = now if since is None else times.instant(since, "since")
+        self._next_look = 0.0
+        latest = self._latest()
+        self._reach = latest.watermark - latest.final_until(**search)
+        self.since = latest.watermark - self._reach if since is None else times.instant(since, "since")
 
     def __next__(self) -> Result:
-        searched = None
         while True:
+            time.sleep(max(self._next_look - time.monotonic(), 0))
+            self._next_look = time.monotonic() + _POLL_SECONDS
             try:
                 snapshot = self._latest()
-                if snapshot != searched and (until := snapshot.final_until(**self._search)) > self.since:
+                if (until := snapshot.watermark - self._reach) > self.since:
                     result = snapshot.search_between(self.since, until, self._search)
                     self.since = until
                     return result
-                searched = snapshot
             except RetryableError as error:
                 warnings.warn(f"the watch goes on, but is late: {error}", stacklevel=2)
-            time.sleep(_POLL_SECONDS)
 
     def _latest(self) -> Snapshot:
         latest = self._db.read("snapshot", snapshot="latest", brief=True)
