@@ -41,7 +41,7 @@ Of 185 of its own tests of the manual, loads, appends and reprocessing, 150 pass
 
 - **A group's `start_time`** is as often that of a run whose times are absolute. Telling by the values would be a guess, so a step that makes `time` must add it, or `0 s`. Without a step, bare times that are no dates are refused anyway.
 - **A power or a function** forgot that its operand was a float32. It is now computed again with each operand one step further, which needs no table of derivatives.
-- **`dt / 1 ps <= 500`** passed. Constant factors now move to the limit's side before it is judged. Other arithmetic is worked out on the whole nanoseconds.
+- **`dt / 1 ps <= 500`** passed. Constant factors now move to the limit's side before it is judged. `dt / 1 ps - 500 <= 0` still passed, so each limit and bin is now worked back through sums, powers and logarithms too (`expr/fine_times`).
 - **Printed floats have no fix.** `1700000000.1234567` is both a float's print and the exact time of a 10 MHz clock. `1.70001e+09` is both 1700012345 by `%g` and the shortest exact print of 1700010000.
   Any verdict on those bytes falls on the sound file too, and counting digits over many rows would be a guess. The manual states the limit, and a test makes both pairs of files.
 

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <functional>
 #include <numeric>
+#include <ranges>
 
 #include "expr/function_ranges.h"
 #include "expr/lengths.h"
@@ -35,7 +36,11 @@ Estimate at_corners(const Estimate& left, const Estimate& right, Function functi
   return {widened(range), left.nan || right.nan};
 }
 
-Estimate minus(const Estimate& left, const Estimate& right) { return at_corners(left, right, std::minus()); }
+Estimate plus(const Estimate& left, const Range& other, bool nan) {
+  const Range& own = left.range;
+  if (std::isnan(own.low + other.high) || std::isnan(own.high + other.low)) return {};
+  return {widened({own.low + other.low, own.high + other.high}), left.nan || nan};
+}
 
 Estimate times(const Estimate& left, const Estimate& right) {
   // Where 0 meets infinity there is NaN, and the numbers beside it are 0.
@@ -65,7 +70,8 @@ Estimate magnitude(const Estimate& value) {
 }
 
 Estimate square(const Estimate& value) {
-  return at_corners(magnitude(value), value, [](double a, double) { return a * a; });
+  const auto [low, high] = magnitude(value).range;
+  return {widened({low * low, high * high}), value.nan};
 }
 
 bool is_same_input(const Node& left, const Node& right) {
@@ -135,9 +141,9 @@ Estimate arithmetic(const Node& node, const Estimate& left, const Estimate& righ
   const Range &a = left.range, &b = right.range;
   switch (node.op) {
     case Op::kAdd:
-      return at_corners(left, right, std::plus());
+      return plus(left, b, right.nan);
     case Op::kSubtract:
-      return minus(left, right);
+      return plus(left, {-b.high, -b.low}, right.nan);
     case Op::kMultiply:
       return is_same_input(*node.operands[0], *node.operands[1]) ? square(left) : times(left, right);
     case Op::kDivide:
@@ -282,6 +288,10 @@ Estimate estimate(const Node& node, const Assumptions& assumptions) {
   if (node.op == Op::kInput) return estimate_input(node.input, assumptions);
   if (node.op == Op::kBracketed) return estimate(*node.operands[0], assumptions);
   const Estimate direct = combine(node, estimate_each(node.operands, assumptions));
+  auto is_length = [](const Input& input) {
+    return input.source == Source::kR || input.source == Source::kRho || input.source == Source::kDistance;
+  };
+  if (node.op != Op::kAdd || std::ranges::none_of(assumptions | std::views::keys, is_length)) return direct;
   const std::optional<SquaredLength> length = SquaredLength::of(node);
   return length ? both(direct, length->estimate(estimate_each(length->parts(), assumptions))) : direct;
 }
@@ -343,21 +353,50 @@ void Estimator::add_sum(const Node& node) {
   steps_.push_back({&node});
 }
 
+inline size_t Estimator::Step::operands() const {
+  return node ? node->operands.size() : length ? length->parts().size() + !length->is_plain() : 0;
+}
+
+inline Estimate Estimator::Step::operator()(std::span<const Estimate> operands,
+                                            std::span<const Estimate> inputs) const {
+  if (node) return combine(*node, operands);
+  if (!length) return input ? inputs[*input] : constant;
+  const Estimate by_parts = length->estimate(operands.first(length->parts().size()));
+  return length->is_plain() ? by_parts : both(by_parts, operands.back());
+}
+
+Estimator Estimator::within(std::span<const Estimate> all) const {
+  Estimator folded;
+  folded.expression_ = expression_;
+  std::vector<Estimate> values;
+  std::vector<size_t> starts;  // Of each value's steps.
+  for (const Step& step : steps_) {
+    const size_t first = values.size() - step.operands();
+    const Estimate value = step(std::span(values).subspan(first), all);
+    values.resize(first);
+    values.push_back(value);
+    starts.resize(first + 1, folded.steps_.size());
+    const bool is_one = !value.nan && value.range.low == value.range.high;
+    if (is_one) folded.steps_.resize(starts.back());
+    folded.steps_.push_back(is_one ? Step{.constant = value} : step);
+  }
+  for (Step& step : folded.steps_) {
+    if (!step.input) continue;
+    const Input& input = inputs_[*step.input];
+    step.input = std::ranges::find(folded.inputs_, input) - folded.inputs_.begin();
+    if (step.input == folded.inputs_.size()) folded.inputs_.push_back(input);
+  }
+  return folded;
+}
+
 Estimate Estimator::run(std::span<const Estimate> inputs) const {
   thread_local std::vector<Estimate> room;
   if (room.size() < steps_.size()) room.resize(steps_.size());
   Estimate* top = room.data();
   for (const Step& step : steps_) {
-    if (step.node) {
-      top -= step.node->operands.size();
-      *top = combine(*step.node, {top, step.node->operands.size()});
-    } else if (step.length) {
-      const Estimate sum = step.length->is_plain() ? Estimate{} : *--top;
-      top -= step.length->parts().size();
-      *top = both(sum, step.length->estimate({top, step.length->parts().size()}));
-    } else {
-      *top = step.input ? inputs[*step.input] : step.constant;
-    }
+    const size_t count = step.operands();
+    top -= count;
+    *top = step({top, count}, inputs);
     ++top;
   }
   return top[-1];

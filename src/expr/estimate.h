@@ -50,13 +50,22 @@ class Estimator {
     return run(inputs);
   }
 
+  // For rows whose inputs lie within `all`: each part that is then one number, such as a table by run in one
+  // run, is worked out beforehand. Inputs that only such parts read are left out.
+  Estimator within(std::span<const Estimate> all) const;
+
  private:
+  Estimator() = default;
+
   struct Step {
     const Node* node = nullptr;  // Takes its operands off a stack. Without it, the step pushes one of these.
     std::optional<size_t> input;
     Estimate constant;
     // In place of `node`: takes its parts off the stack, and after them the sum, unless it is plain.
     std::shared_ptr<const SquaredLength> length;
+
+    size_t operands() const;
+    Estimate operator()(std::span<const Estimate> operands, std::span<const Estimate> inputs) const;
   };
 
   void add(const Node& node);

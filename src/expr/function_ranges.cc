@@ -119,14 +119,6 @@ void add_cells(const Lookup& table, std::span<const Stretch> axes, size_t cell, 
 
 }  // namespace
 
-Range widened(Range range) {
-  auto outward = [](double limit, double sign) {
-    bool doubtful = std::isfinite(limit) && std::abs(limit) >= kExactInFloat;
-    return doubtful ? limit + sign * std::abs(limit) * 0x1p-50 : limit;
-  };
-  return {outward(range.low, -1), outward(range.high, 1)};
-}
-
 Estimate estimate_function(Op op, const Estimate& left, const Estimate& right) {
   const Range &a = left.range, &b = right.range;
   switch (op) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cmath>
+
 #include "expr/estimate.h"
 
 // Interval arithmetic for what is more than a sum or a product. Each operand has numbers, unless it says so.
@@ -7,7 +9,13 @@ namespace corrow::expr {
 
 // Below 2^53 integer arithmetic is float arithmetic, and rounding keeps order, so limits worked out in
 // float64 hold as they are. Above, an exact integer may lie a rounding or two outside.
-Range widened(Range range);
+inline Range widened(Range range) {
+  auto outward = [](double limit, double sign) {
+    bool doubtful = std::abs(limit) >= kExactInFloat && std::isfinite(limit);
+    return doubtful ? limit + sign * std::abs(limit) * 0x1p-50 : limit;
+  };
+  return {outward(range.low, -1), outward(range.high, 1)};
+}
 
 // For kFloorDivide, kModulo, kInt, and kExp to kAtan2. One of a single operand ignores `right`.
 Estimate estimate_function(Op op, const Estimate& left, const Estimate& right);

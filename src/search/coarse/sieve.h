@@ -59,6 +59,7 @@ class Sieve {
   std::vector<Table> tables_;  // Those that pass the fewest rows first.
   std::vector<std::vector<Sieve>> choices_;
   std::vector<const Formula*> rest_;
+  std::vector<std::shared_ptr<const Formula>> own_terms_;  // As they are in this segment.
 };
 
 // The entries of one layer that may pass a sieve. Their masks are worked out as they are asked for.

@@ -166,12 +166,27 @@ class DrawnSearch {
                                : std::format("psd {} {} * energy", less, written(ratio));
       }
       case 8:
-        return std::vformat(
-            form_.pick({"abs(x - y) {} 2 m", "x * x + y**2 {} (9 m)**2", "sqrt(energy) {} 1", "exp(psd) {} 2",
-                        "big % 3 {} 1", "mask >> 62 {} 2", "big - module {} big + 1",
-                        "min(energy, psd) {} 0.5", "max(x, z) {} 0", "(flags | module) {} 5",
-                        "~flags & 3 == 3 or -energy {} -1"}),
-            std::make_format_args(less));
+        return std::vformat(form_.pick({"abs(x - y) {} 2 m",
+                                        "x * x + y**2 {} (9 m)**2",
+                                        "sqrt(energy) {} 1",
+                                        "exp(psd) {} 2",
+                                        "big % 3 {} 1",
+                                        "mask >> 62 {} 2",
+                                        "big - module {} big + 1",
+                                        "min(energy, psd) {} 0.5",
+                                        "max(x, z) {} 0",
+                                        "(flags | module) {} 5",
+                                        "(~flags & 3) == 3 or -energy {} -1",
+                                        "x * x + y * y + z * z {} (9 m)**2",
+                                        "sqrt((x - 0.2 m)**2 + y**2 + (z + 0.1 m)**2) {} 9 m",
+                                        "(rho / 2)**2 + z**2 {} (5 m)**2",
+                                        "energy**1.02 / (1 + (r / 20 m)**2) {} 1",
+                                        "log(energy) + cos(psd) {} 1",
+                                        "(mask & ~flags & 3) {} 1",
+                                        "(~good & flags) {} 1",
+                                        "(~good | module) {} 1",
+                                        "where(good, energy, psd) {} 0.6"}),
+                            std::make_format_args(less));
       case 9:
         return has_calibration_ ? std::format("e {} {}", form_.pick({">", "<="}), limit("energy")) : "true";
       case 10:
@@ -203,8 +218,14 @@ class DrawnSearch {
             ? close
             : std::format("line_distance({}, x, y, z, {}) {} {}", other,
                           form_.pick({"energy, psd, 1", "energy, psd, module", "z, x, y"}), less, distance());
+    const std::string squares = std::format("({0}x - {1}.x)**2 + ({1}.y - {0}y)**2", own, other);
     const std::string more = form_.pick<std::string>(
-        {std::format("{0}{2} {3} {1}.{2}", own, other, name, less),
+        {std::format("sqrt({0} + ({1}z - {2}.z)**2) {3} {4}", squares, own, other, less, distance()),
+         std::format("sqrt({0}) {3} {4} and abs({1}z - {2}.z) < 2 m", squares, own, other, less, distance()),
+         std::format("{2} and (({0}x + {1}.x) / 2)**2 + (({0}y + {1}.y) / 2)**2 < (8 m)**2", own, other,
+                     close),
+         std::format("abs({0}{2} - {1}.{2}) < 1", own, other, name),
+         std::format("{0}{2} {3} {1}.{2}", own, other, name, less),
          std::format("abs({}) {} {} ns", dt, less, gap(2)),
          std::format("{} + {} * (1 mm / {} ns) < {}", apart, dt, events_.usual_gap(), distance()),
          std::format("not {} > {}", apart, distance()),
