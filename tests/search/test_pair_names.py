@@ -26,9 +26,9 @@ NAMES = {
 
 
 @pytest.fixture(scope="module")
-def loaded(skimming_cluster):
+def loaded(cluster):
     table = random_events.dense(np.random.default_rng(0), 1500, random_events.US).table
-    return skimming_cluster.connect("pair_names").load(table), table
+    return cluster.connect("pair_names").load(table), table
 
 
 @pytest.mark.parametrize("shifts", [{}, {"shifts": ["20 us", "50 us"]}])

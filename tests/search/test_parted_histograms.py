@@ -12,10 +12,10 @@ AXIS = {"of": "prompt.energy", "edges": [0, 1, 3]}
 
 
 @pytest.fixture(scope="module")
-def snapshot(skimming_cluster):
+def snapshot(cluster):
     sample = random_events.dense(np.random.default_rng(2), 2000, 250 * random_events.US)
     assert len(sample.table["run"].unique()) > 1
-    return skimming_cluster.connect("parted").load(sample.table)
+    return cluster.connect("parted").load(sample.table)
 
 
 def test_four_axes(snapshot):
