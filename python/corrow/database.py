@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Any, Literal, Self, overload
 
 import pyarrow as pa
 
-from corrow import removal, saved, times
+from corrow import friends, removal, saved, times
 from corrow.atomic import PathLike
 from corrow.config import Config, new_token
 from corrow.connection import Connection
@@ -141,6 +141,20 @@ class Database(Connection):
         A `dry_run` gives each run's `changes`, and its `refusal` if it would drop more than it may.
         """
         return self._upload("reprocess", events, dry_run, options)
+
+    def add_columns(
+        self, events: Any, *, of: Snapshot | str, replace: bool = False, **options: Any
+    ) -> Snapshot:
+        """Adds columns to events of the snapshot `of`, atomically. This dataset is then a friend of its.
+
+        `events` has `run`, `event` and the new columns, in anything that `load` takes, with its options
+        for reading. `of` may also be "DATASET" or "DATASET@TAG". Calls merge by event and column. Only with
+        `replace` may a value change, and a null then erases one.
+        """
+        from corrow.loading import add_columns
+
+        name = friends.pinned_name(self, of, "of")
+        return Snapshot.after(self, add_columns(self, events, name, bool(replace), **options))
 
     def revert(self, run: int, version: int) -> Snapshot:
         """Makes an earlier version of a run the current one."""

@@ -3,7 +3,7 @@
 import time
 import warnings
 from collections.abc import Generator, Iterable, Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from itertools import count
 from typing import Any
 
@@ -21,9 +21,10 @@ from corrow.sources import (
     WidenedError,
     common_schema,
     fit,
+    open_events,
 )
 from corrow.sources.faults import ColumnsError
-from corrow.sources.survey import open_loadable, with_other_columns
+from corrow.sources.survey import open_loadable, warn_of_remarks, with_other_columns
 from corrow.spent import read_once
 from corrow.wire import Call, Json, encode
 
@@ -73,6 +74,19 @@ def load_runs(
         for note in answer.get("notes", ()):
             warnings.warn(note, stacklevel=4)
         return answer
+
+
+def add_columns(db: Connection, events: Any, of: str, replace: bool, set: Steps = (), **reading: Any) -> Json:
+    """One upload, so that the call is atomic."""
+    options = ReadOptions.of(set, **reading)
+    request = {"op": "add_columns", "dataset": db.dataset, "of": of, "replace": replace, "set": options.steps}
+    events = read_once(events)
+    while True:
+        with suppress(WidenedError):
+            if not (sources := open_events(events, options)):
+                raise InputError("there is nothing to add: the list of files is empty")
+            warn_of_remarks(sources, stacklevel=4)
+            return _send(db, request, common_schema(sources), sources)
 
 
 def accepting(time_step: Any) -> Json:

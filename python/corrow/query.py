@@ -6,7 +6,7 @@ from contextlib import closing
 
 import pyarrow as pa
 
-from corrow import memory, parts, picks, tables
+from corrow import friends, memory, parts, picks, tables
 from corrow.connection import Connection
 from corrow.copies import copied
 from corrow.errors import InputError
@@ -27,7 +27,7 @@ class Query:
     def __init__(
         self, db: Connection, snapshot_id: str, search: Json, output: str = "rows", **options: object
     ) -> None:
-        search = picks.with_numbers(search)
+        search = picks.with_numbers(friends.pinned(db, search))
         self.search = {key: copied(value) for key, value in search.items() if value is not None}
         if "sweep" in self.search:
             raise InputError(
@@ -95,7 +95,9 @@ class Query:
         return self.report
 
     def _event_columns(self) -> list[str]:
-        nothing = Query(self._db, self._request["snapshot"], {"runs": []})
+        nothing = Query(
+            self._db, self._request["snapshot"], {"runs": [], "friends": self.search.get("friends")}
+        )
         list(nothing.batches(limited=False, hints=False))
         return [name.removeprefix("prompt_") for name in nothing.schema.names]
 

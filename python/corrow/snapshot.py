@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
 
-from corrow import histograms, summaries, sweeps
+from corrow import friends, histograms, summaries, sweeps
 from corrow.atomic import PathLike
 from corrow.connection import Connection
 from corrow.errors import InputError
@@ -130,6 +130,7 @@ class Snapshot:
         With an `output` of "cut_flow", "live_time", "rates" or "histogram" it saves that table instead.
         """
         if output != "rows" and search.get("sweep") is not None:
+            search = friends.pinned(self.db, search)
             table = self.sweep_table(search, output)
             keys, options = summaries.split_options(search, output)
             kept = sweeps.with_content(keys, lambda some: self._query(some).search)
@@ -272,6 +273,7 @@ class Snapshot:
         """The pairs that a search gains, loses and changes from this snapshot to `later`."""
         from corrow.compare import Side, compare
 
+        search = friends.pinned(self.db, search)
         hidden = []
         if isinstance(columns := search.get("columns"), list | tuple):
             times = ["prompt_time", "delayed_time"] if search.get("window") is not None else ["prompt_time"]
@@ -300,7 +302,7 @@ class Snapshot:
         return self._query(search, "why", events=events)
 
     def _sweep(self, searches: Any, output: str, shared: Json) -> tuple[list[Json], list[Json]]:
-        whole = sweeps.listed(searches, shared)
+        whole = friends.all_pinned(self.db, sweeps.listed(searches, shared))
         return whole, sweeps.reports(whole, output, self._good_runs.restrict, self._query)
 
     def _query_with_options(self, arguments: Json, output: str) -> Query:

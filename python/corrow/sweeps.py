@@ -26,6 +26,7 @@ _MOST_SEARCHES = 1_000_000  # That a search's `sweep` may stand for.
 _TOO_MUCH = "Split the sweep."
 _FILES = ("good_runs", "tables")  # The keys that may name one.
 _DECIMAL = re.compile(r"-?[0-9]+(\.[0-9]+)?")
+_OF_A_REQUEST = ("skims", "friends", "position")  # All its searches share them.
 _SCOPE = ("good_runs", "runs", "times")
 
 
@@ -84,7 +85,7 @@ def reports(
     for place, arguments in enumerate(searches):
         search, options = summaries.split_options(arguments, output)
         search.pop("max_rows", None)
-        fixed = {"options": options, "skims": search.pop("skims", None)}
+        fixed = {"options": options} | {key: search.pop(key, None) for key in _OF_A_REQUEST}
         keys.append(search)
         places = next((some for its, some in requests if len(some) < _MOST_AT_ONCE and _same(its, fixed)), [])
         if not places:
@@ -155,7 +156,7 @@ def with_content(search: Json, read: Callable[[Json], Json]) -> Json:
 
 
 def _query(ask: Callable[..., Query], output: str, fixed: Json, shared: Json) -> Query:
-    return ask(shared | {"skims": fixed["skims"]}, output, **fixed["options"])
+    return ask(shared | {key: fixed[key] for key in _OF_A_REQUEST}, output, **fixed["options"])
 
 
 def _ask_for(

@@ -1,6 +1,8 @@
 #include "dataset/datasets.h"
 
 #include "catalog/restore.h"
+#include "friends/additions.h"
+#include "friends/joins.h"
 #include "live/appends.h"
 #include "live/compaction.h"
 #include "live/conversion.h"
@@ -44,6 +46,7 @@ struct Datasets::State {
   dataset::Recovery recovery;
   dataset::MemoWriter memos;
   dataset::Snapshots snapshots{context};
+  dataset::Joins joins{context, snapshots};
   dataset::Stagings stagings{context};
   dataset::Loads loads{context, stagings};
   dataset::Appends appends{context};
@@ -143,6 +146,10 @@ void Datasets::add_operations(Api& api) {
   api.actions["usage"] = {Role::kRead, std::bind_front(&dataset::report_usage, std::ref(context))};
   write(api.uploads, "load", std::bind_front(&dataset::Loads::load, &state.loads));
   write(api.uploads, "reprocess", std::bind_front(&dataset::Loads::reprocess, &state.loads));
+  write(api.uploads, "add_columns",
+        [&state](const Caller& caller, const Json& request, const Upload& upload) {
+          return add_columns(state.context, state.loads, state.snapshots, caller, request, upload);
+        });
   api.uploads["append"] = {Role::kWrite,
                            [noted, &state](const Caller& caller, const Json& request, const Upload& upload) {
                              check_quota_of_append(state.context, caller, request);
@@ -173,7 +180,11 @@ void Datasets::note_after(Api& api, const std::string& action) {
 }
 
 std::shared_ptr<const Timeline> Datasets::resolve(const std::string& dataset, const std::string& snapshot) {
-  return state_->snapshots.resolve(dataset, snapshot).timeline;
+  return state_->joins.by_name(dataset, snapshot);
+}
+
+std::shared_ptr<const Timeline> Datasets::resolve_search(Json& request) {
+  return state_->joins.for_search(request);
 }
 
 std::vector<std::shared_ptr<const Timeline>> Datasets::latest_seen() {

@@ -32,6 +32,9 @@ class Datasets {
   // `snapshot` is "latest" (one linearizable read), an id or a tag. An id or tag that this node's catalog
   // knows needs no quorum. Throws kInput for one that a synced catalog does not know. Cheap when repeated.
   std::shared_ptr<const Timeline> resolve(const std::string& dataset, const std::string& snapshot);
+  // The same for a search request, with its `friends`, which it pins, and its `position`. If it has either,
+  // resolve() gives the same timeline for its id followed by Joined::name().
+  std::shared_ptr<const Timeline> resolve_search(Json& request);
 
   // The latest snapshot of each dataset in this node's copy of the catalog, which may lag.
   std::vector<std::shared_ptr<const Timeline>> latest_seen();

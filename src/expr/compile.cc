@@ -186,7 +186,8 @@ class Compiler {
   Operand input(const Node& node) {
     std::vector<Operand> parts;
     for (const Input& part : node.input.supplied())
-      parts.push_back(emitter_.input(part, type_of(part, node)));
+      parts.push_back(emitter_.input(part, type_of(part, node),
+                                     layout_.nullable && layout_.nullable->contains(part.name)));
     switch (node.input.source) {
       case Source::kR:
       case Source::kRho:

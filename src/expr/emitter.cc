@@ -24,7 +24,7 @@ Operand Operand::of(const Number& number) {
   return {.rep = bounds.rep(), .bounds = bounds, .constant = number};
 }
 
-Operand Emitter::input(const Input& input, Type type) {
+Operand Emitter::input(const Input& input, Type type, bool is_nullable) {
   uint32_t index = std::ranges::lower_bound(code_.inputs, input) - code_.inputs.begin();
   input_types_[index] = type;
   Operand value{.rep = Rep::kReal, .input = index};
@@ -32,7 +32,7 @@ Operand Emitter::input(const Input& input, Type type) {
     value.bounds = Bounds::of(type);
     value.rep = type == Type::kBool ? Rep::kBool : value.bounds.rep();
   }
-  if (input.source == Source::kNear)
+  if (input.source == Source::kNear || (is_nullable && !is_float(type)))
     value.valid = append({.kernel = kernels_.load_valid(), .input = index}, Rep::kBool);
   return value;
 }

@@ -29,7 +29,7 @@ class Emitter {
   explicit Emitter(std::vector<Input> inputs) { code_.inputs = std::move(inputs); }
 
   // `input` must be one of the constructor's.
-  Operand input(const Input& input, Type type);
+  Operand input(const Input& input, Type type, bool is_nullable);
   // Runs `kernel` on `operands`, each converted to `rep`. The result is null wherever one of them is.
   Operand emit(Kernel kernel, const std::vector<Operand>& operands, Rep rep, Rep result,
                Bounds bounds = {0, 1});

@@ -173,7 +173,8 @@ struct Scope {
   std::function<std::optional<Expression>(const std::string& name, const Span& use)> find_of_pair;
   std::shared_ptr<const std::vector<std::string>> class_names;
   std::map<std::string, Kind, std::less<>> near_outputs;
-  std::function<void(const Expression&)> on_parsed;  // May refuse it.
+  std::function<void(const Expression&)> on_parsed;           // May refuse it.
+  std::function<std::string(const std::string&)> column_for;  // If set, the column that a name means.
 };
 
 // These throw kInput, with the place, the cause and the fix. A blank cut passes everything.

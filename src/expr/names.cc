@@ -145,10 +145,11 @@ NodePtr Names::of_subject(Subject subject, const Token& name, const Span& span) 
     if (std::optional<Expression> meant = scope_.find_name(text, span))
       return written_out(meant->with_subject(Subject::kEvent, subject).root(), span);
   }
+  const std::string column = scope_.column_for ? scope_.column_for(text) : text;
   return std::make_shared<Node>(Node{.op = Op::kInput,
-                                     .input = Input::column(text, subject),
+                                     .input = Input::column(column, subject),
                                      .class_names = scope_.class_names,
-                                     .kind = column_kind(text),
+                                     .kind = column == text ? column_kind(text) : kLength,
                                      .span = span});
 }
 

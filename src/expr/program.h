@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <set>
 #include <span>
 
 #include "base/table.h"
@@ -15,6 +16,8 @@ struct Layout {
   std::string origin = "the data";                 // For messages, such as "run 4100".
   bool guessed = false;                            // There is no data, so the types are made up.
   bool has_large_times = false;                    // A float64 can't hold each value of `time`.
+  const std::set<std::string, std::less<>>* nullable =
+      nullptr;  // Columns that may be null, as near outputs may.
 
   // Every subject has this schema.
   static Layout of(const Schema& schema, std::string origin = "the data", const Schema* near = nullptr) {
@@ -28,7 +31,7 @@ struct Values {
   const void* data = nullptr;
   const uint32_t* rows = nullptr;
   bool repeated = false;
-  const uint8_t* valid = nullptr;  // Near outputs only: indexed like `data`, 0 for null. A null acts as NaN.
+  const uint8_t* valid = nullptr;  // If it may be null: indexed like `data`, 0 for null. A null acts as NaN.
 };
 
 // An operator that takes an integer as a float64, although its type allows values that this would round.

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <future>
 
+#include "index/joined.h"
 #include "live_time/inquiry.h"
 
 namespace corrow {
@@ -25,6 +26,7 @@ class InquiryDownload : public Download {
   std::optional<Batch> next() override {
     if (done_) return std::nullopt;
     Batch batch{.note = {{"snapshot", timeline_->snapshot}, {"cursor", "0.0"}}};
+    if (timeline_->joined) batch.note["friends"] = timeline_->joined->friends();
     if (!std::exchange(started_, true)) return batch;
     if (!report_.valid()) report_ = std::async(std::launch::async, &InquiryDownload::work, this);
     if (report_.wait_for(kHeartbeat) == std::future_status::ready) {

@@ -31,6 +31,7 @@ Keys own_keys(const std::string& operation) {
       {"expire", {"older_than", "yes", "dataset_revision"}},
       {"load", kOfLoads},
       {"reprocess", kOfLoads},
+      {"add_columns", {"of", "replace", "set"}},
       {"trim", {"run", "until", "dataset_revision", "progress"}},
       {"revert", {"run", "version", "dataset_revision"}},
       {"open_run", {"run", "writer"}},

@@ -5,6 +5,7 @@
 
 #include "gateway/inquiries.h"
 #include "gateway/scatter.h"
+#include "index/joined.h"
 #include "live_time/steps.h"
 #include "membership/upgrade.h"
 #include "search/spec/entry.h"
@@ -159,8 +160,10 @@ class Searches::Result : public Download {
   }
 
   Batch batch(Table rows, Cursor cursor) const {
-    return {.table = std::move(rows),
-            .note = {{"snapshot", timeline_->snapshot}, {"cursor", to_text(cursor)}}};
+    Batch batch{.table = std::move(rows),
+                .note = {{"snapshot", timeline_->snapshot}, {"cursor", to_text(cursor)}}};
+    if (timeline_->joined) batch.note["friends"] = timeline_->joined->friends();
+    return batch;
   }
 
   Searches& owner_;
@@ -208,14 +211,13 @@ std::unique_ptr<Download> Searches::start(const Caller& caller, Json request) {
   Admission::Ticket unanswered = request.contains("cursor") ? nullptr : door_.let_in(caller.user, shape);
   ++searches_;
   const std::string dataset = request.value("dataset", "main");
-  const std::string snapshot = request.value("snapshot", "latest");
-  auto timeline = datasets_.resolve(dataset, snapshot);
+  auto timeline = datasets_.resolve_search(request);
   const Stretch stretch = parse_stretch(request, timeline->rows());
   request.erase(kVariantsKey);
   condense_shifts(request);
   Query query{.user = caller.user,
               .dataset = dataset,
-              .snapshot = timeline->snapshot,
+              .snapshot = timeline->snapshot + (timeline->joined ? timeline->joined->name() : ""),
               .level = level_in_force(catalog_.view())};
   const bool is_inquiry =
       request.value("output", "rows") == "live_time" || request.value("output", "rows") == "rates";

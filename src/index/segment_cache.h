@@ -20,6 +20,7 @@ class SegmentCache {
     kSkims,
     kSkim,
     kPresences,
+    kFriendEvents,
     kRoster,
     kTurn,
     kGrid

@@ -41,7 +41,7 @@ Layer::Layer(Sketch& sketch, const Skim* skim)
     : sketch_(sketch),
       skim_(skim),
       size_(skim ? skim->rows : sketch.footer().rows),
-      codes_(sketch.footer().sketch_columns()) {}
+      codes_(sketch.columns()) {}
 
 uint32_t Layer::entry_from(uint64_t row) {
   if (row == 0 || row >= sketch_.footer().rows) return row == 0 ? 0 : size();
@@ -57,8 +57,7 @@ const uint8_t* Layer::plain_codes(size_t column) {
   unpacked_.resize(codes_.size());
   if (!unpacked_[column])
     unpacked_[column] =
-        sketch_.held(SegmentCache::kUnpacked, (skim_ ? uint64_t{skim_->place.offset} << 32 : 0) | column,
-                     [&] { return own.unpacked(); });
+        sketch_.held(SegmentCache::kUnpacked, sketch_.id_of(column, skim_), [&] { return own.unpacked(); });
   return unpacked_[column]->as<uint8_t>().data();
 }
 
@@ -67,7 +66,20 @@ void Layer::load_parts() {
                         [&] { return SkimParts(sketch_.read(skim_->place), size(), sketch_.footer()); });
 }
 
+CodeColumn Layer::added_codes(size_t column) {
+  if (!skim_) return {sketch_.added_->codes(column - sketch_.footer().sketch_columns()), size()};
+  const CodeColumn& all = sketch_.layer().codes(column);
+  Buffer codes = Buffer::for_scans(size());
+  for (uint32_t entry = 0; uint8_t& code : codes.as<uint8_t>()) code = all[row(entry++)];
+  return {std::move(codes), size()};
+}
+
 void Layer::load_codes(size_t column) {
+  if (sketch_.is_added(column)) {
+    codes_[column] =
+        sketch_.held(SegmentCache::kCodes, sketch_.id_of(column, skim_), [&] { return added_codes(column); });
+    return;
+  }
   codes_[column] = skim_ ? parts().codes(column) : sketch_.held(SegmentCache::kCodes, column, [&] {
     return CodeColumn(sketch_.sketcher_ ? sketch_.sketcher_->codes(column)
                                         : sketch_.read(sketch_.footer().sketch[column].codes),
@@ -97,11 +109,12 @@ std::optional<Buffer> Layer::exact_times(std::span<const uint32_t> entries) {
 }
 
 Sketch::Sketch(SegmentCache& cache, std::shared_ptr<const Footer> footer, ByteSource* session,
-               bool with_skims)
+               bool with_skims, std::unique_ptr<AddedSketch> added)
     : cache_(cache),
       footer_(std::move(footer)),
       session_(session),
-      books_(footer_->sketch_columns()),
+      added_(std::move(added)),
+      books_(footer_->sketch_columns() + (added_ ? added_->columns() : 0)),
       skims_(with_skims && footer_->skims.length > 0 ? nullptr : &kNoSkims) {
   if (footer_->is_banded())
     sketcher_.emplace(
@@ -117,8 +130,14 @@ Buffer Sketch::read(const PiecePlace& piece) {
   }
 }
 
+uint64_t Sketch::id_of(size_t column, const Skim* skim) const {
+  return (is_added(column) ? added_->id(column - footer_->sketch_columns()) : column) ^
+         (skim ? uint64_t{skim->place.offset} << 32 : 0);
+}
+
 void Sketch::load_book(size_t column) {
-  books_[column] = held(SegmentCache::kBook, column, [&] {
+  books_[column] = held(SegmentCache::kBook, id_of(column), [&] {
+    if (is_added(column)) return Book(added_->book(column - footer_->sketch_columns()).view(), footer_->rows);
     return Book((sketcher_ ? sketcher_->book(column) : read(footer_->sketch[column].book)).view(),
                 footer_->rows);
   });

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "index/added_sketch.h"
 #include "index/band_sketcher.h"
 #include "index/book.h"
 #include "index/code_column.h"
@@ -57,6 +58,7 @@ class Layer {
   }
   void load_parts();
   void load_codes(size_t column);
+  CodeColumn added_codes(size_t column);
   void load_ticks();
 
   Sketch& sketch_;
@@ -68,15 +70,19 @@ class Layer {
   std::vector<const Buffer*> unpacked_;
 };
 
-// One thread's view of a segment's sketch and skims. Columns are numbered as in Footer::sketch.
+// One thread's view of a segment's sketch and skims. Columns are numbered as in Footer::sketch, and any added
+// ones follow.
 class Sketch {
  public:
   // `session` may be null.
   Sketch(SegmentCache& cache, std::shared_ptr<const Footer> footer, ByteSource* session,
-         bool with_skims = true);
+         bool with_skims = true, std::unique_ptr<AddedSketch> added = nullptr);
   Sketch(const Sketch&) = delete;
 
   const Footer& footer() const { return *footer_; }
+  const AddedSketch* added() const { return added_.get(); }
+  bool is_added(size_t column) const { return column >= footer_->sketch_columns(); }
+  size_t columns() const { return books_.size(); }
   // These two throw SketchLost.
   const Book& book(size_t column) {
     if (!books_[column]) [[unlikely]]
@@ -102,6 +108,8 @@ class Sketch {
   // From the cache, or else made. It stays as long as this does.
   template <class Make>
   const std::invoke_result_t<Make>* held(SegmentCache::Kind kind, uint64_t detail, Make make);
+  // What stands for a column of a layer in the cache's keys.
+  uint64_t id_of(size_t column, const Skim* skim = nullptr) const;
   void load_book(size_t column);
   Buffer read(const PiecePlace& piece);
 
@@ -110,6 +118,7 @@ class Sketch {
   ByteSource* const session_;
   MemoryCache::Use use_ = MemoryCache::Use::kWanted;
   std::optional<BandSketcher> sketcher_;
+  const std::unique_ptr<AddedSketch> added_;
   std::vector<std::shared_ptr<const void>> held_;
   std::vector<const Book*> books_;
   const Skims* skims_;

@@ -25,6 +25,8 @@ struct SegmentInfo {
   bool lacks_skims = false;  // It is long enough for them, and from before kLevel7.
 };
 
+class Joined;
+
 // A snapshot as one sequence of rows in event order, numbered from 0, and where they lie just now.
 // Row numbers belong to the snapshot: compaction changes the segments, and never them.
 struct Timeline {
@@ -49,8 +51,9 @@ struct Timeline {
 
   std::string snapshot;  // The id.
   Nanos watermark = 0;
-  SharedList<Run> runs;          // In time order.
-  SharedList<Segment> segments;  // They tile the rows exactly; none is empty.
+  SharedList<Run> runs;                  // In time order.
+  SharedList<Segment> segments;          // They tile the rows exactly; none is empty.
+  std::shared_ptr<const Joined> joined;  // Null unless a search has `friends` or `position`.
 
   void add(Run run) {
     run.like_before = !runs.empty() && runs.back().schema == run.schema ? runs.back().like_before + 1 : 0;

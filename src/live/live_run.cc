@@ -19,6 +19,7 @@ constexpr int kRememberedWriters = 64;
 }
 
 VersionId begin_run(Transaction& transaction, const RunTable& table, const LiveWriter& who) {
+  refuse_friend(transaction.unguarded(), table);
   if (table.find(who.run) != nullptr) {
     fail(Fault::kConflict, "run {} is already saved and closed; use reprocess to change it", who.run);
   }

@@ -206,6 +206,12 @@ class Census : public Output {
       passed.resize(events.size());
       cut.test(chunk.bind(cut), passed);
     }
+    for (const std::string& name : spec_.columns[column]) {  // An event with null is of no part.
+      const uint8_t* valid = events.bind(index_of(plan_.schema(), name)).valid;
+      if (!valid) continue;
+      passed.resize(events.size(), 1);
+      std::transform(passed.begin(), passed.end(), valid, passed.begin(), std::logical_and());
+    }
     std::vector<Buffer> held;
     auto of_passed = [&](Type type, const void* values) -> ColumnValues {
       if (passed.empty()) return {type, values};

@@ -5,6 +5,7 @@
 #include "expr/suggest.h"
 #include "live_time/clauses.h"
 #include "live_time/figures.h"
+#include "live_time/friend_gaps.h"
 #include "live_time/gates.h"
 #include "live_time/outages.h"
 #include "live_time/outputs.h"
@@ -164,6 +165,7 @@ class Inquiry {
       fail(Fault::kInput, "live time: picked `events` cover no time. Use `runs` or `times`.");
     require_known_names(plan, search);
     const LiveCells cells(plan, probe_times(plan, Subject::kPrompt, plan.request.probes.dt.low));
+    if (gives_rates_) require_friends_cover(plan, request, cells, ask_);
     const Parts parts(plan);
     SortedClauses sorted = sort_clauses(plan, cells.times());
     count_calibrations(request, cells, sorted);

@@ -104,7 +104,8 @@ void Outages::take_census(const std::vector<uint32_t>& runs) {
   CensusSpec spec{{CensusSpec::Names()}, parts_.names(), parts_.exist() && is_float(parts_.columns[0].type)};
   if (parts_.exist()) spec.columns.push_back(spec.parts);
   for (const auto& [name, type] : plan_.schema() | std::views::drop(kFirstSelectionColumn)) {
-    if (!has_presences(type) || parts_.has(name) || std::ranges::contains(plan_.search().efficiency, name))
+    if (!has_presences(type) || parts_.has(name) || plan_.is_nullable(index_of(plan_.schema(), name)) ||
+        std::ranges::contains(plan_.search().efficiency, name))
       continue;
     spec.columns.push_back({name});
     if (!is_asked_widely(name)) spec.narrow.insert(spec.columns.back());

@@ -100,7 +100,7 @@ Indices Probes::select(const expr::Program& condition, const Events& events, con
     else if (input.source == expr::Source::kClass)
       inputs.push_back({events.in_class(index_of(plan_.classes, input.name)), candidates.events.data()});
     else
-      inputs.push_back({events.values(index_of(plan_.schema(), input.name)), candidates.events.data()});
+      inputs.emplace_back(events.bind(index_of(plan_.schema(), input.name))).rows = candidates.events.data();
   }
   Indices passed;
   condition.select(inputs, candidates.size(), passed);

@@ -53,7 +53,7 @@ UploadedRun summary_of(const Table& events) {
 }  // namespace
 
 Intake::Intake(Context& context, ThreadPool& pool, LoadMemory& memory, Staging& staging, bool dry_run,
-               History replaced, bool trusts_numbers)
+               History replaced, bool trusts_numbers, Encoder* encoder)
     : context_(context),
       pool_(pool),
       memory_(memory),
@@ -62,6 +62,7 @@ Intake::Intake(Context& context, ThreadPool& pool, LoadMemory& memory, Staging& 
       numbers_(context, staging),
       replaced_(std::move(replaced)),
       trusts_numbers_(trusts_numbers),
+      encoder_(encoder),
       segments_(pool, kSegmentTasks),
       batches_(pool, kBatchTasks, kBatchBytes) {}
 
@@ -160,6 +161,25 @@ std::vector<Ancestor> Intake::inherited_by(uint32_t run) const {
   return ancestors_of(context_, scratch_, history->second);
 }
 
+// A run without records has none to inherit, but friends need to know whether it keeps its numbers.
+std::vector<Ancestor> Intake::compared_with(uint32_t run) const {
+  const auto history = replaced_.find(run);
+  if (uploaded_.has_raw || history == replaced_.end() || trusts_numbers_ || staging_ == nullptr) return {};
+  const CatalogView view = context_.catalog.view();
+  Ancestor saved{segments_of(view, {history->second.back().write(), run})};
+  const auto is_lost = [&](const SegmentInfo& segment) { return is_written_off(view, object_of(segment)); };
+  return saved.segments.empty() || std::ranges::any_of(saved.segments, is_lost) ? std::vector<Ancestor>()
+                                                                                : std::vector{saved};
+}
+
+// An event with a new number may be one that has gone, unless none has.
+bool Intake::keeps_numbers(const UploadedRun& run, const Inherited& found) const {
+  const VersionId saved{replaced_.at(run.number).back().write(), run.number};
+  return !trusts_numbers_ && !found.mismatch && !found.tie &&
+         (found.unknown_events == 0 ||
+          run.rows - found.unknown_events >= version_of(context_.catalog.view(), saved)->rows());
+}
+
 Intake::Run& Intake::run_for(uint32_t number) {
   if (const auto found = runs_.find(number); found != runs_.end()) return found->second;
   if (runs_.size() == kMaxRunsInLoad) {
@@ -170,10 +190,12 @@ Intake::Run& Intake::run_for(uint32_t number) {
          "the upload has over {} runs, the limit for {} columns; split it, or check its column 'run'",
          runs_.size(), given_.size());
   }
-  RunWriter writer(
-      {context_, scratch_, staging_ == nullptr, numbers_, pool_, segments_, memory_, trusts_numbers_},
-      inherited_by(number));
-  return runs_.emplace(number, Run{{.number = number}, std::move(writer)}).first->second;
+  std::vector<Ancestor> ancestors = inherited_by(number);
+  const bool inherits = !ancestors.empty();
+  RunWriter writer({context_, scratch_, staging_ == nullptr, numbers_, pool_, segments_, memory_,
+                    trusts_numbers_, encoder_},
+                   inherits ? std::move(ancestors) : compared_with(number));
+  return runs_.emplace(number, Run{{.number = number}, std::move(writer), inherits}).first->second;
 }
 
 void Intake::gather(Table events, Table saved, const UploadedRun& part, const HeldRecords& records) {
@@ -214,7 +236,9 @@ Uploaded Intake::finish() {
     run.summary.segments = run.writer.finish();
     run.summary.raw_digest = run.writer.raw_digest();
     run.summary.raw_bytes = run.writer.raw_bytes();
-    run.summary.inherited = run.writer.inherited();
+    const std::optional<Inherited> found = run.writer.inherited();
+    run.summary.keeps_numbers = found && keeps_numbers(run.summary, *found);
+    if (run.inherits) run.summary.inherited = found;
     uploaded_.runs.push_back(std::move(run.summary));
   }
   std::ranges::stable_sort(uploaded_.runs, {}, &UploadedRun::events);

@@ -18,6 +18,7 @@ struct UploadedRun {
   uint64_t records_digest = 0;
   std::vector<SegmentInfo> segments;
   std::optional<Inherited> inherited;  // If it took its raw records from saved versions.
+  bool keeps_numbers = false;  // Its events were found to have the numbers of the version that it replaces.
 };
 
 struct Uploaded {
@@ -33,7 +34,7 @@ class Intake {
   // A dry run uses `staging` only for scratch. If the upload has no raw records, the runs in `replaced` keep
   // theirs.
   Intake(Context& context, ThreadPool& pool, LoadMemory& memory, Staging& staging, bool dry_run,
-         History replaced, bool trusts_numbers);
+         History replaced, bool trusts_numbers, Encoder* encoder = nullptr);
 
   // This and finish() throw kInput if the events break a rule, perhaps those of an earlier batch.
   // `saved` is from derive_with_saved_times().
@@ -54,6 +55,7 @@ class Intake {
   struct Run {
     UploadedRun summary;
     RunWriter writer;
+    bool inherits;  // Otherwise any saved version is only compared with.
     std::optional<std::list<Run*>::iterator> buffering;
   };
 
@@ -64,6 +66,8 @@ class Intake {
   void gather(Table events, Table saved, const UploadedRun& part, const HeldRecords& records);
   Run& run_for(uint32_t number);
   std::vector<Ancestor> inherited_by(uint32_t run) const;
+  std::vector<Ancestor> compared_with(uint32_t run) const;
+  bool keeps_numbers(const UploadedRun& run, const Inherited& found) const;
 
   Context& context_;
   ThreadPool& pool_;
@@ -73,6 +77,7 @@ class Intake {
   UniqueNumbers numbers_;
   History replaced_;
   bool trusts_numbers_;
+  Encoder* encoder_;
   uint64_t rows_ = 0;
   Schema given_;  // Of the batches as they arrive.
   // Batches with few raw bytes, which wait to share a pack and its commit.

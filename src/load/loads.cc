@@ -23,6 +23,11 @@ struct Release {
   void operator()(std::counting_semaphore<>* slots) const { slots->release(); }
 };
 
+std::unique_ptr<std::counting_semaphore<>, Release> take_slot(std::counting_semaphore<>& slots) {
+  if (!slots.try_acquire_for(kLongestWaitForSlot)) fail(Fault::kRetry, "this node is busy with other loads");
+  return {&slots, {}};
+}
+
 // One load's batches and its buffer of rows, at their largest, with its part of the bytes for storing.
 constexpr uint64_t kBytesForEachLoad = 768 << 20;
 constexpr uint64_t kMostLoads = 16;
@@ -104,6 +109,20 @@ Json Loads::trim(const Caller& caller, const Json& request) {
   return run(caller, trimming.request, trimming.upload, true, trimming.base);
 }
 
+Json Loads::store(const Caller& caller, const Json& request, const Upload& upload, Encoder* encoder,
+                  const std::function<void(Batch&)>& prepare,
+                  const std::function<Json(Staging&, const Uploaded&, ThreadPool&)>& publish) {
+  const auto slot = take_slot(slots_);
+  Staging staging(stagings_, caller, dataset_of(request), receipt_key_of(request));
+  Intake intake(context_, pool_, memory_, staging, /*dry_run=*/false, {}, /*trusts_numbers=*/false, encoder);
+  receive(upload, [&](Batch batch) {
+    prepare(batch);
+    intake.add(std::move(batch));
+    caller.working();
+  });
+  return publish(staging, intake.finish(), pool_);
+}
+
 Json Loads::run(const Caller& caller, const Json& request, const Upload& upload, bool reprocess,
                 std::shared_ptr<const RunTable> base) {
   const std::string dataset = dataset_of(request);
@@ -122,11 +141,11 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
   const std::optional<Nanos> time_step = optional_time_of(request, "time_step");
   const bool survey = flag_of(request, "survey");
   const bool dry_run = survey || flag_of(request, "dry_run");
-  if (!slots_.try_acquire_for(kLongestWaitForSlot)) fail(Fault::kRetry, "this node is busy with other loads");
-  const std::unique_ptr<std::counting_semaphore<>, Release> slot(&slots_);
+  const auto slot = take_slot(slots_);
 
   context_.catalog.sync();
   if (!base) base = context_.tables.latest(context_.catalog.view(), load.dataset);
+  refuse_friend(context_.catalog.view(), *base);
   Staging staging(stagings_, caller, dataset, load.receipt);
   History replaced =
       reprocess && !survey ? kept_history(context_.catalog.view(), dataset, base->revision) : History();

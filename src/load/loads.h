@@ -2,8 +2,7 @@
 
 #include <semaphore>
 
-#include "load/load_memory.h"
-#include "load/staging.h"
+#include "load/intake.h"
 
 namespace corrow::dataset {
 
@@ -19,6 +18,11 @@ class Loads {
     return run(caller, request, upload, true);
   }
   Json trim(const Caller& caller, const Json& request);
+  // Stores an upload as a load does, once `prepare` has made events of each batch. The rest is up to
+  // `publish`.
+  Json store(const Caller& caller, const Json& request, const Upload& upload, Encoder* encoder,
+             const std::function<void(Batch&)>& prepare,
+             const std::function<Json(Staging&, const Uploaded&, ThreadPool&)>& publish);
   // Call it regularly.
   void upkeep();
 

@@ -125,6 +125,9 @@ Publication::Publication(Context& context, const Caller& caller, const LoadReque
     version.set_raw_digest(run.raw_digest);
     version.set_raw_bytes(run.raw_bytes);
     version.set_inherits_from(old != nullptr && !has_raw_ ? old->id.write : 0);
+    if (replaced && (request.trims || run.keeps_numbers || run.fields_digest == replaced->fields_digest() ||
+                     (has_raw_ && run.raw_digest != 0 && run.raw_digest == replaced->raw_digest())))
+      version.set_numbered_by(numbering_of(old->id, *replaced));
     const Interval span{std::min(run.events.start, recorded.front().start),
                         std::max(run.events.end, recorded.back().end)};
     candidates_.push_back({run, std::move(version), recorded, span});

@@ -25,7 +25,7 @@ std::vector<EncodedSegment> encode(const RunWriter::Sink& sink, Table& rows,
   if (!records->empty()) sink.staging.store_held(*records, rows);
   records.reset();
   return encode_segments(sink.context, rows, full_segment_rows(sink.context, rows.schema()), &sink.pool,
-                         std::move(room));
+                         std::move(room), sink.encoder);
 }
 
 }  // namespace

@@ -26,6 +26,7 @@ class RunWriter {
     TaskWindow& window;  // Its results must be drained or dropped while the writer lives.
     LoadMemory& memory;
     bool trusts_numbers;
+    Encoder* encoder = nullptr;
   };
 
   // Each event takes its raw record from the first of the versions `inherited` that has the event.

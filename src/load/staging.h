@@ -64,6 +64,8 @@ class Staging {
   // Returns how long that took.
   Duration record(std::span<const Run> runs, const std::function<void(Transaction&)>& also);
 
+  // The transaction commits only if the load is still under way.
+  pb::Staging require_open(Transaction& transaction) const;
   // Keeps these runs, in the transaction that puts them in the run table.
   void publish(Transaction& transaction, std::span<const pb::Change::Run> runs) const;
 
@@ -72,7 +74,6 @@ class Staging {
 
   // Throws kConflict unless the disks, and any quota, have room for so many more bytes.
   void take_room(uint64_t bytes);
-  pb::Staging require_open(Transaction& transaction) const;
   void commit(Transaction& transaction, Delivery& delivery) const;
   // False if the objects must be written again.
   bool deliver(Delivery delivery);

@@ -43,7 +43,8 @@ void scale_to_nanoseconds(Column& column, arrow::TimeUnit::type unit) {
   }
 }
 
-Column read_column(const arrow::Field& field, const arrow::Array& array, uint64_t first_row) {
+Column read_column(const arrow::Field& field, const arrow::Array& array, uint64_t first_row,
+                   bool keeps_nulls) {
   Column column{.field = {field.name(), stored_type(field)}};
   const int64_t rows = array.length();
   visit_type(column.field.type, [&]<class T>(T) {
@@ -58,6 +59,8 @@ Column read_column(const arrow::Field& field, const arrow::Array& array, uint64_
       if (array.IsValid(row)) continue;
       if constexpr (std::is_floating_point_v<T>) {
         column.values<T>()[row] = NAN;
+      } else if (keeps_nulls) {
+        column.values<T>()[row] = {};
       } else {
         fail(Fault::kInput, "column '{}' is null in row {}; only floats may be null, and they become NaN",
              field.name(), first_row + row);
@@ -193,7 +196,7 @@ std::shared_ptr<arrow::ArrayData> write_raw(const RawColumn& raw) {
 
 }  // namespace
 
-Batch from_arrow(const std::shared_ptr<arrow::RecordBatch>& batch, uint64_t first_row) {
+Batch from_arrow(const std::shared_ptr<arrow::RecordBatch>& batch, uint64_t first_row, bool keeps_nulls) {
   if (arrow::Status status = batch->ValidateFull(); !status.ok()) {
     fail(Fault::kInput, "malformed Arrow batch: {}", status.message());
   }
@@ -210,9 +213,13 @@ Batch from_arrow(const std::shared_ptr<arrow::RecordBatch>& batch, uint64_t firs
                field.type()->id() == arrow::Type::DECIMAL256) {
       add_decimals(result, field.name(), *batch->column(c), first_row);
     } else {
-      result.table.columns.push_back(read_column(field, *batch->column(c), first_row));
+      result.table.columns.push_back(read_column(field, *batch->column(c), first_row, keeps_nulls));
       if (field.type()->id() == arrow::Type::TIMESTAMP) result.timestamps.push_back(field.name());
     }
+    if (const arrow::Array& array = *batch->column(c);
+        keeps_nulls && field.name() != "raw" && array.null_count() > 0)
+      for (int64_t row = 0; row < array.length(); ++row)
+        result.table.columns.back().valid += static_cast<char>(array.IsValid(row));
   }
   return result;
 }

@@ -131,12 +131,13 @@ void send(FlightCall& call, const Session& session, Download& download,
 class UploadStream {
  public:
   UploadStream(const Session& session, BatchReader& reader, SignsOfLife& signs, OpenLanes& open_lanes,
-               double lane_timeout)
+               double lane_timeout, bool keeps_nulls)
       : session_(session),
         reader_(reader),
         signs_(signs),
         open_lanes_(open_lanes),
-        lane_timeout_(lane_timeout) {}
+        lane_timeout_(lane_timeout),
+        keeps_nulls_(keeps_nulls) {}
 
   std::optional<Batch> operator()() {
     while (!unread_ && !ended_) {
@@ -148,7 +149,7 @@ class UploadStream {
     }
     if (!unread_) return std::nullopt;
     const Lanes::Rows part = unread_->Slice(taken_, rows_at_once(*unread_));
-    Batch batch = from_arrow(part, std::exchange(rows_, rows_ + part->num_rows()));
+    Batch batch = from_arrow(part, std::exchange(rows_, rows_ + part->num_rows()), keeps_nulls_);
     taken_ += part->num_rows();
     if (taken_ == unread_->num_rows()) unread_.reset();
     return batch;
@@ -179,6 +180,7 @@ class UploadStream {
   SignsOfLife& signs_;
   OpenLanes& open_lanes_;
   const double lane_timeout_;
+  const bool keeps_nulls_;
   std::optional<OpenLanes::Claim> claim_;
   Lanes::Rows unread_;  // From row `taken_` on.
   int64_t taken_ = 0;
@@ -267,7 +269,8 @@ class FlightServer::Server : public grpc::Service {
     const auto operation = request.at("op").get<std::string>();
     if (operation == "lane") return serve_lane(session, request, lanes_, reader, signs);
     if (request.value("progress", false)) session.on_working([&signs] { signs.send(); });
-    UploadStream stream(session, reader, signs, lanes_, request.value("lane_timeout", double{INFINITY}));
+    UploadStream stream(session, reader, signs, lanes_, request.value("lane_timeout", double{INFINITY}),
+                        /*keeps_nulls=*/request.value("op", "") == "add_columns");
     signs.say(to_text(session.run(session.api().uploads, operation, request, Upload(std::ref(stream)))));
   }
 

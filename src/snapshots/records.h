@@ -79,6 +79,11 @@ inline bool is_vouched(const pb::Version& version) {
   return version.declared() && !version.carried_over() && !version.has_live();
 }
 
+// Versions of a run for which this is the same give each event the same number.
+inline uint64_t numbering_of(VersionId id, const pb::Version& version) {
+  return version.numbered_by() != 0 ? version.numbered_by() : id.write;
+}
+
 // Only for a version that the same view's run table names.
 std::shared_ptr<const pb::Version> version_of(const CatalogView& view, VersionId version);
 // In row order.

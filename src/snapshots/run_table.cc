@@ -185,7 +185,28 @@ pb::Change::Run run_change(VersionId id, uint32_t version, std::optional<Interva
   return change;
 }
 
+std::optional<pb::Version::Addition> an_addition_in(const CatalogView& view, const RunTable& table) {
+  const auto version =
+      table.closed.empty() ? nullptr : view.get<pb::Version>(key::version(table.closed[0].id));
+  return version && version->has_addition() ? std::optional(version->addition()) : std::nullopt;
+}
+
+void refuse_friend(const CatalogView& view, const RunTable& table) {
+  if (const auto addition = an_addition_in(view, table)) {
+    fail(Fault::kInput, "this dataset is a friend of '{}', so it takes only add_columns, and no events",
+         addition->of_dataset());
+  }
+}
+
 void check_placement(Transaction& transaction, const RunTable& table, std::span<const pb::Change::Run> runs) {
+  if (an_addition_in(transaction.unguarded(), table)) {
+    // A friend's runs lie wherever those of its `of` do.
+    for (const pb::Change::Run& run : runs) {
+      const auto version = transaction.unguarded().get<pb::Version>(key::version({run.write(), run.run()}));
+      if (!version || !version->has_addition()) refuse_friend(transaction.unguarded(), table);
+    }
+    return;
+  }
   std::vector<std::pair<Interval, uint32_t>> spans;
   std::vector<uint32_t> replaced;
   const std::optional<Nanos> start = live_start(transaction, table);

@@ -82,6 +82,11 @@ History read_history(const CatalogView& view, const std::string& dataset, uint64
 // Without a span the run is live. Version 0 takes it out of the table.
 pb::Change::Run run_change(VersionId id, uint32_t version, std::optional<Interval> span);
 
+// That of one of its runs, if the dataset is a friend.
+std::optional<pb::Version::Addition> an_addition_in(const CatalogView& view, const RunTable& table);
+// Throws kInput if it is one, since it can't take events.
+void refuse_friend(const CatalogView& view, const RunTable& table);
+
 // Throws kConflict if the closed runs `runs` would overlap other runs, or come after the live run.
 void check_placement(Transaction& transaction, const RunTable& table, std::span<const pb::Change::Run> runs);
 

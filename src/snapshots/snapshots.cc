@@ -45,6 +45,23 @@ std::optional<Interval> span_in(const Snapshot& snapshot, const Timeline::Run& r
   return Interval{run.recorded.front().start, snapshot.id.watermark};
 }
 
+// A friend's timeline has only the latest addition to each run.
+uint64_t events_in(const CatalogView& view, const Snapshot& snapshot) {
+  if (!an_addition_in(view, *snapshot.table)) return snapshot.timeline->rows();
+  uint64_t events = 0;
+  for (const RunTable::Entry& entry : snapshot.table->closed)
+    events += version_of(view, entry.id)->addition().events();
+  return events;
+}
+
+void describe_addition(const pb::Version::Addition& addition, Json& run) {
+  run["rows"] = addition.events();
+  Json& columns = run["columns"] = {{"run", "uint32"}, {"event", "uint64"}};
+  for (const pb::Version::Field& field : addition.columns())
+    add_new_key(columns, field.name(), type_name(static_cast<Type>(field.type())));
+  run["of"] = addition.of_dataset() + "@" + addition.of_snapshot();
+}
+
 bool is_brief(const Json& request) { return has(request, "brief") && request["brief"].get<bool>(); }
 
 Json describe_run(const Snapshot& snapshot, const Timeline::Run& run, bool brief) {
@@ -141,7 +158,7 @@ Json Snapshots::describe(const Json& request) {
   Json answer = {{"id", timeline->snapshot},
                  {"revision", snapshot.id.revision},
                  {"watermark", timeline->watermark},
-                 {"rows", timeline->rows()}};
+                 {"rows", events_in(context_.catalog.view(), snapshot)}};
   if (is_brief(request)) return answer;
   Json& runs = answer["runs"] = Json::object();
   for (const Timeline::Run& run : timeline->runs) add_new_key(runs, std::to_string(run.number), run.version);
@@ -156,6 +173,10 @@ Json Snapshots::runs(const Caller& caller, const Json& request) {
   for (const Timeline::Run& run : snapshot.timeline->runs) bytes += bytes_to_describe(run, brief);
   caller.make_room(bytes);
   for (const Timeline::Run& run : snapshot.timeline->runs) runs.push_back(describe_run(snapshot, run, brief));
+  if (const CatalogView view = context_.catalog.view(); !brief && an_addition_in(view, *snapshot.table)) {
+    for (Json& run : runs)
+      describe_addition(version_of(view, snapshot.table->find(run["run"])->id)->addition(), run);
+  }
   return {{"runs", std::move(runs)}};
 }
 
@@ -213,7 +234,8 @@ std::vector<std::shared_ptr<const Timeline>> Snapshots::latest_seen() {
   std::vector<std::shared_ptr<const Timeline>> timelines;
   const CatalogView view = context_.catalog.view();
   view.scan<pb::Head>(key::kHeads, [&](const std::string& key, const auto&) {
-    if (const auto latest = find(view, key.substr(key::kHeads.size()), std::string(kLatest)))
+    if (const auto latest = find(view, key.substr(key::kHeads.size()), std::string(kLatest));
+        latest && !an_addition_in(view, *latest->table))
       timelines.push_back(latest->timeline);
   });
   return timelines;
@@ -229,7 +251,7 @@ Json Snapshots::status() {
     datasets.push_back({{"name", name},
                         {"watermark", latest.timeline->watermark},
                         {"runs", latest.timeline->runs.size()},
-                        {"rows", latest.timeline->rows()},
+                        {"rows", events_in(view, latest)},
                         {"segments", latest.timeline->segments.size()},
                         {"live_run", latest.table->live ? Json(latest.table->live->id.run) : Json()}});
   });

@@ -31,11 +31,14 @@ void describe_records(RawRecords records, std::span<Address> addresses);
 // The rows of a full segment: fewer than the setting if the rows are very wide.
 size_t full_segment_rows(const Context& context, const Schema& schema);
 
+using Encoder = decltype(encode_segment);
+
 // `events` has rows, in event order, with or without addresses. They become segments of `segment_rows`, and
 // perhaps a shorter last one. If it has no addresses, it may gain that column without data. The first segment
-// reuses the memory of `room`.
+// reuses the memory of `room`. An `encoder` takes the place of the options'.
 std::vector<EncodedSegment> encode_segments(const Context& context, Table& events, size_t segment_rows,
-                                            ThreadPool* helpers = nullptr, Bytes room = {});
+                                            ThreadPool* helpers = nullptr, Bytes room = {},
+                                            Encoder* encoder = nullptr);
 
 std::vector<SegmentInfo> write_segments(Context& context, std::span<const EncodedSegment> encoded,
                                         const Persistence& persistence = {});

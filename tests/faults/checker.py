@@ -11,6 +11,7 @@ import pyarrow as pa
 
 from tests import reference
 
+from . import friends
 from .model import SWAPS, Model, UnknownVersion
 from .record import Record
 
@@ -21,6 +22,7 @@ QUESTIONS = ["search", "count", "cut_flow", "histogram", "fetch_around"]
 LIVE_TIMES = ["live_time", "live_time_both_ways"]
 EVENT_ORDER = [(name, "ascending") for name in ["time", "run", "event"]]
 MAY_BE_REFUSED = {*QUESTIONS, *LIVE_TIMES, "snapshot", "fetch", "status", "abandoned_swap", "use_token"}
+MAY_BE_REFUSED |= {"search_friend"}
 
 
 @dataclass
@@ -102,6 +104,7 @@ class Checker:
         ]
         for part in [self.errors, *writes, *reads, self.tokens, self.expiries]:
             yield from part()
+        yield from (Violation(*each) for each in friends.violations(self.record))
 
     def errors(self):
         """A valid call fails only with a retryable error, and an invalid write always fails."""

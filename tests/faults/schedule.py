@@ -9,7 +9,7 @@ import random
 import time
 from contextlib import ExitStack
 
-from . import checker, large_runs
+from . import checker, friends, large_runs
 from .faults import CATALOG_FAULTS, CLUSTER_FAULTS, DISK_FAULTS, FAULTS, FIREWALL_FAULTS, two_slow_disks
 from .harsh import HarshWorkload
 from .machines import NoRecovery, faulty_cluster
@@ -125,6 +125,7 @@ def run(
     with faulty_cluster(folder / "cluster", nodes, **settings) as machines:
         clients = HarshWorkload if harsh else clients
         workload = clients(machines.cluster.config, folder / "record", seed, patience=patience, large=large)
+        workload.more_clients += friends.CLIENTS
 
         def strike():
             workload.note("calm")

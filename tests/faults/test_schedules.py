@@ -20,6 +20,7 @@ def test_promises_hold(tmp_path, seed):
     assert {call["request"]["kind"] for call in record.sent("fault")} == set(GROUPS[seed])
     for op in ["append", "reprocess", "search", "fetch", "abandoned_swap", "use_token", "remove_user"]:
         assert record.answered(op), f"the workload never got to {op}"
+    assert record.answered("add_columns") and record.answered("search_friend")
 
 
 def test_promises_hold_while_catalog_members_rot(tmp_path):

@@ -44,6 +44,7 @@ class Workload:
         self.catalogs_lost = 0
         self.names = []  # Ids and tags of the snapshots seen so far.
         self.in_lanes = {}  # By the call of each upload in its lanes: the batches that they have taken.
+        self.more_clients = []  # Each takes the workload and its generator.
         self.whole_runs = {}  # By run: its span, and how many event numbers it may use.
 
     def all_clients(self):
@@ -67,6 +68,7 @@ class Workload:
         With `only`, just those clients run beside the live writer.
         """
         clients = self.all_clients() if only is None else [self.write_live, *(partial(c, self) for c in only)]
+        clients += [partial(each, self) for each in self.more_clients]
         with ThreadPoolExecutor(len(clients)) as pool:
             running = [pool.submit(self.client, each, number) for number, each in enumerate(clients)]
             try:

@@ -36,7 +36,7 @@ def missing_from(page, names):
     return {name for name in names if not re.search(rf"`{name}\b", text)}
 
 
-@pytest.mark.parametrize("page", ["README.md", "docs/tutorial.md", "docs/recipes.md"])
+@pytest.mark.parametrize("page", ["README.md", "docs/tutorial.md", "docs/recipes.md", "docs/friends.md"])
 def test_the_snippets_run_as_written(page, tmp_path):
     (tmp_path / "examples").symlink_to(ROOT / "examples")
     try:
@@ -45,8 +45,9 @@ def test_the_snippets_run_as_written(page, tmp_path):
         LocalCluster(tmp_path / "cluster").down()
         shutil.rmtree(tmp_path / "cluster", ignore_errors=True)
     assert pq.read_metadata(tmp_path / "pairs.parquet").num_rows > 100
-    made = ["raw-all.root", "raw-mine.root"] if page == "docs/recipes.md" else ["pairs.png", "raw.root"]
-    assert all((tmp_path / name).exists() for name in made)
+    made = {"docs/recipes.md": ["raw-all.root", "raw-mine.root"], "docs/friends.md": []}
+    for name in made.get(page, ["pairs.png", "raw.root"]):
+        assert (tmp_path / name).exists()
 
 
 @pytest.mark.parametrize("page", PAGES, ids=lambda page: str(page.relative_to(ROOT)))

@@ -10,20 +10,13 @@ from typing import Any
 from corrow.cli.commands import Commands, Options, comma_list, connect, instant
 from corrow.errors import InputError
 
+_READING = ("set", "columns", "skip", "decimal", "standard_units")
+
 
 def register(commands: Commands) -> None:
     for name, handler in (("load", load), ("reprocess", reprocess)):
         parser = commands.add(name, handler)
-        parser.add_argument(
-            "files", nargs="+", metavar="FILE[:TREE]", help="Parquet, Arrow, ROOT, HDF5 or CSV"
-        )
-        parser.add_argument(
-            "--set",
-            action="append",
-            default=[],
-            metavar="'NAME = EXPRESSION'",
-            help="derive a column; repeatable",
-        )
+        _add_reading(parser)
         parser.add_argument(
             "--dry-run", action="store_true", help="show columns, ranges and units; save nothing"
         )
@@ -37,22 +30,17 @@ def register(commands: Commands) -> None:
         )
         parser.add_argument("--future", action="store_true", help="times in the future are meant")
         parser.add_argument(
-            "--columns", action="extend", type=comma_list, metavar="A,B", help="read only these"
-        )
-        parser.add_argument(
-            "--skip", action="extend", type=comma_list, default=[], metavar="A,B", help="leave these out"
-        )
-        parser.add_argument("--decimal", choices=[".", ","], metavar="MARK", help="a CSV file's decimal mark")
-        parser.add_argument(
-            "--standard-units",
-            action="store_true",
-            help="bare numbers are in ns, MeV and mm, whatever a comment says",
-        )
-        parser.add_argument(
             "--time-step", metavar="DURATION", help="accept times from floats that step by this much"
         )
         if handler is reprocess:
             _add_consent(parser)
+
+    parser = commands.add("add-columns", add_columns)
+    _add_reading(parser)
+    parser.add_argument(
+        "--of", required=True, metavar="DATASET[@SNAPSHOT]", help="whose events get the columns"
+    )
+    parser.add_argument("--replace", action="store_true", help="values may change")
 
     parser = commands.add("revert", revert)
     parser.add_argument("run", type=int)
@@ -73,6 +61,27 @@ def register(commands: Commands) -> None:
     parser.add_argument("--json", action="store_true")
 
     commands.add("tags", tags)
+
+
+def _add_reading(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("files", nargs="+", metavar="FILE[:TREE]", help="Parquet, Arrow, ROOT, HDF5 or CSV")
+    parser.add_argument(
+        "--set",
+        action="append",
+        default=[],
+        metavar="'NAME = EXPRESSION'",
+        help="derive a column; repeatable",
+    )
+    parser.add_argument("--columns", action="extend", type=comma_list, metavar="A,B", help="read only these")
+    parser.add_argument(
+        "--skip", action="extend", type=comma_list, default=[], metavar="A,B", help="leave these out"
+    )
+    parser.add_argument("--decimal", choices=[".", ","], metavar="MARK", help="a CSV file's decimal mark")
+    parser.add_argument(
+        "--standard-units",
+        action="store_true",
+        help="bare numbers are in ns, MeV and mm, whatever a comment says",
+    )
 
 
 def _add_consent(parser: argparse.ArgumentParser) -> None:
@@ -98,6 +107,12 @@ def load(options: Options) -> None:
 def reprocess(options: Options) -> None:
     """Swap in new versions of runs."""
     _write(connect(options).reprocess, options, "drop_columns", "drop_events", "trust_numbers")
+
+
+def add_columns(options: Options) -> None:
+    """Add columns of your own to another dataset's events."""
+    chosen = {key: getattr(options, key) for key in ("of", "replace", *_READING)}
+    _print_written(connect(options).add_columns(options.files, **chosen))
 
 
 def revert(options: Options) -> None:
@@ -157,10 +172,8 @@ def tags(options: Options) -> None:
 def _write(write: Callable[..., Any], options: Options, *more: str) -> None:
     from corrow.display import text_table
 
-    reading = ("columns", "skip", "decimal", "standard_units")
     chosen = {
-        key: getattr(options, key)
-        for key in ("set", "live", "future", "time_step", "dry_run", *reading, *more)
+        key: getattr(options, key) for key in ("live", "future", "time_step", "dry_run", *_READING, *more)
     }
     answer = write(options.files, **chosen)
     if options.dry_run:
@@ -173,6 +186,10 @@ def _write(write: Callable[..., Any], options: Options, *more: str) -> None:
         if refusals := [run["refusal"] for run in answer["runs"] if "refusal" in run]:
             raise InputError(refusals[0])
         return
+    _print_written(answer)
+
+
+def _print_written(answer: Any) -> None:
     for run in answer.written:
         outcome = "saved as" if run["changed"] else "already saved as"
         print(f"run {run['run']}: {run['rows']:,} events {outcome} version {run['version']}", file=sys.stderr)

@@ -316,6 +316,16 @@ def _add_search(parser: argparse.ArgumentParser) -> None:
         "--table", action="append", type=_named, metavar="NAME=FILE", help="add or replace a table"
     )
     parser.add_argument(
+        "--friends",
+        action="extend",
+        type=comma_list,
+        metavar="A,B@TAG",
+        help="the datasets whose added columns it sees",
+    )
+    parser.add_argument(
+        "--position", action=_Once, type=comma_list, metavar="X,Y,Z", help="the columns behind r and distance"
+    )
+    parser.add_argument(
         "--shifts",
         action=_Once,
         nargs=3,
@@ -467,7 +477,7 @@ def _with_options(search: dict[str, Any], options: Options, more: Mapping[str, A
     """They hold for each search of a sweep too, whose own keys replace those that all share."""
     from corrow.good_runs import narrowed
 
-    keys = ("columns", "max_rows", "skims")
+    keys = ("columns", "max_rows", "skims", "friends", "position")
     given = {key: value for key in keys if (value := getattr(options, key)) is not None} | dict(more)
     if options.shifts:
         first, step, count = options.shifts

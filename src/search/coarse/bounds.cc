@@ -33,8 +33,18 @@ Bounds::Bounds(const corrow::Plan& plan, const Timeline::Segment& segment, Sketc
   add(footer.rho_column(), true);
   coded_.push_back(kNoCodes);
   for (const Field& field : footer.schema) types_.push_back(field.type);
-  types_.resize(footer.sketch_columns(), Type::kFloat64);
-  if (plan.position_columns && footer.has_codes(footer.r_column())) {
+  types_.resize(sketch.columns(), Type::kFloat64);
+  const size_t r = plan.schema().size();
+  if (const AddedSketch* added = sketch.added()) {
+    for (const auto& [column, field] : std::views::enumerate(plan.schema())) {
+      const std::optional<size_t> own = added->column_of(field.name);
+      if (!own) continue;
+      coded_[column] = footer.sketch_columns() + *own;
+      types_[coded_[column]] = added->type(*own);
+    }
+    if (added->r_column()) coded_[r + 1] = 1 + (coded_[r] = footer.sketch_columns() + *added->r_column());
+  }
+  if (plan.position_columns && coded_[r] != kNoCodes) {
     const auto [x, y, z] = *plan.position_columns;
     axes_ = {coded_[x], coded_[y], coded_[z]};
   }

@@ -28,7 +28,9 @@ uint32_t reach_of_pairs(Pass& pass) {
   const Bounds& bounds = pass.bounds();
   if (const uint32_t key = pass.sketch().skims().key; key != Skims::kNoKey)
     return match.same && bounds.coded(match.same->column) == key ? 0 : Skim::kAnyReach;
-  if (!match.sphere || !bounds.axes()) return Skim::kAnyReach;
+  // A skim knows only the stored positions.
+  if (!match.sphere || !bounds.axes() || pass.sketch().is_added(bounds.axes()->front()))
+    return Skim::kAnyReach;
   const double steps = std::max(bounds.steps_in(match.sphere->radius).high + kGridRounding, 0.0);
   return steps < Book::kCodes ? static_cast<uint32_t>(steps * steps) : Skim::kAnyReach;
 }

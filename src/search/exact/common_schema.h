@@ -16,6 +16,9 @@ struct CommonSchema {
   std::vector<size_t> narrowed_columns() const;
 };
 
+// The one that best holds the values of both.
+Type common_type(Type a, Type b);
+
 // Those with events that may bear on a pair, in time order.
 std::vector<const Timeline::Run*> runs_in_reach(const Timeline& timeline, const PromptScope& prompts,
                                                 Offsets reach);

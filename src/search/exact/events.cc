@@ -104,6 +104,21 @@ const void* Events::stored(size_t column) const {
   return remembered(Kind::kColumn, column, make).data();
 }
 
+const uint8_t* Events::valid(size_t column) const {
+  auto make = [&] {
+    Buffer flags(size());
+    gather<uint8_t>(reader_->validity_of(column), flags.as<uint8_t>().data());
+    return flags;
+  };
+  return remembered(Kind::kColumn, reader_->validity_of(column), make).as<uint8_t>().data();
+}
+
+expr::Values Events::bind(size_t column) const {
+  const Plan& plan = reader_->plan();
+  const bool has_nulls = plan.is_nullable(column) && !is_float(plan.schema()[column].type);
+  return {.data = values(column), .valid = has_nulls ? valid(column) : nullptr};
+}
+
 const uint8_t* Events::in_class(size_t index) const {
   auto make = [&] {
     Buffer flags(size());
@@ -118,6 +133,7 @@ Bytes Events::append_to(Bytes& out, size_t column) const {
   out.resize_and_overwrite(start + size() * width(reader_->plan().schema()[column].type),
                            [](char*, size_t end) { return end; });
   gather(column, out.data() + start);
+  if (reader_->plan().is_nullable(column)) return {reinterpret_cast<const char*>(valid(column)), size()};
   Bytes valid;
   if (reader_->plan().columns.variants.size() == 1) return valid;
   for (Place place : places_) {
@@ -167,9 +183,9 @@ std::vector<expr::Values> Tuples::bind(const expr::Program& program) const {
       continue;
     }
     const Plan& plan = events.reader().plan();
-    bound.push_back({input.source == expr::Source::kClass
-                         ? events.in_class(index_of(plan.classes, input.name))
-                         : events.values(index_of(plan.schema(), input.name))});
+    bound.push_back(input.source == expr::Source::kClass
+                        ? expr::Values{events.in_class(index_of(plan.classes, input.name))}
+                        : events.bind(index_of(plan.schema(), input.name)));
   }
   return bound;
 }

@@ -58,13 +58,18 @@ class Events {
     return {static_cast<const Nanos*>(stored(kTimeColumn)), size()};
   }
 
+  // A byte for each, 0 where a friend has null. Only for a column that Plan::is_nullable().
+  const uint8_t* valid(size_t column) const;
+  // The column as the input of a program.
+  expr::Values bind(size_t column) const;
+
   const uint8_t* in_class(size_t index) const;
   kernels::Positions positions() const { return widened(*reader_->plan().position_columns); }
   // Any three columns, as float64.
   kernels::Positions widened(std::span<const size_t, 3> columns) const;
 
-  // Appends the column's values. Returns a byte for each, 0 where the event's run lacks the column; or none,
-  // if no run can. Throws kInput for a value that the column's type can't hold.
+  // Appends the column's values. Returns a byte for each, 0 where the event or its run lacks the column; or
+  // none, if no event can. Throws kInput for a value that the column's type can't hold.
   Bytes append_to(Bytes& out, size_t column) const;
   // Reads these columns at once, which is quicker than asking for each.
   void load(std::span<const size_t> columns) const;

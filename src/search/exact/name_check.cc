@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "expr/suggest.h"
+#include "index/joined.h"
 #include "search/exact/prompt_rows.h"
 
 namespace corrow {
@@ -41,7 +42,7 @@ std::vector<double> sample_of(const expr::Program& program, const Plan& plan, Se
   std::vector<double> values;
   for (const Timeline::Segment& segment : plan.timeline->segments) {
     if (values.size() == kSampleEvents) break;
-    PageReads reads(cache, segment);
+    PageReads reads(cache, *plan.timeline, segment);
     reads.give_up_sketch();
     Reader reader(plan, reads, limits);
     PromptRows scope(reader, {segment.first_row, segment.first_row + segment.rows});
@@ -69,6 +70,10 @@ size_t run_key(const Node& lookup) {
 }
 
 void check_names(const Plan& plan) {
+  if (const auto& joined = plan.timeline->joined; joined && !joined->refusals().empty())
+    for (const Timeline::Run* run : runs_in_reach(*plan.timeline, plan.scope, plan.needs.reach))
+      if (joined->refusals().contains(run->number))
+        throw Error(Fault::kInput, joined->refusals().at(run->number));
   for (const auto& [name, value] : plan.search().defined) {
     if (std::ranges::contains(plan.schema(), name, &Field::name))
       fail(Fault::kInput, "define.{}: the events already have a column {}. Choose another name.", name,

@@ -1,5 +1,6 @@
 #include "search/exact/page_reads.h"
 
+#include "index/joined.h"
 #include "index/segment_rows.h"
 
 namespace corrow {
@@ -20,6 +21,7 @@ const PageReads::Stored& PageReads::of(const Timeline::Segment& segment) {
     return *known;
   }
   std::shared_ptr<const Footer> footer = cache_.footer(segment.stored);
+  if (timeline_.joined) footer = timeline_.joined->visible(std::move(footer));
   const PieceReader fresh = [this, &of = *footer](const PiecePlace& piece) {
     return std::make_shared<const Buffer>(cache_.read(of, piece, session()));
   };
@@ -27,12 +29,19 @@ const PageReads::Stored& PageReads::of(const Timeline::Segment& segment) {
     return of.in_tail(piece) ? fresh(piece) : cache_.piece(of, piece, session());
   };
   auto rows = &segment == &home_ ? row_source(*footer, fresh, kept) : row_source(*footer, kept);
+  const Timeline::Run& run = timeline_.runs[segment.run];
+  const Schema& schema = timeline_.joined ? *run.schema : footer->schema;
+  if (timeline_.joined) rows = timeline_.joined->rows(run, segment.stored, std::move(rows), cache_);
   if (recent_.size() == kMostRecent) recent_.pop_back();
-  return recent_.emplace_front(&segment, std::move(footer), std::move(rows));
+  return recent_.emplace_front(&segment, std::move(footer), schema, std::move(rows));
 }
 
 Sketch* PageReads::sketch() {
-  if (losses_ < 2 && !sketch_) sketch_.emplace(cache_, of(home_).footer, session(), losses_ == 0);
+  if (losses_ < 2 && !sketch_) {
+    const Joined* joined = timeline_.joined.get();
+    sketch_.emplace(cache_, of(home_).footer, session(), losses_ == 0,
+                    joined ? joined->sketch(timeline_.runs[home_.run], home_.stored, cache_) : nullptr);
+  }
   return sketch_ ? &*sketch_ : nullptr;
 }
 

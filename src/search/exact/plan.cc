@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "index/joined.h"
 #include "search/coarse/plan.h"
 #include "search/exact/event_checks.h"
 #include "search/exact/events.h"
@@ -278,9 +279,14 @@ Plan::Plan(SearchRequest parsed, std::shared_ptr<const Timeline> snapshot, const
 
 Plan::~Plan() = default;
 
+bool Plan::is_nullable(size_t column) const {
+  return timeline->joined && timeline->joined->nullable().contains(schema()[column].name);
+}
+
 expr::Program Plan::compile(const Expression& expression) const {
   auto layout_of = [&](const Schema& schema, std::string origin) {
     auto layout = expr::Layout::of(schema, std::move(origin), &near_schema);
+    if (timeline->joined) layout.nullable = &timeline->joined->nullable();
     layout.guessed = timeline->segments.empty();
     constexpr auto kExact = static_cast<Nanos>(expr::kExactInFloat);
     layout.has_large_times = !layout.guessed && (timeline->segments.front().stored.first_time < -kExact ||

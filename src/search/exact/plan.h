@@ -112,6 +112,9 @@ struct Plan {
   // The sphere that `where` implies for the event that it calls `visitor`, if any.
   std::optional<Condition::Sphere> sphere_of(const expr::Expression& where, expr::Subject visitor) const;
 
+  // Whether a friend gives this column of the schema.
+  bool is_nullable(size_t column) const;
+
   bool is_member(size_t role) const {
     return role == kPromptRole || (role == kDelayedRole && search().window);
   }

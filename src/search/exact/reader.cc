@@ -34,7 +34,10 @@ bool is_worth_sketching(const Sketch& sketch, std::span<const Interval> times) {
 }  // namespace
 
 Reader::Reader(const Plan& plan, PageReads& reads, const PageLimits& limits)
-    : plan_(plan), reads_(reads), limits_(limits), stride_(plan.schema().size()) {}
+    : plan_(plan),
+      reads_(reads),
+      limits_(limits),
+      stride_(plan.schema().size() * (plan.timeline->joined ? 2 : 1)) {}
 
 Reader::~Reader() = default;
 
@@ -106,8 +109,12 @@ void Reader::refuse_misfit(Place place, size_t column) const {
 std::vector<expr::Values> Reader::bind(uint32_t batch, const expr::Program& cut) {
   std::vector<expr::Values> inputs;
   inputs.reserve(cut.inputs().size());
-  for (const expr::Input& input : cut.inputs())
-    inputs.push_back({values<char>(batch, index_of(plan_.schema(), input.name))});
+  for (const expr::Input& input : cut.inputs()) {
+    const size_t column = index_of(plan_.schema(), input.name);
+    inputs.push_back({values<char>(batch, column)});
+    if (plan_.is_nullable(column) && !is_float(plan_.schema()[column].type))
+      inputs.back().valid = values<uint8_t>(batch, validity_of(column));
+  }
   return inputs;
 }
 
@@ -121,13 +128,19 @@ void Reader::load(uint32_t number, std::span<const size_t> columns) {
   std::erase_if(missing, is_read);
 
   const PageReads::Stored& stored = reads_.of(*batch.segment);
-  const Schema& schema = stored.footer->schema;
+  const Schema& schema = stored.schema;
   const size_t rows = batch.rows.size();
   auto stored_column = [&](size_t column) {
     const std::string& name = plan_.schema()[column].name;
     return column < schema.size() && schema[column].name == name ? column : index_of(schema, name);
   };
   std::vector<WantedColumn> wanted;
+  for (; !missing.empty() && *missing.rbegin() >= validity_of(0); missing.erase(std::prev(missing.end()))) {
+    const size_t column = *missing.rbegin();
+    char* const out = batch.columns.emplace_back(rows).as<char>().data();
+    data[column] = out;
+    wanted.push_back({schema.size() + stored_column(column - validity_of(0)), out});
+  }
   std::vector<Buffer> read;
   for (const size_t column : missing) {
     const size_t own = stored_column(column);

@@ -104,6 +104,8 @@ class Reader {
     return static_cast<const T*>(data_[batch * stride_ + column]);
   }
   void load(uint32_t batch, std::span<const size_t> columns);
+  // For a nullable column, another that can be read like it. It has a byte for each event: 0 for null.
+  size_t validity_of(size_t column) const { return plan_.schema().size() + column; }
   // Values that need no reading.
   void supply(uint32_t batch, size_t column, Buffer values) {
     data_[batch * stride_ + column] = batches_[batch].columns.emplace_back(std::move(values)).data();

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "expr/lookup.h"
+#include "index/joined.h"
 
 namespace corrow {
 namespace {
@@ -46,6 +47,7 @@ class Digester {
     }
     for (const Field& field : plan.schema()) shared_.add_lists(field.name).add(field.type);
     shared_.add(plan.request.level);
+    if (plan.timeline->joined) shared_.add_lists(plan.timeline->joined->name());
   }
 
   RoleDigest of(const Role& role) {

@@ -47,7 +47,8 @@ Bytes list(Reader& reader, size_t role, RowRange piece) {
 
 // As a page in the piece's own segment would, by its sketch.
 Bytes list_as_its_home(Reader& outer, size_t role, RowRange piece) {
-  for (PageReads reads(outer.cache(), outer.segment_at(piece.first));; reads.give_up_sketch()) {
+  for (PageReads reads(outer.cache(), *outer.plan().timeline, outer.segment_at(piece.first));;
+       reads.give_up_sketch()) {
     try {
       Reader reader(outer, reads);
       return list(reader, role, piece);
@@ -158,7 +159,7 @@ Bytes roster_for_peer(const Plan& plan, const RosterWanted& wanted, const PageLi
   check(piece.first < plan.timeline->rows(), "a roster's rows lie within its snapshot");
   if (wanted.role >= plan.roles.size() || digest_of(plan, wanted.role, piece) != wanted.digest)
     fail(Fault::kRetry, "this node has other segments or another plan");
-  PageReads reads(cache, plan.timeline->segments[plan.timeline->segment_of(piece.first)]);
+  PageReads reads(cache, *plan.timeline, plan.timeline->segments[plan.timeline->segment_of(piece.first)]);
   Reader reader(plan, reads, limits);
   return Roster::of(reader, wanted.role, piece)->encoded();
 }

@@ -2,6 +2,7 @@
 #include <ranges>
 
 #include "expr/suggest.h"
+#include "index/joined.h"
 #include "search/outputs/output.h"
 
 namespace corrow {
@@ -22,8 +23,12 @@ struct Source {
 void add_member(const Plan& plan, Subject member, const std::string& prefix, std::vector<Source>& sources) {
   const Schema& schema = plan.schema();
   auto add = [&](size_t column) {
+    const std::string& name = schema[column].name;
     sources.push_back(
-        {{prefix + schema[column].name, schema[column].type}, Source::Kind::kMember, column, member});
+        {{prefix + (plan.timeline->joined ? plan.timeline->joined->shown(name) : name), schema[column].type},
+         Source::Kind::kMember,
+         column,
+         member});
   };
   for (size_t column : {kRunColumn, kEventColumn, kTimeColumn}) add(column);
   for (size_t column = kFirstSelectionColumn; column < schema.size(); ++column) add(column);

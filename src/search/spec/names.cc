@@ -50,7 +50,10 @@ expr::NodePtr with_brief_classes(const expr::NodePtr& node) {
 Expression ClassSpec::brief_events() const { return Expression(with_brief_classes(events.shared_root())); }
 
 SearchNames::SearchNames(const SpecEntry& entry, ReadTables& tables, SearchSpec& search)
-    : has_shifts_(entry["shifts"].given()), has_pairs_(entry["window"].given()), tables_(tables) {
+    : has_shifts_(entry["shifts"].given()),
+      has_pairs_(entry["window"].given()),
+      position_(entry["position"]),
+      tables_(tables) {
   declare(entry["classes"], Sort::kClass, "class");
   declare(entry["define"], Sort::kQuantity, "quantity");
   declare(entry["tables"], Sort::kTable, "table");
@@ -102,7 +105,8 @@ expr::Scope SearchNames::scope(expr::Context context) {
           .find_name = find_name,
           .find_of_pair = find_of_pair,
           .class_names = names_,
-          .on_parsed = on_parsed};
+          .on_parsed = on_parsed,
+          .column_for = std::bind_front(&Position::inner, &position_)};
 }
 
 void SearchNames::resolve(std::vector<std::string>& path, SearchSpec& search) {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "search/spec/bins.h"
+#include "search/spec/friends.h"
 
 namespace corrow {
 
@@ -44,6 +45,7 @@ class SearchNames {
 
   const bool has_shifts_;
   const bool has_pairs_;
+  const Position position_;
   ReadTables& tables_;
   std::map<std::string, Name> known_;
   std::shared_ptr<std::vector<std::string>> names_ = std::make_shared<std::vector<std::string>>();

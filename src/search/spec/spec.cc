@@ -227,7 +227,8 @@ class SearchReader {
  private:
   static SpecEntry checked(const SpecEntry& search) {
     search.allow({"prompt", "delayed", "window", "where", "classes", "vetoes", "near", "runs", "times",
-                  "events", "gap_margin", "columns", "define", "tables", "shifts", "scope_of"});
+                  "events", "gap_margin", "columns", "define", "tables", "shifts", "scope_of", "friends",
+                  "position"});
     return search;
   }
 
@@ -416,7 +417,8 @@ SearchRequest read_request(const Json& json, const SpecEntry& search, SearchRead
   request.search = reader.spec();
   read_scope(search, request.search);
   for (const SpecEntry& name : options["efficiency"].items(kMaxEfficiencies))
-    request.search.efficiency.push_back(name.text());
+    request.search.efficiency.push_back(Position(search["position"]).inner(name.text()));
+  drop_cuts_on(entry[kWithoutKey], request.search);
   for (auto [times, given] : std::views::zip(request.probes.off, entry[kOffKey].items(2)))
     for (const Json& each : given.json()) times.push_back({each.at(0), each.at(1)});
   if (request.by && entry[kEveryValueKey].given())

@@ -78,7 +78,7 @@ class Trial {
     const Plan plan(Json{{"search", DrawnSearch(events_, form, ~form).search()}}, sketched.timeline());
     const PageLimits limits{1, Clock::now()};
     const Timeline::Segment& segment = plan.timeline->segments.front();
-    PageReads reads(sketched.cache(), segment);
+    PageReads reads(sketched.cache(), *plan.timeline, segment);
     Reader reader(plan, reads, limits);
     coarse::Pass* const pass = reader.coarse(segment);
     if (!pass || !plan.search().window) return std::nullopt;

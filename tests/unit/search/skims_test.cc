@@ -77,7 +77,7 @@ class Analyst {
 std::optional<Skim::Kind> kind_for(TestSnapshot& snapshot, const Json& search) {
   const Plan plan(Json{{"search", search}}, snapshot.timeline());
   const PageLimits limits{1, Clock::now()};
-  PageReads reads(snapshot.cache(), plan.timeline->segments.front());
+  PageReads reads(snapshot.cache(), *plan.timeline, plan.timeline->segments.front());
   Reader reader(plan, reads, limits);
   const Skim* skim = coarse::Pairing::choose(*reader.coarse(reads.home())).common.value_or(nullptr);
   return skim ? std::optional(skim->kind) : std::nullopt;

@@ -1,0 +1,1 @@
+corrow_library(friends LINKS corrow_load corrow_search)

@@ -1,0 +1,285 @@
+#include "friends/additions.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/parallel.h"
+#include "expr/derive.h"
+#include "friends/friend.h"
+#include "friends/merge_check.h"
+#include "load/publication.h"
+#include "membership/upgrade.h"
+#include "snapshots/request.h"
+#include "writing/affirmed.h"
+#include "writing/notes.h"
+#include "writing/receipts.h"
+
+namespace corrow::dataset {
+namespace {
+
+// Each version lists those before it, and a search looks through them all.
+constexpr size_t kMostParts = 4096;
+constexpr size_t kCacheBytes = 64 << 20;
+constexpr size_t kBytesInCommit = Kv::kMaxCommitBytes / 4;
+constexpr size_t kBytesForKey = Kv::kMaxCommitBytes / Kv::kMaxOperations;
+
+// One call, from its upload to its change of the run table.
+class Addition {
+ public:
+  Addition(Context& context, Snapshots& snapshots, const Caller& caller, const Json& request)
+      : context_(context),
+        caller_(caller),
+        dataset_(dataset_of(request)),
+        receipt_(receipt_key_of(request)),
+        replaces_(flag_of(request, "replace")),
+        of_name_(SnapshotName::parse(request.value("of", Json()), "of")),
+        of_(snapshots.resolve(of_name_.dataset, of_name_.snapshot)) {
+    const CatalogView view = context.catalog.view();
+    if (!may_use(view, kLevel7))
+      fail(Fault::kInput, "adding columns needs the upgrade to be finalised: see `corrow finalise`");
+    if (const auto addition = an_addition_in(view, *of_.table))
+      fail(Fault::kInput, "of: '{}' is a friend itself; add to '{}'", of_name_.dataset,
+           addition->of_dataset());
+    check_dataset(view, *context.tables.latest(view, dataset_));
+    for (const Timeline::Run& run : of_.timeline->runs) {
+      of_runs_[run.number] = &run;
+      if (run.like_before == 0) taken_names_.insert_range(*run.schema | std::views::transform(&Field::name));
+    }
+  }
+
+  // Refuses what it can before all is stored.
+  void prepare(Batch& batch) const {
+    if (batch.raw)
+      fail(Fault::kInput, "a friend has no raw records: leave the column 'raw' out (--skip raw)");
+    for (const Column& column : batch.table.columns) {
+      const std::string& name = column.field.name;
+      if (name == "run" || name == "event" || !taken_names_.contains(name)) continue;
+      fail(Fault::kInput, "'{0}' already has a column '{1}': leave yours out (--skip {1}), or rename it",
+           of_name_.dataset, name);
+    }
+    shape_for_load(batch.table);
+  }
+
+  Json publish(Staging& staging, const Uploaded& uploaded, ThreadPool& pool) {
+    for (const UploadedRun& run : uploaded.runs)
+      runs_.push_back(describe(staging.write(), uploaded.schema, run));
+    for_each_index(&pool, runs_.size(), [&](size_t index) { require_events(runs_[index]); });
+    // Other jobs may add to the same runs meanwhile. Each round is won by one of them.
+    for (bool is_recorded = false; !is_published(); is_recorded = true) {
+      step();
+      const auto table = context_.tables.latest(context_.catalog.view(), dataset_);
+      check_dataset(context_.catalog.view(), *table);
+      for_each_index(&pool, runs_.size(), [&](size_t index) { merge(runs_[index], *table); });
+      if (!is_recorded) record(staging);
+      commit(staging);
+    }
+    Json answer = published(context_, dataset_, receipt_,
+                            std::vector(std::from_range, runs_ | std::views::transform(&Run::number)));
+    for (auto&& [report, run] : std::views::zip(answer["runs"].get_ref<Json::array_t&>(), runs_))
+      report["rows"] = run.part.rows;
+    note_changes(context_, dataset_, std::nullopt, staging.persistence());
+    return answer;
+  }
+
+ private:
+  struct Run {
+    uint32_t number;
+    Interval span;
+    pb::Version version;
+    Part part;
+    // The write of the friend's version that `version` was merged with, or 0 for none.
+    std::optional<uint64_t> follows;
+    bool changes_nothing = false;
+    bool is_recorded = false;  // The catalog has `version` as it is now.
+  };
+
+  void step() const {
+    if (caller_.gone()) fail(Fault::kRetry, "the upload was cancelled");
+    caller_.working();
+  }
+
+  // Throws kConflict if the request was abandoned.
+  bool is_published() const {
+    bool done = false;
+    context_.catalog.transact([&](Transaction& transaction) { done = is_done(transaction, receipt_); });
+    return done;
+  }
+
+  void check_dataset(const CatalogView& view, const RunTable& table) const {
+    const auto addition = an_addition_in(view, table);
+    if (addition && addition->of_dataset() != of_name_.dataset)
+      fail(Fault::kInput, "'{}' is a friend of '{}', not of '{}'", dataset_, addition->of_dataset(),
+           of_name_.dataset);
+    if (!addition && (table.live || !table.closed.empty() || dataset_ == of_name_.dataset)) {
+      fail(Fault::kInput,
+           "'{}' holds events, and columns are added in a dataset of their own: connect to one with a new "
+           "name "
+           "(--dataset)",
+           dataset_);
+    }
+  }
+
+  Run describe(uint64_t write, const Schema& schema, const UploadedRun& run) const {
+    const auto found = of_runs_.find(run.number);
+    if (found == of_runs_.end() || found->second->rows == 0)
+      fail_stray(run.number, run.segments.front().min_event);
+    const bool is_live = of_.table->is_live(run.number);
+    const RunTable::Entry& entry = is_live ? *of_.table->live : *of_.table->find(run.number);
+    pb::Version version;
+    version.set_rows(run.rows);
+    set_schema(version, schema);
+    version.set_fields_digest(run.fields_digest);
+    version.set_inherits_from(0);
+    version.set_numbered_by(numbering_of(entry.id, *version_of(context_.catalog.view(), entry.id)));
+    version.mutable_addition()->set_of_dataset(of_name_.dataset);
+    version.mutable_addition()->set_of_snapshot(of_.id.text());
+    version.mutable_addition()->set_replaces(replaces_);
+    return {run.number,
+            is_live ? Interval{found->second->recorded.front().start, of_.id.watermark} : entry.span, version,
+            Part(write, version, run.segments)};
+  }
+
+  [[noreturn]] void fail_stray(uint32_t run, uint64_t event) const {
+    fail(Fault::kInput, "the snapshot {} of '{}' has no event {} in run {}", of_.id.text(), of_name_.dataset,
+         event, run);
+  }
+
+  void require_events(const Run& run) {
+    if (const auto stray =
+            stray_event(run.part, *of_.timeline, *of_runs_.at(run.number), cache_, [this] { step(); }))
+      fail_stray(run.number, *stray);
+  }
+
+  static uint64_t write_of(const RunTable& table, uint32_t run) {
+    const RunTable::Entry* saved = table.find(run);
+    return saved == nullptr ? 0 : saved->id.write;
+  }
+
+  // Makes the run's version follow the one in `table`.
+  void merge(Run& run, const RunTable& table) {
+    const VersionId saved{write_of(table, run.number), run.number};
+    if (run.follows == saved.write) return;
+    std::vector<Part> earlier;
+    uint64_t events = 0;
+    if (saved.write != 0) {
+      const CatalogView view = context_.catalog.view();
+      const auto version = version_of(view, saved);
+      if (version->numbered_by() == run.version.numbered_by()) {
+        earlier = parts_of(view, saved);
+        events = version->addition().events();
+      } else {
+        require_fresh_start(run, *version);
+      }
+    }
+    const Overlap overlap = overlap_of(run.number, run.part, earlier, cache_, [this] { step(); });
+    if (!overlap.changes_nothing && overlap.still_count.size() >= kMostParts) {
+      fail(Fault::kInput,
+           "run {} has had {} additions, which is the limit: add more at a time, to another friend",
+           run.number, kMostParts);
+    }
+    pb::Version::Addition& addition = *run.version.mutable_addition();
+    addition.mutable_earlier()->Assign(overlap.still_count.begin(), overlap.still_count.end());
+    addition.set_events(events + run.part.rows - overlap.shared_events);
+    Schema columns;
+    for (const Part& part : earlier)
+      if (std::ranges::contains(overlap.still_count, part.write)) add_columns_to(columns, part.columns);
+    add_columns_to(columns, run.part.columns);
+    pb::Version named;
+    set_schema(named, columns);
+    *addition.mutable_columns() = named.schema();
+    run.follows = saved.write;
+    run.changes_nothing = overlap.changes_nothing;
+    run.is_recorded = false;
+  }
+
+  void require_fresh_start(const Run& run, const pb::Version& saved) const {
+    const auto is_given = [&](const pb::Version::Field& field) {
+      return std::ranges::contains(run.part.columns, field.name(), &Field::name);
+    };
+    if (replaces_ && std::ranges::all_of(saved.addition().columns(), is_given)) return;
+    fail(Fault::kInput,
+         "'{}' has values for another version of run {}, and its events may have been renumbered since. To "
+         "drop "
+         "those, give all of the run's columns, and say 'replace' (--replace)",
+         dataset_, run.number);
+  }
+
+  void record(Staging& staging) {
+    std::vector<Staging::Run> all;
+    for (Run& run : runs_) {
+      all.push_back({run.number, &run.version, run.part.segments});
+      run.is_recorded = true;
+    }
+    staging.record(all, [](Transaction&) {});
+  }
+
+  // Brings as many records up to date as a commit takes. If that is all, it publishes, unless a run has
+  // changed again.
+  void commit(const Staging& staging) {
+    std::vector<Run*> written;
+    context_.catalog.transact([&](Transaction& transaction) {
+      written.clear();
+      if (is_done(transaction, receipt_)) return;
+      const auto table = context_.tables.latest(transaction, dataset_);
+      check_dataset(transaction.unguarded(), *table);
+      if (std::ranges::any_of(runs_,
+                              [&](const Run& run) { return run.follows != write_of(*table, run.number); }))
+        return;
+      std::vector<pb::Change::Run> changes;
+      std::set<uint32_t> unchanged;
+      staging.require_open(transaction);
+      for (size_t bytes = 0; Run& run : runs_) {
+        if (run.changes_nothing) {
+          unchanged.insert(run.number);
+          continue;
+        }
+        if (!run.is_recorded) {
+          if (bytes >= kBytesInCommit) return;
+          bytes += kBytesForKey + run.version.ByteSizeLong();
+          transaction.put(key::version({staging.write(), run.number}), run.version);
+          written.push_back(&run);
+        }
+        const RunTable::Entry* saved = table->find(run.number);
+        changes.push_back(
+            run_change({staging.write(), run.number}, saved ? saved->versions + 1 : 1, run.span));
+      }
+      staging.publish(transaction, changes);
+      if (!changes.empty()) put_change(transaction, dataset_, *table, changes);
+      affirm(transaction, dataset_, unchanged);
+      put_receipt(transaction, receipt_, staging.write());
+    });
+    for (Run* run : written) run->is_recorded = true;
+  }
+
+  Context& context_;
+  const Caller& caller_;
+  const std::string dataset_;
+  const std::string receipt_;
+  const bool replaces_;
+  const SnapshotName of_name_;
+  const Snapshot of_;
+  std::map<uint32_t, const Timeline::Run*> of_runs_;
+  std::set<std::string> taken_names_{"time"};
+  Counters uncounted_;  // These reads are no search's.
+  SegmentCache cache_{context_.reader, kCacheBytes, uncounted_};
+  std::vector<Run> runs_;
+};
+
+}  // namespace
+
+Json add_columns(Context& context, Loads& loads, Snapshots& snapshots, const Caller& caller,
+                 const Json& request, const Upload& upload) {
+  Addition addition(context, snapshots, caller, request);
+  expr::Derivation derivation(texts_of(request, "set"));
+  Json answer = loads.store(
+      caller, request, upload, encode_part,
+      [&](Batch& batch) {
+        derivation.apply(batch.table, std::move(batch.decimals), batch.timestamps);
+        addition.prepare(batch);
+      },
+      std::bind_front(&Addition::publish, &addition));
+  answer["notes"] = derivation.notes();
+  return answer;
+}
+
+}  // namespace corrow::dataset

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+
+#include "base/json.h"
+#include "friends/parts.h"
+#include "snapshots/timelines.h"
+
+namespace corrow::dataset {
+
+// A dataset and one of its snapshots, written `DATASET` for the latest, or `DATASET@SNAPSHOT`.
+struct SnapshotName {
+  // `place` is for messages. Throws kInput.
+  static SnapshotName parse(const Json& text, std::string_view place);
+  std::string text() const { return dataset + "@" + snapshot; }
+
+  std::string dataset;
+  std::string snapshot;
+};
+
+// One snapshot of a friend.
+struct Friend {
+  // `snapshot` is of a friend, or has no runs.
+  Friend(const CatalogView& view, const std::string& dataset, const Snapshot& snapshot);
+
+  struct Run {
+    uint64_t numbered_by;
+    std::vector<Part> parts;
+  };
+  SnapshotName name;
+  std::string of_dataset;
+  Schema columns;  // Of all runs together.
+  std::map<uint32_t, Run> runs;
+};
+
+}  // namespace corrow::dataset

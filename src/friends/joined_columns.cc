@@ -1,0 +1,176 @@
+#include "friends/joined_columns.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "expr/suggest.h"
+#include "friends/friend_sketch.h"
+#include "index/joined.h"
+
+namespace corrow::dataset {
+namespace {
+
+bool has_column(const Schema& schema, std::string_view name) {
+  return std::ranges::contains(schema, name, &Field::name);
+}
+
+class JoinedColumns : public Joined {
+ public:
+  JoinedColumns(std::vector<std::shared_ptr<const Friend>> friends, Position position, std::string name)
+      : friends_(std::move(friends)), position_(std::move(position)), name_(std::move(name)) {
+    for (const auto& each : friends_) {
+      for (const Field& field : each->columns) {
+        const auto [other, is_new] = owners_.emplace(field.name, each.get());
+        if (!is_new) {
+          fail(Fault::kInput, "friends: '{}' and '{}' both have a column '{}'. Leave one of them out.",
+               other->second->name.dataset, each->name.dataset, field.name);
+        }
+        nullable_.insert(position_.inner(field.name));
+      }
+    }
+  }
+
+  Timeline lay_out(const CatalogView& view, const Snapshot& base) {
+    const Timeline& stored = *base.timeline;
+    Timeline timeline{stored.snapshot, stored.watermark, {}, stored.segments};
+    std::set<std::string> names(std::from_range, owners_ | std::views::keys);
+    std::shared_ptr<const Schema> schema;
+    std::optional<std::string> shared_name;
+    for (Timeline::Run run : stored.runs) {
+      if (run.like_before == 0) {
+        schema = std::make_shared<const Schema>(widened(*run.schema));
+        names.insert_range(*run.schema | std::views::transform(&Field::name));
+        shared_name = name_of_both(*run.schema);
+      }
+      if (shared_name) {
+        refusals_[run.number] = std::format(
+            "friends: '{}' has a column '{}', and so has run {}. Leave out the friend, or the run.",
+            owners_.at(*shared_name)->name.dataset, *shared_name, run.number);
+      }
+      check_numbers(view, *base.table, run.number);
+      run.schema = schema;
+      timeline.add(std::move(run));
+    }
+    for (const std::string& name : position_.columns()) {
+      if (position_.is_usual() || names.contains(name) || stored.segments.empty()) continue;
+      fail(Fault::kInput, "position: there is no column {}. {}", expr::quote(name),
+           expr::suggest(name, std::vector(std::from_range, names), "columns"));
+    }
+    return timeline;
+  }
+
+  const std::string& name() const override { return name_; }
+  std::vector<std::string> friends() const override {
+    return {std::from_range,
+            friends_ | std::views::transform([](const auto& each) { return each->name.text(); })};
+  }
+  const std::set<std::string, std::less<>>& nullable() const override { return nullable_; }
+  std::string shown(const std::string& column) const override { return position_.outer(column); }
+  const std::map<uint32_t, std::string>& refusals() const override { return refusals_; }
+
+  bool covers(const Timeline::Run& run, const std::string& column) const override {
+    const std::string name = position_.outer(column);
+    return std::ranges::any_of(parts_in(*owners_.at(name), run.number),
+                               [&](const Part& part) { return has_column(part.columns, name); });
+  }
+
+  std::shared_ptr<const Footer> visible(std::shared_ptr<const Footer> stored) const override {
+    if (!moves_position()) return stored;
+    auto footer = std::make_shared<Footer>(*stored);
+    for (Field& field : footer->schema)
+      if (Position::is_axis(field.name) || std::ranges::contains(position_.columns(), field.name))
+        field.name.clear();
+    return footer;
+  }
+
+  std::unique_ptr<RowSource> rows(const Timeline::Run& run, const SegmentInfo& segment,
+                                  std::unique_ptr<RowSource> stored, SegmentCache& cache) const override {
+    return std::make_unique<JoinedRows>(sources_of(run, segment, cache), std::move(stored), cache);
+  }
+
+  std::unique_ptr<AddedSketch> sketch(const Timeline::Run& run, const SegmentInfo& segment,
+                                      SegmentCache& cache) const override {
+    return std::make_unique<FriendSketch>(*run.schema, sources_of(run, segment, cache), moves_position(),
+                                          segment, cache);
+  }
+
+ private:
+  bool moves_position() const {
+    return !position_.is_usual() || std::ranges::any_of(nullable_, Position::is_axis);
+  }
+
+  std::vector<JoinedRows::Source> sources_of(const Timeline::Run& run, const SegmentInfo& segment,
+                                             SegmentCache& cache) const {
+    if (refusals_.contains(run.number)) throw Error(Fault::kInput, refusals_.at(run.number));
+    const std::shared_ptr<const Footer> footer = cache.footer(segment);
+    std::vector<JoinedRows::Source> sources;
+    for (const Field& field : *run.schema) {
+      JoinedRows::Source& source = sources.emplace_back(Field{position_.outer(field.name), field.type});
+      if (const auto owner = owners_.find(source.field.name); owner != owners_.end()) {
+        source.parts = parts_in(*owner->second, run.number);
+      } else {
+        source.stored =
+            std::ranges::find(footer->schema, source.field.name, &Field::name) - footer->schema.begin();
+        source.stored_type = footer->schema.at(*source.stored).type;
+      }
+    }
+    return sources;
+  }
+
+  static std::span<const Part> parts_in(const Friend& owner, uint32_t run) {
+    const auto found = owner.runs.find(run);
+    return found == owner.runs.end() ? std::span<const Part>() : found->second.parts;
+  }
+
+  std::optional<std::string> name_of_both(const Schema& stored) const {
+    for (const Field& field : stored)
+      if (owners_.contains(field.name)) return field.name;
+    return std::nullopt;
+  }
+
+  Schema widened(Schema schema) const {
+    for (const auto& each : friends_)
+      for (const Field& field : each->columns)
+        if (!has_column(schema, field.name)) schema.insert(schema.end() - 1, field);
+    for (Field& field : schema) {
+      field.name = position_.inner(field.name);
+      if (Position::is_axis(field.name) && !is_float(field.type)) field.type = Type::kFloat64;
+    }
+    return schema;
+  }
+
+  void check_numbers(const CatalogView& view, const RunTable& table, uint32_t run) {
+    const RunTable::Entry& entry = table.is_live(run) ? *table.live : *table.find(run);
+    for (const auto& each : friends_) {
+      const auto own = each->runs.find(run);
+      if (own == each->runs.end() || own->second.numbered_by == entry.id.write ||
+          own->second.numbered_by == numbering_of(entry.id, *version_of(view, entry.id)))
+        continue;
+      refusals_[run] = std::format(
+          "friends: '{}' was added to another version of run {}, and its events may have been renumbered "
+          "since. "
+          "Search the snapshot that it was added to, leave the run out, or add the columns to this version.",
+          each->name.dataset, run);
+    }
+  }
+
+  const std::vector<std::shared_ptr<const Friend>> friends_;
+  const Position position_;
+  const std::string name_;
+  std::map<std::string, const Friend*> owners_;  // By the user's names of their columns.
+  std::set<std::string, std::less<>> nullable_;
+  std::map<uint32_t, std::string> refusals_;
+};
+
+}  // namespace
+
+std::shared_ptr<const Timeline> join(const CatalogView& view, const Snapshot& base,
+                                     std::vector<std::shared_ptr<const Friend>> friends, Position position,
+                                     std::string name) {
+  auto joined = std::make_shared<JoinedColumns>(std::move(friends), std::move(position), std::move(name));
+  auto timeline = std::make_shared<Timeline>(joined->lay_out(view, base));
+  timeline->joined = std::move(joined);
+  return timeline;
+}
+
+}  // namespace corrow::dataset

@@ -1,0 +1,55 @@
+#include "friends/joined_rows.h"
+
+#include <algorithm>
+
+#include "search/exact/common_schema.h"
+
+namespace corrow::dataset {
+
+void JoinedRows::gather(std::span<const uint32_t> rows, std::span<const WantedColumn> columns) {
+  struct Out {
+    char* values = nullptr;
+    uint8_t* valid = nullptr;
+  };
+  std::vector<WantedColumn> stored;
+  std::vector<std::pair<WantedColumn, Buffer>> retyped;
+  std::map<size_t, Out> added;
+  for (const WantedColumn& wanted : columns) {
+    const size_t column = wanted.column % sources_.size();
+    const Source& source = sources_[column];
+    if (wanted.column != column) {
+      added[column].valid = reinterpret_cast<uint8_t*>(wanted.out);
+    } else if (!source.stored) {
+      added[column].values = wanted.out;
+    } else if (source.stored_type == source.field.type) {
+      stored.push_back({*source.stored, wanted.out});
+    } else {
+      Buffer& room = retyped.emplace_back(wanted, rows.size() * width(source.stored_type)).second;
+      stored.push_back({*source.stored, room.as<char>().data()});
+    }
+  }
+  std::vector<uint64_t> events;
+  if (std::ranges::any_of(added, [&](const auto& each) { return !sources_[each.first].parts.empty(); })) {
+    events.resize(rows.size());
+    stored.push_back({kEventColumn, reinterpret_cast<char*>(events.data())});
+  }
+  if (!stored.empty()) stored_->gather(rows, stored);
+
+  // Only positions, for which the nearest float will do.
+  for (const auto& [wanted, values] : retyped) {
+    const Source& source = sources_[wanted.column];
+    const Buffer wide = convert_values(values.data(), rows.size(), source.stored_type, source.field.type,
+                                       [](size_t, expr::Wide) {});
+    std::copy_n(wide.data(), wide.size(), wanted.out);
+  }
+  std::map<const Part*, std::vector<PartReader::Hits>> found;
+  for (const auto& [column, out] : added) {
+    const Source& source = sources_[column];
+    PartReader& reader = reader_of(source);
+    const auto [hits, is_new] = found.try_emplace(source.parts.data());
+    if (is_new) hits->second = reader.find(events);
+    reader.read(hits->second, rows.size(), source.field, out.values, out.valid);
+  }
+}
+
+}  // namespace corrow::dataset

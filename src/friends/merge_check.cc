@@ -1,0 +1,134 @@
+#include "friends/merge_check.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <ranges>
+
+#include "index/segment_rows.h"
+
+namespace corrow::dataset {
+namespace {
+
+// One column of some events.
+struct Cells {
+  Cells(PartReader& reader, std::span<const PartReader::Hits> found, size_t count, const Field& field)
+      : type(field.type), values(count * width(type)), valid(count) {
+    reader.read(found, count, field, values.as<char>().data(), valid.data());
+  }
+
+  // A long double holds every value of every type exactly.
+  long double operator[](size_t index) const {
+    return visit_type(type, [&]<class T>(T) -> long double {
+      if constexpr (std::is_arithmetic_v<T>) return values.as<T>()[index];
+      return 0;
+    });
+  }
+  std::string text(size_t index) const {
+    return visit_type(type, [&]<class T>(T) -> std::string {
+      if constexpr (std::is_arithmetic_v<T>) return std::format("{}", values.as<T>()[index]);
+      return "";
+    });
+  }
+
+  Type type;
+  Buffer values;
+  std::vector<uint8_t> valid;
+};
+
+}  // namespace
+
+std::optional<uint64_t> stray_event(const Part& part, const Timeline& timeline, const Timeline::Run& run,
+                                    SegmentCache& cache, const std::function<void()>& step) {
+  PartReader reader({&part, 1}, cache, PartReader::Reads::kAhead);
+  std::vector<std::vector<bool>> seen;  // By segment and row.
+  for (const SegmentInfo& segment : part.segments) seen.emplace_back(segment.rows);
+  for (uint64_t row = run.first_row; row < run.first_row + run.rows;) {
+    const Timeline::Segment& segment = timeline.segments[timeline.segment_of(row)];
+    row += segment.rows;
+    if (!part.may_have(segment.stored.min_event, segment.stored.max_event)) continue;
+    const std::shared_ptr<const Footer> footer = cache.footer(segment.stored);
+    const auto stored = row_source(*footer, [&](const PiecePlace& piece) {
+      step();
+      return std::make_shared<const Buffer>(cache.read(*footer, piece));
+    });
+    for (uint32_t first = 0; first < segment.rows; first += kBlockRows) {
+      const BlockBounds& bounds = footer->blocks[first / kBlockRows];
+      if (!reader.has_any(bounds.min_event, bounds.max_event)) continue;
+      const std::vector rows(std::from_range,
+                             std::views::iota(first, std::min(first + kBlockRows, segment.rows)));
+      std::vector<uint64_t> events(rows.size());
+      if (segment.rows == footer->rows && is_consecutive(bounds, first / kBlockRows, footer->rows)) {
+        std::ranges::iota(events, bounds.min_event);
+      } else {
+        const WantedColumn wanted{kEventColumn, reinterpret_cast<char*>(events.data())};
+        stored->gather(rows, {&wanted, 1});
+      }
+      for (const PartReader::Hits& hits : reader.find(events))
+        for (const uint32_t own : hits.rows) seen[hits.segment - part.segments.data()][own] = true;
+    }
+  }
+  for (const auto& [segment, rows] : std::views::zip(part.segments, seen)) {
+    const size_t row = std::ranges::find(rows, false) - rows.begin();
+    if (row < rows.size())
+      return reader.events_of(segment, row / kBlockRows).as<uint64_t>()[row % kBlockRows];
+  }
+  return std::nullopt;
+}
+
+Overlap overlap_of(uint32_t run, const Part& part, std::span<const Part> earlier, SegmentCache& cache,
+                   const std::function<void()>& step) {
+  Overlap overlap;
+  Schema before;
+  for (const Part& each : earlier) add_columns_to(before, each.columns);
+  std::map<const Part*, uint64_t> covered;
+  PartReader own({&part, 1}, cache, PartReader::Reads::kAhead), others(earlier, cache);
+  for (const SegmentInfo& segment : part.segments) {
+    if (!others.has_any(segment.min_event, segment.max_event)) {
+      overlap.changes_nothing = false;
+      continue;
+    }
+    for (size_t block = 0; block < parts_for(segment.rows, kBlockRows); ++block) {
+      step();
+      const Buffer numbers = own.events_of(segment, block);
+      const std::span<const uint64_t> events = numbers.as<uint64_t>();
+      const std::vector found = others.find(events), own_rows = own.find(events);
+      std::vector<bool> is_shared(events.size());
+      for (const PartReader::Hits& hits : found) {
+        covered[hits.part] += hits.rows.size();
+        for (const uint32_t index : hits.indices) is_shared[index] = true;
+      }
+      overlap.shared_events += std::ranges::count(is_shared, true);
+      for (const Field& field : part.columns) {
+        const auto saved = std::ranges::find(before, field.name, &Field::name);
+        if (saved == before.end()) {
+          overlap.changes_nothing = false;
+          continue;
+        }
+        const Cells old(others, found, events.size(), *saved), given(own, own_rows, events.size(), field);
+        for (size_t index = 0; index < events.size(); ++index) {
+          if (!given.valid[index] && !(part.replaces && old.valid[index])) continue;
+          if (old.valid[index] && given.valid[index] &&
+              (old[index] == given[index] || (std::isnan(old[index]) && std::isnan(given[index]))))
+            continue;
+          overlap.changes_nothing = false;
+          if (!old.valid[index] || part.replaces) continue;
+          fail(Fault::kInput,
+               "event {} of run {} already has the '{}' {}, which would become {}; to change values, say "
+               "'replace' (--replace)",
+               events[index], run, field.name, old.text(index), given.text(index));
+        }
+      }
+    }
+  }
+  for (const Part& each : earlier) {
+    const bool is_replaced = part.replaces && covered[&each] == each.rows &&
+                             std::ranges::all_of(each.columns, [&](const Field& field) {
+                               return std::ranges::contains(part.columns, field.name, &Field::name);
+                             });
+    if (!is_replaced) overlap.still_count.push_back(each.write);
+  }
+  return overlap;
+}
+
+}  // namespace corrow::dataset

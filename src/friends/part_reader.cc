@@ -1,0 +1,178 @@
+#include "friends/part_reader.h"
+
+#include <algorithm>
+#include <numeric>
+#include <ranges>
+
+#include "index/segment_rows.h"
+#include "search/exact/common_schema.h"
+
+namespace corrow::dataset {
+namespace {
+
+// Each holds on to the blocks that it has lately read.
+constexpr size_t kMostOpen = 16;
+
+template <class T>
+constexpr T kNull = std::numeric_limits<T>::quiet_NaN();  // That of an integer is 0.
+
+constexpr size_t kBytesAhead = 2 << 20;
+
+// Puts the block and those that follow it in the cache, by one read in place of a round trip for each.
+void read_ahead(SegmentCache& cache, const Footer& footer, const PiecePlace& block) {
+  const auto key_of = [&](const PiecePlace& piece) {
+    return MemoryCache::Key{footer.address_of(piece), SegmentCache::kPiece};
+  };
+  if (cache.memory().has(key_of(block))) return;
+  const auto first = std::ranges::lower_bound(footer.block_places, block.offset, {}, &PiecePlace::offset);
+  auto end = first;
+  PiecePlace all{.offset = block.offset};
+  for (Bytes zeros; end != footer.block_places.end() && all.length < kBytesAhead;
+       all.length += end++->length) {
+    zeros.resize(end->length);
+    all.checksum = checksum(zeros, all.checksum) ^ checksum(zeros) ^ end->checksum;  // A CRC is affine.
+  }
+  const Buffer bytes = cache.read(footer, all);
+  for (const PiecePlace& piece : std::span(first, end)) {
+    cache.memory().get(key_of(piece), [&] {
+      Buffer own(piece.length);
+      std::copy_n(bytes.data() + (piece.offset - all.offset), piece.length, own.as<char>().data());
+      return own;
+    });
+  }
+}
+
+}  // namespace
+
+const PartReader::Open& PartReader::open(const SegmentInfo& segment) {
+  if (const auto known = open_.find(&segment); known != open_.end()) return known->second;
+  if (open_.size() == kMostOpen) open_.erase(open_.begin());
+  std::shared_ptr<const Footer> footer = cache_.footer(segment);
+  auto rows = row_source(*footer, [this, &of = *footer](const PiecePlace& piece) {
+    if (reads_ == Reads::kAhead && !of.in_tail(piece)) read_ahead(cache_, of, piece);
+    return of.in_tail(piece) ? std::make_shared<const Buffer>(cache_.read(of, piece))
+                             : cache_.piece(of, piece);
+  });
+  return open_[&segment] = {std::move(footer), std::move(rows)};
+}
+
+Buffer PartReader::events_of(const SegmentInfo& segment, size_t block) {
+  const uint32_t first = block * kBlockRows;
+  const std::vector rows(std::from_range,
+                         std::views::iota(first, std::min(first + kBlockRows, segment.rows)));
+  Buffer events(rows.size() * sizeof(uint64_t));
+  const WantedColumn wanted{kEventColumn, events.as<char>().data()};
+  open(segment).rows->gather(rows, {&wanted, 1});
+  return events;
+}
+
+std::shared_ptr<const Buffer> PartReader::kept_events(const SegmentInfo& segment, size_t block) {
+  return cache_.memory().get({segment.footer, SegmentCache::kFriendEvents, block},
+                             [&] { return events_of(segment, block); });
+}
+
+bool PartReader::has_any(uint64_t least, uint64_t greatest) {
+  return std::ranges::any_of(parts_, [&](const Part& part) {
+    const auto segment = std::ranges::lower_bound(part.segments, least, {}, &SegmentInfo::max_event);
+    if (segment == part.segments.end() || segment->min_event > greatest) return false;
+    const std::vector<BlockBounds>& blocks = open(*segment).footer->blocks;
+    const auto bounds = std::ranges::lower_bound(blocks, least, {}, &BlockBounds::max_event);
+    const size_t block = bounds - blocks.begin();
+    if (bounds->min_event >= least) return bounds->min_event <= greatest;
+    if (bounds->max_event <= greatest || is_consecutive(*bounds, block, segment->rows)) return true;
+    return *std::ranges::lower_bound(kept_events(*segment, block)->as<uint64_t>(), least) <= greatest;
+  });
+}
+
+PartReader::Hits PartReader::find_in(const Part& part, const SegmentInfo& segment,
+                                     std::span<const uint64_t> events) {
+  Hits hits{&part, &segment};
+  const std::vector<BlockBounds>& blocks = open(segment).footer->blocks;
+  for (size_t at = 0; at < events.size();) {
+    const auto bounds = std::ranges::lower_bound(blocks, events[at], {}, &BlockBounds::max_event);
+    const size_t block = bounds - blocks.begin();
+    const uint32_t first = block * kBlockRows;
+    const size_t end = std::ranges::upper_bound(events, bounds->max_event) - events.begin();
+    at = std::ranges::lower_bound(events, bounds->min_event) - events.begin();
+    if (is_consecutive(*bounds, block, segment.rows)) {
+      for (; at < end; ++at) {
+        hits.rows.push_back(first + (events[at] - bounds->min_event));
+        hits.indices.push_back(at);
+      }
+    }
+    if (at == end) continue;
+    const auto kept = kept_events(segment, block);
+    const std::span<const uint64_t> own = kept->as<uint64_t>();
+    for (auto next = own.begin(); at < end; ++at) {
+      if (*next < events[at] && *++next < events[at]) next = std::lower_bound(next, own.end(), events[at]);
+      if (*next != events[at]) continue;
+      hits.rows.push_back(first + (next - own.begin()));
+      hits.indices.push_back(at);
+    }
+  }
+  return hits;
+}
+
+std::vector<PartReader::Hits> PartReader::find(std::span<const uint64_t> events) {
+  if (events.empty()) return {};
+  if (!std::ranges::is_sorted(events)) {
+    std::vector sorted(std::from_range, events);
+    std::vector<uint32_t> order(events.size());
+    std::ranges::iota(order, 0);
+    std::ranges::sort(order, {}, [&](uint32_t index) { return events[index]; });
+    std::ranges::transform(order, sorted.begin(), [&](uint32_t index) { return events[index]; });
+    std::vector<Hits> found = find(sorted);
+    for (Hits& hits : found)
+      for (uint32_t& index : hits.indices) index = order[index];
+    return found;
+  }
+  std::vector<Hits> found;
+  for (const Part& part : parts_) {
+    for (auto segment = std::ranges::lower_bound(part.segments, events.front(), {}, &SegmentInfo::max_event);
+         segment != part.segments.end() && segment->min_event <= events.back(); ++segment) {
+      const auto first = std::ranges::lower_bound(events, segment->min_event);
+      const std::span own(first, std::ranges::upper_bound(events, segment->max_event));
+      if (own.empty()) continue;
+      Hits hits = find_in(part, *segment, own);
+      for (uint32_t& index : hits.indices) index += first - events.begin();
+      if (!hits.rows.empty()) found.push_back(std::move(hits));
+    }
+  }
+  return found;
+}
+
+void PartReader::read(std::span<const Hits> found, size_t count, const Field& field, char* values,
+                      uint8_t* valid) {
+  visit_type(field.type, [&]<class T>(T) {
+    if constexpr (std::is_arithmetic_v<T>) {
+      T* const out = reinterpret_cast<T*>(values);
+      if (out) std::fill_n(out, count, kNull<T>);
+      if (valid) std::fill_n(valid, count, 0);
+      for (const auto& [part, segment, rows, indices] : found) {
+        const auto own = std::ranges::find(part->columns, field.name, &Field::name);
+        if (own == part->columns.end()) continue;
+        const size_t column = own - part->columns.begin();
+        Buffer stored(rows.size() * width(own->type)), given(rows.size());
+        const std::array wanted{WantedColumn{part->validity_of(column), given.as<char>().data()},
+                                WantedColumn{Part::values_of(column), stored.as<char>().data()}};
+        open(*segment).rows->gather(rows, std::span(wanted).first(out ? 2 : 1));
+        if (out && own->type != field.type) {
+          stored = convert_values(
+              stored.data(), rows.size(), own->type, field.type, [&](size_t, expr::Wide value) {
+                fail(Fault::kInput,
+                     "column '{}' was added both as {} and as {}, which can't hold {}: add it in one type",
+                     field.name, type_name(own->type), type_name(field.type), value);
+              });
+        }
+        for (const auto [index, value, is_given] :
+             std::views::zip(indices, stored.as<T>(), given.as<uint8_t>())) {
+          if (!is_given && !part->replaces) continue;
+          if (out) out[index] = is_given ? value : kNull<T>;
+          if (valid) valid[index] = is_given;
+        }
+      }
+    }
+  });
+}
+
+}  // namespace corrow::dataset

@@ -1,0 +1,81 @@
+#include "friends/parts.h"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
+#include "index/units.h"
+#include "search/exact/common_schema.h"
+#include "snapshots/write_limits.h"
+
+namespace corrow::dataset {
+
+Part::Part(uint64_t its_write, const pb::Version& version, std::vector<SegmentInfo> its_segments)
+    : write(its_write),
+      rows(version.rows()),
+      replaces(version.addition().replaces()),
+      segments(std::move(its_segments)) {
+  check(!segments.empty(), "a friend keeps all the parts of its runs");
+  const Schema stored = schema_of(version);
+  columns.assign_range(
+      std::span(stored).subspan(kFirstSelectionColumn, (stored.size() - kFirstSelectionColumn) / 2));
+}
+
+size_t Part::values_of(size_t column) { return kFirstSelectionColumn + column; }
+
+std::vector<Part> parts_of(const CatalogView& view, VersionId id) {
+  std::vector writes(std::from_range, version_of(view, id)->addition().earlier());
+  writes.push_back(id.write);
+  std::vector<Part> parts;
+  for (const uint64_t write : writes)
+    parts.emplace_back(write, *version_of(view, {write, id.run}), segments_of(view, {write, id.run}));
+  return parts;
+}
+
+void add_columns_to(Schema& all, const Schema& more) {
+  for (const Field& field : more) {
+    if (const auto known = std::ranges::find(all, field.name, &Field::name); known == all.end()) {
+      all.push_back(field);
+    } else {
+      known->type = common_type(known->type, field.type);
+    }
+  }
+}
+
+void shape_for_load(Table& batch) {
+  std::vector<Column> validities;
+  for (Column& column : batch.columns) {
+    if (column.field.name == "run" || column.field.name == "event") continue;
+    Bytes valid = std::exchange(column.valid, {});
+    valid.resize(batch.rows, 1);
+    validities.push_back({{std::format("has\t{}", validities.size()), Type::kBool}, std::move(valid)});
+  }
+  if (validities.empty()) fail(Fault::kInput, "there is no column to add, beside 'run' and 'event'");
+  if (constexpr size_t kMost = (kMaxColumns - kFirstSelectionColumn) / 2; validities.size() > kMost)
+    fail(Fault::kInput, "there are {} columns to add; the limit is {} at a time", validities.size(), kMost);
+  batch.columns.append_range(validities | std::views::as_rvalue);
+  // With one time for all, event order is that of the numbers.
+  batch.columns.push_back({{"time", Type::kInt64}, Bytes(batch.rows * sizeof(Nanos), 0)});
+}
+
+EncodedSegment encode_part(const Table& rows, Level /*level*/, ThreadPool* /*helpers*/, Bytes room) {
+  const auto events = rows.columns[kEventColumn].values<uint64_t>();
+  room.clear();
+  Footer footer{.schema = rows.schema()};
+  footer.sketch.resize(footer.sketch_columns());
+  std::vector<UnitPlace> units(parts_for(rows.rows, kUnitRows));
+  for (const auto& [block, own] : std::span(units) | std::views::chunk(kBlockUnits) | std::views::enumerate) {
+    const size_t first = block * kBlockRows;
+    footer.blocks.push_back({0, 0, events[first], events[std::min(first + kBlockRows, rows.rows) - 1]});
+    footer.block_places.push_back(append_piece(encode_block(rows, first, own), room));
+  }
+  footer.unit_table = append_piece(bytes_of(std::span(units)), room);
+  const SegmentInfo info{.rows = static_cast<uint32_t>(rows.rows),
+                         .min_event = events.front(),
+                         .max_event = events.back(),
+                         .footer = append_footer(footer, room),
+                         .sketched = true};  // Or it would be converted.
+  return {std::move(room), info};
+}
+
+}  // namespace corrow::dataset
