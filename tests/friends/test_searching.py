@@ -153,3 +153,15 @@ def test_rates_are_refused_if_a_run_with_pairs_lacks_the_column(db, mine):
         **labelled, friends=[added], runs=[1], by="label", efficiency=["label"]
     ).to_pydict()
     assert (by_label["label"], by_label["count"]) == ([1, 2], [5, 5])
+
+
+def test_what_nodes_remember_of_one_friend_serves_no_other(db, mine):
+    """Codes, and the lists of a long veto's events."""
+    count = 100_000
+    snapshot = db.load(events(1, count))
+    veto = {"events": "psd > 0.5", "window": ["prompt - 24 h", "prompt"]}
+    for first in (90_005, 50_005, 70_005):
+        psd = np.arange(count) == first
+        added = mine.add_columns(scores(1, range(count), psd=psd * 1.0), of=snapshot, replace=True)
+        assert snapshot.count(**PAIRS, vetoes=[veto], friends=[added]) == first // 10 + 1
+        assert snapshot.search(prompt="psd > 0.5", friends=[added]).table["prompt_event"][0].as_py() == first
