@@ -186,6 +186,10 @@ bool holds_flags(std::span<const T> values, std::span<const uint32_t> sample) {
       *std::ranges::max_element(counts, {}, [](auto& each) { return std::pair(each.second, each.first); });
   size_t bits = 0;
   for (const auto& [value, count] : counts) bits += std::popcount(value ^ usual) * count;
+  // By rank, most rows would share a code with other words, and no test of their low bits would be sure.
+  auto key_of = [](uint64_t word) { return static_cast<float>(static_cast<T>(word)); };
+  if (2 * rows > sample.size() && std::ranges::count(counts | std::views::keys, key_of(usual), key_of) > 1)
+    return true;
   return rows * kCommonShare > sample.size() &&
          static_cast<double>(bits) <= kMostFlagBits * static_cast<double>(sample.size() - rows);
 }
