@@ -86,6 +86,8 @@ class Trial:
         for name, fault in faults.items():
             outcomes = self._counts(name, fault)
             report.at_most(f"{name}: p99", [_p99(outcomes)], 0.5, "s")
+            named = [each for each in outcomes if not each.request.latest]
+            report.at_most(f"{name}: p99 without those on `latest`", [_p99(named)], 0.5, "s")
             report.at_most(f"{name}: the slowest", [max(each.seconds for each in outcomes)], 2, "s")
 
     def rows(self) -> None:
