@@ -87,7 +87,7 @@ The busiest node against the mean, with 20,000 segments in volumes whose sizes d
 | 240 | 1.53 | 1.020 |
 | 900 | 1.94 | 1.048 |
 
-Seven segments fewer at the start and seven more at the end moved 57 homes. A deal takes up to 40 ms, so a node skips it while nothing has changed. The 48 real nodes came to 1.020.
+Seven segments fewer at the start and seven more at the end moved 57 homes. A deal takes up to 40 ms, so a node skips it while nothing has changed. The 48 nodes above came to 1.020.
 
 ## Together
 

@@ -8,7 +8,7 @@ namespace corrow {
 
 Ledger::Part Ledger::insert(Entry entry) {
   const Cursor from = entry.slice.from;
-  const auto [at, added] = entries_.try_emplace(from, std::move(entry));
+  const auto [at, added] = entries_.emplace(from, std::move(entry));
   check(added, "a search's slices are disjoint");
   return {at};
 }
