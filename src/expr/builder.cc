@@ -142,8 +142,8 @@ NodePtr Builder::choice(NodePtr test, NodePtr yes, NodePtr no, const Span& span)
   test = condition(std::move(test));
   if (!yes->is_condition() || !no->is_condition()) return apply(Op::kWhere, {test, yes, no}, span);
   // Each is wrapped, so that the two are not taken for a slip in one list.
-  const NodePtr first = apply(Op::kAnd, {apply(Op::kAnd, {test}, span), yes}, span);
-  return apply(Op::kOr, {first, apply(Op::kAnd, {apply(Op::kNot, {test}, span), no}, span)}, span);
+  const NodePtr first = apply(Op::kAnd, {apply(Op::kAnd, {test}, span), std::move(yes)}, span);
+  return apply(Op::kOr, {first, apply(Op::kAnd, {apply(Op::kNot, {test}, span), std::move(no)}, span)}, span);
 }
 
 Kind Builder::kind_of(const Node& node) const {

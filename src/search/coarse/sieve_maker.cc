@@ -104,7 +104,7 @@ class Sieve::Maker {
     sieve_.classes_ = &filter.classes;
     std::vector<Doubt> doubts;
     for (const Formula& term : filter.terms)
-      if (Doubt doubt{&in_segment(term)};
+      if (Doubt doubt{in_segment(term)};
           std::ranges::count_if(inputs_of(*doubt.term), varies) > 1 || !settle(doubt))
         doubts.push_back(std::move(doubt));
     for (const std::vector<Filter>& choice : filter.choices) {
@@ -157,10 +157,10 @@ class Sieve::Maker {
   const Book& book_of(size_t column) const { return bounds_.sketch().book(column); }
 
   // The same term, with what the segment's run and times settle worked out.
-  const Formula& in_segment(const Formula& term) {
+  const Formula* in_segment(const Formula& term) {
     std::vector<Estimate> all;
     for (size_t input = 0; input < term.columns.size(); ++input) all.push_back(bounds_.of(term, input));
-    if (all.size() < 2) return term;
+    if (all.size() < 2) return &term;
     Formula own{term.estimator.within(all)};
     for (const expr::Input& input : own.estimator.inputs()) {
       const size_t index =
@@ -168,7 +168,7 @@ class Sieve::Maker {
       own.columns.push_back(term.columns[index]);
       own.others.push_back(term.others[index]);
     }
-    return *sieve_.own_terms_.emplace_back(std::make_shared<Formula>(std::move(own)));
+    return sieve_.own_terms_.emplace_back(std::make_shared<Formula>(std::move(own))).get();
   }
 
   Sieve option_with(auto fill) const {
