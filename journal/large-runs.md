@@ -68,3 +68,58 @@ In each, etcd's leader had no idle time left, so what one step saved the others 
 What is left to try: keep the leader's node from relaying (about 0.4 of its two cores), ask the three witnesses of a sync at once, and commit a small load's last objects with its offer.
 
 ## 240 machines
+
+Default settings, and ten racks. The first run had the first three changes above and shared commits. The second, 40 minutes later on other hosts, also had the pings to a rack, skims, and searches by branches (about `0773f3d4`).
+Each machine loaded 84 runs, one after another. Both clusters then counted the same 642,393 pairs, also after each power cut, and no append's record was lost.
+
+| | Target | First | Second |
+|---|---|---|---|
+| All 20,160 runs are saved, s | 60 | **94** | **121** |
+| The median loader is done, s | | 81 | 90 |
+| Nodes that seemed down; loads that had to try again | 0 | 0; 0 | 0; 0 |
+| Volumes | | 4,347 | 2,445 |
+| Appends beside it: median; p99; worst, s | p99 0.5 | 0.27; **0.74**; 1.4 | 0.22; **0.76**; 1.2 |
+| Small searches | p99 1 | 0.19; 0.69; 1.0 | 0.18; 0.56; 0.71 |
+| Appends' p99 before the load; in the 10 s after | Normal by then | 0.17; 0.15 | 0.27; 0.22 |
+| Power cut, with empty page caches: all up, s | 30 | 12.3 | 16.3 |
+| The first small search | 20 | 6.7, in a further cut | 14.8 |
+| The first count of all pairs | 20 | **25.0**, and **23.4** in that cut | 18.4 |
+| A rack and one more node are cut off: all down; all repaired, s | At once | 15; 39 | 15; 38 |
+| The longest append meanwhile; small search, s | | **11.5**; 0.56 | 0.75; 0.57 |
+| A count that finds nothing, alone: median; worst of 48, ms | | 62; 136 | 45; 139 |
+| Its p99 at 5 a second for 15 s, s | | 0.12 | 0.33 |
+| At 20 | | 0.19 | 0.76 |
+| At 50 | | **36, and 207 of 751 failed** | 0.45 |
+| Calls for each at 50; hedges | | 3,262; 1,669 | 247; 0 |
+| One machine generates and loads 6.0 million entries: million a second | | 0.46 | 0.42 |
+
+- **The load** is held by the voters: 57 to 76% busy, with up to 28% more stolen, while the other machines were 20% busy. A voter's two programs stayed under 720 MB, the power cut included.
+  In the second run the 30 slowest loaders all used one relay, whose machine was slow. A node leaves its relay only after 2 s, so nothing evens that out.
+- **Volumes** of the index were about 1,950 both times, by the share that the rack degraded. The raw ones fell, probably since packs of tiny records had become smaller, and so earn fewer lanes.
+- **The append of 11.5 s.** A coded volume has a slot in each of the ten racks. Each try left one silent node and met another of its rack, 28 times on five gateways, until they were down.
+  Now a write that finds a node silent pings its whole rack, and the second run's took two tries.
+- **The first count** in the first run waited with all machines idle, for 11,333 hedges and 10 GB of reads. The next was refused for 10 s as out of reach. Each tiny segment borrows its edges
+  from others' machines, over connections that are not open yet. The second run did not show it.
+- Repair begins after its usual delay of 20 s, and then takes 5 s for so little data.
+
+## 50 and 200 nodes on ten cores
+
+Eight loaders at a time stored 100 segments for each node, and then all were killed and started. Other work used those cores too. The build was that of the first run above.
+
+| | 50 | 200 | Target |
+|---|---|---|---|
+| Segments; volumes | 5,022; 702 | 20,099; 2,897 | Under 3,000 |
+| The load, s | 9 | 79 | |
+| All up; the first count of all pairs, s | 2.7; 2.8 | 12.5; **26** | 20 |
+| etcd's requests in the restart | 1,837 | 5,789 | As N |
+| Its events | 12,306 | 42,964 | As N |
+
+## For the next large runs
+
+- All this cost 124 core-hours: 18 for three times 40 machines, and 57 and 48 for the two large runs. 240 machines take 6 minutes, or 23 core-hours, before the first load can begin. The steps above then take 7 minutes.
+- **40 machines with six loads each predict the large load well,** at 4 core-hours for four trials. They need `load_bytes` of 4.5 GiB for that many. They did not show the rack's stall, nor anything about searches.
+- Servers need only the two programs, etcd and their libraries: 190 MB. The client needs a Python with numpy and pyarrow, which is 435 MB, so send that to it alone.
+- Have every machine wait for one Unix time. A command reached all within 2 s, and the clocks agreed.
+- Compare builds by counts, or on the same machines in turn. Record stolen time: the leader's decides the rate of loads.
+- Don't run 200 loaders beside 200 nodes on a machine that others use. Each node keeps up to 64 MB of old timelines during such a load.
+- **Not run:** 1,000 nodes; ten years' catalog with shared commits; full segments; a doubling; voters that fail under the load; etcd 3.5, of which neither conda-forge nor Debian 12 has a build.
