@@ -69,7 +69,7 @@ What is left to try: keep the leader's node from relaying (about 0.4 of its two 
 
 ## 240 machines
 
-Default settings, and ten racks. The first run had the first three changes above and shared commits. The second, 40 minutes later on other hosts, also had the pings to a rack, skims, and searches by branches (about `0773f3d4`).
+Default settings, and ten racks. The first run had the changes above, but none of the options that lost. The second, 40 minutes later on other hosts, also had the pings to a rack, skims, and searches by branches (about `0773f3d4`).
 Each machine loaded 84 runs, one after another. Both clusters then counted the same 642,393 pairs, also after each power cut, and no append's record was lost.
 
 | | Target | First | Second |
@@ -93,7 +93,7 @@ Each machine loaded 84 runs, one after another. Both clusters then counted the s
 | Calls for each at 50; hedges | | 3,262; 1,669 | 247; 0 |
 | One machine generates and loads 6.0 million entries: million a second | | 0.46 | 0.42 |
 
-- **The load** is held by the voters: 57 to 76% busy, with up to 28% more stolen, while the other machines were 20% busy. A voter's two programs stayed under 720 MB, the power cut included.
+- **The load** is held by the voters: 57 to 76% busy, with up to 28% more stolen, while the other machines were 20% busy. A voter's two programs stayed under 740 MB, the power cut included.
   In the second run the 30 slowest loaders all used one relay, whose machine was slow. A node leaves its relay only after 2 s, so nothing evens that out.
 - **Volumes** of the index were about 1,950 both times, by the share that the rack degraded. The raw ones fell, probably since packs of tiny records had become smaller, and so earn fewer lanes.
 - **The append of 11.5 s.** A coded volume has a slot in each of the ten racks. Each try left one silent node and met another of its rack, 28 times on five gateways, until they were down.
@@ -104,7 +104,7 @@ Each machine loaded 84 runs, one after another. Both clusters then counted the s
 
 ## 50 and 200 nodes on ten cores
 
-Eight loaders at a time stored 100 segments for each node, and then all were killed and started. Other work used those cores too. The build was that of the first run above.
+Eight loaders at a time stored 100 segments for each node, and then all were killed and started. Other work used those cores too. The build was between those of the two runs above.
 
 | | 50 | 200 | Target |
 |---|---|---|---|
@@ -114,12 +114,19 @@ Eight loaders at a time stored 100 segments for each node, and then all were kil
 | etcd's requests in the restart | 1,837 | 5,789 | As N |
 | Its events | 12,306 | 42,964 | As N |
 
+`relays.py list` was run again too, with a load average of about 100. Its 993 listings of ten years' catalog took 101 s, and none failed. A relay grew from 241 to 365 MB.
+Its member had 707 MB before they began, where it had had 582, and did not grow. So together they now pass 1 GB. The member's size probably depends on when Go last collected after the voters' own listings.
+
+## The control plane's size
+
+These changes add 270 lines to the server, 210 of them for shared commits. A search of these folders for names that nothing uses found none. The leases and their probe can go with the upgrade from 0.6.2.
+
 ## For the next large runs
 
 - All this cost 124 core-hours: 18 for three times 40 machines, and 57 and 48 for the two large runs. 240 machines take 6 minutes, or 23 core-hours, before the first load can begin. The steps above then take 7 minutes.
 - **40 machines with six loads each predict the large load well,** at 4 core-hours for four trials. They need `load_bytes` of 4.5 GiB for that many. They did not show the rack's stall, nor anything about searches.
 - Servers need only the two programs, etcd and their libraries: 190 MB. The client needs a Python with numpy and pyarrow, which is 435 MB, so send that to it alone.
-- Have every machine wait for one Unix time. A command reached all within 2 s, and the clocks agreed.
+- Have every machine wait for one Unix time. A command reached all within a few seconds, and the clocks agreed.
 - Compare builds by counts, or on the same machines in turn. Record stolen time: the leader's decides the rate of loads.
 - Don't run 200 loaders beside 200 nodes on a machine that others use. Each node keeps up to 64 MB of old timelines during such a load.
-- **Not run:** 1,000 nodes; ten years' catalog with shared commits; full segments; a doubling; voters that fail under the load; etcd 3.5, of which neither conda-forge nor Debian 12 has a build.
+- **Not run:** 1,000 nodes; full segments; a doubling; voters that fail under the load; etcd 3.5, of which neither conda-forge nor Debian 12 has a build.
