@@ -107,6 +107,12 @@ The first sign of life now has 0.15 s, not 20 ms. That was changed together with
 | Five nodes on four cores of their own, beside an endless search | p99 86 ms, against 87 |
 | The same at ten times their 80 a second, for 15 s | 57% of the best rate; admitted p99 2.3 s; refusals 10 ms; none refused 5 s later |
 
+On [240 real machines](large-runs.md) the collapse has gone: at 50 empty searches a second the p99 fell from 36 s to 0.45 s, and the calls from 3,262 to 247.
+But one search alone took 45 ms, against 62 before and a target of 20, and the p99 at 5 and 20 a second was worse: 0.33 and 0.76 s, against 0.12 and 0.19.
+The hosts differed, and stole more time. Branches may have a part in it too, since each new head first opens its connections. The two were not told apart; `CORROW_NO_BRANCHES` in the patch above would do that.
+
+A second local run, on 30 nodes with two paused, had a p99 of 0.54 s on a named snapshot. A gateway that has not met a paused node needs 0.1 s to ask and 0.1 s more of silence, and more if that node is a head.
+
 The overload misses. Five nodes refuse 750 searches a second, at about 1 ms each, which is a fifth of their cores. On 240 nodes a refusal is the same and a search 48 times as much.
 Questions about late calls came to 2.6 to 4 for each admitted search there, so on few nodes they are far beyond 5% of the calls, though they repeat no work.
 The slowest admitted searches, up to 10 s, all came in a flood's first seconds. Probably they were those of the scripted users, whose ninth call puts them in the lowest lane.
