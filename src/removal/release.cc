@@ -23,7 +23,7 @@ cluster::NumberSet numbers_of(const pb::Removal::Packs& packs) {
 // Takes the version's records out, as far as `room` goes. True once all are gone.
 bool release_version(Transaction& transaction, VersionId id, size_t& room) {
   const CatalogView& view = transaction.unguarded();
-  const auto take = [&] { return room > 0 && room-- > 0; };
+  const auto take = [&] { return std::exchange(room, room > 0 ? room - 1 : 0) > 0; };
   if (!take()) return false;
   // No compaction commits without this, and no conversion without its segment's record.
   if (transaction.get<pb::Untidy>(key::untidy(id))) transaction.erase(key::untidy(id));
