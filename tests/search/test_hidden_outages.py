@@ -330,3 +330,18 @@ def test_a_gain_that_leaves_a_run_without_pairs_is_refused(db):
     search = PAIRS | {"delayed": "1.9 <= energy * gain <= 2.5"}
     with pytest.raises(corrow.InputError, match=r'efficiency=\["gain"\]'):
         load(db, WHOLE.events).rates(**search, tables={"gain": by_run({1: 1, 2: 2, 3: 1})})
+
+
+def test_what_a_node_remembers_of_one_friend_is_not_taken_for_another(cluster, db, dataset):
+    events = WHOLE.events
+    snapshot = load(db, events)
+    for name, lost in [("sound", 0 * events.t), ("holed", np.where(in_outage(events), np.nan, 0))]:
+        columns = events[["run", "event"]].assign(
+            score=events.psd + lost, x2=events.x + lost, y2=events.y, z2=events.z
+        )
+        cluster.connect(f"{dataset}.{name}").add_columns(columns, of=snapshot)
+    snapshot.rates(**CLOSE)
+    for search in [cut("score < 0.5"), CLOSE | {"position": ["x2", "y2", "z2"]}]:
+        snapshot.rates(**search, friends=[f"{dataset}.sound"])
+        with pytest.raises(corrow.InputError, match=r"no event of run 2 passes"):
+            snapshot.rates(**search, friends=[f"{dataset}.holed"])

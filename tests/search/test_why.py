@@ -184,3 +184,12 @@ def test_the_command_says_why(snapshot, cli, tmp_path):
     cli("why", "search.json", "theirs.csv", "-o", "why.parquet")
     assert pq.read_table(tmp_path / "why.parquet")["step"].to_pylist() == ["after a muon", "prompt"]
     assert "RUN:EVENT" in cli("why", "search.json", "7", status=2).stderr
+
+
+def test_a_friends_column_has_its_reason_too(snapshot, cluster, dataset):
+    cluster.connect(f"{dataset}.psd").add_columns({"run": [7], "event": [2], "psd": [0.9]}, of=snapshot)
+    search = SEARCH | {"delayed": "energy < 3 and psd > 0.5", "friends": [f"{dataset}.psd"]}
+    found = snapshot.why([[7, 0], [7, 8]], **search)
+    assert rows(found, "selected", "clause", "other_event") == [(True, None, 2), (False, "psd > 0.5", 9)]
+    stricter = snapshot.search(**search | {"delayed": "psd > 0.95"})
+    assert snapshot.search(**search).compare(stricter).lost["clause"].to_pylist() == ["psd > 0.95"]
