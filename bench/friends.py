@@ -48,15 +48,19 @@ _KINDS: dict[str, tuple[str, Callable[[float], Search]]] = {
 
 def run(options: Namespace) -> None:
     with setup.cluster(options) as cluster:
-        setup.detector(options, run_seconds=options.seconds).load(cluster.config, range(1, 2), "plain")
+        setup.detector(options, run_seconds=options.seconds, reactor_per_day=5000).load(
+            cluster.config, range(1, 2), "plain"
+        )
         plain = cluster.connect("plain").snapshot()
         stored = _add_both_ways(cluster, plain, np.random.default_rng(options.seed))
         for kind, (friend, search_for) in _KINDS.items():
             searches = [*map(search_for, np.linspace(0, 1, options.turns + 1))]
-            keys = {"friends": [friend], "position": _MOVED if friend == "reco" else None}
+            added = cluster.connect(friend).snapshot()
+            keys = {"friends": [added], "position": _MOVED if friend == "reco" else None}
             first, counts, cost = _measure(cluster, plain, [search | keys for search in searches])
             stored_first, expected, stored_cost = _measure(cluster, stored, searches)
-            require(counts == expected and any(counts), "a friend gives the counts of a stored column")
+            require(any(expected), "the search finds something")
+            require(counts == expected, "a friend gives the counts of a stored column")
             times = f"{cost:.2f} and {stored_cost:.2f} ms; the first {first:.0f} and {stored_first:.0f}"
             report.at_most(f"{kind}: {times}", [cost / stored_cost], 2, "times a stored column")
 
