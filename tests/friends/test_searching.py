@@ -165,3 +165,10 @@ def test_what_nodes_remember_of_one_friend_serves_no_other(db, mine):
         added = mine.add_columns(scores(1, range(count), psd=psd * 1.0), of=snapshot, replace=True)
         assert snapshot.count(**PAIRS, vetoes=[veto], friends=[added]) == first // 10 + 1
         assert snapshot.search(prompt="psd > 0.5", friends=[added]).table["prompt_event"][0].as_py() == first
+
+
+def test_why_names_a_cut_on_a_friend(snapshot, mine):
+    added = mine.add_columns(scores(1, [10, 20], psd=[0.9, 0.1]), of=snapshot)
+    search = PAIRS | {"prompt": "energy > 3 and psd > 0.5", "friends": [added]}
+    reasons = snapshot.why([[1, 10], [1, 20], [1, 30]], **search)
+    assert reasons["clause"].to_pylist() == [None, "psd > 0.5", "psd > 0.5"]
