@@ -104,7 +104,8 @@ PartReader::Hits PartReader::find_in(const Part& part, const SegmentInfo& segmen
     const auto kept = kept_events(segment, block);
     const std::span<const uint64_t> own = kept->as<uint64_t>();
     for (auto next = own.begin(); at < end; ++at) {
-      if (*next < events[at] && *++next < events[at]) next = std::lower_bound(next, own.end(), events[at]);
+      next += *next < events[at];  // Mostly it is the very next.
+      if (*next < events[at]) next = std::lower_bound(next, own.end(), events[at]);
       if (*next != events[at]) continue;
       hits.rows.push_back(first + (next - own.begin()));
       hits.indices.push_back(at);
