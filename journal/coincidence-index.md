@@ -34,6 +34,8 @@ Nanoseconds a row for a standard search: the mean of eight drawn searches on 20 
 | 2. With those bounds | 0.094 | 5.8 | 0.14 | 0.53 | 6.0 | 1.86 | 3.2 | 1.8 | 2.0 | 0.23 |
 | 3. Wider reaches; flags share codes by their rarest; few rows read no sketch | 0.12 | 4.5 | 0.12 | 0.44 | 2.8 | 0.36 | 1.26 | 0.85 | 2.6 | 0.32 |
 | 4. Only rare events around pairs; wide boxes first | 0.12 | 4.9 | 0.22 | 0.52 | 4.0 | 0.28 | 1.10 | 0.34 | 2.1 | 0.25 |
+| 5. Formulas take their turn by yield, and a crowd's members are judged first | 0.080 | 2.2 | 0.21 | 0.42 | 3.0 | 0.31 | 0.81 | 0.32 | 0.96 | 0.20 |
+| 6. The room is filled by true sizes | 0.12 | 2.8 | 0.17 | 0.28 | 2.7 | 0.19 | 0.77 | 0.28 | 0.61 | 0.30 |
 
 - **Step 1 was the wrong guess that mattered.** The index alone gained nothing on most searches, since a cut such as `energy**0.99 * scale` implied no limit on `energy`, and so no rarity.
 - **Step 3.** A column with 25 flags has over 255 words. The rarest shared one code, which was a maybe for every flag, so a veto of seconds always met one and went to the exact engine.
@@ -43,6 +45,10 @@ Nanoseconds a row for a standard search: the mean of eight drawn searches on 20 
 - **Fetching scattered windows ahead, strips of two words, and remembered verdicts on flags** gained 8% together, on segments without bursts, in two alternating runs of four detectors. That is within the noise of one.
 
 Without its burst, `harsh` costs 0.07 to 0.2 ns. One shower of 10 s in 20,000 s is all the rest.
+
+## Tests
+
+`Skims.ChangeNoAnswer` caught seven of eight planted bugs. It missed one that lets a nested class remember what it saw beside a candidate, which needs a candidate that is no pair and is also a third event.
 
 ## What it costs
 
@@ -55,4 +61,7 @@ Encoding takes 180 to 310 ns a row, where it took about 105. A load costs about 
 | Small, dirty detectors fall on the sketch | 258033 and 767003 need boxes of 7 to 16% of the rows | One skim for the union of many boxes. The format allows several entries for one piece |
 | Maybes | Half of the results lie within a code of some limit, and each reads a unit for 3 to 5 us | Exact values beside the index, or units in the cache. Neither was built. Reads are a fifth of the dearest profile |
 | Memory | 1.3 bytes an entry on `juno`, and 5 to 15 elsewhere after eight searches | A burst needs its segment's whole sketch: store it as a skim. A list is read with all its columns, where a veto needs two |
+| Formulas | Interval arithmetic takes 150 to 300 ns for each candidate, and is 15 to 75% of most profiles with many results | Estimate a batch at a time, in vectors |
+| Bursts | A shower costs 8 to 55 ns a row, unless dead time covers it | Summaries that let a veto drop a stretch |
+| Spares | They read skims ahead only while three quarters of the cache is free, and a node's own take about 4 bytes an entry | Read ahead the kinds that searches have lately used |
 | A segment's fixed cost | 150 to 300 us, of which a quarter makes tables | Books shared between segments |
