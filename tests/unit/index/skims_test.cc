@@ -84,9 +84,8 @@ class Segment {
     for (size_t row = 0; row < size; ++row) {
       if (!members[row]) continue;
       for (size_t other = row; other < size && within(row, other, skim.span); ++other) due[other] = true;
-      for (size_t other = row;
-           other-- > 0 && within(other, row, skim.kind == Skim::kOfPairs ? skim.span : 0);)
-        due[other] = true;
+      const Nanos before = skim.kind == Skim::kOfPairs ? skim.span : 0;
+      for (size_t other = row; other > 0 && within(other - 1, row, before); --other) due[other - 1] = true;
     }
     for (size_t row = 0; skim.kind == Skim::kOfPairs && row < size; ++row)
       due[row] = due[row] && rarities_[row] >= skim.least_around();
