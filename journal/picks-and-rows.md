@@ -21,6 +21,9 @@ A list of 64 integers or more is compiled to one look-up, and the check for swap
 The row of a time was found by bisecting its block, which read seven units. It now starts where even times would put it.
 A search that finds nothing in no segment costs 0.8, so one event is within three times the floor.
 
+The benchmark then asked once in each wording on a detector that had not been looked at (`--detectors 4 --seed 7 --entries 1.6e7`, load 235). One event took 2.0 to 2.7, and once 12. A thousand took 2.7 as a range,
+10 by `events=`, 26 to 28 by `or`, and 80 with `times`. Its dense rows cost 4 µs a pair more than their count, its single rows 6, and a histogram 1.2 times its count.
+
 ## Rows
 
 Reading scattered rows spent 40% in `UnitSource::gather`, and two thirds of that on two loads: a unit's length, and a lane's first byte. Each says where the next is, and a block that the kernel has just copied is not in the cache.
