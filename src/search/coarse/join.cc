@@ -23,6 +23,37 @@ Nanos difference(Nanos later, Nanos earlier) {
                                                          : kAllTime.end;
 }
 
+// The verdict of each pair at `among`. `judge` gives those of one pair for each of `members`, in their order.
+Verdicts once_for_each(const Entries& members, std::span<const uint32_t> among, auto judge) {
+  std::vector<uint64_t> order(among.size());  // An entry, and an index into `among`.
+  for (size_t at = 0; at < among.size(); ++at) order[at] = uint64_t{members.entries[among[at]]} << 32 | at;
+  if (!std::ranges::is_sorted(order)) hwy::VQSort(order.data(), order.size(), hwy::SortAscending());
+  auto is_new = [&](size_t at) { return at == 0 || order[at] >> 32 != order[at - 1] >> 32; };
+  Indices distinct = indices_where(order.size(), is_new);
+  for (uint32_t& pair : distinct) pair = among[static_cast<uint32_t>(order[pair])];
+  const Verdicts judged = judge(distinct);
+  Verdicts verdicts(among.size());
+  for (size_t at = 0, passed = 0; at < order.size(); ++at)
+    verdicts[static_cast<uint32_t>(order[at])] = judged[(passed += is_new(at)) - 1];
+  return verdicts;
+}
+
+bool is_all_tables(const Sieve& sieve) {
+  return sieve.rest().empty() && sieve.choices().empty() && sieve.classes().empty();
+}
+
+// The verdicts of a member's whole cut.
+Verdicts passes_cut(Pass& pass, size_t role, const Entries& members, std::span<const uint32_t> among) {
+  auto judge = [&](std::span<const uint32_t> some) {
+    Verdicts all(members.size(), kYes), verdicts(some.size());
+    Indices left(std::from_range, some);
+    pass.sift(role, members, left, all);
+    std::ranges::transform(some, verdicts.begin(), [&](uint32_t pair) { return all[pair]; });
+    return verdicts;
+  };
+  return is_all_tables(pass.sieve(role)) ? judge(among) : once_for_each(members, among, judge);
+}
+
 }  // namespace
 
 Join::Join(Pass& pass, bool in_burst)
@@ -92,8 +123,8 @@ Survey Join::survey(uint32_t first, uint32_t end, size_t most) {
     take_quick_steps();
     take_dear_steps();
   } else {
-    pass_.sift(corrow::Plan::kPromptRole, prompts_, alive_, own_);
-    if (pairs_.delayed) pass_.sift(corrow::Plan::kDelayedRole, delayed_, alive_, own_);
+    lower(passes_cut(pass_, corrow::Plan::kPromptRole, prompts_, alive_));
+    if (pairs_.delayed) lower(passes_cut(pass_, corrow::Plan::kDelayedRole, delayed_, alive_));
     if (!request.stands_for_several) count_steps(survey);
     untried_.append_range(std::exchange(alive_, {}));
   }
@@ -178,19 +209,9 @@ Verdicts Join::seen_by(const Look& look, Subject place, std::span<const uint32_t
     return sees(pass_, look, pairs, among);
   }
   const bool by_prompt = look.from.anchor == Subject::kPrompt;
-  const Entries& members = by_prompt ? prompts_ : delayed_;
-  std::vector<uint64_t> order(among.size());  // An entry, and an index into `among`.
-  for (size_t at = 0; at < among.size(); ++at) order[at] = uint64_t{members.entries[among[at]]} << 32 | at;
-  if (!by_prompt) hwy::VQSort(order.data(), order.size(), hwy::SortAscending());
-  auto is_new = [&](size_t at) { return at == 0 || order[at] >> 32 != order[at - 1] >> 32; };
-  Indices distinct = indices_where(order.size(), is_new);
-  for (uint32_t& pair : distinct) pair = among[static_cast<uint32_t>(order[pair])];
-  const Verdicts seen =
-      sees(pass_, look, by_prompt ? Anchors{.prompt = &members} : Anchors{.delayed = &members}, distinct);
-  Verdicts verdicts(among.size());
-  for (size_t at = 0, passed = 0; at < order.size(); ++at)
-    verdicts[static_cast<uint32_t>(order[at])] = seen[(passed += is_new(at)) - 1];
-  return verdicts;
+  const Anchors members = by_prompt ? Anchors{.prompt = &prompts_} : Anchors{.delayed = &delayed_};
+  return once_for_each(*members.part(look.from.anchor), among,
+                       [&](const Indices& some) { return sees(pass_, look, members, some); });
 }
 
 Verdicts Join::vetoed(const Veto& veto, const std::vector<Look>& looks, std::span<const uint32_t> among) {
@@ -221,9 +242,7 @@ void Join::take_dear_steps() {
     step -= plan_.vetoes.size();
     if (step >= Plan::kWhere)
       return step == Plan::kWhere ? plan_.pair.rest.has_value() : plan_.near_where.has_value();
-    if (!exact_.is_member(step)) return false;
-    const Sieve& sieve = pass_.sieve(step);
-    return !sieve.rest().empty() || !sieve.choices().empty() || !sieve.classes().empty();
+    return exact_.is_member(step) && !is_all_tables(pass_.sieve(step));
   };
   auto needed_steps = [&] {
     return Indices(std::from_range, by_yield(plan_.yields) | std::views::filter(is_needed));
@@ -254,11 +273,13 @@ Indices Join::take_dear_step(size_t step, Indices among) {
     if (veto.sure_looks) verdicts = vetoed(veto, *veto.sure_looks, among);
     for (size_t at = 0; at < among.size(); ++at)
       own_[among[at]] = verdicts[at] == kYes ? kNo : own_[among[at]];
-  } else if (const size_t other = step - plan_.vetoes.size(); other < Plan::kWhere) {
-    pass_.sift(other, other == Plan::kPromptCut ? prompts_ : delayed_, among, own_);
   } else {
+    const size_t other = step - plan_.vetoes.size();
     const Verdicts verdicts =
-        other == Plan::kWhere ? where(plan_.pair, among) : passes_near_where(pass_, pairs_, among);
+        other == Plan::kWhere ? where(plan_.pair, among)
+        : other == Plan::kNearWhere
+            ? passes_near_where(pass_, pairs_, among)
+            : passes_cut(pass_, other, other == Plan::kPromptCut ? prompts_ : delayed_, among);
     for (size_t at = 0; at < among.size(); ++at) own_[among[at]] = std::min(own_[among[at]], verdicts[at]);
   }
   drop(among, own_);

@@ -238,6 +238,7 @@ bool Pairing::by_lists(std::span<const uint32_t> entries, size_t most, Candidate
     size_t expected = 0;
     auto joins = [&](Offsets stretch) { return join_stretch(stretch, thins[kDelayed], most, out, expected); };
     if (std::ranges::all_of(pass_.exact().stretches, joins)) return true;
+    if (pass_.exact().request.output == SearchOutput::kCutFlow) return false;  // It counts vetoed pairs too.
     // So few prompts would else go to the exact engine.
     const bool is_last_try = entries.size() <= kWordEntries;
     if (!thins[kPrompts] && (is_last_try || expected > kCandidatesWorthThinning * prompts.size()))
