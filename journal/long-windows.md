@@ -27,3 +27,17 @@ For the same reason no thread waits in the cache for another's roster: the maker
 
 ## Results
 
+Nodes' CPU in ms for a count, on five nodes and 12 million entries with a shower of 3 s, on a machine with a load of 40 to 150 on 32 cores. Runs differ by a third. The searches are those of
+`./dev bench detectors --seed 1`. "Before" has the corrections taken out of its cuts, which were a cliff of their own.
+
+| Detector, search | Loop | Before | With rosters: first; again |
+|---|---|---|---|
+| 4, near by track, 1 h | 54 | 5,065 | 344; 268 |
+| 4, the other search | 62 | 6,756 | 542; 401 |
+| 18, near by neutrons, 1.4 h | 400 | over 11,000, cut off | 846; 657 |
+| 18, class by neutrons, 2.5 h | 286 | over 16,000, cut off | 1,401; 1,262 |
+
+On two new detectors of 24 million entries the gain was 0.27 and 0.21. **The target of 2 is missed.** What is left is reading the prompts: tens of thousands in a segment touch most of its units,
+and the kernel's copies and faults are 37 to 73% of the profile. Only exact positions beside the skims would spare that.
+
+A veto of a second that reaches into the neighbour still reads that one's last block. The block was already kept in the cache, so only the first search fetches it.

@@ -10,7 +10,9 @@ namespace {
 
 // With fewer than one of so many blocks in scope, their exact values are quicker to read than the sketch.
 constexpr size_t kLeastScopeShare = 16;
-constexpr size_t kLeastScopeBlocks = 3;  // Are enough if it is in memory.
+// So many are enough if it is in memory, or if they are this share: they may be a burst, whose rows are dear.
+constexpr size_t kLeastScopeBlocks = 3;
+constexpr size_t kLeastBurstShare = 64;
 
 Buffer absent_values(Type type, size_t rows) {
   Buffer values(rows * width(type));
@@ -28,7 +30,8 @@ bool is_worth_sketching(const Sketch& sketch, std::span<const Interval> times) {
     blocks += !reaching(times, block.first_time, block.last_time).empty();
     if (blocks * kLeastScopeShare >= footer.blocks.size()) return true;
   }
-  return blocks >= kLeastScopeBlocks && sketch.is_warm();
+  return blocks >= kLeastScopeBlocks &&
+         (blocks * kLeastBurstShare >= footer.blocks.size() || sketch.is_warm());
 }
 
 }  // namespace
