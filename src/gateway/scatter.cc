@@ -70,7 +70,7 @@ void Scatter::open(std::span<const Slice> slices) {
     std::ranges::copy_if(all, std::back_inserter(some),
                          [this](NodeId node) { return !worker(node).stalled; });
   const bool expects_rows = ledger_.density() > 0;
-  absl::flat_hash_map<NodeId, std::vector<Slice>> bundles;
+  std::unordered_map<NodeId, std::vector<Slice>> bundles;
   for (const auto& [slice, place] : std::views::zip(slices, places)) {
     const Holders& holders = answering[place.second];
     if (holders.empty() || expects_rows) {

@@ -184,7 +184,7 @@ class Scatter {
 
   Ledger ledger_;
   size_t window_bytes_ = 0;
-  absl::flat_hash_map<uint64_t, uint32_t> volumes_;  // Their places in `holders_`.
+  std::unordered_map<uint64_t, uint32_t> volumes_;  // Their places in `holders_`.
   std::vector<Holders> holders_;
   absl::node_hash_map<NodeId, Worker> workers_;
   std::map<Cursor, Part> waiting_;  // The parts that want a call.

@@ -125,7 +125,7 @@ Norm Scatter::norm_of_replies() const {
 
 // Calls under way count too, so that none stands out while all nodes keep theirs waiting.
 Norm Scatter::norm_at(Clock::time_point now) const {
-  absl::flat_hash_map<NodeId, double> shares;
+  std::unordered_map<NodeId, double> shares;
   for (const auto& [node, worker] : workers_) {
     if (worker.called) shares[node] = worker.share.value_or(1);
   }

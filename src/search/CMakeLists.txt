@@ -1,5 +1,5 @@
 corrow_library(search FOLDERS spec exact outputs sweep coarse WITHOUT coarse_pass SHARDS 4
-               LINKS corrow_index corrow_expr hwy::hwy hwy::hwy_contrib absl::flat_hash_map absl::inlined_vector absl::strings
+               LINKS corrow_index corrow_expr hwy::hwy hwy::hwy_contrib absl::inlined_vector absl::strings
                      absl::hash absl::function_ref PkgConfig::xxhash
                TEST_LINKS corrow_live_time)
 target_compile_definitions(search_test PRIVATE CORROW_TESTS_FOLDER="${PROJECT_SOURCE_DIR}/tests")

@@ -1,1 +1,1 @@
-corrow_library(worker PROTOS worker.proto LINKS corrow_dataset corrow_cluster corrow_live_time PkgConfig::xxhash absl::flat_hash_map)
+corrow_library(worker PROTOS worker.proto LINKS corrow_dataset corrow_cluster corrow_live_time PkgConfig::xxhash)

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <mutex>
+#include <unordered_map>
 
 #include "index/timeline.h"
 #include "volumes/objects.h"
@@ -18,7 +17,7 @@ namespace corrow {
 // prices, and few homes with them; and any choice gives the same answers.
 class Homes {
  public:
-  using Prices = absl::flat_hash_map<NodeId, uint32_t>;
+  using Prices = std::unordered_map<NodeId, uint32_t>;
 
   // A segment, with all its holders in the order of their slots.
   struct Held {

@@ -103,7 +103,7 @@ def test_a_long_list_of_objects_is_refused_at_once(cluster, dataset):
     with cluster.connect(dataset, timeout=20) as db:
         snapshot = db.load(make_run(1, 10, raw=False))
         with pytest.raises(corrow.InputError, match="events"):
-            snapshot.count(events=pa.table({"run": np.ones(1_000_000, int), "event": np.arange(1_000_000)}))
+            snapshot.count(events=[{"run": 1, "event": event} for event in range(1_000_000)])
 
 
 def test_an_object_with_too_many_keys_is_refused(db):

@@ -216,7 +216,7 @@ def test_a_long_sweep_keeps_its_order_and_names_its_bad_search(db):
         ([{}, {"runs": [9]}], {}, r"sweep\[1\]: runs: run 9"),
         ([{}, "energy > 1"], {}, r"sweep\[1\]: a search is a dict"),
         ([{}], {"output": "rows"}, "output is one of count"),
-        ([{}], {"output": "histogram"}, "needs one axis"),
+        ([{}], {"output": "histogram"}, "needs one to four axes"),
         ({"prompt": "event < 5"}, {}, "a list of searches"),
         ({"prompt": "event < {n}", "sweep": {"m": [1]}}, {}, r"no \{m\}"),
         ({"prompt": "event < {n}", "sweep": {"n": []}}, {}, "a list of values"),

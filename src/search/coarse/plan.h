@@ -1,9 +1,8 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <mutex>
 #include <optional>
+#include <unordered_map>
 #include <vector>
 
 #include "expr/estimate.h"
@@ -44,7 +43,7 @@ struct Formula {
   // Of a formula of one integer: what it has said of values. The flags of all segments are much the same.
   struct Known {
     std::mutex mutex;
-    absl::flat_hash_map<uint64_t, Verdict> verdicts;
+    std::unordered_map<uint64_t, Verdict> verdicts;
   };
   std::shared_ptr<Known> known = std::make_shared<Known>();
 };

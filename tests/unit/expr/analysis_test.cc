@@ -40,8 +40,8 @@ TEST(Analysis, ProvesTheSameDistanceInAnyWording) {
   for (const char* text :
        {"sqrt((prompt.x - delayed.x)**2 + (prompt.y - delayed.y)**2 + (prompt.z - delayed.z)**2) < 1.5 m",
         "(delayed.z - prompt.z)**2 + (delayed.y - prompt.y)**2 + (delayed.x - prompt.x)**2 <= (1.5 m)**2",
-        "((delayed.x - prompt.x) / 1 m)**2 + ((delayed.y - prompt.y) / 1 m)**2 + ((delayed.z - prompt.z) / "
-        "1.5 m)**2 < 1",
+        ("((delayed.x - prompt.x) / 1 m)**2 + ((delayed.y - prompt.y) / 1 m)**2 + ((delayed.z - prompt.z) / "
+         "1.5 m)**2 < 1"),
         "exp(-distance / 1.5 m) > exp(-1)", "(distance / 3 m)**3 < 0.125"}) {
     const Estimate values = proved_values(cut(text, Context::kPair), Input::distance(), {});
     EXPECT_FALSE(values.nan) << text;
