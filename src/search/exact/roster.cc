@@ -31,7 +31,8 @@ Bytes list(Reader& reader, size_t role, RowRange piece) {
   for (Scan scan(reader, role, {kAllTime}, piece); !scan.done();) {
     const Reader::Scope scope(reader);
     const Events events = scan.next(kBlockRows);
-    if ((count += events.size()) > most) return {};
+    count += events.size();
+    if (count > most) return {};
     for (size_t event = 0; event < events.size(); ++event)
       put(parts[0], static_cast<uint32_t>(events.row(event) - first_row));
     for (size_t part = 1; const size_t column : columns)
