@@ -1,10 +1,9 @@
 #pragma once
 
-#include <absl/container/node_hash_map.h>
-
 #include <condition_variable>
 #include <map>
 #include <set>
+#include <unordered_map>
 
 #include "gateway/allowance.h"
 #include "gateway/attention.h"
@@ -186,7 +185,7 @@ class Scatter {
   size_t window_bytes_ = 0;
   std::unordered_map<uint64_t, uint32_t> volumes_;  // Their places in `holders_`.
   std::vector<Holders> holders_;
-  absl::node_hash_map<NodeId, Worker> workers_;
+  std::unordered_map<NodeId, Worker> workers_;
   std::map<Cursor, Part> waiting_;  // The parts that want a call.
   std::map<uint32_t, Call> calls_;
   std::map<uint32_t, Branch> branches_;
