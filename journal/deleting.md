@@ -45,9 +45,8 @@ A removal that only a late disk shows never comes back, since it knows of no tag
 `drawn_removals_test.cc` demands that exactly the needed packs stay. Seed 8 kept one more: a tag from early in a live run keeps the whole version, and the model had counted only the tagged rows.
 Versions are freed whole, since a merged segment holds rows from both sides of the tag. The model now says so.
 
-`MoreChangeNoAnswerBesideDeletions` adds removals to the drawn restores that lack more than two machines. Of seeds 1 to 20, seed 6 fails in about a third of its runs (3 of 7).
-There a restore on four old machines leaves a live run that can't be read, two more batches are acknowledged in it, and a backup of the other history is restored. The review reports those batches as given up, where the test wants them kept apart.
-That run never expires, and with the collector switched off the seed still failed once in 12 runs. So freeing is not the cause. The cause itself was not found.
+`MoreChangeNoAnswerBesideDeletions` adds removals to the drawn restores that lack more than two machines. Of seeds 1 to 20, seed 6 failed in 3 of 7 runs, and in 1 of 12 with the collector switched off.
+Freeing was not the cause: see [late batches behind a released segment](one-history.md#late-batches-behind-a-released-segment).
 
 `python -m tests.faults restore --seed 1 --owners` had no violation in eight restores, with 701 changes, 340 expiries and 3,046 reads of her snapshots.
 

@@ -87,3 +87,24 @@ Only the last was built. It leaves the object as any that a backup does not know
 A sweeper's offer and a write-off now check in their commit that the volume still has the objects. Those two races were found by reading, and have no test.
 
 The two `TrueDisksThatLeaveAgain` tests failed 10 times of 10 before, and passed 10 of 10 after. Seed 352 then passed 30 runs of 30, on a busy machine, and the new seeds 2001 to 2030 passed all three drawn tests.
+
+## Late batches behind a released segment
+
+Seed 6 of `MoreChangeNoAnswerBesideDeletions` failed `expect_no_write_lost_unseen` in some runs. Two acknowledged batches were in no dataset, though all their files were there.
+The review reported them as incomplete, so the loss was not silent. But they were whole, and should have been kept apart.
+
+A trace showed three steps. A restore on old images took a batch that nothing confirmed, under a made-up appender, and two more were acknowledged after it.
+Then a backup of the first history was restored, which had released that batch's segment. A merge does that, and the unit test uses one.
+The made-up appender put the parting of the histories before that batch, so the copy had to begin with it. A released segment is never adopted, so the copy ended there, with nothing.
+
+| Option | Against |
+|---|---|
+| Recognise the batch as one that the catalog has | Its record has only the sum of all tries. And the batch may be a failed try |
+| Read the released segment | A sweeper may delete it at any time |
+| Go on after any missing segment | Those may still turn up, and each gap would leave a dataset |
+| **Go on after released segments** | Their rows are still reported as incomplete, even if the catalog has them merged |
+
+Only the last was built. The copy does not join what is kept, so it never counts as holding the rows before it.
+`BatchesAreKeptApartThoughTheBackupHasMergedAwayTheOneBefore` failed 10 times of 10 before, and passed 10 of 10 after. Seed 6 then passed 100 runs of 100; on the same busy machine it had failed 1 of 20.
+
+Whole batches behind a segment that is merely missing are still given up with it, once that doubt is agreed.

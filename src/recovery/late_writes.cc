@@ -10,6 +10,7 @@
 #include "recovery/memo_writer.h"
 #include "recovery/run_states.h"
 #include "snapshots/write_limits.h"
+#include "volumes/objects.h"
 #include "writing/affirmed.h"
 #include "writing/receipts.h"
 
@@ -40,6 +41,30 @@ struct Writes {
   uint64_t digest = 0;  // So that an agreement covers no other writes with the same numbers.
 };
 
+// The run's first committed state beyond the next rows from `since` on whose segments the catalog has
+// released. Null if there are no such rows. A recovery's made-up appender may hide that the catalog has
+// merged those very rows, or they may be of a try that it has discarded. Either way no disk will bring them
+// back.
+const pb::Version* state_after_released(const LateReading& reading, VersionId id, const RunEvidence& run,
+                                        Nanos since) {
+  const pb::Version& furthest = *run.furthest();
+  uint64_t rows = 0;
+  for (const pb::Segment& segment : reading.evidence.segments_for(id, furthest)) {
+    if (rows > 0 && segment.first_row() > rows) break;
+    if (segment.last_time() >= since &&
+        is_released(reading.context.catalog.view(), object_of(from_record(segment))))
+      rows = std::max(rows, segment.first_row() + segment.rows());
+  }
+  if (rows == 0) return nullptr;
+  const pb::Version* first = nullptr;
+  for (const pb::Version* state : run.committed()) {
+    if (state->rows() >= rows && watermark_of(*state) > since && leads_to(*state, furthest) &&
+        (first == nullptr || watermark_of(*state) < watermark_of(*first)))
+      first = state;
+  }
+  return first;
+}
+
 // What neither the dataset nor those that were offered beside it have of one era's history.
 class Leftovers {
  public:
@@ -54,6 +79,7 @@ class Leftovers {
  private:
   CatalogView view() const { return history_.reading.context.catalog.view(); }
   void add_batches(VersionId id, const RunEvidence& run);
+  bool add_batches_beyond(std::vector<RunState> saved, VersionId id, const RunEvidence& run);
   void add_step(const pb::Note::Step& step);
   bool was_loaded_again(const pb::Note::Step& step, VersionId id) const;
 
@@ -108,15 +134,30 @@ void Leftovers::add_batches(VersionId id, const RunEvidence& run) {
     if (auto state = saved_state(view(), each)) saved.push_back(*std::move(state));
   }
   std::ranges::sort(saved, {}, [](const RunState& each) { return each.version.live().span().start(); });
+  if (!add_batches_beyond(std::move(saved), id, run))
+    broken_.add(id.run, id.write ^ run.furthest()->tries_digest());
+}
+
+// False if the run has others that can't be kept.
+bool Leftovers::add_batches_beyond(std::vector<RunState> saved, VersionId id, const RunEvidence& run) {
   LateBatches late = history_.batches_of(id, saved);
-  if (!late.is_all()) broken_.add(id.run, id.write ^ run.furthest()->tries_digest());
-  if (!late.has_any()) return;
+  const bool is_all = late.is_all();
+  if (!late.has_any()) {
+    const pb::Version* gone =
+        is_all ? nullptr : state_after_released(history_.reading, id, run, late.since());
+    if (gone != nullptr) {
+      saved.insert(saved.begin(), RunState{.version = *gone});
+      add_batches_beyond(std::move(saved), id, run);
+    }
+    return is_all;
+  }
   Interval span = from_record(late.state().live().span());
   span.start = std::max(span.start, late.since());
   const VersionId copy{mix(mix(mix(id.write + late.state().tries_digest()) + span.start) + span.end), id.run};
-  if (kept_[id.run].contains(copy)) return;
+  if (kept_[id.run].contains(copy)) return is_all;
   copies_[id] = run_change(copy, 1, span);
   batches_.emplace(copy, std::move(late));
+  return is_all;
 }
 
 bool Leftovers::was_loaded_again(const pb::Note::Step& step, VersionId id) const {

@@ -619,6 +619,39 @@ TEST_F(TrueDisks, ARunThatTheBackupHasClosedGetsNoBatchOfALaterHistory) {
   EXPECT_EQ(site[0].read("latest", keep_apart(late_doubts(site))), part(live, 2, 4));
 }
 
+TEST_F(TrueDisks, BatchesAreKeptApartThoughTheBackupHasMergedAwayTheOneBefore) {
+  const Writer writer{site, 5};
+  writer.open();
+  append(writer, 0);
+  site[0].writer.after_next_segment([&] { old = images(); });
+  for (size_t batch = 1; batch < 30; ++batch) append(writer, batch);
+  close_and_merge(writer);
+  const std::string id = site[0].latest();
+  const Kv::Listing backup = site.kv.list();
+  restore_with_a_stand_in();
+  ASSERT_EQ(site[0].read(), first + part(live, 0, 4));
+  const Events later = part(make_run(5, 60, 2), 4, 8);
+  writer.open();
+  writer.append(part(later, 0, 2), later[0].time + 1);
+  writer.append(part(later, 2, 4), later[2].time + 1);
+
+  site.restore(backup);
+  for (size_t node = 0; node < shelf.size(); ++node) site.add_disk(node, shelf[node]);
+  site.start();
+  agree_to_all_doubts();
+  const auto doubts = late_doubts(site);
+  EXPECT_THAT(doubts, testing::Contains(HasSubstr("runs [5] that are incomplete")));
+  ASSERT_THAT(doubts, testing::Contains(HasSubstr("kept apart")));
+  const std::string apart = keep_apart(doubts);
+  delete_unknown(site);
+  site.start();
+  EXPECT_EQ(site[0].read("latest", apart), later);
+  EXPECT_EQ(site[0].act("runs", {{"dataset", apart}})["runs"][0]["recorded"],
+            Json::array({Json::array({live[2].time + 1, later[2].time + 1})}));
+  EXPECT_EQ(site[0].latest(), id);
+  EXPECT_EQ(site[0].read(), first + live);
+}
+
 TEST_F(TrueDisks, UntilAnUpgradeIsFinalisedTheirWritesAreKeptAtOnce) {
   old = images();
   site[0].load(make_run(2, 20));
