@@ -46,6 +46,20 @@ Nanoseconds a row for a standard search: the mean of eight drawn searches on 20 
 
 Without its burst, `harsh` costs 0.07 to 0.2 ns. One shower of 10 s in 20,000 s is all the rest.
 
+## The engine's benchmark flattered it again
+
+Through a cluster, on fresh detectors and with each search asked once, the median gain was [1.1](index-timed.md), where the steps above suggest 4 to 5. Two of those detectors, at 40 million rows:
+
+| Nanoseconds a row | 576487 | 96363 |
+|---|---|---|
+| The better loop | 3.5 | 0.32 |
+| The engine, second time | 2.0 | 0.11 |
+| The engine, first time | 4.4 | 1.16 |
+| Five nodes, on a busy machine | 5.6 | 0.87; the median search 0.47 |
+
+So the first reading of a layer costs more than many searches of it. Only skims of under a 24th of the rows are read ahead, which leaves out the followers and the widest boxes.
+The sketch is no longer read ahead, though a burst or a search that no skim serves needs it. And a search has a fixed cost of some milliseconds in the cluster. None of these has been mended.
+
 ## Tests
 
 `Skims.ChangeNoAnswer` caught seven of eight planted bugs. It missed one that lets a nested class remember what it saw beside a candidate, which needs a candidate that is no pair and is also a third event.
