@@ -66,7 +66,7 @@ The sketch is no longer read ahead, though a burst or a search that no skim serv
 
 ## What it costs
 
-Encoding takes 180 to 310 ns a row, where it took about 105. A load costs about 1,450 ns an entry in all. Skims take 5 to 8 bytes a row.
+Encoding takes 180 to 310 ns a row, where it took about 105. That looked small beside 1,450 ns for a load in all, but the nodes' own share rose 1.3 to 1.7 times, where a quarter was allowed. Skims take 5 to 8 bytes a row.
 
 ## What is left
 
