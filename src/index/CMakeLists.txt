@@ -1,7 +1,4 @@
-corrow_library(index LINKS corrow_base hwy::hwy hwy::hwy_contrib absl::flat_hash_map absl::hash utf8_range::utf8_validity)
-# Under these checks GCC can't compile Abseil's hash map.
-set_source_files_properties(presence.cc PROPERTIES COMPILE_OPTIONS
-                            -fno-sanitize=null,nonnull-attribute,returns-nonnull-attribute)
+corrow_library(index LINKS corrow_base hwy::hwy hwy::hwy_contrib absl::hash utf8_range::utf8_validity)
 # At this level the compiler vectorises the codecs' plain loops.
 target_compile_options(corrow_index PRIVATE -O3 -fno-math-errno -fno-trapping-math)
 target_compile_options(corrow_index PUBLIC $<$<STREQUAL:${CMAKE_SYSTEM_PROCESSOR},x86_64>:-mpopcnt>)

@@ -1,11 +1,10 @@
 #include "index/presence.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 #include <bit>
 #include <cmath>
 #include <ranges>
+#include <unordered_map>
 
 #include "index/footer.h"
 
@@ -77,7 +76,7 @@ void add_events(Presences& presences, std::span<const Nanos> times, std::span<co
     for (Presence& whole = (*presences)[{}]; const Nanos time : times) whole.add(time);
     return;
   }
-  absl::flat_hash_map<uint64_t, Presence*> known;
+  std::unordered_map<uint64_t, Presence*> known;
   std::vector<uint64_t> marks;
   for (size_t first = 0; first < times.size(); first += kBlockRows) {
     marks.resize(std::min<size_t>(kBlockRows, times.size() - first));
