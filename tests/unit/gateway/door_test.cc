@@ -71,6 +71,17 @@ TEST_F(DoorTest, AnIdleGatewayRefusesForJustAsLongAsTheBusiestNodeIsFull) {
   EXPECT_EQ(knock("analyst"), kLetIn);
 }
 
+TEST_F(DoorTest, AGatewayRefusesForAtMostHalfASecondAfterALongOverload) {
+  for (int user = 0; user < 100; ++user) tickets.push_back(other_backlog.admit(std::to_string(user)));
+  for (const auto end = Clock::now() + 1500ms; Clock::now() < end; std::this_thread::sleep_for(1ms)) {
+    door.note_backlog(1, 100);
+    knock("analyst");
+  }
+  tickets.clear();
+  std::this_thread::sleep_for(500ms);
+  EXPECT_EQ(knock("analyst"), kLetIn);
+}
+
 TEST_F(DoorTest, ABusiestNodeThatHasGoneShutsNobodyOut) {
   for (int user = 0; user < 100; ++user) tickets.push_back(other_backlog.admit(std::to_string(user)));
   door.note_backlog(1, 100);

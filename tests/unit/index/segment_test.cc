@@ -127,9 +127,11 @@ TEST(Segment, VersionOneStillOpens) {
 TEST(Segment, StandardColumnsFitTheirBudget) {
   constexpr size_t kRows = 300'000;
   MemorySegments store;
+  store.add(detector_rows(kRows, 1), kLevel7 - 1);
   store.add(detector_rows(kRows, 1));
   // The whole object, of which the sketch takes 9 bytes a row.
-  EXPECT_LE(static_cast<double>(store.objects[0].size()) / kRows, 40 + 8);  // Skims may take 8.
+  EXPECT_LE(static_cast<double>(store.objects[0].size()) / kRows, 40);
+  EXPECT_LE(static_cast<double>(store.objects[1].size()) / kRows, 40 + 8);  // Skims may take 8.
 }
 
 // With checksums off, damage reaches the decoder. It must refuse or return, and the sanitizers watch it.

@@ -230,13 +230,19 @@ TEST_F(CoarsePass, AgreesWhenAllIsEvictedInMidSearch) {
     size_t bytes() const { return kCapacity - 1000; }
   };
   uint64_t pauses = 0;
+  int64_t skimmed = 0;
   for (const uint64_t seed : seeds(8)) {
     Trial trial(6'000'000 + seed, {.cache_bytes = kCapacity});
     run(trial, [&] {
       if (++pauses % 3 == 0) trial.sketched.cache().memory().get({.detail = pauses}, [] { return Flood(); });
     });
+    Trial calm(6'000'000 + seed, {.cache_bytes = kCapacity});
+    run(calm);
+    EXPECT_GT(trial.sketched.counters["index_bytes_searched"],
+              2 * calm.sketched.counters["index_bytes_searched"]);
+    skimmed += trial.sketched.counters["skim_rows_searched"];
   }
-  EXPECT_GT(totals["skim_rows_searched"], 0);
+  EXPECT_GT(skimmed, 0);
 }
 
 TEST_F(CoarsePass, AgreesWhileThreadsEvictEachOther) {

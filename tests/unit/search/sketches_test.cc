@@ -160,6 +160,18 @@ TEST(Sketches, WindowsOfSecondsBorrowTheRightEvents) {
   EXPECT_GT(snapshot.counters["skim_rows_searched"], 0);
 }
 
+TEST(Sketches, SearchesWithNewCutValuesStayInSkimsAndReadFewExactValues) {
+  const std::vector<TestEvent> events = quiet_events(2);
+  TestSnapshot snapshot(runs_of(events), [] { return 25'000; });
+  for (const Json& role : explained(snapshot, Analyst(0, 0).vetoed()))
+    EXPECT_EQ(role["skim"], "skim") << role;
+  Analyst analyst(2, 0.04);
+  for (int turn = 0; turn < 20; ++turn)
+    EXPECT_GT(snapshot.search({{"search", analyst.vetoed()}}).rows.rows, 10);
+  EXPECT_EQ(snapshot.counters["sketch_rows_searched"], 0);
+  EXPECT_LT(snapshot.counters["exact_rows_searched"], 20 * events.size() / 10);
+}
+
 TEST(Sketches, ExplainSaysWhatEachRoleTestsAndLeaves) {
   std::vector<TestEvent> events = quiet_events(3);
   for (TestEvent& event : events) event.run = 1;
