@@ -66,3 +66,44 @@ Not covered: wrong clocks, slow or full disks, users other than `admin`, etcd 3.
 | Units, `live`, `trust_numbers`, an earlier writer's clock, a refusal's wording, the simulation's wiring | Yes |
 | The simulation's pause is shared by two tests; the reclaimed loader awaits its staging; shares after rebalancing | Yes, and the last two are stricter |
 | `drawn_restores_test.cc` is new | Seed 4 later gave way to 18. Run once here, 4 passes too |
+
+## The second check: skims, deleting, friends and watching
+
+This too was made by someone who wrote none of the changes, with a new brute-force model that shares no code with the project. Each cluster had four cores, so answers were judged and not times.
+**In 67,975 calls under 269 faults there was no violation.** With a veto of the model made 0.1 ms too short, the check failed within a second.
+
+| Promise | Checked by |
+|---|---|
+| Skims change no answer | Drawn pairs, singles, shifts and followers of muons, with isolation, muon and neutron vetoes, in segments of 4,000 to 25,000 rows. Rows, counts, cut flows and records were compared. `explain` named a skim in 98% of a sample |
+| Spreading a search costs no pair | The same on 28 nodes. The counters showed 6,093 calls to branches, and 67 branches passed over |
+| Nothing that is kept goes; an expired snapshot says so | Loads, inheriting reprocessings, reverts, deletions and expiries, with tags and untags racing them. Old snapshots and addresses were read throughout, and all snapshots at the end |
+| A friend's additions are atomic, merge, and follow a reprocessing | Sparse and dense additions with nulls and `replace`, searched with cuts and `position`, beside the friend's own expiries |
+| `watch` gives each final pair once, in order | Each result, and all of them again once every event was known. The watchers often resumed with `since` |
+| The five promises, and only retryable errors | Every call. On the two later commits also the older workload of takeovers, trims and live times |
+
+| Commit | Nodes | Faults | Calls |
+|---|---|---|---|
+| `99018be3` | 10 | 43: kills, pauses, empty and old disks, cuts, all nodes killed | 7,504 |
+| `99018be3` | 28 | 44: kills, pauses, empty disks | 9,953 |
+| `99018be3` | 8, growing to 12 | 22. The script failed when it cut a new node's links, so there was no final reading | 3,871 |
+| `795a7b64` | 12 | 99 in ten minutes: as in the first, with splits and killed voters | 29,258 |
+| `795a7b64` | 28 | 26: kills, pauses, empty disks | 6,729 |
+| `795a7b64` | 8, growing to 12 | 24, with caches of 1 MB: kills, pauses, empty and old disks | 7,317 |
+| `e6e919fe` | 8 | 11: kills, pauses, empty disks | 3,343 |
+
+Not covered: restores, and so the fix of late batches in `46f18c37`; upgrades and old segments; quotas, owners' rights, the reserve and `delete --all`; that freed space leaves the disks;
+rival additions to a friend, and expiries of its parent; a trim under `watch`; cut links between branches; overload; rot, unsynced writes, clocks, and slow or full disks.
+
+### Changes to the tests since `8c1e2ece`
+
+No fault test has looser limits or timing, or another seed. The schedules have gained clients of friends. These tests had become weaker:
+
+| Test | What it lost | Now |
+|---|---|---|
+| A segment's budget | 40 bytes a row became 48 | 40 holds again without skims |
+| Searches with new cut values | It was deleted, with its bounds on rows of the sketch and exact rows | Back, with the same bounds |
+| Eviction in mid-search | Its proof that anything was evicted | It must read over twice what a calm trial does |
+| An idle gateway's door | It waits 10 ms before the last knock | By design. A new test bounds that wait by 0.5 s after a long overload |
+| The drawn coarse pass, and others with small segments | Skims, in segments of under 2,048 rows | By design. `Skims.ChangeNoAnswer` has them, but on a detector's events and not on hostile ones |
+| Skims in a tight cache | That they never cause a sketch to be read again. Preloading is refused at 1 kB, not 150 kB | Not covered |
+| Live time with a cut on `hall`, or on a boolean | One now names `parts`, and the other's column is a float | The old calls are refused and ask for `parts` |
