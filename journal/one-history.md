@@ -107,4 +107,4 @@ The made-up appender put the parting of the histories before that batch, so the 
 Only the last was built. The copy does not join what is kept, so it never counts as holding the rows before it.
 `BatchesAreKeptApartThoughTheBackupHasMergedAwayTheOneBefore` failed 10 times of 10 before, and passed 10 of 10 after. Seed 6 then passed 100 runs of 100; on the same busy machine it had failed 1 of 20.
 
-Whole batches behind a segment that is merely missing are still given up with it, once that doubt is agreed.
+That left whole batches behind a segment that is merely missing. [A copy with gaps](late-gaps.md) has replaced this fix.

@@ -44,13 +44,23 @@ bool BatchChecks::has_new_numbers(const RunState& run, const FoundBatch& batch) 
   if (batch.segments.empty() || !batch.label.has_follows() ||
       batch.label.follows() == watermark_of(batch.label.seen()))
     return true;
-  const Table rows = rows_of(batch);
   std::vector<SegmentInfo> before;
   for (const pb::Segment& segment : run.segments) before.push_back(from_record(segment));
   std::erase_if(before, [&](const SegmentInfo& segment) { return !findings_.has(object_of(segment)); });
   catalog_.adopt({std::from_range, objects_of(before)});
+  return has_other_numbers(rows_of(batch), before);
+}
+
+bool BatchChecks::goes_with(std::span<const SegmentInfo> segments, const FoundBatch& batch) const {
+  if (batch.segments.empty() || segments.empty()) return true;
+  const Table rows = rows_of(batch);
+  return rows.schema() == read_rows_in_bulk(context_.reader, segments.front(), 0, 1).schema() &&
+         has_other_numbers(rows, segments);
+}
+
+bool BatchChecks::has_other_numbers(const Table& rows, std::span<const SegmentInfo> segments) const {
   try {
-    return !EventNumbers(rows).find_any(context_.reader, before);
+    return !EventNumbers(rows).find_any(context_.reader, segments);
   } catch (const Error& error) {
     if (error.fault() != Fault::kInput) throw;
     return false;

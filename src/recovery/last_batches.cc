@@ -63,12 +63,36 @@ class Trail {
     return found;
   }
 
- private:
   void see(const pb::Version& state) {
     seen_.emplace(watermark_of(state), &state);
     note_fences(state);
   }
 
+  Tries sorted() const {
+    Tries tries;
+    std::set known(std::from_range, seen_ | std::views::keys);
+    for (const pb::Version* seen : seen_ | std::views::values | std::views::take(seen_.size() - 1)) {
+      for (pb::Version state = *seen;;) {
+        const std::vector<const FoundBatch*> next = successors(state);
+        if (next.empty()) break;
+        RunState& after = tries.committed.emplace_back(next.front(), RunState()).second;
+        for (const auto& [first_row, segment] : next.front()->segments)
+          after.segments.push_back(to_record(segment, state.rows() + first_row));
+        add_batch(state, next.front()->label, next.front()->label.process());
+        after.version = state;
+        if (!known.insert(watermark_of(state)).second) break;
+      }
+    }
+    for (const auto& [from, batch] : tries_) {
+      const Nanos end = batch->label.step().end();
+      const auto next = known.upper_bound(from);
+      const bool is_decided = next != known.end() && (*next < end || (*next == end && known.contains(from)));
+      if (!is_decided && !was_fenced(batch->label.seen(), from)) tries.possible.push_back(batch);
+    }
+    return tries;
+  }
+
+ private:
   void note_fences(const pb::Version& state) {
     for (const uint64_t writer : state.live().fenced()) {
       Watermark& by = fenced_by_.try_emplace(writer, watermark_of(state)).first->second;
@@ -160,6 +184,15 @@ LastBatches find_last_batches(const pb::Version& run, const RunEvidence& evidenc
                              text_of(trail.furthest()), text_of(watermark_of(state)));
   }
   return last;
+}
+
+Tries sort_tries(const pb::Version& furthest, const RunEvidence& evidence, Nanos closed_until) {
+  Trail trail(furthest, evidence, closed_until);
+  trail.see(pb::Version::default_instance());
+  for (const pb::Version& state : evidence.states) {
+    if (leads_to(state, furthest)) trail.see(state);
+  }
+  return trail.sorted();
 }
 
 }  // namespace corrow::dataset

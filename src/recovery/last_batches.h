@@ -29,4 +29,12 @@ using Holds = std::function<bool(const FoundBatch&, const FoundBatch&)>;
 LastBatches find_last_batches(const pb::Version& run, const RunEvidence& evidence, Nanos closed_until,
                               const Holds& holds);
 
+// A run's whole tries, wherever they lie, without those that are known to have failed.
+struct Tries {
+  // Each with the run's record after it, and its own segments.
+  std::vector<std::pair<const FoundBatch*, RunState>> committed;
+  std::vector<const FoundBatch*> possible;
+};
+Tries sort_tries(const pb::Version& furthest, const RunEvidence& evidence, Nanos closed_until);
+
 }  // namespace corrow::dataset

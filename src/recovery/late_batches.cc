@@ -30,17 +30,30 @@ bool has_chosen_after(const pb::Version& saved, const pb::Version& state, const 
 
 }  // namespace
 
-LateBatches::LateBatches(const LateReading& reading, VersionId id, RunEvidence run,
-                         std::span<const RunState> saved, std::optional<Nanos> closed_until)
-    : reading_(reading), run_{id} {
+bool is_whole(const LateReading& reading, const FoundBatch& batch) {
+  return std::ranges::all_of(batch.segments | std::views::values, [&](const SegmentInfo& segment) {
+    return reading.catalog.is_whole(to_record(segment, 0));
+  });
+}
+
+// A try that was acknowledged has all its copies, and a memo or note that confirms it.
+void rule_out_unacknowledged(const LateReading& reading, RunEvidence& run, std::span<const RunState> saved,
+                             bool was_left_live) {
+  const pb::Version& furthest = *run.furthest();
+  const bool has_chosen = std::ranges::any_of(
+      saved, [&](const RunState& each) { return has_chosen_after(each.version, furthest, run); });
+  for (FoundBatch& batch : run.batches | std::views::values) {
+    if (batch.label.step().end() > watermark_of(furthest))
+      batch.whole &= was_left_live && (reading.lacks_many || (!batch.lacks_copies && !has_chosen));
+  }
+}
+
+LateBatches::LateBatches(const LateReading& reading, RunEvidence run, const RunState& saved,
+                         std::optional<Nanos> closed_until)
+    : reading_(reading), run_{saved.id} {
   const auto compare = [&](const pb::Version& state) {
-    for (const RunState& each : saved) {
-      // A copy lacks what the history before it had, and that may be gone.
-      if (each.version.live().span().start() <= std::max(since_, state.live().span().start()))
-        since_ = std::max(since_, shared_until(state, each.version));
-    }
+    since_ = std::max(since_, shared_until(state, saved.version));
   };
-  const auto own = std::ranges::find(saved, id, &RunState::id);
   const pb::Version furthest = *run.furthest();
   for (const pb::Version* state : run.committed()) {
     if (leads_to(*state, furthest)) compare(*state);
@@ -48,31 +61,24 @@ LateBatches::LateBatches(const LateReading& reading, VersionId id, RunEvidence r
   compare(furthest);
   take_noted_state(run);
 
-  // A try that was acknowledged has all its copies, and a memo or note that confirms it.
-  const bool has_chosen = std::ranges::any_of(
-      saved, [&](const RunState& each) { return has_chosen_after(each.version, furthest, run); });
-  for (FoundBatch& batch : run.batches | std::views::values) {
-    if (batch.label.step().end() > watermark_of(furthest))
-      batch.whole &= closed_until && (reading.lacks_many || (!batch.lacks_copies && !has_chosen));
-  }
+  rule_out_unacknowledged(reading, run, {&saved, 1}, closed_until.has_value());
   const BatchChecks checks(reading.context, reading.findings, reading.catalog);
   const LastBatches last = find_last_batches(run_.version, run, closed_until.value_or(kNoWatermark),
                                              std::bind_front(&BatchChecks::holds, &checks));
   const auto may_follow = [&](const LastBatches::Entry& entry) {
     RunState before = run_;
-    if (own != saved.end()) before.segments.append_range(own->segments);
+    before.segments.append_range(saved.segments);
     std::erase_if(before.segments, [&](const pb::Segment& segment) {
       return segment.first_time() >= entry.batch->label.step().start();
     });
-    const auto is_whole = [&](const auto& at) { return reading.catalog.is_whole(to_record(at.second, 0)); };
     // One before a gap waits for the disk that confirms it.
-    return std::ranges::all_of(entry.batch->segments, is_whole) &&
+    return is_whole(reading, *entry.batch) &&
            (entry.confirmed || (watermark_of(state()) >= watermark_of(furthest) &&
                                 checks.has_new_numbers(before, *entry.batch)));
   };
   std::optional<uint64_t> stand_in;
   for (const LastBatches::Entry& entry : last.batches) {
-    RunState next{id, run_.version};
+    RunState next{saved.id, run_.version};
     entry.add_to(next, reading.findings, stand_in);
     compare(next.version);
     if (watermark_of(next.version) > since_) {
@@ -82,7 +88,7 @@ LateBatches::LateBatches(const LateReading& reading, VersionId id, RunEvidence r
     run_.version = std::move(next.version);
   }
   const auto is_held = [&](const pb::Version* committed) {
-    return leads_to(*committed, state()) || (own != saved.end() && leads_to(*committed, own->version));
+    return leads_to(*committed, state()) || leads_to(*committed, saved.version);
   };
   const bool has_rivals = !last.doubt.empty() && watermark_of(state()) >= watermark_of(furthest);
   is_all_ = std::ranges::all_of(run.committed(), is_held) && !(has_rivals && reading.lacks_many);
@@ -116,9 +122,24 @@ void LateBatches::take_noted_state(const RunEvidence& run) {
 }
 
 void LateBatches::copy_rows_to(RunState& run) const {
-  Context& context = reading_.context;
+  std::vector<SegmentPart> parts;
+  uint64_t row = 0;
+  for (const pb::Segment& segment : run_.segments) {
+    row = std::max(row, segment.first_row());
+    const uint64_t end = std::min(state().rows(), segment.first_row() + segment.rows());
+    if (row >= end) continue;
+    parts.emplace_back(from_record(segment), row - segment.first_row(), end - row);
+    row = end;
+  }
+  copy_rows(reading_, parts, since_, run);
+}
+
+void copy_rows(const LateReading& reading, std::span<const SegmentPart> parts, Nanos since, RunState& run) {
+  Context& context = reading.context;
   Table held;
   const auto store = [&] {
+    reading.catalog.adopt_records(run.id, addresses_of(held));
+    reading.catalog.report("copying the batches that have turned up");
     set_schema(run.version, held.schema());
     run.version.set_fields_digest(run.version.fields_digest() + fields_digest(held));
     run.version.set_raw_digest(run.version.raw_digest() + raw_digest(held));
@@ -135,15 +156,11 @@ void LateBatches::copy_rows_to(RunState& run) const {
     }
     held = {};
   };
-  uint64_t row = 0;
-  for (const pb::Segment& segment : run_.segments) {
-    const SegmentInfo source = from_record(segment);
-    const uint64_t end = std::min(state().rows(), segment.first_row() + segment.rows());
-    reading_.catalog.adopt_contents({{run.id, {source}}});
-    for (row = std::max(row, segment.first_row()); row < end;) {
-      const uint64_t count = std::min<uint64_t>(rows_to_read(context.reader, source), end - row);
-      const Table rows = read_rows_in_bulk(context.reader, source, row - segment.first_row(), count);
-      const size_t shared = std::ranges::lower_bound(times_of(rows), since_) - times_of(rows).begin();
+  for (const SegmentPart& part : parts) {
+    for (uint64_t row = 0; row < part.rows;) {
+      const uint64_t count = std::min<uint64_t>(rows_to_read(context.reader, part.segment), part.rows - row);
+      const Table rows = read_rows_in_bulk(context.reader, part.segment, part.first + row, count);
+      const size_t shared = std::ranges::lower_bound(times_of(rows), since) - times_of(rows).begin();
       if (shared < count) append_to(held, rows.slice(shared, count - shared));
       if (held.rows >= full_segment_rows(context, rows.schema())) store();
       row += count;

@@ -35,17 +35,21 @@ bool LateHistory::has_secret(uint64_t revision, uint64_t secret) const {
   return change && change->secret() == secret;
 }
 
-LateBatches LateHistory::batches_of(VersionId id, std::span<const RunState> saved) const {
-  Nanos closed_until = kNoWatermark;
+// The watermark of the era's other runs, if it left this one live.
+std::optional<Nanos> LateHistory::closed_until(VersionId id) const {
+  Nanos until = kNoWatermark;
   for (const pb::Note::Step& step : own.steps | std::views::values) {
-    if (step.change().has_watermark()) closed_until = step.change().watermark();
+    if (step.change().has_watermark()) until = step.change().watermark();
     for (const Entry& entry : step.change().runs()) {
-      if (id_of(entry) == id && (entry.has_span() || entry.version() == 0))
-        return {reading, id, era.run(id), saved, std::nullopt};
-      if (entry.has_span()) closed_until = std::max(closed_until, entry.span().end());
+      if (id_of(entry) == id && (entry.has_span() || entry.version() == 0)) return std::nullopt;
+      if (entry.has_span()) until = std::max(until, entry.span().end());
     }
   }
-  return {reading, id, era.run(id), saved, closed_until};
+  return until;
+}
+
+LateCopy LateHistory::copy_of(VersionId id, std::span<const RunState> saved) const {
+  return {reading, id, era.run(id), saved, closed_until(id)};
 }
 
 std::optional<RunState> LateHistory::whole_state(VersionId id) const {
@@ -137,7 +141,7 @@ void LateHistory::extend_live_run() const {
   const bool is_named = named != own.named.end() && named->second == table->secret;
   if (furthest == nullptr || !(is_named || std::ranges::any_of(own.steps, is_last))) return;
   const RunState saved = saved_state(reading.context.catalog.view(), table->live->id).value();
-  const LateBatches late = batches_of(saved.id, {&saved, 1});
+  const LateBatches late(reading, era.run(saved.id), saved, closed_until(saved.id));
   const pb::Version& state = late.state();
   const bool confirms_it = watermark_of(state) == watermark_of(saved.version) &&
                            watermark_of(state) <= watermark_of(*furthest) && !has_id_of(saved.version, state);

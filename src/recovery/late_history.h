@@ -1,6 +1,6 @@
 #pragma once
 
-#include "recovery/late_batches.h"
+#include "recovery/late_copy.h"
 
 namespace corrow::dataset {
 
@@ -17,7 +17,7 @@ class LateHistory {
   std::shared_ptr<const RunTable> latest() const;
   // Whether the catalog has that change.
   bool has_secret(uint64_t revision, uint64_t secret) const;
-  LateBatches batches_of(VersionId id, std::span<const RunState> saved) const;
+  LateCopy copy_of(VersionId id, std::span<const RunState> saved) const;
   // Whether the catalog or the disks have all of a version that was never live.
   bool is_whole(VersionId id) const;
   // Saves such a version, which shows it to nobody yet.
@@ -31,6 +31,7 @@ class LateHistory {
   const Era::Dataset& own;
 
  private:
+  std::optional<Nanos> closed_until(VersionId id) const;
   std::optional<RunState> whole_state(VersionId id) const;
   void extend_live_run() const;
   bool fits(Transaction& transaction, const RunTable& table, const pb::Change& change) const;

@@ -8,9 +8,7 @@
 #include "membership/upgrade.h"
 #include "recovery/late_history.h"
 #include "recovery/memo_writer.h"
-#include "recovery/run_states.h"
 #include "snapshots/write_limits.h"
-#include "volumes/objects.h"
 #include "writing/affirmed.h"
 #include "writing/receipts.h"
 
@@ -41,30 +39,6 @@ struct Writes {
   uint64_t digest = 0;  // So that an agreement covers no other writes with the same numbers.
 };
 
-// The run's first committed state beyond the next rows from `since` on whose segments the catalog has
-// released. Null if there are no such rows. A recovery's made-up appender may hide that the catalog has
-// merged those very rows, or they may be of a try that it has discarded. Either way no disk will bring them
-// back.
-const pb::Version* state_after_released(const LateReading& reading, VersionId id, const RunEvidence& run,
-                                        Nanos since) {
-  const pb::Version& furthest = *run.furthest();
-  uint64_t rows = 0;
-  for (const pb::Segment& segment : reading.evidence.segments_for(id, furthest)) {
-    if (rows > 0 && segment.first_row() > rows) break;
-    if (segment.last_time() >= since &&
-        is_released(reading.context.catalog.view(), object_of(from_record(segment))))
-      rows = std::max(rows, segment.first_row() + segment.rows());
-  }
-  if (rows == 0) return nullptr;
-  const pb::Version* first = nullptr;
-  for (const pb::Version* state : run.committed()) {
-    if (state->rows() >= rows && watermark_of(*state) > since && leads_to(*state, furthest) &&
-        (first == nullptr || watermark_of(*state) < watermark_of(*first)))
-      first = state;
-  }
-  return first;
-}
-
 // What neither the dataset nor those that were offered beside it have of one era's history.
 class Leftovers {
  public:
@@ -79,14 +53,12 @@ class Leftovers {
  private:
   CatalogView view() const { return history_.reading.context.catalog.view(); }
   void add_batches(VersionId id, const RunEvidence& run);
-  bool add_batches_beyond(std::vector<RunState> saved, VersionId id, const RunEvidence& run);
   void add_step(const pb::Note::Step& step);
   bool was_loaded_again(const pb::Note::Step& step, VersionId id) const;
 
   const LateHistory& history_;
   std::map<uint32_t, std::set<VersionId>> kept_;  // By run.
-  std::map<VersionId, Entry> copies_;             // By live run: the closed one that would hold its batches.
-  std::map<VersionId, LateBatches> batches_;      // By that one.
+  std::map<VersionId, LateCopy> copies_;          // By live run.
   std::vector<std::vector<Entry>> changes_;       // Of the new dataset.
   std::map<uint32_t, VersionId> wanted_;          // By run: what its last write made current.
   std::string name_;
@@ -115,7 +87,7 @@ Leftovers::Leftovers(const LateHistory& history) : history_(history) {
     if (!history.has_secret(revision, step.change().secret())) add_step(step);
     for (const Entry& entry : step.change().runs()) changed[entry.run()] = revision;
   }
-  for (const Entry& copy : copies_ | std::views::values) {
+  for (const Entry& copy : copies_ | std::views::values | std::views::transform(&LateCopy::entry)) {
     if (!std::ranges::contains(changes_ | std::views::join, id_of(copy), id_of)) changes_.push_back({copy});
   }
   for (const pb::Note::Affirmation& each : history.own.affirmations) {
@@ -133,31 +105,9 @@ void Leftovers::add_batches(VersionId id, const RunEvidence& run) {
   for (const VersionId each : kept_[id.run]) {
     if (auto state = saved_state(view(), each)) saved.push_back(*std::move(state));
   }
-  std::ranges::sort(saved, {}, [](const RunState& each) { return each.version.live().span().start(); });
-  if (!add_batches_beyond(std::move(saved), id, run))
-    broken_.add(id.run, id.write ^ run.furthest()->tries_digest());
-}
-
-// False if the run has others that can't be kept.
-bool Leftovers::add_batches_beyond(std::vector<RunState> saved, VersionId id, const RunEvidence& run) {
-  LateBatches late = history_.batches_of(id, saved);
-  const bool is_all = late.is_all();
-  if (!late.has_any()) {
-    const pb::Version* gone =
-        is_all ? nullptr : state_after_released(history_.reading, id, run, late.since());
-    if (gone != nullptr) {
-      saved.insert(saved.begin(), RunState{.version = *gone});
-      add_batches_beyond(std::move(saved), id, run);
-    }
-    return is_all;
-  }
-  Interval span = from_record(late.state().live().span());
-  span.start = std::max(span.start, late.since());
-  const VersionId copy{mix(mix(mix(id.write + late.state().tries_digest()) + span.start) + span.end), id.run};
-  if (kept_[id.run].contains(copy)) return is_all;
-  copies_[id] = run_change(copy, 1, span);
-  batches_.emplace(copy, std::move(late));
-  return is_all;
+  LateCopy copy = history_.copy_of(id, saved);
+  if (!copy.is_all()) broken_.add(id.run, id.write ^ run.furthest()->tries_digest());
+  if (copy.has_any() && !kept_[id.run].contains(id_of(copy.entry()))) copies_.emplace(id, std::move(copy));
 }
 
 bool Leftovers::was_loaded_again(const pb::Note::Step& step, VersionId id) const {
@@ -185,7 +135,7 @@ void Leftovers::add_step(const pb::Note::Step& step) {
     const pb::Version* state = history_.era.run(id).furthest();
     wanted_.erase(id.run);
     if (!was_unanswered) wanted_[id.run] = id;
-    if (copies_.contains(id)) change.push_back(copies_.at(id));
+    if (copies_.contains(id)) change.push_back(copies_.at(id).entry());
     if ((state != nullptr && state->has_live()) || kept_[id.run].contains(id) ||
         (was_unanswered && was_loaded_again(step, id)))
       continue;
@@ -251,21 +201,8 @@ std::vector<std::string> Leftovers::doubts() const {
 }
 
 void Leftovers::keep() const {
-  for (const Entry& copy : copies_ | std::views::values) {
-    const LateBatches& late = batches_.at(id_of(copy));
-    RunState run{id_of(copy)};
-    late.copy_rows_to(run);
-    run.version.set_declared(true);
-    // By these a later reading knows that the batches are kept.
-    run.version.set_tries_digest(late.state().tries_digest());
-    *run.version.mutable_live() = late.state().live();
-    *run.version.mutable_live()->mutable_span() = copy.span();
-    for (const pb::Interval& on : late.state().recorded()) {
-      if (on.end() > late.since())
-        *run.version.add_recorded() = to_record(Interval{std::max(on.start(), late.since()), on.end()});
-    }
-    history_.reading.catalog.put_copy(name_, run);
-  }
+  for (const LateCopy& copy : copies_ | std::views::values)
+    history_.reading.catalog.put_copy(name_, copy.make());
   std::map<uint32_t, std::vector<VersionId>> versions;
   pb::Note::Step step;
   for (const std::vector<Entry>& change : changes_) {

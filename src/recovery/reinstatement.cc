@@ -10,6 +10,7 @@
 #include "recovery/run_states.h"
 #include "removal/release.h"
 #include "snapshots/bulk_read.h"
+#include "snapshots/events.h"
 #include "snapshots/expiry.h"
 #include "snapshots/losses.h"
 #include "snapshots/snapshot_id.h"
@@ -225,16 +226,30 @@ void Reinstatement::adopt_contents(const Contents& contents) {
       }
     }
   }
-  std::set<ObjectId> packs;
-  std::map<std::pair<uint64_t, uint64_t>, std::set<uint32_t>> uses;  // By write and volume.
+  std::map<VersionId, std::set<ObjectId>> packs;
   for (auto& [id, read] : reads) {
-    for (const ObjectId& pack : read.get() | std::views::keys) {
-      packs.insert(pack);
-      uses[{id.write, pack.volume}].insert(id.run);
-    }
+    packs[id].insert_range(read.get() | std::views::keys);
     progress_(std::format("reading the index: {} segments so far", ++segments_read_));
   }
-  adopt(packs);
+  commits.flush();
+  adopt_packs(packs);
+}
+
+void Reinstatement::adopt_records(VersionId id, std::span<const Address> records) const {
+  std::set<ObjectId> packs;
+  for (const Address& address : records) {
+    if (address.volume != 0) packs.insert({address.volume, address.object});
+  }
+  adopt_packs({{id, packs}});
+}
+
+void Reinstatement::adopt_packs(const std::map<VersionId, std::set<ObjectId>>& packs) const {
+  std::map<std::pair<uint64_t, uint64_t>, std::set<uint32_t>> uses;  // By write and volume.
+  for (const auto& [id, own] : packs) {
+    for (const ObjectId& pack : own) uses[{id.write, pack.volume}].insert(id.run);
+  }
+  adopt({std::from_range, packs | std::views::values | std::views::join});
+  Commits commits(*this, context_.options.keys_in_recovery_commit);
   for (const auto& [use, runs] : uses) {
     commits.add(1, runs.size() * sizeof(uint32_t),
                 [&](Transaction& transaction) { put_use(transaction, use.first, use.second, runs); });
@@ -278,11 +293,12 @@ void Reinstatement::replace_lost_segments(const Evidence& evidence, Kv::Revision
       });
     }
     if (lost.empty()) continue;
-    adopt_contents({{id, {stored}}});
+    adopt({object_of(stored)});
     for (const pb::Segment& segment : lost) {
       const SegmentInfo input = from_record(segment);
       Table rows =
           read_rows_in_bulk(context_.reader, stored, segment.first_row() - source.first_row(), input.rows);
+      adopt_records(id, addresses_of(rows));
       replace_segments(context_, {dataset, id, segment.first_row(), {&input, 1}}, std::move(rows), {},
                        [&](Transaction& transaction) {
                          note_moved_rows(transaction, dataset);
@@ -294,16 +310,18 @@ void Reinstatement::replace_lost_segments(const Evidence& evidence, Kv::Revision
   }
 }
 
+bool Reinstatement::is_usable(ObjectId object) const {
+  const CatalogView view = context_.catalog.view();
+  return findings_.has(object) && !is_released(view, object) && !is_being_freed(view, object);
+}
+
 bool Reinstatement::is_whole(const pb::Segment& segment) const {
-  const auto is_usable = [&](ObjectId object) {
-    const CatalogView view = context_.catalog.view();
-    return findings_.has(object) && !is_released(view, object) && !is_being_freed(view, object);
-  };
   const SegmentInfo stored = from_record(segment);
   if (!is_usable(object_of(stored))) return false;
   progress_("checking the writes that have turned up");
   adopt({object_of(stored)});
-  return std::ranges::all_of(read_packs(context_.reader, stored) | std::views::keys, is_usable);
+  return std::ranges::all_of(read_packs(context_.reader, stored) | std::views::keys,
+                             std::bind_front(&Reinstatement::is_usable, this));
 }
 
 // They may be gone from the disks. The recovery ends by writing one that replaces them.

@@ -43,6 +43,8 @@ class Reinstatement {
   void adopt(const std::set<ObjectId>& objects) const;
   // Their packs too, as those versions'.
   void adopt_contents(const Contents& contents);
+  // Just the packs of these.
+  void adopt_records(VersionId id, std::span<const Address> records) const;
 
   // Adopts the packs of the segments that an earlier try or recovery could not find, and that this one has.
   void read_unread();
@@ -52,7 +54,9 @@ class Reinstatement {
   // unless its other rows `may_be_wanted`.
   void replace_lost_segments(const Evidence& evidence, Kv::Revision listed_from, bool may_be_wanted);
 
-  // Whether the segment and all its packs were found, and can be adopted. The segment itself then is.
+  // Whether it was found, and can be adopted.
+  bool is_usable(ObjectId object) const;
+  // Whether the segment and all its packs are usable. A usable segment is adopted.
   bool is_whole(const pb::Segment& segment) const;
 
   // Saves the versions, with the objects that they need. Each has at least the rows that the catalog has of
@@ -82,6 +86,7 @@ class Reinstatement {
  private:
   struct Part;
 
+  void adopt_packs(const std::map<VersionId, std::set<ObjectId>>& packs) const;
   void put_parts(const std::string& dataset, std::span<const Part> parts);
   void drop_notes(VersionId id) const;
 

@@ -1,0 +1,158 @@
+// Late disks that have only some of a live run's batches.
+#include "true_disks.h"
+
+namespace corrow::dataset {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class LateGaps : public TrueDisks {
+ protected:
+  LateGaps() {
+    writer.open();
+    append(writer, 0);
+    old = images();
+  }
+
+  // Each is [first, end).
+  using Batches = std::vector<std::pair<size_t, size_t>>;
+
+  void append_until(size_t end) {
+    for (size_t batch = segments.size(); batch < end; ++batch) {
+      append(writer, batch);
+      segments.push_back(index_of(site).back());
+    }
+  }
+  void restore_without(const std::vector<ObjectId>& objects) {
+    sweep(site);
+    whole = images();
+    lose(site, objects);
+    restore_on_old_images();
+    write_elsewhere();
+    site[0].load(make_run(2, 20));
+  }
+  Nanos start_of(size_t batch) const { return live[2 * batch - 2].time + 1; }
+  void expect_in(const std::string& dataset, const Batches& batches) {
+    Events events;
+    Json recorded = Json::array();
+    for (const auto& [from, end] : batches) {
+      events.append_range(part(live, 2 * from, 2 * end));
+      recorded.push_back(Json::array({start_of(from), start_of(end)}));
+    }
+    EXPECT_EQ(site[0].read("latest", dataset), events);
+    EXPECT_EQ(site[0].act("runs", {{"dataset", dataset}})["runs"][0]["recorded"], recorded);
+  }
+  std::string keep_what_is_there() {
+    const auto doubts = put_back();
+    EXPECT_THAT(doubts,
+                testing::IsSupersetOf({HasSubstr("runs [5] that are incomplete"), HasSubstr("kept apart")}));
+    return keep_apart(doubts);
+  }
+  std::string keep_the_rest() {
+    site.stop();
+    for (size_t node = 0; node < whole.size(); ++node) site.add_disk(node, whole[node]);
+    site.start();
+    const auto doubts = late_doubts(site);
+    EXPECT_THAT(doubts, testing::Not(testing::Contains(HasSubstr("incomplete"))));
+    return keep_apart(doubts);
+  }
+
+  const Writer writer{site, 5};
+  std::vector<ObjectId> segments{1};  // By batch.
+  Images whole;
+};
+
+TEST_F(LateGaps, BatchesAroundThoseOnNoDiskAreKeptAndOutliveTheirFiles) {
+  append_until(7);
+  restore_without({segments[1], segments[4]});
+
+  const std::string apart = keep_what_is_there();
+  agree_to_delete(site);
+  delete_unknown(site);
+  restore_again();
+  expect_in(apart, {{2, 4}, {5, 7}});
+  EXPECT_EQ(site[0].read(), first + make_run(2, 20) + part(live, 0, 2));
+  expect_whole(site);
+}
+
+TEST_F(LateGaps, ThoseThatFillTheGapsLaterAreKeptToo) {
+  append_until(7);
+  restore_without({segments[3], segments[5]});
+
+  const std::string apart = keep_what_is_there();
+  expect_in(keep_the_rest(), {{3, 4}, {5, 6}});
+  restore_again();
+  EXPECT_THAT(late_doubts(site), IsEmpty());
+  expect_in(apart, {{1, 3}, {4, 5}, {6, 7}});
+}
+
+TEST_F(LateGaps, ThoseBeforeTheFirstGapStillComeBackInPlace) {
+  append_until(6);
+  lose(site, {segments[3]});
+  restore_on_old_images();
+
+  expect_in(keep_what_is_there(), {{2, 3}, {4, 6}});
+  EXPECT_EQ(site[0].read(), first + part(live, 0, 4));
+}
+
+TEST_F(LateGaps, ABatchThatWasStoredAheadOfAMissingOneIsKept) {
+  std::promise<void> stored;
+  site[0].writer.after_next_segment([&] { stored.set_value(); });
+  auto ahead = std::async(std::launch::async,
+                          [&] { writer.append(part(live, 4, 6), start_of(3), {{"after", start_of(2)}}); });
+  stored.get_future().wait();
+  append(writer, 1);
+  ahead.get();
+  restore_without({index_of(site).end()[-2]});
+
+  expect_in(keep_what_is_there(), {{2, 3}});
+  expect_in(keep_the_rest(), {{1, 2}});
+}
+
+TEST_F(LateGaps, AFailedTryThatIsKeptDoesNotStandForTheAcknowledgedOne) {
+  const Events other = part(make_run(5, 60, 2), 2, 4);
+  site[0].writer.after_next_segment([] { fail(Fault::kRetry, "died"); });
+  EXPECT_THAT([&] { writer.append(other, start_of(2)); }, Fails(Fault::kRetry, "died"));
+  append_until(4);
+  restore_without({segments[1], segments[2]});
+
+  EXPECT_EQ(site[0].read("latest", keep_what_is_there()), other + part(live, 6, 8));
+  expect_in(keep_the_rest(), {{1, 3}});
+}
+
+TEST_F(LateGaps, ATryThatIsKnownToHaveFailedFillsNoGap) {
+  site[0].writer.after_next_segment([] { fail(Fault::kRetry, "died"); });
+  EXPECT_THAT([&] { writer.append(part(make_run(5, 60, 2), 2, 4), start_of(2)); },
+              Fails(Fault::kRetry, "died"));
+  append_until(4);
+  restore_without({segments[1]});
+
+  expect_in(keep_what_is_there(), {{2, 4}});
+}
+
+TEST_F(LateGaps, AMergedSegmentIsKeptWithoutTheOneBefore) {
+  append_until(30);
+  close_and_merge(writer);
+  const size_t rows_in_first = site[0].timeline()->segments[1].rows;
+  ASSERT_LT(rows_in_first, live.size());
+  restore_without({index_of(site)[1]});
+
+  EXPECT_EQ(site[0].read("latest", keep_what_is_there()), part(live, rows_in_first, live.size()));
+  EXPECT_EQ(site[0].read("latest", keep_the_rest()), part(live, 2, rows_in_first));
+}
+
+TEST_F(LateGaps, AMissingPackCostsAMergedSegmentOnlyItsOwnRows) {
+  append_until(4);
+  const Address record = last_record(site);
+  append_until(30);
+  close_and_merge(writer);
+  restore_without({{record.volume, record.object}});
+
+  EXPECT_EQ(site[0].read("latest", keep_what_is_there()), part(live, 2, 6) + part(live, 8, 60));
+  expect_whole(site);
+  EXPECT_EQ(site[0].read("latest", keep_the_rest()), part(live, 6, 8));
+}
+
+}  // namespace
+}  // namespace corrow::dataset
