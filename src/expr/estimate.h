@@ -9,7 +9,8 @@
 
 namespace corrow::expr {
 
-class SquaredLength;
+struct Estimates;
+struct SquaredLength;
 
 // Holds every value that a node can have: interval arithmetic. A condition's values are 0 and 1.
 struct Estimate {
@@ -33,10 +34,26 @@ Estimate estimate(const Node& node, const Assumptions& assumptions);
 // any arithmetic, unlike implied(), but finds no gaps, and its limits may be a millionth too wide.
 Estimate proved_values(const Expression& cut, const Input& input, const Assumptions& assumptions);
 
+// What gives an estimate from those of some operands.
+struct Operation {
+  Operation() = default;
+  // Neither a number nor an input. `and` and `or` may be given any of their operands.
+  explicit Operation(const Node& its_node);
+  // Its operands are the parts, and after them perhaps the sum as it is written.
+  explicit Operation(const SquaredLength& its_length) : length(&its_length) {}
+
+  const Node* node = nullptr;
+  const SquaredLength* length = nullptr;
+  bool is_square = false;    // Of the first operand.
+  bool is_function = false;  // Its rule is in function_ranges.h, and not in interval_rules.h.
+};
+
 // The same estimates of one expression, made ready to be worked out for many rows. Safe to use from many
 // threads.
 class Estimator {
  public:
+  class Memo;
+
   explicit Estimator(Expression expression);
 
   // `distance` is one input, also where it is written out by hand. So are `r` and `rho`.
@@ -49,6 +66,11 @@ class Estimator {
     for (size_t input = 0; input < inputs_.size(); ++input) inputs.push_back(value_of(input));
     return run(inputs);
   }
+  // For `count` rows at once. The result lasts until the thread's next such call. With one memo, each code of
+  // an input must always stand for the same, and so must each uniform input.
+  const Estimates& operator()(std::span<const Estimates> inputs, size_t count, Memo& memo) const;
+  // Whether anything needs Estimates::has_bits of the inputs.
+  bool reads_bits() const;
 
   // For rows whose inputs lie within `all`: each part that is then one number, such as a table by run in one
   // run, is worked out beforehand. Inputs that only such parts read are left out.
@@ -58,20 +80,20 @@ class Estimator {
   Estimator() = default;
 
   struct Step {
-    const Node* node = nullptr;  // Takes its operands off a stack. Without it, the step pushes one of these.
+    bool pushes() const { return !operation.node && !operation.length; }
+
+    Operation operation;  // Takes its operands off a stack.
+    size_t operands = 0;
+    std::shared_ptr<const SquaredLength> length;  // The operation's.
+    // Without an operation, the step pushes one of these.
     std::optional<size_t> input;
     Estimate constant;
-    // In place of `node`: takes its parts off the stack, and after them the sum, unless it is plain.
-    std::shared_ptr<const SquaredLength> length;
-
-    size_t operands() const;
-    Estimate operator()(std::span<const Estimate> operands, std::span<const Estimate> inputs) const;
   };
 
-  void add(const Node& node);
-  // Without looking for a length.
-  void add_sum(const Node& node);
+  void add(const Node& node, bool finds_lengths = true);
   Estimate run(std::span<const Estimate> inputs) const;
+  void apply_function(size_t step, std::span<const Estimates* const> operands, const uint8_t* codes,
+                      size_t count, Memo& memo, Estimates& out) const;
 
   Expression expression_;
   std::vector<Input> inputs_;

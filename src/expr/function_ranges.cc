@@ -117,9 +117,8 @@ void add_cells(const Lookup& table, std::span<const Stretch> axes, size_t cell, 
     add_cells(table, axes.subspan(1), cell * axes.front().length + index, all);
 }
 
-}  // namespace
-
-Estimate estimate_function(Op op, const Estimate& left, const Estimate& right) {
+// Both have numbers. A function of a single operand ignores `right`.
+Estimate of_numbers(Op op, const Estimate& left, const Estimate& right) {
   const Range &a = left.range, &b = right.range;
   switch (op) {
     case Op::kFloorDivide:
@@ -203,6 +202,15 @@ Estimate estimate_lookup(const Lookup& table, std::span<const Estimate> place) {
   if (cells > 0) add_cells(table, axes, 0, all);
   all.range = widened(all.range);
   return all;
+}
+
+}  // namespace
+
+Estimate estimate_function(const Node& node, std::span<const Estimate> operands) {
+  if (node.op == Op::kLookup) return estimate_lookup(*node.table, operands);
+  const Estimate &left = operands.front(), &right = operands.back();
+  if (node.op == Op::kPower) return estimate_power(left, right);
+  return left.has_numbers() && right.has_numbers() ? of_numbers(node.op, left, right) : Estimate{kNoNumber};
 }
 
 }  // namespace corrow::expr

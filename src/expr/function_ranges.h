@@ -4,7 +4,7 @@
 
 #include "expr/estimate.h"
 
-// Interval arithmetic for what is more than a sum or a product. Each operand has numbers, unless it says so.
+// Interval arithmetic for what is more than a sum or a product.
 namespace corrow::expr {
 
 // Below 2^53 integer arithmetic is float arithmetic, and rounding keeps order, so limits worked out in
@@ -17,11 +17,7 @@ inline Range widened(Range range) {
   return {outward(range.low, -1), outward(range.high, 1)};
 }
 
-// For kFloorDivide, kModulo, kInt, and kExp to kAtan2. One of a single operand ignores `right`.
-Estimate estimate_function(Op op, const Estimate& left, const Estimate& right);
-
-// These take any operands.
-Estimate estimate_power(const Estimate& base, const Estimate& exponent);
-Estimate estimate_lookup(const Lookup& table, std::span<const Estimate> place);
+// For an operation that is a function. Each takes tens of nanoseconds.
+Estimate estimate_function(const Node& node, std::span<const Estimate> operands);
 
 }  // namespace corrow::expr

@@ -6,10 +6,8 @@
 namespace corrow::expr {
 namespace {
 
-// With factors and lengths within these limits nothing overflows, and what underflows is less than the slack.
+// With factors within this limit, a length up to SquaredLength::kLongest does not overflow.
 constexpr double kLargestFactor = 1e30;
-constexpr double kLongest = 1e50;
-constexpr double kRounding = 1e-12;  // Of up to kMaxDepth steps.
 
 // But for its sign, a value is `inner` times `factor`.
 struct Scaled {
@@ -140,54 +138,18 @@ std::optional<SquaredLength> SquaredLength::of(const Node& sum) {
   SquaredLength length;
   const auto [earlier, later] = first.subjects;
   const Source radius = axes == 7 ? Source::kR : Source::kRho;
-  length.is_midpoint_ = first.sort == Coordinate::kMidpoint;
-  if (first.sort != Coordinate::kGap) length.parts_.push_back(node_of({radius, earlier}));
-  if (length.is_midpoint_) length.parts_.push_back(node_of({radius, later}));
-  if (first.sort != Coordinate::kPoint) length.parts_.push_back(node_of(Input::distance(later, earlier)));
+  length.is_midpoint = first.sort == Coordinate::kMidpoint;
+  if (first.sort != Coordinate::kGap) length.parts.push_back(node_of({radius, earlier}));
+  if (length.is_midpoint) length.parts.push_back(node_of({radius, later}));
+  if (first.sort != Coordinate::kPoint) length.parts.push_back(node_of(Input::distance(later, earlier)));
   for (const Coordinate& each : all) {
     const double weight = each.factor * each.factor;
-    length.weights_ = {std::min(length.weights_.low, weight), std::max(length.weights_.high, weight)};
+    length.weights = {std::min(length.weights.low, weight), std::max(length.weights.high, weight)};
     if (!each.centre) continue;
-    length.parts_.push_back(each.centre);
-    length.centre_scales_.push_back(each.centre_scale);
+    length.parts.push_back(each.centre);
+    length.centre_scales.push_back(each.centre_scale);
   }
   return length;
-}
-
-// By the triangle inequality.
-Estimate SquaredLength::estimate(std::span<const Estimate> parts) const {
-  const auto lengths = parts.first(parts.size() - centre_scales_.size());
-  // The distance may be NaN for a z that a midpoint's `rho` doesn't read.
-  const auto own = lengths.first(is_midpoint_ ? 2 : 1);
-  if (!std::ranges::all_of(own, &Estimate::has_numbers)) return {{kInfinity, -kInfinity}};
-  bool nan = std::ranges::any_of(own, &Estimate::nan);
-  Range length = own.front().range;
-  if (is_midpoint_) {
-    const Range& other = own.back().range;
-    const double apart = lengths.back().nan ? kInfinity : lengths.back().range.high;
-    length = {
-        std::min(std::max(length.low, other.low), kLongest) * (1 - kRounding) - apart / 2 * (1 + kRounding),
-        (length.high + other.high) / 2};
-    nan |= !(length.high < kLongest);
-  }
-  Range centre{0, 0};
-  for (size_t axis = 0; axis < centre_scales_.size(); ++axis) {
-    const Estimate& value = parts[lengths.size() + axis];
-    const auto [low, high] = value.range;
-    const double least = std::max({low, -high, 0.0}) * centre_scales_[axis];
-    const double most = std::max(-low, high) * centre_scales_[axis];
-    if (!value.has_numbers() || !(most < kLongest)) return {};
-    centre = {centre.low + least * least, centre.high + most * most};
-    nan |= value.nan;
-  }
-  centre = {std::sqrt(centre.low), std::sqrt(centre.high)};
-  const auto less = [](double a, double b) {
-    return a * (1 - kRounding) - b * (1 + kRounding) - 1 / kLongest;
-  };
-  const double low =
-      std::max({less(std::min(length.low, kLongest), centre.high), less(centre.low, length.high), 0.0});
-  const double high = (length.high + centre.high) * (1 + kRounding) + 1 / kLongest;
-  return {{weights_.low * low * low, high < kLongest ? weights_.high * high * high : kInfinity}, nan};
 }
 
 }  // namespace corrow::expr

@@ -10,9 +10,7 @@ struct Event {
   Layer* layer = nullptr;
   uint32_t entry = 0;
   Moment own_time;
-  Nanos move = 0;  // By a shift.
 
-  Moment time() const { return {shifted(own_time.low, move), shifted(own_time.high, move)}; }
   uint8_t code(size_t column) const { return layer->codes(column)[entry]; }
   uint32_t row() const { return layer->row(entry); }
   bool is(const Event& other) const {
@@ -40,15 +38,19 @@ struct Entries {
   }
 };
 
-// By expr::Subject; null for those that are absent.
-struct Subjects : std::array<const Event*, expr::kSubjects> {
-  Subjects() : array{} {}
-  const Event*& operator[](expr::Subject subject) { return data()[std::to_underlying(subject)]; }
-  const Event* operator[](expr::Subject subject) const { return data()[std::to_underlying(subject)]; }
-};
+// Of integers. Beyond 2^53 the nearest float64 may lie on the wrong side.
+expr::Estimate between(auto low, auto high) {
+  auto outward = [](double nearest, double toward) {
+    return std::abs(nearest) < expr::kExactInFloat ? nearest : std::nextafter(nearest, toward);
+  };
+  return {{outward(static_cast<double>(low), -INFINITY), outward(static_cast<double>(high), INFINITY)},
+          false};
+}
 
 inline Verdict verdict_of(const expr::Estimate& condition) {
-  return !condition.can_be(true) ? kNo : condition.can_be(false) ? kMaybe : kYes;
+  const auto [low, high] = condition.range;
+  const bool can_pass = (low <= 1) & (high >= 1);  // Without a branch.
+  return static_cast<Verdict>(can_pass + (can_pass & (low > 0)));
 }
 
 // What one segment's sketch says of the values of a plan's columns.
@@ -65,8 +67,7 @@ class Bounds {
   // The same for x, y and z, if all have codes.
   const std::optional<std::array<size_t, 3>>& axes() const { return axes_; }
 
-  // An input of a formula: for the rows of a book's entry; for any row; and for these events. The last is not
-  // for a class or a near.
+  // An input of a formula: for the rows of a book's entry, and for any row.
   expr::Estimate of(size_t coded_column, const Book::Entry& entry) const {
     return {{entry.least, entry.greatest},
             entry.nans > 0,
@@ -76,12 +77,6 @@ class Bounds {
                                                   : expr::Wide{static_cast<int64_t>(entry.bits)}};
   }
   expr::Estimate of(const Formula& formula, size_t input) const;
-  expr::Estimate of(const Formula& formula, size_t input, const Subjects& subjects) const {
-    const size_t column = coded(formula, input);
-    if (column == kNoCodes) return without_codes(formula, input, subjects);
-    return of(column,
-              sketch_.book(column)[subjects[formula.estimator.inputs()[input].subject]->code(column)]);
-  }
 
   // A distance that is worked out as `radius` is truly so many steps of the grid: the least, and the most.
   // Only given axes().
@@ -97,9 +92,6 @@ class Bounds {
   }
 
  private:
-  expr::Estimate without_codes(const Formula& formula, size_t input, const Subjects& subjects) const;
-  expr::Estimate distance(Point to, Point from) const;
-
   Sketch& sketch_;
   const Timeline::Segment& segment_;
   const uint32_t run_;

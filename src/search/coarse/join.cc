@@ -195,9 +195,8 @@ void Join::lower(const Verdicts& verdicts) {
 }
 
 Verdicts Join::where(const Match& match, std::span<const uint32_t> among) {
-  const Matcher matcher(pass_, match, pairs_, delayed_);
-  Verdicts verdicts(among.size());
-  for (size_t at = 0; at < among.size(); ++at) verdicts[at] = matcher(among[at], among[at]);
+  Verdicts verdicts(among.size(), kYes);
+  Matcher(pass_, match, pairs_, delayed_).lower(among, among, verdicts.data());
   return verdicts;
 }
 

@@ -39,8 +39,8 @@ struct Closeness {
   bool set_radius(double steps);
 };
 
-// Tubes around lines that are known only roughly, side by side. See line_distance() in expr/estimate.cc for
-// the bound.
+// Tubes around lines that are known only roughly, side by side. See line_distance() in expr/interval_rules.cc
+// for the bound.
 struct Lines {
   struct Ball {
     std::array<double, 3> centre;

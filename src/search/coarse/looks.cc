@@ -129,28 +129,42 @@ class Surroundings {
   std::vector<Mask> sure_;  // The events that surely pass the filter.
 };
 
-// Fills in a near's columns for anchor `at`.
-void estimate_near(const Near& near, std::span<const std::unique_ptr<Surroundings>> looks, bool counts,
-                   size_t at, uint32_t anchor, std::span<Estimate> columns) {
-  Estimate& count = columns[0] = {{0, counts ? 0 : expr::kInfinity}, false};
-  for (const auto& look : looks.first(counts ? looks.size() : 0)) {
-    double sure = 0, possible = 0;
-    const bool saw_all = look->for_each(
-        at, true, [&](uint32_t, Verdict verdict) { return ++possible, sure += verdict == kYes, Wish::kAny; });
-    count.range = {std::max(count.range.low, sure), saw_all ? count.range.high + possible : expr::kInfinity};
-  }
-  if (near.outputs.empty()) return;
-  std::optional<std::pair<uint32_t, Verdict>> picked;
-  const bool saw_all =
-      looks.front()->for_each(at, near.pick == NearSpec::Pick::kLast, [&](uint32_t event, Verdict verdict) {
-        picked = {event, verdict};
-        return Wish::kNone;
+// The estimates of a near's count, for each anchor.
+std::vector<Estimate> estimate_count(std::span<const std::unique_ptr<Surroundings>> looks, size_t anchors) {
+  std::vector counts(anchors, Estimate{{0, 0}, false});
+  for (const auto& look : looks) {
+    for (size_t at = 0; at < anchors; ++at) {
+      double sure = 0, possible = 0;
+      const bool saw_all = look->for_each(at, true, [&](uint32_t, Verdict verdict) {
+        return ++possible, sure += verdict == kYes, Wish::kAny;
       });
-  for (size_t output = 0; output < near.outputs.size(); ++output) {
-    columns[1 + output] = !saw_all || (picked && picked->second != kYes) ? Estimate{}
-                          : picked
-                              ? looks.front()->matcher().estimate(near.outputs[output], anchor, picked->first)
-                              : Estimate{{expr::kInfinity, -expr::kInfinity}};
+      expr::Range& count = counts[at].range;
+      count = {std::max(count.low, sure), saw_all ? count.high + possible : expr::kInfinity};
+    }
+  }
+  return counts;
+}
+
+// Narrows the estimates of a near's outputs, for each anchor at `among`.
+void estimate_outputs(Pass& pass, const Near& near, Surroundings& look, std::span<const uint32_t> among,
+                      std::span<std::vector<Estimate>> columns) {
+  Indices sure, anchors, events, lonely;
+  for (uint32_t at = 0; at < among.size(); ++at) {
+    std::optional<std::pair<uint32_t, Verdict>> picked;
+    const bool saw_all =
+        look.for_each(at, near.pick == NearSpec::Pick::kLast, [&](uint32_t event, Verdict verdict) {
+          picked = {event, verdict};
+          return Wish::kNone;
+        });
+    if (saw_all && !picked) lonely.push_back(at);
+    if (saw_all && picked && picked->second == kYes)
+      sure.push_back(at), anchors.push_back(among[at]), events.push_back(picked->first);
+  }
+  for (const auto& [output, column] : std::views::zip(near.outputs, columns)) {
+    if (column.empty()) continue;
+    const std::vector<Estimate> values = pass.estimate(output, look.matcher().cases(anchors, events));
+    for (size_t at = 0; at < sure.size(); ++at) column[sure[at]] = values[at];
+    for (const uint32_t at : lonely) column[at] = {{expr::kInfinity, -expr::kInfinity}};
   }
 }
 
@@ -194,20 +208,29 @@ Matcher::Matcher(Pass& pass, const Match& match, const Anchors& anchors, const E
   if ((match.sphere && !centres_) || (match.same && !same_book_)) unknown_ = kMaybe;
 }
 
-Estimate Matcher::estimate(const Formula& formula, size_t anchor, size_t visitor,
-                           std::span<const Estimate> near) const {
-  std::array<Event, expr::kSubjects> events;
-  Subjects subjects;
-  for (const Subject subject : {Subject::kEvent, Subject::kPrompt, Subject::kDelayed}) {
-    const Entries* part = anchors_.part(subject);
-    if (!part) continue;
-    Event& event = events[std::to_underlying(subject)] = (*part)[anchor];
-    event.move = anchors_.move(subject, anchor);
-    subjects[subject] = &event;
-  }
-  if (!subjects[match_.visitor])
-    subjects[match_.visitor] = &(events[std::to_underlying(match_.visitor)] = visitors_[visitor]);
-  return pass_.estimate(formula, subjects, near);
+Cases Matcher::cases(std::span<const uint32_t> anchors, std::span<const uint32_t> visitors) const {
+  Cases all{anchors.size()};
+  all[match_.visitor] = {visitors_.layer, visitors_.entries.data(), visitors.data()};
+  for (const Subject subject : {Subject::kEvent, Subject::kPrompt, Subject::kDelayed})
+    if (const Entries* part = anchors_.part(subject))
+      all[subject] = {part->layer, part->entries.data(), anchors.data(),
+                      subject == anchors_.place ? nullptr : anchors_.shifts,
+                      subject == Subject::kPrompt ? 1 : -1};
+  return all;
+}
+
+void Matcher::lower(std::span<const uint32_t> anchors, std::span<const uint32_t> visitors,
+                    Verdict* verdicts) const {
+  if (match_.sphere || match_.same)
+    for (size_t at = 0; at < anchors.size(); ++at)
+      verdicts[at] = std::min(verdicts[at], closeness(anchors[at], visitors[at]));
+  if (!match_.rest) return;
+  const Indices open = indices_where(anchors.size(), [&](uint32_t at) { return verdicts[at] != kNo; });
+  Indices own_anchors(open.size()), own_visitors(open.size());
+  for (size_t at = 0; at < open.size(); ++at)
+    own_anchors[at] = anchors[open[at]], own_visitors[at] = visitors[open[at]];
+  const Verdicts rest = pass_.judge(*match_.rest, cases(own_anchors, own_visitors));
+  for (size_t at = 0; at < open.size(); ++at) verdicts[open[at]] = std::min(verdicts[open[at]], rest[at]);
 }
 
 Verdicts sees(Pass& pass, const Look& look, const Anchors& anchors, std::span<const uint32_t> among) {
@@ -228,28 +251,25 @@ Verdicts sees(Pass& pass, const Look& look, const Anchors& anchors, std::span<co
 
 Verdicts passes_near_where(Pass& pass, const Anchors& pairs, std::span<const uint32_t> among) {
   const Plan& plan = pass.plan();
-  Verdicts verdicts(among.size(), kYes);
-  if (among.empty() || !plan.near_where) return verdicts;
-  std::vector<std::vector<std::unique_ptr<Surroundings>>> looks;
-  std::vector<uint8_t> counts;
+  if (among.empty() || !plan.near_where) return Verdicts(among.size(), kYes);
+  const Formula& where = *plan.near_where;
+  std::vector<std::vector<Estimate>> columns(pass.exact().near_schema.size());  // Empty unless it is read.
+  for (const auto& [input, column] : std::views::zip(where.estimator.inputs(), where.others))
+    if (input.source == expr::Source::kNear) columns[column].resize(among.size());
   for (const Near& near : plan.near) {
-    looks.emplace_back();
+    std::vector<std::unique_ptr<Surroundings>> looks;
     for (const Look& look : near.looks)
-      looks.back().push_back(std::make_unique<Surroundings>(pass, look, pairs, among));
-    counts.push_back(std::ranges::contains(plan.near_where->estimator.inputs(),
-                                           pass.exact().near_schema[near.first_column].name,
-                                           &expr::Input::name));
+      looks.push_back(std::make_unique<Surroundings>(pass, look, pairs, among));
+    if (!columns[near.first_column].empty()) columns[near.first_column] = estimate_count(looks, among.size());
+    if (!near.outputs.empty())
+      estimate_outputs(pass, near, *looks.front(), among, std::span(columns).subspan(near.first_column + 1));
   }
-  const Matcher members(pass, plan.pair, pairs, pairs.delayed ? *pairs.delayed : *pairs.prompt);
-  std::vector<Estimate> columns(pass.exact().near_schema.size());
-  for (size_t at = 0; at < among.size(); ++at) {
-    for (size_t near = 0; near < looks.size(); ++near)
-      estimate_near(plan.near[near], looks[near], counts[near], at, among[at],
-                    std::span(columns).subspan(plan.near[near].first_column));
-    verdicts[at] = verdict_of(members.estimate(*plan.near_where, among[at], among[at], columns));
-    // A pair then stands for rows that only the exact engine can count.
-    if (pass.exact().search().every_third) verdicts[at] = std::min(verdicts[at], kMaybe);
-  }
+  Cases cases =
+      Matcher(pass, plan.pair, pairs, pairs.delayed ? *pairs.delayed : *pairs.prompt).cases(among, among);
+  cases.near = columns;
+  Verdicts verdicts = pass.judge(where, cases);
+  // A pair then stands for rows that only the exact engine can count.
+  if (pass.exact().search().every_third) std::ranges::replace(verdicts, kYes, kMaybe);
   return verdicts;
 }
 

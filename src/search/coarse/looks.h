@@ -42,7 +42,18 @@ class Matcher {
   // Keeps references to its arguments.
   Matcher(Pass& pass, const Match& match, const Anchors& anchors, const Entries& visitors);
 
-  Verdict operator()(size_t anchor, size_t visitor) const {
+  // Lowers the verdict of each anchor and its visitor to the match's.
+  void lower(std::span<const uint32_t> anchors, std::span<const uint32_t> visitors, Verdict* verdicts) const;
+  // For Pass::judge(). Keeps pointers into its arguments.
+  Cases cases(std::span<const uint32_t> anchors, std::span<const uint32_t> visitors) const;
+
+  Verdict operator()(uint32_t anchor, uint32_t visitor) const {
+    const Verdict close = closeness(anchor, visitor);
+    if (!match_.rest || close == kNo) return close;
+    return std::min(close, pass_.judge(*match_.rest, cases({&anchor, 1}, {&visitor, 1})).front());
+  }
+  // By the sphere and the equality alone.
+  Verdict closeness(size_t anchor, size_t visitor) const {
     Verdict all = unknown_;
     if (same_book_) {
       const uint8_t code = same_[0][visitors_.entries[visitor]];
@@ -63,11 +74,8 @@ class Matcher {
           (least <= squared_steps_[1]) & (axes_[0][0][entry] != 0) & (axes_[1][0][centre] != 0);
       all = std::min(all, static_cast<Verdict>(may_be + (is_inside & (most <= squared_steps_[0]))));
     }
-    return match_.rest && all != kNo ? std::min(all, verdict_of(estimate(*match_.rest, anchor, visitor)))
-                                     : all;
+    return all;
   }
-  expr::Estimate estimate(const Formula& formula, size_t anchor, size_t visitor,
-                          std::span<const expr::Estimate> near = {}) const;
 
  private:
   Pass& pass_;

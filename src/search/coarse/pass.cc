@@ -16,7 +16,6 @@ constexpr size_t kWindowsAhead = 8;
 // Looking around an event costs about as much as listing so many.
 constexpr size_t kEventsPerLookup = 4;
 // For Pass::spend(): what costs as much as one test.
-constexpr size_t kStepsPerTest = 8;
 constexpr size_t kSiftedPerTest = 16;
 // Reading the sketch costs as much as the exact values of one row in so many. Finding a time among those
 // costs as much as so many rows.
@@ -63,20 +62,6 @@ std::unique_ptr<Selection> Pass::select(size_t filter, const Skim* skim) {
   Layer& layer = sketch().layer(skim);
   return std::make_unique<Selection>(sieve(filter), layer, segment_.rows,
                                      layer.is_whole() ? cache_.sketch_rows : cache_.skim_rows);
-}
-
-expr::Estimate Pass::estimate(const Formula& formula, const Subjects& subjects,
-                              std::span<const expr::Estimate> near) {
-  spend(1 + formula.estimator.steps() / kStepsPerTest);
-  return formula.estimator([&](size_t input) -> expr::Estimate {
-    const expr::Input& written = formula.estimator.inputs()[input];
-    if (written.source == expr::Source::kNear) return near[formula.others[input]];
-    if (written.source != expr::Source::kClass) return bounds_.of(formula, input, subjects);
-    const Event& event = *subjects[written.subject];
-    const Verdict verdict =
-        in_class(formula.others[input], {event.layer, {event.entry}, {event.own_time}}, {0}).front();
-    return {{verdict == kYes ? 1.0 : 0.0, verdict == kNo ? 0.0 : 1.0}, false};
-  });
 }
 
 Verdicts Pass::in_class(size_t index, const Entries& events, Indices among) {
@@ -135,16 +120,10 @@ void Pass::sift(const Sieve& sieve, const Entries& events, Indices& among, Verdi
   }
   for (const Formula* term : sieve.rest()) {
     if (among.empty()) return;
-    TermMemo& memo = term_memos_.try_emplace(term, *term, bounds_).first->second;
-    for (const uint32_t index : among) {
-      const Event event = events[index];
-      auto judge = [&] {
-        Subjects subjects;
-        subjects[Subject::kEvent] = &event;
-        return verdict_of(estimate(*term, subjects));
-      };
-      verdicts[index] = std::min(verdicts[index], memo.of(event, judge));
-    }
+    Cases cases{among.size()};
+    cases[Subject::kEvent] = {events.layer, events.entries.data(), among.data()};
+    const Verdicts own = judge(*term, cases);
+    for (size_t at = 0; at < among.size(); ++at) verdicts[among[at]] = std::min(verdicts[among[at]], own[at]);
     drop(among, verdicts);
   }
 }

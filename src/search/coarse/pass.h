@@ -4,8 +4,8 @@
 
 #include "base/time_set.h"
 #include "search/class_memo.h"
+#include "search/coarse/appraiser.h"
 #include "search/coarse/sieve.h"
-#include "search/coarse/term_memo.h"
 
 namespace corrow::coarse {
 
@@ -70,9 +70,14 @@ class Pass {
   void sift(size_t filter, const Entries& events, Indices& among, Verdicts& verdicts) {
     sift(sieve(filter), events, among, verdicts);
   }
-  // It is slow if the formula reads a class. `near` has the estimates of the plan's near columns.
-  expr::Estimate estimate(const Formula& formula, const Subjects& subjects,
-                          std::span<const expr::Estimate> near = {});
+  // A condition's verdict, or a value's estimate, for each case. They take a few nanoseconds each, given
+  // dozens.
+  Verdicts judge(const Formula& formula, const Cases& cases) { return appraiser_.judge(formula, cases); }
+  std::vector<expr::Estimate> estimate(const Formula& formula, const Cases& cases) {
+    return appraiser_.estimate(formula, cases);
+  }
+  // The verdicts of those at `among`; the others' are no.
+  Verdicts in_class(size_t index, const Entries& events, Indices among);
 
   // Takes a list's events off the count of those held.
   struct Release {
@@ -110,8 +115,6 @@ class Pass {
   static constexpr size_t kTestsPerPause = 1 << 15;
 
   void sift(const Sieve& sieve, const Entries& events, Indices& among, Verdicts& verdicts);
-  // The verdicts of those at `among`; the others' are no.
-  Verdicts in_class(size_t index, const Entries& events, Indices among);
   Verdicts judge_class(size_t index, const Entries& events, Indices among);
   std::optional<TimeSet> narrowed_by_class(size_t filter, std::span<const Interval> times);
 
@@ -126,7 +129,7 @@ class Pass {
   std::vector<std::unique_ptr<Selection>> selections_;
   std::optional<const Skim*> pair_skim_;
   ClassMemo class_memo_;  // By the segment's rows.
-  std::map<const Formula*, TermMemo> term_memos_;
+  Appraiser appraiser_{*this};
   size_t unpaused_ = 0;
   size_t held_ = 0;  // The events in all that are Found, before sifting.
   // A look has lacked room. Classes would then cost much and settle little, so they get a maybe.

@@ -3,7 +3,7 @@
 
 #include <cmath>
 
-#include "expr/estimate.h"
+#include "expr/interval_rules.h"
 #include "expr/lookup.h"
 #include "fixtures.h"
 #include "support/dice.h"
@@ -20,11 +20,13 @@ class Formulas : public Dice {
 
   std::string integer(int depth) {
     if (depth == 0 || one_in(3))
-      return pick({"a", "b", "n", "n", "on", "0", "1", "3", "6", "-1", "9007199254740993", "0xFFFFFFFFFFFFFFFF"});
+      return pick(
+          {"a", "b", "n", "n", "on", "0", "1", "3", "6", "-1", "9007199254740993", "0xFFFFFFFFFFFFFFFF"});
     const std::string left = integer(depth - 1);
     if (one_in(5)) return std::format("{}({})", pick({"~", "-", "abs"}), left);
     const std::string right = integer(depth - 1);
-    return std::format("({} {} {})", left, pick({"+", "-", "*", "//", "%", "&", "&", "|", "<<", ">>"}), right);
+    return std::format("({} {} {})", left, pick({"+", "-", "*", "//", "%", "&", "&", "|", "<<", ">>"}),
+                       right);
   }
 
   std::string value(int depth) {
@@ -53,7 +55,8 @@ class Formulas : public Dice {
       return std::format("({0} {3} not ({1}) {3} {2})", left, right, last, pick({"and", "or"}));
     }
     const bool is_whole = one_in(3);
-    const std::string left = is_whole ? integer(depth) : value(depth), right = is_whole ? integer(0) : value(0);
+    const std::string left = is_whole ? integer(depth) : value(depth),
+                      right = is_whole ? integer(0) : value(0);
     return one_in(8) ? std::format("isnan({})", left)
                      : std::format("{} {} {}", left, pick({"<", "<=", ">", "==", "!="}), right);
   }
@@ -71,13 +74,15 @@ class Formulas : public Dice {
     for (size_t row = 0; row < kRows; ++row) {
       table.columns[0].values<int64_t>()[row] =
           pick<int64_t>({0, 1, -1, 6, kEdge - 1, kEdge + 1, -kEdge - 1, INT64_MAX, INT64_MIN});
-      table.columns[1].values<uint64_t>()[row] = pick<uint64_t>({0, 2, 3, kEdge, kEdge + 1, 1ULL << 63, ~0ULL});
+      table.columns[1].values<uint64_t>()[row] =
+          pick<uint64_t>({0, 2, 3, kEdge, kEdge + 1, 1ULL << 63, ~0ULL});
       table.columns[2].values<int8_t>()[row] = pick<int8_t>({0, 1, -1, 2, 3, 63, 64, -128});
       table.columns[3].data[row] = static_cast<char>(below(2));
       for (const size_t column : {4, 5})
         table.columns[column].values<double>()[row] =
             one_in(2) ? between(-4, 4)
-                      : pick<double>({0, -0.0, 1, -1, 0.5, 1e-320, 1e170, -1e308, 0x1p53, INFINITY, -INFINITY, NAN});
+                      : pick<double>(
+                            {0, -0.0, 1, -1, 0.5, 1e-320, 1e170, -1e308, 0x1p53, INFINITY, -INFINITY, NAN});
     }
     return table;
   }
@@ -130,6 +135,26 @@ Estimate one_by_one(const Estimator& estimator, const Sketch& sketch, size_t row
   });
 }
 
+// In batches of any size, with codes or without.
+std::vector<Estimate> in_batches(const Estimator& estimator, const Sketch& sketch, Dice& dice) {
+  std::vector<Estimate> all;
+  std::vector<Estimates> inputs(estimator.inputs().size());
+  Estimator::Memo memo;
+  while (all.size() < kRows) {
+    const size_t first = all.size(), count = std::min(dice.pick<size_t>({1, 7, 33, 64, 64}), kRows - first);
+    for (const auto& [input, lanes] : std::views::zip(estimator.inputs(), inputs)) {
+      const Coded& column = sketch.at(input.name);
+      lanes.clear(estimator.reads_bits());
+      for (size_t lane = 0; lane < count; ++lane) lanes.set(lane, column.book[column.codes[first + lane]]);
+      if (!dice.one_in(4)) lanes.codes = &column.codes[first];
+      if (column.book.size() == 1) lanes.fill(column.book[0]);
+    }
+    const Estimates& found = estimator(inputs, count, memo);
+    for (size_t lane = 0; lane < count; ++lane) all.push_back(found[lane]);
+  }
+  return all;
+}
+
 // Returns how many estimates were one number, or NaN alone.
 size_t hold_drawn_formulas(uint64_t seed) {
   Formulas dice(seed);
@@ -151,12 +176,15 @@ size_t hold_drawn_formulas(uint64_t seed) {
         }) != "(accepted)")
       continue;
     const Estimator estimator(formula);
+    const std::vector<Estimate> all = in_batches(estimator, sketch, dice);
     for (size_t row = 0; row < kRows; ++row) {
-      const Estimate found = one_by_one(estimator, sketch, row);
+      const Estimate found = all[row], alone = one_by_one(estimator, sketch, row);
       const auto [low, high] = found.range;
-      if (!(std::isnan(exact[row]) ? found.nan : low <= exact[row] && exact[row] <= high)) {
-        ADD_FAILURE() << text << " is " << exact[row] << ", not " << low << " to " << high << "; seed " << seed
-                      << ", row " << row;
+      const bool holds = std::isnan(exact[row]) ? found.nan : low <= exact[row] && exact[row] <= high;
+      if (!holds || found.range != alone.range || found.nan != alone.nan) {
+        ADD_FAILURE() << std::format(
+            "{} is {}. It is estimated as {} to {}, and alone as {} to {}. Seed {}, row {}", text, exact[row],
+            low, high, alone.range.low, alone.range.high, seed, row);
         break;
       }
       sharp += found.nan ? low > high : low == high;
@@ -165,8 +193,18 @@ size_t hold_drawn_formulas(uint64_t seed) {
   return sharp;
 }
 
-TEST(Estimates, HoldWhatEachRowGives) {
-  for (const uint64_t seed : seeds(3)) EXPECT_GT(hold_drawn_formulas(seed), 80000);
+TEST(Estimates, HoldWhatEachRowGivesWithEveryInstructionSet) {
+  for (const uint64_t seed : seeds(3)) {
+    std::map<const IntervalRules*, size_t> sharp;
+    for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+      hwy::SetSupportedTargetsForTest(target);
+      SCOPED_TRACE(hwy::TargetName(target));
+      if (!sharp.contains(&IntervalRules::best())) sharp[&IntervalRules::best()] = hold_drawn_formulas(seed);
+    }
+    hwy::SetSupportedTargetsForTest(0);
+    EXPECT_GT(sharp.begin()->second, 80000);
+    for (const size_t each : sharp | std::views::values) EXPECT_EQ(each, sharp.begin()->second);
+  }
 }
 
 }  // namespace
