@@ -264,7 +264,10 @@ void Recovery::hear_late_witnesses(const Progress& progress) {
   turn_.take_late();
   const auto unchanged = [&](Transaction& transaction) {
     turn_.check_late(transaction);
-    if (last_restore(transaction.unguarded())->restore().late() != lineage->restore().late())
+    // An empty one raises no `late`, but would count as missed.
+    const auto now = last_restore(transaction.unguarded());
+    if (now->restore().late() != lineage->restore().late() ||
+        !std::ranges::equal(now->restore().heard(), lineage->restore().heard()))
       fail(Fault::kRetry, "more disks have turned up");
   };
   const std::set<ObjectId> notes = notes_in(context_.catalog.view());

@@ -47,8 +47,10 @@ bool strike(google::protobuf::RepeatedField<NodeId>& nodes, NodeId node) {
 }
 
 // False if this node has no disk in service that the recovery did not read. Disks that it may have read
-// without their labels are read again, but their review stands.
-bool note_arrivals(Restore& restore, NodeId self, std::span<const Disks::Report> disks) {
+// without their labels are read again, but their review stands. So it is with those that were `reported`
+// before, and that a reading has merely missed.
+bool note_arrivals(Restore& restore, NodeId self, std::span<const Disks::Report> disks,
+                   const std::set<uint64_t>& reported) {
   const std::set<std::string> awaited = strike_unheard(restore, self, disks);
   const bool was_unlabelled = strike(*restore.mutable_unlabelled(), self);
   bool arrived = was_unlabelled;
@@ -64,7 +66,7 @@ bool note_arrivals(Restore& restore, NodeId self, std::span<const Disks::Report>
     arrived = true;
     if (!may_have_evidence(disk)) continue;
     has_evidence = true;
-    is_news |= is_awaited || !was_unlabelled;
+    is_news |= !reported.contains(disk.label) && (is_awaited || !was_unlabelled);
   }
   if (!has_evidence) return arrived;
   if (restore.late() == 0) restore.clear_read_again();
@@ -77,16 +79,30 @@ bool note_arrivals(Restore& restore, NodeId self, std::span<const Disks::Report>
   return true;
 }
 
-void report_arrivals(Context context, const Restore& seen) {
-  if (Restore copy = seen; !note_arrivals(copy, context.self, context.store.report())) return;
+std::set<uint64_t> labels_of(std::span<const Disks::Report> disks) {
+  std::set<uint64_t> labels;
+  for (const Disks::Report& disk : disks) {
+    if (disk.label != 0) labels.insert(disk.label);
+  }
+  return labels;
+}
+
+// Returns the labels of the disks in service, all of which have then been reported.
+std::set<uint64_t> report_arrivals(Context context, const Restore& seen, const std::set<uint64_t>& reported) {
+  std::vector<Disks::Report> disks = context.store.report();
+  if (Restore copy = seen; !note_arrivals(copy, context.self, disks, reported)) return labels_of(disks);
   // What has arrived may itself be an old image.
   const std::vector<Disks::Store> stores = context.store.stores();
-  context.store.relabel(seen.heard());
-  const std::vector<Disks::Report> disks = context.store.report();
+  std::vector known(std::from_range, reported);
+  known.append_range(seen.heard());
+  context.store.relabel(known);
+  disks = context.store.report();
   if (stores != context.store.stores()) fail(Fault::kRetry, "a disk came or went while they were labelled");
   context.catalog.transact([&](Transaction& transaction) {
-    edit_restore(transaction, [&](Restore& restore) { return note_arrivals(restore, context.self, disks); });
+    edit_restore(transaction,
+                 [&](Restore& restore) { return note_arrivals(restore, context.self, disks, reported); });
   });
+  return labels_of(disks);
 }
 
 bool has_caught_up(Context context) {
@@ -121,10 +137,11 @@ void Witness::tick() {
   if (auto lineage = last_restore(context_.catalog.view()); lineage != lineage_) {
     context_.catalog.sync();
     inspector_.take_inventory();
+    if (lineage_ && lineage && lineage_->epoch() != lineage->epoch()) reported_.clear();
     lineage_ = std::move(lineage);
   }
   if (lineage_ && !lineage_->restore().recovered()) return;
-  if (lineage_) report_arrivals(context_, lineage_->restore());
+  if (lineage_) reported_ = report_arrivals(context_, lineage_->restore(), reported_);
   std::erase_if(fresh, [](const Disks::Store& store) { return !store->is_new() || !store->writable(); });
   if (fresh.empty() || !has_caught_up(context_)) return;
   for (const Disks::Store& store : fresh) {

@@ -28,6 +28,7 @@ class Witness {
   Inspector& inspector_;
   // As it stood at the last inventory.
   std::shared_ptr<const proto::Lineage> lineage_ = last_restore(context_.catalog.view());
+  std::set<uint64_t> reported_;  // The labels of the disks that were in service at the last tick.
 };
 
 }  // namespace corrow::cluster

@@ -769,6 +769,28 @@ TEST_F(TrueDisks, ThoseThatAreOnlyReadAgainDoNotReopenTheReview) {
   EXPECT_EQ(site[0].review.status({0, 1, 2}), nullptr);
 }
 
+TEST_F(TrueDisks, ANodeThatTheirReadingMissesKeepsItsReview) {
+  old = images();
+  restore_on_old_images();
+  agree_to_delete(site);
+  const auto restore = [&] { return last_restore(site[0].catalog.view())->restore(); };
+
+  mount(shelf);
+  site.start({}, [&] {
+    site.network.cap_timeouts(200ms);
+    site.network.isolate(5, true);
+  });
+  ASSERT_TRUE(eventually(
+      [&] { return std::ranges::contains(restore().unheard(), 5U, &proto::Lineage::Witness::node); }));
+  site.network.isolate(5, false);
+  site.network.cap_timeouts(1min);
+  ASSERT_TRUE(eventually([&] {
+    const auto state = restore();
+    return state.unheard().empty() && state.late() == 0;
+  }));
+  EXPECT_THAT(site[0].review.status({0, 1, 2, 3, 4, 5})["nodes"], ElementsAre(0, 1, 2));
+}
+
 TEST_F(TrueDisks, OneThatWasFullGetsItsLabelOnceItHasRoom) {
   old = images();
   site.disks[5].set_capacity(0);
