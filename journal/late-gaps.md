@@ -31,6 +31,6 @@ So with more than two machines lacking, rival last batches are now both kept, wh
 
 **Kin.** Replacing a lost segment from a merged one adopted all of the merged one's packs. A missing pack of rows that no run had then counted as lost data for good.
 
-**Tests.** The eight of `late_gaps_test.cc`, which all fail without it.
+**Tests.** Eight of `late_gaps_test.cc`, which all fail without it.
 
 **Wrong guess.** The first tests had nine batches. A live run merges at eight, so the segments that they lost were no longer needed.

@@ -195,4 +195,22 @@ Tries sort_tries(const pb::Version& furthest, const RunEvidence& evidence, Nanos
   return trail.sorted();
 }
 
+std::set<uint64_t> tries_stood_for(const pb::Version& saved, const RunEvidence& evidence) {
+  std::set<uint64_t> sums{0};
+  for (const pb::Version* state : evidence.committed()) sums.insert(state->tries_digest());
+  const Tries tries = sort_tries(*evidence.furthest(), evidence, kNoWatermark);
+  for (const RunState& after : tries.committed | std::views::values)
+    sums.insert(after.version.tries_digest());
+  std::set<uint64_t> ids;
+  for (const pb::Version::Appender& appender : saved.live().appenders()) {
+    for (const uint64_t sum : appender.stands_for()) {
+      for (const uint64_t before : sums) {
+        if (evidence.batches.contains(sum - before)) ids.insert(sum - before);
+      }
+      sums.insert(sum);
+    }
+  }
+  return ids;
+}
+
 }  // namespace corrow::dataset

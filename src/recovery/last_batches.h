@@ -37,4 +37,7 @@ struct Tries {
 };
 Tries sort_tries(const pb::Version& furthest, const RunEvidence& evidence, Nanos closed_until);
 
+// The ids of those of its tries that `saved` has under a made-up appender. It has a committed state.
+std::set<uint64_t> tries_stood_for(const pb::Version& saved, const RunEvidence& evidence);
+
 }  // namespace corrow::dataset

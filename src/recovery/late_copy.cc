@@ -75,6 +75,8 @@ LateCopy::LateCopy(const LateReading& reading, VersionId id, RunEvidence run, st
   const BatchChecks checks(reading.context, reading.findings, reading.catalog);
   const LastBatches last = find_last_batches(furthest_, run, closed_until.value_or(kNoWatermark),
                                              std::bind_front(&BatchChecks::holds, &checks));
+  if (const auto own = std::ranges::find(saved, id, &RunState::id); own != saved.end())
+    held_tries_ = tries_stood_for(own->version, run);
   find_held(saved, tries, last);
 
   const RowSet missing = take_committed_rows();

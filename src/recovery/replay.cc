@@ -102,11 +102,14 @@ std::optional<RunState> Replay::best_state(VersionId id) {
     }
   }
   if (has_rival(view, id)) {
-    // The backup's tags must keep their answers, so it wins.
-    doubts_.insert(
-        std::format("run {} went another way after an earlier restore; it would stay as in this backup, "
-                    "whereas a restore without one keeps the later way",
-                    id.run));
+    // The backup's tags must keep their answers, so it wins. But if the catalog has a stand-in for a try of
+    // this era, that is from this very recovery, which has ended the run before a gap by agreement.
+    if (tries_stood_for(best.value(), era_.run(id)).empty()) {
+      doubts_.insert(
+          std::format("run {} went another way after an earlier restore; it would stay as in this backup, "
+                      "whereas a restore without one keeps the later way",
+                      id.run));
+    }
   } else {
     for (pb::Version state : era_.run(id).states) {
       if (state.freed()) continue;
@@ -230,7 +233,7 @@ void Replay::save_last_batches() {
     entry.add_to(run, findings_, stand_in);
   }
   // The writer's next batch must not vouch for the time of batches that were given up.
-  if (!findings_.is_complete() || !doubts_.empty())
+  if (!findings_.is_complete() || !doubts_.empty() || has_rival(context_.catalog.view(), run.id))
     run.version.mutable_live()->set_resumed(watermark_of(run.version).has_value());
   catalog_.put_runs(dataset_, {&run, 1});
 }

@@ -72,7 +72,12 @@ class DrawnRestores : public testing::TestWithParam<uint64_t> {
       site_.disks[node].restore(images_[own_age][node].front());
       for (const Image& image : images_[own_age][node] | std::views::drop(1)) site_.add_disk(node, image);
     }
+    const size_t doubts_before = doubts_.size();
     recover();
+    const bool may_have_forked = backup > 0 && backup < backups_before_restore_;
+    backups_before_restore_ = backups_.size();
+    for (const std::string& doubt : doubts_ | std::views::drop(doubts_before))
+      EXPECT_TRUE(may_have_forked || !clock_runs_ || !doubt.contains("went another way")) << doubt;
   }
 
   void recover() {
@@ -309,6 +314,7 @@ class DrawnRestores : public testing::TestWithParam<uint64_t> {
   std::map<std::string, Events> answers_;                // By snapshot id or tag.
   std::vector<std::pair<Events, size_t>> acknowledged_;  // With the number of doubts until then.
   size_t doubts_before_deletion_ = 0;
+  size_t backups_before_restore_ = 0;
   size_t gateway_ = 0;
   int writes_ = 0;
   int writers_ = 0;

@@ -96,6 +96,25 @@ TEST_F(LateGaps, ThoseBeforeTheFirstGapStillComeBackInPlace) {
   EXPECT_EQ(site[0].read(), first + part(live, 0, 4));
 }
 
+TEST_F(LateGaps, ARecoveryThatWasInterruptedDoesNotTakeItsOwnLastBatchForAnotherHistory) {
+  append_until(5);
+  const std::set<ObjectId> notes = notes_in(site[0].catalog.view());
+  site[0].act("tag", {{"name", "paper"}});
+  std::vector lost(std::from_range, notes_in(site[0].catalog.view()));
+  std::erase_if(lost, [&](ObjectId note) { return notes.contains(note); });
+  lost.push_back(segments[3]);
+  lose(site, lost);
+
+  site.restore({});
+  site.start();
+  std::vector<std::string> all;
+  for (auto doubts = outcome(site); !doubts.empty(); doubts = agree(site, doubts)) all.append_range(doubts);
+  EXPECT_THAT(all, testing::IsSupersetOf({HasSubstr("a batch is missing"), HasSubstr("'paper'")}));
+  EXPECT_THAT(all, testing::Not(testing::Contains(HasSubstr("went another way"))));
+  EXPECT_EQ(site[0].read(), first + part(live, 0, 6));
+  expect_in(keep_apart(late_doubts(site)), {{4, 5}});
+}
+
 TEST_F(LateGaps, ABatchThatWasStoredAheadOfAMissingOneIsKept) {
   std::promise<void> stored;
   site[0].writer.after_next_segment([&] { stored.set_value(); });
