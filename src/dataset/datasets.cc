@@ -111,15 +111,17 @@ void Datasets::add_operations(Api& api) {
     return answer;
   };
   // `run` sees to its notes, as loads do among themselves.
-  const auto write = [&](auto& operations, const char* name, auto run) {
-    operations[name] = {Role::kWrite,
-                        [run, &state](const Caller& caller, const Json& request, const auto&... upload) {
-                          require_recovered(state.context.catalog.view());
-                          Json answer = run(caller, request, upload...);
-                          state.memos.confirm(dataset::dataset_of(request));
-                          return answer;
-                        },
-                        true};
+  const auto write = [&](auto& operations, const char* name, auto run,
+                         decltype(&dataset::MemoWriter::confirm) confirm = &dataset::MemoWriter::confirm) {
+    operations[name] = {
+        Role::kWrite,
+        [run, confirm, &state](const Caller& caller, const Json& request, const auto&... upload) {
+          require_recovered(state.context.catalog.view());
+          Json answer = run(caller, request, upload...);
+          (state.memos.*confirm)(dataset::dataset_of(request));
+          return answer;
+        },
+        true};
   };
   const auto change = [&](const char* name, auto run) {
     write(api.actions, name, [run, noted, &context](const Caller&, const Json& request) {
@@ -144,7 +146,8 @@ void Datasets::add_operations(Api& api) {
   change("expire", &dataset::expire);
   for (const char* name : {"untag", "delete", "expire"}) api.actions.at(name).needs = Role::kAdmin;
   api.actions["usage"] = {Role::kRead, std::bind_front(&dataset::report_usage, std::ref(context))};
-  write(api.uploads, "load", std::bind_front(&dataset::Loads::load, &state.loads));
+  write(api.uploads, "load", std::bind_front(&dataset::Loads::load, &state.loads),
+        &dataset::MemoWriter::confirm_load);
   write(api.uploads, "reprocess", std::bind_front(&dataset::Loads::reprocess, &state.loads));
   write(api.uploads, "add_columns",
         [&state](const Caller& caller, const Json& request, const Upload& upload) {

@@ -18,6 +18,25 @@ namespace {
 constexpr int kSlowBeyond = 3;
 constexpr Duration kBrief = 100ms;
 
+// Any memo from this revision on shows how far the dataset and its live run have got.
+Kv::Revision last_progress(Context& context, const std::string& dataset) {
+  const CatalogView view = context.catalog.view();
+  Kv::Revision last = 0;
+  const auto add = [&](const std::string& key) {
+    const Record* record = view.find(key);
+    last = std::max(last, record ? record->changed() : view.revision());
+  };
+  add(key::noted(dataset));
+  first_change(view, dataset, noted_revision(view, dataset), [&](const pb::Change::Run& run) {
+    const VersionId id{run.write(), run.run()};
+    if (run.has_span() && version_of(view, id)->has_live()) add(key::version(id));
+    return false;
+  });
+  if (const auto table = context.tables.latest(view, dataset); table->live)
+    add(key::version(table->live->id));
+  return last;
+}
+
 }  // namespace
 
 std::set<std::string> datasets_in(const CatalogView& view) {
@@ -100,6 +119,13 @@ void MemoWriter::note_live_run(const std::string& dataset) const {
 
 void MemoWriter::confirm(const std::string& dataset) const {
   if (!write()) note_live_run(dataset);
+}
+
+void MemoWriter::confirm_load(const std::string& dataset) const {
+  const Kv::Revision needed = last_progress(context_, dataset);
+  std::optional<cluster::Memo> memo = compose();
+  if (memo) memo->set_revision(needed);
+  if (!memo || !salvage_.memos().spread(*memo)) note_live_run(dataset);
 }
 
 void MemoWriter::confirm_append(const std::string& dataset, Duration took) {

@@ -18,6 +18,8 @@ class MemoWriter {
   // Returns once the disks show which batches the dataset's live run has now, so that a recovery would keep
   // their snapshots' ids: by a memo, or else by a note. Throws kRetry.
   void confirm(const std::string& dataset) const;
+  // The same, after a load. Those that were noted together cost the keepers one memo.
+  void confirm_load(const std::string& dataset) const;
   // The same, after an append that took so long. Appends share their memos, and don't wait for keepers that
   // are much slower than that.
   void confirm_append(const std::string& dataset, Duration took);

@@ -10,6 +10,8 @@ namespace corrow::relay {
 namespace {
 
 constexpr Duration kLeastPatience = 250ms;
+constexpr Duration kLeastHeadStart = 40ms;
+constexpr int kPausesBetweenTrials = 20;
 constexpr Duration kMostPatience = 2s;
 constexpr Duration kTimePerByte = 200ns;
 constexpr Duration kCallTimeout = 4500ms;  // A relay that has no quorum says why just before.
@@ -25,13 +27,15 @@ std::optional<wire::Answer> RelayCaller::ask(wire::Request request, const std::s
   request.mutable_shown_breaks()->Assign(history.shown_breaks.begin(), history.shown_breaks.end());
   request.set_urgent(Urgent::applies());
 
+  const bool is_sync = request.kind() == wire::Request::SYNC;
   // It waits in no queue, so its time tells how the relays are.
-  const bool is_quick = request.urgent() || request.kind() == wire::Request::SYNC;
+  const bool is_quick = request.urgent() || is_sync;
   Call call{.request = request.SerializeAsString(),
             .stop = stop,
             .vouches = request.kind() != wire::Request::FOLLOW};
   const Duration extra = std::ssize(call.request) * kTimePerByte + (is_quick ? 0s : kLongestHold);
   call.patience = std::clamp(4 * usual_latency_.load(), kLeastPatience, kMostPatience) + extra;
+  call.head_start = is_sync ? std::min(head_start_of_sync(), call.patience) : call.patience;
   call.give_up = Clock::now() + kCallTimeout + extra;
   while (true) {
     // Calls that can afford it try the preferred relay again, or all nodes would end up with the same one.
@@ -41,8 +45,9 @@ std::optional<wire::Answer> RelayCaller::ask(wire::Request request, const std::s
     const auto start = Clock::now();
     const Reply reply = race(relays, call);
     if (reply) {
-      if (is_quick)
-        usual_latency_ = (7 * usual_latency_.load() + std::min(Clock::now() - start, call.patience)) / 8;
+      const Duration took = std::min(Clock::now() - start, call.patience);
+      if (is_quick) usual_latency_ = (7 * usual_latency_.load() + took) / 8;
+      if (is_sync) usual_sync_ = (7 * usual_sync_.load() + std::min(took, 2 * call.head_start)) / 8;
       wire::Answer answer;
       check(answer.ParseFromString(*reply), "a relay's answer parses");
       return answer;
@@ -52,6 +57,13 @@ std::optional<wire::Answer> RelayCaller::ask(wire::Request request, const std::s
     if (Clock::now() + pause_ > call.give_up || !sleep_for(pause_, stop))
       fail(Fault::kRetry, "no voter of the catalog serves this node ({})", reply.error().what());
   }
+}
+
+// A node gets used to a relay that is always slow. So now and then it expects a quick answer regardless.
+Duration RelayCaller::head_start_of_sync() {
+  if (Clock::now() < next_trial_.load()) return std::max(4 * usual_sync_.load(), kLeastHeadStart);
+  next_trial_ = Clock::now() + kPausesBetweenTrials * pause_;
+  return kLeastHeadStart;
 }
 
 std::vector<NodeId> RelayCaller::ranked(bool forgiving) {
@@ -86,21 +98,25 @@ Reply RelayCaller::race(const std::vector<NodeId>& relays, Call call) {
                       news_.notify_all();
                     });
     if (++asked - failed > kMayFail) call.patience *= 2;
+    const Duration wait =
+        asked - failed < kMayFail ? std::min(call.head_start, call.patience) : call.patience;
 
     std::unique_lock lock(mutex_);
     const auto is_last_hope = [&] { return asked == relays.size() && failure.fault() != Fault::kMissing; };
     const auto is_over = [&] { return is_last_hope() ? failed == asked : failed_at_[relay] >= asked_at; };
     while (!replies->empty() || !is_over()) {
-      const auto until = is_last_hope() ? call.give_up : std::min(asked_at + call.patience, call.give_up);
+      const auto until = is_last_hope() ? call.give_up : std::min(asked_at + wait, call.give_up);
       if (!news_.wait_until(lock, call.stop, until, [&] { return !replies->empty() || is_over(); })) {
-        if (!call.stop.stop_requested()) blame(relay);
+        if (!call.stop.stop_requested() && wait == call.patience) blame(relay);
         break;
       }
       if (replies->empty()) break;
       auto [from, reply] = std::move(replies->front());
       replies->pop_front();
       if (reply) {
-        if (call.vouches) failed_at_[from] = {};
+        if (!call.vouches) return reply;
+        failed_at_[from] = {};
+        for (const NodeId outrun : std::span(relays.begin(), std::ranges::find(relays, from))) blame(outrun);
         return reply;
       }
       ++failed;

@@ -23,12 +23,14 @@ class RelayCaller {
  private:
   struct Call {
     Bytes request;
-    Duration patience;  // With one relay, before the next is asked.
+    Duration patience;    // With one relay, before all calls leave it.
+    Duration head_start;  // Of each of the first relays over the next. The one that is outrun is left too.
     Clock::time_point give_up;
     std::stop_token stop;
     bool vouches;  // An answer shows that the relay reaches the store.
   };
 
+  Duration head_start_of_sync();
   std::vector<NodeId> ranked(bool forgiving);
   Reply race(const std::vector<NodeId>& relays, Call call);
   void blame(NodeId relay);
@@ -37,6 +39,8 @@ class RelayCaller {
   Transport& transport_;
   const Duration pause_;
   std::atomic<Duration> usual_latency_{};
+  std::atomic<Duration> usual_sync_{};
+  std::atomic<Clock::time_point> next_trial_{};
 
   std::mutex mutex_;
   std::condition_variable_any news_;               // A reply has come, or a relay has failed.

@@ -4,6 +4,7 @@
 
 #include "base/address.h"
 #include "base/threads.h"
+#include "catalog/urgent.h"
 
 namespace corrow::relay {
 namespace {
@@ -13,6 +14,8 @@ namespace {
 constexpr Duration kPollPeriod = 100us;
 constexpr Duration kRoundPause = 1ms;
 constexpr Duration kLeastRoundPause = 50ms;
+// A poll that brings several commits is followed by as many periods, up to this.
+constexpr Duration kLongestBusyPause = 50ms;
 
 wire::Request request_to(wire::Request::Kind kind) {
   wire::Request request;
@@ -56,8 +59,10 @@ std::optional<wire::Answer> RelayedKv::ask(wire::Request request, const std::sto
   const std::optional<Position> from = received_;
   lock.unlock();
   if (from) request.set_after(from->revision);
+  const bool is_bulk = request.kind() != wire::Request::FOLLOW && !Urgent::applies();
   std::optional<wire::Answer> answer = caller_.ask(std::move(request), stop);
   if (!answer || !from) return answer;
+  if (is_bulk && answer->commits_size() > 0) informed_at_ = Clock::now();
   const auto contradicts = [&](const Position& known) {
     const Revision ahead = known.revision - from->revision;
     if (!known.checksum || ahead < 0 || ahead > answer->commits_size()) return false;
@@ -210,7 +215,12 @@ void RelayedKv::follow_relays(Revision after, const std::stop_token& stop, const
 void RelayedKv::poll(const std::stop_token& stop) {
   const auto start = Clock::now();
   const std::optional<wire::Answer> answer = ask(request_to(wire::Request::FOLLOW), stop);
-  if (answer && !answer->more()) sleep_for(start + poll_period_ - Clock::now(), stop);
+  if (answer && !answer->more()) {
+    const Duration pause =
+        std::max(poll_period_, std::min(answer->commits_size() * poll_period_, kLongestBusyPause));
+    sleep_for(start + pause - Clock::now(), stop);
+    sleep_for(informed_at_.load() + pause - Clock::now(), stop);
+  }
   std::unique_lock lock(mutex_);
   changed_.wait(lock, stop, [this] { return inbox_.empty(); });
 }

@@ -44,7 +44,8 @@ class RelayedKv : public Kv {
   Upstream upstream_;
   RelayCaller caller_;
   const Duration poll_period_;
-  std::atomic<Revision> followed_ = 0;  // The last that a listing or a watch has passed on.
+  std::atomic<Revision> followed_ = 0;            // The last that a listing or a watch has passed on.
+  std::atomic<Clock::time_point> informed_at_{};  // When a bulk call last did a poll's work.
 
   std::mutex mutex_;
   std::condition_variable_any changed_;

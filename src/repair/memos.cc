@@ -18,6 +18,11 @@ constexpr size_t kKeepers = 7;
 constexpr size_t kEnoughKeepers = 4;
 constexpr size_t kFewestKeepers = 3;
 
+// An unnamed one of this epoch may be a stranger's, whatever its revision.
+bool makes_needless(const Memo& kept, const Memo& memo) {
+  return !kept.cluster().empty() && kept.epoch() == memo.epoch() && kept.revision() >= memo.revision();
+}
+
 // Empty if there is none, or it is damaged.
 Memo read_memo(FileSystem& files, const std::string& path) {
   Memo memo;
@@ -103,12 +108,12 @@ std::vector<Memo> Memos::on_all_disks() const {
 void Memos::keep(const Bytes& request) {
   Memo memo;
   check(memo.ParseFromString(request), "a memo can be parsed");
+  if (makes_needless(kept(), memo)) return;
   const std::unique_lock writing(writing_, std::chrono::system_clock::now() + kKeepTimeout);
   if (!writing) fail(Fault::kRetry, "the disk is still busy with an earlier memo");
   const Memo before = kept();
-  // An unnamed one of this epoch may be a stranger's, whatever its revision.
+  if (makes_needless(before, memo)) return;
   if (!before.cluster().empty() || before.epoch() != memo.epoch()) {
-    if (before.epoch() == memo.epoch() && before.revision() >= memo.revision()) return;
     for (const Memo& each : each_epoch_of(before)) {
       // Those of other epochs may be all that shows a late write.
       const bool is_present = each.epoch() == epoch_of(context_.catalog.view());

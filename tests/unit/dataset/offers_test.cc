@@ -101,6 +101,24 @@ TEST_F(Offers, OfDeadLoadsStopNoOther) {
   EXPECT_EQ(site[2].read(), make_run(1, 5));
 }
 
+TEST(Memos, AreWrittenAfterALoadOnlyIfItsDatasetHasMovedOn) {
+  Site site({.memo_period = 1h});
+  const auto kept = [&] { return site[1].salvage().memos().kept(); };
+  const auto shown = [&] {
+    pb::Reached reached;
+    EXPECT_TRUE(reached.ParseFromString(kept().datasets()));
+    return reached.revisions().at("main");
+  };
+  site[0].load(make_run(1, 2));
+  EXPECT_EQ(shown(), 1);
+  const Kv::Revision before = site.kv.revision();
+  site[0].load(make_run(1, 2));
+  EXPECT_GT(site.kv.revision(), before);
+  EXPECT_LE(kept().revision(), before);
+  site[2].load(make_run(2, 2));
+  EXPECT_EQ(shown(), 2);
+}
+
 // Prints the figures that journal/publishing-together.md quotes.
 TEST(ManyLoads, ShareTheirCommitsAndAreNotedBeforeTheyAnswer) {
   constexpr uint32_t kEach = 5;

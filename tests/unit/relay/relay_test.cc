@@ -31,6 +31,7 @@ class Tap : public Store {
     const Revision revision = link.revision();
     ++reads_made;
     wait_while(holds_reads);
+    std::this_thread::sleep_for(read_time.load());
     return revision;
   }
   Listing list() override {
@@ -73,6 +74,7 @@ class Tap : public Store {
   std::atomic<size_t> reads_made = 0;
   std::atomic<size_t> commits = 0;
   std::atomic<size_t> others = 0;
+  std::atomic<Duration> read_time{};
   std::atomic<bool> holds_reads = false;
   std::atomic<bool> holds_bulk = false;
   std::atomic<bool> lags = false;
@@ -320,6 +322,16 @@ TEST_F(Relays, ANodeThatOnlyListensLeavesRelaysThatLagOrAreCutOff) {
   nodes[1].tap.link.cut(true);
   nodes[2].add("a");
   EXPECT_TRUE(eventually([&] { return node.seen("a") == 1; }));
+}
+
+TEST_F(Relays, ANodesCommitsLeaveARelayThatIsAlwaysALittleSlow) {
+  TestNode& node = add().join();
+  nodes[0].tap.read_time = 120ms;
+  EXPECT_TRUE(eventually([&] {
+    node.catalog->sync();
+    node.add("a");
+    return nodes[1].tap.commits + nodes[2].tap.commits > 0;
+  }));
 }
 
 TEST_F(Relays, NoSyncSucceedsWhileAllAreCutOff) {
