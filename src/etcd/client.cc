@@ -85,8 +85,10 @@ std::vector<NodeId> in_order_of_preference(std::vector<NodeId> voters, NodeId se
 
 }  // namespace
 
-Context::Context(Duration timeout) : Context() {
-  set_deadline(gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC), gpr_time_from_nanos(timeout / 1ns, GPR_TIMESPAN)));
+Context::Context(Duration timeout) : Context() { set_deadline(deadline_in(timeout)); }
+
+gpr_timespec deadline_in(Duration timeout) {
+  return gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC), gpr_time_from_nanos(timeout / 1ns, GPR_TIMESPAN));
 }
 
 void expect_ok(const grpc::Status& status) {
@@ -192,10 +194,10 @@ void Client::call_witnesses(const Try& attempt, const Confirmation& confirm, siz
 
 size_t Client::witnesses_needed() const { return failures_tolerated(options_.founders.size()) + 1; }
 
-std::vector<Link*> Client::witnesses() {
-  std::vector<Link*> chosen;
-  while (chosen.size() < witnesses_needed()) chosen.push_back(&best(chosen));
-  return chosen;
+std::vector<Link*> Client::best_few(size_t most) {
+  std::multimap<Clock::time_point, Link*> ranked;
+  for (const NodeId voter : voters()) ranked.emplace(link(voter).failed_at.load(), &link(voter));
+  return {std::from_range, ranked | std::views::values | std::views::take(most)};
 }
 
 void Client::note_delay(Link& witness, Duration delay) {

@@ -46,6 +46,7 @@ struct Context : grpc::ClientContext {
   explicit Context(Duration timeout);
 };
 
+gpr_timespec deadline_in(Duration timeout);
 // Throws kRetry unless `status` is OK.
 void expect_ok(const grpc::Status& status);
 // The request named a revision whose history is gone.
@@ -76,11 +77,13 @@ class Client {
 
   // The voter to ask first: the one that failed longest ago, and among equals the local one.
   Link& best(const std::vector<Link*>& except = {});
-  // The best three, or fewer if the catalog was founded with so few that it survives fewer failures.
-  std::vector<Link*> witnesses();
+  // The best voters, up to so many.
+  std::vector<Link*> best_few(size_t most);
   std::vector<NodeId> voters();
   // The same, but none unless all are relays that the directory leads to, and this node is not among them.
   std::vector<NodeId> relays();
+  bool votes() { return voters().front() == options_.self; }
+  // Three, or fewer if the catalog was founded with so few that it survives fewer failures.
   size_t witnesses_needed() const;
   // A further witness has taken this much longer than the first. One that keeps doing so is passed over.
   void note_delay(Link& witness, Duration delay);
@@ -112,6 +115,8 @@ class Client {
   Duration outage_pause() const;
   Duration election_timeout() const { return options_.election_timeout; }
   void blame(Link& link);
+  // Calls prefer other members from now on, though none has failed.
+  static void pass_over(Link& link) { link.failed_at = Clock::now(); }
   // The local member works, so calls may return to it.
   void favour_local();
 

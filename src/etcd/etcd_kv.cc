@@ -1,6 +1,7 @@
 #include "etcd/etcd_kv.h"
 
 #include "base/error.h"
+#include "base/threads.h"
 #include "etcd/seal.h"
 
 namespace corrow::etcd {
@@ -10,6 +11,8 @@ namespace {
 constexpr int64_t kFirstPageKeys = 8192;
 constexpr int64_t kMostPageKeys = 65536;
 constexpr int64_t kPageBytes = 32 << 20;
+constexpr Duration kRollReviewPeriod = 250ms;
+constexpr Duration kPauseAfterFailedRoll = 750ms;
 
 api::RequestOp::Put& add_put(api::TxnRequest& request, const std::string& key, const Bytes& value) {
   auto& put = *request.add_success()->mutable_put();
@@ -84,7 +87,7 @@ Kv::Revision EtcdKv::read_revision(Link& member, Context&& context) {
 
 // Sound members, asked in turn, never give a lower revision than the one before. If the last's is too high,
 // the watch never reaches it, and so moves on to other members.
-Kv::Revision EtcdKv::revision() {
+Kv::Revision EtcdKv::ask_leader() {
   const Revision followed = followed_;
   Revision revision = 0;
   client_.call_witnesses(
@@ -98,8 +101,63 @@ Kv::Revision EtcdKv::revision() {
   return revision;
 }
 
+void EtcdKv::keep_roll(const std::stop_token& stop) {
+  while (sleep_for(kRollReviewPeriod, stop)) {
+    std::unique_lock lock(roll_mutex_);
+    if (roll_ && roll_->review()) continue;
+    lock.unlock();
+    if (!client_.votes()) continue;
+    try {
+      auto roll = std::make_unique<Roll>(client_);
+      const Revision before = ask_leader();
+      if (roll->highest() > before) fail(Fault::kRetry, "a member is ahead of the catalog");
+      lock.lock();
+      roll_.swap(roll);
+      before_roll_ = before;
+      lock.unlock();
+    } catch (const Error&) {
+      sleep_for(kPauseAfterFailedRoll, stop);
+    }
+  }
+  std::lock_guard lock(roll_mutex_);
+  roll_.reset();
+}
+
+std::optional<Kv::Revision> EtcdKv::call_roll() {
+  std::lock_guard lock(roll_mutex_);
+  if (!roll_) return std::nullopt;
+  client_.history();  // Throws once this node is outdated.
+  const std::optional<Revision> highest = roll_->call();
+  if (!highest) roll_.reset();
+  return highest.transform([this](Revision revision) { return std::max(revision, before_roll_); });
+}
+
+void EtcdKv::set_followed(Revision revision) {
+  std::lock_guard lock(mutex_);
+  followed_ = revision;
+  has_followed_.notify_all();
+}
+
+bool EtcdKv::comes_to_follow(Revision revision) {
+  std::unique_lock lock(mutex_);
+  return has_followed_.wait_for(lock, client_.patience(), [&] { return followed_ >= revision; });
+}
+
+// A damaged member may give too high a revision, so the watch must confirm it.
+Kv::Revision EtcdKv::revision() {
+  const Revision followed = followed_;
+  const std::optional<Revision> called = call_roll();
+  if (called && *called >= followed && comes_to_follow(*called)) return *called;
+  const Revision revision = ask_leader();
+  if (called > revision) {
+    std::lock_guard lock(roll_mutex_);
+    roll_.reset();
+  }
+  return revision;
+}
+
 Kv::Listing EtcdKv::list() {
-  Listing listing{.revision = revision()};
+  Listing listing{.revision = ask_leader()};
   api::RangeRequest request;
   request.set_key(kAllKeys);
   request.set_range_end(kAllKeys);
@@ -204,6 +262,7 @@ void EtcdKv::keep_alive(const std::string& key, const Bytes& value, Duration lif
   add_guard(request, guard);
   const api::TxnResponse written = write(request);
   if (!written.succeeded()) fail(Fault::kRetry, "{} has changed", guard.key);
+  ask_leader();  // So that witnesses have it, and revision() counts it.
   kept.written = written.header().revision();
   kept.value = value;
   lock.lock();

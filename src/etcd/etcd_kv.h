@@ -1,6 +1,8 @@
 #pragma once
 
-#include "etcd/client.h"
+#include <condition_variable>
+
+#include "etcd/roll.h"
 #include "relay/store.h"
 
 namespace corrow::etcd {
@@ -33,6 +35,11 @@ class EtcdKv : public relay::Store {
   // Every answer passes through here. Returns its revision.
   Revision note(Link& member, const api::ResponseHeader& header);
   Revision read_revision(Link& member, Context&& context);
+  Revision ask_leader();
+  std::optional<Revision> call_roll();
+  void keep_roll(const std::stop_token& stop);
+  void set_followed(Revision revision);
+  bool comes_to_follow(Revision revision);
 
   api::TxnResponse write(const api::TxnRequest& request);
   Kept grant(Duration lifetime);
@@ -44,7 +51,12 @@ class EtcdKv : public relay::Store {
   std::atomic<Revision> latest_ = 0;  // The highest that any member has shown, unless the witnesses deny it.
   std::atomic<Revision> followed_ = 0;  // The highest that a listing or a watch has passed on.
   std::mutex mutex_;
+  std::condition_variable has_followed_;
   std::map<std::string, Kept> kept_;
+
+  std::mutex roll_mutex_;
+  std::unique_ptr<Roll> roll_;  // Only on a voter's node, while it watches.
+  Revision before_roll_ = 0;    // At least every revision that was made before it.
 };
 
 }  // namespace corrow::etcd

@@ -315,11 +315,26 @@ bool Steward::stop_member(NodeId node, const Report& report) {
   return !send_orders(transport_, {{node, order}}, kChangeTimeout).empty();
 }
 
+// A Roll that lacks a new witness must find that out. So as many members as it may leave out, and one more,
+// must list the learner first.
+void Steward::introduce(const Seat& learner) {
+  if (introduced_ == learner.member()) return;
+  const auto lists_it = [&](Link& member, Context&) {
+    if (!std::ranges::contains(client_.read_seats(member, client_.patience()), learner.member(),
+                               &Seat::member))
+      fail(Fault::kRetry, "node {}'s member has not heard of the learner", member.node);
+    return true;
+  };
+  client_.call_witnesses(lists_it, lists_it);
+  introduced_ = learner.member();
+}
+
 void Steward::carry_out(const MemberChange& change, const Seat& seat, const Reports& reports) {
   // A member runs on for a moment after its own removal, and panics if it is then asked for its status.
   if (const auto report = reports.find(seat.node());
       change.kind == MemberChange::Kind::kRemove && report != reports.end() && report->second.running())
     stop_member(seat.node(), report->second);
+  if (change.kind == MemberChange::Kind::kPromote) introduce(seat);
   auto& cluster = client_.link(options_.self).cluster;
   Context context(kChangeTimeout);
   api::Nothing response;

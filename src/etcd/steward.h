@@ -51,6 +51,7 @@ class Steward {
   void unpark(Seat seat);
   void admit(NodeId node, const Report& report, const Report& own);
   bool stop_member(NodeId node, const Report& report);
+  void introduce(const Seat& learner);
   void carry_out(const MemberChange& change, const Seat& seat, const Reports& reports);
   void free_space(const Report& own, const Reports& following);
   void compare_voters(const Report& own, const Reports& following, bool at_once);
@@ -80,6 +81,7 @@ class Steward {
   size_t absent_at_wider_start_ = 0;
   Clock::time_point leading_since_;
   Comparison compared_;
+  uint64_t introduced_ = 0;  // The last learner that witnesses have listed.
 
   mutable std::mutex mutex_;
   std::set<NodeId> voters_following_;

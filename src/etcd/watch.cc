@@ -1,5 +1,4 @@
 #include <deque>
-#include <list>
 
 #include "base/address.h"
 #include "base/error.h"
@@ -13,6 +12,7 @@ constexpr Duration kGuardPeriod = 50ms;
 constexpr Duration kShortestLag = 300ms;
 constexpr Duration kLongestLag = 10s;
 constexpr Duration kQuietProbePeriod = 2s;
+constexpr size_t kDigestsKept = 4096;
 
 using Changes = std::vector<Kv::Change>;
 
@@ -106,139 +106,225 @@ class EtcdKv::Stream {
   std::deque<Changes> ready_;
 };
 
-// Passes on each revision once all witnesses have given the same account of it.
+// Passes on each revision once enough witnesses have given the same account of it. It follows as many more
+// members as may fail, each on its own thread, so the slowest hold nothing up.
 //
-// A member that is paused or cut off looks just like a quiet catalog. So a second thread compares the streams
-// with the revisions that other calls see, and ends them when they stay behind.
+// A member that is paused or cut off looks just like a quiet catalog. So a guard compares the streams with
+// each other, and with the revisions that other calls see, and ends those that stay behind.
 class EtcdKv::Watch {
  public:
   using Apply = std::function<void(Revision, Changes)>;
 
-  Watch(EtcdKv& kv, Revision after, const Apply& apply)
-      : kv_(kv), client_(kv.client_), apply_(apply), applied_(std::max<Revision>(after, 1)) {}
+  Watch(EtcdKv& kv, Revision after)
+      : kv_(kv),
+        client_(kv.client_),
+        agreed_(std::max<Revision>(after, 1)),
+        witnesses_(2 * client_.witnesses_needed() - 1) {}
 
-  void run(const std::stop_token& stop) {
-    do {
-      const std::vector<Link*> members = client_.witnesses();
-      ++tries_;
-      try {
-        follow(members, stop);
-        client_.note_dispute(members);
-        if (!disputed_since_ || client_.gives_up_disputing(*disputed_since_)) disputed_since_ = Clock::now();
-      } catch (const Error& error) {
-        if (applying_ || error.fault() != Fault::kRetry) throw;
-        if (!stop.stop_requested() && !moving_) client_.blame(*awaited_);
-      }
-    } while (sleep_for(10ms + client_.pause_after(tries_), stop));
+  void run(const std::stop_token& stop, const Apply& apply) {
+    std::vector<std::jthread> threads;
+    const std::shared_ptr<void> stop_all(
+        nullptr, [&](void*) { std::ranges::for_each(threads, &std::jthread::request_stop); });
+    for (Witness& witness : witnesses_)
+      threads.push_back(run_periodically("catalog", kGuardPeriod,
+                                         std::bind_front(&Watch::listen, this, std::ref(witness))));
+    threads.push_back(run_periodically("catalog", kGuardPeriod, std::bind_front(&Watch::guard, this)));
+    threads.emplace_back(std::bind_front(&EtcdKv::keep_roll, &kv_));
+    std::unique_lock lock(mutex_);
+    while (has_news_.wait(lock, stop, [&] { return ready_ || failure_; }) && !stop.stop_requested()) {
+      if (!ready_) throw Error(*failure_);
+      const Revision revision = agreed_;
+      Changes changes = std::exchange(*ready_, {});
+      lock.unlock();
+      apply(revision, std::move(changes));
+      kv_.set_followed(revision);
+      lock.lock();
+      ready_.reset();
+      judge();
+    }
   }
 
  private:
-  // Returns if the members disagree. Throws kRetry when stopped or `moving_`, or if `awaited_` has failed.
-  void follow(const std::vector<Link*>& members, const std::stop_token& stop) {
-    moving_ = false;
-    std::list<Stream> streams;
-    for (Link* member : members) {
-      awaited_ = member;
-      client_.identify(*member, lag_allowed_);
-      streams.emplace_back(kv_, *member, applied_);
+  struct Witness {
+    Link* member = nullptr;
+    std::stop_source dismissal;
+    Revision position = 0;           // Its last account that has been judged.
+    std::optional<Changes> account;  // Of the revision after `agreed_`.
+    bool denies_past = false;        // Its account of the revision that it began with differs.
+    std::condition_variable_any is_judged;
+    Clock::time_point kept_up_at;
+  };
+
+  void listen(Witness& witness, const std::stop_token& ended) {
+    int tries = 0;
+    do {
+      std::unique_lock lock(mutex_);
+      std::vector<Link*> free = client_.best_few(witnesses_.size());
+      for (const Witness& other : witnesses_) std::erase(free, other.member);
+      if (free.empty()) continue;
+      Link& member = *(witness.member = free.front());
+      const std::stop_source dismissal = witness.dismissal = {};
+      const Revision after = witness.position = agreed_;
+      const std::optional<uint32_t> overlap = digest_of(after);
+      witness.kept_up_at = Clock::now();
+      lock.unlock();
+      const std::stop_callback on_end(ended, [&] { dismissal.request_stop(); });
+      try {
+        follow(witness, member, after, overlap, dismissal.get_token());
+      } catch (const Error& error) {
+        if (error.fault() == Fault::kRetry && !dismissal.stop_requested()) client_.blame(member);
+        std::lock_guard failing(mutex_);
+        if (error.fault() != Fault::kRetry && witness.position == agreed_) failure_ = error;
+        has_news_.notify_one();
+      }
+      lock.lock();
+      witness.member = nullptr;
+      witness.account.reset();
+      tries = witness.position > after ? 1 : tries + 1;
+    } while (sleep_for(kGuardPeriod + client_.pause_after(tries), ended));
+  }
+
+  // Returns once it is dismissed.
+  void follow(Witness& witness, Link& member, Revision after, std::optional<uint32_t> overlap,
+              const std::stop_token& dismissed) {
+    client_.identify(member, lag_allowed_);
+    Stream stream(kv_, member, after);
+    const std::stop_callback on_dismissal(dismissed, [&] { stream.cancel(); });
+    stream.open();
+    while (true) {
+      Changes changes = stream.next();
+      std::unique_lock lock(mutex_);
+      witness.denies_past = overlap && stream.overlap() != *overlap;
+      if (witness.position < agreed_) {
+        if (digest(changes) != digest_of(++witness.position))
+          fail(Fault::kRetry, "the member differs from the others, or is far behind");
+        continue;
+      }
+      witness.account = std::move(changes);
+      judge();
+      if (!witness.is_judged.wait(lock, dismissed, [&] { return !witness.account; })) return;
     }
-    const auto cancel = [&] { std::ranges::for_each(streams, &Stream::cancel); };
-    std::stop_callback on_stop(stop, cancel);
-    std::jthread guard([&](const std::stop_token& ended) {
-      wait_for_reason_to_move(members, ended);
-      cancel();
+  }
+
+  // Needs the lock.
+  std::optional<uint32_t> digest_of(Revision revision) const {
+    return agreed_ - revision < std::ssize(digests_) ? std::optional(digests_[agreed_ - revision])
+                                                     : std::nullopt;
+  }
+
+  // Makes the next revision ready, if enough agree on it. Needs the lock.
+  void judge() {
+    const auto backers = [&](const Witness& one) {
+      return witnesses_ |
+             std::views::filter([&one](const Witness& each) { return each.account == one.account; });
+    };
+    const auto believed = std::ranges::find_if(witnesses_, [&](const Witness& each) {
+      return each.account &&
+             std::cmp_greater_equal(std::ranges::distance(backers(each)), client_.witnesses_needed());
     });
-    for (Stream& stream : streams) {
-      awaited_ = &stream.member();
-      stream.open();
+    if (ready_ || believed == witnesses_.end()) return;
+    if (std::ranges::all_of(backers(*believed), &Witness::denies_past))
+      client_.outdate("the members that this node followed had another history than the others");
+    ready_ = believed->account;
+    ++agreed_;
+    digests_.push_front(digest(*ready_));
+    digests_.resize(std::min(digests_.size(), kDigestsKept));
+    for (Witness& witness : witnesses_) {
+      if (!witness.account) continue;
+      if (std::exchange(witness.account, std::nullopt) != ready_) dismiss(witness);
+      witness.position = agreed_;
+      witness.is_judged.notify_one();
     }
-    for (bool first = true;; first = false) {
-      std::optional<Changes> changes = next_agreed(streams);
-      if (!changes) return;
-      const auto denies_last = [&](const Stream& stream) { return last_ && stream.overlap() != *last_; };
-      if (first && std::ranges::all_of(streams, denies_last))
-        client_.outdate("the members that this node followed had another history than the others");
-      last_ = digest(*changes);
-      applying_ = true;
-      apply_(applied_ + 1, *std::move(changes));
-      kv_.followed_ = ++applied_;
-      applying_ = false;
-      tries_ = 0;
-      disputed_since_.reset();
-      lag_allowed_ = std::max(kShortestLag, client_.patience());
+    has_news_.notify_one();
+  }
+
+  static void dismiss(const Witness& witness) {
+    Client::pass_over(*witness.member);
+    witness.dismissal.request_stop();
+  }
+
+  auto at_work() {
+    return witnesses_ | std::views::filter([](const Witness& each) {
+             return each.member != nullptr && !each.dismissal.stop_requested();
+           });
+  }
+
+  // `seen` had been agreed at the last look. Needs the lock.
+  void dismiss_laggards(Revision seen) {
+    for (Witness& witness : at_work()) {
+      if (witness.position >= seen) witness.kept_up_at = Clock::now();
+      if (Clock::now() - witness.kept_up_at > lag_allowed_.load()) dismiss(witness);
     }
   }
 
-  std::optional<Changes> next_agreed(std::list<Stream>& streams) {
-    awaited_ = &streams.front().member();
-    Changes changes = streams.front().next();
-    for (Stream& further : streams | std::views::drop(1)) {
-      const auto start = Clock::now();
-      awaited_ = &further.member();
-      if (further.next() != changes) return std::nullopt;
-      client_.note_delay(further.member(), Clock::now() - start);
+  // Nothing tells who holds the watch up, so all begin afresh. Needs the lock.
+  void reshuffle() {
+    std::set<uint32_t> accounts;
+    for (const Witness& witness : at_work()) {
+      if (witness.account) accounts.insert(digest(*witness.account) + witness.account->size());
     }
-    return changes;
+    if (accounts.size() < 2) {
+      // A long backlog takes time to arrive.
+      lag_allowed_ = std::min(2 * lag_allowed_.load(), kLongestLag);
+    } else if (!disputed_since_ || client_.gives_up_disputing(*disputed_since_)) {
+      disputed_since_ = Clock::now();
+    }
+    client_.note_dispute({std::from_range, at_work() | std::views::transform(&Witness::member)});
+    for (const Witness& witness : witnesses_) witness.dismissal.request_stop();
   }
 
-  bool are_witnesses(const std::vector<Link*>& members) {
-    try {
-      return std::ranges::is_permutation(client_.witnesses(), members);
-    } catch (const Error&) {
-      return false;
-    }
-  }
-
-  void wait_for_reason_to_move(const std::vector<Link*>& members, const std::stop_token& ended) {
-    Revision seen = applied_;
+  void guard(const std::stop_token& ended) {
+    Revision seen = 0;
     auto kept_up_at = Clock::now();
     auto heard_at = Clock::now();
-    while (sleep_for(kGuardPeriod, ended)) {
-      moving_ = !are_witnesses(members);
-      if (moving_) return;
-      const bool moved_on = std::exchange(seen, applied_.load()) != applied_ || applying_;
-      if (moved_on) heard_at = Clock::now();
-      if (moved_on || kv_.latest_ <= seen) kept_up_at = Clock::now();
-      if (Clock::now() - kept_up_at > lag_allowed_.load()) {
-        lag_allowed_ =
-            std::min(2 * lag_allowed_.load(), kLongestLag);  // A long backlog takes time to arrive.
-        return;
+    for (size_t probes = 0; sleep_for(kGuardPeriod, ended);) {
+      std::unique_lock lock(mutex_);
+      dismiss_laggards(seen);
+      if (std::exchange(seen, agreed_) != agreed_ || ready_) {
+        heard_at = kept_up_at = Clock::now();
+        disputed_since_.reset();
+        lag_allowed_ = std::max(kShortestLag, client_.patience());
       }
+      if (kv_.latest_ <= seen) kept_up_at = Clock::now();
+      if (Clock::now() - kept_up_at > lag_allowed_.load()) {
+        reshuffle();
+        kept_up_at = Clock::now();
+      }
+      lock.unlock();
       if (Clock::now() - heard_at > kQuietProbePeriod) {
         // Each in turn, since one of them might lack commits and not know it.
-        Link& probed = *members[probes_++ % members.size()];
-        moving_ = !has_quorum(probed);
-        if (moving_) return client_.blame(probed);
-        heard_at = kept_up_at = Clock::now();
+        const std::vector<Link*> members = client_.best_few(witnesses_.size());
+        probe(*members[probes++ % members.size()]);
+        heard_at = Clock::now();
       }
     }
   }
 
-  bool has_quorum(Link& member) {
+  void probe(Link& member) {
     try {
       kv_.read_revision(member, Context(1s));
-      return true;
     } catch (const Error&) {
-      return false;
+      client_.blame(member);
     }
   }
 
   EtcdKv& kv_;
   Client& client_;
-  const Apply& apply_;
-  std::atomic<Revision> applied_;
-  std::optional<uint32_t> last_;  // The digest of `applied_`.
-  std::atomic<Link*> awaited_ = nullptr;
-  std::atomic<bool> applying_ = false;
-  std::atomic<bool> moving_ = false;  // Calls have gone to other members.
   std::atomic<Duration> lag_allowed_ = kShortestLag;
-  size_t probes_ = 0;
-  int tries_ = 0;                                    // Since the last revision.
-  std::optional<Clock::time_point> disputed_since_;  // Likewise.
+  std::optional<Clock::time_point> disputed_since_;  // Without a revision since. Only the guard uses it.
+
+  std::mutex mutex_;
+  std::condition_variable_any has_news_;
+  Revision agreed_;
+  std::optional<Changes> ready_;  // Those of `agreed_`, until they have been applied.
+  std::deque<uint32_t> digests_;  // Of `agreed_`, and back from there.
+  std::optional<Error> failure_;
+  std::vector<Witness> witnesses_;
 };
 
 void EtcdKv::watch(Revision after, const std::stop_token& stop, const Watch::Apply& apply) {
-  Watch(*this, after, apply).run(stop);
+  set_followed(after);
+  Watch(*this, after).run(stop, apply);
 }
 
 }  // namespace corrow::etcd

@@ -20,9 +20,10 @@ METRICS = {
     "events": "etcd_debugging_mvcc_events_total",
     "watchers": "etcd_debugging_mvcc_watcher_total",
 }
+READS = {"reads": r'grpc_server_started_total\{grpc_method="Range".*\}'}
 
 
-def etcd_counts(cluster):
+def etcd_counts(cluster, metrics=METRICS):
     """Summed over the members."""
     own = cluster.nodes[0].folder
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
@@ -34,7 +35,7 @@ def etcd_counts(cluster):
         member.request("GET", "/metrics")
         text = member.getresponse().read().decode()
         member.close()
-        for name, pattern in METRICS.items():
+        for name, pattern in metrics.items():
             counts[name] += sum(map(float, re.findall(rf"^{pattern} (\S+)$", text, re.MULTILINE)))
     return counts
 
@@ -74,3 +75,28 @@ def test_a_node_is_current_at_once_when_its_first_two_relays_fail(make_cluster, 
                 writer.add_user(name := f"user-{len(names)}")
                 names.add(name)
                 assert set(reader.users()) == names
+
+
+@pytest.mark.timed
+def test_reads_wait_for_no_election(make_cluster):
+    cluster = make_cluster(9, election_timeout_seconds=3, **SMALL)
+    probes.wait_for_voters(cluster, range(VOTERS))
+    with cluster.connect() as db:
+
+        def read_spares_the_leader():
+            before = etcd_counts(cluster, READS)["reads"]
+            for node in list(range(VOTERS)) * 30:
+                gateways[node].users()
+            return etcd_counts(cluster, READS)["reads"] - before < 90
+
+        gateways = [db.through(node.id) for node in cluster.nodes]
+        eventually(read_spares_the_leader)
+        leader = probes.catalog(cluster)["leader"]
+        paused = {leader, (leader + 1) % VOTERS}
+        db.add_user("last")
+        for node in paused:
+            cluster.nodes[node].pause()
+        start = time.monotonic()
+        for node in set(range(9)) - paused:
+            assert "last" in gateways[node].users()
+        assert time.monotonic() - start < 2.5
