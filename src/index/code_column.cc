@@ -13,13 +13,30 @@ constexpr size_t kMaskRows = 64;
 // With more than one row in so many to store, packing would cost a search more time than it saves memory.
 constexpr size_t kOthersShare = 4;
 
+uint8_t commonest_of_some(std::span<const uint8_t> codes) {
+  const auto sample = codes | std::views::stride(codes.size() / 256 + 1);
+  std::array<uint16_t, 256> counts{};
+  for (const uint8_t code : sample) ++counts[code];
+  return std::ranges::max(sample, {}, [&](uint8_t code) { return counts[code]; });
+}
+
+// It sums in bytes, of which a vector has the most.
+size_t count_others(std::span<const uint8_t> codes, uint8_t usual) {
+  constexpr size_t kAtOnce = 240;
+  size_t others = 0;
+  for (; codes.size() >= kAtOnce; codes = codes.subspan(kAtOnce)) {
+    uint8_t some = 0;
+    for (const uint8_t code : codes.first<kAtOnce>()) some += code != usual;
+    others += some;
+  }
+  return others + codes.size() - std::ranges::count(codes, usual);
+}
+
 }  // namespace
 
 size_t pack_codes(std::span<uint8_t> codes) {
-  const auto sample = codes | std::views::stride(codes.size() / 256 + 1);
-  const uint8_t usual =
-      std::ranges::max(sample, {}, [&](uint8_t code) { return std::ranges::count(sample, code); });
-  const size_t others = codes.size() - std::ranges::count(codes, usual);
+  const uint8_t usual = commonest_of_some(codes);
+  const size_t others = count_others(codes, usual);
   if (codes.size() < kMaskRows || others * kOthersShare > codes.size()) return codes.size();
   std::vector<uint64_t> masks(parts_for(codes.size(), kMaskRows));
   Bytes rest(1, static_cast<char>(usual));

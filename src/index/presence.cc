@@ -44,6 +44,23 @@ void mark(std::span<uint64_t> marks, std::span<const ColumnValues> columns, size
     });
 }
 
+// As add() for each, of which there is at least one.
+void add_all(Presence& presence, std::span<const Nanos> times) {
+  presence.add(times.front());
+  uint64_t longest = presence.longest;
+  const uint64_t listed_over = presence.listed_over;
+  for (size_t row = 1; row < times.size(); ++row) {
+    const uint64_t gap = time_between(times[row - 1], times[row]);
+    longest = std::max(longest, gap);
+    ++presence.gaps[std::bit_width(gap)];
+    if (gap > listed_over) [[unlikely]]
+      presence.listed.push_back({times[row - 1] + 1, times[row]});
+  }
+  presence.count += times.size() - 1;
+  presence.last = times.back();
+  presence.longest = longest;
+}
+
 }  // namespace
 
 void Presence::add(Nanos time) {
@@ -73,7 +90,7 @@ void add_events(Presences& presences, std::span<const Nanos> times, std::span<co
                 size_t most_labels) {
   if (!presences || times.empty()) return;
   if (columns.empty()) {
-    for (Presence& whole = (*presences)[{}]; const Nanos time : times) whole.add(time);
+    add_all((*presences)[{}], times);
     return;
   }
   std::unordered_map<uint64_t, Presence*> known;
@@ -81,13 +98,15 @@ void add_events(Presences& presences, std::span<const Nanos> times, std::span<co
   for (size_t first = 0; first < times.size(); first += kBlockRows) {
     marks.resize(std::min<size_t>(kBlockRows, times.size() - first));
     mark(marks, columns, first);
-    for (size_t row = 0; row < marks.size(); ++row) {
+    for (size_t row = 0, end = 0; row < marks.size(); row = end) {
+      while (++end < marks.size() && marks[end] == marks[row]) {
+      }
       const auto [entry, is_new] = known.try_emplace(marks[row]);
       if (is_new) [[unlikely]] {
         if (const auto label = label_at(columns, first + row)) entry->second = &(*presences)[*label];
         if (presences->size() > most_labels) return presences.reset();
       }
-      if (entry->second != nullptr) entry->second->add(times[first + row]);
+      if (entry->second != nullptr) add_all(*entry->second, times.subspan(first + row, end - row));
     }
   }
 }

@@ -18,15 +18,7 @@ namespace {
 
 constexpr Duration kLongestWaitForSlot = 5s;
 constexpr Duration kKeepSparesFor = 5s;
-
-struct Release {
-  void operator()(std::counting_semaphore<>* slots) const { slots->release(); }
-};
-
-std::unique_ptr<std::counting_semaphore<>, Release> take_slot(std::counting_semaphore<>& slots) {
-  if (!slots.try_acquire_for(kLongestWaitForSlot)) fail(Fault::kRetry, "this node is busy with other loads");
-  return {&slots, {}};
-}
+constexpr Duration kKeepSparesUnderLoadFor = 1min;  // A slow machine may take that long for a segment.
 
 // One load's batches and its buffer of rows, at their largest, with its part of the bytes for storing.
 constexpr uint64_t kBytesForEachLoad = 768 << 20;
@@ -86,9 +78,19 @@ Loads::Loads(Context& context, Stagings& stagings)
       slots_(std::clamp<ptrdiff_t>(load_bytes(context.options) / kBytesForEachLoad, 1, kMostLoads)),
       memory_{MemoryBudget(load_bytes(context.options) / 3)} {}
 
+std::shared_ptr<void> Loads::take_slot() {
+  if (!slots_.try_acquire_for(kLongestWaitForSlot)) fail(Fault::kRetry, "this node is busy with other loads");
+  ++running_;
+  return {nullptr, [this](void*) {
+            --running_;
+            slots_.release();
+          }};
+}
+
 void Loads::upkeep() {
-  memory_.rows.expire(kKeepSparesFor);
-  memory_.segments.expire(kKeepSparesFor);
+  const Duration longest = running_ > 0 ? kKeepSparesUnderLoadFor : kKeepSparesFor;
+  memory_.rows.expire(longest);
+  memory_.segments.expire(longest);
 }
 
 Json Loads::trim(const Caller& caller, const Json& request) {
@@ -112,7 +114,7 @@ Json Loads::trim(const Caller& caller, const Json& request) {
 Json Loads::store(const Caller& caller, const Json& request, const Upload& upload, Encoder* encoder,
                   const std::function<void(Batch&)>& prepare,
                   const std::function<Json(Staging&, const Uploaded&, ThreadPool&)>& publish) {
-  const auto slot = take_slot(slots_);
+  const auto slot = take_slot();
   Staging staging(stagings_, caller, dataset_of(request), receipt_key_of(request));
   Intake intake(context_, pool_, memory_, staging, /*dry_run=*/false, {}, /*trusts_numbers=*/false, encoder);
   receive(upload, [&](Batch batch) {
@@ -141,7 +143,7 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
   const std::optional<Nanos> time_step = optional_time_of(request, "time_step");
   const bool survey = flag_of(request, "survey");
   const bool dry_run = survey || flag_of(request, "dry_run");
-  const auto slot = take_slot(slots_);
+  const auto slot = take_slot();
 
   context_.catalog.sync();
   if (!base) base = context_.tables.latest(context_.catalog.view(), load.dataset);

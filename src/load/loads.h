@@ -27,6 +27,7 @@ class Loads {
   void upkeep();
 
  private:
+  std::shared_ptr<void> take_slot();
   // `base` is the table whose runs are replaced; by default the latest.
   Json run(const Caller& caller, const Json& request, const Upload& upload, bool reprocess,
            std::shared_ptr<const RunTable> base = nullptr);
@@ -35,6 +36,7 @@ class Loads {
   Stagings& stagings_;
   // Two thirds of `load_bytes` go to the loads' own buffers, which bounds their number. They share the rest.
   std::counting_semaphore<> slots_;
+  std::atomic<int> running_ = 0;
   LoadMemory memory_;
   // Workers spend much of their time waiting for disks on other machines.
   ThreadPool pool_{16 + core_count()};

@@ -168,11 +168,22 @@ Place OpenVolumes::reserve(Code code, size_t bytes, bool steady, Duration least_
   return place;
 }
 
+// A copy on the writer's machine crosses no network. It is well within that node's share if half as many
+// volumes as there are nodes have been opened by others since its last, as when all machines load. Needs the
+// lock.
+bool OpenVolumes::takes_own_copy() {
+  if (tier_ != kIndex) return false;
+  const size_t now = context_.map.index_volumes();
+  const size_t before = std::exchange(volumes_at_last_opening_, now).value_or(now);
+  return now > before + kFilledAtOnce + context_.map.roster()->nodes.size() / 2;
+}
+
 Place OpenVolumes::place_among(Code code, size_t bytes, bool steady, std::vector<NodeId> nodes) {
   std::unique_lock lock(mutex_);
   if (auto place = reuse(code, bytes, steady, nodes)) return *std::move(place);
   nodes = dealer_.deal(*context_.map.roster(), std::move(nodes), code.width(), code.data,
-                       tier_ == kIndex ? context_.map.open_seats() : Seats());
+                       tier_ == kIndex ? context_.map.open_seats() : Seats(),
+                       takes_own_copy() ? std::optional(context_.self) : std::nullopt);
   ++opening_;
   last_opened_ = Clock::now();
   lock.unlock();

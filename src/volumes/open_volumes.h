@@ -36,6 +36,7 @@ class OpenVolumes {
   Place place_among(Code code, size_t bytes, bool steady, std::vector<NodeId> nodes);
   std::optional<Place> reuse(Code code, size_t bytes, bool steady, const std::vector<NodeId>& candidates);
   Place take(std::list<Open>::iterator volume, size_t bytes);
+  bool takes_own_copy();
   size_t lanes() const;
   size_t quota() const;
   int64_t capacity() const;
@@ -48,6 +49,7 @@ class OpenVolumes {
   std::list<Open> open_;  // The least lately used first.
   size_t opening_ = 0;
   Clock::time_point last_opened_;
+  std::optional<size_t> volumes_at_last_opening_;
   uint64_t written_ = 0;
   Dealer dealer_{tier_};
 };

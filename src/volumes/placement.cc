@@ -23,7 +23,7 @@ void Seats::add(std::span<const NodeId> holders) {
 }
 
 std::vector<NodeId> Dealer::deal(const Roster& roster, std::vector<NodeId> candidates, size_t count,
-                                 size_t leading, Seats taken) {
+                                 size_t leading, Seats taken, std::optional<NodeId> own) {
   // The emptier half are all alike, or writers that deal at the same moment would all pick the emptiest.
   const auto middle = candidates.begin() + std::ssize(candidates) / 2;
   std::ranges::nth_element(candidates, middle, {}, [&](NodeId node) { return taken.slots[node]; });
@@ -43,8 +43,8 @@ std::vector<NodeId> Dealer::deal(const Roster& roster, std::vector<NodeId> candi
   std::map<std::string_view, int> in_rack;
   while (hand.size() < count) {
     const auto best = std::ranges::min_element(candidates, {}, [&](NodeId node) {
-      return std::tuple(std::ranges::count(machines, roster.machines.of(node)), in_rack[roster[node].rack],
-                        std::max(taken.slots[node], usual), turns_[node],
+      return std::tuple(node != own, std::ranges::count(machines, roster.machines.of(node)),
+                        in_rack[roster[node].rack], std::max(taken.slots[node], usual), turns_[node],
                         std::ranges::contains(last_hand_, node));
     });
     if (passes(*best)) {

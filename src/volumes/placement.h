@@ -28,9 +28,10 @@ class Dealer {
   // `count` of `candidates`, which has at least that many. Each node is among the `leading` ones in its share
   // of its hands, since those get the work: the first slot of a volume of segments is the home of its
   // searches, and only the data slots of a coded volume are fetched from. A writer with few volumes can't be
-  // fair by itself, so it also goes by the seats that all writers have `taken`.
+  // fair by itself, so it also goes by the seats that all writers have `taken`. `own` gets a slot regardless,
+  // if it is a candidate.
   std::vector<NodeId> deal(const Roster& roster, std::vector<NodeId> candidates, size_t count,
-                           size_t leading = 1, Seats taken = {});
+                           size_t leading = 1, Seats taken = {}, std::optional<NodeId> own = {});
 
  private:
   const Tier tier_;

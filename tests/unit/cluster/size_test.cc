@@ -135,6 +135,21 @@ TEST_P(Size, LetsOneWriterUseAllNodesAlike) {
     EXPECT_NEAR(held - before, 40, 20);
 }
 
+TEST_P(Size, LetsEachWriterKeepACopyWhenAllLoad) {
+  constexpr NodeId kRounds = 6;
+  TestCluster cluster(nodes, options());
+  size_t own = 0;
+  for (NodeId turn = 0; turn < kRounds * nodes; ++turn) {
+    const ObjectId object = cluster.write_segment(turn % nodes, 100, {.urgent = false}).object();
+    cluster.catalog.sync();
+    cluster.catalog.transact([&](Transaction& transaction) { commit_object(transaction, object); });
+    cluster.sync();
+    own += slot_of(*find_volume(cluster.catalog.view(), object.volume), turn % nodes).has_value();
+  }
+  EXPECT_GE(own, (kRounds - 2) * nodes);
+  for (const size_t held : shares(cluster).held) EXPECT_NEAR(held, 4 * kRounds, 2 * kRounds);
+}
+
 TEST_P(Size, GivesNewNodesAnEvenShareWhenItDoubles) {
   TestCluster cluster(nodes / 2, options());
   for (NodeId node = 0; node < nodes / 2; ++node) load(cluster, node, 100);
