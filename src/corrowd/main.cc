@@ -1,6 +1,7 @@
 #include <jemalloc/jemalloc.h>
 #include <malloc.h>
 #include <sched.h>
+#include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
@@ -58,6 +59,7 @@ constexpr int kAfresh = SIGUSR1;
 sigset_t prepare_process() {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("corrowd"));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %v", spdlog::pattern_time_type::utc);
+  spdlog::cfg::load_env_levels();
 
   // A node holds two connections for each of its peers.
   rlimit files{};

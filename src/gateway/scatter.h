@@ -56,6 +56,8 @@ class Scatter {
   Ledger& ledger() { return ledger_; }
   // Whether no node has lately worked on the search, or kept it waiting for other work.
   bool is_stalled() const;
+  // Where the time has gone, for the log.
+  std::string account() const;
 
  private:
   using Part = Ledger::Part;
@@ -117,6 +119,7 @@ class Scatter {
     bool warming = false;         // It has declined slices.
     std::optional<double> share;  // Of a core, in its last reply.
     Duration work{};              // In all its replies.
+    Duration took{};              // Likewise.
     bool out_of_time = false;     // In one of them.
     std::optional<float> slowness;  // Of its disk, by its last word.
     // The calls to it that dispatch() is putting together: of what it must do, and of what it may hand back.

@@ -35,6 +35,18 @@ constexpr int kLateBranch = 3;
 
 bool Scatter::is_stalled() const { return Clock::now() - last_work_ > 2 * kEffortPeriod; }
 
+std::string Scatter::account() const {
+  if (workers_.empty()) return "no calls";
+  auto most = [this](Duration Worker::* measure) {
+    const auto& [node, its] =
+        *std::ranges::max_element(workers_, {}, [&](const auto& each) { return each.second.*measure; });
+    return std::format("node {} (took {:.1f}, worked {:.1f})", node, its.took / 1.0ms, its.work / 1.0ms);
+  };
+  return std::format("{} first calls, {} more, work {:.1f}, half answered in {:.1f}, slowest {}, busiest {}",
+                     first_round_, next_call_ - first_round_, work_done_ / 1.0ms, half_answered_after_ / 1.0ms,
+                     most(&Worker::took), most(&Worker::work));
+}
+
 // What a move costs, if the spare has to read what the search looks at. That is little if it looks at little.
 Duration Scatter::patience() const {
   if (slices_done_ == 0) return cold_patience_;
@@ -55,6 +67,7 @@ void Scatter::judge(std::span<const Answer> answers) {
     Worker& judged = worker(node);
     judged.share = attention.standard();
     judged.work += attention.work;
+    judged.took += took;
     judged.slowness = attention.disk.slowness;
     judged.suspect = false;
     if (2 * ++replies_ <= first_round_ + 1) half_answered_after_ = std::max(half_answered_after_, took);

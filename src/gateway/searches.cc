@@ -1,5 +1,7 @@
 #include "gateway/searches.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <charconv>
 
@@ -142,6 +144,10 @@ class Searches::Result : public Download {
     if (scatter_->is_stalled()) next.note["stalled"] = true;
     if (next.table.rows > 0 || ledger.complete()) unanswered_.reset();
     if (!ledger.complete()) return next;
+    if (spdlog::should_log(spdlog::level::debug)) {
+      spdlog::debug("search of {:.1f} ms: planned in {:.1f}, {}", (Clock::now() - began_) / 1.0ms,
+                    planned_in_ / 1.0ms, scatter_->account());
+    }
     next.note["done"] = done_ = true;
     next.note["report"] = search_.report(ledger.tally());
     return next;
@@ -157,6 +163,7 @@ class Searches::Result : public Download {
     if (level_in_force(owner_.catalog_.view()) >= kLevel7) context.most_direct = kMostDirectCalls;
     scatter_.emplace(std::move(query_), timeline_, search_.schema(), slices,
                      Ledger(stretch_.until, stretch_.density), std::move(context));
+    planned_in_ = Clock::now() - began_;
   }
 
   Batch batch(Table rows, Cursor cursor) const {
@@ -166,6 +173,8 @@ class Searches::Result : public Download {
     return batch;
   }
 
+  const Clock::time_point began_ = Clock::now();
+  Duration planned_in_{};
   Searches& owner_;
   const Caller caller_;
   Query query_;
