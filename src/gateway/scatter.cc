@@ -1,11 +1,10 @@
 #include "gateway/scatter.h"
 
 #include <algorithm>
-#include <cmath>
 #include <ranges>
 #include <utility>
 
-#include "base/mix.h"
+#include "gateway/grid.h"
 #include "worker/slice_job.h"
 
 namespace corrow {
@@ -21,6 +20,10 @@ constexpr double kCrowdDensity = 16;
 constexpr size_t kLeastCallBytes = 64 << 10;
 // Rows far ahead may fill the window. Those wanted sooner may then take this many windows in all.
 constexpr size_t kMostWindows = 3;
+
+uint64_t rows_of_piece(const Timeline::Segment& segment, size_t pieces) {
+  return (segment.stored.rows + pieces - 1) / pieces;
+}
 
 }  // namespace
 
@@ -50,7 +53,7 @@ Scatter::~Scatter() {
 // stands in for a silent one. Those that need more thought wait for dispatch().
 void Scatter::open(std::span<const Slice> slices) {
   std::vector<uint64_t> volumes;
-  std::vector<std::pair<const Address*, uint32_t>> places;
+  std::vector<std::pair<const Timeline::Segment*, uint32_t>> places;
   places.reserve(slices.size());
   uint32_t most_rows = 0;
   auto segment = timeline_->segments.begin();
@@ -59,7 +62,7 @@ void Scatter::open(std::span<const Slice> slices) {
     const Address& footer = segment->stored.footer;
     const auto [volume, is_new] = volumes_.try_emplace(footer.volume, volumes.size());
     if (is_new) volumes.push_back(footer.volume);
-    places.emplace_back(&footer, volume->second);
+    places.emplace_back(&*segment, volume->second);
     most_rows = std::max(most_rows, segment->rows);
   }
   cold_patience_ = worth_a_move(most_rows);
@@ -71,15 +74,26 @@ void Scatter::open(std::span<const Slice> slices) {
                          [this](NodeId node) { return !worker(node).stalled; });
   const bool expects_rows = ledger_.density() > 0;
   std::unordered_map<NodeId, std::vector<Slice>> bundles;
-  for (const auto& [slice, place] : std::views::zip(slices, places)) {
-    const Holders& holders = answering[place.second];
-    if (holders.empty() || expects_rows) {
-      wait_again(ledger_.open(slice));
-      continue;
-    }
-    std::vector<Slice>& bundle = bundles[Homes::home(*place.first, holders, *prices_)];
+  auto add = [&](const Slice& slice, std::optional<NodeId> node) {
+    if (!node || expects_rows) return wait_again(ledger_.open(slice));
+    std::vector<Slice>& bundle = bundles[*node];
     if (bundle.empty()) bundle.reserve(5 * slices.size() / (4 * workers_.size()));
     bundle.push_back(slice);
+  };
+  for (const auto& [slice, place] : std::views::zip(slices, places)) {
+    const Timeline::Segment& its = *place.first;
+    const Holders& holders = answering[place.second];
+    const std::span<const NodeId> nodes = bursts_->nodes_of(its.stored);
+    if (nodes.empty()) {
+      add(slice,
+          holders.empty() ? std::nullopt : std::optional(Homes::home(its.stored.footer, holders, *prices_)));
+    }
+    for (size_t piece = 0; piece < nodes.size(); ++piece) {
+      const uint64_t rows = rows_of_piece(its, nodes.size());
+      const uint64_t first = its.first_row + piece * rows;
+      const Slice part{std::max(slice.from, {first}), std::min(slice.end, first + rows)};
+      if (part.from.prompt < part.end) add(part, node_of_piece(nodes, piece, holders));
+    }
   }
   for (auto& [node, bundle] : bundles) {
     uint64_t rows = 0;
@@ -94,9 +108,26 @@ void Scatter::open(std::span<const Slice> slices) {
   }
 }
 
+// A search knows only of its own holders that they are up.
+std::optional<NodeId> Scatter::node_of_piece(std::span<const NodeId> nodes, size_t piece,
+                                             const Holders& holders) const {
+  if (const auto found = workers_.find(nodes[piece]); found != workers_.end() && !found->second.stalled)
+    return found->first;
+  return holders.empty() ? std::nullopt : std::optional(holders[piece % holders.size()]);
+}
+
+// The node of a burst's piece counts as one.
 Holders Scatter::holders_of(Part part) {
-  const Address& footer = segment_of(part).stored.footer;
-  return Homes::home_first(footer, holders_[volumes_.at(footer.volume)], *prices_);
+  const Timeline::Segment& segment = segment_of(part);
+  Holders holders = holders_[volumes_.at(segment.stored.footer.volume)];
+  const std::span<const NodeId> nodes = bursts_->nodes_of(segment.stored);
+  if (nodes.empty() || holders.empty()) return Homes::home_first(segment.stored.footer, holders, *prices_);
+  const size_t piece = (part->slice.from.prompt - segment.first_row) / rows_of_piece(segment, nodes.size());
+  const NodeId first = node_of_piece(nodes, piece, holders).value_or(holders.front());
+  std::ranges::rotate(holders, holders.begin() + piece % holders.size());
+  holders.erase(std::ranges::remove(holders, first).begin(), holders.end());
+  holders.insert(holders.begin(), first);
+  return holders;
 }
 
 void Scatter::advance(size_t window_bytes, Clock::time_point until, const std::function<bool()>& gone) {
@@ -247,23 +278,25 @@ Bytes Scatter::own_part_of_request(uint32_t id) {
   return encode(request);
 }
 
-// Nodes with neighbouring ids form a branch. Each gateway has its own heads, and keeps to them, so that the
-// work is shared and the connections are open.
+// This node's own branch goes last, since the work on its own slices would hold up the sending of the others.
 void Scatter::send_by_branches(const Bytes& common, std::vector<uint32_t> ids) {
-  std::ranges::sort(ids, {}, [this](uint32_t id) { return calls_.at(id).node; });
-  const auto width = static_cast<size_t>(std::ceil(std::sqrt(ids.size())));
-  for (const auto& [number, some] : ids | std::views::chunk(width) | std::views::enumerate) {
+  const Grid grid(peers_.self(), context_.nodes > 0 ? context_.nodes : ids.size());
+  auto turn = [&](uint32_t id) {
+    return grid.branch_of(calls_.at(id).node) - grid.branch_of(peers_.self()) - 1;
+  };
+  std::ranges::sort(ids, {}, turn);
+  auto together = [&](uint32_t a, uint32_t b) { return turn(a) == turn(b); };
+  for (const auto& [number, some] : ids | std::views::chunk_by(together) | std::views::enumerate) {
     Branch& branch = branches_[number] = {.calls = {std::from_range, some}, .open = some.size()};
     std::vector<Branches::Leaf> leaves;
     for (const uint32_t id : some) {
       calls_.at(id).branch = number;
       leaves.emplace_back(calls_.at(id).node, own_part_of_request(id));
     }
-    branch.head =
-        std::ranges::min_element(leaves, {}, [this](const Branches::Leaf& leaf) {
-          return std::tuple(worker(leaf.node).stalled, worker(leaf.node).slow(), leaf.node != peers_.self(),
-                            mix(uint64_t{peers_.self()} << 32 | leaf.node));
-        })->node;
+    branch.head = std::ranges::min_element(leaves, {}, [&](const Branches::Leaf& leaf) {
+                    return std::tuple(worker(leaf.node).stalled, worker(leaf.node).slow(),
+                                      grid.rank_as_head(leaf.node));
+                  })->node;
     context_.branches.call(branch.head, common, std::move(leaves), kCallTimeout, branch.cancel.get_token(),
                            [inbox = inbox_, number = number, calls = branch.calls](auto news) {
                              if (news) {

@@ -39,6 +39,7 @@ class Scatter {
     Allowance& allowance;
     Counts& counts;
     size_t most_direct = SIZE_MAX;  // With more first calls than this, they go by branches.
+    size_t nodes = 0;               // Of the Grid, if it is known.
     // Told of each busy node's backlog.
     std::function<void(NodeId, size_t)> on_backlog;
   };
@@ -133,6 +134,8 @@ class Scatter {
   };
 
   void open(std::span<const Slice> slices);
+  std::optional<NodeId> node_of_piece(std::span<const NodeId> nodes, size_t piece,
+                                      const Holders& holders) const;
   Holders holders_of(Part part);
   void dispatch();
   std::optional<Choice> choose(Part part, bool by_rank);
@@ -181,6 +184,7 @@ class Scatter {
   const Context context_;
   Peers& peers_ = context_.peers;
   const std::shared_ptr<const Homes::Prices> prices_ = context_.homes.prices();
+  const std::shared_ptr<const Bursts> bursts_ = context_.homes.bursts();
   const Clock::time_point started_ = Clock::now();
   const uint64_t first_id_ = random_id();  // Nodes know a call by this plus its number.
 

@@ -43,8 +43,8 @@ std::string Scatter::account() const {
     return std::format("node {} (took {:.1f}, worked {:.1f})", node, its.took / 1.0ms, its.work / 1.0ms);
   };
   return std::format("{} first calls, {} more, work {:.1f}, half answered in {:.1f}, slowest {}, busiest {}",
-                     first_round_, next_call_ - first_round_, work_done_ / 1.0ms, half_answered_after_ / 1.0ms,
-                     most(&Worker::took), most(&Worker::work));
+                     first_round_, next_call_ - first_round_, work_done_ / 1.0ms,
+                     half_answered_after_ / 1.0ms, most(&Worker::took), most(&Worker::work));
 }
 
 // What a move costs, if the spare has to read what the search looks at. That is little if it looks at little.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "gateway/grid.h"
 #include "gateway/inquiries.h"
 #include "gateway/scatter.h"
 #include "index/joined.h"
@@ -22,6 +23,9 @@ constexpr size_t kMostWindowBytes = 32 << 20;
 constexpr size_t kBatchBytes = 2 << 20;
 // With more calls than this, branches save more than their round trip costs. See journal/spreading.md.
 constexpr size_t kMostDirectCalls = 24;
+// A connection that a node's restart has ended is made again within this time, and not by a search.
+constexpr Duration kGreetingPeriod = 10s;
+constexpr size_t kShortTable = 64;  // Runs.
 
 std::string to_text(Cursor cursor) { return std::format("{}.{}", cursor.prompt, cursor.delayed); }
 
@@ -54,7 +58,9 @@ void refuse_idle_options(const Json& request) {
 uint64_t shape_of(const Json& request) {
   std::string text;
   for (const char* key : {"output", "skims", "search", "sweep"}) {
-    if (request.contains(key)) text += request[key].dump();
+    if (!request.contains(key)) continue;
+    for (const auto& [name, part] : request[key].items())
+      text += name + (name == "tables" ? "" : part.dump());
   }
   return shape_of_text(text);
 }
@@ -111,17 +117,7 @@ class Searches::Result : public Download {
         unanswered_(std::move(unanswered)),
         ticket_(std::move(ticket)),
         bins_ticket_(owner.bins_.admit(caller_.user, search_.bins())) {
-    if (!search_.has_long_scope()) {
-      query_.request = request.dump();
-      return;
-    }
-    for (const char* key : {"runs", "times", "events"}) request["search"].erase(key);
-    query_.request_for = [this,
-                          rest = std::make_shared<Json>(std::move(request))](std::span<const Slice> slices) {
-      Json narrowed = *rest;
-      narrowed.update(search_.scope_of(slices), /*merge_objects=*/true);
-      return narrowed.dump();
-    };
+    set_request(std::move(request));
   }
 
   std::optional<Batch> next() override {
@@ -154,6 +150,24 @@ class Searches::Result : public Download {
   }
 
  private:
+  // Of long lists, each node hears only what its slices need.
+  void set_request(Json request) {
+    const Search::PutTables put_tables = search_.take_tables(request, kShortTable);
+    if (search_.has_long_scope()) {
+      for (const char* key : {"runs", "times", "events"}) request["search"].erase(key);
+      query_.request_for = [this, put_tables, rest = std::make_shared<Json>(std::move(request))](
+                               std::span<const Slice> slices) {
+        Json narrowed = *rest;
+        narrowed.update(search_.scope_of(slices), /*merge_objects=*/true);
+        return put_tables ? put_tables(narrowed.dump(), slices) : narrowed.dump();
+      };
+    } else if (put_tables) {
+      query_.request_for = std::bind_front(put_tables, request.dump());
+    } else {
+      query_.request = request.dump();
+    }
+  }
+
   void scatter() {
     if (stretch_.from == Cursor{}) search_.check_sample(owner_.cache_);
     std::vector<Slice> slices = search_.slices(stretch_.from);
@@ -161,6 +175,7 @@ class Searches::Result : public Download {
     if (!slices.empty()) end_ = slices.back().end = std::min(slices.back().end, stretch_.until);
     Scatter::Context context = owner_.context_;
     if (level_in_force(owner_.catalog_.view()) >= kLevel7) context.most_direct = kMostDirectCalls;
+    context.nodes = owner_.nodes_;
     scatter_.emplace(std::move(query_), timeline_, search_.schema(), slices,
                      Ledger(stretch_.until, stretch_.density), std::move(context));
     planned_in_ = Clock::now() - began_;
@@ -207,7 +222,20 @@ Searches::Searches(const Catalog& catalog, Datasets& datasets, ObjectReader& rea
                .allowance = allowance_,
                .counts = counts_,
                .on_backlog = std::bind_front(&Door::note_backlog, &door_)},
-      searches_(counters["searches"]) {}
+      searches_(counters["searches"]),
+      greeter_(run_periodically("greeting", 1s, std::bind_front(&Searches::greet_neighbours, this))) {}
+
+// Most gateways have few searches, and each would else begin with dozens of handshakes.
+void Searches::greet_neighbours(const std::stop_token& stop) {
+  const std::vector<NodeId> nodes = context_.homes.nodes();
+  if (nodes.size() <= kMostDirectCalls) return;
+  nodes_ = nodes.size();
+  const std::vector<NodeId> neighbours = Grid(context_.peers.self(), nodes.size()).neighbours(nodes);
+  for (const NodeId node : neighbours) {
+    context_.peers.unjudged().call(node, Peers::kPingMethod, {}, kGreetingPeriod, stop, [](const Reply&) {});
+    if (!sleep_for(kGreetingPeriod / neighbours.size(), stop)) return;
+  }
+}
 
 void Searches::add_operations(Api& api) {
   api.downloads["search"] = {Role::kRead, std::bind_front(&Searches::start, this)};

@@ -26,6 +26,7 @@ class Searches {
   class Result;
 
   std::unique_ptr<Download> start(const Caller& caller, Json request);
+  void greet_neighbours(const std::stop_token& stop);
 
   const Catalog& catalog_;
   Datasets& datasets_;
@@ -39,6 +40,8 @@ class Searches {
   Admission admission_{"searches", {.each_user = 32, .all = 256}};
   Admission bins_{"histogram bins", {.each_user = 4'500'000, .all = 9'000'000}};
   Admission rate_rows_{"rows of rates", {.each_user = kMostRateRows, .all = 2 * kMostRateRows}};
+  std::atomic<size_t> nodes_ = 0;  // Of the Grid.
+  std::jthread greeter_;
 };
 
 }  // namespace corrow

@@ -26,7 +26,11 @@ class SegmentCache {
     kGrid
   };
 
-  SegmentCache(ByteSource& source, size_t capacity, Counters& counters);
+  using IsHere = std::function<bool(const SegmentInfo&)>;  // And so small reads of it are quick.
+
+  SegmentCache(
+      ByteSource& source, size_t capacity, Counters& counters,
+      IsHere is_here = [](const SegmentInfo&) { return true; });
 
   std::shared_ptr<const Footer> footer(const SegmentInfo& segment);
   // For the reads below: see ByteSource::session().
@@ -44,6 +48,8 @@ class SegmentCache {
   bool preload(const SegmentInfo& segment);
 
   MemoryCache& memory() { return memory_; }
+
+  const IsHere is_stored_here;
 
   // For searches to add to.
   Counter& sketch_rows;  // That they tested in whole sketches.

@@ -10,6 +10,7 @@
 #include "index/presence.h"
 #include "index/skim_writer.h"
 #include "index/ticks.h"
+#include "index/times.h"
 #include "index/units.h"
 
 namespace corrow {
@@ -25,6 +26,17 @@ std::vector<BlockBounds> bounds_of_blocks(const Table& table) {
     blocks.push_back({times.front(), times.back(), least, greatest});
   }
   return blocks;
+}
+
+// Block by block. Events that are closer than a usual window make no more pairs for it.
+float event_hz(std::span<const Nanos> times) {
+  constexpr double kLeastSeconds = 1e-3;
+  double sum = 0;
+  for (const auto block : times | std::views::chunk(kBlockRows)) {
+    const double seconds = 1e-9 * static_cast<double>(time_between(block.front(), block.back()));
+    sum += static_cast<double>(block.size() * (block.size() - 1)) / std::max(seconds, kLeastSeconds);
+  }
+  return static_cast<float>(sum / static_cast<double>(times.size()));
 }
 
 // Of the sketch, the units and the skims.
@@ -158,7 +170,8 @@ EncodedSegment encode_segment(const Table& rows, Level level, ThreadPool* helper
                   .max_event = std::ranges::max(footer.blocks, {}, &BlockBounds::max_event).max_event,
                   .footer = append_footer(footer, segment.bytes),
                   .sketched = true,
-                  .lacks_skims = rows.rows >= kLeastSkimmedRows && level < kLevel7};
+                  .lacks_skims = rows.rows >= kLeastSkimmedRows && level < kLevel7,
+                  .event_hz = level < kLevel7 ? 0 : event_hz(times)};
   return segment;
 }
 

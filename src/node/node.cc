@@ -44,7 +44,11 @@ Node::Node(const NodeOptions& options, FileSystem& files, Kv& kv, Catalog& catal
       storage_(wired(options.storage, catalog_), files, kv, catalog_, peers, directory, counters),
       datasets_(wired(options.datasets, storage_, &monitor_), catalog_, storage_.writer(), storage_.reader(),
                 storage_.salvage(), counters),
-      cache_(index_source_, options.cache_bytes, counters),
+      cache_(index_source_, options.cache_bytes, counters,
+             [this](const SegmentInfo& segment) {
+               return std::ranges::contains(storage_.all_holders({&segment.footer.volume, 1}).front(),
+                                            peers_.self());
+             }),
       warming_({.snapshots =
                     [this] {
                       auto snapshots = datasets_.latest_seen();
@@ -57,6 +61,9 @@ Node::Node(const NodeOptions& options, FileSystem& files, Kv& kv, Catalog& catal
                 .preload = [this](const SegmentInfo& segment) { return cache_.preload(segment); },
                 .is_home =
                     [this, self = peers.self()](const SegmentInfo& segment) {
+                      const auto bursts = homes_.bursts();
+                      if (const auto nodes = bursts->nodes_of(segment); !nodes.empty())
+                        return std::ranges::contains(nodes, self);
                       const Holders holders = storage_.all_holders({&segment.footer.volume, 1}).front();
                       return !holders.empty() &&
                              Homes::home(segment.footer, holders, *homes_.prices()) == self;

@@ -7,6 +7,7 @@
 #include "search/exact/scan.h"
 #include "search/outputs/narrowing.h"
 #include "search/outputs/output.h"
+#include "search/outputs/run_tables.h"
 #include "search/sweep/sweep.h"
 
 namespace corrow {
@@ -82,6 +83,12 @@ bool Search::has_long_scope() const { return state_->may_narrow && narrowing_pay
 
 Json Search::scope_of(std::span<const Slice> slices) const {
   return corrow::scope_of(state_->plan, *state_->output, slices);
+}
+
+Search::PutTables Search::take_tables(Json& request, size_t most_rows) const {
+  if (!state_->may_narrow) return {};
+  RunTables tables(state_->plan, request, most_rows);
+  return tables.empty() ? PutTables() : std::move(tables);
 }
 
 Page Search::run(const Slice& slice, const PageLimits& limits, SegmentCache& cache) const {

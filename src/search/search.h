@@ -103,6 +103,10 @@ class Search {
   // scope, once this much shorter one is merged into it.
   bool has_long_scope() const;
   Json scope_of(std::span<const Slice> slices) const;
+  // Takes the tables that have over `most_rows` runs out of its `request`. Given the text of that, the
+  // function puts in what some slices need of them. It is empty if there are none.
+  using PutTables = std::function<std::string(std::string_view, std::span<const Slice>)>;
+  PutTables take_tables(Json& request, size_t most_rows) const;
 
   // The same slice gives the same pairs on any node, however the rows are cut into segments.
   Page run(const Slice& slice, const PageLimits& limits, SegmentCache& cache) const;

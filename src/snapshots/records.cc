@@ -88,6 +88,7 @@ pb::Segment to_record(const SegmentInfo& segment, uint64_t first_row) {
   record.set_footer(&segment.footer, sizeof(Address));
   record.set_sketched(segment.sketched);
   record.set_skimmed(segment.sketched && segment.rows >= kLeastSkimmedRows && !segment.lacks_skims);
+  record.set_event_hz(segment.event_hz);
   return record;
 }
 
@@ -98,7 +99,8 @@ SegmentInfo from_record(const pb::Segment& segment) {
                    .min_event = segment.min_event(),
                    .max_event = segment.max_event(),
                    .sketched = segment.sketched(),
-                   .lacks_skims = segment.rows() >= kLeastSkimmedRows && !segment.skimmed()};
+                   .lacks_skims = segment.rows() >= kLeastSkimmedRows && !segment.skimmed(),
+                   .event_hz = segment.event_hz()};
   check(segment.footer().size() == sizeof(Address), "a segment's record holds an address");
   std::memcpy(&info.footer, segment.footer().data(), sizeof(Address));
   return info;

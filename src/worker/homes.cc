@@ -62,6 +62,16 @@ std::shared_ptr<const Homes::Prices> Homes::prices() const {
   return prices_;
 }
 
+std::shared_ptr<const Bursts> Homes::bursts() const {
+  std::lock_guard lock(mutex_);
+  return bursts_;
+}
+
+std::vector<NodeId> Homes::nodes() const {
+  std::lock_guard lock(mutex_);
+  return nodes_;
+}
+
 void Homes::follow(std::span<const std::shared_ptr<const Timeline>> snapshots, const HoldersOf& holders_of) {
   auto closed_segments = [](const Timeline& timeline) {
     const bool has_live =
@@ -79,7 +89,7 @@ void Homes::follow(std::span<const std::shared_ptr<const Timeline>> snapshots, c
   std::vector<uint64_t> volumes;
   for (const auto& timeline : snapshots) {
     for (const Timeline::Segment& segment : closed_segments(*timeline)) {
-      segments.emplace_back(segment.stored.footer, segment.rows);
+      segments.emplace_back(segment.stored.footer, segment.rows, Holders(), segment.stored.event_hz);
       volumes.push_back(segment.stored.footer.volume);
     }
   }
@@ -89,10 +99,11 @@ void Homes::follow(std::span<const std::shared_ptr<const Timeline>> snapshots, c
     digest = mix(digest ^ segment.footer.checksum);
     for (const NodeId node : holders) digest = mix(digest + node);
   }
-  if (std::exchange(dealt_digest_, digest) != digest) deal(segments);
+  if (std::exchange(dealt_digest_, digest) != digest) deal(std::move(segments));
 }
 
-void Homes::deal(std::span<const Held> segments) {
+void Homes::deal(std::vector<Held> segments) {
+  auto bursts = std::make_shared<Bursts>(segments);
   struct Share {
     uint64_t held_rows = 0;
     uint64_t rows = 0;
@@ -148,6 +159,8 @@ void Homes::deal(std::span<const Held> segments) {
   }
   std::lock_guard lock(mutex_);
   prices_ = std::move(prices);
+  bursts_ = std::move(bursts);
+  nodes_.assign_range(shares | std::views::keys);
 }
 
 }  // namespace corrow

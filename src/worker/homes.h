@@ -3,8 +3,7 @@
 #include <mutex>
 #include <unordered_map>
 
-#include "index/timeline.h"
-#include "volumes/objects.h"
+#include "worker/bursts.h"
 
 namespace corrow {
 
@@ -19,12 +18,7 @@ class Homes {
  public:
   using Prices = std::unordered_map<NodeId, uint32_t>;
 
-  // A segment, with all its holders in the order of their slots.
-  struct Held {
-    Address footer;
-    uint32_t rows = 0;
-    Holders holders;
-  };
+  using Held = HeldSegment;
 
   // For each volume, all its holders, up or not. A failure then moves no homes but those of the failed node.
   using HoldersOf = std::function<std::vector<Holders>(std::span<const uint64_t> volumes)>;
@@ -32,9 +26,13 @@ class Homes {
   // Deals the segments of closed runs again if their number has changed, and else now and then. For one
   // thread.
   void follow(std::span<const std::shared_ptr<const Timeline>> snapshots, const HoldersOf& holders_of);
-  void deal(std::span<const Held> segments);
+  void deal(std::vector<Held> segments);
 
   std::shared_ptr<const Prices> prices() const;
+  // The prices leave these out.
+  std::shared_ptr<const Bursts> bursts() const;
+  // Those that hold any segment, in order.
+  std::vector<NodeId> nodes() const;
   // The home among some of a segment's holders, which are in the order of their slots. There is at least one.
   static NodeId home(const Address& footer, std::span<const NodeId> holders, const Prices& prices);
   static Holders home_first(const Address& footer, Holders holders, const Prices& prices);
@@ -45,6 +43,8 @@ class Homes {
   Clock::time_point deal_again_;
   mutable std::mutex mutex_;
   std::shared_ptr<const Prices> prices_ = std::make_shared<Prices>();
+  std::shared_ptr<const Bursts> bursts_ = std::make_shared<Bursts>();
+  std::vector<NodeId> nodes_;
 };
 
 }  // namespace corrow

@@ -8,7 +8,8 @@ import pytest
 from corrow.config import Config
 from corrow.wire import Call, Node
 
-from tests import reference
+from tests import counters, reference
+from tests.waiting import eventually
 
 from . import random_events
 from .harness import check_search, seeds
@@ -38,6 +39,25 @@ def test_close_pairs_in_a_burst(make_cluster, segment_rows):
             found = check_search(snapshot, sample.table, spec, f"seed {seed}, search {number}")
             with_pairs += "window" in spec and len(found) > 0
         assert with_pairs >= 3
+
+
+def test_a_heavy_burst_is_shared_by_several_nodes(make_cluster):
+    db, size = make_cluster().connect(), 20_000
+    rows = np.arange(3 * size)
+    times = np.cumsum(np.where(rows // size == 1, 1000, 10**7))
+    energies = np.random.default_rng(0).exponential(size=len(rows)).astype(np.float32)
+    table = pa.table({"time": times, "run": rows // size, "event": rows, "energy": energies})
+    snapshot = db.load(table, set="time = time * 1 ns")
+    spec = {"prompt": "energy > 2", "delayed": "energy > 1", "window": ["1 ns", "20 us"], "runs": [1]}
+
+    def calls():
+        before = counters.total(db, "slice_calls")
+        snapshot.count(**spec)
+        return counters.total(db, "slice_calls") - before
+
+    eventually(lambda: calls() >= 3)
+    check_search(snapshot, table, spec)
+    check_search(snapshot, table, spec | {"runs": ["0-2"]})
 
 
 def test_any_node_goes_on_from_any_cursor(cluster, db):

@@ -28,7 +28,8 @@ const PageReads::Stored& PageReads::of(const Timeline::Segment& segment) {
   const PieceReader kept = [this, fresh, &of = *footer](const PiecePlace& piece) {
     return of.in_tail(piece) ? fresh(piece) : cache_.piece(of, piece, session());
   };
-  auto rows = &segment == &home_ ? row_source(*footer, fresh, kept) : row_source(*footer, kept);
+  const bool is_own = &segment == &home_ && cache_.is_stored_here(segment.stored);
+  auto rows = is_own ? row_source(*footer, fresh, kept) : row_source(*footer, kept);
   const Timeline::Run& run = timeline_.runs[segment.run];
   const Schema& schema = timeline_.joined ? *run.schema : footer->schema;
   if (timeline_.joined) rows = timeline_.joined->rows(run, segment.stored, std::move(rows), cache_);

@@ -17,7 +17,7 @@ struct Driving {
   bool hurried = false;     // Every page is out of time at once.
   uint64_t slice_rows = 0;  // Splits the slices into parts of this many rows, unless 0.
   std::stop_token abandoned;
-  bool narrowed = false;  // Each slice is run with only its own part of the scope.
+  bool narrowed = false;  // Each slice is run with only its own part of the scope and of the tables.
   std::function<void()> give_way;
   AskHome ask_home;
 };
@@ -46,8 +46,7 @@ class TestSnapshot {
     Tally total;
     for (Slice whole : search.slices()) {
       std::optional<Search> own;
-      if (driving.narrowed)
-        own.emplace(plan_search(narrowed(request, search.scope_of({&whole, 1})), timeline_));
+      if (driving.narrowed) own.emplace(plan_search(narrowed(request, search, {&whole, 1}), timeline_));
       const Search& runner = own ? *own : search;
       uint64_t step = driving.slice_rows > 0 ? driving.slice_rows : whole.end;
       for (uint64_t first = whole.from.prompt; first < whole.end; first += step) {
@@ -81,10 +80,11 @@ class TestSnapshot {
   Counters counters;
 
  private:
-  static Json narrowed(Json request, const Json& scope) {
+  static Json narrowed(Json request, const Search& search, std::span<const Slice> slices) {
+    const Search::PutTables put_tables = search.take_tables(request, 0);
     for (const char* key : {"runs", "times", "events"}) request["search"].erase(key);
-    request.update(scope, /*merge_objects=*/true);
-    return request;
+    request.update(search.scope_of(slices), /*merge_objects=*/true);
+    return put_tables ? Json::parse(put_tables(request.dump(), slices)) : request;
   }
 
   void add_run(const Table& rows, const std::function<size_t()>& segment_rows) {

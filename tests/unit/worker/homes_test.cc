@@ -68,8 +68,8 @@ TEST(Homes, AFewSegmentsMoreOrLessMoveFewHomes) {
   const auto common = std::span(all).subspan(7, all.size() - 14);
   Homes earlier;
   Homes later;
-  earlier.deal(std::span(all).first(all.size() - 7));
-  later.deal(std::span(all).subspan(7));
+  earlier.deal({all.begin(), all.end() - 7});
+  later.deal({all.begin() + 7, all.end()});
   const auto moved =
       std::ranges::count_if(std::views::zip(homes_of(common, earlier), homes_of(common, later)),
                             [](const auto& two) { return get<0>(two) != get<1>(two); });
@@ -84,6 +84,36 @@ TEST(Homes, NewNodesThatHoldLittleLeaveTheOthersEven) {
   homes.deal(segments);
   EXPECT_LT(unevenness(std::span(segments).subspan(24), homes), 1.04);
 }
+
+// The pieces that each node gets, if one in `every` segments holds a burst.
+std::vector<int> pieces_by_node(NodeId nodes, size_t every, float burst_hz) {
+  auto segments = drawn_segments(nodes, 20'000);
+  for (Homes::Held& each : segments) {
+    each.rows = 1 << 22;
+    each.event_hz = each.footer.object % every == 0 ? burst_hz : 1000;
+  }
+  Homes homes;
+  homes.deal(segments);
+  std::vector<int> pieces(nodes);
+  for (const Homes::Held& each : segments)
+    for (const NodeId node : homes.bursts()->nodes_of({.footer = each.footer, .event_hz = each.event_hz}))
+      ++pieces[node];
+  return pieces;
+}
+
+TEST(Homes, AFewHeavyBurstsAreCutUpForManyNodes) {
+  const std::vector<int> pieces = pieces_by_node(240, 2000, 2e6);
+  EXPECT_EQ(std::ranges::count(pieces, 1), 160);
+  EXPECT_EQ(std::ranges::max(pieces), 1);
+}
+
+TEST(Homes, ManyBurstsStayWholeAndAreSharedEvenly) {
+  const std::vector<int> pieces = pieces_by_node(800, 20, 25'000);
+  EXPECT_EQ(std::ranges::fold_left(pieces, 0, std::plus()), 1000);
+  EXPECT_LE(std::ranges::max(pieces), 3);
+}
+
+TEST(Homes, ARateThatOnlyDriftsIsNoBurst) { EXPECT_EQ(std::ranges::max(pieces_by_node(12, 20, 2000)), 0); }
 
 }  // namespace
 }  // namespace corrow
