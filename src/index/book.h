@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "index/code_bits.h"
 #include "index/footer.h"
 
 namespace corrow {
@@ -11,7 +12,7 @@ namespace corrow {
 // What each of a column's one-byte codes stands for, in one segment.
 //
 // Readers rely on three things alone. Each code's entry is true of all its rows. Equal values have equal
-// codes, and NaN has code 0. And on a grid, values whose codes differ by n lie more than n - 1 steps apart,
+// codes, and code 0 is NaN. And on a grid, values whose codes differ by n lie more than n - 1 steps apart,
 // and less than n + 1 unless one has code 1 or the last, which take all that lies outside.
 class Book {
  public:
@@ -41,12 +42,44 @@ class Book {
   const Entry& operator[](uint8_t code) const { return tree_[size() + (code & (size() - 1))]; }
   // Entry 1 is of all rows, and the halves of entry n are 2n and 2n + 1. The codes start at size().
   std::span<const Entry> tree() const { return tree_; }
-  size_t bytes() const { return sizeof(Book) + tree_.size() * sizeof(Entry); }
+  size_t bytes() const;
+
+  // These are of all rows.
+  const Entry& all() const { return all_; }
+  const CodeBits& codes() const { return codes_; }
+  // Those of the rows with some of codes().
+  uint32_t rows_with(const CodeBits& codes) const;
+  Entry hull_of(const CodeBits& codes) const;
+
+  // Whether higher codes stand for higher numbers. Those of flags don't.
+  bool is_ordered() const { return !edges_.empty(); }
+  // Only if so. A code's numbers lie from its edge to the next, both included.
+  std::span<const double> edges() const { return edges_; }
+  CodeBits within(double low, double high) const;
+
+  // Only if not: the codes of which any row has a bit, and those of which all have it.
+  struct Bit {
+    CodeBits in_any;
+    CodeBits in_all;
+  };
+  const Bit& bit(int number) const {
+    const uint64_t up_to = all_.bits << (63 - number);
+    return bits_[up_to >> 63 ? std::popcount(up_to) : 0];
+  }
 
   // The stored form, given the entry of each code.
   static Bytes encode(std::span<const Entry> entries, double step);
 
  private:
+  void find_edges();
+  void find_bits();
+  void for_each_stretch(CodeBits codes, auto visit) const;
+
+  Entry all_;
+  CodeBits codes_;
+  std::vector<double> edges_;
+  std::vector<Bit> bits_;  // An empty one, and then those that any row has.
+  std::vector<uint32_t> rows_below_;  // By code.
   double step_;
   uint8_t last_code_;
   std::vector<Entry> tree_;

@@ -39,6 +39,8 @@ class MemoryCache {
       return {value, value->bytes()};
     }));
   }
+  // For a value that has grown or shrunk in use.
+  void resize(const Key& key, size_t bytes);
   bool has(const Key& key);
   size_t capacity() const { return capacity_; }
   size_t room() const { return capacity_ - std::min<size_t>(capacity_, held_); }

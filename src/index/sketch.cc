@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "index/small_parts.h"
+
 namespace corrow {
 namespace {
 
@@ -37,6 +39,27 @@ const std::invoke_result_t<Make>* Sketch::held(SegmentCache::Kind kind, uint64_t
   return plain;
 }
 
+const SmallParts& Sketch::small_parts() {
+  if (!small_parts_)
+    small_parts_ = cache_.memory().get({footer_->address, SegmentCache::kSmallParts}, [] { return SmallParts(); }, use_);
+  return *small_parts_;
+}
+
+template <class Parse>
+const std::invoke_result_t<Parse, Buffer>* Sketch::part(const PiecePlace& piece, Parse parse) {
+  using Part = std::invoke_result_t<Parse, Buffer>;
+  if (piece.length > SmallParts::kLongest)
+    return held(SegmentCache::kPart, piece.offset, [&] { return parse(read(piece)); });
+  const void* known = small_parts().find(piece.offset);
+  if (!known) {
+    const Stopwatch stopwatch(loading);
+    const auto made = std::make_shared<const Part>(parse(read(piece)));
+    known = small_parts_->add(piece.offset, made, made->bytes());
+    cache_.memory().resize({footer_->address, SegmentCache::kSmallParts}, small_parts_->bytes());
+  }
+  return static_cast<const Part*>(known);
+}
+
 Layer::Layer(Sketch& sketch, const Skim* skim)
     : sketch_(sketch),
       skim_(skim),
@@ -62,8 +85,7 @@ const uint8_t* Layer::plain_codes(size_t column) {
 }
 
 void Layer::load_parts() {
-  parts_ = sketch_.held(SegmentCache::kSkim, skim_->place.offset,
-                        [&] { return SkimParts(sketch_.read(skim_->place), size(), sketch_.footer()); });
+  parts_ = sketch_.part(skim_->place, [&](const Buffer& stored) { return SkimParts(stored, size(), sketch_.footer()); });
 }
 
 CodeColumn Layer::added_codes(size_t column) {
@@ -80,18 +102,17 @@ void Layer::load_codes(size_t column) {
         sketch_.held(SegmentCache::kCodes, sketch_.id_of(column, skim_), [&] { return added_codes(column); });
     return;
   }
-  codes_[column] = skim_ ? parts().codes(column) : sketch_.held(SegmentCache::kCodes, column, [&] {
-    return CodeColumn(sketch_.sketcher_ ? sketch_.sketcher_->codes(column)
-                                        : sketch_.read(sketch_.footer().sketch[column].codes),
-                      size());
-  });
+  auto parse = [&](Buffer stored) { return CodeColumn(std::move(stored), size()); };
+  codes_[column] = skim_ ? parts().codes(column)
+                   : sketch_.sketcher_ ? sketch_.held(SegmentCache::kCodes, column, [&] { return parse(sketch_.sketcher_->codes(column)); })
+                   : sketch_.part(sketch_.footer().sketch[column].codes, parse);
 }
 
 void Layer::load_ticks() {
-  ticks_ = skim_ ? &parts().ticks() : sketch_.held(SegmentCache::kTicks, 0, [&] {
-    return Ticks(sketch_.sketcher_ ? sketch_.sketcher_->ticks() : sketch_.read(sketch_.footer().ticks),
-                 size());
-  });
+  auto parse = [&](Buffer stored) { return Ticks(std::move(stored), size()); };
+  ticks_ = skim_ ? &parts().ticks()
+           : sketch_.sketcher_ ? sketch_.held(SegmentCache::kTicks, 0, [&] { return parse(sketch_.sketcher_->ticks()); })
+           : sketch_.part(sketch_.footer().ticks, parse);
 }
 
 std::optional<Buffer> Layer::exact_times(std::span<const uint32_t> entries) {
@@ -136,20 +157,24 @@ uint64_t Sketch::id_of(size_t column, const Skim* skim) const {
 }
 
 void Sketch::load_book(size_t column) {
-  books_[column] = held(SegmentCache::kBook, id_of(column), [&] {
-    if (is_added(column)) return Book(added_->book(column - footer_->sketch_columns()).view(), footer_->rows);
-    return Book((sketcher_ ? sketcher_->book(column) : read(footer_->sketch[column].book)).view(),
-                footer_->rows);
-  });
+  auto parse = [&](const Buffer& stored) { return Book(stored.view(), footer_->rows); };
+  auto make = [&] {
+    return parse(is_added(column) ? added_->book(column - footer_->sketch_columns()) : sketcher_->book(column));
+  };
+  books_[column] = is_added(column) || sketcher_ ? held(SegmentCache::kBook, id_of(column), make)
+                                                 : part(footer_->sketch[column].book, parse);
 }
 
 const Skims& Sketch::skims() {
-  if (!skims_)
-    skims_ = held(SegmentCache::kSkims, 0, [&] { return Skims::parse(read(footer_->skims), *footer_); });
+  if (!skims_) skims_ = part(footer_->skims, [&](const Buffer& stored) { return Skims::parse(stored, *footer_); });
   return *skims_;
 }
 
-bool Sketch::is_warm() const { return cache_.memory().has({footer_->address, SegmentCache::kTicks}); }
+bool Sketch::is_warm() {
+  if (sketcher_) return cache_.memory().has({footer_->address, SegmentCache::kTicks});
+  return small_parts().find(footer_->ticks.offset) ||
+         cache_.memory().has({footer_->address, SegmentCache::kPart, footer_->ticks.offset});
+}
 
 bool Sketch::preload() {
   use_ = MemoryCache::Use::kInPassing;

@@ -16,6 +16,7 @@ namespace corrow {
 struct SketchLost : std::exception {};
 
 class Sketch;
+class SmallParts;
 
 // The sketch of a segment's rows, or of a skim's, which are its entries. Each part is read when it is first
 // asked for, and stays valid as long as the layer does. They throw SketchLost.
@@ -94,7 +95,7 @@ class Sketch {
   // One of skims(), or null for all rows.
   Layer& layer(const Skim* skim = nullptr) { return layers_.try_emplace(skim, *this, skim).first->second; }
   // Whether the node has the layer of all rows in memory, or at least its ticks.
-  bool is_warm() const;
+  bool is_warm();
 
   // See SegmentCache::preload().
   bool preload();
@@ -108,6 +109,10 @@ class Sketch {
   // From the cache, or else made. It stays as long as this does.
   template <class Make>
   const std::invoke_result_t<Make>* held(SegmentCache::Kind kind, uint64_t detail, Make make);
+  // The same, of a stored piece. `parse` takes its bytes.
+  template <class Parse>
+  const std::invoke_result_t<Parse, Buffer>* part(const PiecePlace& piece, Parse parse);
+  const SmallParts& small_parts();
   // What stands for a column of a layer in the cache's keys.
   uint64_t id_of(size_t column, const Skim* skim = nullptr) const;
   void load_book(size_t column);
@@ -120,6 +125,7 @@ class Sketch {
   std::optional<BandSketcher> sketcher_;
   const std::unique_ptr<AddedSketch> added_;
   std::vector<std::shared_ptr<const void>> held_;
+  std::shared_ptr<const SmallParts> small_parts_;
   std::vector<const Book*> books_;
   const Skims* skims_;
   std::map<const Skim*, Layer> layers_;

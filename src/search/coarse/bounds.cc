@@ -16,8 +16,12 @@ Bounds::Bounds(const corrow::Plan& plan, const Timeline::Segment& segment, Sketc
   auto add = [&](size_t column, bool exists) {
     coded_.push_back(exists && footer.has_codes(column) ? column : kNoCodes);
   };
+  coded_.reserve(plan.schema().size() + Formula::kExtras + 1);
+  types_.reserve(sketch.columns());
   for (const Field& field : plan.schema()) {
-    const size_t column = index_of(footer.schema, field.name);
+    size_t column = coded_.size();
+    if (column >= footer.schema.size() || footer.schema[column].name != field.name)
+      column = index_of(footer.schema, field.name);
     add(column, column < footer.schema.size());
   }
   add(footer.r_column(), true);
@@ -43,7 +47,7 @@ Bounds::Bounds(const corrow::Plan& plan, const Timeline::Segment& segment, Sketc
 
 Estimate Bounds::of(const Formula& formula, size_t input) const {
   if (const size_t column = coded(formula, input); column != kNoCodes)
-    return of(column, sketch_.book(column).tree()[1]);
+    return of(column, sketch_.book(column).all());
   const expr::Input& written = formula.estimator.inputs()[input];
   const SegmentInfo& stored = segment_.stored;
   if (written.source == Source::kColumn) {

@@ -1,5 +1,6 @@
 #include "search/coarse/plan.h"
 
+#include "search/coarse/code_verdicts.h"
 #include "search/exact/events.h"
 #include "search/spec/look_sides.h"
 
@@ -65,8 +66,10 @@ class Planner {
       return filter.classes.push_back({index_of(exact_.classes, node.input.name), negated});
     Formula whole = formula_of(negated ? cut.negated() : cut);
     if ((node.op != Op::kAnd && node.op != Op::kOr) ||
-        (whole.columns.size() == 1 && whole.estimator.inputs()[0].source != Source::kClass))
+        (whole.columns.size() == 1 && whole.estimator.inputs()[0].source != Source::kClass)) {
+      whole.limits = std::make_shared<Limits>(*exact_.timeline);
       return filter.terms.push_back(std::move(whole));
+    }
     const bool needs_all = (node.op == Op::kAnd) != negated;
     std::vector<Filter> choice;
     for (const expr::NodePtr& operand : node.operands)

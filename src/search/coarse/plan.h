@@ -1,8 +1,6 @@
 #pragma once
 
-#include <mutex>
 #include <optional>
-#include <unordered_map>
 #include <vector>
 
 #include "expr/estimate.h"
@@ -31,6 +29,8 @@ namespace corrow::coarse {
 enum Verdict : uint8_t { kNo, kMaybe, kYes };
 inline Verdict negation(Verdict verdict) { return static_cast<Verdict>(kYes - verdict); }
 
+class Limits;
+
 // An expression, with what each of its inputs reads.
 struct Formula {
   // The columns are the plan's, and then these.
@@ -40,12 +40,7 @@ struct Formula {
   std::vector<size_t> columns;  // SIZE_MAX for an input that is none.
   std::vector<size_t> others;   // Of a class or a near column: its number.
 
-  // Of a formula of one integer: what it has said of values. The flags of all segments are much the same.
-  struct Known {
-    std::mutex mutex;
-    std::unordered_map<uint64_t, Verdict> verdicts;
-  };
-  std::shared_ptr<Known> known = std::make_shared<Known>();
+  std::shared_ptr<Limits> limits;  // Only of a filter's term.
 };
 
 // A cut on one event. It passes if every term and class does, and one filter of each choice.

@@ -15,13 +15,17 @@ ByteSource* PageReads::session() {
   return session_.get();
 }
 
+std::shared_ptr<const Footer> PageReads::footer_of(const Timeline::Segment& segment) const {
+  std::shared_ptr<const Footer> footer = cache_.footer(segment.stored);
+  return timeline_.joined ? timeline_.joined->visible(std::move(footer)) : footer;
+}
+
 const PageReads::Stored& PageReads::of(const Timeline::Segment& segment) {
   if (const auto known = std::ranges::find(recent_, &segment, &Stored::segment); known != recent_.end()) {
     recent_.splice(recent_.begin(), recent_, known);
     return *known;
   }
-  std::shared_ptr<const Footer> footer = cache_.footer(segment.stored);
-  if (timeline_.joined) footer = timeline_.joined->visible(std::move(footer));
+  std::shared_ptr<const Footer> footer = footer_of(segment);
   const PieceReader fresh = [this, &of = *footer](const PiecePlace& piece) {
     return std::make_shared<const Buffer>(cache_.read(of, piece, session()));
   };
@@ -40,7 +44,7 @@ const PageReads::Stored& PageReads::of(const Timeline::Segment& segment) {
 Sketch* PageReads::sketch() {
   if (losses_ < 2 && !sketch_) {
     const Joined* joined = timeline_.joined.get();
-    sketch_.emplace(cache_, of(home_).footer, session(), losses_ == 0,
+    sketch_.emplace(cache_, footer_of(home_), session(), losses_ == 0,
                     joined ? joined->sketch(timeline_.runs[home_.run], home_.stored, cache_) : nullptr);
   }
   return sketch_ ? &*sketch_ : nullptr;

@@ -31,9 +31,11 @@ class PageReads {
   Sketch* sketch();
   // After SketchLost: first it goes on without skims, and then without the sketch.
   void give_up_sketch() { sketch_.reset(), ++losses_; }
+  bool has_lost_a_sketch() const { return losses_ > 0; }
 
  private:
   ByteSource* session();
+  std::shared_ptr<const Footer> footer_of(const Timeline::Segment& segment) const;
 
   SegmentCache& cache_;
   const Timeline& timeline_;

@@ -23,7 +23,7 @@ Buffer absent_values(Type type, size_t rows) {
   return values;
 }
 
-bool is_worth_sketching(const Sketch& sketch, std::span<const Interval> times) {
+bool is_worth_sketching(Sketch& sketch, std::span<const Interval> times) {
   const Footer& footer = sketch.footer();
   size_t blocks = 0;
   for (const BlockBounds& block : footer.blocks) {
@@ -35,6 +35,15 @@ bool is_worth_sketching(const Sketch& sketch, std::span<const Interval> times) {
 }
 
 }  // namespace
+
+struct Reader::Neighbour {
+  Neighbour(Reader& reader, const Timeline::Segment& segment)
+      : sketch(reader.cache(), reader.cache().footer(segment.stored), nullptr),
+        pass(reader.plan(), segment, sketch, reader.cache(), [&reader] { reader.pause_point(); }) {}
+
+  Sketch sketch;
+  coarse::Pass pass;
+};
 
 Reader::Reader(const Plan& plan, PageReads& reads, const PageLimits& limits)
     : plan_(plan),
@@ -79,6 +88,14 @@ coarse::Pass* Reader::coarse(const Timeline::Segment& segment) {
                  : nullptr;
   }
   return pass_->get();
+}
+
+coarse::Pass* Reader::coarse_of_other(const Timeline::Segment& segment) {
+  if (!plan_.coarse || plan_.timeline->joined || !segment.stored.sketched || reads_.has_lost_a_sketch() ||
+      segment.stored.last_time == kAllTime.start)
+    return nullptr;
+  if (!neighbour_ || &neighbour_->pass.segment() != &segment) neighbour_ = std::make_unique<Neighbour>(*this, segment);
+  return &neighbour_->pass;
 }
 
 uint32_t Reader::open(const Timeline::Segment& segment, std::vector<uint32_t> rows,

@@ -85,6 +85,8 @@ class Reader {
 
   // Null unless the segment is the page's own, and the search uses its sketch.
   coarse::Pass* coarse(const Timeline::Segment& segment);
+  // The same for any other, if all its sketch is stored. Valid until the next call.
+  coarse::Pass* coarse_of_other(const Timeline::Segment& segment);
 
   // Returns the batch's number. `rows` are the segment's: ascending, and at most kBatchRows. The first column
   // that is asked for brings `likely` with it, since one read gives them all.
@@ -128,6 +130,7 @@ class Reader {
   }
 
  private:
+  struct Neighbour;
   struct Batch {
     const Timeline::Segment* segment;
     std::vector<uint32_t> rows;
@@ -146,6 +149,7 @@ class Reader {
   std::vector<Batch> batches_;
   std::vector<const void*> data_;                      // By batch, then column; null until it is read.
   std::optional<std::unique_ptr<coarse::Pass>> pass_;  // Once it is known whether there is one.
+  std::unique_ptr<Neighbour> neighbour_;
 };
 
 }  // namespace corrow

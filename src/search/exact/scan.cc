@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kMostHeldRows = 128 * kBatchRows;
 constexpr size_t kMostSteps = 256;
 constexpr size_t kOpenBatchesPerShrinking = 32;
+// For less than one in so many of another segment's rows, their values are fewer bytes than its sketch.
+constexpr uint64_t kLeastBorrowedShare = 8;
 
 uint64_t end_row(const Timeline::Segment& segment) { return segment.first_row + segment.rows; }
 
@@ -38,9 +40,7 @@ Events Scan::next(size_t most_events, size_t room) {
     if (chunk.places.size() * shrinking >= most_events || chunk.places.size() >= room ||
         chunk.held * shrinking * shrinking >= kMostHeldRows || steps >= kMostSteps)
       break;
-    coarse::Pass* pass = picked_ ? nullptr : reader_.coarse(*segment_);
-    const auto wanted = reaching(times_, segment_->stored.first_time, segment_->stored.last_time);
-    if (pass && !pass->is_worth_listing(role_, wanted, last_row() - first_row())) pass = nullptr;
+    coarse::Pass* pass = picked_ ? nullptr : pass_worth_asking();
     picked_ ? read_picked(*picked_, chunk) : pass ? read_listed(*pass, chunk) : read_block(chunk);
   }
   Events events(reader_, std::move(chunk.places));
@@ -81,6 +81,22 @@ bool Scan::seek() {
 uint32_t Scan::first_row() const { return rows_.first - segment_->first_row; }
 
 uint32_t Scan::last_row() const { return std::min(rows_.end, end_row(*segment_)) - segment_->first_row; }
+
+coarse::Pass* Scan::pass_worth_asking() const {
+  const SegmentInfo& stored = segment_->stored;
+  const auto wanted = reaching(times_, stored.first_time, stored.last_time);
+  const uint32_t rows = last_row() - first_row();
+  if (segment_ == &reader_.home()) {
+    coarse::Pass* const pass = reader_.coarse(*segment_);
+    return pass && pass->is_worth_listing(role_, wanted, rows) ? pass : nullptr;
+  }
+  if (rows < std::max<uint64_t>(kLeastSkimmedRows, stored.rows / kLeastBorrowedShare)) return nullptr;
+  uint64_t covered = 0;
+  for (const auto& [start, end] : wanted)
+    covered += time_between(std::max(start, stored.first_time), std::min(end, stored.last_time));
+  const bool pays = covered >= time_between(stored.first_time, stored.last_time) / kLeastBorrowedShare;
+  return pays ? reader_.coarse_of_other(*segment_) : nullptr;
+}
 
 void Scan::read_listed(coarse::Pass& pass, Chunk& chunk) {
   const SegmentInfo& stored = segment_->stored;

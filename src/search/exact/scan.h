@@ -42,6 +42,8 @@ class Scan {
   // What is left of `rows_`, in the segment's rows.
   uint32_t first_row() const;
   uint32_t last_row() const;
+  // Null if exact values are the quicker way through the segment.
+  coarse::Pass* pass_worth_asking() const;
   void read_listed(coarse::Pass& pass, Chunk& chunk);
   void read_block(Chunk& chunk);
   void read_picked(const PickedRows& picked, Chunk& chunk);
