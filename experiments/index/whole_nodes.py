@@ -41,7 +41,7 @@ def main():
         "nothing": [{"prompt": f"energy < -{1 + each}"} for each in range(300)],
     }
     settings = {"cores": 1, "segment_rows": options.segment_rows, "cache_bytes": int(options.cache_bytes)}
-    settings |= {"scrub_pause_seconds": 86_400, "rebalance_pause_seconds": 86_400}
+    settings |= {"scrub_bytes_per_second": 1000, "rebalance_pause_seconds": 86_400}
     with LocalCluster.up(options.folder, options.nodes, settings) as cluster:
         if fresh:
             detector.load(cluster.config, runs)

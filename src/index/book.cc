@@ -6,8 +6,12 @@ namespace corrow {
 namespace {
 
 Book::Entry joined(const Book::Entry& a, const Book::Entry& b) {
-  return {std::min(a.least, b.least), std::max(a.greatest, b.greatest), a.bits | b.bits, a.ones & b.ones,
-          a.rows + b.rows, a.nans + b.nans};
+  return {std::min(a.least, b.least),
+          std::max(a.greatest, b.greatest),
+          a.bits | b.bits,
+          a.ones & b.ones,
+          a.rows + b.rows,
+          a.nans + b.nans};
 }
 
 }  // namespace

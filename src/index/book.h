@@ -78,7 +78,7 @@ class Book {
   Entry all_;
   CodeBits codes_;
   std::vector<double> edges_;
-  std::vector<Bit> bits_;  // An empty one, and then those that any row has.
+  std::vector<Bit> bits_;             // An empty one, and then those that any row has.
   std::vector<uint32_t> rows_below_;  // By code.
   double step_;
   uint8_t last_code_;

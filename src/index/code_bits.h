@@ -36,7 +36,8 @@ struct CodeBits {
   }
   void for_each(auto visit) const {
     for (size_t word = 0; word < 4; ++word)
-      for (uint64_t left = words[word]; left != 0; left &= left - 1) visit(64 * word + std::countr_zero(left));
+      for (uint64_t left = words[word]; left != 0; left &= left - 1)
+        visit(64 * word + std::countr_zero(left));
   }
 
   friend CodeBits operator&(CodeBits one, const CodeBits& other) {

@@ -1,7 +1,5 @@
 #include "index/segment_cache.h"
 
-#include "index/sketch.h"
-
 namespace corrow {
 
 SegmentCache::SegmentCache(ByteSource& source, size_t capacity, Counters& counters, IsHere is_here)
@@ -41,16 +39,6 @@ uint32_t SegmentCache::rows_before(const SegmentInfo& segment, Nanos time,
   return memory_
       .get({segment.footer, kRowsBefore, static_cast<uint64_t>(time)}, [&] { return Count{count()}; })
       ->rows;
-}
-
-bool SegmentCache::preload(const SegmentInfo& segment) {
-  const std::shared_ptr<const Footer> contents = footer(segment);
-  const std::unique_ptr<ByteSource> own = session();
-  try {
-    return Sketch(*this, contents, own.get()).preload();
-  } catch (const SketchLost&) {
-    return true;
-  }
 }
 
 }  // namespace corrow

@@ -17,6 +17,8 @@ class SegmentCache {
     kCodes,
     kUnpacked,
     kTicks,
+    kSkims,
+    kSkim,
     kSmallParts,
     kPart,
     kPresences,
@@ -43,9 +45,6 @@ class SegmentCache {
   // The number of the segment's rows before `time`, from `count` unless it is remembered. A good-run list
   // asks for the same times in search after search.
   uint32_t rows_before(const SegmentInfo& segment, Nanos time, const std::function<uint32_t()>& count);
-
-  // Reads the parts of the segment that most searches test. False if no room is free for them.
-  bool preload(const SegmentInfo& segment);
 
   MemoryCache& memory() { return memory_; }
 

@@ -10,8 +10,9 @@ namespace {
 
 const Skims kNoSkims;
 
-// Of the segment's rows: longer skims serve few searches, and wait until one asks.
-constexpr size_t kLongestPreloaded = 24;
+uint64_t id_of_part(SegmentCache::Kind kind, const PiecePlace& piece) {
+  return uint64_t{kind} << 32 | piece.offset;
+}
 
 // Adds the time that it lives to `total`, in place of what those inside it have added.
 class Stopwatch {
@@ -33,7 +34,7 @@ const std::invoke_result_t<Make>* Sketch::held(SegmentCache::Kind kind, uint64_t
     const Stopwatch stopwatch(loading);
     return make();
   };
-  auto value = cache_.memory().get({footer_->address, kind, detail}, timed, use_);
+  auto value = cache_.memory().get({footer_->address, kind, detail}, timed);
   const auto* plain = value.get();
   held_.push_back(std::move(value));
   return plain;
@@ -41,20 +42,23 @@ const std::invoke_result_t<Make>* Sketch::held(SegmentCache::Kind kind, uint64_t
 
 const SmallParts& Sketch::small_parts() {
   if (!small_parts_)
-    small_parts_ = cache_.memory().get({footer_->address, SegmentCache::kSmallParts}, [] { return SmallParts(); }, use_);
+    small_parts_ =
+        cache_.memory().get({footer_->address, SegmentCache::kSmallParts}, [] { return SmallParts(); });
   return *small_parts_;
 }
 
 template <class Parse>
-const std::invoke_result_t<Parse, Buffer>* Sketch::part(const PiecePlace& piece, Parse parse) {
+const std::invoke_result_t<Parse, Buffer>* Sketch::part(SegmentCache::Kind kind, const PiecePlace& piece,
+                                                        Parse parse) {
   using Part = std::invoke_result_t<Parse, Buffer>;
+  const uint64_t id = id_of_part(kind, piece);
   if (piece.length > SmallParts::kLongest)
-    return held(SegmentCache::kPart, piece.offset, [&] { return parse(read(piece)); });
-  const void* known = small_parts().find(piece.offset);
+    return held(SegmentCache::kPart, id, [&] { return parse(read(piece)); });
+  const void* known = small_parts().find(id);
   if (!known) {
     const Stopwatch stopwatch(loading);
     const auto made = std::make_shared<const Part>(parse(read(piece)));
-    known = small_parts_->add(piece.offset, made, made->bytes());
+    known = small_parts_->add(id, made, made->bytes());
     cache_.memory().resize({footer_->address, SegmentCache::kSmallParts}, small_parts_->bytes());
   }
   return static_cast<const Part*>(known);
@@ -85,7 +89,8 @@ const uint8_t* Layer::plain_codes(size_t column) {
 }
 
 void Layer::load_parts() {
-  parts_ = sketch_.part(skim_->place, [&](const Buffer& stored) { return SkimParts(stored, size(), sketch_.footer()); });
+  parts_ = sketch_.part(SegmentCache::kSkim, skim_->place,
+                        [&](const Buffer& stored) { return SkimParts(stored, size(), sketch_.footer()); });
 }
 
 CodeColumn Layer::added_codes(size_t column) {
@@ -104,15 +109,18 @@ void Layer::load_codes(size_t column) {
   }
   auto parse = [&](Buffer stored) { return CodeColumn(std::move(stored), size()); };
   codes_[column] = skim_ ? parts().codes(column)
-                   : sketch_.sketcher_ ? sketch_.held(SegmentCache::kCodes, column, [&] { return parse(sketch_.sketcher_->codes(column)); })
-                   : sketch_.part(sketch_.footer().sketch[column].codes, parse);
+                   : sketch_.sketcher_
+                       ? sketch_.held(SegmentCache::kCodes, column,
+                                      [&] { return parse(sketch_.sketcher_->codes(column)); })
+                       : sketch_.part(SegmentCache::kCodes, sketch_.footer().sketch[column].codes, parse);
 }
 
 void Layer::load_ticks() {
   auto parse = [&](Buffer stored) { return Ticks(std::move(stored), size()); };
   ticks_ = skim_ ? &parts().ticks()
-           : sketch_.sketcher_ ? sketch_.held(SegmentCache::kTicks, 0, [&] { return parse(sketch_.sketcher_->ticks()); })
-           : sketch_.part(sketch_.footer().ticks, parse);
+           : sketch_.sketcher_
+               ? sketch_.held(SegmentCache::kTicks, 0, [&] { return parse(sketch_.sketcher_->ticks()); })
+               : sketch_.part(SegmentCache::kTicks, sketch_.footer().ticks, parse);
 }
 
 std::optional<Buffer> Layer::exact_times(std::span<const uint32_t> entries) {
@@ -159,48 +167,25 @@ uint64_t Sketch::id_of(size_t column, const Skim* skim) const {
 void Sketch::load_book(size_t column) {
   auto parse = [&](const Buffer& stored) { return Book(stored.view(), footer_->rows); };
   auto make = [&] {
-    return parse(is_added(column) ? added_->book(column - footer_->sketch_columns()) : sketcher_->book(column));
+    return parse(is_added(column) ? added_->book(column - footer_->sketch_columns())
+                                  : sketcher_->book(column));
   };
-  books_[column] = is_added(column) || sketcher_ ? held(SegmentCache::kBook, id_of(column), make)
-                                                 : part(footer_->sketch[column].book, parse);
+  books_[column] = is_added(column) || sketcher_
+                       ? held(SegmentCache::kBook, id_of(column), make)
+                       : part(SegmentCache::kBook, footer_->sketch[column].book, parse);
 }
 
 const Skims& Sketch::skims() {
-  if (!skims_) skims_ = part(footer_->skims, [&](const Buffer& stored) { return Skims::parse(stored, *footer_); });
+  if (!skims_)
+    skims_ = part(SegmentCache::kSkims, footer_->skims,
+                  [&](const Buffer& stored) { return Skims::parse(stored, *footer_); });
   return *skims_;
 }
 
 bool Sketch::is_warm() {
   if (sketcher_) return cache_.memory().has({footer_->address, SegmentCache::kTicks});
-  return small_parts().find(footer_->ticks.offset) ||
-         cache_.memory().has({footer_->address, SegmentCache::kPart, footer_->ticks.offset});
-}
-
-bool Sketch::preload() {
-  use_ = MemoryCache::Use::kInPassing;
-  std::vector<size_t> columns;
-  for (size_t column = kFirstSelectionColumn; column < footer_->schema.size(); ++column)
-    if (const std::string& name = footer_->schema[column].name; name == "energy" || name == "flags")
-      columns.push_back(column);
-  if (const auto axes = position_columns(footer_->schema)) {
-    columns.append_range(*axes);
-    columns.push_back(footer_->r_column());
-  }
-  for (const Skim& skim : skims().all) {
-    if (skim.rows > footer_->rows / kLongestPreloaded) break;
-    if (cache_.memory().room() < skim.place.length) return false;
-    layer(&skim).parts();
-  }
-  const bool needs_all = skims().all.empty();
-  if (needs_all &&
-      cache_.memory().room() < Ticks::stored_bytes(footer_->rows) + columns.size() * footer_->rows)
-    return false;
-  if (needs_all) layer().ticks();
-  for (const size_t column : columns) {
-    book(column);
-    if (needs_all) layer().codes(column);
-  }
-  return true;
+  const uint64_t id = id_of_part(SegmentCache::kTicks, footer_->ticks);
+  return small_parts().find(id) || cache_.memory().has({footer_->address, SegmentCache::kPart, id});
 }
 
 }  // namespace corrow

@@ -97,9 +97,6 @@ class Sketch {
   // Whether the node has the layer of all rows in memory, or at least its ticks.
   bool is_warm();
 
-  // See SegmentCache::preload().
-  bool preload();
-
   // The time that has gone into reading and making its parts.
   Duration loading{};
 
@@ -111,7 +108,8 @@ class Sketch {
   const std::invoke_result_t<Make>* held(SegmentCache::Kind kind, uint64_t detail, Make make);
   // The same, of a stored piece. `parse` takes its bytes.
   template <class Parse>
-  const std::invoke_result_t<Parse, Buffer>* part(const PiecePlace& piece, Parse parse);
+  const std::invoke_result_t<Parse, Buffer>* part(SegmentCache::Kind kind, const PiecePlace& piece,
+                                                  Parse parse);
   const SmallParts& small_parts();
   // What stands for a column of a layer in the cache's keys.
   uint64_t id_of(size_t column, const Skim* skim = nullptr) const;
@@ -121,7 +119,6 @@ class Sketch {
   SegmentCache& cache_;
   const std::shared_ptr<const Footer> footer_;
   ByteSource* const session_;
-  MemoryCache::Use use_ = MemoryCache::Use::kWanted;
   std::optional<BandSketcher> sketcher_;
   const std::unique_ptr<AddedSketch> added_;
   std::vector<std::shared_ptr<const void>> held_;

@@ -56,9 +56,8 @@ Node::Node(const NodeOptions& options, FileSystem& files, Kv& kv, Catalog& catal
                       return snapshots;
                     },
                 .ranks = [this] { return storage_.ranks(); },
-                .free_share = [this, all = std::max<double>(options.cache_bytes,
-                                                            1)] { return cache_.memory().room() / all; },
-                .preload = [this](const SegmentInfo& segment) { return cache_.preload(segment); },
+                .cache_bytes = options.cache_bytes,
+                .read_ahead = std::bind_front(read_ahead, std::ref(cache_)),
                 .is_home =
                     [this, self = peers.self()](const SegmentInfo& segment) {
                       const auto bursts = homes_.bursts();

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
+#include <set>
 
 #include "base/error.h"
 
@@ -11,22 +13,42 @@ namespace {
 
 // A round with nothing new walks the timeline, for about 10 ns a segment.
 constexpr Duration kPeriod = 1s;
-// Spares must leave room for the node's own segments to come, and for skims. See journal/lost-machines.md.
-constexpr double kLeftFreeBySpares = 0.75;
+// So often it marks all as used, or no spare would outlast what searches use once.
+constexpr size_t kRoundsPerRenewal = 60;
+constexpr double kShareOfCache = 0.75;
+
+// A spare's part is wanted only after a failure, so it comes after one of the same use at home. See
+// journal/reading-ahead.md.
+struct Step {
+  bool is_own;
+  Depth depth;
+};
+using enum Depth;
+constexpr auto kSteps = std::to_array<Step>({{true, kBooks},
+                                             {true, kShortSkims},
+                                             {false, kBooks},
+                                             {false, kShortSkims},
+                                             {true, kLongSkims},
+                                             {false, kLongSkims},
+                                             {true, kLongestSkims},
+                                             {true, kSketch},
+                                             {false, kLongestSkims},
+                                             {false, kSketch}});
 
 }  // namespace
 
 Warming::Warming(Sources sources, Counters& counters)
     : sources_(std::move(sources)),
       left_(counters["segments_to_warm"]),
-      reader_(run_periodically("warming", kPeriod, std::bind_front(&Warming::read_new_segments, this))) {}
+      reader_(run_periodically("warming", kPeriod, std::bind_front(&Warming::take_round, this))) {}
 
 std::vector<Slice> Warming::take_cold(std::vector<Slice>& slices, const Timeline& timeline) const {
   if (!first_round_) return {};
   std::lock_guard lock(mutex_);
   const auto rest = std::ranges::stable_partition(slices, [&](const Slice& slice) {
     check(slice.from.prompt < timeline.rows(), "a slice lies within its snapshot");
-    return tried_.contains(timeline.segments[timeline.segment_of(slice.from.prompt)].stored.footer);
+    const auto held = held_.find(timeline.segments[timeline.segment_of(slice.from.prompt)].stored.footer);
+    return held != held_.end() && held->second.was_reached;
   });
   std::vector cold(std::from_range, rest);
   slices.erase(rest.begin(), rest.end());
@@ -34,46 +56,55 @@ std::vector<Slice> Warming::take_cold(std::vector<Slice>& slices, const Timeline
 }
 
 // Also forgets the segments that have gone.
-Warming::Found Warming::find_new_segments() {
+std::vector<Warming::Held*> Warming::find_segments(bool anew) {
   const auto ranks = sources_.ranks();
   const auto snapshots = sources_.snapshots();
-  Found found;
-  Segments kept;
+  std::vector<Held*> found;
+  std::map<Address, Held> kept;
   std::lock_guard lock(mutex_);
   for (const auto& timeline : snapshots) {
     for (const Timeline::Segment& segment : timeline->segments) {
-      const auto rank = ranks.find(segment.stored.footer.volume);
-      if (rank == ranks.end() || kept.insert(tried_.extract(segment.stored.footer)).inserted) continue;
-      (sources_.is_home(segment.stored) ? found.own : found.spare).push_back(segment.stored);
+      const SegmentInfo& stored = segment.stored;
+      if (!ranks.contains(stored.footer.volume) || kept.contains(stored.footer)) continue;
+      if (anew || !kept.insert(held_.extract(stored.footer)).inserted)
+        kept[stored.footer] = {stored, sources_.is_home(stored)};
+      found.push_back(&kept.at(stored.footer));
     }
   }
-  tried_ = std::move(kept);
+  held_ = std::move(kept);
   return found;
 }
 
-void Warming::read_new_segments(const std::stop_token& stop) {
-  const Found found = find_new_segments();
-  left_ = std::ssize(found.own) + std::ssize(found.spare);
-  read(found.own, 0, stop);
-  first_round_ = false;
-  read(found.spare, kLeftFreeBySpares, stop);
+void Warming::take_round(const std::stop_token& stop) {
+  const std::vector<Held*> segments = find_segments(rounds_++ % kRoundsPerRenewal == 0);
+  std::set<const Held*> fresh(
+      std::from_range, segments | std::views::filter([](const Held* each) { return !each->bytes.front(); }));
+  left_ = std::ssize(fresh);
+  auto room = static_cast<size_t>(kShareOfCache * static_cast<double>(sources_.cache_bytes));
+  for (const auto [is_own, depth] : kSteps) {
+    if (!is_own) first_round_ = false;
+    for (Held* const segment : segments) {
+      if (stop.stop_requested()) return;
+      if (segment->is_own != is_own) continue;
+      if (room > 0) room -= std::min(room, bytes_of(*segment, depth));
+      if (depth == kSketch) left_ -= static_cast<int64_t>(fresh.erase(segment));
+      if (depth != kShortSkims) continue;
+      std::lock_guard lock(mutex_);
+      segment->was_reached = true;
+    }
+  }
 }
 
-// Each segment gets one try. A search reads whatever is missing, and reports what can't be read.
-void Warming::read(std::span<const SegmentInfo> segments, double least_free_share,
-                   const std::stop_token& stop) {
-  bool has_room = true;
-  for (const SegmentInfo& segment : segments) {
-    if (stop.stop_requested()) return;
-    try {
-      has_room = has_room && sources_.free_share() >= least_free_share && sources_.preload(segment);
-    } catch (const Error& error) {
-      spdlog::debug("warming: {}", error.what());
-    }
-    std::lock_guard lock(mutex_);
-    tried_.insert(segment.footer);
-    --left_;
+// A search reads whatever is missing, and reports what can't be read.
+size_t Warming::bytes_of(Held& segment, Depth depth) const {
+  std::optional<size_t>& bytes = segment.bytes[std::to_underlying(depth)];
+  try {
+    if (!bytes) bytes = sources_.read_ahead(segment.stored, depth);
+  } catch (const Error& error) {
+    spdlog::debug("warming: {}", error.what());
+    segment.bytes.fill(0);
   }
+  return *bytes;
 }
 
 }  // namespace corrow

@@ -3,25 +3,25 @@
 #include <atomic>
 #include <functional>
 #include <map>
-#include <set>
 
 #include "base/counters.h"
 #include "base/threads.h"
+#include "index/read_ahead.h"
 #include "search/search.h"
 
 namespace corrow {
 
-// Reads the sketches of this node's own segments before a search asks for them: one at a time and in order,
-// which is what a disk does best. That begins at the node's start, and goes on for segments that come later.
-// Where memory is ample it then reads those for which it is a spare, so that a failure costs no reads.
+// Keeps in memory what searches will test of this node's segments, from its start on, and for segments that
+// come later. That includes those for which it is a spare, so that a failure costs no reads. It takes the
+// most useful parts of all segments first, as far as its share of the cache goes.
 // Safe to use from many threads.
 class Warming {
  public:
   struct Sources {
     std::function<std::vector<std::shared_ptr<const Timeline>>()> snapshots;  // The latest of each dataset.
     std::function<std::map<uint64_t, size_t>()> ranks;                        // As Storage::ranks.
-    std::function<double()> free_share;                                       // Of the cache.
-    std::function<bool(const SegmentInfo&)> preload;                          // False if there is no room.
+    size_t cache_bytes;
+    std::function<size_t(const SegmentInfo&, Depth)> read_ahead;
     std::function<bool(const SegmentInfo&)> is_home;  // Whether this node is, of a segment that it holds.
   };
 
@@ -32,22 +32,24 @@ class Warming {
   std::vector<Slice> take_cold(std::vector<Slice>& slices, const Timeline& timeline) const;
 
  private:
-  using Segments = std::set<Address>;  // By their footers.
-
-  struct Found {
-    std::vector<SegmentInfo> own;
-    std::vector<SegmentInfo> spare;
+  struct Held {
+    SegmentInfo stored;
+    bool is_own = false;
+    bool was_reached = false;
+    std::array<std::optional<size_t>, std::to_underlying(Depth::kSketch) + 1> bytes;  // Once it has tried.
   };
 
-  void read_new_segments(const std::stop_token& stop);
-  Found find_new_segments();
-  void read(std::span<const SegmentInfo> segments, double least_free_share, const std::stop_token& stop);
+  void take_round(const std::stop_token& stop);
+  // In the order of their snapshots.
+  std::vector<Held*> find_segments(bool anew);
+  size_t bytes_of(Held& segment, Depth depth) const;
 
   const Sources sources_;
   Counter& left_;
   std::atomic<bool> first_round_ = true;
-  mutable std::mutex mutex_;
-  Segments tried_;
+  size_t rounds_ = 0;
+  mutable std::mutex mutex_;      // For what take_cold() reads.
+  std::map<Address, Held> held_;  // By their footers.
   std::jthread reader_;
 };
 

@@ -100,8 +100,9 @@ CodeVerdicts Limits::of(const Formula& term, const Section& section) {
   if (section.inputs.size() > 1) return verdicts;
   const CodeBits doubtful = verdicts.doubtful();
   if (doubtful.size() > kMostJudgedApart) return judge_codes(section, true);
-  doubtful.for_each(
-      [&](size_t code) { note(verdicts, CodeBits::between(code, code + 1), section(estimate_of(book[code]))); });
+  doubtful.for_each([&](size_t code) {
+    note(verdicts, CodeBits::between(code, code + 1), section(estimate_of(book[code])));
+  });
   return verdicts;
 }
 
@@ -122,11 +123,11 @@ void Limits::take_in(const Formula& term, const Inputs& inputs) {
       return {std::min({known.range.low, own.low, static_cast<double>(first)}),
               std::max({known.range.high, own.high, static_cast<double>(last)})};
     };
-    known.range = term.columns[input] == kRunColumn
-                      ? with(timeline_.runs.front().number, timeline_.runs.back().number)
-                  : term.columns[input] == kTimeColumn
-                      ? with(timeline_.segments.front().stored.first_time, timeline_.segments.back().stored.last_time)
-                      : with_margin(known.range, own);
+    known.range =
+        term.columns[input] == kRunColumn ? with(timeline_.runs.front().number, timeline_.runs.back().number)
+        : term.columns[input] == kTimeColumn
+            ? with(timeline_.segments.front().stored.first_time, timeline_.segments.back().stored.last_time)
+            : with_margin(known.range, own);
   }
   if (holds) return;
   of_inputs_.assign(inputs.size(), {});
@@ -146,7 +147,8 @@ void Limits::find_stretches(const Section& section) {
         !((last - first) * kShortShare <= edges.size() && judge(first, first + 1) == kMaybe &&
           judge(last - 1, last) == kMaybe))
       return self(first, (first + last) / 2), self((first + last) / 2, last);
-    if (stretches.empty() || stretches.back().verdict != verdict) stretches.push_back({{edges[first]}, verdict});
+    if (stretches.empty() || stretches.back().verdict != verdict)
+      stretches.push_back({{edges[first]}, verdict});
     stretches.back().values.high = edges[last];
   };
   descend(0, edges.size() - 1);

@@ -64,7 +64,8 @@ class Sieve::Maker {
   Sieve finish() {
     if (sieve_.at_most_ == kNo) return sieve_.rarity_ = kRarest, std::move(sieve_);
     for (Column& column : columns_) column.rows = book_of(column.number).rows_with(column.verdicts.may_pass);
-    std::ranges::sort(columns_, {}, [](const Column& column) { return std::pair(column.rows, column.number); });
+    std::ranges::sort(columns_, {},
+                      [](const Column& column) { return std::pair(column.rows, column.number); });
     sieve_.tables_.reserve(columns_.size());
     for (const Column& column : columns_) add_table(column);
     return std::move(sieve_);
@@ -132,7 +133,8 @@ class Sieve::Maker {
 
   CodeVerdicts verdicts_of(size_t column) const {
     const auto* const own = std::ranges::find(columns_, column, &Column::number);
-    return own != columns_.end() ? own->verdicts : CodeVerdicts{book_of(column).codes(), book_of(column).codes()};
+    return own != columns_.end() ? own->verdicts
+                                 : CodeVerdicts{book_of(column).codes(), book_of(column).codes()};
   }
 
   void lower(size_t column, const CodeVerdicts& to) {
@@ -174,7 +176,8 @@ class Sieve::Maker {
     if (!any.empty() && std::ranges::equal(any, doubt.inputs, is_same)) return false;
     doubt.inputs = any;
     const bool is_common = term.limits && any.size() > 1;
-    if (const Verdict all = is_common ? kMaybe : verdict_of(term.estimator([&](size_t input) { return any[input]; }));
+    if (const Verdict all =
+            is_common ? kMaybe : verdict_of(term.estimator([&](size_t input) { return any[input]; }));
         all != kMaybe) {
       sieve_.at_most_ = std::min(sieve_.at_most_, all);
       return true;
@@ -233,7 +236,9 @@ class Sieve::Maker {
     return true;
   }
 
-  bool is_tables() const { return sieve_.rest_.empty() && sieve_.choices_.empty() && sieve_.classes_->empty(); }
+  bool is_tables() const {
+    return sieve_.rest_.empty() && sieve_.choices_.empty() && sieve_.classes_->empty();
+  }
 
   // A code that every option fails, fails the choice. Options that are tables of one column become one.
   void add_choice(std::span<Maker> all) {
@@ -249,8 +254,8 @@ class Sieve::Maker {
     }
     const auto& firsts = options.front()->columns_;
     const bool merges = std::ranges::all_of(options, [&](const Maker* each) {
-      return each->is_tables() &&
-             (options.size() == 1 || (each->columns_.size() == 1 && each->columns_[0].number == firsts[0].number));
+      return each->is_tables() && (options.size() == 1 || (each->columns_.size() == 1 &&
+                                                           each->columns_[0].number == firsts[0].number));
     });
     for (const Column& first : firsts) {
       CodeVerdicts any;
@@ -263,7 +268,8 @@ class Sieve::Maker {
     if (merges) return;
     const std::vector<Sieve>& sieves =
         sieve_.choices_.emplace_back(std::from_range, options | std::views::transform(&Maker::finish));
-    sieve_.rarity_ = std::max(sieve_.rarity_, std::ranges::min(sieves | std::views::transform(&Sieve::rarity)));
+    sieve_.rarity_ =
+        std::max(sieve_.rarity_, std::ranges::min(sieves | std::views::transform(&Sieve::rarity)));
   }
 
   Sieve sieve_;  // Without its tables, until it is finished.
@@ -277,6 +283,7 @@ Sieve::Sieve(uint32_t rows) : rows_(rows) {
   classes_ = &kNone;
 }
 
-Sieve::Sieve(const Filter& filter, const Bounds& bounds) : Sieve(Maker(bounds, nullptr).add(filter).finish()) {}
+Sieve::Sieve(const Filter& filter, const Bounds& bounds)
+    : Sieve(Maker(bounds, nullptr).add(filter).finish()) {}
 
 }  // namespace corrow::coarse

@@ -94,7 +94,8 @@ coarse::Pass* Reader::coarse_of_other(const Timeline::Segment& segment) {
   if (!plan_.coarse || plan_.timeline->joined || !segment.stored.sketched || reads_.has_lost_a_sketch() ||
       segment.stored.last_time == kAllTime.start)
     return nullptr;
-  if (!neighbour_ || &neighbour_->pass.segment() != &segment) neighbour_ = std::make_unique<Neighbour>(*this, segment);
+  if (!neighbour_ || &neighbour_->pass.segment() != &segment)
+    neighbour_ = std::make_unique<Neighbour>(*this, segment);
   return &neighbour_->pass;
 }
 

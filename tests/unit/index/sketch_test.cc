@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <hwy/highway.h>
 
+#include "index/read_ahead.h"
 #include "index/segment_rows.h"
 #include "support/errors.h"
 #include "support/hostile_events.h"
@@ -115,23 +116,26 @@ TEST(Sketch, ItsLossLeavesEveryValue) {
   Sketch sketch = stored.sketch();
   stored.store.objects[0][sketch.footer().ticks.offset] ^= 1;
   EXPECT_THROW(sketch.layer().ticks(), SketchLost);
-  EXPECT_TRUE(stored.cache.preload(stored.info));
+  EXPECT_EQ(read_ahead(stored.cache, stored.info, Depth::kSketch), 0);
   const Table rows = read_rows(stored.store, stored.info, 0, stored.info.rows);
   for (const auto& [got, want] : std::views::zip(rows.columns, stored.events.all().columns))
     EXPECT_TRUE(got.data == want.data) << want.field.name;
 }
 
-TEST(Sketch, PreloadingUsesOnlyFreeRoomAndSparesTheReads) {
-  Stored roomy(1, 20'000), tight(1, 20'000, 1000);
-  EXPECT_FALSE(tight.cache.preload(tight.info));
-  EXPECT_TRUE(roomy.cache.preload(roomy.info));
+TEST(Sketch, ReadingAheadSparesTheReadsAndTellsItsBytes) {
+  Stored roomy(1, 20'000);
+  size_t bytes = 0;
+  for (uint8_t depth = 0; Depth{depth} <= Depth::kSketch; ++depth)
+    bytes += read_ahead(roomy.cache, roomy.info, Depth{depth});
+  EXPECT_NEAR(bytes, roomy.counters["index_cache_bytes"], bytes / 3.0);
   int64_t read = roomy.counters["index_bytes_searched"];
   Sketch sketch = roomy.sketch();
-  sketch.layer(&sketch.skims().all.front()).ticks();
+  for (const Skim& skim : sketch.skims().all) sketch.layer(&skim).ticks();
+  sketch.layer().ticks();
   EXPECT_EQ(roomy.counters["index_bytes_searched"], read);
 
   const SegmentInfo without_skims = roomy.store.add(roomy.events.all(), kLevel7 - 1);
-  EXPECT_TRUE(roomy.cache.preload(without_skims));
+  read_ahead(roomy.cache, without_skims, Depth::kBooks);
   read = roomy.counters["index_bytes_searched"];
   Sketch older(roomy.cache, roomy.cache.footer(without_skims), nullptr);
   older.layer().ticks();

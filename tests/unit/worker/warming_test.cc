@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <ranges>
 #include <semaphore>
 
 #include "base/error.h"
@@ -25,17 +26,21 @@ class WarmingTest : public testing::Test {
     return {timeline};
   }
 
-  bool preload(const SegmentInfo& segment) {
-    may_read.acquire();
+  // A read is noted as ten times the segment's number plus its depth.
+  size_t read_ahead(const SegmentInfo& segment, Depth depth) {
+    if (depth == Depth::kShortSkims) may_read.acquire();
     std::lock_guard lock(mutex);
-    asked.push_back(segment.footer.volume);
+    asked.push_back(10 * segment.footer.volume + std::to_underlying(depth));
     if (segment.footer.volume == unreadable) fail(Fault::kRetry, "out of reach");
-    return asked.size() <= room;
+    return depth == Depth::kBooks ? 1 : part_bytes.load();
   }
 
   std::vector<uint64_t> read() {
     std::lock_guard lock(mutex);
     return asked;
+  }
+  bool has_read(size_t parts) {
+    return eventually([&] { return read().size() >= parts && counters["segments_to_warm"] == 0; });
   }
 
   std::vector<uint64_t> declined() const {
@@ -48,8 +53,7 @@ class WarmingTest : public testing::Test {
   }
 
   std::atomic<uint64_t> segments = 6;
-  std::atomic<double> free_share = 0.5;
-  std::atomic<size_t> room = 100;
+  std::atomic<size_t> part_bytes = 1;
   std::atomic<uint64_t> unreadable = 100;
   std::counting_semaphore<> may_read{0};
   std::mutex mutex;
@@ -61,8 +65,8 @@ class WarmingTest : public testing::Test {
                          return std::map<uint64_t, size_t>{{0, 0}, {2, 0}, {4, 0}, {6, 0},
                                                            {7, 1}, {8, 0}, {9, 2}, {10, 0}};
                        },
-                   .free_share = [this] { return free_share.load(); },
-                   .preload = std::bind_front(&WarmingTest::preload, this),
+                   .cache_bytes = 1000,
+                   .read_ahead = std::bind_front(&WarmingTest::read_ahead, this),
                    .is_home = [](const SegmentInfo& segment) { return segment.footer.volume % 2 == 0; }},
                   counters};
 };
@@ -70,42 +74,44 @@ class WarmingTest : public testing::Test {
 TEST_F(WarmingTest, ANodeTakesEachSegmentBackOnceItHasReadItAndInTheEndAnyWork) {
   EXPECT_THAT(declined(), ElementsAre(0, 1, 2, 4));
   may_read.release();
-  ASSERT_TRUE(eventually([&] { return counters["segments_to_warm"] == 2; }));
+  ASSERT_TRUE(eventually([&] { return declined().size() == 3; }));
   EXPECT_THAT(declined(), ElementsAre(1, 2, 4));
+  EXPECT_EQ(counters["segments_to_warm"], 3);
   may_read.release(2);
-  ASSERT_TRUE(eventually([&] { return declined().empty(); }));
-  EXPECT_THAT(read(), ElementsAre(0, 2, 4));
+  ASSERT_TRUE(has_read(15));
+  EXPECT_THAT(declined(), IsEmpty());
+  EXPECT_THAT(read(), ElementsAre(0, 20, 40, 1, 21, 41, 2, 22, 42, 3, 23, 43, 4, 24, 44));
 }
 
 TEST_F(WarmingTest, LaterSegmentsAreReadOnceAndNeverDeclined) {
   may_read.release(3);
-  ASSERT_TRUE(eventually([&] { return declined().empty(); }));
+  ASSERT_TRUE(has_read(15));
   segments = 7;
   ASSERT_TRUE(eventually([&] { return counters["segments_to_warm"] == 1; }));
   EXPECT_THAT(declined(), IsEmpty());
   may_read.release();
-  ASSERT_TRUE(eventually([&] { return counters["segments_to_warm"] == 0; }));
-  EXPECT_THAT(read(), ElementsAre(0, 2, 4, 6));
+  ASSERT_TRUE(has_read(20));
+  EXPECT_THAT(std::vector(std::from_range, read() | std::views::drop(15)), ElementsAre(60, 61, 62, 63, 64));
 }
 
-TEST_F(WarmingTest, SparesComeLastAndOnlyWhileMemoryIsAmple) {
+TEST_F(WarmingTest, WhereMemoryIsTightTheSparesShortSkimsComeBeforeItsOwnLongOnes) {
   may_read.release(100);
-  ASSERT_TRUE(eventually([&] { return declined().empty(); }));
-  free_share = 0.9;
+  ASSERT_TRUE(has_read(15));
+  part_bytes = 200;
   segments = 9;
-  ASSERT_TRUE(eventually([&] { return read().size() == 6; }));
-  free_share = 0.5;
-  segments = 11;
-  ASSERT_TRUE(eventually([&] { return read().size() > 6 && counters["segments_to_warm"] == 0; }));
-  EXPECT_THAT(read(), ElementsAre(0, 2, 4, 6, 8, 7, 10));
+  ASSERT_TRUE(has_read(22));
+  EXPECT_THAT(std::vector(std::from_range, read() | std::views::drop(15)),
+              ElementsAre(60, 80, 61, 81, 70, 71, 62));
 }
 
 TEST_F(WarmingTest, NeitherAFullCacheNorALostSegmentKeepsANodeCold) {
+  ASSERT_TRUE(eventually([&] { return read().size() == 3; }));
   unreadable = 0;
-  room = 1;
+  part_bytes = 1000;
   may_read.release(3);
-  ASSERT_TRUE(eventually([&] { return declined().empty(); }));
-  EXPECT_THAT(read(), ElementsAre(0, 2));
+  ASSERT_TRUE(has_read(5));
+  EXPECT_THAT(declined(), IsEmpty());
+  EXPECT_THAT(read(), ElementsAre(0, 20, 40, 1, 21));
 }
 
 }  // namespace
