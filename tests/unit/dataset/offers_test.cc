@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "repair/salvage.h"
 #include "support/eventually.h"
 #include "writer.h"
 #include "writing/notes.h"
