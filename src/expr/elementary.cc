@@ -3,6 +3,7 @@
 #include <quadmath.h>
 
 #include <cmath>
+#include <numbers>
 
 namespace corrow::expr::elementary {
 namespace {
@@ -21,6 +22,16 @@ double nearest(auto... arguments) {
   return inner == outer ? inner : static_cast<double>(kPrecise(arguments...));
 }
 
+// The C library's powl() takes several times as long. With x = m 2^k, the product y k is exact, and the rest
+// of the exponent is under 2.5. So this is off by under 2^-61 and the error of exp2l().
+long double quick_pow(double x, double y) {
+  if (!(std::abs(y) <= 4 && 0x1p-200 < x && x < 0x1p200)) return powl(x, y);
+  const int k = std::ilogb(x * std::numbers::sqrt2);
+  const double whole = std::nearbyint(y * k);
+  const long double rest = (static_cast<long double>(y) * k - whole) + y * log2l(std::ldexp(x, -k));
+  return exp2l(rest) * std::ldexp(1.0, static_cast<int>(whole));
+}
+
 }  // namespace
 
 double exp(double x) { return nearest<expl, expq>(x); }
@@ -33,6 +44,6 @@ double acos(double x) { return nearest<acosl, acosq>(x); }
 double atan(double x) { return nearest<atanl, atanq>(x); }
 double tanh(double x) { return nearest<tanhl, tanhq>(x); }
 double atan2(double y, double x) { return nearest<atan2l, atan2q>(y, x); }
-double pow(double x, double y) { return nearest<powl, powq>(x, y); }
+double pow(double x, double y) { return nearest<quick_pow, powq>(x, y); }
 
 }  // namespace corrow::expr::elementary

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "fixtures.h"
+#include "support/dice.h"
 
 namespace corrow::expr {
 namespace {
@@ -22,6 +23,18 @@ TEST(Elementary, CutsGetTheNearestFloatWhereTheCLibraryDoesNot) {
     const Table row = table_of(
         {column_of<double>("v", Type::kFloat64, {x}), column_of<double>("nearest", Type::kFloat64, {value})});
     EXPECT_THAT(passing(cut(formula + " == nearest"), row), testing::SizeIs(1)) << formula;
+  }
+}
+
+// A float64 has 11 bits fewer than a long double, so the nearest is at most 1024 of those units away.
+TEST(Elementary, APowerIsTheNearestFloat) {
+  Dice dice(1);
+  for (int round = 0; round < 200000; ++round) {
+    const double x = std::exp2(dice.between(-1, 1) * dice.pick({0.01, 3.0, 210.0})),
+                 y = dice.between(-4.5, 4.5);
+    const long double precise = powl(x, y);
+    ASSERT_LE(std::ldexp(std::abs(elementary::pow(x, y) - precise), 63 - std::ilogb(precise)), 1024 + 3)
+        << std::format("{:a} ** {:a}", x, y);
   }
 }
 
