@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <bit>
 #include <numeric>
+#include <queue>
 #include <ranges>
+#include <set>
 #include <unordered_map>
 
 #include "index/encode_kernels.h"
@@ -46,9 +48,13 @@ std::vector<uint32_t> sample_rows(std::span<const Nanos> times) {
 struct Sample {
   std::vector<double> common;  // Each once.
   std::vector<double> others;
+  bool is_whole;  // All are integers that a float32 holds.
 
   explicit Sample(std::vector<double> values) {
     std::erase_if(values, [](double value) { return std::isnan(value); });
+    is_whole = std::ranges::all_of(values, [](double value) {
+      return std::abs(value) < 0x1p24 && value == static_cast<int32_t>(value);
+    });
     hwy::VQSort(values.data(), values.size(), hwy::SortAscending());
     for (const auto equal : values | std::views::chunk_by(std::equal_to())) {
       const bool is_common = equal.size() > 1 && equal.size() * kCommonShare > values.size();
@@ -65,20 +71,48 @@ Sample sample_of(std::span<const uint32_t> rows, auto value_of) {
       {std::from_range, rows | std::views::transform([&](uint32_t row) -> double { return value_of(row); })});
 }
 
-// A number's code is 1, plus the edges that are not above it.
+// Halves one code after another, wherever that saves the most doubt: in a peak, or in the gap between
+// radioactivity and muons. A limit falls in a code as often as that is wide, and then leaves its rows in
+// doubt. They count by their root, since a search that keeps few rows minds each of them more. Width goes by
+// ratio, but by difference within the usual size, so that 0 is no special place.
+void split_codes(std::set<double>& edges, size_t wanted, const Sample& sample) {
+  struct Split {
+    double doubt, low, middle, high;
+    bool operator<(const Split& other) const { return doubt < other.doubt; }
+  };
+  const double usual = std::max(std::abs(sample.at(0.25)), std::abs(sample.at(0.75)));
+  std::priority_queue<Split> splits;
+  auto offer = [&](double low, double high) {
+    const double from = std::asinh(low / usual), to = std::asinh(high / usual);
+    const double half = usual * std::sinh((from + to) / 2),
+                 middle = sample.is_whole ? std::round(half) : half;
+    const auto rows =
+        std::ranges::lower_bound(sample.others, high) - std::ranges::lower_bound(sample.others, low);
+    if (low < middle && middle < high)
+      splits.emplace((to - from) * std::sqrt(static_cast<double>(rows) + 0.5), low, middle, high);
+  };
+  for (const auto [low, high] : edges | std::views::pairwise) offer(low, high);
+  while (edges.size() < wanted && !splits.empty()) {
+    const Split best = splits.top();
+    splits.pop();
+    edges.insert(best.middle);
+    offer(best.low, best.middle), offer(best.middle, best.high);
+  }
+}
+
+// A number's code is 1, plus the edges that are not above it. Half of them go by rank.
 std::vector<double> rank_edges(const Sample& sample, size_t codes) {
-  std::vector<double> edges;
+  std::set<double> edges;
   for (const double value : sample.common | std::views::take(codes / 2 - 1))
-    edges.insert(edges.end(), {value, std::nextafter(value, INFINITY)});
-  const size_t count = sample.others.empty() ? 0 : codes - 2 - edges.size();
+    edges.insert({value, sample.is_whole ? value + 1 : std::nextafter(value, INFINITY)});
+  const size_t count = sample.others.empty() ? 0 : (codes - 2 - edges.size()) / 2;
   for (size_t edge = 0; edge < count; ++edge) {
     const double odds =
         std::lerp(kLowestOdds, kHighestOdds, (static_cast<double>(edge) + 0.5) / static_cast<double>(count));
-    edges.push_back(sample.at(1 / (1 + std::exp(-odds))));
+    edges.insert(sample.at(1 / (1 + std::exp(-odds))));
   }
-  std::ranges::sort(edges);
-  edges.erase(std::ranges::unique(edges).begin(), edges.end());
-  return edges;
+  if (count > 0) split_codes(edges, codes - 2, sample);
+  return {std::from_range, edges};
 }
 
 // Keeps each code's entry as rows go by.
