@@ -76,6 +76,22 @@ class Ticks {
     return std::min(word * kWordEntries + count_before(word, time), entries_);
   }
 
+  // No entry from this one on lies before `time`.
+  size_t end_before(Nanos time, size_t guess) const {
+    size_t word = word_at(time, guess);
+    while (word + 1 < words_ && firsts_[word + 1] < time) ++word;
+    if (firsts_[word] >= time) return word * kWordEntries;
+    return std::min(word * kWordEntries + count_up_to(word, time - 1), entries_);
+  }
+
+  void prefetch(size_t word) const {
+    __builtin_prefetch(firsts_ + word), __builtin_prefetch(shifts_ + word);
+    visit_counts([&](const auto* counts) {
+      for (size_t at = 0; at < kWordEntries; at += 64 / sizeof *counts)
+        __builtin_prefetch(counts + word * kWordEntries + at);
+    });
+  }
+
   // Calls `visit` with the counts of ticks of all entries, of either width.
   void visit_counts(auto visit) const { wide_ ? visit(wide_) : visit(narrow_); }
   // A tick of the word lasts 2 to this power, in nanoseconds.

@@ -5,8 +5,45 @@ namespace {
 
 constexpr int kCrowd = 4;  // Entries of one word.
 constexpr uint32_t kLongestPause = 32;
-constexpr size_t kMostWordsBack = 256;
-constexpr int kMostDoubtful = 8;  // Events that it passes over.
+// Any of the vetoing events will do. So many in the length of a dead time leave few gaps.
+constexpr Nanos kEventsInLength = 3;
+constexpr double kMostEventsBack = 32;
+// Listing an event costs about as much as pairing so many entries, and less work than this is not counted.
+constexpr size_t kEntriesPerEvent = 2;
+constexpr size_t kLittleWork = 16;
+
+// From the first to the last entry of each crowded word.
+TimeSet crowded_times(Layer& layer, size_t first, std::span<const Mask> masks) {
+  auto is_crowded = [&](size_t word) { return word < masks.size() && std::popcount(masks[word]) >= kCrowd; };
+  TimeSet times;
+  for (size_t word = 0; word < masks.size(); ++word) {
+    if (!is_crowded(word)) continue;
+    const Ticks& ticks = layer.ticks();
+    const Nanos start = ticks[(first + word) * kWordEntries + std::countr_zero(masks[word])].low;
+    while (is_crowded(word + 1)) ++word;
+    extend(times,
+           {start, shifted(ticks[(first + word) * kWordEntries + std::bit_width(masks[word]) - 1].high, 1)});
+  }
+  return times;
+}
+
+// Clears the entries that surely lie in `times`, and returns how many were set.
+size_t clear(const Ticks& ticks, const TimeSet& times, size_t first, std::span<Mask> masks) {
+  const size_t base = first * kWordEntries, last = base + masks.size() * kWordEntries;
+  size_t cleared = 0, guess = first;
+  for (const Interval& each : times) {
+    const size_t from = std::max(ticks.end_before(each.start, guess), base);
+    guess = std::min(from / kWordEntries, ticks.words() - 1);
+    const size_t to = std::min(ticks.first_from(each.end, guess), last);
+    for (size_t at = from; at < to; at = (at / kWordEntries + 1) * kWordEntries) {
+      Mask& mask = masks[at / kWordEntries - first];
+      const Mask dead = mask & bits_below(to - at) << at % kWordEntries;
+      cleared += std::popcount(dead);
+      mask ^= dead;
+    }
+  }
+  return cleared;
+}
 
 }  // namespace
 
@@ -18,68 +55,46 @@ DeadTimes::DeadTimes(Pass& pass, std::span<const DeadTime> planned, const Layer&
       dead.filter = pass.beside(dead.filter);
     all_.push_back({dead});
   }
+  // The longest need the fewest events.
+  std::ranges::stable_sort(all_, {},
+                           [](const Tried& each) { return each.dead.before.low - each.dead.before.high; });
 }
 
-std::optional<Nanos> DeadTimes::dead_until(const DeadTime& dead, Moment time) {
-  Selection& among = pass_.selection(dead.filter);
-  const Moment window{shifted(time.high, -dead.before.high), shifted(time.low, -dead.before.low)};
-  if (among.size() == 0) return std::nullopt;
-  const Ticks& ticks = among.layer().ticks();
-  const size_t last = std::min(among.word_at(window.high), among.words() - 1);
-  int doubtful = 0;
-  for (size_t word = last; last - word < kMostWordsBack; --word) {
-    Mask mask = among[word];
-    if (mask != 0 && word == last) mask &= bits_below(ticks.count_before(word, window.high));
-    for (; mask != 0; mask ^= std::bit_floor(mask)) {
-      const uint32_t entry = word * kWordEntries + std::bit_width(mask) - 1;
-      const Moment its = ticks[entry];
-      if (its.low < window.low) return std::nullopt;
-      if (its.high <= window.high && among.sieve().surely_passes(among.layer(), entry))
-        return shifted(its.low, dead.before.high);
-      if (++doubtful > kMostDoubtful) return std::nullopt;
-    }
-    if (word == 0 || ticks.start_of(word) <= window.low) break;
+TimeSet DeadTimes::dead_in(const DeadTime& dead, const TimeSet& times, size_t& work) {
+  const auto [low, high] = dead.before;
+  const Nanos start = times.front().start;
+  const double before = pass_.expected(dead.filter, {shifted(start, -high), shifted(start, -low)});
+  const Nanos back = low + (high - low) / static_cast<Nanos>(1 + before / (kMostEventsBack + kWordEntries));
+  TimeSet reached;
+  for (const Interval& each : times) extend(reached, {shifted(each.start, -back), shifted(each.end, -low)});
+  const Pass::Found events =
+      pass_.find(dead.filter, reached, kMostFound, 0, UINT32_MAX, (high - low) / kEventsInLength);
+  TimeSet found;
+  for (size_t index = 0; index < events.size(); ++index) {
+    if (events.verdicts[index] != kYes) continue;
+    // A long tick may end after the short ones that follow it.
+    const Nanos from = shifted(events.times[index].high, low);
+    extend(found, {found.empty() ? from : std::max(from, found.back().start),
+                   shifted(events.times[index].low, shifted(high, 1))});
   }
-  return std::nullopt;
+  work += events.size() + found.size() + reached.size();
+  return found;
 }
 
 void DeadTimes::thin(Layer& layer, size_t first, std::span<Mask> masks) {
   if (all_.empty()) return;
-  std::array<uint16_t, Kernels::kMostLagWords + 1> crowded;
-  size_t count = 0;
-  for (size_t word = 0; word < masks.size(); ++word) {
-    crowded[count] = word;
-    count += std::popcount(masks[word]) >= kCrowd;
-  }
-  for (const size_t word : std::span(crowded).first(count)) {
-    const Ticks& ticks = layer.ticks();
-    for (size_t index = 0; index < all_.size() && std::popcount(masks[word]) >= kCrowd; ++index) {
-      Tried& tried = all_[index];
-      if (tried.wait > 0) {
-        --tried.wait;
-        continue;
-      }
-      const int before = std::popcount(masks[word]);
-      int leaps = 0;
-      // Its first entries may be strays, or the start of the crowd, so a few misses are forgiven.
-      for (Mask left = masks[word]; left != 0 && leaps < kCrowd + (before - std::popcount(masks[word])) / 2;
-           ++leaps) {
-        const size_t bit = std::countr_zero(left), entry = (first + word) * kWordEntries + bit;
-        left &= left - 1;
-        const std::optional<Nanos> until = dead_until(tried.dead, ticks[entry]);
-        if (!until) continue;
-        const size_t end = std::min(
-            std::max(ticks.first_from(shifted(*until, 1), first + word), entry + 1) - first * kWordEntries,
-            masks.size() * kWordEntries);
-        masks[word] &= bits_below(bit) | bits_from(end - word * kWordEntries);
-        for (size_t next = word + 1; next * kWordEntries < end; ++next)
-          masks[next] &= bits_from(end - next * kWordEntries);
-        left &= masks[word];
-      }
-      const bool paid = before - std::popcount(masks[word]) > leaps;
-      tried.wait = tried.pause = paid ? 0 : std::min(2 * tried.pause + 1, kLongestPause);
-      if (paid && index > 0) std::swap(all_[index], all_[index - 1]);
+  TimeSet times = crowded_times(layer, first, masks);
+  for (size_t index = 0; index < all_.size() && !times.empty(); ++index) {
+    Tried& tried = all_[index];
+    if (tried.wait > 0) {
+      --tried.wait;
+      continue;
     }
+    size_t work = 0;
+    const size_t cleared = clear(layer.ticks(), dead_in(tried.dead, times, work), first, masks);
+    const bool paid = work < kLittleWork || cleared > kEntriesPerEvent * work;
+    tried.wait = tried.pause = paid ? 0 : std::min(2 * tried.pause + 1, kLongestPause);
+    if (cleared > 0) times = crowded_times(layer, first, masks);
   }
 }
 

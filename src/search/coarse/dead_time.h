@@ -18,12 +18,12 @@ class DeadTimes {
   // Where a dead time takes out few, it is tried ever more seldom.
   struct Tried {
     DeadTime dead;
-    uint32_t pause = 0;  // In words.
+    uint32_t pause = 0;  // In calls.
     uint32_t wait = 0;
   };
 
-  // The latest time that is dead, along with all from `time` on.
-  std::optional<Nanos> dead_until(const DeadTime& dead, Moment time);
+  // Most of `times` that are dead, and perhaps others. Adds the events that it took to `work`.
+  TimeSet dead_in(const DeadTime& dead, const TimeSet& times, size_t& work);
 
   Pass& pass_;
   std::vector<Tried> all_;

@@ -69,6 +69,46 @@ HWY_INLINE Mask close_bits(const Closeness& closeness, const Closeness::Columns&
   });
 }
 
+// Which of a word's codes are in a set.
+class SetTest {
+ public:
+  explicit SetTest(const CodeSet& set)
+      : low_(hn::LoadDup128(kBytes, set.bits[0].data())), high_(hn::LoadDup128(kBytes, set.bits[1].data())) {}
+
+  HWY_INLINE Mask operator()(const uint8_t* codes) const {
+    const Codes bit =
+        hn::Dup128VecFromValues(kBytes, 1, 2, 4, 8, 16, 32, 64, 128, 1, 2, 4, 8, 16, 32, 64, 128);
+    return bits_of([&](size_t at) HWY_ATTR {
+      const Codes each = hn::LoadU(kBytes, codes + at), index = each & hn::Set(kBytes, 0x8F);
+      const Codes row = hn::TableLookupBytesOr0(low_, index) |
+                        hn::TableLookupBytesOr0(high_, index ^ hn::Set(kBytes, 0x80));
+      return hn::TestBit(row, hn::TableLookupBytes(bit, hn::ShiftRight<4>(each)));
+    });
+  }
+
+ private:
+  Codes low_, high_;
+};
+
+// Those of at least `count` tubes, from `first` on, that may hold the point. What is infinite or NaN compares
+// false, and so passes.
+HWY_INLINE Mask near_lines(const Lines::Ball& point, const Lines& lines, size_t first, size_t count) {
+  constexpr hn::CappedTag<double, kWord> kReals;
+  Mask far = 0;
+  for (size_t at = 0; at < count; at += hn::MaxLanes(kReals)) {
+    auto load = [&](const std::vector<double>& all) HWY_ATTR { return hn::LoadU(kReals, &all[first + at]); };
+    auto apart = [&](size_t axis)
+                     HWY_ATTR { return hn::Set(kReals, point.centre[axis]) - load(lines.through[axis]); };
+    const auto x = apart(0), y = apart(1), z = apart(2);
+    const auto ux = load(lines.along[0]), uy = load(lines.along[1]), uz = load(lines.along[2]);
+    const auto cx = y * uz - z * uy, cy = z * ux - x * uz, cz = x * uy - y * ux;
+    const auto reach = load(lines.width) + hn::Set(kReals, point.radius * (1 + Lines::kRounding)) +
+                       load(lines.spread) * (hn::Abs(x) + hn::Abs(y) + hn::Abs(z));
+    far |= hn::BitsFromMask(kReals, cx * cx + cy * cy + cz * cz > reach * reach) << at;
+  }
+  return ~far;
+}
+
 // The lowest bits of `bits`, in the places of the bits of `mask`.
 HWY_INLINE Mask deposit(Mask bits, Mask mask) {
 #if HWY_ARCH_X86_64 && HWY_TARGET <= HWY_AVX2
@@ -161,18 +201,7 @@ HWY_INLINE size_t in_time(const Kernels::Reach& reach, const Count* counts, std:
 class TargetKernels final : public Kernels {
   size_t keep(const CodeColumn& column, size_t first_word, const CodeSet& set, std::span<Mask> masks,
               bool in_order) const override {
-    const Codes low = hn::LoadDup128(kBytes, set.bits[0].data()),
-                high = hn::LoadDup128(kBytes, set.bits[1].data());
-    const Codes bit =
-        hn::Dup128VecFromValues(kBytes, 1, 2, 4, 8, 16, 32, 64, 128, 1, 2, 4, 8, 16, 32, 64, 128);
-    auto in_set = [&](const uint8_t* some) HWY_ATTR {
-      return bits_of([&](size_t at) HWY_ATTR {
-        const Codes each = hn::LoadU(kBytes, some + at), index = each & hn::Set(kBytes, 0x8F);
-        const Codes row = hn::TableLookupBytesOr0(low, index) |
-                          hn::TableLookupBytesOr0(high, index ^ hn::Set(kBytes, 0x80));
-        return hn::TestBit(row, hn::TableLookupBytes(bit, hn::ShiftRight<4>(each)));
-      });
-    };
+    const SetTest in_set(set);
     size_t left = 0;
     if (column.others) {
       const Mask usual = set.has(column.usual) ? ~Mask{0} : 0;
@@ -214,29 +243,50 @@ class TargetKernels final : public Kernels {
     return true;
   }
 
-  Mask close_to(const Closeness& closeness, std::array<uint8_t, 4> own, const Closeness::Columns& others,
-                size_t first) const override {
-    return close_bits(closeness, others, first,
-                      [&](size_t column, size_t) HWY_ATTR { return hn::Set(kBytes, own[column]); });
-  }
-
-  // What is infinite or NaN compares false, and so passes.
-  Mask near_lines(const Lines::Ball& point, const Lines& lines, size_t first, size_t count) const override {
-    constexpr hn::CappedTag<double, kWord> kReals;
-    Mask far = 0;
-    for (size_t at = 0; at < count; at += hn::MaxLanes(kReals)) {
-      auto load = [&](const std::vector<double>& all)
-                      HWY_ATTR { return hn::LoadU(kReals, &all[first + at]); };
-      auto apart = [&](size_t axis)
-                       HWY_ATTR { return hn::Set(kReals, point.centre[axis]) - load(lines.through[axis]); };
-      const auto x = apart(0), y = apart(1), z = apart(2);
-      const auto ux = load(lines.along[0]), uy = load(lines.along[1]), uz = load(lines.along[2]);
-      const auto cx = y * uz - z * uy, cy = z * ux - x * uz, cz = x * uy - y * ux;
-      const auto reach = load(lines.width) + hn::Set(kReals, point.radius * (1 + Lines::kRounding)) +
-                         load(lines.spread) * (hn::Abs(x) + hn::Abs(y) + hn::Abs(z));
-      far |= hn::BitsFromMask(kReals, cx * cx + cy * cy + cz * cz > reach * reach) << at;
+  size_t meet(const Test& given, std::span<const uint32_t> open, uint32_t* first, uint32_t* end, Round round,
+              Hits& hits) const override {
+    constexpr size_t kBatch = 2048;
+    const Test test = given;
+    const SetTest in_set(test.set);
+    const bool tests_place = test.visitors[0] || test.visitors[3];
+    const size_t room = std::min(kBatch, open.size() * round.most) + round.most;
+    hits.anchors.resize(room), hits.visitors.resize(room);
+    uint32_t *const anchors = hits.anchors.data(), *const visitors = hits.visitors.data();
+    size_t done = 0, count = 0;
+    for (; done < open.size() && count < kBatch; ++done) {
+      const uint32_t anchor = open[done];
+      uint32_t low = first[anchor], high = end[anchor];
+      const size_t full = count + round.most;
+      for (size_t words = size_t{2} * round.most; (low < high) & (count < full) & (words > 0); --words) {
+        const uint32_t some = std::min<uint32_t>(high - low, kWord),
+                       start = round.latest_first ? high - some : low;
+        Mask left = ~Mask{0} >> (kWord - some);
+        if (test.codes) left &= in_set(test.codes + start);
+        if (tests_place)
+          left &= close_bits(test.closeness, test.visitors, start, [&](size_t column, size_t) HWY_ATTR {
+            return hn::Set(kBytes, test.anchors[column][anchor]);
+          });
+        if (test.lines) left &= near_lines(test.points[anchor], *test.lines, start, some);
+        // Most have few hits, and those cost no mispredicted branch.
+        do {
+          for (int step = 0; step < 3; ++step) {
+            const bool takes = (left != 0) & (count < full);
+            const unsigned bit = round.latest_first ? std::bit_width(left | 1) - 1
+                                                    : std::countr_zero(left | Mask{1} << (kWord - 1));
+            anchors[count] = anchor, visitors[count] = start + bit;
+            count += takes;
+            left ^= Mask{takes} << bit;
+          }
+        } while ((left != 0) & (count < full));
+        if (round.latest_first)
+          high = start + std::bit_width(left);
+        else
+          low = start + std::min<uint32_t>(std::countr_zero(left), some);
+      }
+      first[anchor] = low, end[anchor] = high;
     }
-    return ~far;
+    hits.anchors.resize(count), hits.visitors.resize(count);
+    return done;
   }
 
   // First by time, and then by closeness for the few that are left, so that nothing branches on the data.

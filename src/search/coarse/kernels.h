@@ -73,11 +73,26 @@ class Kernels {
                           const Closeness::Columns& others, std::span<const uint32_t> first,
                           std::span<const uint32_t> end, size_t most, std::vector<uint64_t>& out) const = 0;
 
-  // Those of a word's `others`, from `first` on, that may be close to the entry with the codes `own`.
-  virtual Mask close_to(const Closeness& closeness, std::array<uint8_t, 4> own,
-                        const Closeness::Columns& others, size_t first) const = 0;
-  // Those of at least `count` tubes, from `first` on, that may hold the point.
-  virtual Mask near_lines(const Lines::Ball& point, const Lines& lines, size_t first, size_t count) const = 0;
+  // What a visitor must pass beside an anchor. Each part may be null.
+  struct Test {
+    Closeness closeness;
+    Closeness::Columns anchors{}, visitors{};
+    const uint8_t* codes = nullptr;  // The visitors', which must be in `set`.
+    CodeSet set;
+    const Lines* lines = nullptr;  // The visitors', which must hold the anchor's point.
+    const Lines::Ball* points = nullptr;
+  };
+  struct Round {
+    uint32_t most;  // Hits for each anchor. It also stops after twice as many words.
+    bool latest_first;
+  };
+  struct Hits {
+    std::vector<uint32_t> anchors, visitors;
+  };
+  // Replaces `hits` by those of some of the `open` anchors, and returns how many anchors those are. Each
+  // meets visitors from `first[anchor]` to before `end[anchor]`, and those are left with what it has not met.
+  virtual size_t meet(const Test& test, std::span<const uint32_t> open, uint32_t* first, uint32_t* end,
+                      Round round, Hits& hits) const = 0;
 
   // Which entries of one layer may make a pair.
   struct Reach {

@@ -116,19 +116,20 @@ bool Pairing::add(uint32_t first, uint32_t end, size_t most, Candidates& out) {
   if (delayed().size() == 0) return true;
   const size_t first_word = first / kWordEntries, before = out.size();
   std::array<Mask, kMostWords> room;
-  const std::span<Mask> masks(
-      room.begin(),
-      std::ranges::copy(prompts_->masks(first_word, parts_for(end, kWordEntries)), room.begin()).out);
+  const std::span masks = std::span(room).first(parts_for(end, kWordEntries) - first_word);
+  std::ranges::fill(masks, ~Mask{0});
   masks.front() &= bits_from(first % kWordEntries);
   masks.back() &= bits_below((end - 1) % kWordEntries + 1);
   effort_ = kEffort;
   bool fits = true;
   if (!delayed_) {
+    keep_prompts(first_word, masks);
     for (const uint32_t entry : entries_of(first_word, masks, entries_[0]))
       out.push_back(candidate(entry, entry));
   } else if (choice_.way != kByLists) {
     fits = by_neighbours(first_word, masks, most, out);
   } else {
+    keep_prompts(first_word, masks);
     dead_[0].thin(prompts_->layer(), first_word, masks);
     fits = by_lists(entries_of(first_word, masks, entries_[0]), most, out);
   }
@@ -138,6 +139,19 @@ bool Pairing::add(uint32_t first, uint32_t end, size_t most, Candidates& out) {
   // A long tick may reach into two stretches of shifts.
   out.erase(std::unique(out.begin() + before, out.end()), out.end());
   return fits;
+}
+
+bool Pairing::keep_prompts(size_t first_word, std::span<Mask> masks) {
+  auto is_empty = [](Mask mask) { return mask == 0; };
+  bool any = false;
+  for (auto first = masks.begin(); (first = std::find_if_not(first, masks.end(), is_empty)) != masks.end();) {
+    const auto end = std::find_if(first, masks.end(), is_empty);
+    const size_t word = first_word + (first - masks.begin());
+    first = std::transform(first, end, prompts_->masks(word, word + (end - first)).begin(), first,
+                           std::bit_and());
+    any = true;
+  }
+  return any;
 }
 
 void Pairing::mark_backward(size_t first_word, std::span<Mask> prompts) {
@@ -172,7 +186,25 @@ void Pairing::mark_backward(size_t first_word, std::span<Mask> prompts) {
   std::ranges::transform(prompts, marks, prompts.begin(), std::bit_and());
 }
 
-bool Pairing::by_neighbours(size_t first_word, std::span<Mask> prompts, size_t most, Candidates& out) {
+bool Pairing::by_neighbours(size_t first_word, std::span<Mask> entries, size_t most, Candidates& out) {
+  Layer& layer = prompts_->layer();
+  const Ticks& ticks = layer.ticks();
+  const auto window = static_cast<uint64_t>(pass_.exact().span().high);
+  std::array<Mask, kMostWords> room{};
+  const std::span crowded = std::span(room).first(entries.size());
+  for (size_t word = first_word; word < std::min(first_word + entries.size(), ticks.words() - 1); ++word)
+    if (time_between(ticks.start_of(word), ticks.start_of(word + 1)) / (kWordEntries / Kernels::kNeighbours) <
+        window)
+      std::swap(entries[word - first_word], crowded[word - first_word]);
+  if (keep_prompts(first_word, entries)) add_neighbours(first_word, entries, crowded, out);
+  if (out.size() > most) return false;
+  dead_[0].thin(layer, first_word, crowded);
+  keep_prompts(first_word, crowded);
+  return by_lists(entries_of(first_word, crowded, entries_[0]), most, out);
+}
+
+void Pairing::add_neighbours(size_t first_word, std::span<Mask> prompts, std::span<Mask> crowded,
+                             Candidates& out) {
   Layer& layer = prompts_->layer();
   if (!reach_)
     reach_.emplace(close_.closeness(), close_.columns_of(layer), layer.ticks(), pass_.exact().span().high);
@@ -181,22 +213,24 @@ bool Pairing::by_neighbours(size_t first_word, std::span<Mask> prompts, size_t m
   if (choice_.way == kByLags)
     kernels_.mark_by_lags(*reach_, static_cast<size_t>(4 + 3 * choice_.in_reach), first_word, prompts,
                           delayed.data());
-  dead_[0].thin(layer, first_word, prompts);
 
   const std::span<const uint32_t> marked = entries_of(first_word, prompts, entries_[0]);
   found_.resize(std::max(found_.size(), marked.size()));
   kernels_.neighbours(*reach_, marked, /*forward=*/true, first_word, delayed, found_.data());
-  size_t crowded = 0;
+  size_t kept = 0;
   for (size_t at = 0; at < marked.size(); ++at) {
+    entries_[0][kept] = marked[at];
+    kept += (found_[kept] = found_[at]) != 0;
+  }
+  for (size_t at = 0; at < kept; ++at) {
     const uint32_t prompt = marked[at];
     if (found_[at] & Kernels::kBeyond) {
-      entries_[0][crowded++] = prompt;
+      crowded[prompt / kWordEntries - first_word] |= Mask{1} << prompt % kWordEntries;
       continue;
     }
     for (uint32_t bits = found_[at]; bits != 0; bits &= bits - 1)
       out.push_back(candidate(prompt, prompt + 1 + std::countr_zero(bits)));
   }
-  return out.size() <= most && by_lists(marked.first(crowded), most, out);
 }
 
 void Pairing::complete(List& list) const {

@@ -44,7 +44,12 @@ class Pairing {
   // Entries, with their codes side by side.
   struct List : Entries, CloseTest::Gathered {};
 
-  bool by_neighbours(size_t first_word, std::span<Mask> prompts, size_t most, Candidates& out);
+  // Clears the entries that are no prompts, and tests no empty word. False if all were empty.
+  bool keep_prompts(size_t first_word, std::span<Mask> masks);
+  // Crowds go by lists, once their dead time is taken out.
+  bool by_neighbours(size_t first_word, std::span<Mask> entries, size_t most, Candidates& out);
+  // Leaves the prompts with too many neighbours in `crowded`.
+  void add_neighbours(size_t first_word, std::span<Mask> prompts, std::span<Mask> crowded, Candidates& out);
   // Clears the bits of the prompts that no delayed event follows closely.
   void mark_backward(size_t first_word, std::span<Mask> prompts);
   bool by_lists(std::span<const uint32_t> prompts, size_t most, Candidates& out);

@@ -22,6 +22,14 @@ constexpr size_t kSiftedPerTest = 16;
 constexpr double kLeastListedShare = 16;
 constexpr double kRowsPerLookup = 256;
 
+// Parts the word evenly into more than `parts`, and keeps the lowest bit of each.
+Mask spread(Mask mask, uint64_t parts) {
+  if (parts >= kWordEntries / 2) return mask;
+  const size_t bits = kWordEntries >> std::bit_width(parts);
+  const Mask lowest = ~Mask{0} / bits_below(bits);
+  return mask & ~((mask | lowest << (bits - 1)) - lowest);
+}
+
 }  // namespace
 
 Pass::Pass(const corrow::Plan& exact, const Timeline::Segment& segment, Sketch& sketch, SegmentCache& cache,
@@ -158,7 +166,7 @@ std::optional<TimeSet> Pass::narrowed_by_class(size_t filter, std::span<const In
 }
 
 Pass::Found Pass::find(size_t filter, std::span<const Interval> times, size_t most, uint32_t first,
-                       uint32_t end) {
+                       uint32_t end, Nanos spacing) {
   Selection& among = selection(filter);
   end = std::min(end, among.size());
   Found found{{&among.layer()}, {}, end};
@@ -177,10 +185,7 @@ Pass::Found Pass::find(size_t filter, std::span<const Interval> times, size_t mo
     // Scattered windows would each wait for memory several times in turn.
     for (; fetched < std::min(index + kWindowsAhead, times.size()); ++fetched) {
       fetched_word = ticks.word_at(times[fetched].start, fetched_word);
-      ticks.visit_counts([&](const auto* counts) {
-        for (size_t at = 0; at < kWordEntries; at += 64 / sizeof *counts)
-          __builtin_prefetch(counts + fetched_word * kWordEntries + at);
-      });
+      ticks.prefetch(fetched_word);
       among.sieve().prefetch(among.layer(), fetched_word);
       words_ahead[fetched % kWindowsAhead] = fetched_word;
     }
@@ -206,6 +211,8 @@ Pass::Found Pass::find(size_t filter, std::span<const Interval> times, size_t mo
         if (word - 1 == first_word) mask &= bits_from(ticks.count_before(word - 1, start));
         if (word == end_word && mask != 0) mask &= bits_below(ticks.count_up_to(word - 1, stop - 1));
         if (mask == 0) continue;
+        if (spacing > 0 && word < ticks.words())
+          mask = spread(mask, time_between(ticks.start_of(word - 1), ticks.start_of(word)) / spacing);
         if (entries.size() < count + kWordEntries + kBitsAtOnce)
           entries.resize(2 * count + kWordEntries + kBitsAtOnce);
         count = append_bits(mask, base, &entries[count]) - entries.data();

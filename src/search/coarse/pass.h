@@ -93,9 +93,10 @@ class Pass {
     std::unique_ptr<size_t, Release> held;
   };
   // Those in `times`, and perhaps others, from entry `first` to before `end`. It stops soon after `most`, or
-  // earlier if other lists leave no room for so many.
+  // earlier if other lists leave no room for so many. Given a `spacing`, it leaves out most events that
+  // follow another sooner.
   Found find(size_t filter, std::span<const Interval> times, size_t most, uint32_t first = 0,
-             uint32_t end = UINT32_MAX);
+             uint32_t end = UINT32_MAX, Nanos spacing = 0);
   // About how many of the entries in `times` pass.
   double expected(size_t filter, Interval times);
 

@@ -26,47 +26,78 @@ void CloseTest::gather(const Entries& entries, Gathered& out) const {
   }
 }
 
-Screen::Screen(Pass& pass, const Match& match, const Anchors& anchors, const Entries& visitors)
-    : sketch_(pass.sketch()), match_(match), anchors_(anchors), close_(pass, match) {
+Screen::Screen(Pass& pass, const Match& match, const Anchors& anchors, std::span<const uint32_t> among,
+               Selection& visitors)
+    : sketch_(pass.sketch()), match_(match), anchors_(anchors), among_(among), close_(pass, match) {
+  Layer& layer = visitors.layer();
+  test_.visitors = close_.columns_of(layer);
+  if (const auto lead = visitors.sieve().lead(); lead && !layer.codes(lead->first).others) {
+    test_.codes = layer.plain_codes(lead->first);
+    sets_.fill(lead->second);
+  }
+}
+
+Screen::Screen(Pass& pass, const Match& match, const Anchors& anchors, std::span<const uint32_t> among,
+               const Pass::Found& visitors)
+    : sketch_(pass.sketch()), match_(match), anchors_(anchors), among_(among), close_(pass, match) {
   close_.gather(visitors, visitors_);
+  test_.visitors = visitors_.columns;
+  verdicts_.reserve(visitors.size() + kWordEntries);
+  verdicts_.assign_range(visitors.verdicts);
+  verdicts_.resize(visitors.size() + kWordEntries);
+  test_.codes = verdicts_.data();
+  sets_[0].insert(kMaybe), sets_[0].insert(kYes), sets_[1].insert(kYes);
   if (!match.tube) return;
   std::ranges::transform(match.tube->columns, tube_columns_.begin(),
                          [&](size_t column) { return pass.bounds().coded(column); });
-  if (!std::ranges::contains(tube_columns_, Bounds::kNoCodes)) add_lines(visitors);
-}
-
-Lines::Ball Screen::ball_of(const Event& event, size_t first_column) const {
-  Lines::Ball ball{};
-  for (size_t axis = 0; axis < 3; ++axis) {
-    const size_t column = tube_columns_[first_column + axis];
-    const Book::Entry& entry = sketch_.book(column)[event.code(column)];
-    const double middle = ball.centre[axis] = (entry.least + entry.greatest) / 2;
-    const double half = std::max(entry.greatest - middle, middle - entry.least);
-    ball.radius += half * half;
-  }
-  ball.radius = std::sqrt(ball.radius);
-  return ball;
-}
-
-void Screen::add_lines(const Entries& visitors) {
-  lines_.emplace(visitors.size());
+  if (std::ranges::contains(tube_columns_, Bounds::kNoCodes)) return;
+  test_.lines = &lines_.emplace(visitors.size());
+  const auto points = balls_of(*visitors.layer, visitors.entries, 3),
+             directions = balls_of(*visitors.layer, visitors.entries, 6);
   for (size_t index = 0; index < visitors.size(); ++index)
-    lines_->set(index, ball_of(visitors[index], 3), ball_of(visitors[index], 6), match_.tube->radius);
+    lines_->set(index, points[index], directions[index], match.tube->radius);
 }
 
-void Screen::aim_at(size_t anchor) {
-  if (close_.has_sphere()) {
-    const Event centre = (*anchors_.part(match_.sphere->centre))[anchor];
-    std::ranges::copy(close_.bounds().point_of(centre), own_.begin());
+std::vector<Lines::Ball> Screen::balls_of(Layer& layer, std::span<const uint32_t> entries,
+                                          size_t first_column) const {
+  std::vector<Lines::Ball> balls(entries.size());
+  for (size_t axis = 0; axis < 3; ++axis) {
+    const Book& book = sketch_.book(tube_columns_[first_column + axis]);
+    const CodeColumn& codes = layer.codes(tube_columns_[first_column + axis]);
+    for (auto&& [ball, entry] : std::views::zip(balls, entries)) {
+      const Book::Entry& values = book[codes[entry]];
+      const double middle = ball.centre[axis] = (values.least + values.greatest) / 2;
+      const double half = std::max(values.greatest - middle, middle - values.least);
+      ball.radius += half * half;
+    }
   }
-  if (close_.has_same()) own_[3] = (*anchors_.part(match_.same->other))[anchor].code(close_.same());
-  if (lines_) point_ = ball_of((*anchors_.part(match_.tube->centre))[anchor], 0);
+  for (Lines::Ball& ball : balls) ball.radius = std::sqrt(ball.radius);
+  return balls;
 }
 
-Mask Screen::passes(size_t first, size_t count) const {
-  const Mask close =
-      bits_below(count) & kernels_.close_to(close_.closeness(), own_, visitors_.columns, first);
-  return lines_ && close != 0 ? close & kernels_.near_lines(point_, *lines_, first, count) : close;
+void Screen::aim(std::span<const uint32_t> open) {
+  for (size_t column = 0; column < test_.visitors.size(); ++column) {
+    if (!test_.visitors[column]) continue;
+    const Entries& part = *anchors_.part(column < 3 ? match_.sphere->centre : match_.same->other);
+    const uint8_t* const codes = close_.columns_of(*part.layer)[column];
+    const uint32_t *const entries = part.entries.data(), *const among = among_.data();
+    own_.codes[column].resize(among_.size());
+    uint8_t* const own = own_.codes[column].data();
+    for (const uint32_t at : open) own[at] = codes[entries[among[at]]];
+    test_.anchors[column] = own;
+  }
+  if (!lines_) return;
+  const Entries& centres = *anchors_.part(match_.tube->centre);
+  Indices entries(among_.size());
+  std::ranges::transform(among_, entries.begin(), [&](uint32_t anchor) { return centres.entries[anchor]; });
+  points_ = balls_of(*centres.layer, entries, 0);
+  test_.points = points_.data();
+}
+
+size_t Screen::meet(std::span<const uint32_t> open, Spans& spans, Kernels::Round round, bool only_sure,
+                    Kernels::Hits& hits) {
+  test_.set = sets_[only_sure];
+  return Kernels::best().meet(test_, open, spans.first.data(), spans.end.data(), round, hits);
 }
 
 }  // namespace corrow::coarse

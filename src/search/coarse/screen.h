@@ -31,31 +31,45 @@ class CloseTest {
   size_t same_ = Bounds::kNoCodes;
 };
 
-// Holds one anchor at a time against a list of visitors.
+// Holds anchors against the visitors in their spans. Anchors go by their places in `among`.
 class Screen {
  public:
-  // Keeps references to its arguments.
-  Screen(Pass& pass, const Match& match, const Anchors& anchors, const Entries& visitors);
+  // Both keep references to their arguments. The visitors are all entries of a layer, or those of a list.
+  Screen(Pass& pass, const Match& match, const Anchors& anchors, std::span<const uint32_t> among,
+         Selection& visitors);
+  Screen(Pass& pass, const Match& match, const Anchors& anchors, std::span<const uint32_t> among,
+         const Pass::Found& visitors);
+  Screen(const Screen&) = delete;
 
-  void aim_at(size_t anchor);
-  // Of `count` visitors, at most a word's, from `first` on.
-  Mask passes(size_t first, size_t count) const;
+  // Of visitors that will soon be met.
+  void prefetch(size_t word) const {
+    for (const uint8_t* codes : test_.visitors)
+      if (codes) __builtin_prefetch(codes + word * kWordEntries);
+    if (test_.codes) __builtin_prefetch(test_.codes + word * kWordEntries);
+  }
+  // Only these anchors will be asked for.
+  void aim(std::span<const uint32_t> open);
+  // See Kernels::meet().
+  size_t meet(std::span<const uint32_t> open, Spans& spans, Kernels::Round round, bool only_sure,
+              Kernels::Hits& hits);
 
  private:
-  // Holds an event's values in three of the tube's columns.
-  Lines::Ball ball_of(const Event& event, size_t first_column) const;
-  void add_lines(const Entries& visitors);
+  // Each holds an entry's values in three of the tube's columns.
+  std::vector<Lines::Ball> balls_of(Layer& layer, std::span<const uint32_t> entries,
+                                    size_t first_column) const;
 
   Sketch& sketch_;
   const Match& match_;
   const Anchors& anchors_;
-  const Kernels& kernels_ = Kernels::best();
+  const std::span<const uint32_t> among_;
   const CloseTest close_;
-  CloseTest::Gathered visitors_;
-  std::array<uint8_t, 4> own_{};
+  Kernels::Test test_{close_.closeness()};
+  std::array<CodeSet, 2> sets_;  // Of the codes that may pass, and that may surely pass.
+  CloseTest::Gathered own_, visitors_;
+  std::vector<uint8_t> verdicts_;
   std::array<size_t, 9> tube_columns_{};
   std::optional<Lines> lines_;
-  Lines::Ball point_{};
+  std::vector<Lines::Ball> points_;
 };
 
 }  // namespace corrow::coarse

@@ -99,7 +99,7 @@ void Selection::fill(size_t strip, size_t end) {
     masks_[word] = bits_below(size_ - std::min<size_t>(size_, word * kWordEntries));
   const size_t count = std::clamp(words(), first, end) - first;
   if (count > 0) sieve_.keep(layer_, first, {masks_.get() + first, count}, enough);
-  words_filled_ += count;
+  note_tested(count * kWordEntries);
 }
 
 }  // namespace corrow::coarse

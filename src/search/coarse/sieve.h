@@ -31,6 +31,11 @@ class Sieve {
 
   // No more of the segment's rows pass.
   uint32_t most_rows() const { return at_most_ == kNo ? 0 : tables_.empty() ? rows_ : tables_.front().rows; }
+  // The column that passes the fewest rows, with the codes that may pass.
+  std::optional<std::pair<size_t, CodeSet>> lead() const {
+    if (tables_.empty()) return std::nullopt;
+    return {{tables_.front().column, tables_.front().may_pass}};
+  }
   // No row that passes is less rare.
   Rarity rarity() const { return rarity_; }
   // Whether the skim is a list that has every row which passes.
@@ -68,7 +73,7 @@ class Selection {
   // Rows from `end_row` on are not in the snapshot.
   Selection(Sieve& sieve, Layer& layer, uint32_t end_row, Counter& tested);
   Selection(const Selection&) = delete;
-  ~Selection() { tested_ += static_cast<int64_t>(words_filled_ * kWordEntries); }
+  ~Selection() { tested_ += static_cast<int64_t>(entries_tested_); }
 
   double enough = 0;  // See Sieve::keep().
 
@@ -87,6 +92,9 @@ class Selection {
   }
   Mask operator[](size_t word) { return masks(word, word + 1).front(); }
 
+  // For those that were tested without their masks.
+  void note_tested(size_t entries) { entries_tested_ += entries; }
+
   // Ticks::word_at(), near the last answer.
   size_t word_at(Nanos time) { return last_word_ = layer_.ticks().word_at(time, last_word_); }
 
@@ -101,7 +109,7 @@ class Selection {
   const uint32_t size_;
   std::vector<uint8_t> filled_;  // By strip.
   std::unique_ptr<Mask[]> masks_;
-  size_t words_filled_ = 0;
+  size_t entries_tested_ = 0;
   size_t last_word_ = 0;
 };
 

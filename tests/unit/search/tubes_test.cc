@@ -38,7 +38,11 @@ TEST(Tubes, PassEveryPointWithinTheRadiusAndFewFarOutside) {
     auto passes = [&](double radius) {
       Lines lines(at + 1);
       lines.set(at, blurred(through), blurred(along), radius);
-      return (Kernels::best().near_lines(blurred(point), lines, 0, at + 1) >> at & 1) != 0;
+      const Lines::Ball ball = blurred(point);
+      uint32_t anchor = 0, first = 0, end = at + 1;
+      Kernels::Hits hits;
+      Kernels::best().meet({.lines = &lines, .points = &ball}, {&anchor, 1}, &first, &end, {1, true}, hits);
+      return std::ranges::contains(hits.visitors, at);
     };
     ASSERT_TRUE(passes(distance)) << trial;
     dropped += !passes(distance / 2);
