@@ -44,6 +44,7 @@ class Ticks {
   }
   // No entry from this word on is earlier.
   Nanos start_of(size_t word) const { return firsts_[word]; }
+  const Nanos* starts() const { return firsts_; }
 
   // All entries of earlier words lie before `time`. Quick if the answer is near `guess`.
   size_t word_at(Nanos time, size_t guess) const {
@@ -76,14 +77,6 @@ class Ticks {
     return std::min(word * kWordEntries + count_before(word, time), entries_);
   }
 
-  // No entry from this one on lies before `time`.
-  size_t end_before(Nanos time, size_t guess) const {
-    size_t word = word_at(time, guess);
-    while (word + 1 < words_ && firsts_[word + 1] < time) ++word;
-    if (firsts_[word] >= time) return word * kWordEntries;
-    return std::min(word * kWordEntries + count_up_to(word, time - 1), entries_);
-  }
-
   void prefetch(size_t word) const {
     __builtin_prefetch(firsts_ + word), __builtin_prefetch(shifts_ + word);
     visit_counts([&](const auto* counts) {
@@ -97,6 +90,7 @@ class Ticks {
   // A tick of the word lasts 2 to this power, in nanoseconds.
   unsigned shift_of(size_t word) const { return shifts_[word]; }
   size_t words() const { return words_; }
+  size_t size() const { return entries_; }
 
  private:
   static size_t bytes_for(size_t entries, size_t count_bytes) {

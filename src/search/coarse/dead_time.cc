@@ -6,7 +6,7 @@ namespace {
 constexpr int kCrowd = 4;  // Entries of one word.
 constexpr uint32_t kLongestPause = 32;
 // Any of the vetoing events will do. So many in the length of a dead time leave few gaps.
-constexpr Nanos kEventsInLength = 3;
+constexpr Nanos kEventsInLength = 2;
 constexpr double kMostEventsBack = 32;
 // Listing an event costs about as much as pairing so many entries, and less work than this is not counted.
 constexpr size_t kEntriesPerEvent = 2;
@@ -30,11 +30,14 @@ TimeSet crowded_times(Layer& layer, size_t first, std::span<const Mask> masks) {
 // Clears the entries that surely lie in `times`, and returns how many were set.
 size_t clear(const Ticks& ticks, const TimeSet& times, size_t first, std::span<Mask> masks) {
   const size_t base = first * kWordEntries, last = base + masks.size() * kWordEntries;
-  size_t cleared = 0, guess = first;
-  for (const Interval& each : times) {
-    const size_t from = std::max(ticks.end_before(each.start, guess), base);
-    guess = std::min(from / kWordEntries, ticks.words() - 1);
-    const size_t to = std::min(ticks.first_from(each.end, guess), last);
+  // Such entries lie between those that may be earlier and those that may be later.
+  const std::vector<Nanos> starts(std::from_range, times | std::views::transform(&Interval::start)),
+      ends(std::from_range, times | std::views::transform(&Interval::end));
+  Indices later(times.size()), not_earlier(times.size());
+  Kernels::best().locate(ticks, ends, starts.data(), false, later.data(), not_earlier.data());
+  size_t cleared = 0;
+  for (size_t index = 0; index < times.size(); ++index) {
+    const size_t from = std::max<size_t>(not_earlier[index], base), to = std::min<size_t>(later[index], last);
     for (size_t at = from; at < to; at = (at / kWordEntries + 1) * kWordEntries) {
       Mask& mask = masks[at / kWordEntries - first];
       const Mask dead = mask & bits_below(to - at) << at % kWordEntries;
@@ -77,7 +80,7 @@ TimeSet DeadTimes::dead_in(const DeadTime& dead, const TimeSet& times, size_t& w
     extend(found, {found.empty() ? from : std::max(from, found.back().start),
                    shifted(events.times[index].low, shifted(high, 1))});
   }
-  work += events.size() + found.size() + reached.size();
+  work += std::max(events.size(), reached.size());
   return found;
 }
 

@@ -198,7 +198,57 @@ HWY_INLINE size_t in_time(const Kernels::Reach& reach, const Count* counts, std:
   return count;
 }
 
+// The last word that starts before `time`, or else 0.
+HWY_INLINE size_t last_word_before(const Ticks& ticks, Nanos time, size_t guess) {
+  constexpr size_t kNear = 16, kBack = 4;
+  constexpr hn::CappedTag<Nanos, kNear> kTimes;
+  const size_t first = guess - std::min(guess, kBack), near = std::min(kNear, ticks.words() - first);
+  Mask before = 0;
+  HWY_UNROLL(8)
+  for (size_t at = 0; at < kNear; at += hn::MaxLanes(kTimes))
+    before |= hn::BitsFromMask(kTimes, hn::LoadU(kTimes, ticks.starts() + first + at) < hn::Set(kTimes, time))
+              << at;
+  const size_t count = std::popcount(before & ((Mask{1} << near) - 1));
+  if (count > 0 && count < kNear) [[likely]]
+    return first + count - 1;
+  size_t word = ticks.word_at(time, guess);
+  while (word + 1 < ticks.words() && ticks.start_of(word + 1) < time) ++word;
+  return word;
+}
+
+// How many of a word's entries lie in ticks up to that of `time`, or only before it.
+template <class Count>
+HWY_INLINE size_t count_to(const Ticks& ticks, const Count* counts, size_t word, Nanos time,
+                           bool with_its_own) {
+  constexpr hn::CappedTag<Count, kWord> kCounts;
+  const Nanos tick = time >> ticks.shift_of(word), first = ticks.start_of(word) >> ticks.shift_of(word);
+  const auto last = hn::Set(kCounts, std::min<uint64_t>(time_between(first, tick) - !with_its_own,
+                                                        std::numeric_limits<Count>::max()));
+  size_t count = 0;
+  HWY_UNROLL(4)
+  for (size_t at = 0; at < kWord; at += hn::MaxLanes(kCounts))
+    count += hn::CountTrue(kCounts, hn::LoadU(kCounts, counts + word * kWord + at) <= last);
+  return count * ((tick > first) | (with_its_own & (tick == first)));
+}
+
 class TargetKernels final : public Kernels {
+  void locate(const Ticks& ticks, std::span<const Nanos> starts, const Nanos* ends, bool has_guesses,
+              uint32_t* first, uint32_t* end) const override {
+    for (size_t at = 0, word = 0; !has_guesses && at < starts.size(); ++at)
+      first[at] = (word = last_word_before(ticks, starts[at], word)) * kWord;
+    ticks.visit_counts([&](const auto* counts) HWY_ATTR {
+      for (size_t at = 0; at < std::min(kWordsAhead, starts.size()); ++at) ticks.prefetch(first[at] / kWord);
+      for (size_t at = 0; at < starts.size(); ++at) {
+        ticks.prefetch(first[std::min(at + kWordsAhead, starts.size() - 1)] / kWord);
+        size_t word = last_word_before(ticks, starts[at], first[at] / kWord);
+        first[at] = std::min(word * kWord + count_to(ticks, counts, word, starts[at], false), ticks.size());
+        word = last_word_before(ticks, ends[at], word);
+        end[at] =
+            std::min(word * kWord + count_to(ticks, counts, word, shifted(ends[at], -1), true), ticks.size());
+      }
+    });
+  }
+
   size_t keep(const CodeColumn& column, size_t first_word, const CodeSet& set, std::span<Mask> masks,
               bool in_order) const override {
     const SetTest in_set(set);
@@ -254,7 +304,10 @@ class TargetKernels final : public Kernels {
     uint32_t *const anchors = hits.anchors.data(), *const visitors = hits.visitors.data();
     size_t done = 0, count = 0;
     for (; done < open.size() && count < kBatch; ++done) {
-      const uint32_t anchor = open[done];
+      const uint32_t anchor = open[done], ahead = first[open[std::min(done + kWordsAhead, open.size() - 1)]];
+      for (const uint8_t* codes :
+           {test.codes, test.visitors[0], test.visitors[1], test.visitors[2], test.visitors[3]})
+        if (codes) __builtin_prefetch(codes + ahead);
       uint32_t low = first[anchor], high = end[anchor];
       const size_t full = count + round.most;
       for (size_t words = size_t{2} * round.most; (low < high) & (count < full) & (words > 0); --words) {
@@ -320,6 +373,39 @@ class TargetKernels final : public Kernels {
                       [&](size_t column) HWY_ATTR { return hn::LoadU(kFew, columns[column] + first); },
                       [&](size_t column) HWY_ATTR { return hn::Set(kFew, columns[column][anchor]); }));
       }
+    }
+  }
+
+  void join_crowd(const Reach& reach, size_t word, Mask anchors, bool forward, size_t words,
+                  const Mask* others, std::vector<uint64_t>& out) const override {
+    const Closeness closeness = reach.closeness;
+    const Closeness::Columns columns = reach.columns;
+    for (size_t step = 0; step < words; ++step) {
+      std::array<Mask, kWord + 1> hits;
+      std::array<uint32_t, kWord + 1> found;
+      const ptrdiff_t lag = forward ? 1 + step * kWord : -(step + 1) * kWord;
+      size_t count = 0, all = 0;
+      for (Mask left = anchors; left != 0; left &= left - 1) {
+        const ptrdiff_t bit = std::countr_zero(left), first = bit + lag;
+        const size_t anchor = found[count] = word * kWord + bit;
+        const Mask* const some = others + (first >> 6);
+        hits[count] = (some[0] >> (first & 63) | some[1] << 1 << (~first & 63)) &
+                      close_bits(closeness, columns, anchor + lag, [&](size_t column, size_t) HWY_ATTR {
+                        return hn::Set(kBytes, columns[column][anchor]);
+                      });
+        all += std::popcount(hits[count]);
+        count += hits[count] != 0;
+      }
+      out.resize(out.size() + all);
+      // One hit of each anchor at a time, so that few branches are mispredicted.
+      for (uint64_t* next = out.data() + out.size() - all; count > 0;)
+        for (size_t index = 0, end = std::exchange(count, 0); index < end; ++index) {
+          const uint64_t anchor = found[count] = found[index],
+                         other = anchor + lag + std::countr_zero(hits[index]);
+          *next++ = std::min(anchor, other) << 32 | std::max(anchor, other);
+          hits[count] = hits[index] & (hits[index] - 1);
+          count += hits[count] != 0;
+        }
     }
   }
 

@@ -73,6 +73,12 @@ class Kernels {
                           const Closeness::Columns& others, std::span<const uint32_t> first,
                           std::span<const uint32_t> end, size_t most, std::vector<uint64_t>& out) const = 0;
 
+  // For each window, `first` gets an entry before which all lie before its start, and `end` one from which on
+  // none lies before its end. If `has_guesses`, `first` comes with an entry nearby. Else it is quickest if
+  // the windows ascend.
+  virtual void locate(const Ticks& ticks, std::span<const Nanos> starts, const Nanos* ends, bool has_guesses,
+                      uint32_t* first, uint32_t* end) const = 0;
+
   // What a visitor must pass beside an anchor. Each part may be null.
   struct Test {
     Closeness closeness;
@@ -109,6 +115,12 @@ class Kernels {
   static constexpr uint32_t kBeyond = 1 << kNeighbours;
   virtual void neighbours(const Reach& reach, std::span<const uint32_t> anchors, bool forward,
                           size_t first_word, std::span<const Mask> others, uint32_t* out) const = 0;
+
+  // Appends each entry of `anchors`, which is the mask of `word`, with each close one of `others` among the
+  // `words` words of entries after it, or before it. The earlier entry is in the high half. `others` points
+  // to the mask of `word`, amid those within `words` + 1 of it.
+  virtual void join_crowd(const Reach& reach, size_t word, Mask anchors, bool forward, size_t words,
+                          const Mask* others, std::vector<uint64_t>& out) const = 0;
 
   // Clears the bits of the prompts, in at most kMostLagWords from `first_word` on, that have no entry of
   // `delayed` in reach. It tries the entries 1, 2, ... away for a whole word at once, and keeps what

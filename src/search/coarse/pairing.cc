@@ -24,6 +24,8 @@ constexpr double kMembersOfPairs = 0.05;
 
 constexpr double kMostEntriesInReach = Kernels::kNeighbours / 2.0;  // On average.
 constexpr size_t kCandidatesWorthThinning = 2;                      // For each member.
+// A crowd with more in a window goes by lists.
+constexpr size_t kMostWordsInReach = 3;
 constexpr int64_t kEffort = 1 << 19;
 
 uint64_t candidate(uint64_t prompt, uint32_t delayed) { return prompt << 32 | delayed; }
@@ -95,6 +97,7 @@ Pairing::Pairing(Pass& pass, bool in_burst)
       delayed_(select(pass, kDelayed, choice_.common)),
       dead_{{{pass, pass.plan().dead_times[0], prompts().layer()},
              {pass, pass.plan().dead_times[1], delayed().layer()}}},
+      dead_in_crowds_(dead_[0]),
       members_{{{pass, kPrompts, prompts().layer()}, {pass, kDelayed, delayed().layer()}}},
       // A cut flow counts the pairs that fail `where` too.
       close_(pass, pass.exact().request.output == SearchOutput::kCutFlow ? Match{} : pass.plan().pair) {
@@ -198,16 +201,69 @@ bool Pairing::by_neighbours(size_t first_word, std::span<Mask> entries, size_t m
       std::swap(entries[word - first_word], crowded[word - first_word]);
   if (keep_prompts(first_word, entries)) add_neighbours(first_word, entries, crowded, out);
   if (out.size() > most) return false;
-  dead_[0].thin(layer, first_word, crowded);
+  dead_in_crowds_.thin(layer, first_word, crowded);
   keep_prompts(first_word, crowded);
+  add_crowds(first_word, crowded, most, out);
   return by_lists(entries_of(first_word, crowded, entries_[0]), most, out);
+}
+
+const Kernels::Reach& Pairing::reach() {
+  Layer& layer = prompts_->layer();
+  if (!reach_)
+    reach_.emplace(close_.closeness(), close_.columns_of(layer), layer.ticks(), pass_.exact().span().high);
+  return *reach_;
+}
+
+size_t Pairing::words_in_reach(size_t word, Mask prompts) {
+  constexpr size_t kPart = kWordEntries / 2;
+  const Ticks& ticks = reach().ticks;
+  size_t words = 1;
+  for (size_t bit = 0; bit < kWordEntries; bit += kPart) {
+    const Mask part = prompts & bits_below(kPart) << bit;
+    if (part == 0) continue;
+    const size_t after = word * kWordEntries + std::countr_zero(part) + 1;
+    const Nanos last = shifted(ticks[word * kWordEntries + std::bit_width(part) - 1].high, reach_->window);
+    while (words <= kMostWordsInReach && after + words * kWordEntries < ticks.size() &&
+           ticks[after + words * kWordEntries].low <= last)
+      ++words;
+  }
+  return words;
+}
+
+void Pairing::add_crowds(size_t first_word, std::span<Mask> crowded, size_t most, Candidates& out) {
+  if (std::ranges::all_of(crowded, std::logical_not())) return;
+  // These start so many words before the first.
+  constexpr size_t kMargin = kMostWordsInReach + 1;
+  std::array<Mask, kMostWords + 3 * kMargin> prompts{}, delayed{};
+  std::array<uint8_t, prompts.size()> words{};  // In reach of each word's anchors.
+  // No word lies before the layer's first.
+  const bool forward = prompts_->sieve().most_rows() <= delayed_->sieve().most_rows() || first_word < kMargin;
+  size_t taken = 0;
+  for (size_t at = 0; at < crowded.size(); ++at) {
+    const size_t word = first_word + at, count = crowded[at] == 0 ? 0 : words_in_reach(word, crowded[at]);
+    if (count == 0 || count > kMostWordsInReach) continue;
+    taken += std::popcount(prompts[kMargin + at] = crowded[at]);
+    std::ranges::copy(delayed_->masks(word, std::min(word + count + 1, delayed_->words())),
+                      &delayed[kMargin + at]);
+    for (uint8_t& each : std::span(words).subspan(kMargin + at, forward ? 1 : count + 1))
+      each = std::max<uint8_t>(each, count);
+  }
+  const size_t before = out.size();
+  // More are better thinned out by their members' vetoes.
+  most = std::min(most, before + std::max(kCandidatesWorthThinning * taken, most / 8));
+  const auto &anchors = forward ? prompts : delayed, &others = forward ? delayed : prompts;
+  for (size_t at = kMargin; at < crowded.size() + 2 * kMargin && out.size() <= most; ++at)
+    if (words[at] > 0 && anchors[at] != 0)
+      kernels_.join_crowd(reach(), first_word + at - kMargin, anchors[at], forward, words[at], &others[at],
+                          out);
+  if (out.size() > most) return out.resize(before);
+  std::ranges::transform(crowded, std::span(prompts).subspan(kMargin), crowded.begin(), std::bit_xor());
 }
 
 void Pairing::add_neighbours(size_t first_word, std::span<Mask> prompts, std::span<Mask> crowded,
                              Candidates& out) {
   Layer& layer = prompts_->layer();
-  if (!reach_)
-    reach_.emplace(close_.closeness(), close_.columns_of(layer), layer.ticks(), pass_.exact().span().high);
+  reach();
   const std::span<const Mask> delayed = delayed_->masks(first_word, first_word + prompts.size() + 1);
   if (choice_.way == kBackward) mark_backward(first_word, prompts);
   if (choice_.way == kByLags)
@@ -220,12 +276,19 @@ void Pairing::add_neighbours(size_t first_word, std::span<Mask> prompts, std::sp
   size_t kept = 0;
   for (size_t at = 0; at < marked.size(); ++at) {
     entries_[0][kept] = marked[at];
-    kept += (found_[kept] = found_[at]) != 0;
+    found_[kept] = found_[at];
+    kept += found_[at] != 0;
   }
+  auto bit_of = [](uint32_t entry) { return Mask{1} << entry % kWordEntries; };
+  std::ranges::fill(prompts, 0);
+  for (const uint32_t prompt : marked.first(kept))
+    prompts[prompt / kWordEntries - first_word] |= bit_of(prompt);
+  dead_[0].thin(layer, first_word, prompts);
   for (size_t at = 0; at < kept; ++at) {
     const uint32_t prompt = marked[at];
+    if ((prompts[prompt / kWordEntries - first_word] & bit_of(prompt)) == 0) continue;
     if (found_[at] & Kernels::kBeyond) {
-      crowded[prompt / kWordEntries - first_word] |= Mask{1} << prompt % kWordEntries;
+      crowded[prompt / kWordEntries - first_word] |= bit_of(prompt);
       continue;
     }
     for (uint32_t bits = found_[at]; bits != 0; bits &= bits - 1)
@@ -238,19 +301,27 @@ void Pairing::complete(List& list) const {
   close_.gather(list, list);
 }
 
-bool Pairing::list_delayed(Moment times, List& list) {
+bool Pairing::list_delayed(Offsets stretch) {
+  auto& [prompts, list] = lists_;
   const Ticks& ticks = delayed_->layer().ticks();
   std::array<Mask, kMostWords> room;
   std::span<const uint32_t> all;
-  for (size_t word = delayed_->word_at(times.low), end = word; effort_ >= 0; word = end) {
-    while (end < std::min(delayed_->words(), word + kMostWords) && ticks.start_of(end) <= times.high) ++end;
-    if (end == word) break;
-    const std::span<Mask> masks(room.begin(),
-                                std::ranges::copy(delayed_->masks(word, end), room.begin()).out);
-    dead_[1].thin(delayed_->layer(), word, masks);
-    const size_t before = all.size();
-    all = entries_of(word, masks, entries_[1], before);
-    effort_ -= static_cast<int64_t>(masks.size() + 2 * (all.size() - before));
+  size_t end = 0;
+  for (auto next = prompts.times.begin(); next != prompts.times.end() && effort_ >= 0;) {
+    // These windows have no gap between them.
+    Moment times{shifted(next->low, stretch.low), shifted(next->high, stretch.high)};
+    while (++next != prompts.times.end() && shifted(next->low, stretch.low) <= times.high)
+      times.high = std::max(times.high, shifted(next->high, stretch.high));
+    for (size_t word = end = std::max(end, delayed_->word_at(times.low)); effort_ >= 0; word = end) {
+      while (end < std::min(delayed_->words(), word + kMostWords) && ticks.start_of(end) <= times.high) ++end;
+      if (end == word) break;
+      const std::span<Mask> masks(room.begin(),
+                                  std::ranges::copy(delayed_->masks(word, end), room.begin()).out);
+      dead_[1].thin(delayed_->layer(), word, masks);
+      const size_t before = all.size();
+      all = entries_of(word, masks, entries_[1], before);
+      effort_ -= static_cast<int64_t>(masks.size() + 2 * (all.size() - before));
+    }
   }
   if (--effort_ < 0) return false;
   list.entries.assign_range(all);
@@ -287,9 +358,7 @@ bool Pairing::by_lists(std::span<const uint32_t> entries, size_t most, Candidate
 bool Pairing::join_stretch(Offsets stretch, bool thins, size_t most, Candidates& out, size_t& expected) {
   auto& [prompts, delayed] = lists_;
   const auto [low, high] = stretch;
-  if (!list_delayed({shifted(prompts.times.front().low, low), shifted(prompts.times.back().high, high)},
-                    delayed))
-    return false;
+  if (!list_delayed(stretch)) return false;
   if (thins) members_[kDelayed].thin(delayed.entries), complete(delayed);
   const bool forward = prompts.size() <= delayed.size();
   const List &anchors = forward ? prompts : delayed, &others = forward ? delayed : prompts;

@@ -46,17 +46,22 @@ class Pairing {
 
   // Clears the entries that are no prompts, and tests no empty word. False if all were empty.
   bool keep_prompts(size_t first_word, std::span<Mask> masks);
-  // Crowds go by lists, once their dead time is taken out.
+
   bool by_neighbours(size_t first_word, std::span<Mask> entries, size_t most, Candidates& out);
   // Leaves the prompts with too many neighbours in `crowded`.
   void add_neighbours(size_t first_word, std::span<Mask> prompts, std::span<Mask> crowded, Candidates& out);
+  // Clears the prompts that it has paired where they lie. The others are for lists.
+  void add_crowds(size_t first_word, std::span<Mask> crowded, size_t most, Candidates& out);
+  // So many words of entries after each of a word's prompts hold its window, unless that is too many.
+  size_t words_in_reach(size_t word, Mask prompts);
+  const Kernels::Reach& reach();
   // Clears the bits of the prompts that no delayed event follows closely.
   void mark_backward(size_t first_word, std::span<Mask> prompts);
   bool by_lists(std::span<const uint32_t> prompts, size_t most, Candidates& out);
   // For the listed prompts. If it fails for too many candidates, it says about how many are `expected`.
   bool join_stretch(Offsets stretch, bool thins, size_t most, Candidates& out, size_t& expected);
-  // False if they are too many.
-  bool list_delayed(Moment times, List& list);
+  // Those in reach of the listed prompts. False if they are too many.
+  bool list_delayed(Offsets stretch);
   void complete(List& list) const;
 
   Pass& pass_;
@@ -65,6 +70,7 @@ class Pairing {
   const std::unique_ptr<Selection> prompts_;
   const std::unique_ptr<Selection> delayed_;
   std::array<DeadTimes, 2> dead_;
+  DeadTimes dead_in_crowds_;  // Of the prompts again, since other vetoes pay there.
   std::array<MemberVetoes, 2> members_;
   bool thins_prompts_ = false;  // While that drops most of them.
   const CloseTest close_;

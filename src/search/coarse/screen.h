@@ -41,12 +41,6 @@ class Screen {
          const Pass::Found& visitors);
   Screen(const Screen&) = delete;
 
-  // Of visitors that will soon be met.
-  void prefetch(size_t word) const {
-    for (const uint8_t* codes : test_.visitors)
-      if (codes) __builtin_prefetch(codes + word * kWordEntries);
-    if (test_.codes) __builtin_prefetch(test_.codes + word * kWordEntries);
-  }
   // Only these anchors will be asked for.
   void aim(std::span<const uint32_t> open);
   // See Kernels::meet().

@@ -23,19 +23,26 @@ void Sieve::lower(const Entries& events, std::span<const uint32_t> among, Verdic
   const uint32_t* entries = events.entries.data();
   for (const Table& table : tables_) {
     const CodeColumn& codes = events.layer->codes(table.column);
-    for (const uint32_t index : among)
-      verdicts[index] = std::min(verdicts[index], table.verdicts[codes[entries[index]]]);
+    if (!codes.others) {
+      for (const uint8_t* const plain = codes.codes; const uint32_t index : among)
+        verdicts[index] = std::min(verdicts[index], table.verdicts[plain[entries[index]]]);
+      continue;
+    }
+    // A packed code takes long to find, and the usual one mostly changes nothing.
+    constexpr size_t kAtOnce = 256;
+    const bool takes_all = table.verdicts[codes.usual] != kYes;
+    for (const auto some : among | std::views::chunk(kAtOnce)) {
+      std::array<uint32_t, kAtOnce> others;
+      size_t count = 0;
+      for (const uint32_t index : some) {
+        others[count] = index;
+        count +=
+            (codes.others[entries[index] / kWordEntries] >> entries[index] % kWordEntries & 1) | takes_all;
+      }
+      for (const uint32_t index : std::span(others).first(count))
+        verdicts[index] = std::min(verdicts[index], table.verdicts[codes[entries[index]]]);
+    }
   }
-}
-
-bool Sieve::surely_passes(Layer& layer, uint32_t entry) const {
-  auto passes = [&](const Sieve& option) { return option.surely_passes(layer, entry); };
-  return at_most_ == kYes && rest_.empty() && classes_->empty() &&
-         std::ranges::all_of(
-             tables_,
-             [&](const Table& table) { return table.verdicts[layer.codes(table.column)[entry]] == kYes; }) &&
-         std::ranges::all_of(choices_,
-                             [&](const auto& options) { return std::ranges::any_of(options, passes); });
 }
 
 void Sieve::keep(Layer& layer, size_t first, std::span<Mask> masks, double enough) {

@@ -19,8 +19,6 @@ class Sieve {
 
   // Lowers the verdicts of those of `events` at `among` to what its tables say.
   void lower(const Entries& events, std::span<const uint32_t> among, Verdict* verdicts) const;
-  // Whether its tables alone show that the entry passes.
-  bool surely_passes(Layer& layer, uint32_t entry) const;
 
   // Clears bits of entries that fail, in the layer's words from `first` on. It stops trying a column that it
   // has seen to clear few, and tries no more once a word has `enough` bits on average.

@@ -15,8 +15,6 @@ constexpr uint32_t kMostEntriesInPlace = 256;
 constexpr double kEventsWorthALookup = 2;
 // A window that holds more rows, on average, is left to the exact engine if that has a grid for it.
 constexpr double kMostRowsInWindow = 1 << 19;
-// So many windows are fetched from memory side by side.
-constexpr size_t kWindowsAtOnce = 16;
 
 class Surroundings {
  public:
@@ -91,27 +89,15 @@ class Surroundings {
   Indices look_in_place(Selection& events) {
     Layer& layer = events.layer();
     Screen screen(pass_, look_.match, anchors_, among_, events);
-    const Ticks& ticks = layer.ticks();
     const Entries& from = *anchors_.part(look_.from.anchor);
     Spans spans{Indices(among_.size()), Indices(among_.size())};
-    std::array<size_t, kWindowsAtOnce> words{};
-    for (size_t first = 0, word = events.word_at(windows_.start[0]); first < among_.size();
-         first += kWindowsAtOnce) {
-      const size_t end = std::min(first + kWindowsAtOnce, among_.size());
-      for (size_t at = first; at < end; ++at) {
-        const uint32_t own = from.entries[among_[at]];
-        word = from.layer == &layer ? own / kWordEntries
-               : layer.is_whole()   ? from.layer->row(own) / kWordEntries
-                                    : ticks.word_at(windows_.start[at], word);
-        ticks.prefetch(word), screen.prefetch(word);
-        words[at - first] = word;
-      }
-      for (size_t at = first; at < end; ++at) {
-        spans.first[at] = ticks.first_from(windows_.start[at], words[at - first]);
-        spans.end[at] =
-            std::min<size_t>(ticks.end_before(windows_.end[at], words[at - first]), events.size());
-      }
+    const bool has_guesses = from.layer == &layer || layer.is_whole();
+    for (size_t at = 0; has_guesses && at < among_.size(); ++at) {
+      const uint32_t own = from.entries[among_[at]];
+      spans.first[at] = from.layer == &layer ? own : from.layer->row(own);
     }
+    Kernels::best().locate(layer.ticks(), windows_.start, windows_.end.data(), has_guesses,
+                           spans.first.data(), spans.end.data());
     auto is_long = [&](uint32_t at) { return spans.length(at) > kMostEntriesInPlace; };
     Indices left = indices_where(among_.size(), is_long);
     Indices open =
