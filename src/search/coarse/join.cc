@@ -116,11 +116,12 @@ Survey Join::survey(uint32_t first, uint32_t end, size_t most) {
   }
   if (candidates_.empty()) return survey;
 
+  take_those_in_tables();
   take_those_in_window();
   const SearchRequest& request = exact_.request;
   const bool is_flow = request.output == SearchOutput::kCutFlow;
   if (!is_flow) {
-    take_quick_steps();
+    lower(where({plan_.pair.visitor, plan_.pair.sphere, plan_.pair.same}, alive_));
     take_dear_steps();
   } else {
     lower(passes_cut(pass_, corrow::Plan::kPromptRole, prompts_, alive_));
@@ -148,15 +149,29 @@ Survey Join::survey(uint32_t first, uint32_t end, size_t most) {
   return survey;
 }
 
-void Join::take_those_in_window() {
+void Join::take_those_in_tables() {
   const size_t count = candidates_.size();
   prompts_.entries.resize(count), delayed_.entries.resize(count);
   for (size_t pair = 0; pair < count; ++pair) {
     prompts_.entries[pair] = candidates_[pair] >> 32;
     delayed_.entries[pair] = static_cast<uint32_t>(candidates_[pair]);
   }
-  prompts_.find_times(), delayed_.find_times();
   own_.assign(count, kYes);
+  alive_ = all_below(count);
+  for (size_t role = 0; role < exact_.roles.size() && exact_.is_member(role); ++role) {
+    pass_.sieve(role).lower(role == corrow::Plan::kPromptRole ? prompts_ : delayed_, alive_, own_.data());
+    drop(alive_, own_);
+  }
+  for (size_t at = 0; const uint32_t pair : alive_) {
+    prompts_.entries[at] = prompts_.entries[pair], delayed_.entries[at] = delayed_.entries[pair];
+    own_[at++] = own_[pair];
+  }
+  prompts_.entries.resize(alive_.size()), delayed_.entries.resize(alive_.size()), own_.resize(alive_.size());
+}
+
+void Join::take_those_in_window() {
+  const size_t count = own_.size();
+  prompts_.find_times(), delayed_.find_times();
   doubts_.assign(count, 0);
   untried_.clear();
   alive_ = all_below(count);
@@ -223,15 +238,6 @@ Verdicts Join::vetoed(const Veto& veto, const std::vector<Look>& looks, std::spa
     for (size_t at = 0; at < open.size(); ++at) any[open[at]] = std::max(any[open[at]], seen[at]);
   }
   return any;
-}
-
-// Those that only look codes up.
-void Join::take_quick_steps() {
-  lower(where({plan_.pair.visitor, plan_.pair.sphere, plan_.pair.same}, alive_));
-  for (size_t role = 0; role < exact_.roles.size() && exact_.is_member(role); ++role) {
-    pass_.sieve(role).lower(role == corrow::Plan::kPromptRole ? prompts_ : delayed_, alive_, own_.data());
-    drop(alive_, own_);
-  }
 }
 
 // A formula or a class may cost more than a veto, so all go by their yield.

@@ -20,12 +20,14 @@ class Join {
   // Fills `candidates_` from entry `first` on, and returns where it stopped. Sets `crowded` if it can't go
   // on.
   uint32_t gather(uint32_t first, uint32_t end, size_t most, bool& crowded);
+  // Of the candidates, those whose members may pass the tables of their cuts.
+  void take_those_in_tables();
   void take_those_in_window();
   void lower(const Verdicts& verdicts);
   Verdicts where(const Match& match, std::span<const uint32_t> among);
   Verdicts seen_by(const Look& look, expr::Subject place, std::span<const uint32_t> among);
   Verdicts vetoed(const Veto& veto, const std::vector<Look>& looks, std::span<const uint32_t> among);
-  void take_quick_steps();
+
   void take_dear_steps();
   // Returns those of `among` that it leaves.
   Indices take_dear_step(size_t step, Indices among);
@@ -39,7 +41,7 @@ class Join {
   size_t chunk_ = Pairing::kMostWords * kWordEntries;  // The prompts that are paired at once.
 
   Pairing::Candidates candidates_;
-  // These have an element for each candidate.
+  // These have an element for each candidate that was taken.
   Entries prompts_;
   Entries delayed_;
   std::vector<Nanos> shifts_;

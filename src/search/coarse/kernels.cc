@@ -232,6 +232,34 @@ HWY_INLINE size_t count_to(const Ticks& ticks, const Count* counts, size_t word,
 }
 
 class TargetKernels final : public Kernels {
+  void lower(const Sphere& sphere, std::span<const uint32_t> points, const uint32_t* others,
+             uint8_t* verdicts) const override {
+    constexpr hn::CappedTag<uint32_t, kWord> kPoints;
+    constexpr hn::Rebind<uint8_t, decltype(kPoints)> kVerdicts;
+    const auto one = hn::Set(kPoints, 1), byte = hn::Set(kPoints, 255), zero = hn::Zero(kPoints);
+    for (size_t at = 0; at < points.size(); at += hn::MaxLanes(kPoints)) {
+      const size_t left = points.size() - at;
+      const auto own = hn::LoadN(kPoints, &points[at], left), other = hn::LoadN(kPoints, others + at, left);
+      auto least = zero, most = zero;
+      auto is_inside = hn::SetMask(kPoints, true);
+      HWY_UNROLL(3)
+      for (int axis = 0; axis < 3; ++axis) {
+        const auto a = hn::ShiftRightSame(own, 8 * axis) & byte,
+                   b = hn::ShiftRightSame(other, 8 * axis) & byte;
+        const auto low = hn::Min(a, b), high = hn::Max(a, b);
+        const auto near = hn::Max(high - low, one) - one, far = high - low + one;
+        least += near * near, most += far * far;
+        is_inside = hn::And(is_inside, hn::And(low > one, high < hn::Set(kPoints, sphere.last_codes[axis])));
+      }
+      const auto may_be =
+          hn::And(least <= hn::Set(kPoints, sphere.possible), hn::Min(own & byte, other & byte) != zero);
+      const auto is_sure = hn::And(is_inside, most <= hn::Set(kPoints, sphere.sure));
+      const auto verdict = hn::IfThenElseZero(may_be, one) + hn::IfThenElseZero(is_sure, one);
+      hn::StoreN(hn::Min(hn::TruncateTo(kVerdicts, verdict), hn::LoadN(kVerdicts, verdicts + at, left)),
+                 kVerdicts, verdicts + at, left);
+    }
+  }
+
   void locate(const Ticks& ticks, std::span<const Nanos> starts, const Nanos* ends, bool has_guesses,
               uint32_t* first, uint32_t* end) const override {
     for (size_t at = 0, word = 0; !has_guesses && at < starts.size(); ++at)
@@ -376,20 +404,21 @@ class TargetKernels final : public Kernels {
     }
   }
 
-  void join_crowd(const Reach& reach, size_t word, Mask anchors, bool forward, size_t words,
+  void join_crowd(const Reach& reach, size_t word, Mask anchors, bool forward, size_t lags,
                   const Mask* others, std::vector<uint64_t>& out) const override {
     const Closeness closeness = reach.closeness;
     const Closeness::Columns columns = reach.columns;
-    for (size_t step = 0; step < words; ++step) {
+    for (size_t done = 0; done < lags; done += kWord) {
       std::array<Mask, kWord + 1> hits;
       std::array<uint32_t, kWord + 1> found;
-      const ptrdiff_t lag = forward ? 1 + step * kWord : -(step + 1) * kWord;
+      const auto lag = static_cast<ptrdiff_t>(forward ? done + 1 : done - lags);
+      const Mask in_reach = ~Mask{0} >> (kWord - std::min(kWord, lags - done));
       size_t count = 0, all = 0;
       for (Mask left = anchors; left != 0; left &= left - 1) {
         const ptrdiff_t bit = std::countr_zero(left), first = bit + lag;
         const size_t anchor = found[count] = word * kWord + bit;
         const Mask* const some = others + (first >> 6);
-        hits[count] = (some[0] >> (first & 63) | some[1] << 1 << (~first & 63)) &
+        hits[count] = in_reach & (some[0] >> (first & 63) | some[1] << 1 << (~first & 63)) &
                       close_bits(closeness, columns, anchor + lag, [&](size_t column, size_t) HWY_ATTR {
                         return hn::Set(kBytes, columns[column][anchor]);
                       });

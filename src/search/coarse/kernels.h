@@ -73,6 +73,14 @@ class Kernels {
                           const Closeness::Columns& others, std::span<const uint32_t> first,
                           std::span<const uint32_t> end, size_t most, std::vector<uint64_t>& out) const = 0;
 
+  struct Sphere {
+    uint32_t sure, possible;  // Its radius in steps of the grid, squared.
+    std::array<uint8_t, 3> last_codes{};
+  };
+  // Lowers each verdict to whether two points lie within the radius. A point has a byte for each axis.
+  virtual void lower(const Sphere& sphere, std::span<const uint32_t> points, const uint32_t* others,
+                     uint8_t* verdicts) const = 0;
+
   // For each window, `first` gets an entry before which all lie before its start, and `end` one from which on
   // none lies before its end. If `has_guesses`, `first` comes with an entry nearby. Else it is quickest if
   // the windows ascend.
@@ -117,9 +125,9 @@ class Kernels {
                           size_t first_word, std::span<const Mask> others, uint32_t* out) const = 0;
 
   // Appends each entry of `anchors`, which is the mask of `word`, with each close one of `others` among the
-  // `words` words of entries after it, or before it. The earlier entry is in the high half. `others` points
-  // to the mask of `word`, amid those within `words` + 1 of it.
-  virtual void join_crowd(const Reach& reach, size_t word, Mask anchors, bool forward, size_t words,
+  // `lags` entries after it, or before it. The earlier entry is in the high half. `others` points
+  // to the mask of `word`, amid those of all that are in reach, and one more.
+  virtual void join_crowd(const Reach& reach, size_t word, Mask anchors, bool forward, size_t lags,
                           const Mask* others, std::vector<uint64_t>& out) const = 0;
 
   // Clears the bits of the prompts, in at most kMostLagWords from `first_word` on, that have no entry of

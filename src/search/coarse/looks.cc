@@ -19,8 +19,8 @@ std::vector<Estimate> estimate_count(std::span<const Sights> looks) {
 }
 
 // Narrows the estimates of a near's outputs, for each pair at `among`.
-void estimate_outputs(Pass& pass, const Near& near, const Sights& look, const Anchors& pairs, std::span<const uint32_t> among,
-                      std::span<std::vector<Estimate>> columns) {
+void estimate_outputs(Pass& pass, const Near& near, const Sights& look, const Anchors& pairs,
+                      std::span<const uint32_t> among, std::span<std::vector<Estimate>> columns) {
   Indices sure, anchors, lonely;
   Entries picked{look.layer};
   for (const auto& [at, sight] : std::views::enumerate(look.all)) {
@@ -51,7 +51,8 @@ Spans spans_of(const Entries& events, const Windows& windows) {
   return {locate(highs, windows.start), locate(lows, windows.end)};
 }
 
-void Matcher::lower_by_sphere(std::span<const uint32_t> anchors, const uint32_t* visitors, Verdict* verdicts) const {
+void Matcher::lower_by_sphere(std::span<const uint32_t> anchors, const uint32_t* visitors,
+                              Verdict* verdicts) const {
   const Bounds& bounds = pass_.bounds();
   auto squared = [](double steps) {
     steps = std::clamp(steps, 0.0, 1e3);
@@ -79,13 +80,14 @@ void Matcher::lower_by_sphere(std::span<const uint32_t> anchors, const uint32_t*
 void Matcher::lower_by_same(size_t column, std::span<const uint32_t> anchors, const uint32_t* visitors,
                             Verdict* verdicts) const {
   const Entries& others = *anchors_.part(match_.same->other);
-  const uint8_t *const own = visitors_.layer->plain_codes(column), *const theirs = others.layer->plain_codes(column);
+  const uint8_t *const own = visitors_.layer->plain_codes(column), *const theirs =
+                                                                       others.layer->plain_codes(column);
   const Book& book = pass_.sketch().book(column);
   for (size_t at = 0; at < anchors.size(); ++at) {
     const uint8_t code = own[visitors_.entries[visitors[at]]];
     const bool may_be = (code != 0) & (code == theirs[others.entries[anchors[at]]]);
-    verdicts[at] =
-        std::min(verdicts[at], static_cast<Verdict>(may_be + (may_be & (book[code].least == book[code].greatest))));
+    verdicts[at] = std::min(
+        verdicts[at], static_cast<Verdict>(may_be + (may_be & (book[code].least == book[code].greatest))));
   }
 }
 
@@ -124,7 +126,7 @@ Verdicts sees(Pass& pass, const Look& look, const Anchors& anchors, std::span<co
   std::ranges::transform(sights.all, verdicts.begin(), [least = look.at_least](const Sight& sight) {
     return static_cast<Verdict>((sight.sure >= least) + ((sight.possible >= least) | !sight.saw_all()));
   });
-return verdicts;
+  return verdicts;
 }
 
 Verdicts passes_near_where(Pass& pass, const Anchors& pairs, std::span<const uint32_t> among) {
@@ -141,7 +143,8 @@ Verdicts passes_near_where(Pass& pass, const Anchors& pairs, std::span<const uin
     for (const Look& look : near.looks) looks.push_back(look_around(pass, look, pairs, among, wanted));
     if (counts) columns[near.first_column] = estimate_count(looks);
     if (!near.outputs.empty())
-      estimate_outputs(pass, near, looks.front(), pairs, among, std::span(columns).subspan(near.first_column + 1));
+      estimate_outputs(pass, near, looks.front(), pairs, among,
+                       std::span(columns).subspan(near.first_column + 1));
   }
   Cases cases =
       Matcher(pass, plan.pair, pairs, pairs.delayed ? *pairs.delayed : *pairs.prompt).cases(among, among);

@@ -40,16 +40,18 @@ Spans spans_of(const Entries& events, const Windows& windows);
 class Matcher {
  public:
   // Keeps references to its arguments.
-  Matcher(Pass& pass, const Match& match, const Anchors& anchors, const Entries& visitors) : pass_(pass), match_(match), anchors_(anchors), visitors_(visitors) {}
+  Matcher(Pass& pass, const Match& match, const Anchors& anchors, const Entries& visitors)
+      : pass_(pass), match_(match), anchors_(anchors), visitors_(visitors) {}
 
   // Lowers the verdict of each anchor and its visitor to the match's.
   void lower(std::span<const uint32_t> anchors, std::span<const uint32_t> visitors, Verdict* verdicts) const;
   // For Pass::judge(). Keeps pointers into its arguments.
   Cases cases(std::span<const uint32_t> anchors, std::span<const uint32_t> visitors) const;
 
-  private:
+ private:
   void lower_by_sphere(std::span<const uint32_t> anchors, const uint32_t* visitors, Verdict* verdicts) const;
-  void lower_by_same(size_t column, std::span<const uint32_t> anchors, const uint32_t* visitors, Verdict* verdicts) const;
+  void lower_by_same(size_t column, std::span<const uint32_t> anchors, const uint32_t* visitors,
+                     Verdict* verdicts) const;
 
   Pass& pass_;
   const Match& match_;

@@ -25,7 +25,8 @@ constexpr double kMembersOfPairs = 0.05;
 constexpr double kMostEntriesInReach = Kernels::kNeighbours / 2.0;  // On average.
 constexpr size_t kCandidatesWorthThinning = 2;                      // For each member.
 // A crowd with more in a window goes by lists.
-constexpr size_t kMostWordsInReach = 3;
+constexpr size_t kMostLags = 3 * size_t{kWordEntries};
+constexpr size_t kWordsWorthThinning = 8;
 constexpr int64_t kEffort = 1 << 19;
 
 uint64_t candidate(uint64_t prompt, uint32_t delayed) { return prompt << 32 | delayed; }
@@ -69,7 +70,10 @@ Pairing::Choice Pairing::choose(Pass& pass, bool in_burst) {
   const SegmentInfo& stored = pass.segment().stored;
   const double share = static_cast<double>(plan.span().high) /
                        (static_cast<double>(time_between(stored.first_time, stored.last_time)) + 1);
-  if (std::max(prompts.most_rows(), delayed.most_rows()) * share > kMostEntriesInReach) return {};
+  // A short window holds so many in a segment that is mostly a burst.
+  const bool may_crowd = pass.plan().pair.sphere && stored.rows * share < kMostLags;
+  if (!may_crowd && std::max(prompts.most_rows(), delayed.most_rows()) * share > kMostEntriesInReach)
+    return {};
   const Skim* common = common_list(pass, prompts, delayed);
   if (const Skim* pairs = in_burst ? nullptr : pass.pair_skim();
       pairs && (!common || pairs->rows < common->rows))
@@ -78,7 +82,7 @@ Pairing::Choice Pairing::choose(Pass& pass, bool in_burst) {
   // A skim of pairs has stretches of the rare rows, in which each member is commoner than elsewhere.
   const bool of_pairs = common && common == pass.pair_skim();
   const double in_reach = (of_pairs ? stored.rows >> common->least_around() : entries) * share;
-  if (in_reach > kMostEntriesInReach) return {};
+  if (in_reach > kMostEntriesInReach) return may_crowd ? Choice{kForward, common, in_reach} : Choice{};
   auto cost_from = [&](const Sieve& member) {
     const double rows = member.most_rows();
     return kCostOfNeighbours *
@@ -214,38 +218,40 @@ const Kernels::Reach& Pairing::reach() {
   return *reach_;
 }
 
-size_t Pairing::words_in_reach(size_t word, Mask prompts) {
-  constexpr size_t kPart = kWordEntries / 2;
+size_t Pairing::lags_in_reach(size_t word, size_t guess) {
+  constexpr size_t kPart = 16;
   const Ticks& ticks = reach().ticks;
-  size_t words = 1;
-  for (size_t bit = 0; bit < kWordEntries; bit += kPart) {
-    const Mask part = prompts & bits_below(kPart) << bit;
-    if (part == 0) continue;
-    const size_t after = word * kWordEntries + std::countr_zero(part) + 1;
-    const Nanos last = shifted(ticks[word * kWordEntries + std::bit_width(part) - 1].high, reach_->window);
-    while (words <= kMostWordsInReach && after + words * kWordEntries < ticks.size() &&
-           ticks[after + words * kWordEntries].low <= last)
-      ++words;
+  size_t lags = std::max(guess, 2 * kPart) - kPart;
+  for (size_t first = word * kWordEntries; first < std::min((word + 1) * kWordEntries, ticks.size());
+       first += kPart) {
+    const Nanos last = shifted(ticks[std::min(first + kPart, ticks.size()) - 1].high, reach_->window);
+    while (lags <= kMostLags && first + lags + 1 < ticks.size() && ticks[first + lags + 1].low <= last)
+      lags += kPart;
   }
-  return words;
+  return lags;
 }
 
 void Pairing::add_crowds(size_t first_word, std::span<Mask> crowded, size_t most, Candidates& out) {
-  if (std::ranges::all_of(crowded, std::logical_not())) return;
+  // It takes some entries beyond the window, which only a sphere makes few.
+  if (!close_.has_sphere() || std::ranges::all_of(crowded, std::logical_not())) return;
   // These start so many words before the first.
-  constexpr size_t kMargin = kMostWordsInReach + 1;
+  constexpr size_t kMargin = kMostLags / kWordEntries + 1;
   std::array<Mask, kMostWords + 3 * kMargin> prompts{}, delayed{};
-  std::array<uint8_t, prompts.size()> words{};  // In reach of each word's anchors.
+  std::array<uint8_t, prompts.size()> lags{};  // In reach of each word's anchors.
   // No word lies before the layer's first.
   const bool forward = prompts_->sieve().most_rows() <= delayed_->sieve().most_rows() || first_word < kMargin;
   size_t taken = 0;
-  for (size_t at = 0; at < crowded.size(); ++at) {
-    const size_t word = first_word + at, count = crowded[at] == 0 ? 0 : words_in_reach(word, crowded[at]);
-    if (count == 0 || count > kMostWordsInReach) continue;
+  for (size_t at = 0, count = 0; at < crowded.size(); ++at) {
+    const size_t word = first_word + at;
+    if (crowded[at] == 0) continue;
+    count = lags_in_reach(word, count);
+    if (count > kMostLags) continue;
     taken += std::popcount(prompts[kMargin + at] = crowded[at]);
-    std::ranges::copy(delayed_->masks(word, std::min(word + count + 1, delayed_->words())),
-                      &delayed[kMargin + at]);
-    for (uint8_t& each : std::span(words).subspan(kMargin + at, forward ? 1 : count + 1))
+    std::ranges::copy(
+        delayed_->masks(word, std::min(word + parts_for(count, kWordEntries) + 1, delayed_->words())),
+        &delayed[kMargin + at]);
+    for (uint8_t& each :
+         std::span(lags).subspan(kMargin + at, forward ? 1 : parts_for(count, kWordEntries) + 1))
       each = std::max<uint8_t>(each, count);
   }
   const size_t before = out.size();
@@ -253,8 +259,8 @@ void Pairing::add_crowds(size_t first_word, std::span<Mask> crowded, size_t most
   most = std::min(most, before + std::max(kCandidatesWorthThinning * taken, most / 8));
   const auto &anchors = forward ? prompts : delayed, &others = forward ? delayed : prompts;
   for (size_t at = kMargin; at < crowded.size() + 2 * kMargin && out.size() <= most; ++at)
-    if (words[at] > 0 && anchors[at] != 0)
-      kernels_.join_crowd(reach(), first_word + at - kMargin, anchors[at], forward, words[at], &others[at],
+    if (lags[at] > 0 && anchors[at] != 0)
+      kernels_.join_crowd(reach(), first_word + at - kMargin, anchors[at], forward, lags[at], &others[at],
                           out);
   if (out.size() > most) return out.resize(before);
   std::ranges::transform(crowded, std::span(prompts).subspan(kMargin), crowded.begin(), std::bit_xor());
@@ -317,7 +323,7 @@ bool Pairing::list_delayed(Offsets stretch) {
       if (end == word) break;
       const std::span<Mask> masks(room.begin(),
                                   std::ranges::copy(delayed_->masks(word, end), room.begin()).out);
-      dead_[1].thin(delayed_->layer(), word, masks);
+      if (masks.size() >= kWordsWorthThinning) dead_[1].thin(delayed_->layer(), word, masks);
       const size_t before = all.size();
       all = entries_of(word, masks, entries_[1], before);
       effort_ -= static_cast<int64_t>(masks.size() + 2 * (all.size() - before));

@@ -52,8 +52,8 @@ class Pairing {
   void add_neighbours(size_t first_word, std::span<Mask> prompts, std::span<Mask> crowded, Candidates& out);
   // Clears the prompts that it has paired where they lie. The others are for lists.
   void add_crowds(size_t first_word, std::span<Mask> crowded, size_t most, Candidates& out);
-  // So many words of entries after each of a word's prompts hold its window, unless that is too many.
-  size_t words_in_reach(size_t word, Mask prompts);
+  // So many entries after each of a word's hold its window, unless that is too many for add_crowds().
+  size_t lags_in_reach(size_t word, size_t guess);
   const Kernels::Reach& reach();
   // Clears the bits of the prompts that no delayed event follows closely.
   void mark_backward(size_t first_word, std::span<Mask> prompts);
