@@ -195,9 +195,8 @@ class Surroundings {
       own[at] = static_cast<Verdict>(kMaybe + ((time.low >= shifted(start, look_.from.offset)) &
                                                (time.high <= shifted(end, look_.to.offset))));
     }
-    const Matcher matcher(pass_, look_.match, anchors_, events);
-    for (size_t at = 0; at < left.size(); ++at)
-      own[at] = std::min(own[at], matcher(anchors[at], visitors[at]));
+    Matcher(pass_, look_.match, anchors_, events)
+        .lower(std::span(anchors).first(left.size()), visitors, own.data());
     for (size_t at = 0; at < left.size(); ++at) verdicts[left[at]] = std::min(verdicts[left[at]], own[at]);
     drop(left, verdicts);
     return left;
