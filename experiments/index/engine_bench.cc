@@ -112,7 +112,7 @@ int main(int count, char** arguments) {
       Tally total;
       for (const Slice& slice : search.slices())
         for (std::optional<Cursor> from = slice.from; from && !with_bursts.contains(slice.from.prompt);) {
-          Page page = search.run({*from, slice.end}, {4 << 20, Clock::now() + 3ms}, cache);
+          Page page = search.run({*from, slice.end}, {4 << 20, Clock::now() + 3ms * int(option("SLOWER", 1))}, cache);
           add(total, page.tally);
           from = page.resume;
         }

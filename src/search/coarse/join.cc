@@ -197,8 +197,8 @@ void Join::take_those_in_window() {
       gap = {gap.low - shifts_[pair], shifted(gap.high, -shifts_[pair])};
     }
     may_be &= (gap.high >= window.low) & (gap.low <= window.high);
-    own_[pair] =
-        static_cast<Verdict>(may_be + (may_be & (gap.low >= window.low) & (gap.high <= window.high)));
+    const bool is_sure = may_be & (gap.low >= window.low) & (gap.high <= window.high);
+    own_[pair] = std::min(own_[pair], static_cast<Verdict>(may_be + is_sure));
   }
   drop(alive_, own_);
 }
