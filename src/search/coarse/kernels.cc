@@ -331,14 +331,14 @@ class TargetKernels final : public Kernels {
     hits.anchors.resize(room), hits.visitors.resize(room);
     uint32_t *const anchors = hits.anchors.data(), *const visitors = hits.visitors.data();
     size_t done = 0, count = 0;
-    for (; done < open.size() && count < kBatch; ++done) {
+    for (const size_t last = std::min(open.size(), kBatch); done < last && count < kBatch; ++done) {
       const uint32_t anchor = open[done], ahead = first[open[std::min(done + kWordsAhead, open.size() - 1)]];
       for (const uint8_t* codes :
            {test.codes, test.visitors[0], test.visitors[1], test.visitors[2], test.visitors[3]})
         if (codes) __builtin_prefetch(codes + ahead);
       uint32_t low = first[anchor], high = end[anchor];
       const size_t full = count + round.most;
-      for (size_t words = size_t{2} * round.most; (low < high) & (count < full) & (words > 0); --words) {
+      for (size_t words = round.most; (low < high) & (count < full) & (words > 0); --words) {
         const uint32_t some = std::min<uint32_t>(high - low, kWord),
                        start = round.latest_first ? high - some : low;
         Mask left = ~Mask{0} >> (kWord - some);

@@ -97,7 +97,7 @@ class Kernels {
     const Lines::Ball* points = nullptr;
   };
   struct Round {
-    uint32_t most;  // Hits for each anchor. It also stops after twice as many words.
+    uint32_t most;  // Hits for each anchor. It also stops after as many words.
     bool latest_first;
   };
   struct Hits {

@@ -104,7 +104,7 @@ class Surroundings {
         indices_where(among_.size(), [&](uint32_t at) { return (spans.length(at) > 0) & !is_long(at); });
     for (const uint32_t at : open) events.note_tested(spans.length(at));
     Entries met{&layer};
-    meet(screen, spans, std::move(open), [&] {
+    meet(screen, spans, std::move(open), /*has_sure=*/true, [&] {
       met.entries = std::exchange(hits_.visitors, all_below(hits_.anchors.size()));
       met.find_times();
       Verdicts verdicts(met.size(), kYes);
@@ -127,7 +127,7 @@ class Surroundings {
     static const Match kAny;
     Screen screen(pass_, tries >= std::max(events.size(), 2 * kept) ? look_.match : kAny, anchors_, among_,
                   events);
-    meet(screen, spans, std::move(open), [&] {
+    meet(screen, spans, std::move(open), std::ranges::contains(events.verdicts, kYes), [&] {
       Verdicts verdicts(hits_.visitors.size());
       std::ranges::transform(hits_.visitors, verdicts.begin(),
                              [&](uint32_t at) { return events.verdicts[at]; });
@@ -136,7 +136,7 @@ class Surroundings {
   }
 
   // Calls `judge` for each batch of `hits_`.
-  void meet(Screen& screen, Spans& spans, Indices open, auto judge) {
+  void meet(Screen& screen, Spans& spans, Indices open, bool has_sure, auto judge) {
     screen.aim(open);
     Indices for_sure;  // These have enough that are possible.
     const uint32_t own =
@@ -162,6 +162,7 @@ class Surroundings {
       std::erase_if(open, [&](uint32_t at) {
         return sights_[at].possible >= wanted_.possible && (for_sure.push_back(at), true);
       });
+      if (!has_sure) for_sure.clear();
     }
     open.append_range(for_sure);
     for (const uint32_t at : open) sights_[at].gave_up = true;

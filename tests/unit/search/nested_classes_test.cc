@@ -85,6 +85,7 @@ TEST_F(NestedClasses, WorkThatMultipliesCanBeAbandoned) {
   for (int link = 1; link <= 30; ++link) {
     Json& own = by_with["classes"][std::format("c{}", link)] = around;
     own["events"] = own["with"] = link > 8 ? std::format("c{}", link - 1) : "c0";
+    own["at_least"] = 200;
   }
   for (const Json& search : {by_where, by_with})
     for (const bool skims : {false, true})
