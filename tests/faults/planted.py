@@ -383,13 +383,13 @@ BUGS |= {
         "join.cc", "& (gap.high <= window.high)", "& (gap.low <= window.high)"
     ),
     "sees_nothing_in_the_segment_before": in_the_coarse_pass(
-        "looks.cc", "known_.low <= windows_.start[at] &&", ""
+        "surroundings.cc", "known.low <= windows_.start[at] &&", ""
     ),
     "rounds_a_sphere_inward": in_the_coarse_pass(
         "kernels.cc", "std::max((index << shift) - 1, 0)", "(index << shift)"
     ),
     "takes_a_maybe_for_a_dead_time": in_the_coarse_pass(
-        "dead_time.cc", " && among.sieve().surely_passes(among.layer(), entry)", ""
+        "dead_time.cc", "verdicts[index] != kYes", "verdicts[index] == kNo"
     ),
     "sketches_past_the_watermark": in_the_coarse_pass(
         "sieve.cc", "layer.entry_from(end_row)", "layer.size()"

@@ -98,6 +98,7 @@ class Surroundings {
     }
     Kernels::best().locate(layer.ticks(), windows_.start, windows_.end.data(), has_guesses,
                            spans.first.data(), spans.end.data());
+    for (uint32_t& end : spans.end) end = std::min(end, events.size());
     auto is_long = [&](uint32_t at) { return spans.length(at) > kMostEntriesInPlace; };
     Indices left = indices_where(among_.size(), is_long);
     Indices open =
