@@ -1,8 +1,8 @@
 #include "index/pair_skims.h"
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
+#include <numeric>
 #include <ranges>
 
 // Pairs fall into cells: by each member's rarity, their distance and their time apart. Each axis starts with
@@ -14,11 +14,11 @@ namespace {
 constexpr size_t kRarities = kRarest + 1;
 constexpr std::array<uint32_t, 10> kReaches = {5 * 5,   9 * 9,   13 * 13, 18 * 18,   26 * 26,
                                                38 * 38, 54 * 54, 76 * 76, 108 * 108, Skim::kAnyReach};
-constexpr std::array<int, 7> kHalvings = {9, 6, 4, 3, 2, 1, 0};  // Of the horizon.
+constexpr std::array<uint32_t, 8> kSpans = {1, 8, 32, 64, 128, 181, 256, 512};  // The last is the horizon.
 
 // The prompt's rarity, the delayed event's, the reach and the span.
 using Corner = std::array<size_t, 4>;
-constexpr Corner kExtents = {kRarities, kRarities, kReaches.size(), kHalvings.size()};
+constexpr Corner kExtents = {kRarities, kRarities, kReaches.size(), kSpans.size()};
 constexpr Corner kStrides = {kExtents[1] * kExtents[2] * kExtents[3], kExtents[2] * kExtents[3], kExtents[3],
                              1};
 constexpr size_t kCells = kExtents[0] * kStrides[0];
@@ -29,7 +29,7 @@ constexpr size_t kMostSkims = 16;
 // A row with so many others within the horizon counts as a prompt of every pair that its rarity allows.
 constexpr size_t kCrowd = 16;
 // As a share of the segment's rows. Searching a skim costs its rows, and this.
-constexpr double kFixedCost = 1.0 / 128;
+double fixed_cost(size_t rows) { return 1.0 / 128 + 1024 / static_cast<double>(rows); }
 // Choosing one costs its rows and a price. A high one first gets a few wide skims, which leave few searches
 // to the sketch. A low one then gets narrow skims, which speed up the commonest.
 struct Round {
@@ -59,7 +59,10 @@ void for_box(size_t corner, auto visit) {
 class Pairs {
  public:
   Pairs(const CodedRows& rows, const Pace& pace, const RareRows& rare)
-      : times_(rows.times), horizon_(pace.horizon), rarities_(rare.of_row.data()) {
+      : times_(rows.times),
+        horizon_(pace.horizon),
+        parts_per_nano_((kSpans.back() - 1e-6) / (static_cast<double>(horizon_) + 1)),
+        rarities_(rare.of_row.data()) {
     if (const auto axes = position_columns(rows.footer.schema))
       std::ranges::transform(*axes, axes_.begin(), [&](size_t axis) { return rows.codes[axis].data(); });
     if (rare.key != Skims::kNoKey) key_ = rows.codes[rare.key].data();
@@ -67,11 +70,14 @@ class Pairs {
       reaches_[squares] = std::ranges::lower_bound(kReaches, squares) - kReaches.begin();
     for (int apart = -255; apart <= 255; ++apart)
       squares_[apart + 255] = std::pow(std::clamp(std::abs(apart) - 1, 0, 127), 2);
-    for (size_t halvings = 0; halvings < spans_.size(); ++halvings)
-      spans_[halvings] = std::ranges::count_if(kHalvings, [&](size_t each) { return each > halvings; });
+    for (size_t parts = 0; parts < spans_.size(); ++parts)
+      spans_[parts] = std::ranges::upper_bound(kSpans, parts) - kSpans.begin();
   }
 
-  uint64_t span_of(size_t corner) const { return horizon_ >> kHalvings[along(3, corner)]; }
+  uint64_t span_of(size_t corner) const {
+    const uint64_t parts = kSpans[along(3, corner)];
+    return horizon_ / kSpans.back() * parts + horizon_ % kSpans.back() * parts / kSpans.back();
+  }
   // Whether a search can have that limit.
   bool has_reach(size_t reach) const {
     return axes_[0] || (key_ && reach == 0) || reach + 1 == kReaches.size();
@@ -80,24 +86,38 @@ class Pairs {
     return key_ && along(2, corner) == 0 ? 0 : kReaches[along(2, corner)];
   }
 
-  // Of a stretch's rows. Calls `pair(prompt, delayed, cell)`, or else `crowded(prompt, cell)` with the most
-  // unlikely cell that a pair of it could lie in.
-  void visit(uint32_t first, auto pair, auto crowded) const {
+  // By both rarities, as cells go. It is longest for the rarest delayed events.
+  using Spans = std::array<uint64_t, kRarities * kRarities>;
+
+  // Of a stretch's rows. Calls `pair(prompt, delayed, cell)` for those within `longest`, or else
+  // `crowded(prompt, cell)` with the most unlikely cell that a pair of it could lie in. It takes a lag at a
+  // time, so that nothing branches on the data.
+  void visit(uint32_t first, const Spans& longest, auto pair, auto crowded) const {
     const Nanos* const times = times_.data();
     const size_t size = times_.size();
+    auto base_of = [&](size_t row) { return (kRarest - rarities_[row]) * kRarities; };
+    std::array<uint32_t, kStretchRows> open, found;
+    size_t count = 0;
     for (size_t row = first; row < std::min<size_t>(first + kStretchRows, size); ++row) {
-      const size_t base = (kRarest - rarities_[row]) * kStrides[0];
-      if (time_between(times[row], times[std::min(row + kCrowd, size - 1)]) <= horizon_) {
-        crowded(row, base);
-        continue;
+      if (time_between(times[row], times[std::min(row + kCrowd, size - 1)]) <= horizon_)
+        crowded(row, base_of(row) * kStrides[1]);
+      else
+        open[count++] = row;
+    }
+    for (size_t lag = 1; count > 0; ++lag) {
+      size_t pairs = 0;
+      for (const uint32_t row : std::span(open).first(std::exchange(count, 0))) {
+        const uint64_t apart = time_between(times[row], times[row + lag]);
+        const uint64_t* const own = &longest[base_of(row)];
+        open[count] = found[pairs] = row;
+        count += apart <= own[0];
+        pairs += apart <= own[kRarest - rarities_[row + lag]];
       }
-      for (size_t other = row + 1;; ++other) {
-        const uint64_t apart = time_between(times[row], times[other]);
-        if (apart > horizon_) break;
-        pair(row, other,
-             base + (kRarest - rarities_[other]) * kStrides[1] + reach_between(row, other) * kStrides[2] +
-                 span_for(apart));
-      }
+      for (const uint32_t row : std::span(found).first(pairs))
+        pair(row, row + lag,
+             (base_of(row) + kRarest - rarities_[row + lag]) * kStrides[1] +
+                 reach_between(row, row + lag) * kStrides[2] +
+                 span_for(time_between(times[row], times[row + lag])));
     }
   }
 
@@ -110,26 +130,29 @@ class Pairs {
     return reaches_[std::min(squares | -size_t{has_nan}, reaches_.size() - 1)];
   }
   size_t span_for(uint64_t apart) const {
-    const int most = std::countl_zero(apart | 1) - std::countl_zero(horizon_ | 1);
-    return apart == 0 ? 0 : spans_[most - (apart > horizon_ >> most)];
+    return spans_[static_cast<size_t>(
+        static_cast<int>(static_cast<double>(static_cast<Nanos>(apart)) * parts_per_nano_))];
   }
 
   std::span<const Nanos> times_;
   uint64_t horizon_;
+  double parts_per_nano_;  // Rounded down, so that a pair gets no longer span than it needs.
   const Rarity* rarities_;
   std::array<const uint8_t*, 3> axes_{};
   const uint8_t* key_ = nullptr;
   std::array<uint16_t, 511> squares_{};
   std::array<uint8_t, kReaches[kReaches.size() - 2] + 2> reaches_{};
-  std::array<uint8_t, 64> spans_{};  // By how often the horizon can be halved.
+  std::array<uint8_t, kSpans.back()> spans_{};
 };
 
 // For each corner, about what share of the rows its skim would have.
 std::vector<float> shares_of(const Pairs& pairs, const Pace& pace) {
   std::vector<uint32_t> counts(kCells), crowds(kCells);
+  Pairs::Spans longest;
+  longest.fill(pace.horizon);
   for (const uint32_t first : pace.sample)
     pairs.visit(
-        first, [&](size_t, size_t, size_t cell) { ++counts[cell]; },
+        first, longest, [&](size_t, size_t, size_t cell) { ++counts[cell]; },
         [&](size_t, size_t cell) { ++crowds[cell]; });
   for (size_t axis = 0; axis < kExtents.size(); ++axis)
     for (size_t cell = 0; cell < kCells; ++cell)
@@ -138,8 +161,8 @@ std::vector<float> shares_of(const Pairs& pairs, const Pace& pace) {
   std::vector<float> shares(kCells);
   for (size_t cell = 0; cell < kCells; ++cell) {
     const double rows_of_pair =
-        2 + std::ldexp(10, -kHalvings[along(3, cell)] -
-                               static_cast<int>(kRarest - std::max(along(0, cell), along(1, cell))));
+        2 + std::ldexp(10.0 * kSpans[along(3, cell)] / kSpans.back(),
+                       -static_cast<int>(kRarest - std::max(along(0, cell), along(1, cell))));
     shares[cell] =
         static_cast<float>(-std::expm1(-(counts[cell] * rows_of_pair + 1.5 * crowds[cell]) /
                                        static_cast<double>(pace.sample.size() * kStretchRows + 1)));
@@ -151,7 +174,7 @@ std::vector<float> shares_of(const Pairs& pairs, const Pace& pace) {
 // low threshold for the prompt.
 float weight_of(const Pairs& pairs, size_t corner) {
   constexpr std::array<float, kReaches.size()> kByReach = {1, 1, 2, 2, 2, 2, 2, 2, 1, 0.5};
-  constexpr std::array<float, kHalvings.size()> kBySpan = {0.25, 0.25, 0.5, 0.5, 1, 2, 0.25};
+  constexpr std::array<float, kSpans.size()> kBySpan = {0.25, 0.25, 0.5, 0.5, 1, 1.25, 0.75, 0.25};
   constexpr std::array<float, kRarities> kByPrompt = {0.25, 0.5, 1, 1, 2, 2, 2, 1};
   constexpr std::array<float, kRarities> kByDelayed = {0.5, 2, 2, 2, 2, 2, 1, 0.5};
   const size_t reach = along(2, corner);
@@ -161,19 +184,20 @@ float weight_of(const Pairs& pairs, size_t corner) {
 }
 
 // Each in turn takes the most off the logarithm of a search's cost, for its price.
-std::vector<size_t> choose_corners(const Pairs& pairs, std::span<const float> shares, double room) {
+std::vector<size_t> choose_corners(const Pairs& pairs, std::span<const float> shares, double room,
+                                   double fixed) {
   std::vector<size_t> candidates, chosen;
   std::vector<float> weights(kCells), costs(kCells, std::log(kCostOfSketch));
   for (size_t cell = 0; cell < kCells; ++cell) {
     weights[cell] = weight_of(pairs, cell);
     auto is_outdone = [&](size_t axis) {
       return along(axis, cell) + 1 < kExtents[axis] && (axis != 2 || pairs.has_reach(along(2, cell) + 1)) &&
-             shares[cell + kStrides[axis]] + kFixedCost < kHardlyMore * (shares[cell] + kFixedCost);
+             shares[cell + kStrides[axis]] + fixed < kHardlyMore * (shares[cell] + fixed);
     };
     if (weights[cell] > 0 && std::ranges::none_of(std::views::iota(0UZ, kExtents.size()), is_outdone))
       candidates.push_back(cell);
   }
-  auto cost_of = [&](size_t corner) { return static_cast<float>(std::log(shares[corner] + kFixedCost)); };
+  auto cost_of = [&](size_t corner) { return static_cast<float>(std::log(shares[corner] + fixed)); };
   const double all_room = room;
   for (const auto [price, room_left] : kRounds) {
     // A gain only falls as others are chosen, so one that is still the best when it is worked out again is.
@@ -186,11 +210,13 @@ std::vector<size_t> choose_corners(const Pairs& pairs, std::span<const float> sh
       gains.pop_back();
       if (shares[corner] > room - std::min(room_left, 0.0) * all_room) continue;
       const float own = cost_of(corner);
-      float gain = 0;
-      for_box(corner, [&](size_t first, size_t end) {
-        for (size_t cell = first; cell < end; ++cell)
-          gain += weights[cell] * std::max(costs[cell] - own, 0.0F);
+      std::array<float, kSpans.size()> by_span{};  // All of them, since that takes vectors.
+      for_box(corner, [&](size_t first, size_t) {
+        for (size_t span = 0; span < by_span.size(); ++span)
+          by_span[span] += weights[first + span] * std::max(costs[first + span] - own, 0.0F);
       });
+      const float gain =
+          std::reduce(by_span.begin(), by_span.begin() + static_cast<ptrdiff_t>(along(3, corner)) + 1);
       const double worth = gain / (shares[corner] + price);
       if (gain == 0) continue;
       if (!gains.empty() && worth < gains.front().first) {
@@ -219,13 +245,16 @@ std::vector<Member> find_members(const Pairs& pairs, const Pace& pace, std::span
                                  size_t rows) {
   std::vector<Member> members;
   std::array<Holders, kStretchRows + kCrowd> holders{}, crowded{};
+  Pairs::Spans longest{};
+  for (size_t cell = 0; cell < kCells; ++cell)
+    if (uint64_t& own = longest[cell / kStrides[1]]; of_cell[cell] != 0)
+      own = std::max(own, pairs.span_of(cell));
   for (size_t index = 0; index < pace.calm.size(); ++index) {
     const uint32_t first = pace.calm[index];
     pairs.visit(
-        first,
+        first, longest,
         [&](size_t prompt, size_t delayed, size_t cell) {
-          if (of_cell[cell] != 0) [[unlikely]]
-            holders[prompt - first] |= of_cell[cell], holders[delayed - first] |= of_cell[cell];
+          holders[prompt - first] |= of_cell[cell], holders[delayed - first] |= of_cell[cell];
         },
         [&](size_t prompt, size_t cell) {
           holders[prompt - first] |= crowded[prompt - first] = of_cell[cell];
@@ -266,7 +295,8 @@ std::vector<ChosenSkim> choose_pair_skims(const CodedRows& rows, const Pace& pac
                                           size_t most_rows) {
   const Pairs pairs(rows, pace, rare);
   const std::vector<size_t> corners = choose_corners(
-      pairs, shares_of(pairs, pace), static_cast<double>(most_rows) / static_cast<double>(rows.size()));
+      pairs, shares_of(pairs, pace), static_cast<double>(most_rows) / static_cast<double>(rows.size()),
+      fixed_cost(rows.size()));
   std::vector<Holders> of_cell(kCells);
   for (size_t index = 0; index < corners.size(); ++index)
     for_box(corners[index], [&](size_t first, size_t end) {

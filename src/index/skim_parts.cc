@@ -25,7 +25,8 @@ Bytes SkimParts::encode(std::span<const uint32_t> rows, std::span<const Nanos> t
   stored += Ticks::encode_wide(times, rows);
   std::vector<uint8_t> own(rows.size());
   for (const std::span<const uint8_t> all : codes) {
-    if (!all.empty()) std::ranges::transform(rows, own.begin(), [&](uint32_t row) { return all[row]; });
+    if (!all.empty())
+      std::ranges::transform(rows, own.begin(), [codes = all.data()](uint32_t row) { return codes[row]; });
     const size_t length = all.empty() ? 0 : pack_codes(own);
     put<uint32_t>(stored, length);
     stored += bytes_of(std::span(own).first(length));
