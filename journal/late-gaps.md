@@ -31,6 +31,9 @@ So with more than two machines lacking, rival last batches are now both kept, wh
 
 **Kin.** Replacing a lost segment from a merged one adopted all of the merged one's packs. A missing pack of rows that no run had then counted as lost data for good.
 
+A friend's late addition was kept apart even if an earlier one that it builds on was gone. Every search of that dataset then ended in an internal error.
+`LateAdditions` now keeps a copy that names only the parts that are there. It has another id and its own segments, since the original may yet come back in place. `test_late_additions.py` fails without it.
+
 **Tests.** Eight of `late_gaps_test.cc`, which all fail without it.
 
 **Wrong guess.** The first tests had nine batches. A live run merges at eight, so the segments that they lost were no longer needed.

@@ -20,6 +20,8 @@ class LateHistory {
   LateCopy copy_of(VersionId id, std::span<const RunState> saved) const;
   // Whether the catalog or the disks have all of a version that was never live.
   bool is_whole(VersionId id) const;
+  // As the disks have it. nullopt unless that is whole.
+  std::optional<RunState> whole_state(VersionId id) const;
   // Saves such a version, which shows it to nobody yet.
   void save(VersionId id) const;
   // Commits the step in the dataset `name`. False unless it follows the last one, and fits.
@@ -32,7 +34,6 @@ class LateHistory {
 
  private:
   std::optional<Nanos> closed_until(VersionId id) const;
-  std::optional<RunState> whole_state(VersionId id) const;
   void extend_live_run() const;
   bool fits(Transaction& transaction, const RunTable& table, const pb::Change& change) const;
 };

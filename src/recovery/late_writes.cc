@@ -6,6 +6,7 @@
 #include "base/mix.h"
 #include "catalog/restore.h"
 #include "membership/upgrade.h"
+#include "recovery/late_additions.h"
 #include "recovery/late_history.h"
 #include "recovery/memo_writer.h"
 #include "snapshots/write_limits.h"
@@ -61,6 +62,7 @@ class Leftovers {
   std::map<VersionId, LateCopy> copies_;          // By live run.
   std::vector<std::vector<Entry>> changes_;       // Of the new dataset.
   std::map<uint32_t, VersionId> wanted_;          // By run: what its last write made current.
+  LateAdditions additions_{history_};
   std::string name_;
   Writes whole_;
   Writes broken_;
@@ -139,7 +141,13 @@ void Leftovers::add_step(const pb::Note::Step& step) {
     if ((state != nullptr && state->has_live()) || kept_[id.run].contains(id) ||
         (was_unanswered && was_loaded_again(step, id)))
       continue;
-    history_.is_whole(id) ? change.push_back(entry) : broken_.add(id.run, id.write);
+    if (!history_.is_whole(id)) {
+      broken_.add(id.run, id.write);
+      continue;
+    }
+    const auto addition = state != nullptr && state->has_addition() ? history_.whole_state(id) : std::nullopt;
+    const VersionId kept_as = addition ? additions_.add(*addition) : id;
+    if (!kept_[id.run].contains(kept_as)) change.emplace_back(entry).set_write(kept_as.write);
   }
   if (!change.empty()) changes_.push_back(std::move(change));
 }
@@ -203,6 +211,8 @@ std::vector<std::string> Leftovers::doubts() const {
 void Leftovers::keep() const {
   for (const LateCopy& copy : copies_ | std::views::values)
     history_.reading.catalog.put_copy(name_, copy.make());
+  for (const Entry& entry : changes_ | std::views::join) history_.save(id_of(entry));
+  additions_.save_copies(name_);
   std::map<uint32_t, std::vector<VersionId>> versions;
   pb::Note::Step step;
   for (const std::vector<Entry>& change : changes_) {
@@ -214,7 +224,6 @@ void Leftovers::keep() const {
       std::vector<VersionId>& ids = versions[entry.run()];
       if (!std::ranges::contains(ids, id_of(entry))) ids.push_back(id_of(entry));
       entry.set_version(std::ranges::find(ids, id_of(entry)) - ids.begin() + 1);
-      history_.save(id_of(entry));
       *step.mutable_change()->add_runs() = std::move(entry);
     }
     if (!history_.commit(name_, step)) break;
