@@ -475,6 +475,14 @@ BUGS |= {
         "dataset_test", "Removal.*", "src/load/publication.cc", "table.last_removal <= base_.revision", "true"
     ),
 }
+BUGS["forgets_a_friends_oldest_addition"] = Bug(
+    "src/friends/additions.cc",
+    "addition.set_events(",
+    "if (addition.earlier_size() > 2) addition.mutable_earlier()->erase(addition.earlier().begin());",
+    ATOMIC,
+    ["clock_jump"],
+    episodes=1,
+)
 BUGS |= by_schedule("counts_a_retried_page_twice", ["kill", "isolate"])
 BUGS |= by_schedule("resumes_a_damaged_file", ["pause"], 6, large=True)
 # These are caught only if a fault falls well, so they run only when they are named.

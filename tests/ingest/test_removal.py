@@ -10,6 +10,7 @@ from corrow.database import Database
 
 from tests import reference
 from tests.catalog import probes
+from tests.catalog.test_restore_review import run as output_of
 from tests.waiting import eventually
 
 from .events import assert_holds, make_run, time_at
@@ -261,6 +262,8 @@ def test_space_comes_back_and_a_restore_keeps_rights_and_deletions(make_cluster,
     probes.command(cluster, "restore", cluster.folder, tmp_path / "backup.db")
     with cluster.connect("ana.sim") as admin, Database(config, "ana.sim", 60) as db:
         assert admin.snapshot().id == latest.id
+        review = output_of(cluster, "catalog", "review")
+        assert ["ana", "read", "ana.*", "50", "MB"] in map(str.split, review.splitlines())
         admin.action("agree_to_restore", **admin.status()["restore"])
         eventually(lambda: admin.status()["redundancy"]["degraded_volumes"] == 0, 60)
         kept = make_run(2, 500, calibration=1.1)
@@ -270,4 +273,6 @@ def test_space_comes_back_and_a_restore_keeps_rights_and_deletions(make_cluster,
             with pytest.raises(corrow.InputError, match="expired"):
                 call()
         assert db.usage()["quota"] == 50_000_000
+        with Database(config, "main", 60) as other, pytest.raises(corrow.DeniedError):
+            other.load(make_run(3, 10))
         db.delete(all=True, yes=True)

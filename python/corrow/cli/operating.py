@@ -170,12 +170,6 @@ def remove_user(options: Options) -> None:
 
 def list_users(options: Options) -> None:
     """List the users and their roles, own datasets and quotas."""
-    from corrow.display import size, text_table
+    from corrow.cli.user_table import user_table
 
-    found = connect(options).read("users")
-    rights = found.get("rights", {})
-    rows = [[name, role] for name, role in sorted(found["users"].items())]
-    for row in rows if rights else []:
-        own = rights.get(row[0], {"write": [], "quota": None})
-        row += [" ".join(own["write"]), size(own["quota"]) if own["quota"] else ""]
-    print(text_table(["user", "role", *(["owns", "quota"] if rights else [])], rows))
+    print(user_table(connect(options)))

@@ -4,6 +4,7 @@ import hashlib
 from dataclasses import dataclass
 from typing import Self
 
+from corrow.cli.user_table import user_table
 from corrow.cli.waiting import await_status
 from corrow.database import Database
 from corrow.display import size, text_table
@@ -74,7 +75,7 @@ def report(db: Database, timeout: float | None) -> str:
         if review.unreadable:
             sections.append("Some data is unreadable: its nodes are away, or it is gone.")
     if review.restore["users"]:
-        sections += _users(review, db.users())
+        sections += _users(review, user_table(db))
     if review.disks:
         sections += _disks(review)
     if review.absent:
@@ -131,10 +132,10 @@ def _doubts(review: _Review, heading: str, advice: str) -> list[str]:
     return [heading, "\n".join(f"  - {doubt}" for doubt in request["doubts"]), _offer(advice, request)]
 
 
-def _users(review: _Review, users: dict[str, str]) -> list[str]:
+def _users(review: _Review, table: str) -> list[str]:
     return [
         "The backup's users are suspended, except admin. Some of these may have been removed since:",
-        text_table(["user", "role"], sorted(users.items())),
+        table,
         _offer(
             "Remove those with `corrow user remove NAME`. Then let the others in:", review.users_request()
         ),
