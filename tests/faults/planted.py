@@ -419,6 +419,24 @@ BUGS |= {
 }
 
 
+def in_a_shower(file, before, code):
+    return by_test("search_test", "Showers.*", f"src/search/coarse/{file}", before, code, EXACT)
+
+
+BUGS |= {
+    "reaches_too_few_in_a_crowd": in_a_shower(
+        "pairing.cc", "ticks[first + lags + 1].low", "ticks[first + lags + 1].low + 99'999"
+    ),
+    "looks_back_from_too_few_words": in_a_shower(
+        "pairing.cc", "forward ? 1 : parts_for(count, kWordEntries) + 1", "1"
+    ),
+    "ends_a_dead_time_late": in_a_shower("dead_time.cc", "later[index], last", "later[index] + 1, last"),
+    "passes_over_a_visitor": in_a_shower(
+        "kernels.cc", "start + std::bit_width(left);", "start + std::bit_width(left / 2);"
+    ),
+}
+
+
 def in_liveness(program, tests, file, before, code):
     return by_test(program, tests, f"src/{file}", before, code, "about which nodes are up")
 

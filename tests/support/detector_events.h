@@ -17,8 +17,7 @@ class DetectorEvents {
 
   // A quiet detector has few true pairs, and no burst.
   DetectorEvents(uint64_t seed, size_t count, bool is_quiet = false)
-      : has_positions(seed % 3 != 0), dice_(seed) {
-    const Nanos clock = dice_.pick<Nanos>({1, 25, kGap / 64});
+      : has_positions(seed % 3 != 0), dice_(seed), clock_(dice_.pick<Nanos>({1, 25, kGap / 64})) {
     const uint64_t paired = is_quiet ? 1000 : dice_.pick({50, 200, 1000}), muons = dice_.pick({200, 500});
     const size_t burst = !is_quiet && dice_.one_in(2) ? dice_.below(count) : SIZE_MAX;
     for (double time = 1.8e12; events_.size() < count; time += dice_.exponential() * kGap) {
@@ -28,9 +27,20 @@ class DetectorEvents {
       if (dice_.one_in(muons)) add_muon(time);
       if (events_.size() >= burst && !std::exchange(had_burst_, true)) add_beside(own, 2500, 20 * kGap);
     }
-    for (Event& event : events_) event.time -= event.time % clock;
+    for (Event& event : events_) event.time -= event.time % clock_;
     std::ranges::stable_sort(events_, {}, &Event::time);
     events_.resize(count);
+  }
+
+  // All over the detector, from the middle of the run on. Its rate falls from 300 times the usual.
+  void add_shower(size_t count) {
+    const auto start = static_cast<double>(events_[events_.size() / 2].time);
+    for (size_t added = 0; added < count; ++added) {
+      Event& event =
+          events_.emplace_back(drawn(start + dice_.exponential() * static_cast<double>(count) * kGap / 300));
+      event.time -= event.time % clock_;
+    }
+    std::ranges::stable_sort(events_, {}, &Event::time);
   }
 
   // One run, with `x`, `y` and `z`, or else `module`.
@@ -98,6 +108,7 @@ class DetectorEvents {
   }
 
   Dice dice_;
+  const Nanos clock_;
   bool had_burst_ = false;
   std::vector<Event> events_;
 };

@@ -215,9 +215,10 @@ Verdicts Join::where(const Match& match, std::span<const uint32_t> among) {
   return verdicts;
 }
 
-// Where it can, it looks around each member once, and in their order.
+// A look that is more than a window is taken around each member once, if it can be.
 Verdicts Join::seen_by(const Look& look, Subject place, std::span<const uint32_t> among) {
-  if (!look.is_of_one_member) {
+  const Match& match = look.match;
+  if (!look.is_of_one_member || !(match.sphere || match.same || match.rest)) {
     Anchors pairs = pairs_;
     pairs.place = place;
     return sees(pass_, look, pairs, among);
@@ -273,11 +274,13 @@ Indices Join::take_dear_step(size_t step, Indices among) {
   if (step < plan_.vetoes.size()) {
     const Veto& veto = plan_.vetoes[step];
     Verdicts verdicts = vetoed(veto, veto.looks, among);
-    for (size_t at = 0; at < among.size(); ++at)
-      doubts_[among[at]] |= verdicts[at] != kNo ? doubt_of(step) : 0;
-    if (veto.sure_looks) verdicts = vetoed(veto, *veto.sure_looks, among);
-    for (size_t at = 0; at < among.size(); ++at)
-      own_[among[at]] = verdicts[at] == kYes ? kNo : own_[among[at]];
+    // Most vetoes see nothing around most pairs.
+    Indices seen = indices_where(among.size(), [&](uint32_t at) { return verdicts[at] != kNo; });
+    for (size_t at = 0; at < seen.size(); ++at) verdicts[at] = verdicts[seen[at]], seen[at] = among[seen[at]];
+    for (const uint32_t pair : seen) doubts_[pair] |= doubt_of(step);
+    if (veto.sure_looks) verdicts = vetoed(veto, *veto.sure_looks, seen);
+    for (size_t at = 0; at < seen.size(); ++at)
+      own_[seen[at]] = static_cast<Verdict>(own_[seen[at]] * (verdicts[at] != kYes));
   } else {
     const size_t other = step - plan_.vetoes.size();
     const Verdicts verdicts =

@@ -205,8 +205,12 @@ bool Pairing::by_neighbours(size_t first_word, std::span<Mask> entries, size_t m
       std::swap(entries[word - first_word], crowded[word - first_word]);
   if (keep_prompts(first_word, entries)) add_neighbours(first_word, entries, crowded, out);
   if (out.size() > most) return false;
+  // Either step may leave nothing for the other, as a source's flag or a long veto does.
+  const size_t sample = std::ranges::find_if(crowded, std::identity()) - crowded.begin();
+  if (sample == crowded.size()) return true;
+  if ((*prompts_)[first_word + sample] == 0) keep_prompts(first_word, crowded);
   dead_in_crowds_.thin(layer, first_word, crowded);
-  keep_prompts(first_word, crowded);
+  if (!keep_prompts(first_word, crowded)) return true;
   add_crowds(first_word, crowded, most, out);
   return by_lists(entries_of(first_word, crowded, entries_[0]), most, out);
 }
@@ -216,6 +220,14 @@ const Kernels::Reach& Pairing::reach() {
   if (!reach_)
     reach_.emplace(close_.closeness(), close_.columns_of(layer), layer.ticks(), pass_.exact().span().high);
   return *reach_;
+}
+
+bool Pairing::may_reach_delayed(size_t word) {
+  const Ticks& ticks = reach().ticks;
+  const Nanos last = shifted(ticks.start_of(std::min(word + 1, ticks.words() - 1)), reach_->window);
+  for (size_t next = word; next < delayed_->words() && ticks.start_of(next) <= last; ++next)
+    if ((*delayed_)[next] != 0 || (next - word) * kWordEntries > kMostLags) return true;
+  return false;
 }
 
 size_t Pairing::lags_in_reach(size_t word, size_t guess) {
@@ -233,7 +245,7 @@ size_t Pairing::lags_in_reach(size_t word, size_t guess) {
 
 void Pairing::add_crowds(size_t first_word, std::span<Mask> crowded, size_t most, Candidates& out) {
   // It takes some entries beyond the window, which only a sphere makes few.
-  if (!close_.has_sphere() || std::ranges::all_of(crowded, std::logical_not())) return;
+  if (!close_.has_sphere()) return;
   // These start so many words before the first.
   constexpr size_t kMargin = kMostLags / kWordEntries + 1;
   std::array<Mask, kMostWords + 3 * kMargin> prompts{}, delayed{};
@@ -244,6 +256,10 @@ void Pairing::add_crowds(size_t first_word, std::span<Mask> crowded, size_t most
   for (size_t at = 0, count = 0; at < crowded.size(); ++at) {
     const size_t word = first_word + at;
     if (crowded[at] == 0) continue;
+    if (!may_reach_delayed(word)) {
+      crowded[at] = 0;
+      continue;
+    }
     count = lags_in_reach(word, count);
     if (count > kMostLags) continue;
     taken += std::popcount(prompts[kMargin + at] = crowded[at]);

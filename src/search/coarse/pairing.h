@@ -54,6 +54,7 @@ class Pairing {
   void add_crowds(size_t first_word, std::span<Mask> crowded, size_t most, Candidates& out);
   // So many entries after each of a word's hold its window, unless that is too many for add_crowds().
   size_t lags_in_reach(size_t word, size_t guess);
+  bool may_reach_delayed(size_t word);
   const Kernels::Reach& reach();
   // Clears the bits of the prompts that no delayed event follows closely.
   void mark_backward(size_t first_word, std::span<Mask> prompts);

@@ -22,11 +22,11 @@ constexpr size_t kSiftedPerTest = 16;
 constexpr double kLeastListedShare = 16;
 constexpr double kRowsPerLookup = 256;
 
-// Parts the word evenly into more than `parts`, and keeps the lowest bit of each.
-Mask spread(Mask mask, uint64_t parts) {
-  if (parts >= kWordEntries / 2) return mask;
-  const size_t bits = kWordEntries >> std::bit_width(parts);
-  const Mask lowest = ~Mask{0} / bits_below(bits);
+// Halves a word of that length until its parts are shorter than `spacing`, and keeps the lowest bit of each.
+Mask spread(Mask mask, uint64_t length, uint64_t spacing) {
+  Mask lowest = 1;
+  size_t bits = kWordEntries;
+  for (; length >= spacing && bits > 1; length /= 2) lowest |= lowest << (bits /= 2);
   return mask & ~((mask | lowest << (bits - 1)) - lowest);
 }
 
@@ -212,7 +212,7 @@ Pass::Found Pass::find(size_t filter, std::span<const Interval> times, size_t mo
         if (word == end_word && mask != 0) mask &= bits_below(ticks.count_up_to(word - 1, stop - 1));
         if (mask == 0) continue;
         if (spacing > 0 && word < ticks.words())
-          mask = spread(mask, time_between(ticks.start_of(word - 1), ticks.start_of(word)) / spacing);
+          mask = spread(mask, time_between(ticks.start_of(word - 1), ticks.start_of(word)), spacing);
         if (entries.size() < count + kWordEntries + kBitsAtOnce)
           entries.resize(2 * count + kWordEntries + kBitsAtOnce);
         count = append_bits(mask, base, &entries[count]) - entries.data();
