@@ -31,6 +31,12 @@ class ByteSource {
   virtual ~ByteSource() = default;
   // Fills `out`, of `address.length` bytes, with bytes that match `address.checksum`, or throws kRetry.
   virtual void read(const Address& address, std::span<char> out) = 0;
+  // The same for ascending ranges that lie near each other in one fragment. `out` stands for all from the
+  // first to the last, and what it gets between them means nothing.
+  virtual void read_together(std::span<const Address> ranges, std::span<char> out) {
+    for (const Address& range : ranges)
+      read(range, out.subspan(range.offset - ranges[0].offset, range.length));
+  }
   // The same bytes, for one thread that will make many reads of an object in a short time. Null if that would
   // be no quicker.
   virtual std::unique_ptr<ByteSource> session() { return nullptr; }

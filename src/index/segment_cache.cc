@@ -30,6 +30,11 @@ std::shared_ptr<const Buffer> SegmentCache::piece(const Footer& footer, const Pi
   return memory_.get({footer.address_of(piece), kPiece}, [&] { return read(footer, piece, session); });
 }
 
+void SegmentCache::read_together(std::span<const Address> ranges, std::span<char> out, ByteSource* session) {
+  (session ? *session : source_).read_together(ranges, out);
+  bytes_read_ += std::ssize(out);
+}
+
 uint32_t SegmentCache::rows_before(const SegmentInfo& segment, Nanos time,
                                    const std::function<uint32_t()>& count) {
   struct Count {

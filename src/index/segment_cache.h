@@ -13,6 +13,7 @@ class SegmentCache {
     kFooter,
     kPiece,
     kRowsBefore,
+    kKeptRows,
     kBook,
     kCodes,
     kUnpacked,
@@ -41,6 +42,8 @@ class SegmentCache {
   Buffer read(const Footer& footer, const PiecePlace& piece, ByteSource* session = nullptr);
   std::shared_ptr<const Buffer> piece(const Footer& footer, const PiecePlace& piece,
                                       ByteSource* session = nullptr);
+  // See ByteSource::read_together(). It keeps nothing.
+  void read_together(std::span<const Address> ranges, std::span<char> out, ByteSource* session);
 
   // The number of the segment's rows before `time`, from `count` unless it is remembered. A good-run list
   // asks for the same times in search after search.

@@ -17,9 +17,8 @@ std::unique_ptr<RowSource> plain_source(const Footer& footer, ByteSource& source
 
 }  // namespace
 
-std::unique_ptr<RowSource> row_source(const Footer& footer, PieceReader read, PieceReader read_table) {
-  return footer.is_banded() ? band_source(footer, std::move(read))
-                            : unit_source(footer, std::move(read), std::move(read_table));
+std::unique_ptr<RowSource> row_source(const Footer& footer, PieceReader read) {
+  return footer.is_banded() ? band_source(footer, std::move(read)) : unit_source(footer, std::move(read));
 }
 
 Table read_rows(ByteSource& source, const SegmentInfo& segment, uint32_t first, uint32_t count) {

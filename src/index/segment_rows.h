@@ -6,8 +6,8 @@
 
 namespace corrow {
 
-// For a segment of any format. The arguments are those of unit_source().
-std::unique_ptr<RowSource> row_source(const Footer& footer, PieceReader read, PieceReader read_table = {});
+// For a segment of any format. It reads whole blocks, and keeps a reference to `footer`.
+std::unique_ptr<RowSource> row_source(const Footer& footer, PieceReader read);
 
 // Rows [first, first + count) of a stored segment, every column, exactly as they were given.
 Table read_rows(ByteSource& source, const SegmentInfo& segment, uint32_t first, uint32_t count);

@@ -25,6 +25,10 @@ constexpr size_t kUnitsWorthABlock = 24;
 // memory is asked for this far ahead.
 constexpr size_t kBytesAhead = 6144;
 constexpr size_t kLineBytes = 64;
+constexpr size_t kRowsAhead = 4;  // The same, in the table of units.
+// A read costs as much as copying so many bytes between two units. See journal/exact-values.md.
+constexpr size_t kWidestGap = 5 << 10;
+constexpr size_t kLongestRead = 96 << 10;  // It stays in the processor's cache.
 // Each veto passes over the same rows again.
 constexpr size_t kMostHeldBytes = 32 << 20;
 
@@ -107,10 +111,28 @@ struct Lane {
   }
 };
 
-class UnitSource : public RowSource {
+// The offsets in the addresses of a unit's rows, which are asked for in order.
+class Offsets {
  public:
-  UnitSource(const Footer& footer, PieceReader read, PieceReader read_table)
-      : footer_(footer), read_(std::move(read)), read_table_(std::move(read_table)) {
+  explicit Offsets(const Lane* gaps) : gaps_(*gaps), lengths_(gaps[kLengthLane - kOffsetLane]) {}
+
+  uint32_t operator()(uint32_t row) {
+    if (gaps_.size + lengths_.size == 0) return gaps_.base + row % kUnitRows * (gaps_.base + lengths_.base);
+    for (; row_ < row % kUnitRows; ++row_) sum_ += lengths_[row_] + gaps_[row_ + 1];
+    return gaps_[0] + sum_;
+  }
+
+ private:
+  const Lane gaps_;
+  const Lane lengths_;
+  size_t row_ = 0;
+  uint64_t sum_ = 0;
+};
+
+class UnitSource : public RecordSource {
+ public:
+  UnitSource(const Footer& footer, PieceReader read, UnitReader units)
+      : footer_(footer), read_(std::move(read)), units_(std::move(units)) {
     for (const Field& field : footer.schema) {
       first_lanes_.push_back(widths_.size());
       widths_.insert(widths_.end(), width(field.type) / word_bytes(field.type), word_bytes(field.type));
@@ -122,16 +144,53 @@ class UnitSource : public RowSource {
   void gather(std::span<const uint32_t> rows, std::span<const WantedColumn> columns) override {
     size_t lanes = 0;
     for (const WantedColumn& wanted : columns) lanes = std::max(lanes, first_lanes_[wanted.column + 1]);
+    for_each_unit(rows, lanes, [&](size_t first, size_t end) {
+      for (const WantedColumn& wanted : columns) copy(rows.first(end), first, wanted);
+    });
+    for (const WantedColumn& wanted : columns) check_bools(wanted, rows.size(), 1);
+  }
+
+  void gather_records(std::span<const uint32_t> rows, std::span<const size_t> columns, char* out) override {
+    std::vector<std::pair<const Lane*, size_t>> words;  // Each with its place in a record.
+    std::vector<size_t> offsets;                        // Among `words`.
+    std::vector<WantedColumn> firsts;
+    size_t lanes = 0, length = 0;
+    for (const size_t column : columns) {
+      firsts.push_back({column, out + length});
+      if (footer_.schema[column].type == Type::kAddress) offsets.push_back(words.size() + kOffsetLane);
+      for (size_t lane = first_lanes_[column]; lane < first_lanes_[column + 1]; length += widths_[lane++])
+        words.emplace_back(&lanes_[lane], length);
+      lanes = std::max(lanes, first_lanes_[column + 1]);
+    }
+    for_each_unit(rows, lanes, [&, events = &lanes_[kEventColumn]](size_t first, size_t end) {
+      for (size_t index = first; index < end; ++index) {
+        const uint32_t row = rows[index];
+        char* const record = out + index * length;
+        for (const auto& [lane, at] : words)
+          store(record + at, (*lane)[row % kUnitRows] + (lane == events ? row : 0), 0);
+        for (const size_t word : offsets) {
+          const uint32_t offset = Offsets(words[word].first)(row);
+          std::memcpy(record + words[word].second, &offset, sizeof offset);
+        }
+      }
+    });
+    for (const WantedColumn& first : firsts) check_bools(first, rows.size(), length);
+  }
+
+ private:
+  // Parses the first `lanes` of each unit, and calls `visit(first, end)` with its part of `rows`. Stretches
+  // of rows are held for the next pass over them. Scattered ones seldom have any.
+  void for_each_unit(std::span<const uint32_t> rows, size_t lanes, auto visit) {
     for (size_t first = 0; first < rows.size();) {
       const size_t block = rows[first] / kBlockRows;
-      size_t end = first + 1, units = 1;
-      for (; end < rows.size() && rows[end] / kBlockRows == block; ++end)
-        units += rows[end] / kUnitRows != rows[end - 1] / kUnitRows;
+      size_t end = first + 1;
+      while (end < rows.size() && rows[end] / kBlockRows == block) ++end;
+      const size_t units = units_of(rows.first(end).subspan(first));
+      const bool scattered = end - first < units * kUnitRows / 4;
       const PiecePlace& place = footer_.block_places[block];
-      const bool whole = !read_table_ || units >= kUnitsWorthABlock || footer_.in_tail(place) ||
-                         held_.contains(key_of(place));
-      const Buffer* all = whole ? &held(place) : nullptr;
-      std::string_view rest = all ? std::string_view(all->data(), all->size()) : "";
+      const bool whole = !units_.table || (!scattered && units >= kUnitsWorthABlock) ||
+                         footer_.in_tail(place) || held_.contains(key_of(place));
+      std::string_view rest = whole ? held(place).view() : "";
       const char* fetched = rest.begin();
       auto fetch_ahead = [&] {
         for (; fetched < rest.begin() + std::min(rest.size(), kBytesAhead); fetched += kLineBytes)
@@ -139,23 +198,50 @@ class UnitSource : public RowSource {
       };
       for (size_t passed = block * kBlockUnits; first < end;) {
         const size_t unit = rows[first] / kUnitRows;
-        if (!all) {
-          const Buffer& one = held(place_of(unit));
-          rest = {one.data(), one.size()};
-          fetched = rest.begin();
-          passed = unit;
-        }
-        for (fetch_ahead(); passed < unit; ++passed, fetch_ahead()) rest.remove_prefix(length_of_unit(rest));
+        if (!whole)
+          rest = scattered ? in_passing(rows.first(end).subspan(first)) : held(place_of(unit)).view();
+        else
+          for (fetch_ahead(); passed < unit; ++passed, fetch_ahead())
+            rest.remove_prefix(length_of_unit(rest));
         parse(rest.substr(0, length_of_unit(rest)), unit, lanes);
         size_t next = first + 1;
         while (next < end && rows[next] / kUnitRows == unit) ++next;
-        for (const WantedColumn& wanted : columns) copy(rows.first(next), first, wanted);
-        first = next;
+        if (table_ && next + kRowsAhead < rows.size())
+          __builtin_prefetch(&table_->as<UnitPlace>()[rows[next + kRowsAhead] / kUnitRows]);
+        visit(std::exchange(first, next), next);
       }
     }
   }
 
- private:
+  // The unit of the first row. Those of the next rows come with it while they lie near. Valid until the next
+  // call.
+  std::string_view in_passing(std::span<const uint32_t> rows) {
+    const PiecePlace own = place_of(rows.front() / kUnitRows);
+    while (next_passing_ < passing_.size() && passing_[next_passing_].offset < own.offset) ++next_passing_;
+    if (next_passing_ >= passing_.size() || passing_[next_passing_] != footer_.address_of(own)) {
+      next_passing_ = SIZE_MAX;  // In case the read fails.
+      passing_.assign(1, footer_.address_of(own));
+      size_t length = own.length;
+      for (size_t index = 1; index < rows.size() && length < kLongestRead; ++index) {
+        if (rows[index] / kUnitRows == rows[index - 1] / kUnitRows) continue;
+        const PiecePlace next = place_of(rows[index] / kUnitRows);
+        if (next.offset - (own.offset + length) > kWidestGap) break;
+        passing_.push_back(footer_.address_of(next));
+        length = next.offset + next.length - own.offset;
+      }
+      if (room_.size() < length) room_ = Buffer(2 * length);
+      units_.together(passing_, room_.as<char>().first(length));
+      next_passing_ = 0;
+    }
+    return room_.view().substr(own.offset - passing_.front().offset, own.length);
+  }
+
+  void check_bools(const WantedColumn& wanted, size_t rows, size_t stride) const {
+    if (footer_.schema[wanted.column].type == Type::kBool)
+      for (size_t row = 0; row < rows; ++row)
+        require_well_formed(static_cast<uint8_t>(wanted.out[row * stride]) <= 1, "a bool is 0 or 1");
+  }
+
   static uint64_t key_of(const PiecePlace& place) { return uint64_t{place.offset} << 32 | place.length; }
 
   static size_t length_of_unit(std::string_view bytes) {
@@ -165,12 +251,14 @@ class UnitSource : public RowSource {
   }
 
   PiecePlace place_of(size_t unit) {
-    if (!table_) table_ = read_table_(footer_.unit_table);
+    if (!table_) table_ = units_.table(footer_.unit_table);
     const std::span<const UnitPlace> units = table_->as<UnitPlace>();
     require_well_formed(units.size() == parts_for(footer_.rows, kUnitRows), "each unit has a place");
     const PiecePlace& block = footer_.block_places[unit / kBlockUnits];
     const bool is_last = (unit + 1) % kBlockUnits == 0 || unit + 1 == units.size();
     const uint32_t end = is_last ? block.length : units[unit + 1].offset;
+    require_well_formed(units[unit].offset <= end && uint64_t{block.offset} + end <= footer_.address.offset,
+                        "a unit lies before the table of contents");
     return {block.offset + units[unit].offset, end - units[unit].offset, units[unit].checksum};
   }
 
@@ -219,16 +307,8 @@ class UnitSource : public RowSource {
             std::memcpy(std::exchange(out, out + lanes * sizeof word), &word, sizeof word);
           }
         };
-        if (index == kOffsetLane && lane.size + lanes_[first_lane + kLengthLane].size == 0) {
-          write([&, step = lane.base + lanes_[first_lane + kLengthLane].base](uint32_t row) {
-            return lane.base + row % kUnitRows * step;
-          });
-        } else if (index == kOffsetLane) {
-          write([&, &lengths = lanes_[first_lane + kLengthLane], sum = lane[0],
-                 at = size_t{0}](uint32_t row) mutable {
-            for (; at < row % kUnitRows; ++at) sum += lengths[at] + lane[at + 1];
-            return sum;
-          });
+        if (index == kOffsetLane) {
+          write(Offsets(&lanes_[first_lane + index]));
         } else if (lane.mask == ~uint64_t{0}) {
           write([&, bits = low_bytes(lane.size)](uint32_t row) {
             return lane.base + (load(lane.words + row % kUnitRows * lane.size) & bits) + (row & counts_up);
@@ -238,14 +318,11 @@ class UnitSource : public RowSource {
         }
       }
     });
-    if (footer_.schema[wanted.column].type == Type::kBool)
-      for (size_t at = first; at < rows.size(); ++at)
-        require_well_formed(static_cast<uint8_t>(wanted.out[at]) <= 1, "a bool is 0 or 1");
   }
 
   const Footer& footer_;
   PieceReader read_;
-  PieceReader read_table_;
+  UnitReader units_;
   std::vector<uint8_t> widths_;      // By lane.
   std::vector<size_t> first_lanes_;  // By column, and then their end.
   std::vector<Lane> lanes_;
@@ -253,6 +330,9 @@ class UnitSource : public RowSource {
   std::unordered_map<uint64_t, std::shared_ptr<const Buffer>> held_;
   std::deque<uint64_t> order_;  // Of `held_`, the oldest first.
   size_t held_bytes_ = 0;
+  Buffer room_{0};
+  std::vector<Address> passing_;  // The units in it that were checked.
+  size_t next_passing_ = 0;
 };
 
 }  // namespace
@@ -278,8 +358,14 @@ Bytes encode_block(const Table& rows, size_t first, std::span<UnitPlace> places)
   return block;
 }
 
-std::unique_ptr<RowSource> unit_source(const Footer& footer, PieceReader read, PieceReader read_table) {
-  return std::make_unique<UnitSource>(footer, std::move(read), std::move(read_table));
+size_t units_of(std::span<const uint32_t> rows) {
+  uint32_t units = !rows.empty();
+  for (size_t index = 1; index < rows.size(); ++index) units += (rows[index] ^ rows[index - 1]) >= kUnitRows;
+  return units;
+}
+
+std::unique_ptr<RecordSource> unit_source(const Footer& footer, PieceReader read, UnitReader units) {
+  return std::make_unique<UnitSource>(footer, std::move(read), std::move(units));
 }
 
 }  // namespace corrow

@@ -15,8 +15,23 @@ struct UnitPlace {
 // The units of the block that starts at row `first`, and their places. A column with no data is all zeros.
 Bytes encode_block(const Table& rows, size_t first, std::span<UnitPlace> places);
 
-// Keeps a reference to `footer`. Given `read_table` it reads single units where few of a block's are wanted,
-// and otherwise whole blocks.
-std::unique_ptr<RowSource> unit_source(const Footer& footer, PieceReader read, PieceReader read_table = {});
+// What it takes to read less than a block.
+struct UnitReader {
+  PieceReader table;
+  std::function<void(std::span<const Address>, std::span<char>)> together;  // As ByteSource::read_together().
+};
+
+// A record is the values of some columns of one row, end to end.
+class RecordSource : public RowSource {
+ public:
+  // It may write eight bytes past the last record.
+  virtual void gather_records(std::span<const uint32_t> rows, std::span<const size_t> columns, char* out) = 0;
+};
+
+// How many units hold these ascending rows.
+size_t units_of(std::span<const uint32_t> rows);
+
+// Keeps a reference to `footer`. Without `units` it reads whole blocks.
+std::unique_ptr<RecordSource> unit_source(const Footer& footer, PieceReader read, UnitReader units = {});
 
 }  // namespace corrow

@@ -153,14 +153,17 @@ std::vector<Outcome> Holder::read(std::span<const Range> ranges, std::span<const
   return outcomes;
 }
 
-bool Holder::read(const FragmentFile& frame, const Range& range, std::span<char> out) {
-  bool sound = true;
+bool Holder::read(const FragmentFile& frame, std::span<const Address> ranges, std::span<char> out) {
+  bool sound = false;
   try {
-    frame.read(range.offset, out, range.checksum);
-  } catch (const Error&) {
-    sound = false;
+    frame.read_unchecked(ranges[0].offset, out);
+    sound = std::ranges::all_of(ranges, [&](const Address& range) {
+      return checksum(bytes_of(out).substr(range.offset - ranges[0].offset, range.length)) == range.checksum;
+    });
+  } catch (const Error& error) {
+    spdlog::debug("a read failed: {}", error.what());
   }
-  count(range, sound);
+  count({frame.id(), ranges[0].offset, static_cast<uint32_t>(out.size())}, sound);
   return sound;
 }
 

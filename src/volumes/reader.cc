@@ -43,13 +43,14 @@ class Session : public ByteSource {
  public:
   Session(Reader& reader, ReadState& state) : reader_(reader), state_(state) {}
 
-  void read(const Address& address, std::span<char> out) override {
-    const FragmentId id{address.volume, address.object, address.fragment};
+  void read(const Address& address, std::span<char> out) override { read_together({&address, 1}, out); }
+
+  void read_together(std::span<const Address> ranges, std::span<char> out) override {
+    const FragmentId id{ranges[0].volume, ranges[0].object, ranges[0].fragment};
     if (std::exchange(last_, id) != id) file_ = own_copy(id);
-    if (file_ && state_.holder.read(*file_, {id, address.offset, address.length, address.checksum}, out))
-      return;
+    if (file_ && state_.holder.read(*file_, ranges, out)) return;
     file_.reset();
-    reader_.read(address, out);
+    reader_.read_together(ranges, out);
   }
 
  private:
@@ -216,12 +217,14 @@ bool Reader::is_written_off(ObjectId pack) {
 
 std::unique_ptr<ByteSource> Reader::session() { return std::make_unique<Session>(*this, state_); }
 
-void Reader::read(const Address& address, std::span<char> out) {
+void Reader::read_together(std::span<const Address> ranges, std::span<char> out) {
+  std::vector<std::span<char>> rooms;
+  for (const Address& range : ranges) rooms.push_back(out.subspan(range.offset - ranges[0].offset));
   try {
-    read_many({&address, 1}, {&out, 1}, {});
+    read_many(ranges, rooms, {});
   } catch (const Error& error) {
     if (error.fault() != Fault::kInput) throw;
-    fail_as_gone({address.volume, address.object});
+    fail_as_gone({ranges[0].volume, ranges[0].object});
   }
 }
 

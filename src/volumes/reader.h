@@ -10,7 +10,8 @@ class Reader : public ObjectReader {
  public:
   Reader(Context context, Holder& holder) : state_{context, holder} {}
 
-  void read(const Address& address, std::span<char> out) override;
+  void read(const Address& address, std::span<char> out) override { read_together({&address, 1}, out); }
+  void read_together(std::span<const Address> ranges, std::span<char> out) override;
   std::unique_ptr<ByteSource> session() override;
   void read_many(std::span<const Address> addresses, std::span<const std::span<char>> out,
                  const ReadManner& manner) override;

@@ -8,6 +8,12 @@ void TimedSource::read(const Address& address, std::span<char> out) {
   pace_.note_read(address.length, Clock::now() - start);
 }
 
+void TimedSource::read_together(std::span<const Address> ranges, std::span<char> out) {
+  const auto start = Clock::now();
+  source_.read_together(ranges, out);
+  pace_.note_read(out.size(), Clock::now() - start);
+}
+
 std::unique_ptr<ByteSource> TimedSource::session() {
   std::unique_ptr<ByteSource> inner = source_.session();
   if (!inner) return nullptr;

@@ -11,6 +11,7 @@ class TimedSource : public ByteSource {
   TimedSource(ByteSource& source, DiskPace& pace) : source_(source), pace_(pace) {}
 
   void read(const Address& address, std::span<char> out) override;
+  void read_together(std::span<const Address> ranges, std::span<char> out) override;
   std::unique_ptr<ByteSource> session() override;
 
  private:

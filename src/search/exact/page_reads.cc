@@ -1,7 +1,7 @@
 #include "search/exact/page_reads.h"
 
+#include "index/cached_rows.h"
 #include "index/joined.h"
-#include "index/segment_rows.h"
 
 namespace corrow {
 namespace {
@@ -26,14 +26,8 @@ const PageReads::Stored& PageReads::of(const Timeline::Segment& segment) {
     return *known;
   }
   std::shared_ptr<const Footer> footer = footer_of(segment);
-  const PieceReader fresh = [this, &of = *footer](const PiecePlace& piece) {
-    return std::make_shared<const Buffer>(cache_.read(of, piece, session()));
-  };
-  const PieceReader kept = [this, fresh, &of = *footer](const PiecePlace& piece) {
-    return of.in_tail(piece) ? fresh(piece) : cache_.piece(of, piece, session());
-  };
   const bool is_own = &segment == &home_ && cache_.is_stored_here(segment.stored);
-  auto rows = is_own ? row_source(*footer, fresh, kept) : row_source(*footer, kept);
+  auto rows = cached_rows(cache_, *footer, is_own, [this] { return session(); });
   const Timeline::Run& run = timeline_.runs[segment.run];
   const Schema& schema = timeline_.joined ? *run.schema : footer->schema;
   if (timeline_.joined) rows = timeline_.joined->rows(run, segment.stored, std::move(rows), cache_);

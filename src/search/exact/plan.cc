@@ -70,6 +70,7 @@ class Planner {
       plan_.member_columns.insert_range(plan_.roles[role].columns);
       plan_.member_columns.insert_range(plan_.roles[role].cut_columns);
     }
+    note_output_columns();
     plan_.coarse = std::make_unique<coarse::Plan>(plan_);
   }
 
@@ -87,6 +88,22 @@ class Planner {
       if (const size_t column = index_of(plan_.schema(), input.name);
           input.source == expr::Source::kColumn && input.subject == subject && column < plan_.schema().size())
         plan_.roles[role].columns.insert(column);
+  }
+
+  // So that they come with the first read of a member.
+  void note_output_columns() const {
+    const SearchRequest& request = plan_.request;
+    std::set<std::string> shown(std::from_range, plan_.search().columns);
+    auto note = [&](const Expression& value) {
+      for (const expr::Input& input : value.inputs()) shown.insert("prompt_" + input.name);
+    };
+    if (request.output != SearchOutput::kRows) shown.clear();
+    for (const AxisSpec& axis : request.axes) note(axis.of);
+    if (request.weight) note(*request.weight);
+    for (const auto& [column, field] : std::views::enumerate(plan_.schema()))
+      if (shown.empty() ? request.output == SearchOutput::kRows
+                        : shown.contains("prompt_" + field.name) || shown.contains("delayed_" + field.name))
+        plan_.member_columns.insert(column);
   }
 
   void note_members(const Expression& cut) const {

@@ -78,8 +78,7 @@ coarse::Pass* Reader::coarse(const Timeline::Segment& segment) {
   // The coarse pass names the time before the next segment's first, and there may be none.
   if (segment.stored.last_time == kAllTime.start) return nullptr;
   if (!pass_) {
-    const bool is_picked =
-        !held_outside_ && !plan_.picks.is_everything() && PickedRows(*this, segment).serve();
+    const bool is_picked = !held_outside_ && picked(segment);
     Sketch* sketch = is_picked ? nullptr : reads_.sketch();
     const bool pays =
         sketch && (held_outside_ ||
@@ -97,6 +96,15 @@ coarse::Pass* Reader::coarse_of_other(const Timeline::Segment& segment) {
   if (!neighbour_ || &neighbour_->pass.segment() != &segment)
     neighbour_ = std::make_unique<Neighbour>(*this, segment);
   return &neighbour_->pass;
+}
+
+const PickedRows* Reader::picked(const Timeline::Segment& segment) {
+  if (plan_.picks.is_everything()) return nullptr;
+  const auto [known, is_new] = picked_.try_emplace(&segment);
+  if (is_new)
+    if (auto rows = std::make_unique<PickedRows>(*this, segment); rows->serve())
+      known->second = std::move(rows);
+  return known->second.get();
 }
 
 uint32_t Reader::open(const Timeline::Segment& segment, std::vector<uint32_t> rows,

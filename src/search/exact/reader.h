@@ -15,6 +15,7 @@ namespace corrow {
 using Place = uint32_t;
 inline constexpr uint32_t kBatchRows = kBlockRows;
 
+class PickedRows;
 namespace coarse {
 class Pass;
 }
@@ -83,6 +84,9 @@ class Reader {
   Nanos time_of(const Timeline::Segment& segment, uint32_t row);
   uint32_t rows_before(const Timeline::Segment& segment, Nanos time);
 
+  // Null unless they serve for the segment.
+  const PickedRows* picked(const Timeline::Segment& segment);
+
   // Null unless the segment is the page's own, and the search uses its sketch.
   coarse::Pass* coarse(const Timeline::Segment& segment);
   // The same for any other, if all its sketch is stored. Valid until the next call.
@@ -146,6 +150,7 @@ class Reader {
   const size_t stride_;
   const Timeline::Segment* segment_ = nullptr;  // The last that segment_at() found. Most reads are of it.
   std::optional<size_t> held_outside_;          // By the reader whose look this serves.
+  std::map<const Timeline::Segment*, std::unique_ptr<const PickedRows>> picked_;
   std::vector<Batch> batches_;
   std::vector<const void*> data_;                      // By batch, then column; null until it is read.
   std::optional<std::unique_ptr<coarse::Pass>> pass_;  // Once it is known whether there is one.

@@ -67,10 +67,7 @@ bool Scan::seek() {
     const auto next = std::ranges::partition_point(segments, is_passed);
     if (next == segments.end()) break;
     segment_ = &*next;
-    picked_.reset();
-    if (role_ == Plan::kPromptRole && !reader_.plan().picks.is_everything() &&
-        !picked_.emplace(reader_, *segment_).serve())
-      picked_.reset();
+    picked_ = role_ == Plan::kPromptRole ? reader_.picked(*segment_) : nullptr;
     rows_.first = std::max(rows_.first, segment_->first_row);
     time_ = std::max(time_, segment_->stored.first_time);
   }

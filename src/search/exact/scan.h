@@ -59,7 +59,7 @@ class Scan {
   Nanos time_ = kAllTime.start;
   bool done_ = false;
   const Timeline::Segment* segment_ = nullptr;
-  std::optional<PickedRows> picked_;  // If they serve for the segment.
+  const PickedRows* picked_ = nullptr;  // If they serve for the segment.
 };
 
 // Those of `times`, which are ascending and disjoint, that hold any time from `first` to `last`.

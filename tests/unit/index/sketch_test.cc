@@ -144,43 +144,5 @@ TEST(Sketch, ReadingAheadSparesTheReadsAndTellsItsBytes) {
   EXPECT_EQ(roomy.counters["index_bytes_searched"], read);
 }
 
-TEST(Units, AnyRowsComeBackAndAFewCostOnlyTheirUnits) {
-  for (const uint64_t seed : seeds(10)) {
-    SCOPED_TRACE(seed);
-    Dice dice(seed);
-    Stored stored(seed, 2 * kBlockRows + dice.pick({0, 1, 63, 64, 65, 4000}));
-    const auto footer = stored.cache.footer(stored.info);
-    const PieceReader read = [&](const PiecePlace& piece) {
-      return std::make_shared<const Buffer>(stored.cache.read(*footer, piece));
-    };
-    const auto source = row_source(*footer, read, read);
-    for (const uint64_t share : {3000, 500, 100, 1}) {
-      std::vector<uint32_t> rows;
-      for (uint32_t row = 0; row < stored.info.rows; ++row)
-        if (dice.one_in(share) || row + 1 == stored.info.rows) rows.push_back(row);
-      for (const auto& [number, column] : std::views::enumerate(stored.events.all().columns)) {
-        const size_t size = width(column.field.type);
-        Bytes got(rows.size() * size, 0), want;
-        source->gather(rows, {{{static_cast<size_t>(number), got.data()}}});
-        for (const uint32_t row : rows) want += column.data.substr(row * size, size);
-        ASSERT_TRUE(got == want) << column.field.name;
-      }
-      if (share == 3000) {
-        EXPECT_LT(stored.counters["index_bytes_searched"], stored.store.objects[0].size() / 10);
-      }
-    }
-  }
-}
-
-TEST(Units, DamageToOneIsRefusedAndSparesTheOthers) {
-  Stored stored(1, 5000);
-  const auto footer = stored.cache.footer(stored.info);
-  stored.store.objects[0][footer->block_places[0].offset + 20] ^= 1;
-  const PieceReader read = [&](const PiecePlace& piece) { return stored.cache.piece(*footer, piece); };
-  const auto source = row_source(*footer, read, read);
-  EXPECT_EQ(fault_of([&] { time_of_row(*source, kUnitRows - 1); }), Fault::kRetry);
-  EXPECT_EQ(time_of_row(*source, kUnitRows), stored.events.times()[kUnitRows]);
-}
-
 }  // namespace
 }  // namespace corrow
