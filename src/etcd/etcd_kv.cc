@@ -7,9 +7,10 @@
 namespace corrow::etcd {
 namespace {
 
-// etcd walks all remaining keys for each page, so pages are long.
+// etcd walks all remaining keys for each page, so pages are long. But it holds a page several times
+// over, and all voters may list at once.
 constexpr int64_t kFirstPageKeys = 8192;
-constexpr int64_t kMostPageKeys = 65536;
+constexpr int64_t kMostPageKeys = 16384;
 constexpr int64_t kPageBytes = 32 << 20;
 constexpr Duration kRollReviewPeriod = 250ms;
 constexpr Duration kPauseAfterFailedRoll = 750ms;

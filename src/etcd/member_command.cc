@@ -72,6 +72,7 @@ std::vector<std::string> member_command(const EtcdOptions& options, const Direct
 std::vector<std::string> member_environment() {
   return {
       "GOMAXPROCS=4",
+      "GODEBUG=madvdontneed=1",  // Or memory that it has freed still counts as its own.
       // A peer's certificate must come from the authority, but need not name the address that it dials from.
       // This is no flag because its name changes between releases, and only an unknown flag is an error.
       "ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION=true",
