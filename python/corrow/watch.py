@@ -43,7 +43,8 @@ class Watch(Iterator[Result]):
                 warnings.warn(f"the watch goes on, but is late: {error}", stacklevel=2)
 
     def _latest(self) -> Snapshot:
-        latest = self._db.read("snapshot", snapshot="latest", brief=True)
+        after = {"after": self._seen["id"], "ignorable": ["after"]} if self._seen else {}
+        latest = self._db.read("snapshot", snapshot="latest", brief=True, **after)
         if not self._seen or latest.get("revision") != self._seen.get("revision"):
             runs = self._db.read("runs", snapshot=latest["id"], brief=True)["runs"]
             ends = [run["end"] for run in runs if run["run"] in self._runs and run["end"] is not None]

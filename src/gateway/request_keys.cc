@@ -22,7 +22,7 @@ Keys own_keys(const std::string& operation) {
                              "beside",   "drop_columns", "drop_events", "trust_numbers", "dataset_revision",
                              "time_step"};
   static const std::map<std::string, Keys> kKeys{
-      {"snapshot", {"snapshot", "brief"}},
+      {"snapshot", {"snapshot", "brief", "after"}},
       {"runs", {"snapshot", "brief"}},
       {"losses", {"snapshot", "run"}},
       {"tag", {"snapshot", "name"}},

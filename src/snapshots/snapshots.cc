@@ -96,6 +96,19 @@ size_t bytes_to_describe(const Timeline::Run& run, bool brief) {
   return bytes;
 }
 
+// A watcher is content with any snapshot that has further appends, and so need not have the voters asked.
+std::string name_to_describe(Context& context, const Json& request) {
+  std::string name = snapshot_of(request);
+  if (!has(request, "after")) return name;
+  const std::optional<SnapshotId> seen = SnapshotId::parse(text_of(request, "after"));
+  if (!seen || name != kLatest)
+    fail(Fault::kInput, "'after' must be a snapshot's id, and goes with 'latest'");
+  const CatalogView view = context.catalog.view();
+  if (pending_recovery(view)) return name;
+  const SnapshotId known = current_snapshot(view, *context.tables.latest(view, dataset_of(request)));
+  return known.revision == seen->revision && known.watermark > seen->watermark ? known.text() : name;
+}
+
 }  // namespace
 
 std::optional<Snapshot> Snapshots::find(const CatalogView& view, const std::string& dataset,
@@ -153,7 +166,7 @@ Snapshot Snapshots::resolve(const std::string& dataset, const std::string& name)
 }
 
 Json Snapshots::describe(const Json& request) {
-  const Snapshot snapshot = resolve(dataset_of(request), snapshot_of(request));
+  const Snapshot snapshot = resolve(dataset_of(request), name_to_describe(context_, request));
   const auto& timeline = snapshot.timeline;
   Json answer = {{"id", timeline->snapshot},
                  {"revision", snapshot.id.revision},

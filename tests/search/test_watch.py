@@ -138,3 +138,20 @@ def test_the_command_prints_pairs_and_where_to_resume(cluster, db, dataset, tmp_
         assert [json.loads(command.stdout.readline())["delayed_event"] for _ in range(2)] == [1, 4]
         command.send_signal(signal.SIGINT)
         assert "to resume, give --since" in command.stderr.read()
+
+
+def test_a_look_that_finds_further_appends_asks_no_voter(make_cluster):
+    cluster, rows = make_cluster(), events(pairs=9)
+    db = cluster.connect(timeout=10).through(0)
+    run = db.open_run(1)
+    append(run, rows, 0, 9)
+    seen = db.snapshot().id
+    append(run, rows, 9, 19)
+    latest = db.snapshot().id
+    for node in cluster.nodes[1:]:
+        node.kill()
+    assert db.read("snapshot", after=seen)["id"] == latest
+    with pytest.raises(corrow.InputError, match="'after' must be"):
+        db.read("snapshot", after="yesterday")
+    with pytest.raises(corrow.RetryableError):
+        cluster.connect(timeout=1).through(0).read("snapshot", after=latest)
