@@ -42,32 +42,17 @@ struct Batch {
     out.nan = nan;
   }
 
-  // The sum is in the order of the exact one.
   void of_distance(const expr::Input& input, Estimates& out) const {
-    out.clear(/*with_bits=*/false);
-    std::fill_n(out.low.begin(), count, 0), std::fill_n(out.high.begin(), count, 0);
-    uint64_t is_nan = 0, is_endless = 0;
-    for (const size_t column : *bounds.axes()) {
-      Codes to, from;
-      gather_codes(input.subject, column, to.data()), gather_codes(input.from, column, from.data());
-      const Book& book = bounds.sketch().book(column);
-      for (size_t lane = 0; lane < count; ++lane) {
-        const Book::Entry &a = book[to[lane]], &b = book[from[lane]];
-        const double up = a.greatest - b.least, down = b.greatest - a.least;
-        if (a.nans + b.nans > 0 || !std::isfinite(up + down)) [[unlikely]] {
-          (a.nans + b.nans > 0 ? is_nan : is_endless) |= uint64_t{1} << lane;
-          continue;
-        }
-        const double least = std::min(up, down), far = std::max(up, down);
-        const double near = least * static_cast<double>(least < 0);  // Without a branch.
-        out.low[lane] += near * near, out.high[lane] += far * far;
-      }
-    }
-    for (size_t lane = 0; lane < count; ++lane)
-      out.set(lane, is_nan >> lane & 1 ? Estimate{{INFINITY, -INFINITY}}
-                    : is_endless >> lane & 1
-                        ? Estimate{{0, INFINITY}}
-                        : Estimate{{std::sqrt(out.low[lane]), std::sqrt(out.high[lane])}, false});
+    // The sum is in the order of the exact one.
+    static const expr::Estimator kDistance(
+        expr::parse_value({"distance", "sqrt((x1 - x0)**2 + (y1 - y0)**2 + (z1 - z0)**2)"}, {}));
+    thread_local std::vector<Estimates> ends(kDistance.inputs().size());
+    std::array<Codes, 6> codes;
+    for (size_t end = 0; end < codes.size(); ++end)
+      of_column(end % 2 == 0 ? input.subject : input.from, bounds.axes().value()[end / 2],
+                /*with_bits=*/false, codes[end], ends[end]);
+    expr::Estimator::Memo unused;
+    out = kDistance(ends, count, unused);
   }
 
   Moment time_of(expr::Subject subject, size_t lane, bool unshifted = false) const {

@@ -51,7 +51,9 @@ Verdicts passes_cut(Pass& pass, size_t role, const Entries& members, std::span<c
     std::ranges::transform(some, verdicts.begin(), [&](uint32_t pair) { return all[pair]; });
     return verdicts;
   };
-  return is_all_tables(pass.sieve(role)) ? judge(among) : once_for_each(members, among, judge);
+  const Sieve& sieve = pass.sieve(role);
+  return sieve.classes().empty() && sieve.choices().empty() ? judge(among)
+                                                            : once_for_each(members, among, judge);
 }
 
 }  // namespace

@@ -107,6 +107,14 @@ void Pass::sift(const Sieve& sieve, const Entries& events, Indices& among, Verdi
   spend(1 + events.size() / kSiftedPerTest);
   sieve.lower(events, among, verdicts.data());
   drop(among, verdicts);
+  for (const Sieve::Term& term : sieve.rest()) {
+    const Indices open = term.doubtful(events, among);
+    Cases cases{open.size()};
+    cases[Subject::kEvent] = {events.layer, events.entries.data(), open.data()};
+    const Verdicts own = judge(*term.formula, cases);
+    for (size_t at = 0; at < open.size(); ++at) verdicts[open[at]] = std::min(verdicts[open[at]], own[at]);
+    if (std::ranges::contains(own, kNo)) drop(among, verdicts);
+  }
   for (const std::vector<Sieve>& options : sieve.choices()) {
     Verdicts any(events.size(), kNo), own(events.size());
     Indices open = among;
@@ -124,14 +132,6 @@ void Pass::sift(const Sieve& sieve, const Entries& events, Indices& among, Verdi
     const Verdicts own = in_class(which, events, among);
     for (const uint32_t index : among)
       verdicts[index] = std::min(verdicts[index], negated ? negation(own[index]) : own[index]);
-    drop(among, verdicts);
-  }
-  for (const Formula* term : sieve.rest()) {
-    if (among.empty()) return;
-    Cases cases{among.size()};
-    cases[Subject::kEvent] = {events.layer, events.entries.data(), among.data()};
-    const Verdicts own = judge(*term, cases);
-    for (size_t at = 0; at < among.size(); ++at) verdicts[among[at]] = std::min(verdicts[among[at]], own[at]);
     drop(among, verdicts);
   }
 }

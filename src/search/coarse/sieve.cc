@@ -11,6 +11,20 @@ constexpr uint64_t kTrialBits = 256;
 
 }  // namespace
 
+std::vector<uint32_t> Sieve::Term::doubtful(const Entries& events, std::span<const uint32_t> among) const {
+  std::vector<uint32_t> left(std::from_range, among);
+  if (sure.empty() || among.empty()) return left;
+  const CodeColumn& codes = events.layer->codes(column);
+  size_t count = 0;
+  for (const uint32_t index : among) {
+    const uint8_t code = codes[events.entries[index]];
+    left[count] = index;
+    count += ~sure.words[code / 64] >> code % 64 & 1;
+  }
+  left.resize(count);
+  return left;
+}
+
 const Sieve::Table* Sieve::find(size_t column) const {
   const auto found = std::ranges::find(tables_, column, &Table::column);
   return found == tables_.end() ? nullptr : &*found;

@@ -12,8 +12,18 @@ class Sieve {
  public:
   Sieve(const Filter& filter, const Bounds& bounds);
 
+  // A formula that is estimated for each event, unless the event's code in one column says yes.
+  struct Term {
+    // Those of `events` at `among` for which it must be.
+    std::vector<uint32_t> doubtful(const Entries& events, std::span<const uint32_t> among) const;
+
+    const Formula* formula;
+    size_t column;
+    CodeBits sure;
+  };
+
   // What a sieve leaves to others.
-  const std::vector<const Formula*>& rest() const { return rest_; }
+  const std::vector<Term>& rest() const { return rest_; }
   const std::vector<Filter::Literal>& classes() const { return *classes_; }
   const std::vector<std::vector<Sieve>>& choices() const { return choices_; }
 
@@ -61,7 +71,7 @@ class Sieve {
   Rarity rarity_ = 0;
   std::vector<Table> tables_;  // Those that pass the fewest rows first.
   std::vector<std::vector<Sieve>> choices_;
-  std::vector<const Formula*> rest_;
+  std::vector<Term> rest_;
   std::vector<std::shared_ptr<const Formula>> own_terms_;  // As they are in this segment.
 };
 

@@ -201,14 +201,7 @@ class Sieve::Maker {
     return false;
   }
 
-  // Leaves the term to be estimated for each event, unless one of its codes says yes.
-  void leave(const Doubt& doubt) {
-    if (doubt.sure_rows == 0) return sieve_.rest_.push_back(doubt.term);
-    Options options;
-    options.emplace_back(bounds_, this).lower(doubt.column, {doubt.sure, doubt.sure});
-    options.emplace_back(bounds_, this).sieve_.rest_.push_back(doubt.term);
-    add_choice(options);
-  }
+  void leave(const Doubt& doubt) { sieve_.rest_.emplace_back(doubt.term, doubt.column, doubt.sure); }
 
   // Where most rows have one value in one of a term's two columns, as with masks, the term is a table of the
   // other for those rows. False if there is no such value.
