@@ -34,6 +34,9 @@ So with more than two machines lacking, rival last batches are now both kept, wh
 A friend's late addition was kept apart even if an earlier one that it builds on was gone. Every search of that dataset then ended in an internal error.
 `LateAdditions` now keeps a copy that names only the parts that are there. It has another id and its own segments, since the original may yet come back in place. `test_late_additions.py` fails without it.
 
+Of the 120 drawn restores with the new seeds 101 to 130, one never ended: seed 129 beside deletions, and then in 3 of 28 runs. The record of a live run that another history had freed counts no rows.
+So it passed for a state whose rows were all there, and an internal check stopped every attempt. `TheRecordOfARunThatWasFreedDoesNotExtendIt` shows it.
+
 **Tests.** Eight of `late_gaps_test.cc`, which all fail without it.
 
 **Wrong guess.** The first tests had nine batches. A live run merges at eight, so the segments that they lost were no longer needed.

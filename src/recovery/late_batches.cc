@@ -98,6 +98,7 @@ LateBatches::LateBatches(const LateReading& reading, RunEvidence run, const RunS
 void LateBatches::take_noted_state(const RunEvidence& run) {
   const pb::Version& furthest = *run.furthest();
   const auto take = [&](const pb::Version& next) {
+    if (next.freed()) return;  // It no longer counts its rows.
     if (progress_of(next) >= progress_of(state()) && leads_to(next, furthest)) run_.version = next;
   };
   run_.version.set_declared(true);

@@ -1,4 +1,5 @@
 // Late disks that have only some of a live run's batches.
+#include "removing.h"
 #include "true_disks.h"
 
 namespace corrow::dataset {
@@ -148,6 +149,27 @@ TEST_F(LateGaps, ATryThatIsKnownToHaveFailedFillsNoGap) {
   restore_without({segments[1]});
 
   expect_in(keep_what_is_there(), {{2, 4}});
+}
+
+TEST_F(LateGaps, TheRecordOfARunThatWasFreedDoesNotExtendIt) {
+  append_until(3);
+  close_and_merge(writer);
+  delete_runs(site[0], {5});
+  expire_all(site[0]);
+  await_freeing(site);
+  sweep(site);
+  site.restore({});  // It notes the run as freed.
+  site.start({3, 4, 5});
+  agree_to_all_doubts();
+  restore_on_old_images();
+  const std::string id = site[0].latest();
+
+  site.stop();
+  for (size_t node = 0; node < shelf.size(); ++node) site.add_disk(node, shelf[node]);
+  site.start();
+  EXPECT_THAT(late_doubts(site), testing::Contains(HasSubstr("deleted, expired or untagged")));
+  EXPECT_EQ(site[0].latest(), id);
+  EXPECT_EQ(site[0].read(), first + part(live, 0, 2));
 }
 
 TEST_F(LateGaps, AMergedSegmentIsKeptWithoutTheOneBefore) {
