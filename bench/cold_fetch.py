@@ -37,16 +37,23 @@ def _noting_times() -> Iterator[None]:
     report.note("Unix times", f"{start:.1f}-{time.time():.1f}")
 
 
-def _shuffled(config: Path) -> pa.Table:
+def _stored(config: Path) -> pa.Table:
     with corrow.connect(config) as db:
-        stored = db.snapshot().search().table.select(["prompt_address", "prompt_run", "prompt_event"])
-    return stored.take(np.random.default_rng().permutation(len(stored)))
+        return db.snapshot().search().table.select(["prompt_address", "prompt_run", "prompt_event"])
 
 
-def _fetch(config: Path, events: pa.Table, detector: Detector) -> int:
+def _shuffled(config: Path) -> pa.Table:
+    events = _stored(config)
+    return events.take(np.random.default_rng().permutation(len(events)))
+
+
+def _fetch(config: Path, events: pa.Table, detector: Detector) -> float:
+    """Returns the longest wait for a batch."""
+    waits: list[float] = []
     with corrow.connect(config, timeout=600) as db:
-        records = db.fetch(events["prompt_address"])
-        return check_records(records, events["prompt_run"], events["prompt_event"], detector)
+        records = report.noting_waits(db.fetch(events["prompt_address"]), waits)
+        check_records(records, events["prompt_run"], events["prompt_event"], detector)
+    return max(waits)
 
 
 def _warm_up(seconds: float) -> None:
@@ -60,14 +67,16 @@ def _clients(count: int) -> ProcessPoolExecutor:
     return pool
 
 
-def _small_fetches(config: Path, events: pa.Table, seconds: float) -> list[float]:
+def _small_fetches(config: Path, events: pa.Table, options: Namespace, size: int = 40) -> list[float]:
     """Four a second, or one after another if they take longer."""
     taken: list[float] = []
     with corrow.connect(config) as db:
-        for first in range(0, min(len(events), int(seconds * 4 * 40)), 40):
+        for first in range(0, min(len(events), options.seconds * 4 * size), size):
+            some = events[first : first + size]
             start = time.perf_counter()
-            list(db.fetch(events["prompt_address"][first : first + 40]))
+            records = list(db.fetch(some["prompt_address"]))
             taken.append(time.perf_counter() - start)
+            check_records(records, some["prompt_run"], some["prompt_event"], _detector(options))
             time.sleep(max(0, 0.25 - taken[-1]))
     return taken
 
@@ -113,19 +122,31 @@ def bulk(config: Path, options: Namespace) -> None:
     before = setup.counter(db, "raw_disk_reads")
     with _clients(len(shares)) as pool, _noting_times():
         start = time.perf_counter()
-        for fetched in [pool.submit(_fetch, config, each, _detector(options)) for each in shares]:
-            fetched.result()
+        fetches = [pool.submit(_fetch, config, each, _detector(options)) for each in shares]
+        stall = max(fetched.result() for fetched in fetches)
         seconds = time.perf_counter() - start
     report.note(
         f"{len(events):,} records, {len(shares)} at once",
         f"{seconds:.1f} s, {len(events) / seconds:,.0f} a second",
     )
+    report.at_most("the longest wait for a batch", [stall], 1, "s")
     reads = setup.counter(db, "raw_disk_reads") - before
     report.at_most("reads that the nodes asked of their disks", [reads / len(events)], 1.2, "for each record")
 
 
 def small(config: Path, options: Namespace) -> None:
-    report.latencies("40 records", _small_fetches(config, _shuffled(config), options.seconds))
+    report.latencies("40 records", _small_fetches(config, _shuffled(config), options))
+
+
+def neighbours(config: Path, options: Namespace) -> None:
+    """Fetches of two events that follow each other, as a pair's mostly do."""
+    events, db = _stored(config), corrow.connect(config)
+    firsts = np.random.default_rng().integers(len(events) - 1, size=options.seconds * 4)
+    before = setup.counter(db, "raw_disk_reads")
+    with _noting_times():
+        taken = _small_fetches(config, events.take(np.add.outer(firsts, [0, 1]).ravel()), options, size=2)
+    report.latencies("2 neighbours", taken)
+    report.note("reads for each fetch", f"{(setup.counter(db, 'raw_disk_reads') - before) / len(taken):.2f}")
 
 
 def ingest(config: Path, options: Namespace) -> None:
@@ -151,7 +172,7 @@ def mixed(config: Path, options: Namespace) -> None:
     events = _shuffled(config)
     with _clients(1) as pool, _daq(config, options).in_background() as recorded, _noting_times():
         large = pool.submit(_fetch, config, events.take(np.arange(options.records)), _detector(options))
-        taken = _small_fetches(config, events[options.records :], options.seconds)
+        taken = _small_fetches(config, events[options.records :], options)
         report.note(
             "the bulk fetch", "ended early: ask for more --records" if large.done() else "ran throughout"
         )
@@ -162,7 +183,7 @@ def mixed(config: Path, options: Namespace) -> None:
 
 
 _STEPS: dict[str, Callable[[Path, Namespace], None]] = {
-    step.__name__: step for step in (load, stored, bulk, small, mixed, ingest, burst, repair)
+    step.__name__: step for step in (load, stored, bulk, small, neighbours, mixed, ingest, burst, repair)
 }
 
 

@@ -10,6 +10,7 @@ from argparse import ArgumentParser, Namespace
 from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
+from random import Random
 from typing import Any
 
 import corrow
@@ -18,8 +19,10 @@ import pyarrow as pa
 from corrow import Database, Snapshot
 
 from bench.harness import report, setup
-from bench.harness.answers import check_records, require
+from bench.harness.answers import check_records, digest, require, times_of
 from bench.harness.detector import FULL_RECORD_BYTES, Detector
+from bench.harness.searches import VETOED
+from bench.harness.selection import Search
 
 _RUN_SECONDS = 5  # So that there are as many runs as at the observatory.
 _MONTHS = 36
@@ -45,9 +48,25 @@ def _share(whole: range, options: Namespace) -> range:
     return whole[len(whole) * part // parts : len(whole) * (part + 1) // parts]
 
 
-def _check(db: Database, events: pa.Table, options: Namespace) -> int:
-    records = db.fetch(events["prompt_address"])
-    return check_records(records, events["prompt_run"], events["prompt_event"], _detector(options))
+def _check(db: Database, found: pa.Table, options: Namespace, waits: list[float]) -> int:
+    """Fetches the records of all members, row by row, and returns their size."""
+    members = [member for member in ("prompt", "delayed") if f"{member}_address" in found.column_names]
+    order = np.arange(len(members) * len(found)).reshape(len(members), len(found)).T.ravel()
+    addresses, runs, events = (
+        pa.concat_arrays([found[f"{member}_{name}"].combine_chunks() for member in members]).take(order)
+        for name in ("address", "run", "event")
+    )
+    return check_records(report.noting_waits(db.fetch(addresses), waits), runs, events, _detector(options))
+
+
+def _search_and_check(db: Database, search: Search, options: Namespace) -> tuple[pa.Table, str]:
+    seconds, found = report.timed(lambda: db.snapshot().search(**search).table)
+    waits = [0.0]
+    size = _check(db, found, options, waits)
+    return (
+        found,
+        f"{size / 1e9:,.3f} GB; the search took {seconds:.2f} s, and a batch up to {max(waits):.2f} s",
+    )
 
 
 def load(_: Database, options: Namespace) -> str:
@@ -75,7 +94,7 @@ def verify(db: Database, options: Namespace) -> str:
         same = np.array_equal(np.sort(events["prompt_event"]), np.sort(made["event"]))
         require(same, f"run {run} has all its events")
         records += len(events)
-        size += _check(db, events, options)
+        size += _check(db, events, options, waits=[])
     return f"{records:,} records, {size / 1e9:,.1f} GB"
 
 
@@ -85,9 +104,14 @@ def fetch(db: Database, options: Namespace) -> str:
     step = max(1, round(options.events / options.records)) * parts
     remainder = (options.sample * parts + part) % step
     cut = f"(event + run * 5003) * 7919 % {step} == {remainder}"  # Primes, which part the parts' records.
-    seconds, result = report.timed(lambda: db.snapshot().search(prompt=cut))
-    size = _check(db, result.table, options)
-    return f"{len(result.table):,} records, {size / 1e9:,.2f} GB, of which the search took {seconds:.2f} s"
+    found, figures = _search_and_check(db, {"prompt": cut}, options)
+    return f"{len(found):,} records, {figures}"
+
+
+def pairs(db: Database, options: Namespace) -> str:
+    """From the submit of the standard search, with its vetoes, to the last record of its pairs."""
+    found, figures = _search_and_check(db, VETOED.varied(Random(options.sample)).search(), options)
+    return f"{digest(times_of(found))}, {figures}"
 
 
 def _energies_by_run(runs: pa.ChunkedArray, energies: pa.ChunkedArray) -> dict[int, bytes]:
@@ -118,7 +142,7 @@ def watch(db: Database, options: Namespace) -> str:
 
 
 _STEPS: dict[str, Callable[[Database, Namespace], str]] = {
-    step.__name__: step for step in (load, verify, fetch, reprocess, watch)
+    step.__name__: step for step in (load, verify, fetch, pairs, reprocess, watch)
 }
 
 
@@ -129,7 +153,9 @@ def add_arguments(parser: ArgumentParser) -> None:
     parser.add_argument("--gateway", metavar="HOST", help="the node to load through: best this machine's")
     parser.add_argument("--events", type=float, default=95e6, help="in all parts together")
     parser.add_argument("--records", type=float, default=200_000, help="that all parts fetch together")
-    parser.add_argument("--sample", type=int, default=0, help="which records those are")
+    parser.add_argument(
+        "--sample", type=int, default=0, help="which records those are, and which cuts `pairs` has"
+    )
     parser.add_argument("--runs-per-upload", type=int, default=4, help="more make fewer commits")
     parser.add_argument("--start", type=float, default=0, help="the Unix time at which all parts begin")
     parser.add_argument("--seed", type=int, default=1)
@@ -143,4 +169,4 @@ def run(options: Namespace) -> None:
         for step in options.steps:
             start = time.time()
             done = _STEPS[step](db, options)
-            report.note(step, f"{time.time() - start:.1f} s from {start:.1f}: {done}")
+            report.note(step, f"{time.time() - start:.2f} s from {start:.1f}: {done}")

@@ -1,7 +1,7 @@
 """Lines that set a measurement beside its target."""
 
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import TypeVar
 
 import numpy as np
@@ -14,6 +14,15 @@ def timed(work: Callable[[], T]) -> tuple[float, T]:
     start = time.perf_counter()
     result = work()
     return time.perf_counter() - start, result
+
+
+def noting_waits(items: Iterable[T], waits: list[float]) -> Iterator[T]:
+    """Adds to `waits` the seconds that each item took to come, once it was asked for."""
+    asked = time.perf_counter()
+    for item in items:
+        waits.append(time.perf_counter() - asked)
+        yield item
+        asked = time.perf_counter()
 
 
 def number(value: float) -> str:
