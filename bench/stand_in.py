@@ -19,7 +19,7 @@ import pyarrow as pa
 from corrow import Database, Snapshot
 
 from bench.harness import report, setup
-from bench.harness.answers import check_records, digest, require, times_of
+from bench.harness.answers import check_against_truth, check_records, require, times_of
 from bench.harness.detector import FULL_RECORD_BYTES, Detector
 from bench.harness.searches import VETOED
 from bench.harness.selection import Search
@@ -59,14 +59,16 @@ def _check(db: Database, found: pa.Table, options: Namespace, waits: list[float]
     return check_records(report.noting_waits(db.fetch(addresses), waits), runs, events, _detector(options))
 
 
-def _search_and_check(db: Database, search: Search, options: Namespace) -> tuple[pa.Table, str]:
-    seconds, found = report.timed(lambda: db.snapshot().search(**search).table)
+def _search_and_check(db: Database, search: Search, options: Namespace) -> pa.Table:
+    searched, found = report.timed(lambda: db.snapshot().search(**search).table)
     waits = [0.0]
-    size = _check(db, found, options, waits)
-    return (
-        found,
-        f"{size / 1e9:,.3f} GB; the search took {seconds:.2f} s, and a batch up to {max(waits):.2f} s",
+    fetched, size = report.timed(lambda: _check(db, found, options, waits))
+    report.note(
+        "from submit to last record",
+        f"{searched + fetched:.2f} s: {searched:.2f} to search, {fetched:.2f} to fetch {size / 1e6:,.0f} MB, "
+        f"at most {max(waits):.2f} for a batch",
     )
+    return found
 
 
 def load(_: Database, options: Namespace) -> str:
@@ -99,19 +101,20 @@ def verify(db: Database, options: Namespace) -> str:
 
 
 def fetch(db: Database, options: Namespace) -> str:
-    """From the search's submit to its last record. Each --sample has other records, so is as yet uncached."""
+    """Each --sample has other records, so is as yet uncached."""
     part, parts = options.part
     step = max(1, round(options.events / options.records)) * parts
     remainder = (options.sample * parts + part) % step
     cut = f"(event + run * 5003) * 7919 % {step} == {remainder}"  # Primes, which part the parts' records.
-    found, figures = _search_and_check(db, {"prompt": cut}, options)
-    return f"{len(found):,} records, {figures}"
+    return f"{len(_search_and_check(db, {'prompt': cut}, options)):,} records"
 
 
 def pairs(db: Database, options: Namespace) -> str:
-    """From the submit of the standard search, with its vetoes, to the last record of its pairs."""
-    found, figures = _search_and_check(db, VETOED.varied(Random(options.sample)).search(), options)
-    return f"{digest(times_of(found))}, {figures}"
+    """The standard search with its vetoes, and both records of each pair. Not after `reprocess`."""
+    cuts = VETOED.varied(Random(options.sample))
+    found = times_of(_search_and_check(db, cuts.search(), options))
+    planted = check_against_truth(found, _detector(options).truth(_runs(options), bi_po=False), cuts)
+    return f"{len(found):,} pairs, of which {planted:,} were planted"
 
 
 def _energies_by_run(runs: pa.ChunkedArray, energies: pa.ChunkedArray) -> dict[int, bytes]:

@@ -19,6 +19,7 @@ def test_parts_share_out_the_stand_in_and_check_it(make_cluster, capsys, monkeyp
 
     for part in "01":
         bench("load", "--part", part, "2", "--gateway", cluster.nodes[int(part)].address)
+    bench("pairs")
     with ThreadPoolExecutor() as pool:
         watching = pool.submit(bench, "watch")
         bench("reprocess")
