@@ -9,6 +9,7 @@ constexpr size_t kMostSuspects = 1024;
 constexpr size_t kLossesAtOnce = 64;
 // A start reads the tables of the extents that have changed since, and a scrub goes back by this much.
 constexpr Duration kBetweenSummaries = 30s;
+constexpr Duration kPauseForFetch = 500ms;
 
 }  // namespace
 
@@ -108,6 +109,10 @@ void Inspector::patrol(const Disks::Store& store, Patrol& patrol, const std::sto
   }
   while (Clock::now() >= patrol.next_scrub && Clock::now() < patrol.next_summary &&
          std::ranges::contains(context_.store.stores(), store)) {
+    if (store->serves_bulk() && patrol.leeway.spend(kPauseForFetch, Clock::now())) {
+      if (!sleep_for(kPauseForFetch, stop)) return;
+      continue;
+    }
     const FragmentStore::Scrubbed step = store->scrub(stop);
     context_.counters["scrub_bytes_read"] += step.bytes;
     std::unique_lock lock(mutex_);

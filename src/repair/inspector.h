@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "repair/leeway.h"
 #include "repair/throttle.h"
 #include "volumes/context.h"
 
@@ -31,6 +32,7 @@ class Inspector {
   struct Patrol {
     explicit Patrol(uint64_t bytes_per_second) : rate(bytes_per_second) {}
     Throttle rate;
+    Leeway leeway;
     Clock::time_point next_scrub;
     Clock::time_point next_summary;
     std::future<void> running;

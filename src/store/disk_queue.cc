@@ -24,18 +24,21 @@ constexpr Duration kStall = 300ms;
 
 }  // namespace
 
-DiskQueue::Turn::Turn(DiskQueue& queue, Urgency urgency, const std::stop_token& stop)
+DiskQueue::Turn::Turn(DiskQueue& queue, Urgency urgency, const std::stop_token& stop, Clock::time_point asked)
     : queue_(queue), urgency_(urgency) {
   std::unique_lock lock(queue_.mutex_);
   Class& own = queue_.class_of(urgency);
   if (urgency >= Urgency::kBulk) {
-    ++own.waiting;
-    const bool has_room = own.room.wait(lock, stop, [&] {
+    std::condition_variable_any woken;
+    const auto place = own.waiting.emplace(asked, &woken);
+    const bool has_room = woken.wait(lock, stop, [&] {
+      if (place != own.waiting.begin()) return false;
       if (urgency == Urgency::kBulk) return own.going < kBulkAtOnce;
       const bool in_use = Clock::now() - queue_.last_foreground_ < kInUseFor;
       return own.going < (in_use ? 1 : kBackgroundAtOnce);
     });
-    --own.waiting;
+    own.waiting.erase(place);
+    own.wake_first();
     if (!has_room) fail(Fault::kRetry, "the read is no longer wanted");
   }
   ++own.going;
@@ -50,7 +53,8 @@ DiskQueue::Turn::~Turn() {
   const auto now = Clock::now();
   Class& own = queue_.class_of(urgency_);
   --own.going;
-  if (own.waiting > 0) own.room.notify_one();
+  own.wake_first();
+  if (urgency_ == Urgency::kBulk) queue_.last_bulk_ = now;
   if (urgency_ == Urgency::kAwaited && own.going == 0) queue_.none_awaited_.notify_all();
   if (urgency_ != Urgency::kBackground) {
     queue_.last_foreground_ = now;
@@ -77,15 +81,26 @@ void DiskQueue::Turn::read(size_t bytes, const std::function<void()>& call) {
   call();
 }
 
+size_t DiskQueue::waiting(Urgency urgency) const {
+  std::lock_guard lock(mutex_);
+  return classes_[static_cast<size_t>(urgency)].waiting.size();
+}
+
 bool DiskQueue::lags() const {
   std::lock_guard lock(mutex_);
   return seek_ > kSlowSeek || (reading_ > 0 && Clock::now() - last_progress_ >= kStall);
 }
 
+bool DiskQueue::serves_bulk() const {
+  std::lock_guard lock(mutex_);
+  return Clock::now() - last_bulk_ < kInUseFor;
+}
+
 DiskLoad DiskQueue::load() const {
   std::lock_guard lock(mutex_);
-  const bool has_work = std::ranges::any_of(classes_ | std::views::drop(1),
-                                            [](const Class& each) { return each.going + each.waiting > 0; });
+  const bool has_work = std::ranges::any_of(classes_ | std::views::drop(1), [](const Class& each) {
+    return each.going > 0 || !each.waiting.empty();
+  });
   const bool moves = Clock::now() - last_progress_ < kStall;
   if (reading_ > 0 && (!moves || seek_ > kSlowSeek)) return DiskLoad::kSlow;
   return has_work && moves ? DiskLoad::kBusy : DiskLoad::kIdle;

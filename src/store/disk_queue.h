@@ -3,6 +3,7 @@
 #include <array>
 #include <condition_variable>
 #include <functional>
+#include <map>
 #include <mutex>
 
 #include "base/types.h"
@@ -25,8 +26,10 @@ class DiskQueue {
   // The right to use the disk, for one thread.
   class Turn {
    public:
-    // Waits for it. Throws kRetry if `stop` is set first.
-    Turn(DiskQueue& queue, Urgency urgency, const std::stop_token& stop = {});
+    // Waits for it. Throws kRetry if `stop` is set first. The work that was `asked` first goes first, so that
+    // requests of many turns end one after another, and not all at the end.
+    Turn(DiskQueue& queue, Urgency urgency, const std::stop_token& stop = {},
+         Clock::time_point asked = Clock::now());
     Turn(const Turn&) = delete;
     ~Turn();
 
@@ -39,15 +42,21 @@ class DiskQueue {
     Clock::time_point began_;
   };
 
+  size_t waiting(Urgency urgency) const;
   DiskLoad load() const;
   // A read has stalled, or the latest were slow, however long ago.
   bool lags() const;
+  // Whether a large fetch is using the disk, or has just done so.
+  bool serves_bulk() const;
 
  private:
   struct Class {
     int going = 0;
-    int waiting = 0;
-    std::condition_variable_any room;
+    std::multimap<Clock::time_point, std::condition_variable_any*> waiting;
+
+    void wake_first() const {
+      if (!waiting.empty()) waiting.begin()->second->notify_one();
+    }
   };
   Class& class_of(Urgency urgency) { return classes_[static_cast<size_t>(urgency)]; }
 
@@ -55,6 +64,7 @@ class DiskQueue {
   std::array<Class, 4> classes_;
   std::condition_variable none_awaited_;
   Clock::time_point last_foreground_;
+  Clock::time_point last_bulk_;
   Clock::time_point next_background_;
   int reading_ = 0;
   Clock::time_point last_progress_;  // The end of the last read, or the start of the first since then.

@@ -16,6 +16,7 @@ struct FragmentRead {
   int disk_reads = 0;              // Those made for it. Of neighbours, the first counts them all.
   bool unchecked = false;          // It is as read_unchecked() instead.
   bool from_draft = false;  // A draft will do, if there is no finished frame. Only for a read by blocks.
+  Clock::time_point asked = Clock::now();
 
   bool by_blocks() const { return !checksum && !unchecked; }
 };

@@ -339,7 +339,7 @@ void FragmentStore::probe() {
 void FragmentStore::read(std::span<FragmentRead> reads, Urgency urgency, const std::stop_token& stop) {
   const auto extent = find(extent_of(reads.front().id));
   if (!extent) fail(Fault::kMissing, "volume {:016x} is not on this disk", reads.front().id.volume);
-  DiskQueue::Turn turn(queue_, urgency, stop);
+  DiskQueue::Turn turn(queue_, urgency, stop, reads.front().asked);
   read_extent(*extent, reads, caching_for(urgency), turn, stop);
 }
 

@@ -43,6 +43,7 @@ class FragmentStore {
   bool verify(FragmentId id, const std::function<void(size_t)>& pace);
   DiskLoad load() const { return queue_.load(); }
   bool lags() const { return queue_.lags(); }
+  bool serves_bulk() const { return queue_.serves_bulk(); }
 
   // These three never touch the disk.
   std::vector<uint64_t> volumes() const;

@@ -1,3 +1,4 @@
+#include "repair/leeway.h"
 #include "test_cluster.h"
 
 namespace corrow::cluster {
@@ -124,6 +125,44 @@ TEST(Repair, TheScrubberFindsFlippedAndTruncatedFilesThatNoOneReads) {
   EXPECT_GE(cluster.total("fragments_lost"), 2);
   for (const NodeId node : {0, 2, 3, 4}) cluster.destroy(node);
   EXPECT_TRUE(cluster.read_back(1, held));
+}
+
+TEST(Repair, TheScrubberStandsAsideForALargeFetchAndThenGoesOn) {
+  StorageOptions options = TestCluster::quiet();
+  options.scrub_pause = 1ms;
+  TestCluster cluster(5, options);
+  Saved record;
+  do record = cluster.write_pack(0, 1, 20'000).front();
+  while (record.bytes.empty() || cluster.commit(record.object()) == Commit::kSealed);
+  auto& holder = cluster[cluster.nodes_of(record.address.volume).front()];
+  const Counter& scrubbed = holder.counters["scrub_bytes_read"];
+  int64_t before = 0;
+  EXPECT_TRUE(eventually([&] {
+    before = scrubbed;
+    for (int read = 0; read < 100; ++read) {
+      holder.storage.reader().read_many({&record.address, 1}, std::array{std::span(record.bytes)},
+                                        {.bulk = true});
+      std::this_thread::sleep_for(10ms);
+    }
+    return scrubbed == before;
+  }));
+  EXPECT_TRUE(eventually([&] { return scrubbed > before; }));
+}
+
+TEST(Repair, TheScrubberStandsAsideForFiveMinutesAndThenForAQuarterOfTheTime) {
+  Leeway leeway;
+  auto now = Clock::now();
+  const auto seconds_aside = [&](int of) {
+    int aside = 0;
+    for (int second = 0; second < of; ++second) aside += leeway.spend(1s, now += 1s);
+    return aside;
+  };
+  for (int day = 0; day < 2; ++day) {
+    EXPECT_EQ(seconds_aside(300), 300);
+    seconds_aside(300);
+    EXPECT_EQ(seconds_aside(4000), 1000);
+    now += 24h;
+  }
 }
 
 // Every fragment is damaged, and each in another block. A power cut takes their rows from the tables, so that

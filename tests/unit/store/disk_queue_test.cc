@@ -26,6 +26,26 @@ TEST(DiskQueue, BulkReadsWaitTheirTurnAndOthersDoNot) {
   EXPECT_TRUE(eventually([&] { return entered.load(); }));
 }
 
+TEST(DiskQueue, BulkReadsGoInTheOrderInWhichTheyWereAsked) {
+  DiskQueue queue;
+  const Turn held(queue, Urgency::kBulk);
+  std::optional<Turn> leaving(std::in_place, queue, Urgency::kBulk);
+  const auto start = Clock::now();
+  std::vector<int> served;
+  {
+    std::vector<std::jthread> requests;
+    for (const int second : {3, 1, 4, 0, 2}) {
+      requests.emplace_back([&, second] {
+        const Turn turn(queue, Urgency::kBulk, {}, start + second * 1s);
+        served.push_back(second);
+      });
+      EXPECT_TRUE(eventually([&] { return queue.waiting(Urgency::kBulk) == requests.size(); }));
+    }
+    leaving.reset();
+  }
+  EXPECT_EQ(served, (std::vector{0, 1, 2, 3, 4}));
+}
+
 TEST(DiskQueue, AReadThatNobodyAwaitsAnyMoreLeavesTheQueue) {
   DiskQueue queue;
   {
