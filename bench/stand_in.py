@@ -61,6 +61,7 @@ def _check(db: Database, found: pa.Table, options: Namespace, waits: list[float]
 
 def _search_and_check(db: Database, search: Search, options: Namespace) -> pa.Table:
     searched, found = report.timed(lambda: db.snapshot().search(**search).table)
+    time.sleep(max(0, options.start + options.fetch_after - time.time()))
     waits = [0.0]
     fetched, size = report.timed(lambda: _check(db, found, options, waits))
     report.note(
@@ -161,6 +162,7 @@ def add_arguments(parser: ArgumentParser) -> None:
     )
     parser.add_argument("--runs-per-upload", type=int, default=4, help="more make fewer commits")
     parser.add_argument("--start", type=float, default=0, help="the Unix time at which all parts begin")
+    parser.add_argument("--fetch-after", type=float, default=0, help="seconds from then to the fetches")
     parser.add_argument("--seed", type=int, default=1)
     setup.add_detector(parser)
 
