@@ -3,7 +3,7 @@
 import time
 from collections.abc import Callable, Generator, Iterator
 from concurrent.futures import CancelledError
-from contextlib import closing
+from contextlib import AbstractContextManager, closing, contextmanager
 from dataclasses import dataclass
 from functools import partial
 from threading import Event
@@ -19,6 +19,7 @@ from corrow.errors import InputError, RetryableError
 from corrow.gateways import LANES, Pace, Work
 from corrow.progress import Progress
 from corrow.transfer import Share, Transfer
+from corrow.turns import Turns
 from corrow.wire import Call, Json, Node, encode
 
 ADDRESS = pa.binary(32)
@@ -152,14 +153,18 @@ def fetch_batches(db: Connection, addresses: pa.Array) -> Iterator[pa.RecordBatc
     request = {"op": "fetch", "dataset": db.dataset, "bulk": size > _CHUNK_BYTES}
     abandoned, started = Event(), time.monotonic()
     patience = Pace(db.gateways.patience("fetch", _LEAST_PATIENCE_SECONDS), _FIRST_PATIENCE_SECONDS)
-    transfer = Transfer(_CHUNKS_AT_ONCE)
+    transfer, turns = Transfer(_CHUNKS_AT_ONCE), Turns()
+
+    @contextmanager
+    def gateway() -> Iterator[Node]:
+        with turns.take([db.gateways.pick([], lane) for lane in range(LANES)]) as lane:
+            yield db.gateways.responsive(lane, since=started)
 
     def tasks() -> Iterator[Callable[[], list[pa.RecordBatch]]]:
         rest = Wanted.of(addresses)
-        for lane, chunk in enumerate(chunks(addresses)):
+        for place, chunk in enumerate(chunks(addresses)):
             wanted, rest = rest.split(len(chunk) - chunk.null_count)
-            gateway = partial(db.gateways.responsive, lane, since=started)
-            share = Share(transfer, lane, int(lengths(chunk).sum()) + _BYTES_BESIDE_RECORD * len(chunk))
+            share = Share(transfer, place, int(lengths(chunk).sum()) + _BYTES_BESIDE_RECORD * len(chunk))
             yield partial(_fetch_chunk, db, request, chunk, wanted, gateway, patience, share, abandoned)
 
     try:
@@ -177,7 +182,7 @@ def _fetch_chunk(
     request: Json,
     addresses: pa.Array,
     wanted: Wanted,
-    gateway: Callable[[], Node],
+    gateway: Callable[[], AbstractContextManager[Node]],
     patience: Pace,
     share: Share,
     abandoned: Event,
@@ -190,10 +195,8 @@ def _fetch_chunk(
                 raise CancelledError
             return partial(_download, request, wanted.split(sum(batch.num_rows for batch in batches))[1])
 
-        stream = db.gateways.stream(
-            resume, patience, _has_rows, gateway(), moved=lambda: patience.last_answer, share=share
-        )
-        with closing(stream):
+        ask = partial(db.gateways.stream, moved=lambda: patience.last_answer, share=share)
+        with gateway() as first, closing(ask(resume, patience, _has_rows, first)) as stream:
             for batch in stream:
                 if abandoned.is_set():
                     return []
