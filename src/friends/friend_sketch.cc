@@ -61,7 +61,7 @@ Type FriendSketch::type(size_t column) const {
 
 // Additions to other events or columns leave it as it is.
 uint64_t FriendSketch::id_of_values(size_t column, uint64_t seed) const {
-  const auto& [field, stored, stored_type, parts] = sources_[column];
+  const auto& [field, stored, stored_type, parts, work] = sources_[column];
   Bytes sources = std::format("{} {} {}:", field.name, type_name(field.type), stored.has_value());
   for (const Part& part : parts) {
     if (part.may_have(segment_.min_event, segment_.max_event) &&
@@ -79,6 +79,12 @@ uint64_t FriendSketch::id(size_t column) {
                                     : axes_->size() + column - schema_.size());
   for (const size_t axis : *axes_) id = id_of_values(axis, *id);
   return *id;
+}
+
+// Without positions, no sketch could thin the pairs out.
+bool FriendSketch::is_worth_coding(size_t column) const {
+  return is_place(column) || !sources_[column].work ||
+         2 * *sources_[column].work->rows + kBlockRows >= segment_.rows;
 }
 
 void FriendSketch::read(std::span<const size_t> columns,

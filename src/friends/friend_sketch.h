@@ -5,7 +5,8 @@
 
 namespace corrow::dataset {
 
-// Codes a segment's joined columns from their exact values, when a search first cuts on them.
+// Codes a segment's joined columns from their exact values, once searches have spent on those
+// about half of what that costs.
 class FriendSketch : public AddedSketch {
  public:
   // `schema` is the run's, with a source for each column. It codes those of friends; and if it
@@ -18,6 +19,7 @@ class FriendSketch : public AddedSketch {
   std::optional<size_t> r_column() const override;
   Type type(size_t column) const override;
   uint64_t id(size_t column) override;
+  bool is_worth_coding(size_t column) const override;
   Buffer book(size_t column) override;
   Buffer codes(size_t column) override;
 

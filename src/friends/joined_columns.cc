@@ -108,6 +108,7 @@ class JoinedColumns : public Joined {
       JoinedRows::Source& source = sources.emplace_back(Field{position_.outer(field.name), field.type});
       if (const auto owner = owners_.find(source.field.name); owner != owners_.end()) {
         source.parts = parts_in(*owner->second, run.number);
+        if (!source.parts.empty()) source.work = JoinWork::of(segment, source.parts.front(), cache);
       } else {
         source.stored =
             std::ranges::find(footer->schema, source.field.name, &Field::name) - footer->schema.begin();

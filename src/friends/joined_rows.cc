@@ -5,6 +5,23 @@
 #include "search/exact/common_schema.h"
 
 namespace corrow::dataset {
+namespace {
+
+// A block of a friend mostly comes from another node, which costs as much as coding so many rows.
+constexpr uint64_t kRowsPerBlock = 1024;
+
+uint64_t work_for(std::span<const uint32_t> rows) {
+  uint64_t work = 0;
+  for (uint32_t last = UINT32_MAX; const uint32_t row : rows) {
+    work += row / kBlockRows != last / kBlockRows ? kRowsPerBlock
+            : row / kUnitRows != last / kUnitRows ? kUnitRows
+                                                  : 1;
+    last = row;
+  }
+  return work;
+}
+
+}  // namespace
 
 void JoinedRows::gather(std::span<const uint32_t> rows, std::span<const WantedColumn> columns) {
   struct Out {
@@ -48,6 +65,7 @@ void JoinedRows::gather(std::span<const uint32_t> rows, std::span<const WantedCo
     PartReader& reader = reader_of(source);
     const auto [hits, is_new] = found.try_emplace(source.parts.data());
     if (is_new) hits->second = reader.find(events);
+    if (is_new && source.work) *source.work->rows += work_for(rows);
     reader.read(hits->second, rows.size(), source.field, out.values, out.valid);
   }
 }

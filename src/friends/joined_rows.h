@@ -4,6 +4,18 @@
 
 namespace corrow::dataset {
 
+// What searches have lately spent on joining one friend to one segment, in rows that could have been coded.
+struct JoinWork {
+  static std::shared_ptr<const JoinWork> of(const SegmentInfo& segment, const Part& first,
+                                            SegmentCache& cache) {
+    return cache.memory().get({segment.footer, SegmentCache::kFriendWork, first.write},
+                              [] { return JoinWork(); });
+  }
+  size_t bytes() const { return sizeof *rows; }
+
+  std::unique_ptr<std::atomic<uint64_t>> rows = std::make_unique<std::atomic<uint64_t>>();
+};
+
 // A segment's rows with its friends' columns, as Joined::rows() describes.
 class JoinedRows : public RowSource {
  public:
@@ -13,6 +25,7 @@ class JoinedRows : public RowSource {
     std::optional<size_t> stored;
     Type stored_type{};
     std::span<const Part> parts;
+    std::shared_ptr<const JoinWork> work;  // If there are any.
   };
 
   JoinedRows(std::vector<Source> sources, std::unique_ptr<RowSource> stored, SegmentCache& cache,

@@ -20,6 +20,8 @@ class AddedSketch {
   virtual Type type(size_t column) const = 0;
   // A hash of where the column's values come from. With the segment, it names them in the cache.
   virtual uint64_t id(size_t column) = 0;
+  // False while it is cheaper to read the column's values for the few rows that searches are left with.
+  virtual bool is_worth_coding(size_t column) const = 0;
 
   // As they would be stored. A null has code 0, and counts as NaN.
   virtual Buffer book(size_t column) = 0;

@@ -28,22 +28,20 @@ Book::Book(std::string_view stored, uint32_t rows) {
   require_well_formed(in.done() && tree_[1].rows == rows, "a book counts every row");
   all_ = tree_[1];
   require_well_formed(all_.nans == (*this)[0].nans && all_.nans == (*this)[0].rows, "code 0 is NaN");
-  rows_below_.resize(codes + 1);
   for (size_t code = 0; code < codes; ++code) {
     rows_below_[code + 1] = rows_below_[code] + (*this)[code].rows;
     if ((*this)[code].rows > 0) codes_.insert(code);
   }
-  find_edges();
-  if (!is_ordered()) find_bits();
+  if (!find_edges()) find_bits();
 }
 
-void Book::find_edges() {
-  std::vector<double> edges(last_code_ + 2, all_.greatest);
+bool Book::find_edges() {
+  edges_[last_code_ + 1] = all_.greatest;
   for (size_t code = last_code_ + 1; code-- > 0;) {
-    if (!((*this)[code].greatest <= edges[code + 1])) return;
-    edges[code] = std::min(edges[code + 1], (*this)[code].least);
+    if (!((*this)[code].greatest <= edges_[code + 1])) return false;
+    edges_[code] = std::min(edges_[code + 1], (*this)[code].least);
   }
-  edges_ = std::move(edges);
+  return true;
 }
 
 void Book::find_bits() {
@@ -93,7 +91,7 @@ Book::Entry Book::hull_of(const CodeBits& codes) const {
 CodeBits Book::within(double low, double high) const {
   auto count = [&](auto is_before) {
     size_t first = 0;
-    for (size_t length = edges_.size(); length > 1; length -= length / 2)
+    for (size_t length = edges().size(); length > 1; length -= length / 2)
       first += length / 2 & -size_t{is_before(edges_[first + length / 2])};
     return first + is_before(edges_[first]);
   };

@@ -52,9 +52,9 @@ class Book {
   Entry hull_of(const CodeBits& codes) const;
 
   // Whether higher codes stand for higher numbers. Those of flags don't.
-  bool is_ordered() const { return !edges_.empty(); }
+  bool is_ordered() const { return bits_.empty(); }
   // Only if so. A code's numbers lie from its edge to the next, both included.
-  std::span<const double> edges() const { return edges_; }
+  std::span<const double> edges() const { return std::span(edges_).first(last_code_ + 2); }
   CodeBits within(double low, double high) const;
 
   // Only if not: the codes of which any row has a bit, and those of which all have it.
@@ -71,18 +71,19 @@ class Book {
   static Bytes encode(std::span<const Entry> entries, double step);
 
  private:
-  void find_edges();
+  // False if there are none.
+  bool find_edges();
   void find_bits();
   void for_each_stretch(CodeBits codes, auto visit) const;
 
   Entry all_;
   CodeBits codes_;
-  std::vector<double> edges_;
-  std::vector<Bit> bits_;             // An empty one, and then those that any row has.
-  std::vector<uint32_t> rows_below_;  // By code.
+  std::vector<Bit> bits_;  // An empty one, and then those that any row has.
   double step_;
   uint8_t last_code_;
   std::vector<Entry> tree_;
+  std::array<uint32_t, kCodes + 1> rows_below_{};
+  std::array<double, kCodes + 1> edges_{};
 };
 
 }  // namespace corrow

@@ -24,6 +24,7 @@ class SegmentCache {
     kPart,
     kPresences,
     kFriendEvents,
+    kFriendWork,
     kRoster,
     kTurn,
     kGrid

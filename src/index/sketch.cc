@@ -14,6 +14,13 @@ uint64_t id_of_part(SegmentCache::Kind kind, const PiecePlace& piece) {
   return uint64_t{kind} << 32 | piece.offset;
 }
 
+// A search comes to each segment with nothing of it in the processor's caches.
+template <class T>
+void prefetch(const T* first, size_t count = 1) {
+  for (size_t at = 0; at < count * sizeof(T); at += 64)
+    __builtin_prefetch(reinterpret_cast<const char*>(first) + at);
+}
+
 // Adds the time that it lives to `total`, in place of what those inside it have added.
 class Stopwatch {
  public:
@@ -41,9 +48,11 @@ const std::invoke_result_t<Make>* Sketch::held(SegmentCache::Kind kind, uint64_t
 }
 
 const SmallParts& Sketch::small_parts() {
-  if (!small_parts_)
+  if (!small_parts_) {
     small_parts_ =
         cache_.memory().get({footer_->address, SegmentCache::kSmallParts}, [] { return SmallParts(); });
+    prefetch(small_parts_.get());
+  }
   return *small_parts_;
 }
 
@@ -61,6 +70,7 @@ const std::invoke_result_t<Parse, Buffer>* Sketch::part(SegmentCache::Kind kind,
     known = small_parts_->add(id, made, made->bytes());
     cache_.memory().resize({footer_->address, SegmentCache::kSmallParts}, small_parts_->bytes());
   }
+  prefetch(static_cast<const Part*>(known));
   return static_cast<const Part*>(known);
 }
 
@@ -145,6 +155,8 @@ Sketch::Sketch(SegmentCache& cache, std::shared_ptr<const Footer> footer, ByteSo
       added_(std::move(added)),
       books_(footer_->sketch_columns() + (added_ ? added_->columns() : 0)),
       skims_(with_skims && footer_->skims.length > 0 ? nullptr : &kNoSkims) {
+  prefetch(footer_->schema.data(), footer_->schema.size());
+  small_parts();
   if (footer_->is_banded())
     sketcher_.emplace(
         *footer_, [this](const PiecePlace& piece) { return std::make_shared<const Buffer>(read(piece)); });
@@ -176,9 +188,11 @@ void Sketch::load_book(size_t column) {
 }
 
 const Skims& Sketch::skims() {
-  if (!skims_)
-    skims_ = part(SegmentCache::kSkims, footer_->skims,
-                  [&](const Buffer& stored) { return Skims::parse(stored, *footer_); });
+  if (skims_) return *skims_;
+  skims_ = part(SegmentCache::kSkims, footer_->skims,
+                [&](const Buffer& stored) { return Skims::parse(stored, *footer_); });
+  prefetch(skims_->all.data(), skims_->all.size());
+  prefetch(skims_->rarities.data(), skims_->rarities.size());
   return *skims_;
 }
 

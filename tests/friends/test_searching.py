@@ -172,3 +172,21 @@ def test_why_names_a_cut_on_a_friend(snapshot, mine):
     search = PAIRS | {"prompt": "energy > 3 and psd > 0.5", "friends": [added]}
     reasons = snapshot.why([[1, 10], [1, 20], [1, 30]], **search)
     assert reasons["clause"].to_pylist() == [None, "psd > 0.5", "psd > 0.5"]
+
+
+def test_a_column_is_coded_only_once_searches_have_read_much_of_it(make_cluster):
+    cluster, count = make_cluster(), 200_000
+    db = cluster.connect()
+    snapshot, psd = db.load(events(1, count)), np.random.default_rng(1).random(count)
+    added = cluster.connect("psd").add_columns(scores(1, range(count), psd=psd), of=snapshot)
+    search = {"prompt": "psd > 0.9", "friends": [added]}
+
+    def left_by_the_sketch():
+        return snapshot.explain(**search)["roles"][0]["leaves"]
+
+    assert left_by_the_sketch() == count
+    for _ in range(20):  # Any of its holders may be asked.
+        assert snapshot.count(**search) == (psd > 0.9).sum()
+        if left_by_the_sketch() < count / 5:
+            return
+    pytest.fail("the column was never coded")

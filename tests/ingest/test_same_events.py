@@ -214,7 +214,7 @@ def test_the_step_that_made_the_times_makes_the_saved_times(db, tmp_path, old):
     ],
 )
 def test_a_shuffled_run_is_not_read_again_for_each_buffer(make_cluster, options):
-    db = make_cluster(segment_rows=50_000, sort_rows=50_000).connect()
+    db = make_cluster(segment_rows=50_000, sort_rows=50_000, cache_bytes=0).connect()  # None is read ahead.
 
     def bytes_read_for_each_of(rows, run):
         def addresses():

@@ -36,6 +36,7 @@ Bounds::Bounds(const corrow::Plan& plan, const Timeline::Segment& segment, Sketc
       if (!own) continue;
       coded_[column] = footer.sketch_columns() + *own;
       types_[coded_[column]] = added->type(*own);
+      if (!added->is_worth_coding(*own)) coded_[column] = kNoCodes;
     }
     if (added->r_column()) coded_[r + 1] = 1 + (coded_[r] = footer.sketch_columns() + *added->r_column());
   }

@@ -63,7 +63,7 @@ class CodeJudge {
 // Holds both, with a margin that later segments will seldom exceed. That never passes 0, beyond which roots
 // and tables have no value.
 Range with_margin(const Range& known, const Range& more) {
-  constexpr double kTimesTheExcess = 4, kOfTheWidth = 1.0 / 16;
+  constexpr double kTimesTheExcess = 2, kOfTheWidth = 1.0 / 16;
   auto highest = [&](double before, double now) {
     if (now <= before) return before;
     const double margin = std::max(kTimesTheExcess * (now - before), kOfTheWidth * (more.high - more.low));
@@ -83,10 +83,10 @@ CodeVerdicts judge_codes(const Section& section, bool is_thorough) {
   return CodeJudge(section, is_thorough).verdicts;
 }
 
-CodeVerdicts Limits::of(const Formula& term, const Section& section) {
+CodeVerdicts Limits::of(const Section& section) {
   const Book& book = section.book;
   std::unique_lock lock(mutex_);
-  take_in(term, section.inputs);
+  take_in(section.inputs);
   const Section wider{section.term, inputs_, section.input, book};
   CodeVerdicts verdicts = book.is_ordered()     ? by_values(wider)
                           : inputs_.size() == 1 ? by_bits(wider)
@@ -107,7 +107,7 @@ CodeVerdicts Limits::of(const Formula& term, const Section& section) {
 }
 
 // Forgets what it knows, unless that holds for these inputs too.
-void Limits::take_in(const Formula& term, const Inputs& inputs) {
+void Limits::take_in(const Inputs& inputs) {
   bool holds = std::ranges::equal(inputs, inputs_, {}, &Estimate::is_no_bool, &Estimate::is_no_bool);
   if (!holds) {
     inputs_.clear();
@@ -119,15 +119,7 @@ void Limits::take_in(const Formula& term, const Inputs& inputs) {
     if (inputs[input].nan && !known.nan) known.nan = true, holds = false;
     if (known.range.low <= own.low && own.high <= known.range.high) continue;
     holds = false;
-    auto with = [&](auto first, auto last) -> Range {
-      return {std::min({known.range.low, own.low, static_cast<double>(first)}),
-              std::max({known.range.high, own.high, static_cast<double>(last)})};
-    };
-    known.range =
-        term.columns[input] == kRunColumn ? with(timeline_.runs.front().number, timeline_.runs.back().number)
-        : term.columns[input] == kTimeColumn
-            ? with(timeline_.segments.front().stored.first_time, timeline_.segments.back().stored.last_time)
-            : with_margin(known.range, own);
+    known.range = with_margin(known.range, own);
   }
   if (holds) return;
   of_inputs_.assign(inputs.size(), {});
@@ -155,8 +147,6 @@ void Limits::find_stretches(const Section& section) {
 }
 
 CodeVerdicts Limits::by_values(const Section& section) {
-  const std::span<const double> edges = section.book.edges();
-  for (size_t edge = 0; edge < edges.size(); edge += 8) __builtin_prefetch(&edges[edge]);
   if (of_inputs_[section.input].stretches.empty()) find_stretches(section);
   CodeVerdicts verdicts{section.book.codes()};
   for (const auto& [values, verdict] : of_inputs_[section.input].stretches)

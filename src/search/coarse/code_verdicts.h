@@ -38,12 +38,17 @@ CodeVerdicts judge_codes(const Section& section, bool is_thorough);
 // verdicts follow from this with hardly an estimate. Safe to use from many threads.
 class Limits {
  public:
-  // Keeps a reference.
-  explicit Limits(const Timeline& timeline) : timeline_(timeline) {}
+  Limits(Formula its_term, std::vector<Formula> its_settings)
+      : term(std::move(its_term)), settings(std::move(its_settings)) {}
+
+  // Each part of the term that the run or the time decides, such as a calibration, is a setting. In `term` an
+  // input of Source::kNear stands for it, so that limits hold for any run whose settings are much the same.
+  const Formula term;
+  const std::vector<Formula> settings;
 
   // As judge_codes(), if the term has one input. Otherwise it leaves more in doubt, since the other inputs
   // are taken to be anything that they were in any segment.
-  CodeVerdicts of(const Formula& term, const Section& section);
+  CodeVerdicts of(const Section& section);
 
  private:
   struct Stretch {
@@ -61,13 +66,12 @@ class Limits {
     Verdict otherwise = kMaybe;                    // Of an integer that has no bits but those tried.
   };
 
-  void take_in(const Formula& term, const Inputs& inputs);
+  void take_in(const Inputs& inputs);
   void find_stretches(const Section& section);
   CodeVerdicts by_values(const Section& section);
   void try_bits(const Section& section);
   CodeVerdicts by_bits(const Section& section);
 
-  const Timeline& timeline_;
   std::mutex mutex_;
   Inputs inputs_;  // For which all this holds.
   absl::InlinedVector<OfInput, 2> of_inputs_;

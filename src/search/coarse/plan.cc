@@ -52,6 +52,25 @@ class Planner {
     return formula;
   }
 
+  std::shared_ptr<Limits> limits_of(const Formula& whole, const Expression& term) const {
+    std::vector<Formula> settings;
+    if (whole.columns.size() < 2) return std::make_shared<Limits>(whole, settings);
+    Formula general =
+        formula_of(expr::with_parts_replaced(term, [&](const Expression& part) -> std::optional<Expression> {
+          const std::vector<expr::Input> inputs = part.inputs();
+          if (inputs.empty() || !std::ranges::all_of(inputs, [](const expr::Input& input) {
+                return input.source == Source::kColumn && (input.name == "run" || input.name == "time");
+              }))
+            return std::nullopt;
+          const expr::Input setting{.source = Source::kNear, .name = std::to_string(settings.size())};
+          settings.push_back(formula_of(part));
+          return Expression(std::make_shared<expr::Node>(expr::Node{.op = Op::kInput, .input = setting}));
+        }));
+    for (auto [input, other] : std::views::zip(general.estimator.inputs(), general.others))
+      if (input.source == Source::kNear) other = std::stoul(input.name);
+    return std::make_shared<Limits>(std::move(general), std::move(settings));
+  }
+
   // Adds `cut`, or its negation, to `filter`. What reads only one input stays whole, since it becomes one
   // table.
   void add_to(Filter& filter, const Expression& cut, bool negated) const {
@@ -67,7 +86,7 @@ class Planner {
     Formula whole = formula_of(negated ? cut.negated() : cut);
     if ((node.op != Op::kAnd && node.op != Op::kOr) ||
         (whole.columns.size() == 1 && whole.estimator.inputs()[0].source != Source::kClass)) {
-      whole.limits = std::make_shared<Limits>(*exact_.timeline);
+      whole.limits = limits_of(whole, negated ? cut.negated() : cut);
       return filter.terms.push_back(std::move(whole));
     }
     const bool needs_all = (node.op == Op::kAnd) != negated;

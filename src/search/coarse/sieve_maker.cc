@@ -16,6 +16,8 @@ using expr::Estimate;
 
 // A column nearly decides a term if, of the rows that may pass, it leaves under one in so many in doubt.
 constexpr size_t kDoubtfulShare = 4;
+// Or under one in so many of all rows.
+constexpr size_t kNegligibleShare = 64;
 // In a longer segment, limits that hold for all runs leave more events in doubt than its own would cost.
 constexpr uint32_t kMostRowsForCommonLimits = 1 << 19;
 
@@ -39,6 +41,10 @@ class Sieve::Maker {
   Maker& add(const Filter& filter) {
     sieve_.classes_ = &filter.classes;
     absl::InlinedVector<Doubt, 2> doubts;
+    // Asking for a book begins to fetch it, and so the waits for memory overlap.
+    for (const Formula& term : filter.terms)
+      for (const size_t column : term.columns)
+        if (bounds_.coded(column) != Bounds::kNoCodes) book_of(bounds_.coded(column));
     for (const Formula& term : filter.terms)
       if (Doubt doubt{&term}; term.columns.size() > 1 || !settle(doubt)) doubts.push_back(std::move(doubt));
     for (const std::vector<Filter>& choice : filter.choices) {
@@ -166,16 +172,22 @@ class Sieve::Maker {
   // Adds what the term says of each column. True if that is all that the sketch can say of it.
   bool settle(Doubt& doubt) {
     if (sieve_.at_most_ == kNo) return true;
-    const Formula& term = *doubt.term;
+    Limits* const limits = doubt.term->limits.get();
+    const Formula& term = limits ? limits->term : *doubt.term;
     Inputs any = inputs_of(term);
-    if (const size_t column = any.size() == 1 && term.limits ? bounds_.coded(term, 0) : Bounds::kNoCodes;
+    for (size_t input = 0; limits && !limits->settings.empty() && input < any.size(); ++input) {
+      if (term.estimator.inputs()[input].source != expr::Source::kNear) continue;
+      const Formula& setting = limits->settings[term.others[input]];
+      any[input] = setting.estimator([&](size_t each) { return bounds_.of(setting, each); });
+    }
+    if (const size_t column = any.size() == 1 && limits ? bounds_.coded(term, 0) : Bounds::kNoCodes;
         column != Bounds::kNoCodes)
-      return lower(column, term.limits->of(term, {term.estimator, any, 0, book_of(column)})), true;
+      return lower(column, limits->of({term.estimator, any, 0, book_of(column)})), true;
 
     auto is_same = [](const Estimate& a, const Estimate& b) { return a.range == b.range && a.nan == b.nan; };
     if (!any.empty() && std::ranges::equal(any, doubt.inputs, is_same)) return false;
     doubt.inputs = any;
-    const bool is_common = term.limits && any.size() > 1;
+    const bool is_common = limits && any.size() > 1;
     if (const Verdict all =
             is_common ? kMaybe : verdict_of(term.estimator([&](size_t input) { return any[input]; }));
         all != kMaybe) {
@@ -187,13 +199,14 @@ class Sieve::Maker {
       if (column == Bounds::kNoCodes || !varies(any[input])) continue;
       const Section section{term.estimator, any, input, book_of(column)};
       const bool is_alone = !is_common && std::ranges::count_if(any, varies) == 1;
-      const CodeVerdicts own = is_common ? term.limits->of(term, section) : judge_codes(section, is_alone);
+      const CodeVerdicts own = is_common ? limits->of(section) : judge_codes(section, is_alone);
       const CodeBits left = codes_left(column);
       if (is_alone || (own.doubtful() & left).empty()) return lower(column, own), true;
       lower(column, {own.may_pass, own.may_pass});
       const size_t sure = section.book.rows_with(own.sure & left),
                    doubtful = section.book.rows_with(own.doubtful() & left);
-      doubt.is_nearly_decided = doubtful * kDoubtfulShare < doubtful + sure;
+      doubt.is_nearly_decided = doubtful * kDoubtfulShare < doubtful + sure ||
+                                (is_common && doubtful * kNegligibleShare < sieve_.rows_);
       if (sure > doubt.sure_rows || doubt.is_nearly_decided)
         doubt.column = column, doubt.sure = own.sure, doubt.sure_rows = sure;
       if (!doubt.is_nearly_decided) any[input] = input_of(term, input);
