@@ -160,6 +160,16 @@ TEST(Sketches, WindowsOfSecondsBorrowTheRightEvents) {
   EXPECT_GT(snapshot.counters["skim_rows_searched"], 0);
 }
 
+TEST(Sketches, ALookIntoMuchOfAnotherSegmentReadsOnlyWhatThatOnesSketchLeaves) {
+  const std::vector<TestEvent> events = quiet_events(3);
+  TestSnapshot snapshot(runs_of(events), [] { return 10'000; });
+  const Json search = Json::parse(R"json({"prompt": "energy > 3.4",
+      "near": {"muon": {"events": "flags != 0", "window": ["prompt - 6 s", "prompt"]}}})json");
+  EXPECT_GT(snapshot.search({{"search", search}}).rows.rows, 100);
+  EXPECT_LT(snapshot.counters["exact_rows_searched"], events.size() / 8);
+  expect_as_without(snapshot, search);
+}
+
 TEST(Sketches, SearchesWithNewCutValuesStayInSkimsAndReadFewExactValues) {
   const std::vector<TestEvent> events = quiet_events(2);
   TestSnapshot snapshot(runs_of(events), [] { return 25'000; });
