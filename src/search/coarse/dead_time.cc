@@ -8,19 +8,23 @@ constexpr uint32_t kLongestPause = 32;
 // Any of the vetoing events will do. So many in the length of a dead time leave few gaps.
 constexpr Nanos kEventsInLength = 2;
 constexpr double kMostEventsBack = 32;
-// Listing an event costs about as much as pairing so many entries, and less work than this is not counted.
+// Listing an event costs about as much as pairing so many entries, and so does each try. A try may cost one
+// entry in so many for nothing, since the next might take them all.
 constexpr size_t kEntriesPerEvent = 2;
-constexpr size_t kLittleWork = 16;
+constexpr size_t kEntriesPerTry = 8;
+constexpr size_t kEntriesPerStake = 64;
 
-// From the first to the last entry of each crowded word.
-TimeSet crowded_times(Layer& layer, size_t first, std::span<const Mask> masks) {
+// From the first to the last entry of each crowded word. `entries` gets their number.
+TimeSet crowded_times(Layer& layer, size_t first, std::span<const Mask> masks, size_t& entries) {
+  entries = 0;
   auto is_crowded = [&](size_t word) { return word < masks.size() && std::popcount(masks[word]) >= kCrowd; };
   TimeSet times;
   for (size_t word = 0; word < masks.size(); ++word) {
     if (!is_crowded(word)) continue;
     const Ticks& ticks = layer.ticks();
     const Nanos start = ticks[(first + word) * kWordEntries + std::countr_zero(masks[word])].low;
-    while (is_crowded(word + 1)) ++word;
+    entries += std::popcount(masks[word]);
+    while (is_crowded(word + 1)) entries += std::popcount(masks[++word]);
     extend(times,
            {start, shifted(ticks[(first + word) * kWordEntries + std::bit_width(masks[word]) - 1].high, 1)});
   }
@@ -63,6 +67,15 @@ DeadTimes::DeadTimes(Pass& pass, std::span<const DeadTime> planned, const Layer&
                            [](const Tried& each) { return each.dead.before.low - each.dead.before.high; });
 }
 
+double DeadTimes::expected(const DeadTime& dead, const TimeSet& times) {
+  const Interval hull{times.front().start, times.back().end};
+  double length = 0;
+  for (const auto& [start, end] : times) length += static_cast<double>(time_between(start, end));
+  return length *
+         std::min(pass_.expected(dead.filter, hull) / static_cast<double>(time_between(hull.start, hull.end)),
+                  kEventsInLength / (static_cast<double>(dead.before.high - dead.before.low) + 1));
+}
+
 TimeSet DeadTimes::dead_in(const DeadTime& dead, const TimeSet& times, size_t& work) {
   const auto [low, high] = dead.before;
   const Nanos start = times.front().start;
@@ -86,18 +99,20 @@ TimeSet DeadTimes::dead_in(const DeadTime& dead, const TimeSet& times, size_t& w
 
 void DeadTimes::thin(Layer& layer, size_t first, std::span<Mask> masks) {
   if (all_.empty()) return;
-  TimeSet times = crowded_times(layer, first, masks);
+  size_t entries = 0;
+  TimeSet times = crowded_times(layer, first, masks, entries);
   for (size_t index = 0; index < all_.size() && !times.empty(); ++index) {
     Tried& tried = all_[index];
     if (tried.wait > 0) {
       --tried.wait;
       continue;
     }
+    if (expected(tried.dead, times) * kEntriesPerEvent > static_cast<double>(entries)) continue;
     size_t work = 0;
     const size_t cleared = clear(layer.ticks(), dead_in(tried.dead, times, work), first, masks);
-    const bool paid = work < kLittleWork || cleared > kEntriesPerEvent * work;
+    const bool paid = cleared + entries / kEntriesPerStake > kEntriesPerTry + kEntriesPerEvent * work;
     tried.wait = tried.pause = paid ? 0 : std::min(2 * tried.pause + 1, kLongestPause);
-    if (cleared > 0) times = crowded_times(layer, first, masks);
+    if (cleared > 0) times = crowded_times(layer, first, masks, entries);
   }
 }
 

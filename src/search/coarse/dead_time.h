@@ -22,6 +22,8 @@ class DeadTimes {
     uint32_t wait = 0;
   };
 
+  // About how many events dead_in() would take.
+  double expected(const DeadTime& dead, const TimeSet& times);
   // Most of `times` that are dead, and perhaps others. Adds the events that it took to `work`.
   TimeSet dead_in(const DeadTime& dead, const TimeSet& times, size_t& work);
 
