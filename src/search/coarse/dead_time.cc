@@ -107,7 +107,9 @@ void DeadTimes::thin(Layer& layer, size_t first, std::span<Mask> masks) {
       --tried.wait;
       continue;
     }
-    if (expected(tried.dead, times) * kEntriesPerEvent > static_cast<double>(entries)) continue;
+    // A skim of pairs has few events beside its crowds, but nothing tells how few.
+    const bool is_beside = !layer.is_whole() && &pass_.selection(tried.dead.filter).layer() == &layer;
+    if (!is_beside && expected(tried.dead, times) > static_cast<double>(entries)) continue;
     size_t work = 0;
     const size_t cleared = clear(layer.ticks(), dead_in(tried.dead, times, work), first, masks);
     const bool paid = cleared + entries / kEntriesPerStake > kEntriesPerTry + kEntriesPerEvent * work;
