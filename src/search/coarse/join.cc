@@ -116,6 +116,7 @@ Survey Join::survey(uint32_t first, uint32_t end, size_t most) {
     survey.end = layer.row(next);
     survey.leaves_next |= next >= edge_;
   }
+  survey.passed.back() = static_cast<int64_t>(pairing_.take_counted());
   if (candidates_.empty()) return survey;
 
   take_those_in_tables();
@@ -140,7 +141,7 @@ Survey Join::survey(uint32_t first, uint32_t end, size_t most) {
       open += (own_[pair] != kYes) | (doubts_[pair] != 0);
     }
     alive_.resize(open);
-    survey.passed.back() = static_cast<int64_t>(before - open);
+    survey.passed.back() += static_cast<int64_t>(before - open);
   }
   for (const uint32_t pair : untried_) doubts_[pair] = 0xFF;
   alive_.append_range(untried_);

@@ -231,7 +231,145 @@ HWY_INLINE size_t count_to(const Ticks& ticks, const Count* counts, size_t word,
   return count * ((tick > first) | (with_its_own & (tick == first)));
 }
 
+// The times from each entry of a word to the next, in 16 bits. A unit is 2 to the power `unit_bits`. Each
+// entry is rounded, and not each gap, so errors don't add up: a sum of gaps that is under 2^15 is off by less
+// than the slack of its first word and that of its last together. A greater one stands for no less.
+struct FineGaps {
+  static constexpr unsigned kMostUp = 15;
+
+  unsigned up(size_t word) const { return ticks.shift_of(word) - std::min(unit_bits, ticks.shift_of(word)); }
+  int slack(size_t word) const { return 3 + (1 << std::min(up(std::min(word, ticks.words() - 1)), kMostUp)); }
+  Nanos base(size_t word) const {
+    return ticks.start_of(word) >> ticks.shift_of(word) << ticks.shift_of(word) >> unit_bits;
+  }
+
+  template <class Count>
+  HWY_INLINE void find(const Count* all, size_t word, uint16_t* HWY_RESTRICT gaps) const {
+    if (word >= ticks.words()) return std::fill_n(gaps, kWord, UINT16_MAX), void();
+    constexpr hn::CappedTag<Count, kWord> kCounts;
+    constexpr hn::Rebind<uint16_t, decltype(kCounts)> kGaps;
+    const Count* counts = all + word * kWord;
+    const int down =
+        std::min<unsigned>(unit_bits - std::min(unit_bits, ticks.shift_of(word)), 8 * sizeof(Count) - 1);
+    const int raise = std::min(up(word), kMostUp);
+    const auto most =
+        hn::Set(kCounts, unit_bits >= ticks.shift_of(word) + 8 * sizeof(Count) ? 0 : UINT16_MAX >> raise);
+    HWY_UNROLL(4)
+    for (size_t at = 0; at < kWord; at += hn::MaxLanes(kCounts)) {
+      const auto between = hn::ShiftRightSame(hn::LoadU(kCounts, counts + at + 1), down) -
+                           hn::ShiftRightSame(hn::LoadU(kCounts, counts + at), down);
+      const auto units = hn::ShiftLeftSame(hn::Min(between, most), raise);
+      if constexpr (sizeof(Count) == sizeof(uint16_t))
+        hn::StoreU(units, kGaps, gaps + at);
+      else
+        hn::StoreU(hn::TruncateTo(kGaps, units), kGaps, gaps + at);
+    }
+    const auto last = static_cast<Nanos>(static_cast<uint64_t>(base(word)) +
+                                         (uint64_t{counts[kWord - 1]} >> down << up(word)));
+    gaps[kWord - 1] =
+        word + 1 == ticks.words()
+            ? UINT16_MAX
+            : std::min<uint64_t>(time_between(last, std::max(last, base(word + 1))), UINT16_MAX);
+  }
+
+  const Ticks& ticks;
+  unsigned unit_bits;
+};
+
+// The pairs of a word's prompts with the entries so far after them.
+struct Lag {
+  uint32_t first, lag;
+  Mask possible, sure;
+};
+
+// Kernels::count_by_lags() but for closeness, on the few words of `prompts`. The others point to the same
+// word. Returns the end of the lags that have any pair.
+constexpr size_t kCountedWords = 32;
+HWY_NOINLINE Lag* list_lags(const Kernels::Reach& reach, const Kernels::Surely& surely, size_t first_word,
+                            std::span<const Mask> prompts, const Mask* delayed, Mask* crowded, Lag* out) {
+  constexpr hn::CappedTag<uint16_t, kWord> kSums;
+  constexpr size_t kSumLanes = hn::MaxLanes(kSums);
+  constexpr int kWindowBits = 13, kMostSlack = 1 << 14;
+  const FineGaps fine{
+      reach.ticks, static_cast<unsigned>(std::bit_width(static_cast<uint64_t>(reach.window) >> kWindowBits))};
+  const auto low = static_cast<int>(surely.window_start >> fine.unit_bits),
+             high = static_cast<int>(reach.window >> fine.unit_bits);
+  const bool starts_late = surely.window_start > 0;
+  alignas(kWord) std::array<uint16_t, (kCountedWords + 1) * kWord> gaps;
+  reach.ticks.visit_counts([&](const auto* counts) HWY_ATTR {
+    for (size_t word = 0; word <= prompts.size(); ++word) {
+      reach.ticks.prefetch(std::min(first_word + word + kCountedWords, reach.ticks.words() - 1));
+      fine.find(counts, first_word + word, &gaps[word * kWord]);
+    }
+  });
+  for (size_t word = 0; word < prompts.size(); ++word) {
+    const int slack = fine.slack(first_word + word) + fine.slack(first_word + word + 1);
+    Mask open = prompts[word];
+    const auto furthest = hn::Set(kSums, high + slack);
+    const int start = starts_late ? low + 1 + slack : 0;
+    const auto sure_start = hn::Set(kSums, start),
+               sure_length = hn::Set(kSums, std::max(high - slack - start + 1, 0));
+    const Mask any = delayed[word], any_next = delayed[word + 1], sure = surely.delayed[word],
+               sure_next = surely.delayed[word + 1], sure_prompts = surely.prompts[word];
+    alignas(kWord) std::array<uint16_t, kWord> sums{};
+    Lag* const own = out;
+    for (uint32_t lag = 1; lag <= Kernels::kNeighbours && open != 0 && slack < kMostSlack; ++lag) {
+      Mask may_be = 0, is_sure = 0;
+      HWY_UNROLL(8)
+      for (size_t at = 0; at < kWord; at += kSumLanes) {
+        const auto sum = hn::SaturatedAdd(hn::Load(kSums, &sums[at]),
+                                          hn::LoadU(kSums, &gaps[word * kWord + at + lag - 1]));
+        hn::Store(sum, kSums, &sums[at]);
+        may_be |= hn::BitsFromMask(kSums, sum <= furthest) << at;
+        is_sure |= hn::BitsFromMask(kSums, sum - sure_start < sure_length) << at;
+      }
+      open &= may_be;
+      *out = {static_cast<uint32_t>((first_word + word) * kWord), lag,
+              open & (any >> lag | any_next << (kWord - lag)),
+              is_sure & sure_prompts & (sure >> lag | sure_next << (kWord - lag))};
+      out += out->possible != 0;
+    }
+    if (open == 0) continue;
+    crowded[word] |= open;
+    for (Lag& each : std::span(own, out)) each.possible &= ~open;
+  }
+  return out;
+}
+
 class TargetKernels final : public Kernels {
+  size_t count_by_lags(const Reach& reach, const Surely& given, size_t first_word,
+                       std::span<const Mask> prompts, const Mask* delayed, Mask* crowded,
+                       std::vector<uint64_t>& out) const override {
+    const Closeness outer = reach.closeness, inner = given.closeness;
+    const Closeness::Columns columns = reach.columns;
+    std::array<Lag, kCountedWords * kNeighbours> lags;
+    size_t sure = 0;
+    for (size_t done = 0; done < prompts.size(); done += kCountedWords) {
+      Lag* const end =
+          list_lags(reach, {{}, given.window_start, given.prompts + done, given.delayed + done},
+                    first_word + done, prompts.subspan(done, std::min(kCountedWords, prompts.size() - done)),
+                    delayed + done, crowded + done, lags.data());
+      Lag* open = lags.data();
+      for (Lag each : std::span(lags.data(), end)) {
+        auto other = [&](size_t column, size_t at)
+                         HWY_ATTR { return hn::LoadU(kBytes, columns[column] + each.first + each.lag + at); };
+        each.possible &= close_bits(outer, columns, each.first, other);
+        each.sure &= each.possible & close_bits(inner, columns, each.first, other);
+        sure += std::popcount(each.sure);
+        each.possible ^= each.sure;
+        *open = each;
+        open += each.possible != 0;
+      }
+      for (const Lag& each : std::span(lags.data(), open)) {
+        for (Mask left = each.possible; left != 0; left &= left - 1) {
+          const uint64_t prompt = each.first + std::countr_zero(left);
+          out.push_back(prompt << 32 | (prompt + each.lag));
+        }
+      }
+    }
+    return sure;
+  }
+
   void lower(const Sphere& sphere, std::span<const uint32_t> points, const uint32_t* others,
              uint8_t* verdicts) const override {
     constexpr hn::CappedTag<uint32_t, kWord> kPoints;
@@ -568,6 +706,15 @@ bool Closeness::set_radius(double steps) {
     squares[index] = static_cast<uint8_t>(std::min(share * share * kLimit, 255.0));
   }
   return true;
+}
+
+// And less than n + 1 steps apart. Each square is rounded up, and the last stands for any difference.
+void Closeness::set_sure_radius(double steps) {
+  squares.fill(255);
+  for (int index = 0; index < 15 && ((index + 1) << shift) < steps - kGridRounding; ++index) {
+    const double share = ((index + 1) << shift) / (steps - kGridRounding);
+    squares[index] = static_cast<uint8_t>(std::ceil(share * share * kLimit));
+  }
 }
 
 }  // namespace corrow::coarse

@@ -37,6 +37,8 @@ struct Closeness {
 
   // `steps` is the radius, in steps of the grid. False if that shuts out nothing.
   bool set_radius(double steps);
+  // After that, turns it into a test that passes only entries within this radius, if both lie on the grid.
+  void set_sure_radius(double steps);
 };
 
 // Tubes around lines that are known only roughly, side by side. See line_distance() in expr/interval_rules.cc
@@ -136,6 +138,19 @@ class Kernels {
   static constexpr size_t kMostLagWords = 256;
   virtual void mark_by_lags(const Reach& reach, size_t most_lags, size_t first_word, std::span<Mask> prompts,
                             const Mask* delayed) const = 0;
+
+  // What makes a pair in reach sure. The masks go beside those of all that may be members.
+  struct Surely {
+    Closeness closeness;
+    Nanos window_start;
+    const Mask* prompts;
+    const Mask* delayed;
+  };
+  // Pairs each prompt with its neighbours in `delayed`, which has one more word. Returns how many pairs are
+  // sure, and appends the others. A prompt whose window may hold more entries is instead added to `crowded`.
+  virtual size_t count_by_lags(const Reach& reach, const Surely& surely, size_t first_word,
+                               std::span<const Mask> prompts, const Mask* delayed, Mask* crowded,
+                               std::vector<uint64_t>& out) const = 0;
 
  protected:
   ~Kernels() = default;

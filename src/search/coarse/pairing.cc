@@ -121,7 +121,7 @@ Pairing::Pairing(Pass& pass, bool in_burst)
 
 bool Pairing::add(uint32_t first, uint32_t end, size_t most, Candidates& out) {
   if (delayed().size() == 0) return true;
-  const size_t first_word = first / kWordEntries, before = out.size();
+  const size_t first_word = first / kWordEntries, before = out.size(), counted = counted_;
   std::array<Mask, kMostWords> room;
   const std::span masks = std::span(room).first(parts_for(end, kWordEntries) - first_word);
   std::ranges::fill(masks, ~Mask{0});
@@ -135,12 +135,13 @@ bool Pairing::add(uint32_t first, uint32_t end, size_t most, Candidates& out) {
       out.push_back(candidate(entry, entry));
   } else if (choice_.way != kByLists) {
     fits = by_neighbours(first_word, masks, most, out);
+    sure_.note(masks.size(), out.size() - before, counted_ - counted);
   } else {
     keep_prompts(first_word, masks);
     dead_[0].thin(prompts_->layer(), first_word, masks);
     fits = by_lists(entries_of(first_word, masks, entries_[0]), most, out);
   }
-  if (!fits) out.resize(before);
+  if (!fits) out.resize(before), counted_ = counted;
   if (!std::is_sorted(out.begin() + before, out.end()))
     hwy::VQSort(out.data() + before, out.size() - before, hwy::SortAscending());
   // A long tick may reach into two stretches of shifts.
@@ -284,6 +285,10 @@ void Pairing::add_crowds(size_t first_word, std::span<Mask> crowded, size_t most
 
 void Pairing::add_neighbours(size_t first_word, std::span<Mask> prompts, std::span<Mask> crowded,
                              Candidates& out) {
+  if (sure_.pays()) {
+    counted_ += sure_.count(reach(), first_word, prompts, crowded, out);
+    return;
+  }
   Layer& layer = prompts_->layer();
   reach();
   const std::span<const Mask> delayed = delayed_->masks(first_word, first_word + prompts.size() + 1);

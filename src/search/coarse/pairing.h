@@ -2,7 +2,7 @@
 
 #include "search/coarse/dead_time.h"
 #include "search/coarse/member_vetoes.h"
-#include "search/coarse/screen.h"
+#include "search/coarse/sure_pairs.h"
 
 namespace corrow::coarse {
 
@@ -39,6 +39,8 @@ class Pairing {
   // kMostWords words. If `out` would get far over `most`, or that would take long, it adds none and returns
   // false.
   bool add(uint32_t first, uint32_t end, size_t most, Candidates& out);
+  // For a count, add() may leave out pairs that are sure. These are those since the last call.
+  size_t take_counted() { return std::exchange(counted_, 0); }
 
  private:
   // Entries, with their codes side by side.
@@ -75,6 +77,8 @@ class Pairing {
   std::array<MemberVetoes, 2> members_;
   bool thins_prompts_ = false;  // While that drops most of them.
   const CloseTest close_;
+  SurePairs sure_{pass_, close_, prompts(), delayed()};
+  size_t counted_ = 0;
   std::optional<Kernels::Reach> reach_;
   int64_t effort_ = 0;  // What add() has left, in words.
   std::array<std::vector<uint32_t>, 2> entries_;

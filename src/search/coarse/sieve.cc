@@ -85,6 +85,31 @@ void Sieve::keep(Layer& layer, size_t first, std::span<Mask> masks, double enoug
   }
 }
 
+void Sieve::keep_sure(Layer& layer, size_t first, std::span<Mask> masks) const {
+  if (at_most_ != kYes || std::ranges::any_of(rest_, &CodeBits::empty, &Term::sure))
+    return std::ranges::fill(masks, 0), void();
+  auto keep_codes = [&](size_t column, auto is_sure) {
+    CodeSet sure;
+    for (size_t code = 0; code < Book::kCodes; ++code)
+      if (is_sure(code)) sure.insert(code);
+    Kernels::best().keep(layer.codes(column), first, sure, masks, false);
+  };
+  for (const Table& table : tables_)
+    keep_codes(table.column, [&](size_t code) { return table.verdicts[code] == kYes; });
+  for (const Term& term : rest_)
+    keep_codes(term.column, [&](size_t code) { return term.sure.words[code / 64] >> code % 64 & 1; });
+  for (const std::vector<Sieve>& options : choices_) {
+    std::vector<Mask> any(masks.size()), own;
+    for (const Sieve& option : options) {
+      if (!option.classes().empty()) continue;
+      own.assign_range(masks);
+      option.keep_sure(layer, first, own);
+      std::ranges::transform(any, own, any.begin(), std::bit_or());
+    }
+    std::ranges::copy(any, masks.begin());
+  }
+}
+
 void Sieve::prefetch(Layer& layer, size_t word) const {
   for (const Table& table : tables_ | std::views::take(2)) {
     const CodeColumn& column = layer.codes(table.column);

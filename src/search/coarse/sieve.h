@@ -34,6 +34,9 @@ class Sieve {
   // has seen to clear few, and tries no more once a word has `enough` bits on average.
   void keep(Layer& layer, size_t first, std::span<Mask> masks, double enough);
 
+  // Clears all bits but those of entries that surely pass by its tables, its own classes aside.
+  void keep_sure(Layer& layer, size_t first, std::span<Mask> masks) const;
+
   // For keep(), which will soon be asked for that word.
   void prefetch(Layer& layer, size_t word) const;
 
