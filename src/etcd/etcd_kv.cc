@@ -52,7 +52,7 @@ bool same_keys(const api::RangeResponse& a, const api::RangeResponse& b) {
   const auto identity = [](const api::KeyValue& kv) {
     return std::pair(std::string_view(kv.key()), kv.mod_revision());
   };
-  return a.more() == b.more() && std::ranges::equal(a.kvs(), b.kvs(), {}, identity, identity);
+  return std::ranges::equal(a.kvs(), b.kvs(), {}, identity, identity);
 }
 
 }  // namespace
@@ -183,11 +183,13 @@ Kv::Listing EtcdKv::list() {
               std::clamp<int64_t>(kPageBytes * page.size() / response.ByteSizeLong(), 1, kMostPageKeys);
         },
         [&](Link& further, Context& context) {
-          request.set_keys_only(true);  // The values have their checksums.
+          api::RangeRequest same = request;
+          same.set_keys_only(true);  // The values have their checksums.
+          if (more) same.set_range_end(page.back().key + '\0');
           api::RangeResponse theirs;
-          expect_ok(further.kv.Range(&context, request, &theirs));
+          expect_ok(further.kv.Range(&context, same, &theirs));
           note(further, theirs.header());
-          return same_keys(response, theirs);
+          return !theirs.more() && same_keys(response, theirs);
         },
         kPageBytes);
     if (more) request.set_key(page.back().key + '\0');

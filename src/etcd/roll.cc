@@ -12,9 +12,9 @@ namespace {
 constexpr Duration kLeastHeadStart = 10ms;
 constexpr Duration kSilence = 300ms;
 
-Bytes members_in(const api::MemberListResponse& list) {
-  Bytes members;
-  for (const api::Member& member : list.members()) members += member.SerializeAsString();
+std::set<Bytes> members_in(const api::MemberListResponse& list) {
+  std::set<Bytes> members;
+  for (const api::Member& member : list.members()) members.insert(member.SerializeAsString());
   return members;
 }
 
@@ -68,7 +68,7 @@ Roll::Roll(Client& client) : client_(client) {
     }));
   }
   std::set<uint64_t> present;
-  if (!collect(entries_.size()).empty()) {
+  if (!collect(entries_.size()).empty() && !have_shrunk_) {
     for (const Entry& entry : entries_) {
       if (entry.list.header().cluster_id() == list.header().cluster_id())
         present.insert(entry.list.header().member_id());
@@ -134,7 +134,8 @@ void Roll::ask(Entry& entry) {
   entry.member.cluster.AsyncMemberList(&entry.list_context.emplace(), {}, &queue_)
       ->Finish(&entry.list, &entry.status, step(entry, [this, &entry] {
         --entry.awaited;
-        entry.broken = !entry.status.ok() || members_in(entry.list) != members_;
+        entry.broken = !entry.status.ok() || !std::ranges::includes(members_, members_in(entry.list));
+        have_shrunk_ |= std::cmp_less(entry.list.members_size(), members_.size());
       }));
 }
 
@@ -182,7 +183,7 @@ bool Roll::review() {
       if (entry.is_busy() && Clock::now() > entry.asked_at + kSilence) Client::pass_over(entry.member);
     }
   }
-  return std::ranges::none_of(entries_, &Entry::broken);
+  return !have_shrunk_ && std::ranges::none_of(entries_, &Entry::broken);
 }
 
 }  // namespace corrow::etcd

@@ -19,11 +19,11 @@ class Roll {
   ~Roll();
 
   // At least each revision that was made after this, and that witnesses had applied before the call. nullopt
-  // if too few answer, or the members have changed; it is then of no more use.
+  // if too few answer, or a member has joined; it is then of no more use.
   std::optional<Kv::Revision> call();
   // That any member has given.
   Kv::Revision highest() const;
-  // Blames the members that have long been silent. False if any can't answer again.
+  // Blames the members that have long been silent. False if any can't answer again, or has left.
   bool review();
 
  private:
@@ -39,7 +39,8 @@ class Roll {
 
   Client& client_;
   grpc::CompletionQueue queue_;
-  Bytes members_;
+  std::set<Bytes> members_;
+  bool have_shrunk_ = false;
   std::list<Entry> entries_;  // Those that answered last time come first.
   Duration usual_time_{};
   size_t steps_ = 0;  // In the queue.

@@ -368,6 +368,22 @@ BUGS |= {
         "false",
         ATOMIC,
     ),
+    "reads_without_any_witness": by_test(
+        "etcd_test",
+        "RollTest.*",
+        "src/etcd/roll.cc",
+        "collect(entries_.size() - may_be_absent)",
+        "collect(entries_.size() - may_be_absent - 1)",
+        EXACT,
+    ),
+    "overlooks_a_new_witness": by_test(
+        "etcd_test",
+        "RollTest.*",
+        "src/etcd/roll.cc",
+        "!std::ranges::includes(members_, members_in(entry.list))",
+        "false",
+        EXACT,
+    ),
     "publishes_an_outdated_offer": by_test(
         "dataset_test", "Offers.*", "src/load/offers.cc", "saved->changed > offer.revision()", "false", ATOMIC
     ),
