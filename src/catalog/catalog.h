@@ -109,7 +109,7 @@ class Catalog {
 
   CatalogView view() const;
 
-  // Returns once view() shows every commit that had returned, anywhere, before this call. Throws kRetry.
+  // Returns once view() shows every commit that any node's view had shown before this call. Throws kRetry.
   void sync();
 
   // Waits for view() to show a later revision than `seen`, and asks no one. False if `deadline` came first.

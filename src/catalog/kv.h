@@ -53,7 +53,7 @@ class Kv {
 
   virtual ~Kv() = default;
 
-  // Linearizable: at least the revision of every commit that had returned, anywhere, before this call.
+  // At least every revision that list() or watch() had reported, anywhere, before this call.
   virtual Revision revision() = 0;
 
   // Every key, at one revision that is at least revision().

@@ -84,7 +84,8 @@ struct Etcd::State {
       sleep_for(std::max(kCalmPeriod, client.outage_pause()), stop);
     } else if (settled) {
       const auto due = Clock::now() + kDiscoveryPeriod;
-      while (sleep_for(kCalmPeriod, stop) && !in_doubt && Clock::now() < due) {
+      const auto awaits_vote = [this] { return member.runs() && !client.votes(); };
+      while (sleep_for(kCalmPeriod, stop) && !in_doubt && !awaits_vote() && Clock::now() < due) {
       }
     } else if (!report.running()) {
       sleep_for(settling_pause, stop);

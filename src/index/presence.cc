@@ -99,8 +99,7 @@ void add_events(Presences& presences, std::span<const Nanos> times, std::span<co
     marks.resize(std::min<size_t>(kBlockRows, times.size() - first));
     mark(marks, columns, first);
     for (size_t row = 0, end = 0; row < marks.size(); row = end) {
-      while (++end < marks.size() && marks[end] == marks[row]) {
-      }
+      while (end < marks.size() && marks[end] == marks[row]) ++end;
       const auto [entry, is_new] = known.try_emplace(marks[row]);
       if (is_new) [[unlikely]] {
         if (const auto label = label_at(columns, first + row)) entry->second = &(*presences)[*label];
