@@ -130,3 +130,29 @@ These changes add 270 lines to the server, 210 of them for shared commits. A sea
 - Compare builds by counts, or on the same machines in turn. Record stolen time: the leader's decides the rate of loads.
 - Don't run 200 loaders beside 200 nodes on a machine that others use. Each node keeps up to 64 MB of old timelines during such a load.
 - **Not run:** 1,000 nodes; full segments; a doubling; voters that fail under the load; etcd 3.5, of which neither conda-forge nor Debian 12 has a build.
+
+## A second look, on one machine
+
+40 nodes on ten shared cores each loaded 40 small runs, once for each build. The second has [the roll](roll-call.md), paced polls, one memo for loads that were noted together, and cheaper packing of codes.
+They were not measured apart, and none has run with 240 loaders. The pacing does nothing at 40 nodes; at 240 it should halve the polls at least.
+
+| | Before | After |
+|---|---|---|
+| All saved, s | 37 | 32 |
+| Appends: median; p99, s | 0.34; 0.65 | 0.25; 0.47 |
+| Small searches | 0.19; 0.33 | 0.09; 0.21 |
+| CPU of etcd; the relays; other nodes, s | 93; 82; 152 | 86; **87**; 126 |
+
+So the voters' CPU has hardly changed: what the reads save, five streams in place of three probably spend. **The roofline is their network.** A small load changes 1.25 kB of keys and values, and each goes to every node.
+At 336 loads a second and 240 nodes that is 14 MB/s from each relay, where one pair of those machines carried 33. zlib packs 40 changes 1.7 times.
+Not tried: packing commits, and one relay that sends all bulk commits, so that the leader has fewer rounds.
+
+| | Before | After |
+|---|---|---|
+| Ten years' catalog, 993 listings: a member; its relay, MB | 707; 365 | 458; 366 |
+
+The member's peak came from the voters' own listings, in pages of 65,536 keys. They now have 16,384, and Go gives freed pages back at once. Those two were measured together.
+Each page makes etcd walk all later keys, so the further witnesses are told where it ends.
+
+**Doubling,** from 20 nodes with 1,600 segments to 40: within about 30 s the new nodes tested 51% of a search's rows, and the busiest node 1.21 times the mean.
+By stored bytes they had seemed to stall at 35%, which is what half looks like until the old copies are swept.

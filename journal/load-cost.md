@@ -33,3 +33,25 @@ Direct writes would spare that, but the holders need the index in memory.
 They are not in Corrow's processor time on this machine, and were not measured on the others. At 90,000 entries a second each machine sends 11.6 MB/s, receives as much and writes as much.
 Their traffic went through tunnels on the same core, and [one pair carried only 33 MB/s](scale.md). Some of their disks [took 25 MB/s](raw-limits.md#memory-for-incoming-writes), which alone allows 190,000 entries a second.
 So the suspects are the links and the disks, and the cure would be fewer bytes: four copies of 32.
+
+## With skims and presences
+
+`experiments/catalog/load_cpu.py`: 12 million entries through one of five nodes. The three builds ran at once on three cores. These are ns an entry, from one run; the kernel's share varies by a third between runs.
+"After" also has a cheaper choice of skims.
+
+| | 0.6.2 | Before | After |
+|---|---|---|---|
+| `harsh`: the gateway's user time; all nodes in all | 236; 832 | 388; 822 | 375; 929 |
+| Detector 687414 | 185; 619 | 341; 918 | 315; 869 |
+
+So the gain is within the noise, and a load costs 1.1 to 1.4 times what it did in 0.6.2. The profile is flat: zeroing pages 10%, copies 9%, switches between threads 13%, skims 6%.
+
+| Change | By itself |
+|---|---|
+| Packing codes found its sample's commonest in quadratic time | It was 2.6% of a large load, and 6.8% of all CPU under small ones. It has left the top of the profile |
+| Presences look a label up once for each stretch | They were 1.6% on `harsh`, so no culprit. On 687414 they are still 1.5% |
+| Buffers are kept for a minute while a load runs, since a slow machine needs over 5 s for a segment | Not measured. Faults in the gateway's copies were 4% |
+| When all machines load, each keeps one of its segments' four copies | A quarter fewer bytes on the network, by count. Not timed |
+
+**An append** of 100 rows, on twelve nodes that shared four cores, took 55 ms: 7 for its sync, 8 for the pack, 6 for the segment, 17 for the commit and 7 for the memo. With 9 MB it took 155, of which 27 to receive and 59 for the packs.
+The sync could run while the batch arrives, for 6%. We left it, since a writer that has been taken over would then store more batches.

@@ -30,3 +30,12 @@ At first it looked again as soon as it had a result, so a hundred watchers searc
 Every watcher got each pair once. But 200 searches a second do slow the appends of so small a cluster, so that target is missed. Where the time goes was not measured.
 
 A trim can't be told by the watermark alone, since the next run may have passed the old one by the next look. So when the runs' revision changes, the watch reads their ends.
+
+**Half of the watchers' cost was their `latest`.** A look now names the snapshot that it last saw, and a gateway that has further appends answers from its own copy.
+`experiments/catalog/watchers.py`, with five nodes on four cores:
+
+| | An append's median, ms: alone, watched | Cores while watched: nodes, etcd |
+|---|---|---|
+| Before | 32, 103 | 1.3, 1.2 |
+| With [the roll](roll-call.md), twice, earlier on | 35, 69; 39, 71 | 1.7, 1.0; 2.1, 1.1 |
+| And `after`, with cheaper searches too | 35, 44 | 0.8, 0.2 |

@@ -15,6 +15,7 @@ from dataclasses import replace
 from pathlib import Path
 from threading import Timer
 
+import numpy as np
 import observer
 from corrow.local import LocalCluster
 from corrow.local.node import end_all, start_all
@@ -95,13 +96,25 @@ def empty():
 
 
 def double():
-    old = len(cluster.nodes)
-    grow(2 * old)
-    for _ in range(6):
-        time.sleep(15)
+    """By the rows that a count of all pairs tests. Stored bytes include copies that await their sweep."""
+
+    def searched():
         nodes = observer.status(cluster.config, counters=True)["nodes"]
-        stored = [(node["counters"] or {}).get("index_bytes_stored", 0) for node in nodes]
-        observer.say("doubled", new_nodes_share=sum(stored[old:]) / sum(stored))
+        return np.array(
+            [
+                sum(n for name, n in node["counters"].items() if name.endswith("_rows_searched"))
+                for node in nodes
+            ]
+        )
+
+    old, pairs = len(cluster.nodes), observer.count(cluster.config)
+    grow(2 * old)
+    for _ in range(4):
+        time.sleep(15)
+        before = searched()
+        assert observer.count(cluster.config) == pairs, "wrong answer"
+        rows = searched() - before
+        observer.say("doubled", new_nodes_share=rows[old:].sum() / rows.sum(), most=rows.max() / rows.mean())
 
 
 try:
