@@ -9,7 +9,7 @@ namespace {
 
 constexpr uint32_t kStretchRows = 1 << 16;
 // So that kept rows leave the cache's room to the index.
-constexpr size_t kMostStretchBytes = 2 * kStretchRows;
+constexpr size_t kMostStretchBytes = 4 * kStretchRows;
 // A full stretch starts afresh once it has refused so much. Sooner, a search of more than fits would never
 // find a row again.
 constexpr size_t kMostRefusedBytes = 8 * kMostStretchBytes;

@@ -344,6 +344,23 @@ TEST(ReadWrite, ASessionGoesElsewhereForWhatIsRottenOrNotItsOwn) {
   }
 }
 
+TEST(ReadWrite, EachOfTheRangesThatAreReadTogetherIsChecked) {
+  TestCluster cluster(5);
+  cluster.fill(0, 1);
+  const Saved& segment = cluster.saved[0];
+  cluster.flip(cluster.nodes_of(segment.address.volume)[0], segment.object(), 5500);
+  std::vector<Address> ranges;
+  for (const uint32_t offset : {1000, 5000, 6000})
+    ranges.push_back({segment.address.volume, segment.address.object, 0, offset, 1000,
+                      checksum(segment.bytes.substr(offset, 1000))});
+  for (const NodeId node : cluster.running()) {
+    Bytes got(6000, '?');
+    cluster[node].storage.reader().session()->read_together(ranges, got);
+    EXPECT_TRUE(got.starts_with(segment.bytes.substr(1000, 1000)));
+    EXPECT_TRUE(got.ends_with(segment.bytes.substr(5000, 2000)));
+  }
+}
+
 TEST(ReadWrite, AnAddressMustNameCommittedBytes) {
   TestCluster cluster(5);
   Saved record = cluster.write_segment(0, 100);

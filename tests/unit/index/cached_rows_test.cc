@@ -110,9 +110,9 @@ TEST(CachedRows, AFewCostOnlyTheirUnitsAndThenNothing) {
 TEST(CachedRows, TakeLittleOfTheCacheAndMakeWayForThoseNowWanted) {
   Dice dice(1);
   Stored stored(1, 8 * kBlockRows);
-  for (int turn = 0; turn < 10; ++turn) stored.cost_of(stored.one_in(200, dice), stored.all_columns);
+  for (int turn = 0; turn < 40; ++turn) stored.cost_of(stored.one_in(200, dice), stored.all_columns);
   EXPECT_GT(stored.counters["index_cache_bytes"], stored.table.rows);
-  EXPECT_LT(stored.counters["index_cache_bytes"], 3 * stored.table.rows);
+  EXPECT_LT(stored.counters["index_cache_bytes"], 6 * stored.table.rows);
   const Rows wanted = stored.one_in(150, dice);
   EXPECT_TRUE(std::ranges::any_of(std::views::iota(0, 100),
                                   [&](int) { return stored.cost_of(wanted, stored.all_columns) == 0; }));
