@@ -40,6 +40,7 @@ def add_arguments(parser: ArgumentParser) -> None:
     setup.add_detector(parser)
     observatory.add_arguments(parser)
     parser.add_argument("--rows", nargs="+", choices=_ROWS, default=_ROWS, help="to measure")
+    parser.add_argument("--lower-rates", nargs="*", type=float, default=[], help="for `standard`, first")
     parser.add_argument("--searches", type=int, default=1000, help="for each row, unless --seconds end first")
     parser.add_argument("--flood-seconds", type=float, default=30, help="of the overload")
     parser.add_argument("--capacity", type=float, help="standard counts a second; else it is measured")
@@ -74,6 +75,9 @@ class Trial:
         report.at_most("  a node's CPU", [np.median(busy_ms) - np.median(idle_ms)], 0.5, "ms")
 
     def standard(self) -> None:
+        seconds = self._seconds(self.options.rate)
+        for rate in self.options.lower_rates:
+            self.busy.send(f"standard, {rate:g} a second", self._drawn_counts(rate, seconds), seconds)
         outcomes = self._counts("standard")
         report.at_most("standard searches, counted: p99", [_p99(outcomes)], 0.25, "s")
         report.at_most("calls beyond one for each node", [self.busy.used.extra_calls(len(outcomes))], 5, "%")

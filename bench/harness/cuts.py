@@ -53,9 +53,10 @@ class ByRun:
     first_run: int
     run_seconds: int
     unit: str = ""
+    runs_each: int = 1
 
     def search(self) -> dict[str, Any]:
-        starts = [0, *range(self.first_run + 1, self.first_run + len(self.values)), 2**31]
+        starts = [0, *(self.first_run + k * self.runs_each for k in range(1, len(self.values))), 2**31]
         values = {f"{starts[k]}-{starts[k + 1] - 1}": value for k, value in enumerate(self.values)}
         return {"by": "run", "values": values} | ({"unit": self.unit} if self.unit else {})
 

@@ -254,7 +254,8 @@ class Analyst:
         runs = self._detector["corrections"]
         error = Random(f"{self._checked} {self._muon} {name}")
         values = tuple(round(run[key] + error.gauss(0, 1 if unit else 0.002), 5) for run in runs)
-        return ByRun(name, values, runs[0]["run"], self._detector["run_seconds"], unit)
+        each = runs[1]["run"] - runs[0]["run"] if runs[1:] else 1
+        return ByRun(name, values, runs[0]["run"], self._detector["run_seconds"], unit, each)
 
     @cached_property
     def _corrected(self) -> tuple[tuple[Definition, ...], float, float, float]:

@@ -20,6 +20,7 @@ class History:
     dataset: str
     detector: Detector
     runs: range
+    runs_per_correction: int = 1
 
     @property
     def start(self) -> int:
@@ -31,7 +32,8 @@ class History:
 
     @cached_property
     def described(self) -> Description:
-        return self.detector.describe(self.runs)
+        described = self.detector.describe(self.runs)
+        return described | {"corrections": described["corrections"][:: self.runs_per_correction]}
 
     def connect(self) -> corrow.Database:
         return corrow.connect(self.config, self.dataset)
@@ -42,6 +44,9 @@ def add_arguments(parser: ArgumentParser, remote: bool = False) -> None:
     parser.add_argument("--run-seconds", type=int, default=4000, help="the length of a run")
     parser.add_argument("--raw-bytes", type=int, default=16, help="mean size of the history's raw records")
     parser.add_argument("--dataset", default="main", help="that holds the history")
+    parser.add_argument(
+        "--runs-per-correction", type=int, default=1, help="that share a row of an analyst's table"
+    )
     if remote:
         parser.add_argument(
             "--config",
@@ -70,4 +75,5 @@ def anywhere(options: Namespace) -> Iterator[History]:
 
 def _described(options: Namespace, config: Path) -> History:
     detector = setup.detector(options, run_seconds=options.run_seconds, raw_bytes=options.raw_bytes)
-    return History(config, options.dataset, detector, detector.runs_for(options.entries))
+    runs = detector.runs_for(options.entries)
+    return History(config, options.dataset, detector, runs, options.runs_per_correction)

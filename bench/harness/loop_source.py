@@ -115,8 +115,8 @@ class Source:
         match uses.get(name):
             case Quantity(_, text):
                 return self._formula(text, uses, row)
-            case ByRun(_, values, first, seconds):
-                run = f"(time[{row}] - {START}) / {seconds * SECOND} + 1 - {first}"
+            case ByRun(_, values, first, seconds, _, each):
+                run = f"((time[{row}] - {START}) / {seconds * SECOND} + 1 - {first}) / {each}"
                 return self._cell(values, f"std::clamp<int64_t>({run}, 0, {len(values) - 1})")
             case ByBin(_, values, by, width):
                 place = f"{self._formula(by, uses, row)} / {self._value('double', width)}"

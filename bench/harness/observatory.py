@@ -18,6 +18,11 @@ from bench.harness.mix import SHARES, Mix, Request
 from bench.harness.readings import Reading
 
 Disturbance = Callable[[], AbstractContextManager[object]]
+_TRAITS: dict[str, Callable[[Request], bool]] = {
+    "on `latest`": lambda request: request.latest,
+    "with tables": lambda request: "tables" in request.search,
+    "with neither": lambda request: not request.latest and "tables" not in request.search,
+}
 
 
 def add_arguments(parser: ArgumentParser) -> None:
@@ -117,6 +122,9 @@ class Observatory:
         for kind in SHARES:
             if seconds := seconds_of(outcomes, kind):
                 report.latencies(f"  {kind}", seconds)
+        for name, has in _TRAITS.items():
+            if seconds := [outcome.seconds for outcome in outcomes if has(outcome.request)]:
+                report.latencies(f"  those {name}", seconds)
         report.latencies("  all of under a million pairs", seconds_of_small(outcomes))
         if fetches := [outcome.fetch_seconds for outcome in outcomes if outcome.fetch_seconds]:
             report.latencies("  fetches", fetches)
