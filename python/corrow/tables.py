@@ -8,6 +8,7 @@ from array import array
 from base64 import b64encode
 from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import suppress
+from functools import lru_cache
 from itertools import chain
 from typing import Any
 
@@ -113,15 +114,25 @@ def _by_keys(table: Json, keys: list[Any], values: list[Any]) -> tuple[Json, Jso
             return table | by_run | {"values": dict(zip(runs, kept, strict=True))}, sent | by_run | {
                 "runs": _packed(runs)
             }
-    rows = [_ranges(key, by[: len(by) - len(axes)]) for key in keys]
+    read = _remembered_keys if {*map(type, keys)} == {str} else _read_keys
+    texts, ends = read(tuple(keys), tuple(by[: len(by) - len(axes)]))
+    return table | {"values": dict(zip(texts, kept, strict=True))}, sent | {"keys": ends}
+
+
+def _read_keys(keys: tuple[Any, ...], by: tuple[str, ...]) -> tuple[list[str], str]:
+    """As they are kept, and as they are sent."""
+    rows = [_ranges(key, by) for key in keys]
     texts = [
         ", ".join(str(first) if first == last else f"{first}-{last}" for first, last in row) for row in rows
     ]
-    ends = array("q", chain.from_iterable(chain.from_iterable(rows)))
-    return table | {"values": dict(zip(texts, kept, strict=True))}, sent | {"keys": _packed(ends)}
+    return texts, _packed(array("q", chain.from_iterable(chain.from_iterable(rows))))
 
 
-def _ranges(key: Any, by: list[str]) -> list[tuple[int, int]]:
+# An analyst's tables mostly have the same keys, and text takes ten times as long to read as their values.
+_remembered_keys = lru_cache(maxsize=4)(_read_keys)
+
+
+def _ranges(key: Any, by: tuple[str, ...]) -> list[tuple[int, int]]:
     """The first and last value of each part. The keys of TOML and JSON are text, as in "4100-4200, 1"."""
     parts = key.split(",") if isinstance(key, str) else key if isinstance(key, tuple) else [key]
     with suppress(TypeError):

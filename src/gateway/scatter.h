@@ -11,6 +11,7 @@
 #include "gateway/ledger.h"
 #include "membership/peers.h"
 #include "worker/homes.h"
+#include "worker/tolls.h"
 
 namespace corrow {
 
@@ -40,6 +41,7 @@ class Scatter {
     Counts& counts;
     size_t most_direct = SIZE_MAX;  // With more first calls than this, they go by branches.
     size_t nodes = 0;               // Of the Grid, if it is known.
+    Tolls* tolls = nullptr;         // Unless the nodes are few.
     // Told of each busy node's backlog.
     std::function<void(NodeId, size_t)> on_backlog;
   };
@@ -183,7 +185,8 @@ class Scatter {
   const std::shared_ptr<const Timeline> timeline_;
   const Context context_;
   Peers& peers_ = context_.peers;
-  const std::shared_ptr<const Homes::Prices> prices_ = context_.homes.prices();
+  const std::shared_ptr<const Homes::Prices> prices_ =
+      context_.homes.prices(context_.tolls ? context_.tolls->all() : std::vector<uint8_t>());
   const std::shared_ptr<const Bursts> bursts_ = context_.homes.bursts();
   const Clock::time_point started_ = Clock::now();
   const uint64_t first_id_ = random_id();  // Nodes know a call by this plus its number.

@@ -64,6 +64,7 @@ void Scatter::judge(std::span<const Answer> answers) {
     const auto& [node, attention] = given.emplace_back(
         calls_.at(id).node, Attention{took, reply->work, reply->busy, reply->backlog, reply->disk});
     pass_on_backlog(node, attention);
+    if (context_.tolls) context_.tolls->hear(node, reply->toll);
     Worker& judged = worker(node);
     judged.share = attention.standard();
     judged.work += attention.work;

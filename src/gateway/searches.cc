@@ -176,6 +176,8 @@ class Searches::Result : public Download {
     Scatter::Context context = owner_.context_;
     if (level_in_force(owner_.catalog_.view()) >= kLevel7) context.most_direct = kMostDirectCalls;
     context.nodes = owner_.nodes_;
+    if (context.nodes > 0) context.tolls = &owner_.tolls_;
+    query_.tolls = owner_.tolls_.list();
     scatter_.emplace(std::move(query_), timeline_, search_.schema(), slices,
                      Ledger(stretch_.until, stretch_.density), std::move(context));
     planned_in_ = Clock::now() - began_;
@@ -211,6 +213,7 @@ Searches::Searches(const Catalog& catalog, Datasets& datasets, ObjectReader& rea
     : catalog_(catalog),
       datasets_(datasets),
       cache_(worker.cache()),
+      tolls_(worker.tolls()),
       door_(peers.unjudged(), worker.backlog(), worker.forecast(), worker.cores(),
             counters["searches_refused"]),
       branches_(peers.self(), peers.unjudged(), counters),
@@ -228,7 +231,7 @@ Searches::Searches(const Catalog& catalog, Datasets& datasets, ObjectReader& rea
 // Most gateways have few searches, and each would else begin with dozens of handshakes.
 void Searches::greet_neighbours(const std::stop_token& stop) {
   const std::vector<NodeId> nodes = context_.homes.nodes();
-  if (nodes.size() <= kMostDirectCalls) return;
+  if (nodes.size() <= kMostDirectCalls || level_in_force(catalog_.view()) < kLevel7) return;
   nodes_ = nodes.size();
   const std::vector<NodeId> neighbours = Grid(context_.peers.self(), nodes.size()).neighbours(nodes);
   for (const NodeId node : neighbours) {

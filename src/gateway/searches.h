@@ -31,6 +31,7 @@ class Searches {
   const Catalog& catalog_;
   Datasets& datasets_;
   SegmentCache& cache_;
+  Tolls& tolls_;
   Door door_;
   Branches branches_;
   Allowance allowance_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 #include <map>
 #include <ranges>
 #include <utility>
@@ -25,6 +26,7 @@ constexpr Duration kLongestHold = 30s;
 constexpr Duration kTick = 4ms;
 constexpr Duration kLeastPingPatience = 12ms;
 constexpr Duration kMostPingPatience = 300ms;
+constexpr std::chrono::duration<double> kMemoryOfPings = 4s;
 constexpr Duration kLongestUsualCall = 50ms;
 // Between pings to a node that is alive but slow, and to one that is silent.
 constexpr Duration kBusyGap = 50ms;
@@ -189,7 +191,6 @@ Duration Health::ping_patience() const {
 std::vector<NodeId> Health::review() {
   const auto now = Clock::now();
   std::vector<NodeId> due;
-  round_trip_ -= round_trip_ / 1024;  // Only trouble brings pings, so good times must lower it by themselves.
   // Silence that most calls have is no reason to ask. A search of hundreds of nodes would ping them all.
   const Duration usual_silence = std::max(ping_patience(), 2 * usual_call_);
   std::erase_if(contacts_, [](const auto& entry) {
@@ -214,6 +215,7 @@ std::vector<NodeId> Health::next_pings(const std::stop_token& stop) {
       return entry.second.calls > 0 || entry.second.doubted || (entry.second.pinged && !entry.second.silent);
     });
   };
+  const auto start = Clock::now();
   std::unique_lock lock(mutex_);
   asleep_ = true;
   // A call may have failed before this thread sees it, and its node must still be pinged.
@@ -221,6 +223,8 @@ std::vector<NodeId> Health::next_pings(const std::stop_token& stop) {
   wake_.wait_for(lock, stop, kSilentGap, calling);
   asleep_ = false;
   wake_.wait_for(lock, stop, kTick, [] { return false; });
+  // Only trouble brings pings, so good times must lower it by themselves.
+  round_trip_ = duration_cast<Duration>(round_trip_ * std::exp((start - Clock::now()) / kMemoryOfPings));
   return review();
 }
 

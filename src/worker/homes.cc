@@ -57,9 +57,12 @@ Holders Homes::home_first(const Address& footer, Holders holders, const Prices& 
   return holders;
 }
 
-std::shared_ptr<const Homes::Prices> Homes::prices() const {
+std::shared_ptr<const Homes::Prices> Homes::prices(std::span<const uint8_t> tolls) const {
   std::lock_guard lock(mutex_);
-  return prices_;
+  if (tolls.empty()) return prices_;
+  auto sums = std::make_shared<Prices>(*prices_);
+  for (const auto [node, toll] : tolls | std::views::enumerate) (*sums)[node] += kDearestSpare / 256 * toll;
+  return sums;
 }
 
 std::shared_ptr<const Bursts> Homes::bursts() const {
@@ -89,7 +92,7 @@ void Homes::follow(std::span<const std::shared_ptr<const Timeline>> snapshots, c
   std::vector<uint64_t> volumes;
   for (const auto& timeline : snapshots) {
     for (const Timeline::Segment& segment : closed_segments(*timeline)) {
-      segments.emplace_back(segment.stored.footer, segment.rows, Holders(), segment.stored.event_hz);
+      segments.emplace_back(segment.stored.footer, segment.rows).event_hz = segment.stored.event_hz;
       volumes.push_back(segment.stored.footer.volume);
     }
   }

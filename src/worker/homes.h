@@ -28,7 +28,8 @@ class Homes {
   void follow(std::span<const std::shared_ptr<const Timeline>> snapshots, const HoldersOf& holders_of);
   void deal(std::vector<Held> segments);
 
-  std::shared_ptr<const Prices> prices() const;
+  // With those of Tolls::all() added.
+  std::shared_ptr<const Prices> prices(std::span<const uint8_t> tolls = {}) const;
   // The prices leave these out.
   std::shared_ptr<const Bursts> bursts() const;
   // Those that hold any segment, in order.

@@ -17,7 +17,8 @@ constexpr Seconds kMemory = 1s;
 // A user who takes more than this share of the node's cores counts as keeping it busy.
 constexpr double kBusyShare = 0.1;
 constexpr double kLeastBusyCores = 0.25;
-// A user who has more calls than this on the node at once floods it.
+// A user who has more calls than this on the node at once floods it. But where the calls of many queue, any
+// script has that many, and it takes half as many as all the analysts have.
 constexpr size_t kMostAnalystCalls = 8;
 // How long a flood's unit may wait for short work to ebb, so that a flood slows down but never stops.
 constexpr Duration kLongestGivingWay = 30ms;
@@ -110,7 +111,9 @@ Scheduler::Account& Scheduler::account_of(const std::string& user, bool long_run
   return accounts_.try_emplace({user, long_running}, user).first->second;
 }
 
-bool Scheduler::floods(const std::string& user) const { return calls_.count(user) > kMostAnalystCalls; }
+bool Scheduler::floods(const std::string& user) const {
+  return calls_.count(user) > std::max(kMostAnalystCalls, calls_.count_up_to(kMostAnalystCalls) / 2);
+}
 
 bool Scheduler::others_search(const std::string& user) const {
   const auto& [other, posted] = analysts_[analysts_[0].first == user];

@@ -25,6 +25,7 @@ proto::SliceCall to_message(const Query& query) {
   message.set_request(query.request);
   message.set_level(query.level);
   message.set_shape(query.shape);
+  message.set_tolls(query.tolls);
   return message;
 }
 
@@ -95,7 +96,7 @@ SliceCall decode_call(const Bytes& bytes) {
   if (!this_release().works_at(message.level()))
     fail(Fault::kRetry, "release {} can't plan a search at level {}", this_release().name, message.level());
   SliceCall call{.query = {message.user(), message.dataset(), message.snapshot(), message.request(),
-                           static_cast<Level>(message.level()), message.shape()},
+                           static_cast<Level>(message.level()), message.shape(), message.tolls()},
                  .id = message.id(),
                  .began = Clock::now() - message.age_ns() * 1ns,
                  .long_running = message.long_running(),
@@ -112,6 +113,7 @@ SliceCall decode_call(const Bytes& bytes) {
 Bytes encode(SliceReply reply) {
   proto::SliceReply message;
   message.set_left_out(reply.left_out);
+  message.set_toll(reply.toll);
   message.set_work_ns(reply.work / 1ns);
   message.set_busy(reply.busy);
   message.set_declined(reply.declined);
@@ -143,7 +145,8 @@ SliceReply decode_reply(const Bytes& bytes, const Schema& schema) {
                    .busy = message.busy(),
                    .backlog = message.backlog(),
                    .declined = message.declined(),
-                   .disk = from_message(message.disk())};
+                   .disk = from_message(message.disk()),
+                   .toll = static_cast<uint8_t>(message.toll())};
   uint64_t key = 0;
   for (int i = 0; i < message.tally_size(); i += 2)
     reply.tally[key += message.tally(i)] = message.tally(i + 1);

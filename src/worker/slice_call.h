@@ -27,6 +27,7 @@ struct Query {
   // The cluster's when the search began. Each node plans for itself, and all must plan as this level does.
   Level level = this_release().level;
   uint64_t shape = 0;  // For the Forecast.
+  Bytes tolls;         // As Tolls::list().
   // If set, it makes the request of each call instead, for just those slices. It does not travel.
   std::function<std::string(std::span<const Slice>)> request_for;
 };
@@ -65,6 +66,7 @@ struct SliceReply {
   uint32_t backlog = 0;     // The calls that it has in hand.
   bool declined = false;    // Some spans are still to do because the node is not warm yet.
   DiskWork disk;
+  uint8_t toll = 0;
 };
 
 // What a SliceReply would say so far.

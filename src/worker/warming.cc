@@ -93,6 +93,7 @@ void Warming::take_round(const std::stop_token& stop) {
       segment->was_reached = true;
     }
   }
+  has_all_ = room > 0;
 }
 
 // A search reads whatever is missing, and reports what can't be read.

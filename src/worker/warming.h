@@ -31,6 +31,9 @@ class Warming {
   // have been doing them, and can go on with that.
   std::vector<Slice> take_cold(std::vector<Slice>& slices, const Timeline& timeline) const;
 
+  // Whether all that it holds fits in memory, as a spare too.
+  bool has_all() const { return has_all_; }
+
  private:
   struct Held {
     SegmentInfo stored;
@@ -47,6 +50,7 @@ class Warming {
   const Sources sources_;
   Counter& left_;
   std::atomic<bool> first_round_ = true;
+  std::atomic<bool> has_all_ = false;
   size_t rounds_ = 0;
   mutable std::mutex mutex_;      // For what take_cold() reads.
   std::map<Address, Held> held_;  // By their footers.

@@ -32,11 +32,13 @@ Worker::Worker(Datasets& datasets, SegmentCache& cache, const DiskPace& pace, co
 Bytes Worker::work(const Bytes& request, const std::stop_token& abandoned) {
   ++slice_calls_;
   SliceCall call = decode_call(request);
+  tolls_.merge(call.query.tolls);
   const Admission::Ticket counted = backlog_.admit(call.query.user);
   const Forecast::Ticket foreseen = forecast_.take(call.query.shape, call.began);
   // Less work goes first, but only by so much that none waits for ever.
   call.began += kYieldsToLess * std::min(forecast_.work(call.query.shape), kShortWork);
   auto timeline = datasets_.resolve(call.query.dataset, call.query.snapshot);
+  const auto occupied = call.long_running ? nullptr : tolls_.occupy();
   const auto effort = new_effort(call.id);
   if (const DiskWork disk = effort->disk_work(); disk.slowness > call.most_slowness)
     return encode(handed_back(call, disk));
@@ -54,6 +56,8 @@ Bytes Worker::work(const Bytes& request, const std::stop_token& abandoned) {
   reply.busy = effort->is_amid_work(cores());
   reply.backlog = backlog_.count();
   reply.disk = effort->disk_work();
+  // If its memory is short, so is that of its spares, and they would have to read what it sheds.
+  if (warming_.has_all()) reply.toll = tolls_.own();
   seal_.apply(reply.rows);
   return encode(std::move(reply));
 }

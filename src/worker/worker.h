@@ -9,6 +9,7 @@
 #include "worker/scheduler.h"
 #include "worker/seal.h"
 #include "worker/search_budget.h"
+#include "worker/tolls.h"
 #include "worker/warming.h"
 
 namespace corrow {
@@ -27,6 +28,7 @@ class Worker {
   // The calls that this node has in hand.
   const Admission& backlog() const { return backlog_; }
   const Forecast& forecast() const { return forecast_; }
+  Tolls& tolls() const { return tolls_; }
 
  private:
   Bytes work(const Bytes& request, const std::stop_token& abandoned);
@@ -43,6 +45,7 @@ class Worker {
   const DiskPace& pace_;
   Admission backlog_{"calls for slices", {.each_user = 256, .all = 768}};
   Forecast forecast_;
+  mutable Tolls tolls_;
   SearchBudget budget_;
   std::mutex mutex_;
   std::multimap<uint64_t, Effort> efforts_;  // By call.

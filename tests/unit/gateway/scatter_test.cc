@@ -63,7 +63,9 @@ class ScatterTest : public testing::Test {
             .branches = branches.front(),
             .allowance = allowance,
             .counts = counts,
-            .most_direct = most_direct};
+            .most_direct = most_direct,
+            .nodes = kNodes,
+            .tolls = &tolls};
   }
 
   void set_homes(const std::function<uint32_t(uint32_t row)>& home) {
@@ -90,7 +92,8 @@ class ScatterTest : public testing::Test {
                      .rows = Table::zeros(kSchema, done),
                      .work = node == crawler ? crawler_work : work_of_others,
                      .busy = busy,
-                     .disk = disk_of(node)};
+                     .disk = disk_of(node),
+                     .toll = toll_of(node)};
     for (const auto& [slice, row] : std::views::zip(call.slices, reply.rows.columns[0].values<uint64_t>())) {
       reply.spans.push_back({slice.from, 1});
       row = slice.from.prompt;
@@ -112,6 +115,8 @@ class ScatterTest : public testing::Test {
 
   std::function<void(NodeId, const std::stop_token&)> trouble;
   std::function<DiskWork(NodeId)> disk_of = [](NodeId) { return DiskWork(); };
+  std::function<uint8_t(NodeId)> toll_of = [](NodeId) { return 0; };
+  Tolls tolls;
   std::array<std::array<std::atomic<int>, kNodes>, kSegments> asked{};
   std::atomic<int> long_calls = 0;
   std::optional<NodeId> crawler;  // It does one slice a call, and hardly computes.
@@ -150,6 +155,17 @@ TEST_F(ScatterTest, EachSegmentGoesToItsHomeHoweverUnevenThatIs) {
   set_homes([](uint32_t row) { return row % 2; });
   expect_each_pair_once();
   for (uint32_t row = 0; row < kSegments; ++row) EXPECT_GE(asked[row][row % 2], 1);
+}
+
+TEST_F(ScatterTest, LaterSearchesSpareANodeWithAHighToll) {
+  trouble = [](NodeId node, const std::stop_token& abandoned) {
+    sleep_for(node == 5 ? 50ms : 0ms, abandoned);
+  };
+  toll_of = [](NodeId node) { return node == 5 ? 255 : 0; };
+  // A busy machine may hedge its call, or let the toll grow too old.
+  int searches = 0;
+  for (; searches < 50 && asked[5][5] >= searches; ++searches) expect_each_pair_once();
+  EXPECT_LT(asked[5][5], searches);
 }
 
 TEST_F(ScatterTest, WhatANodeThatIsWarmingDeclinesGoesToItsSpare) {
