@@ -154,7 +154,7 @@ class Database(Connection):
         from corrow.loading import add_columns
 
         name = friends.pinned_name(self, of, "of")
-        return Snapshot.after(self, add_columns(self, events, name, bool(replace), **options))
+        return Snapshot.after(self, add_columns(self, events, name, replace, **options))
 
     def revert(self, run: int, version: int) -> Snapshot:
         """Makes an earlier version of a run the current one."""

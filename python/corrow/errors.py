@@ -25,3 +25,10 @@ class RetryableError(Error):
     """The cluster can't answer now. The same call is safe to repeat."""
 
     exit_status = 75
+
+
+def consent(value: object, what: str) -> bool:
+    """For an option that lifts a safeguard. Any text would count as true, even "no"."""
+    if isinstance(value, str):
+        raise InputError(f"{what} must be True or False, not {value!r}")
+    return bool(value)

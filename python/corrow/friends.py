@@ -42,6 +42,8 @@ def _pinned(search: Json, by_id: Callable[[str], str]) -> Json:
 
 def _name(snapshot: Any, place: str) -> str:
     if isinstance(snapshot, str):
+        if _ID.fullmatch(snapshot):
+            raise InputError(f'{place}: a snapshot\'s id needs its dataset, as in "DATASET@{snapshot}"')
         return snapshot
     if isinstance(getattr(snapshot, "db", None), Connection):
         return f"{snapshot.db.dataset}@{snapshot.id}"

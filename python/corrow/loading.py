@@ -1,5 +1,6 @@
 """Sending whole runs to the cluster."""
 
+import dataclasses
 import time
 import warnings
 from collections.abc import Generator, Iterable, Iterator
@@ -11,7 +12,7 @@ import pyarrow as pa
 
 from corrow import times, workers
 from corrow.connection import Connection
-from corrow.errors import DeniedError, Error, InputError
+from corrow.errors import DeniedError, Error, InputError, consent
 from corrow.gateways import Patience
 from corrow.progress import Progress
 from corrow.sources import (
@@ -31,6 +32,7 @@ from corrow.wire import Call, Json, encode
 _LANE_TIMEOUT_SECONDS = 5  # A node would take over a minute to notice a lane that drops its packets.
 _LEAST_PATIENCE_SECONDS = 6  # A node waits 5 s for a free slot. A second try takes the place of the first.
 _TRIES_WITH_LANES = 2  # After those, the lanes may be what fails.
+_ROW_LABELS = "__index_level_0__"  # As pandas saves them. They would clash between jobs, and between friends.
 
 
 def load_runs(
@@ -52,11 +54,11 @@ def load_runs(
     options = ReadOptions.of(set, **reading)
     request = {"op": operation, "dataset": db.dataset, "set": options.steps, "dry_run": dry_run}
     request |= {
-        "future": bool(future),
+        "future": consent(future, "future"),
         "clock": time.time_ns(),
         "drop_columns": [drop_columns] if isinstance(drop_columns, str) else list(drop_columns),
-        "drop_events": bool(drop_events),
-        "trust_numbers": bool(trust_numbers),
+        "drop_events": consent(drop_events, "drop_events"),
+        "trust_numbers": consent(trust_numbers, "trust_numbers"),
     }
     request |= accepting(time_step)
     if live is not None:
@@ -79,7 +81,10 @@ def load_runs(
 def add_columns(db: Connection, events: Any, of: str, replace: bool, set: Steps = (), **reading: Any) -> Json:
     """One upload, so that the call is atomic."""
     options = ReadOptions.of(set, **reading)
-    request = {"op": "add_columns", "dataset": db.dataset, "of": of, "replace": replace, "set": options.steps}
+    if _ROW_LABELS not in options.inputs():
+        options = dataclasses.replace(options, skip=[*options.skip, _ROW_LABELS])
+    request: Json = {"op": "add_columns", "dataset": db.dataset, "of": of, "set": options.steps}
+    request["replace"] = consent(replace, "replace")
     events = read_once(events)
     while True:
         with suppress(WidenedError):

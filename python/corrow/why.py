@@ -1,6 +1,6 @@
 """What drops an event, or a pair, from a search."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence, Set
 from typing import Any
 
 import numpy as np
@@ -19,7 +19,13 @@ Ask = Callable[[list[Sequence[int]]], Query]
 
 
 def why(ask: Ask, events: Any) -> pa.Table:
-    """`events` is a list of [run, event], or a table or file. Of a result, the prompts are taken."""
+    """`events` is as in a search's scope. Of a result, the prompts are taken."""
+    if isinstance(events, Mapping) and all(
+        str(run).isdecimal() and isinstance(own, Iterable) for run, own in events.items()
+    ):
+        events = [(int(run), event) for run, own in events.items() for event in own]
+    if isinstance(events, Set | zip):
+        events = list(events)
     if isinstance(events, np.ndarray) and events.dtype.names is None:
         events = events.tolist()
     if not isinstance(events, list | tuple) or any(isinstance(each, Mapping) for each in events):

@@ -161,8 +161,8 @@ class Parser {
     }
     if (tests.size() == 2 && !value->kind.unknown && value->kind != kPlain)
       since(first).refuse(
-          "this looks like a range, but `in` asks for just these two values. Write `1 <= energy <= 2` for a "
-          "range, or else `==` and `or`.");
+          "this looks like a range, but `in` asks for just these two values. For a range write "
+          "`LOW <= energy <= HIGH`, or else use `==` and `or`.");
     const NodePtr any = builder_.apply(Op::kOr, std::move(tests), since(first));
     return negated ? builder_.apply(Op::kNot, {any}, since(first)) : any;
   }

@@ -40,6 +40,30 @@ def test_the_same_values_again_change_nothing(snapshot, mine):
     assert again == first and again.written == [{"run": 1, "version": 1, "rows": 5, "changed": False}]
 
 
+def test_the_row_labels_of_pandas_are_no_column(snapshot, mine, tmp_path):
+    frame = scores(1, range(9), psd=0.5).to_pandas()
+    frame.iloc[[1, 2, 7]].to_parquet(tmp_path / "one.parquet")
+    frame[1:].reset_index(drop=True).iloc[[1, 2, 7]].to_parquet(tmp_path / "other.parquet")
+    for file in "one.parquet", "other.parquet":
+        mine.add_columns(tmp_path / file, of=snapshot)
+    assert [(run["rows"], list(run["columns"])) for run in mine.runs()] == [(5, ["run", "event", "psd"])]
+
+
+def test_text_gives_no_consent(db, snapshot, mine):
+    first = mine.add_columns(scores(1, [1], psd=0.5), of=snapshot)
+    with pytest.raises(InputError, match="replace must be True or False, not 'no'"):
+        mine.add_columns(scores(1, [1], psd=0.25), of=snapshot, replace="no")
+    for option in "drop_events", "trust_numbers", "future", "standard_units":
+        with pytest.raises(InputError, match=f"{option} must be True or False"):
+            db.reprocess(events(1, 99), **{option: "False"})
+    assert (mine.snapshot(), db.snapshot()) == (first, snapshot)
+
+
+def test_a_snapshots_id_alone_is_told_to_name_its_dataset(snapshot, mine):
+    with pytest.raises(InputError, match=f'of: .* "DATASET@{snapshot.id}"'):
+        mine.add_columns(scores(1, [1], psd=0.5), of=snapshot.id)
+
+
 def test_a_value_changes_only_with_replace(snapshot, mine):
     first = mine.add_columns(scores(2, [1, 2, 3], psd=0.5), of=snapshot)
     changed = [scores(1, [7], psd=0.7), scores(2, [1, 2], psd=[None, 0.25])]

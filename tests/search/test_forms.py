@@ -154,6 +154,6 @@ def test_picks_read_few_rows_in_any_wording(ball):
 
 def test_slips_with_in_are_refused(ball):
     snapshot, _ = ball
-    for cut, message in ("energy in [1, 2]", "looks like a range"), ("passed & 3 in (1, 2)", "parentheses"):
+    for cut, message in ("energy in [1, 2]", "like a range.*LOW"), ("passed & 3 in (1, 2)", "parentheses"):
         with pytest.raises(corrow.InputError, match=message):
             snapshot.count(prompt=cut)

@@ -122,22 +122,39 @@ def test_a_trim_is_told_and_the_time_after_it_is_watched_again(db, is_overtaken)
         assert prompts([next(watch)]) == list(range(9, 27, 3))
 
 
-def test_the_command_prints_pairs_and_where_to_resume(cluster, db, dataset, tmp_path):
+def watching(cluster, dataset, tmp_path):
     (tmp_path / "search.json").write_text(json.dumps(SEARCH))
-    run = db.open_run(1)
-    with subprocess.Popen(
+    return subprocess.Popen(
         [sys.executable, "-m", "corrow", "--dataset", dataset, "watch", tmp_path / "search.json"],
         env=os.environ | {"CORROW_CONFIG": str(cluster.config)},
         stdout=subprocess.PIPE,
         stderr=subprocess.PIPE,
         text=True,
         preexec_fn=partial(signal.signal, signal.SIGINT, signal.SIG_DFL),  # A background job ignores it.
-    ) as command:
+    )
+
+
+def test_the_command_prints_pairs_and_where_to_resume(cluster, db, dataset, tmp_path):
+    run = db.open_run(1)
+    with watching(cluster, dataset, tmp_path) as command:
         assert "watching from" in command.stderr.readline()
         append(run, events(pairs=2), 0, 6)
         assert [json.loads(command.stdout.readline())["delayed_event"] for _ in range(2)] == [1, 4]
         command.send_signal(signal.SIGINT)
         assert "to resume, give --since" in command.stderr.read()
+
+
+def test_the_command_repeats_no_pair_if_stopped_while_it_prints(cluster, db, dataset, tmp_path):
+    run, pairs = db.open_run(1), 2000  # More lines than a pipe holds.
+    with watching(cluster, dataset, tmp_path) as command:
+        assert "watching from" in command.stderr.readline()
+        snapshot = append(run, events(pairs=pairs), 0, 3 * pairs)
+        lines = [command.stdout.readline()]
+        command.send_signal(signal.SIGTERM)
+        lines += command.stdout.readlines()
+        since = int(command.stderr.read().partition("--since")[2].split()[0])
+    assert command.returncode == 130
+    assert len(lines) + snapshot.count(**SEARCH, times=[[since, T0 + 9 * HOUR]]) == pairs
 
 
 def test_a_look_that_finds_further_appends_asks_no_voter(make_cluster):

@@ -71,6 +71,16 @@ def test_each_step_has_its_reason(snapshot):
     ]
 
 
+def test_events_are_named_as_in_a_scope(snapshot):
+    found = snapshot.why([[7, 0], [7, 3], [8, 1]], **SEARCH)
+    by_run, zipped = {7: np.array([0, 3]), "8": [1]}, zip([7, 7, 8], [0, 3, 1], strict=True)
+    for events in by_run, zipped, {(8, 1), (7, 3), (7, 0)}:
+        assert snapshot.why(events, **SEARCH).sort_by([("run", "ascending"), ("event", "ascending")]) == found
+    for events in {7: 0}, {"seven": [0]}:
+        with pytest.raises(corrow.InputError, match="events"):
+            snapshot.why(events, **SEARCH)
+
+
 @pytest.mark.parametrize(
     ("events", "changes", "cause"),
     [

@@ -3,8 +3,10 @@
 import argparse
 import json
 import re
+import signal
 import sys
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from contextlib import ExitStack, contextmanager
 from math import isfinite
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -238,16 +240,37 @@ def watch(options: Options) -> None:
     try:
         print(f"watching from {printed_until}", file=sys.stderr, flush=True)
         for result in results:
-            for row in result.table.to_pylist():
-                finite = {
-                    key: None if isinstance(value, float) and not isfinite(value) else value
-                    for key, value in row.items()
-                }
-                print(json.dumps(finite, default=bytes.hex))
-            sys.stdout.flush()
-            printed_until = results.since
+            with _finishing():  # Or resuming would repeat some of them.
+                for row in result.table.to_pylist():
+                    finite = {
+                        key: None if isinstance(value, float) and not isfinite(value) else value
+                        for key, value in row.items()
+                    }
+                    print(json.dumps(finite, default=bytes.hex))
+                sys.stdout.flush()
+                printed_until = results.since
     finally:
         print(f"to resume, give --since {printed_until}", file=sys.stderr)
+
+
+@contextmanager
+def _finishing() -> Iterator[None]:
+    """One interrupt waits for the end of the block. A second does not."""
+    is_interrupted = False
+
+    def hold(*_: object) -> None:
+        nonlocal is_interrupted
+        if is_interrupted:
+            raise KeyboardInterrupt
+        is_interrupted = True
+
+    with ExitStack() as handlers:
+        for number in signal.SIGINT, signal.SIGTERM:
+            if signal.getsignal(number) is signal.default_int_handler:
+                handlers.callback(signal.signal, number, signal.signal(number, hold))
+        yield
+    if is_interrupted:
+        raise KeyboardInterrupt
 
 
 def fetch(options: Options) -> None:

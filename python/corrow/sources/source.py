@@ -11,7 +11,7 @@ from itertools import permutations
 import pyarrow as pa
 
 from corrow import times
-from corrow.errors import Error, InputError
+from corrow.errors import Error, InputError, consent
 from corrow.sources.csv_comments import Mentions
 
 BATCH_BYTES = 4 << 20  # A batch has up to twice this.
@@ -88,7 +88,7 @@ class ReadOptions:
             columns and _listed(columns),
             _listed(skip),
             decimal,
-            bool(standard_units),
+            consent(standard_units, "standard_units"),
         )
 
     def inputs(self) -> set[str]:
