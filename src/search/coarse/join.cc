@@ -2,6 +2,7 @@
 
 #include <hwy/contrib/sort/vqsort.h>
 
+#include "search/coarse/hand_over.h"
 #include "search/exact/events.h"
 #include "search/spec/shifts.h"
 
@@ -62,6 +63,7 @@ Join::Join(Pass& pass, bool in_burst)
     : pass_(pass),
       exact_(pass.exact()),
       plan_(pass.plan()),
+      in_burst_(in_burst),
       pairing_(pass, in_burst),
       edge_(find_edge()),
       prompts_{&pairing_.prompts().layer()},
@@ -123,8 +125,10 @@ Survey Join::survey(uint32_t first, uint32_t end, size_t most) {
   take_those_in_window();
   const SearchRequest& request = exact_.request;
   const bool is_flow = request.output == SearchOutput::kCutFlow;
+  if (!is_flow) lower(where({plan_.pair.visitor, plan_.pair.sphere, plan_.pair.same}, alive_));
+  if (!in_burst_ && is_better_exact(pass_, survey.end - first, alive_.size()))
+    return {.end = first, .leaves_all = true, .passed = std::move(survey.passed)};
   if (!is_flow) {
-    lower(where({plan_.pair.visitor, plan_.pair.sphere, plan_.pair.same}, alive_));
     take_dear_steps();
   } else {
     lower(passes_cut(pass_, corrow::Plan::kPromptRole, prompts_, alive_));
@@ -143,7 +147,7 @@ Survey Join::survey(uint32_t first, uint32_t end, size_t most) {
     alive_.resize(open);
     survey.passed.back() += static_cast<int64_t>(before - open);
   }
-  for (const uint32_t pair : untried_) doubts_[pair] = 0xFF;
+  for (const uint32_t pair : untried_) doubts_[pair] = std::numeric_limits<Doubt>::max();
   alive_.append_range(untried_);
   if (!untried_.empty()) std::ranges::sort(alive_);
   survey.open.reserve(alive_.size());

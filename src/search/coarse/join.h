@@ -36,6 +36,7 @@ class Join {
   Pass& pass_;
   const corrow::Plan& exact_;
   const Plan& plan_;
+  const bool in_burst_;
   Pairing pairing_;
   const uint32_t edge_;  // The first prompt whose window may leave the segment, as an entry.
   size_t chunk_ = Pairing::kMostWords * kWordEntries;  // The prompts that are paired at once.

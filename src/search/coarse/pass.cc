@@ -21,6 +21,8 @@ constexpr size_t kSiftedPerTest = 16;
 // costs as much as so many rows.
 constexpr double kLeastListedShare = 16;
 constexpr double kRowsPerLookup = 256;
+// Reading one row's exact values costs as much as reading so many rows' fine times from the sketch.
+constexpr size_t kRowsPerExactRead = 2048;
 
 // Halves a word of that length until its parts are shorter than `spacing`, and keeps the lowest bit of each.
 Mask spread(Mask mask, uint64_t length, uint64_t spacing) {
@@ -257,10 +259,14 @@ Pass::Listing Pass::list(size_t role, std::span<const Interval> times, uint32_t 
   Layer& layer = among.layer();
   const uint32_t last = std::min(layer.entry_from(end), among.size());
   Found found = find(role, times, kBlockRows - kWordEntries, layer.entry_from(first), last);
-  Listing listed{std::move(found.entries), std::move(found.verdicts), end};
+  listed_ += layer.is_whole() * found.size();
+  KnownValues values;
+  if (found.size() > 0 && exact_.request.output == SearchOutput::kLiveTime)
+    values = known_values(exact_, bounds_, found, {kTimeColumn});
+  else if (found.size() > 0 && (!layer.is_whole() || listed_ * kRowsPerExactRead >= layer.size()))
+    values = known_values(exact_, bounds_, found, exact_.roles[role].columns);
+  Listing listed{std::move(found.entries), std::move(found.verdicts), end, kAllTime.start, std::move(values)};
   if (found.end < last) listed.end = layer.row(found.end), listed.time = found.until;
-  if (exact_.request.output == SearchOutput::kLiveTime && !listed.rows.empty())
-    listed.times = layer.exact_times(listed.rows);
   for (uint32_t& entry : listed.rows) entry = layer.row(entry);
   return listed;
 }

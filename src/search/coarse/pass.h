@@ -5,6 +5,7 @@
 #include "base/time_set.h"
 #include "search/class_memo.h"
 #include "search/coarse/appraiser.h"
+#include "search/coarse/known_values.h"
 #include "search/coarse/sieve.h"
 
 namespace corrow::coarse {
@@ -106,7 +107,7 @@ class Pass {
     Verdicts verdicts;
     uint32_t end = 0;             // No row before this was left out.
     Nanos time = kAllTime.start;  // No row from `end` on that may pass is earlier.
-    std::optional<Buffer> times;  // Exact. Only for live time, which needs those of every vetoing event.
+    KnownValues values;
   };
   // False if that would read the whole sketch for the sake of a few rows.
   bool is_worth_listing(size_t role, std::span<const Interval> times, uint32_t rows);
@@ -132,7 +133,8 @@ class Pass {
   ClassMemo class_memo_;  // By the segment's rows.
   Appraiser appraiser_{*this};
   size_t unpaused_ = 0;
-  size_t held_ = 0;  // The events in all that are Found, before sifting.
+  size_t listed_ = 0;  // For the exact engine, from the whole sketch.
+  size_t held_ = 0;    // The events in all that are Found, before sifting.
   // A look has lacked room. Classes would then cost much and settle little, so they get a maybe.
   bool cramped_ = false;
 };

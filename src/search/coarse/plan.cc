@@ -2,6 +2,7 @@
 
 #include "search/coarse/code_verdicts.h"
 #include "search/exact/events.h"
+#include "search/exact/plain_forms.h"
 #include "search/spec/look_sides.h"
 
 namespace corrow::coarse {
@@ -11,8 +12,6 @@ using expr::Expression;
 using expr::Op;
 using expr::Source;
 using expr::Subject;
-
-constexpr double kNearlyAll = 1 - 1e-4;  // Of a radius that was proved, and so may be a little too wide.
 
 class Planner {
  public:
@@ -110,34 +109,12 @@ class Planner {
     return plan_.filters.size() - 1;
   }
 
-  std::optional<Match::Same> same_in(const Expression& test, Subject visitor) const {
-    const expr::Node& node = test.root();
-    if (node.op != Op::kEqual) return std::nullopt;
-    const expr::Node &left = *node.operands[0], &right = *node.operands[1];
-    const expr::Input &a = left.input, &b = right.input;
-    if (left.op != Op::kInput || right.op != Op::kInput || a.source != Source::kColumn ||
-        b.source != Source::kColumn || a.name != b.name || (a.subject == visitor) == (b.subject == visitor))
-      return std::nullopt;
-    return {{a.subject == visitor ? b.subject : a.subject, index_of(exact_.schema(), a.name)}};
-  }
-
-  // Whether `test` asks only for the distance between two events, in any wording, and passes up to `radius`.
-  static bool holds_within(const Expression& test, double radius, std::pair<Subject, Subject> events) {
-    const expr::Estimator estimator(test);
-    auto is_their_distance = [&](const expr::Input& input) {
-      return input.source == Source::kDistance &&
-             std::minmax(input.subject, input.from) == std::minmax(events.first, events.second);
-    };
-    return std::ranges::all_of(estimator.inputs(), is_their_distance) &&
-           !estimator([&](size_t) { return expr::Estimate{{0, radius}, false}; }).can_be(false);
-  }
-
   Match match_of(const Expression& where, const std::optional<Condition::Sphere>& sphere, Subject visitor) {
     Match match{.visitor = visitor, .tube = tube_of(where, visitor, exact_.schema())};
     if (sphere) match.sphere = {sphere->centre, sphere->radius, sphere->radius};
     std::vector<Expression> rest;
     for (const Expression& part : (sphere ? sphere->rest_cut : where).conjuncts()) {
-      if (const auto same = same_in(part, visitor); same && !match.same)
+      if (const auto same = same_in(part, visitor, exact_.schema()); same && !match.same)
         match.same = same;
       else if (sphere && holds_within(part, sphere->radius * kNearlyAll, {visitor, sphere->centre}))
         match.sphere->sure_radius = sphere->radius * kNearlyAll;

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "expr/estimate.h"
+#include "search/exact/plain_forms.h"
 #include "search/exact/tube.h"
 #include "search/spec/spec.h"
 #include "search/veto_yield.h"
@@ -61,10 +62,6 @@ struct Match {
     expr::Subject centre;
     double radius;
     double sure_radius;  // Within it, only `rest` is left to test.
-  };
-  struct Same {
-    expr::Subject other;
-    size_t column;
   };
 
   expr::Subject visitor = expr::Subject::kEvent;

@@ -6,9 +6,9 @@
 
 namespace corrow::coarse {
 
-// Which vetoes may drop a pair. Vetoes share a bit if there are more than eight.
-using Doubt = uint8_t;
-inline Doubt doubt_of(size_t veto) { return 1 << veto % 8; }
+// Which vetoes may drop a pair. Vetoes share a bit if there are more than 16.
+using Doubt = uint16_t;
+inline Doubt doubt_of(size_t veto) { return 1 << veto % 16; }
 
 // What the sketch says of the pairs whose prompts lie in some rows. Rows are the segment's.
 struct Survey {
@@ -22,6 +22,7 @@ struct Survey {
   uint32_t end = 0;
   bool leaves_next =
       false;  // The prompts from `end` on are for the exact engine: they crowd, or lie at the edge.
+  bool leaves_all = false;  // So are all that were asked for: nearly each would need its exact values.
   // For the exact engine, in the result's order.
   std::vector<Pair> open;
   // The others, if the search only counts: those that pass the window, then `where` too, and then each veto.

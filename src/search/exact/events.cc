@@ -85,6 +85,26 @@ kernels::Positions Events::widened(std::span<const size_t, 3> columns) const {
   return positions;
 }
 
+const int64_t* Events::rows() const {
+  auto make = [&] {
+    Buffer rows(size() * sizeof(int64_t));
+    reader_->find_rows(places_, rows.as<int64_t>().data());
+    return rows;
+  };
+  return remembered(Kind::kRows, 0, make).as<int64_t>().data();
+}
+
+const int64_t* Events::keys(size_t column) const {
+  auto make = [&] {
+    Buffer keys(size() * sizeof(int64_t));
+    visit_type(reader_->plan().schema()[column].type, [&]<class T>(T) {
+      if constexpr (std::is_integral_v<T>) gather<T, int64_t>(column, keys.as<int64_t>().data());
+    });
+    return keys;
+  };
+  return remembered(Kind::kKeys, column, make).as<int64_t>().data();
+}
+
 const void* Events::values(size_t column) const {
   if (moves_.empty() || column != kTimeColumn) return stored(column);
   auto make = [&] {

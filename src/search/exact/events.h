@@ -67,6 +67,9 @@ class Events {
   kernels::Positions positions() const { return widened(*reader_->plan().position_columns); }
   // Any three columns, as float64.
   kernels::Positions widened(std::span<const size_t, 3> columns) const;
+  const int64_t* rows() const;
+  // A column of integers, as int64. Only equal values become equal.
+  const int64_t* keys(size_t column) const;
 
   // Appends the column's values. Returns a byte for each, 0 where the event or its run lacks the column; or
   // none, if no event can. Throws kInput for a value that the column's type can't hold.
@@ -77,7 +80,7 @@ class Events {
   const MemoryCache::Key* kept_as = nullptr;  // If they are all of a roster.
 
  private:
-  enum class Kind { kColumn, kWidened, kClass, kMoved };
+  enum class Kind { kColumn, kWidened, kClass, kMoved, kRows, kKeys };
   struct Gathered {
     Kind kind;
     size_t index;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "search/exact/scan.h"
+#include "search/exact/shifted_pairs.h"
 #include "search/spec/shifts.h"
 
 namespace corrow {
@@ -10,12 +11,16 @@ namespace {
 
 using expr::Subject;
 
-// Prompts are paired in groups whose columns stay in the processor's cache, unless their windows are so
-// crowded that loading those would then dominate.
+// Prompts are paired in groups, each of which lists the events of every veto anew. The blocks of a group's
+// rows stay in memory meanwhile. A page of few rows takes a small one.
 constexpr size_t kSmallestGroup = 2048;
+constexpr size_t kLargestGroup = 8000;
+constexpr size_t kMostGroupRows = 1 << 19;
+// Where windows are so crowded that loading those would dominate.
 constexpr size_t kGroupPerWindow = 4;
 
-constexpr size_t kPromptChunk = 1 << 15;
+// Vetoing so many pairs costs as much as screening a member.
+constexpr double kPairsWorthScreening = 0.25;
 
 // Looking up the window of a shift costs less than making so many pairs and dropping them.
 constexpr size_t kPairsPerLookup = 256;
@@ -45,12 +50,15 @@ ExactPairs::ExactPairs(Reader& reader, Pager& pager, Judge& judge)
       pager_(pager),
       judge_(judge),
       stretches_(plan_.stretches),
-      group_(kSmallestGroup) {}
+      usual_group_(std::clamp(pager.largest_batch(), kSmallestGroup, kLargestGroup)),
+      group_(usual_group_) {}
 
 void ExactPairs::step(uint64_t end) {
   Reader::Scope scope(reader_);
+  if (plan_.search().window) end = std::min(end, pager_.cursor.prompt + kMostGroupRows);
+  began_ = Clock::now();
   Scan scan(reader_, Plan::kPromptRole, {kAllTime}, {pager_.cursor.prompt, end});
-  const Events prompts = scan.next(kPromptChunk);
+  const Events prompts = scan.next(plan_.search().window ? kLargestGroup : Pager::kLargestBatch);
   for (size_t first = 0; first < prompts.size();) {
     size_t size = plan_.search().window ? group_ : pager_.batch();
     Tuples group(Subject::kPrompt, prompts.part(first, std::min(size, prompts.size() - first)));
@@ -93,7 +101,7 @@ size_t ExactPairs::pair_up(const Tuples& prompts) {
     return pair_up_in_convoy({events, convoy_size(events, delayed.scan.time()), 1, pager_.page, began},
                              prompts, windows, delayed);
   Spans spans = later_events(events, delayed.events, windows, covered);
-  group_ = std::max(reader_.shared_work > Duration() ? Pager::kLargestBatch : kSmallestGroup,
+  group_ = std::max(reader_.shared_work > Duration() ? Pager::kLargestBatch : usual_group_,
                     kGroupPerWindow * spans.length(0));
   return match(prompts, delayed.events, spans) ? covered : 0;
 }
@@ -134,8 +142,8 @@ size_t ExactPairs::pair_up_by_stretches(const Tuples& prompts) {
 
 bool ExactPairs::part_stretches(const Events& delayed) {
   const SearchSpec& search = plan_.search();
-  if (!search.shifts || plan_.pair_condition.sphere || !finer_stretches_.empty() ||
-      delayed.size() <= kPairsPerLookup)
+  if (!search.shifts || plan_.pair_condition.sphere || PairCounter::serves(plan_) ||
+      !finer_stretches_.empty() || delayed.size() <= kPairsPerLookup)
     return false;
   const std::span<const Nanos> times = delayed.times();
   const size_t middle = (times.size() - kPairsPerLookup) / 2;
@@ -175,60 +183,61 @@ size_t ExactPairs::pair_up_in_convoy(Convoy convoy, const Tuples& anchors, const
 }
 
 bool ExactPairs::match(const Tuples& prompts, const Events& delayed, Spans& spans, Convoy* convoy) {
-  // Screening costs about as much as vetoing a pair for each event, so it is done once that is in sight.
-  const size_t screened_after = plan_.vetoes.empty() ? SIZE_MAX : prompts.size() + delayed.size();
-  const bool only_counts = plan_.request.output == SearchOutput::kCount && plan_.vetoes.empty() &&
-                           !plan_.near_where && !plan_.search().shifts && !plan_.request.stands_for_several;
+  const double expected =
+      plan_.vetoes.empty() ? 0 : expected_matches(prompts, delayed, spans, plan_.pair_condition);
   std::optional<Screen> screen;
-  size_t matched = 0;
+  if (expected >= kPairsWorthScreening * static_cast<double>(prompts.size() + delayed.size()) ||
+      (plan_.vetoes.empty() && PairCounter::serves(plan_))) {
+    screen.emplace(prompts[Subject::kPrompt].part(0, spans.first.size()), delayed);
+    if (!std::exchange(screened_, true)) pager_.work_on_for(kWorkPerLoad * (Clock::now() - began_));
+    if (PairCounter::serves(plan_))
+      return count(prompts[Subject::kPrompt], delayed, *screen, expected, spans, convoy);
+    screen->skip_dead_prompts(spans);
+  }
   Matcher matcher(prompts, delayed, spans, plan_.pair_condition,
                   grid_for(prompts, delayed, spans, plan_.pair_condition));
   while (!matcher.done()) {
-    auto began = Clock::now();
-    if (only_counts) {
-      pager_.page.count(kCountKey, matcher.count_next(pager_.batch()));
-    } else {
-      const Matches matches =
-          matcher.next(screen ? pager_.batch() : std::min(pager_.batch(), screened_after));
-      judge_.take(screen ? screen->sift(prompts, delayed, matches, pager_.page)
-                         : Candidates{joined(prompts, delayed, matches, Subject::kDelayed)},
-                  convoy);
-      matched += matches.size();
-    }
+    const auto began = Clock::now();
+    const Matches matches = matcher.next(pager_.batch());
+    judge_.take(screen ? screen->sift(prompts, delayed, matches, pager_.page)
+                       : Candidates{joined(prompts, delayed, matches, Subject::kDelayed)},
+                convoy);
     if (convoy) convoy->thin_out(matcher.anchor(), pager_.most_bytes(), spans);
     matcher.skip_finished_anchors();
     if (matcher.done()) break;
     pager_.pace(began);
-    if (!screen && !plan_.vetoes.empty() &&
-        matches_in_sight(matched, matcher, spans) >= static_cast<double>(screened_after)) {
-      began = Clock::now();
-      screen.emplace(prompts[Subject::kPrompt], delayed).skip_dead_prompts(spans);
-      if (!std::exchange(screened_, true)) pager_.work_on_for(kWorkPerLoad * (Clock::now() - began));
-      matcher.skip_finished_anchors();
-      if (matcher.done()) break;
-    }
     if (convoy && convoy->size() > 1) continue;
     pager_.cursor = {prompts[Subject::kPrompt].row(matcher.anchor()), delayed.row(matcher.event())};
     if (!pager_.full()) continue;
-    pager_.page.count(kWindowStepKey, tried(matcher, spans));
+    spans.end[matcher.anchor()] = matcher.event();
+    tally_window(prompts[Subject::kPrompt], delayed, spans, matcher.anchor() + 1);
     return false;
   }
-  pager_.page.count(kWindowStepKey, spans.total(spans.first.size()));
+  tally_window(prompts[Subject::kPrompt], delayed, spans, spans.first.size());
   return true;
 }
 
-uint64_t ExactPairs::tried(const Matcher& matcher, const Spans& spans) {
-  return spans.total(matcher.anchor()) + matcher.event() - spans.first[matcher.anchor()];
+void ExactPairs::tally_window(const Events& prompts, const Events& delayed, Spans& spans, size_t anchors) {
+  if (plan_.request.output != SearchOutput::kCutFlow) return;
+  spans.first.resize(anchors), spans.end.resize(anchors);
+  pager_.page.count(window_step_key(plan_.search()), pairs_in_window(prompts, delayed, spans));
 }
 
-double ExactPairs::matches_in_sight(size_t matched, const Matcher& matcher, const Spans& spans) const {
-  auto ratio = [](uint64_t whole, uint64_t part) {
-    return static_cast<double>(whole) / static_cast<double>(part + 1);
-  };
-  double times = ratio(spans.total(spans.first.size()), tried(matcher, spans));
-  if (pager_.page.rows.rows > 0)
-    times = std::min(times, ratio(pager_.most_bytes(), pager_.page.rows.bytes()));
-  return static_cast<double>(matched) * std::max(times, 1.0);
+bool ExactPairs::count(const Events& prompts, const Events& delayed, const Screen& screen, double expected,
+                       Spans& spans, Convoy* convoy) {
+  const PairCounter counter(screen, delayed, judge_, pager_);
+  const size_t at_once = counter.prompts_at_once(spans, expected);
+  size_t done = 0, all = spans.first.size();
+  while (done < all) {
+    const size_t first = std::exchange(done, std::min(done + at_once, all));
+    counter.count(prompts, spans, first, done);
+    if (convoy) convoy->thin_out(done - 1, pager_.most_bytes(), spans), all = convoy->anchors();
+    if (convoy || done == all) continue;
+    pager_.cursor = {prompts.row(done)};
+    if (pager_.full()) break;
+  }
+  tally_window(prompts, delayed, spans, done);
+  return done == all;
 }
 
 Spans ExactPairs::later_events(const Events& prompts, const Events& delayed, const Windows& windows,

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "search/exact/judge.h"
+#include "search/exact/pair_counter.h"
 
 namespace corrow {
 
@@ -31,10 +31,11 @@ class ExactPairs {
   size_t pair_up_in_convoy(Convoy convoy, const Tuples& anchors, const Windows& windows, Chunks& delayed);
   // False if the page filled up first.
   bool match(const Tuples& prompts, const Events& delayed, Spans& spans, Convoy* convoy = nullptr);
-  static uint64_t tried(const Matcher& matcher, const Spans& spans);
-  // How many the spans would have if they went on as they began, but no more than fill the page with rows.
-  // A page may well end before it has seen so many, but the next would then be no wiser.
-  double matches_in_sight(size_t matched, const Matcher& matcher, const Spans& spans) const;
+  // The same, with about so many `expected` matches.
+  bool count(const Events& prompts, const Events& delayed, const Screen& screen, double expected,
+             Spans& spans, Convoy* convoy);
+  // For a cut flow, the pairs of the first so many spans. It may drop the others.
+  void tally_window(const Events& prompts, const Events& delayed, Spans& spans, size_t anchors);
   // For the first `count` prompts, the delayed events in its window that come after it in event order.
   Spans later_events(const Events& prompts, const Events& delayed, const Windows& windows,
                      size_t count) const;
@@ -46,6 +47,8 @@ class ExactPairs {
   std::span<const Offsets> stretches_;  // The plan's, or else these.
   std::vector<Offsets> finer_stretches_;
   bool screened_ = false;
+  Clock::time_point began_;  // The step.
+  const size_t usual_group_;
   size_t group_;
 };
 

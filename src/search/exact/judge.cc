@@ -8,7 +8,7 @@ namespace corrow {
 void Judge::take(Candidates found, Convoy* convoy) {
   pager_.begin_batch();
   Page& page = pager_.page;
-  if (plan_.search().shifts && found.pairs.size() > 0) found = under_shifts(found, page);
+  if (plan_.search().shifts && found.pairs.size() > 0) found = under_shifts(found);
   if (found.pairs.size() == 0) return;
   if (thirds_ != nullptr) return thirds_->add(std::move(found), page, convoy);
   if (plan_.request.stands_for_several) return output_.add_unvetoed(found, page);

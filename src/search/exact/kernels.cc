@@ -70,6 +70,13 @@ void locate(std::span<const int64_t> ascending, std::span<const int64_t> keys, u
   }
 }
 
+void shift_all(std::span<const int64_t> times, int64_t offset, int64_t* out) {
+  const hn::ScalableTag<int64_t> d;
+  for (size_t at = 0; at < times.size(); at += hn::Lanes(d))
+    hn::StoreN(hn::SaturatedAdd(hn::LoadN(d, &times[at], times.size() - at), hn::Set(d, offset)), d, out + at,
+               times.size() - at);
+}
+
 using Doubles = hn::CappedTag<double, 8>;
 
 // Calls `take(anchor, event, close)` for each vector of events, while it returns true.
@@ -116,16 +123,6 @@ size_t find_close(Walk& walk, const Positions& anchors, const Positions& events,
   return found;
 }
 
-size_t count_close(Walk& walk, const Positions& anchors, const Positions& events, double limit,
-                   size_t most_tried) {
-  size_t found = 0;
-  walk_on(walk, anchors, events, limit, most_tried, [&](size_t, size_t, auto close) HWY_ATTR {
-    found += hn::CountTrue(Doubles(), close);
-    return true;
-  });
-  return found;
-}
-
 }  // namespace corrow::kernels::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -133,12 +130,11 @@ HWY_AFTER_NAMESPACE();
 namespace corrow::kernels {
 
 HWY_EXPORT(locate);
+HWY_EXPORT(shift_all);
 HWY_EXPORT(find_close);
-HWY_EXPORT(count_close);
 
-size_t count_close(Walk& walk, const Positions& anchors, const Positions& events, double limit,
-                   size_t most_tried) {
-  return HWY_DYNAMIC_DISPATCH(count_close)(walk, anchors, events, limit, most_tried);
+void shift_all(std::span<const int64_t> times, int64_t offset, int64_t* out) {
+  HWY_DYNAMIC_DISPATCH(shift_all)(times, offset, out);
 }
 
 void locate(std::span<const int64_t> ascending, std::span<const int64_t> keys, uint32_t* out) {

@@ -13,6 +13,9 @@ inline constexpr size_t kSlack = 64;
 // For each key, the index of the first of `ascending` that is not below it. Fastest if the keys ascend too.
 void locate(std::span<const int64_t> ascending, std::span<const int64_t> keys, uint32_t* out);
 
+// shifted() of each.
+void shift_all(std::span<const int64_t> times, int64_t offset, int64_t* out);
+
 // The x, y and z of some events. Eight readable values follow each.
 using Positions = std::array<const double*, 3>;
 
@@ -28,9 +31,5 @@ struct Walk {
 // after `most` are found or `most_tried` are tried, and returns how many it found.
 size_t find_close(Walk& walk, const Positions& anchors, const Positions& events, double limit, size_t most,
                   size_t most_tried, uint32_t* anchors_out, uint32_t* events_out);
-
-// The same, but only counts them.
-size_t count_close(Walk& walk, const Positions& anchors, const Positions& events, double limit,
-                   size_t most_tried);
 
 }  // namespace corrow::kernels

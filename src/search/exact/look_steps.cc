@@ -1,19 +1,32 @@
 #include "search/exact/look_steps.h"
 
+#include "search/coarse/pass.h"
 #include "search/exact/roster.h"
 #include "search/look_room.h"
 
 namespace corrow {
 
+bool are_few_in(Interval hull, Reader& reader, size_t role, size_t windows) {
+  // With fewer windows, the answer would not be worth reading the sketch for.
+  constexpr size_t kLeastWindows = 256, kEventsPerWindow = 2;
+  coarse::Pass* const pass = windows < kLeastWindows ? nullptr : reader.coarse(reader.home());
+  return pass && pass->expected(role, hull) < static_cast<double>(kEventsPerWindow * windows);
+}
+
 void for_each_chunk(const Tuples& anchors, const Look& look,
                     absl::FunctionRef<bool(const Events&, Spans)> visit) {
-  if (anchors.size() == 0) return;
-  Reader& reader = anchors[look.from.anchor].reader();
   const Windows windows = Windows::of(anchors, look.from, look.to);
-  std::vector<Interval> times = windows.united();
-  auto take = [&](const Events& events) {
-    return events.size() == 0 || visit(events, locate(events, windows));
-  };
+  for_each_chunk(anchors[look.from.anchor].reader(), look, windows,
+                 [&](const Events& events) { return visit(events, locate(events, windows)); });
+}
+
+void for_each_chunk(Reader& reader, const Look& look, const Windows& windows,
+                    absl::FunctionRef<bool(const Events&)> visit) {
+  const Interval hull = windows.hull();
+  if (hull.start >= hull.end) return;
+  std::vector<Interval> times =
+      are_few_in(hull, reader, look.role, windows.start.size()) ? std::vector{hull} : windows.united();
+  auto take = [&](const Events& events) { return events.size() == 0 || visit(events); };
   auto take_all = [&](Scan scan) {
     while (!scan.done()) {
       const Reader::Scope scope(reader);

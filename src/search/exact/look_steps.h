@@ -11,7 +11,14 @@
 // The steps that vetoes, classes and nears share.
 namespace corrow {
 
-// Calls `visit(events, spans)` for each chunk of the events in the anchors' windows, while it returns true.
+// Whether so few of a role's events lie in `hull` that listing them all is quicker than seeking so many
+// windows.
+bool are_few_in(Interval hull, Reader& reader, size_t role, size_t windows);
+
+// Calls `visit(events)` for each chunk of the look's events in these windows, while it returns true.
+void for_each_chunk(Reader& reader, const Look& look, const Windows& windows,
+                    absl::FunctionRef<bool(const Events&)> visit);
+// The same for the anchors' windows, with their spans.
 void for_each_chunk(const Tuples& anchors, const Look& look,
                     absl::FunctionRef<bool(const Events&, Spans)> visit);
 

@@ -3,67 +3,78 @@
 #include <algorithm>
 
 #include "search/exact/look_steps.h"
+#include "search/exact/sight.h"
 
 namespace corrow {
 namespace {
 
 constexpr size_t kFirstRound = 16;  // The events that are tried for each anchor.
 
-// An event scores 2, or 1 if it is the first that may be the anchor's partner.
-uint32_t score_needed(const Look& look) { return 2 * look.at_least; }
-
 // Each span is tried in rounds of growing length, since its first few events may settle it.
-void score_matches(const Tuples& anchors, const Events& events, Spans left, const Look& look,
-                   std::vector<uint32_t>& scores) {
-  const std::span<const Nanos> anchor_times = anchors[look.from.anchor].times();
-  const std::span<const Nanos> times = events.times();
+void add_matches(const Tuples& anchors, const Events& events, Spans left, const Look& look, int64_t enough,
+                 std::span<int64_t> counts) {
   const OwnEvents own(anchors, events);
-  const uint32_t needed = score_needed(look);
-  auto score = [&](size_t anchor, size_t event) {
-    const bool may_be_partner = look.partner &&
-                                shifted(anchor_times[anchor], look.partner->low) <= times[event] &&
-                                times[event] <= shifted(anchor_times[anchor], look.partner->high);
-    scores[anchor] = std::min(needed, scores[anchor] + (may_be_partner && scores[anchor] == 0 ? 1 : 2));
-  };
-  if (!look.condition.program && look.at_least > 1) {
-    for (size_t anchor = 0; anchor < anchors.size(); ++anchor) {
-      const size_t count =
-          left.length(anchor) - own.among(anchor, left.first[anchor], left.end[anchor]).size();
-      scores[anchor] = std::min<size_t>(needed, scores[anchor] + 2 * count);
-    }
-    return;
-  }
-  if (!look.condition.program) {
-    for (size_t anchor = 0; anchor < anchors.size(); ++anchor)
-      for (size_t event = left.first[anchor]; event < left.end[anchor] && scores[anchor] < needed; ++event)
-        if (!own.include(anchor, event)) score(anchor, event);
-    return;
-  }
   const std::shared_ptr<const Grid> grid = grid_for(anchors, events, left, look.condition);
   for (size_t length = grid ? static_cast<size_t>(kFirstRound / std::max(grid->share(), 1e-6)) : kFirstRound;;
        length *= 4) {
     Spans round = left;
     for (size_t anchor = 0; anchor < anchors.size(); ++anchor) {
-      left.first[anchor] += scores[anchor] == needed ? 0 : std::min(length, left.length(anchor));
+      left.first[anchor] += counts[anchor] >= enough ? 0 : std::min(length, left.length(anchor));
       round.end[anchor] = left.first[anchor];
     }
     if (round.total(anchors.size()) == 0) return;
     for_each_batch(anchors, events, round, look, own, grid, [&](const Matches& matches) {
-      for (size_t i = 0; i < matches.size(); ++i) score(matches.anchors[i], matches.events[i]);
+      for (const uint32_t anchor : matches.anchors) ++counts[anchor];
     });
   }
 }
 
+// For a look without a condition.
+void add_spans(const Tuples& anchors, const Events& events, const Spans& spans, std::span<int64_t> counts) {
+  const OwnEvents own(anchors, events);
+  for (size_t anchor = 0; anchor < anchors.size(); ++anchor)
+    counts[anchor] += static_cast<int64_t>(spans.length(anchor) -
+                                           own.among(anchor, spans.first[anchor], spans.end[anchor]).size());
+}
+
 }  // namespace
 
-Indices matched_anchors(const Tuples& anchors, const Look& look) {
-  const uint32_t needed = score_needed(look);
-  std::vector<uint32_t> scores(anchors.size());
-  for_each_chunk(anchors, look, [&](const Events& events, Spans spans) {
-    score_matches(anchors, events, std::move(spans), look, scores);
-    return std::ranges::min(scores) < needed;
-  });
-  return indices_where(scores.size(), [&](uint32_t anchor) { return scores[anchor] == needed; });
+std::vector<int64_t> count_matches(const Tuples& anchors, const Look& look, int64_t enough,
+                                   const Events* listed) {
+  const Windows windows = Windows::of(anchors, look.from, look.to);
+  std::vector<int64_t> counts(anchors.size());
+  std::optional<Sight> sight;
+  auto add_seen = [&](const Events& events) {
+    if (!sight) sight.emplace(anchors, look.condition, windows);
+    const std::vector<int64_t> seen = sight->count(events, enough);
+    const Indices unsure = indices_where(seen.size(), [&](uint32_t anchor) {
+      counts[anchor] += std::max<int64_t>(seen[anchor], 0);
+      return seen[anchor] == kernels::kUnsure;
+    });
+    if (unsure.empty()) return;
+    std::vector<int64_t> theirs(unsure.size());
+    add_matches(anchors.take(unsure), events, locate(events, windows.take(unsure)), look, enough, theirs);
+    for (const auto [anchor, count] : std::views::zip(unsure, theirs)) counts[anchor] += count;
+  };
+  auto add = [&](const Events& events) {
+    if (!look.condition.plain)
+      add_matches(anchors, events, locate(events, windows), look, enough, counts);
+    else if (!look.condition.program && std::cmp_greater(enough, kFirstRound))
+      add_spans(anchors, events, locate(events, windows), counts);
+    else
+      add_seen(events);
+    return std::ranges::any_of(counts, [&](int64_t count) { return count < enough; });
+  };
+  if (!listed)
+    for_each_chunk(anchors[look.from.anchor].reader(), look, windows, add);
+  else if (listed->size() > 0)
+    add(*listed);
+  return counts;
+}
+
+Indices matched_anchors(const Tuples& anchors, const Look& look, const Events* listed) {
+  const std::vector<int64_t> counts = count_matches(anchors, look, look.at_least, listed);
+  return indices_where(counts.size(), [&](uint32_t anchor) { return counts[anchor] >= look.at_least; });
 }
 
 std::vector<uint8_t> class_flags(Events events, size_t index) {

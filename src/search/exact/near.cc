@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "search/exact/look_steps.h"
+#include "search/exact/looks.h"
 #include "search/exact/nearest.h"
 #include "search/outputs/exact_sums.h"
 
@@ -63,6 +64,11 @@ class NearFinder {
   };
 
   void take(const Look& look, int sign) {
+    if (look.condition.program && outputs_.empty() && sums_.empty()) {
+      for (auto [total, count] : std::views::zip(counts_, count_matches(pairs_, look, INT64_MAX)))
+        total += sign * count;
+      return;
+    }
     auto scan_began = Clock::now();
     for_each_chunk(pairs_, look, [&](const Events& events, const Spans& spans) {
       Chunk chunk{events, spans, sign, {pairs_, events}};

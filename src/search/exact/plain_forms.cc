@@ -130,6 +130,44 @@ void spell_out_equalities(SearchSpec& search, const Schema& schema) {
   for (NearSpec& near : search.near) spell_out_equalities(near.look.where, schema);
 }
 
+std::optional<Same> same_in(const Expression& test, Subject visitor, const Schema& schema) {
+  const Node& node = test.root();
+  if (node.op != Op::kEqual) return std::nullopt;
+  const Node &left = *node.operands[0], &right = *node.operands[1];
+  const Input &a = left.input, &b = right.input;
+  if (left.op != Op::kInput || right.op != Op::kInput || a.source != Source::kColumn ||
+      b.source != Source::kColumn || a.name != b.name || (a.subject == visitor) == (b.subject == visitor))
+    return std::nullopt;
+  const size_t column = std::ranges::find(schema, a.name, &Field::name) - schema.begin();
+  return {{a.subject == visitor ? b.subject : a.subject, column}};
+}
+
+void spell_out_empty_nears(SearchSpec& search) {
+  if (search.shifts || search.every_third) return;  // A near then looks in one place, and a veto in two.
+  std::vector<Expression> parts = search.where.conjuncts();
+  for (const NearSpec& near : search.near) {
+    const Input count{.source = Source::kNear, .name = near.look.name + "_count"};
+    auto asks_for_none = [&](const Expression& part) {
+      return part.inputs() == std::vector{count} && !can_fail(part, {{count, ValueSet::between(0, 0)}}) &&
+             !can_pass(part, {{count, ValueSet::between(1, kInfinity)}});
+    };
+    if (std::erase_if(parts, asks_for_none) == 0) continue;
+    search.vetoes.push_back(near.look);
+    search.vetoes.back().place = Subject::kPrompt;
+    search.where = Expression::all_of(parts);
+  }
+}
+
+bool holds_within(const Expression& test, double radius, std::pair<Subject, Subject> events) {
+  const expr::Estimator estimator(test);
+  auto is_their_distance = [&](const Input& input) {
+    return input.source == Source::kDistance &&
+           std::minmax(input.subject, input.from) == std::minmax(events.first, events.second);
+  };
+  return std::ranges::all_of(estimator.inputs(), is_their_distance) &&
+         !estimator([&](size_t) { return expr::Estimate{{0, radius}, false}; }).can_be(false);
+}
+
 std::optional<double> proved_radius(const Expression& where, const Input& distance,
                                     const expr::Assumptions& known) {
   // A plain limit is taken to the last bit, so that nothing is left to test within the sphere.

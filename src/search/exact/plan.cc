@@ -126,13 +126,11 @@ class Planner {
     plan_.pair_condition = condition(pair_where_, Subject::kDelayed);
   }
 
-  // Returns what can be tested before the shift is known. A cut flow must first count the shifted windows.
+  // Returns what can be tested before the shift is known.
   Expression set_shifted_part_aside(const Expression& where) {
-    const auto [before, after] = plan_.request.output == SearchOutput::kCutFlow
-                                     ? std::pair(Expression(), where)
-                                     : split_by_time(where, Subject::kDelayed);
+    const auto [before, after] = split_by_time(where, Subject::kDelayed);
     plan_.shifted_where = plan_.compile_cut(after);
-    if (!plan_.shifted_where || plan_.request.output == SearchOutput::kCutFlow) return before;
+    if (!plan_.shifted_where) return before;
     const std::optional<Condition::Sphere> sphere = plan_.sphere_of(where, Subject::kDelayed);
     if (!sphere) return before;
     return Expression::all_of(
@@ -148,8 +146,33 @@ class Planner {
   }
 
   Condition condition(const Expression& where, Subject visitor) const {
-    return {visitor, plan_.compile_cut(where), plan_.sphere_of(where, visitor),
-            tube_of(where, visitor, plan_.schema())};
+    Condition made{visitor, plan_.compile_cut(where), plan_.sphere_of(where, visitor),
+                   tube_of(where, visitor, plan_.schema())};
+    made.plain = plain_form(made, where);
+    return made;
+  }
+
+  std::optional<Condition::Plain> plain_form(const Condition& condition, const Expression& where) const {
+    const auto& sphere = condition.sphere;
+    std::vector<Expression> parts = (sphere ? sphere->rest_cut : where).conjuncts();
+    Condition::Plain plain;
+    if (sphere) plain.sure = plain.most = sphere->squared;
+    std::erase_if(parts, [&](const Expression& part) {
+      if (const auto same = same_in(part, condition.visitor, plan_.schema());
+          same && !plain.same && same->column < plan_.schema().size() && same->column != kTimeColumn &&
+          !is_float(plan_.schema()[same->column].type) && !plan_.is_nullable(same->column))
+        return plain.same = same, true;
+      if (!sphere || !holds_within(part, sphere->radius * kNearlyAll, {condition.visitor, sphere->centre}))
+        return false;
+      return plain.sure = largest_square_within(sphere->radius * kNearlyAll), true;
+    });
+    if (parts.size() != size_t{condition.tube.has_value()}) return std::nullopt;
+    if (!condition.tube) return plain;
+    // With any other radius its square, times that of a direction, may not be a normal number.
+    const double radius = condition.tube->radius;
+    if (sphere || !(radius > 1e-50 && radius < 1e50)) return std::nullopt;
+    constexpr double kRounding = 1e-9;
+    return {{plain.same, radius * radius * (1 - kRounding), radius * radius * (1 + kRounding)}};
   }
 
   void bound_vetoes() {
@@ -287,6 +310,10 @@ Plan::Plan(SearchRequest parsed, std::shared_ptr<const Timeline> snapshot, const
         (search().window || cut == &search().prompt))
       *cut = Expression::all_of({*cut, time_lies_in(off).negated()});
   spell_out_equalities(request.search, schema());
+  using enum SearchOutput;
+  if (request.skims && !request.stands_for_several &&
+      std::ranges::contains(std::array{kRows, kCount, kHistogram}, request.output))
+    spell_out_empty_nears(request.search);
   Planner planner(*this);
   planner.plan_search();
   picks = Picks(search().events, roles[kPromptRole].cut);

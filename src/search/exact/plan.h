@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "expr/program.h"
 #include "search/exact/common_schema.h"
+#include "search/exact/plain_forms.h"
 #include "search/exact/role.h"
 #include "search/exact/tube.h"
 #include "search/spec/picks.h"
@@ -26,11 +27,19 @@ struct Condition {
     expr::Expression rest_cut;
     std::optional<expr::Program> rest;
   };
+  // Nothing but the sphere or the tube, if there is one, and equal integers.
+  struct Plain {
+    std::optional<Same> same;
+    // Squared distances. Between the two, only `program` can tell.
+    double sure = 0;
+    double most = 0;
+  };
 
   expr::Subject visitor = expr::Subject::kEvent;  // What `program` calls that event.
   std::optional<expr::Program> program;           // Nullopt if every event matches.
   std::optional<Sphere> sphere;
   std::optional<Tube> tube;  // It is part of `program`.
+  std::optional<Plain> plain;
 };
 
 // For each anchor, the events of a role that lie in a window and meet a condition, the anchor's own aside.

@@ -119,6 +119,15 @@ void Reader::close_from(size_t batch) {
   data_.resize(batch * stride_);
 }
 
+void Reader::find_rows(std::span<const Place> places, int64_t* out) const {
+  for (auto place = places.begin(); place != places.end();) {
+    const uint32_t number = *place / kBatchRows, *const rows = batches_[number].rows.data();
+    const auto first = static_cast<int64_t>(batches_[number].segment->first_row);
+    for (; place != places.end() && *place / kBatchRows == number; ++place)
+      *out++ = first + rows[*place % kBatchRows];
+  }
+}
+
 bool Reader::has_column(uint32_t batch, size_t column) const {
   return std::ranges::contains(*plan_.timeline->runs[batches_[batch].segment->run].schema,
                                plan_.schema()[column].name, &Field::name);

@@ -132,6 +132,8 @@ class Reader {
     const Batch& batch = batches_[place / kBatchRows];
     return batch.segment->first_row + batch.rows[place % kBatchRows];
   }
+  // The same for many. It is quickest if they ascend.
+  void find_rows(std::span<const Place> places, int64_t* out) const;
 
  private:
   struct Neighbour;

@@ -101,7 +101,7 @@ void Scan::read_listed(coarse::Pass& pass, Chunk& chunk) {
       pass.list(role_, reaching(times_, stored.first_time, stored.last_time), first_row(), last_row());
   rows_.first = segment_->first_row + found.end;
   time_ = std::max(time_, found.time);
-  add(std::move(found.rows), found.verdicts, std::move(found.times), chunk);
+  add(std::move(found.rows), found.verdicts, std::move(found.values), chunk);
 }
 
 void Scan::read_block(Chunk& chunk) {
@@ -149,35 +149,42 @@ void Scan::read_picked(const PickedRows& picked, Chunk& chunk) {
   add(std::move(rows), {}, {}, chunk);
 }
 
-// `passed` has all of the batch. Where few are unsure, the cut's columns are read for those alone.
-void Scan::drop_failing(const expr::Program& cut, uint32_t batch, const Indices& unsure, Indices& passed) {
-  if (unsure.size() * 2 > passed.size()) {
-    reader_.load(batch, std::vector(std::from_range, reader_.plan().roles[role_].cut_columns));
-    return cut.select(reader_.bind(batch, cut), passed.size(), passed);
-  }
+// `passed` has all of the batch. Where few are unsure, the cut's columns are read for those alone, unless the
+// search `reads_all` of the batch anyway.
+void Scan::drop_failing(const expr::Program& cut, uint32_t batch, const Indices& unsure, bool reads_all,
+                        Indices& passed) {
   if (unsure.empty()) return;
+  const std::set<size_t>& columns = reader_.plan().roles[role_].cut_columns;
+  const bool are_most = unsure.size() * 2 > passed.size();
+  if (are_most || reads_all) reader_.load(batch, std::vector(std::from_range, columns));
+  if (are_most) return cut.select(reader_.bind(batch, cut), passed.size(), passed);
   const Reader::Scope scope(reader_);
-  Indices rows = unsure, kept;
-  for (uint32_t& row : rows) row = reader_.row(batch * kBatchRows + row) - segment_->first_row;
-  cut.select(
-      reader_.bind(reader_.open(*segment_, std::move(rows), reader_.plan().roles[role_].cut_columns), cut),
-      unsure.size(), kept);
+  Indices chosen = unsure, kept;
+  for (uint32_t& index : chosen) index += batch * kBatchRows;
+  if (reads_all) {
+    kept = Tuples(expr::Subject::kEvent, {reader_, std::move(chosen)}).select(cut);
+  } else {
+    for (uint32_t& place : chosen) place = reader_.row(place) - segment_->first_row;
+    cut.select(reader_.bind(reader_.open(*segment_, std::move(chosen), columns), cut), unsure.size(), kept);
+  }
   std::vector<uint8_t> passes(passed.size(), 1);
   for (const uint32_t index : unsure) passes[index] = 0;
   for (const uint32_t index : kept) passes[unsure[index]] = 1;
   passed = indices_where(passes.size(), [&](uint32_t index) { return passes[index]; });
 }
 
-void Scan::add(Indices rows, std::span<const coarse::Verdict> verdicts, std::optional<Buffer> times,
+void Scan::add(Indices rows, std::span<const coarse::Verdict> verdicts, coarse::KnownValues values,
                Chunk& chunk) {
   const size_t count = rows.size();
   if (count == 0) return;
   const Role& role = reader_.plan().roles[role_];
   const uint32_t batch = reader_.open(*segment_, std::move(rows), role.columns);
-  if (times) reader_.supply(batch, kTimeColumn, *std::move(times));
+  for (auto& [column, known] : values) reader_.supply(batch, column, std::move(known));
   auto is_sure = [&](uint32_t index) { return !verdicts.empty() && verdicts[index] == coarse::kYes; };
   Indices passed = all_below(count);
-  if (role.own_cut) drop_failing(*role.own_cut, batch, indices_where(count, std::not_fn(is_sure)), passed);
+  if (role.own_cut)
+    drop_failing(*role.own_cut, batch, indices_where(count, std::not_fn(is_sure)),
+                 values.empty() && role.columns.size() > 1, passed);
   if (passed.empty()) return reader_.close_from(batch);
   chunk.held += count;
   reader_.hold(passed.size());

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "search/coarse/plan.h"
+#include "search/coarse/known_values.h"
 #include "search/exact/picked_rows.h"
 #include "search/spec/reach.h"
 
@@ -47,9 +47,9 @@ class Scan {
   void read_listed(coarse::Pass& pass, Chunk& chunk);
   void read_block(Chunk& chunk);
   void read_picked(const PickedRows& picked, Chunk& chunk);
-  void drop_failing(const expr::Program& cut, uint32_t batch, const Indices& unsure, Indices& passed);
-  void add(Indices rows, std::span<const coarse::Verdict> verdicts, std::optional<Buffer> times,
-           Chunk& chunk);
+  void drop_failing(const expr::Program& cut, uint32_t batch, const Indices& unsure, bool reads_all,
+                    Indices& passed);
+  void add(Indices rows, std::span<const coarse::Verdict> verdicts, coarse::KnownValues values, Chunk& chunk);
 
   Reader& reader_;
   size_t role_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "search/exact/open_pairs.h"
+#include "search/exact/shifted_pairs.h"
 
 namespace corrow {
 namespace {
@@ -52,7 +53,7 @@ void SurveyedPairs::step(uint64_t end) {
     const size_t count = std::min({pager_.batch(), open.size(), kMostOpenPairs});
     Candidates pairs = judge_open_pairs(reader_, segment_, open.first(count));
     if (const auto& where = plan_.pair_condition.program; is_flow) {
-      pager_.page.count(kWindowStepKey, pairs.pairs.size());
+      pager_.page.count(window_step_key(plan_.search()), pairs_in_window(pairs.pairs));
       if (where) pairs.keep(pairs.pairs.select(*where));
     }
     judge_.take(std::move(pairs));
@@ -64,6 +65,7 @@ void SurveyedPairs::step(uint64_t end) {
     if (pager_.full()) return;
   }
   pager_.cursor = {base + found.end};
+  if (found.leaves_all) exact_until_ = end;
   if (found.leaves_next)
     exact_until_ = std::max(pager_.cursor.prompt + crowd_rows_, a_window_after(found.end));
   crowd_rows_ = found.leaves_next ? std::min<uint64_t>(2 * crowd_rows_, segment_.rows) : kFirstCrowdRows;

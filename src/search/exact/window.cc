@@ -31,7 +31,7 @@ constexpr size_t kBoxUnits = 16;  // Of rows, in the sample.
 
 std::vector<Nanos> all_shifted(std::span<const Nanos> times, Nanos offset) {
   std::vector<Nanos> result(times.size());
-  std::ranges::transform(times, result.begin(), [offset](Nanos time) { return shifted(time, offset); });
+  kernels::shift_all(times, offset, result.data());
   return result;
 }
 
@@ -84,7 +84,7 @@ Grid grid_of(const Events& events, const Condition& condition) {
 
 std::shared_ptr<const Grid> grid_for(const Tuples& anchors, const Events& events, const Spans& spans,
                                      const Condition& condition) {
-  const auto& [visitor, program, sphere, tube] = condition;
+  const auto& [visitor, program, sphere, tube, plain] = condition;
   if (!sphere && !tube) return nullptr;
   const uint64_t tries = spans.total(spans.first.size());
   if (tries < std::max(kLeastGridTries, spans.first.size() * kShortGridSpan)) return nullptr;
@@ -114,6 +114,17 @@ std::shared_ptr<const Grid> grid_for(const Tuples& anchors, const Events& events
 Windows Windows::of(const Tuples& anchors, WindowEnd from, WindowEnd to) {
   return {all_shifted(anchors[from.anchor].times(), from.offset),
           all_shifted(anchors[to.anchor].times(), to.offset + 1)};
+}
+
+Interval Windows::hull() const {
+  return start.empty() ? Interval{} : Interval{std::ranges::min(start), std::ranges::max(end)};
+}
+
+Windows Windows::take(std::span<const uint32_t> anchors) const {
+  auto of = [&](const std::vector<Nanos>& all) -> std::vector<Nanos> {
+    return {std::from_range, anchors | std::views::transform([&](uint32_t anchor) { return all[anchor]; })};
+  };
+  return {of(start), of(end)};
 }
 
 std::vector<Interval> Windows::united() const {
@@ -147,6 +158,16 @@ uint64_t Spans::total(size_t anchors) const {
   uint64_t sum = 0;
   for (size_t anchor = 0; anchor < anchors; ++anchor) sum += length(anchor);
   return sum;
+}
+
+Spans Spans::within(const Indices& anchors, const Indices& events) const {
+  const std::vector<int64_t> listed(std::from_range, events);
+  auto find = [&](const Indices& all) {
+    return locate(
+        listed, std::vector<int64_t>(std::from_range,
+                                     anchors | std::views::transform([&](uint32_t at) { return all[at]; })));
+  };
+  return {find(first), find(end)};
 }
 
 Indices locate(std::span<const int64_t> ascending, std::span<const int64_t> keys) {
@@ -228,18 +249,22 @@ Matches Matcher::next(size_t most) {
   return found.take(joined(anchors_, events_, found, condition_.visitor).select(*left));
 }
 
-size_t Matcher::count_next(size_t most) {
-  if (grid_ || (condition_.sphere ? condition_.sphere->rest : condition_.program)) return next(most).size();
-  events_.reader().pause_point();
-  size_t count = 0;
-  if (const auto& sphere = condition_.sphere) {
-    count = kernels::count_close(walk_, anchors_[sphere->centre].positions(), events_.positions(),
-                                 sphere->squared, kMostTried);
-    skip_finished_anchors();
+double expected_matches(const Tuples& anchors, const Events& events, const Spans& spans,
+                        const Condition& condition) {
+  constexpr size_t kAnchors = 256, kEventsEach = 64;
+  const uint64_t tries = spans.total(spans.first.size());
+  if (!condition.program || tries == 0) return static_cast<double>(tries);
+  Indices chosen;
+  Spans sample;
+  for (size_t anchor = 0; anchor < spans.first.size(); anchor += spans.first.size() / kAnchors + 1) {
+    chosen.push_back(anchor);
+    sample.first.push_back(spans.first[anchor]);
+    sample.end.push_back(spans.first[anchor] + std::min(spans.length(anchor), kEventsEach));
   }
-  for (; !condition_.sphere && !done(); skip_finished_anchors())
-    count += walk_.end[walk_.anchor] - std::exchange(walk_.event, walk_.end[walk_.anchor]);
-  return count;
+  const Tuples some = anchors.take(chosen);
+  const size_t found = Matcher(some, events, sample, condition, nullptr).next(kAnchors * kEventsEach).size();
+  return static_cast<double>(found) * static_cast<double>(tries) /
+         static_cast<double>(sample.total(chosen.size()) + 1);
 }
 
 Tuples joined(const Tuples& anchors, const Events& events, const Matches& matches, expr::Subject visitor) {

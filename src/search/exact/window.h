@@ -16,6 +16,8 @@ struct Windows {
   static Windows of(const Tuples& anchors, WindowEnd from, WindowEnd to);
   // The times in any of them: ascending and disjoint.
   std::vector<Interval> united() const;
+  Interval hull() const;
+  Windows take(std::span<const uint32_t> anchors) const;
 };
 
 // For each anchor, the indices [first, end) of a chunk's events. It is empty if first >= end.
@@ -26,6 +28,8 @@ struct Spans {
   size_t length(size_t anchor) const { return std::max(first[anchor], end[anchor]) - first[anchor]; }
   // The events that the first `anchors` spans cover, summed.
   uint64_t total(size_t anchors) const;
+  // Those of some anchors, in a list of some of the events, which ascend.
+  Spans within(const Indices& anchors, const Indices& events) const;
 };
 
 // For each key, the index of the first of `ascending` that is not below it. Fastest if the keys ascend too.
@@ -54,8 +58,6 @@ class Matcher {
 
   // At most about `most` matches. May be empty before the matcher is done.
   Matches next(size_t most);
-  // The number of the next matches, which is quicker to find than they are.
-  size_t count_next(size_t most);
 
   bool done() const { return walk_.anchor == walk_.first.size(); }
   // The next to be tried.
@@ -74,6 +76,10 @@ class Matcher {
   kernels::Walk walk_;
   const std::shared_ptr<const Grid> grid_;
 };
+
+// About how many matches the spans have, by a sample.
+double expected_matches(const Tuples& anchors, const Events& events, const Spans& spans,
+                        const Condition& condition);
 
 // Each match's anchor, with its event as `visitor`.
 Tuples joined(const Tuples& anchors, const Events& events, const Matches& matches, expr::Subject visitor);

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "search/coarse/pass.h"
+
+namespace corrow::coarse {
+
+// Whether the exact engine is the quicker for prompts outside bursts, if so many rows gave so many
+// candidates.
+bool is_better_exact(Pass& pass, size_t rows, size_t candidates);
+
+}  // namespace corrow::coarse
