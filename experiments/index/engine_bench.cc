@@ -26,6 +26,11 @@ struct FileSource : ByteSource {
     check(checksum({out.data(), out.size()}) == address.checksum, "checksum");
     ++reads, bytes += address.length;
   }
+  void read_together(std::span<const Address> ranges, std::span<char> out) override {
+    check(pread(file, out.data(), out.size(), starts[ranges[0].object] + ranges[0].offset) == std::ssize(out), "read");
+    for (const Address& range : ranges) check(checksum({&out[range.offset - ranges[0].offset], range.length}) == range.checksum, "checksum");
+    ++reads, bytes += out.size();
+  }
 };
 
 double cpu_ms() {

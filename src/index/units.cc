@@ -104,17 +104,18 @@ struct Lane {
   uint64_t base;
   uint64_t mask;
   size_t size;
+  uint64_t bits;  // Of that size.
 
   uint64_t operator[](size_t row) const {
     const uint64_t up_to = mask << (kUnitRows - 1 - row);
-    return base + (load(words + std::popcount(up_to << 1) * size) & low_bytes(size) & -(up_to >> 63));
+    return base + (load(words + std::popcount(up_to << 1) * size) & bits & -(up_to >> 63));
   }
 };
 
 // The offsets in the addresses of a unit's rows, which are asked for in order.
 class Offsets {
  public:
-  explicit Offsets(const Lane* gaps) : gaps_(*gaps), lengths_(gaps[kLengthLane - kOffsetLane]) {}
+  Offsets(const Lane& gaps, const Lane& lengths) : gaps_(gaps), lengths_(lengths) {}
 
   uint32_t operator()(uint32_t row) {
     if (gaps_.size + lengths_.size == 0) return gaps_.base + row % kUnitRows * (gaps_.base + lengths_.base);
@@ -138,49 +139,50 @@ class UnitSource : public RecordSource {
       widths_.insert(widths_.end(), width(field.type) / word_bytes(field.type), word_bytes(field.type));
     }
     first_lanes_.push_back(widths_.size());
-    lanes_.resize(widths_.size());
   }
 
   void gather(std::span<const uint32_t> rows, std::span<const WantedColumn> columns) override {
-    size_t lanes = 0;
-    for (const WantedColumn& wanted : columns) lanes = std::max(lanes, first_lanes_[wanted.column + 1]);
-    for_each_unit(rows, lanes, [&](size_t first, size_t end) {
-      for (const WantedColumn& wanted : columns) copy(rows.first(end), first, wanted);
-    });
-    for (const WantedColumn& wanted : columns) check_bools(wanted, rows.size(), 1);
+    gather(rows, columns, 0);
   }
 
   void gather_records(std::span<const uint32_t> rows, std::span<const size_t> columns, char* out) override {
-    std::vector<std::pair<const Lane*, size_t>> words;  // Each with its place in a record.
-    std::vector<size_t> offsets;                        // Among `words`.
     std::vector<WantedColumn> firsts;
-    size_t lanes = 0, length = 0;
+    size_t length = 0;
     for (const size_t column : columns) {
       firsts.push_back({column, out + length});
-      if (footer_.schema[column].type == Type::kAddress) offsets.push_back(words.size() + kOffsetLane);
-      for (size_t lane = first_lanes_[column]; lane < first_lanes_[column + 1]; length += widths_[lane++])
-        words.emplace_back(&lanes_[lane], length);
-      lanes = std::max(lanes, first_lanes_[column + 1]);
+      length += width(footer_.schema[column].type);
     }
-    for_each_unit(rows, lanes, [&, events = &lanes_[kEventColumn]](size_t first, size_t end) {
-      for (size_t index = first; index < end; ++index) {
-        const uint32_t row = rows[index];
-        char* const record = out + index * length;
-        for (const auto& [lane, at] : words)
-          store(record + at, (*lane)[row % kUnitRows] + (lane == events ? row : 0), 0);
-        for (const size_t word : offsets) {
-          const uint32_t offset = Offsets(words[word].first)(row);
-          std::memcpy(record + words[word].second, &offset, sizeof offset);
-        }
-      }
-    });
-    for (const WantedColumn& first : firsts) check_bools(first, rows.size(), length);
+    gather(rows, firsts, length);
   }
 
  private:
-  // Parses the first `lanes` of each unit, and calls `visit(first, end)` with its part of `rows`. Stretches
-  // of rows are held for the next pass over them. Scattered ones seldom have any.
-  void for_each_unit(std::span<const uint32_t> rows, size_t lanes, auto visit) {
+  struct Unit {
+    std::string_view bytes;
+    size_t number;
+    size_t parsed;  // Of its bytes.
+  };
+
+  // A column's values lie a `record` apart, or if that is 0, side by side.
+  void gather(std::span<const uint32_t> rows, std::span<const WantedColumn> columns, size_t record) {
+    size_t lanes = 0;
+    for (const WantedColumn& wanted : columns) lanes = std::max(lanes, first_lanes_[wanted.column + 1]);
+    if (const size_t bytes = lanes * kBlockUnits * sizeof(Lane); lanes_.size() < bytes)
+      lanes_ = Buffer(bytes);
+    auto stride_of = [&](const WantedColumn& wanted) {
+      return record > 0 ? record : width(footer_.schema[wanted.column].type);
+    };
+    for_each_read(rows, [&](std::span<Unit> units, size_t first, size_t end) {
+      parse(units, lanes);
+      for (const WantedColumn& wanted : columns)
+        copy(rows.first(end).subspan(first), lanes, {wanted.column, wanted.out + first * stride_of(wanted)},
+             stride_of(wanted));
+    });
+    for (const WantedColumn& wanted : columns) check_bools(wanted, rows.size(), stride_of(wanted));
+  }
+
+  // Calls `visit(units, first, end)` for the units of one block that are at hand together, with their part of
+  // `rows`. Stretches of rows are held for the next pass over them. Scattered ones seldom have any.
+  void for_each_read(std::span<const uint32_t> rows, auto visit) {
     for (size_t first = 0; first < rows.size();) {
       const size_t block = rows[first] / kBlockRows;
       size_t end = first + 1;
@@ -196,29 +198,36 @@ class UnitSource : public RecordSource {
         for (; fetched < rest.begin() + std::min(rest.size(), kBytesAhead); fetched += kLineBytes)
           __builtin_prefetch(fetched);
       };
-      for (size_t passed = block * kBlockUnits; first < end;) {
-        const size_t unit = rows[first] / kUnitRows;
+      at_hand_.clear();
+      for (size_t passed = block * kBlockUnits, next = first; first < end;) {
+        const size_t unit = rows[next] / kUnitRows;
         if (!whole)
-          rest = scattered ? in_passing(rows.first(end).subspan(first)) : held(place_of(unit)).view();
+          rest = scattered ? in_passing(rows.first(end).subspan(next)) : held(place_of(unit)).view();
         else
           for (fetch_ahead(); passed < unit; ++passed, fetch_ahead())
             rest.remove_prefix(length_of_unit(rest));
-        parse(rest.substr(0, length_of_unit(rest)), unit, lanes);
-        size_t next = first + 1;
+        at_hand_.emplace_back(rest.substr(0, length_of_unit(rest)), unit, sizeof(uint32_t));
         while (next < end && rows[next] / kUnitRows == unit) ++next;
         if (table_ && next + kRowsAhead < rows.size())
           __builtin_prefetch(&table_->as<UnitPlace>()[rows[next + kRowsAhead] / kUnitRows]);
-        visit(std::exchange(first, next), next);
+        if (next < end && (whole || (scattered && has_passed(place_of(rows[next] / kUnitRows))))) continue;
+        visit(at_hand_, std::exchange(first, next), next);
+        at_hand_.clear();
       }
     }
   }
 
+  // Whether the last read in passing brought the unit.
+  bool has_passed(const PiecePlace& unit) {
+    while (next_passing_ < passing_.size() && passing_[next_passing_].offset < unit.offset) ++next_passing_;
+    return next_passing_ < passing_.size() && passing_[next_passing_] == footer_.address_of(unit);
+  }
+
   // The unit of the first row. Those of the next rows come with it while they lie near. Valid until the next
-  // call.
+  // call for a unit that did not.
   std::string_view in_passing(std::span<const uint32_t> rows) {
     const PiecePlace own = place_of(rows.front() / kUnitRows);
-    while (next_passing_ < passing_.size() && passing_[next_passing_].offset < own.offset) ++next_passing_;
-    if (next_passing_ >= passing_.size() || passing_[next_passing_] != footer_.address_of(own)) {
+    if (!has_passed(own)) {
       next_passing_ = SIZE_MAX;  // In case the read fails.
       passing_.assign(1, footer_.address_of(own));
       size_t length = own.length;
@@ -272,49 +281,51 @@ class UnitSource : public RecordSource {
     return *(held_[order_.emplace_back(key_of(place))] = std::move(bytes));
   }
 
-  // Finds the first `count` lanes. A buffer's padding lets it look past the unit's end before it checks.
-  void parse(std::string_view bytes, size_t unit, size_t count) {
-    const uint64_t all =
-        ~uint64_t{0} >> (kUnitRows - std::min<size_t>(kUnitRows, footer_.rows - unit * kUnitRows));
-    size_t at = sizeof(uint32_t);
+  // Finds the first `count` lanes of each unit. Each lane says where the next starts, so the units take
+  // turns. A buffer's padding lets it look past a unit's end before it checks.
+  void parse(std::span<Unit> units, size_t count) {
+    Lane* const lanes = lanes_.as<Lane>().data();
+    const size_t rows = footer_.rows;
     for (size_t index = 0; index < count; ++index) {
-      const char* start = bytes.data() + at;
-      const auto head = static_cast<uint8_t>(*start);
-      const size_t base_bytes = head & kHasBase ? widths_[index] : 0;
-      const bool masked = head & kHasMask;
-      Lane& lane = lanes_[index];
-      lane.base = load(start + 1) & low_bytes(base_bytes);
-      lane.mask = masked ? load(start + 1 + base_bytes) : all;
-      lane.size = head & kSizeBits;
-      lane.words = start + 1 + base_bytes + masked * sizeof(uint64_t);
-      at = lane.words - bytes.data() + std::popcount(lane.mask) * lane.size;
-      require_well_formed(at <= bytes.size() && lane.size <= widths_[index], "a unit holds its lanes");
+      const size_t word = widths_[index];
+      for (auto& [bytes, unit, at] : units) {
+        const char* start = bytes.data() + at;
+        const auto head = static_cast<uint8_t>(*start);
+        const size_t base_bytes = word * ((head & kHasBase) != 0), size = head & kSizeBits;
+        const bool masked = head & kHasMask;
+        const uint64_t all =
+            ~uint64_t{0} >> (kUnitRows - std::min<size_t>(kUnitRows, rows - unit * kUnitRows));
+        const uint64_t mask = all ^ ((all ^ load(start + 1 + base_bytes)) & -uint64_t{masked});
+        const char* const words = start + 1 + base_bytes + masked * sizeof(uint64_t);
+        at = words - bytes.data() + std::popcount(mask) * size;
+        require_well_formed(at <= bytes.size() && size <= word, "a unit holds its lanes");
+        lanes[(unit - units.front().number) * count + index] = {
+            words, load(start + 1) & low_bytes(base_bytes), mask, size, low_bytes(size)};
+      }
     }
   }
 
-  // Those of `rows` from index `first` on, which lie in the parsed unit.
-  void copy(std::span<const uint32_t> rows, size_t first, const WantedColumn& wanted) const {
-    const size_t first_lane = first_lanes_[wanted.column];
-    const size_t lanes = first_lanes_[wanted.column + 1] - first_lane;
+  // The rows lie in the units that were parsed, with `count` lanes.
+  void copy(std::span<const uint32_t> rows, size_t count, const WantedColumn& wanted, size_t stride) const {
+    const size_t first_lane = first_lanes_[wanted.column], first_unit = rows.front() / kUnitRows;
     const uint64_t counts_up = wanted.column == kEventColumn ? ~uint64_t{0} : 0;
     visit_word(widths_[first_lane], [&]<class Word>(Word) {
-      for (size_t index = 0; index < lanes; ++index) {
-        const Lane lane = lanes_[first_lane + index];
-        auto write = [&](auto word_of) {
-          char* out = wanted.out + (first * lanes + index) * sizeof(Word);
-          for (const uint32_t row : rows.subspan(first)) {
-            const auto word = static_cast<Word>(word_of(row));
-            std::memcpy(std::exchange(out, out + lanes * sizeof word), &word, sizeof word);
-          }
+      for (size_t index = 0; first_lane + index < first_lanes_[wanted.column + 1]; ++index) {
+        auto lane_of = [=, lanes = &lanes_.as<Lane>()[first_lane + index]](uint32_t row) {
+          return lanes + (row / kUnitRows - first_unit) * count;
         };
-        if (index == kOffsetLane) {
-          write(Offsets(&lanes_[first_lane + index]));
-        } else if (lane.mask == ~uint64_t{0}) {
-          write([&, bits = low_bytes(lane.size)](uint32_t row) {
-            return lane.base + (load(lane.words + row % kUnitRows * lane.size) & bits) + (row & counts_up);
-          });
-        } else {
-          write([&](uint32_t row) { return lane[row % kUnitRows] + (row & counts_up); });
+        auto write = [out = wanted.out + index * sizeof(Word), stride](Word word) mutable {
+          std::memcpy(std::exchange(out, out + stride), &word, sizeof word);
+        };
+        if (index != kOffsetLane) {
+          for (const uint32_t row : rows) write((*lane_of(row))[row % kUnitRows] + (row & counts_up));
+          continue;
+        }
+        for (auto row = rows.begin(); row != rows.end();) {
+          const Lane* const gaps = lane_of(*row);
+          for (Offsets offsets(*gaps, gaps[kLengthLane - kOffsetLane]);
+               row != rows.end() && lane_of(*row) == gaps; ++row)
+            write(offsets(*row));
         }
       }
     });
@@ -325,7 +336,8 @@ class UnitSource : public RecordSource {
   UnitReader units_;
   std::vector<uint8_t> widths_;      // By lane.
   std::vector<size_t> first_lanes_;  // By column, and then their end.
-  std::vector<Lane> lanes_;
+  std::vector<Unit> at_hand_;
+  Buffer lanes_{0};  // Of those, by unit.
   std::shared_ptr<const Buffer> table_;
   std::unordered_map<uint64_t, std::shared_ptr<const Buffer>> held_;
   std::deque<uint64_t> order_;  // Of `held_`, the oldest first.
