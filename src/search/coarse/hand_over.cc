@@ -6,7 +6,7 @@ namespace corrow::coarse {
 namespace {
 
 // In nanoseconds: see journal/counting-without-pairs.md. The first is the coarse pass's.
-constexpr double kCostOfCandidate = 500;
+constexpr double kCostOfPair = 1200;
 constexpr double kCostOfMember = 130;
 constexpr double kCostOfRow = 10;
 
@@ -17,8 +17,8 @@ constexpr double kLongLook = 1 << 19;
 
 }  // namespace
 
-bool is_better_exact(Pass& pass, size_t rows, size_t candidates) {
-  if (candidates == 0) return false;
+bool is_better_exact(Pass& pass, size_t rows, size_t pairs) {
+  if (pairs == 0) return false;
   const SegmentInfo& stored = pass.segment().stored;
   const double rate =
       stored.rows / (static_cast<double>(time_between(stored.first_time, stored.last_time)) + 1);
@@ -36,7 +36,7 @@ bool is_better_exact(Pass& pass, size_t rows, size_t candidates) {
   if (static_cast<double>(pass.exact().span().high) * rate < kLongPairWindow) return false;
   const double members = static_cast<double>(pass.sieve(corrow::Plan::kPromptRole).most_rows()) +
                          pass.sieve(corrow::Plan::kDelayedRole).most_rows();
-  return kCostOfCandidate * static_cast<double>(candidates) >
+  return kCostOfPair * static_cast<double>(pairs) >
          static_cast<double>(rows) * (kCostOfRow + kCostOfMember * members / stored.rows);
 }
 

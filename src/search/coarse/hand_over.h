@@ -5,7 +5,7 @@
 namespace corrow::coarse {
 
 // Whether the exact engine is the quicker for prompts outside bursts, if so many rows gave so many
-// candidates.
-bool is_better_exact(Pass& pass, size_t rows, size_t candidates);
+// pairs.
+bool is_better_exact(Pass& pass, size_t rows, size_t pairs);
 
 }  // namespace corrow::coarse

@@ -126,7 +126,17 @@ Survey Join::survey(uint32_t first, uint32_t end, size_t most) {
   const SearchRequest& request = exact_.request;
   const bool is_flow = request.output == SearchOutput::kCutFlow;
   if (!is_flow) lower(where({plan_.pair.visitor, plan_.pair.sphere, plan_.pair.same}, alive_));
-  if (!in_burst_ && is_better_exact(pass_, survey.end - first, alive_.size()))
+  auto would_hand_over = [&](size_t pairs) {
+    return !in_burst_ && is_better_exact(pass_, survey.end - first, pairs);
+  };
+  auto expected_pairs = [&] {
+    const size_t stride = alive_.size() / (2 * kTrialPairs) + 1;
+    Indices all = std::exchange(alive_, Indices(std::from_range, alive_ | std::views::stride(stride)));
+    take_dear_steps();
+    drop(all, own_);
+    return std::exchange(alive_, std::move(all)).size() * stride;
+  };
+  if (would_hand_over(alive_.size()) && (is_flow || would_hand_over(expected_pairs())))
     return {.end = first, .leaves_all = true, .passed = std::move(survey.passed)};
   if (!is_flow) {
     take_dear_steps();

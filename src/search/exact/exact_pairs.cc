@@ -15,9 +15,14 @@ using expr::Subject;
 // rows stay in memory meanwhile. A page of few rows takes a small one.
 constexpr size_t kSmallestGroup = 2048;
 constexpr size_t kLargestGroup = 8000;
-constexpr size_t kMostGroupRows = 1 << 19;
+constexpr size_t kMostGroupRows = 1 << 18;
 // Where windows are so crowded that loading those would dominate.
 constexpr size_t kGroupPerWindow = 4;
+
+// A page goes on for so much longer than it took to list some prompts, rather than leave them to be listed
+// again.
+constexpr int kWorkPerListing = 8;
+constexpr Duration kLongestGrace = 60ms;
 
 // Vetoing so many pairs costs as much as screening a member.
 constexpr double kPairsWorthScreening = 0.25;
@@ -50,15 +55,18 @@ ExactPairs::ExactPairs(Reader& reader, Pager& pager, Judge& judge)
       pager_(pager),
       judge_(judge),
       stretches_(plan_.stretches),
+      has_time_(Clock::now() < reader.limits().until),
       usual_group_(std::clamp(pager.largest_batch(), kSmallestGroup, kLargestGroup)),
       group_(usual_group_) {}
 
 void ExactPairs::step(uint64_t end) {
   Reader::Scope scope(reader_);
   if (plan_.search().window) end = std::min(end, pager_.cursor.prompt + kMostGroupRows);
-  began_ = Clock::now();
+  const auto began = Clock::now();
   Scan scan(reader_, Plan::kPromptRole, {kAllTime}, {pager_.cursor.prompt, end});
-  const Events prompts = scan.next(plan_.search().window ? kLargestGroup : Pager::kLargestBatch);
+  const Events prompts = scan.next(plan_.search().window ? std::max(group_, kLargestGroup)
+                                                         : pager_.largest_batch() / 2 + kSmallestGroup);
+  if (has_time_) until_ = Clock::now() + std::min(kWorkPerListing * (Clock::now() - began), kLongestGrace);
   for (size_t first = 0; first < prompts.size();) {
     size_t size = plan_.search().window ? group_ : pager_.batch();
     Tuples group(Subject::kPrompt, prompts.part(first, std::min(size, prompts.size() - first)));
@@ -69,9 +77,13 @@ void ExactPairs::step(uint64_t end) {
     first += finished;
     if (first == prompts.size()) break;
     pager_.cursor = {prompts.row(first)};
-    if (pager_.full()) return;
+    if (is_full()) return;
   }
   pager_.cursor = {scan.done() ? end : scan.row()};
+}
+
+bool ExactPairs::is_full() const {
+  return pager_.full() && (pager_.page.rows.bytes() >= pager_.most_bytes() || Clock::now() >= until_);
 }
 
 size_t ExactPairs::take_singles(Tuples singles) {
@@ -188,8 +200,9 @@ bool ExactPairs::match(const Tuples& prompts, const Events& delayed, Spans& span
   std::optional<Screen> screen;
   if (expected >= kPairsWorthScreening * static_cast<double>(prompts.size() + delayed.size()) ||
       (plan_.vetoes.empty() && PairCounter::serves(plan_))) {
+    const auto began = Clock::now();
     screen.emplace(prompts[Subject::kPrompt].part(0, spans.first.size()), delayed);
-    if (!std::exchange(screened_, true)) pager_.work_on_for(kWorkPerLoad * (Clock::now() - began_));
+    if (!std::exchange(screened_, true)) pager_.work_on_for(kWorkPerLoad * (Clock::now() - began));
     if (PairCounter::serves(plan_))
       return count(prompts[Subject::kPrompt], delayed, *screen, expected, spans, convoy);
     screen->skip_dead_prompts(spans);
@@ -208,7 +221,7 @@ bool ExactPairs::match(const Tuples& prompts, const Events& delayed, Spans& span
     pager_.pace(began);
     if (convoy && convoy->size() > 1) continue;
     pager_.cursor = {prompts[Subject::kPrompt].row(matcher.anchor()), delayed.row(matcher.event())};
-    if (!pager_.full()) continue;
+    if (!is_full()) continue;
     spans.end[matcher.anchor()] = matcher.event();
     tally_window(prompts[Subject::kPrompt], delayed, spans, matcher.anchor() + 1);
     return false;
@@ -234,7 +247,7 @@ bool ExactPairs::count(const Events& prompts, const Events& delayed, const Scree
     if (convoy) convoy->thin_out(done - 1, pager_.most_bytes(), spans), all = convoy->anchors();
     if (convoy || done == all) continue;
     pager_.cursor = {prompts.row(done)};
-    if (pager_.full()) break;
+    if (is_full()) break;
   }
   tally_window(prompts, delayed, spans, done);
   return done == all;

@@ -16,6 +16,8 @@ class ExactPairs {
  private:
   struct Chunks;
 
+  // Whether the page should end within a step.
+  bool is_full() const;
   size_t take_singles(Tuples singles);
   // Returns how many of the prompts it finished; or 0, if it stopped part way and has moved the cursor there.
   size_t pair_up(const Tuples& prompts);
@@ -47,7 +49,8 @@ class ExactPairs {
   std::span<const Offsets> stretches_;  // The plan's, or else these.
   std::vector<Offsets> finer_stretches_;
   bool screened_ = false;
-  Clock::time_point began_;  // The step.
+  const bool has_time_;      // The page was not out of time from the start.
+  Clock::time_point until_;  // The step may go on so long.
   const size_t usual_group_;
   size_t group_;
 };

@@ -12,9 +12,10 @@ namespace {
 using expr::Subject;
 
 // See journal/counting-without-pairs.md.
-constexpr size_t kCrowdedWindow = 128;  // Events, on average.
+constexpr ptrdiff_t kCrowdOfSpheres = 128;  // In a window, on average.
+constexpr ptrdiff_t kCrowdOfTubes = 40;
 constexpr size_t kLeafAnchors = 32;
-constexpr size_t kFewEvents = 16;  // No smaller box would pay for picking among them.
+constexpr size_t kFewEvents = 4;  // No smaller box would pay for picking among them.
 constexpr int kBitsPerLevel = 2;
 
 constexpr size_t kSample = 16;
@@ -249,7 +250,8 @@ bool Sight::is_crowded(const Events& events) const {
   ptrdiff_t surplus = 0;
   for (size_t count = windows_.start.size(), anchor = 0; anchor < count; anchor += count / kSample + 1)
     surplus += std::ranges::lower_bound(times, windows_.end[anchor]) -
-               std::ranges::lower_bound(times, windows_.start[anchor]) - ptrdiff_t{kCrowdedWindow};
+               std::ranges::lower_bound(times, windows_.start[anchor]) -
+               (condition_.tube ? kCrowdOfTubes : kCrowdOfSpheres);
   return surplus > 0;
 }
 
