@@ -16,6 +16,8 @@ constexpr size_t kSurveyEntries = 1 << 20;  // These take well under a milliseco
 constexpr size_t kMostCandidatesPerRow = 2;
 // Until each veto's yield is known, the first could be the worst by far.
 constexpr size_t kTrialPairs = 32;
+// Most of a cut flow's candidates fail `where`, and so many cost as much as one pair of the result.
+constexpr size_t kFlowCandidatesPerPair = 10;
 
 Nanos difference(Nanos later, Nanos earlier) {
   Nanos found = 0;
@@ -136,7 +138,8 @@ Survey Join::survey(uint32_t first, uint32_t end, size_t most) {
     drop(all, own_);
     return std::exchange(alive_, std::move(all)).size() * stride;
   };
-  if (would_hand_over(alive_.size()) && (is_flow || would_hand_over(expected_pairs())))
+  if (would_hand_over(alive_.size()) &&
+      would_hand_over(is_flow ? alive_.size() / kFlowCandidatesPerPair : expected_pairs()))
     return {.end = first, .leaves_all = true, .passed = std::move(survey.passed)};
   if (!is_flow) {
     take_dear_steps();
