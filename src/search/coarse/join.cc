@@ -140,7 +140,7 @@ Survey Join::survey(uint32_t first, uint32_t end, size_t most) {
   };
   if (would_hand_over(alive_.size()) &&
       would_hand_over(is_flow ? alive_.size() / kFlowCandidatesPerPair : expected_pairs()))
-    return {.end = first, .leaves_all = true, .passed = std::move(survey.passed)};
+    return {.end = first, .leaves_all = true, .passed = std::vector<int64_t>(survey.passed.size())};
   if (!is_flow) {
     take_dear_steps();
   } else {
