@@ -30,6 +30,24 @@ A first turn gains little, since it reads a tenth of its pairs from the disk's c
 
 Ten bugs were planted, in the margins of time and distance, crowds, wild fits, shared codes and vetoes' windows. The drawn searches caught nine. A muon in the segment before needed a test of its own.
 
+## On fresh detectors, through a cluster, the targets are missed
+
+One run of 70076c42, which also has [estimates in vectors](estimates-in-vectors.md) and [the new codes](where-codes-go.md), at a load of about 90. Each search was asked once, and every answer was right. No older build ran beside it.
+
+```sh
+./dev bench detectors --seed 1271037062 --draw 4 --entries 3e7 --cores 4 --searches 3 --burst 3 --give-up 5 --rows singles bi-po low-threshold
+```
+
+| Gain on the better loop | 678732 | 42431 | 167022 | 322405 | Median; the target is 2 |
+|---|---|---|---|---|---|
+| Single events | 0.23 | 0.35 | 0.81 | 0.28 | 0.31 |
+| Bi-Po | 0.36 | 0.47 | 2.2 | 0.68 | 0.58 |
+| Low threshold | 0.60 | 0.64 | 2.7 | 0.79 | 0.71 |
+
+So the engine's benchmark flatters again. On 20 million entries of 678732, single events cost the nodes 65 ms, the engine's first turn about 38, its second 21, and the loop 11.5.
+In the engine alone, with all other changes since the first profile, those went from 1.39 to 1.03 ns a row, though one of the three rose from 1.49 to 1.92. Bi-Po went from 13.9 to 7.2.
+Looks around events lead that profile of single events. The nodes were not profiled.
+
 ## Left
 
 | It gains little or nothing with | Since |
