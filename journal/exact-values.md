@@ -69,7 +69,8 @@ Rows and histograms now name their columns before the first read, since scattere
 | Well under 1 us a maybe | 0.3 to 1.0 us for each of its rows in the first searches, and 0.26 after 72 | The call, and the memory misses of a lookup |
 | A scattered pair as a row, 1 us | Roughly 1.6 to 2.2 us more than a count of its kind, of which exact values are 0.4 to 0.5 | Zstandard 8% of the search, page faults 9%, copies 6%, and two encrypted hops |
 | A million pairs, 0.5 us each | 2.2 us, and 0.36 in the client, before these changes. They don't bear on it | As in [picks and rows](picks-and-rows.md): nothing is over an eighth |
-| 1,000 events, 20 ms | 7 ms by `events=`, 18 by `or`, 47 with an interval for each | Each interval is a step of the exact engine, with two searches for a time |
+| 1,000 events, 20 ms | 7 ms by `events=`, 18 by `or`, 28 with an interval for each | Each interval is a step of the exact engine, with two searches for a time |
 
 Each such step also worked out the segment's picks anew, which was 19% of a profile. A page now does so once, but the median moved only from 51 to 47 ms.
+Kept rows had eaten the gain: the search for a time asked for row after row, and each was kept. It now takes a unit's times at once. In two alternating runs that took the median from 60 and 68 ms to 28 and 29, and the worst from 89 to 37.
 One event takes 1.0 to 2.1 ms in the median of twelve, and up to 7. Picks were timed on 8 million entries of `juno`.

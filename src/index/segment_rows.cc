@@ -64,19 +64,28 @@ uint32_t rows_before(const Footer& footer, RowSource& rows, Nanos time) {
   const uint32_t first = first_row(&BlockBounds::last_time);
   uint32_t low = first, high = std::max(first, first_row(&BlockBounds::first_time));
   if (low == high) return low;
-  auto is_before = [&](uint32_t row) { return time_of_row(rows, row) < time; };
+  // Narrows those two by the unit of a row between them. Returns whether the row lies before `time`.
+  auto try_unit = [&](uint32_t row) {
+    const uint32_t start = row / kUnitRows * kUnitRows, count = std::min(kUnitRows, footer.rows - start);
+    std::array<uint32_t, kUnitRows> own;
+    std::array<Nanos, kUnitRows> times;
+    std::ranges::iota(own, start);
+    rows.gather(std::span(own).first(count), {{{kTimeColumn, reinterpret_cast<char*>(times.data())}}});
+    const uint32_t found =
+        start + (std::lower_bound(times.begin(), times.begin() + count, time) - times.begin());
+    if (found > start) low = found;
+    if (found < start + count) high = found;
+    return row < found;
+  };
   // Each unit is a read, so it starts where even times would put the row, and takes ever longer steps.
   const BlockBounds& block = footer.blocks[first / kBlockRows];
   const double share = static_cast<double>(time_between(block.first_time, time)) /
                        (static_cast<double>(time_between(block.first_time, block.last_time)) + 1);
-  for (int64_t row = low + static_cast<uint32_t>(share * (high - low)), step = kUnitRows / 2;
-       low <= row && row < high; step *= 2) {
-    const bool before = is_before(row);
-    before ? low = row + 1 : high = row;
-    row += before ? step : -step;
-  }
-  const auto among = std::views::iota(low, high);
-  return low + (std::ranges::partition_point(among, is_before) - among.begin());
+  for (int64_t row = low + static_cast<uint32_t>(share * (high - low)), step = kUnitRows;
+       low <= row && row < high; step *= 2)
+    row += try_unit(row) ? step : -step;
+  while (low < high) try_unit(std::midpoint(low, high));
+  return low;
 }
 
 Nanos time_of_row(RowSource& rows, uint32_t row) {
