@@ -43,7 +43,7 @@ The skims of close pairs, rosters and cached presences all arrived while this wa
 By name it misses the factor of 2, through the fixed cost of asking for the latest snapshot. **The first search misses it by far:** a stored column's takes 10 ms.
 At this size fixed costs hide much, above all that `position` loses the skims of close pairs.
 
-What is left: when a skim leaves a few candidates, coding the whole segment is a waste. The column should stay a maybe until searches have spent on exact values what its codes would cost.
+A column now [stays a maybe](reading-ahead.md#a-friends-first-search) until searches have spent on exact values half of what its codes would cost.
 
 ## Renumbering
 

@@ -14,7 +14,10 @@ namespace {
 // A round with nothing new walks the timeline, for about 10 ns a segment.
 constexpr Duration kPeriod = 1s;
 // So often it marks all as used, or no spare would outlast what searches use once.
-constexpr size_t kRoundsPerRenewal = 60;
+constexpr Duration kBetweenRenewals = 60s;
+// Where searches need the whole cache, a renewal reads much again in vain. So it waits this many times as
+// long as it took.
+constexpr int kRestPerRenewal = 30;
 constexpr double kShareOfCache = 0.75;
 
 // A spare's part is wanted only after a failure, so it comes after one of the same use at home. See
@@ -40,6 +43,7 @@ constexpr auto kSteps = std::to_array<Step>({{true, kBooks},
 Warming::Warming(Sources sources, Counters& counters)
     : sources_(std::move(sources)),
       left_(counters["segments_to_warm"]),
+      next_renewal_(Clock::now() + kBetweenRenewals),
       reader_(run_periodically("warming", kPeriod, std::bind_front(&Warming::take_round, this))) {}
 
 std::vector<Slice> Warming::take_cold(std::vector<Slice>& slices, const Timeline& timeline) const {
@@ -76,7 +80,9 @@ std::vector<Warming::Held*> Warming::find_segments(bool anew) {
 }
 
 void Warming::take_round(const std::stop_token& stop) {
-  const std::vector<Held*> segments = find_segments(rounds_++ % kRoundsPerRenewal == 0);
+  const auto began = Clock::now();
+  const bool renews = began >= next_renewal_;
+  const std::vector<Held*> segments = find_segments(renews);
   std::set<const Held*> fresh(
       std::from_range, segments | std::views::filter([](const Held* each) { return !each->bytes.front(); }));
   left_ = std::ssize(fresh);
@@ -94,6 +100,8 @@ void Warming::take_round(const std::stop_token& stop) {
     }
   }
   has_all_ = room > 0;
+  if (renews)
+    next_renewal_ = Clock::now() + std::max(kBetweenRenewals, kRestPerRenewal * (Clock::now() - began));
 }
 
 // A search reads whatever is missing, and reports what can't be read.

@@ -51,7 +51,7 @@ class Warming {
   Counter& left_;
   std::atomic<bool> first_round_ = true;
   std::atomic<bool> has_all_ = false;
-  size_t rounds_ = 0;
+  Clock::time_point next_renewal_;
   mutable std::mutex mutex_;      // For what take_cold() reads.
   std::map<Address, Held> held_;  // By their footers.
   std::jthread reader_;
