@@ -14,6 +14,9 @@ Spares were read only while three quarters of the cache was free, which on a mac
 
 A short skim serves about as many searches as a long one, so the depths go by length. A spare's short skims come before the node's own long ones, which its searches bring in anyway.
 
+**The first version had the order of eviction backwards:** the most useful parts were read first, so they were the oldest. A round now ends by marking them in reverse.
+It also asked only once whether a segment is at home, though homes are dealt anew during a load.
+
 Marking also reads again what has been dropped. Where searches need the whole cache, that would read hundreds of megabytes each minute for nothing. So the pause grows to thirty times what the last renewal took.
 
 ## Measured

@@ -70,9 +70,9 @@ std::vector<Warming::Held*> Warming::find_segments(bool anew) {
     for (const Timeline::Segment& segment : timeline->segments) {
       const SegmentInfo& stored = segment.stored;
       if (!ranks.contains(stored.footer.volume) || kept.contains(stored.footer)) continue;
-      if (anew || !kept.insert(held_.extract(stored.footer)).inserted)
-        kept[stored.footer] = {stored, sources_.is_home(stored)};
-      found.push_back(&kept.at(stored.footer));
+      if (anew || !kept.insert(held_.extract(stored.footer)).inserted) kept[stored.footer] = {stored};
+      // Homes are dealt anew as segments come.
+      found.emplace_back(&kept.at(stored.footer))->is_own = sources_.is_home(stored);
     }
   }
   held_ = std::move(kept);
@@ -87,11 +87,13 @@ void Warming::take_round(const std::stop_token& stop) {
       std::from_range, segments | std::views::filter([](const Held* each) { return !each->bytes.front(); }));
   left_ = std::ssize(fresh);
   auto room = static_cast<size_t>(kShareOfCache * static_cast<double>(sources_.cache_bytes));
+  std::vector<std::pair<Held*, Depth>> read;
   for (const auto [is_own, depth] : kSteps) {
     if (!is_own) first_round_ = false;
     for (Held* const segment : segments) {
       if (stop.stop_requested()) return;
       if (segment->is_own != is_own) continue;
+      if (room > 0 && !segment->bytes[std::to_underlying(depth)]) read.emplace_back(segment, depth);
       if (room > 0) room -= std::min(room, bytes_of(*segment, depth));
       if (depth == kSketch) left_ -= static_cast<int64_t>(fresh.erase(segment));
       if (depth != kShortSkims) continue;
@@ -100,6 +102,12 @@ void Warming::take_round(const std::stop_token& stop) {
     }
   }
   has_all_ = room > 0;
+  // The cache drops first what was used longest ago, which would be the most useful.
+  for (const auto& [segment, depth] : read | std::views::reverse) {
+    if (std::optional<size_t>& bytes = segment->bytes[std::to_underlying(depth)];
+        bytes > 0 && !stop.stop_requested())
+      bytes.reset(), bytes_of(*segment, depth);
+  }
   if (renews)
     next_renewal_ = Clock::now() + std::max(kBetweenRenewals, kRestPerRenewal * (Clock::now() - began));
 }

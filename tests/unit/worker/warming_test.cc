@@ -28,9 +28,12 @@ class WarmingTest : public testing::Test {
 
   // A read is noted as ten times the segment's number plus its depth.
   size_t read_ahead(const SegmentInfo& segment, Depth depth) {
-    if (depth == Depth::kShortSkims) may_read.acquire();
+    const uint64_t part = 10 * segment.footer.volume + std::to_underlying(depth);
+    const bool is_new = !std::ranges::contains(read(), part);
+    if (is_new && depth == Depth::kShortSkims) may_read.acquire();
     std::lock_guard lock(mutex);
-    asked.push_back(10 * segment.footer.volume + std::to_underlying(depth));
+    if (is_new) asked.push_back(part);
+    last_used = part;
     if (segment.footer.volume == unreadable) fail(Fault::kRetry, "out of reach");
     return depth == Depth::kBooks ? 1 : part_bytes.load();
   }
@@ -53,6 +56,7 @@ class WarmingTest : public testing::Test {
   }
 
   std::atomic<uint64_t> segments = 6;
+  std::atomic<uint64_t> last_used = 0;
   std::atomic<size_t> part_bytes = 1;
   std::atomic<uint64_t> unreadable = 100;
   std::counting_semaphore<> may_read{0};
@@ -81,6 +85,7 @@ TEST_F(WarmingTest, ANodeTakesEachSegmentBackOnceItHasReadItAndInTheEndAnyWork) 
   ASSERT_TRUE(has_read(15));
   EXPECT_THAT(declined(), IsEmpty());
   EXPECT_THAT(read(), ElementsAre(0, 20, 40, 1, 21, 41, 2, 22, 42, 3, 23, 43, 4, 24, 44));
+  EXPECT_TRUE(eventually([&] { return last_used == 0; }));
 }
 
 TEST_F(WarmingTest, LaterSegmentsAreReadOnceAndNeverDeclined) {
