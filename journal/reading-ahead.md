@@ -36,6 +36,21 @@ With ample memory a node now holds 160 MB in place of 44. With tight memory a he
 **Both targets are missed.** A cold search of `harsh` reads 3.6 MB a segment against 1, and 2 bytes an entry hold only half of what searches read, at 1.5 times the CPU.
 A search tests about a fifth of the entries that it reads. A list has 16 bytes an entry, where a veto on a flag needs 7. Storing its columns apart would save that, for more seeks. It was not built.
 
+## It does not close the gap in the benchmark of detectors
+
+`./dev bench detectors --seed 220816015 --entries 3e7 --cores 4 --rows standard --searches 6`, at a load of 100 to 160. All nodes' CPU ms, as mean / median / dearest.
+"After" also has looks in batches, kept rows and bursts in pieces. That benchmark gives each node 64 MB, and one segment's sketch takes 45.
+
+| Detector | Before | After |
+|---|---|---|
+| `harsh`; then with the two mends above | 54 / 42 / 107; 54 / 47 / 124 | 70 / 77 / 114; 48 / 39 / 87 |
+| 661289 | 45 / 41 / 101 | 40 / 31 / 88 |
+| 96363; then with the mends | 37 / 27 / 120; 30 / 20 / 122 | 59 / 31 / 347; 46 / 24 / 250 |
+| 96363, with 800 MB a node | 30 / 20 / 131, the first 60 | 28 / 28 / 56, the first 27 |
+
+**With tight memory, 96363's dearest search became twice as dear.** It took 142 ms with reading ahead, and 203 in the next build, which also cut bursts into pieces.
+Probably each node that takes a piece reads the segment's whole sketch; that was not checked. The two mends gained nothing measurable on 661289.
+
 ## A friend's first search
 
 Coding a friend's column reads all of it, which took 50 times a later search. Now the column is a maybe until searches have spent about half of that on exact values, counted in rows for each segment and friend.
