@@ -139,8 +139,12 @@ Survey Join::survey(uint32_t first, uint32_t end, size_t most) {
     return std::exchange(alive_, std::move(all)).size() * stride;
   };
   if (would_hand_over(alive_.size()) &&
-      would_hand_over(is_flow ? alive_.size() / kFlowCandidatesPerPair : expected_pairs()))
+      would_hand_over(is_flow ? alive_.size() / kFlowCandidatesPerPair : expected_pairs())) {
+    // Each group of prompts wants few rows, but together they are worth the sketch: see
+    // Pass::is_worth_listing().
+    for (size_t role = 0; role < exact_.roles.size(); ++role) pass_.selection(role);
     return {.end = first, .leaves_all = true, .passed = std::vector<int64_t>(survey.passed.size())};
+  }
   if (!is_flow) {
     take_dear_steps();
   } else {
