@@ -50,6 +50,23 @@ Rows marked * ran side by side on one core. Others' work on the coarse pass came
 
 The trial of handing over forced it for more searches than the constants now do. The tree, the near as a veto, and looking only beside a rare veto's events were not timed apart.
 
+## Through a cluster
+
+The gain on the better loop by `./dev bench detectors --entries 1.2e7 --burst 3`, before and after. **The targets of 2 and 1 are missed for every kind.** "After" has the others' work too.
+The first four detectors are of seed 220816015, with three searches of a kind: before at a load of about 10, and after at about 100. The last three are of a new seed, 140939477, with two searches and both builds at that high load.
+
+| Detector | Off-time | Shifts | Hours | Bursts with vetoes |
+|---|---|---|---|---|
+| 687414 | 0.33, 0.38 | 0.47, 0.40 | | 0.20, 0.79 |
+| 32458 | 0.19, 0.29 | 0.24, 0.41 | 0.14, 0.53 | 0.90, 0.81 |
+| 816275 | 0.27, 0.28 | 0.50, 0.71 | 0.16, 0.42 | 0.19, 0.50 |
+| 661289 | 0.48, 0.39 | 0.30, 0.36 | 0.20, 0.32 | 0.21, 0.40 |
+| 522952 | 0.31, 0.51 | 0.47, 0.61 | | 0.48, 0.71 |
+| 965004 | 0.68, 1.06 | 0.92, 1.45 | 0.46, 0.65 | 1.96, 1.09 |
+| 956170 | 0.40, 0.35 | 0.18, 0.29 | 0.17, 0.32 | 0.62, 0.84 |
+| 32458, with the last wrong guess below mended | 0.37 | 0.38 | 0.44 | 0.91 |
+| 816275, likewise | 0.56 | 0.94 | 0.37 | 0.17 |
+
 ## Wrong guesses
 
 - **That a member would cost 30 ns.** It costs 130 to 350. The kernels are a tenth of that. The rest is some twenty passes over each list, and a read of the same units for each role.

@@ -43,6 +43,7 @@ const Buffer& Events::remembered(Kind kind, size_t index, Make make) const {
   return gathered_.emplace_back(kind, index, make()).values;
 }
 
+// NOLINTBEGIN(bugprone-signed-char-misuse): an int8 is a number.
 template <class Stored, class Out>
 void Events::gather(size_t column, Out* out) const {
   Reader::ColumnView<Stored> view(*reader_, column);
@@ -64,6 +65,7 @@ void Events::gather(size_t column, Out* out) const {
   }
   for (; done < places.size(); ++done) out[done] = static_cast<Out>(view[places[done]]);
 }
+// NOLINTEND(bugprone-signed-char-misuse)
 
 void Events::gather(size_t column, void* out) const {
   visit_type(reader_->plan().schema()[column].type,
