@@ -59,6 +59,27 @@ TEST(Peers, EarlierPausesDoNotDelayNoticingTheNext) {
   EXPECT_LT(std::ranges::min(std::span(noticed).last(3)), 200ms);
 }
 
+TEST(Peers, SlowPingsAreForgottenWhileNoCallIsMade) {
+  constexpr NodeId kSlow = 60;
+  HeldCalls network;
+  Peers peers(0, network);
+  for (NodeId node = 1; node <= kSlow; ++node) peers.call(node, "read", {}, 1h, {}, [](const Reply&) {});
+  ASSERT_TRUE(eventually([&] { return peers.stalled(kSlow); }));
+  sleep_for(200ms, {});
+  network.end("read", Bytes());
+  network.end("ping", Bytes());
+  sleep_for(15s, {});
+
+  Duration soonest = 1h;
+  for (NodeId paused = kSlow + 1; paused < kSlow + 5; ++paused) {
+    const auto start = Clock::now();
+    peers.call(paused, "read", {}, 1h, {}, [](const Reply&) {});
+    ASSERT_TRUE(eventually([&] { return peers.stalled(paused); }));
+    soonest = std::min<Duration>(soonest, Clock::now() - start);
+  }
+  EXPECT_LT(soonest, 500ms);  // Twice the longest patience is 600.
+}
+
 TEST(Peers, ADoubtedNodeIsPingedThoughItsCallWasWithdrawn) {
   constexpr NodeId kPaused = 1;
   HeldCalls network;

@@ -35,6 +35,16 @@ TEST(Scheduler, AUnitRunsOnItsCallersThreadOnlyWhileACoreIsFree) {
   EXPECT_EQ(ran, 1);
 }
 
+TEST(Scheduler, AScriptInALongQueueIsNoFlood) {
+  Admission calls("calls", {.each_user = 50, .all = 50});
+  std::vector<Admission::Ticket> tickets(50);
+  for (int i = 0; i < 50; ++i) tickets[i] = calls.admit(i < 10 ? "script" : std::to_string(i));
+  Scheduler scheduler(1, calls);
+  bool ran = false;
+  scheduler.run_here_if_idle("script", Clock::now(), [&] { ran = true; });
+  EXPECT_TRUE(ran);
+}
+
 class Flood : public testing::Test {
  protected:
   static constexpr int kCores = 5;
