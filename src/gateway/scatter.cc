@@ -20,6 +20,8 @@ constexpr double kCrowdDensity = 16;
 constexpr size_t kLeastCallBytes = 64 << 10;
 // Rows far ahead may fill the window. Those wanted sooner may then take this many windows in all.
 constexpr size_t kMostWindows = 3;
+// The spare of a burst's piece mostly has one already. So a node first sheds most of its other segments.
+constexpr int kTollForAPiece = 96;
 
 uint64_t rows_of_piece(const Timeline::Segment& segment, size_t pieces) {
   return (segment.stored.rows + pieces - 1) / pieces;
@@ -111,9 +113,12 @@ void Scatter::open(std::span<const Slice> slices) {
 // A search knows only of its own holders that they are up.
 std::optional<NodeId> Scatter::node_of_piece(std::span<const NodeId> nodes, size_t piece,
                                              const Holders& holders) const {
-  if (const auto found = workers_.find(nodes[piece]); found != workers_.end() && !found->second.stalled)
-    return found->first;
-  return holders.empty() ? std::nullopt : std::optional(holders[piece % holders.size()]);
+  const auto found = workers_.find(nodes[piece]);
+  const bool answers = found != workers_.end() && !found->second.stalled;
+  if (holders.empty()) return answers ? std::optional(nodes[piece]) : std::nullopt;
+  const NodeId spare = holders[piece % holders.size()];
+  auto toll = [this](NodeId node) { return node < tolls_.size() ? tolls_[node] : 0; };
+  return answers && toll(nodes[piece]) < toll(spare) + kTollForAPiece ? nodes[piece] : spare;
 }
 
 // The node of a burst's piece counts as one.

@@ -185,8 +185,8 @@ class Scatter {
   const std::shared_ptr<const Timeline> timeline_;
   const Context context_;
   Peers& peers_ = context_.peers;
-  const std::shared_ptr<const Homes::Prices> prices_ =
-      context_.homes.prices(context_.tolls ? context_.tolls->all() : std::vector<uint8_t>());
+  const std::vector<uint8_t> tolls_ = context_.tolls ? context_.tolls->all() : std::vector<uint8_t>();
+  const std::shared_ptr<const Homes::Prices> prices_ = context_.homes.prices(tolls_);
   const std::shared_ptr<const Bursts> bursts_ = context_.homes.bursts();
   const Clock::time_point started_ = Clock::now();
   const uint64_t first_id_ = random_id();  // Nodes know a call by this plus its number.

@@ -168,6 +168,32 @@ TEST_F(ScatterTest, LaterSearchesSpareANodeWithAHighToll) {
   EXPECT_LT(asked[5][5], searches);
 }
 
+TEST_F(ScatterTest, APieceOfABurstLeavesANodeWithAFarHigherToll) {
+  trouble = [](NodeId, const std::stop_token&) {};
+  constexpr uint32_t kPieces = 8;
+  const SegmentInfo burst{.rows = kPieces, .footer = {.object = 1}, .event_hz = 1e9};
+  std::vector<Homes::Held> held{{burst.footer, burst.rows, {0, 1, 2}, burst.event_hz}};
+  timeline->segments = {{.rows = kPieces, .stored = burst}};
+  slices.erase(slices.begin() + 1, slices.begin() + kPieces);
+  slices.front().end = kPieces;
+  for (uint64_t row = kPieces; row < kSegments; ++row) {
+    timeline->segments.push_back({.first_row = row, .rows = 1, .stored = {.footer = {.volume = row}}});
+    held.emplace_back(Address{.volume = row}, 1, ring.holders({&row, 1}).front(), 1);
+  }
+  homes.deal(held);
+  const NodeId node = homes.bursts()->nodes_of(burst)[kPieces - 1];
+  const std::atomic<int>& times = asked[kPieces - 1][node];
+  // A busy machine may hedge a call, or let the toll grow too old.
+  for (int search = 0; search < 50 && times == 0; ++search) expect_each_pair_once();
+  const int before = times;
+  EXPECT_GT(before, 0);
+  for (int search = 0; search < 10; ++search) {
+    tolls.hear(node, 200);
+    expect_each_pair_once();
+  }
+  EXPECT_LT(times - before, 5);
+}
+
 TEST_F(ScatterTest, WhatANodeThatIsWarmingDeclinesGoesToItsSpare) {
   trouble = [](NodeId, const std::stop_token&) {};
   cold = {5};
