@@ -159,7 +159,7 @@ def test_the_command_repeats_no_pair_if_stopped_while_it_prints(cluster, db, dat
 
 def test_a_look_that_finds_further_appends_asks_no_voter(make_cluster):
     cluster, rows = make_cluster(), events(pairs=9)
-    db = cluster.connect(timeout=10).through(0)
+    db = cluster.connect().through(0)
     run = db.open_run(1)
     append(run, rows, 0, 9)
     seen = db.snapshot().id

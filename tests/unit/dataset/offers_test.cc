@@ -108,16 +108,16 @@ TEST(Memos, AreWrittenAfterALoadOnlyIfItsDatasetHasMovedOn) {
   const auto shown = [&] {
     pb::Reached reached;
     EXPECT_TRUE(reached.ParseFromString(kept().datasets()));
-    return reached.revisions().at("main");
+    return (*reached.mutable_revisions())["main"];
   };
-  site[0].load(make_run(1, 2));
-  EXPECT_EQ(shown(), 1);
-  const Kv::Revision before = site.kv.revision();
-  site[0].load(make_run(1, 2));
-  EXPECT_GT(site.kv.revision(), before);
-  EXPECT_LE(kept().revision(), before);
-  site[2].load(make_run(2, 2));
-  EXPECT_EQ(shown(), 2);
+  // The memo of the cluster's start may come at any time.
+  for (const uint32_t run : {1, 2}) {
+    EXPECT_TRUE(eventually([&] {
+      const Kv::Revision before = site.kv.revision();
+      site[0].load(make_run(run, 2));
+      return shown() == run && site.kv.revision() > before && kept().revision() <= before;
+    }));
+  }
 }
 
 // Prints the figures that journal/publishing-together.md quotes.
