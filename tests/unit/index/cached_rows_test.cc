@@ -95,6 +95,21 @@ TEST(CachedRows, AnyColumnsOfAnyRowsComeBackWhateverIsKept) {
   }
 }
 
+TEST(CachedRows, EachColumnComesBackAloneAndAFewRowsOfAllCostLittle) {
+  for (const uint64_t seed : seeds(10)) {
+    SCOPED_TRACE(seed);
+    Dice dice(seed);
+    Stored stored(seed, 2 * kBlockRows + dice.pick({0, 1, 63, 64, 65, 4000}));
+    EXPECT_LT(stored.cost_of(stored.one_in(3000, dice), stored.all_columns),
+              stored.store.objects[0].size() / 10);
+    for (const uint64_t share : {3000, 500, 100, 1}) {
+      const Rows rows = stored.one_in(share, dice);
+      for (const size_t column : stored.all_columns)
+        stored.expect_true_values(*stored.source(), rows, {column});
+    }
+  }
+}
+
 TEST(CachedRows, AFewCostOnlyTheirUnitsAndThenNothing) {
   Dice dice(1);
   Stored stored(1, 9 * kBlockRows);
