@@ -34,7 +34,8 @@ class DetectorEvents {
 
   // All over the detector, from the middle of the run on. Its rate falls from 300 times the usual.
   void add_shower(size_t count) {
-    const auto start = static_cast<double>(events_[events_.size() / 2].time);
+    const size_t middle = events_.size() / 2;
+    const auto start = static_cast<double>(events_[middle].time);
     for (size_t added = 0; added < count; ++added) {
       Event& event =
           events_.emplace_back(drawn(start + dice_.exponential() * static_cast<double>(count) * kGap / 300));

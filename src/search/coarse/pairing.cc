@@ -337,7 +337,7 @@ bool Pairing::list_delayed(Offsets stretch) {
   for (auto next = prompts.times.begin(); next != prompts.times.end() && effort_ >= 0;) {
     // These windows have no gap between them.
     Moment times{shifted(next->low, stretch.low), shifted(next->high, stretch.high)};
-    while (++next != prompts.times.end() && shifted(next->low, stretch.low) <= times.high)
+    for (++next; next != prompts.times.end() && shifted(next->low, stretch.low) <= times.high; ++next)
       times.high = std::max(times.high, shifted(next->high, stretch.high));
     for (size_t word = end = std::max(end, delayed_->word_at(times.low)); effort_ >= 0; word = end) {
       while (end < std::min(delayed_->words(), word + kMostWords) && ticks.start_of(end) <= times.high) ++end;
