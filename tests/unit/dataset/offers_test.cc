@@ -104,14 +104,16 @@ TEST_F(Offers, OfDeadLoadsStopNoOther) {
 
 TEST(Memos, AreWrittenAfterALoadOnlyIfItsDatasetHasMovedOn) {
   Site site({.memo_period = 1h});
-  const auto kept = [&] { return site[1].salvage().memos().kept(); };
-  const auto shown = [&] {
+  const auto kept = [&](size_t node = 1) { return site[node].salvage().memos().kept(); };
+  const auto shown = [&](size_t node = 1) {
     pb::Reached reached;
-    EXPECT_TRUE(reached.ParseFromString(kept().datasets()));
+    EXPECT_TRUE(reached.ParseFromString(kept(node).datasets()));
     return (*reached.mutable_revisions())["main"];
   };
   // The memo of the cluster's start may come at any time.
   for (const uint32_t run : {1, 2}) {
+    site[run == 1 ? 0 : 2].load(make_run(run, 2));
+    EXPECT_EQ(std::ranges::max(std::views::iota(0UZ, site.disks.size()) | std::views::transform(shown)), run);
     EXPECT_TRUE(eventually([&] {
       const Kv::Revision before = site.kv.revision();
       site[0].load(make_run(run, 2));

@@ -33,6 +33,7 @@ class WarmingTest : public testing::Test {
     if (is_new && depth == Depth::kShortSkims) may_read.acquire();
     std::lock_guard lock(mutex);
     if (is_new) asked.push_back(part);
+    EXPECT_LE(++uses[part], 2) << "a part is read once, and touched once";
     last_used = part;
     if (segment.footer.volume == unreadable) fail(Fault::kRetry, "out of reach");
     return depth == Depth::kBooks ? 1 : part_bytes.load();
@@ -57,6 +58,7 @@ class WarmingTest : public testing::Test {
 
   std::atomic<uint64_t> segments = 6;
   std::atomic<uint64_t> last_used = 0;
+  std::map<uint64_t, int> uses;
   std::atomic<size_t> part_bytes = 1;
   std::atomic<uint64_t> unreadable = 100;
   std::counting_semaphore<> may_read{0};
