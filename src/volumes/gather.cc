@@ -24,6 +24,10 @@ constexpr Duration kSilenceWorthRebuilding = 100ms;
 constexpr Duration kLagWorthRebuilding = 500ms;
 constexpr Duration kLongestSilence = 1s;
 constexpr Duration kSilenceWorthGivingUp = 500ms;
+// If more of a bulk read's holders seem slow, the cluster is overloaded, and rebuilding would multiply the
+// load.
+constexpr size_t kMostPassedOver = 3;
+constexpr Duration kLongestInOverload = 16s;
 // Nobody awaits one step of a repair, and a step that is read twice only delays the others.
 constexpr Duration kRepairPatience = 2s;
 // A node that is short of processor time must not turn to the network for what its own sound disk has.
@@ -155,6 +159,14 @@ size_t Gather::backlog_of(const Ask& ask) {
          (node == state_.context.self ? local_.size() : 0);
 }
 
+bool Gather::may_pass_over(const Ask& ask) const {
+  const Volume& volume = *wants_[ask.want].volume;
+  const NodeId holder = volume.slots(ask.slot).node();
+  return work_ != Work::kBulkRead || volume.data_fragments() == 1 || !is_direct(ask) ||
+         passed_over_.size() < kMostPassedOver || passed_over_.contains(holder) ||
+         health_.standing(holder, work_, kCallTimeout).silent;
+}
+
 // Asks for whatever more the want needs if no late call is ever answered.
 void Gather::plan(size_t want) {
   if (wants_[want].outcome != kUnreadable) return;
@@ -172,7 +184,8 @@ void Gather::plan(size_t want) {
     const auto [prospect, ask] = *direct;
     sources.erase(direct);
     // Rebuilding reads k times the bytes, so it must get around a holder in trouble.
-    if (sources.size() < needed || prospect <= std::max(Prospect::kSound, sources[needed - 1].first)) {
+    if (sources.size() < needed || prospect <= std::max(Prospect::kSound, sources[needed - 1].first) ||
+        (prospect != Prospect::kUnlikely && !may_pass_over(ask))) {
       return enqueue(ask);
     }
   }
@@ -184,6 +197,10 @@ void Gather::plan(size_t want) {
     std::ranges::stable_sort(sources, {}, [&](const auto& source) {
       return std::pair(std::max(source.first, Prospect::kSound), backlogs[source.second.slot]);
     });
+  }
+  if (volume.data_fragments() > 1) {
+    const NodeId holder = volume.slots(static_cast<int>(wants_[want].range.id.index)).node();
+    if ((*roster_)[holder].up) passed_over_.insert(holder);
   }
   for (const auto& [prospect, ask] : sources | std::views::take(needed)) enqueue(ask);
 }
@@ -311,6 +328,9 @@ void Gather::hedge() {
     if (call.hedged && waited > kCallTimeout)
       conclude(call, std::unexpected(Error(Fault::kRetry, "no answer")), Clock::now());
     if (call.hedged) continue;
+    if (waited < kLongestInOverload &&
+        !std::ranges::all_of(call.asks, std::bind_front(&Gather::may_pass_over, this)))
+      continue;
     // Another holder would have it queue as long again, so the longer it has queued, the more silence it
     // bears.
     const Duration silence =

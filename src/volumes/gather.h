@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "membership/calls.h"
 #include "volumes/backlog.h"
 #include "volumes/hedge_budget.h"
@@ -89,6 +91,7 @@ class Gather {
   Prospect prospect(const Ask& ask);
   std::vector<std::pair<Prospect, Ask>> untried(size_t want);
   size_t backlog_of(const Ask& ask);
+  bool may_pass_over(const Ask& ask) const;
   void plan(size_t want);
   void enqueue(Ask ask);
   void forget(size_t want, int slot);
@@ -115,6 +118,7 @@ class Gather {
   size_t unfilled_ = 0;
   std::map<NodeId, Standing> standings_;  // Looked up once between waits.
   std::map<uint64_t, bool> lagging_;      // By volume.
+  std::set<NodeId> passed_over_;          // They are up, yet their fragments are being rebuilt.
   std::map<NodeId, std::vector<Ask>> unsent_;
   std::vector<Ask> local_;
   std::vector<Call> sent_;

@@ -219,6 +219,22 @@ TEST_F(Rebuilding, PrefersTheDisksThatHaveNothingElseToRead) {
   }));
 }
 
+TEST(ReadWrite, ALargeFetchRebuildsAroundAFourthHolderOnlyAfterALongSilence) {
+  StorageOptions options = TestCluster::quiet();
+  options.down_after = 1h;
+  options.raw_data_fragments = options.raw_parity_fragments = 4;
+  TestCluster cluster(10, options);
+  do cluster.saved = cluster.write_pack(0, 300, 40'000);
+  while (cluster.commit(cluster.saved[0].object()) == Commit::kSealed ||
+         cluster.volume(cluster.saved[0].address.volume)->data_fragments() == 1);
+  const std::vector<NodeId> holders = cluster.nodes_of(cluster.saved[0].address.volume);
+  cluster.sync();
+  const auto start = Clock::now();
+  for (const NodeId node : std::span(holders).first(4)) cluster.network.isolate(node, true);
+  EXPECT_TRUE(cluster.read_back(holders.back()));
+  EXPECT_GE(Clock::now() - start, 2s);
+}
+
 TEST(ReadWrite, OnlyASmallFetchPutsItsReadsInTheDisksQueueAtOnceAndNotTooMany) {
   TestCluster cluster(5);
   const std::vector<Saved> pack = cluster.write_pack(0, 1300, 9000);
