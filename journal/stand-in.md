@@ -73,3 +73,65 @@ Opening more volumes while a machine lags brings back [the syncs that were saved
 - Four jobs fetched 16,000 records in 9.1 and 6.6 s; with one node paused and two destroyed in 12.1 and 11.3 s. Three of 24 are a crowd, so repair waited.
 - **A repair at the default rate fills one core.** A node writes 12 MiB a second, but takes in and sends out seven times that. The cores were 71% busy and 21% stolen. Four searches at once took 14 to 18 s in place of 0.9, and their fetches 16 s.
   A lower rate would lengthen the time at risk, so it stays.
+
+## 6 TB on 320 machines
+
+All had one core but the seven voters, default settings, and no racks. The 13 beyond 307 were slack for retries. The build was `7305d2f6`, less what others had added in the quarter of an hour before it.
+The 50 jobs ran on 50 of those machines. The single client had four cores, and a link capped at 1 Gbit/s. Beyond 256 machines, a tunnel that has been idle for half a minute delays its next packet.
+
+Each machine generated and loaded its share, with the command that the step `load` runs. That took 13 to 18 minutes, and no upload failed. The cluster then held the generator's 94,974,708 events, in 8.82 TB: 1.47 times the records.
+Nodes had 24.1 to 30.2 GB. Caches were emptied once. Each later fetch took other records, so only inodes and mappings were warm.
+
+### 50 jobs brought the disks down
+
+Four jobs on 24 machines had not shown it. With 50, some holders were late. A gateway then rebuilt their records from seven other disks, which made those late too.
+The [budget](storage-hedging.md) doesn't bind a call that is very late, or whose holder has missed a ping. Which of the two it was is not known. Hardly any rebuild won: 136 GB were hedged, and 1.8 GB rebuilt.
+
+| Option | |
+|---|---|
+| Charge all rebuilds to the budget | Rejected on paper. One paused node of twelve needs far more than 2% |
+| Wait longer before any rebuild | Rejected on paper. Every pause would cost that, and a larger crowd would pass any wait |
+| **A batch goes round three holders at most** | Chosen. More are waited for, unless they are down, silent for 4 s, or 16 s late. So a failed rack can now stall a large fetch for 4 s |
+
+The nodes were restarted with a first form of it, which counted those holders anew at each look. The form that is kept has the same rule, and ran only on one machine.
+
+| 200,000 records by 50 jobs | Before | Again, with the end of the single client's fetch beside it | After | After, under the faults |
+|---|---|---|---|---|
+| The slowest job's fetch; the median, s | 56.7; 35.4 | 45.2; 23.8 | 16.1; 11.0 | 25.9; 15.4 |
+| From the first job's start to the last one's end, s | 61.8 | 45.2 | 19.0 | 25.9 |
+| The longest wait for a batch, s | 31.1 | 28.5 | 8.2 | 11.2 |
+| Reads that holders made for each record | 12.7 | About 9 | 1.52 | About 2 |
+| The slowest of the 50 searches before, s | 21.3 | 20.8 | 25.2 | 16.4 |
+
+The seeks allow 4.2 s, so the target of twice that is missed, and so is 1.25 times under faults. In the third column the searches ran late, which spread the starts over 3 s and may flatter it.
+There the busiest device made 1,191 reads, which take 7.9 s, and the median core was a quarter busy. What else held it was not traced. The devices read 1.45 times the records' bytes, with a little of the scrub's.
+A third of the extra reads were of whole records, so probably clients asking a second gateway. Under the faults half were. That is the next thing to bound.
+
+Each job's search tests a formula of the event number on all 95 million entries, which no sketch helps. One such search alone takes 0.6 s.
+
+### One client
+
+| | Records | Search, s | Fetch, s | Of the link | Longest wait, s |
+|---|---|---|---|---|---|
+| The standard search with vetoes, four times | 108 to 116 | 0.14 to 0.27 | 0.24 to 0.26 | | |
+| Before the fix. The second collapse ran beside its last 95 s | 199,947 | 0.62 | 225.6 | 45% | 15.1 |
+| After | 49,992 | 0.55 | 31.1 | 81% | 1.46 |
+| After, under the faults and through the repair | 199,975 | 2.23 | 141.5 | 71% | 4.65 |
+
+The first large fetch had not ended after 130 s alone, so it would have missed 80% anyway. There was no time left for 200,000 records without faults after the fix.
+For the 49,992, holders read 1.09 times their bytes. The devices read 96 GB, since a fetch that its link holds back leaves them idle enough for the scrub.
+
+### The faults
+
+One node was paused and two were destroyed, from 4 s before the jobs' fetch to a few seconds into it. One client reprocessed a month, 528 runs, in 173 s. Another searched it 778 times meanwhile, and saw each run whole: median 0.15 s, p99 0.88 s, worst 2.9 s.
+
+The paused node stayed paused, so three machines were rebuilt: 85 GB, read from all 317 others and written by 289. That took 61 to 70 s, by a status every 9 s, and ended 99 to 108 s after the pause.
+The disks allow 14.5 s, and `repair_bytes_per_second` 21 s. But heirs are drawn at random and a slot has up to 150 MB, so one heir had 605 MB, which take 48 s at that rate.
+
+Afterwards 50 of the month's runs were read whole, 250,000 records. The rest of the 6 TB was not compared with the generator.
+
+## For the next large runs
+
+- All this cost 228 core-hours: 19 for the small clusters, and 209 for 37 minutes of the large one. It took 6 minutes to start, and 2.5 to change the program once the disks were capped.
+- Rehearse with as many clients as the real run has, even on few machines.
+- Let one machine's script decide when a step begins. Fixed times spoilt three fetches.
