@@ -1,6 +1,7 @@
 # The index, timed against 0.6.2
 
 How does the new engine compare with 0.6.2 (`4c1d886`) on detectors that nobody tuned to? The seed, 220816015, was drawn once, just before the first run.
+A [second timing](#timed-again-at-08c19bfb), on another seed, has the current figures.
 
 - **No answer was wrong.** Each count that came back equalled the loop's. The new engine had no search cut off.
 - The standard search is much cheaper than 0.6.2's, but **misses its target**: 1.1 times the better loop on the median drawn detector and 0.45 on the worst, against 10 and 3.
@@ -200,3 +201,214 @@ The nodes' CPU in ms, as the mean of three searches, with the gain in brackets.
 | 1,000 events | 32458 | cut off | cut off | cut off | 65.3 | 39 | 44.1 |
 | 1,000 events | 816275 | cut off | cut off | cut off | 54.8 | 51.9 | 56 |
 | 1,000 events | 661289 | cut off | cut off | cut off | 66.1 | 40.3 | 64.6 |
+
+## Timed again at 08c19bfb
+
+The same question for `08c19bfb`. The seed, 525806754, was drawn once, just before the only benchmark. Its detectors are not those above, so a difference between the two timings is no measure of the changes between them.
+
+- **No answer was wrong.** The new build had no search cut off, none was left out for a slow loop, and every detector finished in every turn.
+- The standard search costs 43 times less than 0.6.2's on the median drawn detector, but only 1.4 times less on the one with modules.
+- It still **misses its target**: 1.2 times the better loop on the median detector and 0.52 on the worst, against 10 and 3. The worst turn was 0.38. Four of the eight lose to the loop.
+- `juno` takes 0.29 ns an entry and `harsh` 0.59, against targets of 0.02 and 0.05.
+- No other kind reaches twice the loop on the median detector, and only `low-threshold` beats it.
+- A load costs the nodes 1.05 to 1.46 times the CPU, with a median of 1.21. Four of the ten detectors exceed the limit of 1.25.
+- The disk grows by 5.7 to 7.8 bytes an entry a copy, which is within the limit of 8.
+
+### Method of the second timing
+
+An otherwise idle virtual machine with 32 AMD EPYC cores and 128 GiB, with **AVX2 but no AVX-512**. The builds ran in turn, 0.6.2 first, three times each.
+Both were driven by the benchmark, client and generator of `08c19bfb`, through a wrapper that printed its figures in fewer lines. The detectors are those of `--draw 8`.
+
+```sh
+# Both builds. Five detectors at a time, each on its own six cores.
+taskset -c $CORES ./dev bench detectors --programs $P --seed 525806754 --detectors $D \
+  --entries 8e7 --cores 6 --rows standard --searches 6 --give-up 8
+# The new build alone. The first four detectors at once, each with two clusters on four cores each.
+taskset -c $CORES ./dev bench detectors --programs $P --seed 525806754 --detectors $D \
+  --entries 3e7 --cores 4 --searches 3 --burst 3 --give-up 4 --rows $ROWS
+# ROWS="bi-po li-9 muon-followers low-threshold singles picks", and "off-time shifts hours burst-vetoes"
+```
+
+- To save time, 0.6.2 did not run the other kinds.
+- The sizes are below the targets' 300 million entries, and clusters side by side share memory bandwidth. At 30 million entries, each of the seven nodes has 43 MB of cache.
+- Between turns, the new build's standard gain on one detector varies by up to two thirds, that of `burst-vetoes` 3.6-fold, and a single pick's cost 17-fold.
+- 19997, 249106, 567641 and `juno` kept their data in `/dev/shm` for the standard search, under both builds. So did the second list of rows.
+- The first turns compiled the loops. Several of 0.6.2's loads were dearer in that turn, so the median ratio for a load was 1.02, 1.28 and 1.17 in the three turns. It leaves out the client's CPU.
+- The host took under 9 CPU seconds from each turn. No profile was taken.
+
+| Detector | Shape | Radioactivity, Hz | Bursts in 80 million entries | Also |
+|---|---|---|---|---|
+| 282985 | 2 modules | 457 | None | Outer muons at 345 Hz |
+| 19997 | 13.8 m | 160 | 1, 1 s | Captures at 8 MeV, radon at 36 Hz, outer muons at 212 Hz |
+| 475804 | 16.9 m | 24 | 4, 5 s in all | Captures at 8 MeV, radon at 17 Hz |
+| 249106 | 11.1 m | 21 | 1, under 1 s | Captures at 0.55 MeV |
+| 858623 | 19.7 m | 44 | 3, 41 s | Captures at 0.55 MeV, outer muons at 218 Hz, 29 more flags |
+| 912460 | 13.2 m | 63 | 3, 4 s | 32 more flags |
+| 567641 | 3.0 m | 437 | 4, 10 s | |
+| 16797 | 6.3 m | 262 | None | 23 more flags |
+
+### Medians of the second timing
+
+The standard search, in the [same units](#the-standard-search) as before:
+
+| Detector | 0.6.2: ns | gain | New: ns | gain | Median search: 0.6.2 → new | Load µs: 0.6.2 → new | Disk: 0.6.2 → new |
+|---|---|---|---|---|---|---|---|
+| 16797 | 48.2 | 0.043 | 0.947 | 2.3 | 11 → 0.744 | 0.80 → 0.84 (1.05x) | 31.1 → 37.5 |
+| 19997 | 60.7 | 0.013 | 0.969 | 0.88 | 8.55 → 0.705 | 0.85 → 1.03 (1.21x) | 34.0 → 41.1 |
+| 249106 | 29.3 | 0.043 | 0.63 | 2.0 | 12.2 → 0.475 | 0.92 → 1.16 (1.27x) | 40.8 → 48.2 |
+| 282985 | 15.2 | 0.61 | 11.1 | 0.89 | 11.7 → 10.4 | 0.45 → 0.65 (1.46x) | 17.5 → 23.2 |
+| 475804 | 20.2 | 0.011 | 0.509 | 0.52 | 3.87 → 0.458 | 0.78 → 0.95 (1.21x) | 31.6 → 38.8 |
+| 567641 | 38.4 | 0.09 | 2.16 | 1.5 | 21.7 → 2.16 | 0.72 → 0.87 (1.20x) | 32.2 → 39.1 |
+| 858623 | cut off | 0 | 2.54 | 0.80 | 14.6 → 2.23 | 1.11 → 1.51 (1.36x) | 59.9 → 66.7 |
+| 912460 | 14.1 | 0.1 | 0.649 | 2.2 | 10.4 → 0.715 | 0.83 → 0.93 (1.11x) | 36.6 → 44.4 |
+| juno | 5.82 | 0.092 | 0.289 | 1.7 | 2.06 → 0.284 | 0.73 → 0.81 (1.12x) | 31.5 → 37.8 |
+| harsh | 31.2 | 0.057 | 0.59 | 3.4 | 4.87 → 0.518 | 0.59 → 0.83 (1.39x) | 32.2 → 39.3 |
+
+Of the eight drawn detectors, the new build's median is 0.96 ns and its worst 11.1. Its median gain was 1.16, 1.31 and 1.27 in the three turns.
+A few dear searches raise 0.6.2's means: by each detector's median search, the new build costs 11 times less on the median detector, not 43.
+
+| Kind | Median gain | Worst detector | Worst turn |
+|---|---|---|---|
+| `low-threshold` | 1.4 | 0.58 | 0.52 |
+| `bi-po` | 0.66 | 0.47 | 0.41 |
+| `li-9` | 0.82 | 0.40 | 0.31 |
+| `muon-followers` | 0.83 | 0.47 | 0.45 |
+| `singles` | 0.61 | 0.42 | 0.27 |
+| `off-time` | 0.55 | 0.53 | 0.40 |
+| `shifts` | 0.94 | 0.64 | 0.44 |
+| `hours` | 0.31 | 0.22 | 0.21 |
+| `burst-vetoes` | 0.21 | 0.077 | 0.039 |
+
+One event by number, in its dearest wording, cost 2.0 to 3.4 ms in eight runs and 23 to 41 ms in four, against a target of 2. The cause of the four is not known.
+A thousand cost 30 to 53 ms, against a target of 20.
+
+### Every run of the second timing
+
+The columns are [as before](#standard-searches).
+
+| Detector | Million entries | Build | Turn | ns | Gain | Median search | Dearest search | Loop | First search | Load µs | Disk | Cut off |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 16797 | 80 | 0.6.2 | 1 | 45.7 | 0.0435 | 11 | 282 | 1.99 | 2.41 | 0.832 | 31.1 | 0/12 |
+| 16797 | 80 | 0.6.2 | 2 | 48.2 | 0.0374 | 11.3 | 298 | 1.8 | 2.54 | 0.796 | 31.1 | 0/12 |
+| 16797 | 80 | 0.6.2 | 3 | 48.3 | 0.0484 | 11 | 313 | 2.34 | 1.51 | 0.794 | 31.1 | 0/12 |
+| 16797 | 80 | new | 1 | 0.947 | 2.34 | 0.744 | 3.09 | 2.21 | 0.217 | 0.839 | 37.5 | 0/12 |
+| 16797 | 80 | new | 2 | 0.772 | 2.7 | 0.626 | 2.35 | 2.08 | 0.255 | 0.989 | 37.5 | 0/12 |
+| 16797 | 80 | new | 3 | 0.981 | 1.89 | 0.952 | 2.69 | 1.85 | 0.323 | 0.833 | 37.5 | 0/12 |
+| 19997 | 80 | 0.6.2 | 1 | 61.6 | 0.012 | 9.56 | 494 | 0.742 | 6.77 | 1.14 | 34 | 0/12 |
+| 19997 | 80 | 0.6.2 | 2 | 59.8 | 0.013 | 8.55 | 491 | 0.778 | 10.4 | 0.849 | 34 | 0/12 |
+| 19997 | 80 | 0.6.2 | 3 | 60.7 | 0.0152 | 8.16 | 503 | 0.92 | 5.26 | 0.835 | 34 | 0/12 |
+| 19997 | 80 | new | 1 | 0.969 | 0.88 | 0.628 | 2.44 | 0.852 | 5.77 | 1.08 | 41.1 | 0/12 |
+| 19997 | 80 | new | 2 | 1.12 | 0.844 | 0.788 | 2.7 | 0.949 | 4.27 | 1.03 | 41.1 | 0/12 |
+| 19997 | 80 | new | 3 | 0.957 | 1.01 | 0.705 | 2.12 | 0.966 | 4.18 | 0.999 | 41.1 | 0/12 |
+| 249106 | 80 | 0.6.2 | 1 | 30.5 | 0.0387 | 12.8 | 138 | 1.18 | 2.63 | 1.21 | 40.8 | 0/12 |
+| 249106 | 80 | 0.6.2 | 2 | 27.2 | 0.0429 | 10.2 | 124 | 1.17 | 1.58 | 0.906 | 40.8 | 0/12 |
+| 249106 | 80 | 0.6.2 | 3 | 29.3 | 0.0452 | 12.2 | 143 | 1.33 | 1.58 | 0.916 | 40.8 | 0/12 |
+| 249106 | 80 | new | 1 | 0.63 | 2 | 0.532 | 1.72 | 1.26 | 0.149 | 1.18 | 48.2 | 0/12 |
+| 249106 | 80 | new | 2 | 0.635 | 1.91 | 0.475 | 2.15 | 1.21 | 0.158 | 1.16 | 48.2 | 0/12 |
+| 249106 | 80 | new | 3 | 0.548 | 2.35 | 0.413 | 1.73 | 1.29 | 0.17 | 1.05 | 48.2 | 0/12 |
+| 282985 | 80 | 0.6.2 | 1 | 16.1 | 0.536 | 12.6 | 35.8 | 8.63 | 1.6 | 0.708 | 17.5 | 0/12 |
+| 282985 | 80 | 0.6.2 | 2 | 15.2 | 0.608 | 11.7 | 37.2 | 9.25 | 1.35 | 0.446 | 17.5 | 0/12 |
+| 282985 | 80 | 0.6.2 | 3 | 13.7 | 0.727 | 10.5 | 31.8 | 9.95 | 1.05 | 0.443 | 17.5 | 0/12 |
+| 282985 | 80 | new | 1 | 12.5 | 0.838 | 12.4 | 22.6 | 10.5 | 1.59 | 0.673 | 23.2 | 0/12 |
+| 282985 | 80 | new | 2 | 9.4 | 1.03 | 8.79 | 19.4 | 9.66 | 1.01 | 0.652 | 23.2 | 0/12 |
+| 282985 | 80 | new | 3 | 11.1 | 0.886 | 10.4 | 20.4 | 9.84 | 1.42 | 0.645 | 23.2 | 0/12 |
+| 475804 | 80 | 0.6.2 | 1 | 21.2 | 0.00893 | 3.99 | 128 | 0.19 | 6.24 | 1.08 | 31.6 | 0/12 |
+| 475804 | 80 | 0.6.2 | 2 | 20.2 | 0.0111 | 3.87 | 110 | 0.224 | 2.35 | 0.715 | 31.6 | 0/12 |
+| 475804 | 80 | 0.6.2 | 3 | 18.9 | 0.0118 | 3.7 | 104 | 0.224 | 2.96 | 0.783 | 31.6 | 0/12 |
+| 475804 | 80 | new | 1 | 0.489 | 0.552 | 0.405 | 1.1 | 0.27 | 0.501 | 1.05 | 38.8 | 0/12 |
+| 475804 | 80 | new | 2 | 0.509 | 0.522 | 0.484 | 0.962 | 0.266 | 1.7 | 0.946 | 38.8 | 0/12 |
+| 475804 | 80 | new | 3 | 0.596 | 0.379 | 0.458 | 1.52 | 0.226 | 1.75 | 0.944 | 38.8 | 0/12 |
+| 567641 | 81 | 0.6.2 | 1 | 38.3 | 0.0905 | 21.7 | 233 | 3.47 | 16.7 | 0.722 | 32.2 | 0/12 |
+| 567641 | 81 | 0.6.2 | 2 | 40.7 | 0.0686 | 23.7 | 244 | 2.79 | 23.9 | 0.679 | 32.2 | 0/12 |
+| 567641 | 81 | 0.6.2 | 3 | 38.4 | 0.107 | 21.7 | 235 | 4.1 | 13.8 | 0.754 | 32.2 | 0/12 |
+| 567641 | 81 | new | 1 | 2.39 | 1.44 | 2.45 | 3.86 | 3.44 | 0.676 | 0.866 | 39.1 | 0/12 |
+| 567641 | 81 | new | 2 | 2.11 | 1.59 | 2.16 | 3.56 | 3.36 | 0.71 | 1.01 | 39.1 | 0/12 |
+| 567641 | 81 | new | 3 | 2.16 | 1.52 | 2.12 | 3.34 | 3.29 | 0.685 | 0.844 | 39.1 | 0/12 |
+| 858623 | 84 | 0.6.2 | 1 | cut off | 0 | 14.6 | cut off | 2.04 | 2.62 | 1.39 | 59.9 | 2/12 |
+| 858623 | 84 | 0.6.2 | 2 | cut off | 0 | 13.1 | cut off | 2.28 | 2.32 | 1.09 | 59.9 | 2/12 |
+| 858623 | 84 | 0.6.2 | 3 | cut off | 0 | 15.9 | cut off | 2.29 | 2.39 | 1.11 | 59.9 | 2/12 |
+| 858623 | 84 | new | 1 | 2.45 | 0.865 | 2.23 | 5.25 | 2.12 | 1.76 | 1.54 | 66.7 | 0/12 |
+| 858623 | 84 | new | 2 | 2.72 | 0.76 | 2.36 | 6.14 | 2.07 | 1.47 | 1.35 | 66.7 | 0/12 |
+| 858623 | 84 | new | 3 | 2.54 | 0.8 | 2.11 | 6.34 | 2.03 | 1.52 | 1.51 | 66.7 | 0/12 |
+| 912460 | 80 | 0.6.2 | 1 | 15 | 0.0961 | 10.4 | 55.8 | 1.44 | 5.89 | 0.899 | 36.6 | 0/12 |
+| 912460 | 80 | 0.6.2 | 2 | 14.1 | 0.101 | 10.4 | 47.6 | 1.42 | 5.56 | 0.82 | 36.6 | 0/12 |
+| 912460 | 80 | 0.6.2 | 3 | 13.5 | 0.111 | 9.19 | 46.7 | 1.5 | 4.75 | 0.835 | 36.6 | 0/12 |
+| 912460 | 80 | new | 1 | 0.649 | 2.13 | 0.715 | 1.24 | 1.38 | 0.76 | 0.928 | 44.4 | 0/12 |
+| 912460 | 80 | new | 2 | 0.669 | 2.63 | 0.722 | 1.38 | 1.76 | 1 | 1.04 | 44.4 | 0/12 |
+| 912460 | 80 | new | 3 | 0.634 | 2.16 | 0.644 | 1.05 | 1.37 | 0.844 | 0.842 | 44.4 | 0/12 |
+| juno | 80 | 0.6.2 | 1 | 6.92 | 0.0807 | 2.22 | 29.9 | 0.558 | 5 | 0.727 | 31.5 | 0/12 |
+| juno | 80 | 0.6.2 | 2 | 4.93 | 0.113 | 1.39 | 21.7 | 0.554 | 4.09 | 0.644 | 31.5 | 0/12 |
+| juno | 80 | 0.6.2 | 3 | 5.82 | 0.0924 | 2.06 | 24.6 | 0.538 | 5.44 | 0.784 | 31.5 | 0/12 |
+| juno | 80 | new | 1 | 0.268 | 1.69 | 0.278 | 0.465 | 0.453 | 0.394 | 0.79 | 37.8 | 0/12 |
+| juno | 80 | new | 2 | 0.289 | 2.37 | 0.284 | 0.449 | 0.686 | 0.444 | 0.861 | 37.8 | 0/12 |
+| juno | 80 | new | 3 | 0.32 | 1.52 | 0.307 | 0.478 | 0.485 | 0.504 | 0.815 | 37.8 | 0/12 |
+| harsh | 81 | 0.6.2 | 1 | 31.2 | 0.0571 | 4.87 | 311 | 1.78 | 1.61 | 0.574 | 32.2 | 0/12 |
+| harsh | 81 | 0.6.2 | 2 | 34.4 | 0.0563 | 4.81 | 351 | 1.94 | 1.46 | 0.656 | 32.2 | 0/12 |
+| harsh | 81 | 0.6.2 | 3 | 30.9 | 0.0581 | 4.92 | 311 | 1.8 | 1.83 | 0.595 | 32.2 | 0/12 |
+| harsh | 81 | new | 1 | 0.664 | 2.97 | 0.62 | 1.68 | 1.97 | 0.205 | 0.844 | 39.3 | 0/12 |
+| harsh | 81 | new | 2 | 0.542 | 4.88 | 0.518 | 1.17 | 2.64 | 0.139 | 0.828 | 39.3 | 0/12 |
+| harsh | 81 | new | 3 | 0.59 | 3.39 | 0.479 | 1.74 | 2 | 0.242 | 0.704 | 39.3 | 0/12 |
+
+The other kinds, on the new build: the nodes' CPU in ms, as the mean of three searches, with the gain in brackets. 282985 draws no `hours` search.
+
+| Kind | Detector | Turn 1 | 2 | 3 |
+|---|---|---|---|---|
+| low-threshold | 19997 | 591 (0.517) | 486 (0.576) | 470 (0.709) |
+| low-threshold | 249106 | 106 (1.39) | 89.9 (1.83) | 105 (1.74) |
+| low-threshold | 282985 | 69.1 (0.526) | 67.2 (1.18) | 57.6 (1.2) |
+| low-threshold | 475804 | 114 (1.63) | 185 (1.11) | 130 (1.52) |
+| bi-po | 19997 | 274 (0.472) | 226 (0.61) | 255 (0.475) |
+| bi-po | 249106 | 50.6 (0.589) | 52.2 (0.827) | 55.4 (0.893) |
+| bi-po | 282985 | 384 (0.581) | 334 (0.762) | 369 (0.687) |
+| bi-po | 475804 | 114 (0.639) | 161 (0.415) | 121 (0.661) |
+| li-9 | 19997 | 20.3 (0.968) | 17.6 (1.01) | 19.6 (1.26) |
+| li-9 | 249106 | 17.5 (2.51) | 18.7 (2.48) | 18.4 (2.71) |
+| li-9 | 282985 | 91.5 (0.605) | 108 (0.672) | 103 (0.64) |
+| li-9 | 475804 | 16.2 (0.308) | 17 (0.421) | 18.3 (0.397) |
+| muon-followers | 19997 | 54.1 (0.496) | 57.1 (0.471) | 68.8 (0.454) |
+| muon-followers | 249106 | 15.1 (0.816) | 16.7 (0.896) | 13.3 (1.11) |
+| muon-followers | 282985 | 29 (0.955) | 34.4 (1.2) | 24.5 (1.54) |
+| muon-followers | 475804 | 8.11 (0.763) | 10.7 (0.699) | 10 (0.767) |
+| singles | 19997 | 77.8 (0.632) | 90.5 (0.588) | 82.6 (0.619) |
+| singles | 249106 | 27.1 (0.27) | 23.2 (0.451) | 26.9 (0.424) |
+| singles | 282985 | 44 (0.56) | 33.9 (1.03) | 44.6 (0.703) |
+| singles | 475804 | 20.6 (0.574) | 21.5 (0.601) | 21.1 (0.699) |
+| off-time | 19997 | 299 (0.834) | 305 (0.818) | 332 (0.738) |
+| off-time | 249106 | 231 (0.546) | 237 (0.548) | 248 (0.501) |
+| off-time | 282985 | 2658 (0.401) | 1945 (0.578) | 2084 (0.53) |
+| off-time | 475804 | 150 (0.511) | 156 (0.588) | 152 (0.564) |
+| shifts | 19997 | 228 (1.34) | 231 (1.1) | 214 (1.19) |
+| shifts | 249106 | 181 (0.684) | 175 (0.847) | 209 (0.668) |
+| shifts | 282985 | 3411 (0.443) | 2778 (0.654) | 2965 (0.635) |
+| shifts | 475804 | 44.5 (0.808) | 34.5 (1.54) | 39.4 (1.24) |
+| hours | 19997 | 1506 (0.41) | 1456 (0.28) | 1428 (0.385) |
+| hours | 249106 | 309 (0.209) | 314 (0.25) | 341 (0.216) |
+| hours | 475804 | 400 (0.289) | 413 (0.314) | 456 (0.314) |
+| burst-vetoes | 19997 | 17.2 (0.324) | 19.7 (0.29) | 16.5 (0.371) |
+| burst-vetoes | 249106 | 15.8 (0.0392) | 6.58 (0.0833) | 7.74 (0.0771) |
+| burst-vetoes | 282985 | 4.96 (5.73) | 10.4 (3.33) | 11.2 (3.7) |
+| burst-vetoes | 475804 | 15.4 (0.0867) | 8.14 (0.31) | 18.6 (0.102) |
+| 1 event by number | 19997 | 2.56 | 3.41 | 1.98 |
+| 1 event by number | 249106 | 22.6 | 40.9 | 2.41 |
+| 1 event by number | 282985 | 2.61 | 2.39 | 3.11 |
+| 1 event by number | 475804 | 24.5 | 2.67 | 23.2 |
+| 1,000 events | 19997 | 53.3 | 39.6 | 47.4 |
+| 1,000 events | 249106 | 39.4 | 45.3 | 47.2 |
+| 1,000 events | 282985 | 30.3 | 43.5 | 44.2 |
+| 1,000 events | 475804 | 39 | 41.2 | 51.2 |
+
+## Single runs at 300 million entries
+
+These are apart from both timings, and flatter: they use seed 220816015, **on which the engine had by then been tuned**. Each detector ran once, at `c02c5fa4`, under `perf`, on the AVX2 machine.
+Ten standard searches were asked, and then asked again. Figures are the nodes' CPU in ms. Only the first asking compares with the target.
+
+| Detector | Asked | Each search | Mean | The better loop's mean | Gain |
+|---|---|---|---|---|---|
+| 661289 | First | 1513 147 238 180 140 101 135 170 105 183 | 291 | 336 | 1.2 |
+| 661289 | Again | 582 108 145 118 117 109 96 108 91 656 | 213 | 336 | 1.6 |
+| 32458 | First | 763 75 76 85 180 215 118 148 252 70 | 198 | 713 | 3.6 |
+| 32458 | Again | 149 50 52 62 128 97 86 129 166 68 | 99 | 713 | 7.2 |
+| 816275 | First | 215 259 149 375 357 179 99 86 221 446 | 239 | 642 | 2.7 |
+| 816275 | Again | 129 193 118 194 329 134 78 72 167 55 | 147 | 642 | 4.4 |
+
+The host took 594 CPU seconds from the run of 661289.
