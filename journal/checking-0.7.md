@@ -107,3 +107,57 @@ No fault test has looser limits or timing, or another seed. The schedules have g
 | The drawn coarse pass, and others with small segments | Skims, in segments of under 2,048 rows | By design. `Skims.ChangeNoAnswer` has them, but on a detector's events and not on hostile ones |
 | Skims in a tight cache | That they never cause a sketch to be read again. Preloading is refused at 1 kB, not 150 kB | Not covered |
 | Live time with a cut on `hall`, or on a boolean | One now names `parts`, and the other's column is a float | The old calls are refused and ask for `parts` |
+
+## The third check: `latest` without the leader, bursts in pieces, and new kernels
+
+This was made by someone who wrote none of those, with the second check's model extended. Two clusters at a time shared six busy cores, so answers were judged and not times.
+**In 118,423 calls under 384 faults there was no violation.** 31 million rows and 9 million records were compared.
+
+The check failed, as it should, with a veto of the model 0.1 ms too short. It also failed on a build whose nodes answer `latest` from what they have followed.
+
+| Promise | Checked by |
+|---|---|
+| `latest` holds all that was acknowledged, or that anybody has seen | 44,325 reads, with a reader for each node, woken by the acknowledgements; 4,216 reads of a fresh tag. Voters and relays were paused, killed, cut off and given old disks |
+| A search is exact and repeatable | Brute force. 8,835 searches had a table by run, 6,455 a class, 3,714 a near, 2,400 shifts and 1,788 a window of hours. The counters showed one burst searched by six nodes |
+| A swap or deletion is atomic, and no cache outlives it | The same searches, on new and old snapshots, while runs were reprocessed, deleted and loaded again. Two runs had caches of 3 MB |
+| An acknowledged write is safe, and every address resolves | The bytes of records throughout, and all of `latest` at the end |
+| No answer is partial, and failures give only retryable errors | Every call |
+| A restore keeps acknowledged writes, ids, friends and deletions | 9 restores under load, with an old backup or none, and up to two empty or old disks |
+| An upgrade from 0.6.2 changes no answer | One, under faults: five of nine nodes moved, two went back, all moved, and it was finalised |
+| A quota holds, a refused load saves nothing, and an owner writes nowhere else | Two loaders that raced for one quota, with `delete`, `expire` and `delete --all` |
+| Friends, expiries and `watch` | As in the second check |
+| Late batches are kept | 3 restores that lacked 7 of 12 machines, while two more were empty. Writes went on, and the seven came back in three turns. All 584 acknowledged batches were there, also after the review's deletions |
+
+| Aim | Nodes | Faults and calls on `7868cf1d` | On `810241ae`, with the bound on a large fetch's rebuilding |
+|---|---|---|---|
+| `latest` | 7 | 60; 19,700 | 18; 5,525 |
+| Relays, `watch`, quotas | 12 | 25; 4,502 | 20; 5,239 |
+| The engine | 10 | 23; 7,958 | 17; 5,725 |
+| A burst in pieces | 10 | 42; 7,644 | 14; 3,708 |
+| Bursts in small segments | 28 | 21; 4,693 | |
+| Heads | 36 | | 14; 9,462 |
+| Large fetches | 12 | | 13; 838 |
+| Owners, friends, takeovers, live times | 12 | 37; 6,172 | 15; 6,720 |
+| Restores | 8 | 33; 17,249 | |
+| The upgrade | 9 | 32; 13,288 | |
+
+**One finding.** If the review is agreed to after each turn, a late batch can be in two of the datasets that are kept apart: 9 of the 584 were. Nothing promised otherwise, and the manual now says so.
+
+**Wrong guesses.** The first runs never cut a burst into pieces. It must fill a block of 8,192 rows, and outweigh the other datasets too. Only nodes that hold a segment in scope take pieces.
+So the check now prints each node's share.
+
+Not covered: unsynced writes, rot, clocks, and slow or full disks; the reserve; overload, and so tolls and the new bound at work; a friend's late additions; the client of 0.6.2; real machines.
+
+### Changes to the tests since `cfe60d41`
+
+No fault test has looser limits or timing, another workload or another seed. Two planted bugs moved with their code.
+
+| Test | What it lost | Now |
+|---|---|---|
+| `Units.AnyRowsComeBack...` became tests of `CachedRows` | Six of ten seeds. Its bound of a tenth of the segment covered one column, not all | Ten seeds, and all columns in one read. **Column by column the bound no longer holds:** that costs 18 to 37%, with an address column added |
+| Warming | It ignored repeated reads, since a part is now touched again | Each part may be used twice |
+| A load's memo (new since that commit) | It came to retry until the memo showed | Some node must show it when the load returns |
+| Preloading only into free room | Deleted with that rule | By design. Warming's tests bound its share of the cache |
+| Work that multiplies can be abandoned | Its classes now ask for 200 events | The same assertion, on more work |
+| A shuffled run is not read again | It runs without a cache | As strict: a cache could hide rereading |
+| A watcher's look asks no voter (new) | Its timeout went from 10 to 60 s | As strict: the other voters are dead |
