@@ -154,7 +154,7 @@ No fault test has looser limits or timing, another workload or another seed. Two
 
 | Test | What it lost | Now |
 |---|---|---|
-| `Units.AnyRowsComeBack...` became tests of `CachedRows` | Six of ten seeds. Its bound of a tenth of the segment covered one column, not all | Ten seeds, and all columns in one read. **Column by column the bound no longer holds:** that costs 18 to 37%, with an address column added |
+| `Units.AnyRowsComeBack...` became tests of `CachedRows` | Six of ten seeds. Its bound of a tenth of the segment covered one column, not all | Ten seeds, and all columns in one read. **Column by column the bound no longer holds:** that costs 18 to 36%, with an address column added |
 | Warming | It ignored repeated reads, since a part is now touched again | Each part may be used twice |
 | A load's memo (new since that commit) | It came to retry until the memo showed | Some node must show it when the load returns |
 | Preloading only into free room | Deleted with that rule | By design. Warming's tests bound its share of the cache |
