@@ -11,23 +11,27 @@ const Json kVetoed = Json::parse(R"json({
   "vetoes": [{"events": "(flags & 1) != 0", "around": "either", "window": ["-90 us", "0 ns"], "where": "distance(member) < 9 m"},
              {"events": "energy > 3.5", "window": ["prompt - 10 us", "delayed"], "where": "dt(delayed) < 50 us"}]})json");
 
-TEST(Shifts, APageMayEndAtAnyPair) {
+class ShiftedPages : public testing::TestWithParam<const char*> {};
+
+// Windows that overlap, that lie apart, and that lie far apart.
+INSTANTIATE_TEST_SUITE_P(Shifts, ShiftedPages,
+                         testing::Values(R"([0, "100 us", "150 us"])", R"(["2 ms", "9 ms"])",
+                                         R"([0, "3 ms", "1 h"])"));
+
+TEST_P(ShiftedPages, MayEndAtAnyPair) {
   const std::vector<Table> runs = runs_of(random_events(kCrowd, 1));
   TestSnapshot whole(runs, [] { return kCrowd.count; }), split(runs, [] { return 170; });
-  // Windows that overlap, that lie apart, and that lie far apart.
-  for (const char* shifts : {R"([0, "100 us", "150 us"])", R"(["2 ms", "9 ms"])", R"([0, "3 ms", "1 h"])"}) {
-    Json search = kVetoed;
-    search["shifts"] = Json::parse(shifts);
-    const Answer plain = whole.search({{"search", search}, {"skims", false}});
-    EXPECT_GT(plain.rows.rows, 1000);
-    const Json flow = whole.search({{"search", search}, {"output", "cut_flow"}}).report;
-    for (TestSnapshot* snapshot : {&whole, &split}) {
-      for (bool skims : {false, true}) {
-        expect_same_rows(snapshot->search({{"search", search}, {"skims", skims}}, kFussy).rows, plain.rows);
-        EXPECT_EQ(
-            snapshot->search({{"search", search}, {"skims", skims}, {"output", "cut_flow"}}, kFussy).report,
-            flow);
-      }
+  Json search = kVetoed;
+  search["shifts"] = Json::parse(GetParam());
+  const Answer plain = whole.search({{"search", search}, {"skims", false}});
+  EXPECT_GT(plain.rows.rows, 1000);
+  const Json flow = whole.search({{"search", search}, {"output", "cut_flow"}}).report;
+  for (TestSnapshot* snapshot : {&whole, &split}) {
+    for (bool skims : {false, true}) {
+      expect_same_rows(snapshot->search({{"search", search}, {"skims", skims}}, kFussy).rows, plain.rows);
+      EXPECT_EQ(
+          snapshot->search({{"search", search}, {"skims", skims}, {"output", "cut_flow"}}, kFussy).report,
+          flow);
     }
   }
 }
