@@ -1,7 +1,7 @@
 # The search by sketches on 12 and 240 machines
 
 The question was whether the new engine holds a p99 of 0.25 s at 50 searches a second on machines of one core. It does not, by a wide margin.
-docs/scale.md has the method and the last build's figures. Both clusters ran side by side for under 40 minutes, for 161 core-hours, while the engine was still changing.
+The method and the last build's figures are at the end. Both clusters ran side by side for under 40 minutes, for 161 core-hours, while the engine was still changing.
 Every run was made once. No profile was taken on the machines, so causes below rest on counters.
 
 ## The plan was wrong about the disk
@@ -98,3 +98,61 @@ The flat wait is `8ce238a`. All 296 answers were right. The turns, in order:
 
 It costs something. In a pause's first seconds searches took up to 1.8 s in place of 1.0, though the flat wait's spares were warmer. Two searches of over a million pairs took
 3.1 and 2.1 s in place of 1.3 and 0.8. There were two healthy pairs of turns, not three, and the storm of 240 machines did not recur on 30, so the cure is unproven at that size.
+
+## Method
+
+| | 12 machines | 240 machines |
+|---|---|---|
+| Entries; for each machine | 0.95 billion; 79 million | 10.1 billion; 42 million |
+| Settings that differ from the defaults | No sweeping or recoding | The same. No repair or rebalancing, and a node is down after 40 s |
+| Also | Four disks were too full to take writes | Seven machines had a second core, and 2 GB of cache |
+
+- **Machines** were virtual, with one core and 4 GiB. Their speeds differ by up to a factor of 2, and their network runs through tunnels on that same core. The client had eight cores.
+- **Searches** were [the analysts'](../docs/benchmarks.md#the-traffic), drawn afresh. About one standard search in ten returns over a million pairs; it runs in the traffic, but the tables leave it out.
+  Live ingest ran beside all traffic, at 6.3 MB/s.
+- **Answers** were [audited](../docs/benchmarks.md#the-audit), except in the last table. The history had gaps between runs, and the audit was patched to keep out of them.
+- **Each figure is from one run** of 15 to 115 s, with so few searches that the worst stands for the p99. The commit is `2c8b908`, or `2168568` where marked *.
+  The commands are in [benchmarks](../docs/benchmarks.md#on-real-machines), with `--detector harsh --seed 7 --run-seconds 29300 --raw-bytes 4 --live-raw-bytes 6300`.
+- **The roofline** of a standard search is 7 bytes an entry at 25 GB/s, and two round trips of 2 ms. Those speeds were not measured again on these hosts.
+
+## Searches
+
+| Median; worst (searches) | Target | 12 machines | 240 machines |
+|---|---|---|---|
+| Roofline of a standard search | | 26 ms, or 45 a second | 16 ms, or 85 a second |
+| Standard, counted, alone, large ones included | Twice the roofline | 0.32 s; 1.3 s (40) | 0.28 s; 1.9 s (25) |
+| The first after a start | | 0.82 s | 0.60 s, not audited |
+| Standard with rows, 1 a second | p99 0.25 s at 50 a second | 3.1 s; 7.7 s (29) | 1.1 s; 3.5 s (13) |
+| Standard, counted, 1 a second | | | 2.4 s; 12 s (17) |
+| The same at 2 a second | | 1.6 s; 8.3 s (52) | |
+| The same at 5 a second | | | 25 s; 45 s (101) |
+| Mixed traffic, 1 a second | | 0.54 s; 6.5 s (17) | |
+| Mixed traffic, 5 a second | p99 1 s | 3.3 s; 28 s (73) | |
+
+No rate holds a p99 of 0.25 s. A standard search costs a node about 110 ms of CPU for its 79 million entries. Under load, work moves from slow nodes to
+spares, which must first read its [sketches](../docs/sketches.md#memory). Those then outgrow the cache, and are read again and again.
+Since these runs, searches wait longer before they move work. On 30 machines at two searches a second, that [took the median](../journal/cluster-runs.md#how-long-to-wait-before-a-hedge) from 0.36 and 0.54 s to 0.25 s.
+
+## Failures
+
+The target is a p99 of 1 s in mixed traffic of 5 a second. The healthy cluster misses that already, so these had about one counted standard search a second.
+None was refused, and none waited out its fault, but the cut was too short to show that.
+
+| | Median; worst (searches) |
+|---|---|
+| Two of 12 machines are destroyed | 0.75 s; 2.2 s (26) |
+| Two are paused for 16 s * | 1.6 s; 10 s (16) |
+| Two are cut off for 4 s or more * | 1.0 s; 3.5 s (23) |
+| Two disks slow to 20 operations and 2 MiB a second, for 22 s | 1.1 s; 6.1 s (17) |
+| One node restarts * | 1.0 s; 4.9 s (21) |
+| Two of 240 machines are destroyed | 1.3 s; 4.1 s (27) |
+| Then mixed traffic of 1 a second, without those two | 0.52 s; 3.1 s (17) |
+
+## Other limits, on 12 machines
+
+| | Target | Measured |
+|---|---|---|
+| All start with empty page caches | Twice the time to read the sketches | 12 s until each had read its 0.6 GB. The disks' own speed was not measured |
+| Ten times the load, for 40 s | 80% of the best rate; quick refusals; normal within 5 s | 1.6 finish a second, of about 3. Refusals take 14 ms, p99 99 ms. At most 279 threads and 1.8 GB. Still slow after 10 s |
+| A search that finds nothing | 0.1 ms of CPU a node | 0.7 ms, and 3.5 ms of the gateway. It takes 13 ms, and 81 ms on 240 machines |
+| 45 million pairs to one client * | 70% of a link of 660 MB/s | 1.9 to 2.0 million a second: 400 MB/s once unpacked |

@@ -94,3 +94,23 @@ Before tolls, with 269 million entries. One run of 25 s each.
 | All load 83 runs each, 21 to an upload: entries a second for the median machine | 145,000; 180,000 with a later build |
 
 About 4,000 answers were audited, and none was wrong. It took 23 core-hours.
+
+## 240 machines
+
+[docs/scale.md](../docs/scale.md) has the rows. They took 77 core-hours, 20 of them before any node ran.
+
+- **Hosts stall.** Half the nodes answered an empty search in 9 ms, and the slowest in 35 at the median and 213 at the p99, for 1 ms of work. The three that were most often last had 26 to 34% of their time stolen.
+  So cold connections, which we had suspected, were at most a part of the old tail. A hedge waits 0.1 s even where the spares are warm.
+- **The gateway's walk** over 20,000 segments takes 7.5 ms of an empty search, and 11 of a standard one.
+- **Tolls did not save 50 a second, and their own gain is not known:** no run of one build had them on and off. The median machine was 30% idle, and five had 5% or less.
+  The node that was most often last changed as the run went on. Tolls may have swung, or have come too late: they travel in replies, which wait in the same queue.
+- **The budget failed.** By the end of that row 35,900 of 38,000 hedges had been made without room, as for a lost node, and a search repeated 337 calls. All later rows added about 100.
+  The rule that 0.4 s of silence means a node does no work is false for a saturated node, or gateway. One sound node was even marked down. No test shows this yet.
+- **The door** goes by processor time, and by calls under 2 s old. So it let in searches that then waited 3 s.
+- Appends had a p99 of 2.1 s with the leader paused, and 1.0 s with two other nodes destroyed.
+- Nodes read 240 GB of index between the row with results and the large load, with caches under 0.8 GB. Which row did that is not known.
+
+What to try next: leave at most two nodes without room in a search, unless the catalog has them down; send tolls with the answers to questions; keep a node's speed when the load ends;
+hedge after about three times the median reply where spares are warm, and by way of heads; let the door go by the real wait.
+
+Not run: faults at 50 a second on 240; cut-off and slow machines; ten times the capacity; fewer nodes for a cheap search, which [lost locally](spreading.md) but might pass over the slow machines here.
