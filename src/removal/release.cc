@@ -55,6 +55,7 @@ bool release_version(Transaction& transaction, VersionId id, size_t& room) {
 }  // namespace
 
 pb::Version as_freed(pb::Version version) {
+  if (!version.freed()) version.set_freed_rows(version.rows());
   version.set_freed(true);
   version.clear_rows();
   version.clear_schema();

@@ -24,8 +24,9 @@ std::string expiry(std::string_view dataset) { return std::format("{}{}", kExpir
 std::string freeing(std::string_view dataset, uint64_t revision) {
   return std::format("{}{}/{:012}", kFreeings, dataset, revision);
 }
+std::string receipts(std::string_view dataset) { return std::format("receipt/{}/", dataset); }
 std::string receipt(std::string_view dataset, uint64_t request) {
-  return std::format("receipt/{}/{:016x}", dataset, request);
+  return std::format("{}{:016x}", receipts(dataset), request);
 }
 std::string versions(uint64_t write) { return std::format("{}{:016x}/", kVersions, write); }
 std::string version(VersionId version) { return std::format("{}{}", versions(version.write), version.run); }

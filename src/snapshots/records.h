@@ -41,6 +41,7 @@ std::string tags(std::string_view dataset);
 std::string untagged(std::string_view dataset, std::string_view tag);
 std::string expiry(std::string_view dataset);
 std::string freeing(std::string_view dataset, uint64_t revision);
+std::string receipts(std::string_view dataset);
 std::string receipt(std::string_view dataset, uint64_t request);
 std::string versions(uint64_t write);
 std::string version(VersionId version);
@@ -79,7 +80,7 @@ inline bool is_vouched(const pb::Version& version) {
   return version.declared() && !version.carried_over() && !version.has_live();
 }
 
-// Versions of a run for which this is the same give each event the same number.
+// Only versions of a run for which this is the same may give each event the same number.
 inline uint64_t numbering_of(VersionId id, const pb::Version& version) {
   return version.numbered_by() != 0 ? version.numbered_by() : id.write;
 }

@@ -246,6 +246,13 @@ void put_removal(Transaction& transaction, const std::string& dataset, const Run
   put_new_change(transaction, dataset, table, std::move(change), runs);
 }
 
+void put_repeat(Transaction& transaction, const std::string& dataset, const RunTable& table,
+                pb::Change::Repeat repeat, std::span<const pb::Change::Run> runs) {
+  pb::Change change;
+  *change.mutable_repeat() = std::move(repeat);
+  put_new_change(transaction, dataset, table, std::move(change), runs);
+}
+
 void put_change(Transaction& transaction, const std::string& dataset, uint64_t revision, pb::Change change) {
   put_effects(transaction, dataset, revision, change.removal());
   transaction.put(key::change(dataset, revision), std::move(change));

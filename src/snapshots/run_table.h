@@ -96,6 +96,9 @@ void put_change(Transaction& transaction, const std::string& dataset, const RunT
 // The same for a change that takes something away.
 void put_removal(Transaction& transaction, const std::string& dataset, const RunTable& table,
                  pb::Removal removal, std::span<const pb::Change::Run> runs = {});
+// The same for an addition to a friend, which leaves the runs of `repeat` as they were.
+void put_repeat(Transaction& transaction, const std::string& dataset, const RunTable& table,
+                pb::Change::Repeat repeat, std::span<const pb::Change::Run> runs);
 // The same for a change that has its secret. `revision` follows the latest.
 void put_change(Transaction& transaction, const std::string& dataset, uint64_t revision, pb::Change change);
 
