@@ -123,24 +123,29 @@ Derivation::Derivation(const std::vector<std::string>& steps) {
     steps_.push_back({name, value});
   }
   std::set<std::string> needed = {"time", "saved_time"};
+  std::set<std::string> read;
   for (Step& step : steps_ | std::views::reverse) {
-    step.leads_to_time = needed.erase(step.name) > 0;
+    step.is_read = read.erase(step.name) > 0;
+    step.leads_to_time = needed.erase(step.name) > 0 || step.is_read;
     if (step.leads_to_time)
-      for (const Input& input : step.value.inputs()) needed.insert(input.name);
+      for (const Input& input : step.value.inputs()) read.insert(input.name);
   }
 }
 
 void Derivation::apply(Table& batch, Decimals decimals, const std::vector<std::string>& timestamps) {
   powers_of_time_.clear();
+  timestamps_ = timestamps;
   for (const std::string& name : timestamps) powers_of_time_[name] = 1;
   UnroundedColumns unrounded;
   for (auto& [name, values] : decimals)
     unrounded[name] = {std::move(values), std::vector<double>(batch.rows)};
   for (Step& step : steps_) {
+    if (step.leads_to_time) refuse_second_unit(step.value.root());
     ignored_row_column_ |= step.numbers_rows() && batch.find("row") != nullptr;
     Column column =
         step.numbers_rows() ? compute(step, Table{batch.rows}, unrounded) : compute(step, batch, unrounded);
     column.field.name = step.name;
+    std::erase(timestamps_, step.name);
     powers_of_time_[step.name] = power_of_time(step.value.root());
     if (step.rounded && power_of_time(step.name) < 1)
       step.value.root().span.refuse(
@@ -163,7 +168,7 @@ Column Derivation::compute(Step& step, const Table& batch, UnroundedColumns& unr
     return !step.numbers_rows() && unrounded.contains(input.field.name);
   });
   const bool keeps_digits = (step.leads_to_time || reads_digits) && column.field.type == Type::kFloat64;
-  if (copies && !keeps_digits) {
+  if (copies && !keeps_digits && !reads_digits) {
     unrounded.erase(step.name);
     return std::move(table.columns[0]);
   }
@@ -176,7 +181,7 @@ Column Derivation::compute(Step& step, const Table& batch, UnroundedColumns& unr
     if (step.leads_to_time) refuse_bare_terms(root, rows, false);
     if (keeps_digits) append_unrounded(step.value, rows, digits);
     if (!keeps_digits || !reads_digits) {
-      column.data += step.compute(rows, column.field.type);
+      column.data += step.compute(rows, column.field.type, digits);
       continue;
     }
     // A decimal that is only scaled, as in `1.2345678901234567 * 1e18`, is a measurement and no count.
@@ -186,7 +191,7 @@ Column Derivation::compute(Step& step, const Table& batch, UnroundedColumns& unr
     for (size_t row = first; row < digits.values.size(); ++row)
       column.values<double>()[row] = static_cast<double>(digits.values[row]);
   }
-  if (keeps_digits)
+  if (keeps_digits || !digits.values.empty())
     unrounded[step.name] = std::move(digits);
   else
     unrounded.erase(step.name);
@@ -207,20 +212,24 @@ void Derivation::Step::refuse_rounding(const ExactRows& rows, const Unrounded& d
   }
 }
 
-Bytes Derivation::Step::compute(const ExactRows& rows, Type type) {
+Bytes Derivation::Step::compute(const ExactRows& rows, Type type, Unrounded& digits) {
   if (type == Type::kBool) return evaluate_plainly(value, rows.table).data;
   if (type == Type::kFloat64) {
     std::vector<double> reals = evaluate_reals(value, rows);
     if (std::ranges::any_of(reals, is_beyond_floats)) {
-      Unrounded digits;
-      append_unrounded(value, rows, digits);
-      refuse_rounding(rows, digits, 0);
+      Unrounded own;
+      append_unrounded(value, rows, own);
+      refuse_rounding(rows, own, 0);
     }
     return {reinterpret_cast<const char*>(reals.data()), reals.size() * sizeof(double)};
   }
   Integers integers = evaluate_integers(value, rows);
   const Span& span = value.root().span;
   if (name == "time") coarsest = std::max(coarsest, integers.coarsest);
+  if (is_read && !integers.steps.empty()) {
+    for (const Wide whole : integers.values) digits.values.push_back(static_cast<Quad>(whole));
+    digits.steps.append_range(integers.steps);
+  }
   if (is_instant(name)) {
     rounded |= integers.first_rounded.has_value();
   } else if (integers.first_rounded) {
@@ -243,10 +252,25 @@ double Derivation::power_of_time(const Node& node) const {
   if (node.op == Op::kInput) return power_of_time(node.input.name);
   if (node.op == Op::kMultiply) return of(0) + of(1);
   if (node.op == Op::kDivide || node.op == Op::kFloorDivide) return of(0) - of(1);
-  if (node.op == Op::kNegate || node.op == Op::kAbs) return of(0);
+  if (node.op == Op::kNegate || node.op == Op::kAbs || node.op == Op::kInt) return of(0);
   if (!joins_alike(node.op)) return node.kind.time;
   const double left = of(node.operands.size() - 2);
   return left != 0 ? left : of(node.operands.size() - 1);
+}
+
+void Derivation::refuse_second_unit(const Node& node) const {
+  const bool is_product = node.op == Op::kMultiply || node.op == Op::kDivide || node.op == Op::kFloorDivide;
+  if (is_product && power_of_time(node) < 2) return;  // As a drift, `t * 2 us / 1 s`.
+  for (size_t side = 0; side < node.operands.size(); ++side) {
+    const Node& own = *node.operands[side];
+    refuse_second_unit(own);
+    if (node.op != Op::kMultiply || own.op != Op::kInput || power_of_time(own) < 1) continue;
+    const Node& factor = *node.operands[1 - side];
+    if (factor.op == Op::kNumber && factor.kind == kTime && factor.number.real != 1 &&
+        std::ranges::contains(timestamps_, own.input.name))
+      node.span.refuse(std::format("{} is in nanoseconds already, whatever unit its type had. Leave out {}.",
+                                   quote(own.input.name), quote(factor.span.text())));
+  }
 }
 
 void Derivation::refuse_bare_terms(const Node& node, const ExactRows& rows, bool is_scaled) const {

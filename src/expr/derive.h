@@ -45,11 +45,13 @@ class Derivation {
     std::string name;
     Expression value;
     bool leads_to_time = false;  // It makes `time`, or a column that such a step reads.
+    bool is_read = false;        // By a later step that leads to `time`.
     double coarsest = 0;         // The largest step between neighbouring source floats so far, in ns.
     bool rounded = false;
 
     bool numbers_rows() const { return name == "event" && value.text() == "row"; }
-    Bytes compute(const ExactRows& rows, Type type);
+    // Integers that came from floats and lead to `time` are added to `digits` too.
+    Bytes compute(const ExactRows& rows, Type type, Unrounded& digits);
     // `digits` hold these rows from `first` on.
     void refuse_rounding(const ExactRows& rows, const Unrounded& digits, size_t first) const;
   };
@@ -57,10 +59,12 @@ class Derivation {
   // 1 for a time, -1 for a rate, and 0 for a bare number. A timestamp times `1 ns` has 2, and is a time too.
   double power_of_time(const std::string& column) const;
   double power_of_time(const Node& node) const;
+  void refuse_second_unit(const Node& node) const;
   void refuse_bare_terms(const Node& node, const ExactRows& rows, bool is_scaled) const;
 
   std::vector<Step> steps_;
   std::map<std::string, double> powers_of_time_;  // Of the columns so far.
+  std::vector<std::string> timestamps_;           // Those of the batch that no step has replaced so far.
   uint64_t rows_seen_ = 0;
   bool ignored_row_column_ = false;
 };

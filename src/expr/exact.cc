@@ -1,30 +1,50 @@
 #include "expr/exact.h"
 
+#include <algorithm>
 #include <cmath>
 #include <format>
 #include <functional>
 #include <numeric>
+#include <utility>
 
 #include "expr/program.h"
 
 namespace corrow::expr {
 namespace {
 
+// A Quad holds float64 seconds times 10^9 exactly, and any decimal time to well within this many nanoseconds.
+constexpr double kQuadError = 0x1p-44;
+constexpr double kLargestWhole = 0x1p126;
+
 // A value that came from floats, and the step between the values that they could have given.
 template <class Real>
 struct Measured {
   Real value = 0;
   double step = 0;
+  double cancelled = 0;  // The size of what a difference took away, whose rounding errors remain.
 
   double size() const { return std::abs(static_cast<double>(value)); }
+  double gross() const { return std::max(size(), cancelled); }
+  // These four need a size below kLargestWhole.
+  Wide nearest() const { return static_cast<Wide>(static_cast<Quad>(value) + (value < 0 ? -0.5 : 0.5)); }
+  // No Quad is exactly 0.1.
+  bool is_whole() const { return std::abs(static_cast<double>(nearest() - value)) <= gross() * 0x1p-104; }
+  Wide floor() const { return nearest() - (!is_whole() && nearest() > value); }
+  // Floats that tell all integers apart hold a whole number exactly.
+  double step_as_integer() const { return step <= 1 && is_whole() ? 0 : step; }
+
+  Measured operator-() const { return {-value, step, cancelled}; }
   Measured operator+(const Measured& other) const {
-    return {value + other.value, std::max(step, other.step)};
+    return {value + other.value, std::max(step, other.step), std::max(gross(), other.gross())};
   }
   Measured operator*(const Measured& other) const {
-    return {value * other.value, std::max(step * other.size(), other.step * size())};
+    const double own = size(), others = other.size();
+    return {value * other.value, std::max(step * others, other.step * own),
+            std::max(cancelled * others, other.cancelled * own)};
   }
   Measured operator/(const Measured& other) const {
-    return {value / other.value, std::max(step, other.step * size() / other.size()) / other.size()};
+    const double others = other.size();
+    return {value / other.value, std::max(step, other.step * size() / others) / others, cancelled / others};
   }
 };
 
@@ -41,12 +61,16 @@ struct Fractions {
   Measured<Real> real(size_t row) const {
     return exact ? Measured<Real>{static_cast<Real>(whole(row))} : reals[constant ? 0 : row];
   }
+  Measured<Real> quotient(size_t row) const {
+    return denominator == 1 ? real(row) : real(row) / Measured<Real>{static_cast<Real>(denominator)};
+  }
 };
 
 template <class Real>
 class Evaluator {
  public:
   using Value = Fractions<Real>;
+  using Row = Measured<Real>;
   explicit Evaluator(const ExactRows& rows) : rows_(rows) {}
 
   Value evaluate(const NodePtr& node) const {
@@ -68,25 +92,41 @@ class Evaluator {
         return divide(*node, operand(0), operand(1));
       case Op::kFloorDivide: {
         Value ratio = divide(*node, operand(0), operand(1));
-        return ratio.exact ? round_down(std::move(ratio)) : no_finer(plainly(node), ratio);
+        if (ratio.exact) return round_down(std::move(ratio));
+        return picked(node, ratio, ratio, [](size_t, Row a, Row) { return floor_of(a); });
       }
+      case Op::kInt:
+        return is_real(node->operands[0]) ? truncated(operand(0)) : operand(0);
       case Op::kModulo:
-      case Op::kAbs:
+        return picked(node, operand(0), operand(1), [](size_t, Row a, Row b) { return rest_of(a, b); });
+      case Op::kAbs: {
+        const Value only = operand(0);
+        return picked(node, only, only, [](size_t, Row a, Row) { return a.value < 0 ? -a : a; });
+      }
       case Op::kMin:
       case Op::kMax:
-      case Op::kWhere: {
-        Value value = plainly(node);
-        for (size_t i = node->op == Op::kWhere ? 1 : 0; i < node->operands.size() && !value.exact; ++i)
-          value = no_finer(std::move(value), operand(i));
-        return value;
-      }
+        return picked(node, operand(0), operand(1), [&](size_t, Row a, Row b) {
+          return (a.value < b.value) == (node->op == Op::kMin) ? a : b;
+        });
+      case Op::kWhere:
+        return picked(node, operand(1), operand(2), [test = operand(0)](size_t row, Row a, Row b) {
+          return test.real(row).value == 1 ? a : b;
+        });
+      case Op::kBitAnd:
+      case Op::kBitOr:
+      case Op::kBitNot:
+        return with_steps_of(plainly(node), operands_of(*node));
+      case Op::kShiftLeft:
+      case Op::kShiftRight:
+        return shifted(node, operand(0), operand(1));
       case Op::kPower: {
-        const std::vector<Value> both{operand(0), operand(1)};
+        const std::vector<Value> both = operands_of(*node);
         if (std::optional<Value> value = raise(*node, both[0], both[1])) return *value;
         return function_of(node, both);
       }
       case Op::kAtan2:
-        return function_of(node, {operand(0), operand(1)});
+      case Op::kLineDistance:
+      case Op::kLookup:
       case Op::kSqrt:
       case Op::kExp:
       case Op::kLog:
@@ -97,11 +137,19 @@ class Evaluator {
       case Op::kAcos:
       case Op::kAtan:
       case Op::kTanh:
-        return function_of(node, {operand(0)});
-      default:
-        break;
+        return function_of(node, operands_of(*node));
+      case Op::kAnd:
+      case Op::kOr:
+      case Op::kNot:
+      case Op::kLess:
+      case Op::kLessEqual:
+      case Op::kEqual:
+      case Op::kNotEqual:
+      case Op::kIsNan:
+      case Op::kBracketed:
+        return plainly(node);  // True or false has no step.
     }
-    return plainly(node);
+    std::unreachable();  // There is no default, so that a new operator doesn't compile without its rule.
   }
 
   static Value round_down(Value value) {
@@ -112,16 +160,114 @@ class Evaluator {
   }
 
  private:
-  Value plainly(const NodePtr& node) const {
-    Expression rest(node);
-    if (rest.inputs().empty()) return constant(Program::constant(rest));
-    return column(evaluate_plainly(rest, rows_.table));
+  static constexpr bool kHasSteps = !std::is_same_v<Real, double>;
+
+  std::vector<Value> operands_of(const Node& node) const {
+    std::vector<Value> values;
+    for (const NodePtr& operand : node.operands) values.push_back(evaluate(operand));
+    return values;
   }
 
-  // A function steps by as much as one step of any operand moves it.
+  bool is_real(const NodePtr& node) const {
+    const Schema schema = rows_.table.schema();
+    return Program(Expression(node), Layout::of(schema, "the file")).type() == Type::kFloat64;
+  }
+
+  // As in a cut, but for each `int` of a fraction, whose rounded result would pass for an exact integer.
+  Value plainly(const NodePtr& node) const {
+    std::optional<Table> wider;
+    const Expression rest =
+        with_parts_replaced(Expression(node), [&](const Expression& part) -> std::optional<Expression> {
+          const Node& call = part.root();
+          if (call.op != Op::kInt || !is_real(call.operands[0])) return std::nullopt;
+          if (!wider) wider = rows_.table;
+          const std::string name = std::format("`{}", wider->columns.size());  // No step can name it.
+          wider->columns.push_back(integers(name, part.shared_root()));
+          const Expression own(std::make_shared<Node>(
+              Node{.op = Op::kInput, .input = Input::column(name), .span = call.span}));
+          return Expression::of(Op::kWhere, {Expression::of(Op::kIsNan, {part}), part, own}, call.span);
+        });
+    if (rest.inputs().empty()) return constant(Program::constant(rest));
+    return column(evaluate_plainly(rest, wider ? *wider : rows_.table));
+  }
+
+  // What a call of `int` gives, or 0 where that is null. It is kept, since every operator above asks for it.
+  Column integers(const std::string& name, const NodePtr& call) const {
+    if (const auto known = integers_.find(call); known != integers_.end())
+      return {{name, Type::kInt64}, known->second};
+    const Value value = evaluate(call);
+    Column result{{name, Type::kInt64}, Bytes(rows_.table.rows * sizeof(int64_t), 0)};
+    for (size_t row = 0; row < rows_.table.rows; ++row)
+      if (const Measured<Real> real = value.real(row); real.size() < 0x1p63)
+        result.values<int64_t>()[row] = static_cast<int64_t>(value.exact ? value.whole(row) : real.nearest());
+    integers_[call] = result.data;
+    return result;
+  }
+
+  static Value truncated(Value value) {
+    for (Wide& whole : value.wholes) whole /= value.denominator;
+    for (size_t row = 0; row < value.reals.size(); ++row) {
+      Measured<Real> real = value.quotient(row);
+      if (!(real.size() < 0x1p63)) {
+        value.reals[row] = {NAN};
+        continue;
+      }
+      const double step = real.step_as_integer();
+      // As in a cut, the float 0.3 times 10 is 3.
+      if (real.step != 0 && real.size() < kExactInFloat) real.value = static_cast<double>(real.value);
+      value.reals[row] = {static_cast<Real>(real.value < 0 ? -(-real).floor() : real.floor()), step};
+    }
+    value.denominator = 1;
+    return value;
+  }
+
+  static Row floor_of(const Row& real) {
+    return real.size() < kLargestWhole ? Row{static_cast<Real>(real.floor())} : real;
+  }
+
+  static Row rest_of(const Row& real, const Row& divisor) {
+    const Row ratio = real / divisor;
+    return ratio.size() < kLargestWhole && ratio.is_whole() ? Row{} : real + -(divisor * floor_of(ratio));
+  }
+
+  // An operator whose result is one of two values, or a part of one, which `exactly` gives for a row.
+  template <class Exactly>
+  Value picked(const NodePtr& node, const Value& left, const Value& right, const Exactly& exactly) const {
+    Value value = with_steps_of(plainly(node), {left, right});
+    if (!kHasSteps || !is_real(node)) return value;
+    // Plain floats at a jump, as in `0.3 // 0.1`, go as in a cut.
+    const bool may_jump =
+        (node->op == Op::kFloorDivide || node->op == Op::kModulo) &&
+        std::ranges::all_of(Expression(node).inputs(), [&](const Input& input) {
+          return is_float(rows_.table.find(input.name)->field.type) && !rows_.unrounded.contains(input.name);
+        });
+    for (size_t row = 0; row < value.reals.size(); ++row) {
+      const Row a = left.quotient(row), b = right.quotient(row), exact = exactly(row, a, b);
+      Row& result = value.reals[row];
+      if (!std::isfinite(result.size()) || !std::isfinite(exact.size())) continue;
+      if (a.step == 0 && b.step == 0) {
+        result = exact;
+      } else if (result.value != exact.value) {  // The operands were worked out as float64s.
+        result.step = std::max({result.step, measure(a.size()).step, measure(b.size()).step});
+        if (!may_jump && (result + -exact).size() > result.step) result.value = exact.value;
+      }
+    }
+    return value;
+  }
+
+  Value shifted(const NodePtr& node, Value number, const Value& count) const {
+    Value value = with_steps_of(plainly(node), {std::move(number)});
+    for (size_t row = 0; row < value.reals.size(); ++row)
+      value.reals[row].step *= std::exp2((node->op == Op::kShiftLeft ? 1 : -1) * count.real(row).size());
+    return value;
+  }
+
+  // A function steps by as much as one step of any operand moves it, or as their rounding did.
   Value function_of(const NodePtr& node, const std::vector<Value>& operands) const {
     Value value = plainly(node);
-    if (value.exact || value.constant || std::is_same_v<Real, double>) return value;
+    if (value.constant || !kHasSteps || (value.exact && std::ranges::all_of(operands, &Value::exact)))
+      return value;
+    value = inexact(std::move(value));
     const auto moved = [&](size_t stepped) {
       auto call = std::make_shared<Node>(*node);
       Table table{rows_.table.rows};
@@ -139,6 +285,9 @@ class Evaluator {
       return evaluate_plainly(Expression(call), table);
     };
     const Column from = moved(operands.size());
+    for (size_t row = 0; Measured<Real>& real : value.reals)
+      real.step =
+          std::fmax(real.step, std::abs(static_cast<double>(real.value) - from.values<double>()[row++]));
     for (size_t i = 0; i < operands.size(); ++i) {
       const Column to = moved(i);
       for (size_t row = 0; row < value.reals.size(); ++row)
@@ -148,14 +297,20 @@ class Evaluator {
     return value;
   }
 
-  // `value` was made from `source` as a float64, so it steps by at least as much as that does.
-  static Value no_finer(Value value, const Value& source) {
-    const auto denominator = static_cast<double>(source.denominator);
-    for (size_t row = 0; row < value.reals.size(); ++row) {
-      const Measured<Real> from = source.real(row);
-      value.reals[row].step =
-          std::max({value.reals[row].step, from.step / denominator, measure(from.size() / denominator).step});
-    }
+  // `value` was made from `sources`, so it steps by at least as much as they do, even if it is an integer.
+  static Value with_steps_of(Value value, const std::vector<Value>& sources) {
+    if (!kHasSteps || std::ranges::all_of(sources, &Value::exact)) return value;
+    value = inexact(std::move(value));
+    for (const Value& source : sources)
+      for (size_t row = 0; row < value.reals.size(); ++row)
+        value.reals[row].step = std::fmax(value.reals[row].step, source.quotient(row).step);
+    return value;
+  }
+
+  static Value inexact(Value value) {
+    for (const Wide whole : std::exchange(value.wholes, {}))
+      value.reals.push_back({static_cast<Real>(whole)});
+    value.exact = false;
     return value;
   }
 
@@ -171,11 +326,12 @@ class Evaluator {
   Value input(const std::string& name) const {
     const auto found = rows_.unrounded.find(name);
     if (found == rows_.unrounded.end()) return column(*rows_.table.find(name));
-    const auto& [values, steps] = found->second;
+    const auto& [values, steps, cancelled] = found->second;
     Value result{.exact = false};
     result.reals.reserve(rows_.table.rows);
     for (size_t row = rows_.first_in_batch; row < rows_.first_in_batch + rows_.table.rows; ++row)
-      result.reals.push_back({static_cast<Real>(values[row]), steps[row]});
+      result.reals.push_back(
+          {static_cast<Real>(values[row]), steps[row], cancelled.empty() ? 0 : cancelled[row]});
     return result;
   }
 
@@ -282,15 +438,8 @@ class Evaluator {
   }
 
   const ExactRows& rows_;
+  mutable std::map<NodePtr, Bytes> integers_;
 };
-
-// A Quad holds float64 seconds times 10^9 exactly, and any decimal time to well within this many nanoseconds.
-constexpr double kQuadError = 0x1p-44;
-
-Measured<Quad> quotient(const Fractions<Quad>& value, size_t row) {
-  return value.denominator == 1 ? value.real(row)
-                                : value.real(row) / Measured<Quad>{static_cast<Quad>(value.denominator)};
-}
 
 }  // namespace
 
@@ -304,12 +453,13 @@ Integers evaluate_integers(const Expression& expression, const ExactRows& rows) 
       whole = value.denominator == 1 ? value.whole(row) : floor_divide(value.whole(row), value.denominator);
       rounded = whole * value.denominator != value.whole(row);
     } else {
-      const Measured<Quad> real = quotient(value, row);
-      if (!(real.size() < 0x1p126))
+      const Measured<Quad> real = value.quotient(row);
+      if (!(real.size() < kLargestWhole))
         expression.root().span.refuse(std::format("this is {} in row {}, where an integer is needed.",
                                                   static_cast<double>(real.value), rows.first_row + row));
-      whole = static_cast<Wide>(real.value + (real.value < 0 ? -0.5 : 0.5));
+      whole = real.nearest();
       rounded = std::abs(static_cast<double>(whole - real.value)) > (real.step == 0 ? kQuadError : 0);
+      integers.steps.push_back(real.step_as_integer());
       integers.coarsest = std::max(integers.coarsest, real.step);
     }
     if (rounded && !integers.first_rounded) integers.first_rounded = row;
@@ -328,9 +478,10 @@ std::vector<double> evaluate_reals(const Expression& expression, const ExactRows
 void append_unrounded(const Expression& expression, const ExactRows& rows, Unrounded& to) {
   const Fractions<Quad> value = Evaluator<Quad>(rows).evaluate(expression.shared_root());
   for (size_t row = 0; row < rows.table.rows; ++row) {
-    const Measured<Quad> real = quotient(value, row);
+    const Measured<Quad> real = value.quotient(row);
     to.values.push_back(real.value);
     to.steps.push_back(real.step);
+    to.cancelled.push_back(real.cancelled);
   }
 }
 

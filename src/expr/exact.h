@@ -5,13 +5,15 @@
 #include "expr/expression.h"
 
 // Arithmetic for loading, where a time must come out right to the nanosecond. Sums, products and division by
-// constants are done on 128-bit fractions; other operators work as in a cut.
+// constants are done on 128-bit fractions; so is `int`. What only picks or rounds a value keeps its digits
+// too. Other operators work as in a cut, and every one passes on the steps of the floats that it reads.
 namespace corrow::expr {
 
-// A float64 column's values before they were rounded.
+// A float64 column's values before they were rounded, or those of an integer column that floats made.
 struct Unrounded {
   std::vector<Quad> values;
   std::vector<double> steps;  // Between the values that the floats behind each could give; 0 without floats.
+  std::vector<double> cancelled;  // The size of what differences took from each. May be empty.
 };
 using UnroundedColumns = std::map<std::string, Unrounded, std::less<>>;
 
@@ -26,6 +28,8 @@ struct Integers {
   std::vector<Wide> values;  // Rounded down, or if they came from floats or decimals, to the nearest.
   std::optional<size_t> first_rounded;
   double coarsest = 0;  // The largest step that the floats they came from allow; 0 if there were none.
+  std::vector<double>
+      steps;  // What is left of those steps in each integer. Empty if only integers made them.
 };
 
 // These throw kInput, naming the row, on overflow; the first also for NaN.

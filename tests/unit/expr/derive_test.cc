@@ -63,6 +63,14 @@ TEST(Derivation, CoarseFloatsNeedTheirStepAccepted) {
                                              {"since = t - 1700000000", "time = since * 1 s"},
                                              {"time = t * 1 s", "time = time + 1 ns"},
                                              {"time = sec * 1 s + t % 1 * 1 s"},
+                                             {"time = int(t * 1e9)"},
+                                             {"n = int(t * 1e9)", "copy = n", "time = copy"},
+                                             {"event = int(t * 1e9)", "time = event"},
+                                             {"time = int(t * 1e9) | 0"},
+                                             {"time = int(t * 1e9 / 4) << 2"},
+                                             {"time = max(int(t * 1e9), 0)"},
+                                             {"time = where(t > 0, int(t * 1e9), 0)"},
+                                             {"time = int(t * 1e6) * 1 us"},
                                              {"time = abs(t - 1700000000) * 1 s"},
                                              {"time = (t - 1700000000) // 1e-9 * 1 ns"}}) {
     const Derivation derivation = applied(steps);
@@ -88,6 +96,13 @@ TEST(Derivation, ATimeSeesDecimalsAndEarlierStepsUnrounded) {
   for (const std::vector<std::string>& steps : std::vector<std::vector<std::string>>{
            {"time = t * 1 s"},
            {"time = (t - 1700000000) * 1 s + 1700000000 s"},
+           {"time = int(t * 1e9)"},
+           {"time = floor(t * 1e9)"},
+           {"time = -int(-t * 1e9) ** 1"},
+           {"time = ~~int(t * 1e9)"},
+           {"time = int(t) * 1 s + int(t % 1 * 1e9) * 1 ns"},
+           {"time = where(t > 0, abs(max(t, 5)), 0) * 1 s"},
+           {"since = t - 1700000000", "n = int(since * 1e9)", "time = 1700000000 s + n * 1 ns"},
            {"gps = t + 18", "copy = gps", "t = 0", "time = (copy - 18 + t) * 1 s"},
            {"t = 1700000000.123456789 + row * 1e-9", "time = t * 1 s"}}) {
     Table table = table_of({column_of<double>("t", Type::kFloat64, floats)});
@@ -95,7 +110,30 @@ TEST(Derivation, ATimeSeesDecimalsAndEarlierStepsUnrounded) {
     derivation.apply(table, {{"t", decimals}});
     EXPECT_TRUE(std::ranges::equal(table.find("time")->values<int64_t>(), times)) << steps[0];
     EXPECT_THAT(derivation.notes(), ElementsAre()) << steps[0];
+    EXPECT_NO_THROW(derivation.refuse_coarse_floats(std::nullopt)) << steps[0];
   }
+}
+
+TEST(Derivation, IntRoundsNoIntegerAndIsOtherwiseThatOfACut) {
+  for (const char* step :
+       {"event = int(ticks * 1.0)", "event = int(abs(ticks / 1))", "event = int(ticks + 0.9)",
+        "event = int(ticks * 1.0) >> 0", "event = where(true, ticks, 0.0)"})
+    EXPECT_THAT(derived<uint64_t>(step, Type::kUInt64),
+                ElementsAre(680'000'000'000'000'001, 680'000'000'000'000'002))
+        << step;
+  EXPECT_THAT(derived<int64_t>("n = where(isnan(e), -1, int(-e / 3))", Type::kInt64), ElementsAre(-233, -1));
+  EXPECT_THAT(derived<int64_t>("n = (ticks * 2 - 1) // ticks - 5", Type::kInt64), ElementsAre(-4, -4));
+  EXPECT_THAT(refused("n = int(e)"), HasSubstr("nan in row 1"));
+  Table table =
+      table_of({column_of<double>("f", Type::kFloat64, {0.3}), column_of<double>("d", Type::kFloat64, {1})});
+  Derivation({"n = int(f * 10) + int(d)"}).apply(table, {{"d", {1 - Quad{1} / 1e18}}});
+  EXPECT_EQ(table.find("n")->values<int64_t>()[0], 3);
+}
+
+TEST(Derivation, ATimestampTakesNoOtherUnit) {
+  EXPECT_THAT(refusal([] { applied({"time = nsec * 1 us"}, {"nsec"}); }),
+              HasSubstr("in nanoseconds already"));
+  EXPECT_NO_THROW(applied({"time = nsec * 1 ns + nsec * 2 us / 1 s"}, {"nsec"}));
 }
 
 TEST(Derivation, EveryStepSeesDecimalsUnrounded) {
