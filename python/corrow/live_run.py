@@ -170,7 +170,8 @@ class LiveRun:
             nonlocal furthest, moved
             if after is not None and after >= self._failed_until:
                 raise Error(f"an earlier batch of run {self.run} failed: {self._failure}")
-            fitted = (fit(piece, batch.schema, batch.request["set"]) for piece in batch.pieces)
+            steps, time_step = batch.request.get("set", ()), batch.request.get("time_step", 0)
+            fitted = (fit(piece, batch.schema, steps, time_step) for piece in batch.pieces)
             answer: Json = {}
             for sent, message in enumerate(call.upload(command, batch.schema, fitted), 1):
                 if sent > furthest:

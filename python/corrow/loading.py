@@ -183,7 +183,9 @@ def _send(db: Connection, request: Json, schema: pa.Schema, sources: list[Source
                 yield batch
 
         reading = workers.read_ahead(
-            fit(batch, schema, request["set"]) for source in sources for batch in source.batches()
+            fit(batch, schema, request["set"], request.get("time_step", 0))
+            for source in sources
+            for batch in source.batches()
         )
         lanes = next(tries) < _TRIES_WITH_LANES
         with closing(reading), closing(call.upload(command, schema, batches(reading), lanes)) as upload:

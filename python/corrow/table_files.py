@@ -22,15 +22,18 @@ from corrow.sources import ReadOptions, WidenedError, open_events
 from corrow.sources.columns import STANDARD
 from corrow.sources.csv_comments import Mentions
 from corrow.sources.faults import ColumnsError, try_each
+from corrow.sources.origins import date_of, is_date
 from corrow.sources.source import identifier, refuse_repeats
-from corrow.sources.units import is_of_the_index, kind_of, known_unit
+from corrow.sources.units import Stated, is_of_the_index, kind_of, known_unit, name_and_unit
 from corrow.table_rows import Ends, from_rows
 from corrow.wire import Json
 
 _AXES = {"time": "time", "energy": "energy", **dict.fromkeys(["x", "y", "z", "r", "rho"], "length")}
 _END = re.compile(r"(\w+?)_(low|high|first|last)(?:_([^\W_]+))?", re.IGNORECASE)
 # Without brackets, others are more likely a part of the name, as in `e_min` or `counts/s`.
-_UNIT_IN_HEADING = re.compile(r"(?:[(\[]([^()\[\]]+)[)\]]|[_/ ](eV|(?i:[kMGT]eV|[umck]m|[pnum]s)))\s*$")
+_UNIT_IN_HEADING = re.compile(
+    r"(?:[(\[]([^()\[\]]+)[)\]]|[_/ ](eV|(?i:[kMGT]eV|[umck]m|[pnum]s)|[µμ][sm])| in (\w+))\s*$"
+)
 _CENTRE_OF_MASS = re.compile(r"(?i:e|energy)[_ ]CM")
 # These count only against a `unit` of their own kind, as `zmax_m` and `zmaxCm` do against mm.
 _HINT_IN_HEADING = re.compile(r"(?:[_/ ](?!(?i:min|d|h)$)|(?<=[a-z])(?=[A-Z]))([^\W\d_]+)$")
@@ -122,7 +125,7 @@ def _opened(path: str, _content: bytes, decimal: str | None, spelt: tuple[str, .
 class _File:
     def __init__(self, path: str, decimal: str | None, spelt: Sequence[str]) -> None:
         self._path, self._decimal, self._spelt = path, decimal, spelt
-        self.units: dict[str, str] = {}  # Those that it states apart from the headings, of what was read.
+        self.stated: dict[str, Stated] = {}  # Of the columns that were read.
         self.remark, self.mentions = "", Mentions()  # Once a column was read.
         self.headings, self.read = cache(self._headings), cache(self._read)
 
@@ -147,7 +150,7 @@ class _File:
             None,
             (),
             self._decimal,
-            units=self.units,
+            stated=self.stated,
             wanted=wanted,
             spelt=self._spelt,
             timed=timed,
@@ -298,6 +301,7 @@ def _content(file: _File, layout: _Layout, unit: Any) -> Json:
         kind = _as_printed if name in timed else float
         columns[name] = [each if isinstance(each, int) else kind(each) for each in columns[name]]
 
+    _refuse_origins(file, layout.bins.get("time", ()), columns)
     for axis, name in layout.beside.items():
         _refuse_contradiction(file, name, layout.keys.get(axis) or layout.bins[axis], columns)
 
@@ -342,14 +346,27 @@ def _check_units(file: _File, layout: _Layout, given: Any) -> None:
     heading = file.headings()[layout.values]
     if headed := _unit_in(heading, given):
         _check_unit(headed, f"its values are headed `{heading}`", given)
-    if stated := file.units.get(layout.values):
+    if (stated := file.stated[layout.values].unit) and stated != name_and_unit(heading)[1]:
         _check_unit(stated, f"it gives the unit of `{heading}` as {stated!r}", given)
     for edge in (each for own in layout.bins.values() for each in own):
-        stated = file.units.get(edge, "")
+        stated = file.stated[edge].unit
         if _contradicts(stated, _unit(edge)) and not file.holds(edge, pa.types.is_timestamp):
             raise InputError(
                 f"it gives the unit of `{edge}` as {stated!r}: "
-                "if that is right, put that in the heading, in brackets"
+                "if that is right, give the edges that unit in their headings, in brackets"
+            )
+
+
+def _refuse_origins(file: _File, edges: Sequence[str], columns: Mapping[str, list[Any]]) -> None:
+    """Of time. The start of a whole file says nothing against edges that are dates themselves."""
+    for edge in edges:
+        stated = file.stated[edge]
+        are_dates = stated.origin_is_inherited and is_date(
+            Fraction(max(columns[edges[-1]])) * (times.size_of(_unit(edge)) or 1)
+        )
+        if stated.origin and date_of(stated.origin) != 0 and not are_dates:
+            raise InputError(
+                f"it counts `{edge}` from {stated.origin!r}: save the edges as Unix times or dates"
             )
 
 
@@ -377,8 +394,8 @@ def _unit_in(heading: str, given: Any) -> str | None:
     """Without brackets it is none if the table's is of another kind, as for `P_CM` in GeV."""
     if _CENTRE_OF_MASS.fullmatch(heading):
         return None
-    if (found := _UNIT_IN_HEADING.search(heading)) and (found[1] or given is None):
-        return found[1] or found[2]
+    if (found := _UNIT_IN_HEADING.search(heading)) and (not found[2] or given is None):
+        return found[1] or found[2] or found[3]
     hint = found[2] if found else "".join(_HINT_IN_HEADING.findall(heading))
     return hint if _are_of_a_kind(hint, given) else None
 

@@ -24,7 +24,6 @@ COMMENTS = {
     "# drift time in µs": ["time"],
     "# Milliseconds since the start": ["time"],
     "# source position (cm): (0, 0, 100)": ["x", "y", "z"],
-    "# x in mm\n# x in metres": ["x", "y", "z"],
     "# units: s, GeV": ["time", "energy"],
 }
 
@@ -44,6 +43,15 @@ def test_either_option_that_the_message_names_settles_it(path, comment):
     assert len(read(path, steps)) == len(read(path, standard_units=True)) == 1
     with pytest.raises(corrow.InputError):
         read(path, steps[1:])
+
+
+def test_of_two_units_neither_is_advised(path):
+    path.write_text(f"# x in mm\n# x in metres\n{ROWS}")
+    steps = [f"{name} = {name} * 1 m" for name in "xyz"]
+    for given in range(3):
+        with pytest.raises(corrow.InputError, match=f"the unit of `{'xyz'[given]}`.*: multiply by it"):
+            read(path, steps[:given])
+    assert len(read(path, steps)) == len(read(path, standard_units=True)) == 1
 
 
 @pytest.mark.parametrize("rows_before", [0, 1, 400_000])
@@ -76,6 +84,7 @@ def test_a_unit_is_stated_by_its_name_or_its_exact_factor(path, step, is_stated)
     "text",
     [
         f"# Alice's run, in ns, MeV and mm\n{ROWS}",
+        f"# Hall D run\n{ROWS}",
         "# lengths in cm\ntime,energy\n1,2\n",
         "# time in s\ntime,energy\n2026-01-01T00:00:00,2\n",
         "# time energy adc\n1 2 3\n# time energy adc\n",

@@ -16,6 +16,8 @@ from corrow.errors import Error, InputError
 from corrow.sources import memory
 from corrow.sources.columns import to_events, with_small_offsets
 from corrow.sources.faults import cause_of, reading_column
+from corrow.sources.meanings import objection
+from corrow.sources.narrow_floats import refuse_coarse
 from corrow.sources.source import (
     BATCH_BYTES,
     COMPRESSIONS,
@@ -23,7 +25,6 @@ from corrow.sources.source import (
     Source,
     Steps,
     WidenedError,
-    identifier,
 )
 
 __all__ = [
@@ -59,7 +60,9 @@ def rereadable(events: Any) -> list[Any]:
 def open_events(events: Any, options: ReadOptions) -> list[Source]:
     """Opens a path (`FILE[:TREE]`), a table, or a list of them."""
     sources = [source for item in rereadable(events) for source in _open(item, options)]
-    return [_prepared(source, index, options) for index, source in enumerate(sources)]
+    prepared = [_prepared(sources, index, options) for index in range(len(sources))]
+    _check_meanings(sources, options)
+    return prepared
 
 
 def common_schema(sources: Sequence[Source]) -> pa.Schema:
@@ -76,22 +79,23 @@ def common_schema(sources: Sequence[Source]) -> pa.Schema:
     decimals = {
         field.name for source in sources for field in source.schema if pa.types.is_decimal(field.type)
     }
-    return pa.schema(
-        (
-            field.with_type(pa.float64())
-            if field.name in decimals and pa.types.is_floating(field.type)
-            else field
-            for field in schema
-        ),
-        schema.metadata,
-    )
+
+    def sent(field: pa.Field) -> pa.Field:
+        if field.name in decimals and pa.types.is_floating(field.type):
+            return field.with_type(pa.float64())
+        return field.with_type(pa.float32()) if pa.types.is_float16(field.type) else field
+
+    return pa.schema(map(sent, schema), schema.metadata)
 
 
-def fit(batch: pa.RecordBatch, schema: pa.Schema, steps: Steps = ()) -> pa.RecordBatch:
-    """`steps` say what the columns are for."""
+def fit(batch: pa.RecordBatch, schema: pa.Schema, steps: Steps = (), time_step: int = 0) -> pa.RecordBatch:
+    """`steps` say what the columns are for, and `time_step` what precision was accepted."""
     if batch.schema == schema:
         return batch
     options = ReadOptions.of(steps)
+    for name in options.time_inputs().intersection(schema.names):
+        if pa.types.is_floating(batch[name].type) and batch[name].type != schema.field(name).type:
+            refuse_coarse(name, batch[name], options, time_step)
 
     def cast(field: pa.Field) -> pa.Array:
         with reading_column(field.name):
@@ -179,22 +183,31 @@ def _split(name: str) -> tuple[Path, str]:
     )
 
 
-def _prepared(source: Source, index: int, options: ReadOptions) -> Source:
+def _prepared(sources: Sequence[Source], index: int, options: ReadOptions) -> Source:
+    source = sources[index]
+    at_first = source.mentions.by_kind(), dict(source.mentions.of_column)
+
     def batches() -> Iterator[pa.RecordBatch]:
         with _reading(source.name):
             for batch in source.batches():
                 for first in range(0, batch.num_rows, _MOST_ROWS):
                     events = to_events(batch.slice(first, _MOST_ROWS), index, options, {})
                     yield from map(with_small_offsets, _pieces(events))
+        if at_first != (source.mentions.by_kind(), source.mentions.of_column):
+            _check_meanings(sources, options)  # A comment may stand anywhere.
 
     with _reading(source.name):
         nothing = pa.RecordBatch.from_arrays(
             [pa.nulls(0, kind) for kind in source.schema.types], schema=source.schema
         )
         schema = with_small_offsets(to_events(nothing, index, options, source.unreadable)).schema
-    timed = [field.name for field in source.schema if pa.types.is_temporal(field.type)]
-    options.units.update(dict.fromkeys(map(identifier, timed), "ns"))  # As they are after `to_events`.
     return replace(source, schema=schema, batches=batches, unreadable={})
+
+
+def _check_meanings(sources: Sequence[Source], options: ReadOptions) -> None:
+    if found := objection(sources, options):
+        with _reading(sources[found[0]].name):
+            raise found[1]
 
 
 def _pieces(batch: pa.RecordBatch) -> Iterator[pa.RecordBatch]:

@@ -36,7 +36,7 @@ def _parquet(path: Path, options: ReadOptions) -> Source:
     ranges = _range_indexes(whole, lambda: metadata.num_rows)
     chosen = options.choose([*whole.names, *ranges])
     names = [name for name in chosen if name not in ranges]
-    schema = pa.schema(field for field in whole if field.name in names)
+    schema = pa.schema((field for field in whole if field.name in names), whole.metadata)
     int96 = [each.path for each in metadata.schema if each.physical_type == "INT96" and each.path in names]
     groups = [metadata.row_group(index) for index in range(metadata.num_row_groups)]
     step = rows_per_batch(sum(group.total_byte_size for group in groups), metadata.num_rows)
@@ -115,7 +115,7 @@ def _ipc(path: Path, options: ReadOptions) -> Source:
     ranges = _range_indexes(whole, cache(lambda: sum(map(len, read()))))
     chosen = options.choose([*whole.names, *ranges])
     names = [name for name in chosen if name not in ranges]
-    schema = pa.schema(field for field in whole if field.name in names)
+    schema = pa.schema((field for field in whole if field.name in names), whole.metadata)
     source = Source(str(path), schema, None, lambda: (batch.select(names) for batch in read()))
     for name in chosen[len(names) :]:
         source = _with_range(source, name, ranges[name])

@@ -37,6 +37,8 @@ def to_events(
             raise InputError(f"its values are coded as {extension}")
         if name == options.raw:
             return _records(column)
+        if types.is_float16(column.type) and name in inputs & options.time_inputs():
+            return column  # It is widened once its precision has been checked.
         numbers = _converted(column, name in ("time", "saved_time") or name in inputs)
         if numbers.type == pa.int64() and types.is_temporal(column.type) and name in options.time_inputs():
             return numbers.cast(pa.timestamp("ns"))  # The one type that tells the cluster its unit.

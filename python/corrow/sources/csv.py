@@ -7,7 +7,6 @@ or rounded, are read as text. Every block is held to the same rules as the first
 
 import os
 import re
-import threading
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from dataclasses import replace
@@ -28,7 +27,7 @@ from corrow.sources.csv_layout import Layout, find_layout
 from corrow.sources.csv_lines import MISSING, Lines, finds, may_have_joined_lines, open_bytes
 from corrow.sources.faults import refusal, try_each
 from corrow.sources.source import COMPRESSIONS, ReadOptions, Source, WidenedError
-from corrow.sources.units import unconverted
+from corrow.sources.units import Stated, name_and_unit
 from corrow.text_files import CUT_SHORT
 
 _TYPES = (pa.int64(), pa.uint64(), pa.float64(), pa.bool_())
@@ -42,8 +41,10 @@ _BLOCK_BYTES = 4 << 20
 _MOST_BLOCKS_AT_ONCE = 12
 _EXACT_IN_FLOAT = 2.0**53  # Every whole number below it is.
 _LIKE_A_NUMBER = r"^\s*[-+\x{2212}]?[0-9.,'\p{Zs}]+([eE][-+]?[0-9]+)?\s*$"
-# numpy.savetxt's default form, of a number too small to have lost digits as a float.
-_EXACT_FROM_SAVETXT = r"^-?[0-9]\.[0-9]{18}e\+(0[0-9]|1[0-4])$"
+_WITH_EXPONENT = (
+    r"^\s*-?[0-9]([.,][0-9]+)?[eE]\+?(0?[0-9]|1[0-4])\s*$"  # Too small to lose digits as a float.
+)
+_ROUND_FROM_R = r"^-?[0-9](\.[0-9]{0,3}[1-9])?e"  # C and spreadsheets round to six digits, or write `E`.
 _MAYBE_THOUSANDS = r"^\s*[-+]?[1-9][0-9]{0,2},[0-9]{3}\s*$"
 
 
@@ -58,15 +59,15 @@ def open_file(path: Path, _part: str, options: ReadOptions) -> list[Source]:
     blank = [name for name in layout.blank if not options.columns and not options.skips(name)]
     layout = replace(layout, blank=blank)
     *titles, header = texts[: layout.lines_before_data]
-    mentions, lock = Mentions(), threading.Lock()
+    mentions = Mentions()
 
     def note(comment: str) -> None:
         if comment != header:  # NumPy repeats it when it appends.
-            with lock:
-                mentions.add(comment)
+            mentions.add(comment, names)
 
-    for title in titles:
+    for title in (*titles, layout.comment):
         note(title)
+    mentions.of_column |= layout.units
     body = Lines(path, sum(map(len, lines[: layout.lines_before_data])), layout, note)
 
     def split(block: pa.Buffer, schema: pa.Schema) -> pa.RecordBatch:
@@ -82,18 +83,11 @@ def open_file(path: Path, _part: str, options: ReadOptions) -> list[Source]:
     _refuse_units(sample)
     cells = _Cells(str(path), options, options.decimal or _decimal_mark(sample))
     schema = pa.schema((name, cells.first_type(name, sample[name])) for name in names)
-    numbers = [field.name for field in schema if field.type != pa.string()]  # Dates have no unit.
-
-    def check_units() -> None:
-        if options.standard_units:
-            return
-        stated = {name: unit for name, unit in layout.units.items() if name in numbers}
-        with lock:
-            mentions.refuse_unstated(numbers, options.assignments())
-        if causes := unconverted(stated, options.assignments()):
-            raise refusal(causes)
-
-    check_units()
+    stated = {
+        field.name: Stated().in_unit(name_and_unit(spellings[field.name][0])[1])
+        for field in schema
+        if field.type != pa.string()
+    }
     # Arrow's CSV reader has no decimals of this width. A column of huge floats would be split twice.
     direct = pa.schema(
         as_text.field(field.name)
@@ -116,19 +110,18 @@ def open_file(path: Path, _part: str, options: ReadOptions) -> list[Source]:
         tasks = (partial(parse, block) for block in body.blocks(_BLOCK_BYTES))
         at_once = min(pa.cpu_count() + 2, _MOST_BLOCKS_AT_ONCE)
         yield from workers.in_order(tasks, at_once, at_first=at_once)
-        check_units()  # A comment may stand anywhere.
 
-    return [Source(str(path), schema, None, batches, remark=_remark(path), mentions=mentions)]
+    return [Source(str(path), schema, None, batches, remark=_remark(path), mentions=mentions, stated=stated)]
 
 
 def _refuse_empty_cells(block: pa.Buffer, body: Lines, layout: Layout, names: list[str]) -> None:
     def has_one(block: pa.Buffer, name: str) -> bool:
         cells = _split(block, layout, pa.schema({name: pa.string()}), missing=[])[name]
-        return bool(pc.any(pc.match_substring_regex(cells, r"^\s*$")).as_py())
+        return bool(pc.any(pc.match_substring_regex(cells, r"^\s*(#N/A)?\s*$")).as_py())
 
     for name in names:
         if has_one(block, name) and has_one(body.without_empty_rows(block), name):
-            raise refusal({name: "it has an empty cell: fill it in, or write NaN for no value"})
+            raise refusal({name: "it has an empty cell, or #N/A: fill it in, or write NaN for no value"})
 
 
 def _remark(path: Path) -> str:
@@ -237,11 +230,19 @@ def _decimal_mark(sample: pa.RecordBatch) -> str:
 
 def _whole(name: str, texts: pa.Array) -> pa.Array:
     """Run 7.0 is run 7. Not so a time, where a point means seconds."""
-    if name not in ("run", "event", "flags") or not _may_hold(texts, b".,"):
+    if name not in ("run", "event", "flags") or not _may_hold(texts, b".,eE"):
         return texts
-    if pc.all(pc.match_substring_regex(texts, _EXACT_FROM_SAVETXT)).as_py():
-        with suppress(pa.ArrowInvalid):  # Some have a fraction.
-            return texts.cast(pa.float64()).cast(pa.int64()).cast(pa.string())
+    found = pc.match_substring_regex(texts, _WITH_EXPONENT).fill_null(False)
+    written = pc.replace_substring(pc.utf8_trim_whitespace(texts.filter(found)), ",", ".")
+    with suppress(pa.ArrowInvalid):  # Some have a fraction.
+        plain = written.cast(pa.float64()).cast(pa.int64()).cast(pa.string())
+        digits, length = pc.replace_substring_regex(written, r"\.|[eE].*", ""), pc.binary_length(plain)
+        # It was not rounded in printing if it has all its digits, or is R's shorter form of a round number.
+        is_short = pc.and_(
+            pc.match_substring_regex(written, _ROUND_FROM_R), pc.less(pc.binary_length(written), length)
+        )
+        is_exact = pc.or_(is_short, pc.greater_equal(pc.binary_length(digits), length))
+        texts = pc.replace_with_mask(texts, found, pc.if_else(is_exact, plain, written))
     return pc.replace_substring_regex(texts, r"[.,]00?\s*$", "")
 
 

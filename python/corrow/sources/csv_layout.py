@@ -4,6 +4,7 @@ import csv
 import re
 from collections import Counter
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from itertools import pairwise, takewhile
 
@@ -16,6 +17,9 @@ _SEPARATORS = "\t;,| "
 _NUMERIC = re.compile(r"\s*[-+]?([.,]?[0-9]|nan\s*$|inf\s*$)", re.IGNORECASE)
 
 _NUMBER = re.compile(r"\s*[-+]?([0-9]+[.,]?[0-9]*|[.,][0-9]+)([eE][-+]?[0-9]+)?\s*")
+# Not the sign in `Run #`, `PMT #1` or `n#hits`, or one in quotes.
+_COMMENT = re.compile(r'"[^"]*"|(?<=[^\s#])([,;|]?\s*)(?:(?<=[\s,;|])#+(?=[^\W\d])|#+ +(?=[^\s,;|]))')
+_MOST_SIGNS = 8  # In the headings before a comment.
 
 
 @dataclass(frozen=True)
@@ -24,6 +28,7 @@ class Layout:
     headings: list[str]  # As the file spells them.
     lines_before_data: int
     commented: bool = False  # The header starts with #, as NumPy writes it.
+    comment: str = ""  # At the end of the header.
     names: Sequence[str] = ()  # A column without a heading is `column_N`, or "" if it is pandas' index.
     blank: Sequence[str] = ()  # Those without a heading that start with no values either.
     remarks: Sequence[str] = ()  # The comments between the header and the first row.
@@ -35,6 +40,29 @@ def find_layout(lines: list[str], inputs: set[str]) -> Layout:
     """From the file's first lines. `inputs` are the names that the load's `set` reads."""
     if any("\0" in line for line in lines):
         raise InputError("it is not UTF-8 text: save it as CSV in UTF-8")
+    starts = [
+        [each.start() for each in _COMMENT.finditer(line) if each[1] is not None] if "#" in line else []
+        for line in lines
+    ]
+
+    def cut_at(sign: int) -> Layout:
+        cut = [
+            line[: own[sign]] if sign < len(own) else line for line, own in zip(lines, starts, strict=True)
+        ]
+        return _layout_of(cut, lines, inputs)
+
+    # A sign starts a comment if the header is complete without it, and else is in a heading like `#hits`.
+    layouts = []
+    for sign in range(min(max(map(len, starts), default=0), _MOST_SIGNS) + 1):
+        with suppress(InputError):
+            layouts.append(cut_at(sign))
+    return max(
+        layouts or [cut_at(_MOST_SIGNS)], key=lambda each: (_known(each.headings), each.lines_before_data)
+    )
+
+
+def _layout_of(lines: list[str], whole: list[str], inputs: set[str]) -> Layout:
+    """`whole` are the same lines with any comments at their ends."""
     layouts = [layout for separator in _SEPARATORS if (layout := _with_separator(lines, separator, inputs))]
     if aligned := _with_separator([_squeezed(line) for line in lines], " ", inputs):
         layouts.append(replace(aligned, aligned=True))
@@ -54,7 +82,9 @@ def find_layout(lines: list[str], inputs: set[str]) -> Layout:
     layout = _with_unheaded(
         replace(layout, names=_names(layout.headings, inputs), commented=commented), lines
     )
-    return replace(layout, units=_units(layout, [*layout.remarks, *lines[: layout.lines_before_data - 1]]))
+    *titles, header = whole[: layout.lines_before_data]
+    comment = header.removeprefix(lines[len(titles)]).lstrip(_SEPARATORS)
+    return replace(layout, comment=comment, units=_units(layout, [comment, *layout.remarks, *titles]))
 
 
 def _units(layout: Layout, comments: list[str]) -> dict[str, str]:

@@ -3,23 +3,25 @@
 import re
 from collections import Counter
 from collections.abc import Callable, Iterator
+from dataclasses import replace
 from functools import cache, reduce
 from pathlib import Path
 
 import pyarrow as pa
 
-from corrow import times
 from corrow.errors import InputError
 from corrow.sources import hdf5_pandas
 from corrow.sources.faults import reading_column, try_each
 from corrow.sources.hdf5_file import Node, open_root_group, texts_in
 from corrow.sources.source import ReadOptions, Source, choose_parts, identifier, rows_per_batch, schema_of
-from corrow.sources.units import added_times, known_unit, may_need_converting, one_of, unconverted
+from corrow.sources.units import Stated
 
 _MOST_RAGGED_ROWS = 1024  # The first row says little about the size of the others.
-_SINCE = r"(?i)\s+(?:since|after|from|ref)\s+|\s*@\s*"  # As UDUNITS spells it.
 # Attributes for what times count from. NeXus has `offset` and `start`.
 _ORIGIN = "(?:time_?)?(?:offset|start|origin|epoch)(?:_?time)?|reference_time|t0"
+_ORIGIN_OF_ALL = "time_(?:offset|origin|epoch)|offset|epoch"  # A table's `start` may be that of its run.
+# As netCDF and NeXus name them, each with the value that changes nothing.
+_PACKING = {"scale_factor": "1", "scaling_factor": "1", "add_offset": "0"}
 Contents = dict[str, Node | None]  # By path. None for what can't be opened.
 Read = Callable[[str], pa.Array]  # Some rows of the column with this name.
 
@@ -106,6 +108,8 @@ def _source(path: Path, root: Node, where: str, options: ReadOptions) -> Source:
     columns = layout(root, where, options)
     rows = columns.rows
     samples, unreadable = try_each(columns.names, columns.reader(0, min(rows, 1)))
+    stated, unread = try_each(samples, columns.stated)
+    samples = {name: samples[name] for name in stated}
     step = min(
         rows_per_batch(sum(sample.nbytes for sample in samples.values()), 1), max(columns.most_rows, 1)
     )
@@ -122,7 +126,8 @@ def _source(path: Path, root: Node, where: str, options: ReadOptions) -> Source:
                         arrays[name] = read(name)
                 yield pa.record_batch(arrays)
 
-    return Source(f"{path}:/{where}", schema_of(samples), rows, batches, unreadable)
+    stated = {identifier(name): own for name, own in stated.items()}
+    return Source(f"{path}:/{where}", schema_of(samples), rows, batches, unreadable | unread, stated=stated)
 
 
 class _Table:
@@ -133,33 +138,28 @@ class _Table:
         self.names = options.choose(self._table.members)
         self.rows = self._table.rows or 0
         self.most_rows = _MOST_RAGGED_ROWS if self._table.is_ragged else self.rows
-        self._start = _start_above(root, where, options)
-        self._unconverted = _faults_of_units(self.names, self._unit, self._origin, options)
+        self._start: Callable[[str], str] = lambda name: _start_at(root, where, name)
 
     def reader(self, start: int, stop: int) -> Read:
         read = self._table.read_table(self.names, start, stop)
 
         def column(name: str) -> pa.Array:
             _refuse_packing(self._table)
-            if cause := self._unconverted.get(identifier(name)):
-                raise InputError(cause)
             if hdf5_pandas.is_frame(self._group):
                 return hdf5_pandas.decoded(self._group, self._table, name, read(name))
             return read(name)
 
         return column
 
-    def _unit(self, name: str) -> str:
-        """The member's own, or its place in a list. Units that can't be placed hold for all they suit."""
-        units = self._table.texts(rf"{re.escape(name)}_units?", name)
-        if not units and len(units := self._table.texts("units?", name)) == len(self._table.members):
-            return units[self._table.members.index(name)]
-        return next((unit for unit in units if may_need_converting(unit, identifier(name))), "")
-
-    def _origin(self, name: str) -> str:
-        """A whole table's `start` is more likely that of its run."""
-        own = rf"(?:{re.escape(name)}|time)_(?:offset|origin|epoch)|offset|epoch"
-        return ", ".join(self._table.texts(own, name)) or self._start
+    def stated(self, name: str) -> Stated:
+        """Its unit is its own, or has its place in a list. Those that can't be placed are shared."""
+        table, own, place = self._table, re.escape(name), self._table.members.index(name)
+        origin = table.texts(rf"{own}_(?:{_ORIGIN})", name) or table.texts(_ORIGIN_OF_ALL, name)
+        units = table.texts(rf"(?:{own}|FIELD_{place})_units?", name)
+        shared = table.texts("units?", name)
+        if not units and len(shared) == len(table.members):
+            units = [shared[place]]
+        return _stated(units or shared, origin, self._start(name), is_own=len(units) == 1)
 
 
 class _Group:
@@ -173,11 +173,10 @@ class _Group:
             for name, node in _walk(group, "", [])
             if node is None or node.rows is not None or hdf5_pandas.is_frame(node)
         }
-        steps = options.assignments()
+        steps, self._timed = options.assignments(), options.time_inputs()
         self._fill_is_meant = {options.raw, *(name for name, value in steps if value == name)}
         self.names = options.choose(contents, {name: _above(name) for name in contents})
-        self._start: Callable[[str], str] = lambda name: _start_above(root, _joined(where, name), options)
-        self._unconverted = _faults_of_units(self.names, self._unit, self._origin, options)
+        self._start: Callable[[str], str] = lambda name: _start_at(root, _joined(where, name), name)
         opened = {name: node for name in self.names if (node := contents[name]) and not node.is_group}
         depth = min((name.count("/") for name in opened), default=0)
         lengths = Counter(node.rows for name, node in opened.items() if name.count("/") == depth)
@@ -196,74 +195,36 @@ class _Group:
         if node.rows != self.rows:
             raise InputError(f"it has {node.rows:,} rows, and the others {self.rows:,}")
         _refuse_packing(node)
-        if cause := self._unconverted.get(identifier(name)):
-            raise InputError(cause)
         return node.read(start, stop, may_hold_fill=identifier(name) in self._fill_is_meant)
 
-    def _unit(self, name: str) -> str:
+    def stated(self, name: str) -> Stated:
         node = self._dataset(name)
         units = [unit for key in ("units", "unit") for unit in texts_in(node.of_values(key), name) if unit]
-        return next((unit for unit in units if may_need_converting(unit, "")), "".join(units[:1]))
-
-    def _origin(self, name: str) -> str:
-        node = self._dataset(name)
         viewed = (text for key in ("offset", "start") for text in texts_in(node.of_values(key), name))
-        return ", ".join(node.texts(_ORIGIN, name) or viewed) or self._start(name)
+        is_timed = any(f"{each}_".startswith(f"{identifier(name)}_") for each in self._timed)
+        origin = (node.texts(_ORIGIN, name) or [*viewed]) if is_timed else []
+        return _stated(units, origin, self._start(name) if is_timed else "", is_own=len(set(units)) == 1)
 
 
-def _start_above(root: Node, path: str, options: ReadOptions) -> str:
-    """That of the nearest group. Times that no step makes need none: the cluster takes them only as dates."""
-    if all(name != "time" for name, _ in options.assignments()):
-        return ""
-    starts = (_find(root, group).texts(_ORIGIN, path) for group in reversed(["", *_above(path)]))
+def _stated(units: list[str], origin: list[str], start: str, is_own: bool) -> Stated:
+    stated = Stated(origin=", ".join(origin) or start, origin_is_inherited=bool(start and not origin))
+    each = [stated.in_unit(unit) for unit in units]
+    if is_own:
+        return each[0]
+    dated = next((own for own in each if own.origin != stated.origin), stated)
+    return replace(dated, unit="", shared=tuple(own.unit for own in each))
+
+
+def _start_at(root: Node, path: str, member: str) -> str:
+    """That of the table or the nearest group."""
+    starts = (_find(root, each).texts(_ORIGIN, member) for each in reversed(["", *_above(path), path]))
     return ", ".join(next(filter(None, starts), []))
 
 
 def _refuse_packing(node: Node) -> None:
-    if packing := [name for name in ("scale_factor", "add_offset") if node.of_values(name) is not None]:
-        raise InputError(f"its values are packed with {packing[0]}: unpack them, and load them in Python")
-
-
-def _faults_of_units(
-    names: list[str], stated: Callable[[str], str], origin: Callable[[str], str], options: ReadOptions
-) -> dict[str, str]:
-    units, causes = ({identifier(name): each[name] for name in each} for each in try_each(names, stated))
-    timed = [name for name in names if identifier(name) in options.time_inputs() & units.keys()]
-    origins, unread = ({identifier(name): each[name] for name in each} for each in try_each(timed, origin))
-    for name in origins:  # As in "seconds since 2026-01-01".
-        units[name], _, since = re.sub(_SINCE, "@", units[name]).partition("@")
-        origins[name] = since or origins[name]
-    options.units.update(units)
-    steps = options.assignments()
-    read = {word for _, value in steps for word in re.findall(r"\w+", value)}
-    for name, unit in units.items():  # A step names an array's elements and members as `pos_0`.
-        own = dict.fromkeys(
-            {name} | {word for word in read - units.keys() if word.startswith(f"{name}_")}, unit
-        )
-        if unit and (faults := unconverted(own, steps)):
-            causes[name] = min(faults.values())
-    for name, text in origins.items():
-        if fault := _fault_of_origin(name, text.strip(), units[name], options):
-            causes[name] = fault
-    return causes | unread
-
-
-def _fault_of_origin(name: str, origin: str, unit: str, options: ReadOptions) -> str:
-    """The steps must add that date, or 0. If it is no ISO 8601 date, any time will do."""
-    if re.fullmatch(r"[0.]*|(?i:(the )?(unix|epoch|unix epoch))", origin):
-        return ""
-    added = {term for value in options.time_values() for term in added_times(value)}
-    try:
-        nanos = times.instant(origin, "the origin")
-    except InputError:
-        is_added, start = bool(added), "UNIX_SECONDS s"
-    else:
-        is_added = nanos == 0 or not added.isdisjoint({0, nanos})
-        start = f"{nanos} ns" if nanos % times.SECOND else f"{nanos // times.SECOND} s"
-    if is_added:
-        return ""
-    factor = one_of(unit, "time") if known_unit(unit) else "1 UNIT"
-    return (
-        f"the file counts it from the offset {origin!r}: add that, as in "
-        f"--set 'time = {start} + {name} * {factor}', or add `0 s` if it is not meant"
-    )
+    for name, neutral in _PACKING.items():
+        if (value := node.of_values(name)) is not None and texts_in(value, "") not in (
+            [neutral],
+            [f"{neutral}.0"],
+        ):
+            raise InputError(f"its values are packed with {name}: unpack them, and load them in Python")

@@ -13,6 +13,8 @@ import pyarrow as pa
 from corrow import times
 from corrow.errors import Error, InputError, consent
 from corrow.sources.csv_comments import Mentions
+from corrow.sources.terms import names_in
+from corrow.sources.units import Stated
 
 BATCH_BYTES = 4 << 20  # A batch has up to twice this.
 COMPRESSIONS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd"}  # Of text, by how its name ends.
@@ -35,6 +37,7 @@ class Source:
     )  # Chosen columns that `schema` lacks, and why.
     remark: str = ""  # For whoever loads it.
     mentions: Mentions = field(default_factory=Mentions)  # Complete once all batches are read.
+    stated: Mapping[str, Stated] = field(default_factory=dict)  # By identifier, beyond what `schema` says.
 
 
 class WidenedError(Error):
@@ -53,9 +56,7 @@ class ReadOptions:
     exact: set[str] = field(
         default_factory=set
     )  # Names that a file has, like `q[1]`, and so are no patterns.
-    units: dict[str, str] = field(
-        default_factory=dict
-    )  # What the files state, by column, as readers find it.
+    stated: dict[str, Stated] = field(default_factory=dict)  # By column, once its file is open.
 
     @staticmethod
     def of(
@@ -105,19 +106,11 @@ class ReadOptions:
 
     def time_inputs(self) -> set[str]:
         """The file's columns that `time` or `saved_time` is made from, in one step or several."""
-        return self._making({"time"} | {"saved_time"} & self.outputs())[0]
-
-    def time_values(self) -> list[str]:
-        """The values of the steps that lead to `time`."""
-        return self._making({"time"})[1]
-
-    def _making(self, needed: set[str]) -> tuple[set[str], list[str]]:
-        values = []
+        needed = {"time"} | {"saved_time"} & self.outputs()
         for step in reversed(self.steps):
             if _target(step) in needed:
                 needed = needed - {_target(step)} | _names_read(step)
-                values.append(_value(step).strip())
-        return needed, values
+        return needed
 
     def filled(self) -> Collection[str]:
         """The columns in which an empty cell of text is refused."""
@@ -214,7 +207,7 @@ def _value(step: str) -> str:
 
 
 def _names_read(step: str) -> set[str]:
-    return set(re.findall(r"[^\W\d]\w*", _value(step)))
+    return names_in(_value(step))
 
 
 def _answers(spellings: Sequence[str], patterns: Sequence[str]) -> bool:

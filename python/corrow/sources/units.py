@@ -1,9 +1,10 @@
-"""Units that a file states, and whether a load's steps convert them to those of the index."""
+"""Units as files spell them, and what a file states of a column."""
 
-import ast
 import re
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Mapping
+from dataclasses import dataclass, field, replace
 from fractions import Fraction
+from functools import lru_cache
 
 from corrow.times import UNITS as _TIMES
 
@@ -18,14 +19,40 @@ for _kind, _powers in {
 _WORDS = {"pico": "p", "nano": "n", "micro": "u", "milli": "m", "centi": "c", "kilo": "k", "[µμ]": "u"}
 _WORDS |= {"met(er|re)s?$": "m", "sec(ond)?s?$": "s", "minutes?$": "min", "hours?$": "h", "days?$": "d"}
 _WORDS |= {"^mega": "m", "^giga": "g", "^tera": "t", "electronvolts?$": "ev"}
-_KINDS = {"time": "time", "energy": "energy", **dict.fromkeys("xyz", "length")}
-_QUANTITY = re.compile(r"(?<![\w.])((?:[0-9][0-9_]*\.?[0-9_]*|\.[0-9]+)(?:[eE][-+]?[0-9]+)?+) *([^\W\d]\w*)")
-_TERM = re.compile(rf"(?:^|[+(])\s*(-?)\s*{_QUANTITY.pattern}(?=\s*(?:$|[-+)]))")
-_UNIT = "__unit__"
-# Columns that enter a value unconverted, with their own unit's size and their factor, if known.
-Bare = set[tuple[str, Fraction | None, Fraction | None]]
+KINDS = {"time": "time", "saved_time": "time", "energy": "energy", **dict.fromkeys("xyz", "length")}
+NUMBER = r"(?:[0-9][0-9_]*\.?[0-9_]*|\.[0-9]+)(?:[eE][-+]?[0-9]+)?+"
+_RATES = {"Hz": "s", "kHz": "ms", "MHz": "us", "GHz": "ns"}
+_SINCE = re.compile(r"(?i)\s+(?:since|after|from|ref)\s+|\s*@\s*")  # As UDUNITS spells it.
+_IN_HEADING = re.compile(r"(.*\S)(?:\s*[(\[](?:in )?([^()\[\]]+)[)\]]|(?:\s*/\s*| in )([^/()\[\]]+))\s*")
 
 
+@dataclass(frozen=True)
+class Stated:
+    unit: str = ""
+    shared: tuple[str, ...] = ()  # If it has none: those of its table, which doesn't say whose they are.
+    mentioned: Mapping[str, tuple[str, ...]] = field(default_factory=dict)  # In comments, by kind.
+    origin: str = ""  # What it counts from.
+    origin_is_inherited: bool = False  # From a group or a table, so it may only note when a run began.
+    is_typed: bool = False  # Its unit comes from its type.
+    part_of: str = ""  # The file's column.
+
+    def in_unit(self, text: str) -> "Stated":
+        """Which may be like "seconds since 2026-01-01", or empty for no change."""
+        if not text:
+            return self
+        unit, *since = _SINCE.split(text.strip(), maxsplit=1)
+        dated = replace(self, origin=since[0], origin_is_inherited=False) if since else self
+        return replace(dated, unit=unit, shared=())
+
+    def shared_of(self, kind: str) -> tuple[str, ...]:
+        return tuple(unit for unit in self.shared if unit and (measure_of(unit) or (kind,))[0] == kind)
+
+    def units_of(self, kind: str) -> tuple[str, ...]:
+        """Those that it may be in if it is of that kind, by its firmest statement."""
+        return (self.unit,) if self.unit else self.shared_of(kind) or self.mentioned.get(kind, ())
+
+
+@lru_cache(maxsize=4096)
 def known_unit(stated: str) -> str | None:
     """As an expression spells it. Only the case of `meV` matters."""
     if stated in _UNITS:
@@ -46,133 +73,40 @@ def kind_of(unit: str) -> str:
     return _UNITS[unit][0]
 
 
-def may_measure(unit: str, column: str) -> bool:
-    """Unless it is of another kind than that standard column."""
-    return _KINDS.get(column) in (None, kind_of(unit))
+def sizes_of(kind: str) -> set[Fraction]:
+    return {size for own, size in _UNITS.values() if own == kind}
 
 
-def may_need_converting(stated: str, column: str) -> bool:
-    """Unless it is the index's own unit, or of another kind than that standard column."""
-    if not (unit := known_unit(stated)):
-        return bool(stated)
-    return not is_of_the_index(unit) and may_measure(unit, column)
+def measure_of(stated: str) -> tuple[str, Fraction] | None:
+    """The kind and size of a unit such as `keV` or `25 ns`."""
+    number, unit = _parted(stated)
+    return (kind_of(unit), Fraction(number) * _UNITS[unit][1]) if unit and Fraction(number) else None
+
+
+def unit_of_expression(name: str) -> tuple[str, Fraction, int]:
+    """Its kind, its size and its power. Raises ValueError if there is none."""
+    if (unit := _RATES.get(name, name.replace("\N{GREEK SMALL LETTER MU}", "u"))) not in _UNITS:
+        raise ValueError(name)
+    power = -1 if name in _RATES else 1
+    return kind_of(unit), _UNITS[unit][1] ** power, power
 
 
 def one_of(stated: str, kind: str) -> str:
     """The quantity that converts from that unit, or an example if it is none of that kind."""
-    if (unit := known_unit(stated)) and kind_of(unit) == kind:
-        return "1e-3 eV" if unit == "meV" else f"1 {unit}"
+    number, unit = _parted(stated)
+    if unit and kind_of(unit) == kind:
+        return f"{float(number):g}e-3 eV" if unit == "meV" else f"{number} {unit}"
     return {"time": "4 ns", "energy": "0.5 keV", "length": "2 cm"}[kind]
 
 
-def unconverted(stated: Mapping[str, str], steps: Sequence[tuple[str, str]]) -> dict[str, str]:
-    """For each column whose stated unit would pass for ns, MeV or mm, the cause.
-
-    `steps` are names and values.
-
-    A step converts a column if it multiplies it by a quantity with a unit, or by exactly the unit's size.
-    Any factor converts what is no unit of that kind, such as `ADC`.
-    """
-    made = _made({name: _size_of(unit) for name, unit in stated.items()}, steps)
-    causes = {}
-    for target, kind in _KINDS.items():
-        for name, size, factor in made.get(target, ()):
-            unit = known_unit(stated[name])
-            if size != 1 if unit and kind_of(unit) == kind else factor == 1:
-                causes[name] = (
-                    f"the file gives its unit as {stated[name]!r}: multiply it by that, "
-                    f"as in --set '{target} = {name} * {one_of(stated[name], kind)}'"
-                )
-    return causes
+def name_and_unit(heading: str) -> tuple[str, str]:
+    """Of `k (us)`, `k [us]`, `k/us` or `k in us`. The unit is empty unless it is a known one."""
+    found = _IN_HEADING.fullmatch(heading)
+    if not found or not measure_of(Stated().in_unit(unit := (found[2] or found[3]).strip()).unit):
+        return heading, ""
+    return found[1], unit
 
 
-def unstated(
-    names: Collection[str], steps: Sequence[tuple[str, str]], kind: str, units: Iterable[str]
-) -> dict[str, str]:
-    """For each standard column of that kind, one of `names` that enters it as a bare number.
-
-    It doesn't if a step multiplies it by a quantity with a unit, or by exactly the size of one of `units`.
-    """
-    tries = [_made(dict.fromkeys(names, _size_of(unit)), steps) for unit in units]
-    bare = {
-        target: set(names).intersection(*({name for name, _, _ in made.get(target, ())} for made in tries))
-        for target in _KINDS
-        if _KINDS[target] == kind
-    }
-    return {target: min(own) for target, own in bare.items() if own}
-
-
-def added_times(value: str) -> set[Fraction]:
-    """In nanoseconds, the constant times that are terms of a step's sums."""
-    return {
-        Fraction(sign + number.replace("_", "")) * _UNITS[unit][1]
-        for sign, number, unit in _TERM.findall(value)
-        if unit in _UNITS and kind_of(unit) == "time"
-    }
-
-
-def _made(sizes: Mapping[str, Fraction | None], steps: Sequence[tuple[str, str]]) -> dict[str, Bare]:
-    made: dict[str, Bare] = {name: {(name, size, Fraction(1))} for name, size in sizes.items()}
-    for name, value in steps:
-        made[name] = _bare_in(value, made)
-    return made
-
-
-def _size_of(stated: str) -> Fraction | None:
-    return _UNITS[unit][1] if (unit := known_unit(stated)) else None
-
-
-def _bare_in(value: str, made: Mapping[str, Bare]) -> Bare:
-    """With its quantities replaced, an expression is Python's. The cluster refuses one that is not."""
-
-    def replaced(found: re.Match[str]) -> str:
-        return _UNIT if found[2] in _UNITS or found[2].endswith("Hz") else found[0]
-
-    try:
-        tree = ast.parse(f"({_QUANTITY.sub(replaced, value).replace('`', ' ')})", mode="eval").body
-    except SyntaxError:
-        return {(*each[:2], None) for word in re.findall(r"\w+", value) for each in made.get(word, ())}
-    return _bare(tree, made)
-
-
-def _bare(node: ast.AST, made: Mapping[str, Bare]) -> Bare:
-    match node:
-        case ast.Name(name):
-            return made.get(name, set())
-        case ast.Compare():
-            return set()
-        case ast.BinOp(left, ast.Add() | ast.Sub(), right):
-            return _bare(left, made) | _bare(right, made)
-        case ast.UnaryOp(_, operand):
-            return _bare(operand, made)
-        case ast.BinOp(left, ast.Mult(), right):
-            return _scaled(left, right, 1, made) | _scaled(right, left, 1, made)
-        case ast.BinOp(left, ast.Div() | ast.FloorDiv(), right):
-            return _scaled(left, right, -1, made)
-    return {(*each[:2], None) for child in ast.iter_child_nodes(node) for each in _bare(child, made)}
-
-
-def _scaled(node: ast.AST, by: ast.AST, power: int, made: Mapping[str, Bare]) -> Bare:
-    if _has_unit(by):
-        return set()
-    step = abs(number**power) if (number := _number(by)) else None
-    scaled = {(name, size, factor and step and factor * step) for name, size, factor in _bare(node, made)}
-    return {(name, size, factor) for name, size, factor in scaled if not size or size not in (step, factor)}
-
-
-def _has_unit(node: ast.AST) -> bool:
-    """A call, such as `exp(z / 1 m)`, gives a bare number."""
-    if isinstance(node, ast.Call):
-        return False
-    return getattr(node, "id", "") == _UNIT or any(map(_has_unit, ast.iter_child_nodes(node)))
-
-
-def _number(node: ast.AST) -> Fraction | None:
-    match node:
-        case ast.Constant(int() | float() as value):
-            return Fraction(str(value + 0))
-        case ast.UnaryOp(ast.USub(), operand) if number := _number(operand):
-            return -number
-        case ast.BinOp(ast.Constant(10), ast.Pow(), right) if (power := _number(right)) in range(-64, 64):
-            return Fraction(10) ** int(power or 0)
-    return None
+def _parted(stated: str) -> tuple[str, str | None]:
+    found = re.fullmatch(r"([0-9]*\.?[0-9]+(?:[eE][-+]?[0-9]{1,2})?)[ *]*(\D+)", stated)
+    return (found[1], known_unit(found[2])) if found else ("1", known_unit(stated))

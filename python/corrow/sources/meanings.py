@@ -1,0 +1,101 @@
+"""Refuses a load whose steps disagree with what its inputs say that their numbers mean."""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import replace
+
+import pyarrow as pa
+
+from corrow.errors import InputError
+from corrow.sources.arrow_units import units_in
+from corrow.sources.faults import refusal
+from corrow.sources.mending import advice
+from corrow.sources.source import ReadOptions, Source, identifier
+from corrow.sources.statements import Fault, Input, faults_of
+from corrow.sources.units import KINDS, Stated, measure_of
+
+_TEMPORAL = Stated("ns", is_typed=True)  # As they are after `to_events`.
+
+
+def objection(sources: Sequence[Source], options: ReadOptions) -> tuple[int, InputError] | None:
+    """The first source that would load as wrong numbers, and why."""
+    inputs = [_input(source, index, options) for index, source in enumerate(sources)]
+    if not (faults := faults_of(inputs, options.assignments())):
+        return None
+    place = faults[0].place
+    faults = [fault for fault in faults if fault.place == place]
+    way = f", as in {steps}" if (steps := advice(inputs, options.assignments())) else ""
+    if doubted := [fault for fault in faults if fault.about == "mention"]:
+        doubts = (
+            sources[at].mentions.doubt(KINDS[fault.target]) + f" in {sources[at].name}" * (at != place)
+            for fault in doubted
+            for at in (place, fault.rival)
+            if at >= 0 and sources[at].mentions.doubt(KINDS[fault.target])
+        )
+        names = ", ".join(dict.fromkeys(f"`{fault.column}`" for fault in doubted))
+        each = " for each file" * any(fault.rival >= 0 for fault in doubted)
+        return place, InputError(
+            f"{', and '.join(dict.fromkeys(doubts))}, so state the unit of {names}{each}"
+            f"{way or ': multiply by it in a --set'}.\nIf the numbers are in ns, MeV and mm already, "
+            "give --standard-units (in Python, standard_units=True)"
+        )
+    causes: dict[str, dict[str, None]] = {}
+    for fault in faults:
+        whole = inputs[place].columns[fault.column].part_of or fault.column
+        causes.setdefault(whole, {})[_cause(fault, inputs)] = None
+    waiver = ". If that offset is not meant, add `0 s`" * any(fault.about == "origin" for fault in faults)
+    *others, last = causes
+    return place, refusal(
+        {name: "; and ".join(causes[name]) for name in others}
+        | {last: "; and ".join(causes[last]) + way + waiver}
+    )
+
+
+def _cause(fault: Fault, inputs: Sequence[Input]) -> str:
+    def said(place: int) -> str:
+        own = inputs[place].columns[fault.column]
+        units = [own.unit] if own.unit else own.units_of(KINDS.get(fault.target, ""))
+        return own.origin if fault.about == "origin" else ", ".join(units)
+
+    own = said(fault.place)
+    rival = f", and {inputs[fault.rival].name} has {said(fault.rival)!r}" if fault.rival >= 0 else ""
+    if fault.about == "origin":
+        return f"the file counts it from the offset {own!r}{rival}: add that"
+    if inputs[fault.place].columns[fault.column].is_typed:
+        return f"a step sees dates and durations in ns, whatever unit their type has{rival}: give it no other"
+    factor = "that, and by no other unit" if measure_of(own) else "the size that you know it to have"
+    return f"the file gives its unit as {own!r}{rival}: multiply it by {factor}"
+
+
+def _input(source: Source, index: int, options: ReadOptions) -> Input:
+    mentions = None if options.standard_units else source.mentions
+    mentioned = mentions.by_kind() if mentions else {}
+    needed, typed = {*KINDS, *options.inputs()}, units_in(source.schema)
+    columns = {}
+    for field in source.schema:
+        whole = identifier(field.name)
+        stated = source.stated.get(whole, Stated()).in_unit(typed.get(whole, ""))
+        if mentions and field.type != pa.string():  # Dates have no unit.
+            stated = stated if stated.unit else stated.in_unit(mentions.of_column.get(whole, ""))
+            stated = replace(stated, mentioned=mentioned) if mentioned else stated
+        for name, own in _parts(whole, field.type, stated, needed):
+            own = own if own.is_typed else own.in_unit(typed.get(name, ""))
+            options.stated[name] = own
+            if name in needed and own != Stated():
+                columns[name] = replace(own, part_of=whole)
+    is_free = "source" not in map(identifier, source.schema.names)
+    return Input(source.name, index if is_free else None, columns)
+
+
+def _parts(name: str, kind: pa.DataType, stated: Stated, needed: set[str]) -> Iterator[tuple[str, Stated]]:
+    """What holds for an array or a record does so for its elements, unless it lists a unit for each."""
+    kind = getattr(kind, "storage_type", kind)
+    kind = kind.value_type if pa.types.is_dictionary(kind) else kind
+    if not pa.types.is_nested(kind):
+        yield name, _TEMPORAL if pa.types.is_temporal(kind) else stated
+    elif any(each.startswith(f"{name}_") for each in needed):
+        members = [(identifier(each.name), each.type) for each in kind] if pa.types.is_struct(kind) else []
+        members += [(str(index), kind.value_type) for index in range(getattr(kind, "list_size", 0))]
+        for index, (member, own) in enumerate(members):
+            is_listed = len(stated.shared) == len(members)
+            part = replace(stated, shared=()).in_unit(stated.shared[index]) if is_listed else stated
+            yield from _parts(f"{name}_{member}", own, part, needed)

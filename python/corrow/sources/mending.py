@@ -1,0 +1,139 @@
+"""The steps that a refusal advises: the user's own, changed until they agree with every input."""
+
+import re
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+
+from corrow.sources import origins
+from corrow.sources.statements import Assignments, Fault, Input, faults_of
+from corrow.sources.terms import TOKEN, Factor, factor_of, follow
+from corrow.sources.units import KINDS, Stated, measure_of, one_of, sizes_of
+
+_MOST_TRIES = 64
+
+
+def advice(inputs: Sequence[Input], steps: Assignments) -> str:
+    """The options that take the place of those for the same columns. Empty if none are found."""
+    mended, faults = list(steps), faults_of(inputs, steps)
+    for _ in range(_MOST_TRIES):
+        if not (left := _of_units(faults)):
+            break
+        fault = next(each for each in faults if each.about != "origin")
+        for _, tried in zip(range(_MOST_TRIES), _with_unit(inputs, mended, fault), strict=False):
+            if _of_units(faults := faults_of(inputs, tried)) <= left - {(fault.column, fault.target)}:
+                mended = tried
+                break
+        else:
+            return ""
+    for fault in {each.target: each for each in faults if each.about == "origin"}.values():
+        mended = _with_origin(inputs, mended, fault)
+    changed = {name for name, value in mended if (name, value) not in steps}
+    return " ".join(f"--set '{name} = {value}'" for name, value in mended if name in changed)
+
+
+def _of_units(faults: list[Fault]) -> set[tuple[str, str]]:
+    return {(each.column, each.target) for each in faults if each.about != "origin"}
+
+
+def _with_unit(inputs: Sequence[Input], steps: Assignments, fault: Fault) -> Iterator[list[tuple[str, str]]]:
+    """A conversion is put right, or taken out; or else the column gets one."""
+    stated = [each.columns.get(fault.column, Stated()) for each in inputs]
+    measure = measure_of(stated[fault.place].unit)
+    kind = measure[0] if measure else KINDS.get(fault.target, "")
+    units = [own.units_of(kind) for own in stated]
+    quantities = [one_of(own[0], kind) if own else "1 UNIT" for own in units]
+    sizes = [measure_of(own) for own in quantities]
+    quantity = _by_source(inputs, quantities)
+    number = _by_source(inputs, [f"{float(own[1]):.15g}" if own else "FACTOR" for own in sizes])
+    if not quantity or any(len({*map(measure_of, own)} - {None}) > 1 for own in units):
+        return
+    if fault.target not in dict(steps):
+        yield [*steps, (fault.target, f"{fault.column} * {quantity}")]
+    for at, found, factor in _numbers(steps):
+        divides = found.string[: found.start()].rstrip().endswith("/")
+        size = (factor.number * factor.unit) ** (-1 if divides and factor.number else 1)
+        is_tick = kind == "time" and bool(factor.kind)
+        if factor.kind in (kind, "") and (is_tick or (size in sizes_of(kind) and (factor.kind or size != 1))):
+            new = quantity if factor.kind else number
+            if before := re.search(r"(?<![*/])[*/]\s*$", found.string[: found.start()]):
+                yield _replaced(steps, at, before.start(), found.end(), f"* {new}")
+                if not factor.kind:
+                    yield _replaced(steps, at, before.start(), found.end(), "")
+            elif re.match(r"\s*\*(?!\*)", found.string[found.end() :]):
+                yield _replaced(steps, at, *found.span(), new)
+    for at, (name, value) in reversed([*enumerate(steps)]):
+
+        def scaled(found: re.Match[str], name: str = name) -> str:
+            if (found["name"] or "").strip("`") != fault.column:
+                return found[0]
+            before, after = found.string[: found.start()].rstrip(), found.string[found.end() :].lstrip()
+            is_bare = re.search(r"\b(?!(where|abs|min|max|sqrt)\b)\w+\(", before) and KINDS.get(name) == kind
+            product = f"{found[0]} * {number if is_bare else quantity}"
+            return f"({product})" if before.endswith(("/", "%", "**", "~")) or after[:2] == "**" else product
+
+        # A limit, a mask or a pedestal beside the column is in the file's unit, and must stay so.
+        if not _has_bare_operand(value):
+            yield _replaced(steps, at, 0, len(value), TOKEN.sub(scaled, value))
+        elif name == fault.target:
+            yield _replaced(steps, at, 0, len(value), f"({value}) * {quantity}")
+
+
+def _has_bare_operand(value: str) -> bool:
+    """A number other than 0 that has no unit and is no factor."""
+    return any(
+        factor.number
+        and not factor.kind
+        and not value[: found.start()].rstrip(" -").endswith(("*", "/"))
+        and not re.search(r"\bsource *[<=>]+ *$", value[: found.start()])
+        and not value[found.end() :].lstrip().startswith(("*", "/"))
+        for _, found, factor in _numbers([("", value)])
+    )
+
+
+def _with_origin(inputs: Sequence[Input], steps: Assignments, fault: Fault) -> list[tuple[str, str]]:
+    """In place of the date that the steps add, if they add one."""
+    stated = [each.columns.get(fault.column, Stated()).origin for each in inputs]
+    if not (date := _by_source(inputs, [*map(origins.as_quantity, stated)])):
+        return []
+
+    def is_dated(tried: Assignments) -> bool:
+        sums = (terms for each in inputs for terms in follow((), tried, each.source).get(fault.target, ()))
+        return any(origins.is_date(sum(origins.offsets(terms))) for terms in sums)
+
+    if not is_dated(steps):
+        steps = (
+            [*steps] if fault.target in dict(steps) else [*steps, (fault.target, f"{fault.column} * 1 ns")]
+        )
+        at = max(at for at, (name, _) in enumerate(steps) if name == fault.target)
+        value = steps[at][1]
+        value = f"({value})" if re.search("[|&]|<<|>>", value) else value
+        return _replaced(steps, at, 0, len(value), f"{date} + {value}")
+    for at, found, factor in _numbers(steps):
+        is_date = factor.kind == "time" and origins.is_date(factor.number * factor.unit)
+        if is_date and not is_dated(_replaced(steps, at, *found.span(), "0 s")):
+            return _replaced(steps, at, *found.span(), date)
+    return []
+
+
+def _numbers(steps: Assignments) -> Iterator[tuple[int, re.Match[str], Factor]]:
+    for at, (_, value) in enumerate(steps):
+        for found in (each for each in TOKEN.finditer(value) if each["number"]):
+            with suppress(ValueError, ArithmeticError):
+                yield at, found, factor_of(found["number"], found["unit"])
+
+
+def _replaced(steps: Assignments, at: int, start: int, end: int, text: str) -> list[tuple[str, str]]:
+    name, value = steps[at]
+    return [*steps[:at], (name, f"{value[:start]}{text}{value[end:]}".strip()), *steps[at + 1 :]]
+
+
+def _by_source(inputs: Sequence[Input], values: list[str]) -> str:
+    """An expression that has each input's own value. Empty if nothing tells them apart."""
+    if len(set(values)) == 1:
+        return values[0]
+    if any(each.source is None for each in inputs):
+        return ""
+    changes = [at for at in range(1, len(values)) if values[at] != values[at - 1]]
+    half = changes[len(changes) // 2]
+    sides = _by_source(inputs[:half], values[:half]), _by_source(inputs[half:], values[half:])
+    return f"where(source < {inputs[half].source}, {sides[0]}, {sides[1]})"

@@ -1,0 +1,70 @@
+"""The date that a file's times count from, and whether a step adds it."""
+
+import re
+from fractions import Fraction
+from itertools import accumulate
+
+from corrow import times
+from corrow.errors import InputError
+from corrow.sources.terms import Sum
+
+_EPOCH = re.compile(r"[0.]+|(the )?(unix|epoch|unix epoch)", re.IGNORECASE)
+# As UDUNITS writes it, with fields of any width; or without separators.
+_LOOSE_DATES = (
+    r"(\d{4})[-/](\d\d?)[-/](\d\d?)(?:[T _]+(\d\d?)(?::(\d\d?)(?::(\d\d?)(\.\d+)?)?)?)?",
+    r"((?:19|20)\d\d)(\d\d)(\d\d)(?:[T _](\d\d)(\d\d)(\d\d)?(\.\d+)?)?",
+    r"((?:19|20)\d\d)(\d\d)(\d\d)(\d\d)(\d\d)(\d\d)(\.\d+)?",
+)
+_ZONE = r" *(?:Z|UTC|GMT)? *(?:([-+])(\d\d?):?(\d\d)?)?"
+_UNIX_DATES = (10**18, 2**63)  # From 2001 on. A number lies between these in at most one unit.
+
+
+def date_of(origin: str) -> int | None:
+    """In nanoseconds. None if it is neither a date nor Unix time."""
+    if _EPOCH.fullmatch(origin):
+        return 0
+    if found := next(filter(None, (re.fullmatch(form + _ZONE, origin) for form in _LOOSE_DATES)), None):
+        *fields, fraction, sign, hours, minutes = found.groups("")
+        origin = "{}-{:0>2}-{:0>2}T{:0>2}:{:0>2}:{:0>2}".format(*fields)
+        origin += f"{fraction}{sign or '+'}{hours:0>2}:{minutes:0>2}"
+    try:
+        return times.instant(origin, "the origin")
+    except InputError:
+        return next((round(nanos) for nanos in _in_each_unit(origin) if is_date(nanos)), None)
+
+
+def is_date(nanos: Fraction | int) -> bool:
+    return _UNIX_DATES[0] <= nanos < _UNIX_DATES[1]
+
+
+def as_quantity(origin: str) -> str:
+    if (nanos := date_of(origin)) is None:
+        return "UNIX_SECONDS * 1 s"
+    return f"{nanos} ns" if nanos % times.SECOND else f"{nanos // times.SECOND} s"
+
+
+def offsets(terms: Sum) -> list[Fraction]:
+    return [term.scale for term in terms if term.is_constant]
+
+
+def is_waived(terms: Sum) -> bool:
+    """By a term `0 s`."""
+    return any(
+        each.kind == "time" and not each.number for term in terms if term.is_constant for each in term.factors
+    )
+
+
+def is_added(origin: str, terms: Sum) -> bool:
+    """A number that is no date may be in any unit. Words, such as "the start of the run", take any date."""
+    added = {round(each) for each in (Fraction(0), *offsets(terms), *accumulate(offsets(terms)))}
+    if (nanos := date_of(origin)) is not None:
+        return nanos in added
+    if numbers := _in_each_unit(origin):
+        return any(round(each) in added - {0} for each in numbers)
+    return any(map(is_date, added))
+
+
+def _in_each_unit(origin: str) -> list[Fraction]:
+    found = re.fullmatch(r"([-+]?\d+\.?\d*(?:[eE][-+]?\d\d?)?) *(s|ms|us|ns)?", origin)
+    units = [found[2]] if found and found[2] else ["s", "ms", "us", "ns"]
+    return [Fraction(found[1]) * times.UNITS[unit] for unit in units] if found else []

@@ -1,0 +1,94 @@
+"""Whether a step scales a column as its stated unit demands."""
+
+from collections.abc import Mapping
+from fractions import Fraction
+from itertools import accumulate
+from math import prod
+from operator import mul
+
+from corrow.sources.terms import Sum, Term
+from corrow.sources.units import sizes_of
+
+_MOST_DRIFT = Fraction(1, 100)  # A clock is not calibrated by more: such a factor is the length of a tick.
+
+
+def misscaled(terms: Sum, kind: str, sizes: Mapping[str, Fraction]) -> set[str]:
+    """Those columns, with units of these sizes, that this sum does not bring to the index's unit."""
+
+    def degree(term: Term) -> Fraction:
+        return sum((power for name, power in term.columns if name in sizes), Fraction(0))
+
+    def size(term: Term) -> Fraction:
+        return Fraction(f"{prod(float(sizes.get(name, 1)) ** power for name, power in term.columns):.14g}")
+
+    # Beside these, other powers and functions of a column are corrections.
+    if linear := [(term, size(term)) for term in terms if degree(term) == 1 and not term.inner]:
+        wrong = [term for term, own in linear if term.scale and not _converts(term, own, kind, linear)]
+        return {name for term in wrong for name, _ in term.columns if name in sizes}
+    return {
+        name
+        for term in terms
+        for name, _ in term.columns
+        if name in sizes and (term.inner or degree(term) > 0) and not _may_convert(term, sizes[name], kind)
+    }
+
+
+def is_taken_amiss(term: Term, kind: str, size: Fraction) -> bool:
+    """Of a column that makes another kind of value: it is given another unit, or divided by one as it is."""
+    first = term.factors[0] if term.factors else None
+    if first and first.kind == kind and first.number == first.power == 1:
+        return first.unit != size and not has_factor(term, size)
+    return term.power_of(kind) == -1 and size != 1 and not has_factor(term, size)
+
+
+def has_factor(term: Term, size: Fraction) -> bool:
+    return size in _partial_scales(term)
+
+
+def _partial_scales(term: Term) -> set[Fraction]:
+    scales = [abs(each.number * each.unit) for each in term.factors]
+    return {*scales, *accumulate(scales, mul)}
+
+
+def _converts(term: Term, size: Fraction, kind: str, linear: list[tuple[Term, Fraction]]) -> bool:
+    """It names the unit or has its factor, and the rest is a calibration, not a second conversion."""
+
+    def is_near(ratio: Fraction) -> bool:
+        if kind == "time" or not ratio:
+            return abs(abs(ratio) - 1) < _MOST_DRIFT
+        rivals = {unit / size for unit in sizes_of(kind)} | {Fraction(1000) ** power for power in (-1, 0, 1)}
+        return min(rivals, key=lambda rival: max(abs(ratio) / rival, rival / abs(ratio))) == 1
+
+    ratio, power = abs(term.scale) / size, term.power_of(kind)
+    alike = (each.scale for each, _ in linear if each.columns == term.columns and not each.varies)
+    fits = is_near(ratio) or is_near(sum(alike) / size)
+    if ratio == 1 or (power == 1 and fits):
+        return True
+    # A step of `4 ns` names a tick, and one of `4 keV` a gain.
+    units = (each.unit * abs(each.number) ** (kind == "time") for each in term.factors if each.kind == kind)
+    is_named = power == 1 and prod(units) == size
+    if not (is_named or (power == 0 and (size == 1 or has_factor(term, size)))):
+        return False
+    is_mean = is_near(Fraction(sum(abs(each.scale) / own for each, own in linear)))
+    if fits or (is_mean and kind != "time"):
+        return True
+    further = [abs(each.number) for each in term.factors]
+    if not is_named and size in further:
+        further.remove(size)
+    converts_again = any(each != 1 and each * size in sizes_of(kind) for each in (ratio, *further))
+    converts_again |= size != 1 and size in further
+    if any(is_near(each.scale / own) for each, own in linear):  # As in `x + 0.001 * z`.
+        return not converts_again or (ratio < 1 and kind != "time")
+    if is_named and term.varies:
+        return True
+    return not converts_again and (is_named or term.varies or is_mean)
+
+
+def _may_convert(term: Term, size: Fraction, kind: str) -> bool:
+    """Its scale is not known, so only what it writes counts."""
+    if has_factor(term, size):
+        return True
+    named = [each for each in term.factors if each.kind == kind and each.power > 0]
+    if any(each.number == 1 for each in named):
+        return False
+    return size == 1 or term.power_of(kind) > 0
