@@ -105,6 +105,7 @@ TEST_P(Size, LeavesTheCostOfALoadAFailureAndAStartAlone) {
 TEST_P(Size, HasEachNodeRecordItsVolumesSizesInOneCommit) {
   TestCluster cluster(nodes, options());
   for (NodeId node = 0; node < nodes; ++node) load(cluster, node, 30);
+  cluster.options.repair_delay = 1h;  // Or the first nodes to start would repair the last ones.
   cluster.crash_together(cluster.running());
   std::vector<uint64_t> ids;
   all_volumes(cluster.catalog.view())([&](uint64_t id, const VolumePtr&) { ids.push_back(id); });

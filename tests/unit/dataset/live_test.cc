@@ -167,7 +167,7 @@ TEST(LiveRun, DeclaredGapsDoNotGrowABatchsCommit) {
     recorded.push_back({start, start + 5});
     snapshots[recorded.size()] = id_of(writer.append({}, start + 5));
   }
-  EXPECT_LT(site.kv.largest_commit(), 1500U);
+  EXPECT_LT(site.kv.largest_commit(), 1000U);
   writer.close();
   const Json live = recorded |
                     std::views::transform([](Interval on) { return std::array{on.start, on.end}; }) |

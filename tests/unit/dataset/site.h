@@ -12,6 +12,7 @@
 #include "support/lossy_network.h"
 #include "support/memory_kv.h"
 #include "support/mounted_disks.h"
+#include "volumes/volume.h"
 
 // A cluster in one process, with real storage on disks in memory, and what the tests send to it.
 namespace corrow::dataset {
@@ -305,13 +306,15 @@ class RecordingKv : public MemoryKv {
     for (const auto& [guards, changes] : commits_) MemoryKv::commit(guards, changes);
   }
 
-  // In bytes of values.
+  // In bytes of values. Those of volumes are left out, since they grow with the writes that a stalled holder
+  // misses.
   size_t largest_commit() {
     std::lock_guard lock(mutex_);
     size_t largest = 0;
     for (const auto& [guards, changes] : commits_) {
       size_t bytes = 0;
-      for (const Change& change : changes) bytes += change.value ? change.value->size() : 0;
+      for (const Change& change : changes)
+        if (change.value && !change.key.starts_with(cluster::kVolumePrefix)) bytes += change.value->size();
       largest = std::max(largest, bytes);
     }
     return largest;
