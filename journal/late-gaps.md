@@ -40,3 +40,11 @@ So it passed for a state whose rows were all there, and an internal check stoppe
 **Tests.** Eight of `late_gaps_test.cc`, which all fail without it.
 
 **Wrong guess.** The first tests had nine batches. A live run merges at eight, so the segments that they lost were no longer needed.
+
+## Two cases that a reading suspected
+
+[Both](new-user.md) were real.
+
+- **A failed try's numbers cost an acknowledged batch.** A batch that was stored ahead counted as refused if it repeated a number of the last batches, though those may be failed tries. With over two machines lacking, only committed rows now count.
+  The first test passed without the fix, since a memo showed how far the run had got. With the memos gone too, three of four cases lost the batch. It takes no takeover: the same writer may renumber.
+- **A friend's copy was tried for ever** if one earlier part was written off and another gone. A part that is written off is now left out, as a freed one is. One that is only out of reach is still waited for, until it returns or is written off.

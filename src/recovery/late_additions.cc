@@ -27,6 +27,14 @@ struct Contents {
   std::vector<uint64_t> events;
 };
 
+bool has_lost_rows(Context& context, VersionId id) {
+  const CatalogView view = context.catalog.view();
+  const std::optional<RunState> saved = saved_state(view, id);
+  return saved && std::ranges::any_of(saved->segments, [&](const pb::Segment& segment) {
+           return is_written_off(view, object_of(from_record(segment)));
+         });
+}
+
 }  // namespace
 
 VersionId LateAdditions::add(const RunState& run) {
@@ -39,7 +47,7 @@ VersionId LateAdditions::add(const RunState& run) {
     const VersionId id = late == kept_as_.end() ? VersionId{write, run.id.run} : late->second;
     const auto saved = history_.reading.context.catalog.view().read<pb::Version>(key::version(id));
     const bool is_there = late != kept_as_.end() || (saved && history_.is_whole(id));
-    if (!is_there || (saved && saved->freed())) continue;
+    if (!is_there || (saved && (saved->freed() || has_lost_rows(history_.reading.context, id)))) continue;
     addition.add_earlier(id.write);
     copy.id.write = mix(copy.id.write + id.write);
   }

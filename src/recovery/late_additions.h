@@ -5,7 +5,7 @@
 namespace corrow::dataset {
 
 // A friend's version can be read only with the earlier ones that it names. If one of those is on no disk, or
-// has been freed, a copy that names the others is kept in its place.
+// has been freed or written off, a copy that names the others is kept in its place.
 class LateAdditions {
  public:
   explicit LateAdditions(const LateHistory& history) : history_(history) {}

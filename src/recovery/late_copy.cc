@@ -213,14 +213,17 @@ LateCopy::RowSet LateCopy::take_committed_rows() {
   return missing;
 }
 
+// For repeating the number of a committed event. With many machines lacking, any of the last batches may be a
+// failed try, even if the run has taken it.
 bool LateCopy::was_refused(const FoundBatch& batch, const LastBatches& last) const {
+  const Nanos sure_until = reading_.lacks_many ? watermark_of(furthest_).value_or(kNoWatermark) : INT64_MAX;
   RunState before{.segments = segments_};
   for (const LastBatches::Entry& entry : last.batches) {
     for (const SegmentInfo& segment : entry.batch->segments | std::views::values)
       before.segments.push_back(to_record(segment, 0));
   }
   std::erase_if(before.segments, [&](const pb::Segment& segment) {
-    return segment.last_time() >= time_of_step(&batch).start ||
+    return segment.last_time() >= std::min(sure_until, time_of_step(&batch).start) ||
            !reading_.catalog.is_usable(object_of(from_record(segment)));
   });
   return !BatchChecks(reading_.context, reading_.findings, reading_.catalog).has_new_numbers(before, batch);

@@ -25,6 +25,15 @@ class LateGaps : public TrueDisks {
       segments.push_back(index_of(site).back());
     }
   }
+  void append_the_third_ahead(const Writer& by) {
+    std::promise<void> stored;
+    site[0].writer.after_next_segment([&] { stored.set_value(); });
+    auto ahead = std::async(std::launch::async,
+                            [&] { by.append(part(live, 4, 6), start_of(3), {{"after", start_of(2)}}); });
+    stored.get_future().wait();
+    append(by, 1);
+    ahead.get();
+  }
   void restore_without(const std::vector<ObjectId>& objects) {
     sweep(site);
     whole = images();
@@ -117,17 +126,45 @@ TEST_F(LateGaps, ARecoveryThatWasInterruptedDoesNotTakeItsOwnLastBatchForAnother
 }
 
 TEST_F(LateGaps, ABatchThatWasStoredAheadOfAMissingOneIsKept) {
-  std::promise<void> stored;
-  site[0].writer.after_next_segment([&] { stored.set_value(); });
-  auto ahead = std::async(std::launch::async,
-                          [&] { writer.append(part(live, 4, 6), start_of(3), {{"after", start_of(2)}}); });
-  stored.get_future().wait();
-  append(writer, 1);
-  ahead.get();
+  append_the_third_ahead(writer);
   restore_without({index_of(site).end()[-2]});
 
   expect_in(keep_what_is_there(), {{2, 3}});
   expect_in(keep_the_rest(), {{1, 2}});
+}
+
+// The name of the writer that goes on, whether the restore finds the failed try, and whether a memo turns up.
+class LateGapsAfterRenumbering : public LateGaps,
+                                 public testing::WithParamInterface<std::tuple<std::string, bool, bool>> {};
+INSTANTIATE_TEST_SUITE_P(ByAnyWriter, LateGapsAfterRenumbering,
+                         testing::Combine(testing::Values("writer", "standby"), testing::Bool(),
+                                          testing::Bool()));
+
+TEST_P(LateGapsAfterRenumbering, ABatchWithTheNumbersOfAFailedTryIsKept) {
+  const auto& [name, finds_try, has_memos] = GetParam();
+  Events failed = part(live, 2, 4);
+  for (Event& event : failed) event.event += 2;
+  site[0].writer.after_next_segment([] { fail(Fault::kRetry, "died"); });
+  EXPECT_THAT([&] { writer.append(failed, start_of(2)); }, Fails(Fault::kRetry, "died"));
+  if (finds_try) old = images();
+  const Writer next{site, 5, name};
+  next.open();
+  append_the_third_ahead(next);
+  lose(site, {index_of(site).end()[-2]});
+  for (MemoryFileSystem& disk : site.disks | std::views::take(has_memos ? 0 : 3)) {
+    disk.remove("objects/memo");
+    disk.open_directory("objects")->sync();
+  }
+  for (MemoryFileSystem& disk : site.disks | std::views::drop(3)) disk.wipe();
+  restore_on_old_images();
+
+  Events kept;
+  for (auto doubts = put_back(); offered_in(doubts) != "none";) {
+    agree(site, doubts);
+    const std::string apart = offered_in(std::exchange(doubts, late_doubts(site)));
+    kept.append_range(site[0].read("latest", apart));
+  }
+  EXPECT_THAT(kept, testing::IsSupersetOf(part(live, 4, 6)));
 }
 
 TEST_F(LateGaps, AFailedTryThatIsKeptDoesNotStandForTheAcknowledgedOne) {
@@ -193,6 +230,30 @@ TEST_F(LateGaps, AMissingPackCostsAMergedSegmentOnlyItsOwnRows) {
   EXPECT_EQ(site[0].read("latest", keep_what_is_there()), part(live, 2, 6) + part(live, 8, 60));
   expect_whole(site);
   EXPECT_EQ(site[0].read("latest", keep_the_rest()), part(live, 6, 8));
+}
+
+using LateFriends = TrueDisks;
+
+TEST_F(LateFriends, AnAdditionIsKeptThoughOneBeforeItIsWrittenOffAndAnotherGone) {
+  const auto add = [&](size_t event) {
+    Batch batch = make_batch(part(first, event, event + 1), false);
+    std::erase_if(batch.table.columns, [](const Column& column) { return column.field.name == "time"; });
+    batch.timestamps = {};
+    batch.table.columns[0].field.name = "psd";
+    site[0].send("add_columns", upload_of({batch}), {{"dataset", "mine"}, {"of", "main"}});
+    return object_of(site[0].datasets->resolve("mine", "latest")->segments[0].stored);
+  };
+  const ObjectId unreadable = add(0);
+  old = images();
+  const ObjectId gone = add(1);
+  add(2);
+  lose(site, {unreadable, gone});
+  restore_on_old_images();
+  write_off(site, {unreadable});
+
+  const auto doubts = put_back();
+  keep_apart(doubts);
+  EXPECT_EQ(site[0].act("runs", {{"dataset", offered_in(doubts, "mine")}})["runs"][0]["rows"], 1);
 }
 
 }  // namespace

@@ -70,8 +70,11 @@ class TrueDisks : public testing::Test {
   std::string keep_apart(const std::vector<std::string>& doubts) {
     agree(site, doubts);
     EXPECT_THAT(late_doubts(site), testing::IsEmpty());
+    return offered_in(doubts);
+  }
+  static std::string offered_in(const std::vector<std::string>& doubts, const std::string& of = "main") {
     for (const std::string& doubt : doubts) {
-      if (const size_t at = doubt.find("main.late-"); at != std::string::npos)
+      if (const size_t at = doubt.find(of + ".late-"); at != std::string::npos)
         return doubt.substr(at, doubt.size() - at - 1);
     }
     return "none";
