@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 
 #include "catalog/kv.h"
 #include "etcd/client.h"
@@ -61,6 +62,7 @@ class Member {
   uint32_t generation_ = 0;
   HighestGeneration highest_generation_{options_};
   uint64_t declaration_ = 0;
+  std::set<uint64_t> given_up_;
   bool founded_ = false;
   std::optional<uint32_t> backup_checksum_;
   bool backup_taken_ = false;

@@ -212,8 +212,12 @@ std::string doubt_of_rank(const Reports& reports, uint32_t latest) {
       ". But if it is nodes {} whose disks are from before the last restore, move their data/etcd away", few);
 }
 
-Plan plan_resuming(size_t tolerated, const Reports& reports, const std::set<NodeId>& lost) {
+Plan plan_resuming(size_t tolerated, Reports reports, const std::set<NodeId>& lost) {
   StartPlan plan{.generation = latest_generation(reports)};
+  for (const Report& report : reports | std::views::values) plan.given_up.insert_range(report.given_up());
+  for (Report& report : reports | std::views::values) {
+    if (plan.given_up.contains(report.log().member())) report.clear_log();
+  }
   const Report furthest = std::ranges::max(reports | std::views::values, {}, progress);
   if (!furthest.has_log())
     return wait("no node that answers has the catalog's log; start the others, or restore a backup");
@@ -236,6 +240,9 @@ Plan plan_resuming(size_t tolerated, const Reports& reports, const std::set<Node
                   roll.absent);
     }
     plan.nodes.merge(choose(roll.present, needed, reports, furthest));
+    for (const Seat& seat : voters.seats()) {
+      if (lost.contains(node_of(seat, reports))) plan.given_up.insert(seat.member());
+    }
     plan.hears_all &= roll.absent.empty();
     auto runs = [&](NodeId node) { return reports.at(node).running(); };
     plan.under_way = std::cmp_greater_equal(std::ranges::count_if(roll.present, runs), needed);
@@ -247,6 +254,9 @@ Plan plan_resuming(size_t tolerated, const Reports& reports, const std::set<Node
       std::ranges::max(reports | std::views::values | std::views::transform(&Report::starts));
   if (tries > 0)
     plan.nodes = choose_widely(rolls, tries == 1 ? reports.size() : tolerated, reports).value_or(plan.nodes);
+  plan.declares = !lost.empty() || std::ranges::any_of(plan.nodes, [&](NodeId node) {
+    return std::cmp_less(reports.at(node).given_up_size(), plan.given_up.size());
+  });
   return plan;
 }
 

@@ -1,11 +1,13 @@
 """Looking at a cluster's catalog from outside. A user is the smallest commit: it touches nothing else."""
 
+import json
 import os
 import shutil
 import signal
 import subprocess
 import sys
 import time
+import tomllib
 from functools import partial
 from unittest import mock
 
@@ -121,6 +123,37 @@ def command(cluster, *arguments, status=0):
     )
     assert done.returncode == status, done.stderr
     return done.stderr
+
+
+def etcdctl(cluster, node, *arguments, keys_of=None):
+    port = tomllib.loads((cluster.folder / "nodes.toml").read_text())["node"][node]["etcd_client_port"]
+    keys = (keys_of or cluster.nodes[node]).folder
+    flags = [f"--cacert={keys}/authority.pem", f"--cert={keys}/node.pem", f"--key={keys}/node.key"]
+    return subprocess.run(
+        ["etcdctl", f"--endpoints=https://127.0.0.1:{port}", *flags, *arguments],
+        capture_output=True,
+        text=True,
+    )
+
+
+def hold_elections(cluster, among, count):
+    """Passes the lead around, as stalls would."""
+
+    def state(node):
+        (answer,) = json.loads(
+            eventually(lambda: etcdctl(cluster, node, "endpoint", "status", "-wjson").stdout)
+        )
+        return answer["Status"]
+
+    last = state(among[0])["raftTerm"] + count
+    members = [f"{state(node)['header']['member_id']:x}" for node in among]
+
+    def reaches_the_last():
+        for node, heir in zip(among, members[1:] + members[:1], strict=True):
+            etcdctl(cluster, node, "move-leader", heir)
+        return state(among[0])["raftTerm"] >= last
+
+    eventually(reaches_the_last)
 
 
 def erase_catalog(node):

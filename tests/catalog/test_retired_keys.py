@@ -37,20 +37,10 @@ def ports_open_to(cluster, holder):
         except (ssl.SSLError, ConnectionError):
             return False
 
-    endpoint = f"--endpoints=https://127.0.0.1:{listed['etcd_client_port']}"
-    reading = [
-        "etcdctl",
-        endpoint,
-        f"--cacert={authority}",
-        f"--cert={certificate}",
-        f"--key={key}",
-        "get",
-        "x",
-    ]
     return {
         "peer": answers(listed["peer_port"], bytes(52) + b"\1\0\0\0"),
         "etcd peer": answers(listed["etcd_peer_port"], b"GET /version HTTP/1.0\r\n\r\n"),
-        "etcd client": subprocess.run(reading, capture_output=True).returncode == 0,
+        "etcd client": probes.etcdctl(cluster, 0, "get", "x", keys_of=holder).returncode == 0,
     }
 
 

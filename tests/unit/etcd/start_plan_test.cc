@@ -64,6 +64,26 @@ TEST(StartPlan, StartsABareQuorumOfTheFurthestAndAllThatTie) {
   EXPECT_THAT(plan_start(kSeven, logs({9, 9, 1, 9, 9, 9, 0}))->nodes, ElementsAre(0, 1, 3, 4, 5));
 }
 
+TEST(StartPlan, ADeclarationGivesUpTheLostMembersForGood) {
+  const StartPlan declared = plan_start(kSeven, logs({5, 5, 5, kAbsent, kAbsent}), {3, 4}).value();
+  EXPECT_TRUE(declared.declares);
+  EXPECT_THAT(declared.given_up, ElementsAre(103, 104));
+
+  // The others missed the order, or are on old disks.
+  Reports reports = logs({6, 6, 6, 6, 90});
+  for (const NodeId node : declared.nodes) {
+    reports[node].mutable_given_up()->Assign(declared.given_up.begin(), declared.given_up.end());
+    const StartPlan plan = plan_start(kSeven, reports).value();
+    EXPECT_THAT(plan.nodes, ElementsAre(0, 1, 2));
+    EXPECT_EQ(plan.given_up, declared.given_up);
+    EXPECT_EQ(plan.declares, node != 2);
+  }
+
+  Reports rejoined = logs({7, 7, 7, 9, 7});
+  rejoined[0].add_given_up(53);  // Node 3's earlier member.
+  EXPECT_THAT(plan_start(kSeven, rejoined)->nodes, testing::Contains(3));
+}
+
 // The members of the last plan have elected nobody.
 std::set<NodeId> after_a_try(Reports& reports) {
   const StartPlan tried = plan_start(kSeven, reports).value();

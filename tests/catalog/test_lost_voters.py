@@ -1,0 +1,61 @@
+"""Voters that were declared lost come back, with more elections and commits than the others had seen."""
+
+import pytest
+
+from tests.catalog import probes
+from tests.catalog.test_backup import events
+
+
+@pytest.fixture
+def cluster_without_two(make_cluster):
+    cluster = make_cluster(5)
+    probes.commit(cluster, "before")
+    probes.keep_disk(cluster.nodes[2])
+    probes.kill(cluster, [0, 1])
+    for number in range(30):
+        probes.commit(cluster, f"given-up-{number}")
+    probes.hold_elections(cluster, [2, 3, 4], 12)
+    probes.kill(cluster)
+    probes.put_back_disk(cluster.nodes[2])
+    probes.start(cluster, range(3))
+    probes.wait_for_obstacle(cluster, "nodes {3, 4} do not answer")
+    probes.command(cluster, "declare-lost", 3, 4)
+    probes.commit(cluster, "after")
+    with cluster.connect() as db:
+        db.load(events(1)).tag("paper")
+    return cluster
+
+
+def assert_all_is_kept(cluster):
+    with cluster.connect() as db:
+        for node in cluster.nodes:
+            assert set(db.through(node.id).users()) == {"admin", "before", "after"}
+            assert set(db.through(node.id).snapshot("paper").runs) == {1}
+
+
+def test_commits_since_the_declaration_outlive_their_return_in_a_power_cut(cluster_without_two):
+    cluster = cluster_without_two
+    probes.kill(cluster)
+    cluster.start()
+    assert_all_is_kept(cluster)
+    probes.wait_for_voters(cluster, range(5))
+
+
+def test_voters_that_joined_since_know_of_the_declaration(cluster_without_two):
+    cluster = cluster_without_two
+    cluster.configure(7)
+    probes.kill(cluster)
+    probes.start(cluster, [0, 1, 2, 5, 6])
+    probes.wait_for_obstacle(cluster, "nodes {3, 4} do not answer")
+    probes.command(cluster, "declare-lost", 3, 4)
+    for node in cluster.nodes[:3]:
+        probes.wait_for(cluster, lambda status: status["following"] == [0, 1, 2, 5, 6] == status["voters"])
+        probes.kill(cluster, [node.id])
+        probes.erase_catalog(node)
+        joins = node.log.read_text().count("ordered to JOIN")
+        probes.start(cluster, [node.id])
+        probes.wait_for(cluster, lambda _, n=node, j=joins: n.log.read_text().count("ordered to JOIN") > j)
+    probes.wait_for(cluster, lambda status: status["following"] == [0, 1, 2, 5, 6] == status["voters"])
+    probes.kill(cluster)
+    cluster.start()
+    assert_all_is_kept(cluster)
