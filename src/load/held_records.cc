@@ -11,7 +11,6 @@ namespace {
 constexpr size_t kLeastRowsForEachRun = 4096;
 // Laying out a pack takes some 70 bytes a record.
 constexpr size_t kMostRowsInPack = 1 << 19;
-constexpr uint32_t kNotHeld = ~uint32_t{0};
 
 }  // namespace
 
@@ -42,31 +41,21 @@ void HeldRecords::adopt(const HeldRecords& from, std::span<Address> addresses) {
   }
 }
 
-HeldRecords::Offsets HeldRecords::offsets_of(std::span<const Address> addresses) {
-  return {std::from_range, addresses | std::views::transform([](const Address& address) {
-                             return address.volume == kNoVolumeYet ? address.offset : kNotHeld;
-                           })};
-}
-
-std::vector<ObjectId> HeldRecords::write(Context& context, const Origin& origin, const Offsets& offsets,
-                                         Table& events, const Persistence& persistence) const {
-  const std::span<const Address> addresses = addresses_of(events);
-  std::vector<ObjectId> packs;
+void HeldRecords::for_each_pack(std::span<const Address> addresses,
+                                const std::function<void(size_t, RawRecords)>& store) const {
   std::vector<std::optional<std::string_view>> records;
-  for (size_t first = 0; first < offsets.size(); first += records.size()) {
+  for (size_t first = 0; first < addresses.size(); first += records.size()) {
     records.clear();
     size_t bytes = 0;
-    for (size_t row = first; row < offsets.size() && records.size() < kMostRowsInPack && bytes < kPackBytes;
+    for (size_t row = first; row < addresses.size() && records.size() < kMostRowsInPack && bytes < kPackBytes;
          ++row) {
       auto& record = records.emplace_back();
-      if (offsets[row] == kNotHeld) continue;
-      record = std::string_view(bytes_).substr(offsets[row], addresses[row].length);
+      if (addresses[row].volume != kNoVolumeYet) continue;
+      record = std::string_view(bytes_).substr(addresses[row].offset, addresses[row].length);
       bytes += record->size();
     }
-    if (const auto pack = write_pack(context, origin, events, first, records, persistence))
-      packs.push_back(*pack);
+    store(first, records);
   }
-  return packs;
 }
 
 }  // namespace corrow::dataset

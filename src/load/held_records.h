@@ -18,12 +18,10 @@ class HeldRecords {
   // Copies those records of `addresses` that `from` holds, and points the addresses at the copies.
   void adopt(const HeldRecords& from, std::span<Address> addresses);
 
-  // The rows whose records are held, as offsets that stay good when write() replaces their addresses.
-  using Offsets = std::vector<uint32_t>;
-  static Offsets offsets_of(std::span<const Address> addresses);
-  // Stores the records as packs, and fills in their addresses. It may be repeated.
-  std::vector<ObjectId> write(Context& context, const Origin& origin, const Offsets& offsets, Table& events,
-                              const Persistence& persistence) const;
+  // Calls `store` with the first row and the records of each pack in turn. It may replace those rows'
+  // addresses.
+  void for_each_pack(std::span<const Address> addresses,
+                     const std::function<void(size_t, RawRecords)>& store) const;
 
   // False even if every record has no bytes.
   bool empty() const { return !any_; }

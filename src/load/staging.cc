@@ -216,21 +216,21 @@ void Staging::take_room(uint64_t bytes) {
   require_quota(caller_, stored_bytes_ += bytes);
 }
 
-void Staging::store_pack(RawRecords records, Table& events) {
+void Staging::store_pack(RawRecords records, Table& events, size_t first_row) {
   take_room(raw_bytes(records));
   const auto write = [&] {
     const std::optional<ObjectId> pack =
-        write_pack(context_, {dataset_, write_}, events, 0, records, persistence_);
+        write_pack(context_, {dataset_, write_}, events, first_row, records, persistence_);
     return pack ? std::vector{*pack} : std::vector<ObjectId>();
   };
-  store(write, {std::from_range, runs_of(events)});
+  store(write, {std::from_range, runs_of(events).subspan(first_row, records.size())});
 }
 
+// Each pack has a commit of its own, or the first could outlast its grace period while the others are
+// written.
 void Staging::store_held(const HeldRecords& records, Table& events) {
-  take_room(named_raw_bytes(events));
-  const HeldRecords::Offsets offsets = HeldRecords::offsets_of(addresses_of(events));
-  store([&] { return records.write(context_, {dataset_, write_}, offsets, events, persistence_); },
-        {runs_of(events)[0]});
+  records.for_each_pack(addresses_of(events),
+                        [&](size_t first_row, RawRecords some) { store_pack(some, events, first_row); });
 }
 
 std::vector<SegmentInfo> Staging::store_segments(std::span<const EncodedSegment> encoded) {

@@ -51,7 +51,7 @@ class Staging {
   ObjectId store_scratch(Bytes bytes);
 
   // These two fill in the events' addresses. The second takes the events of one run.
-  void store_pack(RawRecords records, Table& events);
+  void store_pack(RawRecords records, Table& events, size_t first_row = 0);
   void store_held(const HeldRecords& records, Table& events);
   std::vector<SegmentInfo> store_segments(std::span<const EncodedSegment> encoded);
 

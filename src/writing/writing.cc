@@ -111,7 +111,8 @@ void until_unsealed(const std::function<bool()>& attempt) {
   for (int writes = 0; writes < kMostWrites; ++writes) {
     if (attempt()) return;
   }
-  fail(Fault::kRetry, "storage kept moving while the data was written");
+  fail(Fault::kRetry,
+       "storage kept moving while the data was written, or each write outlasted sweep_grace_seconds");
 }
 
 void write_and_commit(Context& context, const std::function<std::vector<ObjectId>()>& write,

@@ -2,6 +2,7 @@
 
 #include "volumes/volume.h"
 #include "writer.h"
+#include "writing/writing.h"
 
 namespace corrow::dataset {
 namespace {
@@ -121,6 +122,17 @@ TEST(Races, TinyRecordsInAVolumeThatWasSealedAreWrittenAgain) {
   site[0].send("load", upload_of(make_batches(events, 5000)));
   EXPECT_EQ(site[0].writer.written().size(), 3 + kNote);
   EXPECT_EQ(site[1].read(), events);
+}
+
+TEST(Races, APackOfTinyRecordsIsCommittedBeforeTheNextIsWritten) {
+  constexpr size_t kRows = kPackBytes / sizeof(Address) + 100;
+  Site site({.segment_rows = 2 * kRows, .sort_rows = 2 * kRows, .upkeep_period = 5ms});
+  Events events = make_run(1, kRows);
+  for (Event& event : events) event.raw = std::format("{:{}}", event.event, sizeof(Address));
+  WatchedWriter& writer = site[0].writer;
+  writer.after_next_pack([&] { writer.after_next_pack([&] { seal_written_volumes(site[0]); }); });
+  site[0].send("load", upload_of(make_batches(events, kRows / 2)));
+  EXPECT_EQ(writer.written().size(), 4 + kNote);  // Only the second pack is written twice.
 }
 
 TEST(Races, ASwapNeedsTheVersionThatItBeganOn) {
