@@ -81,7 +81,8 @@ struct Storage::State {
   cluster::Witness witness{context, inspector};
   cluster::VolumeLocks locks;
   cluster::DiskKeeper keeper{context, locks};
-  cluster::Sweeper sweeper{context, locks};
+  cluster::Spares spares{context};
+  cluster::Sweeper sweeper{context, locks, spares};
   cluster::Repairer repairer{context, reader, locks};
   cluster::Recoder recoder{context, reader};
   std::jthread upkeep;  // Stopping it stops all the work that it started.
@@ -140,7 +141,9 @@ void Storage::require_room_for_loads() const { cluster::require_room_for_loads(s
 
 Json Storage::disks() const {
   state_->store.check(kPatienceForDisks);
-  return cluster::disk_status(state_->store);
+  Json disks = cluster::disk_status(state_->store);
+  state_->spares.count_last();
+  return disks;
 }
 
 Json Storage::status(const std::set<NodeId>& silent) const {

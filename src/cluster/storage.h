@@ -42,6 +42,7 @@ class Storage {
   // The nodes in `silent` add nothing to the redundancy, though they may not count as down yet.
   Json status(const std::set<NodeId>& silent = {}) const;
   // This node's own, as they are now: a node's "disks" in that status. It waits a moment for a fresh check.
+  // Counters that are read afterwards cover the spare files of all these disks.
   Json disks() const;
   // Whether this node could take more of the index, and leave the live run and repair their room.
   bool has_spare_room() const;

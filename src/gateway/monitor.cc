@@ -97,10 +97,11 @@ Json Monitor::activity() const {
     searches.push_back(
         {{"id", call.id}, {"user", call.user}, {"node", peers_.self()}, {"seconds", age.count()}});
   }
+  Json disks = disks_();  // First, so that the counters cover them.
   Json counters = counters_.read();
   counters["cpu_microseconds"] = thread_time(CLOCK_PROCESS_CPUTIME_ID) / 1us;
   return {{"counters", std::move(counters)},
-          {"disks", disks_()},
+          {"disks", std::move(disks)},
           {"searches", searches},
           {"health", peers_.health().report()}};
 }

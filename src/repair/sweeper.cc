@@ -16,11 +16,6 @@ constexpr int kRawIdleGraces = 144;
 // A former holder that is up may have nothing sound to give. After this one that has may take its place.
 constexpr Duration kFormersTurn = 10s;
 
-std::optional<int> part_of(const Volume* volume, NodeId node) {
-  if (!volume) return std::nullopt;
-  return slot_of(*volume, node).or_else([&] { return slot_inherited_by(*volume, node); });
-}
-
 // The node's slot is to leave its disk, but no heir comes for it: all is written off, and it has none of
 // that.
 bool is_spent(const VolumePtr& volume, NodeId node) {
@@ -47,15 +42,11 @@ void Sweeper::Tally::add(const FragmentStore::Entry& entry, bool committed) {
   (committed ? spare_bytes : unknown_bytes) += entry.size;
 }
 
-Sweeper::Sweeper(Context context, VolumeLocks& locks) : context_(context), locks_(locks) {
+Sweeper::Sweeper(Context context, VolumeLocks& locks, Spares& spares)
+    : context_(context), locks_(locks), spares_(spares) {
   if (context_.store.volumes().empty() && context_.store.stores().size() == context_.store.report().size())
     excuse_empty_disk(context_.catalog, context_.self);
-  // Until the first pass has looked.
-  context_.counters["volumes_with_last_spares"] =
-      std::ranges::count_if(context_.store.volumes(), [&](uint64_t id) {
-        const VolumePtr volume = context_.map.volume(id);
-        return volume && (!part_of(volume.get(), context_.self) || !is_empty(volume->written_off()));
-      });
+  spares_.count_last();
 }
 
 Duration Sweeper::pause() const { return std::min(kLongestPause, context_.options.sweep_grace / 4); }
@@ -89,8 +80,7 @@ void Sweeper::tick(const std::stop_token& stop) {
       memories_[id].foreign_since.reset();
     }
   }
-  context_.counters["volumes_with_last_spares"] =
-      std::ranges::count_if(memories_ | std::views::values, &Memory::has_last_spare);
+  spares_.count_last();
   if (on_hold_ ? recovered && memories_.size() == ids.size() : was_on_hold) publish_tally();
   record_sizes();
 }
@@ -133,12 +123,11 @@ void Sweeper::visit(uint64_t id, Memory& memory) {
   }();
   const bool changed = revision != memory.revision || context_.store.size(id) != memory.size_on_disk;
   if (changed) memory.unchanged_since = Clock::now();
-  if (context_.store.size(id) != memory.size_on_disk) memory.damaged.clear();
 
   const auto slot = part_of(volume.get(), context_.self);
-  memory.has_last_spare = false;
   if (volume) offer_stranded(id, *volume, memory);
-  if (volume && !memory.has_last_spare && is_spent(volume, context_.self) && !awaits_reading(context_))
+  if (volume && is_spent(volume, context_.self) && !spares_.has_last(id, *volume) &&
+      !awaits_reading(context_))
     context_.store.dispense_with(id);
   if (on_hold_) tally_copies(id, changed, memory);
   if (!slot) {
@@ -161,21 +150,12 @@ void Sweeper::offer_stranded(uint64_t id, const Volume& volume, Memory& memory) 
   const auto roster = context_.map.roster();
   if (roster->is_whole(volume)) return memory.next_offer.reset();
   const auto now = Clock::now();
-  const auto own = part_of(&volume, context_.self);
   for (const auto& [index, slot] : std::views::enumerate(volume.slots())) {
-    const uint32_t fragment = fragment_in_slot(volume, index);
-    NumberSet held;
-    for (const Disks::Store& store : context_.store.copies_of(id))
-      held = held | objects_in(store->extents(id)[fragment]);
-    // Repair looks on a holder's own disks for the rest.
-    if (own && fragment_in_slot(volume, *own) == fragment) held = held & volume.written_off();
+    const NumberSet held = spares_.held(id, volume, index);
     const NumberSet offered = is_empty(held) ? held : held & roster->stranded(volume, slot);
-    memory.has_last_spare |= std::ranges::any_of(numbers_in(offered), [&](uint32_t object) {
-      return !memory.damaged.contains({id, object, fragment});
-    });
     if (!(*roster)[context_.self].up) continue;
     if (needs_former(volume, slot) && slot.former() == context_.self) {
-      if (now >= memory.next_check) check_offer(id, volume, index, held, memory);
+      if (now >= memory.next_check) check_offer(id, volume, index, held);
       continue;
     }
     const NodeState& holder = (*roster)[slot.node()];
@@ -186,7 +166,7 @@ void Sweeper::offer_stranded(uint64_t id, const Volume& volume, Memory& memory) 
     if (displaces) memory.next_offer = memory.next_offer.value_or(now + kFormersTurn);
     if (displaces && now < *memory.next_offer) continue;
     if ((displaces || is_empty(offered - volume.written_off())) &&
-        !has_sound_one(id, fragment, offered, memory))
+        !spares_.has_sound_one(id, fragment_in_slot(volume, index), offered))
       continue;
     memory.next_offer.reset();
     context_.catalog.transact([&](Transaction& transaction) {
@@ -206,11 +186,10 @@ void Sweeper::offer_stranded(uint64_t id, const Volume& volume, Memory& memory) 
 
 // Finds out whether this node has anything sound for the slot. If not, repair must not go on asking it for
 // what is written off. It offers again if a disk comes back.
-void Sweeper::check_offer(uint64_t id, const Volume& volume, int index, const NumberSet& held,
-                          Memory& memory) {
+void Sweeper::check_offer(uint64_t id, const Volume& volume, int index, const NumberSet& held) {
   const Slot& slot = volume.slots(index);
   const NumberSet lacking = missing_objects(volume, slot);
-  if (has_sound_one(id, fragment_in_slot(volume, index), held & lacking, memory) ||
+  if (spares_.has_sound_one(id, fragment_in_slot(volume, index), held & lacking) ||
       !is_empty(lacking - volume.written_off()))
     return;
   context_.catalog.transact([&](Transaction& transaction) {
@@ -220,18 +199,6 @@ void Sweeper::check_offer(uint64_t id, const Volume& volume, int index, const Nu
       same.clear_former();
       return true;
     });
-  });
-}
-
-bool Sweeper::has_sound_one(uint64_t id, uint32_t fragment, const NumberSet& objects, Memory& memory) const {
-  return std::ranges::any_of(numbers_in(objects), [&](uint32_t object) {
-    const FragmentId name{id, object, fragment};
-    if (memory.damaged.contains(name)) return false;
-    for (const Disks::Store& store : context_.store.copies_of(id)) {
-      if (store->verify(name, [](size_t) {})) return true;
-    }
-    memory.damaged.insert(name);
-    return false;
   });
 }
 
@@ -303,7 +270,8 @@ void Sweeper::sweep_files(uint64_t id, const Volume& volume, int slot, Memory& m
       if (own || keeps_spares) continue;
     }
     const bool committed = contains(volume.committed(), entry.id.object);
-    const Leftover leftover(entry.id, entry.finished, committed);
+    const Leftover leftover(entry.id, entry.finished, committed, entry.parts);
+    if (!memory.leftovers.contains(leftover)) memory.unchanged_since = Clock::now();
     const auto since = memory.leftovers.try_emplace(leftover, Clock::now()).first->second;
     if (!on_hold_ && past_grace(since) && (committed || volume.sealed())) {
       due.push_back(entry);
@@ -334,6 +302,8 @@ void Sweeper::seal_against(FragmentId uncommitted) {
   context_.catalog.transact([&](Transaction& transaction) {
     edit_volume(transaction, uncommitted.volume, [&](Volume& volume) {
       if (volume.sealed() || contains(volume.committed(), uncommitted.object)) return false;
+      spdlog::info("sealing volume {:016x}: its object {} was not committed in time", uncommitted.volume,
+                   uncommitted.object);
       volume.set_sealed(true);
       return true;
     });

@@ -2,6 +2,7 @@
 
 #include <stop_token>
 
+#include "repair/spares.h"
 #include "repair/volume_locks.h"
 #include "volumes/context.h"
 
@@ -13,14 +14,15 @@ namespace corrow::cluster {
 class Sweeper {
  public:
   // Make it before the node takes writes. Throws kRetry.
-  Sweeper(Context context, VolumeLocks& locks);
+  Sweeper(Context context, VolumeLocks& locks, Spares& spares);
 
   // Goes over the disk if it is time to. For one thread at a time.
   void tick(const std::stop_token& stop);
 
  private:
-  // A file, whether it is finished, and whether its object was committed when it was found useless.
-  using Leftover = std::tuple<FragmentId, bool, bool>;
+  // A file, whether it is finished, and whether its object was committed when it was found useless. With its
+  // parts so far, so that each new one starts its grace period again.
+  using Leftover = std::tuple<FragmentId, bool, bool, size_t>;
   // The files that this node has no reason to keep.
   struct Tally {
     void add(const FragmentStore::Entry& entry, bool committed);
@@ -41,14 +43,11 @@ class Sweeper {
     std::optional<Clock::time_point> foreign_since;  // Set while this node has no part in it.
     std::optional<Clock::time_point> next_offer;     // Set while another node has made one.
     Clock::time_point next_check;                    // Of this node's own offer.
-    bool has_last_spare = false;                     // No holder can copy or rebuild it.
-    std::set<FragmentId> damaged;                    // Spare ones that are not worth offering.
   };
 
   void visit(uint64_t id, Memory& memory);
   void offer_stranded(uint64_t id, const Volume& volume, Memory& memory);
-  void check_offer(uint64_t id, const Volume& volume, int slot, const NumberSet& held, Memory& memory);
-  bool has_sound_one(uint64_t id, uint32_t fragment, const NumberSet& objects, Memory& memory) const;
+  void check_offer(uint64_t id, const Volume& volume, int slot, const NumberSet& held);
   bool has_nothing_to_add(uint64_t id, const VolumePtr& volume) const;
   Tally tally_all(uint64_t id, std::span<const Disks::Store> stores);
   void tally_copies(uint64_t id, bool has_changed, Memory& memory);
@@ -63,6 +62,7 @@ class Sweeper {
 
   Context context_;
   VolumeLocks& locks_;
+  Spares& spares_;
   std::map<uint64_t, Memory> memories_;
   std::vector<uint64_t> to_measure_;  // Volumes whose recorded size this pass has found wrong.
   Clock::time_point next_pass_;

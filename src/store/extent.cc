@@ -344,7 +344,7 @@ void Extent::remove(std::span<const FragmentEntry> entries) {
   std::unique_lock table_lock(table_mutex_);
   std::map<uint32_t, Row> doomed;  // By block.
   std::unique_lock lock(mutex_);
-  for (const auto& [id, size, finished] : entries) {
+  for (const auto& [id, size, finished, parts] : entries) {
     if (finished && holds(id.object)) doomed[frames_[id.object].block] = {id.object, frames_[id.object]};
     for (auto [at, end] = drafts_.equal_range(id.object); !finished && at != end; ++at)
       doomed[at->second.frame.block] = {id.object, at->second.frame};
@@ -420,7 +420,7 @@ std::vector<FragmentEntry> Extent::list() {
       entries.push_back({{id_.volume, object, id_.index}, frames_[object].size(), true});
   }
   for (const auto& [object, draft] : drafts_)
-    entries.push_back({{id_.volume, object, id_.index}, draft.frame.size(), false});
+    entries.push_back({{id_.volume, object, id_.index}, draft.frame.size(), false, draft.synced.size()});
   return entries;
 }
 

@@ -19,6 +19,7 @@ struct FragmentEntry {
   FragmentId id;
   uint64_t size = 0;      // Of its frame.
   bool finished = false;  // If not, it can't be read.
+  size_t parts = 0;       // That have come, if it is not finished.
 };
 
 // What an extent holds, in brief.

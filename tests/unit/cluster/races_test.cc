@@ -1,4 +1,6 @@
+#include "base/plain.h"
 #include "test_cluster.h"
+#include "volumes/holder.h"
 
 namespace corrow::cluster {
 namespace {
@@ -17,6 +19,30 @@ TEST(Races, AWriterThatPausedPastASweepCannotCommit) {
   EXPECT_EQ(cluster.commit(late), Commit::kSealed);
   ASSERT_TRUE(eventually([&] { return cluster.copies_of(late) == 0; }));
   for (const Saved& one : cluster.saved) EXPECT_EQ(cluster.copies_of(one.object()), 3);
+}
+
+TEST(Races, AFragmentWhosePartsKeepComingIsNotTakenForAbandoned) {
+  constexpr uint32_t kPart = FragmentFile::kBlock;
+  StorageOptions options = TestCluster::quiet();
+  options.sweep_grace = 3s;
+  TestCluster cluster(5, options);
+  auto last_sent = Clock::now();
+  const ObjectId before = cluster.write_segment(0, 100).object();
+  cluster.commit(before);
+  const NodeId holder = cluster.nodes_of(before.volume)[0];
+
+  PutHeader header{{before.volume, before.number + 1}, 100 * kPart};
+  for (const auto end = Clock::now() + 2 * options.sweep_grace; Clock::now() < end; header.offset += kPart) {
+    const auto previous = std::exchange(last_sent, Clock::now());
+    const Bytes put = Bytes(bytes_of(std::span(&header, 1))) + random_bytes(kPart);
+    const bool is_taken = cluster[holder].peers.start_call(holder, kPutMethod, put, 30s).get().has_value();
+    std::this_thread::sleep_for(100ms);
+    const VolumePtr volume = cluster.volume(before.volume);
+    if (Clock::now() - previous > options.sweep_grace / 2) GTEST_SKIP() << "this writer was held up itself";
+    ASSERT_TRUE(is_taken);
+    ASSERT_FALSE(volume->sealed());
+  }
+  EXPECT_TRUE(eventually([&] { return cluster.volume(before.volume)->sealed(); }));
 }
 
 TEST(Races, AWriterThatPausedPastARepairCannotCommit) {

@@ -370,8 +370,9 @@ TEST(WriteOff, WhatIsLeftMovesAwayFromANodeThatIsRetired) {
 void retire(TestCluster& cluster, NodeId node) {
   act(cluster, "drain", {{"node", node}});
   ASSERT_TRUE(eventually([&] {
-    return cluster[node].counters["volumes_with_last_spares"] == 0 &&
-           cluster.status()["nodes"][node]["volumes"] == 0;
+    if (cluster.status()["nodes"][node]["volumes"] != 0) return false;
+    cluster[node].storage.disks();
+    return cluster[node].counters["volumes_with_last_spares"] == 0;
   }));
   cluster.destroy(node);
 }
@@ -425,6 +426,43 @@ TEST(WriteOff, WhatAHoldersOldDiskHasMovesAwayWhenItIsRetired) {
   cluster.disks[nodes[0]].restore(old_disk);
   cluster.start(nodes[0]);
   retire(cluster, nodes[0]);
+  act(cluster, "write_off", {{"undo", true}});
+  ASSERT_TRUE(eventually([&] { return cluster.healed(); }));
+  EXPECT_TRUE(cluster.read_back(cluster.any()));
+}
+
+TEST(WriteOff, WhatADiskBringsToADrainingNodeMovesAwayBeforeItIsRetired) {
+  StorageOptions options = prompt_repair();
+  options.raw_data_fragments = 1;
+  TestCluster cluster(0, options);
+  const std::vector<std::string> folders = {"/a", "/b"};
+  std::map<NodeId, std::array<std::shared_ptr<FaultyDisk>, 2>> disks;
+  for (NodeId node = 0; node < 7; ++node) {
+    for (const auto& [folder, disk] : std::views::zip(folders, disks[node]))
+      cluster.mounts(node).mount(folder, disk = std::make_shared<FaultyDisk>());
+    cluster.listed[node] = std::make_shared<std::vector<std::string>>(folders);
+    cluster.start(node);
+  }
+  cluster.saved = cluster.write_pack(0, 5, 9000);
+  cluster.commit(cluster.saved[0].object());
+  const auto holders = cluster.nodes_of(cluster.saved[0].address.volume);
+  const auto has_the_pack = [&](NodeId node, int bay) {
+    return cluster[node].storage.disks()[bay + 1]["stored_bytes"] > 0;
+  };
+  std::map<NodeId, int> bays;
+  for (const NodeId node : holders) bays[node] = has_the_pack(node, 0) ? 0 : 1;
+  cluster.crash_together(holders);
+  for (const NodeId node : holders) cluster.mounts(node).mount(folders[bays[node]], nullptr);
+  for (const NodeId node : holders) cluster.start(node);
+  ASSERT_TRUE(eventually([&] { return cluster.status()["redundancy"]["tolerates"] < 0; }));
+  write_off_with(cluster, {});
+
+  const auto [node, bay] = *bays.begin();
+  act(cluster, "drain", {{"node", node}});
+  ASSERT_TRUE(eventually([&] { return cluster.status()["nodes"][node]["volumes"] == 0; }));
+  cluster.mounts(node).mount(folders[bay], disks[node][bay]);
+  ASSERT_TRUE(eventually([&] { return has_the_pack(node, bay); }));
+  retire(cluster, node);
   act(cluster, "write_off", {{"undo", true}});
   ASSERT_TRUE(eventually([&] { return cluster.healed(); }));
   EXPECT_TRUE(cluster.read_back(cluster.any()));
