@@ -14,28 +14,42 @@ class Narrowing {
   Narrowing(const Input& input, const Assumptions& assumptions) : input_(input), assumptions_(assumptions) {}
 
   ValueSet given(const Node& condition, bool outcome) const {
+    using enum Op;
     switch (condition.op) {
-      case Op::kAnd:
-      case Op::kOr: {
-        bool needs_all = (condition.op == Op::kAnd) == outcome;
+      case kAnd:
+      case kOr: {
+        bool needs_all = (condition.op == kAnd) == outcome;
         ValueSet values = needs_all ? ValueSet::anything() : ValueSet{};
         for (const NodePtr& operand : condition.operands)
           values = (needs_all ? intersect : unite)(values, given(*operand, outcome));
         return values;
       }
-      case Op::kNot:
+      case kNot:
         return given(*condition.operands[0], !outcome);
-      case Op::kBracketed:
+      case kBracketed:
         return intersect(given(*condition.operands[0], outcome),
                          given(*condition.operands[outcome ? 1 : 2], outcome));
-      case Op::kInput:
+      case kInput:
         return inside(condition, ValueSet::between(outcome, outcome));
-      case Op::kIsNan:
+      case kIsNan:
         return inside(*condition.operands[0], outcome ? ValueSet{.nan = true} : ValueSet{{Range{}}});
-      default:
+      case kLess:
+      case kLessEqual:
+      case kEqual:
+      case kNotEqual:
+      case kLessOrGreater:
         if (!estimate(condition, assumptions_).can_be(outcome)) return {};
         return intersect(side(condition, outcome, true), side(condition, outcome, false));
+        // clang-format off
+      case kNumber: case kAdd: case kSubtract: case kMultiply: case kDivide: case kFloorDivide:
+      case kModulo: case kPower: case kNegate: case kBitAnd: case kBitOr: case kBitNot: case kShiftLeft:
+      case kShiftRight: case kSqrt: case kAbs: case kMin: case kMax: case kInt: case kFloor: case kExp:
+      case kLog: case kLog10: case kSin: case kCos: case kAsin: case kAcos: case kAtan: case kTanh:
+      case kAtan2: case kWhere: case kLineDistance: case kLookup:
+        break;
+        // clang-format on
     }
+    return ValueSet::anything();
   }
 
  private:
@@ -49,7 +63,7 @@ class Narrowing {
 
     bool equal = outcome == (op == Op::kLessEqual || op == Op::kEqual);
     bool less = outcome == (op != Op::kEqual);
-    bool greater = outcome == (op == Op::kNotEqual);
+    bool greater = outcome == (op == Op::kNotEqual || op == Op::kLessOrGreater);
     if (!left) std::swap(less, greater);
     ValueSet values{.nan = nan_gives_outcome};
     auto [low, high] = other.range;

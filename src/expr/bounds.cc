@@ -46,35 +46,43 @@ Rep Bounds::rep() const {
 }
 
 std::optional<Bounds> result_bounds(Op op, const Bounds& left, const Bounds& right) {
+  using enum Op;
   switch (op) {
-    case Op::kAdd:
+    case kAdd:
       return at_corners(left, right, checked_add);
-    case Op::kSubtract:
+    case kSubtract:
       return at_corners(left, right, checked_subtract);
-    case Op::kMultiply:
+    case kMultiply:
       return at_corners(left, right, checked_multiply);
-    case Op::kFloorDivide:
+    case kFloorDivide:
       if (right.low <= 0) return mirrored(left);
       return at_corners(left, right, floor_divide<Wide>);
-    case Op::kModulo:
+    case kModulo:
       return right.joined({0, 0});
-    case Op::kMin:
+    case kMin:
       return Bounds{std::min(left.low, right.low), std::min(left.high, right.high)};
-    case Op::kMax:
+    case kMax:
       return Bounds{std::max(left.low, right.low), std::max(left.high, right.high)};
-    case Op::kBitAnd:
+    case kBitAnd:
       if (left.low >= 0 && right.low >= 0) return Bounds{0, std::min(left.high, right.high)};
       if (left.low >= 0 || right.low >= 0) return Bounds{0, left.low >= 0 ? left.high : right.high};
       return filled(left.joined(right));
-    case Op::kBitOr:
+    case kBitOr:
       return filled(left.joined(right));
-    case Op::kShiftLeft:
+    case kShiftLeft:
       return at_corners(left, right, [](Wide a, Wide b) { return checked_multiply(a, Wide{1} << b); });
-    case Op::kShiftRight:
+    case kShiftRight:
       return at_corners(left, right, [](Wide a, Wide b) { return a >> b; });
-    default:
-      return std::nullopt;
+      // clang-format off
+    case kNumber: case kInput: case kAnd: case kOr: case kNot: case kLess: case kLessEqual: case kEqual:
+    case kNotEqual: case kLessOrGreater: case kDivide: case kPower: case kNegate: case kBitNot: case kSqrt:
+    case kAbs: case kIsNan: case kInt: case kFloor: case kExp: case kLog: case kLog10: case kSin: case kCos:
+    case kAsin: case kAcos: case kAtan: case kTanh: case kAtan2: case kWhere: case kLineDistance:
+    case kLookup: case kBracketed:
+      break;
+      // clang-format on
   }
+  return std::nullopt;
 }
 
 }  // namespace corrow::expr

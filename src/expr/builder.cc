@@ -22,6 +22,13 @@ Op logical_form(Op op, const std::vector<NodePtr>& operands) {
   return op == Op::kBitAnd ? Op::kAnd : op == Op::kBitOr ? Op::kOr : op == Op::kBitNot ? Op::kNot : op;
 }
 
+// As a condition `a | b` is `a or b`, so that a null on one side doesn't hide the other. With a constant it
+// is left to be refused as a mistake for `&`.
+bool is_either(const Node& node) {
+  return node.op == Op::kBitOr &&
+         std::ranges::none_of(node.operands, [](const NodePtr& side) { return side->op == Op::kNumber; });
+}
+
 std::optional<Number> radix_number(std::string_view digits) {
   Wide value = 0;
   int base = digits[1] == 'x' || digits[1] == 'X' ? 16 : 2;
@@ -98,8 +105,9 @@ NodePtr Builder::condition(NodePtr node) const {
     span.refuse(
         std::format("{} is a constant, so it is always true or always false. Compare a column with it.",
                     quote(span.text())));
+  if (is_either(*node)) return apply(Op::kOr, node->operands, span);
   auto zero = std::make_shared<Node>(Node{.op = Op::kNumber, .number = Number::of(Wide{0}), .span = span});
-  auto test = std::make_shared<Node>(*apply(Op::kNotEqual, {std::move(node), zero}, span));
+  auto test = std::make_shared<Node>(*apply(Op::kLessOrGreater, {std::move(node), zero}, span));
   test->implicit = true;
   return test;
 }
@@ -132,12 +140,6 @@ NodePtr Builder::apply(Op op, std::vector<NodePtr> operands, Span span) const {
       Node{.op = Op::kNumber, .number = value, .kind = node->kind, .span = node->span});
 }
 
-NodePtr Builder::floor(NodePtr value, const Span& span) const {
-  require_bare(*value);
-  auto one = std::make_shared<Node>(Node{.op = Op::kNumber, .number = Number::of(Wide{1}), .span = span});
-  return apply(Op::kFloorDivide, {std::move(value), std::move(one)}, span);
-}
-
 NodePtr Builder::choice(NodePtr test, NodePtr yes, NodePtr no, const Span& span) const {
   test = condition(std::move(test));
   if (!yes->is_condition() || !no->is_condition()) return apply(Op::kWhere, {test, yes, no}, span);
@@ -156,6 +158,7 @@ Kind Builder::kind_of(const Node& node) const {
     case kLessEqual:
     case kEqual:
     case kNotEqual:
+    case kLessOrGreater:
     case kAtan2:
       common_kind(left, right);
       return kPlain;
@@ -194,12 +197,19 @@ Kind Builder::kind_of(const Node& node) const {
     case kInt:
       require_bare(left);
       return kPlain;
+    case kFloor:
+      require_bare(left);
+      return left.kind;
     case kLineDistance:
       for (size_t axis = 0; axis < 3; ++axis) common_kind(*node.operands[axis], *node.operands[3 + axis]);
       return kLength;
-    default:
-      return kPlain;
+      // clang-format off
+    case kNumber: case kInput: case kAnd: case kOr: case kNot: case kBitAnd: case kBitOr: case kBitNot:
+    case kShiftLeft: case kShiftRight: case kIsNan: case kLookup: case kBracketed:
+      break;
+      // clang-format on
   }
+  return kPlain;
 }
 
 Kind Builder::common_kind(const Node& left, const Node& right) const {

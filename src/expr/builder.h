@@ -16,9 +16,8 @@ class Builder {
   NodePtr number(const Token& digits, const Token* unit) const;
   NodePtr input(Input input, const Kind& kind, Span span) const;
   NodePtr apply(Op op, std::vector<NodePtr> operands, Span span) const;
-  // `node` as true or false: an integer such as `flags & 1` is true unless it is 0.
+  // `node` as true or false: an integer such as `flags & 1` is true unless it is 0 or null.
   NodePtr condition(NodePtr node) const;
-  NodePtr floor(NodePtr value, const Span& span) const;
   // `where(test, yes, no)`.
   NodePtr choice(NodePtr test, NodePtr yes, NodePtr no, const Span& span) const;
 

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/error.h"
+#include "base/revised_rules.h"
 #include "expr/emitter.h"
 #include "expr/lookup.h"
 #include "expr/mistakes.h"
@@ -139,6 +140,7 @@ class Compiler {
         return logic(kNot, operands);
       case kEqual:
       case kNotEqual:
+      case kLessOrGreater:
         if (!layout_.guessed) refuse_mistaken_equality(node, std::bind_front(&Compiler::sort_of, this));
         [[fallthrough]];
       case kLess:
@@ -169,13 +171,19 @@ class Compiler {
         return bits(node, operands);
       case kInt:
         return truncated(operands[0]);
+      case kFloor:
+        return floored(operands[0]);
       case kWhere:
         return chosen(operands[0], operands[1], operands[2]);
       case kLookup:
         return table_value(node, operands);
-      default:
-        return on_reals(node.op, operands);
+        // clang-format off
+      case kDivide: case kSqrt: case kExp: case kLog: case kLog10: case kSin: case kCos: case kAsin:
+      case kAcos: case kAtan: case kTanh: case kAtan2: case kLineDistance: case kBracketed:
+        break;
+        // clang-format on
     }
+    return on_reals(node.op, operands);
   }
 
   Sort sort_of(const Node& node) const {
@@ -196,10 +204,13 @@ class Compiler {
       case Source::kDt:
         return emitter_.emit(kernels_.apply(Op::kSubtract, Rep::kInt), parts, Rep::kInt, Rep::kInt,
                              kTimeDifferences);
-      default:
-        parts.front().is_date = layout_.has_large_times && node.input.name == "time";
-        return parts.front();
+      case Source::kColumn:
+      case Source::kClass:
+      case Source::kNear:
+        break;
     }
+    parts.front().is_date = layout_.has_large_times && node.input.name == "time";
+    return parts.front();
   }
 
   Type type_of(const Input& input, const Node& use) const {
@@ -275,10 +286,22 @@ class Compiler {
     Rep rep = left.real() || right.real() ? Rep::kReal : flags ? Rep::kBool : both.rep();
     Operand result = emitter_.emit(kernels_.apply(op, rep), {left, right}, rep, Rep::kBool);
     if (!result.valid) return result;
-    Operand valid = Emitter::validity(result);
-    result.valid.reset();
-    return op == Op::kNotEqual ? logic(Op::kOr, {result, logic(Op::kNot, {valid})})
-                               : logic(Op::kAnd, {result, valid});
+    if (op == Op::kLessOrGreater) RevisedRules::note();
+    return op == Op::kNotEqual ? logic(Op::kNot, {false_if_null(logic(Op::kNot, {result}))})
+                               : false_if_null(result);
+  }
+
+  // Every condition that reads a null ends here.
+  Operand false_if_null(Operand flag) {
+    const Operand valid = Emitter::validity(flag);
+    return std::exchange(flag.valid, std::nullopt) ? logic(Op::kAnd, {flag, valid}) : flag;
+  }
+
+  Operand nan_if_null(Operand value) {
+    const Operand valid = Emitter::validity(value);
+    if (!std::exchange(value.valid, std::nullopt)) return value;
+    RevisedRules::note();
+    return chosen(valid, value, Operand::of(Number::of(double{NAN})));
   }
 
   Operand on_integers(Op op, const Operand& left, const Operand& right, const Bounds& bounds) {
@@ -313,6 +336,7 @@ class Compiler {
 
   Operand divide_down(Op op, const Operand& left, const Operand& right) {
     Operand result = arithmetic(op, left, right);
+    if (result.real()) RevisedRules::note();
     if (result.real() || !right.bounds.holds(0)) return result;
     return emitter_.restricted(result, compare(Op::kNotEqual, right, Operand::of(0)));
   }
@@ -329,6 +353,12 @@ class Compiler {
                                         Bounds::of(Type::kInt64));
     return emitter_.restricted(
         whole, compare(Op::kLess, on_reals(Op::kAbs, {value}), Operand::of(Number::of(0x1p63))));
+  }
+
+  Operand floored(const Operand& value) {
+    if (!value.real()) return truncated(value);
+    RevisedRules::note();
+    return on_reals(Op::kFloor, {value});
   }
 
   // Null only where the value that is chosen is.
@@ -351,7 +381,7 @@ class Compiler {
       if (bounds) return raise_integer(base, static_cast<int>(exponent.bounds.low));
     }
     if (exponent.constant && exponent.constant->real == 2) return on_reals(Op::kMultiply, {base, base});
-    return on_reals(Op::kPower, {base, exponent});
+    return on_reals(Op::kPower, {nan_if_null(base), nan_if_null(exponent)});  // NaN**0 and 1**NaN are 1.
   }
 
   Operand raise_integer(const Operand& base, int exponent) {
@@ -362,7 +392,7 @@ class Compiler {
   }
 
   // As on Python's integers: a negative number has endless ones to its left.
-  Operand bits(const Node& node, const std::vector<Operand>& operands) {
+  Operand bits(const Node& node, std::vector<Operand> operands) {
     for (size_t i = 0; i < operands.size(); ++i) {
       const Span& span = node.operands[i]->span;
       if (operands[i].real())
@@ -370,8 +400,13 @@ class Compiler {
                                 operands[i].input ? " in " + layout_.origin : ""));
     }
     if (node.op == Op::kShiftLeft || node.op == Op::kShiftRight) return shift(node, operands[0], operands[1]);
-    if (std::ranges::all_of(operands, [](const Operand& operand) { return operand.rep == Rep::kBool; }))
+    if (std::ranges::all_of(operands, [](const Operand& operand) { return operand.rep == Rep::kBool; })) {
+      for (Operand& flag : operands) {
+        if (flag.valid) RevisedRules::note();
+        flag = false_if_null(flag);
+      }
       return logic(node.op == Op::kBitAnd ? Op::kAnd : node.op == Op::kBitOr ? Op::kOr : Op::kNot, operands);
+    }
     if (node.op == Op::kBitNot) return arithmetic(Op::kSubtract, Operand::of(-1), operands[0]);
     return arithmetic(node.op, operands[0], operands[1]);
   }

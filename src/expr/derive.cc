@@ -252,7 +252,8 @@ double Derivation::power_of_time(const Node& node) const {
   if (node.op == Op::kInput) return power_of_time(node.input.name);
   if (node.op == Op::kMultiply) return of(0) + of(1);
   if (node.op == Op::kDivide || node.op == Op::kFloorDivide) return of(0) - of(1);
-  if (node.op == Op::kNegate || node.op == Op::kAbs || node.op == Op::kInt) return of(0);
+  if (node.op == Op::kNegate || node.op == Op::kAbs || node.op == Op::kInt || node.op == Op::kFloor)
+    return of(0);
   if (!joins_alike(node.op)) return node.kind.time;
   const double left = of(node.operands.size() - 2);
   return left != 0 ? left : of(node.operands.size() - 1);

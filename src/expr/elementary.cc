@@ -25,6 +25,7 @@ double nearest(auto... arguments) {
 // The C library's powl() takes several times as long. With x = m 2^k, the product y k is exact, and the rest
 // of the exponent is under 2.5. So this is off by under 2^-61 and the error of exp2l().
 long double quick_pow(double x, double y) {
+  if (std::isinf(x)) return std::pow(x, y);  // Exact. powl() takes -inf to the power -2^63 for inf.
   if (!(std::abs(y) <= 4 && 0x1p-200 < x && x < 0x1p200)) return powl(x, y);
   const int k = std::ilogb(x * std::numbers::sqrt2);
   const double whole = std::nearbyint(y * k);

@@ -169,7 +169,7 @@ void Estimator::add(const Node& node, bool finds_lengths) {
 bool Estimator::reads_bits() const {
   return std::ranges::any_of(steps_, [](const Step& step) {
     const Op op = step.operation.node ? step.operation.node->op : Op::kNumber;
-    return op == Op::kEqual || op == Op::kNotEqual || (Op::kBitAnd <= op && op <= Op::kShiftRight);
+    return (Op::kEqual <= op && op <= Op::kLessOrGreater) || (Op::kBitAnd <= op && op <= Op::kShiftRight);
   });
 }
 

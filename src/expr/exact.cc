@@ -90,8 +90,9 @@ class Evaluator {
         return multiply(*node, operand(0), operand(1));
       case Op::kDivide:
         return divide(*node, operand(0), operand(1));
+      case Op::kFloor:
       case Op::kFloorDivide: {
-        Value ratio = divide(*node, operand(0), operand(1));
+        Value ratio = node->op == Op::kFloor ? operand(0) : divide(*node, operand(0), operand(1));
         if (ratio.exact) return round_down(std::move(ratio));
         return picked(node, ratio, ratio, [](size_t, Row a, Row) { return floor_of(a); });
       }
@@ -145,6 +146,7 @@ class Evaluator {
       case Op::kLessEqual:
       case Op::kEqual:
       case Op::kNotEqual:
+      case Op::kLessOrGreater:
       case Op::kIsNan:
       case Op::kBracketed:
         return plainly(node);  // True or false has no step.
@@ -237,7 +239,7 @@ class Evaluator {
     if (!kHasSteps || !is_real(node)) return value;
     // Plain floats at a jump, as in `0.3 // 0.1`, go as in a cut.
     const bool may_jump =
-        (node->op == Op::kFloorDivide || node->op == Op::kModulo) &&
+        (node->op == Op::kFloor || node->op == Op::kFloorDivide || node->op == Op::kModulo) &&
         std::ranges::all_of(Expression(node).inputs(), [&](const Input& input) {
           return is_float(rows_.table.find(input.name)->field.type) && !rows_.unrounded.contains(input.name);
         });

@@ -65,8 +65,9 @@ NodePtr relax(const NodePtr& node, bool wanted, const std::function<bool(const E
 
 bool Node::is_condition() const {
   using enum Op;
-  return std::ranges::contains(
-             std::array{kAnd, kOr, kNot, kLess, kLessEqual, kEqual, kNotEqual, kIsNan, kBracketed}, op) ||
+  return std::ranges::contains(std::array{kAnd, kOr, kNot, kLess, kLessEqual, kEqual, kNotEqual,
+                                          kLessOrGreater, kIsNan, kBracketed},
+                               op) ||
          (op == kInput && input.source == Source::kClass);
 }
 

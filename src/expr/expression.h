@@ -62,9 +62,10 @@ enum class Op : uint8_t {
   kNumber, kInput,
   kAnd, kOr, kNot,  // kAnd and kOr take any number of operands: with none they are true and false.
   kLess, kLessEqual, kEqual, kNotEqual,
+  kLessOrGreater,  // As `!=`, but a null fails it. A value that stands as a condition is so compared with 0.
   kAdd, kSubtract, kMultiply, kDivide, kFloorDivide, kModulo, kPower, kNegate,
   kBitAnd, kBitOr, kBitNot, kShiftLeft, kShiftRight,
-  kSqrt, kAbs, kMin, kMax, kIsNan, kInt,
+  kSqrt, kAbs, kMin, kMax, kIsNan, kInt, kFloor,
   kExp, kLog, kLog10, kSin, kCos, kAsin, kAcos, kAtan, kTanh, kAtan2,
   kWhere,         // A condition, the value where it holds, and the value elsewhere.
   kLineDistance,  // A point, a point on the line and its direction: nine operands.

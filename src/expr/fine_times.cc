@@ -187,6 +187,10 @@ class Solver {
         if (right.op != kNumber || !slices_nanoseconds(left, right.number.real)) return;
         solve(left, {whole * Constant::of(right)});
         return solve(left, {whole * Constant::of(right), Constant::of(right)});
+      case kFloor:
+        if (!slices_nanoseconds(left, 1)) return;
+        solve(left, {whole});
+        return solve(left, {whole, Constant{}});
       case kMultiply:
         if (is_same_input(left, right)) root(2);
         return;
@@ -206,8 +210,14 @@ class Solver {
         return at(left, std::exp(value));
       case kLog10:
         return at(left, std::pow(10, value));
-      default:
-        return;
+        // clang-format off
+      case kNumber: case kInput: case kAnd: case kOr: case kNot: case kLess: case kLessEqual: case kEqual:
+      case kNotEqual: case kLessOrGreater: case kAdd: case kSubtract: case kNegate: case kBitAnd:
+      case kBitOr: case kBitNot: case kShiftLeft: case kShiftRight: case kIsNan: case kSin: case kCos:
+      case kAsin: case kAcos: case kAtan: case kTanh: case kAtan2: case kLineDistance: case kLookup:
+      case kBracketed:
+        break;
+        // clang-format on
     }
   }
 

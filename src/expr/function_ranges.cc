@@ -5,6 +5,7 @@
 #include <numbers>
 
 #include "expr/lookup.h"
+#include "expr/real_division.h"
 
 namespace corrow::expr {
 namespace {
@@ -55,17 +56,10 @@ Estimate wave(const Estimate& angle, double (*function)(double), double peak) {
   return {{passes(peak + pi) ? -1 : ends.low, passes(peak) ? 1 : ends.high}, angle.nan};
 }
 
-// As the kernels work them out.
-double remainder_of(double a, double b) {
-  const double rest = std::fmod(a, b);
-  return rest != 0 && (rest < 0) != (b < 0) ? rest + b : rest;
-}
-
 // Nullopt unless the kernel's is the true quotient, rounded down.
 std::optional<Range> floor_quotient(const Range& a, const Range& b) {
   if (holds(b, 0) || !(std::max(size_of(a), size_of(b)) < 1e300)) return std::nullopt;
-  const Range quotient =
-      at_corners(a, b, [](double x, double y) { return std::round((x - remainder_of(x, y)) / y); });
+  const Range quotient = at_corners(a, b, real_floor_divide);
   return size_of(quotient) < 0x1p48 ? std::optional(quotient) : std::nullopt;
 }
 
@@ -73,7 +67,7 @@ Estimate modulo(const Estimate& left, const Estimate& right) {
   const Range &a = left.range, &b = right.range;
   const bool nan = left.nan || right.nan || holds(b, 0) || std::isinf(size_of(a));
   if (const auto turns = floor_quotient(a, b); b.low == b.high && turns && turns->low == turns->high)
-    return {widened(at_corners(a, b, remainder_of)), nan};
+    return {widened(at_corners(a, b, real_modulo)), nan};
   return {joined(b, {0, 0}), nan};
 }
 
@@ -120,45 +114,55 @@ void add_cells(const Lookup& table, std::span<const Stretch> axes, size_t cell, 
 // Both have numbers. A function of a single operand ignores `right`.
 Estimate of_numbers(Op op, const Estimate& left, const Estimate& right) {
   const Range &a = left.range, &b = right.range;
+  using enum Op;
   switch (op) {
-    case Op::kFloorDivide:
+    case kFloorDivide:
       return floor_quotient(a, b)
           .transform([&](const Range& range) { return Estimate{range, left.nan || right.nan}; })
           .value_or(Estimate{});
-    case Op::kModulo:
+    case kModulo:
       return modulo(left, right);
-    case Op::kInt:
+    case kInt:
       return {{std::trunc(a.low), std::trunc(a.high)}, left.nan || size_of(a) >= 0x1p63};
-    case Op::kExp: {
+    case kFloor:
+      return {{std::floor(a.low), std::floor(a.high)}, left.nan};
+    case kExp: {
       Estimate value = monotonic(left, std::exp);
       value.range.low = std::max(value.range.low, 0.0);
       return value;
     }
-    case Op::kLog:
+    case kLog:
       return monotonic(left, std::log, {0, kInfinity});
-    case Op::kLog10:
+    case kLog10:
       return monotonic(left, std::log10, {0, kInfinity});
-    case Op::kSin:
+    case kSin:
       return wave(left, std::sin, pi / 2);
-    case Op::kCos:
+    case kCos:
       return wave(left, std::cos, 0);
-    case Op::kAsin:
+    case kAsin:
       return monotonic(left, std::asin, {-1, 1});
-    case Op::kAcos:
+    case kAcos:
       return monotonic(left, std::acos, {-1, 1});
-    case Op::kAtan:
+    case kAtan:
       return monotonic(left, std::atan);
-    case Op::kTanh:
+    case kTanh:
       return monotonic(left, std::tanh);
-    case Op::kAtan2: {
+    case kAtan2: {
       const bool may_jump = holds(a, 0) && b.low <= 0;
       return {loosened(may_jump ? Range{-pi, pi}
                                 : at_corners(a, b, [](double y, double x) { return std::atan2(y, x); })),
               left.nan || right.nan};
     }
-    default:
-      return {};
+      // clang-format off
+    case kNumber: case kInput: case kAnd: case kOr: case kNot: case kLess: case kLessEqual: case kEqual:
+    case kNotEqual: case kLessOrGreater: case kAdd: case kSubtract: case kMultiply: case kDivide:
+    case kPower: case kNegate: case kBitAnd: case kBitOr: case kBitNot: case kShiftLeft: case kShiftRight:
+    case kSqrt: case kAbs: case kMin: case kMax: case kIsNan: case kWhere: case kLineDistance: case kLookup:
+    case kBracketed:
+      break;
+      // clang-format on
   }
+  return {};
 }
 
 Estimate estimate_power(const Estimate& base, const Estimate& exponent) {

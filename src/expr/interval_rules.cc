@@ -155,6 +155,13 @@ HWY_INLINE Ranges equal(Integers a, Integers b) {
 
 HWY_INLINE Ranges opposite(Ranges test) { return truth(holds(test, 0), holds(test, 1)); }
 
+HWY_INLINE Ranges less_or_greater(Integers a, Integers b) {
+  const Flags nan = a.nan | b.nan;
+  a.nan = b.nan = flag(false);
+  const Ranges same = equal(a, b);
+  return truth(holds(same, 0), holds(same, 1) | nan);
+}
+
 // One operand that is `kDecisive` decides: false for `and`, true for `or`.
 template <bool kDecisive, class Operands>
 HWY_INLINE Ranges of_list(Operands all) {
@@ -198,8 +205,19 @@ HWY_INLINE Bits merged(Bits a, Bits b) {
 
 HWY_INLINE Flags is_point(Ranges a) { return (a.low == a.high) & (hn::Abs(a.low) < real(kExactInFloat)); }
 
+// Between bools, `&`, `|` and `~` take a null for false.
+HWY_INLINE Integers or_false(Integers a, Flags is_no_bool) {
+  const Flags may_be_false = a.nan & ~is_no_bool, numbers = has_numbers(a);
+  a.low = IfThenElse(may_be_false, hn::IfThenElseZero(numbers, Min(a.low, real(0))), a.low);
+  a.high = IfThenElse(may_be_false, hn::IfThenElseZero(numbers, Max(a.high, real(0))), a.high);
+  a.ones = hn::AndNot(all_bits_if(may_be_false), a.ones);
+  return a;
+}
+
 template <bool kAnd>
 HWY_INLINE Integers masked(Integers a, Integers b) {
+  const Flags is_no_bool = a.is_no_bool | b.is_no_bool;
+  a = or_false(a, is_no_bool), b = or_false(b, is_no_bool);
   const Words ones = merged<kAnd>(a.ones, b.ones), bits = merged<kAnd>(a.bits, b.bits);
   const Flags is_wide = merged<kAnd>(a.is_wide, b.is_wide), nan = a.nan | b.nan;
   const Ranges by_bits = widened(hn::ConvertTo(kReals, ones), hn::ConvertTo(kReals, bits), nan);
@@ -214,11 +232,12 @@ HWY_INLINE Integers masked(Integers a, Integers b) {
       hn::ConvertTo(kReals, merged<kAnd>(hn::ConvertTo(kIntegers, a.low), hn::ConvertTo(kIntegers, b.low)));
   const Ranges range = pick(is_point(a) & is_point(b), {value, value, nan},
                             {IfThenElse(is_natural, by_bits.low, real(-kInfinity)), high, nan});
-  return {of_numbers(a, b, range), ones, bits, a.is_no_bool | b.is_no_bool, is_wide};
+  return {of_numbers(a, b, range), ones, bits, is_no_bool, is_wide};
 }
 
 // That of a bool is 0 or 1.
 HWY_INLINE Integers inverted(Integers a) {
+  a = or_false(a, a.is_no_bool);
   const Flags is_no_bool =
       a.is_no_bool | ~is_zero(hn::ShiftRight<1>(a.ones)) | (a.low > real(1)) | (a.high < real(0));
   const Ranges flipped = widened(real(-1) - a.high, real(-1) - a.low, a.nan);
@@ -315,34 +334,40 @@ HWY_INLINE auto with_rule(const Operation& operation, Use use) {
   if (operation.length) return CORROW_RULE(squared_length(*operation.length, of));
   if (operation.is_square) return CORROW_RULE(square(of[0]));
   // clang-format off
+  using enum Op;
   switch (operation.node->op) {
-    case Op::kAnd: return CORROW_RULE(of_list<false>(of));
-    case Op::kOr: return CORROW_RULE(of_list<true>(of));
-    case Op::kNot: return CORROW_RULE(opposite(of[0]));
-    case Op::kIsNan: return CORROW_RULE(truth(of[0].nan, has_numbers(of[0])));
-    case Op::kLess: return CORROW_RULE(less<false>(of[0], of[1]));
-    case Op::kLessEqual: return CORROW_RULE(less<true>(of[0], of[1]));
-    case Op::kEqual: return CORROW_RULE(equal(of[0], of[1]));
-    case Op::kNotEqual: return CORROW_RULE(opposite(equal(of[0], of[1])));
-    case Op::kWhere: return CORROW_RULE(chosen(of[0], of[1], of[2]));
-    case Op::kLineDistance: return CORROW_RULE(line_distance(of));
-    case Op::kAdd: return CORROW_RULE(plus(of[0], of[1]));
-    case Op::kSubtract: return CORROW_RULE(plus(of[0], negated(of[1])));
-    case Op::kMultiply: return CORROW_RULE(times(of[0], of[1]));
-    case Op::kDivide: return CORROW_RULE(divided(of[0], of[1]));
-    case Op::kNegate: return CORROW_RULE(of_numbers(of[0], of[0], negated(of[0])));
-    case Op::kAbs: return CORROW_RULE(magnitude(of[0]));
-    case Op::kSqrt: return CORROW_RULE(root(of[0]));
-    case Op::kMin: return CORROW_RULE(lesser(of[0], of[1]));
-    case Op::kMax: return CORROW_RULE(negated(lesser(negated(of[0]), negated(of[1]))));
-    case Op::kBitAnd: return CORROW_RULE(masked<true>(of[0], of[1]));
-    case Op::kBitOr: return CORROW_RULE(masked<false>(of[0], of[1]));
-    case Op::kBitNot: return CORROW_RULE(inverted(of[0]));
-    case Op::kShiftLeft: return CORROW_RULE(shifted<true>(of[0], of[1]));
-    case Op::kShiftRight: return CORROW_RULE(shifted<false>(of[0], of[1]));
-    default: return use([](auto) HWY_ATTR { return anything(); });
+    case kAnd: return CORROW_RULE(of_list<false>(of));
+    case kOr: return CORROW_RULE(of_list<true>(of));
+    case kNot: return CORROW_RULE(opposite(of[0]));
+    case kIsNan: return CORROW_RULE(truth(of[0].nan, has_numbers(of[0])));
+    case kLess: return CORROW_RULE(less<false>(of[0], of[1]));
+    case kLessEqual: return CORROW_RULE(less<true>(of[0], of[1]));
+    case kEqual: return CORROW_RULE(equal(of[0], of[1]));
+    case kNotEqual: return CORROW_RULE(opposite(equal(of[0], of[1])));
+    case kLessOrGreater: return CORROW_RULE(less_or_greater(of[0], of[1]));
+    case kWhere: return CORROW_RULE(chosen(of[0], of[1], of[2]));
+    case kLineDistance: return CORROW_RULE(line_distance(of));
+    case kAdd: return CORROW_RULE(plus(of[0], of[1]));
+    case kSubtract: return CORROW_RULE(plus(of[0], negated(of[1])));
+    case kMultiply: return CORROW_RULE(times(of[0], of[1]));
+    case kDivide: return CORROW_RULE(divided(of[0], of[1]));
+    case kNegate: return CORROW_RULE(of_numbers(of[0], of[0], negated(of[0])));
+    case kAbs: return CORROW_RULE(magnitude(of[0]));
+    case kSqrt: return CORROW_RULE(root(of[0]));
+    case kMin: return CORROW_RULE(lesser(of[0], of[1]));
+    case kMax: return CORROW_RULE(negated(lesser(negated(of[0]), negated(of[1]))));
+    case kBitAnd: return CORROW_RULE(masked<true>(of[0], of[1]));
+    case kBitOr: return CORROW_RULE(masked<false>(of[0], of[1]));
+    case kBitNot: return CORROW_RULE(inverted(of[0]));
+    case kShiftLeft: return CORROW_RULE(shifted<true>(of[0], of[1]));
+    case kShiftRight: return CORROW_RULE(shifted<false>(of[0], of[1]));
+    case kNumber: case kInput: case kFloorDivide: case kModulo: case kPower: case kInt: case kFloor:
+    case kExp: case kLog: case kLog10: case kSin: case kCos: case kAsin: case kAcos: case kAtan: case kTanh:
+    case kAtan2: case kLookup: case kBracketed:
+      break;
   }
-    // clang-format on
+  return use([](auto) HWY_ATTR { return anything(); });
+  // clang-format on
 #undef CORROW_RULE
 }
 

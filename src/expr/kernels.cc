@@ -7,6 +7,7 @@
 
 #include "expr/elementary.h"
 #include "expr/lookup.h"
+#include "expr/real_division.h"
 
 #define HWY_DISABLED_TARGETS (HWY_SSSE3 | HWY_SSE4 | HWY_AVX3_DL | HWY_AVX3_ZEN4 | HWY_AVX3_SPR | HWY_AVX10_2)
 #undef HWY_TARGET_INCLUDE
@@ -163,11 +164,6 @@ void read_whole_table(const Step& step, const Frame& frame) {
   map_rows(frame.write<int64_t>(step.out), frame.rows, value, frame.read<double>(step.operands[0]));
 }
 
-double real_modulo(double a, double b) {
-  double rest = std::fmod(a, b);
-  return rest != 0 && (rest < 0) != (b < 0) ? rest + b : rest;
-}
-
 double line_distance(double px, double py, double pz, double x, double y, double z, double ux, double uy,
                      double uz) {
   double dx = px - x, dy = py - y, dz = pz - z;
@@ -178,56 +174,78 @@ double line_distance(double px, double py, double pz, double x, double y, double
 // clang-format off
 template <class T>
 Kernel comparison_kernel(Op op) {
+  using enum Op;
   switch (op) {
-    case Op::kLess: return each_row<T, 2>([](T a, T b) { return a < b; });
-    case Op::kLessEqual: return each_row<T, 2>([](T a, T b) { return a <= b; });
-    case Op::kEqual: return each_row<T, 2>([](T a, T b) { return a == b; });
-    case Op::kNotEqual: return each_row<T, 2>([](T a, T b) { return a != b; });
-    case Op::kWhere: return each_row<T, 3>([](T test, T a, T b) { return test != 0 ? a : b; });
-    default: return nullptr;
+    case kLess: return each_row<T, 2>([](T a, T b) { return a < b; });
+    case kLessEqual: return each_row<T, 2>([](T a, T b) { return a <= b; });
+    case kEqual: return each_row<T, 2>([](T a, T b) { return a == b; });
+    case kNotEqual: return each_row<T, 2>([](T a, T b) { return a != b; });
+    case kLessOrGreater: return each_row<T, 2>([](T a, T b) { return std::is_floating_point_v<T> ? a < b || a > b : a != b; });
+    case kWhere: return each_row<T, 3>([](T test, T a, T b) { return test != 0 ? a : b; });
+    case kNumber: case kInput: case kAnd: case kOr: case kNot: case kAdd: case kSubtract: case kMultiply:
+    case kDivide: case kFloorDivide: case kModulo: case kPower: case kNegate: case kBitAnd: case kBitOr:
+    case kBitNot: case kShiftLeft: case kShiftRight: case kSqrt: case kAbs: case kMin: case kMax:
+    case kIsNan: case kInt: case kFloor: case kExp: case kLog: case kLog10: case kSin: case kCos:
+    case kAsin: case kAcos: case kAtan: case kTanh: case kAtan2: case kLineDistance: case kLookup:
+    case kBracketed:
+      break;
   }
+  return nullptr;
 }
 
 Kernel operator_kernel(Op op, uint8_t) {
   using T = uint8_t;
+  using enum Op;
   switch (op) {
-    case Op::kAnd: return each_row<T, 2>([](T a, T b) -> T { return a & b; });
-    case Op::kOr: return each_row<T, 2>([](T a, T b) -> T { return a | b; });
-    case Op::kNot: return each_row<T, 1>([](T a) -> T { return a ^ 1; });
-    default: return comparison_kernel<T>(op);
+    case kAnd: return each_row<T, 2>([](T a, T b) -> T { return a & b; });
+    case kOr: return each_row<T, 2>([](T a, T b) -> T { return a | b; });
+    case kNot: return each_row<T, 1>([](T a) -> T { return a ^ 1; });
+    case kNumber: case kInput: case kLess: case kLessEqual: case kEqual: case kNotEqual:
+    case kLessOrGreater: case kAdd: case kSubtract: case kMultiply: case kDivide: case kFloorDivide:
+    case kModulo: case kPower: case kNegate: case kBitAnd: case kBitOr: case kBitNot: case kShiftLeft:
+    case kShiftRight: case kSqrt: case kAbs: case kMin: case kMax: case kIsNan: case kInt: case kFloor:
+    case kExp: case kLog: case kLog10: case kSin: case kCos: case kAsin: case kAcos: case kAtan: case kTanh:
+    case kAtan2: case kWhere: case kLineDistance: case kLookup: case kBracketed:
+      break;
   }
+  return comparison_kernel<T>(op);
 }
 
 Kernel operator_kernel(Op op, double) {
   using T = double;
+  using enum Op;
   switch (op) {
-    case Op::kAdd: return each_row<T, 2>([](T a, T b) { return a + b; });
-    case Op::kSubtract: return each_row<T, 2>([](T a, T b) { return a - b; });
-    case Op::kMultiply: return each_row<T, 2>([](T a, T b) { return a * b; });
-    case Op::kDivide: return each_row<T, 2>([](T a, T b) { return a / b; });
-    case Op::kFloorDivide:
-      return each_row<T, 2>([](T a, T b) { return b == 0 ? a / b : std::round((a - real_modulo(a, b)) / b); });
-    case Op::kModulo: return each_row<T, 2>([](T a, T b) { return real_modulo(a, b); });
-    case Op::kPower: return each_row<T, 2>([](T a, T b) { return elementary::pow(a, b); });
-    case Op::kNegate: return each_row<T, 1>([](T a) { return -a; });
-    case Op::kSqrt: return each_row<T, 1>([](T a) { return std::sqrt(a); });
-    case Op::kAbs: return each_row<T, 1>([](T a) { return std::abs(a); });
-    case Op::kMin: return each_row<T, 2>([](T a, T b) { return a < b || std::isnan(a) ? a : b; });
-    case Op::kMax: return each_row<T, 2>([](T a, T b) { return a > b || std::isnan(a) ? a : b; });
-    case Op::kExp: return each_row<T, 1>([](T a) { return elementary::exp(a); });
-    case Op::kLog: return each_row<T, 1>([](T a) { return elementary::log(a); });
-    case Op::kLog10: return each_row<T, 1>([](T a) { return elementary::log10(a); });
-    case Op::kSin: return each_row<T, 1>([](T a) { return elementary::sin(a); });
-    case Op::kCos: return each_row<T, 1>([](T a) { return elementary::cos(a); });
-    case Op::kAsin: return each_row<T, 1>([](T a) { return elementary::asin(a); });
-    case Op::kAcos: return each_row<T, 1>([](T a) { return elementary::acos(a); });
-    case Op::kAtan: return each_row<T, 1>([](T a) { return elementary::atan(a); });
-    case Op::kTanh: return each_row<T, 1>([](T a) { return elementary::tanh(a); });
-    case Op::kInt: return each_row<T, 1>([](T a) { return std::abs(a) < 0x1p63 ? static_cast<int64_t>(a) : 0; });
-    case Op::kAtan2: return each_row<T, 2>([](T a, T b) { return elementary::atan2(a, b); });
-    case Op::kLineDistance: return each_row<T, 9>([](auto... values) { return line_distance(values...); });
-    default: return comparison_kernel<T>(op);
+    case kAdd: return each_row<T, 2>([](T a, T b) { return a + b; });
+    case kSubtract: return each_row<T, 2>([](T a, T b) { return a - b; });
+    case kMultiply: return each_row<T, 2>([](T a, T b) { return a * b; });
+    case kDivide: return each_row<T, 2>([](T a, T b) { return a / b; });
+    case kFloorDivide: return each_row<T, 2>([](T a, T b) { return real_floor_divide(a, b); });
+    case kModulo: return each_row<T, 2>([](T a, T b) { return real_modulo(a, b); });
+    case kPower: return each_row<T, 2>([](T a, T b) { return elementary::pow(a, b); });
+    case kNegate: return each_row<T, 1>([](T a) { return -a; });
+    case kSqrt: return each_row<T, 1>([](T a) { return std::sqrt(a); });
+    case kAbs: return each_row<T, 1>([](T a) { return std::abs(a); });
+    case kMin: return each_row<T, 2>([](T a, T b) { return a < b || std::isnan(a) ? a : b; });
+    case kMax: return each_row<T, 2>([](T a, T b) { return a > b || std::isnan(a) ? a : b; });
+    case kExp: return each_row<T, 1>([](T a) { return elementary::exp(a); });
+    case kLog: return each_row<T, 1>([](T a) { return elementary::log(a); });
+    case kLog10: return each_row<T, 1>([](T a) { return elementary::log10(a); });
+    case kSin: return each_row<T, 1>([](T a) { return elementary::sin(a); });
+    case kCos: return each_row<T, 1>([](T a) { return elementary::cos(a); });
+    case kAsin: return each_row<T, 1>([](T a) { return elementary::asin(a); });
+    case kAcos: return each_row<T, 1>([](T a) { return elementary::acos(a); });
+    case kAtan: return each_row<T, 1>([](T a) { return elementary::atan(a); });
+    case kTanh: return each_row<T, 1>([](T a) { return elementary::tanh(a); });
+    case kInt: return each_row<T, 1>([](T a) { return std::abs(a) < 0x1p63 ? static_cast<int64_t>(a) : 0; });
+    case kFloor: return each_row<T, 1>([](T a) { return std::floor(a); });
+    case kAtan2: return each_row<T, 2>([](T a, T b) { return elementary::atan2(a, b); });
+    case kLineDistance: return each_row<T, 9>([](auto... values) { return line_distance(values...); });
+    case kNumber: case kInput: case kAnd: case kOr: case kNot: case kLess: case kLessEqual: case kEqual:
+    case kNotEqual: case kLessOrGreater: case kBitAnd: case kBitOr: case kBitNot: case kShiftLeft:
+    case kShiftRight: case kIsNan: case kWhere: case kLookup: case kBracketed:
+      break;
   }
+  return comparison_kernel<T>(op);
 }
 
 // Wraps, since a null's value may lie outside the range that the compiler allowed for.
@@ -236,21 +254,28 @@ Kernel operator_kernel(Op op, T) {
   using U = std::make_unsigned_t<T>;
   static constexpr U kBits = 8 * sizeof(T);
   static constexpr auto kIsMinusOne = [](T b) { return std::is_signed_v<T> && b == T(-1); };
+  using enum Op;
   switch (op) {
-    case Op::kAdd: return each_row<T, 2>([](T a, T b) { return T(U(a) + U(b)); });
-    case Op::kSubtract: return each_row<T, 2>([](T a, T b) { return T(U(a) - U(b)); });
-    case Op::kMultiply: return each_row<T, 2>([](T a, T b) { return T(U(a) * U(b)); });
-    case Op::kFloorDivide:
+    case kAdd: return each_row<T, 2>([](T a, T b) { return T(U(a) + U(b)); });
+    case kSubtract: return each_row<T, 2>([](T a, T b) { return T(U(a) - U(b)); });
+    case kMultiply: return each_row<T, 2>([](T a, T b) { return T(U(a) * U(b)); });
+    case kFloorDivide:
       return each_row<T, 2>([](T a, T b) { return b == 0 ? 0 : kIsMinusOne(b) ? T(-U(a)) : floor_divide(a, b); });
-    case Op::kModulo: return each_row<T, 2>([](T a, T b) { return b == 0 || kIsMinusOne(b) ? 0 : floor_modulo(a, b); });
-    case Op::kMin: return each_row<T, 2>([](T a, T b) { return a < b ? a : b; });
-    case Op::kMax: return each_row<T, 2>([](T a, T b) { return a > b ? a : b; });
-    case Op::kBitAnd: return each_row<T, 2>([](T a, T b) { return a & b; });
-    case Op::kBitOr: return each_row<T, 2>([](T a, T b) { return a | b; });
-    case Op::kShiftLeft: return each_row<T, 2>([](T a, T b) { return U(b) < kBits ? T(U(a) << b) : 0; });
-    case Op::kShiftRight: return each_row<T, 2>([](T a, T b) { return U(b) < kBits ? a >> b : a >> (kBits - 1) >> 1; });
-    default: return comparison_kernel<T>(op);
+    case kModulo: return each_row<T, 2>([](T a, T b) { return b == 0 || kIsMinusOne(b) ? 0 : floor_modulo(a, b); });
+    case kMin: return each_row<T, 2>([](T a, T b) { return a < b ? a : b; });
+    case kMax: return each_row<T, 2>([](T a, T b) { return a > b ? a : b; });
+    case kBitAnd: return each_row<T, 2>([](T a, T b) { return a & b; });
+    case kBitOr: return each_row<T, 2>([](T a, T b) { return a | b; });
+    case kShiftLeft: return each_row<T, 2>([](T a, T b) { return U(b) < kBits ? T(U(a) << b) : 0; });
+    case kShiftRight: return each_row<T, 2>([](T a, T b) { return U(b) < kBits ? a >> b : a >> (kBits - 1) >> 1; });
+    case kNumber: case kInput: case kAnd: case kOr: case kNot: case kLess: case kLessEqual: case kEqual:
+    case kNotEqual: case kLessOrGreater: case kDivide: case kPower: case kNegate: case kBitNot: case kSqrt:
+    case kAbs: case kIsNan: case kInt: case kFloor: case kExp: case kLog: case kLog10: case kSin: case kCos:
+    case kAsin: case kAcos: case kAtan: case kTanh: case kAtan2: case kWhere: case kLineDistance:
+    case kLookup: case kBracketed:
+      break;
   }
+  return comparison_kernel<T>(op);
 }
 // clang-format on
 

@@ -112,18 +112,27 @@ void refuse_value_outside_mask(const Node& node) {
 // Whether `~` has given an integer endless ones to its left.
 bool is_inverted(const Node& node, const std::function<Sort(const Node&)>& sort_of) {
   auto inverted = [&](const NodePtr& operand) { return is_inverted(*operand, sort_of); };
+  using enum Op;
   switch (node.op) {
-    case Op::kNumber:
+    case kNumber:
       return node.number.real < 0;
-    case Op::kBitNot:
+    case kBitNot:
       return sort_of(node) == Sort::kInteger && !inverted(node.operands[0]);
-    case Op::kBitAnd:
+    case kBitAnd:
       return std::ranges::all_of(node.operands, inverted);
-    case Op::kBitOr:
+    case kBitOr:
       return std::ranges::any_of(node.operands, inverted);
-    default:
-      return false;
+      // clang-format off
+    case kInput: case kAnd: case kOr: case kNot: case kLess: case kLessEqual: case kEqual: case kNotEqual:
+    case kLessOrGreater: case kAdd: case kSubtract: case kMultiply: case kDivide: case kFloorDivide:
+    case kModulo: case kPower: case kNegate: case kShiftLeft: case kShiftRight: case kSqrt: case kAbs:
+    case kMin: case kMax: case kIsNan: case kInt: case kFloor: case kExp: case kLog: case kLog10: case kSin:
+    case kCos: case kAsin: case kAcos: case kAtan: case kTanh: case kAtan2: case kWhere: case kLineDistance:
+    case kLookup: case kBracketed:
+      break;
+      // clang-format on
   }
+  return false;
 }
 
 }  // namespace

@@ -16,11 +16,11 @@ struct Function {
   size_t arguments;
 };
 constexpr auto kFunctions = std::to_array<Function>({
-    {"sqrt", Op::kSqrt, 1},         {"abs", Op::kAbs, 1},   {"min", Op::kMin, 2},     {"max", Op::kMax, 2},
-    {"isnan", Op::kIsNan, 1},       {"pow", Op::kPower, 2}, {"exp", Op::kExp, 1},     {"log", Op::kLog, 1},
-    {"log10", Op::kLog10, 1},       {"sin", Op::kSin, 1},   {"cos", Op::kCos, 1},     {"asin", Op::kAsin, 1},
-    {"acos", Op::kAcos, 1},         {"atan", Op::kAtan, 1}, {"atan2", Op::kAtan2, 2}, {"tanh", Op::kTanh, 1},
-    {"floor", Op::kFloorDivide, 1}, {"int", Op::kInt, 1},   {"where", Op::kWhere, 3},
+    {"sqrt", Op::kSqrt, 1},   {"abs", Op::kAbs, 1},   {"min", Op::kMin, 2},     {"max", Op::kMax, 2},
+    {"isnan", Op::kIsNan, 1}, {"pow", Op::kPower, 2}, {"exp", Op::kExp, 1},     {"log", Op::kLog, 1},
+    {"log10", Op::kLog10, 1}, {"sin", Op::kSin, 1},   {"cos", Op::kCos, 1},     {"asin", Op::kAsin, 1},
+    {"acos", Op::kAcos, 1},   {"atan", Op::kAtan, 1}, {"atan2", Op::kAtan2, 2}, {"tanh", Op::kTanh, 1},
+    {"floor", Op::kFloor, 1}, {"int", Op::kInt, 1},   {"where", Op::kWhere, 3},
 });
 
 bool is_word(const Token& token, std::string_view word) {
@@ -80,7 +80,6 @@ NodePtr Names::call(const Token& function, std::vector<NodePtr> arguments, const
         std::format("`{}` takes {}{}, not {}.", found->name,
                     std::array{"one argument", "two arguments", "three arguments"}[found->arguments - 1],
                     takes_more ? " or more" : "", arguments.size()));
-  if (found->op == Op::kFloorDivide) return builder_.floor(arguments[0], span);
   if (found->op == Op::kWhere) return builder_.choice(arguments[0], arguments[1], arguments[2], span);
   if (!takes_more) return builder_.apply(found->op, std::move(arguments), span);
   return *std::ranges::fold_left_first(arguments, [&](NodePtr left, NodePtr right) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/revised_rules.h"
 #include "gateway/grid.h"
 #include "gateway/inquiries.h"
 #include "gateway/scatter.h"
@@ -117,6 +118,7 @@ class Searches::Result : public Download {
         unanswered_(std::move(unanswered)),
         ticket_(std::move(ticket)),
         bins_ticket_(owner.bins_.admit(caller_.user, search_.bins())) {
+    query_.needs_revised_rules = revised_rules_.are_used();
     set_request(std::move(request));
   }
 
@@ -198,6 +200,7 @@ class Searches::Result : public Download {
   const std::shared_ptr<const Timeline> timeline_;
   const Stretch stretch_;
   const bool gives_rows_;
+  const RevisedRules revised_rules_;
   const Search search_;
   Admission::Ticket unanswered_;
   const Admission::Ticket ticket_;

@@ -212,6 +212,7 @@ class Changes::Limits {
     switch (op) {
       case kNegate:
         return {Expression::of(op, {a.high}), Expression::of(op, {a.low})};
+      case kFloor:
       case kSqrt:
       case kExp:
       case kLog:

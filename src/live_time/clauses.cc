@@ -66,7 +66,7 @@ class Sorter {
       const std::string_view taken_as = take(clause);
       const Node& node = clause.cut.root();
       const bool is_gap = (node.op == Op::kNot ? node.operands[0]->op == Op::kIsNan
-                                               : node.implicit && node.op != Op::kNotEqual) &&
+                                               : node.implicit && node.op != Op::kLessOrGreater) &&
                           !clause.written.text().contains("isnan");
       if (!clause.written.source || (is_gap && taken_as == "efficiency")) continue;
       const Json row{{"of", clause.written.source->place},

@@ -19,7 +19,8 @@ double slope_of(const Node& node, std::string_view column) {
   using enum Op;
   if (node.op == kBracketed) return slope_of(left, column);
   if (node.op == kAdd) return slope_of(left, column) + slope_of(right, column);
-  if (std::ranges::contains(std::array{kSubtract, kLess, kLessEqual, kEqual, kNotEqual}, node.op))
+  if (std::ranges::contains(std::array{kSubtract, kLess, kLessEqual, kEqual, kNotEqual, kLessOrGreater},
+                            node.op))
     return slope_of(left, column) - slope_of(right, column);
   if (right.op == kNumber && node.op == kMultiply) return slope_of(left, column) * right.number.real;
   if (right.op == kNumber && node.op == kDivide && right.number.real != 0)

@@ -21,6 +21,7 @@
 #include "search/exact/prompt_rows.h"
 #include "search/spec/cut_parts.h"
 #include "search/spec/reach.h"
+#include "search/spec/scope.h"
 #include "search/sweep/varied_vetoes.h"
 
 namespace corrow {
@@ -184,7 +185,7 @@ class LiveTime : public Output {
     TimeSet allowed = recorded_time(*plan_.timeline);
     unrecorded_ = times_without({&kAllTime, 1}, allowed);
     if (plan_.search().scope_of == SearchSpec::ScopeOf::kBoth) {
-      const TimeSet in_scope = plan_.scope.all_times(*plan_.timeline);
+      const TimeSet in_scope = delayed_scope(plan_.search(), *plan_.timeline);
       allowed = common_times(allowed, in_scope);
       unrecorded_ = common_times(unrecorded_, in_scope);
     }

@@ -82,6 +82,7 @@ class Pieces {
       case kNegate:
       case kMin:
       case kMax:
+      case kFloor:
       case kExp:
         return kMonotonic;
       case kDivide:
@@ -95,6 +96,7 @@ class Pieces {
       case kLessEqual:
       case kEqual:
       case kNotEqual:
+      case kLessOrGreater:
         return given(cut_where_equal(left, right), kConstant);
       case kIsNan:
         return given(cut_at_steps(whole), kConstant);

@@ -1,7 +1,7 @@
 #include "worker/roster_homes.h"
 
 #include "index/wire.h"
-#include "live_time/steps.h"
+#include "worker/plan_query.h"
 
 namespace corrow {
 namespace {
@@ -49,9 +49,7 @@ Bytes RosterHomes::give(const Bytes& request, const std::stop_token& abandoned) 
   const auto wanted = WireReader(request).get<RosterWanted>();
   const Query query = decode_call(request.substr(sizeof wanted)).query;
   const Admission::Ticket counted = calls_.admit(query.user);
-  Json search = Json::parse(query.request);
-  search[kLevelKey] = query.level;
-  Bytes roster = plan_search(search, datasets_.resolve(query.dataset, query.snapshot))
+  Bytes roster = plan_query(query, datasets_.resolve(query.dataset, query.snapshot))
                      .roster(wanted, {.abandoned = abandoned}, cache_);
   ++given_;
   return roster;

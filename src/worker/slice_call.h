@@ -26,8 +26,10 @@ struct Query {
   std::string request;   // The client's, in JSON.
   // The cluster's when the search began. Each node plans for itself, and all must plan as this level does.
   Level level = this_release().level;
-  uint64_t shape = 0;  // For the Forecast.
-  Bytes tolls;         // As Tolls::list().
+  uint64_t shape = 0;                // For the Forecast.
+  Bytes tolls;                       // As Tolls::list().
+  bool knows_revised_rules = true;   // Its gateway does: see RevisedRules.
+  bool needs_revised_rules = false;  // Then a node that doesn't know them refuses its calls.
   // If set, it makes the request of each call instead, for just those slices. It does not travel.
   std::function<std::string(std::span<const Slice>)> request_for;
 };

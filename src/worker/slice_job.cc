@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "live_time/steps.h"
+#include "worker/plan_query.h"
 
 namespace corrow {
 namespace {
@@ -114,9 +114,7 @@ class Job : public std::enable_shared_from_this<Job> {
   // The first runner plans, so that a call which only waits costs nothing.
   const Search& search() {
     if (!search_) {
-      Json request = Json::parse(call_.query.request);
-      request[kLevelKey] = call_.query.level;
-      search_.emplace(plan_search(request, timeline_));
+      search_.emplace(plan_query(call_.query, timeline_));
       std::lock_guard lock(mutex_);
       bins_ = budget_.admit_bins(call_.query.user, search_->bins());
       alone_until_ = Clock::now() + kWorthHelp;

@@ -65,7 +65,8 @@ def real(values):
 
 
 def _truth(values):
-    return np.asarray(values != 0, dtype=bool)
+    """A null, which is NaN here, is false."""
+    return np.asarray(abs(exact(values)) > 0, dtype=bool)
 
 
 def _alike(*operands):
@@ -97,7 +98,8 @@ def _call(name, arguments):
     if name == "abs":
         return abs(exact(*arguments))
     if name == "floor":
-        return exact(*arguments) // 1
+        values = exact(*arguments)
+        return values if values.dtype == object else np.floor(values)
     if name == "int":  # As floats, which can be null.
         return np.where(abs(real(*arguments)) < 2**63, np.trunc(real(*arguments)), np.nan)
     if name == "where":

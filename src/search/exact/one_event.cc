@@ -66,7 +66,7 @@ class Case {
   bool outcome(const Expression& condition) {
     const Node& node = condition.root();
     if (node.op == Op::kBracketed) return outcome(Expression(node.operands[0]));
-    if (node.op == Op::kNotEqual)
+    if (node.op == Op::kNotEqual || node.op == Op::kLessOrGreater)
       return !outcome(
           Expression::of(Op::kEqual, {Expression(node.operands[0]), Expression(node.operands[1])}));
     if (node.op == Op::kLessEqual)

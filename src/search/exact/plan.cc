@@ -303,7 +303,8 @@ Plan::Plan(SearchRequest parsed, std::shared_ptr<const Timeline> snapshot, const
   if (variants.is_null()) check_names(*this);
   if (search().window && search().scope_of == SearchSpec::ScopeOf::kBoth &&
       request.output != SearchOutput::kLiveTime)
-    request.search.delayed = Expression::all_of({search().delayed, time_lies_in(scope.all_times(*timeline))});
+    request.search.delayed =
+        Expression::all_of({search().delayed, time_lies_in(delayed_scope(search(), *timeline))});
   for (auto [cut, off] :
        std::views::zip(std::array{&request.search.prompt, &request.search.delayed}, request.probes.off))
     if (request.output == SearchOutput::kRates && !off.empty() &&

@@ -139,7 +139,7 @@ Steps steps_of(SearchRequest request, const Plan& whole, const Json& written, co
     add("delayed", search.delayed.unshifted(), Subject::kDelayed);
     if (search.scope_of == SearchSpec::ScopeOf::kBoth)
       tests.push_back({"delayed", "scope_of",
-                       time_lies_in(whole.scope.all_times(*whole.timeline))
+                       time_lies_in(delayed_scope(search, *whole.timeline))
                            .unshifted()
                            .with_subject(Subject::kEvent, Subject::kDelayed)});
   }

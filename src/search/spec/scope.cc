@@ -6,6 +6,7 @@
 #include <regex>
 
 #include "base/error.h"
+#include "base/revised_rules.h"
 #include "base/time_set.h"
 #include "search/spec/reach.h"
 
@@ -206,6 +207,11 @@ void read_scope(const SpecEntry& search, SearchSpec& spec) {
       spec.runs->push_back(read_run_range(item));
   }
   if (search["times"].given()) spec.times = united(read_intervals(search["times"], kMaxRanges));
+  if (const SpecEntry own = search["prompt_times"]; own.given()) {
+    RevisedRules::note();
+    spec.delayed_times = spec.times.value_or(TimeSet{kAllTime});
+    spec.times = common_times(*spec.delayed_times, united(read_intervals(own, kMaxRanges)));
+  }
   if (search["events"].given()) spec.events = read_picks(search["events"]);
   if (SpecEntry margin = search["gap_margin"]; margin.given()) {
     spec.gap_margin = margin.offset();
@@ -262,6 +268,13 @@ PromptScope prompt_scope(const SearchSpec& search, const Timeline& timeline) {
   if (search.gap_margin > 0)
     scope.times = times_without(scope.times, after_gaps(timeline, search.gap_margin));
   return scope;
+}
+
+TimeSet delayed_scope(const SearchSpec& search, const Timeline& timeline) {
+  const SearchSpec own{.runs = search.runs,
+                       .times = search.delayed_times ? search.delayed_times : search.times,
+                       .gap_margin = search.gap_margin};
+  return prompt_scope(own, timeline).all_times(timeline);
 }
 
 std::vector<TimeSet> PromptScope::by_run(const Timeline& timeline) const {

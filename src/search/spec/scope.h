@@ -4,9 +4,12 @@
 
 namespace corrow {
 
-// Reads the keys of `search` that restrict the prompt: runs, times, events, gap_margin and scope_of. Throws
-// kInput.
+// Reads the keys of `search` that restrict the prompt: runs, times, prompt_times, events, gap_margin and
+// scope_of. Throws kInput.
 void read_scope(const SpecEntry& search, SearchSpec& spec);
+
+// When the delayed event may lie, if the scope is of both members.
+TimeSet delayed_scope(const SearchSpec& search, const Timeline& timeline);
 
 // The cut on one event that passes just those in `times`.
 expr::Expression time_lies_in(const TimeSet& times);

@@ -228,7 +228,7 @@ class SearchReader {
   static SpecEntry checked(const SpecEntry& search) {
     search.allow({"prompt", "delayed", "window", "where", "classes", "vetoes", "near", "runs", "times",
                   "events", "gap_margin", "columns", "define", "tables", "shifts", "scope_of", "friends",
-                  "position"});
+                  "position", "prompt_times"});
     return search;
   }
 
@@ -476,6 +476,7 @@ SearchRequest VariantReader::request_for(const Variant& variant) const {
   request.search.events = std::move(scope.events);
   request.search.gap_margin = scope.gap_margin;
   request.search.scope_of = scope.scope_of;
+  request.search.delayed_times = std::move(scope.delayed_times);
   request.probes.dt = variant.dt;
   return request;
 }

@@ -153,6 +153,7 @@ struct SearchSpec {
   // Whom they restrict, if the search says so. Given kBoth, they hold for the delayed event too.
   enum class ScopeOf : uint8_t { kPrompt, kBoth };
   std::optional<ScopeOf> scope_of;
+  std::optional<TimeSet> delayed_times;  // What `times` was, if `prompt_times` has narrowed it.
 
   std::vector<std::string> columns;         // Of the rows: distinct, or empty for all.
   std::vector<NamedValue> defined;          // On kEvent. The rows have each for each member.

@@ -23,19 +23,28 @@ bool is_same_lookup(const Expression& part, const Expression& lookup) {
 bool vanishes_with(const Expression& part, const Expression& lookup) {
   const Node& node = part.root();
   auto operand = [&](size_t index) { return vanishes_with(Expression(node.operands[index]), lookup); };
+  using enum Op;
   switch (node.op) {
-    case Op::kMultiply:
+    case kMultiply:
       return operand(0) || operand(1);
-    case Op::kPower:
-      return node.operands[1]->op == Op::kNumber && node.operands[1]->number.real > 0 && operand(0);
-    case Op::kDivide:
-    case Op::kNegate:
-    case Op::kSqrt:
-    case Op::kAbs:
+    case kPower:
+      return node.operands[1]->op == kNumber && node.operands[1]->number.real > 0 && operand(0);
+    case kDivide:
+    case kNegate:
+    case kSqrt:
+    case kAbs:
       return operand(0);
-    default:
-      return is_same_lookup(part, lookup);
+      // clang-format off
+    case kNumber: case kInput: case kAnd: case kOr: case kNot: case kLess: case kLessEqual: case kEqual:
+    case kNotEqual: case kLessOrGreater: case kAdd: case kSubtract: case kFloorDivide: case kModulo:
+    case kBitAnd: case kBitOr: case kBitNot: case kShiftLeft: case kShiftRight: case kMin: case kMax:
+    case kIsNan: case kInt: case kFloor: case kExp: case kLog: case kLog10: case kSin: case kCos:
+    case kAsin: case kAcos: case kAtan: case kTanh: case kAtan2: case kWhere: case kLineDistance:
+    case kLookup: case kBracketed:
+      break;
+      // clang-format on
   }
+  return is_same_lookup(part, lookup);
 }
 
 // Whether no event passes `cut` where `lookup` is 0. What is divided by that is infinite, or NaN.
