@@ -16,7 +16,7 @@ def changed(table, **columns):
 def test_null_acts_as_nan_in_any_type(snapshot, mine):
     added = mine.add_columns(scores(1, [1, 2], bits=np.uint8([0, 6]), good=[False, True]), of=snapshot)
     counts = {"bits == 0": 1, "bits != 0": 199, "(bits & 2) == 0": 1, "isnan(bits)": 198, "not bits < 7": 198}
-    counts |= {"good == 1": 1, "not good": 1, "bits + 1 > 0": 2}
+    counts |= {"good == 1": 1, "good": 1, "not good": 199, "bits + 1 > 0": 2}
     for skims in (True, False):
         assert {cut: snapshot.count(prompt=cut, friends=[added], skims=skims) for cut in counts} == counts
 
