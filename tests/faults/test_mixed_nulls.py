@@ -1,4 +1,4 @@
-"""Beside the release before, each gateway answers by its own rule for nulls, whichever nodes hold the data."""
+"""Beside the release before, each gateway answers by its own rule for nulls, wherever the data lies."""
 
 import shutil
 

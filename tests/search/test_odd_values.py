@@ -27,8 +27,24 @@ COLUMNS = {
 }
 TABLE = {"by": "slot", "values": {0: 0, 1: 2**53, 2: 1, 3: math.nan}}
 UNARY = ["neg", "~", "abs", "floor", "int", *(name for name in one_value.FUNCTIONS if name != "atan2")]
-BINARY = [*"+ - * / // % ** & | << >> min max atan2".split(), *one_value.COMPARISONS]
-EXACT = [*"neg ~ abs floor int sqrt".split(), *"+ - / // % & >> min max".split()]
+BINARY = [
+    "+",
+    "-",
+    "*",
+    "/",
+    "//",
+    "%",
+    "**",
+    "&",
+    "|",
+    "<<",
+    ">>",
+    "min",
+    "max",
+    "atan2",
+    *one_value.COMPARISONS,
+]
+EXACT = ["neg", "~", "abs", "floor", "int", "sqrt", "+", "-", "/", "//", "%", "&", ">>", "min", "max"]
 PROMPTS = 1500  # With their muons they are enough for a sketch.
 
 
