@@ -112,7 +112,7 @@ class Filler {
 
   static void change(Transaction& transaction, const pb::Change::Run& run) {
     const RunTable table{.revision = transaction.get<pb::Head>(key::head(kDataset))->revision()};
-    put_change(transaction, kDataset, table, {&run, 1});
+    put_change(transaction, kDataset, table, AgreedTime(DatasetOptions()), {&run, 1});
   }
 
   uint64_t put_volume(Transaction& transaction, cluster::Tier tier, uint32_t data, size_t width,

@@ -216,6 +216,7 @@ class Addition {
   // Brings as many records up to date as a commit takes. If that is all, it publishes, unless a run has
   // changed again.
   void commit(const Staging& staging) {
+    const AgreedTime time(context_.options);
     std::vector<Run*> written;
     context_.catalog.transact([&](Transaction& transaction) {
       written.clear();
@@ -244,7 +245,7 @@ class Addition {
             run_change({staging.write(), run.number}, saved ? saved->versions + 1 : 1, run.span));
       }
       staging.publish(transaction, changes);
-      if (!changes.empty()) put_change(transaction, dataset_, *table, changes);
+      if (!changes.empty()) put_change(transaction, dataset_, *table, time, changes);
       affirm(transaction, dataset_, unchanged);
       put_receipt(transaction, receipt_, staging.write());
     });

@@ -6,15 +6,14 @@
 #include "base/text.h"
 #include "base/threads.h"
 #include "dataset/datasets.h"
+#include "gateway/clocks.h"
 
 namespace corrow {
 namespace {
 
 constexpr std::string_view kActivity = "activity";
 constexpr std::string_view kCancel = "cancel_search";
-constexpr std::string_view kClock = "clock";
 constexpr std::string_view kWritersClock = "writers_clock";
-constexpr size_t kFewestClocks = 3;
 
 }  // namespace
 
@@ -30,8 +29,7 @@ Monitor::Monitor(const Admission& searches, const Counters& counters, Peers& pee
   peers.serve(std::string(kCancel), [this](const Bytes& request, const std::stop_token&) {
     return Bytes(cancel_here(Json::parse(request)) ? "cancelled" : "");
   });
-  peers.serve(std::string(kClock),
-              [](const Bytes&, const std::stop_token&) { return std::to_string(wall_clock()); });
+  serve_clock(peers);
   peers.serve(std::string(kWritersClock),
               [own = std::move(own_writers)](const Bytes& request, const std::stop_token&) {
                 const Json asked = Json::parse(request);
@@ -71,15 +69,6 @@ void Monitor::add_activity(Json& status) {
     for (Json& report : activity["health"]) reports.push_back(std::move(report));
   }
   status["health"] = sum_up_health(reports, running);
-}
-
-Nanos Monitor::cluster_clock() {
-  std::vector<Nanos> clocks;
-  for (const auto& [node, reply] : broadcast(peers_, directory_, kClock, {}))
-    clocks.push_back(leading_number<Nanos>(reply));
-  if (clocks.size() < kFewestClocks) fail(Fault::kRetry, "too few nodes answer to tell the time");
-  std::ranges::sort(clocks);
-  return clocks[clocks.size() / 2];
 }
 
 std::optional<Nanos> Monitor::writers_clock(const std::string& dataset, uint64_t writer) {

@@ -26,8 +26,6 @@ class Monitor {
   // docs/protocol.md.
   void add_activity(Json& status);
 
-  // The median of the nodes' wall clocks. Throws kRetry if too few answer.
-  Nanos cluster_clock();
   // The latest of what `own_writers` says on the nodes that answer.
   std::optional<Nanos> writers_clock(const std::string& dataset, uint64_t writer);
 

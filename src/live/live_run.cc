@@ -18,7 +18,8 @@ constexpr int kRememberedWriters = 64;
        who.run);
 }
 
-VersionId begin_run(Transaction& transaction, const RunTable& table, const LiveWriter& who) {
+VersionId begin_run(Transaction& transaction, const RunTable& table, const LiveWriter& who,
+                    const AgreedTime& time) {
   refuse_friend(transaction.unguarded(), table);
   if (table.find(who.run) != nullptr) {
     fail(Fault::kConflict, "run {} is already saved and closed; use reprocess to change it", who.run);
@@ -32,7 +33,7 @@ VersionId begin_run(Transaction& transaction, const RunTable& table, const LiveW
   version.set_declared(true);
   version.mutable_live()->set_writer(who.writer);
   transaction.put(key::version(id), std::move(version));
-  put_change(transaction, who.dataset, table, std::vector{run_change(id, 1, std::nullopt)});
+  put_change(transaction, who.dataset, table, time, std::vector{run_change(id, 1, std::nullopt)});
   return id;
 }
 
@@ -72,13 +73,14 @@ std::string receipt_key(std::string_view deed, const LiveWriter& who) {
 
 // Makes `who` the writer, unless another has been let in since the catalog's revision `ordered`. The run's
 // own record can't tell that: every batch changes it, and it goes with a run that had none.
-void let_in(Transaction& transaction, const RunTable& table, const LiveWriter& who, Kv::Revision ordered) {
+void let_in(Transaction& transaction, const RunTable& table, const LiveWriter& who, Kv::Revision ordered,
+            const AgreedTime& time) {
   const std::string last_opening = key::receipt(who.dataset, hash_bytes("last opening", 1));
   if (const Record* last = transaction.unguarded().find(last_opening); last && last->changed() > ordered)
     fail(Fault::kRetry, "another writer has opened a run since this 'revision'; ask for a fresh one");
   if (table.is_live(who.run))
     take_over(transaction, table.live->id, *version_of(transaction.unguarded(), table.live->id), who);
-  const VersionId id = table.is_live(who.run) ? table.live->id : begin_run(transaction, table, who);
+  const VersionId id = table.is_live(who.run) ? table.live->id : begin_run(transaction, table, who, time);
   put_receipt(transaction, receipt_key("open", who), id.write);
   put_receipt(transaction, last_opening, id.write);
 }
@@ -119,6 +121,7 @@ std::pair<VersionId, std::shared_ptr<const pb::Version>> own_live_run(const Cata
 Json open_run(Context& context, const Json& request) {
   const LiveWriter who(request);
   const Kv::Revision ordered = revision_of(request);
+  const AgreedTime time(context.options);
   Json watermark;
   context.catalog.transact([&](Transaction& transaction) {
     if (is_done(transaction, receipt_key("close", who)))
@@ -133,7 +136,7 @@ Json open_run(Context& context, const Json& request) {
       return;
     }
     if (has_opened) fail_fenced(who);
-    let_in(transaction, *table, who, ordered);
+    let_in(transaction, *table, who, ordered, time);
   });
   note_fences(context, who);
   Json answer = answer_to(context, who, "open");
@@ -143,6 +146,7 @@ Json open_run(Context& context, const Json& request) {
 
 Json close_run(Context& context, const Json& request) {
   const LiveWriter who(request);
+  const AgreedTime time(context.options);
   Json earlier;
   context.catalog.transact([&](Transaction& transaction) {
     earlier = nullptr;
@@ -160,7 +164,7 @@ Json close_run(Context& context, const Json& request) {
     const bool started = version->live().has_span();
     const auto change =
         started ? run_change(id, 1, from_record(version->live().span())) : run_change(id, 0, {});
-    put_change(transaction, who.dataset, *table, std::vector{change});
+    put_change(transaction, who.dataset, *table, time, std::vector{change});
     put_receipt(transaction, receipt_key("close", who), id.write);
     if (started) claim_compaction(transaction, who.dataset, id, context.options.self);
   });

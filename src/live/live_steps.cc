@@ -123,6 +123,7 @@ bool rewind_for(Context& context, const LiveWriter& who, Interval first_step) {
     return !follows(first_step, table.watermark) && follows(first_step, end_of_runs(table));
   };
   if (!is_needed(*context.tables.latest(context.catalog.view(), who.dataset))) return false;
+  const AgreedTime time(context.options);
   context.catalog.transact([&](Transaction& transaction) {
     const auto table = context.tables.latest(transaction, who.dataset);
     const VersionId old = own_live_run(transaction.unguarded(), *table, who).first;
@@ -131,7 +132,7 @@ bool rewind_for(Context& context, const LiveWriter& who, Interval first_step) {
     // Snapshots with the old watermark name the old id, which therefore stays without a batch.
     const VersionId id{random_id(), who.run};
     transaction.put(key::version(id), *version);
-    put_change(transaction, who.dataset, *table, std::vector{run_change(id, 1, std::nullopt)},
+    put_change(transaction, who.dataset, *table, time, std::vector{run_change(id, 1, std::nullopt)},
                end_of_runs(*table));
   });
   return true;

@@ -91,7 +91,8 @@ void withdraw_offer(Transaction& transaction, uint64_t write) { transaction.eras
 
 bool is_offered(const CatalogView& view, uint64_t write) { return view.find(offer_key(write)) != nullptr; }
 
-void publish_offers(Context& context, Transaction& transaction, const std::string& dataset, uint64_t write) {
+void publish_offers(Context& context, Transaction& transaction, const std::string& dataset, uint64_t write,
+                    const AgreedTime& time) {
   const auto table = context.tables.latest(transaction, dataset);
   const std::vector<Queued> queue = queue_of(transaction.unguarded(), dataset);
   const auto own = std::ranges::find(queue, write, &Queued::write);
@@ -109,7 +110,7 @@ void publish_offers(Context& context, Transaction& transaction, const std::strin
         !admits(transaction, *table, added, offer))
       continue;
     const std::vector runs(std::from_range, offer.runs());
-    put_change(transaction, dataset, added, runs);
+    put_change(transaction, dataset, added, time, runs);
     put_receipt(transaction, offer.receipt(), next->write);
     size += end_staging(transaction, next->write, published(*staging, runs));
     ++added.revision;

@@ -16,7 +16,8 @@ bool is_offered(const CatalogView& view, uint64_t write);
 // Takes up that offer, if it still stands, and as many later ones as fit the transaction. It withdraws those
 // that the run table no longer admits, and the earlier ones. Their loads then offer again, or find out why
 // not.
-void publish_offers(Context& context, Transaction& transaction, const std::string& dataset, uint64_t write);
+void publish_offers(Context& context, Transaction& transaction, const std::string& dataset, uint64_t write,
+                    const AgreedTime& time);
 
 // One load's place in the queue. The order is only advice: a load steps in once the queue stands still.
 class Turn {

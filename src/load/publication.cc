@@ -346,6 +346,7 @@ Json Publication::publish(Staging& staging) {
   for (const Candidate& candidate : candidates_) {
     runs.push_back({candidate.run.number, &candidate.version, candidate.run.segments});
   }
+  const AgreedTime time(context_.options);
   Turn turn(context_, request_.dataset, write);
   std::shared_ptr<const pb::Receipt> receipt;
   bool leads = false;
@@ -359,12 +360,13 @@ Json Publication::publish(Staging& staging) {
       context_.catalog.transact([&](Transaction& transaction) { withdraw_offer(transaction, write); });
     leads = is_offered(context_.catalog.view(), write);
     if (leads)
-      transact(
-          [&](Transaction& transaction) { publish_offers(context_, transaction, request_.dataset, write); });
+      transact([&](Transaction& transaction) {
+        publish_offers(context_, transaction, request_.dataset, write, time);
+      });
     receipt = context_.catalog.view().get<pb::Receipt>(request_.receipt);
   }
   const bool is_alone = !receipt || receipt->write() != write;
-  if (is_alone) publish_alone(staging);
+  if (is_alone) publish_alone(staging, time);
 
   Json answer = published(context_, request_.dataset, request_.receipt,
                           std::vector(std::from_range, runs | std::views::transform(&Staging::Run::number)));
@@ -378,13 +380,13 @@ Json Publication::publish(Staging& staging) {
 }
 
 // For a load without an offer: it is refused, has runs that are saved already, or is a second try.
-void Publication::publish_alone(Staging& staging) {
+void Publication::publish_alone(Staging& staging, const AgreedTime& time) {
   transact([&](Transaction& transaction) {
     const auto table = context_.tables.latest(transaction, request_.dataset);
     if (is_done(transaction, request_.receipt)) return;
     const Plan decided = plan(transaction, *table, staging.write());
     staging.publish(transaction, decided.changes);
-    if (!decided.changes.empty()) put_change(transaction, request_.dataset, *table, decided.changes);
+    if (!decided.changes.empty()) put_change(transaction, request_.dataset, *table, time, decided.changes);
     if (request_.reprocess) affirm(transaction, request_.dataset, decided.unchanged);
     put_receipt(transaction, request_.receipt, staging.write());
   });
@@ -416,6 +418,7 @@ Json revert(Context& context, const Json& request) {
   const std::string receipt_key = receipt_key_of(request);
   const Kv::Revision ordered = revision_of(request);
   const std::optional<uint64_t> seen = dataset_revision_of(request);
+  const AgreedTime time(context.options);
   Json overtaken;
   context.catalog.transact([&](Transaction& transaction) {
     overtaken = nullptr;
@@ -445,7 +448,7 @@ Json revert(Context& context, const Json& request) {
     put_receipt(transaction, receipt_key, changes[0].write());
     if (version == saved->version) return affirm(transaction, dataset, {run});
     check_placement(transaction, *table, changes);
-    put_change(transaction, dataset, *table, changes);
+    put_change(transaction, dataset, *table, time, changes);
   });
   if (!overtaken.is_null()) return overtaken;
   const CatalogView view = context.catalog.view();

@@ -49,7 +49,7 @@ class Publication {
   // `write` is nullopt for a dry run.
   Plan plan(Transaction& transaction, const RunTable& table, std::optional<uint64_t> write) const;
   bool offer(Transaction& transaction, uint64_t write) const;
-  void publish_alone(Staging& staging);
+  void publish_alone(Staging& staging, const AgreedTime& time);
   void transact(const std::function<void(Transaction&)>& body);
   bool has_same_digests(const Candidate& candidate, const CatalogView& view, VersionId id) const;
   bool has_same_records(const Candidate& candidate, std::span<const SegmentInfo> saved) const;

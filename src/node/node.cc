@@ -1,6 +1,7 @@
 #include "node/node.h"
 
 #include "catalog/urgent.h"
+#include "gateway/clocks.h"
 
 namespace corrow {
 namespace {
@@ -13,8 +14,10 @@ StorageOptions wired(StorageOptions options, Catalog& catalog) {
   return options;
 }
 
-DatasetOptions wired(DatasetOptions options, const Storage& storage, Monitor* monitor) {
-  options.cluster_clock = std::bind_front(&Monitor::cluster_clock, monitor);
+DatasetOptions wired(DatasetOptions options, const Storage& storage, Monitor* monitor, Peers& peers,
+                     const Directory& directory) {
+  options.cluster_clock = [&] { return median_clock(peers, directory); };
+  options.agreed_clock = [&] { return agreed_clock(peers, directory); };
   options.writers_clock = std::bind_front(&Monitor::writers_clock, monitor);
   options.has_spare_room = std::bind_front(&Storage::has_spare_room, &storage);
   options.require_room = std::bind_front(&Storage::require_room_for_loads, &storage);
@@ -42,8 +45,8 @@ Node::Node(const NodeOptions& options, FileSystem& files, Kv& kv, Catalog& catal
       upgrade_(catalog_),
       keys_(options.keys, options.storage.self.id, catalog_, peers, directory),
       storage_(wired(options.storage, catalog_), files, kv, catalog_, peers, directory, counters),
-      datasets_(wired(options.datasets, storage_, &monitor_), catalog_, storage_.writer(), storage_.reader(),
-                storage_.salvage(), counters),
+      datasets_(wired(options.datasets, storage_, &monitor_, peers, directory), catalog_, storage_.writer(),
+                storage_.reader(), storage_.salvage(), counters),
       cache_(index_source_, options.cache_bytes, counters,
              [this](const SegmentInfo& segment) {
                return std::ranges::contains(storage_.all_holders({&segment.footer.volume, 1}).front(),

@@ -113,13 +113,23 @@ Plan plan_all(const CatalogView& view, const std::string& dataset, const RunTabl
   return plan;
 }
 
+struct Age {
+  Nanos least = 0;
+  Nanos now = 0;
+};
+
 // A snapshot is superseded by the next change of the table. Only those up to `seen` count.
-Plan plan_expiry(const CatalogView& view, const std::string& dataset, std::optional<Nanos> superseded_by,
-                 uint64_t seen) {
+Plan plan_expiry(const CatalogView& view, const std::string& dataset, std::optional<Age> age, uint64_t seen) {
   const Lifetimes lifetimes(view, dataset);
   const auto after_seen = std::ranges::upper_bound(lifetimes.revisions(), seen);
   uint64_t before = after_seen == lifetimes.revisions().begin() ? 0 : *std::prev(after_seen);
-  if (superseded_by) before = std::min(before, lifetimes.last_made_by(*superseded_by));
+  bool is_dated = true;
+  if (age) {
+    const std::vector<Nanos> dates = lifetimes.dates(age->now);
+    const size_t old = std::ranges::upper_bound(dates, age->now - age->least) - dates.begin();
+    before = std::min(before, old == 0 ? 0 : lifetimes.revisions()[old - 1]);
+    is_dated = dates.size() == lifetimes.revisions().size();
+  }
   const auto held = held_revisions(view, dataset);
   Plan plan;
   pb::Expiry& expiry = *plan.removal.mutable_expiry();
@@ -130,7 +140,7 @@ Plan plan_expiry(const CatalogView& view, const std::string& dataset, std::optio
       expiry.add_spared(revision);
   }
   // A change that takes nothing still starts the clock for those that have no time.
-  if (newly_expired(lifetimes, expiry) == 0 && lifetimes.is_dated()) plan.removal.clear_expiry();
+  if (newly_expired(lifetimes, expiry) == 0 && is_dated) plan.removal.clear_expiry();
   return plan;
 }
 
@@ -144,6 +154,7 @@ Json carry_out(Context& context, const Json& request, std::string_view name, con
   const std::string dataset = dataset_of(request);
   const std::string receipt = receipt_key_of(request);
   const bool acts = flag_of(request, "yes");
+  const AgreedTime time = acts ? AgreedTime(context.options) : AgreedTime();
   Json answer;
   context.catalog.transact([&](Transaction& transaction) {
     answer = Json::object();
@@ -160,7 +171,7 @@ Json carry_out(Context& context, const Json& request, std::string_view name, con
     }
     put_receipt(transaction, receipt, kNoVersion);
     if (planned->removal.has_expiry() || !planned->runs.empty())
-      put_removal(transaction, dataset, *table, std::move(planned->removal), planned->runs);
+      put_removal(transaction, dataset, *table, time, std::move(planned->removal), planned->runs);
   });
   return answer;
 }
@@ -188,7 +199,7 @@ Json untag(Context& context, const Json& request) {
       fail(Fault::kInput, "dataset '{}' has no tag {:.200?}", dataset, name);
     pb::Removal removal;
     removal.set_tag(name);
-    put_removal(transaction, dataset, *table, std::move(removal));
+    put_removal(transaction, dataset, *table, AgreedTime(), std::move(removal));
   });
   return Json::object();
 }
@@ -211,13 +222,13 @@ Json expire(Context& context, const Json& request) {
     fail(Fault::kInput, "'older_than' must be a whole number of nanoseconds, and not negative; not {:.60}",
          age.dump());
   // No clock has a say in what is older than 0.
-  const auto superseded_by =
-      age == 0 ? std::nullopt : std::optional(context.options.cluster_clock() - age.get<Nanos>());
+  const auto wanted =
+      age == 0 ? std::nullopt : std::optional(Age{age.get<Nanos>(), context.options.cluster_clock()});
   return carry_out(
       context, request, "expire",
       [&](const CatalogView& view, const std::string& dataset, const RunTable& table, uint64_t seen) {
         require_dataset(dataset, table);
-        return plan_expiry(view, dataset, superseded_by, seen);
+        return plan_expiry(view, dataset, wanted, seen);
       });
 }
 

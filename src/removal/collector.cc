@@ -85,7 +85,7 @@ void Collector::collect(const std::string& dataset, const std::stop_token& stop)
       if (restore_state(view) != restore || !is_of_history(view, dataset, *seen))
         fail(Fault::kRetry, "a restore has overtaken the search for unused data");
       // A try that has landed unseen is made again, which does no harm.
-      put_removal(transaction, dataset, *table, removal);
+      put_removal(transaction, dataset, *table, AgreedTime(), removal);
     });
     release_pending(dataset);
   }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "snapshots/write_limits.h"
+
 namespace corrow::dataset {
 
 bool has_expired(const pb::Expiry& expiry, uint64_t revision) {
@@ -21,13 +23,11 @@ void fail_expired(const std::string& dataset, const std::string& snapshot) {
 
 Lifetimes::Lifetimes(const CatalogView& view, const std::string& dataset, uint64_t revision) {
   std::map<uint32_t, size_t> current;  // By run.
-  Nanos latest = kNoWatermark;
   for (uint64_t step = 1; step <= revision; ++step) {
     const auto change = change_at(view, dataset, step);
     if (change->removal().has_expiry()) expiry_ = change->removal().expiry();
     if (changes_table(*change)) revisions_.push_back(step);
-    is_dated_ = change->has_time();
-    if (is_dated_) made_by_.resize(revisions_.size(), latest = std::max(latest, change->time()));
+    if (change->time_is_agreed()) dates_.emplace_back(change->time(), revisions_.size());
     if (change->removal().all()) {
       for (const size_t stay : std::exchange(current, {}) | std::views::values) stays_[stay].end = step;
     }
@@ -40,9 +40,15 @@ Lifetimes::Lifetimes(const CatalogView& view, const std::string& dataset, uint64
   }
 }
 
-uint64_t Lifetimes::last_made_by(Nanos time) const {
-  const size_t count = std::ranges::upper_bound(made_by_, time) - made_by_.begin();
-  return count == 0 ? 0 : revisions_[count - 1];
+// Most clocks may have been wrong together, as after a power cut. That shows in a date that is yet to come,
+// or that goes back.
+std::vector<Nanos> Lifetimes::dates(Nanos now) const {
+  std::vector<Nanos> dates;
+  for (const auto& [date, count] : dates_) {
+    const Nanos latest = dates.empty() ? date : std::max(date, dates.back());
+    if (date - kLongestLead <= now && date >= latest - kLongestLead) dates.resize(count, latest);
+  }
+  return dates;
 }
 
 std::map<VersionId, uint32_t> Lifetimes::all() const {

@@ -22,10 +22,9 @@ class Lifetimes {
   const pb::Expiry& expiry() const { return expiry_; }
   // The revisions that have made snapshots, ascending.
   const std::vector<uint64_t>& revisions() const { return revisions_; }
-  // The last of those that was made by `time`, as were all before it. 0 if there is none.
-  uint64_t last_made_by(Nanos time) const;
-  // Whether the latest change tells when it was made, and so bounds the time of all.
-  bool is_dated() const { return is_dated_; }
+  // When each of those had been made, at the latest. Ascending, and without the last ones if no date that can
+  // be believed `now` has followed them.
+  std::vector<Nanos> dates(Nanos now) const;
 
   // Each with its number.
   std::map<VersionId, uint32_t> all() const;
@@ -45,8 +44,7 @@ class Lifetimes {
 
   std::vector<Stay> stays_;
   std::vector<uint64_t> revisions_;
-  std::vector<Nanos> made_by_;  // For the first of `revisions_`. Ascending, whatever the clocks did.
-  bool is_dated_ = false;
+  std::vector<std::pair<Nanos, size_t>> dates_;  // Each agreed one, and how many of `revisions_` it bounds.
   pb::Expiry expiry_;
 };
 

@@ -38,6 +38,8 @@ struct DatasetOptions {
   std::function<Nanos()> own_clock = wall_clock;
   // The time by most of the nodes' clocks. It may be slow, and throw kRetry.
   std::function<Nanos()> cluster_clock = wall_clock;
+  // The same by a few machines, which is quick unless they disagree.
+  std::function<Nanos()> agreed_clock = wall_clock;
   // The latest of what WriterClocks::latest says on all nodes. It may be slow.
   std::function<std::optional<Nanos>(const std::string& dataset, uint64_t writer)> writers_clock =
       [](const std::string&, uint64_t) { return std::nullopt; };

@@ -5,7 +5,6 @@
 
 #include "catalog/restore.h"
 #include "membership/upgrade.h"
-#include "snapshots/options.h"
 
 namespace corrow::dataset {
 namespace {
@@ -23,10 +22,13 @@ std::optional<Nanos> live_start(Transaction& transaction, const RunTable& table)
 }
 
 void put_new_change(Transaction& transaction, const std::string& dataset, const RunTable& table,
-                    pb::Change change, std::span<const pb::Change::Run> runs) {
+                    const AgreedTime& time, pb::Change change, std::span<const pb::Change::Run> runs) {
   change.set_secret(random_id());
   change.mutable_runs()->Add(runs.begin(), runs.end());
-  if (may_use(transaction.unguarded(), kLevel7)) change.set_time(wall_clock());
+  if (const auto now = time.now(); now && may_use(transaction.unguarded(), kLevel7)) {
+    change.set_time(*now);
+    change.set_time_is_agreed(true);
+  }
   put_change(transaction, dataset, table.revision + 1, std::move(change));
 }
 
@@ -233,24 +235,25 @@ void check_placement(Transaction& transaction, const RunTable& table, std::span<
 }
 
 void put_change(Transaction& transaction, const std::string& dataset, const RunTable& table,
-                std::span<const pb::Change::Run> runs, std::optional<Nanos> watermark) {
+                const AgreedTime& time, std::span<const pb::Change::Run> runs,
+                std::optional<Nanos> watermark) {
   pb::Change change;
   if (watermark) change.set_watermark(*watermark);
-  put_new_change(transaction, dataset, table, std::move(change), runs);
+  put_new_change(transaction, dataset, table, time, std::move(change), runs);
 }
 
 void put_removal(Transaction& transaction, const std::string& dataset, const RunTable& table,
-                 pb::Removal removal, std::span<const pb::Change::Run> runs) {
+                 const AgreedTime& time, pb::Removal removal, std::span<const pb::Change::Run> runs) {
   pb::Change change;
   *change.mutable_removal() = std::move(removal);
-  put_new_change(transaction, dataset, table, std::move(change), runs);
+  put_new_change(transaction, dataset, table, time, std::move(change), runs);
 }
 
 void put_repeat(Transaction& transaction, const std::string& dataset, const RunTable& table,
-                pb::Change::Repeat repeat, std::span<const pb::Change::Run> runs) {
+                const AgreedTime& time, pb::Change::Repeat repeat, std::span<const pb::Change::Run> runs) {
   pb::Change change;
   *change.mutable_repeat() = std::move(repeat);
-  put_new_change(transaction, dataset, table, std::move(change), runs);
+  put_new_change(transaction, dataset, table, time, std::move(change), runs);
 }
 
 void put_change(Transaction& transaction, const std::string& dataset, uint64_t revision, pb::Change change) {

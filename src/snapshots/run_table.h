@@ -4,6 +4,7 @@
 #include <map>
 #include <mutex>
 
+#include "snapshots/agreed_time.h"
 #include "snapshots/records.h"
 
 namespace corrow::dataset {
@@ -92,13 +93,14 @@ void check_placement(Transaction& transaction, const RunTable& table, std::span<
 
 // Makes the revision that follows `table`. A `watermark` takes the table's back.
 void put_change(Transaction& transaction, const std::string& dataset, const RunTable& table,
-                std::span<const pb::Change::Run> runs, std::optional<Nanos> watermark = std::nullopt);
+                const AgreedTime& time, std::span<const pb::Change::Run> runs,
+                std::optional<Nanos> watermark = std::nullopt);
 // The same for a change that takes something away.
 void put_removal(Transaction& transaction, const std::string& dataset, const RunTable& table,
-                 pb::Removal removal, std::span<const pb::Change::Run> runs = {});
+                 const AgreedTime& time, pb::Removal removal, std::span<const pb::Change::Run> runs = {});
 // The same for an addition to a friend, which leaves the runs of `repeat` as they were.
 void put_repeat(Transaction& transaction, const std::string& dataset, const RunTable& table,
-                pb::Change::Repeat repeat, std::span<const pb::Change::Run> runs);
+                const AgreedTime& time, pb::Change::Repeat repeat, std::span<const pb::Change::Run> runs);
 // The same for a change that has its secret. `revision` follows the latest.
 void put_change(Transaction& transaction, const std::string& dataset, uint64_t revision, pb::Change change);
 

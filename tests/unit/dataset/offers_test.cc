@@ -34,7 +34,8 @@ class Offers : public testing::Test {
   // Returns the offers that are in the run table afterwards.
   std::set<uint64_t> publish_from(uint64_t write) {
     Context context{{}, site[0].catalog, site[0].writer, site[0].reader(), site[0].counters};
-    transact([&](Transaction& transaction) { publish_offers(context, transaction, "main", write); });
+    transact(
+        [&](Transaction& transaction) { publish_offers(context, transaction, "main", write, AgreedTime()); });
     std::set<uint64_t> writes;
     const auto table = context.tables.latest(site[0].catalog.view(), "main");
     for (const RunTable::Entry& entry : table->closed) {

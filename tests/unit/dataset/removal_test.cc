@@ -196,6 +196,42 @@ TEST(Removal, WaitsForTheUpgradeAndThenStartsTheClockOfOldChanges) {
   EXPECT_THAT([&] { site[0].read(first); }, HasExpired());
 }
 
+// The second of two snapshots has no date that counts, so the first ages from the next expiry.
+void expect_no_date(Site& site, const std::string& first) {
+  const Json request = {{"older_than", 1}, {"yes", true}};
+  site[0].act("expire", request);
+  EXPECT_EQ(site[0].read(first).size(), 10);
+  site[0].act("expire", request);
+  EXPECT_THAT([&] { site[0].read(first); }, HasExpired());
+}
+
+TEST(Removal, ADateByOneNodesClockDoesNotCount) {
+  Site site;
+  const std::string first = id_of(site[0].load(make_run(1, 10)));
+  site[0].load(make_run(2, 10));
+  site[0].catalog.transact([](Transaction& transaction) {
+    for (const uint64_t revision : {1, 2}) {
+      pb::Change change = *transaction.get<pb::Change>(key::change("main", revision));
+      change.set_time(kEpoch);
+      change.clear_time_is_agreed();
+      transaction.put(key::change("main", revision), std::move(change));
+    }
+  });
+  expect_no_date(site, first);
+}
+
+TEST(Removal, AChangeIsMadeThoughTooFewNodesTellTheTime) {
+  std::atomic<bool> is_told = false;
+  Site site({.upkeep_period = 5ms, .agreed_clock = [&] {
+               if (!is_told) fail(Fault::kRetry, "too few nodes answer");
+               return wall_clock();
+             }});
+  const std::string first = id_of(site[0].load(make_run(1, 10)));
+  site[0].load(make_run(2, 10));
+  is_told = true;
+  expect_no_date(site, first);
+}
+
 TEST(Removal, NothingIsFreedWhileAKeptVersionCantShowWhatItNames) {
   Site site;
   site[0].load(make_run(1, 20));
