@@ -15,23 +15,10 @@
 #include "removal/collector.h"
 #include "snapshots/request.h"
 #include "snapshots/snapshots.h"
-#include "snapshots/usage.h"
 #include "writing/notes.h"
 #include "writing/receipts.h"
 
 namespace corrow {
-namespace {
-
-// The batch that passes the quota is taken, and may be sent again.
-void check_quota_of_append(dataset::Context& context, const Caller& caller, const Json& request) {
-  if (caller.quota == 0) return;
-  const CatalogView view = context.catalog.view();
-  const auto table = context.tables.latest(view, dataset::dataset_of(request));
-  if (dataset::time_of(request, "until") > current_snapshot(view, *table).watermark)
-    dataset::require_quota(caller, dataset::bytes_owned(view, caller));
-}
-
-}  // namespace
 
 struct Datasets::State {
   State(DatasetOptions options, Catalog& catalog, ObjectWriter& writer, ObjectReader& reader,
@@ -155,9 +142,9 @@ void Datasets::add_operations(Api& api) {
         });
   api.uploads["append"] = {Role::kWrite,
                            [noted, &state](const Caller& caller, const Json& request, const Upload& upload) {
-                             check_quota_of_append(state.context, caller, request);
                              const auto start = Clock::now();
-                             Json answer = noted(request, [&] { return state.appends.run(request, upload); });
+                             Json answer =
+                                 noted(request, [&] { return state.appends.run(caller, request, upload); });
                              state.memos.confirm_append(dataset::dataset_of(request), Clock::now() - start);
                              return answer;
                            },

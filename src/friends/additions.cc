@@ -10,6 +10,7 @@
 #include "load/publication.h"
 #include "membership/upgrade.h"
 #include "snapshots/request.h"
+#include "snapshots/usage.h"
 #include "writing/affirmed.h"
 #include "writing/notes.h"
 #include "writing/receipts.h"
@@ -71,7 +72,7 @@ class Addition {
       check_dataset(context_.catalog.view(), *table);
       for_each_index(&pool, runs_.size(), [&](size_t index) { merge(runs_[index], *table); });
       if (!is_recorded) record(staging);
-      commit(staging);
+      with_usage(context_, [&] { commit(staging); }, caller_.working);
     }
     Json answer = published(context_, dataset_, receipt_,
                             std::vector(std::from_range, runs_ | std::views::transform(&Run::number)));

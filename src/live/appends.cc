@@ -8,6 +8,7 @@
 #include "live/resend.h"
 #include "snapshots/events.h"
 #include "snapshots/snapshots.h"
+#include "snapshots/usage.h"
 #include "snapshots/write_limits.h"
 #include "writing/digest.h"
 #include "writing/notes.h"
@@ -202,7 +203,7 @@ void Appends::wait_for_predecessor(const LiveBatch& batch) {
   }
 }
 
-bool Appends::extend(const LiveBatch& batch, const Saved& saved, size_t first_new_row,
+bool Appends::extend(const Caller& caller, const LiveBatch& batch, const Saved& saved, size_t first_new_row,
                      std::optional<Stored> ahead) {
   const Interval step = step_of(batch, *saved.version, saved.recorded);
   batch.present.refuse_future_step(context_, batch.who.run, batch.until, saved.watermark());
@@ -220,6 +221,8 @@ bool Appends::extend(const LiveBatch& batch, const Saved& saved, size_t first_ne
     refuse_coarse_start(batch.who.run, stepped.live().span().start(), times_of(rows).front(),
                         batch.present.latest());
   }
+  // The commit decides. But a recovery may bring back what is stored, so a refusal should come before.
+  check_quota(context_, context_.catalog.view(), caller, batch.who.dataset);
   if (!saved.watermark() && rewind_for(context_, batch.who, step)) return false;
   note_changes(context_, batch.who.dataset, saved.opened);
   const auto write = [&] {
@@ -237,6 +240,7 @@ bool Appends::extend(const LiveBatch& batch, const Saved& saved, size_t first_ne
     committed = id == saved.id && watermark_of(*version) == saved.watermark();
     if (!committed) return false;
     if (!saved.watermark()) check_is_latest(*table, batch.who.run, step);
+    charge(context_, transaction, caller, batch.who.dataset, id.write);
     pb::Version next = stepped;
     add_rows(next, stored.label.added());
     if (rows.rows == 0) put_run_note(transaction, id, stored.objects.front());
@@ -259,12 +263,13 @@ bool Appends::extend(const LiveBatch& batch, const Saved& saved, size_t first_ne
   return true;
 }
 
-Json Appends::run(const Json& request, const Upload& upload) {
+Json Appends::run(const Caller& caller, const Json& request, const Upload& upload) {
   const LiveBatch batch(request, upload, memory_, std::bind_front(&Appends::is_early, this));
   context_.catalog.sync();
   std::optional<Stored> ahead;
   if (batch.after) {
-    ahead = store_ahead(batch);
+    // Whether a quota has room for it depends on the batches before it.
+    if (caller.quota == 0) ahead = store_ahead(batch);
     wait_for_predecessor(batch);
   }
   uint64_t revision = 0;
@@ -279,7 +284,12 @@ Json Appends::run(const Json& request, const Upload& upload) {
       compare_resent_time(batch, *watermark, saved.recorded, saved.earlier);
       if (batch.until <= *watermark) break;
     }
-    if (extend(batch, saved, resent, std::exchange(ahead, std::nullopt))) break;
+    bool is_saved = false;
+    with_usage(
+        context_,
+        [&] { is_saved = extend(caller, batch, saved, resent, std::exchange(ahead, std::nullopt)); },
+        caller.working);
+    if (is_saved) break;
   }
   const CatalogView view = context_.catalog.view();
   return written(view, *context_.tables.holding(view, batch.who.dataset, revision, {&batch.who.run, 1}));

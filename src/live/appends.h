@@ -12,7 +12,7 @@ class Appends {
  public:
   explicit Appends(Context& context);
 
-  Json run(const Json& request, const Upload& upload);
+  Json run(const Caller& caller, const Json& request, const Upload& upload);
   // Call it regularly.
   void upkeep() { numbers_.upkeep(); }
 
@@ -28,7 +28,8 @@ class Appends {
   std::optional<Stored> store_ahead(const LiveBatch& batch);
   void wait_for_predecessor(const LiveBatch& batch);
   // False if the run changed meanwhile. `ahead` has the new rows, if they are on the disks already.
-  bool extend(const LiveBatch& batch, const Saved& saved, size_t first_new_row, std::optional<Stored> ahead);
+  bool extend(const Caller& caller, const LiveBatch& batch, const Saved& saved, size_t first_new_row,
+              std::optional<Stored> ahead);
 
   Context& context_;
   AppendMemory memory_;

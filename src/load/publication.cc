@@ -10,6 +10,7 @@
 #include "snapshots/expiry.h"
 #include "snapshots/request.h"
 #include "snapshots/snapshots.h"
+#include "snapshots/usage.h"
 #include "writing/affirmed.h"
 #include "writing/notes.h"
 #include "writing/receipts.h"
@@ -366,7 +367,7 @@ Json Publication::publish(Staging& staging) {
     receipt = context_.catalog.view().get<pb::Receipt>(request_.receipt);
   }
   const bool is_alone = !receipt || receipt->write() != write;
-  if (is_alone) publish_alone(staging, time);
+  if (is_alone) with_usage(context_, [&] { publish_alone(staging, time); }, caller_.working);
 
   Json answer = published(context_, request_.dataset, request_.receipt,
                           std::vector(std::from_range, runs | std::views::transform(&Staging::Run::number)));

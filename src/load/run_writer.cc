@@ -129,6 +129,7 @@ std::vector<SegmentInfo> RunWriter::finish() {
   sink_.window.drain();
   if (scattered_ && !sequences_.empty()) {
     const std::vector<Sequence> unmerged = std::exchange(sequences_, {});
+    for (const Sequence& sequence : unmerged) sink_.staging.give_back_room(sequence);
     last_.reset();
     scattered_ = false;
     merging_ = true;

@@ -216,6 +216,10 @@ void Staging::take_room(uint64_t bytes) {
   require_quota(caller_, stored_bytes_ += bytes);
 }
 
+void Staging::give_back_room(std::span<const SegmentInfo> segments) {
+  for (const SegmentInfo& segment : segments) stored_bytes_ -= index_bytes(segment);
+}
+
 void Staging::store_pack(RawRecords records, Table& events, size_t first_row) {
   take_room(raw_bytes(records));
   const auto write = [&] {
@@ -283,7 +287,7 @@ Duration Staging::record(std::span<const Run> runs, const std::function<void(Tra
 
 void Staging::publish(Transaction& transaction, std::span<const pb::Change::Run> runs) const {
   transaction.put(key::staging(write_), published(require_open(transaction), runs));
-  charge(transaction, caller_, runs);
+  if (!runs.empty()) charge(context_, transaction, caller_, dataset_, write_, runs);
 }
 
 }  // namespace corrow::dataset

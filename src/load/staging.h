@@ -54,6 +54,8 @@ class Staging {
   void store_pack(RawRecords records, Table& events, size_t first_row = 0);
   void store_held(const HeldRecords& records, Table& events);
   std::vector<SegmentInfo> store_segments(std::span<const EncodedSegment> encoded);
+  // For those that others replace before the load is published. They count toward no quota.
+  void give_back_room(std::span<const SegmentInfo> segments);
 
   struct Run {
     uint32_t number;

@@ -47,25 +47,28 @@ size_t newly_expired(const Lifetimes& lifetimes, const pb::Expiry& expiry) {
 }
 
 // It reads every version, so a transaction that did this would seldom commit beside loads.
-Json report_of(const CatalogView& view, const std::string& dataset, const RunTable& table, const Plan& plan) {
+Json report_of(const Context& context, const CatalogView& view, const std::string& dataset,
+               const RunTable& table, const Plan& plan) {
+  const Lifetimes lifetimes(view, dataset);
   if (!plan.removal.has_expiry()) {
     std::map<VersionId, uint32_t> deleted;
     for (const pb::Change::Run& run : plan.runs)
       deleted[{run.write(), run.run()}] = table.find(run.run())->version;
-    return report_of(view, deleted, 0, usage_of(view, {std::from_range, deleted | std::views::keys}));
+    return report_of(view, deleted, 0,
+                     usage_of(context, view, lifetimes, {std::from_range, deleted | std::views::keys}));
   }
-  const Lifetimes lifetimes(view, dataset);
   const std::set<VersionId> kept = lifetimes.kept(view);
   const std::set<VersionId> left =
       plan.removal.all() ? std::set<VersionId>() : lifetimes.kept(view, plan.removal.expiry());
   std::map<VersionId, uint32_t> gone = lifetimes.all();
   std::erase_if(gone,
                 [&](const auto& each) { return !kept.contains(each.first) || left.contains(each.first); });
-  const Usage before = usage_of(view, kept);
-  const Usage after = usage_of(view, left);
-  return report_of(view, gone, newly_expired(lifetimes, plan.removal.expiry()),
-                   {before.index_bytes - after.index_bytes, before.raw_bytes - after.raw_bytes,
-                    before.unmeasured - std::min(before.unmeasured, after.unmeasured)});
+  const Usage before = usage_of(context, view, lifetimes, kept);
+  const Usage after = usage_of(context, view, lifetimes, left);
+  return report_of(
+      view, gone, newly_expired(lifetimes, plan.removal.expiry()),
+      {before.index_bytes - after.index_bytes, before.raw_bytes - std::min(before.raw_bytes, after.raw_bytes),
+       before.unmeasured - std::min(before.unmeasured, after.unmeasured)});
 }
 
 std::set<uint32_t> runs_in(const Json& request) {
@@ -156,7 +159,7 @@ Json carry_out(Context& context, const Json& request, std::string_view name, con
   const bool acts = flag_of(request, "yes");
   const AgreedTime time = acts ? AgreedTime(context.options) : AgreedTime();
   Json answer;
-  context.catalog.transact([&](Transaction& transaction) {
+  const auto decide = [&](Transaction& transaction) {
     answer = Json::object();
     require_level(transaction.unguarded(), kLevel7, name);
     if (acts && is_done(transaction, receipt)) return;
@@ -165,14 +168,15 @@ Json carry_out(Context& context, const Json& request, std::string_view name, con
     std::optional<Plan> planned = plan(transaction.unguarded(), dataset, *table, seen);
     if (!planned) return;
     if (!acts) {
-      answer = report_of(transaction.unguarded(), dataset, *table, *planned);
+      answer = report_of(context, transaction.unguarded(), dataset, *table, *planned);
       answer["dataset_revision"] = seen;
       return;
     }
     put_receipt(transaction, receipt, kNoVersion);
     if (planned->removal.has_expiry() || !planned->runs.empty())
       put_removal(transaction, dataset, *table, time, std::move(planned->removal), planned->runs);
-  });
+  };
+  with_usage(context, [&] { context.catalog.transact(decide); });
   return answer;
 }
 
@@ -184,6 +188,24 @@ bool was_deleted(const CatalogView& view, const std::string& dataset, const RunT
     return change->has_removal() && changes_table(*change) &&
            std::ranges::equal(change->runs(), runs, {}, &pb::Change::Run::run);
   });
+}
+
+Json usage_report(const Context& context, const Caller& caller, const std::string& dataset) {
+  const CatalogView view = context.catalog.view();
+  require_recovered(view);
+  const Lifetimes lifetimes(view, dataset);
+  const std::set<VersionId> kept = lifetimes.kept(view);
+  const Usage usage = usage_of(context, view, lifetimes, kept);
+  const size_t unfreed = std::ranges::count_if(lifetimes.all() | std::views::keys, [&](VersionId id) {
+    return !kept.contains(id) && !view.read<pb::Version>(key::version(id))->freed();
+  });
+  return {{"index_bytes", usage.index_bytes},
+          {"raw_bytes", usage.raw_bytes},
+          {"unmeasured", usage.unmeasured},
+          {"versions", kept.size()},
+          {"to_free", unfreed},
+          {"quota", caller.quota > 0 ? Json(caller.quota) : Json()},
+          {"owned_bytes", bytes_owned(context, view, caller)}};
 }
 
 }  // namespace
@@ -235,21 +257,9 @@ Json expire(Context& context, const Json& request) {
 Json report_usage(Context& context, const Caller& caller, const Json& request) {
   const std::string dataset = dataset_of(request);
   context.catalog.sync();
-  const CatalogView view = context.catalog.view();
-  require_recovered(view);
-  const Lifetimes lifetimes(view, dataset);
-  const std::set<VersionId> kept = lifetimes.kept(view);
-  const Usage usage = usage_of(view, kept);
-  const size_t unfreed = std::ranges::count_if(lifetimes.all() | std::views::keys, [&](VersionId id) {
-    return !kept.contains(id) && !view.read<pb::Version>(key::version(id))->freed();
-  });
-  return {{"index_bytes", usage.index_bytes},
-          {"raw_bytes", usage.raw_bytes},
-          {"unmeasured", usage.unmeasured},
-          {"versions", kept.size()},
-          {"to_free", unfreed},
-          {"quota", caller.quota > 0 ? Json(caller.quota) : Json()},
-          {"owned_bytes", bytes_owned(view, caller)}};
+  Json answer;
+  with_usage(context, [&] { answer = usage_report(context, caller, dataset); });
+  return answer;
 }
 
 }  // namespace corrow::dataset

@@ -6,6 +6,7 @@
 #include "snapshots/old_segments.h"
 #include "snapshots/options.h"
 #include "snapshots/run_table.h"
+#include "snapshots/shared_records.h"
 #include "snapshots/writer_clocks.h"
 
 namespace corrow::dataset {
@@ -22,6 +23,7 @@ struct Context {
   // What most nodes' clocks said when they were last asked. No earlier time is in the future.
   mutable std::atomic<Nanos> last_present = kNoWatermark;
   mutable WriterClocks writer_clocks;
+  SharedRecords shared_records;
   std::mutex noting;  // Held while changes are noted, so that those who wait share the next note.
 
   // How long this node leaves another's unfinished work alone. Each waits a different time, or all would step

@@ -22,22 +22,27 @@ void fail_expired(const std::string& dataset, const std::string& snapshot) {
 }
 
 Lifetimes::Lifetimes(const CatalogView& view, const std::string& dataset, uint64_t revision) {
-  std::map<uint32_t, size_t> current;  // By run.
   for (uint64_t step = 1; step <= revision; ++step) {
     const auto change = change_at(view, dataset, step);
     if (change->removal().has_expiry()) expiry_ = change->removal().expiry();
     if (changes_table(*change)) revisions_.push_back(step);
     if (change->time_is_agreed()) dates_.emplace_back(change->time(), revisions_.size());
     if (change->removal().all()) {
-      for (const size_t stay : std::exchange(current, {}) | std::views::values) stays_[stay].end = step;
+      for (const size_t stay : std::exchange(current_, {}) | std::views::values) stays_[stay].end = step;
     }
-    for (const pb::Change::Run& run : change->runs()) {
-      if (const auto replaced = current.extract(run.run())) stays_[replaced.mapped()].end = step;
-      if (run.version() == 0) continue;
-      current[run.run()] = stays_.size();
-      stays_.push_back({{run.write(), run.run()}, run.version(), step});
-    }
+    for (const pb::Change::Run& run : change->runs()) enter(step, run);
   }
+}
+
+void Lifetimes::enter(uint64_t revision, const pb::Change::Run& run) {
+  const auto replaced = current_.extract(run.run());
+  if (replaced) stays_[replaced.mapped()].end = revision;
+  if (run.version() == 0) return;
+  current_[run.run()] = stays_.size();
+  stays_.push_back({{run.write(), run.run()},
+                    run.version(),
+                    replaced ? stays_[replaced.mapped()].line : lines_++,
+                    revision});
 }
 
 // Most clocks may have been wrong together, as after a power cut. That shows in a date that is yet to come,
@@ -55,6 +60,12 @@ std::map<VersionId, uint32_t> Lifetimes::all() const {
   std::map<VersionId, uint32_t> versions;
   for (const Stay& stay : stays_) versions[stay.id] = stay.version;
   return versions;
+}
+
+std::vector<std::vector<VersionId>> Lifetimes::lines() const {
+  std::vector<std::vector<VersionId>> lines(lines_);
+  for (const Stay& stay : stays_) lines[stay.line].push_back(stay.id);
+  return lines;
 }
 
 std::set<VersionId> Lifetimes::shown(const pb::Expiry& expiry) const {

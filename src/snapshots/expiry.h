@@ -19,6 +19,9 @@ class Lifetimes {
   Lifetimes(const CatalogView& view, const std::string& dataset)
       : Lifetimes(view, dataset, latest_revision(view, dataset)) {}
 
+  // Adds an entry of a change, which may be one that is yet to be made.
+  void enter(uint64_t revision, const pb::Change::Run& run);
+
   const pb::Expiry& expiry() const { return expiry_; }
   // The revisions that have made snapshots, ascending.
   const std::vector<uint64_t>& revisions() const { return revisions_; }
@@ -28,6 +31,8 @@ class Lifetimes {
 
   // Each with its number.
   std::map<VersionId, uint32_t> all() const;
+  // Those of each run, from its first to its deletion. Records are handed down only within a line.
+  std::vector<std::vector<VersionId>> lines() const;
   // Those of the snapshots that `expiry` leaves.
   std::set<VersionId> shown(const pb::Expiry& expiry) const;
   // Those, and the versions of a friend whose values they still use.
@@ -38,11 +43,14 @@ class Lifetimes {
   struct Stay {
     VersionId id;
     uint32_t version = 0;
+    size_t line = 0;
     uint64_t first = 0;
     uint64_t end = UINT64_MAX;
   };
 
   std::vector<Stay> stays_;
+  std::map<uint32_t, size_t> current_;  // Of those, by run.
+  size_t lines_ = 0;
   std::vector<uint64_t> revisions_;
   std::vector<std::pair<Nanos, size_t>> dates_;  // Each agreed one, and how many of `revisions_` it bounds.
   pb::Expiry expiry_;

@@ -10,7 +10,8 @@ namespace {
 
 constexpr uint32_t kRowsAtOnce = 1 << 18;
 
-// Calls `visit` with the addresses of the segment's records, some at a time.
+}  // namespace
+
 void visit_records(ObjectReader& reader, const SegmentInfo& segment,
                    const std::function<void(std::span<const Address>)>& visit) {
   for (uint32_t first = 0; first < segment.rows; first += kRowsAtOnce) {
@@ -20,8 +21,6 @@ void visit_records(ObjectReader& reader, const SegmentInfo& segment,
     visit(records);
   }
 }
-
-}  // namespace
 
 std::map<ObjectId, uint64_t> records_by_pack(ObjectReader& reader, const SegmentInfo& segment) {
   std::map<ObjectId, uint64_t> counts;

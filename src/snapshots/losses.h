@@ -16,6 +16,10 @@ struct Losses {
 // segments. Call it outside any transaction. Throws kRetry.
 Losses losses_in(Context& context, std::span<const SegmentInfo> segments);
 
+// Calls `visit` with the addresses of the segment's records, some at a time.
+void visit_records(ObjectReader& reader, const SegmentInfo& segment,
+                   const std::function<void(std::span<const Address>)>& visit);
+
 // How many of the segment's events have their record in each pack.
 std::map<ObjectId, uint64_t> records_by_pack(ObjectReader& reader, const SegmentInfo& segment);
 
