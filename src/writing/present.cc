@@ -14,6 +14,18 @@ std::chrono::sys_seconds date_of(Nanos time) {
   return std::chrono::sys_seconds(std::chrono::floor<std::chrono::seconds>(std::chrono::nanoseconds(time)));
 }
 
+// Whether the nodes themselves have once agreed on a later time.
+bool clocks_went_back(const CatalogView& view, Nanos now) {
+  bool went_back = false;
+  view.scan<pb::Head>(key::kHeads, [&](const std::string& head, const auto&) {
+    view.scan<pb::Change>(key::changes(head.substr(key::kHeads.size())),
+                          [&](const auto&, const auto& change) {
+                            went_back |= change->time_is_agreed() && !is_near(change->time(), now);
+                          });
+  });
+  return went_back;
+}
+
 }  // namespace
 
 Present::Present(const Json& request, uint64_t writer)
@@ -32,8 +44,8 @@ void Present::note_if_agreed(const Context& context, Nanos now) const {
     context.writer_clocks.note(dataset_, writer_, client_now());
 }
 
-// The client is ahead of most nodes. Either may be wrong, and only an earlier writer's clock can tell.
-bool Present::believes_client(const Context& context, Nanos end) const {
+// The client is ahead of most nodes. Either may be wrong, and only an earlier clock can tell.
+bool Present::believes_client(const Context& context, Nanos end, Nanos now) const {
   const auto ask = [&](const std::string& dataset) {
     return std::max(context.writer_clocks.latest(dataset, writer_),
                     context.options.writers_clock(dataset, writer_));
@@ -41,6 +53,7 @@ bool Present::believes_client(const Context& context, Nanos end) const {
   std::optional<Nanos> known = ask(dataset_);
   // Without one a load is refused, since it can be repeated. A detector's events can't wait.
   if (!known) known = writer_ != 0 ? client_now() : ask("");
+  if (!known && clocks_went_back(context.catalog.view(), now)) known = client_now();
   if (known && is_near(client_now(), *known)) context.writer_clocks.note(dataset_, writer_, client_now());
   return known && is_near(end, *known);
 }
@@ -59,7 +72,7 @@ void Present::refuse_future(const Context& context, uint32_t run, Nanos end, Nan
   const Nanos now = context.options.cluster_clock();
   context.last_present = now;
   note_if_agreed(context, now);
-  if (is_near(end, now) || (is_clients_present && believes_client(context, end))) return;
+  if (is_near(end, now) || (is_clients_present && believes_client(context, end, now))) return;
   fail(Fault::kInput,
        "run {} reaches {:%F %R} UTC, which is in the future: it is now {:%F %R} UTC. Its dataset could take "
        "no live events before then; check the time zone, unit and epoch of the times, or if they are meant, "

@@ -11,8 +11,8 @@ class Present {
   explicit Present(const Json& request, uint64_t writer = 0);
 
   // Throws kInput if `end` is past `watermark`, and in the future. It is not if most nodes' clocks say so.
-  // Nor if the client's does, and an earlier writer's sides with it, or it is a live writer and there is
-  // none.
+  // Nor if the client's does, and an earlier writer's sides with it. If there is none, a live writer is
+  // believed, and a load if the nodes' clocks have gone back.
   void refuse_future(const Context& context, uint32_t run, Nanos end, Nanos watermark) const;
   // The same for a batch of the live run, whose own `watermark` this is.
   void refuse_future_step(const Context& context, uint32_t run, Nanos end,
@@ -24,7 +24,7 @@ class Present {
   // A load may have taken hours since it gave its clock.
   Nanos client_now() const;
   void note_if_agreed(const Context& context, Nanos now) const;
-  bool believes_client(const Context& context, Nanos end) const;
+  bool believes_client(const Context& context, Nanos end, Nanos now) const;
 
   std::string dataset_;
   uint64_t writer_;

@@ -125,16 +125,21 @@ def test_the_first_load_is_taken_when_the_nodes_are_a_day_behind_its_clock(make_
     assert db.load(event(1, 0, time.time_ns())).count() == 1
 
 
-def test_right_clients_go_on_when_every_nodes_clock_is_set_back(make_cluster, tmp_path):
+@pytest.mark.parametrize("restarts", [False, True])
+def test_right_clients_go_on_when_every_nodes_clock_is_set_back(make_cluster, tmp_path, restarts):
     controls = tmp_path / "controls"
     controls.write_bytes(bytes(8 * len(CONTROLS)))
     faults = {"LD_PRELOAD": build_shim(tmp_path), "FAULT_CONTROLS": controls, "FAULT_SYNC_LOG": os.devnull}
     spawn = partial(subprocess.Popen, env=os.environ | faults)
     with mock.patch("corrow.local.node.subprocess", Popen=spawn, DEVNULL=subprocess.DEVNULL):
-        db = make_cluster().connect()
-    db.through(0).load(event(1, 0, time.time_ns() - 600 * MINUTE))
-    with controls.open("r+b") as offset:
-        offset.write(struct.pack("q", -3600))
+        cluster = make_cluster()
+        db = cluster.connect()
+        db.through(0).load(event(1, 0, time.time_ns() - 600 * MINUTE))
+        with controls.open("r+b") as offset:
+            offset.write(struct.pack("q", -3600))
+        if restarts:
+            cluster.down()
+            cluster.start()
     db.through(1).load(event(2, 0, time.time_ns()))
     with db.through(2).open_run(3) as run:
         assert run.append(event(3, 0, now := time.time_ns()), until=now + 1).count() == 3
