@@ -30,14 +30,14 @@ def size_in_bytes(value: Any, what: str) -> int:
 
 
 def remove(db: Connection, action: str, yes: bool, **request: Any) -> Json:
-    """Asks what would go. With `yes` that then goes, and nothing that was written since."""
+    """Asks what would go. With `yes` that then goes, and nothing else."""
     if not isinstance(yes, bool):
         raise InputError(f"yes must be True or False, not {yes!r}")
     report = db.read(action, **request)
-    seen = report.pop("dataset_revision")
+    shown = {key: report.pop(key) for key in ("dataset_revision", "expiry") if key in report}
     if yes:
         with db.new_request() as name:
-            db.action(action, **request, yes=True, request=name, dataset_revision=seen)
+            db.action(action, **request, yes=True, request=name, **shown)
         deadline = time.monotonic() + _WAIT_SECONDS
         while report["snapshots"] and db.read("usage")["to_free"] and time.monotonic() < deadline:
             time.sleep(0.1)

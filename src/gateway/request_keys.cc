@@ -28,7 +28,7 @@ Keys own_keys(const std::string& operation) {
       {"tag", {"snapshot", "name"}},
       {"untag", {"name"}},
       {"delete", {"runs", "all", "yes", "dataset_revision"}},
-      {"expire", {"older_than", "yes", "dataset_revision"}},
+      {"expire", {"older_than", "yes", "dataset_revision", "expiry"}},
       {"load", kOfLoads},
       {"reprocess", kOfLoads},
       {"add_columns", {"of", "replace", "set"}},

@@ -22,6 +22,7 @@ constexpr uint64_t kNoVersion = 1;
 struct Plan {
   pb::Removal removal;
   std::vector<pb::Change::Run> runs;
+  Json report = Json::object();  // Beside what goes.
 };
 
 Json report_of(const CatalogView& view, const std::map<VersionId, uint32_t>& versions, size_t snapshots,
@@ -121,8 +122,35 @@ struct Age {
   Nanos now = 0;
 };
 
+// What a report has shown, or else everything.
+pb::Expiry expiry_in(const Json& request) {
+  pb::Expiry expiry;
+  expiry.set_before(UINT64_MAX);
+  if (!has(request, "expiry")) return expiry;
+  const Json& given = request["expiry"];
+  if (!given.is_array() || given.empty() || !std::ranges::all_of(given, &Json::is_number_unsigned) ||
+      !std::ranges::is_sorted(given.get<std::vector<uint64_t>>()))
+    fail(Fault::kInput, "'expiry' must be as the report gave it, not {:.60}", given.dump());
+  for (const uint64_t revision : given) expiry.add_spared(revision);
+  expiry.set_before(given.back());
+  return expiry;
+}
+
+// The revisions of the tags that were removed after `seen`.
+std::set<uint64_t> untagged_since(const CatalogView& view, const std::string& dataset, uint64_t seen) {
+  std::set<uint64_t> revisions;
+  for (uint64_t step = latest_revision(view, dataset); step > seen; --step) {
+    const auto tag =
+        view.read<pb::Tag>(key::untagged(dataset, change_at(view, dataset, step)->removal().tag()));
+    if (const auto id = tag ? SnapshotId::parse(tag->snapshot()) : std::nullopt)
+      revisions.insert(id->revision);
+  }
+  return revisions;
+}
+
 // A snapshot is superseded by the next change of the table. Only those up to `seen` count.
-Plan plan_expiry(const CatalogView& view, const std::string& dataset, std::optional<Age> age, uint64_t seen) {
+Plan plan_expiry(const CatalogView& view, const std::string& dataset, std::optional<Age> age,
+                 const pb::Expiry& shown, uint64_t seen) {
   const Lifetimes lifetimes(view, dataset);
   const auto after_seen = std::ranges::upper_bound(lifetimes.revisions(), seen);
   uint64_t before = after_seen == lifetimes.revisions().begin() ? 0 : *std::prev(after_seen);
@@ -137,11 +165,17 @@ Plan plan_expiry(const CatalogView& view, const std::string& dataset, std::optio
   Plan plan;
   pb::Expiry& expiry = *plan.removal.mutable_expiry();
   expiry.set_before(std::max(before, lifetimes.expiry().before()));
+  const std::set<uint64_t> untagged = untagged_since(view, dataset, seen);
+  std::set<std::string> holders;
   for (const uint64_t revision : lifetimes.revisions()) {
-    if (revision < expiry.before() && !has_expired(lifetimes.expiry(), revision) &&
-        (revision >= before || held.contains(revision)))
+    if (revision >= expiry.before() || has_expired(lifetimes.expiry(), revision)) continue;
+    if (revision < before && held.contains(revision)) holders.insert(held.at(revision));
+    if (revision >= before || held.contains(revision) || untagged.contains(revision) ||
+        !has_expired(shown, revision))
       expiry.add_spared(revision);
   }
+  plan.report = {{"held_by", holders}, {"expiry", std::vector(std::from_range, expiry.spared())}};
+  plan.report["expiry"].push_back(expiry.before());
   // A change that takes nothing still starts the clock for those that have no time.
   if (newly_expired(lifetimes, expiry) == 0 && is_dated) plan.removal.clear_expiry();
   return plan;
@@ -169,6 +203,7 @@ Json carry_out(Context& context, const Json& request, std::string_view name, con
     if (!planned) return;
     if (!acts) {
       answer = report_of(context, transaction.unguarded(), dataset, *table, *planned);
+      answer.update(planned->report);
       answer["dataset_revision"] = seen;
       return;
     }
@@ -250,7 +285,7 @@ Json expire(Context& context, const Json& request) {
       context, request, "expire",
       [&](const CatalogView& view, const std::string& dataset, const RunTable& table, uint64_t seen) {
         require_dataset(dataset, table);
-        return plan_expiry(view, dataset, wanted, seen);
+        return plan_expiry(view, dataset, wanted, expiry_in(request), seen);
       });
 }
 

@@ -36,8 +36,11 @@ void put_new_change(Transaction& transaction, const std::string& dataset, const 
 void put_effects(Transaction& transaction, const std::string& dataset, uint64_t revision,
                  const pb::Removal& removal) {
   if (!removal.tag().empty()) {
+    pb::Tag removed;
+    if (const auto tag = transaction.get<pb::Tag>(key::tags(dataset) + removal.tag()))
+      removed.set_snapshot(tag->snapshot());
     transaction.erase(key::tags(dataset) + removal.tag());
-    transaction.put(key::untagged(dataset, removal.tag()), pb::Tag());
+    transaction.put(key::untagged(dataset, removal.tag()), std::move(removed));
   }
   if (removal.has_expiry()) transaction.put(key::expiry(dataset), removal.expiry());
   if (removal.packs().empty() && removal.versions().empty()) return;

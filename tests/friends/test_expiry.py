@@ -52,6 +52,19 @@ def test_a_friends_tag_holds_what_it_was_added_to(db, snapshot, mine):
     assert values(db.snapshot(), mine.dataset) == {(1, 1): 0.1, (1, 2): 0.2}
 
 
+def test_a_report_names_a_friends_tag_and_holds_if_that_is_then_removed(db, snapshot, mine, monkeypatch):
+    mine.add_columns(scores(1, [1], psd=0.1), of=snapshot).tag("paper")
+    recalibrate(db)
+    new_request = db.new_request
+    monkeypatch.setattr(db, "new_request", lambda: mine.untag("paper") or new_request())
+    report = expire(db)
+    assert db.snapshot(snapshot.id).id == snapshot.id
+    assert report["snapshots"] == 0 and report["held_by"] == [
+        f"the tag 'paper' of its friend '{mine.dataset}'"
+    ]
+    assert expire(db)["snapshots"] == 1
+
+
 def test_a_run_that_is_loaded_again_does_not_get_the_old_values(db, snapshot, mine):
     mine.add_columns(scores(1, [1], psd=0.1), of=snapshot)
     db.delete(1, yes=True)

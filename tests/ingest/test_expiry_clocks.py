@@ -98,3 +98,13 @@ def test_a_change_while_all_clocks_were_far_off_ages_from_the_next_expiry(db, se
     for day, expired in (100, 0), (189, 0), (191, 1):
         set_day(day)
         assert expire(db) == expired
+
+
+def test_what_comes_of_age_after_the_report_stays(db, set_day, monkeypatch):
+    first = db.load(make_run(1, 10))
+    db.reprocess(make_run(1, 10, calibration=2))
+    new_request = db.new_request
+    monkeypatch.setattr(db, "new_request", lambda: set_day(91) or new_request())
+    assert expire(db) == 0
+    assert_holds(first, make_run(1, 10))
+    assert expire(db) == 1

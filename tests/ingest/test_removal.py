@@ -276,3 +276,15 @@ def test_space_comes_back_and_a_restore_keeps_rights_and_deletions(make_cluster,
         with Database(config, "main", 60) as other, pytest.raises(corrow.DeniedError):
             other.load(make_run(3, 10))
         db.delete(all=True, yes=True)
+
+
+def test_an_expiry_spares_a_tag_that_was_removed_since_its_report(db):
+    paper = db.load(make_run(1, 10))
+    paper.tag("paper")
+    db.reprocess(heavy_run(1, 10))
+    report = db.read("expire", older_than=0)
+    assert report["snapshots"] == 0
+    db.untag("paper")
+    db.action("expire", older_than=0, yes=True, dataset_revision=report["dataset_revision"])
+    assert db.snapshot(paper.id).count() == 10
+    assert db.expire(0, yes=True)["snapshots"] == 1

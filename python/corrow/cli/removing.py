@@ -36,7 +36,9 @@ def delete(options: Options) -> None:
 def expire(options: Options) -> None:
     """Free what only older, untagged snapshots hold."""
     report = connect(options).expire(options.older_than, yes=options.yes)
-    _show(options, report, f"{report['snapshots']:,} snapshots, which alone hold {_bytes(report)}.")
+    lines = [f"{report['snapshots']:,} snapshots, which alone hold {_bytes(report)}."]
+    lines += [f"What {holder} holds stays." for holder in report.get("held_by", [])]
+    _show(options, report, "\n".join(lines))
 
 
 def untag(options: Options) -> None:
