@@ -235,6 +235,30 @@ bool asks_for_fraction(const Level& nanoseconds) {
   return is_meant && fraction_of(fraction) != 0;
 }
 
+constexpr double kEdgeRounding = 1e-6;
+
+// In nanoseconds, of those bins whose edges both come to a time.
+std::vector<double> widths_in_time(const Node& value, const Edges& edges) {
+  std::vector<double> widths;
+  if (!reads_time(value)) return widths;
+  Equation equation;
+  equation.add(value, {});
+  equation.level.emplace_back();
+  Level before;
+  for (const double edge : edges.real) {
+    equation.level.back() = {edge};
+    std::vector<Level> times = Solver::times_at(equation);
+    Level here = times.empty() ? Level() : std::move(times.front());
+    if (!here.empty() && here.size() == before.size()) {
+      double width = 0;
+      for (size_t part = 0; part < here.size(); ++part) width += here[part].value - before[part].value;
+      widths.push_back(std::abs(width));
+    }
+    before = std::move(here);
+  }
+  return widths;
+}
+
 }  // namespace
 
 void refuse_limit_finer_than_times(const Node& comparison) {
@@ -251,24 +275,17 @@ void refuse_limit_finer_than_times(const Node& comparison) {
 }
 
 bool has_bin_finer_than_times(const Node& value, const Edges& edges) {
-  constexpr double kLeastWidth = 1 - 1e-6;  // Edges may be rounded.
-  if (!reads_time(value)) return false;
-  Equation equation;
-  equation.add(value, {});
-  equation.level.emplace_back();
-  Level before;
-  for (const double edge : edges.real) {
-    equation.level.back() = {edge};
-    std::vector<Level> times = Solver::times_at(equation);
-    Level here = times.empty() ? Level() : std::move(times.front());
-    if (!here.empty() && here.size() == before.size()) {
-      double width = 0;
-      for (size_t part = 0; part < here.size(); ++part) width += here[part].value - before[part].value;
-      if (std::abs(width) < kLeastWidth) return true;
-    }
-    before = std::move(here);
-  }
-  return false;
+  return std::ranges::any_of(widths_in_time(value, edges),
+                             [](double width) { return width < 1 - kEdgeRounding; });
+}
+
+bool has_bins_beating_with_times(const Node& value, const Edges& edges) {
+  constexpr double kLongestTick = 25;  // Of 40 MHz.
+  const std::vector<double> widths = widths_in_time(value, edges);
+  return widths.size() > 1 && widths[0] < kLongestTick &&
+         std::abs(widths[0] - std::round(widths[0])) > kEdgeRounding &&
+         std::ranges::all_of(widths,
+                             [&](double width) { return std::abs(width - widths[0]) <= kEdgeRounding; });
 }
 
 }  // namespace corrow::expr

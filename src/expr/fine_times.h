@@ -15,4 +15,8 @@ void refuse_limit_finer_than_times(const Node& comparison);
 // Whether some bin of `value` spans less than a nanosecond.
 bool has_bin_finer_than_times(const Node& value, const Edges& edges);
 
+// Whether its bins are as wide as a fast clock's tick that is no whole number of nanoseconds. They would hold
+// one value more or less in turn, and a rounded time may lie in the bin beside its tick's.
+bool has_bins_beating_with_times(const Node& value, const Edges& edges);
+
 }  // namespace corrow::expr

@@ -79,3 +79,19 @@ def test_bins_are_judged_by_the_time_that_they_span(snapshot):
             snapshot.histogram({"of": of, "bins": 4, "range": [0, end]}, window=WINDOW)
     axis = {"of": "dt / 1 ps", "bins": 2, "range": [0, 2000]}
     assert snapshot.histogram(axis, window=WINDOW).values().tolist() == [1, 1]
+
+
+@pytest.mark.filterwarnings("ignore:`time` was rounded")
+def test_bins_of_a_tick_that_was_rounded_are_refused_and_either_advice_counts_right(db):
+    ticks = [tick for pair in range(16 * 32) for tick in (pair * 1001, pair * 1001 + 16 + pair // 16)]
+    snapshot = db.load({"tick": ticks}, set=["run = 1", "event = row", f"time = {EPOCH} ns + tick / 640 MHz"])
+
+    def counts(of, bins, ends=("25 ns", "75 ns")):
+        axis = {"of": of, "bins": bins, "range": [*ends]}
+        return snapshot.histogram(axis, window=["0 ns", "100 ns"]).values().tolist()
+
+    for bins in (32, 16, 4):
+        with pytest.raises(corrow.InputError, match="no whole number of nanoseconds wide"):
+            counts("dt", bins)
+    assert counts("dt", 2) == [256, 256]
+    assert counts("delayed.tick - prompt.tick", 32, (16, 48)) == [16] * 32
