@@ -7,7 +7,7 @@ from operator import itemgetter
 from corrow.errors import InputError
 
 Span = tuple[int, int]  # The end is excluded.
-_MISREAD = range(10**9 + 1, 365 * 86_400 * 10**9)  # Dates in seconds, ms or µs, taken for nanoseconds.
+_MISREAD = range(1971, 365 * 86_400 * 10**9)  # Dates as years, days, seconds, ms or µs, taken for ns.
 
 
 def united(spans: Iterable[Span], touching: bool) -> list[Span]:

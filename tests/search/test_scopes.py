@@ -64,6 +64,8 @@ def three_runs(db):
     [
         ([[EPOCH, EPOCH + MS], [EPOCH + 5 * MS, 0]], "ends before it starts"),
         ([[EPOCH // 10**9, EPOCH + 5 * MS]], "Unix seconds"),
+        ([[20231114, EPOCH + 5 * MS]], "another unit"),
+        ([[60262, 60263]], "another unit"),
         ([[EPOCH // MS, EPOCH // MS + 5]], "Unix seconds"),
     ],
 )

@@ -249,8 +249,8 @@ PerSpec read_per(const SpecEntry& entry) {
 }
 
 void refuse_coarse_ends(std::span<const Interval> intervals, std::string_view key, const Timeline& timeline) {
-  // Any date since 2001 lies here if it is given in seconds, milliseconds or microseconds.
-  constexpr Interval kMisread{1'000'000'000, std::chrono::nanoseconds(std::chrono::days(365)).count()};
+  // A date lies here as a year, an MJD or 20260101, and in seconds, milliseconds or microseconds.
+  constexpr Interval kMisread{1970, std::chrono::nanoseconds(std::chrono::days(365)).count()};
   const auto is_misread = [&](Nanos time) { return kMisread.start < time && time < kMisread.end; };
   if (timeline.segments.empty() || timeline.segments.front().stored.first_time < kMisread.end) return;
   for (const auto& [start, end] : intervals) {
