@@ -62,6 +62,7 @@ def rounding_hint(numbers: NDArray[np.uint64]) -> str:
 
 @dataclass(frozen=True)
 class _JustNumbers(ReadOptions):
+    are_events = False
     named: Sequence[str] = ()
     prefixes: list[str] = field(default_factory=lambda: list(_PREFIXES))  # It adds those of third events.
 

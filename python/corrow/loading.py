@@ -25,6 +25,7 @@ from corrow.sources import (
     open_events,
 )
 from corrow.sources.faults import ColumnsError
+from corrow.sources.row_numbers import steps_of_groups
 from corrow.sources.survey import open_loadable, warn_of_remarks, with_other_columns
 from corrow.spent import read_once
 from corrow.wire import Call, Json, encode
@@ -125,13 +126,15 @@ def _upload_groups(db: Connection, request: Json, sources: list[Source]) -> Json
     if len(groups) == 1:
         return _upload(db, request, sources)
     dry = {"dry_run": True}
-    surveys = [_upload(db, request | dry | {"survey": True}, group)["runs"] for group in groups.values()]
+    steps = steps_of_groups(request["set"], sources, [*groups.values()])
+    uploads = [(request | {"set": own}, group) for own, group in zip(steps, groups.values(), strict=True)]
+    surveys = [_upload(db, own | dry | {"survey": True}, group)["runs"] for own, group in uploads]
     runs = [run for survey in surveys for run in survey]
     if len({run["run"] for run in runs}) < len(runs):
         return _upload(db, request, sources)
     uploads = [
-        (request | {"beside": [run for other in surveys if other is not survey for run in other]}, group)
-        for survey, group in zip(surveys, groups.values(), strict=True)
+        (own | {"beside": [run for other in surveys if other is not survey for run in other]}, group)
+        for survey, (own, group) in zip(surveys, uploads, strict=True)
     ]
     answers = [_upload(db, own | dry, group) for own, group in uploads]
     if not request["dry_run"]:

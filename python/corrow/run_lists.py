@@ -3,7 +3,7 @@
 import csv
 import re
 from collections.abc import Iterable
-from itertools import pairwise
+from itertools import pairwise, takewhile
 from typing import Any
 
 from corrow.atomic import PathLike
@@ -11,18 +11,33 @@ from corrow.errors import InputError
 from corrow.spans import Span
 
 _COMMENT = re.compile(r"#(?!N/A|[A-Z/0]+[!?]).*")  # But not a spreadsheet's #N/A or #REF! in place of a run.
+_RUN_SIGN = re.compile(r'(?i)\b(runs?) ?#(?=\s*(?:$|[,;|"]|(?:remark|comment|note|description)s?\b)|[0-9])')
 _CELL = re.compile(r'[^\s,;|"]+')
 _DASH = re.compile(r"[ \t]*[-\N{EN DASH}][ \t]*")
 _RUNS = re.compile(r"\W*(good\W?_?)?runs?(\W?_?(numbers?|no|id))?\W*", re.IGNORECASE)
 _REMARKS = re.compile(r"\W*(remark|comment|note|description)s?\W*", re.IGNORECASE)
-_WHOLE_FLOAT = re.compile(r"[0-9]+\.00?|[0-9]\.[0-9]{18}e\+0[0-9]")  # Not 4.000, which may be 4000.
+_TITLE = re.compile(r'[\s,;"=*~-]*[^\W\d]')
+_RUN_FIRST = re.compile(r'(?i)[\s"]*(?!(19|20)[0-9]{2}\b|.*runs)[0-9]')  # No year, and no count of runs.
+_WHOLE_FLOAT = re.compile(r"[0-9]+\.00?|[0-9]\.([0-9]+)[eE]\+0([0-9])")  # Not 4.000, which may be 4000.
 _DATE = re.compile(r"[0-9]+([-/.])[0-9]+\1[0-9]+|[0-9]+(:[0-9]{2})+\b")
+_BAD = "(?:bad|excluded?|rejected|vetoed|junk|unusable|failed)"
+_OF_BAD_RUNS = re.compile(
+    rf"(?i){_BAD}[ _-]?runs?(?![a-z])"
+    r"|\bruns? to (?:be )?(?:skip|exclude|reject|drop|veto|ignore|remove)|black ?list"
+)
+_OF_GOOD_RUNS = re.compile(
+    r"(?i)good|golden|\b(?:no|without|except|excluding|minus|after)\b"
+    r"|runs? (?:\w+ ){0,2}(?<!to be )(?:removed|excluded|dropped|skipped|omitted|left out|commented)"
+)
+_VERDICT = re.compile(rf"(?i)\W*(?:{_BAD}|not good|do not use|don't use)(?: run)?\s*(?:$|[-:,;.!(])")
 _ADVICE = "keep just the good runs' numbers, one a line"
 
 
 def entries_of(text: str, path: PathLike) -> list[str]:
     """Its runs and ranges, as text."""
-    lines = _below_headings([line for line in text.splitlines() if _cells(line)], path)
+    lines = [_RUN_SIGN.sub(r"\1 ", line) for line in text.splitlines()]
+    _refuse_bad_runs(lines, path)
+    lines = _below_headings(lines, path)
     rows = [[*map(without_point, cells)] for line in lines if (cells := _cells(line))]
     if rows and rows[0][0].lower() in ("run", "runs"):
         rows[0] = rows[0][1:]
@@ -31,8 +46,9 @@ def entries_of(text: str, path: PathLike) -> list[str]:
 
 
 def without_point(entry: Any) -> Any:
-    """Run 4100.0 is run 4100."""
-    is_whole = _WHOLE_FLOAT.fullmatch(str(entry)) and float(entry).is_integer()
+    """Run 4100.0 is run 4100. With an exponent it needs all its digits."""
+    found = _WHOLE_FLOAT.fullmatch(str(entry))
+    is_whole = found and len(found[1] or "") >= int(found[2] or 0) and float(entry).is_integer()
     return str(int(float(entry))) if is_whole else entry
 
 
@@ -54,17 +70,54 @@ def _may_name_a_run(text: str) -> bool:
     return bool(re.search(r"(?<![\w.])[0-9]", _DATE.sub("", text)))
 
 
+def _holds_only_runs(text: str) -> bool:
+    cells = [*map(without_point, _cells(text))]
+    return bool(cells) and all(re.fullmatch("[0-9]+(-[0-9]+)?", cell) for cell in cells)
+
+
+def _refuse_bad_runs(lines: list[str], path: PathLike) -> None:
+    """By its titles. One that names the bad runs itself only says what the list leaves out."""
+    titles = [*takewhile(lambda line: not _holds_only_runs(line) and not _headings(line), lines)]
+    for title in () if any(map(_OF_GOOD_RUNS.search, titles)) else titles:
+        if (found := _OF_BAD_RUNS.search(title)) and not re.search(r"[:=]\s*[0-9]", title[found.end() :]):
+            raise InputError(
+                f"{path} is titled {title.strip()!r}, but a good-run list names the runs to keep: "
+                "list those, or if it does, change the title"
+            )
+
+
+def _headings(line: str) -> tuple[str, int, list[int]] | None:
+    """If it heads runs and nothing but remarks: its separator, and the places of those."""
+    for separator in ",;\t| " if "run" in line.lower() else "":
+        [headings] = csv.reader([_COMMENT.sub("", line).strip(" ")], delimiter=separator)
+        own = [index for index, cell in enumerate(headings) if _RUNS.fullmatch(cell)]
+        remarks = [index for index, cell in enumerate(headings) if _REMARKS.fullmatch(cell)]
+        if len(own) == 1 and 1 + len(remarks) == sum(bool(cell.strip()) for cell in headings):
+            return separator, own[0], remarks
+    return None
+
+
 def _below_headings(lines: list[str], path: PathLike) -> list[str]:
     """All above a heading `run` is titles. Without one, a title has no number that could be a run."""
-    first = next((at for at, line in enumerate(lines) if not re.match(r'[\s,;"]*[^\W\d]', line)), len(lines))
-    for at in reversed(range(first)):
-        for separator in ",;\t| ":
-            [headings] = csv.reader([_COMMENT.sub("", lines[at]).strip(" ")], delimiter=separator)
-            own = [index for index, cell in enumerate(headings) if _RUNS.fullmatch(cell)]
-            remarks = [index for index, cell in enumerate(headings) if _REMARKS.fullmatch(cell)]
-            if len(own) == 1 and 1 + len(remarks) == sum(bool(cell.strip()) for cell in headings):
-                below = lines[at + 1 :]
-                return _without_remarks(below, separator, own[0], remarks, path) if remarks else below
+    start = None
+    for at, line in enumerate(lines):
+        if headings := _headings(line):
+            start = at, *headings
+        elif (
+            _holds_only_runs(line)
+            or _RUN_FIRST.match(_DATE.sub("", line))
+            or (start and start[3] and _may_name_a_run(_COMMENT.sub("", line)))
+        ):
+            break
+    if start:
+        at, separator, own, remarks = start
+        for title in lines[:at] if remarks and separator != " " else ():
+            if _holds_only_runs("".join(_COMMENT.sub("", title).split(separator)[own : own + 1])):
+                raise InputError(f"{path} has {title!r} above its heading: move it below, or start it with #")
+        below = lines[at + 1 :]
+        return _without_remarks(below, separator, own, remarks, path) if remarks else below
+    lines = [line for line in lines if _cells(line)]
+    first = next((at for at, line in enumerate(lines) if not _TITLE.match(_DATE.sub("", line))), len(lines))
     are_titles = all(re.search(r"\b[^\W\d]+\b", line) and not _may_name_a_run(line) for line in lines[:first])
     heads_columns = 0 < first < len(lines) and len(_cells(lines[first - 1])) == len(_cells(lines[first])) > 1
     return lines[first:] if are_titles and not heads_columns else lines
@@ -74,6 +127,15 @@ def _without_remarks(
     lines: list[str], separator: str, own: int, remarks: list[int], path: PathLike
 ) -> list[str]:
     """The cell of runs in each row. A remark that spills over into further cells may not name a run."""
+    comments = [line for line in lines if _COMMENT.match(line.lstrip(" "))]
+    for line in comments if own else ():
+        if any(map(_holds_only_runs, line.split(separator)[1:])):
+            raise InputError(
+                f"{path}: {line!r} may be a comment, or a row whose remark starts with #: "
+                "delete the line, or put the remark in quotes"
+            )
+    skipped = set(comments)
+    lines = [line for line in lines if line not in skipped and (_CELL.search(line) if own else _cells(line))]
     if separator == " ":
         if own != 0:
             return lines
@@ -94,6 +156,10 @@ def _without_remarks(
         )
         if others.strip() or not "".join(row[own : own + 1]).strip():
             raise InputError(f"{path}: the row {line!r} lacks its run, or has a cell without a heading")
+        if _VERDICT.match(" ".join(cell for index, cell in enumerate(row) if index != own)):
+            raise InputError(
+                f"{path}: the row {line!r} marks its run as bad: delete it, or change the remark"
+            )
         if "".join(row[max(own, *remarks) + 1 :]).strip() and _may_name_a_run(" ".join(row[own + 1 :])):
             raise InputError(
                 f"{path}: the row {line!r} has a number that may be a run or part of a remark: "

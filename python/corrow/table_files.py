@@ -67,6 +67,7 @@ def read_table(name: str, table: Json, event_columns: Callable[[], Collection[st
 class _Chosen(ReadOptions):
     """Reads just `wanted`, and notes what else the file has."""
 
+    are_events = False
     wanted: Collection[str] = ()
     spelt: Collection[str] = ()
     timed: Collection[str] = ()  # Those of `wanted` that count a unit of time.

@@ -129,8 +129,10 @@ Column take_identity(Table& batch, const Field& field, std::string_view example,
   Column column = std::move(*found);
   batch.columns.erase(found);
   if (is_float(column.field.type) || column.field.type == Type::kBool) {
-    fail(Fault::kInput, "column '{}' is {}, but must hold integers; make one with, for example, --set '{}'",
-         field.name, type_name(column.field.type), example);
+    fail(Fault::kInput, "column '{0}' is {1}, but must hold integers; if {2}, give --set '{0} = {0}{3}'",
+         field.name, type_name(column.field.type),
+         field.name == "time" ? "it counts seconds" : "its numbers are whole and have lost no digits",
+         field.name == "time" ? " * 1 s" : "");
   }
   remove_nulls(column, first_row);
   convert(column, field.type, first_row);

@@ -1,12 +1,14 @@
 """What an HDF5 file says of its numbers is honoured, or the column is refused. No cluster is needed."""
 
 import re
+from contextlib import nullcontext
 
 import corrow
 import h5py
 import numpy as np
 import pandas as pd
 import pytest
+import tables
 
 from tests.client.test_sources import read, refused_columns
 
@@ -202,3 +204,73 @@ def test_an_origin_that_is_no_date_is_asked_for_and_that_of_unix_is_not(tmp_path
         read(path, "time = time * 1 ns")
     assert len(read(path, "time = 1700000000 s + time * 1 ns")) == 2
     assert len(read(write(tmp_path, "time", [3, 4], units="ns since 1970-01-01"))) == 2
+
+
+def test_nexus_packs_with_a_scaling_factor_and_a_factor_of_one_packs_nothing(tmp_path):
+    assert refused_columns(write(tmp_path, "q", [7], scaling_factor=0.1)) == ["q"]
+    assert read(write(tmp_path, "q", [7], scaling_factor=1.0))["q"].to_pylist() == [7]
+
+
+def test_an_empty_unit_from_pytables_states_nothing(tmp_path):
+    with tables.open_file(path := tmp_path / "a.h5", "w") as file:
+        file.create_array("/columns", "energy", np.array([2.2]), createparents=True).attrs.units = ""
+        file.create_table("/", "rows", ROWS).attrs.units = ""
+    assert read(f"{path}:columns")["energy"].to_pylist() == [2.2]
+    assert read(f"{path}:rows")["energy"].to_pylist() == [700, -999]
+
+
+@pytest.mark.parametrize("chunks", [(100,), None])
+def test_zeros_that_stand_only_at_the_end_count_as_unwritten(tmp_path, chunks):
+    with h5py.File(path := tmp_path / "a.h5", "w") as file:
+        for name, values in {"q": np.arange(60), "often_0": np.arange(60) % 3, "setting": 5}.items():
+            file.create_dataset(name, (100,), "f4", chunks=chunks)[:60] = values
+    assert refused_columns(path) == ["q"]
+    assert read(path, "q = q")["q"].to_pylist() == [*range(60)] + [0] * 40
+
+
+@pytest.mark.xfail(strict=True, reason="HDF5 gives an unwritten value the bytes of a written 0")
+def test_an_unwritten_value_among_real_zeros_is_refused(tmp_path):
+    with h5py.File(path := tmp_path / "a.h5", "w") as file:
+        file.create_dataset("q", (100,), "f4", chunks=(100,))[:99] = np.arange(99) % 3
+    assert refused_columns(path) == ["q"]
+
+
+def test_a_saved_time_adds_the_origin_as_the_time_does(tmp_path):
+    path, time = write(tmp_path, "t", [3], units="s since 2023-11-14 22:13:20"), "1700000000 s + t * 1 s"
+    assert len(read(path, ["time = new", f"saved_time = {time}"])) == 1
+    assert refused_columns(path, steps=[f"time = {time}", "saved_time = t * 1 s"]) == ["t"]
+
+
+@pytest.mark.parametrize(
+    ("unit", "step", "is_right"),
+    [
+        ("MeV", "energy = a - 0.01 * b + 1e-3 * a**2", True),
+        ("MeV", "energy = a * 50 * 1 MeV", True),
+        ("keV", "energy = a * 2.223 MeV / 2200", True),
+        ("keV", "energy = a / (1 + 1e-5 * a) * 1 keV", True),
+        ("cm", "x = (a + b) / 2 * 1 cm", True),
+        ("cm", "depth = a * 2 + b", True),
+        ("us", "time = a * 1.000001 us", True),
+        ("ns", "time = (a + b) / 2", True),
+        ("25 ns", "time = a / 40 MHz", True),
+        ("MeV", "energy = a * 1.02e-3", False),
+        ("keV", "energy = a / 1000 * 1 keV", False),
+        ("keV", "energy = a / 1000 / 1000", False),
+        ("keV", "energy = 5000 * tanh(a / 5000)", False),
+        ("keV", "second = a * 1 GeV", False),
+        ("ns", "time = a * 4 ns", False),
+        ("us", "time = a * 1 us + (b & 0xffff) * 1 ns", False),
+        ("us", "z = a * 1.5 mm / 1 us", False),
+    ],
+)
+def test_a_calibration_is_told_from_another_unit(tmp_path, unit, step, is_right):
+    path = write(tmp_path, "events", np.ones(1, [("a", "i8"), ("b", "i8")]), units=[unit, unit])
+    with nullcontext() if is_right else pytest.raises(corrow.InputError, match=f"its unit as '{unit}'"):
+        assert len(read(path, step)) == 1
+
+
+def test_one_factor_does_not_serve_files_of_two_units(tmp_path):
+    paths = [write(tmp_path, "q", [7], f"{unit}.h5", units=unit) for unit in ("ADC", "keV")]
+    with pytest.raises(corrow.InputError, match=r"'keV', and \S+ has 'ADC'"):
+        read(paths, "energy = q * 0.5 keV")
+    assert len(read(paths, "energy = q * where(source == 0, 0.5 keV, 1 keV)")) == 2

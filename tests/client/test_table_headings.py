@@ -168,3 +168,27 @@ def test_a_key_counts_however_it_was_saved(tmp_path):
     ]:
         with pytest.raises(corrow.InputError, match=cause):
             table(text)
+
+
+@pytest.mark.parametrize("heading", ["k/µs", "k/\N{GREEK SMALL LETTER MU}s", "k in seconds", "k / ms"])
+def test_a_unit_after_a_slash_or_a_word_is_not_ignored(tmp_path, heading):
+    with pytest.raises(corrow.InputError, match="its values are headed"):
+        table_in(tmp_path / "k.csv", f"run,{heading}\n1,5")
+
+
+def test_a_spreadsheets_failed_lookup_is_no_value(tmp_path):
+    with pytest.raises(corrow.InputError, match="#N/A"):
+        table_in(tmp_path / "k.csv", "run,k\n1,1.5\n2,#N/A")
+
+
+def test_a_files_start_refuses_only_a_table_whose_times_count_from_it(tmp_path):
+    def table(columns, **keys):
+        with h5py.File(path := tmp_path / "k.h5", "w") as file:
+            file.attrs["start_time"] = "2026-01-01T00:00:00"
+            file.update(columns | {"k": [5]})
+        return read_table("k", {"file": path, **keys}, list)["values"]
+
+    assert table({"run": [1]}, unit="ns") == {1: 5}
+    assert table({"time_low": [2 * 10**18], "time_high": [3 * 10**18]}) == [5]
+    with pytest.raises(corrow.InputError, match="counts `time_low` from '2026"):
+        table({"time_low": [0], "time_high": [10**12]})

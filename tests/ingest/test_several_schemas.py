@@ -65,3 +65,11 @@ def test_a_load_that_fails_after_one_upload_says_what_it_saved(db, tmp_path, mon
         db.load([ONE, second])
     assert type(raised.value) is kind  # An InputError would say that nothing was changed.
     assert db.runs()[0]["run"] == 1
+
+
+def test_row_counts_through_tables_that_go_as_separate_uploads(db):
+    tables = [
+        {"time": [2 * run, 2 * run + 1], "run": [run] * 2, "q": [run % 2 or 0.5] * 2} for run in range(5)
+    ]
+    snapshot = db.load(tables, set=["time = time * 1 s", "event = row"])
+    assert snapshot.search(columns=["prompt_event"]).table["prompt_event"].to_pylist() == [*range(10)]

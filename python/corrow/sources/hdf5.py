@@ -13,6 +13,7 @@ from corrow.errors import InputError
 from corrow.sources import hdf5_pandas
 from corrow.sources.faults import reading_column, try_each
 from corrow.sources.hdf5_file import Node, open_root_group, texts_in
+from corrow.sources.hdf5_tails import refuse_unwritten_end
 from corrow.sources.source import ReadOptions, Source, choose_parts, identifier, rows_per_batch, schema_of
 from corrow.sources.units import Stated
 
@@ -108,11 +109,22 @@ def _source(path: Path, root: Node, where: str, options: ReadOptions) -> Source:
     columns = layout(root, where, options)
     rows = columns.rows
     samples, unreadable = try_each(columns.names, columns.reader(0, min(rows, 1)))
-    stated, unread = try_each(samples, columns.stated)
-    samples = {name: samples[name] for name in stated}
     step = min(
         rows_per_batch(sum(sample.nbytes for sample in samples.values()), 1), max(columns.most_rows, 1)
     )
+
+    meant, counts = _fill_is_meant(options), {"run", "event", "energy", *options.time_inputs()}
+
+    def examined(name: str) -> Stated:
+        kind, own = samples[name].type, identifier(name)
+        is_seldom_zero = pa.types.is_floating(kind) or (pa.types.is_integer(kind) and own in counts)
+        if is_seldom_zero and options.are_events and own not in meant and last(name).to_pylist() == [0]:
+            refuse_unwritten_end(lambda start, stop: columns.reader(start, stop)(name), rows, step)
+        return columns.stated(name)
+
+    last = columns.reader(max(rows - 1, 0), rows)
+    stated, unread = try_each(samples, examined)
+    samples = {name: samples[name] for name in stated}
 
     def batches() -> Iterator[pa.RecordBatch]:
         with open_root_group(path) as reopened:
@@ -173,8 +185,7 @@ class _Group:
             for name, node in _walk(group, "", [])
             if node is None or node.rows is not None or hdf5_pandas.is_frame(node)
         }
-        steps, self._timed = options.assignments(), options.time_inputs()
-        self._fill_is_meant = {options.raw, *(name for name, value in steps if value == name)}
+        self._timed, self._fill_is_meant = options.time_inputs(), _fill_is_meant(options)
         self.names = options.choose(contents, {name: _above(name) for name in contents})
         self._start: Callable[[str], str] = lambda name: _start_at(root, _joined(where, name), name)
         opened = {name: node for name in self.names if (node := contents[name]) and not node.is_group}
@@ -204,6 +215,10 @@ class _Group:
         is_timed = any(f"{each}_".startswith(f"{identifier(name)}_") for each in self._timed)
         origin = (node.texts(_ORIGIN, name) or [*viewed]) if is_timed else []
         return _stated(units, origin, self._start(name) if is_timed else "", is_own=len(set(units)) == 1)
+
+
+def _fill_is_meant(options: ReadOptions) -> set[str]:
+    return {options.raw, *(name for name, value in options.assignments() if value == name)}
 
 
 def _stated(units: list[str], origin: list[str], start: str, is_own: bool) -> Stated:

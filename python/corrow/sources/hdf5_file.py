@@ -189,7 +189,7 @@ def texts_in(attribute: Any, member: str) -> list[str]:
 
 def _for_member(attribute: Any, member: str) -> NDArray[Any]:
     """Its values. One that is a record, like a table's rows, has each member's own."""
-    values = np.ravel(attribute)
+    values = np.ravel([] if isinstance(attribute, h5py.Empty) else attribute)  # As PyTables saves "".
     if not values.dtype.names:
         return values
     return np.ravel(values[member] if member in values.dtype.names else [])

@@ -6,7 +6,7 @@ from contextlib import suppress
 
 from corrow.sources import origins
 from corrow.sources.statements import Assignments, Fault, Input, faults_of
-from corrow.sources.terms import TOKEN, Factor, factor_of, follow
+from corrow.sources.terms import TOKEN, Factor, by_ranges, factor_of, follow
 from corrow.sources.units import KINDS, Stated, measure_of, one_of, sizes_of
 
 _MOST_TRIES = 64
@@ -129,11 +129,5 @@ def _replaced(steps: Assignments, at: int, start: int, end: int, text: str) -> l
 
 def _by_source(inputs: Sequence[Input], values: list[str]) -> str:
     """An expression that has each input's own value. Empty if nothing tells them apart."""
-    if len(set(values)) == 1:
-        return values[0]
-    if any(each.source is None for each in inputs):
-        return ""
-    changes = [at for at in range(1, len(values)) if values[at] != values[at - 1]]
-    half = changes[len(changes) // 2]
-    sides = _by_source(inputs[:half], values[:half]), _by_source(inputs[half:], values[half:])
-    return f"where(source < {inputs[half].source}, {sides[0]}, {sides[1]})"
+    is_hidden = any(each.source is None for each in inputs)
+    return "" if is_hidden and len(set(values)) > 1 else by_ranges("source", [*enumerate(values)])

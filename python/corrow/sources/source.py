@@ -7,6 +7,7 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, S
 from dataclasses import dataclass, field
 from fnmatch import fnmatchcase
 from itertools import permutations
+from typing import ClassVar
 
 import pyarrow as pa
 
@@ -57,6 +58,7 @@ class ReadOptions:
         default_factory=set
     )  # Names that a file has, like `q[1]`, and so are no patterns.
     stated: dict[str, Stated] = field(default_factory=dict)  # By column, once its file is open.
+    are_events: ClassVar[bool] = True  # And not a table's rows, or a result's.
 
     @staticmethod
     def of(

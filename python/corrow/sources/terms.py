@@ -81,6 +81,15 @@ def names_in(text: str) -> set[str]:
     return {found["name"].strip("`") for found in TOKEN.finditer(text) if found["name"]}
 
 
+def by_ranges(name: str, values: Sequence[tuple[int, str]]) -> str:
+    """An expression that has each value from where `name` reaches the number beside it. Those ascend."""
+    if not (changes := [at for at in range(1, len(values)) if values[at][1] != values[at - 1][1]]):
+        return values[0][1]
+    half = changes[len(changes) // 2]
+    before, after = by_ranges(name, values[:half]), by_ranges(name, values[half:])
+    return f"where({name} < {values[half][0]}, {before}, {after})"
+
+
 @lru_cache(maxsize=1024)
 def _parsed(text: str) -> ast.expr:
     """With its names and numbers in quotes, an expression is Python's."""

@@ -1,0 +1,64 @@
+"""What stands in a CSV file's header, and R's round numbers."""
+
+import re
+
+import corrow
+import pytest
+
+from tests.client.samples import T0
+from tests.client.test_sources import read
+
+
+@pytest.fixture
+def path(tmp_path):
+    return tmp_path / "a.csv"
+
+
+@pytest.mark.parametrize("separator", ",;\t| ")
+@pytest.mark.parametrize("comment", ["  # first pass", " #raw, uncut; v2", "# a b", "{}# 2026"])
+def test_a_comment_is_no_part_of_the_last_heading(path, separator, comment):
+    path.write_text(f"time{separator}energy{comment.format(separator)}\n1{separator}2.5\n")
+    assert read(path).to_pydict() == {"time": [1], "energy": [2.5]}
+
+
+@pytest.mark.parametrize(
+    ("header", "names"),
+    [
+        ("time,energy,# of hits", "time energy of_hits"),
+        ("time,#hits,energy # all", "time hits energy"),
+        ("time,event #,PMT #1", "time event PMT_1"),
+        ('time,q,"a # b"', "time q a_b"),
+        ("# time,q,energy # all", "time q energy"),
+    ],
+)
+def test_a_heading_may_have_a_number_sign(path, header, names):
+    path.write_text(f"{header}\n1,2,3\n")
+    assert read(path).column_names == names.split()
+
+
+def test_a_unit_or_a_function_in_a_step_renames_no_column(path):
+    path.write_text("depth,M,Abs\n1,2,3\n")
+    assert read(path, "z = abs(depth) * 1 m").column_names == ["depth", "M", "Abs"]
+
+
+def test_a_headings_unit_counts_whatever_is_said_of_comments(path):
+    path.write_text("time,Edep (keV)\n1,2200\n")
+    with pytest.raises(corrow.InputError, match=re.escape("'energy = Edep_keV * 1 keV'")):
+        read(path, "energy = Edep_keV", standard_units=True)
+
+
+@pytest.mark.parametrize("name", ["run", "event", "flags"])
+def test_a_round_number_from_r_is_an_integer_and_a_rounded_one_is_not(path, name):
+    path.write_text(f"time,{name}\n1,99999\n2,1e+05\n3,1.2e+07\n4,1.000010e+05\n")
+    assert str(read(path)[name].to_pylist()) == "[99999, 100000, 12000000, 100001]"
+    for rounded in ("1.23457e+06", "1.2345e+06", "1.23E+11"):
+        path.write_text(f"time,{name}\n1,7\n2,{rounded}\n")
+        assert read(path)[name].type == "double"
+
+
+def test_the_advice_for_events_that_are_floats_keeps_their_numbers(db):
+    events = {"time": [T0], "run": [1], "event": [1e5]}
+    with pytest.raises(corrow.InputError) as refusal:
+        db.load(events)
+    snapshot = db.load(events, set=re.findall("--set '(.*?)'", str(refusal.value)))
+    assert snapshot.search().table["prompt_event"].to_pylist() == [100_000]
