@@ -8,7 +8,7 @@ namespace corrow::cluster {
 namespace {
 
 // Three copies, and two failures.
-constexpr size_t kFewestNodes = 5;
+constexpr size_t kFewestMachines = 5;
 constexpr size_t kMostSerialDigits = 40;
 
 // What the volumes add up to that have live objects, or are open: a paused writer may yet commit one there.
@@ -80,15 +80,23 @@ Member member_of(Transaction& transaction, NodeId node) {
 }
 
 // Depends on every member, so that two nodes can't each drain in the belief that the other stays.
-void require_enough_without(Transaction& transaction, NodeId node) {
-  size_t staying = 0;
+// A cluster that already has too few machines may still lose a node whose machine stays.
+void require_enough_without(Transaction& transaction, NodeId node, const Machines& machines) {
+  std::vector<NodeId> staying;
   transaction.unguarded().scan<Member>(kMemberPrefix, [&](const std::string& key, const auto&) {
-    staying += key != member_key(node) && !transaction.get<Member>(key)->draining();
+    if (key != member_key(node) && !transaction.get<Member>(key)->draining())
+      staying.push_back(leading_number<NodeId>(key.substr(kMemberPrefix.size())));
   });
-  const size_t needed = std::max(kFewestNodes, take_census(all_volumes(transaction.unguarded())).widest + 2);
-  if (staying < needed) {
-    fail(Fault::kConflict, "without node {} there would be {} nodes, and the data needs {}; add a node first",
-         node, staying, needed);
+  const bool machine_stays =
+      std::ranges::contains(staying, machines.of(node), std::bind_front(&Machines::of, &machines));
+  const size_t left = machine_stays ? staying.size() : machines.count(staying);
+  const size_t needed =
+      std::max(kFewestMachines, take_census(all_volumes(transaction.unguarded())).widest + 2);
+  if (left < needed) {
+    fail(Fault::kConflict,
+         "without node {} there would be {} machines, and the data needs {}; add a node first, on another "
+         "machine",
+         node, machines.count(staying), needed);
   }
 }
 
@@ -106,18 +114,18 @@ Order order_about(NodeId node, Catalog& catalog, const Json& request) {
   return {catalog, request, "drain/" + std::to_string(node)};
 }
 
-void drain(Transaction& transaction, NodeId node, bool draining) {
+void drain(Transaction& transaction, NodeId node, bool draining, const Machines& machines) {
   Member member = member_of(transaction, node);
   if (member.removed() && draining) revoke_key(transaction, node);
   const bool reinstated = !draining && reinstate_key(transaction, node);
   if (member.draining() == draining || (member.removed() && reinstated)) return;
   if (member.removed()) fail(Fault::kConflict, "node {} was removed; start it to bring it back", node);
-  if (draining) require_enough_without(transaction, node);
+  if (draining) require_enough_without(transaction, node, machines);
   member.set_draining(draining);
   transaction.put(member_key(node), std::move(member));
 }
 
-void remove_node(Transaction& transaction, NodeId node) {
+void remove_node(Transaction& transaction, NodeId node, const Machines& machines) {
   Member member = member_of(transaction, node);
   if (member.removed()) return;
   if (const int64_t held = take_census(all_volumes(transaction.unguarded())).volumes_of[node]; held > 0) {
@@ -127,7 +135,7 @@ void remove_node(Transaction& transaction, NodeId node) {
   if (state_of(transaction, node).up)
     fail(Fault::kConflict,
          "node {} still counts as up; stop it, and wait until `corrow status` shows it down", node);
-  if (!member.draining()) require_enough_without(transaction, node);
+  if (!member.draining()) require_enough_without(transaction, node, machines);
   member.set_draining(true);
   member.set_removed(true);
   member.clear_incarnation();  // A process that was only paused can commit nothing more, and stops.
@@ -185,12 +193,14 @@ void add_node_operations(Context context, Api& api) {
   api.actions["revision"] = {Role::kRead, [context](const Caller&, const Json&) {
                                return Json{{"revision", current_revision(context.catalog)}};
                              }};
-  api.actions["drain"] = {Role::kAdmin, [context](const Caller&, const Json& request) {
-                            const NodeId node = node_in(request);
-                            const Order order = order_about(node, context.catalog, request);
-                            order.carry_out([&](Transaction& in) { drain(in, node, !order.undoes()); });
-                            return Json::object();
-                          }};
+  api.actions["drain"] = {
+      Role::kAdmin, [context](const Caller&, const Json& request) {
+        const NodeId node = node_in(request);
+        const Order order = order_about(node, context.catalog, request);
+        const auto roster = context.map.roster();
+        order.carry_out([&](Transaction& in) { drain(in, node, !order.undoes(), roster->machines); });
+        return Json::object();
+      }};
   api.actions["write_off"] = {Role::kAdmin, [context](const Caller&, const Json& request) {
                                 write_off(context, Order(context.catalog, request, "write_off"));
                                 return Json::object();
@@ -198,9 +208,10 @@ void add_node_operations(Context context, Api& api) {
   api.actions["remove_node"] = {Role::kAdmin, [context](const Caller&, const Json& request) {
                                   const NodeId node = node_in(request);
                                   const std::string serial = serial_in(request);
+                                  const auto roster = context.map.roster();
                                   bool revoked = false;
                                   order_about(node, context.catalog, request).carry_out([&](Transaction& in) {
-                                    remove_node(in, node);
+                                    remove_node(in, node, roster->machines);
                                     revoked = revoke_key(in, node, serial);
                                   });
                                   return Json{{"revoked", revoked}};
