@@ -25,7 +25,7 @@ std::optional<MemberChange> advance_learner(const SeatHealth& learner, Duration 
 
 std::optional<MemberChange> next_change(const std::vector<SeatHealth>& seats,
                                         const std::vector<NodeId>& spares, size_t wanted,
-                                        Duration catch_up_time) {
+                                        Duration catch_up_time, std::optional<NodeId> spreader) {
   auto voters = seats | std::views::filter([](const SeatHealth& s) { return !s.seat.learner(); }) |
                 std::ranges::to<std::vector>();
   const size_t following = std::ranges::count(voters, State::kFollowing, &SeatHealth::state);
@@ -52,6 +52,12 @@ std::optional<MemberChange> next_change(const std::vector<SeatHealth>& seats,
     if (silent != voters.end() && voters.size() > full_strength)
       return MemberChange{Kind::kRemove, silent->seat.node()};
     return MemberChange{Kind::kAdmit, spares.front()};
+  }
+  if (following == voters.size()) {
+    const auto [least, most] = std::ranges::minmax(voters, {}, &SeatHealth::crowding);
+    if (voters.size() > wanted && least.crowding < most.crowding)
+      return MemberChange{Kind::kRemove, most.seat.node()};
+    if (spreader) return MemberChange{Kind::kAdmit, *spreader};
   }
   if (voters.size() < full_strength) return std::nullopt;
   if (vacant != voters.end()) return MemberChange{Kind::kRemove, vacant->seat.node()};

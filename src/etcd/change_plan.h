@@ -3,7 +3,7 @@
 #include <optional>
 #include <set>
 
-#include "etcd/quorum.h"
+#include "etcd/spread.h"
 
 namespace corrow::etcd {
 
@@ -23,6 +23,7 @@ struct SeatHealth {
   State state = State::kFollowing;
   Duration ailing_for{};  // Since it was last following.
   bool leaving = false;   // Its node is draining.
+  Crowding crowding;
 };
 
 struct MemberChange {
@@ -38,9 +39,10 @@ struct MemberChange {
 //
 // Every quorum keeps more members than the failures tolerated, so a commit always survives them. Where two
 // are tolerated, a dead voter is dropped only while five remain, and a fifth only to be replaced at once.
-// A voter that is leaving goes the same way, but only while all voters follow.
+// A voter that is leaving goes the same way, but only while all voters follow. So does the most crowded one,
+// once a `spreader` has joined: a spare with which the seats are better spread.
 std::optional<MemberChange> next_change(const std::vector<SeatHealth>& seats,
                                         const std::vector<NodeId>& spares, size_t wanted,
-                                        Duration catch_up_time);
+                                        Duration catch_up_time, std::optional<NodeId> spreader = {});
 
 }  // namespace corrow::etcd

@@ -14,6 +14,7 @@ using State = SeatHealth::State;
 
 constexpr Duration kChangeTimeout = 2s;
 constexpr Duration kShunnedFor = 3s;
+constexpr Duration kSpreadingPause = 5s;
 constexpr Duration kShortestSlowDiskPause = 1s;
 constexpr Duration kLongestSlowDiskPause = 60s;
 constexpr size_t kCandidatesPerStep = 8;
@@ -62,7 +63,7 @@ bool Steward::step(const Report& own) {
     leading_since_ = Clock::now();
   }
   const bool wants_spares = !all_staying_ || seats_.size() < options_.founders.size();
-  std::vector<NodeId> spares = wants_spares ? candidates(seats_) : std::vector<NodeId>();
+  std::vector<NodeId> spares = candidates(wants_spares);
   const Reports reports = hear_from(spares);
 
   // The membership must be no older than the reports, or a member that has just joined could be erased.
@@ -89,7 +90,9 @@ bool Steward::step(const Report& own) {
   if (voters_following().size() >= fewest_voters(options_.founders.size()))
     drop_spares(spares, [&](NodeId node) { return reports.at(node).leaving(); });
 
-  const auto change = next_change(health, spares, options_.founders.size(), catch_up_time(own.bytes()));
+  const auto spreader = wants_spares || spares.empty() ? std::nullopt : std::optional(spares.front());
+  const auto change =
+      next_change(health, spares, options_.founders.size(), catch_up_time(own.bytes()), spreader);
   if (change && awaits_witnesses(own, following, reports)) return false;
   const bool admitting = change && change->kind == MemberChange::Kind::kAdmit;
   // A learner copies the leader's database.
@@ -193,8 +196,9 @@ std::vector<SeatHealth> Steward::assess(const std::vector<Seat>& seats, const Re
     const State state = state_of(seat, reports);
     const bool starts_afresh = state == State::kFollowing || !following_at_.contains(seat.member());
     const auto since = following_at[seat.member()] = starts_afresh ? now : following_at_[seat.member()];
-    health.push_back(
-        {seat, state, now - since, state == State::kFollowing && reports.at(seat.node()).leaving()});
+    health.push_back({seat, state, now - since,
+                      state == State::kFollowing && reports.at(seat.node()).leaving(),
+                      crowding_of(seat.node(), seats, directory_)});
   }
   following_at_ = std::move(following_at);
   return health;
@@ -251,26 +255,22 @@ void Steward::refresh_eligible() {
   std::erase_if(eligible_, [this](const NodeAddress& node) { return !directory_.find(node.id); });
 }
 
-// A few nodes without a seat: those that failed longest ago, then those on the machines and in the racks with
-// the fewest seats.
-std::vector<NodeId> Steward::candidates(const std::vector<Seat>& seats) {
+// A few nodes without a seat: those that failed longest ago, then the least crowded. Unless `any`, only
+// those that would spread the seats.
+std::vector<NodeId> Steward::candidates(bool any) {
+  if (!any && Clock::now() < next_spreading_) return {};
+  if (!any) next_spreading_ = Clock::now() + kSpreadingPause;
   refresh_eligible();
-  std::map<std::string, int> seats_on_host;
-  std::map<std::string, int> seats_in_rack;
-  std::vector<NodeAddress> free;
-  for (const NodeAddress& node : eligible_) {
-    if (std::ranges::contains(seats, node.id, &Seat::node)) {
-      ++seats_on_host[node.host];
-      ++seats_in_rack[node.rack];
-    } else if (Clock::now() > shunned_until_[node.id]) {
-      free.push_back(node);
-    }
-  }
-  std::ranges::sort(free, {}, [&](const NodeAddress& node) {
-    return std::tuple(failed_at_[node.id], seats_on_host[node.host], seats_in_rack[node.rack], node.id);
+  std::vector<NodeId> free(std::from_range, eligible_ | std::views::transform(&NodeAddress::id));
+  std::erase_if(free, [&](NodeId node) {
+    return std::ranges::contains(seats_, node, &Seat::node) || Clock::now() <= shunned_until_[node] ||
+           (!any && (is_down(node) || is_retired(node) || !would_spread(node, seats_, directory_)));
   });
-  return free | std::views::take(kCandidatesPerStep) | std::views::transform(&NodeAddress::id) |
-         std::ranges::to<std::vector>();
+  std::ranges::sort(free, {}, [&](NodeId node) {
+    return std::tuple(failed_at_[node], crowding_of(node, seats_, directory_), node);
+  });
+  free.resize(std::min(free.size(), kCandidatesPerStep));
+  return free;
 }
 
 void Steward::park_for(NodeId joiner, const Reports& reports) {

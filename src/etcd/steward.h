@@ -46,7 +46,7 @@ class Steward {
   bool leave_slow_disk(const Report& own, const Reports& following);
   bool loses_renewals(const Reports& following);
   void refresh_eligible();
-  std::vector<NodeId> candidates(const std::vector<Seat>& seats);
+  std::vector<NodeId> candidates(bool any);
   void park_for(NodeId joiner, const Reports& reports);
   void unpark(Seat seat);
   void admit(NodeId node, const Report& report, const Report& own);
@@ -73,6 +73,7 @@ class Steward {
   std::map<NodeId, Clock::time_point> failed_at_;       // When a node last failed to answer or to join.
   std::map<NodeId, Clock::time_point> shunned_until_;
   std::map<NodeId, Clock::time_point> next_defragment_;  // No sooner.
+  Clock::time_point next_spreading_;
   Clock::time_point left_slow_disk_at_;
   Duration slow_disk_pause_{};
   Clock::time_point compared_at_;

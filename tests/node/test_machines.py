@@ -1,12 +1,14 @@
 """Nodes that share a machine, and so fail together."""
 
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 
-from corrow import cli
+import pytest
+from corrow import ConflictError, cli
 from corrow.deploy import folder
 from corrow.deploy.hosts import Host
 from corrow.local import ports
 
+from tests.catalog import probes
 from tests.conftest import running_cluster
 from tests.waiting import eventually
 
@@ -34,3 +36,32 @@ def test_the_votes_of_one_machine_count_as_one_failure(tmp_path, monkeypatch):
         db = stack.enter_context(cluster.connect())
         status = eventually(lambda: len((now := db.status())["catalog"]["following"]) == 7 and now)
         assert status["catalog"]["tolerates"] == status["redundancy"]["tolerates"] == 1
+
+
+@contextmanager
+def cluster_on(machines, path):
+    with ExitStack() as stack:
+        claimed = zip(machines, ports.claim(len(machines), stack, set()), strict=True)
+        folder.ClusterFolder(path).add([Host(f"127.0.0.{machine}", port) for machine, port in claimed])
+        yield stack.enter_context(running_cluster(path, len(machines), {"cache_bytes": 64 << 20}))
+
+
+def test_a_drain_must_leave_five_machines(tmp_path):
+    with cluster_on([1, 2, 3, 4, 5, 1, 2], tmp_path) as cluster, cluster.connect() as db:
+        with pytest.raises(ConflictError, match="4 machines"):
+            db.action("drain", node=4)
+        db.action("drain", node=0)
+        with pytest.raises(ConflictError, match="4 machines"):
+            db.action("drain", node=5)
+        db.action("drain", node=6)
+
+
+def test_votes_that_gathered_on_one_machine_spread_again(tmp_path):
+    with cluster_on([1, 2, 3, 4, 5, 1, 1], tmp_path) as cluster:
+        probes.kill(cluster, [3, 4])
+        probes.wait_for_voters(cluster, [0, 1, 2, 5, 6])
+        cluster.start()
+        probes.wait_for(cluster, lambda now: now["tolerates"] == 2 and len(now["voters"]) == 5)
+        probes.kill(cluster, [0, 5, 6, 1])
+        probes.commit(cluster, "without-two-machines")
+        assert probes.committed(cluster) == {"without-two-machines"}
