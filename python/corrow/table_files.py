@@ -5,6 +5,7 @@ import math
 import os
 import re
 import warnings
+from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from decimal import Decimal
@@ -126,7 +127,7 @@ def _opened(path: str, _content: bytes, decimal: str | None, spelt: tuple[str, .
 class _File:
     def __init__(self, path: str, decimal: str | None, spelt: Sequence[str]) -> None:
         self._path, self._decimal, self._spelt = path, decimal, spelt
-        self.stated: dict[str, Stated] = {}  # Of the columns that were read.
+        self.stated: dict[str, Stated] = defaultdict(Stated)  # Of the columns that were read.
         self.remark, self.mentions = "", Mentions()  # Once a column was read.
         self.headings, self.read = cache(self._headings), cache(self._read)
 

@@ -140,3 +140,12 @@ def test_the_advice_has_the_unit_however_it_is_spelt(path, words, factor):
     path.write_text(f"# {words}\n{ROWS}")
     with pytest.raises(corrow.InputError, match=re.escape(f"* {factor}'")):
         read(path)
+
+
+@pytest.mark.parametrize(
+    "comment", ["keV", "units: ns, keV", "energy: keV", "The energies are in keV.", "all in keV"]
+)
+def test_a_unit_that_is_plainly_given_takes_no_other(path, comment):
+    path.write_text(f"# {comment}\n{ROWS}")
+    with pytest.raises(corrow.InputError, match=re.escape("'energy = energy * 1 keV'")):
+        read(path, "energy = energy * 1 GeV")

@@ -15,7 +15,9 @@ def path(tmp_path):
 
 
 @pytest.mark.parametrize("separator", ",;\t| ")
-@pytest.mark.parametrize("comment", ["  # first pass", " #raw, uncut; v2", "# a b", "{}# 2026"])
+@pytest.mark.parametrize(
+    "comment", ["  # first pass", " #raw, uncut; v2", "# a b", " #(a, b)", " #1st pass", "{}# 2026"]
+)
 def test_a_comment_is_no_part_of_the_last_heading(path, separator, comment):
     path.write_text(f"time{separator}energy{comment.format(separator)}\n1{separator}2.5\n")
     assert read(path).to_pydict() == {"time": [1], "energy": [2.5]}

@@ -274,3 +274,21 @@ def test_one_factor_does_not_serve_files_of_two_units(tmp_path):
     with pytest.raises(corrow.InputError, match=r"'keV', and \S+ has 'ADC'"):
         read(paths, "energy = q * 0.5 keV")
     assert len(read(paths, "energy = q * where(source == 0, 0.5 keV, 1 keV)")) == 2
+
+
+@pytest.mark.parametrize(
+    ("unit", "step"),
+    [
+        *(
+            ("keV", f"energy = {value}")
+            for value in ["a + 0.782", "a - pedestal", "a / 980", "a + 1e-5 * a**2"]
+        ),
+        ("keVee", "energy = where(a > cut, a, 0)"),
+        ("ms", "time = (1767225600 + a) * 1 s"),
+        ("us", "time = a * 4"),
+    ],
+)
+def test_no_step_is_advised_if_that_needs_a_guess(tmp_path, unit, step):
+    with pytest.raises(corrow.InputError, match=f"its unit as '{unit}'") as refusal:
+        read(write(tmp_path, "a", [1], units=unit), step)
+    assert "--set" not in str(refusal.value)

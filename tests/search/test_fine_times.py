@@ -95,3 +95,12 @@ def test_bins_of_a_tick_that_was_rounded_are_refused_and_either_advice_counts_ri
             counts("dt", bins)
     assert counts("dt", 2) == [256, 256]
     assert counts("delayed.tick - prompt.tick", 32, (16, 48)) == [16] * 32
+
+
+@pytest.mark.xfail(strict=True, reason="no run records the tick that its times were rounded from")
+@pytest.mark.filterwarnings("ignore:`time` was rounded")
+def test_bins_of_a_slower_clocks_tick_count_right(db):
+    ticks = [tick for pair in range(16) for tick in (pair * 1001, pair * 1001 + 4 + pair // 4)]
+    snapshot = db.load({"tick": ticks}, set=["run = 1", "event = row", f"time = {EPOCH} ns + tick / 32 MHz"])
+    axis = {"of": "dt", "bins": 4, "range": ["125 ns", "250 ns"]}
+    assert snapshot.histogram(axis, window=["0 ns", "1 us"]).values().tolist() == [4] * 4

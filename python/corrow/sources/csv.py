@@ -27,7 +27,7 @@ from corrow.sources.csv_layout import Layout, find_layout
 from corrow.sources.csv_lines import MISSING, Lines, finds, may_have_joined_lines, open_bytes
 from corrow.sources.faults import refusal, try_each
 from corrow.sources.source import COMPRESSIONS, ReadOptions, Source, WidenedError
-from corrow.sources.units import Stated, name_and_unit
+from corrow.sources.units import KINDS, Stated, name_and_unit
 from corrow.text_files import CUT_SHORT
 
 _TYPES = (pa.int64(), pa.uint64(), pa.float64(), pa.bool_())
@@ -63,9 +63,10 @@ def open_file(path: Path, _part: str, options: ReadOptions) -> list[Source]:
 
     def note(comment: str) -> None:
         if comment != header:  # NumPy repeats it when it appends.
-            mentions.add(comment, names)
+            mentions.add(comment, [name for name in names if options.are_events or name not in KINDS])
 
-    for title in (*titles, layout.comment):
+    asides = (re.sub("^.*?(#|//|$)", "", heading) for heading in layout.headings[1:][-1:])
+    for title in (*titles, layout.comment, *asides):
         note(title)
     mentions.of_column |= layout.units
     body = Lines(path, sum(map(len, lines[: layout.lines_before_data])), layout, note)

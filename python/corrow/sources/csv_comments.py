@@ -2,10 +2,10 @@
 
 import re
 import threading
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 
-from corrow.sources.units import is_of_the_index, kind_of, known_unit, name_and_unit
+from corrow.sources.units import KINDS, is_of_the_index, kind_of, known_unit, name_and_unit
 
 _WORD = re.compile(r"\bp\.e\b|[^\W\d_]+(?:['\N{RIGHT SINGLE QUOTATION MARK}][^\W\d_]+)?", re.IGNORECASE)
 _PARTED = re.compile(
@@ -15,6 +15,7 @@ _GLUED = re.compile(r"(?=[kKGT]eV)")  # As in `EdepKeV`.
 _LABEL = re.compile(
     r"\b(?!(?i:in|of|per|are|is|units?|times?)\b)([^\W\d_]{3,})[ -][A-Z]\b"
 )  # As in `Hall D`.
+_FILLER = re.compile(r"(?i)\b(?:the|all|is|are|given|measured|units?(?: of)?)\b *")
 _GROUPS = {"energies": "energy", "times": "time"}
 _GROUPS |= dict.fromkeys(["lengths", "position", "positions", "coordinates"], "x y z")
 # Those that an expression lacks.
@@ -24,6 +25,20 @@ _OTHERS = {
     "energy": r"[kmgtp]?ev(?:ee|nr)?|joules?|ergs?"
     r"|ad[cu]s?|n?pe|p\.e|photoelectrons?",
 }
+
+
+def _statements(comment: str) -> Iterator[tuple[list[str], str]]:
+    """The columns and the unit of each clause that says just that, or of each in a list of units."""
+    clauses = [
+        clause for each in re.split("[#,;]", comment) if (clause := _FILLER.sub("", each).strip(' .:"'))
+    ]
+    units = [known_unit(clause.removeprefix("in ").strip("[]()")) or "" for clause in clauses]
+    for unit in units if all(units) and len({*map(kind_of, units)}) == len({*units}) else ():
+        yield [name for name, kind in KINDS.items() if kind == kind_of(unit)], unit
+    for clause in clauses:
+        subject, unit = name_and_unit(re.sub(r" *[:=] *(?:in )?(?=[^\W\d]+$)", " in ", clause))
+        if unit:
+            yield _GROUPS.get(subject.lower(), "").split() or [subject.lower()], unit
 
 
 @dataclass
@@ -39,10 +54,8 @@ class Mentions:
                 for kind, others in _OTHERS.items():
                     if kind_of(unit) == kind if unit else re.fullmatch(others, word.lower()):
                         self.of_kind.setdefault(kind, {}).setdefault(unit or word, comment)
-            for clause in re.split("[#,;]|: ", comment):
-                subject, unit = name_and_unit(clause.strip(' ."'))
-                meant = _GROUPS.get(subject.lower(), "").split() or [subject.lower()]
-                self.of_column |= {name: unit for name in columns if name.lower() in meant} if unit else {}
+            for meant, unit in _statements(comment):
+                self.of_column |= {name: unit for name in columns if name.lower() in meant}
 
     def by_kind(self) -> dict[str, tuple[str, ...]]:
         with self._lock:

@@ -18,7 +18,9 @@ _NUMERIC = re.compile(r"\s*[-+]?([.,]?[0-9]|nan\s*$|inf\s*$)", re.IGNORECASE)
 
 _NUMBER = re.compile(r"\s*[-+]?([0-9]+[.,]?[0-9]*|[.,][0-9]+)([eE][-+]?[0-9]+)?\s*")
 # Not the sign in `Run #`, `PMT #1` or `n#hits`, or one in quotes.
-_COMMENT = re.compile(r'"[^"]*"|(?<=[^\s#])([,;|]?\s*)(?:(?<=[\s,;|])#+(?=[^\W\d])|#+ +(?=[^\s,;|]))')
+_COMMENT = re.compile(
+    r'"[^"]*"|(?<=[^\s#])([,;|]?\s*)(?:(?<=[\s,;|])#++(?!\d* *(?:$|[,;|\t]))|#+ +(?=[^\s,;|]))'
+)
 _MOST_SIGNS = 8  # In the headings before a comment.
 
 

@@ -72,6 +72,10 @@ def _input(source: Source, index: int, options: ReadOptions) -> Input:
     needed, typed = {*KINDS, *options.inputs()}, units_in(source.schema)
     columns = {}
     for field in source.schema:
+        if not (source.stated or typed) and (
+            pa.types.is_integer(field.type) or pa.types.is_floating(field.type)
+        ):
+            continue
         whole = identifier(field.name)
         stated = source.stated.get(whole, Stated()).in_unit(typed.get(whole, ""))
         if mentions and field.type != pa.string():  # Dates have no unit.

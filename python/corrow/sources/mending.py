@@ -13,8 +13,9 @@ _MOST_TRIES = 64
 
 
 def advice(inputs: Sequence[Input], steps: Assignments) -> str:
-    """The options that take the place of those for the same columns. Empty if none are found."""
+    """The options that take the place of those for the same columns. Empty if that needs a guess."""
     mended, faults = list(steps), faults_of(inputs, steps)
+    at_first = [each for each in faults if each.about != "origin"]
     for _ in range(_MOST_TRIES):
         if not (left := _of_units(faults)):
             break
@@ -25,10 +26,24 @@ def advice(inputs: Sequence[Input], steps: Assignments) -> str:
                 break
         else:
             return ""
+    if not all(_keeps_its_sense(inputs[each.place], each, steps, mended) for each in at_first):
+        return ""
     for fault in {each.target: each for each in faults if each.about == "origin"}.values():
         mended = _with_origin(inputs, mended, fault)
     changed = {name for name, value in mended if (name, value) not in steps}
     return " ".join(f"--set '{name} = {value}'" for name, value in mended if name in changed)
+
+
+def _keeps_its_sense(own: Input, fault: Fault, steps: Assignments, mended: Assignments) -> bool:
+    """A large factor that is left may have been meant to convert. And a date must stay what it was."""
+    before, after = (follow(own.columns, each, own.source)[fault.target] for each in (steps, mended))
+    old, new = (
+        {each for terms in value for each in origins.offsets(terms) if origins.is_date(each)}
+        for value in (before, after)
+    )
+    measure = measure_of(own.columns[fault.column].units_of(KINDS.get(fault.target, ""))[0])
+    scales = (abs(term.scale) for terms in after for term in terms if fault.column in dict(term.columns))
+    return old <= new and (not measure or all(measure[1] <= 2 * each <= 4 * measure[1] for each in scales))
 
 
 def _of_units(faults: list[Fault]) -> set[tuple[str, str]]:
@@ -61,33 +76,23 @@ def _with_unit(inputs: Sequence[Input], steps: Assignments, fault: Fault) -> Ite
                     yield _replaced(steps, at, before.start(), found.end(), "")
             elif re.match(r"\s*\*(?!\*)", found.string[found.end() :]):
                 yield _replaced(steps, at, *found.span(), new)
+    # A pedestal or a limit beside the column could be in the file's unit, or in the index's.
+    own = inputs[fault.place]
+    terms = (term for each in follow(own.columns, steps, own.source)[fault.target] for term in each)
+    if any(term.scale and not term.columns and not term.power_of(kind) for term in terms):
+        return
     for at, (name, value) in reversed([*enumerate(steps)]):
-
-        def scaled(found: re.Match[str], name: str = name) -> str:
-            if (found["name"] or "").strip("`") != fault.column:
-                return found[0]
-            before, after = found.string[: found.start()].rstrip(), found.string[found.end() :].lstrip()
-            is_bare = re.search(r"\b(?!(where|abs|min|max|sqrt)\b)\w+\(", before) and KINDS.get(name) == kind
-            product = f"{found[0]} * {number if is_bare else quantity}"
-            return f"({product})" if before.endswith(("/", "%", "**", "~")) or after[:2] == "**" else product
-
-        # A limit, a mask or a pedestal beside the column is in the file's unit, and must stay so.
-        if not _has_bare_operand(value):
-            yield _replaced(steps, at, 0, len(value), TOKEN.sub(scaled, value))
-        elif name == fault.target:
-            yield _replaced(steps, at, 0, len(value), f"({value}) * {quantity}")
-
-
-def _has_bare_operand(value: str) -> bool:
-    """A number other than 0 that has no unit and is no factor."""
-    return any(
-        factor.number
-        and not factor.kind
-        and not value[: found.start()].rstrip(" -").endswith(("*", "/"))
-        and not re.search(r"\bsource *[<=>]+ *$", value[: found.start()])
-        and not value[found.end() :].lstrip().startswith(("*", "/"))
-        for _, found, factor in _numbers([("", value)])
-    )
+        uses = [found for found in TOKEN.finditer(value) if (found["name"] or "").strip("`") == fault.column]
+        for found in uses if len(uses) == 1 else ():
+            head, tail = value[: found.start()].rstrip(), value[found.end() :].lstrip()
+            if (
+                head.endswith(("/", "**", "~"))
+                or tail.startswith(("**", "//"))
+                or re.search("[%&|]|<<|>>", value)
+            ):
+                continue
+            is_bare = re.search(r"\b(?!(where|abs|min|max)\b)\w+\(", head) and KINDS.get(name) == kind
+            yield _replaced(steps, at, *found.span(), f"{found[0]} * {number if is_bare else quantity}")
 
 
 def _with_origin(inputs: Sequence[Input], steps: Assignments, fault: Fault) -> list[tuple[str, str]]:

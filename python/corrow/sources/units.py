@@ -22,6 +22,9 @@ _WORDS |= {"^mega": "m", "^giga": "g", "^tera": "t", "electronvolts?$": "ev"}
 KINDS = {"time": "time", "saved_time": "time", "energy": "energy", **dict.fromkeys("xyz", "length")}
 NUMBER = r"(?:[0-9][0-9_]*\.?[0-9_]*|\.[0-9]+)(?:[eE][-+]?[0-9]+)?+"
 _RATES = {"Hz": "s", "kHz": "ms", "MHz": "us", "GHz": "ns"}
+# Those that an expression lacks.
+_OTHERS = {"inch(es)?": "25.4 mm", "ft|feet": "304.8 mm", "dm": "10 cm", "microns?": "1 um", "nm": "1e-3 um"}
+_OTHERS |= {"fs|femtoseconds?": "1e-3 ps", "mins": "1 min", "hrs?": "1 h", "weeks?": "7 d", "PeV": "1e3 TeV"}
 _SINCE = re.compile(r"(?i)\s+(?:since|after|from|ref)\s+|\s*@\s*")  # As UDUNITS spells it.
 _IN_HEADING = re.compile(r"(.*\S)(?:\s*[(\[](?:in )?([^()\[\]]+)[)\]]|(?:\s*/\s*| in )([^/()\[\]]+))\s*")
 
@@ -92,11 +95,11 @@ def unit_of_expression(name: str) -> tuple[str, Fraction, int]:
 
 
 def one_of(stated: str, kind: str) -> str:
-    """The quantity that converts from that unit, or an example if it is none of that kind."""
+    """The quantity that converts from that unit, or a blank to fill if it is none of that kind."""
     number, unit = _parted(stated)
     if unit and kind_of(unit) == kind:
         return f"{float(number):g}e-3 eV" if unit == "meV" else f"{number} {unit}"
-    return {"time": "4 ns", "energy": "0.5 keV", "length": "2 cm"}[kind]
+    return {"time": "ITS_SIZE * 1 ns", "energy": "ITS_SIZE * 1 keV", "length": "ITS_SIZE * 1 mm"}[kind]
 
 
 def name_and_unit(heading: str) -> tuple[str, str]:
@@ -108,5 +111,7 @@ def name_and_unit(heading: str) -> tuple[str, str]:
 
 
 def _parted(stated: str) -> tuple[str, str | None]:
+    stated = re.sub(r"(?i)(?<=eV)_?(ee|nr|/c(\^?2)?)$", "", stated.strip("[]() "))
+    stated = next((size for name, size in _OTHERS.items() if re.fullmatch(name, stated, re.I)), stated)
     found = re.fullmatch(r"([0-9]*\.?[0-9]+(?:[eE][-+]?[0-9]{1,2})?)[ *]*(\D+)", stated)
     return (found[1], known_unit(found[2])) if found else ("1", known_unit(stated))
