@@ -32,10 +32,11 @@ arrow::Status search(const std::vector<std::string>& arguments) {
       ARROW_ASSIGN_OR_RAISE(auto chunk, stream->Next());
       if (!chunk.data) return arrow::Status::IOError("the stream ended before it was done");
       print(*chunk.data);
-      // With these two, any node goes on from here.
+      // With these, any node goes on from here.
       const auto note = nlohmann::json::parse(chunk.app_metadata->ToString());
       request["snapshot"] = note["snapshot"];
       request["cursor"] = note["cursor"];
+      if (note.contains("friends")) request["search"]["friends"] = note["friends"];
       if (note.value("done", false)) return arrow::Status::OK();
     }
   });

@@ -112,7 +112,9 @@ class Snapshot:
 
     def search_between(self, start: int, end: int, search: Json) -> Result:
         """Those whose prompt also lies in these times, which may hold no event."""
-        return self._result(self._query(narrowed(search, None, [[start, end]], None)), hints=False)
+        key = "prompt_times" if search.get("scope_of") == "both" else "times"
+        within = narrowed({"times": search.get(key)}, None, [[start, end]], None)["times"]
+        return self._result(self._query(search | {key: within}), hints=False)
 
     def final_until(self, /, **search: Any) -> int:
         """Later appends can't change this search's pairs whose prompt is before it."""

@@ -8,6 +8,7 @@
 #include "search/outputs/narrowing.h"
 #include "search/outputs/output.h"
 #include "search/outputs/run_tables.h"
+#include "search/spec/scope.h"
 #include "search/sweep/sweep.h"
 
 namespace corrow {
@@ -131,7 +132,7 @@ Json Search::report(const Tally& total) const {
       {"count", total.at(kCountKey)},
       {"entries", picks ? std::ssize(*picks) : total.at(kEntriesKey) + state_->entries_passed_over()},
       {"watermark", plan.timeline->watermark},
-      {"final_until", shifted(plan.timeline->watermark, -plan.needs.reach.high)},
+      {"final_until", shifted(end_of_runs(*plan.timeline), -plan.needs.reach.high)},
       {"warnings", plan.search().warnings}};
   state_->output->report(total, report);
   return report;

@@ -8,6 +8,7 @@
 #include "snapshots/losses.h"
 #include "snapshots/request.h"
 #include "snapshots/tags.h"
+#include "snapshots/taken_back.h"
 #include "snapshots/write_limits.h"
 
 namespace corrow::dataset {
@@ -190,7 +191,14 @@ Json Snapshots::runs(const Caller& caller, const Json& request) {
     for (Json& run : runs)
       describe_addition(version_of(view, snapshot.table->find(run["run"])->id)->addition(), run);
   }
-  return {{"runs", std::move(runs)}};
+  Json answer = {{"runs", std::move(runs)}};
+  if (!has(request, "taken_back") || !request["taken_back"].get<bool>()) return answer;
+  Json& list = answer["taken_back"] = Json::array();
+  for (const auto& [revision, time, before] :
+       times_taken_back(context_.catalog.view(), dataset_of(request), snapshot.id.revision))
+    list.push_back(
+        {{"revision", revision}, {"start", time.start}, {"end", time.end}, {"before", before.text()}});
+  return answer;
 }
 
 Json Snapshots::losses(const Json& request) {

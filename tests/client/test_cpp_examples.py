@@ -49,6 +49,32 @@ def test_the_writer_resumes_a_run_and_the_search_finds_its_pairs(db, cluster, da
     assert refused.returncode == 1 and "enregy" in refused.stderr
 
 
+class BreakingGateway(flight.FlightServerBase):
+    """Its first stream ends early. It keeps the request that resumes it."""
+
+    def __init__(self, identity):
+        certificates = [(identity.certificate.encode(), identity.key.encode())]
+        super().__init__("grpc+tls://127.0.0.1:0", tls_certificates=certificates)
+        self.request = None
+
+    def do_get(self, _context, ticket):
+        self.request = json.loads(ticket.ticket)
+        if "cursor" in self.request:
+            raise refusal("input", "kept")
+        schema = pa.schema({"prompt_run": pa.uint32(), "prompt_event": pa.uint64(), "dt": pa.int64()})
+        note = encode({"snapshot": "ID", "cursor": "5.0", "friends": ["mine@ID"]})
+        return flight.GeneratorStream(schema, [(pa.RecordBatch.from_pylist([], schema), pa.py_buffer(note))])
+
+
+def test_the_search_resumes_with_the_same_friends(tmp_path):
+    authority = new_authority("test")
+    (tmp_path / "search.toml").write_text(SEARCH_TOML + 'friends = ["mine"]\n')
+    with BreakingGateway(issue(authority, 0, "127.0.0.1")) as gateway:
+        Config([f"127.0.0.1:{gateway.port}"], "token", authority.certificate).write(tmp_path / "client.toml")
+        run("example_search", tmp_path / "client.toml", "main", tmp_path / "search.toml")
+    assert (gateway.request["cursor"], gateway.request["search"]["friends"]) == ("5.0", ["mine@ID"])
+
+
 class HoldingGateway(flight.FlightServerBase):
     """It keeps a request to open a run, and ends the writer. It passes any other action on."""
 

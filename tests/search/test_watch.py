@@ -122,6 +122,20 @@ def test_a_trim_is_told_and_the_time_after_it_is_watched_again(db, is_overtaken)
         assert prompts([next(watch)]) == list(range(9, 27, 3))
 
 
+@pytest.mark.parametrize("is_overtaken", [False, True])
+def test_a_bare_time_from_before_a_trim_resumes_at_the_trim(db, is_overtaken):
+    rows = events(pairs=9)
+    since = db.open_run(1).append(rows[:9], until=T0 + HOUR).final_until(**SEARCH)
+    assert db.trim(1, T0 + 25 * MS).final_until(**SEARCH) == since - HOUR + 25 * MS
+    later = rows[9:].drop_columns("run")
+    db.open_run(2).append(later, since=T0 + 25 * MS, until=T0 + (2 * HOUR if is_overtaken else 100 * MS))
+    with pytest.warns(UserWarning, match="taken back"):
+        assert prompts([next(db.watch(since=since, **SEARCH))]) == list(range(9, 27, 3))
+    if is_overtaken:
+        with pytest.warns(UserWarning, match="recorded again"):
+            db.watch(since=since - MS, **SEARCH)
+
+
 def watching(cluster, dataset, tmp_path):
     (tmp_path / "search.json").write_text(json.dumps(SEARCH))
     return subprocess.Popen(

@@ -186,6 +186,14 @@ Nanos end_of_events(const Timeline& timeline, const Timeline::Segment& last) {
   return timeline.runs[last.run].live ? timeline.watermark : shifted(last.stored.last_time, 1);
 }
 
+Nanos end_of_runs(const Timeline& timeline) {
+  std::optional<Nanos> end;
+  if (!timeline.segments.empty()) end = end_of_events(timeline, timeline.segments.back());
+  for (const Timeline::Run& run : timeline.runs | std::views::reverse)
+    if (!run.recorded.empty()) return std::max(run.recorded.back().end, end.value_or(kAllTime.start));
+  return end.value_or(0);
+}
+
 std::optional<uint32_t> run_number(std::string_view text) {
   while (text.starts_with(' ')) text.remove_prefix(1);
   while (text.ends_with(' ')) text.remove_suffix(1);

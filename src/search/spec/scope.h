@@ -30,4 +30,7 @@ std::vector<Interval> event_spans(const Timeline& timeline);
 // The end of that interval, given the run's `last` segment.
 Nanos end_of_events(const Timeline& timeline, const Timeline::Segment& last);
 
+// No append can bring an earlier event. It is the watermark, unless time has been taken back; 0 without runs.
+Nanos end_of_runs(const Timeline& timeline);
+
 }  // namespace corrow
