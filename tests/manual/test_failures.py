@@ -1,0 +1,31 @@
+"""A failing `./dev test` ends with the tests that failed, and why."""
+
+import subprocess
+import sys
+
+from tools.failures import summary
+
+FAILS = "[ RUN      ] A.Sound\n[       OK ] A.Sound\n[ RUN      ] A.Wrong\nchatter\na.cc:3: Failure\n1 is not 2\n"
+CRASHES = "[ RUN      ] B.Crashes\nits last words\n"
+
+
+def test_the_summary_has_each_failed_test_and_its_assertion(tmp_path):
+    (tmp_path / "test_two.py").write_text("def test_sound(): pass\ndef test_wrong(): assert 3 == 4\n")
+    subprocess.run([sys.executable, "-m", "pytest", "--junitxml", "python.xml"], cwd=tmp_path)
+    with (tmp_path / "CTestTestfile.cmake").open("w") as listed:
+        for name, output, status in [("fails", FAILS, 1), ("crashes", CRASHES, 1), ("passes", "", 0)]:
+            (tmp_path / name).write_text(output)
+            print(f'add_test({name} sh -c "cat {name} && exit {status}")', file=listed)
+    subprocess.run(["ctest"], cwd=tmp_path)
+
+    reports = [tmp_path / name for name in ["python.xml", "Testing/Temporary/LastTest.log", "never-ran.xml"]]
+    assert [line.strip() for line in summary(reports)] == [
+        "FAILED test_two::test_wrong",
+        "test_two.py:2: AssertionError",
+        "assert 3 == 4",
+        "FAILED fails: A.Wrong",
+        "a.cc:3: Failure",
+        "1 is not 2",
+        "FAILED crashes: B.Crashes",
+        "its last words",
+    ]
