@@ -161,3 +161,109 @@ No fault test has looser limits or timing, another workload or another seed. Two
 | Work that multiplies can be abandoned | Its classes now ask for 200 events | The same assertion, on more work |
 | A shuffled run is not read again | It runs without a cache | As strict: a cache could hide rereading |
 | A watcher's look asks no voter (new) | Its timeout went from 10 to 60 s | As strict: the other voters are dead |
+
+## The fourth check: overload, rot, full disks and power cuts
+
+*This was written for [the patches that followed 0.7.0](../experiments/after-0.7.0/README.md), which are not applied.*
+
+This was made by someone who wrote none of the product, with the earlier checks' models. Several clusters shared one busy machine, so answers were judged and not times.
+Full and slow disks, wrong clocks and the dropping of unsynced writes are those of `tests/faults`.
+
+**On the final code, `eedea061`, 62,188 calls under 297 faults gave no wrong answer and lost no write.** 9.7 million rows and 7.8 million records were compared.
+Five more runs [did not end](#the-runs), and are not counted. On earlier code the check found one wrong answer, which has been mended.
+
+### The promises
+
+They were listed afresh from the manual. Those marked + had been in no earlier check of this release.
+
+| Promise | Checked by |
+|---|---|
+| An acknowledged write survives two machines, and every address resolves | The bytes of records throughout, and all of `latest` at the end |
+| A search is exact and repeatable, whatever skims, pieces, heads and hedges it uses | Brute force on new and old snapshots: rows, counts, cut flows, histograms, sweeps and live times; + `events` and `why` |
+| `latest` holds all that was acknowledged or seen | A reader for each node, while voters and relays fail |
+| A swap, deletion or addition is atomic; what is kept stays; a quota holds | Writers that race readers, tags and each other |
+| No answer is partial, and failures give only retryable errors | Every call |
+| + Overload costs time or a refusal, and never an answer | Twelve users who send whether or not they are answered, beside a live run and its watchers. Nodes were paused, killed, emptied or given a tenth of their time |
+| + Rotten bytes are never served, and are mended | Flipped bits, noise and misplaced bytes in every segment and pack of two nodes, or only where the skims lie. Nothing was undone: the bytes had to leave the disks before other nodes were struck |
+| + A segment that is damaged on every holder is put together | Each node lost other blocks |
+| + Full, slow and failing disks and wrong clocks lose nothing | One or two at a time, and all disks full at once |
+| An emptied disk is rebuilt | Disks were wiped while off, and emptied or cut short under running nodes |
+| A power cut of all nodes loses nothing | Cuts with syncs under way, up to two old or empty disks, and more kills during the start; + with friends, deletions and watchers |
+| A restore keeps writes, ids, friends and deletions, and late batches come back | As in the third check, but after a power cut |
+| `watch` gives each final pair once, in order | As in the second check |
+| + A null fails a bare cut | Sparse bools and integers in cuts, classes, vetoes, nears and `where` |
+| + Additions merge, in any types, and of two that clash one is refused | Four rival jobs; types drawn for each run and call |
+| + A friend follows its events, and its tag holds them | Two friends, through appends, trims, reprocessings, reverts, deletions and expiries |
+| + A removed user is refused | Through every node, also one that is cut off |
+| An upgrade can go back until it is finalised | All seven nodes of 0.6.2 moved on, + all went back, all moved again, and it was finalised and converted, under faults; + half of the clients were of 0.6.2 |
+
+### Findings
+
+**A friend's column that had been added in two types lost values** (mended in `004be27f`). A search saw most values of the narrower type as null, and so missed events, with no fault at all.
+It also hit a column whose type differed between runs, and an integer used as `position`. Nothing stored was harmed.
+The rival jobs showed it in their first round, only because each drew its own type. The earlier checks had added nothing but `float32`.
+With drawn types, 356 of 1,056 answers were wrong on `298c2e90`, and none of 896 on `b59cae5c`.
+
+**The collapse under overload shows on eight local nodes.** On `9a86685f`, 6,820 calls were taken for lost in 2,805 searches. All 226 answers to the flood were right.
+
+**Large fetches hold the scrub back for up to five minutes,** since it starts with that much saved up. Rot that nobody read was still there after 120 s of them. That is by design,
+so the check now rests from large fetches while it waits, and the rot is then gone within about half a minute.
+
+### That the check can fail
+
+| Fault, in a scratch copy | Showed as |
+|---|---|
+| A hedged reply counts twice | Wrong counts and cut flows under overload |
+| A holder checks no checksum | Errors that were not retryable, at the first rot |
+| A write to a full disk is acknowledged | Data that was never mended, with a status of -1 machines to spare |
+| The sync comes 1 s after the acknowledgement | The same, after a power cut |
+| A bare null is true, as on `9a86685f` | 19 wrong answers in 25 s |
+
+**Wrong guesses.** Two earlier plants only hid a full disk's error from the layer above. Neither lost anything. In the second, nodes saw that their files' sizes were wrong, and moved the writes.
+Two runs flagged friends on `51d16998` because the model took its new columns for coordinates.
+
+### The runs
+
+| Aim, on `eedea061` | Nodes | Faults | Calls |
+|---|---|---|---|
+| Overload: twice, and with heads | 8; 8; 27 | 21; 7; 15 | 827; 1,754; 1,062 |
+| Rot: in copies, in every copy, and in coded packs. In all 1,415 fragments | 6; 6; 12 | 8; 1; 12 | 1,685; 1,118; 1,470 |
+| Full, slow, failing and emptied disks, and clocks | 12 | 27 | 3,308 |
+| Power cuts of all nodes | 7 | 3 | 1,682 |
+| Two restores | 8 | 6 | 3,247 |
+| The upgrade, in 21 moves | 7 | 16 | 11,041 |
+| Friends: rivals and nulls; types; following their events | 7; 5; 5 | 14; 3; 2 | 1,679; 448; 475 |
+| `latest`; relays, `watch` and quotas | 7; 12 | 22; 31 | 5,042; 7,665 |
+| The engine; a burst in pieces; bursts in small segments; heads | 10; 10; 28; 36 | 16; 16; 19; 24 | 1,555; 871; 1,024; 13,356 |
+| Large fetches; owners, takeovers and live times | 12; 12 | 16; 18 | 612; 2,267 |
+
+Three restores that lacked 7 of 12 machines also kept all 428 acknowledged batches.
+
+Most of these ran at a load of 700 to 1,000 on 32 cores. That starved the clients, so only the second run of overload was a flood: 84 searches a second were sent, and 1.5 answered.
+These five gave no wrong answer as far as they got, but had no final reading:
+
+| Run | What happened | With the same seed |
+|---|---|---|
+| `latest`, relays, friends | The catalog did not heal in 150 s. These three send all traffic through proxies, which shared one session's CPU with all clients. Those measured had run for 2 s and waited for 130 | With the clients in sessions of their own, each held. Those runs are in the table |
+| Late batches | It was cut off after 480 s, in its first restore | The three restores above |
+| **A flood on 27 nodes that shared three busy cores** | Only 21 of 4,135 searches were answered. The rest got retryable errors, mostly that no node answered within their 1 to 4 s. A minute after the last fault, still under the flood, the status had not shown it healed, and the run was cut off | Not repeated. So the cure of the collapse is not shown at nine nodes a core |
+
+Not covered: real machines and disks, and over 36 nodes; segments of over 200,000 rows; unsynced writes of etcd, and rot in its files, in frames' headers or in tables; the reserve, which needs a disk that is really small;
+drains, write-offs and recoding; a trim under `watch`; a friend's late additions; loading from files; etcd 3.5; and every promise of time.
+
+### Changes to the tests, read again
+
+Those from `4c1d886` to `8c1e2ece` had had only one reader. No test of 0.6.2 got a looser limit or timing, or another seed. The first check's table holds, but for these:
+
+| Test | What it lost | Now |
+|---|---|---|
+| `drawn_restores_test.cc`, which was new | Seeds 1 to 12 became 1 to 3, 12 and 18. It came to accept a doubt that keeps a rival batch apart | Seeds 1 to 12 pass on `9a86685f`, in 48 cases. They took 519 s on busy cores, so the suite has not got them back |
+| `vigil_test.cc`, which was new | Three pings a node became 3.2 | By design, for a node that can call no voter |
+
+From `810241ae` to `eedea061`, the only change to the fault tests is two more planted bugs. Three unit tests changed:
+
+| Test | Change | As strict? |
+|---|---|---|
+| `TheGatewayCallsOneNodeOfEachBranch` | Exactly 3 calls to heads became 3, plus at most the repeated calls | Yes, if none is repeated. Hedges now go by way of heads |
+| `SearchesOfHoursShutNobodyOut` | Its old searches now have work behind them | Narrower, by design. A new test holds that searches which have only waited do count |
+| `HasEachNodeRecordItsVolumesSizesInOneCommit` | Repair is held back while all nodes start, as in the test before it | Yes for its subject: the limit is the same, and commits of repairs had been counted too |

@@ -4,6 +4,8 @@ The question was whether the new engine holds a p99 of 0.25 s at 50 searches a s
 The method and the last build's figures are at the end. Both clusters ran side by side for under 40 minutes, for 161 core-hours, while the engine was still changing.
 Every run was made once. No profile was taken on the machines, so causes below rest on counters.
 
+Later runs have their own files: [a billion entries on 240 machines](a-billion-entries.md), and [95 billion on 499](full-size.md), which took 481 core-hours with its rehearsal on twelve.
+
 ## The plan was wrong about the disk
 
 We planned 176 million entries a machine on 12, and 142 million on 240, from 37 bytes and three copies. From 12 nodes on the index has four copies.

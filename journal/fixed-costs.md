@@ -54,3 +54,31 @@ The tree was not built. A gateway spends 37 µs on a node and 1.1 µs on a segme
 spend 2 ms, for one more round trip of 2 ms. That would gain about 35 ms a search on machines of one core, and no capacity. But a lost branch
 would take the finished work of 22 nodes with it, and each level needs its own ledger and hedging. More than half of the gain is the walk, which
 could be kept from search to search without a tree. Try that first, if a run at full size shows the gateway in the way.
+
+## Planning
+
+*This was written for [the patches that followed 0.7.0](../experiments/after-0.7.0/README.md), which are not applied.*
+
+On 18 million entries, making and freeing plans was a third of a standard search's CPU. A plan took 0.75 ms, or 1.15 ms from cold caches. By `experiments/index/plan_bench` under Callgrind,
+for ten standard searches of detector 58206, seed 851628745:
+
+| | Million instructions a plan |
+|---|---|
+| Before | 3.28 |
+| No set of strings for an expression's inputs, no messages made in case of an error, and fewer calls in the lexer | 2.65 |
+| The coarse plan and the open pairs' cuts are made at their first use | 1.96 |
+
+The last step serves a gateway, and a node that reads only picked rows. A node that searches skims still pays about the second figure.
+
+A node also planned anew for every call: each 64 kB of rows, each half second of work, and each roster. It now keeps the plan if it leaves work undone or gives a roster, up to 50 ms of planning in all.
+That was not timed apart. With all three, 1,000 events by a cut went from 39 and 41 ms to 32 and 29, and with an interval each from 83 and 88 to 82 and 62, at a load of 140 to 200.
+The benchmark, on four detectors of seed 279547936, gave 40 to 57 ms for the dearest wording, and 13 to 24 for `events=`. **The target of 20 ms is missed.**
+
+**One event still costs 2.4 to 5.9 ms there, against 2.** Plans and the search were an eighth of its profile. Most of the rest is gRPC, TLS and the nodes' idle work.
+The benchmark's odd figures of 18 to 41 ms are probably its meter's. That charges the last piece of work with any 40 ms in which the idle nodes happen to be busy,
+and it charged 25 of 150 calls that did nothing with 34 ms or more. The meter was left as it is.
+
+| Not built | Why |
+|---|---|
+| Compiling each role's cut at its first use | A fifth of what is left, but compiling is also what refuses a bad cut |
+| JSON objects that move their members when they grow | Each growth now copies all that lies below, a third of reading 1,000 picks. That is 0.3 ms |

@@ -35,6 +35,22 @@ on 146273, the rows tested fell from 0.36 to 0.08 of all.
 - **Falling back on the sketch is the cliff.** Bi-Po and low thresholds do so on half of the detectors. But [giving pairs the room of the longest list](../experiments/index/more-room-for-pairs.patch) changed 30 such figures by 0.90 to 1.38, and their median by nothing.
   A box that holds such a search has a tenth of the rows, and its pairs are mostly results, which cost the same either way.
 
+## Dead places
+
+*This was written for [the patches that followed 0.7.0](../experiments/after-0.7.0/README.md), which are not applied.*
+
+On real machines, six of the eight dearest searches had a veto near a neutron, over a second or so. It drops nearly all of a shower's pairs, but each was formed and then looked around.
+Now a few of the vetoing events are held against the crowd, 64 entries at a time, and take out those that surely lie within the radius.
+
+Two binaries ran at once on one core, with 200 new standard searches of one shower. Every count agreed.
+
+| | The mean of all, ns a row | The searches that gain most |
+|---|---|---|
+| Of prompts | 9.6 -> 8.7 | 52 -> 18; 44 -> 14; 62 -> 29 |
+| And of delayed events, against none, on a busier machine | 12.0 -> 9.8 | Those with a veto around the delayed event alone: 45 -> 26; 34 -> 26 |
+
+A few cheap searches took up to 1.8 times as long, which is also about the noise of a single search there. The dearest of all have no such veto, and gain nothing. Tubes around tracks were not tried, since they leave most of a shower alive.
+
 ## What is left
 
 A quarter of the standard searches have no isolation veto, and find up to 640,000 pairs in one shower. They take 85% of its time, at about 300 ns a result. Most of that is a long row of short passes, and the pairs within two steps of the grid from the radius, which need exact values.
@@ -43,3 +59,4 @@ The ideas not tried are to judge isolation by lags, 64 entries at a time, and a 
 ## Tests
 
 `Showers.ChangeNoAnswer` and the older property tests caught nine of ten planted bugs. The tenth lets a look in place pass the watermark, which no window of a search reaches.
+Those of dead places caught five of eight. One that passed changes nothing that a search can ask. The other two each drop one of two guards for positions off the grid, even after the test got such positions.

@@ -31,7 +31,7 @@ Flushing each line of a watch, and resuming at the next prompt, was not built: `
 
 ## A second reading of late copies
 
-`late_copy.cc` and `late_additions.cc` were read for ways to lose an acknowledged write. Two remote cases came of that. Neither was reproduced.
+`late_copy.cc` and `late_additions.cc` were read for ways to lose an acknowledged write. Two remote cases came of that. Both were [later reproduced and fixed](late-gaps.md#two-cases-that-a-reading-suspected).
 
 - `was_refused` tests a try's event numbers against the last batches, though those may never have been acknowledged. With over two machines lacking, an acknowledged batch could so be dropped without a doubt.
   That needs a writer who took over and numbered events anew, sent batches ahead, and whose batch before is on no disk.

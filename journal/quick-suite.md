@@ -23,6 +23,20 @@ Now each worker starts a session, and the fault tests have a smaller pool. Both 
 **Precompiled headers** took two files from 11.5 and 13.9 s to 8.8 and 10.6 s, for a header of 260 MB in each build, which clang-tidy can't use. Declaring libstdc++'s prebuilt
 formatter gained nothing on those files. Neither was kept.
 
+## Where the 31 minutes go
+
+*This was written for [the patches that followed 0.7.0](../experiments/after-0.7.0/README.md), which are not applied.*
+
+These are from the logs of whole runs on 32 cores. The last row is from two runs of that stage on a busy machine.
+
+| Stage | Seen | Outcome |
+|---|---|---|
+| C++, 778 s | TSan's shards add up to 8,146 s on 11 slots, so the best order would take 741 s | Left. Only more tests at once would shorten it, and that has failed before |
+| Python, 669 s | In one run eight workers ended within 50 s of each other, and one 100 s after them. Its folders fit `test_drawn.py`, which it began after 166 s | That file starts first, and its compilers are niced. The fault tests take 558 s, so this gains at most 110 s. No whole run has measured it |
+| Timed, about 300 s | The upgrade took 399 and 427 s, and the other 37 tests about 170 s together. It has 23 restarts of 12 s each, and then 120 s of checking | Left. Starting it first would put its load beside all the others |
+
+A precompiled `event_loop.h` gave the same libraries, and took a search's loop from 5.2 to 4.2 s, the general one from 6.3 to 4.7, and a term from 2.1 to 0.8. It has 105 MB, and was not kept.
+
 ## Old segments without an old release
 
 Six fault tests needed 0.4.0, to write segments that are then converted under faults. A fixture would have lost the writes and swaps that go on in the same dataset. So the writer of

@@ -62,3 +62,9 @@ just as a node stopped, and otherwise at most 0.53 s. With the gate taken out of
 
 The stand-in for the next release compiles three patched files and links them ahead of the libraries, in 12 s. A copy of the tree, as for
 planted bugs, is as quick only while the compiler's cache holds everything.
+
+## Installing the client of 0.7.0
+
+The suite installs a wheel and a git URL beside the pinned libraries, on Python 3.11. Once, an sdist, a wheel built from it and a `git+file://` URL each went into a new environment
+with only the five dependencies, from conda-forge: Python 3.14.8, NumPy 2.5.5, pyarrow 23.0.1. Each searched, fetched and loaded on a cluster, and found the same 664 pairs.
+pip has not fetched those dependencies itself, and no later pyarrow was tried.
