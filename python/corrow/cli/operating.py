@@ -35,7 +35,7 @@ def register(commands: Commands) -> None:
         "--undo", action="store_true", help="repair it after all, from a disk that has turned up"
     )
 
-    commands.add("finalise", finalise).add_argument("release", metavar="RELEASE", help="such as 0.7.0")
+    commands.add("finalise", finalise).add_argument("release", metavar="RELEASE", help="such as 0.8.0")
 
     users = commands.group("user", "Add, remove and list users.")
     parser = users.add("add", add_user)
