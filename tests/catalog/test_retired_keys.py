@@ -3,7 +3,6 @@
 import shutil
 import socket
 import ssl
-import subprocess
 import tomllib
 from contextlib import suppress
 from unittest import mock

@@ -5,7 +5,9 @@ import sys
 
 from tools.failures import summary
 
-FAILS = "[ RUN      ] A.Sound\n[       OK ] A.Sound\n[ RUN      ] A.Wrong\nchatter\na.cc:3: Failure\n1 is not 2\n"
+FAILS = (
+    "[ RUN      ] A.Sound\n[       OK ] A.Sound\n[ RUN      ] A.Wrong\nchatter\na.cc:3: Failure\n1 is not 2\n"
+)
 CRASHES = "[ RUN      ] B.Crashes\nits last words\n"
 
 
