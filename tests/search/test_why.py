@@ -8,6 +8,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from bench.harness.processes import cpu_seconds
 from tests import reference
 from tests.reference.why import why
 
@@ -203,3 +204,44 @@ def test_a_friends_column_has_its_reason_too(snapshot, cluster, dataset):
     assert rows(found, "selected", "clause", "other_event") == [(True, None, 2), (False, "psd > 0.5", 9)]
     stricter = snapshot.search(**search | {"delayed": "psd > 0.95"})
     assert snapshot.search(**search).compare(stricter).lost["clause"].to_pylist() == ["psd > 0.95"]
+
+
+@pytest.mark.parametrize("lacks", ["table", "column", "friend"])
+def test_the_scope_is_the_reason_in_a_run_that_could_not_be_searched(cluster, db, lacks):
+    def run(number, **more):
+        return {
+            "time": T0 + (10**7 * number + np.arange(2)) * US,
+            "run": [number] * 2,
+            "event": [0, 1],
+        } | more
+
+    db.load(run(1, psd=[1.0, 1.0]))
+    scores = {"run": [1, 2], "event": [0, 0], "score": [1.0, 1.0]}
+    friend = cluster.connect(f"{db.dataset}.mine").add_columns(scores, of=db.load(run(2)))
+    db.delete(2, yes=True)
+    snapshot, pairs = db.load(run(2)), {"window": ["0 ns", "1 ms"]}
+    cuts = {
+        "table": {"prompt": "scale > 1", "tables": {"scale": {"by": "run", "values": {1: 1.01}}}},
+        "column": {"prompt": "psd > 0.5"},
+        "friend": {"prompt": "score > 0.5", "friends": [friend]},
+    }
+    search = pairs | cuts[lacks] | {"runs": [1]}
+    assert snapshot.why([[1, 0], [2, 0], [2, 7]], **search)["step"].to_pylist() == [None, "prompt", "missing"]
+    assert snapshot.search(**pairs).compare(snapshot.search(**search)).lost["clause"].to_pylist() == ["runs"]
+
+
+def test_a_wide_window_costs_little_more_than_its_search(make_cluster):
+    cluster, rng, rows = make_cluster(), np.random.default_rng(0), np.arange(500_000)
+    columns = {"energy": rng.uniform(0, 10, len(rows)), "psd": rng.random(len(rows))}
+    snapshot = cluster.connect().load(
+        {"time": T0 + rows * 1000 * US, "run": rows * 0, "event": rows} | columns
+    )
+    search = {"prompt": "energy > 9.98", "delayed": "energy < 0.001", "window": ["0 ns", "200 s"]}
+    start = cpu_seconds(cluster)
+    wide, tight = (snapshot.search(**search, where=f"prompt.psd < {limit}") for limit in (1, 0.5))
+    searched = cpu_seconds(cluster)
+    assert len(wide.compare(tight).lost) == len(wide) - len(tight) > 1000
+    assert all(snapshot.why(wide, **search)["selected"].to_pylist())
+    lonely = snapshot.why(wide, **search | {"delayed": "energy > 1 and psd > 2"})
+    assert set(lonely["clause"].to_pylist()) == {"psd > 2"}
+    assert cpu_seconds(cluster) - searched < 5 + 20 * (searched - start)

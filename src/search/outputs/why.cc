@@ -1,5 +1,6 @@
 // A search is a list of tests. The engine runs looser searches for the events that are asked about, in which
-// each veto is a near, and what those find is put to the tests in turn.
+// each veto is a near, and what those find is put to the tests in turn. Partners are sought by the strictest
+// first, and by a looser one only for the prompts that have none yet, so few pairs are formed in vain.
 #include "search/outputs/why.h"
 
 #include <algorithm>
@@ -19,6 +20,9 @@ using expr::Subject;
 
 constexpr size_t kMostAsked = 100'000;
 constexpr uint64_t kRowsPerStep = 1 << 19;
+constexpr size_t kStagesForACut = 8;
+// A window is searched in pieces. The first has about so many events, and each ends so many times as far in.
+constexpr Nanos kGrowth = 16;
 
 const Schema kAnswers{{"index", Type::kUInt32},
                       {"reason", Type::kUInt32},
@@ -38,16 +42,19 @@ struct Test {
   std::optional<std::string> near;               // That picks the event which fails it.
 };
 
-// One of the looser searches. What it finds has passed the tests before `first`.
+// One of the looser searches. What it finds has passed the tests before `first`, and is put to those before
+// `end`.
 struct Stage {
-  SearchRequest request;
+  SearchSpec search;
   size_t first = 0;
   size_t end = 0;
 };
 
 struct Steps {
   std::vector<Test> tests;
-  std::vector<Stage> stages;
+  Stage of_scope;
+  Stage of_prompts;
+  std::vector<Stage> of_pairs;  // The loosest first.
 };
 
 Asked read_asked(const SpecEntry& events, const SearchSpec& search) {
@@ -105,57 +112,74 @@ std::vector<Test> tests_of_scope(const SearchSpec& search, const Timeline& timel
   return tests;
 }
 
-// `request` is as it was parsed, and `whole` is its plan.
-Steps steps_of(SearchRequest request, const Plan& whole, const Json& written, const Asked& asked) {
-  const SearchSpec search = request.search;
-  Steps steps{tests_of_scope(search, *whole.timeline)};
+// Passes every delayed event that is asked about.
+Expression delayed_among(const Asked& asked) {
+  std::set<int64_t> numbers;
+  for (const Key& key : asked | std::views::keys) {
+    if (key.size() == 2) return {};
+    numbers.insert(std::min<uint64_t>(key[3], INT64_MAX));  // As a table's key is cut off.
+  }
+  if (numbers.empty()) return {};
+  const expr::Keys keys{{std::from_range, numbers}, {std::from_range, numbers}};
+  const auto table = std::make_shared<expr::Lookup>("asked", std::vector{keys}, std::vector<expr::Edges>(),
+                                                    expr::Cells{std::vector<double>(keys.size())});
+  return Expression::of(expr::Op::kIsNan, {look_up(table, {expression_of(expr::Input::column("event"))}, {})})
+      .negated();
+}
+
+Steps steps_of(const SearchSpec& search, const Timeline& timeline, const Json& written, const Asked& asked) {
+  Steps steps{tests_of_scope(search, timeline)};
   std::vector<Test>& tests = steps.tests;
-  auto add = [&](const char* step, const Expression& cut, Subject member) {
-    for (const Expression& clause : written_clauses(cut))
-      tests.push_back({step, std::string(clause.text()), clause.with_subject(Subject::kEvent, member)});
-  };
-  auto end_stage = [&](const SearchSpec& own) {
-    request.search = own;
-    steps.stages.push_back({request, steps.stages.empty() ? 0 : steps.stages.back().end, tests.size()});
-  };
-  request.output = SearchOutput::kRows;
-  request.needs = whole.needs;
+  steps.of_scope.end = tests.size();
 
   SearchSpec loose{.classes = search.classes, .tables = search.tables};
-  loose.events.emplace();
-  const std::set runs(std::from_range, whole.timeline->runs | std::views::transform(&Timeline::Run::number));
-  for (const Key& key : asked | std::views::keys)
-    if (const EventId id{static_cast<uint32_t>(key[0]), key[1]};
-        runs.contains(id.run) && (loose.events->empty() || loose.events->back() != id))
-      loose.events->push_back(id);
-  add("prompt", search.prompt, Subject::kPrompt);
-  end_stage(loose);
-
+  for (const Expression& clause : written_clauses(search.prompt))
+    tests.push_back(
+        {"prompt", std::string(clause.text()), clause.with_subject(Subject::kEvent, Subject::kPrompt)});
+  steps.of_prompts = {loose, steps.of_scope.end, tests.size()};
   loose.prompt = search.prompt;
+
+  // What only the stage before finds must fail the last test so far, so it need not be put to that.
+  auto begin_stage = [&] {
+    if (!steps.of_pairs.empty()) steps.of_pairs.back().end = tests.size() - 1;
+    steps.of_pairs.push_back({loose, tests.size()});
+  };
+  auto add = [&](const char* step, const Expression& cut, Expression& so_far) {
+    const std::vector<Expression> clauses = written_clauses(cut);
+    for (const auto some : clauses | std::views::chunk(clauses.size() / kStagesForACut + 1)) {
+      begin_stage();
+      for (const Expression& clause : some)
+        tests.push_back({step, std::string(clause.text()),
+                         &so_far == &loose.where
+                             ? clause
+                             : clause.unshifted().with_subject(Subject::kEvent, Subject::kDelayed)});
+      so_far = Expression::all_of({so_far, Expression::all_of({std::from_range, some})});
+    }
+  };
   if (search.window) {
     loose.window = search.window;
     loose.shifts = search.shifts;
+    loose.delayed = delayed_among(asked);
     tests.push_back({"window", written["window"].dump()});
-    add("delayed", search.delayed.unshifted(), Subject::kDelayed);
-    if (search.scope_of == SearchSpec::ScopeOf::kBoth)
-      tests.push_back({"delayed", "scope_of",
-                       time_lies_in(delayed_scope(search, *whole.timeline))
-                           .unshifted()
-                           .with_subject(Subject::kEvent, Subject::kDelayed)});
+    add("delayed", search.delayed, loose.delayed);
+    if (search.scope_of == SearchSpec::ScopeOf::kBoth) {
+      add("delayed", time_lies_in(delayed_scope(search, timeline)), loose.delayed);
+      tests.back().clause = "scope_of";
+    }
   }
-  // A pair without a third event has no row, so those that get so far are found apart.
+  // A pair without a third event has no row.
   if (search.every_third) {
-    end_stage(loose);
+    begin_stage();
     const std::string& name = search.near[*search.every_third].look.name;
     tests.push_back({"where", name + "_count > 0"});
-    loose.delayed = whole.search().delayed;
     loose.where = saw_some(name);
     loose.every_third = search.every_third;
   }
-  add("where", search.where, Subject::kEvent);
   loose.near = search.near;
+  add("where", search.where, loose.where);
+  begin_stage();
   for (const LookSpec& veto : search.vetoes) {
-    NearSpec& near = loose.near.emplace_back(veto, NearSpec::Pick::kFirst);
+    NearSpec& near = steps.of_pairs.back().search.near.emplace_back(veto, NearSpec::Pick::kFirst);
     near.look.name = std::format("#{}", tests.size());
     for (const char* column : {"run", "event"})
       near.outputs.push_back(
@@ -163,7 +187,7 @@ Steps steps_of(SearchRequest request, const Plan& whole, const Json& written, co
     tests.push_back(
         {veto.name, std::string(veto.events.text()), saw_some(near.look.name).negated(), {}, near.look.name});
   }
-  end_stage(loose);
+  steps.of_pairs.back().end = tests.size();
   return steps;
 }
 
@@ -181,15 +205,25 @@ EventId id_of(const Events& events, size_t index) {
 }
 
 struct Answer {
+  EventId prompt;
   size_t reason = 0;  // The test that it fails, or one past the last.
   std::optional<EventId> other;
 };
 using Answers = std::map<uint32_t, Answer>;  // By the place in the option.
 
+// Those that have an answer with a reason from `first` to before `end`.
+std::vector<EventId> prompts_at(const Answers& answers, size_t first, size_t end) {
+  std::set<EventId> prompts;
+  for (const Answer& answer : answers | std::views::values)
+    if (first <= answer.reason && answer.reason < end) prompts.insert(answer.prompt);
+  return {std::from_range, prompts};
+}
+
 // A stage, as it is run.
 struct Trial {
-  Trial(const Stage& stage, std::span<const Test> all, std::shared_ptr<const Timeline> timeline)
-      : plan(stage.request, std::move(timeline)),
+  Trial(SearchRequest request, std::shared_ptr<const Timeline> timeline, const Plan& whole,
+        const Stage& stage, std::span<const Test> all)
+      : plan(std::move(request), std::move(timeline), whole.columns.variant_runs()),
         first(stage.first),
         tests(all.subspan(first, stage.end - first)) {
     for (const Test& test : tests) cuts.push_back(plan.compile_cut(test.cut));
@@ -229,10 +263,10 @@ class Examiner : public Output {
  private:
   void note(const Tuples& found, size_t row, size_t reason, const std::optional<std::string>& near) const {
     const SearchSpec& search = trial_.plan.search();
-    Answer answer{reason};
+    Answer answer{id_of(found[Subject::kPrompt], row), reason};
     Key key;
     auto name = [&](EventId id) { key.insert(key.end(), {id.run, id.event}); };
-    name(id_of(found[Subject::kPrompt], row));
+    name(answer.prompt);
     if (search.window) name(answer.other.emplace(id_of(found[Subject::kDelayed], row)));
     if (search.shifts) key.push_back(-found[Subject::kDelayed].moves()[row]);
     if (search.every_third) name(id_in(found.near, search.near[*search.every_third].look.name, row));
@@ -240,8 +274,7 @@ class Examiner : public Output {
 
     auto move_on = [&](uint32_t place) {
       Answer& known = answers_.try_emplace(place, answer).first->second;
-      if (known.reason >= trial_.first && (known.reason < reason || (known.reason == reason && !known.other)))
-        known = answer;
+      if (known.reason < reason || (known.reason == reason && !known.other)) known = answer;
     };
     if (const Key prompt{key[0], key[1]}; key != prompt)
       for (auto [each, end] = asked_.equal_range(prompt); each != end; ++each) move_on(each->second);
@@ -255,29 +288,43 @@ class Examiner : public Output {
   Answers& answers_;
 };
 
+// With shifts, the first piece need not hold the first partner.
+std::vector<std::optional<Offsets>> pieces_of_window(const SearchSpec& search, Nanos mean_gap) {
+  if (!search.window || search.shifts) return {search.window};
+  const auto [low, high] = *search.window;
+  std::vector<std::optional<Offsets>> pieces;
+  Nanos from = low;
+  for (Nanos length = mean_gap; length < (high - low) / kGrowth; from = low + length + 1)
+    pieces.emplace_back(Offsets{from, low + (length *= kGrowth)});
+  pieces.emplace_back(Offsets{from, high});
+  return pieces;
+}
+
+// Those whose runs the snapshot has.
+std::vector<EventId> prompts_in(const Asked& asked, const Timeline& timeline) {
+  const std::set runs(std::from_range, timeline.runs | std::views::transform(&Timeline::Run::number));
+  std::vector<EventId> prompts;
+  for (const Key& key : asked | std::views::keys)
+    if (const EventId id{static_cast<uint32_t>(key[0]), key[1]};
+        runs.contains(id.run) && (prompts.empty() || prompts.back() != id))
+      prompts.push_back(id);
+  return prompts;
+}
+
 class Why : public Output {
  public:
-  Why(Steps steps, Asked asked, const std::shared_ptr<const Timeline>& timeline)
-      : tests_(std::move(steps.tests)), asked_(std::move(asked)) {
-    for (const Stage& stage : steps.stages) trials_.emplace_back(stage, tests_, timeline);
-  }
+  Why(std::unique_ptr<const Plan> whole, Steps steps, Asked asked)
+      : whole_(std::move(whole)), steps_(std::move(steps)), asked_(std::move(asked)) {}
 
   const Schema& schema() const override { return kAnswers; }
 
   // A page ends only between prompts, since a prompt's answer needs all its pairs.
   Page run(const Slice& slice, const PageLimits& limits, Reader& outer) const override {
-    PageLimits endless = limits;
-    endless.until = Clock::time_point::max();
     Answers answers;
     uint64_t row = slice.from.prompt;
     do {
       const uint64_t first = std::exchange(row, std::min(row + kRowsPerStep, slice.end));
-      for (const Trial& trial : trials_) {
-        Reader reader(trial.plan, outer);
-        const Examiner examiner(trial, asked_, answers);
-        for (std::optional from = Cursor{first}; from;)
-          from = examiner.run({*from, row}, endless, reader).resume;
-      }
+      answers.merge(answers_in({{first}, row}, outer));
     } while (row < slice.end && Clock::now() < limits.until);
 
     Page page{Table::zeros(kAnswers, answers.size())};
@@ -295,14 +342,50 @@ class Why : public Output {
 
   void report(const Tally& /*total*/, Json& report) const override {
     Json& reasons = report["reasons"] = Json::array();
-    for (const Test& test : tests_)
+    for (const Test& test : steps_.tests)
       reasons.push_back({{"step", test.step}, {"clause", test.clause.empty() ? Json() : Json(test.clause)}});
   }
 
  private:
-  const std::vector<Test> tests_;
+  Answers answers_in(const Slice& rows, Reader& outer) const {
+    const Timeline& timeline = *whole_->timeline;
+    PageReads reads(outer.cache(), timeline, timeline.segments[timeline.segment_of(rows.from.prompt)]);
+    Reader with_friends(*whole_, reads, outer.limits());
+    Answers answers;
+    auto examine = [&](const Stage& stage, std::vector<EventId> prompts, std::optional<Offsets> window) {
+      if (prompts.empty()) return;
+      SearchRequest request{.search = stage.search, .skims = false, .level = whole_->request.level};
+      request.search.events = std::move(prompts);
+      request.search.window = window;
+      // An event out of scope may lack what the search needs.
+      const bool is_in_scope = &stage != &steps_.of_scope;
+      if (is_in_scope) request.needs = whole_->needs;
+      Reader& source = is_in_scope ? with_friends : outer;
+      const Trial trial(std::move(request), source.plan().timeline, *whole_, stage, steps_.tests);
+      PageLimits endless = outer.limits();
+      endless.until = Clock::time_point::max();
+      Reader reader(trial.plan, source);
+      const Examiner examiner(trial, asked_, answers);
+      for (std::optional from = rows.from; from;)
+        from = examiner.run({*from, rows.end}, endless, reader).resume;
+    };
+    const SegmentInfo& segment = outer.home().stored;
+    const uint32_t run = timeline.runs[outer.home().run].number;
+    examine(steps_.of_scope, {std::from_range, std::ranges::equal_range(prompts_, run, {}, &EventId::run)},
+            {});
+    examine(steps_.of_prompts, prompts_at(answers, steps_.of_scope.end, steps_.of_prompts.end), {});
+    const Nanos mean_gap = std::min<expr::Wide>(
+        (expr::Wide{segment.last_time} - segment.first_time) / segment.rows + 1, kMaxOffset);
+    for (const Stage& stage : steps_.of_pairs | std::views::reverse)
+      for (const std::optional<Offsets>& piece : pieces_of_window(stage.search, mean_gap))
+        examine(stage, prompts_at(answers, steps_.of_prompts.end, stage.end), piece);
+    return answers;
+  }
+
+  const std::unique_ptr<const Plan> whole_;
+  const Steps steps_;
   const Asked asked_;
-  std::list<Trial> trials_;
+  const std::vector<EventId> prompts_ = prompts_in(asked_, *whole_->timeline);
 };
 
 }  // namespace
@@ -316,10 +399,16 @@ Search why_search(Json request, std::shared_ptr<const Timeline> timeline) {
   const SpecEntry entry(options, "options");
   entry.allow({"events"});
   Asked asked = read_asked(entry["events"], parsed.search);
-  Steps steps = steps_of(parsed, Plan(parsed, timeline), request["search"], asked);
-  SearchRequest prompts = steps.stages.front().request;
-  return {std::move(prompts), std::move(timeline), [&](const Plan& plan, std::span<const SearchSpec>) {
-            return std::make_unique<Why>(std::move(steps), std::move(asked), plan.timeline);
+  auto whole = std::make_unique<const Plan>(parsed, std::move(timeline));
+  Steps steps = steps_of(parsed.search, *whole->timeline, request["search"], asked);
+  SearchRequest prompts{.search = {.events = prompts_in(asked, *whole->timeline)},
+                        .output = SearchOutput::kCount,
+                        .skims = false};
+  // No friend can be read in a run that it doesn't fit.
+  auto stored = std::make_shared<Timeline>(*whole->timeline);
+  stored->joined = nullptr;
+  return {std::move(prompts), std::move(stored), [&](const Plan&, std::span<const SearchSpec>) {
+            return std::make_unique<Why>(std::move(whole), std::move(steps), std::move(asked));
           }};
 }
 
