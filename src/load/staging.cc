@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/text.h"
+#include "catalog/restore.h"
 #include "load/offers.h"
 #include "snapshots/events.h"
 #include "snapshots/usage.h"
@@ -61,6 +62,16 @@ bool remove_leftovers(Transaction& transaction, uint64_t write, const pb::Stagin
   return removed > 0;
 }
 
+// A load that was under way at a backup may have been acknowledged, and a disk may yet show that. What is
+// released can't come back.
+bool may_turn_up(const CatalogView& view, uint64_t write, NodeId self) {
+  const auto lineage = last_restore(view);
+  const Record* staging = view.find(key::staging(write));
+  if (!lineage || !staging || staging->changed() > lineage->restore().revision()) return false;
+  return disk_awaits_review(view, self) ||
+         (lineage->restore().lacked_many() && !lineage->restore().unheard().empty());
+}
+
 }  // namespace
 
 void Stagings::upkeep() {
@@ -76,6 +87,8 @@ void Stagings::upkeep() {
     if (seen.heartbeat != now.heartbeat) seen = now;
     const Duration silence = now.since - seen.since;
     if (!is_running(write)) {
+      if (staging->state() == pb::Staging::OPEN && may_turn_up(context_.catalog.view(), write, options.self))
+        continue;
       if (staging->node() == options.self || silence > context_.patience()) reclaim(write, now.heartbeat);
     } else if (silence > options.abandon_after / 10) {
       beat(write, now.heartbeat);
