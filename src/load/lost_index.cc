@@ -84,23 +84,51 @@ std::optional<VersionId> same_records_as(Context& context, VersionId id, const O
   return is_heir ? std::optional(parent) : std::nullopt;
 }
 
-Ancestor ancestor_of(Context& context, Staging& scratch, VersionId id,
-                     std::span<const pb::Change::Run> history) {
+// The version that stored an heir's records, if they are all known to be one's: each heir since took them
+// all, or the run had had no other version when it got this `number`. Any of those may have expired.
+std::optional<VersionId> sole_source_of(const CatalogView& view, VersionId id, uint32_t number) {
+  std::vector line{id};
+  while (const uint64_t parent = version_of(view, line.back())->inherits_from()) {
+    line.push_back({parent, id.run});
+    if (view.find(key::version(line.back())) == nullptr) return std::nullopt;
+  }
+  const auto has_the_same = [&](VersionId other) {
+    return version_of(view, other)->raw_digest() == version_of(view, id)->raw_digest();
+  };
+  if (line.size() == 1 || (line.size() != number && !std::ranges::all_of(line, has_the_same)))
+    return std::nullopt;
+  return line.back();
+}
+
+// The version, or what stands in for it.
+std::vector<Ancestor> ancestors_for(Context& context, Staging& scratch, VersionId id,
+                                    std::span<const pb::Change::Run> history) {
   Ancestor ancestor;
   const Sequence segments = segments_of(context.catalog.view(), id);
   for (const SegmentInfo& segment : segments) {
     const bool is_lost = is_written_off(context.catalog.view(), object_of(segment));
     (is_lost ? ancestor.lost : ancestor.segments).push_back(segment);
   }
-  if (ancestor.lost.empty()) return ancestor;
-  const OwnPacks own = own_packs_of(context, id);
+  if (ancestor.lost.empty()) return {ancestor};
+  OwnPacks own = own_packs_of(context, id);
   if (const auto parent = same_records_as(context, id, own, ancestor.segments, history))
-    return ancestor_of(context, scratch, *parent, history);
-  ancestor.segments.append_range(make_stand_ins(context, scratch, id, own.packs, ancestor.lost));
+    return ancestors_for(context, scratch, *parent, history);
+
+  std::vector<Ancestor> ancestors;
+  Sequence wanted = ancestor.lost;
+  const uint32_t number = std::ranges::find(history, id, id_of)->version();
+  if (const auto source = sole_source_of(context.catalog.view(), id, number)) {
+    ancestors.push_back({.segments = std::exchange(ancestor.segments, {})});
+    id = *source;
+    own = own_packs_of(context, id);
+    wanted = {{.first_time = INT64_MIN, .last_time = INT64_MAX}};  // An heir may have corrected the times.
+  }
+  ancestor.segments.append_range(make_stand_ins(context, scratch, id, own.packs, wanted));
   ancestor.has_all_records = own.has_all_records;
-  if (own.records == version_of(context.catalog.view(), id)->rows()) ancestor.lost.clear();
+  if (own.records > 0 && own.records == version_of(context.catalog.view(), id)->rows()) ancestor.lost.clear();
   std::ranges::stable_sort(ancestor.segments, {}, &SegmentInfo::first_time);
-  return ancestor;
+  ancestors.push_back(std::move(ancestor));
+  return ancestors;
 }
 
 }  // namespace
@@ -112,7 +140,7 @@ std::vector<Ancestor> ancestors_of(Context& context, Staging& scratch,
       versions, [&](VersionId id) { return version_of(context.catalog.view(), id)->raw_digest() != 0; });
   std::vector<Ancestor> ancestors;
   if (!any_record) return ancestors;
-  for (const VersionId id : versions) ancestors.push_back(ancestor_of(context, scratch, id, history));
+  for (const VersionId id : versions) ancestors.append_range(ancestors_for(context, scratch, id, history));
   return ancestors;
 }
 
