@@ -161,7 +161,10 @@ void Datasets::note_after(Api& api, const std::string& action) {
   auto& run = api.actions.at(action).run;
   run = [inner = run, &state = *state_](const Caller& caller, const Json& request) {
     Json answer = inner(caller, request);
-    if (pending_recovery(state.context.catalog.view())) return answer;
+    if (pending_recovery(state.context.catalog.view())) {
+      state.memos.add_removed_users();
+      return answer;
+    }
     const std::set<std::string> datasets = dataset::datasets_in(state.context.catalog.view());
     for (const std::string& dataset : datasets) try_to_note_changes(state.context, dataset);
     state.memos.write();

@@ -101,6 +101,14 @@ bool MemoWriter::write() const {
   return memo && salvage_.memos().spread(*memo);
 }
 
+void MemoWriter::add_removed_users() const {
+  cluster::Memo memo;
+  for (std::string& removal : removals_in(context_.catalog.view()))
+    memo.add_removed_users(std::move(removal));
+  if (!salvage_.memos().spread(memo))
+    fail(Fault::kRetry, "the user is removed, but too few machines have noted that for a restore");
+}
+
 bool MemoWriter::write_timed() {
   const Kv::Revision revision = context_.catalog.view().revision();
   const auto start = Clock::now();

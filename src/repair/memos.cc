@@ -13,6 +13,8 @@ namespace {
 
 // The request is a Memo. The reply says that it is synced, or a later one of its epoch.
 constexpr std::string_view kKeepMethod = "storage.keep_memo";
+// The same, for one with only removed users. From release 0.8.0 on.
+constexpr std::string_view kKeepRemovalsMethod = "storage.keep_removals";
 constexpr Duration kKeepTimeout = 500ms;
 constexpr size_t kKeepers = 7;
 constexpr size_t kEnoughKeepers = 4;
@@ -81,14 +83,17 @@ Memo Memos::read(const std::string& folder) const {
 }
 
 void Memos::serve() {
-  context_.peers.serve(std::string(kKeepMethod), [this](const Bytes& request, const std::stop_token&) {
-    try {
-      keep(request);
-    } catch (const Error& error) {
-      throw Error(Fault::kMissing, error.what());  // kRetry would mark this node as stalled.
-    }
-    return Bytes();
-  });
+  for (const auto& [method, handle] :
+       {std::pair(kKeepMethod, &Memos::keep), {kKeepRemovalsMethod, &Memos::keep_removals}}) {
+    context_.peers.serve(std::string(method), [this, handle](const Bytes& request, const std::stop_token&) {
+      try {
+        (this->*handle)(request);
+      } catch (const Error& error) {
+        throw Error(Fault::kMissing, error.what());  // kRetry would mark this node as stalled.
+      }
+      return Bytes();
+    });
+  }
 }
 
 Memo Memos::kept() const {
@@ -104,13 +109,11 @@ std::vector<Memo> Memos::on_all_disks() const {
   return memos;
 }
 
-// Each is a new file, so no failed sync is tried again.
 void Memos::keep(const Bytes& request) {
   Memo memo;
   check(memo.ParseFromString(request), "a memo can be parsed");
   if (makes_needless(kept(), memo)) return;
-  const std::unique_lock writing(writing_, std::chrono::system_clock::now() + kKeepTimeout);
-  if (!writing) fail(Fault::kRetry, "the disk is still busy with an earlier memo");
+  const auto turn = take_turn();
   const Memo before = kept();
   if (makes_needless(before, memo)) return;
   if (!before.cluster().empty() || before.epoch() != memo.epoch()) {
@@ -121,6 +124,29 @@ void Memos::keep(const Bytes& request) {
     }
   }
   memo.set_cluster(context_.options.cluster_id);
+  save(std::move(memo));
+}
+
+void Memos::keep_removals(const Bytes& request) {
+  Memo removals;
+  check(removals.ParseFromString(request), "a memo can be parsed");
+  const auto turn = take_turn();
+  Memo memo = kept();
+  if (memo.revision() == 0) memo.set_cluster(context_.options.cluster_id);
+  std::set<std::string> users(std::from_range, memo.removed_users());
+  users.insert_range(removals.removed_users());
+  memo.mutable_removed_users()->Assign(users.begin(), users.end());
+  save(std::move(memo));
+}
+
+std::unique_lock<std::timed_mutex> Memos::take_turn() {
+  std::unique_lock turn(writing_, std::chrono::system_clock::now() + kKeepTimeout);
+  if (!turn) fail(Fault::kRetry, "the disk is still busy with an earlier memo");
+  return turn;
+}
+
+// Each is a new file, so no failed sync is tried again.
+void Memos::save(Memo memo) {
   const Bytes bytes = memo.SerializeAsString();
   const std::array head{static_cast<uint32_t>(bytes.size()), checksum(bytes)};
   const std::string draft = path_ + ".part";
@@ -152,7 +178,7 @@ bool Memos::spread(const Memo& memo) const {
   const Bytes request = memo.SerializeAsString();
   Calls calls(context_.peers);
   for (const NodeId node : nodes | std::views::keys)
-    calls.start(node, node, kKeepMethod, request, kKeepTimeout);
+    calls.start(node, node, memo.revision() != 0 ? kKeepMethod : kKeepRemovalsMethod, request, kKeepTimeout);
   const size_t enough = std::clamp(nodes.size(), kFewestKeepers, kEnoughKeepers);
   size_t synced = 0;
   for (size_t answered = 0; answered < nodes.size() && synced < enough;) {

@@ -26,12 +26,15 @@ class Memos {
   // Names the processes that would now be sent a memo.
   std::map<NodeId, uint64_t> keepers() const;
   // Waits until four machines have synced it, or three if no more are up, but only briefly. False if too few
-  // did.
+  // did. One with no revision only adds its removed users to the memo that each has.
   bool spread(const Memo& memo) const;
 
  private:
   Memo read(const std::string& folder) const;
   void keep(const Bytes& request);
+  void keep_removals(const Bytes& request);
+  std::unique_lock<std::timed_mutex> take_turn();
+  void save(Memo memo);
 
   Context context_;
   FileSystem& files_;
