@@ -47,3 +47,16 @@ The tests also hold that the core serves no search in format 1, where the answer
 
 `format-5.tar.xz` was made before 0.6.0 put tags and revoked keys in its memos, and has no retired node. `memos-5.tar.xz`, which the server of 0.6.0 (commit 6653b54) wrote, has those.
 Its backup is older than a tag, whose note is erased, so that only a memo can bring the tag back.
+
+## Format 6
+
+`format-6.tar.xz` has two more datasets, for what the old content would not have stored: skims with a burst, skims keyed by module, a silence in the presences, and a pack whose contents are spread.
+A right answer does not show that a skim was read, so the test also asks `explain` and a counter. No fetch reads a pack's contents, so a test erases that run's segment, and reprocesses from the pack's label.
+
+`owners-6.tar.xz` has the catalog's new records. It is opened with its backup and without, since only the second reads them from the notes. For a copy of late batches, its maker restores on old images and brings the true disks back.
+Those then have to retire, which first seemed to hang: it waits for the grace period.
+
+`event_hz`, `Version.copied` and a change's `time` are in the fixtures, but their tests would not notice if those were misread. The first only shares out bursts of millions of rows, the second matters only when
+further late disks turn up, and a test of the third would depend on the machine's date.
+
+Both were written by the server and client of `9a86685f`.

@@ -44,6 +44,22 @@ def detector_run(run, count):
     )
 
 
+def with_burst(table, first, end):
+    """These rows come twenty times as fast."""
+    times = table["time"].to_numpy()
+    gaps = np.diff(times, prepend=times[0])
+    gaps[first:end] //= 20
+    return table.set_column(0, "time", pa.array(times[0] + np.cumsum(gaps)))
+
+
+def in_modules(table, first, end):
+    """Four modules in place of the positions, and no records. Module 3 is off during these rows."""
+    modules = np.random.default_rng(0).integers(0, 4, len(table), np.uint8)
+    modules[first:end] %= 3
+    modules[51::200] = modules[50::200]
+    return table.drop_columns([*"xyz", "raw"]).append_column("module", pa.array(modules))
+
+
 def recalibrated(table, gain):
     """Other energies, and without the first three events."""
     energy = pa.array(table["energy"].to_numpy() * np.float32(gain))

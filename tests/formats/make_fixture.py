@@ -31,7 +31,15 @@ from corrow.text_files import read_toml, write_toml
 from corrow.wire import Call, Node, encode
 
 from tests.extents import extents, fragments, volume_of
-from tests.formats.events import RUN_LENGTH, detector_run, every_type, recalibrated, start_of
+from tests.formats.events import (
+    RUN_LENGTH,
+    detector_run,
+    every_type,
+    in_modules,
+    recalibrated,
+    start_of,
+    with_burst,
+)
 from tests.waiting import eventually
 
 SETTINGS = {"segment_rows": 10_000, "sort_rows": 10_000, "rebalance_pause_seconds": 1e6}
@@ -90,18 +98,17 @@ def total(db, counter):
     return sum((node["counters"] or {}).get(counter, 0) for node in db.status()["nodes"])
 
 
-def recode_the_copies(cluster):
-    """Starts the cluster, with a short grace period until the copies of its packs are gone."""
-    copies = {path for path in extents(cluster.folder) if volume_of(path) % 2}
+def sweep_until(cluster, condition):
+    """Starts the cluster, with a short grace period until that holds."""
     usual = {node.folder / "node.toml": read_toml(node.folder / "node.toml") for node in cluster.nodes}
     for changes in {"sweep_grace_seconds": 1}, {}:
         cluster.down()
         for path, config in usual.items():
             write_toml(path, config | {"settings": config["settings"] | changes})
         cluster.start()
-        eventually(lambda: copies.isdisjoint(extents(cluster.folder)))
+        eventually(condition)
     with cluster.connect() as db:
-        eventually(lambda: [node["state"] for node in db.status()["nodes"]] == ["up"] * 12)
+        eventually(lambda: [node["state"] for node in db.status()["nodes"]] == ["up"] * len(cluster.nodes))
 
 
 def write_datasets(cluster, folder):
@@ -112,7 +119,8 @@ def write_datasets(cluster, folder):
     main.load(detector_run(2, 600), live=[[start, start + 10**8], [start + 10**9, start + RUN_LENGTH]])
 
     cluster.configure(12)  # From here on, packs are Reed-Solomon coded.
-    recode_the_copies(cluster)
+    copies = {path for path in extents(cluster.folder) if volume_of(path) % 2}
+    sweep_until(cluster, lambda: copies.isdisjoint(extents(cluster.folder)))
     types.load(every_type(), "first", set="time = time * 1 ns")
     main.reprocess(recalibrated(detector_run(2, 600), 1.01), 2, send_raw=False)
     main.reprocess(recalibrated(detector_run(2, 700), 1.02), 3, send_raw=True)
@@ -126,6 +134,21 @@ def write_datasets(cluster, folder):
     for suffix in ("parquet", "arrow", "root", "csv"):
         main.db.snapshot().save(folder / "results" / f"pairs.{suffix}", **SEARCH)
     return {"main": main.contents, "types": types.contents}
+
+
+def write_other_detectors(cluster, folder):
+    """One segment each. `burst` has so many tiny records that their pack's contents are spread."""
+    burst, modules = (History(cluster.connect(name), folder) for name in ("burst", "modules"))
+    modules.load(in_modules(detector_run(1, 10_000), 3000, 4000))
+    before = fragments(cluster.folder)
+    burst.load(with_burst(detector_run(1, 10_000), 4000, 6000))
+    segment = max(
+        (each for each in fragments(cluster.folder) - before if not each.is_raw), key=lambda each: each.size
+    )
+    return {
+        "burst": burst.contents | {"segment": [segment.volume, segment.object]},
+        "modules": modules.contents,
+    }
 
 
 def strand_a_segment(cluster, folder):
@@ -203,7 +226,8 @@ def copy_disks(cluster, folder):
 
 
 def fill(cluster, folder):
-    datasets = write_datasets(cluster, folder) | strand_a_segment(cluster, folder)
+    datasets = write_datasets(cluster, folder) | write_other_detectors(cluster, folder)
+    datasets |= strand_a_segment(cluster, folder)
     users = add_users(cluster.connect())
     copy_state_during_a_load(cluster, folder)
     return {"datasets": datasets, "users": users}

@@ -1,31 +1,18 @@
 """This release opens all that earlier ones stored. If a test here fails, mend the code, never the fixture."""
 
-import json
-import shutil
-import tarfile
-from contextlib import ExitStack, contextmanager
-from dataclasses import replace
 from pathlib import Path
 
 import corrow
-import pyarrow as pa
-import pyarrow.compute as pc
-import pyarrow.parquet as pq
 import pytest
-from corrow import catalog
-from corrow.config import Config
-from corrow.local import LocalCluster
-from corrow.text_files import read_toml, write_toml
 from cryptography import x509
 
 from tests import reference
 from tests.extents import volume_of
 from tests.formats.make_fixture import total
+from tests.formats.stored import Stored, check_rows_and_records
 from tests.waiting import eventually
 
 ARCHIVES = sorted(Path(__file__).parent.glob("format-*.tar.xz"))
-# Every fragment stays where the fixture has it, however slowly its node starts.
-SETTINGS = {"repair_delay_seconds": 1e6, "rebalance_pause_seconds": 1e6, "scrub_pause_seconds": 0.1}
 ON_TIME = {
     "window": [0, "1 ms"],
     "vetoes": [{"events": "(flags & 1) != 0", "window": ["prompt - 50 ms", "prompt"]}],
@@ -41,63 +28,6 @@ SEARCH_BY_SKIM = {
 }
 
 
-class Stored:
-    """An unpacked fixture. make_fixture.py lists what it holds."""
-
-    def __init__(self, archive, folder):
-        with tarfile.open(archive) as packed:
-            packed.extractall(folder, filter="data")
-        self.folder = folder
-        self.format = int(archive.name.partition("-")[2].removesuffix(".tar.xz"))
-        self.contents = json.loads((folder / "contents.json").read_text())
-
-    @contextmanager
-    def running(self):
-        """On new ports, with new keys."""
-        with ExitStack() as leaving, LocalCluster(self.folder) as cluster:
-            disks = list(self.folder.glob("node-*"))
-            for disk in disks:
-                (disk / "data").rename(disk / "stored")
-            cluster.configure(len(disks), SETTINGS)
-            for node in cluster.nodes:
-                config = node.folder / "node.toml"
-                write_toml(config, read_toml(config) | {"cluster": self.contents["cluster"]})
-                (node.folder / "stored").rename(node.data)
-                leaving.callback(shutil.rmtree, node.data)
-            catalog.restore(cluster, self.folder / "catalog.db")
-            with cluster.connect() as db:
-                db.action("agree_to_restore", **db.status(counters=False)["restore"])
-            self.cluster = cluster
-            yield self
-
-    def version(self, dataset, run, version):
-        return pq.read_table(self.folder / "events" / dataset / f"{run}.{version}.parquet")
-
-    def snapshots(self, dataset):
-        """Each snapshot, with its description and the events that it must hold."""
-        db = self.cluster.connect(dataset)
-        for described in self.contents["datasets"][dataset]["snapshots"]:
-            runs = [self.version(dataset, run["run"], run["version"]) for run in described["runs"]]
-            events = pa.concat_tables(runs, promote_options="default")
-            yield (
-                db.snapshot(described["id"]),
-                described,
-                events.filter(pc.field("time") < described["watermark"]),
-            )
-
-
-def check_rows_and_records(snapshot, events):
-    rows = snapshot.search().table
-    reference.assert_same(
-        rows, pa.table({f"prompt_{name}": events[name] for name in events.column_names if name != "raw"})
-    )
-    assert all(
-        rows[f"prompt_{field.name}"].type == field.type for field in events.schema if field.name != "raw"
-    )
-    records = pa.Table.from_batches(snapshot.db.fetch(rows["prompt_address"]))
-    assert records["raw"].equals(events["raw"])
-
-
 @pytest.fixture(scope="module", params=ARCHIVES, ids=lambda path: path.name)
 def stored(request, tmp_path_factory):
     with Stored(request.param, tmp_path_factory.mktemp("stored")).running() as opened:
@@ -105,18 +35,11 @@ def stored(request, tmp_path_factory):
 
 
 def test_there_is_a_fixture_for_each_format():
-    assert [archive.name for archive in ARCHIVES] == [f"format-{number}.tar.xz" for number in (1, 2, 3, 4, 5)]
+    assert [archive.name for archive in ARCHIVES] == [f"format-{number}.tar.xz" for number in range(1, 7)]
 
 
 def test_every_snapshot_has_its_runs_rows_and_records(stored):
-    for dataset in stored.contents["datasets"]:
-        for snapshot, described, events in stored.snapshots(dataset):
-            assert snapshot.watermark == described["watermark"]
-            for found, run in zip(snapshot.describe_runs(), described["runs"], strict=True):
-                # `versions` counts those written since, too.
-                assert all(found[key] == run[key] for key in run.keys() - {"versions"})
-            check_rows_and_records(snapshot, events)
-        assert stored.cluster.connect(dataset).snapshot() == snapshot
+    stored.check_snapshots()
 
 
 @pytest.mark.parametrize("skim", SEARCH_BY_SKIM)
@@ -137,13 +60,11 @@ def test_tags_and_users_remain(stored):
         name: user["role"] for name, user in users.items() if user["role"]
     }
     for name, user in users.items():
-        path = stored.folder / f"{name}.toml"
-        replace(Config.read(stored.cluster.config), token=user["token"]).write(path)
         if user["role"]:
-            assert corrow.connect(path).tags()
+            assert stored.connect_as(name).tags()
         else:
             with pytest.raises(corrow.DeniedError):
-                corrow.connect(path).tags()
+                stored.connect_as(name).tags()
 
 
 @pytest.mark.parametrize("suffix", ["parquet", "arrow", "root", "csv"])
@@ -207,7 +128,7 @@ def test_it_reaches_this_release_and_its_segments_are_converted(archive, tmp_pat
     with Stored(archive, tmp_path).running() as stored:
         db = stored.cluster.connect()
         db.snapshot()  # It waits for the recovery.
-        assert db.status()["upgrade"]["next"] == corrow.__version__
+        assert db.status()["upgrade"]["next"] == (corrow.__version__ if stored.format < 6 else None)
         db.action("finalise", release=corrow.__version__)
         assert db.status()["upgrade"]["finalised"] == corrow.__version__
         eventually(lambda: db.status()["upgrade"]["to_convert"] == {"segments": 0, "rows": 0})
