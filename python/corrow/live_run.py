@@ -87,7 +87,14 @@ class LiveRun:
         Batches travel side by side and are saved in order. If one fails, no later one is saved, and every
         call on this writer raises its error: open the run again, and go on from its watermark.
         """
-        batch = self._read(events, until, since, set, **options)
+        if self._failure:
+            raise self._failure
+        try:
+            batch = self._read(events, until, since, set, **options)
+        except Exception as error:
+            with self._lock:
+                self._failure = self._failure or error
+            raise
         share = self._share(batch)
         self._wait_until(_MOST_IN_FLIGHT - 1, _MOST_BYTES_IN_FLIGHT - share.size)
         ends = [self.watermark, *(earlier.until for earlier in self._in_flight)]

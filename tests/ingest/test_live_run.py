@@ -75,6 +75,16 @@ def test_a_submitted_batch_with_too_early_an_end_leaves_no_hole(db):
     assert db.open_run(1).watermark == time_at(events, 10)
 
 
+def test_no_batch_is_saved_after_one_that_the_client_refused(db):
+    events = make_run(1, 41)
+    run = db.open_run(1)
+    submit(run, events, 0, 10)
+    for call in (lambda: run.submit(None, until="soon"), lambda: submit(run, events, 20, 30), run.close):
+        with pytest.raises(corrow.InputError, match="soon"):
+            call()
+    assert db.open_run(1).watermark == time_at(events, 10)
+
+
 def test_a_writer_resumes_after_a_crash_and_fences_the_old_one(db):
     events = make_run(1, 61)
     with pytest.raises(KeyboardInterrupt), db.open_run(1) as crashed:
