@@ -57,3 +57,20 @@ def test_plain_counts_keep_their_variances(snapshot):
     for each in [one]:
         each -= other
     assert (one.values().tolist(), one.variances().tolist()) == ([0] * 3, (2 * COUNTS).tolist())
+
+
+@pytest.mark.parametrize("scale", [0.5, np.float64(0.5), np.float32(0.5), np.full(3, 0.5)])
+@pytest.mark.parametrize("weight", [None, "1"])
+def test_scaling_keeps_variances_and_flow_bins(snapshot, scale, weight):
+    on = snapshot.histogram({"of": "prompt.energy", "edges": [1, 2]}, weight=weight)
+    for rest in on - scale * on, on - on * scale, on - on / (1 / scale):
+        assert rest.values(flow=True).tolist() == [0, 2, 1]
+        assert rest.variances(flow=True).tolist() == [0, 5, 2.5]
+
+
+def test_a_value_without_pairs_counts_as_empty(db):
+    columns = {"time": T0 + np.arange(6), "energy": [1.5] * 6, "module": [0, 1, 2, 3, 4, 2**40]}
+    snapshot = db.load(columns, set=["run = 1", "event = row"])
+    every, some, none = (snapshot.histogram(AXIS, by="module", prompt=f"event < {end}") for end in (6, 2, 0))
+    assert (some - every).values().sum(axis=1).tolist() == [0] * 2 + [-1] * 4
+    assert sum([none, every]) == every

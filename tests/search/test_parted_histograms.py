@@ -58,8 +58,9 @@ def test_only_like_parts_add_up(snapshot):
     low, high = (snapshot.histogram(AXIS, by="module", prompt=cut) for cut in ("module < 0", "module > 0"))
     assert list(low.axes["module"]) == [-2, -1]
     assert (low + low).sum() == 2 * low.sum()
+    assert low + high == snapshot.histogram(AXIS, by="module", prompt="module != 0")
     with pytest.raises(ValueError, match="different bins"):
-        low + high
+        low + snapshot.histogram(AXIS, per="run")
     assert snapshot.histogram(AXIS, by="module", prompt="module > 9").sum() == 0
 
 
