@@ -9,13 +9,14 @@ from corrow.digits import read_number
 from corrow.wire import Json
 
 # Keys whose text is no expression. Inside a table, only `by` is one.
-_PLAIN_KEYS = ("good_runs", "runs", "times", "per", "columns", "tables")
+_PLAIN_KEYS = ("good_runs", "runs", "times", "per", "columns", "tables", "friends", "events", "position")
 _PLACEHOLDER = re.compile(r"\{(\w+)\}")
 _NUMBER = re.compile(r"[-+]?(?:[0-9][\w.]*|\.[0-9]\w*)(?:(?<=[eE])[-+][0-9]+)?(?:\s+[^\W\d]+)?")
 _FRACTION = re.compile(r"-?[0-9]+\.[0-9]+")
 _NAME = re.compile(r"[\w.]+")
 _WORDS = r"\b(?:and|or|not)"
 _ENDS_WITH_OPERAND = re.compile(rf"(?!.*{_WORDS}\s*$).*[\w.)`]\s*", re.S)
+_CONTINUES_NAME = re.compile(rf"(?!{_WORDS}\b)[\w.]")
 _STARTS_WITH_OPERATOR = re.compile(r"\s*(?:[*/%<>=&|,)]|\.(?![0-9])|!=|(?:and|or)\b)")
 
 
@@ -72,7 +73,7 @@ def _needs_parentheses(text: str, before: str, after: str) -> bool:
 
     What is no whole value, such as `<=`, `and not muon` or a part of a name, goes in as it is.
     """
-    if _NAME.fullmatch(text) or _ENDS_WITH_OPERAND.fullmatch(before) or re.match(r"[\w.]", after):
+    if _NAME.fullmatch(text) or _ENDS_WITH_OPERAND.fullmatch(before) or _CONTINUES_NAME.match(after):
         return False
     if _NUMBER.fullmatch(text):  # Only a power binds more tightly than a sign or a unit.
         return after.lstrip().startswith("**")

@@ -134,8 +134,8 @@ class Snapshot:
         if output != "rows" and search.get("sweep") is not None:
             search = friends.pinned(self.db, search)
             table = self.sweep_table(search, output)
-            keys, options = summaries.split_options(search, output)
-            kept = sweeps.with_content(keys, lambda some: self._query(some).search)
+            whole = sweeps.with_content(search, lambda some: self._query(some).search)
+            kept, options = summaries.split_options(whole, output)
             save_table(
                 path,
                 table,

@@ -132,9 +132,13 @@ def table(searches: Sequence[Json], found: Sequence[Json], output: str, labelled
         ]
         if not parts:
             return labelled
-        if any(part.schema != parts[0].schema for part in parts):
+        if any(part.column_names != parts[0].column_names for part in parts):
             raise InputError("these searches' answers have different columns, so they make no one table")
-        answers = pa.concat_tables(parts)
+        # Live times are floats under shifts, and then all are.
+        schema = pa.unify_schemas([part.schema for part in parts], promote_options="permissive")
+        answers = pa.concat_tables(
+            part if part.schema == schema else part.cast(schema, safe=False) for part in parts
+        )
         labelled = labelled.take(
             pa.concat_arrays([pa.repeat(at, len(part)) for at, part in enumerate(parts)])
         )

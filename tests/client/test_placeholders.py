@@ -17,6 +17,7 @@ from corrow import sweeps
         ("energy > 9 - {a}", "x-1", "energy > 9 - (x-1)"),
         ("{a} and good", "x > 0 m or y > 0 m", "(x > 0 m or y > 0 m) and good"),
         ("good and not {a}", "muon or noise", "good and not (muon or noise)"),
+        ("{a}and good", "muon or x == 2", "(muon or x == 2)and good"),
         ("{a} == 1", "not good", "(not good) == 1"),
         ("good == {a}", True, "good == true"),
         ("energy {a} 2", "<=", "energy <= 2"),
@@ -41,3 +42,8 @@ def test_other_text_stays_as_it_is():
 
     assert sweeps.listed(search("{a}", "{a}") | {"sweep": {"a": ["1-3"]}}, {}) == [search("1-3", "(1-3)")]
     assert sweeps.listed({"window": (0, "{a} ms"), "sweep": {"a": [2]}}, {}) == [{"window": [0, "2 ms"]}]
+
+
+@pytest.mark.parametrize("key", ["friends", "events"])
+def test_names_of_tags_and_files_get_no_parentheses(key):
+    assert sweeps.listed({key: "psd@{a}", "sweep": {"a": ["paper-2027"]}}, {}) == [{key: "psd@paper-2027"}]
