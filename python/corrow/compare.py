@@ -59,6 +59,12 @@ class Comparison:
             table.append_column("change", pa.repeat(pa.scalar(mark, pa.int8()), len(table)))
             for table, mark in parts
         ]
+        for names in (table.column_names for table in marked):
+            if taken := [name for name in names if names.count(name) > 1]:
+                raise InputError(
+                    f"a saved comparison has a column `{taken[0]}` of its own: "
+                    "rename the search's quantity or near, or leave it out of `columns`"
+                )
         save_table(path, pa.concat_tables(marked, promote_options="permissive"), self.origin)
 
 

@@ -4,6 +4,7 @@ import os
 import warnings
 from bisect import bisect_left
 from collections.abc import Callable, Iterable, Sequence
+from functools import cached_property
 from itertools import pairwise
 from numbers import Number
 from operator import itemgetter
@@ -31,6 +32,10 @@ class GoodRunLists:
         """`search` without its key `good_runs`, and within both the lists and its own scope."""
         restricted = {key: value for key, value in search.items() if key != "good_runs"}
         for each in self._lists(search):
+            if restricted.get("runs") is not None:  # The cluster will see only what both have.
+                own = restricted["runs"] = _entries(restricted["runs"])
+                self._require(_singles(_names(run_spans(own, "runs"), own)), "runs")
+                self._require(each.singles, each.path)
             restricted = _within(restricted, each.runs, each.run_names, each.times)
         return restricted
 
@@ -42,6 +47,17 @@ class GoodRunLists:
         own = {} if search.get("times") is None else {"times": copied(search["times"])}
         rest = {key: value for key, value in restricted.items() if key != "times"}
         return rest | own | {"good_runs": timed[0] if len(timed) == 1 else timed}
+
+    @cached_property
+    def _numbers(self) -> set[int]:
+        return {run["run"] for run in self._describe_runs()}
+
+    def _require(self, singles: set[int], place: PathLike) -> None:
+        if singles and not singles <= self._numbers:
+            raise InputError(
+                f"{place}: run {min(singles - self._numbers)} is not in this snapshot. "
+                "Remove it, or give a range, which skips missing runs."
+            )
 
     def _lists(self, search: Json) -> Iterable["_List"]:
         texts = dict(map(_text_and_name, _each_list(search.get("good_runs"))))
@@ -70,6 +86,7 @@ class _List:
         self.content = content = [*map(without_point, content)] if isinstance(content, list) else content
         self.runs = run_spans(content, str(path))
         self.run_names = _names(self.runs, content)
+        self.path, self.singles = path, _singles(self.run_names)
         self.times = None
         if isinstance(content, dict) and any(ranges is not None for ranges in content.values()):
             self.times = _time_spans(content, self.runs, path, describe_runs())
@@ -79,13 +96,13 @@ def narrowed(
     search: Json, runs: Sequence[str] | None, intervals: Any, good_runs: Sequence[str] | None
 ) -> Json:
     """`search` within these runs, times and lists, where given, as well as within its own scope."""
-    spans = united(run_spans(runs or (), "runs"), touching=False)
     within = intervals and times.intervals(intervals, "times")
-    if good_runs:
-        search = search | {"good_runs": [*_each_list(search.get("good_runs")), *map(Path, good_runs)]}
-    return _within(
-        search, spans, _names(spans, runs) if runs else None, within and united(within, touching=True)
-    )
+    lists: list[Any] = [*map(Path, good_runs or ())]
+    if runs:
+        lists.append(dict.fromkeys(map(str, _names(run_spans(runs, "runs"), runs))))
+    if lists:
+        search = search | {"good_runs": [*_each_list(search.get("good_runs")), *lists]}
+    return _within(search, [], None, within and united(within, touching=True))
 
 
 def _within(
@@ -93,7 +110,6 @@ def _within(
 ) -> Json:
     search = dict(search)
     if run_names is not None and (own := search.get("runs")) is not None:
-        own = [own] if isinstance(own, str | Number) else list(own)
         # Runs that only touch stay apart, since a single run must exist.
         search["runs"] = _names(
             intersection(runs, united(run_spans(own, "runs"), touching=False)), own, run_names
@@ -121,9 +137,17 @@ def _text_and_name(one: PathLike | Json) -> tuple[str, PathLike]:
     return (encode(one).decode(), "good_runs") if isinstance(one, dict) else (read_text(one), one)
 
 
+def _entries(runs: Any) -> list[Any]:
+    return [runs] if isinstance(runs, str | Number) else list(runs)
+
+
+def _singles(*entries: Iterable[Any]) -> set[int]:
+    return {int(entry) for each in entries for entry in each if "-" not in str(entry)}
+
+
 def _names(runs: list[Span], *entries: Iterable[Any]) -> list[int | str]:
     """A single number must exist and a range need not, so only a run that `entries` name singly is one."""
-    singles = {int(entry) for each in entries for entry in each if "-" not in str(entry)}
+    singles = _singles(*entries)
     return [start if end == start + 1 and start in singles else f"{start}-{end - 1}" for start, end in runs]
 
 

@@ -4,7 +4,10 @@ from itertools import pairwise, product
 from math import inf
 from typing import Any
 
+import pyarrow as pa
+
 from corrow import times
+from corrow.errors import InputError
 from corrow.extras import require
 from corrow.wire import Json
 
@@ -26,7 +29,7 @@ def to_hist(found: Json) -> Any:
     return histogram
 
 
-def to_columns(found: Json) -> dict[str, list[Any]]:
+def to_table(found: Json) -> pa.Table:
     """A row for each bin, with the underflows and overflows."""
     along: list[tuple[list[str], list[Any]]] = [
         (["start", "end"], group["values"])
@@ -39,15 +42,21 @@ def to_columns(found: Json) -> dict[str, list[Any]]:
         for name, axis in zip("xyzw", found["axes"], strict=False)
     ]
     bins = [*product(*(values for _, values in along))]
-    columns: dict[str, list[Any]] = {
-        name: [each[axis][part] for each in bins]
+    kinds = [pa.int64()] * len(found.get("groups", ())) + [pa.float64()] * len(found["axes"])
+    columns = [
+        (name, pa.array([each[axis][part] for each in bins], kinds[axis]))
         for axis, (names, _) in enumerate(along)
         for part, name in enumerate(names)
-    }
-    columns["count"] = found["counts"]
-    if "sums" in found:
-        columns |= {"sum": [*map(float, found["sums"])], "variance": [*map(float, found["squares"])]}
-    return columns
+    ]
+    columns.append(("count", pa.array(found["counts"], pa.int64())))
+    for name, key in [("sum", "sums"), ("variance", "squares")] if "sums" in found else []:
+        columns.append((name, pa.array(map(float, found[key]), pa.float64())))
+    names = [name for name, _ in columns]
+    if taken := [name for name in names if names.count(name) > 1]:
+        raise InputError(
+            f"by: a histogram's table has a column `{taken[0]}` of its own. Use `histogram`, which gives axes"
+        )
+    return pa.table(dict(columns))
 
 
 def _categories(hist: Any, group: Json) -> Any:

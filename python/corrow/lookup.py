@@ -101,6 +101,23 @@ class Lookup:
                 f"the table gives run {event['run']}, event {event['event']} two records. {_IF_JOINED}"
             )
 
+    def refuse_lost_addresses(self, events: pa.Table) -> None:
+        """A null means that an event has no record, unless its row came from a table without addresses."""
+        bare = members.distinct(events.filter(events["address"].is_null()))
+        stored = self._found([])
+        with suppress(InputError):  # Addresses outlast their snapshot.
+            stored = self._found(_picks(bare))
+        stored = members.distinct(stored.filter(stored["address"].is_valid()))
+        named = members.distinct(bare, but_not=members.distinct(bare, but_not=stored))
+        if (same := named["time"].to_numpy() == stored["time"].to_numpy()).any():
+            event = named.slice(int(np.argmax(same)), 1).to_pylist()[0]
+            raise InputError(
+                f"the table has no address for run {event['run']}, event {event['event']}, which has a "
+                f"record in snapshot {self._snapshot_id}, as when results with different `columns` are "
+                "joined or compared. Fetch each by itself, or name their snapshot with --snapshot or "
+                "Snapshot.fetch"
+            )
+
     def refuse_rounded(self, events: pa.Table) -> None:
         """Round integers may have been floats on the way, unless the events beside them are as round."""
         numbers = events["event"].to_numpy()

@@ -58,5 +58,18 @@ def _row_order(mask: Any, table: pa.Table) -> Any:
     elif index.dtype.kind in "iu" and np.array_equal(np.sort(index), rows):
         return np.argsort(index.to_numpy())
     elif index.is_monotonic_increasing and not any(index.names):
-        return rows
+        # `sort_index` makes any index rise, so it must also fit the rows as they stand.
+        levels = map(index.get_level_values, range(index.nlevels))
+        if all(_follows_rows(labels, table) for labels in levels):
+            return rows
     raise InputError(_UNSURE)
+
+
+def _follows_rows(labels: Any, table: pa.Table) -> bool:
+    """Whether they count the rows from 1, or are some column's values in its order."""
+    values = labels.as_unit("ns").asi8 if hasattr(labels, "as_unit") else labels.to_numpy()
+    return np.array_equal(values, np.arange(len(table)) + 1) or any(
+        np.array_equal(values, column.to_numpy())
+        for column in table.columns
+        if pa.types.is_primitive(column.type)
+    )

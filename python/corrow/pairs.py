@@ -71,7 +71,7 @@ class Pairs:
     def __getstate__(self) -> dict[str, Any]:
         return {name: value for name, value in vars(self).items() if name not in ("_db", "snapshot")}
 
-    @cached_property
+    @property
     def search(self) -> Json:
         """A copy, which may be changed for the next search."""
         return dict(copied(self.origin.search))
@@ -193,6 +193,8 @@ class Pairs:
 
         named = self._members()
         own = named.own
+        if "address" in own.column_names and own["address"].null_count:
+            self._lookup().refuse_lost_addresses(own)
         if not self._has_lost_pairs():
             if "address" not in own.column_names:
                 return Members(self._confirmed(own), named.earlier)
@@ -235,6 +237,31 @@ class Pairs:
             )
         return numbers
 
+    def _refuse_unlike(self, rows: pa.Table) -> None:
+        """Joining results fills the columns that one lacks with nulls, and keeps only the first's search."""
+        nulls = {
+            name: column.null_count for name, column in zip(rows.column_names, rows.columns, strict=True)
+        }
+        nears = self.origin.search.get("near") or {}
+        for member in (name.removesuffix("_event") for name in nulls if name.endswith("_event")):
+            if member in self.origin.named:
+                is_unlike = nulls[f"{member}_event"] > 0
+            else:
+                is_member = member == "delayed" or {f"{member}_run", f"{member}_address"} <= nulls.keys()
+                is_unlike = is_member and member not in nears and nulls[f"{member}_event"] < len(rows)
+            if is_unlike:
+                raise InputError(
+                    f"`{member}_event` has no value in some rows, or is not of this result's search, as when "
+                    "the results of searches with different members are joined. Fetch each by itself"
+                )
+        for name in (f"{member}_time" for member in self.members):
+            if nulls.get(name):
+                raise InputError(
+                    f"`{name}` has no value in some rows, as when results with different `columns` are "
+                    "joined or compared. Fetch each by itself. Or if all are of one snapshot, name it: "
+                    f"use `result.snapshot.fetch(result)`, or --snapshot {self.origin.snapshot}"
+                )
+
     def _members(self) -> "Members":
         from corrow import event_numbers
         from corrow.lookup import EVENTS
@@ -244,6 +271,7 @@ class Pairs:
 
         def events(rows: pa.Table) -> pa.Table:
             """Another program may have changed the types of a saved result, and kept its origin."""
+            self._refuse_unlike(rows)
             # A third event has no time here: a near's own column of that name may hold anything.
             for schema in (EVENTS, event_numbers.SCHEMA)[len(self.origin.named) - len(self.members) :]:
                 named = [

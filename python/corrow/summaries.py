@@ -44,7 +44,7 @@ def steps(report: Json) -> dict[str, int]:
 
 def table(report: Json, output: str, arguments: Json) -> pa.Table:
     if output == "histogram":
-        return pa.table(histograms.to_columns(report[output]))
+        return histograms.to_table(report[output])
     rows = report[output]
     if output == "cut_flow":
         return pa.Table.from_pylist(rows, pa.schema({"step": pa.string(), "count": pa.int64()}))

@@ -1,0 +1,112 @@
+"""Results that are joined, compared, filtered, saved and repeated."""
+
+import corrow
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from tests.client.samples import SEARCH, events, load_declared, record
+
+NUMBERS = ["prompt_run", "prompt_event", "delayed_run", "delayed_event"]
+AXIS = {"of": "prompt.energy", "edges": [0, 10]}
+
+
+@pytest.fixture
+def snapshot(db):
+    return load_declared(db, events(1), events(2))
+
+
+@pytest.mark.parametrize("more", [[], ["prompt_time", "delayed_time"], ["prompt_address", "delayed_address"]])
+def test_columns_that_one_side_lacks_are_not_fetched_as_nulls(db, snapshot, tmp_path, more):
+    tight, loose = snapshot.search(**SEARCH, runs=[1]), snapshot.search(**SEARCH, columns=NUMBERS + more)
+    tight.compare(loose).save(tmp_path / "diff.parquet")
+    saved = corrow.read_result(tmp_path / "diff.parquet", db)
+    with pytest.raises(corrow.InputError, match="different `columns`"):
+        saved.fetch()
+    fetched = pa.Table.from_batches(saved.snapshot.fetch(saved))
+    assert fetched["raw"].to_pylist() == [record(2, event) for event in range(30) if event % 3 < 2]
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_joined_singles_and_pairs_are_not_fetched(db, snapshot, tmp_path, order):
+    tables = [snapshot.search(prompt="event < 5").table, snapshot.search(**SEARCH).table][::order]
+    pq.write_table(pa.concat_tables(tables, promote_options="default"), tmp_path / "joined.parquet")
+    with pytest.raises(corrow.InputError, match="different members"):
+        corrow.read_result(tmp_path / "joined.parquet", db).fetch()
+
+
+def test_an_index_without_a_name_must_fit_the_rows(snapshot):
+    result = snapshot.search(**SEARCH | {"window": ["0 ns", "45 ms"]})
+    frame = result.to_pandas()
+
+    def mask(member):
+        timed = frame.set_index(pd.to_datetime(frame[f"{member}_time"].to_numpy()))
+        return timed.sort_index()[f"{member}_event"] < 9
+
+    assert result.filter(mask("prompt")).table == result.filter(frame["prompt_event"] < 9).table
+    with pytest.raises(corrow.InputError, match="no sure order"):
+        result.filter(mask("delayed"))
+
+
+def test_changing_the_search_leaves_the_result_alone(snapshot):
+    tight = snapshot.search(**SEARCH, where="distance < 0.1 m")
+    search = tight.search
+    search["where"] = "distance < 5 m"
+    assert set(tight.compare(snapshot.search(**search)).gained["step"].to_pylist()) == {"where"}
+    assert len(snapshot.search(**tight.search)) == len(tight)
+
+
+def test_a_saved_sweep_repeats_with_its_own_weights(snapshot, cli, tmp_path):
+    for i in 1, 2:
+        (tmp_path / f"k{i}.csv").write_text(f"run,k\n1,{i}.5\n2,1\n")
+    for search in [
+        {"weight": "prompt.energy", "sweep": [{"weight": "2"}, {"weight": "2", "prompt": "energy > 3"}]},
+        {"weight": "prompt.k * {i}", "tables": {"k": str(tmp_path / "k{i}.csv")}, "sweep": {"i": [1, 2]}},
+    ]:
+        snapshot.save(tmp_path / "a.parquet", "histogram", axes=AXIS, **search)
+        cli("sweep", "a.parquet", "-o", "b.parquet", "--histogram", "prompt.energy", 1, 0, 10)
+        assert pq.read_table(tmp_path / "b.parquet")["sum"] == pq.read_table(tmp_path / "a.parquet")["sum"]
+
+
+def test_a_second_list_hides_no_missing_run(snapshot, cli, tmp_path):
+    assert snapshot.count(runs=["1-99"], good_runs={"1": None, "50-60": None}) == 30
+    for runs, listed in ([1, 99], {"1": None}), ([1], {"1": None, "99": None}):
+        with pytest.raises(corrow.InputError, match="run 99 is not in"):
+            snapshot.count(runs=runs, good_runs=listed)
+    (tmp_path / "q.toml").write_text("runs = [1, 99]\n")
+    assert "run 99 is not in" in cli("search", "q.toml", "--runs", "1-2", status=2).stderr
+
+
+def test_names_that_an_export_needs_are_refused(db, tmp_path):
+    snapshot = db.load(events(), set=["sum = flags"])
+    with pytest.raises(corrow.InputError, match="`sum` of its own"):
+        snapshot.histogram_table(AXIS, by="sum", weight="1")
+    for name in "step", "change":
+        result = snapshot.search(**SEARCH, define={name: "delayed.z - prompt.z"})
+        with pytest.raises(corrow.InputError, match=f"`{name}` of its own"):
+            result.compare(result).save(tmp_path / "diff.parquet")
+
+
+def test_a_histogram_without_rows_is_saved(snapshot, tmp_path):
+    assert snapshot.save(tmp_path / "bins.root", "histogram", prompt="energy > 9", by="flags", axes=AXIS) == 0
+
+
+def test_rates_on_time_and_shifted_make_one_table(snapshot):
+    changes = [{}, {"shifts": ["10 ms"]}]
+    table = snapshot.sweep_table(SEARCH | {"sweep": changes}, "rates")
+    alone = [live for own in changes for live in snapshot.rates(**SEARCH, **own)["live"].to_pylist()]
+    assert table["live"].to_pylist() == alone
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="only the snapshot shows what a null means"
+)
+def test_missing_addresses_are_noticed_after_the_snapshot_has_expired(db, snapshot, tmp_path):
+    few = snapshot.search(**SEARCH, runs=[2], columns=[*NUMBERS, "prompt_time", "delayed_time"])
+    tables = [snapshot.search(**SEARCH, runs=[1]).table, few.table]
+    pq.write_table(pa.concat_tables(tables, promote_options="default"), tmp_path / "joined.parquet")
+    db.reprocess(events(1, pairs=9))
+    db.expire("0 s", yes=True)
+    with pytest.raises(corrow.InputError):
+        corrow.read_result(tmp_path / "joined.parquet", db).fetch()
