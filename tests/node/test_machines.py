@@ -65,3 +65,10 @@ def test_votes_that_gathered_on_one_machine_spread_again(tmp_path):
         probes.kill(cluster, [0, 5, 6, 1])
         probes.commit(cluster, "without-two-machines")
         assert probes.committed(cluster) == {"without-two-machines"}
+
+
+@pytest.mark.xfail(reason="machines are told apart by their names", raises=AssertionError, strict=True)
+def test_init_takes_no_second_name_for_a_fifth_machine(tmp_path):
+    hosts = ["localhost:7500", *(f"127.0.0.{machine}" for machine in range(1, 5))]
+    (tmp_path / "hosts").write_text("\n".join(hosts))
+    assert cli.run(["init", str(tmp_path / "site"), str(tmp_path / "hosts")]) == 2
