@@ -5,8 +5,11 @@ The suspected twin is real too: one change through a fast node stopped all later
 
 **Cause.** A change had its own node's date, and `expire` compared that with the median of all.
 
-**Fix.** Before each change its node asks five machines for the time, and takes the middle of the first three that agree, or else the median. Nodes on one machine count once, now also in the median of all.
-If fewer than three machines of the cluster answer, the change is made without a date, and ages from the next one that has one. So does one whose date is in the future, or before an earlier date: that is how it shows when most clocks were far off together.
+**Fix.** Before each change its node asks five machines for the time, and takes the middle of the first three that agree, or else the median of five or more. Nodes on one machine count once, now also in the median of all.
+If it has neither, the change is made without a date, and ages from the next one that has one. So does one whose date is in the future, or before an earlier date: that is how it shows when most clocks were far off together.
+
+The first fix took the median of however many answered, as `expire` always had. A tester of that fix showed that two wrong clocks win once a node is away.
+Now `expire` takes the earlier of the median of all and such an agreed time, and waits if there is none.
 
 | Turned down | Because |
 |---|---|
@@ -28,7 +31,7 @@ Found by searching for `system_clock`, `wall_clock`, `clock_gettime`, `gpr_now` 
 | Use | With one slow clock | With one fast clock |
 |---|---|---|
 | A change's date | Expired early. Fixed | Blocked expiry. Fixed |
-| The present of `expire` | A median, tested with two wrong | The same |
+| The present of `expire` | Harmless | Harmless, but two and a node away expired early. Fixed |
 | Times in the future (`writing/present.cc`) | The own clock never refuses: the median does | It lets in a client that is just as fast. See [the lockout](bug-fast-writer-lockout.md) |
 | Whether a run's start looks like Unix seconds (`writing/time_unit.cc`) | The client's clock counts if it is later | A start would have to lie in the first weeks of 1970 to be refused |
 | A recovery's epoch | It is at least the last one plus 1 | Later ones count on from it. It frees nothing |

@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "membership/machines.h"
 #include "snapshots/options.h"
+#include "snapshots/write_limits.h"
 
 namespace corrow {
 namespace {
@@ -40,12 +41,24 @@ std::vector<NodeId> witnesses(const Peers& peers, const Directory& directory) {
   return chosen;
 }
 
-// The middle one of three that differ by no more than the way of an answer may take.
-std::optional<Nanos> agreement(std::span<const Nanos> leads) {
-  for (const auto some : leads | std::views::slide(kFewestClocks)) {
-    if (some.back() - some.front() <= kPatience / 1ns) return some[kFewestClocks / 2];
+// The middle one of three that are close. Even if two clocks are wrong, one of those is right.
+std::optional<Nanos> agreement(std::span<const Nanos> clocks, Nanos tolerance = kPatience / 1ns) {
+  for (const auto some : clocks | std::views::slide(kFewestClocks)) {
+    if (some.back() - some.front() <= tolerance) return some[kFewestClocks / 2];
   }
   return std::nullopt;
+}
+
+// Of all machines that answer, ascending.
+std::vector<Nanos> all_clocks(Peers& peers, const Directory& directory) {
+  const cluster::Machines machines(directory.all());
+  std::map<NodeId, Nanos> by_machine;
+  for (const auto& [node, reply] : broadcast(peers, directory, kClock, {}))
+    by_machine[machines.of(node)] = leading_number<Nanos>(reply);
+  if (by_machine.size() < kFewestClocks) fail(Fault::kRetry, "too few nodes answer to tell the time");
+  std::vector clocks(std::from_range, by_machine | std::views::values);
+  std::ranges::sort(clocks);
+  return clocks;
 }
 
 }  // namespace
@@ -56,13 +69,7 @@ void serve_clock(Peers& peers) {
 }
 
 Nanos median_clock(Peers& peers, const Directory& directory) {
-  const cluster::Machines machines(directory.all());
-  std::map<NodeId, Nanos> by_machine;
-  for (const auto& [node, reply] : broadcast(peers, directory, kClock, {}))
-    by_machine[machines.of(node)] = leading_number<Nanos>(reply);
-  if (by_machine.size() < kFewestClocks) fail(Fault::kRetry, "too few nodes answer to tell the time");
-  std::vector clocks(std::from_range, by_machine | std::views::values);
-  std::ranges::sort(clocks);
+  const std::vector<Nanos> clocks = all_clocks(peers, directory);
   return clocks[clocks.size() / 2];
 }
 
@@ -81,10 +88,16 @@ Nanos agreed_clock(Peers& peers, const Directory& directory) {
   std::unique_lock lock(answers->mutex);
   const std::vector<Nanos>& leads = answers->leads;
   answers->arrived.wait(lock, [&] { return answers->ended == asked.size() || agreement(leads); });
-  if (leads.size() >= kFewestClocks)
-    return monotonic_clock() + agreement(leads).value_or(leads[leads.size() / 2]);
+  if (const auto lead = agreement(leads)) return monotonic_clock() + *lead;
+  if (leads.size() == kWitnesses) return monotonic_clock() + leads[kWitnesses / 2];
+  if (const auto lead = agreement(leads, dataset::kLongestLead)) return monotonic_clock() + *lead;
   lock.unlock();
-  return median_clock(peers, directory);
+  if (directory.all().size() > asked.size()) {
+    const std::vector<Nanos> clocks = all_clocks(peers, directory);
+    if (clocks.size() >= kWitnesses) return clocks[clocks.size() / 2];
+  }
+  fail(Fault::kRetry,
+       "fewer than five machines answer, and no three of them agree on the time; set their clocks");
 }
 
 }  // namespace corrow

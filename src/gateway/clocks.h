@@ -11,7 +11,8 @@ void serve_clock(Peers& peers);
 // The median of all that answer. This and the next throw kRetry if too few do.
 Nanos median_clock(Peers& peers, const Directory& directory);
 
-// The median of five. It costs the same in a cluster of any size, and waits for no more once three agree.
+// A time that no two wrong clocks can move: one that three agree on, or else the median of five or more. It
+// asks more than five only if some are away and the rest disagree.
 Nanos agreed_clock(Peers& peers, const Directory& directory);
 
 }  // namespace corrow

@@ -279,8 +279,10 @@ Json expire(Context& context, const Json& request) {
     fail(Fault::kInput, "'older_than' must be a whole number of nanoseconds, and not negative; not {:.60}",
          age.dump());
   // No clock has a say in what is older than 0.
-  const auto wanted =
-      age == 0 ? std::nullopt : std::optional(Age{age.get<Nanos>(), context.options.cluster_clock()});
+  const auto wanted = age == 0
+                          ? std::nullopt
+                          : std::optional(Age{age.get<Nanos>(), std::min(context.options.cluster_clock(),
+                                                                         context.options.agreed_clock())});
   return carry_out(
       context, request, "expire",
       [&](const CatalogView& view, const std::string& dataset, const RunTable& table, uint64_t seen) {

@@ -3,6 +3,7 @@
 import os
 import struct
 import subprocess
+from contextlib import contextmanager
 from unittest import mock
 
 import corrow
@@ -98,6 +99,36 @@ def test_a_change_while_all_clocks_were_far_off_ages_from_the_next_expiry(db, se
     for day, expired in (100, 0), (189, 0), (191, 1):
         set_day(day)
         assert expire(db) == expired
+
+
+@contextmanager
+def paused(nodes):
+    for node in nodes:
+        node.pause()
+    try:
+        yield
+    finally:
+        for node in nodes:
+            node.resume()
+
+
+def test_two_fast_clocks_expire_nothing_while_a_node_is_away(cluster, db, set_day):
+    first = db.load(make_run(1, 10))
+    db.reprocess(make_run(1, 10, calibration=2))
+    set_day(0, 365, 365)
+    with paused(cluster.nodes[4:]), pytest.raises(corrow.RetryableError):
+        expire(cluster.connect(db.dataset, timeout=8).through(2))
+    assert expire(db) == 0
+    assert_holds(first, make_run(1, 10))
+
+
+def test_two_slow_clocks_date_nothing_while_two_nodes_are_away(cluster, db, set_day):
+    first = db.load(make_run(1, 10))
+    set_day(100, -95, -95)
+    with paused(cluster.nodes[3:]):
+        db.through(2).delete(1, yes=True)
+    assert expire(db) == 0
+    assert_holds(first, make_run(1, 10))
 
 
 def test_what_comes_of_age_after_the_report_stays(db, set_day, monkeypatch):

@@ -164,7 +164,8 @@ TEST(Removal, ALateTryTakesNothingThatCameAfterItsCall) {
 
 TEST(Removal, AgeCountsFromWhenASnapshotWasSuperseded) {
   std::atomic<Nanos> now = wall_clock();
-  Site site({.segment_rows = 50, .upkeep_period = 5ms, .cluster_clock = [&] { return now.load(); }});
+  const auto clock = [&] { return now.load(); };
+  Site site({.segment_rows = 50, .upkeep_period = 5ms, .cluster_clock = clock, .agreed_clock = clock});
   const std::string first = id_of(site[0].load(make_run(1, 10)));
   const std::string second = id_of(site[0].load(make_run(2, 10)));
   now = wall_clock() + 1h / 1ns;
