@@ -214,9 +214,9 @@ class Snapshot:
 
         With `per`, a length of time or a list of [start, end], each row has `start` and `end` for `run`.
         Vetoes by distance are measured with probe pairs, which `probes`, `seed`, `dt` and `volume` describe.
-        Given `max_silence`, no part is live for a longer stretch without events. `parts` is the column, or a
-        list of those, that names the parts. Clauses that read a name in `efficiency` cost no time. The
-        schema's metadata `clauses` says how each was taken.
+        Given `max_silence`, no part is live for a longer stretch without events, nor for one beyond chance.
+        `parts` is the column, or a list of those, that names the parts. Clauses that read a name in
+        `efficiency` cost no time. The schema's metadata `clauses` says how each was taken.
         """
         return self._summary(search, "live_time")[1]
 

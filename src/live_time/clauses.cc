@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "expr/suggest.h"
+#include "live_time/advice.h"
 #include "live_time/gates.h"
 #include "live_time/parts.h"
 #include "live_time/probe_volume.h"
@@ -112,7 +113,7 @@ class Sorter {
       sorted_.gates_by_part |= std::ranges::any_of(cut.inputs(), is_run_or_time);
       return "gate";
     }
-    if (clause.is_named) return "efficiency";
+    if (clause.is_named) return !clause.unnamed_looks.empty() && costs_time(cut) ? "gate" : "efficiency";
     if (picks_parts(cut) && std::ranges::none_of(cut.inputs(), is_run_or_time)) return "gate";
     if (picks_events(cut.root())) {
       sorted_.unruled.add(clause.written, "event numbers cover no known time. Select with `runs` or `times`",
@@ -137,8 +138,7 @@ class Sorter {
         pair.settled.push_back(settled_tests(cut, clause.written, pair, box));
       return "calibration";
     }
-    if (acts_as_veto(cut) && std::ranges::none_of(search_.near, std::bind_front(passes_in_a_crowd, cut)))
-      return "gate";
+    if (costs_time(cut)) return "gate";
     return std::ranges::all_of(cut.inputs(),
                                [](const Input& input) { return is_position(input) || input.name == "time"; })
                ? "probe"
@@ -170,6 +170,10 @@ class Sorter {
     });
   }
 
+  bool costs_time(const Expression& cut) const {
+    return acts_as_veto(cut) && std::ranges::none_of(search_.near, std::bind_front(passes_in_a_crowd, cut));
+  }
+
   // A test of the run or the time may switch a cut on and off, as for a hot spot. That could as well shut a
   // part out, so next to all that pass must do so either way.
   bool add_switch(const Clause& clause, const Expression& cut) {
@@ -189,7 +193,8 @@ class Sorter {
                                                          Calibration{.written = clause.written,
                                                                      .names = {cause_of(*first)},
                                                                      .least_share = 1 - kSlightShare,
-                                                                     .cure = cure_for(cut)});
+                                                                     .cure = cure_for(cut),
+                                                                     .is_switch = true});
     return true;
   }
 
@@ -343,13 +348,10 @@ void Unruled::add_unless_mild(const Calibration& calibration, int64_t as_written
       calibration.names);
 }
 
-void Unruled::require_none(std::span<const std::string> named) const {
-  if (names_.empty()) return;
-  std::set<std::string> names = names_;
-  names.insert_range(named);
-  first_.refuse(std::format(
-      "live time: {}. If it is to cost no live time, give the option efficiency={} (--efficiency).", why_,
-      Json(names).dump()));
+void Unruled::require_none(const SearchSpec& search) const {
+  if (!names_.empty())
+    first_.refuse(std::format("live time: {}. If it is to cost no live time, give {}.", why_,
+                              efficiency_with(search, names_)));
 }
 
 }  // namespace corrow

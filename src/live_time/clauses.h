@@ -16,7 +16,8 @@ struct Calibration {
   double least_share = 0;       // That the strictest search must keep.
   std::string cure;             // Beside `efficiency`, if it keeps less.
   bool is_by_run_alone =
-      false;  // It has one number for each run, so that run's own count shows if it is shut.
+      false;               // It has one number for each run, so that run's own count shows if it is shut.
+  bool is_switch = false;  // The run or the time turns it on and off.
 };
 
 // The clauses that have no rule. They make one refusal, so that one option settles them all.
@@ -25,8 +26,8 @@ class Unruled {
   void add(const expr::Span& written, std::string why, const std::set<std::string>& names);
   // Adds it unless its strictest search keeps enough, and something.
   void add_unless_mild(const Calibration& calibration, int64_t as_written, int64_t strictest);
-  // Throws kInput if there is any. `named` is the option `efficiency` so far.
-  void require_none(std::span<const std::string> named) const;
+  // Throws kInput if there is any.
+  void require_none(const SearchSpec& search) const;
 
  private:
   expr::Span first_;

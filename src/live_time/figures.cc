@@ -50,6 +50,16 @@ void add_shared_events(PartFigures& part, const std::array<double, 3>& members,
   part.variance += twosomes * relative * std::sqrt(recorded / live_of(part));
 }
 
+// Only accidental pairs share events, and the members' numbers say how many of the pairs can be such.
+void add_shared_events(PartFigures& part, const std::array<double, 3>& members, int64_t window) {
+  const auto [prompts, delayed, both] = members;
+  if (!is_live(part) || prompts == 0 || delayed == 0) return;
+  const double share = static_cast<double>(window) / (*part.live_time)["recorded"].get<double>();
+  const double accidentals = std::min(static_cast<double>(part.count), prompts * delayed * share);
+  part.variance +=
+      accidentals * accidentals * (1 / prompts + (1 + 2 * both / prompts) / delayed / std::max(share, 1.0));
+}
+
 void add_live_time(Json& row, std::span<const PartFigures> parts) {
   Json recorded = 0, longest = 0;
   double count = 0, rate = 0, lives = 0, alive = 0, error = 0, errors = 0;

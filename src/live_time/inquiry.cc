@@ -1,6 +1,7 @@
 #include "live_time/inquiry.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "expr/suggest.h"
 #include "live_time/clauses.h"
@@ -12,6 +13,7 @@
 #include "live_time/questions.h"
 #include "live_time/run_ends.h"
 #include "search/spec/names.h"
+#include "search/spec/probe_dt.h"
 #include "search/spec/shifts.h"
 #include "search/sweep/families.h"
 
@@ -37,7 +39,8 @@ void require_known_names(const Plan& plan, const SpecEntry& search) {
     known.insert_range(search[sort].members(SIZE_MAX) | std::views::keys);
   known.insert_range(plan.near_schema | std::views::transform(&Field::name));
   for (const std::string& name : plan.search().efficiency)
-    if (!known.contains(name))
+    // A value or a cut that matches no silence settles nothing, so it needs no check.
+    if (!known.contains(name) && name.find_first_of(" <>=&|(") == std::string::npos)
       fail(Fault::kInput, "options.efficiency: {} is no column, quantity, table, class or near. {}",
            expr::quote(name), expr::suggest(name, std::vector(std::from_range, known), "names"));
 }
@@ -52,6 +55,14 @@ bool fills_every_run(const Json& report, const LiveCells& cells) {
   for (size_t index = 0; const Json& row : report["rows"])
     lacking[row["run"]] -= report["counts"][0]["counts"][index++].get<double>();
   return std::ranges::all_of(lacking | std::views::values, [](double count) { return count <= 0; });
+}
+
+// Whether the window lasts for over a mean gap between the events of some run in scope.
+bool holds_several(Nanos window, const Timeline& timeline, const LiveCells& cells) {
+  return std::ranges::any_of(cells.all(), [&](const LiveCells::Cell& cell) {
+    const Timeline::Run& run = timeline.runs[cell.run_index];
+    return expr::Wide{window} * run.rows > total_time(run.recorded);
+  });
 }
 
 // The search for its prompts alone.
@@ -84,7 +95,7 @@ struct Share {
   std::string part;               // Such as "module 2".
   std::string refusal;
   std::vector<Question*>
-      members;  // Under shifts: they count the events that could be a prompt, a delayed one, and both.
+      members;  // If pairs share events: they count the prompts, the delayed events, and both.
 };
 
 // One search of the request.
@@ -95,6 +106,7 @@ struct Asked {
   double variance_per_count = 1;
   RunEnds ends;
   std::shared_ptr<const Shifts> shifts;
+  Nanos window = 0;  // Its length.
 };
 
 class Inquiry {
@@ -166,11 +178,20 @@ class Inquiry {
     require_known_names(plan, search);
     const LiveCells cells(plan, probe_times(plan, Subject::kPrompt, plan.request.probes.dt.low));
     if (gives_rates_) require_friends_cover(plan, request, cells, ask_);
-    const Parts parts(plan);
+    const std::optional<Expression>& by = plan.request.by;
+    const std::vector<int64_t> values = by ? values_of(request) : std::vector<int64_t>(1);
+    auto cut_for = [&](int64_t value) { return std::format("{} == {}", as_written_in(search, by_), value); };
+    std::vector<std::string> prompts;  // Of each row's events, if they differ.
+    if (by && !std::ranges::all_of(by->inputs(), is_run_or_time))
+      for (const int64_t value : values)
+        prompts.push_back(joined(search["prompt"], std::array{cut_for(value)}));
+
     SortedClauses sorted = sort_clauses(plan, cells.times());
-    count_calibrations(request, cells, sorted);
-    sorted.unruled.require_none(plan.search().efficiency);
-    Outages outages(plan, request, cells, parts, learnt_, ask_);
+    count_calibrations(request, cells, prompts, sorted);
+    sorted.unruled.require_none(plan.search());
+    const Parts named(plan), modules(plan, plan.request.probes.parts ? Naming() : modules_of(plan));
+    Outages outages = outages_of(plan, request, cells, prompts, named, modules);
+    const Parts& parts = outages.parts();
 
     Asked asked{.clauses = sorted.report,
                 .variance_per_count = variance_per_count(plan.search()),
@@ -179,19 +200,23 @@ class Inquiry {
     const LiveCells rows = gives_rates_ ? LiveCells(plan, {kAllTime}) : cells;
     for (size_t row = 0; row < rows.rows(); ++row) asked.rows.push_back(rows.keys_of(row));
 
-    const std::optional<Expression>& by = plan.request.by;
     const bool is_by_part = by && parts.inputs(Subject::kPrompt) == std::vector{by->root().input};
     const bool sums_parts =
         !is_by_part && parts.hold_pairs &&
-        (sorted.gates_by_part || vetoes_read(plan.search(), parts) || outages.differ_by_part());
-    const bool needs_members = gives_rates_ && asked.shifts;
-    for (const int64_t value : by ? values_of(request) : std::vector<int64_t>(1)) {
+        (sorted.gates_by_part || vetoes_read(plan, request, parts) || outages.differ_by_part());
+    if (plan.search().window) {
+      const auto [low, high] = possible_dt(plan.search());
+      asked.window = high - low;
+    }
+    const bool needs_members =
+        gives_rates_ && (asked.shifts || holds_several(asked.window, *timeline_, cells));
+    for (const int64_t value : values) {
       Expression also;
       std::vector<std::string> cuts;
       if (by) {
         also = Expression::of(expr::Op::kEqual, {by->with_subject(Subject::kPrompt, Subject::kEvent),
                                                  Expression::of(expr::Number::of(expr::Wide{value}))});
-        cuts.push_back(std::format("{} == {}", as_written_in(search, by_), value));
+        cuts.push_back(cut_for(value));
       }
       std::vector<Share>& shares = asked.shares[value];
       for (const Label& part : sums_parts ? outages.parts_with_pairs(also) : std::vector<Label>()) {
@@ -212,12 +237,45 @@ class Inquiry {
     return asked;
   }
 
-  static bool vetoes_read(const SearchSpec& search, const Parts& parts) {
-    return std::ranges::any_of(search.vetoes, [&](const LookSpec& veto) {
-      return std::ranges::any_of(veto.where.inputs(), [&](const expr::Input& input) {
-        return parts.has(input.name) && input.subject != Subject::kEvent;
+  // The parts are those that the options have `named`, unless only the modules will do. Whichever they are,
+  // a cut that falls silent in one module is noticed.
+  Outages outages_of(const Plan& plan, const Json& request, const LiveCells& cells,
+                     std::span<const std::string> prompts, const Parts& named, const Parts& modules) {
+    auto under = [&](const Parts& parts) {
+      return Outages(plan, request, cells, parts, learnt_[parts.names()], ask_);
+    };
+    Outages first = under(modules.hold_pairs && vetoes_read(plan, request, modules) ? modules : named);
+    const std::optional<std::string> refusal = first.unnamed_silence(prompts);
+    if (!refusal) first.require_no_silent_cut();
+    if (modules.exist() && first.parts().columns != modules.columns &&
+        !std::ranges::contains(plan.search().efficiency, modules.columns[0].name)) {
+      Outages second = under(modules);
+      if (!refusal) {
+        second.require_no_silent_cut(&first);
+      } else if (!second.unnamed_silence(prompts)) {
+        second.require_no_silent_cut();
+        return second;
+      }
+    }
+    if (refusal) throw Error(Fault::kInput, *refusal);
+    return first;
+  }
+
+  // Whether a veto depends on the pair's part. It has a cost in each, even if `efficiency` names the column.
+  static bool vetoes_read(const Plan& plan, const Json& request, const Parts& parts) {
+    auto any_reads = [&](const SearchSpec& search) {
+      return std::ranges::any_of(search.vetoes, [&](const LookSpec& veto) {
+        return std::ranges::any_of(veto.where.inputs(), [&](const expr::Input& input) {
+          return parts.has(input.name) && input.subject != Subject::kEvent;
+        });
       });
-    });
+    };
+    std::vector<std::string> others = plan.search().efficiency;
+    if (std::erase_if(others, [&](const std::string& name) { return parts.has(name); }) == 0)
+      return any_reads(plan.search());
+    Json unnamed = request;
+    unnamed["options"]["efficiency"] = others;
+    return any_reads(parse_search_request(unnamed).search);
   }
 
   // `cuts` narrow the prompt to the share. If it `is_a_part`, the last does so to that.
@@ -241,8 +299,7 @@ class Inquiry {
     }
     Share share{&live_times_.add(keys_for(off), narrowed(cuts), label)};
     // The event that ends a silence starts the clock, so it came in no live time.
-    for (Interval& each : off[0]) each.end = shifted(each.end, 1);
-    off[0] = united(std::move(off[0]));
+    off[0] = with_margin(std::move(off[0]), 1);
     Json keys = keys_for(off);
     keys["output"] = "rates";
     if (gives_rates_ || is_a_part) share.counts = &counts_.add(keys, narrowed(cuts.last(is_a_part)), label);
@@ -259,12 +316,13 @@ class Inquiry {
     for (const std::string& cut : {prompt, delayed, std::format("{} and {}", prompt, delayed)}) {
       Json own = of_prompts(changes);
       own["prompt"] = cut;
-      members.push_back(&members_.add(Json::object(), own, "for the error under `shifts`: "));
+      members.push_back(&members_.add(Json::object(), own, "for the error: "));
     }
     return members;
   }
 
-  void count_calibrations(Json request, const LiveCells& cells, SortedClauses& sorted) {
+  void count_calibrations(Json request, const LiveCells& cells, std::span<const std::string> prompts,
+                          SortedClauses& sorted) {
     // A wrong gain may fill a member's cut with events that never pair.
     auto pairs_fill_every_run = [&, pairs = request, known = std::optional<bool>()] mutable {
       if (pairs["search"]["window"].is_null()) return true;
@@ -282,6 +340,18 @@ class Inquiry {
       const Json as_written = report(false);
       if (!calibration.is_by_run_alone || !fills_every_run(as_written, cells) || !pairs_fill_every_run())
         sorted.unruled.add_unless_mild(calibration, as_written["count"], report(true)["count"]);
+      if (!calibration.is_switch) continue;
+      for (Json row = request; const std::string& prompt : prompts) {
+        row["search"]["prompt"] = prompt;
+        auto count = [&](bool is_strictest) {
+          row[kCalibrationKey] = {index, is_strictest};
+          return ask_(row, nullptr)["count"].get<int64_t>();
+        };
+        // A row of few events may lose some by chance, but no more than its error.
+        if (const int64_t all = count(false), kept = count(true);
+            static_cast<double>(all - kept) > std::sqrt(all))
+          sorted.unruled.add_unless_mild(calibration, all, kept);
+      }
     }
     mild_.assign_range(sorted.calibrations);
   }
@@ -312,18 +382,17 @@ class Inquiry {
 
   // A value without any pair, such as that of a few broken events, does not spoil the rates of the others.
   void judge_counts(const Asked& asked) const {
-    std::set<uint32_t> runs;
+    std::set<Json> counted;
     for (const auto& [value, shares] : asked.shares) {
       for (const Share& share : shares) {
         const Json* counts = counts_of(share, value);
         if (counts == nullptr) continue;
         if (share.live_time) share.live_time->may_fail = false;
         for (size_t index = 0; const Json& row : share.counts->report["rows"])
-          if ((*counts)["counts"][index++] != 0 && row.contains("run"))
-            runs.insert(row["run"].get<uint32_t>());
+          if ((*counts)["counts"][index++] != 0) counted.insert(row);
       }
     }
-    asked.ends.require_known(runs);
+    asked.ends.require_known(counted);
   }
 
   // By the keys of their rows.
@@ -352,7 +421,10 @@ class Inquiry {
         std::array<double, 3> members{};
         for (auto [count, question] : std::views::zip(members, share.members))
           count = question->report["counts"][0]["counts"][index].get<double>();
-        add_shared_events(figures[key_of(row)], members, asked.shifts->all());
+        if (asked.shifts)
+          add_shared_events(figures[key_of(row)], members, asked.shifts->all());
+        else
+          add_shared_events(figures[key_of(row)], members, asked.window);
       }
     }
     double count = 1, live = 0;  // One pair more, since none in a short time shows little.
@@ -404,8 +476,8 @@ class Inquiry {
               {"watermark", timeline_->watermark},
               {"final_until", timeline_->watermark},
               {"warnings", Json::array()}};
-  Learnt learnt_;
-  std::vector<Calibration> mild_;  // Those of the search before.
+  std::map<std::vector<std::string>, Learnt> learnt_;  // By the columns of the parts.
+  std::vector<Calibration> mild_;                      // Those of the search before.
   Questions counts_{base_, ask_}, live_times_{base_, ask_}, members_{singles_, ask_};
 };
 

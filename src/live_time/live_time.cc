@@ -9,6 +9,7 @@
 #include <numbers>
 #include <ranges>
 
+#include "live_time/advice.h"
 #include "live_time/dead_time.h"
 #include "live_time/exposure.h"
 #include "live_time/gates.h"
@@ -254,9 +255,17 @@ class LiveTime : public Output {
   void require_slight_doubts(const Tally& total) const {
     if (!doubted_) return;
     std::map<uint32_t, std::pair<double, double>> by_run;
+    double window = 0;
+    for (const LookSpec& look : plan_.search().vetoes)
+      if (look.use == LookSpec::Use::kDoubt)
+        window = std::max(window, static_cast<double>(look.to.offset - look.from.offset + doubted_->dt));
     for (const Cell& cell : cells_.all()) {
-      by_run[cell.run].first += static_cast<double>(total.at(trials_.front().key(cell, kExactlyLive)));
-      by_run[cell.run].second += static_cast<double>(total.at(doubted_->key(cell, kExactlyLive)));
+      const auto live = static_cast<double>(total.at(trials_.front().key(cell, kExactlyLive))),
+                 sure = static_cast<double>(total.at(doubted_->key(cell, kExactlyLive)));
+      // A short row may hold a few windows by chance.
+      if (live > sure)
+        require_slight(live, sure, 2 * kSlightShare + kByChance * std::sqrt((live - sure) * window) / live);
+      by_run[cell.run].first += live, by_run[cell.run].second += sure;
     }
     double live = 0, sure = 0;
     for (const auto& [own_live, own_sure] : by_run | std::views::values) {
@@ -271,12 +280,11 @@ class LiveTime : public Output {
     std::set<std::string> names;
     for (const LookSpec& look : plan_.search().vetoes)
       if (look.use == LookSpec::Use::kDoubt) names.insert(look.name);
-    fail(
-        Fault::kInput,
-        "live time: by `{}`, the cuts drop some pairs for the events around them and not others, in up to "
-        "{:.3g}% of the time. If that is to cost no live time, give the option efficiency={} (--efficiency). "
-        "Otherwise move it into `vetoes`, where it holds for every pair.",
-        absl::StrJoin(names, "` and `"), 100 * (1 - sure / live), Json(names).dump());
+    fail(Fault::kInput,
+         "live time: by `{}`, the cuts drop some pairs for the events around them and not others, in up to "
+         "{:.3g}% of the time. If that is to cost no live time, give {}. "
+         "Otherwise move it into `vetoes`, where it holds for every pair.",
+         absl::StrJoin(names, "` and `"), 100 * (1 - sure / live), efficiency_with(plan_.search(), names));
   }
 
   std::vector<LiveCells::Figures> figures_of(const Trial& trial, const Tally& total) const {

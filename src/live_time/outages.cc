@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "live_time/advice.h"
 #include "live_time/changes.h"
 #include "live_time/gates.h"
 #include "live_time/run_starts.h"
@@ -36,7 +37,7 @@ double rounded_up(double value) {
 // A stray event, or a pair, between two silences is no sign of life.
 TimeSet bridged(std::span<const Silence> silences, double seldom_reached) {
   TimeSet times;
-  for (const Interval& each : silences | std::views::join) {
+  for (const Interval& each : united({std::from_range, silences | std::views::join})) {
     const bool is_close =
         !times.empty() && static_cast<double>(each.start - times.back().end) < seldom_reached / 10;
     extend(times, {is_close ? times.back().end : each.start, each.end});
@@ -50,6 +51,7 @@ Outages::Outages(const Plan& plan, const Json& request, const LiveCells& cells, 
                  Learnt& learnt, const Ask& ask)
     : plan_(plan),
       request_(request),
+      cells_(cells),
       parts_(parts),
       learnt_(learnt),
       ask_(ask),
@@ -58,9 +60,9 @@ Outages::Outages(const Plan& plan, const Json& request, const LiveCells& cells, 
       needs_(events_needed(plan.search())) {
   TimeSet reached;
   for (const auto& [start, end] : times_)
-    extend(reached, longest_
-                        ? Interval{shifted(start, -*longest_), shifted(end, plan.span().high + *longest_)}
-                        : Interval{start, end});
+    extend(reached, longest_ ? Interval{shifted(start, -*longest_ - plan.search().gap_margin),
+                                        shifted(end, plan.span().high + *longest_)}
+                             : Interval{start, end});
   std::vector<uint32_t> asked;
   for (uint32_t run = 0; run < plan.timeline->runs.size(); ++run) {
     if (!common_times(plan.timeline->runs[run].recorded, times_).empty()) runs_.push_back(run);
@@ -70,30 +72,56 @@ Outages::Outages(const Plan& plan, const Json& request, const LiveCells& cells, 
   if (parts.exist()) part_sizes_ = silences_->counts(kParts, runs_);
 
   all_silent_ = joined(silences_->of(kWhole));
-  TimeSet doubted;
-  for (const uint32_t run : runs_)
-    if (!plan.timeline->runs[run].vouched)
-      doubted.append_range(common_times(plan.timeline->runs[run].recorded, times_));
-  for (const auto& [value, silences] : silences_->of(kWhole, longest_)) {
-    if (longest_) {
-      require_beyond_chance(kWhole, value);
-      all_off_ = bridged(silences, silences_->seldom_reached(kWhole, value));
-      continue;
-    }
-    for (const Silence& silence : silences)
-      if (matters(silence, doubted, kWhole, value))
-        fail(Fault::kInput,
-             "live time: {}. If that is a pause, or events are missing, it is not live: {}. To settle it for "
-             "everyone, reprocess the run with `live` (--live).",
-             described(kWhole, value, silence), cure_for(parts.exist() ? kParts : kWhole, silence));
-  }
-  for (size_t column = 1 + parts.exist(); column < columns_.size(); ++column) require_named(column);
-  learnt.clauses.require_none(plan, request, parts, times_without(times_, all_off_), runs_, *silences_, ask);
+  find_lost_times();
 }
 
-// Any column may name parts, or help to, unless the user has said which do.
+// `max_silence` must suit the slowest part and run, so it also takes out the shorter silences that would be
+// refused without it.
+void Outages::find_lost_times() {
+  TimeSet undeclared;
+  for (const Timeline::Run& run : plan_.timeline->runs)
+    if (!run.vouched) undeclared.append_range(run.recorded);
+  const TimeSet doubted = common_times(undeclared, times_);
+  std::vector<Silence> pauses;
+  for (const Silence& silence : silences_->of(kWhole) | std::views::values | std::views::join)
+    if (matters(silence, doubted, kWhole, {})) pauses.push_back(common_times(silence, undeclared));
+  if (!longest_ && !pauses.empty())
+    fail(Fault::kInput,
+         "live time: {}. If that is a pause, or events are missing, it is not live: {}. To settle it for "
+         "everyone, reprocess the run with `live` (--live).",
+         described(kWhole, {}, pauses[0]), cure_for(parts_.exist() ? kParts : kWhole, pauses));
+  if (longest_ && !silences_->of(kWhole, longest_).empty()) {
+    require_beyond_chance(kWhole, {});
+    pauses.append_range(silences_->of(kWhole, longest_).at({}));
+  }
+  if (!pauses.empty()) all_off_ = bridged(pauses, silences_->seldom_reached(kWhole, {}));
+
+  if (!parts_.exist() || (!plan_.request.probes.parts &&
+                          std::ranges::contains(plan_.search().efficiency, parts_.columns[0].name)))
+    return;
+  if (longest_) lost_ = silences_->of(kParts, longest_);
+  for (const auto& [part, silences] : silences_->of(kParts))
+    for (const Silence& silence : silences)
+      if (!longest_ || silences_->is_beyond_chance(kParts, part, times_without(silence, all_silent_)))
+        lost_[part].push_back(silence);
+  std::erase_if(lost_, [&](const auto& each) { return parts_.is_declared(each.first, plan_.search()); });
+}
+
+void Outages::require_no_silent_cut(const Outages* other) {
+  TimeSet times = times_without(times_, all_off_);
+  Naming settled;
+  if (other && other->parts_.exist()) {
+    times = times_without(times, joined(other->silences_->of(kParts)));
+    settled.columns = other->parts_.columns;
+  }
+  learnt_.clauses.require_none(plan_, request_, cells_, parts_, times, runs_, *silences_, settled, ask_);
+  learnt_.needs.require_none(plan_, request_, cells_, parts_, times, runs_, *silences_, ask_);
+}
+
+// Any stored column may name parts, or help to, unless the user has said which do.
 bool Outages::is_asked_widely(const std::string& column) const {
-  return !plan_.request.probes.parts || ties_pairs(column);
+  return (!plan_.request.probes.parts && !plan_.is_nullable(index_of(plan_.schema(), column))) ||
+         ties_pairs(column);
 }
 
 bool Outages::ties_pairs(const std::string& column) const {
@@ -104,9 +132,10 @@ void Outages::take_census(const std::vector<uint32_t>& runs) {
   CensusSpec spec{{CensusSpec::Names()}, parts_.names(), parts_.exist() && is_float(parts_.columns[0].type)};
   if (parts_.exist()) spec.columns.push_back(spec.parts);
   for (const auto& [name, type] : plan_.schema() | std::views::drop(kFirstSelectionColumn)) {
-    if (!has_presences(type) || parts_.has(name) || plan_.is_nullable(index_of(plan_.schema(), name)) ||
-        std::ranges::contains(plan_.search().efficiency, name))
+    if (!has_presences(type) || parts_.has(name) || std::ranges::contains(plan_.search().efficiency, name))
       continue;
+    // A friend need have no values for a search that doesn't read them.
+    if (plan_.is_nullable(index_of(plan_.schema(), name)) && !plan_.needs.columns.contains(name)) continue;
     spec.columns.push_back({name});
     if (!is_asked_widely(name)) spec.narrow.insert(spec.columns.back());
   }
@@ -154,10 +183,12 @@ std::vector<CensusSpec::Names> Outages::combinations(const Silences& silences,
   return several;
 }
 
-// Exactly, in the whole of the runs in scope.
-const std::map<Label, uint64_t>& Outages::passing(size_t need, size_t column) {
-  if (passing_.contains(need)) return (*passing_[need])[column];
+// Exactly, in the whole of the runs in scope. `prompt` replaces the search's, if it is given.
+const std::map<Label, uint64_t>& Outages::passing(size_t need, size_t column, const std::string& prompt) {
+  auto& known = passing_[{need, prompt}];
+  if (known) return (*known)[column];
   Json request = request_;
+  if (!prompt.empty()) request["search"]["prompt"] = prompt;
   request[kCensusKey] = silences_->spec().json();
   request[kNeedKey] = need;
   request["search"]["runs"] = Json::array();
@@ -172,7 +203,7 @@ const std::map<Label, uint64_t>& Outages::passing(size_t need, size_t column) {
     ask_(request, std::bind_front(&CensusReader::add, &reader));
     reader.end_run();
   }
-  passing_[need] = &counts->second;
+  known = &counts->second;
   return counts->second[column];
 }
 
@@ -189,8 +220,7 @@ std::vector<Label> Outages::parts_with_pairs(const Expression& also) {
     const std::vector<Label> all = std::exchange(parts, {});
     for (const auto [part, is_allowed] : std::views::zip(
              all, Need{Expression::all_of({needs_[need].cut, also})}.allows(columns_[kParts], all)))
-      if (is_allowed && (!silences_->of(kParts, longest_).contains(part) || can_give(need, part)))
-        parts.push_back(part);
+      if (is_allowed && (!lost_.contains(part) || can_give(need, part))) parts.push_back(part);
   }
   return parts;
 }
@@ -202,17 +232,25 @@ bool Outages::differ_by_part() {
          "live time: the values of `{0}` follow each other, so they are no parts whose rates add up. Leave "
          "`parts` out, and give {1}. Or for the rate of each, give the option by=\"{0}\".",
          parts_.columns[0].name, efficiency_option(parts_.columns[0].name));
-  return std::ranges::any_of(
-      silences_->of(kParts, longest_) | std::views::values | std::views::join,
-      [&](const Silence& silence) { return total_time(times_without(silence, all_off_)) > longest_; });
+  for (const auto& [part, silences] : lost_)
+    for (const Silence& silence : silences)
+      if (const Silence own = times_without(silence, all_off_);
+          total_time(own) > longest_ || silences_->is_beyond_chance(kParts, part, own))
+        return true;
+  return false;
 }
 
 std::array<TimeSet, 2> Outages::off_for(const std::optional<Label>& part, const Expression& also) {
   std::array off{all_off_, all_off_};
-  if (!parts_.exist() || silences_->of(kParts, longest_).empty()) return off;
-  const Silences::ByValue& silences = silences_->of(kParts, longest_);
+  // A silence that is taken out is a gap in recording.
+  auto with_margins = [&, margin = plan_.search().gap_margin] {
+    return std::array{
+        with_margin(off[0], margin),
+        with_margin(off[1], plan_.search().scope_of == SearchSpec::ScopeOf::kBoth ? margin : 0)};
+  };
+  if (lost_.empty()) return with_margins();
   const std::vector silent(
-      std::from_range, silences | std::views::keys |
+      std::from_range, lost_ | std::views::keys |
                            std::views::filter([&](const Label& each) { return part_sizes_.contains(each); }));
   Fixed fixed = parts_.fixed(parts_.apart, part.value_or(Label()));
   const TimeSet open =
@@ -233,48 +271,85 @@ std::array<TimeSet, 2> Outages::off_for(const std::optional<Label>& part, const 
           (!is_own && !can_give(index, other)))
         continue;
       if (longest_) {
-        require_beyond_chance(kParts, other);
-        const TimeSet own = bridged(silences.at(other), silences_->seldom_reached(kParts, other));
+        if (silences_->of(kParts, longest_).contains(other)) require_beyond_chance(kParts, other);
+        const TimeSet own = bridged(lost_.at(other), silences_->seldom_reached(kParts, other));
         if (need.member != Subject::kDelayed) off[0].append_range(own);
         if (need.member != Subject::kPrompt) off[1].append_range(own);
         continue;
       }
-      for (const Silence& silence : silences.at(other))
+      for (const Silence& silence : lost_.at(other))
         if (matters(silence, open, kParts, other))
-          fail(Fault::kInput, "live time: {}. If it was off, {}. If it was on, {}give {}.",
-               described(kParts, other, silence), cure_for(kParts, silence),
-               plan_.request.probes.parts ? "leave `parts` out and " : "",
-               efficiency_option(parts_.columns.back().name));
+          fail(Fault::kInput, "live time: {}. If it was off, {}. If it was on, give {}.",
+               described(kParts, other, silence), cure_for(kParts, lost_.at(other)),
+               if_it_was_on(kParts, lost_, other));
     }
   }
-  return {united(std::move(off[0])), united(std::move(off[1]))};
+  return with_margins();
 }
 
 bool Outages::matters(const Silence& silence, const TimeSet& times, size_t column, const Label& value) const {
   return silences_->matters(column, value, column == kWhole ? silence : times_without(silence, all_silent_),
-                            times);
+                            times, cells_);
 }
 
 // No data tells a station that is off from a beam that is.
-void Outages::require_named(size_t column) {
-  if (silences_->labels_times(column) || silences_->of(column).empty()) return;
-  const Naming& naming = columns_[column];
-  const Silences::ByValue none, &of_parts = parts_.exist() ? silences_->of(kParts) : none;
-  const bool has_parts = parts_.exist() && naming.has(parts_.columns[0].name);  // They then come first.
-  const TimeSet any_part_off = joined(of_parts);
-  std::map<Label, const Silence*> silent;
-  for (const auto& [value, silences] : silences_->of(column)) {
-    // One that is next to never on is a burst.
-    if (silences_->share_on(column, value) < kSlightShare) continue;
-    const auto own = of_parts.find({std::from_range, value | std::views::take(parts_.columns.size())});
-    const TimeSet explained = !has_parts              ? any_part_off
-                              : own == of_parts.end() ? TimeSet()
-                                                      : bridged(own->second, 0);
-    for (const Silence& silence : silences)
-      if (!silent.contains(value) &&
-          matters(times_without(times_without(silence, explained), all_off_), times_, column, value))
-        silent[value] = &silence;
+std::optional<std::string> Outages::unnamed_silence(std::span<const std::string> prompts) {
+  for (size_t column = 1 + parts_.exist(); column < columns_.size(); ++column) {
+    if (silences_->labels_times(column)) continue;
+    const Silences::ByValue silent = unexplained(column);
+    if (silent.empty()) continue;
+    if (auto refusal = refusal_if_missed(column, silent, prompts)) return refusal;
   }
+  return std::nullopt;
+}
+
+// Empty if the column and the parts have too many combinations to tell.
+const std::map<Label, uint64_t>& Outages::by_part(size_t column, const Label& value) {
+  const auto [known, is_new] = learnt_.by_part.try_emplace(column);
+  if (is_new && !silences_->spec().parts_are_floats) {
+    CensusSpec::Names names = columns_[column].names();
+    names.append_range(parts_.names());
+    const Silences both(*plan_.timeline, runs_, {.columns = {CensusSpec::Names(), names}}, ask_);
+    for (const auto& [label, count] : both.counts(1, runs_)) {
+      const auto part = label.begin() + std::ssize(value);
+      known->second[Label(label.begin(), part)][Label(part, label.end())] = count;
+    }
+  }
+  return known->second[value];
+}
+
+// What matters of a column's silences, once the parts' own and the user's word have explained what they can.
+Silences::ByValue Outages::unexplained(size_t column) {
+  const Naming& naming = columns_[column];
+  const bool has_parts = parts_.exist() && naming.has(parts_.columns[0].name);  // They then come first.
+  Silences::ByValue silent;
+  for (const auto& [value, silences] : silences_->of(column)) {
+    if (silences_->is_burst(column, value) || naming.is_declared(value, plan_.search())) continue;
+    const TimeSet own_part_off =
+        has_parts ? silences_->silent_times(
+                        kParts, {std::from_range, value | std::views::take(parts_.columns.size())})
+                  : TimeSet();
+    for (const Silence& silence : silences) {
+      Silence rest = times_without(times_without(silence, own_part_off), all_off_);
+      if (!matters(rest, times_, column, value)) continue;
+      if (parts_.exist() && !has_parts && !silences_->of(kParts).empty() &&
+          !matters(silences_->unexplained_by_parts(times_without(rest, all_silent_), by_part(column, value)),
+                   times_, column, value))
+        continue;
+      silent[value].push_back(std::move(rest));
+    }
+  }
+  return silent;
+}
+
+// The silent values are missed if, while they are on, they give more than a slight share of what the search
+// needs, or of the prompts of one value of `by`.
+std::optional<std::string> Outages::refusal_if_missed(size_t column, const Silences::ByValue& silent,
+                                                      std::span<const std::string> prompts) {
+  double time = 0;
+  for (const uint32_t run : runs_)
+    time += static_cast<double>(total_time(plan_.timeline->runs[run].recorded));
+  const Naming& naming = columns_[column];
   const std::vector values(std::from_range, silent | std::views::keys);
   std::vector<expr::Input> shared = naming.inputs(Subject::kEvent);
   std::erase_if(shared, [&](const expr::Input& input) { return !holds_equal(plan_.search(), input.name); });
@@ -291,26 +366,73 @@ void Outages::require_named(size_t column) {
           return input.subject == Subject::kEvent && naming.has(input.name);
         }))
       continue;
-    const std::map<Label, uint64_t>& all = passing(index, column);
-    std::map<Label, uint64_t> counts;
-    for (const auto& [value, is_allowed] : std::views::zip(values, allowed))
-      if (is_allowed && all.contains(value)) counts[value] = all.at(value);
-    if (sum_of(counts) <= kSlightShare * sum_of(all)) continue;
-    const Label& value =
-        std::ranges::max_element(counts, {}, [](const auto& each) { return each.second; })->first;
-    const std::vector<std::string> names = naming.names();
-    const bool is_combination = names.size() > 1;
-    fail(Fault::kInput,
-         "live time: {}. If such events truly come and go, give {}. If {} the detector's parts, give {}, and "
-         "{}.",
-         described(column, value, *silent[value]),
-         is_combination && !plan_.request.probes.parts &&
-                 !std::ranges::all_of(names, std::bind_front(&Outages::ties_pairs, this))
-             ? parts_.option()
-             : efficiency_option(names.back()),
-         is_combination ? "these columns together name" : std::format("`{}` names", names[0]),
-         naming.option(), cure_for(column, *silent[value]));
+    auto among = [&](const std::map<Label, uint64_t>& all, double fewest) -> std::optional<std::string> {
+      std::map<Label, uint64_t> counts;
+      double missing = 0;
+      for (const auto& [value, is_allowed] : std::views::zip(values, allowed)) {
+        if (!is_allowed || !all.contains(value)) continue;
+        double off = 0;
+        for (const Silence& each : silent.at(value))
+          off += static_cast<double>(total_time(common_times(each, times_)));
+        counts[value] = all.at(value);
+        missing += static_cast<double>(all.at(value)) * off / std::max(time - off, 1.0);
+      }
+      const double seen = sum_of(counts);
+      if (seen <= kMissing) missing = 0;  // So few tell no rate.
+      if (seen <= fewest || seen + missing <= kSlightShare * (sum_of(all) + missing)) return std::nullopt;
+      return refusal_for(column, silent, need, counts);
+    };
+    if (auto refusal = among(passing(index, column), 0)) return refusal;
+    if (need.member != Subject::kPrompt || std::ranges::none_of(values, [&](const Label& value) {
+          return passing(index, column).contains(value);
+        }))
+      continue;
+    for (const std::string& prompt : prompts)
+      if (auto refusal = among(passing(index, column, prompt), kMissing)) return refusal;
   }
+  return std::nullopt;
+}
+
+// `missed` has the events that each silent value gives to `need`.
+std::string Outages::refusal_for(size_t column, const Silences::ByValue& silent, const Need& need,
+                                 const std::map<Label, uint64_t>& missed) {
+  const Label& value =
+      std::ranges::max_element(missed, {}, [](const auto& each) { return each.second; })->first;
+  const std::string cause =
+      std::format("live time: {}. If such events truly come and go, give {}.",
+                  described(column, value, silent.at(value)[0]), if_it_was_on(column, silent, value));
+  const std::vector<std::string> names = columns_[column].names();
+  // What only a veto misses must not take the place of the parts that hold the pairs.
+  if (const auto ties = std::bind_front(&Outages::ties_pairs, this);
+      !need.member && !std::ranges::all_of(names, ties) &&
+      std::ranges::any_of(plan_.schema(), ties, &Field::name))
+    return std::format(
+        "{} If that time was not live, {}.", cause,
+        leaving_out(plan_.search(), times_, united({std::from_range, silent.at(value) | std::views::join})));
+  return std::format("{} If {} the detector's parts, give {}, and {}.", cause,
+                     names.size() > 1 ? "these columns together name" : std::format("`{}` names", names[0]),
+                     columns_[column].option(), cure_for(column, silent.at(value)));
+}
+
+// The option that keeps the silences of a value live, and of those that fall silent with it. It names a whole
+// column only if that hides no other silence, or if the values are too many to list.
+std::string Outages::if_it_was_on(size_t column, const Silences::ByValue& silent, const Label& value) const {
+  constexpr size_t kMostListed = 20;
+  const TimeSet own = silences_->silent_times(column, value);
+  std::set<std::string> alike;
+  for (const Label& other : silent | std::views::keys)
+    if (const TimeSet its = silences_->silent_times(column, other); std::ranges::none_of(
+            std::array{times_without(its, own), times_without(own, its)},
+            [&](const TimeSet& rest) { return silences_->is_beyond_chance(column, other, rest); }))
+      alike.insert(columns_[column].declaration_of(other));
+  const bool is_of_parts = silences_->spec().is_of_parts(column);
+  if (is_of_parts || (alike.size() < silent.size() && alike.size() <= kMostListed))
+    return efficiency_with(plan_.search(), alike);
+  const std::vector<std::string> names = columns_[column].names();
+  if (names.size() > 1 && !plan_.request.probes.parts &&
+      !std::ranges::all_of(names, std::bind_front(&Outages::ties_pairs, this)))
+    return parts_.option();
+  return efficiency_with(plan_.search(), {names.back()});
 }
 
 void Outages::require_beyond_chance(size_t column, const Label& value) const {
@@ -330,7 +452,7 @@ std::string Outages::described(size_t column, const Label& value, const Silence&
 }
 
 // A `max_silence` must suit every part that the search may need.
-std::string Outages::cure_for(size_t column, const Silence& silence) {
+std::string Outages::cure_for(size_t column, std::span<const Silence> silences) {
   const std::vector values(std::from_range, silences_->counts(column, runs_) | std::views::keys);
   double least = silences_->seldom_reached(kWhole, {});
   for (size_t need = 0; column != kWhole && need < needs_.size(); ++need)
@@ -338,12 +460,10 @@ std::string Outages::cure_for(size_t column, const Silence& silence) {
          std::views::zip(values, needs_[need].allows(columns_[column], values)))
       if (is_allowed && (!silences_->spec().is_of_parts(column) || can_give(need, value)))
         least = std::max(least, silences_->seldom_reached(column, value));
-  for (const double longest : {rounded_up(2 * least), rounded_up(least)})
-    if (longest < static_cast<double>(total_time(silence)))
-      return std::format(
-          R"(give the option max_silence="{:g} s" (--max-silence), or leave that out of `times`)",
-          longest / 1e9);
-  return "leave that out of `times`";
+  return std::format(
+      R"(give the option max_silence="{:g} s" (--max-silence), which takes out every such silence, or {})",
+      rounded_up(2 * least) / 1e9,
+      leaving_out(plan_.search(), times_, united({std::from_range, silences | std::views::join})));
 }
 
 }  // namespace corrow

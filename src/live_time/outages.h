@@ -3,23 +3,36 @@
 #include "live_time/live_cells.h"
 #include "live_time/parts.h"
 #include "live_time/silent_clauses.h"
+#include "live_time/silent_needs.h"
 
 namespace corrow {
 
-// What the searches of one inquiry have learnt of the events. Most of them need the same.
+// What the searches of one inquiry have learnt of the events, under one naming of the parts. Most of them
+// need the same.
 struct Learnt {
   std::pair<Json, std::shared_ptr<Silences>> silences;                    // The latest, with what was asked.
   std::map<std::string, std::vector<std::map<Label, uint64_t>>> passing;  // By the request; for each column.
+  std::map<size_t, std::map<Label, std::map<Label, uint64_t>>> by_part;   // The events of a column's values.
   SilentClauses clauses;
+  SilentNeeds needs;
 };
 
 // Decides which silences matter to one search: docs/live-time.md has the rules.
 class Outages {
  public:
-  // Throws kInput for a silence of the whole detector, of a clause, or in a column that nobody named, that is
-  // not settled. Keeps references to its arguments. `request` is the plan's.
+  // Throws kInput for a silence of the whole detector that is not settled. Keeps references to its
+  // arguments. `request` is the plan's.
   Outages(const Plan& plan, const Json& request, const LiveCells& cells, const Parts& parts, Learnt& learnt,
           const Ask& ask);
+
+  const Parts& parts() const { return parts_; }
+
+  // The refusal for a silence in a column that nobody named, if one is not settled. `prompts` has the
+  // prompt's cut for each value of `by`.
+  std::optional<std::string> unnamed_silence(std::span<const std::string> prompts);
+  // Throws kInput for a silence of the events that pass some cut. If `other` parts are in force, their own
+  // silences are left to those.
+  void require_no_silent_cut(const Outages* other = nullptr);
 
   // Those that could hold a pair which passes `also`, a cut on the prompt.
   std::vector<Label> parts_with_pairs(const expr::Expression& also);
@@ -32,7 +45,7 @@ class Outages {
   std::array<TimeSet, 2> off_for(const std::optional<Label>& part, const expr::Expression& also);
 
  private:
-  const std::map<Label, uint64_t>& passing(size_t need, size_t column);
+  const std::map<Label, uint64_t>& passing(size_t need, size_t column, const std::string& prompt = "");
   bool can_give(size_t need, const Label& part);
   bool matters(const Silences::Silence& silence, const TimeSet& times, size_t column,
                const Label& value) const;
@@ -40,13 +53,21 @@ class Outages {
   std::vector<CensusSpec::Names> combinations(const Silences& silences, std::span<const uint32_t> runs) const;
   bool is_asked_widely(const std::string& column) const;
   bool ties_pairs(const std::string& column) const;
-  void require_named(size_t column);
+  void find_lost_times();
+  const std::map<Label, uint64_t>& by_part(size_t column, const Label& value);
+  Silences::ByValue unexplained(size_t column);
+  std::optional<std::string> refusal_if_missed(size_t column, const Silences::ByValue& silent,
+                                               std::span<const std::string> prompts);
+  std::string refusal_for(size_t column, const Silences::ByValue& silent, const Need& need,
+                          const std::map<Label, uint64_t>& missed);
+  std::string if_it_was_on(size_t column, const Silences::ByValue& silent, const Label& value) const;
   void require_beyond_chance(size_t column, const Label& value) const;
   std::string described(size_t column, const Label& value, const Silences::Silence& silence) const;
-  std::string cure_for(size_t column, const Silences::Silence& silence);
+  std::string cure_for(size_t column, std::span<const Silences::Silence> silences);
 
   const Plan& plan_;
   const Json& request_;
+  const LiveCells& cells_;
   const Parts& parts_;
   Learnt& learnt_;
   const Ask& ask_;
@@ -58,8 +79,10 @@ class Outages {
   std::shared_ptr<Silences> silences_;
   std::map<Label, uint64_t> part_sizes_;
   TimeSet all_silent_;  // When the whole detector is, beyond chance.
-  TimeSet all_off_;     // And for over `max_silence`.
-  std::map<size_t, const std::vector<std::map<Label, uint64_t>>*> passing_;
+  TimeSet all_off_;     // What `max_silence` takes from all of it.
+  Silences::ByValue
+      lost_;  // The parts' silences that `max_silence` takes out, or that are refused without it.
+  std::map<std::pair<size_t, std::string>, const std::vector<std::map<Label, uint64_t>>*> passing_;
 };
 
 }  // namespace corrow

@@ -1,5 +1,7 @@
 #include "live_time/parts.h"
 
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -14,6 +16,8 @@ using expr::Input;
 using expr::Source;
 using enum expr::Subject;
 
+constexpr const char* kModule = "module";
+
 std::vector<Field> columns_of_parts(const Plan& plan) {
   const SearchRequest& request = plan.request;
   std::vector<Field> known, columns;
@@ -23,7 +27,7 @@ std::vector<Field> columns_of_parts(const Plan& plan) {
     const bool is_by_column = request.by && request.by->root().op == expr::Op::kInput &&
                               is_users_column(request.by->root().input) &&
                               !std::ranges::contains(plan.search().efficiency, request.by->root().input.name);
-    const std::string name = is_by_column ? request.by->root().input.name : "module";
+    const std::string name = is_by_column ? request.by->root().input.name : kModule;
     std::erase_if(known, [&](const Field& field) {
       return field.name != name || std::ranges::contains(plan.search().efficiency, name);
     });
@@ -89,6 +93,19 @@ std::string Naming::text_of(const Label& label) const {
 
 std::string Naming::cut_for(const Label& label) const { return listed(*this, label, "`{}` == {}", " and "); }
 
+std::string Naming::declaration_of(const Label& label) const {
+  return listed(*this, label, "{} == {}", " and ");
+}
+
+bool Naming::is_declared(const Label& label, const SearchSpec& search) const {
+  auto tests_of = [](const std::string& text) -> std::set<std::string> {
+    return absl::StrSplit(text, " and ");
+  };
+  return std::ranges::any_of(search.efficiency, [&](const std::string& name) {
+    return std::ranges::includes(tests_of(declaration_of(label)), tests_of(name));
+  });
+}
+
 std::string Naming::option() const {
   const std::vector<std::string> all = names();
   return std::format("the option parts={} (--parts {})", (all.size() == 1 ? Json(all[0]) : Json(all)).dump(),
@@ -104,7 +121,14 @@ bool holds_equal(const SearchSpec& search, const std::string& column) {
   });
 }
 
-Parts::Parts(const Plan& plan) : Naming{columns_of_parts(plan)} {
+Naming modules_of(const Plan& plan) {
+  const auto field = std::ranges::find(plan.schema(), kModule, &Field::name);
+  return field == plan.schema().end() ? Naming() : Naming{{*field}};
+}
+
+Parts::Parts(const Plan& plan) : Parts(plan, {columns_of_parts(plan)}) {}
+
+Parts::Parts(const Plan& plan, Naming naming) : Naming(std::move(naming)) {
   if (!exist()) return;
   hold_pairs = !plan.search().window || std::ranges::all_of(names(), [&](const std::string& name) {
     return holds_equal(plan.search(), name);
@@ -152,17 +176,28 @@ std::vector<Need> events_needed(const SearchSpec& search) {
   auto add = [&](const Expression& events, const Expression& where) {
     read.insert_range(needs.emplace_back(Expression::all_of({events, where})).cut.inputs());
   };
-  for (const LookSpec& veto : search.vetoes) add(veto.events, veto.where);
+  std::set<std::string> of_vetoes;  // The classes that they read.
+  auto note_veto = [&] {
+    needs.back().is_of_veto = true;
+    for (const Input& input : needs.back().cut.inputs())
+      if (input.source == Source::kClass) of_vetoes.insert(input.name);
+  };
+  for (const LookSpec& veto : search.vetoes) {
+    add(veto.events, veto.where);
+    if (veto.use == LookSpec::Use::kVeto) note_veto();
+  }
   for (const NearSpec& near : search.near)
     if (std::ranges::any_of(read, [&](const Input& input) {
           return input.source == Source::kNear && input.name.starts_with(near.look.name + "_");
         }))
       add(near.look.events, near.look.where);
-  for (const ClassSpec& each : search.classes | std::views::reverse)
+  for (const ClassSpec& each : search.classes | std::views::reverse) {
     if (std::ranges::any_of(read, [&](const Input& input) {
           return input.source == Source::kClass && input.name == each.name;
         }))
       add(each.with, each.where.with_subject(kEvent, kPrompt).with_subject(kOther, kEvent));
+    if (of_vetoes.contains(each.name)) note_veto();
+  }
   return needs;
 }
 

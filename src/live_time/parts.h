@@ -19,6 +19,9 @@ struct Naming {
 
   std::string text_of(const Label& label) const;  // Such as "crate 1, slot 2".
   std::string cut_for(const Label& label) const;
+  // Whether `efficiency` has some of the label's values, as in "crate == 1".
+  bool is_declared(const Label& label, const SearchSpec& search) const;
+  std::string declaration_of(const Label& label) const;
   std::string option() const;  // That makes them the parts.
 };
 
@@ -29,6 +32,7 @@ bool holds_equal(const SearchSpec& search, const std::string& column);
 struct Parts : Naming {
   // Throws kInput if the option `parts` names no column.
   explicit Parts(const Plan& plan);
+  Parts(const Plan& plan, Naming naming);
 
   bool exist() const { return !columns.empty(); }
 
@@ -36,10 +40,14 @@ struct Parts : Naming {
   std::vector<expr::Input> apart;  // Those that have one value if each part is asked for apart.
 };
 
+// The column `module`, if there is one. It names the parts unless the user says otherwise.
+Naming modules_of(const Plan& plan);
+
 // The events of one kind that a search needs: a member, or those that a veto, a class or a near looks for.
 struct Need {
   expr::Expression cut;                 // On kEvent, and perhaps on the members.
   std::optional<expr::Subject> member;  // If they are one.
+  bool is_of_veto = false;              // A veto looks for them, or a class that one reads.
 
   // What `cut` asks of the event's own measured columns.
   expr::Expression own_cut() const;

@@ -78,7 +78,7 @@ PlaceCheck::PlaceCheck(const Plan& plan, const Expression& of_cuts, const ProbeV
       extents_(volume),
       stretches_(stretches_of(plan, cells)) {
   const Expression inside = Expression::all_of({plan.request.probes.volume, of_cuts});
-  for (const auto& [part, written, is_negated, is_named] :
+  for (const auto& [part, written, is_negated, is_named, looks] :
        clauses_of(plan.search().pair_cut(), plan.search().efficiency)) {
     if (is_named || (part.uses(Subject::kPrompt) && part.uses(Subject::kDelayed))) continue;
     const Expression cut = on_own_columns(part)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "live_time/advice.h"
 #include "live_time/run_starts.h"
 #include "search/exact/scan.h"
 #include "search/exact/window.h"
@@ -56,7 +57,7 @@ void require_probes_suffice(const Plan& plan) {
                              "the option parts=\"{0}\" (--parts {0}). ",
                              input.name)
                : "",
-           efficiency_option(input.name));
+           efficiency_with(plan.search(), {input.name}));
     }
   }
 }

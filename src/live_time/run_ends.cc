@@ -14,26 +14,45 @@ std::string runs_in_words(std::span<const uint32_t> runs) {
 }  // namespace
 
 RunEnds::RunEnds(const Timeline& timeline, const LiveCells& cells) {
-  const TimeSet times = cells.times();
-  double unseen = 0;
+  std::map<Nanos, std::pair<uint32_t, double>> ends;  // The run of each, and the time unseen beyond it.
   for (const Timeline::Run& run : timeline.runs) {
     if (run.vouched || run.live || run.rows == 0 || kSlightShare * static_cast<double>(run.rows) >= 2)
       continue;
     const Interval seen{
         timeline.segments[timeline.segment_of(run.first_row)].stored.first_time,
         timeline.segments[timeline.segment_of(run.first_row + run.rows - 1)].stored.last_time + 1};
-    const int ends = holds(times, seen.start) + holds(times, seen.end - 1);
-    if (run.recorded != TimeSet{seen} || ends == 0) continue;
-    unseen += ends * static_cast<double>(seen.end - seen.start) /
-              static_cast<double>(std::max<uint64_t>(run.rows - 1, 1));
-    sparse_.push_back(run.number);
+    if (run.recorded != TimeSet{seen}) continue;
+    for (const Nanos end : {seen.start, seen.end - 1}) {
+      ends[end].first = run.number;
+      ends[end].second += static_cast<double>(seen.end - seen.start) /
+                          static_cast<double>(std::max<uint64_t>(run.rows - 1, 1));
+    }
   }
-  changes_the_whole_ = unseen > kSlightShare * static_cast<double>(total_time(times));
+  auto blamed = [&](std::span<const LiveCells::Cell> some, bool is_a_run) {
+    std::set<uint32_t> runs;
+    double unseen = 0, time = 0;
+    for (const LiveCells::Cell& cell : some) {
+      time += static_cast<double>(cell.total);
+      for (const auto& [start, end] : cell.times)
+        for (auto each = ends.lower_bound(start); each != ends.end() && each->first < end; ++each)
+          runs.insert(each->second.first), unseen += each->second.second;
+    }
+    return is_a_run || unseen > kSlightShare * time ? runs : std::set<uint32_t>();
+  };
+  of_the_whole_ = blamed(cells.all(), false);
+  for (size_t row = 0; !ends.empty() && row < cells.rows(); ++row) {
+    const auto [first, end] = cells.cells_of(row);
+    const Json keys = cells.keys_of(row);
+    if (auto runs = blamed(cells.all().subspan(first, end - first), keys.contains("run")); !runs.empty())
+      of_rows_[keys] = std::move(runs);
+  }
 }
 
-void RunEnds::require_known(const std::set<uint32_t>& counted) const {
-  std::vector<uint32_t> runs = sparse_;
-  std::erase_if(runs, [&](uint32_t run) { return !changes_the_whole_ && !counted.contains(run); });
+void RunEnds::require_known(const std::set<Json>& counted) const {
+  std::set<uint32_t> blamed = of_the_whole_;
+  for (const auto& [keys, own] : of_rows_)
+    if (counted.contains(keys)) blamed.insert_range(own);
+  const std::vector runs(std::from_range, blamed);
   if (!runs.empty())
     fail(
         Fault::kInput,

@@ -10,13 +10,13 @@ class RunEnds {
  public:
   RunEnds(const Timeline& timeline, const LiveCells& cells);
 
-  // Throws kInput if that could change the rate of the whole, or of one of the runs that are `counted`, by
-  // more than a slight share.
-  void require_known(const std::set<uint32_t>& counted) const;
+  // Throws kInput if that could change the rate of the whole, or of one of the runs or intervals that are
+  // `counted`, by more than a slight share. Those are keys of rows.
+  void require_known(const std::set<Json>& counted) const;
 
  private:
-  std::vector<uint32_t> sparse_;
-  bool changes_the_whole_ = false;
+  std::set<uint32_t> of_the_whole_;             // The runs to blame.
+  std::map<Json, std::set<uint32_t>> of_rows_;  // Likewise.
 };
 
 }  // namespace corrow

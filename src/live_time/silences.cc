@@ -172,12 +172,40 @@ bool Silences::is_beyond_chance(size_t column, const Label& value, const Silence
   return due > (count > kMostGaps ? -count * std::expm1(-kMostGaps / count) : kMostGaps);
 }
 
-bool Silences::matters(size_t column, const Label& value, const Silence& silence,
-                       const TimeSet& times) const {
+TimeSet Silences::silent_times(size_t column, const Label& value) {
+  const ByValue& all = of(column);
+  return all.contains(value) ? united({std::from_range, all.at(value) | std::views::join}) : TimeSet();
+}
+
+bool Silences::matters(size_t column, const Label& value, const Silence& silence, const TimeSet& times,
+                       const LiveCells& cells) const {
   const Silence inside = common_times(silence, times);
-  return !inside.empty() && is_beyond_chance(column, value, silence) &&
-         (is_beyond_chance(column, value, inside) ||
-          static_cast<double>(total_time(inside)) > kSlightShare * static_cast<double>(total_time(times)));
+  if (inside.empty() || !is_beyond_chance(column, value, silence)) return false;
+  auto spoils = [&](const TimeSet& some, double least) {
+    return static_cast<double>(total_time(common_times(inside, some))) >
+           std::max(least, kSlightShare * static_cast<double>(total_time(some)));
+  };
+  return is_beyond_chance(column, value, inside) || spoils(times, 0) ||
+         std::ranges::any_of(cells.within({inside.front().start, inside.back().end}),
+                             std::bind_back(spoils, seldom_reached(column, value)), &LiveCells::Cell::times);
+}
+
+Silences::Silence Silences::unexplained_by_parts(const Silence& silence,
+                                                 const std::map<Label, uint64_t>& by_part) {
+  if (!parts_off_) {
+    parts_off_.emplace();
+    for (const Label& part : of(kParts) | std::views::keys) (*parts_off_)[part] = silent_times(kParts, part);
+  }
+  double due = 0;
+  for (const auto& [part, count] : by_part) {
+    const TimeSet& off = (*parts_off_)[part];
+    due += static_cast<double>(count) * static_cast<double>(total_time(times_without(silence, off))) /
+           std::max(columns_[kParts].time - static_cast<double>(total_time(off)), 1.0);
+  }
+  Silence rest = silence;
+  if (due <= kMostGaps)
+    for (const TimeSet& off : *parts_off_ | std::views::values) rest = times_without(rest, off);
+  return rest;
 }
 
 bool Silences::cover_each_run(size_t column, std::span<const Label> values) const {
@@ -198,12 +226,19 @@ bool Silences::cover_each_run(size_t column, std::span<const Label> values) cons
   });
 }
 
-double Silences::share_on(size_t column, const Label& value) {
-  const Presence& all = value_of(column, value).all;
-  const Interval span{all.first, all.last + 1};
-  const TimeSet on = times_without(common_times({&span, 1}, columns_[column].recorded),
-                                   united({std::from_range, of(column).at(value) | std::views::join}));
-  return static_cast<double>(total_time(on)) / columns_[column].time;
+bool Silences::is_burst(size_t column, const Label& value) {
+  const Value& own = value_of(column, value);
+  const Interval span{own.all.first, own.all.last + 1};
+  const TimeSet silent = silent_times(column, value);
+  double time = columns_[column].time;
+  // One that is on at an end of the scope may be a part that died, or came late, however many runs lack it.
+  if (silent.front().start > span.start || silent.back().end < span.end) {
+    time = 0;
+    for (const Stay& stay : own.stays)
+      time += static_cast<double>(total_time(timeline_.runs[stay.run].recorded));
+  }
+  const TimeSet on = times_without(common_times({&span, 1}, columns_[column].recorded), silent);
+  return static_cast<double>(total_time(on)) < kSlightShare * time;
 }
 
 double Silences::seldom_reached(size_t column, const Label& value) const {
@@ -220,7 +255,7 @@ std::map<Label, std::vector<Interval>> Silences::inner_gaps(size_t column,
                                                             std::optional<Nanos> longest) const {
   CensusSpec spec{{spec_.columns[0]}, spec_.parts, spec_.parts_are_floats, {}, spec_.narrow};
   if (column > 0) spec.columns.push_back(spec_.columns[column]);
-  if (spec_.watched.contains(column)) spec.watched[1] = spec_.watched.at(column);
+  if (spec_.watched.contains(column)) spec.watched[spec.columns.size() - 1] = spec_.watched.at(column);
   spec.is_rough = spec_.is_rough;
   std::set<uint32_t> runs;
   for (const auto& [key, value] : columns_[column].each.value()) {
@@ -263,6 +298,11 @@ const Silences::ByValue& Silences::of(size_t column, std::optional<Nanos> longes
         found[key].push_back(std::move(silence));
   }
   return found;
+}
+
+TimeSet with_margin(TimeSet times, Nanos margin) {
+  for (Interval& each : times) each.end = shifted(each.end, margin);
+  return united(std::move(times));
 }
 
 }  // namespace corrow

@@ -2,6 +2,7 @@
 
 #include "base/time_set.h"
 #include "live_time/census.h"
+#include "live_time/live_cells.h"
 #include "live_time/steps.h"
 
 namespace corrow {
@@ -35,12 +36,18 @@ class Silences {
   // Those that are longer than `longest`, or without that, than chance allows.
   const ByValue& of(size_t column, std::optional<Nanos> longest = std::nullopt);
   bool is_beyond_chance(size_t column, const Label& value, const Silence& silence) const;
-  // Whether it is beyond chance, and `times` has more of it than its very ends.
-  bool matters(size_t column, const Label& value, const Silence& silence, const TimeSet& times) const;
+  // Those of one value that are beyond chance, together.
+  TimeSet silent_times(size_t column, const Label& value);
+  // Whether it is beyond chance, and `times` has more of it than its very ends, in all or in one of `cells`.
+  bool matters(size_t column, const Label& value, const Silence& silence, const TimeSet& times,
+               const LiveCells& cells) const;
+  // What the parts' silences leave to explain of a silence of some events, of which they give so many. They
+  // explain nothing if the parts that were on should have given such events.
+  Silence unexplained_by_parts(const Silence& silence, const std::map<Label, uint64_t>& by_part);
   // Whether some values' own gaps prove that they are never silent together, though none is beyond chance.
   bool cover_each_run(size_t column, std::span<const Label> values) const;
-  // Of the recorded time: what the silences beyond chance leave between its first event and its last.
-  double share_on(size_t column, const Label& value);
+  // Whether a value that has silences is next to never on.
+  bool is_burst(size_t column, const Label& value);
   // A length that the value's silences seldom reach by chance.
   double seldom_reached(size_t column, const Label& value) const;
 
@@ -84,6 +91,10 @@ class Silences {
   std::vector<Values> columns_;
   size_t stays_ = 0;
   std::map<std::pair<size_t, std::optional<Nanos>>, ByValue> found_;
+  std::optional<std::map<Label, TimeSet>> parts_off_;
 };
+
+// The same times, with each end later by `margin`.
+TimeSet with_margin(TimeSet times, Nanos margin);
 
 }  // namespace corrow

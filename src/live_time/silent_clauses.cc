@@ -2,9 +2,8 @@
 
 #include <algorithm>
 
-#include "expr/suggest.h"
+#include "live_time/advice.h"
 #include "live_time/gates.h"
-#include "live_time/run_starts.h"
 #include "search/spec/implication.h"
 #include "search/spec/implied_vetoes.h"
 
@@ -29,7 +28,8 @@ bool needs_census(const Watched& watched, const Plan& plan, const Parts& parts,
                   std::span<const uint32_t> runs, Silences& all) {
   const auto field = std::ranges::find(plan.schema(), *watched.columns.begin(), &Field::name);
   if (field == plan.schema().end()) return false;
-  if (watched.is_of_nan) return is_float(field->type);
+  if (watched.is_of_nan)
+    return is_float(field->type) || plan.is_nullable(index_of(plan.schema(), field->name));
   const std::vector<CensusSpec::Names>& known = all.spec().columns;
   const size_t column = std::ranges::find(known, std::vector{field->name}) - known.begin();
   if (parts.exist() || watched.cut.inputs().size() > 1 || column == known.size()) return true;
@@ -40,33 +40,6 @@ bool needs_census(const Watched& watched, const Plan& plan, const Parts& parts,
     if (passes) passing.push_back(value);
   return values.empty() || !all.cover_each_run(column, passing) ||
          std::ranges::any_of(passing, [&](const Label& value) { return all.of(column).contains(value); });
-}
-
-TimeSet silent_times(Silences& silences, size_t column, const Label& value) {
-  const Silences::ByValue& all = silences.of(column);
-  return all.contains(value) ? united({std::from_range, all.at(value) | std::views::join}) : TimeSet();
-}
-
-// `where` names the part, if it is one.
-[[noreturn]] void refuse(const Plan& plan, const Watched& watched, std::string_view where,
-                         std::span<const Silences::Silence> silences, const TimeSet& times) {
-  constexpr size_t kMostListed = 100;
-  const TimeSet rest =
-      times_without(plan.search().times.value_or(TimeSet{{times.front().start, times.back().end}}),
-                    united({std::from_range, silences | std::views::join}));
-  Json list = Json::array();
-  for (const auto& [start, end] : rest | std::views::take(kMostListed)) list.push_back({start, end});
-  std::set names = watched.columns;
-  names.insert_range(plan.search().efficiency);
-  fail(Fault::kInput,
-       "live time: no event of {}{} passes {} for {:.6g} s, from {} to {}{}. If that time was not live, {}. "
-       "If such events truly come and go, give the option efficiency={} (--efficiency).",
-       RunStarts(*plan.timeline).runs_of(silences[0]), where, expr::quote(watched.text),
-       static_cast<double>(total_time(silences[0])) / 1e9, silences[0].front().start, silences[0].back().end,
-       silences.size() > 1 ? std::format(", nor in {} more such stretches", silences.size() - 1) : "",
-       rest.empty() || rest.size() > kMostListed ? "leave it out of `times`"
-                                                 : "give the search times=" + list.dump(),
-       Json(names).dump());
 }
 
 // The user's columns whose level a clause on both members reads. A difference tells no time.
@@ -167,9 +140,9 @@ std::vector<Watched> watched_in(const SearchSpec& search, std::span<const std::s
   return all;
 }
 
-void SilentClauses::require_none(const Plan& plan, const Json& request, const Parts& parts,
-                                 const TimeSet& times, const std::vector<uint32_t>& runs, Silences& all,
-                                 const Ask& ask) {
+void SilentClauses::require_none(const Plan& plan, const Json& request, const LiveCells& cells,
+                                 const Parts& parts, const TimeSet& times, const std::vector<uint32_t>& runs,
+                                 Silences& all, const Naming& settled, const Ask& ask) {
   // The census has all events and their parts, and then the same of those that pass each distinct cut.
   CensusSpec spec = all.spec();
   spec.columns.resize(1 + parts.exist());
@@ -177,7 +150,9 @@ void SilentClauses::require_none(const Plan& plan, const Json& request, const Pa
   const std::vector<Watched> watched = watched_in(parse_search_request(request).search, spec.parts);
   std::map<size_t, size_t> columns;  // By the index among `watched`.
   for (size_t index = 0; index < watched.size(); ++index) {
-    if (!needs_census(watched[index], plan, parts, runs, all)) continue;
+    if (!needs_census(watched[index], plan, parts, runs, all) ||
+        std::ranges::any_of(watched[index].columns, std::bind_front(&Naming::has, &settled)))
+      continue;
     const auto same = std::ranges::find_if(
         columns, [&](const auto& other) { return is_same(watched[other.first].cut, watched[index].cut); });
     columns[index] = same == columns.end() ? spec.columns.size() : same->second;
@@ -196,23 +171,24 @@ void SilentClauses::require_none(const Plan& plan, const Json& request, const Pa
   }
 
   try {
-    judge(plan, parts, times, runs, all, watched, columns);
+    judge(plan, cells, parts, times, runs, all, watched, columns);
   } catch (const Error& error) {
     // A refusal names exact edges, and must not depend on how the segments are coded.
     if (error.fault() != Fault::kInput || !silences_->spec().is_rough) throw;
     spec.is_rough = false;
     silences_ = std::make_unique<Silences>(*plan.timeline, runs, spec, ask, request);
-    judge(plan, parts, times, runs, all, watched, columns);
+    judge(plan, cells, parts, times, runs, all, watched, columns);
   }
 }
 
-void SilentClauses::judge(const Plan& plan, const Parts& parts, const TimeSet& times,
+void SilentClauses::judge(const Plan& plan, const LiveCells& cells, const Parts& parts, const TimeSet& times,
                           const std::vector<uint32_t>& runs, Silences& all, std::span<const Watched> watched,
                           const std::map<size_t, size_t>& columns) {
   auto unexplained = [&](size_t column, const Label& value, const TimeSet& off, const TimeSet& open) {
     std::vector<Silences::Silence> found = silences_->of(column).at(value);
-    std::erase_if(found, [&, all_off = silent_times(*silences_, kWhole, {})](const TimeSet& silence) {
-      return !silences_->matters(column, value, times_without(times_without(silence, off), all_off), open);
+    std::erase_if(found, [&, all_off = silences_->silent_times(kWhole, {})](const TimeSet& silence) {
+      return !silences_->matters(column, value, times_without(times_without(silence, off), all_off), open,
+                                 cells);
     });
     return found;
   };
@@ -222,9 +198,9 @@ void SilentClauses::judge(const Plan& plan, const Parts& parts, const TimeSet& t
       TimeSet off = parts.exist() ? TimeSet{kAllTime} : TimeSet();  // Every part that ever passes it.
       if (parts.exist())
         for (const Label& part : silences_->counts(column + kParts, runs) | std::views::keys)
-          off = common_times(off, silent_times(all, kParts, part));
+          off = common_times(off, all.silent_times(kParts, part));
       if (const auto found = unexplained(column, {}, off, times); !found.empty())
-        refuse(plan, own, "", found, times);
+        refuse_silent_cut(plan, own.text, "", found, times, own.columns);
     }
     if (!parts.exist()) continue;
     for (const Label& part : silences_->of(column + kParts) | std::views::keys) {
@@ -238,10 +214,10 @@ void SilentClauses::judge(const Plan& plan, const Parts& parts, const TimeSet& t
                               : parts.fixed(parts.hold_pairs ? parts.apart : parts.inputs(*own.member), part);
       const TimeSet open =
           common_times(times, probe_times(plan, Subject::kPrompt, plan.request.probes.dt.low, fixed));
-      TimeSet off = silent_times(*silences_, kParts, part);
-      off.append_range(silent_times(all, kParts, part));
+      TimeSet off = silences_->silent_times(kParts, part);
+      off.append_range(all.silent_times(kParts, part));
       if (const auto found = unexplained(column + kParts, part, united(std::move(off)), open); !found.empty())
-        refuse(plan, own, " in " + parts.text_of(part), found, times);
+        refuse_silent_cut(plan, own.text, parts.text_of(part), found, times, own.columns);
     }
   }
 }

@@ -32,14 +32,16 @@ void note_classes(const expr::Node& node, bool is_wanted, std::map<std::string, 
 class SilentClauses {
  public:
   // Throws kInput if one is silent within `times`. `all` is the census of all events, and `runs` are the
-  // indices of those in scope.
-  void require_none(const Plan& plan, const Json& request, const Parts& parts, const TimeSet& times,
-                    const std::vector<uint32_t>& runs, Silences& all, const Ask& ask);
+  // indices of those in scope. Cuts on the columns that are `settled` are left out.
+  void require_none(const Plan& plan, const Json& request, const LiveCells& cells, const Parts& parts,
+                    const TimeSet& times, const std::vector<uint32_t>& runs, Silences& all,
+                    const Naming& settled, const Ask& ask);
 
  private:
   // `columns` has the census's first column for each of `watched` that needs one.
-  void judge(const Plan& plan, const Parts& parts, const TimeSet& times, const std::vector<uint32_t>& runs,
-             Silences& all, std::span<const Watched> watched, const std::map<size_t, size_t>& columns);
+  void judge(const Plan& plan, const LiveCells& cells, const Parts& parts, const TimeSet& times,
+             const std::vector<uint32_t>& runs, Silences& all, std::span<const Watched> watched,
+             const std::map<size_t, size_t>& columns);
 
   Json asked_;
   std::vector<Watched> watched_;

@@ -1,5 +1,6 @@
 #include "live_time/steps.h"
 
+#include "base/revised_rules.h"
 #include "live_time/census.h"
 #include "live_time/clauses.h"
 #include "live_time/gates.h"
@@ -40,9 +41,16 @@ Search plan_search(const Json& request, const std::shared_ptr<const Timeline>& t
   const CensusSpec spec = CensusSpec::of(request[kCensusKey]);
   SearchSpec search{.runs = census.search.runs};
   std::map<size_t, CodedCut> cuts;
-  if (request.contains(kNeedKey))
-    search.prompt = events_needed(census.search).at(request[kNeedKey]).own_cut();
-  const std::vector<Watched> watched = watched_in(census.search, spec.parts);
+  std::vector<Watched> watched = watched_in(census.search, spec.parts);
+  if (request.contains(kNeedKey)) {
+    const expr::Expression cut = events_needed(census.search).at(request[kNeedKey]).own_cut();
+    if (spec.watched.empty()) {
+      search.prompt = cut;
+    } else {
+      RevisedRules::note();
+      watched = {Watched{cut}};
+    }
+  }
   for (const size_t index : spec.watched | std::views::values)
     cuts.try_emplace(index, watched.at(index).cut, search);
   census = {.search = std::move(search), .output = census.output, .skims = census.skims};

@@ -6,7 +6,8 @@
 // that a node derives from a request which has one of these keys. Users can't give them.
 namespace corrow {
 
-// A CensusSpec. It is of all events, or with kNeedKey of those that are this one of events_needed().
+// A CensusSpec. It is of all events, or with kNeedKey of those that are this one of events_needed(). If it
+// watches a cut, that is then the need's.
 inline constexpr const char* kCensusKey = "census";
 inline constexpr const char* kNeedKey = "need";
 // The index of a Calibration, and whether to count its strictest search.

@@ -401,8 +401,9 @@ def test_a_silence_is_live_once_it_is_declared_with_the_events(db):
     db.load(events)
     with pytest.raises(InputError, match=f"from {time[499] + 1} to {time[500]}"):
         db.trim(1, whole[0][1] - MS).live_time()
-    assert db.revert(1, version=1).live_time(max_silence="2 s")["live"].to_pylist() == [1999 * MS + 1]
+    assert db.revert(1, version=1).live_time(max_silence="2 s")["live"].to_pylist() == [998 * MS + 2]
     assert db.snapshot().live_time(max_silence="1 s")["live"].to_pylist() == [998 * MS + 2]
     assert db.reprocess(events, live=whole).live_time()["live"].to_pylist() == [1999 * MS + 1]
+    assert db.snapshot().live_time(max_silence="2 s")["live"].to_pylist() == [1999 * MS + 1]
     assert len(db.reprocess(events | {"energy": [1.0] * 1000}).live_time()) == 1
     assert len(db.trim(1, whole[0][1] - MS).live_time()) == 1

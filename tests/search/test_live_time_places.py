@@ -152,6 +152,14 @@ def test_a_cut_that_stands_for_a_place_in_one_run_of_many_is_noticed(db, run):
         db.load(events).live_time(prompt="r < 5 m and side > 0", vetoes=[NEAR])
 
 
+@pytest.mark.xfail(reason="see journal/bug-thinned-place.md", strict=True, raises=AssertionError)
+@pytest.mark.parametrize("cut", ["depth > 1 m", "kept"])
+def test_a_cut_that_thins_out_one_place_gives_the_true_rate(db, cut):
+    events = drawn()
+    events |= {"depth": abs(events["z"] - 1250), "kept": (events["z"] < 0) | (events["event"] % 10 == 0)}
+    assert_true_rate(db.load(events), {"prompt": f"{SINGLES} and {cut}"})
+
+
 def test_many_intervals_add_up_to_the_whole(snapshot):
     everywhere = {"events": "kind == 2", "window": ["-50 ms", "0 s"]}
     search = {"prompt": SINGLES, "vetoes": [everywhere, NEAR]}

@@ -73,6 +73,8 @@ def test_rates_are_those_of_the_reference(make_cluster, segment_rows):
     for seed in seeds(2):
         rng = np.random.default_rng([seed, segment_rows])
         sample, recorded, snapshot = load_with_gaps(cluster.connect(f"seed-{seed}"), rng)
+        runs = Counter(sample.table["run"].to_pylist())
+        mean_gap = min(sum(end - start for start, end in recorded[run]) / runs[run] for run in runs)
         for number in range(30):
             searches = Searches(f"rates {seed} {number}", sample)
             spec, dt = draw_exact(searches)
@@ -101,7 +103,9 @@ def test_rates_are_those_of_the_reference(make_cluster, segment_rows):
                     row["count"] * per_second,
                     (row["count"] * variance_per_count(spec) or 1) ** 0.5 * per_second,
                 )
-                if "shifts" in spec and found[1] > wanted[1]:  # Pairs share their events: see the next tests.
+                low, high = spec.get("window", [0, 0])
+                # Pairs share their events: see the next tests, and test_advised_rates.py.
+                if ("shifts" in spec or high - low > mean_gap) and found[1] > wanted[1]:
                     found, wanted = found[0], wanted[0]
                 assert found == pytest.approx(wanted, nan_ok=True)
                 counted += row["count"] > 0

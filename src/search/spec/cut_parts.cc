@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <format>
+#include <set>
 
 #include "expr/lookup.h"
 
@@ -35,12 +36,21 @@ bool reads_any(const Node& node, std::span<const std::string> names, bool is_in_
          });
 }
 
+void add_unnamed_looks(const Node& node, std::span<const std::string> names, std::set<Input>& looks) {
+  if (is_called(node, names)) return;
+  if (node.input.source == Source::kClass || node.input.source == Source::kNear) looks.insert(node.input);
+  for (const expr::NodePtr& operand : node.operands) add_unnamed_looks(*operand, names, looks);
+}
+
 void add_clauses(Clause whole, bool outcome, std::span<const std::string> names,
                  std::vector<Clause>& clauses) {
   const Node& node = whole.cut.root();
   const bool is_list = node.op == Op::kAnd || node.op == Op::kOr;
   const bool wraps = node.op == Op::kNot || (is_list && node.operands.size() == 1);
   if (!wraps && node.op != (outcome ? Op::kAnd : Op::kOr)) {
+    std::set<Input> looks;
+    if (!whole.is_named) add_unnamed_looks(node, names, looks);
+    whole.unnamed_looks.assign_range(looks);
     whole.is_named |= reads_any(node, names);
     if (!outcome) whole.cut = whole.cut.negated();
     return clauses.push_back(std::move(whole));

@@ -19,6 +19,8 @@ struct Clause {
   expr::Span written;
   bool is_negated = false;  // It passes what `written` fails.
   bool is_named = false;    // It reads one of the names asked about.
+  // What it reads of classes and nears, sorted, but for those that a name stands for. No column's name does.
+  std::vector<expr::Input> unnamed_looks;
 };
 // Cuts that all hold just if `cut` does. Unlike conjuncts(), this also parts `not (a or b)`. `names` are of
 // columns, quantities, tables, classes or nears.

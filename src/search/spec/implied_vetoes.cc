@@ -5,9 +5,11 @@
 #include <format>
 #include <ranges>
 
+#include "base/revised_rules.h"
 #include "expr/analysis.h"
 #include "expr/suggest.h"
 #include "search/spec/cut_parts.h"
+#include "search/spec/implication.h"
 
 namespace corrow {
 namespace {
@@ -125,10 +127,9 @@ class CutReader {
 
   void read(const Clause& clause) {
     const Expression& cut = clause.cut;
-    const std::vector<Input> inputs = cut.inputs();
     std::vector<const Sight*> open;
     for (const Sight& sight : sights_) {
-      if (!sight.read_by(inputs) || !expr::can_fail(cut, known_)) continue;
+      if (!sight.read_by(clause.unnamed_looks) || !expr::can_fail(cut, known_)) continue;
       const bool needs_one = !expr::can_pass(cut, with(known_, sight.none));
       const std::optional<LookSpec> veto = as_veto(cut, sight, known_);
       if (!veto || (needs_one && is_tag(cut, true, sight))) {
@@ -243,14 +244,36 @@ std::optional<expr::Number> only_value(const Input& input, const Assumptions& kn
   return low == std::floor(low) ? expr::Number::of(static_cast<expr::Wide>(low)) : expr::Number::of(low);
 }
 
+// The same cut, for the pairs that pass those of `clauses` which read no class or near. Beside `not muon`, a
+// class of the events that are no muons drops every pair near what it looks for.
+Expression given(std::span<const Clause> clauses, const Expression& cut) {
+  return with_parts_replaced(cut, [&](const Expression& part) -> std::optional<Expression> {
+    if (!part.root().is_condition()) return part;
+    for (const Clause& clause : clauses) {
+      const expr::Node& root = clause.cut.root();
+      const bool is_negated = root.op == Op::kNot;
+      if (clause.unnamed_looks.empty() &&
+          is_same(part, is_negated ? Expression(root.operands[0]) : clause.cut))
+        return is_negated ? Expression::any_of({}) : Expression();
+    }
+    return std::nullopt;
+  });
+}
+
 }  // namespace
 
 void spell_out_vetoes(SearchSpec& search) {
   const Expression cut = search.pair_cut();
   const Assumptions members = members_passing(cut);
   CutReader reader(search, members);
-  for (const Clause& clause : clauses_of(cut, search.efficiency))
-    if (!clause.is_named) reader.read(clause);
+  const std::vector<Clause> clauses = clauses_of(cut, search.efficiency);
+  for (Clause clause : clauses) {
+    if (clause.unnamed_looks.empty()) continue;
+    RevisedRules::note();
+    // Under shifts such a veto would be refused, however little it costs.
+    if (!search.shifts) clause.cut = given(clauses, clause.cut);
+    reader.read(clause);
+  }
   reader.settle_tags();
   if (search.shifts) reader.require_both_places();
   for (LookSpec& veto : search.vetoes)

@@ -1,0 +1,327 @@
+"""Someone who knows what befell the detector does as each refusal says, and then has the true rate."""
+
+import json
+import re
+from dataclasses import dataclass, field
+
+import numpy as np
+import pandas as pd
+import pytest
+from corrow import InputError
+
+from .harness import seeds
+from .known_detectors import nanoseconds, within
+
+pytestmark = pytest.mark.filterwarnings("ignore:In some rows", "ignore:There is no pair")
+
+RUN, END = 200, 600  # In seconds, as all times here.
+LAMP, SOURCE = 999, 4  # A part and a flag that truly come and go.
+PROMPT = "3 <= energy <= 5"
+
+
+@dataclass
+class Detector:
+    """Each part has singles, pairs and muons. A third of the muons make a false pair, 300 us later."""
+
+    sizes: list = field(default_factory=lambda: [1.0] * 4)  # Of each part. Four make a tower.
+    column: str = "module"
+    trips: dict = field(default_factory=dict)  # By part: when it is off.
+    untagged: dict = field(default_factory=dict)  # When its muons are not seen.
+    noisy: dict = field(default_factory=dict)  # When it gives only singles.
+    pauses: list = field(default_factory=list)
+    source: list = field(default_factory=list)  # When flagged events pass the prompt's cut.
+    lamp: list = field(default_factory=list)  # Likewise, for events of a part of their own.
+    muons: float = 6  # In Hz, for a size of 1.
+    pairs = 5
+
+    def events(self):
+        rng, groups = np.random.default_rng(len(self.sizes)), []
+
+        def poisson(rate):
+            return rng.uniform(0, END - 0.01, rng.poisson(rate * END))
+
+        def add(t, part, energy, flags=0):
+            t = t[~within(t, self.trips.get(part, []) + self.pauses)]
+            groups.append(pd.DataFrame({"t": t, self.column: part, "energy": energy, "flags": flags}))
+
+        for part, size in enumerate(self.sizes):
+            muons, source = poisson(self.muons * size), poisson(3 * size)
+            pairs = np.r_[poisson(self.pairs * size), muons[::3] + 300e-6]
+            pairs = pairs[~within(pairs, self.noisy.get(part, []))]
+            add(poisson(10 * size), part, 1.0)
+            add(pairs, part, 4.0)
+            add(pairs + 30e-6, part, 8.0)
+            add(muons[~within(muons, self.untagged.get(part, []))], part, 200.0, 1)
+            add(source[within(source, self.source)], part, 4.0, SOURCE)
+        lamp = poisson(10)
+        add(lamp[within(lamp, self.lamp)], LAMP, 4.0)
+        events = pd.concat(groups).sort_values("t", ignore_index=True)
+        return events.assign(
+            time=nanoseconds(events.t),
+            run=1 + (events.t // RUN).astype(int),
+            event=events.index,
+            tower=events[self.column] // 4,
+            charge=500.0 * (events["flags"] == 1),
+        )
+
+    def load(self, db, without=()):
+        return db.load(self.events().drop(columns=["t", *without]))
+
+    def search(self, muon="flags == 1", length="1 ms", form="veto", **more):
+        part = self.column
+        search = {"prompt": PROMPT, "delayed": "7 <= energy <= 9", "window": ["1 us", "100 us"]}
+        search["where"] = f"prompt.{part} == delayed.{part}"
+        look = {
+            "events": muon,
+            "window": [f"prompt - {length}", "prompt"],
+            "where": f"{part} == prompt.{part}",
+        }
+        if form == "veto":
+            search["vetoes"] = [look]
+        elif form == "near":
+            search |= {"near": {"mu": look}, "where": search["where"] + " and mu_count == 0"}
+        else:
+            after = {"events": "not muon", "with": "muon", "window": [f"-{length}", "0 ns"]}
+            search |= {
+                "classes": {"muon": muon, "after": after},
+                "prompt": f"{PROMPT} and not muon and not after",
+            }
+        return search | more
+
+    def assert_true(self, rates, left_out=()):
+        assert {1, 2, 3} <= set(rates["run"].to_pylist())
+        pulls = []
+        for row in rates.to_pylist():
+            truth = self.pairs * sum(
+                size
+                for part, size in enumerate(self.sizes)
+                if row.get(self.column, part) == part
+                and row.get("tower", part // 4) == part // 4
+                and part not in left_out
+            )
+            if truth:
+                spread = max(row["error"], (truth / row["live"] * 1e9) ** 0.5)
+                pulls.append((row["rate"] - truth) / np.hypot(spread, 0.003 * truth))
+                assert abs(pulls[-1]) < 4.5, (truth, row)
+        assert abs(np.mean(pulls)) < 4 / len(pulls) ** 0.5
+
+
+def options_in(text):
+    found = re.finditer(r'\b(parts|max_silence|times|efficiency)=(?=[\["])', text)
+    return {each[1]: json.JSONDecoder().raw_decode(text[each.end() :])[0] for each in found}
+
+
+def advised(snapshot, search):
+    for _ in range(8):
+        try:
+            return snapshot.rates(**search)
+        except InputError as error:
+            cause, *cures = str(error).split(". If ")
+            is_sound = bool(
+                re.search(rf"(flags {SOURCE}|(module|station) {LAMP}|tower {LAMP // 4})\b", cause)
+            )
+            cures = [
+                cure
+                for cure in cures
+                if bool(re.match("it was on|such events|.* to cost no", cure)) == is_sound
+            ]
+            assert cures, error
+            options = options_in(cures[0])
+            if "max_silence" in options:
+                options.pop("times", None)
+            assert search | options != search, error
+            search = search | options
+    pytest.fail(f"the refusals have no end: {search}")
+
+
+def drawn(rng):
+    parts = int(rng.choice([3, 8, 12]))
+
+    def spans(most):
+        """The start of each run is spared, so that every row has some live time."""
+        starts = rng.choice(range(0, END, RUN), rng.integers(1, most + 1)) + rng.uniform(50, 120)
+        return [(start, start + rng.uniform(25, 75)) for start in starts]
+
+    def sometimes(value):
+        return value if rng.random() < 0.5 else type(value)()
+
+    detector = Detector(
+        [*rng.uniform(1, 2, parts), *sometimes([0.02])],
+        str(rng.choice(["module", "station"])),
+        trips={int(part): spans(3) for part in rng.choice(parts, rng.integers(3))},
+        untagged=sometimes(dict.fromkeys(range(rng.choice([1, parts + 1])), spans(2))),
+        pauses=sometimes(spans(1)),
+        source=sometimes([(RUN, 2 * RUN)]),
+        lamp=sometimes([(10, 100)]),
+    )
+    return detector
+
+
+@pytest.mark.parametrize("seed", seeds(8))
+def test_the_advice_leads_to_the_true_rate_on_drawn_detectors(db, seed):
+    rng = np.random.default_rng(seed)
+    detector = drawn(rng)
+    snapshot = detector.load(db)
+    for _ in range(6):
+        search = detector.search(
+            str(rng.choice(["flags == 1", "(flags & 1) != 0", "charge > 50", "energy > 100"])),
+            "10 ms",
+            rng.choice(["veto", "near", "class"]),
+            by=rng.choice([None, detector.column, "tower"]),
+            max_silence=rng.choice([None, None, "1 min"]),
+        )
+        print(detector, search)
+        detector.assert_true(advised(snapshot, search))
+
+
+SHORT = [(start, start + 30) for start in range(150, END, 100)]
+
+
+@pytest.mark.parametrize("faults", [{"trips": {2: [(10, 130), *SHORT]}}, {"pauses": [(10, 130), *SHORT]}])
+def test_a_max_silence_that_suits_a_slow_module_takes_out_shorter_outages(db, faults):
+    detector = Detector([0.02, 2, 2, 2], **faults)
+    detector.assert_true(advised(detector.load(db), detector.search(by="module")))
+
+
+@pytest.mark.parametrize(("form", "name"), [("class", "flags"), ("veto", "module"), ("near", "module")])
+def test_naming_a_column_does_not_make_a_veto_free(db, form, name):
+    detector = Detector()
+    rates = detector.load(db).rates(**detector.search(length="50 ms", form=form), efficiency=[name])
+    detector.assert_true(rates)
+    taken_as = {each["clause"]: each["taken_as"] for each in json.loads(rates.schema.metadata[b"clauses"])}
+    assert form != "class" or taken_as["not after"] == "gate"
+
+
+@pytest.mark.parametrize("by", ["tower", "four"])
+@pytest.mark.parametrize("column", ["module", "station"])
+def test_one_part_of_many_is_held_against_its_own_row(db, column, by):
+    detector = Detector([0.4] * 120, column, trips={5: [(20, 195)]}, muons=0)
+    search = detector.search(vetoes=[], by=by, define={"four": f"{column} // 4"}, max_silence="10 s")
+    snapshot = detector.load(db)
+    rates = snapshot.rates(**search) if column == "module" else advised(snapshot, search)
+    detector.assert_true(rates.rename_columns({by: "tower"}))
+    assert rates["live"][1].as_py() / 1e9 == pytest.approx(RUN - 175 / 4, rel=0.1)
+
+
+def test_a_cut_on_one_part_in_one_run_is_held_against_its_own_row(db):
+    detector = Detector([0.2] * 160)
+    search = detector.search(form="class", by="tower")
+    search["prompt"] += " and not (run == 2 and module == 5)"
+    with pytest.raises(InputError, match='parts="module"'):
+        detector.load(db).rates(**search)
+
+
+@pytest.mark.parametrize("parts", [[0, 1, 2, 3], [1]])
+@pytest.mark.parametrize("muon", ["flags == 1", "charge > 50", "energy > 100"])
+def test_a_silent_tagger_is_noticed_while_another_module_is_off(db, muon, parts):
+    detector = Detector([3] * 4, trips={3: [(100, END)]}, untagged={part: [(220, 390)] for part in parts})
+    search = detector.search(muon, prompt=f"{PROMPT} and module != 3", parts="module")
+    snapshot = detector.load(db, without=[] if "flags" in muon else ["flags"])
+    detector.assert_true(advised(snapshot, search), left_out=[3])
+
+
+def test_the_tagger_of_a_module_that_is_left_out_may_be_silent(db):
+    detector = Detector(untagged={3: [(220, 390)]})
+    search = detector.search("charge > 50", prompt=f"{PROMPT} and module != 3")
+    detector.assert_true(detector.load(db, without=["flags"]).rates(**search), left_out=[3])
+
+
+def test_a_veto_whose_events_truly_come_and_go_keeps_its_cost(db):
+    detector = Detector(untagged={part: [(0, RUN)] for part in range(4)})
+    snapshot, search = detector.load(db, without=["flags"]), detector.search("charge > 50", "50 ms")
+    with pytest.raises(InputError, match="passes `charge > 50`") as refusal:
+        snapshot.live_time(**search)
+    live = snapshot.live_time(**search, efficiency=options_in(str(refusal.value))["efficiency"])["live"]
+    assert live.to_numpy() / 1e9 == pytest.approx(RUN * np.exp([0, -0.3, -0.3]), rel=0.02)
+
+
+@pytest.mark.parametrize(
+    "faults",
+    [
+        {"lamp": [(10, 100)], "trips": {2: [(220, 390)]}},
+        {"source": [(0, RUN)], "untagged": {part: [(220, 390)] for part in range(4)}},
+    ],
+)
+def test_what_truly_comes_and_goes_hides_no_outage_in_the_same_column(db, faults):
+    detector = Detector(**faults)
+    detector.assert_true(advised(detector.load(db), detector.search()))
+
+
+def test_a_module_that_gives_only_noise_is_noticed(db):
+    detector = Detector(noisy={2: [(220, 390)]})
+    detector.assert_true(advised(detector.load(db), detector.search()))
+
+
+def test_a_signal_may_come_and_go_in_all_modules(db):
+    detector = Detector(noisy={part: [(RUN, 2 * RUN)] for part in range(4)})
+    rates = detector.load(db).rates(**detector.search())
+    assert rates["rate"].to_pylist() == pytest.approx([20, 0, 20], rel=0.1)
+
+
+@pytest.mark.parametrize("fault", ["null", "off"])
+def test_a_friends_integer_column_has_silences(cluster, db, dataset, fault):
+    detector = Detector(column="station", trips={2: [(220, 390)]} if fault == "off" else {})
+    events = detector.events()
+    snapshot = detector.load(db, without=["station", "tower"])
+    known = events[~events.t.between(220, 390)] if fault == "null" else events
+    friend = cluster.connect(f"{dataset}.mine").add_columns(known[["run", "event", "station"]], of=snapshot)
+    detector.assert_true(advised(snapshot, detector.search(form="class", friends=[friend])))
+
+
+def test_a_margin_follows_a_silence_that_is_taken_out(db):
+    snapshot = Detector(trips={2: [(250, 300)]}, pauses=[(450, 500)]).load(db)
+    live = snapshot.live_time(prompt="module == 2", max_silence="5 s", gap_margin="20 s")["live"]
+    assert live.to_numpy() / 1e9 == pytest.approx([180, 110, 110], abs=0.5)
+
+
+def steady(t, run, **more):
+    return {"time": nanoseconds(t), "run": run, "event": np.arange(len(t)), **more}
+
+
+@pytest.mark.parametrize(("stations", "runs"), [(20, 10), (3, 100)])
+def test_a_part_that_dies_early_is_missed_however_many_runs_follow(db, stations, runs):
+    rng = np.random.default_rng(0)
+    t, station = np.sort(rng.uniform(0, runs * 100, 200_000)), rng.integers(stations, size=200_000)
+    t, station = (each[(station > 0) | (t < 50)] for each in (t, station))
+    with pytest.raises(InputError, match="station 0 has no event"):
+        db.load(steady(t, (t // 100).astype(int), station=station)).rates()
+
+
+def test_the_end_of_a_silence_is_held_against_its_own_row(db):
+    snapshot = Detector(trips={2: [(250, 300)]}).load(db)
+    with pytest.raises(InputError, match="module 2 has no event"):
+        snapshot.rates(per=nanoseconds([[0, 200], [299, 302]]).tolist())
+
+
+def test_sparse_runs_are_held_against_their_own_interval(db):
+    t = np.r_[np.arange(0, 10_000, 0.5), 10_005 + np.arange(9) * 10]
+    snapshot = db.load(steady(t, np.r_[[1] * 20_000, 2 + np.arange(9) // 3]))
+    with pytest.raises(InputError, match="how long the runs 2, 3, 4 recorded"):
+        snapshot.rates(per=nanoseconds([[0, 10_000], [10_000, 10_090]]).tolist())
+
+
+def test_a_class_that_drops_some_pairs_is_held_against_each_interval(db):
+    t = np.arange(50_000)
+    snapshot = db.load(steady(t, 0 * t + 1, energy=1.0 * (t < 300)))
+    classes = {"noisy": {"with": "energy > 0", "window": ["-2 s", 0], "at_least": 2}}
+    assert len(snapshot.rates(prompt="not noisy", classes=classes)) == 1
+    with pytest.raises(InputError, match=r'efficiency=\["noisy"\]'):
+        snapshot.rates(prompt="not noisy", classes=classes, per="10 min")
+
+
+def test_a_tagger_that_is_off_in_all_of_the_scope_is_noticed(db):
+    detector = Detector(untagged={part: [(RUN, 2 * RUN)] for part in range(4)}, source=[(0, RUN)])
+    snapshot = detector.load(db)
+    with pytest.raises(InputError, match="no event of run 2 passes `flags == 1`"):
+        snapshot.rates(**detector.search(runs=[2]))
+    assert len(snapshot.rates(**detector.search(f"flags == {SOURCE}", runs=[2]))) == 1
+
+
+@pytest.mark.parametrize("delayed", ["7 <= energy <= 9", "energy < 2", "energy < 5"])
+def test_the_error_in_a_long_window_is_the_spread_of_the_rate(db, delayed):
+    rng = np.random.default_rng(0)
+    t = np.sort(rng.uniform(0, 20_000, 200_000))
+    snapshot = db.load(steady(t, [1] * len(t), energy=rng.uniform(0, 10, len(t))))
+    per = nanoseconds([[start, start + 100] for start in range(100, 19_900, 100)]).tolist()
+    rates = snapshot.rates(prompt=PROMPT, delayed=delayed, window=["1 s", "3 s"], per=per)
+    assert np.std(rates["rate"]) == pytest.approx(np.mean(rates["error"]), rel=0.2)
