@@ -24,7 +24,7 @@ OUTPUTS = ("count", "cut_flow", "live_time", "rates", "histogram")
 _MOST_AT_ONCE = 1000  # The cluster's limit.
 _MOST_SEARCHES = 1_000_000  # That a search's `sweep` may stand for.
 _TOO_MUCH = "Split the sweep."
-_FILES = ("good_runs", "tables")  # The keys that may name one.
+_LOOKED_UP = ("good_runs", "tables", "friends")  # The keys that may name a file or a snapshot.
 _DECIMAL = re.compile(r"-?[0-9]+(\.[0-9]+)?")
 _OF_A_REQUEST = ("skims", "friends", "position")  # All its searches share them.
 _SCOPE = ("good_runs", "runs", "times")
@@ -152,7 +152,7 @@ def with_content(search: Json, read: Callable[[Json], Json]) -> Json:
     rest = {key: value for key, value in search.items() if key != "sweep"}
     sweep = search["sweep"]
     if not isinstance(sweep, list):
-        if not _has_names({key: rest[key] for key in _FILES if key in rest}, dict.fromkeys(sweep, "")):
+        if not _has_names({key: rest[key] for key in _LOOKED_UP if key in rest}, dict.fromkeys(sweep, "")):
             return read(rest) | {"sweep": {name: _as_run(name, values) for name, values in sweep.items()}}
         sweep = [filled(rest, dict(zip(sweep, point, strict=True))) for point in _points(sweep)]
     shared, changes = _factored([read(rest | own) for own in sweep])

@@ -142,8 +142,10 @@ void Derivation::apply(Table& batch, Decimals decimals, const std::vector<std::s
   for (Step& step : steps_) {
     if (step.leads_to_time) refuse_second_unit(step.value.root());
     ignored_row_column_ |= step.numbers_rows() && batch.find("row") != nullptr;
-    Column column =
-        step.numbers_rows() ? compute(step, Table{batch.rows}, unrounded) : compute(step, batch, unrounded);
+    Column column = step.numbers_rows() ? compute(step, Table{batch.rows}, unrounded)
+                    : keeps_nulls_ && !fixed_type(step.name, Type::kFloat64)
+                        ? compute_around_nulls(step, batch, unrounded)
+                        : compute(step, batch, unrounded);
     column.field.name = step.name;
     std::erase(timestamps_, step.name);
     powers_of_time_[step.name] = power_of_time(step.value.root());

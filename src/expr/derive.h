@@ -26,6 +26,9 @@ class Derivation {
   // Throws kInput if a step is malformed.
   explicit Derivation(const std::vector<std::string>& steps);
 
+  // From now on a null acts in a step as in a cut, and where it makes the result NaN, that is null too.
+  void keep_nulls() { keeps_nulls_ = true; }
+
   // Adds or replaces the named columns of the upload's next batch, which may have no rows. The source columns
   // stay. Throws kInput, naming the row, for a null integer or a result that doesn't fit.
   // So it does if `time` comes from a sum of which only one side has a unit, unless the other is 0 or a date.
@@ -56,6 +59,7 @@ class Derivation {
     void refuse_rounding(const ExactRows& rows, const Unrounded& digits, size_t first) const;
   };
   Column compute(Step& step, const Table& batch, UnroundedColumns& unrounded);
+  Column compute_around_nulls(Step& step, const Table& batch, UnroundedColumns& unrounded);
   // 1 for a time, -1 for a rate, and 0 for a bare number. A timestamp times `1 ns` has 2, and is a time too.
   double power_of_time(const std::string& column) const;
   double power_of_time(const Node& node) const;
@@ -67,6 +71,7 @@ class Derivation {
   std::vector<std::string> timestamps_;           // Those of the batch that no step has replaced so far.
   uint64_t rows_seen_ = 0;
   bool ignored_row_column_ = false;
+  bool keeps_nulls_ = false;
 };
 
 }  // namespace corrow::expr

@@ -5,10 +5,13 @@
 
 #include "base/parallel.h"
 #include "expr/derive.h"
+#include "friends/column_types.h"
+#include "friends/following.h"
 #include "friends/friend.h"
 #include "friends/merge_check.h"
 #include "load/publication.h"
 #include "membership/upgrade.h"
+#include "snapshots/expiry.h"
 #include "snapshots/request.h"
 #include "snapshots/usage.h"
 #include "writing/affirmed.h"
@@ -20,7 +23,6 @@ namespace {
 
 // Each version lists those before it, and a search looks through them all.
 constexpr size_t kMostParts = 4096;
-constexpr size_t kCacheBytes = 64 << 20;
 constexpr size_t kBytesInCommit = Kv::kMaxCommitBytes / 4;
 constexpr size_t kBytesForKey = Kv::kMaxCommitBytes / Kv::kMaxOperations;
 
@@ -64,12 +66,13 @@ class Addition {
   Json publish(Staging& staging, const Uploaded& uploaded, ThreadPool& pool) {
     for (const UploadedRun& run : uploaded.runs)
       runs_.push_back(describe(staging.write(), uploaded.schema, run));
-    for_each_index(&pool, runs_.size(), [&](size_t index) { require_events(runs_[index]); });
+    for_each_index(&pool, runs_.size(), [&](size_t index) { examine(runs_[index]); });
     // Other jobs may add to the same runs meanwhile. Each round is won by one of them.
     for (bool is_recorded = false; !is_published(); is_recorded = true) {
       step();
       const auto table = context_.tables.latest(context_.catalog.view(), dataset_);
       check_dataset(context_.catalog.view(), *table);
+      find_unrecorded_types(*table);
       for_each_index(&pool, runs_.size(), [&](size_t index) { merge(runs_[index], *table); });
       if (!is_recorded) record(staging);
       with_usage(context_, [&] { commit(staging); }, caller_.working);
@@ -88,6 +91,7 @@ class Addition {
     Interval span;
     pb::Version version;
     Part part;
+    AddedTypes own_types;  // Of the part alone.
     // The write of the friend's version that `version` was merged with, or 0 for none.
     std::optional<uint64_t> follows;
     bool changes_nothing = false;
@@ -134,6 +138,7 @@ class Addition {
     version.set_numbered_by(numbering_of(entry.id, *version_of(context_.catalog.view(), entry.id)));
     version.mutable_addition()->set_of_dataset(of_name_.dataset);
     version.mutable_addition()->set_of_snapshot(of_.id.text());
+    version.mutable_addition()->set_of_write(entry.id.write);
     version.mutable_addition()->set_replaces(replaces_);
     return {run.number,
             is_live ? Interval{found->second->recorded.front().start, of_.id.watermark} : entry.span, version,
@@ -145,10 +150,47 @@ class Addition {
          event, run);
   }
 
-  void require_events(const Run& run) {
+  void examine(Run& run) {
     if (const auto stray =
-            stray_event(run.part, *of_.timeline, *of_runs_.at(run.number), cache_, [this] { step(); }))
+            stray_event(run.part, *of_.timeline, *of_runs_.at(run.number), reads_.cache, [this] { step(); }))
       fail_stray(run.number, *stray);
+    run.own_types = find_types({&run.part, 1});
+  }
+
+  AddedTypes find_types(std::span<const Part> parts) {
+    AddedTypes types;
+    for (const std::string& name : names_in(parts))
+      types.emplace(name, find_type(parts, name, ~uint32_t{0}, reads_.cache, [this] { step(); }));
+    return types;
+  }
+
+  // Nullopt if it takes reading.
+  std::optional<AddedTypes> known_types(const CatalogView& view, VersionId id) const {
+    const auto found = found_types_.find(id);
+    return found == found_types_.end() ? recorded_types(*version_of(view, id)) : found->second;
+  }
+
+  // Whether all of the version's parts have this call's columns in this call's types, which then hold all.
+  bool is_alike(const RunTable::Entry& entry) const {
+    const AddedTypes& given = runs_.front().own_types;
+    const std::vector<Part> parts = parts_of(context_.catalog.view(), entry.id);
+    const auto is_as_given = [&](const Field& field) {
+      const auto own = given.find(field.name);
+      return own == given.end() || own->second.common == field.type;
+    };
+    return std::ranges::all_of(parts | std::views::transform(&Part::columns) | std::views::join, is_as_given);
+  }
+
+  void find_unrecorded_types(const RunTable& table) {
+    std::optional<bool> all_alike;
+    for (const RunTable::Entry& entry : table.closed) {
+      if (known_types(context_.catalog.view(), entry.id)) continue;
+      if (!all_alike)
+        all_alike = std::ranges::all_of(table.closed, std::bind_front(&Addition::is_alike, this));
+      if (*all_alike && !std::ranges::contains(runs_, entry.id.run, &Run::number)) continue;
+      const std::vector<Part> parts = parts_of(context_.catalog.view(), entry.id);
+      found_types_[entry.id] = find_types(parts);
+    }
   }
 
   static uint64_t write_of(const RunTable& table, uint32_t run) {
@@ -161,18 +203,22 @@ class Addition {
     const VersionId saved{write_of(table, run.number), run.number};
     if (run.follows == saved.write) return;
     std::vector<Part> earlier;
+    AddedTypes types;
     uint64_t events = 0;
     if (saved.write != 0) {
       const CatalogView view = context_.catalog.view();
       const auto version = version_of(view, saved);
-      if (version->numbered_by() == run.version.numbered_by()) {
-        earlier = parts_of(view, saved);
+      earlier = parts_of(view, saved);
+      if (const std::lock_guard lock(mutex_);
+          following_.follows(view, version->numbered_by(), earlier, {run.part.of_write, run.number})) {
+        types = known_types(view, saved).value();
         events = version->addition().events();
       } else {
         require_fresh_start(run, *version);
+        earlier.clear();
       }
     }
-    const Overlap overlap = overlap_of(run.number, run.part, earlier, cache_, [this] { step(); });
+    const Overlap overlap = overlap_of(run.number, run.part, earlier, reads_.cache, [this] { step(); });
     if (!overlap.changes_nothing && overlap.still_count.size() >= kMostParts) {
       fail(Fault::kInput,
            "run {} has had {} additions, which is the limit: add more at a time, to another friend",
@@ -181,16 +227,59 @@ class Addition {
     pb::Version::Addition& addition = *run.version.mutable_addition();
     addition.mutable_earlier()->Assign(overlap.still_count.begin(), overlap.still_count.end());
     addition.set_events(events + run.part.rows - overlap.shared_events);
-    Schema columns;
-    for (const Part& part : earlier)
-      if (std::ranges::contains(overlap.still_count, part.write)) add_columns_to(columns, part.columns);
-    add_columns_to(columns, run.part.columns);
-    pb::Version named;
-    set_schema(named, columns);
-    *addition.mutable_columns() = named.schema();
+    const std::set counting(std::from_range, overlap.still_count);
+    std::erase_if(earlier, [&](const Part& part) { return !counting.contains(part.write); });
+    earlier.push_back(run.part);
+    settle_types(run, earlier, std::move(types));
     run.follows = saved.write;
     run.changes_nothing = overlap.changes_nothing;
     run.is_recorded = false;
+  }
+
+  // `parts` are those of the run's new version, and `types` those of the one before.
+  void settle_types(Run& run, std::span<const Part> parts, AddedTypes types) {
+    for (const auto& [name, own] : run.own_types) {
+      const auto [known, is_new] = types.try_emplace(name, own);
+      AddedType& type = known->second;
+      type.join(own);
+      if (is_new || !replaces_) continue;
+      const AddedType left =
+          find_type(parts, name, type.traits & ~own.traits, reads_.cache, [this] { step(); });
+      // Erasing the last value leaves the type as it was.
+      type = left.traits == 0 ? AddedType{type.common, type.traits & AddedType::kGiven}
+                              : AddedType{left.common, left.traits | own.traits};
+    }
+    run.version.mutable_addition()->clear_columns();
+    for (const std::string& name : names_in(parts)) {
+      pb::Version::Field& field = *run.version.mutable_addition()->add_columns();
+      field.set_name(name);
+      field.set_type(std::to_underlying(types.at(name).common));
+      field.set_traits(types.at(name).traits);
+    }
+  }
+
+  // Throws kInput if the call leaves a column that no type holds. One that was so already may be mended a
+  // part at a time.
+  void check_types(const CatalogView& view, const RunTable& table) const {
+    AddedTypes before, after, own;
+    std::set<uint32_t> changed;
+    for (const Run& run : runs_) {
+      if (run.changes_nothing) continue;
+      changed.insert(run.number);
+      join_types(own, run.own_types);
+      join_types(after, recorded_types(run.version).value());
+    }
+    for (const RunTable::Entry& entry : table.closed) {
+      const AddedTypes types = known_types(view, entry.id).value_or(AddedTypes());
+      join_types(before, types);
+      if (!changed.contains(entry.id.run)) join_types(after, types);
+    }
+    for (const auto& [name, given] : own) {
+      const AddedType& type = after.at(name);
+      const auto was = before.find(name);
+      const bool is_no_worse = was != before.end() && !was->second.holds_all() && type.holds(given.traits);
+      if (!type.holds_all() && !is_no_worse) fail_no_type(name, type);
+    }
   }
 
   void require_fresh_start(const Run& run, const pb::Version& saved) const {
@@ -227,6 +316,10 @@ class Addition {
       if (std::ranges::any_of(runs_,
                               [&](const Run& run) { return run.follows != write_of(*table, run.number); }))
         return;
+      check_types(transaction.unguarded(), *table);
+      if (const auto expiry = transaction.get<pb::Expiry>(key::expiry(of_name_.dataset));
+          expiry && has_expired(*expiry, of_.id.revision))
+        fail_expired(of_name_.dataset, of_.id.text());
       std::vector<pb::Change::Run> changes;
       std::set<uint32_t> unchanged;
       staging.require_open(transaction);
@@ -246,7 +339,15 @@ class Addition {
             run_change({staging.write(), run.number}, saved ? saved->versions + 1 : 1, run.span));
       }
       staging.publish(transaction, changes);
-      if (!changes.empty()) put_change(transaction, dataset_, *table, time, changes);
+      if (unchanged.empty()) {
+        put_change(transaction, dataset_, *table, time, changes);
+      } else {
+        pb::Change::Repeat repeat;
+        repeat.set_write(staging.write());
+        repeat.set_of_revision(of_.id.revision);
+        repeat.mutable_runs()->Assign(unchanged.begin(), unchanged.end());
+        put_repeat(transaction, dataset_, *table, time, std::move(repeat), changes);
+      }
       affirm(transaction, dataset_, unchanged);
       put_receipt(transaction, receipt_, staging.write());
     });
@@ -262,8 +363,10 @@ class Addition {
   const Snapshot of_;
   std::map<uint32_t, const Timeline::Run*> of_runs_;
   std::set<std::string> taken_names_{"time"};
-  Counters uncounted_;  // These reads are no search's.
-  SegmentCache cache_{context_.reader, kCacheBytes, uncounted_};
+  OwnCache reads_{context_};
+  std::map<VersionId, AddedTypes> found_types_;  // Of versions that record none.
+  std::mutex mutex_;                             // For the next.
+  Following following_{of_name_.dataset};
   std::vector<Run> runs_;
 };
 
@@ -273,6 +376,7 @@ Json add_columns(Context& context, Loads& loads, Snapshots& snapshots, const Cal
                  const Json& request, const Upload& upload) {
   Addition addition(context, snapshots, caller, request);
   expr::Derivation derivation(texts_of(request, "set"));
+  derivation.keep_nulls();
   Json answer = loads.store(
       caller, request, upload, encode_part,
       [&](Batch& batch) {

@@ -4,6 +4,8 @@
 
 #include "base/json.h"
 #include "friends/parts.h"
+#include "index/segment_cache.h"
+#include "snapshots/context.h"
 #include "snapshots/timelines.h"
 
 namespace corrow::dataset {
@@ -18,10 +20,19 @@ struct SnapshotName {
   std::string snapshot;
 };
 
+// For reads that are no search's.
+struct OwnCache {
+  static constexpr size_t kBytes = 64 << 20;
+  explicit OwnCache(Context& context) : cache(context.reader, kBytes, uncounted) {}
+
+  Counters uncounted;
+  SegmentCache cache;
+};
+
 // One snapshot of a friend.
 struct Friend {
-  // `snapshot` is of a friend, or has no runs.
-  Friend(const CatalogView& view, const std::string& dataset, const Snapshot& snapshot);
+  // `snapshot` is of a friend, or has no runs. It may read, so hold no view of the catalog.
+  Friend(Context& context, const std::string& dataset, const Snapshot& snapshot);
 
   struct Run {
     uint64_t numbered_by;
@@ -29,7 +40,8 @@ struct Friend {
   };
   SnapshotName name;
   std::string of_dataset;
-  Schema columns;  // Of all runs together.
+  Schema columns;           // Of all runs together.
+  bool is_retyped = false;  // The type of some column is not just the common one of its parts.
   std::map<uint32_t, Run> runs;
 };
 

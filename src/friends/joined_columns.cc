@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "expr/suggest.h"
+#include "friends/following.h"
 #include "friends/friend_sketch.h"
 #include "index/joined.h"
 
@@ -36,6 +37,7 @@ class JoinedColumns : public Joined {
     std::set<std::string> names(std::from_range, owners_ | std::views::keys);
     std::shared_ptr<const Schema> schema;
     std::optional<std::string> shared_name;
+    std::optional<Following> following;
     for (Timeline::Run run : stored.runs) {
       if (run.like_before == 0) {
         schema = std::make_shared<const Schema>(widened(*run.schema));
@@ -47,7 +49,7 @@ class JoinedColumns : public Joined {
             "friends: '{}' has a column '{}', and so has run {}. Leave out the friend, or the run.",
             owners_.at(*shared_name)->name.dataset, *shared_name, run.number);
       }
-      check_numbers(view, *base.table, run.number);
+      check_numbers(view, following, *base.table, run.number);
       run.schema = schema;
       timeline.add(std::move(run));
     }
@@ -140,13 +142,14 @@ class JoinedColumns : public Joined {
     return schema;
   }
 
-  void check_numbers(const CatalogView& view, const RunTable& table, uint32_t run) {
+  void check_numbers(const CatalogView& view, std::optional<Following>& following, const RunTable& table,
+                     uint32_t run) {
     const RunTable::Entry& entry = table.is_live(run) ? *table.live : *table.find(run);
     for (const auto& each : friends_) {
       const auto own = each->runs.find(run);
-      if (own == each->runs.end() || own->second.numbered_by == entry.id.write ||
-          own->second.numbered_by == numbering_of(entry.id, *version_of(view, entry.id)))
-        continue;
+      if (own == each->runs.end()) continue;
+      if (!following) following.emplace(each->of_dataset);
+      if (following->follows(view, own->second.numbered_by, own->second.parts, entry.id)) continue;
       refusals_[run] = std::format(
           "friends: '{}' was added to another version of run {}, and its events may have been renumbered "
           "since. "

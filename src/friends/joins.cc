@@ -1,6 +1,7 @@
 #include "friends/joins.h"
 
 #include "friends/joined_columns.h"
+#include "index/joined.h"
 #include "membership/upgrade.h"
 #include "snapshots/request.h"
 
@@ -10,6 +11,9 @@ namespace {
 constexpr size_t kMostFriends = 32;
 // In a name, it follows the snapshot's id. No tag has it.
 constexpr char kJoinMark = '\n';
+// Nodes send each other values without their types, so they must agree on those. Release 0.7.0 would not for
+// a retyped friend. It refuses a name that begins the friends with this, and shows it.
+constexpr const char* kRetypedMark = "this friend needs every node to be upgraded";
 
 }  // namespace
 
@@ -45,7 +49,11 @@ std::shared_ptr<const Timeline> Joins::by_name(const std::string& dataset, const
   const Snapshot base = snapshots_.resolve(dataset, name.substr(0, mark));
   if (mark == std::string::npos) return base.timeline;
   Json search = Json::parse(name.substr(mark + 1));
-  return joined(dataset, base, search);
+  if (Json& friends = search["friends"]; !friends.empty() && friends[0].is_array()) friends.erase(0);
+  auto timeline = joined(dataset, base, search);
+  if (timeline->joined && timeline->joined->name() != name.substr(mark))
+    fail(Fault::kInput, "friends: {}", kRetypedMark);
+  return timeline;
 }
 
 std::shared_ptr<const Timeline> Joins::joined(const std::string& dataset, const Snapshot& base,
@@ -65,6 +73,8 @@ std::shared_ptr<const Timeline> Joins::joined(const std::string& dataset, const 
   if (!may_use(context_.catalog.view(), kLevel7))
     fail(Fault::kInput, "`position` needs the upgrade to be finalised: see `corrow finalise`");
   search["friends"] = pinned;
+  if (std::ranges::any_of(friends, &Friend::is_retyped))
+    pinned.insert(pinned.begin(), Json::array({kRetypedMark}));
   const std::pair key{base.timeline,
                       kJoinMark + Json{{"friends", pinned}, {"position", position.columns()}}.dump()};
   std::unique_lock lock(mutex_);
@@ -82,11 +92,10 @@ std::shared_ptr<const Friend> Joins::friend_named(const SnapshotName& name) {
   std::unique_lock lock(mutex_);
   if (auto known = friends_.find(key)) return *known;
   lock.unlock();
-  const CatalogView view = context_.catalog.view();
-  if (!snapshot.timeline->runs.empty() && !an_addition_in(view, *snapshot.table))
+  if (!snapshot.timeline->runs.empty() && !an_addition_in(context_.catalog.view(), *snapshot.table))
     fail(Fault::kInput, "friends: '{}' holds events of its own. A friend is made by add_columns.",
          name.dataset);
-  auto laid_out = std::make_shared<const Friend>(view, name.dataset, snapshot);
+  auto laid_out = std::make_shared<const Friend>(context_, name.dataset, snapshot);
   lock.lock();
   friends_.insert(key, laid_out);
   return laid_out;

@@ -10,31 +10,11 @@
 namespace corrow::dataset {
 namespace {
 
-// One column of some events.
-struct Cells {
-  Cells(PartReader& reader, std::span<const PartReader::Hits> found, size_t count, const Field& field)
-      : type(field.type), values(count * width(type)), valid(count) {
-    reader.read(found, count, field, values.as<char>().data(), valid.data());
-  }
-
-  // A long double holds every value of every type exactly.
-  long double operator[](size_t index) const {
-    return visit_type(type, [&]<class T>(T) -> long double {
-      if constexpr (std::is_arithmetic_v<T>) return values.as<T>()[index];
-      return 0;
-    });
-  }
-  std::string text(size_t index) const {
-    return visit_type(type, [&]<class T>(T) -> std::string {
-      if constexpr (std::is_arithmetic_v<T>) return std::format("{}", values.as<T>()[index]);
-      return "";
-    });
-  }
-
-  Type type;
-  Buffer values;
-  std::vector<uint8_t> valid;
-};
+std::string text_of(long double value) {
+  const auto real = static_cast<double>(value);
+  return std::islessgreater(value, static_cast<long double>(real)) ? std::format("{:.0f}", value)
+                                                                   : std::format("{}", real);
+}
 
 }  // namespace
 
@@ -79,8 +59,7 @@ std::optional<uint64_t> stray_event(const Part& part, const Timeline& timeline, 
 Overlap overlap_of(uint32_t run, const Part& part, std::span<const Part> earlier, SegmentCache& cache,
                    const std::function<void()>& step) {
   Overlap overlap;
-  Schema before;
-  for (const Part& each : earlier) add_columns_to(before, each.columns);
+  const std::set before(std::from_range, names_in(earlier));
   std::map<const Part*, uint64_t> covered;
   PartReader own({&part, 1}, cache, PartReader::Reads::kAhead), others(earlier, cache);
   for (const SegmentInfo& segment : part.segments) {
@@ -100,23 +79,23 @@ Overlap overlap_of(uint32_t run, const Part& part, std::span<const Part> earlier
       }
       overlap.shared_events += std::ranges::count(is_shared, true);
       for (const Field& field : part.columns) {
-        const auto saved = std::ranges::find(before, field.name, &Field::name);
-        if (saved == before.end()) {
+        if (!before.contains(field.name)) {
           overlap.changes_nothing = false;
           continue;
         }
-        const Cells old(others, found, events.size(), *saved), given(own, own_rows, events.size(), field);
+        const PartReader::Cells old = others.read_exactly(found, events.size(), field.name);
+        const PartReader::Cells given = own.read_exactly(own_rows, events.size(), field.name);
         for (size_t index = 0; index < events.size(); ++index) {
           if (!given.valid[index] && !(part.replaces && old.valid[index])) continue;
-          if (old.valid[index] && given.valid[index] &&
-              (old[index] == given[index] || (std::isnan(old[index]) && std::isnan(given[index]))))
+          const long double was = old.values[index], now = given.values[index];
+          if (old.valid[index] && given.valid[index] && (was == now || (std::isnan(was) && std::isnan(now))))
             continue;
           overlap.changes_nothing = false;
           if (!old.valid[index] || part.replaces) continue;
           fail(Fault::kInput,
                "event {} of run {} already has the '{}' {}, which would become {}; to change values, say "
                "'replace' (--replace)",
-               events[index], run, field.name, old.text(index), given.text(index));
+               events[index], run, field.name, text_of(was), text_of(now));
         }
       }
     }

@@ -1,11 +1,11 @@
 #include "friends/part_reader.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 #include <ranges>
 
 #include "index/segment_rows.h"
-#include "search/exact/common_schema.h"
 
 namespace corrow::dataset {
 namespace {
@@ -142,35 +142,65 @@ std::vector<PartReader::Hits> PartReader::find(std::span<const uint64_t> events)
   return found;
 }
 
+template <class Take>
+void PartReader::each_cell(std::span<const Hits> found, const std::string& name, bool needs_values,
+                           Take take) {
+  for (const Hits& hits : found) {
+    const Part& part = *hits.part;
+    const Field* own = part.find(name);
+    if (own == nullptr) continue;
+    const size_t column = own - part.columns.data();
+    Buffer stored(hits.rows.size() * width(own->type)), given(hits.rows.size());
+    const std::array wanted{WantedColumn{part.validity_of(column), given.as<char>().data()},
+                            WantedColumn{Part::values_of(column), stored.as<char>().data()}};
+    if (!needs_values) std::ranges::fill(stored.as<char>(), 0);
+    open(*hits.segment).rows->gather(hits.rows, std::span(wanted).first(needs_values ? 2 : 1));
+    visit_type(own->type, [&, replaces = part.replaces]<class T>(T) {
+      if constexpr (std::is_arithmetic_v<T>) {
+        for (const auto [index, value, is_given] :
+             std::views::zip(hits.indices, stored.as<T>(), given.as<uint8_t>()))
+          if (is_given || replaces) take(index, value, is_given);
+      }
+    });
+  }
+}
+
+PartReader::Cells PartReader::read_exactly(std::span<const Hits> found, size_t count,
+                                           const std::string& name) {
+  Cells cells{std::vector<long double>(count), std::vector<uint8_t>(count)};
+  each_cell(found, name, true, [&](uint32_t index, auto value, uint8_t is_given) {
+    cells.values[index] = value;
+    cells.valid[index] = is_given;
+  });
+  return cells;
+}
+
 void PartReader::read(std::span<const Hits> found, size_t count, const Field& field, char* values,
                       uint8_t* valid) {
+  if (valid) std::fill_n(valid, count, 0);
   visit_type(field.type, [&]<class T>(T) {
     if constexpr (std::is_arithmetic_v<T>) {
       T* const out = reinterpret_cast<T*>(values);
       if (out) std::fill_n(out, count, kNull<T>);
-      if (valid) std::fill_n(valid, count, 0);
-      for (const auto& [part, segment, rows, indices] : found) {
-        const auto own = std::ranges::find(part->columns, field.name, &Field::name);
-        if (own == part->columns.end()) continue;
-        const size_t column = own - part->columns.begin();
-        Buffer stored(rows.size() * width(own->type)), given(rows.size());
-        const std::array wanted{WantedColumn{part->validity_of(column), given.as<char>().data()},
-                                WantedColumn{Part::values_of(column), stored.as<char>().data()}};
-        open(*segment).rows->gather(rows, std::span(wanted).first(out ? 2 : 1));
-        if (out && own->type != field.type) {
-          stored = convert_values(
-              stored.data(), rows.size(), own->type, field.type, [&](size_t, expr::Wide value) {
-                fail(Fault::kInput,
-                     "column '{}' was added both as {} and as {}, which can't hold {}: add it in one type",
-                     field.name, type_name(own->type), type_name(field.type), value);
-              });
-        }
-        for (const auto [index, value, is_given] :
-             std::views::zip(indices, stored.as<T>(), given.as<uint8_t>())) {
-          if (!is_given && !part->replaces) continue;
-          if (out) out[index] = is_given ? value : kNull<T>;
-          if (valid) valid[index] = is_given;
-        }
+      bool all_fit = true;
+      const auto take = [out, valid, &all_fit]<class From>(uint32_t index, From value, uint8_t is_given) {
+        if (valid) valid[index] = is_given;
+        if (!out) return;
+        out[index] = is_given ? static_cast<T>(+value) : kNull<T>;
+        if (std::integral<From> && !std::same_as<From, T> && is_given)
+          all_fit &= std::equal_to<long double>()(value, out[index]);
+      };
+      each_cell(found, field.name, out != nullptr, take);
+      if (all_fit) return;
+      // One that has been replaced does no harm.
+      const Cells exact = read_exactly(found, count, field.name);
+      for (size_t index = 0; index < count; ++index) {
+        if (!exact.valid[index] ||
+            !std::islessgreater(exact.values[index], static_cast<long double>(out[index])))
+          continue;
+        fail(Fault::kInput,
+             "column '{}' has values that make it {}, which can't hold {:.0f}: replace that one, or those",
+             field.name, type_name(field.type), exact.values[index]);
       }
     }
   });

@@ -39,6 +39,12 @@ class PartReader {
   // Writes for each of `count` events its value in `field`'s type, NaN or 0 for null; and 1, or 0 for null.
   // Either may be null. Throws kInput for a value that the type can't hold.
   void read(std::span<const Hits> found, size_t count, const Field& field, char* values, uint8_t* valid);
+  // The same in a type that holds every value of every other.
+  struct Cells {
+    std::vector<long double> values;
+    std::vector<uint8_t> valid;
+  };
+  Cells read_exactly(std::span<const Hits> found, size_t count, const std::string& name);
 
   // Those of one block of one of the parts' segments, ascending.
   Buffer events_of(const SegmentInfo& segment, size_t block);
@@ -49,6 +55,10 @@ class PartReader {
     std::unique_ptr<RowSource> rows;
   };
   const Open& open(const SegmentInfo& segment);
+  // Calls take(index, value, is_given) for each cell that counts, the oldest first. The value is in its
+  // part's type, and means nothing unless it is given and `needs_values`.
+  template <class Take>
+  void each_cell(std::span<const Hits> found, const std::string& name, bool needs_values, Take take);
   std::shared_ptr<const Buffer> kept_events(const SegmentInfo& segment, size_t block);
   // `events` ascend, and lie in the segment's range. Its indices are among them.
   Hits find_in(const Part& part, const SegmentInfo& segment, std::span<const uint64_t> events);

@@ -5,7 +5,7 @@
 #include <ranges>
 
 #include "index/units.h"
-#include "search/exact/common_schema.h"
+#include "snapshots/snapshot_id.h"
 #include "snapshots/write_limits.h"
 
 namespace corrow::dataset {
@@ -13,12 +13,19 @@ namespace corrow::dataset {
 Part::Part(uint64_t its_write, const pb::Version& version, std::vector<SegmentInfo> its_segments)
     : write(its_write),
       rows(version.rows()),
+      of_revision(SnapshotId::parse(version.addition().of_snapshot()).value().revision),
+      of_write(version.addition().of_write()),
       replaces(version.addition().replaces()),
       segments(std::move(its_segments)) {
   check(!segments.empty(), "a friend keeps all the parts of its runs");
   const Schema stored = schema_of(version);
   columns.assign_range(
       std::span(stored).subspan(kFirstSelectionColumn, (stored.size() - kFirstSelectionColumn) / 2));
+}
+
+const Field* Part::find(std::string_view name) const {
+  const auto found = std::ranges::find(columns, name, &Field::name);
+  return found == columns.end() ? nullptr : &*found;
 }
 
 size_t Part::values_of(size_t column) { return kFirstSelectionColumn + column; }
@@ -32,14 +39,14 @@ std::vector<Part> parts_of(const CatalogView& view, VersionId id) {
   return parts;
 }
 
-void add_columns_to(Schema& all, const Schema& more) {
-  for (const Field& field : more) {
-    if (const auto known = std::ranges::find(all, field.name, &Field::name); known == all.end()) {
-      all.push_back(field);
-    } else {
-      known->type = common_type(known->type, field.type);
-    }
+std::vector<std::string> names_in(std::span<const Part> parts) {
+  std::vector<std::string> names;
+  std::set<std::string_view> seen;
+  for (const Part& part : parts) {
+    for (const Field& field : part.columns)
+      if (seen.insert(field.name).second) names.push_back(field.name);
   }
+  return names;
 }
 
 void shape_for_load(Table& batch) {
@@ -47,6 +54,10 @@ void shape_for_load(Table& batch) {
   for (Column& column : batch.columns) {
     if (column.field.name == "run" || column.field.name == "event") continue;
     Bytes valid = std::exchange(column.valid, {});
+    // Anything may lie under a null, and a load might refuse it.
+    const size_t bytes = width(column.field.type);
+    for (size_t row = valid.find('\0'); row != Bytes::npos; row = valid.find('\0', row + 1))
+      std::fill_n(&column.data[row * bytes], bytes, 0);
     valid.resize(batch.rows, 1);
     validities.push_back({{std::format("has\t{}", validities.size()), Type::kBool}, std::move(valid)});
   }

@@ -10,6 +10,8 @@ namespace corrow::dataset {
 struct Part {
   Part(uint64_t its_write, const pb::Version& version, std::vector<SegmentInfo> its_segments);
 
+  // Null if it has no such column.
+  const Field* find(std::string_view name) const;
   // The segments' columns for `columns[column]`: its values, and whether each is given.
   static size_t values_of(size_t column);
   size_t validity_of(size_t column) const { return values_of(column) + columns.size(); }
@@ -19,7 +21,9 @@ struct Part {
 
   uint64_t write;
   uint64_t rows;
-  bool replaces;  // Its nulls take the place of earlier values.
+  uint64_t of_revision;  // Of the snapshot that it was added to.
+  uint64_t of_write;     // Of the run's version in that, or 0 if it is not recorded.
+  bool replaces;         // Its nulls take the place of earlier values.
   Schema columns;
   std::vector<SegmentInfo> segments;
 };
@@ -27,8 +31,8 @@ struct Part {
 // All that make up a version of a friend's run, the oldest first.
 std::vector<Part> parts_of(const CatalogView& view, VersionId id);
 
-// Adds those that `all` lacks, and widens the types of the others.
-void add_columns_to(Schema& all, const Schema& more);
+// Those of all the parts' columns, each once, in the order in which they came.
+std::vector<std::string> names_in(std::span<const Part> parts);
 
 // Turns a batch of `run`, `event` and new columns into events as a load takes them. Throws kInput.
 void shape_for_load(Table& batch);

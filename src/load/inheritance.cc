@@ -6,6 +6,7 @@
 
 #include "load/saved_time.h"
 #include "snapshots/events.h"
+#include "snapshots/losses.h"
 #include "snapshots/run_table.h"
 
 namespace corrow::dataset {
@@ -23,96 +24,179 @@ bool may_hold(std::span<const SegmentInfo> segments, uint64_t event) {
       segments, [&](const SegmentInfo& each) { return each.min_event <= event && event <= each.max_event; });
 }
 
-// Those of the rows that no later version has `found`, by either of two times.
-std::vector<Ties::Claim> claims_of(std::span<const Nanos> found, std::span<const Nanos> first,
-                                   std::span<const Nanos> second) {
-  std::vector<Ties::Claim> claims;
-  claims.reserve(std::ranges::count(found, kNoWatermark));
-  for (uint32_t row = 0; row < found.size(); ++row) {
-    if (found[row] != kNoWatermark) continue;
-    claims.push_back({first[row], row});
-    if (second[row] != first[row]) claims.push_back({second[row], row});
-  }
-  return claims;
-}
-
-// `stored` has kNoWatermark for the events that no version has.
-void tally(Inherited& found, const Table& events, std::span<const Nanos> claimed,
-           std::span<const Nanos> stored) {
-  for (size_t row = 0; row < events.rows; ++row) {
-    const Nanos time = claimed[row];
-    if (stored[row] != kNoWatermark) {
-      found.moved_events += stored[row] != times_of(events)[row];
-      if (stored[row] != time && !found.mismatch)
-        found.mismatch = {numbers_of(events)[row], stored[row], time};
-      continue;
-    }
-    ++found.unknown_events;
-    const Nanos place = std::min(time, INT64_MAX - 1);
-    found.unknown = {std::min(found.unknown.start, place), std::max(found.unknown.end, place + 1)};
-  }
-}
-
 }  // namespace
 
-Inheritance::Inheritance(ObjectReader& reader, std::span<const Ancestor> versions, bool trusts_numbers)
-    : reader_(reader), versions_(versions) {
-  if (trusts_numbers) return;
-  for (const Ancestor& version : versions) ties_.emplace_back(reader, version.segments);
+// What the versions have of some uploaded rows.
+struct Inheritance::Found {
+  explicit Found(size_t rows)
+      : stored(rows, kNoWatermark), version(rows), verdicts(rows), doubted(rows), lacks_record(rows) {}
+
+  // The time at which the row was saved, if the upload says `time` and its record has its say.
+  Nanos claim(size_t row, Nanos time) const {
+    using enum OwnRecords::Verdict;
+    return verdicts[row] == kSame || verdicts[row] == kMovedAlike ? stored[row] : time;
+  }
+
+  bool fits(size_t row, Nanos time) const {
+    return verdicts[row] != OwnRecords::Verdict::kOther && claim(row, time) == stored[row];
+  }
+
+  // Those of the rows that no version before `index` has, by either of two times.
+  std::vector<Ties::Claim> claims(size_t index, std::span<const Nanos> first,
+                                  std::span<const Nanos> second) const {
+    std::vector<Ties::Claim> all;
+    for (uint32_t row = 0; row < stored.size(); ++row) {
+      if ((stored[row] != kNoWatermark && version[row] < index) ||
+          verdicts[row] == OwnRecords::Verdict::kSame)
+        continue;
+      const Nanos one = claim(row, first[row]), other = claim(row, second[row]);
+      all.push_back({one, row});
+      if (other != one) all.push_back({other, row});
+    }
+    return all;
+  }
+
+  void tally(Inherited& all, const Table& events, std::span<const Nanos> claimed) const {
+    for (size_t row = 0; row < events.rows; ++row) {
+      const Nanos time = claimed[row];
+      if (stored[row] != kNoWatermark) {
+        Inherited::Match& match = all.matches[version[row]];
+        ++match.events;
+        all.moved_events += stored[row] != times_of(events)[row];
+        if (fits(row, time)) {
+          *all.dropped_records += lacks_record[row];
+          continue;
+        }
+        match.is_sure = false;
+        if (!all.mismatch) all.mismatch = {numbers_of(events)[row], stored[row], time};
+        continue;
+      }
+      ++all.unknown_events;
+      all.least_unknown = std::min(all.least_unknown, numbers_of(events)[row]);
+      const Nanos place = std::min(time, INT64_MAX - 1);
+      all.unknown = {std::min(all.unknown.start, place), std::max(all.unknown.end, place + 1)};
+    }
+  }
+
+  std::vector<Nanos> stored;      // The time of each that has been found, or else kNoWatermark.
+  std::vector<uint32_t> version;  // In which.
+  std::vector<OwnRecords::Verdict> verdicts;
+  std::vector<bool> doubted;       // A later version may have had it, without a record.
+  std::vector<bool> lacks_record;  // Which the current version has under its number.
+};
+
+Inheritance::Inheritance(ObjectReader& reader, std::span<const Ancestor> versions, Records records,
+                         bool trusts_numbers)
+    : reader_(reader), versions_(versions), records_(records) {
+  for (const Ancestor& version : versions) {
+    stated_.matches.push_back({version.write, version.is_whole});
+    if (records == Records::kOwn) own_records_.emplace_back();
+    if (records == Records::kOwn || !trusts_numbers) ties_.emplace_back(reader, version.segments);
+  }
 }
 
 void Inheritance::fill_addresses(Table& events, const Table& saved) {
   using enum Inherited::From;
-  const std::span<Address> addresses = addresses_of(events);
+  rows_ += events.rows;
+  nulls_ += std::ranges::count(addresses_of(events), uint64_t{0}, &Address::volume);
   const std::span<const Nanos> times = times_of(events);
   const std::span<const Nanos> stated = saved.columns.empty() ? times : saved.columns[0].values<Nanos>();
   if (!saved.columns.empty()) stated_.from = saved.find(kSavedTime) != nullptr ? kColumn : kBeforeSet;
-  if (stated_.from == kBeforeSet && !after_set_) after_set_ = {.from = kAfterSet};
+  if (stated_.from == kBeforeSet && !after_set_) after_set_.emplace(stated_).from = kAfterSet;
 
   EventNumbers numbers(events);
-  std::vector<Nanos> stored(events.rows, kNoWatermark);  // The time of each that has been found.
-  std::vector<bool> doubted(events.rows);                // A later version may have had it, without a record.
-  for (size_t index = 0; index < versions_.size() && std::ranges::contains(stored, kNoWatermark); ++index) {
-    const Ancestor& version = versions_[index];
-    Ties* const ties = ties_.empty() || result().mismatch ? nullptr : &ties_[index];
-    const std::vector<Nanos> earlier = ties != nullptr ? stored : std::vector<Nanos>();
-    if (ties != nullptr) ties->begin(events);
-    numbers.take_each(reader_, version.segments, events.rows, [&](const Table& old, const SameEvents& same) {
-      for (const auto [row, at] : std::views::zip(same.rows, same.stored_rows)) {
-        addresses[row] = old.columns.back().values<Address>()[at];
-        stored[row] = times_of(old)[at];
-        if (doubted[row] && addresses[row].volume != 0) fail_lost(events, row);
-      }
-      if (ties != nullptr) ties->compare(old, same);
-    });
-    for (size_t row = 0; row < events.rows && !version.lost.empty(); ++row) {
-      if (stored[row] != kNoWatermark || !may_hold(version.lost, numbers_of(events)[row])) continue;
-      if (!version.has_all_records) fail_lost(events, row);
-      doubted[row] = true;
+  Found found(events.rows);
+  for (size_t index = 0; index < versions_.size() && std::ranges::contains(found.stored, kNoWatermark);
+       ++index) {
+    if (stated_.matches[index].is_out_of_reach) continue;
+    try {
+      look_in(index, events, stated, numbers, found);
+    } catch (const Error& error) {
+      // An upload with its own records must be able to replace a version that can't be read.
+      const bool is_needed = records_ == Records::kInherited || (records_ == Records::kNone && index == 0);
+      if (error.fault() != Fault::kRetry || is_needed) throw;
+      give_up(index);
     }
-    if (ties == nullptr) continue;
-    const bool fits_after_set =
-        after_set_ && !after_set_->mismatch && std::ranges::equal(stored, times, [](Nanos found, Nanos time) {
-          return found == kNoWatermark || found == time;
-        });
-    // The stated times claim even if they don't fit: a step may have shifted slipped events onto saved times.
-    ties->end(claims_of(earlier, stated, fits_after_set ? times : stated));
   }
-  tally(stated_, events, stated, stored);
-  if (after_set_) tally(*after_set_, events, times, stored);
+  found.tally(stated_, events, stated);
+  if (after_set_) found.tally(*after_set_, events, times);
+}
+
+void Inheritance::give_up(size_t index) {
+  stated_.matches[index] = {
+      .write = versions_[index].write, .is_whole = false, .is_out_of_reach = true, .is_sure = false};
+  if (after_set_) after_set_->matches[index] = stated_.matches[index];
+}
+
+void Inheritance::look_in(size_t index, Table& events, std::span<const Nanos> stated, EventNumbers& numbers,
+                          Found& found) {
+  const Ancestor& version = versions_[index];
+  const std::span<Address> addresses = addresses_of(events);
+  const std::span<const Nanos> times = times_of(events);
+  const bool may_fit_after_set = after_set_ && after_set_->matches[index].is_sure;
+  Ties* const ties =
+      !ties_.empty() && (stated_.matches[index].is_sure || may_fit_after_set) ? &ties_[index] : nullptr;
+  if (ties != nullptr) ties->begin(events);
+  numbers.take_each(reader_, version.segments, events.rows, [&](const Table& old, const SameEvents& same) {
+    for (const auto [row, at] : std::views::zip(same.rows, same.stored_rows)) {
+      const Address& address = old.columns.back().values<Address>()[at];
+      if (records_ == Records::kInherited) addresses[row] = address;
+      found.stored[row] = times_of(old)[at];
+      found.version[row] = index;
+      if (address.volume == 0) continue;
+      if (found.doubted[row]) fail_lost(events, row);
+      if (index == 0 && addresses[row].volume == 0) found.lacks_record[row] = true;
+    }
+    if (records_ == Records::kOwn) {
+      const std::vector verdicts = own_records_[index].judge(events, old, same);
+      for (const auto [row, verdict] : std::views::zip(same.rows, verdicts)) found.verdicts[row] = verdict;
+    }
+    if (ties != nullptr) ties->compare(old, same);
+  });
+  for (size_t row = 0; row < events.rows && records_ == Records::kInherited && !version.lost.empty(); ++row) {
+    if (found.stored[row] != kNoWatermark || !may_hold(version.lost, numbers_of(events)[row])) continue;
+    if (!version.has_all_records) fail_lost(events, row);
+    found.doubted[row] = true;
+  }
+  if (ties == nullptr) return;
+  const bool fits_after_set = may_fit_after_set && after_set_->matches[0].is_sure &&
+                              std::ranges::all_of(std::views::iota(size_t{0}, events.rows), [&](size_t row) {
+                                return found.stored[row] == kNoWatermark || found.fits(row, times[row]);
+                              });
+  if (after_set_ && !fits_after_set) after_set_->matches[index].is_sure = false;
+  // The stated times claim even if they don't fit: a step may have shifted slipped events onto saved times.
+  ties->end(found.claims(index, stated, fits_after_set ? times : stated));
+}
+
+// Where events may have changed their numbers, only the counts tell.
+std::optional<uint64_t> Inheritance::dropped_records(const Inherited& found) const {
+  if (nulls_ > 0 && found.matches[0].is_out_of_reach) return std::nullopt;
+  if (nulls_ == 0 || (found.matches[0].is_sure && found.matches[0].events == rows_))
+    return found.dropped_records;
+  uint64_t rows = 0, records = 0;
+  for (const SegmentInfo& segment : versions_[0].segments) {
+    rows += segment.rows;
+    for (const uint64_t some : records_by_pack(reader_, segment) | std::views::values) records += some;
+  }
+  const uint64_t explained = (rows_ - nulls_) + (rows - std::min(rows, rows_));
+  return std::max(*found.dropped_records, records - std::min(records, explained));
 }
 
 Inherited Inheritance::result() const {
   // If neither fits, the one that misses by less is the one to report.
   const auto miss = [](const Inherited& found) {
-    return found.mismatch
-               ? std::abs(static_cast<long double>(found.mismatch->claimed) - found.mismatch->stored)
-               : 0;
+    return std::pair(
+        !found.matches[0].is_sure,
+        found.mismatch ? std::abs(static_cast<long double>(found.mismatch->claimed) - found.mismatch->stored)
+                       : 0);
   };
   Inherited result = after_set_ && miss(*after_set_) < miss(stated_) ? *after_set_ : stated_;
-  for (const Ties& ties : ties_) {
-    if (!result.tie) result.tie = ties.unsettled();
+  for (const auto& [index, match] : std::views::enumerate(result.matches)) {
+    const std::optional<Tie> tie = ties_.empty() ? std::nullopt : ties_[index].unsettled();
+    if (tie || ties_.empty()) match.is_sure = false;
+    if (!result.tie) result.tie = tie;
   }
+  if (records_ == Records::kOwn) result.dropped_records = dropped_records(result);
   return result;
 }
 

@@ -76,13 +76,13 @@ void Intake::add(Batch batch, Table saved) {
          rows_ + joined_.table.rows);
   }
   if (!batch.raw) return submit(std::move(batch.table), std::nullopt, std::move(saved));
-  join(std::move(batch));
+  join(std::move(batch), std::move(saved));
   if (joined_.raw_bytes >= kEnoughRawBytes || joined_.table.bytes() >= kMostJoinedBytes ||
       joined_.table.rows * kPacksInSegment >= context_.options.segment_rows)
     submit_joined();
 }
 
-void Intake::join(Batch batch) {
+void Intake::join(Batch batch, Table saved) {
   check(batch.raw->records.size() == batch.table.rows, "a batch has one raw record for each row");
   joined_.raw_bytes += raw_bytes(batch.raw->records);
   if (joined_.records.empty()) {
@@ -91,17 +91,21 @@ void Intake::join(Batch batch) {
     joined_.records.append_range(batch.raw->records);
   }
   joined_.owners.push_back(std::move(batch.raw->owner));
+  saved.rows = batch.table.rows;
   append_to(joined_.table, std::move(batch.table));
+  append_to(joined_.saved, std::move(saved));
 }
 
 void Intake::submit_joined() {
   Joined all = std::exchange(joined_, {});
   const auto owner = std::make_shared<decltype(all.owners)>(std::move(all.owners));
   const auto ranges = pack_ranges(all.records);
-  if (ranges.size() == 1) return submit(std::move(all.table), RawColumn{std::move(all.records), owner});
+  if (ranges.size() == 1)
+    return submit(std::move(all.table), RawColumn{std::move(all.records), owner}, std::move(all.saved));
   for (const auto& [first, end] : ranges) {
     submit(all.table.slice(first, end - first),
-           RawColumn{{all.records.begin() + first, all.records.begin() + end}, owner});
+           RawColumn{{all.records.begin() + first, all.records.begin() + end}, owner},
+           all.saved.slice(first, end - first));
   }
 }
 
@@ -161,23 +165,12 @@ std::vector<Ancestor> Intake::inherited_by(uint32_t run) const {
   return ancestors_of(context_, scratch_, history->second);
 }
 
-// A run without records has none to inherit, but friends need to know whether it keeps its numbers.
+// A run that has its own records, or none, inherits nothing. But friends need to know which event is which.
 std::vector<Ancestor> Intake::compared_with(uint32_t run) const {
   const auto history = replaced_.find(run);
-  if (uploaded_.has_raw || history == replaced_.end() || trusts_numbers_ || staging_ == nullptr) return {};
-  const CatalogView view = context_.catalog.view();
-  Ancestor saved{segments_of(view, {history->second.back().write(), run})};
-  const auto is_lost = [&](const SegmentInfo& segment) { return is_written_off(view, object_of(segment)); };
-  return saved.segments.empty() || std::ranges::any_of(saved.segments, is_lost) ? std::vector<Ancestor>()
-                                                                                : std::vector{saved};
-}
-
-// An event with a new number may be one that has gone, unless none has.
-bool Intake::keeps_numbers(const UploadedRun& run, const Inherited& found) const {
-  const VersionId saved{replaced_.at(run.number).back().write(), run.number};
-  return !trusts_numbers_ && !found.mismatch && !found.tie &&
-         (found.unknown_events == 0 ||
-          run.rows - found.unknown_events >= version_of(context_.catalog.view(), saved)->rows());
+  if (history == replaced_.end() || (!uploaded_.has_raw && (trusts_numbers_ || staging_ == nullptr)))
+    return {};
+  return versions_to_compare(context_.catalog.view(), history->second);
 }
 
 Intake::Run& Intake::run_for(uint32_t number) {
@@ -192,9 +185,13 @@ Intake::Run& Intake::run_for(uint32_t number) {
   }
   std::vector<Ancestor> ancestors = inherited_by(number);
   const bool inherits = !ancestors.empty();
+  using enum Inheritance::Records;
   RunWriter writer({context_, scratch_, staging_ == nullptr, numbers_, pool_, segments_, memory_,
                     trusts_numbers_, encoder_},
-                   inherits ? std::move(ancestors) : compared_with(number));
+                   inherits ? std::move(ancestors) : compared_with(number),
+                   inherits            ? kInherited
+                   : uploaded_.has_raw ? kOwn
+                                       : kNone);
   return runs_.emplace(number, Run{{.number = number}, std::move(writer), inherits}).first->second;
 }
 
@@ -236,9 +233,8 @@ Uploaded Intake::finish() {
     run.summary.segments = run.writer.finish();
     run.summary.raw_digest = run.writer.raw_digest();
     run.summary.raw_bytes = run.writer.raw_bytes();
-    const std::optional<Inherited> found = run.writer.inherited();
-    run.summary.keeps_numbers = found && keeps_numbers(run.summary, *found);
-    if (run.inherits) run.summary.inherited = found;
+    run.summary.compared = run.writer.inherited();
+    if (run.inherits) run.summary.inherited = run.summary.compared;
     uploaded_.runs.push_back(std::move(run.summary));
   }
   std::ranges::stable_sort(uploaded_.runs, {}, &UploadedRun::events);

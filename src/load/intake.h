@@ -18,7 +18,7 @@ struct UploadedRun {
   uint64_t records_digest = 0;
   std::vector<SegmentInfo> segments;
   std::optional<Inherited> inherited;  // If it took its raw records from saved versions.
-  bool keeps_numbers = false;  // Its events were found to have the numbers of the version that it replaces.
+  std::optional<Inherited> compared;   // If it was compared with those at all.
 };
 
 struct Uploaded {
@@ -59,7 +59,7 @@ class Intake {
     std::optional<std::list<Run*>::iterator> buffering;
   };
 
-  void join(Batch batch);
+  void join(Batch batch, Table saved);
   void submit_joined();
   void submit(Table table, std::optional<RawColumn> raw, Table saved = {});
   Prepared prepare(Table table, const std::optional<RawColumn>& raw, Table saved, uint64_t first_row) const;
@@ -67,7 +67,6 @@ class Intake {
   Run& run_for(uint32_t number);
   std::vector<Ancestor> inherited_by(uint32_t run) const;
   std::vector<Ancestor> compared_with(uint32_t run) const;
-  bool keeps_numbers(const UploadedRun& run, const Inherited& found) const;
 
   Context& context_;
   ThreadPool& pool_;
@@ -83,6 +82,7 @@ class Intake {
   // Batches with few raw bytes, which wait to share a pack and its commit.
   struct Joined {
     Table table;
+    Table saved;
     std::vector<std::optional<std::string_view>> records;
     std::vector<std::shared_ptr<const void>> owners;
     size_t raw_bytes = 0;

@@ -100,15 +100,18 @@ std::optional<VersionId> sole_source_of(const CatalogView& view, VersionId id, u
   return line.back();
 }
 
+Ancestor as_left(const CatalogView& view, VersionId id) {
+  Ancestor ancestor{.write = id.write};
+  for (const SegmentInfo& segment : segments_of(view, id))
+    (is_written_off(view, object_of(segment)) ? ancestor.lost : ancestor.segments).push_back(segment);
+  ancestor.is_whole = ancestor.lost.empty();
+  return ancestor;
+}
+
 // The version, or what stands in for it.
 std::vector<Ancestor> ancestors_for(Context& context, Staging& scratch, VersionId id,
                                     std::span<const pb::Change::Run> history) {
-  Ancestor ancestor;
-  const Sequence segments = segments_of(context.catalog.view(), id);
-  for (const SegmentInfo& segment : segments) {
-    const bool is_lost = is_written_off(context.catalog.view(), object_of(segment));
-    (is_lost ? ancestor.lost : ancestor.segments).push_back(segment);
-  }
+  Ancestor ancestor = as_left(context.catalog.view(), id);
   if (ancestor.lost.empty()) return {ancestor};
   OwnPacks own = own_packs_of(context, id);
   if (const auto parent = same_records_as(context, id, own, ancestor.segments, history))
@@ -118,8 +121,9 @@ std::vector<Ancestor> ancestors_for(Context& context, Staging& scratch, VersionI
   Sequence wanted = ancestor.lost;
   const uint32_t number = std::ranges::find(history, id, id_of)->version();
   if (const auto source = sole_source_of(context.catalog.view(), id, number)) {
-    ancestors.push_back({.segments = std::exchange(ancestor.segments, {})});
+    ancestors.push_back({.segments = std::exchange(ancestor.segments, {}), .write = id.write});
     id = *source;
+    ancestor.write = id.write;
     own = own_packs_of(context, id);
     wanted = {{.first_time = INT64_MIN, .last_time = INT64_MAX}};  // An heir may have corrected the times.
   }
@@ -142,6 +146,11 @@ std::vector<Ancestor> ancestors_of(Context& context, Staging& scratch,
   if (!any_record) return ancestors;
   for (const VersionId id : versions) ancestors.append_range(ancestors_for(context, scratch, id, history));
   return ancestors;
+}
+
+std::vector<Ancestor> versions_to_compare(const CatalogView& view, std::span<const pb::Change::Run> history) {
+  return {std::from_range,
+          latest_first(history) | std::views::transform([&](VersionId id) { return as_left(view, id); })};
 }
 
 }  // namespace corrow::dataset

@@ -13,11 +13,16 @@ struct Ancestor {
   Sequence lost;
   // But `segments` have all of those that had a record.
   bool has_all_records = true;
+  uint64_t write = 0;     // Of the version whose events these are.
+  bool is_whole = false;  // `segments` are all of that version's own.
 };
 
 // The versions in a run's `history`, the current one first. Earlier ones still know the events that it has
 // dropped. Empty if none has a record.
 std::vector<Ancestor> ancestors_of(Context& context, Staging& scratch,
                                    std::span<const pb::Change::Run> history);
+
+// The same versions, only to be compared with: what is left of their own segments.
+std::vector<Ancestor> versions_to_compare(const CatalogView& view, std::span<const pb::Change::Run> history);
 
 }  // namespace corrow::dataset

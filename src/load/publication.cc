@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <ranges>
 
+#include "load/descent.h"
 #include "load/offers.h"
 #include "load/recorded.h"
 #include "membership/upgrade.h"
+#include "snapshots/added_types.h"
 #include "snapshots/bulk_read.h"
 #include "snapshots/expiry.h"
 #include "snapshots/request.h"
@@ -92,6 +94,8 @@ Publication::Publication(Context& context, const Caller& caller, const LoadReque
   check_disjoint(all, &UploadedRun::events, &UploadedRun::number);
   std::vector<std::vector<Interval>> shares;
   if (request.live) shares = share_recorded(*request.live, all);
+  const History history =
+      request.reprocess ? read_history(context.catalog.view(), request.dataset, base.revision) : History();
   for (const UploadedRun& run : uploaded.runs) {
     const size_t index = std::ranges::lower_bound(all, run.events, {}, &UploadedRun::events) - all.begin();
     std::optional<std::vector<Interval>> declared;
@@ -126,9 +130,10 @@ Publication::Publication(Context& context, const Caller& caller, const LoadReque
     version.set_raw_digest(run.raw_digest);
     version.set_raw_bytes(run.raw_bytes);
     version.set_inherits_from(old != nullptr && !has_raw_ ? old->id.write : 0);
-    if (replaced && (request.trims || run.keeps_numbers || run.fields_digest == replaced->fields_digest() ||
-                     (has_raw_ && run.raw_digest != 0 && run.raw_digest == replaced->raw_digest())))
-      version.set_numbered_by(numbering_of(old->id, *replaced));
+    if (replaced && request.reprocess) {
+      set_descent(view, request.dataset, history.at(run.number), run,
+                  request.trims || run.fields_digest == replaced->fields_digest(), version);
+    }
     const Interval span{std::min(run.events.start, recorded.front().start),
                         std::max(run.events.end, recorded.back().end)};
     candidates_.push_back({run, std::move(version), recorded, span});
@@ -449,6 +454,7 @@ Json revert(Context& context, const Json& request) {
     put_receipt(transaction, receipt_key, changes[0].write());
     if (version == saved->version) return affirm(transaction, dataset, {run});
     check_placement(transaction, *table, changes);
+    check_reverted_types(transaction.unguarded(), *table, {wanted->write(), run});
     put_change(transaction, dataset, *table, time, changes);
   });
   if (!overtaken.is_null()) return overtaken;

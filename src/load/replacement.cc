@@ -76,8 +76,11 @@ Replacement::Replacement(const UploadedRun& run, const pb::Version& given, const
   for (const std::string& name : after | std::views::keys) {
     if (!before.contains(name)) added_.push_back(name);
   }
-  if (has_raw && (given.raw_digest() == 0) != (saved.raw_digest() == 0))
+  if (has_raw && (given.raw_digest() == 0) != (saved.raw_digest() == 0)) {
     (given.raw_digest() == 0 ? dropped_ : added_).emplace_back("raw");
+  } else if (run.compared && given.raw_digest() != saved.raw_digest()) {
+    dropped_records_ = run.compared->dropped_records;
+  }
 }
 
 Json Replacement::report() const {
@@ -85,6 +88,7 @@ Json Replacement::report() const {
                  {"added_columns", added_},
                  {"dropped_columns", dropped_},
                  {"retyped_columns", retyped_}};
+  if (dropped_records_ > 0U) report["dropped_records"] = *dropped_records_;
   if (run_.inherited) {
     report["moved_events"] = run_.inherited->moved_events;
     report["unknown_events"] = run_.inherited->unknown_events;
@@ -109,6 +113,13 @@ std::optional<std::string> Replacement::objection(const Consent& consent) const 
     reasons.push_back(std::format(
         "it would lose the columns {}; include them, or name them in 'drop_columns' (--drop-columns)",
         joined(unnamed, ", ")));
+  }
+  if (dropped_records_ != 0U && !std::ranges::contains(consent.drop_columns, std::string_view("raw"))) {
+    reasons.push_back(
+        std::format("{} lose their raw records, since their 'raw' is null; give those too, or leave "
+                    "'raw' out to keep the saved ones, or name it in 'drop_columns' (--drop-columns)",
+                    dropped_records_ ? std::format("{} of its events would", *dropped_records_)
+                                     : "it is out of reach, and some of its events might"));
   }
   if (2 * run_.rows < saved_.rows() && !consent.drop_events) {
     reasons.push_back(std::format(

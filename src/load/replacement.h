@@ -31,6 +31,7 @@ class Replacement {
   bool has_saved_rows_;  // As when it makes up for a lost index.
   std::vector<std::string> added_;
   std::vector<std::string> dropped_;
+  std::optional<uint64_t> dropped_records_ = 0;  // Unless that is all of them.
   Json retyped_ = Json::object();
 };
 

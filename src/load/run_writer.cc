@@ -51,7 +51,7 @@ void RunWriter::flush() {
 void RunWriter::cut(size_t rows) {
   Table front = buffer_.take(rows);
   auto records = std::make_shared<const HeldRecords>(std::exchange(records_, {}));
-  if (!records->empty()) records_.adopt(*records, buffer_.addresses());
+  if (!records->empty()) records_.adopt(*records, buffer_.addresses(saved_times_ ? 1 : 0));
   scattered_ |= last_ && key_of(front, 0) < *last_;
   last_ = key_of(front, rows - 1);
   if (!merging_) sink_.numbers.add(front);

@@ -29,9 +29,11 @@ class RunWriter {
     Encoder* encoder = nullptr;
   };
 
-  // Each event takes its raw record from the first of the versions `inherited` that has the event.
-  RunWriter(Sink sink, std::vector<Ancestor> inherited) : sink_(sink), inherited_(std::move(inherited)) {
-    if (!inherited_.empty()) inheritance_.emplace(sink.context.reader, inherited_, sink.trusts_numbers);
+  // Each event is compared with the first of the versions `inherited` that has it.
+  RunWriter(Sink sink, std::vector<Ancestor> inherited, Inheritance::Records records)
+      : sink_(sink), inherited_(std::move(inherited)) {
+    if (!inherited_.empty())
+      inheritance_.emplace(sink.context.reader, inherited_, records, sink.trusts_numbers);
   }
 
   // `events` has rows, in event order. This and the next throw kInput for an event that comes twice in one

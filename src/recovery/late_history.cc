@@ -118,14 +118,15 @@ bool LateHistory::commit(const std::string& name, const pb::Note::Step& step) co
     if (step.parent() != table->secret || std::ranges::any_of(step.change().runs(), is_affirmed) ||
         !fits(transaction, *table, step.change()))
       return;
-    const Entry& first = step.change().runs(0);
-    // Appends are guarded by this record, so writing it stops those under way.
-    if (table->is_live(first.run())) {
-      const std::string key = key::version(table->live->id);
-      transaction.put(key, *transaction.get<pb::Version>(key));
+    for (const Entry& first : step.change().runs() | std::views::take(1)) {
+      // Appends are guarded by this record, so writing it stops those under way.
+      if (table->is_live(first.run())) {
+        const std::string key = key::version(table->live->id);
+        transaction.put(key, *transaction.get<pb::Version>(key));
+      }
+      if (!first.has_span() && first.version() != 0)
+        transaction.put(key::version(id_of(first)), era.run(id_of(first)).as_opened());
     }
-    if (!first.has_span() && first.version() != 0)
-      transaction.put(key::version(id_of(first)), era.run(id_of(first)).as_opened());
     put_step(transaction, name, step);
     is_there = true;
   });
@@ -166,7 +167,8 @@ void LateHistory::follow() const {
   extend_live_run();
   for (const pb::Note::Step& step : own.steps | std::views::values) {
     if (step.parent() != latest()->secret) continue;
-    if (step.change().has_removal()) return;  // It knows of no tag that was made since.
+    // A removal knows of no tag that was made since.
+    if (step.change().has_removal() && !step.change().has_repeat()) return;
     auto closed = step.change().runs() | std::views::filter(&Entry::has_span) | std::views::transform(id_of);
     if (!std::ranges::all_of(closed, std::bind_front(&LateHistory::is_whole, this))) return;
     for (const VersionId id : closed) save(id);

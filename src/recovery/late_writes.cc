@@ -129,7 +129,8 @@ void Leftovers::add_step(const pb::Note::Step& step) {
       !history_.reading.lacks_many && history_.own.reached && step.revision() > *history_.own.reached;
   // What was only freed is freed again, if it has expired here too.
   const pb::Removal& removal = step.change().removal();
-  if (step.change().has_removal() && removal.packs().empty() && removal.versions().empty() && !was_unanswered)
+  if (step.change().has_removal() && !step.change().has_repeat() && removal.packs().empty() &&
+      removal.versions().empty() && !was_unanswered)
     removals_.add(step.revision(), step.change().secret());
   std::vector<Entry> change;
   for (const Entry& entry : step.change().runs() | std::views::filter(&Entry::has_span)) {

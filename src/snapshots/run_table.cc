@@ -256,6 +256,7 @@ void put_repeat(Transaction& transaction, const std::string& dataset, const RunT
                 const AgreedTime& time, pb::Change::Repeat repeat, std::span<const pb::Change::Run> runs) {
   pb::Change change;
   *change.mutable_repeat() = std::move(repeat);
+  if (runs.empty()) change.mutable_removal();  // Readers rely on a change having one or the other.
   put_new_change(transaction, dataset, table, time, std::move(change), runs);
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "catalog/restore.h"
+#include "snapshots/added_types.h"
 #include "snapshots/events.h"
 #include "snapshots/expiry.h"
 #include "snapshots/losses.h"
@@ -59,7 +60,8 @@ void describe_addition(const pb::Version::Addition& addition, Json& run) {
   run["rows"] = addition.events();
   Json& columns = run["columns"] = {{"run", "uint32"}, {"event", "uint64"}};
   for (const pb::Version::Field& field : addition.columns())
-    add_new_key(columns, field.name(), type_name(static_cast<Type>(field.type())));
+    add_new_key(columns, field.name(),
+                type_name(AddedType{static_cast<Type>(field.type()), field.traits()}.settled()));
   run["of"] = addition.of_dataset() + "@" + addition.of_snapshot();
 }
 
@@ -228,11 +230,12 @@ pb::Note::NamedTag Snapshots::tag(const Json& request) {
         fail(Fault::kConflict, "the tag '{}' was removed, and a tag's name is never used again", name);
       if (has_expired(transaction.unguarded(), dataset, snapshot.id.revision))
         fail_expired(dataset, tag.snapshot());
-      put_tag(transaction, dataset, name, snapshot.id, *snapshot.table);
     } else if (saved->snapshot() != tag.snapshot()) {
       fail(Fault::kConflict, "the tag '{}' already names snapshot {}, and a tag never moves", name,
            saved->snapshot());
     }
+    require_holdable(transaction.unguarded(), dataset, *snapshot.table);
+    put_tag(transaction, dataset, name, snapshot.id, *snapshot.table);
   });
   return named_tag(dataset, name, tag);
 }

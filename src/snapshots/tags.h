@@ -5,8 +5,13 @@
 // A tag keeps its snapshot from expiring. A friend's also keeps the snapshots that its columns were added to.
 namespace corrow::dataset {
 
-// The snapshot has not expired, and `table` is its. This writes the head of each dataset in which it holds
-// something, so it can't commit beside a change that has not seen it.
+// Throws kInput if a friend's tag could not hold the snapshot of its last addition, or the events of some
+// run.
+void require_holdable(const CatalogView& view, const std::string& dataset, const RunTable& table);
+
+// Makes the tag, or has it hold what was added to since. The snapshot has not expired, and `table` is its.
+// This writes the head of each dataset in which it holds something, so it can't commit beside a change that
+// has not seen it.
 void put_tag(Transaction& transaction, const std::string& dataset, const std::string& name,
              const SnapshotId& id, const RunTable& table);
 

@@ -19,7 +19,9 @@ class RowBuffer {
   Table take(size_t count);
 
   // Of the rows that are waiting, which have that column.
-  std::span<Address> addresses() { return held_.columns.back().values<Address>(); }
+  std::span<Address> addresses(size_t columns_after) {
+    return (held_.columns.rbegin() + columns_after)->values<Address>();
+  }
 
   size_t rows() const { return held_.rows; }
   // Of memory, which may be more than the rows take.

@@ -232,14 +232,6 @@ def test_friends_survive_a_restore(make_cluster, has_backup):
     assert len(values(snapshot, "mine")) == 150
 
 
-@pytest.mark.xfail(reason="a missing value acts as NaN, which is not 0", strict=True, raises=AssertionError)
 def test_a_bare_bool_passes_only_events_that_have_it(snapshot, mine):
     friend = mine.add_columns(scores(1, [1, 2], label=[True, False]), of=snapshot)
     assert snapshot.count(prompt="label", friends=[friend]) == 1
-
-
-@pytest.mark.xfail(reason="types are joined only by a search", strict=True, raises=pytest.fail.Exception)
-def test_values_that_share_no_type_with_earlier_ones_are_refused(snapshot, mine):
-    mine.add_columns(scores(1, [1], label=np.array([2**63], np.uint64)), of=snapshot)
-    with pytest.raises(InputError):
-        mine.add_columns(scores(1, [2], label=[-1]), of=snapshot)

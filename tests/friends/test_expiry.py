@@ -1,9 +1,13 @@
 """What a friend keeps when it, or the dataset that it was added to, is expired."""
 
+import numpy as np
+import pyarrow as pa
 import pytest
-from corrow import ConflictError, InputError
+from corrow import ConflictError, InputError, loading
 from corrow.database import Database
+from corrow.sources import Source
 
+from tests.catalog.test_recovery import back_up, lose_the_catalog, restore
 from tests.waiting import eventually
 
 from .events import events, scores, values
@@ -82,3 +86,70 @@ def test_an_owner_adds_columns_within_her_quota(db, dataset):
                 scores(1, range(20_000), other=[hash(str(n)) for n in range(20_000)]), of=snapshot
             )
         assert values(snapshot, mine.dataset) == {(1, 1): 0.1}
+
+
+@pytest.mark.parametrize("before", ["nothing", "expiry", "tag"])
+def test_a_tag_holds_the_snapshot_of_a_call_that_changed_no_value(db, snapshot, mine, before):
+    first = mine.add_columns(scores(1, [1], psd=0.1), of=snapshot)
+    later = db.load(events(3))
+    if before == "expiry":
+        expire(db)
+    if before == "tag":
+        first.tag("paper")
+    again = mine.add_columns(scores(1, [1], psd=0.1), of=later)
+    assert again == first
+    again.tag("paper")
+    recalibrate(db)
+    db.delete(2, yes=True)
+    assert expire(db)["snapshots"] == 1
+    assert values(later, f"{mine.dataset}@paper") == {(1, 1): 0.1}
+    with pytest.raises(ConflictError, match="'paper' of its friend"):
+        db.delete(all=True, yes=True)
+
+
+def test_a_tag_that_can_not_hold_its_events_is_refused(db, snapshot, mine):
+    friend = mine.add_columns([scores(run, [1], psd=0.1) for run in (1, 2)], of=snapshot)
+    db.delete(2, yes=True)
+    later = db.load(events(3))
+    expire(db)
+    with pytest.raises(InputError, match="last added to has expired"):
+        friend.tag("paper")
+    with pytest.raises(InputError, match="columns of run 2 were added to have expired"):
+        mine.add_columns(scores(3, [1], psd=0.3), of=later).tag("paper")
+    mine.delete(2, yes=True)
+    mine.snapshot().tag("paper")
+    recalibrate(db)
+    expire(db)
+    assert values(later, f"{mine.dataset}@paper") == {(1, 1): 0.1, (3, 1): 0.3}
+
+
+def test_an_addition_whose_snapshot_expires_meanwhile_is_refused(db, snapshot, mine):
+    def batches():
+        # Far more than the connection holds, so the node has begun.
+        for first in range(0, 4_000_000, 100_000):
+            numbers = np.arange(first, first + 100_000)
+            yield pa.record_batch({"run": 0 * numbers + 3, "event": numbers, "psd": 0.0 * numbers})
+        recalibrate(db)
+        db.expire(0, yes=True)
+
+    of = db.load(events(3, 4_000_000).select(["time", "run", "event"]))
+    request = {"op": "add_columns", "dataset": mine.dataset, "of": f"{db.dataset}@{of.id}", "set": []}
+    schema = next(batches()).schema
+    with pytest.raises(InputError, match="has expired"):
+        loading._send(mine, request, schema, [Source("scores", schema, None, batches)])
+
+
+@pytest.mark.parametrize("has_backup", [True, False])
+def test_a_tag_still_holds_after_a_restore(make_cluster, has_backup):
+    cluster = make_cluster()
+    db, mine = cluster.connect(), cluster.connect("mine")
+    mine.add_columns(scores(1, [1], psd=0.1), of=db.load(events(1)))
+    back_up(cluster)()
+    later = db.load(events(2))
+    mine.add_columns(scores(1, [1], psd=0.1), of=later).tag("paper")
+    lose_the_catalog(cluster)
+    restore(cluster, has_backup)
+    assert mine.tags().keys() == {"paper"}
+    db.action("agree_to_restore", **db.status()["restore"])
+    recalibrate(db)
+    assert db.expire(0)["snapshots"] == 0

@@ -3,6 +3,7 @@
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+import pyarrow.parquet as pq
 import pytest
 from corrow import InputError, parts
 
@@ -190,3 +191,13 @@ def test_a_column_is_coded_only_once_searches_have_read_much_of_it(make_cluster)
         if left_by_the_sketch() < count / 5:
             return
     pytest.fail("the column was never coded")
+
+
+def test_a_sweep_over_friends_is_saved_with_their_snapshots(snapshot, mine, tmp_path):
+    added = [mine.add_columns(scores(1, [event], psd=1.0), of=snapshot) for event in (0, 1)]
+    for each, tag in zip(added, ["one", "two"], strict=True):
+        each.tag(tag)
+    keys = {"friends": [mine.dataset + "@{tag}"], "sweep": {"tag": ["one", "two"]}}
+    snapshot.save(tmp_path / "sweep.parquet", "count", prompt="psd > 0.5", **keys)
+    assert pq.read_table(tmp_path / "sweep.parquet").to_pydict() == {"tag": ["one", "two"], "count": [1, 2]}
+    assert all(each.id in str(pq.read_metadata(tmp_path / "sweep.parquet").metadata) for each in added)

@@ -11,8 +11,6 @@ namespace {
 
 using Variants = std::vector<const Timeline::Run*>;
 
-bool is_signed(Type type) { return type >= Type::kInt8 && type <= Type::kInt64; }
-
 void add_variant(Variants& variants, const Timeline::Run& run) {
   auto same = [&](const Timeline::Run* known) {
     return known->schema == run.schema || *known->schema == *run.schema;
@@ -99,13 +97,6 @@ Variants variants_among(const Variants& runs) {
 }
 
 }  // namespace
-
-Type common_type(Type a, Type b) {
-  if (a == b) return a;
-  if (is_float(a) || is_float(b)) return Type::kFloat64;
-  if (is_signed(a) == is_signed(b) || std::min(a, b) == Type::kBool) return std::max(a, b);
-  return std::max(a, b) == Type::kUInt64 ? Type::kUInt64 : Type::kInt64;
-}
 
 std::vector<uint32_t> CommonSchema::variant_runs() const {
   return {std::from_range, variants | std::views::transform(&Timeline::Run::number)};

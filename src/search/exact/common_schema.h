@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/common_type.h"
 #include "index/buffer.h"
 #include "search/spec/spec.h"
 
@@ -15,9 +16,6 @@ struct CommonSchema {
   // Those whose type can't hold every value of some run's type.
   std::vector<size_t> narrowed_columns() const;
 };
-
-// The one that best holds the values of both.
-Type common_type(Type a, Type b);
 
 // Those with events that may bear on a pair, in time order.
 std::vector<const Timeline::Run*> runs_in_reach(const Timeline& timeline, const PromptScope& prompts,

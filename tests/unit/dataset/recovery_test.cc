@@ -688,7 +688,7 @@ TEST_P(RecoveryOnNodes, RecordsAreFoundByRunAndEventWithoutTheirIndex) {
 TEST(LostIndex, AnEventWithoutARecordDoesNotTakeAnOlderOne) {
   Site site;
   site[0].load(with_records(make_run(1, 20), "first"));
-  site[0].reprocess(make_run(1, 20));
+  site[0].reprocess(make_run(1, 20), {{"drop_columns", Json::array({"raw"})}});
   write_index_off(site);
   EXPECT_THAT([&] { site[1].reprocess(make_run(1, 20, 7), Json::object(), false); },
               Fails(Fault::kConflict, "include 'raw'"));

@@ -1,0 +1,38 @@
+#include "friends/following.h"
+
+#include <algorithm>
+
+#include "snapshots/pedigree.h"
+
+namespace corrow::dataset {
+
+const Following::Past& Following::past_of(const CatalogView& view, uint32_t run) {
+  for (const uint64_t latest = latest_revision(view, of_); revision_ < latest;) {
+    const auto change = change_at(view, of_, ++revision_);
+    for (const pb::Change::Run& each : change->runs()) {
+      if (each.has_span()) runs_[each.run()].history.push_back(each);
+      runs_[each.run()].writes[revision_] = each.write();
+    }
+  }
+  return runs_[run];
+}
+
+bool Following::follows(const CatalogView& view, uint64_t numbered_by, std::span<const Part> parts,
+                        VersionId version) {
+  if (std::ranges::all_of(parts, [&](const Part& part) { return part.of_write == version.write; }))
+    return true;
+  if (numbered_by != version.write && numbered_by != numbering_of(version, *version_of(view, version)))
+    return false;
+  const Past& past = past_of(view, version.run);
+  if (past.history.size() <= 1 &&
+      std::ranges::all_of(parts, [](const Part& part) { return part.of_write == 0; }))
+    return true;
+  const Pedigree pedigree(view, of_, past.history);
+  return std::ranges::all_of(parts, [&](const Part& part) {
+    if (part.of_write != 0) return pedigree.agree(part.of_write, version.write);
+    const auto next = past.writes.upper_bound(part.of_revision);
+    return next != past.writes.begin() && pedigree.agree(std::prev(next)->second, version.write);
+  });
+}
+
+}  // namespace corrow::dataset

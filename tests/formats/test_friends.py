@@ -1,0 +1,47 @@
+"""Friends and tags that release 0.7.0 stored, without the records of their types, calls and descent."""
+
+from pathlib import Path
+
+import pytest
+from corrow import InputError
+
+from tests.formats.test_formats import Stored
+from tests.friends.events import START, scores, values
+from tests.friends.test_following import TIMES, followed
+
+
+@pytest.fixture(scope="module")
+def stored(tmp_path_factory):
+    with Stored(
+        Path(__file__).with_name("friends-7.tar.xz"), tmp_path_factory.mktemp("old")
+    ).running() as own:
+        yield own
+
+
+def test_values_come_back_and_more_can_be_added(stored):
+    snapshot, mine = stored.cluster.connect("types").snapshot(), stored.cluster.connect("types.mine")
+    with pytest.raises(InputError, match=f"can't hold {2**63}: replace that one"):
+        values(snapshot, mine.dataset)
+    cuts = {"psd > 0": 4, "(ticks & 1) == 1": 3, "label < 0": 1}
+    assert {cut: snapshot.count(prompt=cut, friends=[mine.dataset]) for cut in cuts} == cuts
+    with pytest.raises(InputError, match="no type holds"):
+        mine.add_columns(scores(2, [1], ticks=0.5), of=snapshot)
+    mended = mine.add_columns(scores(1, [0], broken=1), of=snapshot, replace=True)
+    expected = {"psd": [0.5, 0.5, 0.5, 0.1], "ticks": [START + 1] * 3, "label": [1, 1, 1, 1, -1]}
+    expected["broken"] = expected["label"]
+    assert {name: list(values(snapshot, mended, name).values()) for name in expected} == expected
+
+
+@pytest.mark.parametrize(("name", "expired"), [("once", 2), ("twice", 1)])
+def test_a_tag_holds_what_an_unrecorded_call_may_have_been_made_to(stored, name, expired):
+    db = stored.cluster.connect(name)
+    assert db.expire(0, yes=True)["snapshots"] == expired
+    assert values(db.snapshot(stored.contents["papers"][name]), f"{name}.mine@paper") == {(1, 1): 0.5}
+
+
+@pytest.mark.parametrize(
+    ("name", "expected"),
+    [("reused", None), ("sparse", None), ("restored", set(TIMES[:35])), ("calibrated", set(TIMES))],
+)
+def test_a_friend_follows_only_its_own_events(stored, name, expected):
+    assert followed(stored.cluster.connect(name).snapshot(), f"{name}.mine") == expected
