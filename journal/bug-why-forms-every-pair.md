@@ -13,4 +13,4 @@ Ending a page at a prompt's first partner would have spared the plans, but a con
 
 **Left.** With `shifts` a window is not cut into pieces, so a prompt with no partner meets all of it.
 
-**Test.** `test_a_wide_window_costs_little_more_than_its_search`. The drawn test of reasons holds the answers.
+**Test.** `test_a_wide_window_costs_little_more_than_its_search`. Its calls took 320 s of CPU in 0.7.0, and must take under 6. The drawn test of reasons holds the answers.

@@ -136,6 +136,20 @@ def test_a_bare_time_from_before_a_trim_resumes_at_the_trim(db, is_overtaken):
             db.watch(since=since - MS, **SEARCH)
 
 
+def test_pieces_by_prompt_times_add_up_in_every_output(db):
+    snapshot = db.load(events(pairs=300))
+    assert snapshot.final_until(**SEARCH) == snapshot.watermark - MS
+    search = SEARCH | {"scope_of": "both", "times": [[T0, T0 + 2000 * MS]]}
+    within_a_pair = T0 + 500 * MS + 1000
+    searches = [
+        search | {"prompt_times": [each]} for each in ([0, within_a_pair], [within_a_pair, T0 + HOUR])
+    ]
+    assert snapshot.sweep(searches) == [snapshot.count(**each) for each in searches] == [51, 149]
+    whole, *pieces = (snapshot.rates(**each).to_pylist()[0] for each in [search, *searches])
+    for name in ("count", "live"):
+        assert sum(piece[name] for piece in pieces) == whole[name]
+
+
 def watching(cluster, dataset, tmp_path):
     (tmp_path / "search.json").write_text(json.dumps(SEARCH))
     return subprocess.Popen(
