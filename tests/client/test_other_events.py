@@ -92,7 +92,8 @@ def test_records_that_are_uploaded_again_have_not_changed(db):
     before = db.load(events(TIMES, NAMES) | {"mask": masks}, set=BY_ROW)
     again = events(TIMES, NAMES) | {"mask": (masks + (NAMES == 3)).astype(np.uint64)}
     again["raw"][5:8] = [b"5;1", None, b""]
-    changed = before.compare(db.reprocess(pa.table(again), set=BY_ROW), prompt="true").changed
+    after = db.reprocess(pa.table(again), set=BY_ROW, drop_columns=["raw"])
+    changed = before.compare(after, prompt="true").changed
     assert changed["prompt_name"].to_pylist() == [3, 5, 6, 7]
 
 
