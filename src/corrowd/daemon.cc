@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <random>
+#include <ranges>
 
 #include "base/text.h"
 #include "base/threads.h"
+#include "catalog/node_keys.h"
 #include "corrowd/kept_out.h"
 #include "corrowd/key_file.h"
 #include "corrowd/metrics.h"
@@ -213,6 +215,7 @@ Json Daemon::status(Node* node, bool activity) {
   if (node) {
     node->catch_up(status["catalog"]["revision"]);
     status.update(node->status(activity));
+    status["retired"] = std::vector(std::from_range, revoked_keys(catalog_->view()) | std::views::keys);
   }
   if (node && activity) {
     std::set<NodeId> silent;

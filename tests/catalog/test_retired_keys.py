@@ -116,6 +116,20 @@ def test_a_retired_nodes_key_is_refused_until_that_is_undone(make_cluster):
     assert nodes_of(cluster)[5]["state"] == "up"
 
 
+def test_a_local_cluster_is_started_and_restored_without_waiting_for_a_retired_node(make_cluster, tmp_path):
+    cluster = make_cluster(6, down_after_seconds=3)
+    probes.command(cluster, "backup", tmp_path / "backup")
+    retire_last(cluster)
+
+    cluster.down()
+    LocalCluster.up(cluster.folder)
+    cluster.down()
+    probes.command(cluster, "restore", cluster.folder, tmp_path / "backup")
+    probes.command(cluster, "review")
+    with cluster.connect() as db:
+        assert db.status()["retired"] == [5]
+
+
 def test_removing_a_dead_node_revokes_its_key_at_once(make_cluster):
     cluster = make_cluster(6, down_after_seconds=3)
     cluster.nodes[5].kill()

@@ -94,12 +94,12 @@ class LocalCluster:
                 self._files.set_disks({node.address: node.make_disks(disks) for node in self.nodes})
 
     def start(self) -> None:
-        """Starts the nodes that aren't running, and waits until all but the paused ones are ready."""
+        """Starts the nodes that aren't running, and waits until all are ready, paused or retired."""
         with self._locked():
             self._wait([node for node in self.nodes if not node.paused], started=start_all(self.nodes))
 
     def wait_ready(self, nodes: Iterable[LocalNode] | None = None, timeout: float | None = None) -> None:
-        """Waits until `nodes` serve; by default, all that are running and not paused."""
+        """Waits until `nodes` serve or are retired; by default, all that are running and not paused."""
         awaited = (
             [node for node in self.nodes if node.running and not node.paused] if nodes is None else [*nodes]
         )
@@ -143,13 +143,17 @@ class LocalCluster:
             return workers.submit(lambda: call.action("status", encode({"counters": False})))
 
         deadline = time.monotonic() + (timeout or 120 + len(self.nodes))
+        witness: list[LocalNode] = []  # One that is ready, and so can tell which never will be.
         while nodes:
             _check_running(started)
             started = started + start_all(nodes)  # One that was just killed may have looked alive at first.
-            probes = {node: probe(node) for node in nodes[:_PROBES_AT_ONCE]}
+            probes = {node: probe(node) for node in nodes[:_PROBES_AT_ONCE] + witness}
             wait(probes.values(), timeout=10)
             obstacles = {node: _obstacle(answer) for node, answer in probes.items()}
-            nodes = [node for node in nodes if obstacles.get(node, "not asked yet")]
+            ready = [node for node in probes if not obstacles[node]]
+            witness = ready[:1] or witness
+            retired = probes[ready[0]].result().get("retired", []) if ready else []
+            nodes = [node for node in nodes if node not in ready and node.id not in retired]
             if nodes and time.monotonic() > deadline:
                 cause = obstacles.get(nodes[0], "not asked yet")
                 raise RetryableError(f"{len(nodes)} nodes are not ready: {cause}. See {nodes[0].log}")
