@@ -106,6 +106,13 @@ bool Member::poll() {
   if (ticket != ticket_) return false;
   status_ = answered ? status : api::StatusResponse();
   has_answered_ |= answered;
+  // Its syncs no longer make a commit safe, so it must not vote. It gets a new copy as after a crash.
+  if (const auto harmed = has_answered_ ? files_.find_harmed(data_) : std::nullopt) {
+    spdlog::warn("catalog: {} was deleted, replaced or cut short, so this node's member stops",
+                 harmed->string());
+    stop();
+    return true;
+  }
   if (status_.leader() == 0) return false;
   led_at_ = Clock::now();
   starts_ = 0;
@@ -131,6 +138,7 @@ void Member::mark_founded() {
 void Member::stop() {
   runs_ = false;
   process_.reset();
+  files_ = {};
   status_.Clear();
   log_is_current_ = false;
   ticket_ = random_id();

@@ -6,6 +6,7 @@
 #include "catalog/kv.h"
 #include "etcd/client.h"
 #include "etcd/disk_probe.h"
+#include "etcd/file_watch.h"
 #include "etcd/generations.h"
 #include "etcd/process.h"
 
@@ -68,6 +69,7 @@ class Member {
   bool backup_taken_ = false;
   bool without_backup_ = false;
   std::optional<Process> process_;
+  FileWatch files_;  // Of that process.
   std::atomic<bool> runs_ = false;
   api::StatusResponse status_;
   Clock::time_point led_at_;          // When it last had a leader, or started.

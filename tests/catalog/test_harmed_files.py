@@ -1,0 +1,38 @@
+"""Another program harms the files of a running member."""
+
+import os
+import shutil
+
+import pytest
+
+from tests.catalog import probes
+from tests.client.test_changing_nodes import operate
+from tests.waiting import eventually
+
+
+def truncate(path):
+    os.truncate(path, 0)
+
+
+def replace(path):
+    os.replace(shutil.copy(path, path.with_suffix(".copy")), path)
+
+
+@pytest.mark.parametrize(
+    ("pattern", "harm"),
+    [("wal/*.wal", os.unlink), ("wal/*.wal", truncate), ("wal/*.wal", replace), ("snap/db", os.unlink)],
+)
+def test_the_member_gets_a_new_copy_so_that_two_other_disks_may_go(make_cluster, pattern, harm):
+    cluster = make_cluster()
+    node = cluster.nodes[4]
+    (path,) = (node.data / "etcd/data/member").glob(pattern)
+    harm(path)
+    eventually(lambda: "deleted, replaced or cut short" in node.log.read_text(), 10)
+    assert operate(cluster, "wait", node.id) == 0
+    probes.commit(cluster, "after")
+
+    probes.kill(cluster)
+    for other in cluster.nodes[:2]:
+        other.wipe()
+    cluster.start()
+    assert "after" in probes.committed(cluster)
