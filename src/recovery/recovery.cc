@@ -17,6 +17,7 @@
 #include "recovery/supplement.h"
 #include "recovery/unread_packs.h"
 #include "removal/release.h"
+#include "removal/unused.h"
 #include "repair/relink.h"
 #include "volumes/volume.h"
 #include "writing/affirmed.h"
@@ -88,6 +89,18 @@ bool is_needed(const Catalog& catalog, const cluster::Findings& findings, const 
   const auto is_found = [&](uint32_t number) { return findings.has({stripes.volume(), number}); };
   return volume->code_unknown() ||
          !std::ranges::all_of(numbers_in(live_objects(*volume) & stripes.objects()), is_found);
+}
+
+// A disk that missed a freeing still has its packs, and their volume may have no record to say so.
+PackSet freed_packs(const CatalogView& view) {
+  PackSet freed;
+  for (const std::string& dataset : datasets_in(view)) {
+    view.scan<pb::Change>(key::changes(dataset), [&](const std::string&, const auto& change) {
+      for (const pb::Removal::Packs& packs : change->removal().packs())
+        freed[packs.volume()] = freed[packs.volume()] | numbers_of(packs);
+    });
+  }
+  return freed;
 }
 
 void note_unheard(Restore& restore, const cluster::Findings& findings) {
@@ -221,7 +234,11 @@ void Recovery::attempt(const Progress& progress) {
   if (!has_witnesses(findings)) return;
 
   Reinstatement catalog(context_, salvage_, findings, in_turn, progress);
-  relink_recodings(context_.catalog, salvage_, findings, in_turn);
+  const auto relink = [&](bool has_adopted_all) {
+    const cluster::Unwanted unwanted{freed_packs(context_.catalog.view()), has_adopted_all};
+    relink_recodings(context_.catalog, salvage_, findings, unwanted, in_turn);
+  };
+  relink(false);
   salvage_.reseat(findings, in_turn);
   catalog.read_unread();
   const Evidence evidence(findings);
@@ -251,6 +268,7 @@ void Recovery::attempt(const Progress& progress) {
         [&](Transaction& transaction) { affirm_again(transaction, name, dataset.affirmations); });
   const std::vector<std::string> late_doubts = bring_back(context_, findings, evidence, catalog);
   keep_unread_packs(context_, salvage_, findings, catalog, progress);
+  relink(late_doubts.empty());  // Only now is it known which of a stale copy's packs are wanted.
   finish(catalog, findings, epoch_after(era.epoch, context_.options.own_clock()), late_doubts);
 }
 
@@ -278,7 +296,8 @@ void Recovery::hear_late_witnesses(const Progress& progress) {
     findings.maps = maps;
     std::erase_if(findings.maps,
                   [&](const auto& map) { return !is_needed(context_.catalog, findings, map.second); });
-    relink_recodings(context_.catalog, salvage_, findings, unchanged);
+    const cluster::Unwanted unwanted{freed_packs(context_.catalog.view())};
+    relink_recodings(context_.catalog, salvage_, findings, unwanted, unchanged);
   };
   const HiddenHistory hidden(context_, findings, unchanged);
   relink();

@@ -14,12 +14,6 @@ constexpr size_t kVolumesAtOnce = 16;
 // Each brings its volume. Few enough that a commit seldom collides with a writer's.
 constexpr size_t kObjectsAtOnce = 64;
 
-cluster::NumberSet numbers_of(const pb::Removal::Packs& packs) {
-  cluster::NumberSet numbers;
-  *numbers.mutable_bounds() = packs.bounds();
-  return numbers;
-}
-
 // Takes the version's records out, as far as `room` goes. True once all are gone.
 bool release_version(Transaction& transaction, VersionId id, size_t& room) {
   const CatalogView& view = transaction.unguarded();
@@ -53,6 +47,12 @@ bool release_version(Transaction& transaction, VersionId id, size_t& room) {
 }
 
 }  // namespace
+
+cluster::NumberSet numbers_of(const pb::Removal::Packs& packs) {
+  cluster::NumberSet numbers;
+  *numbers.mutable_bounds() = packs.bounds();
+  return numbers;
+}
 
 pb::Version as_freed(pb::Version version) {
   if (!version.freed()) version.set_freed_rows(version.rows());

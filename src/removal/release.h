@@ -1,11 +1,14 @@
 #pragma once
 
 #include "snapshots/context.h"
+#include "volumes/number_set.h"
 
 // Releases what a change has listed as unused. The sweepers then delete it, after their grace period.
 namespace corrow::dataset {
 
 using Transact = std::function<void(const std::function<void(Transaction&)>&)>;
+
+cluster::NumberSet numbers_of(const pb::Removal::Packs& packs);
 
 // What stays of a version's record. It still tells which batches a live run had.
 pb::Version as_freed(pb::Version version);

@@ -40,18 +40,30 @@ NumberSet traces_in(const Findings& findings, uint64_t volume) {
   return held;
 }
 
-// The map may be that of a try which never took effect. It must not then push out copies that hold more. But
-// where the copies are gone, a stripe that is lost must not cost the others.
-bool is_worth_linking(const Findings& findings, const Candidate& map) {
-  const NumberSet copied = traces_in(findings, map.stripes.volume());
-  if (is_empty(map.stripes.objects() - copied))
-    return map.lost == 0 && is_empty(copied - map.stripes.objects());
+NumberSet freed_in(const Unwanted& unwanted, uint64_t volume) {
+  return unwanted.freed.contains(volume) ? unwanted.freed.at(volume) : NumberSet();
+}
+
+// The map may be that of a try which never took effect. It must not then push out copies that hold more of
+// what may be wanted. But where the copies are gone, a stripe that is lost must not cost the others.
+bool is_worth_linking(const CatalogView& view, const Findings& findings, const Unwanted& unwanted,
+                      const Candidate& map) {
+  const uint64_t id = map.stripes.volume();
+  const NumberSet mapped = map.stripes.objects() - freed_in(unwanted, id);
+  if (is_empty(mapped)) return false;
+  NumberSet copied = traces_in(findings, id) - freed_in(unwanted, id);
+  if (is_empty(mapped - copied)) {
+    if (const VolumePtr volume = find_volume(view, id); volume && unwanted.all_uncommitted)
+      copied = copied & live_objects(*volume);
+    return map.lost == 0 && is_empty(copied - mapped);
+  }
   return map.lost == 0 || std::ranges::any_of(map.stripes.cells(), [&](const Stripes::Cell& cell) {
            return contains(traces_in(findings, cell.volume()), cell.object());
          });
 }
 
-void put_relinked(Transaction& transaction, const Stripes& stripes, const Recoding& recoding) {
+void put_relinked(Transaction& transaction, const Stripes& stripes, const Recoding& recoding,
+                  const NumberSet& freed) {
   const uint64_t id = stripes.volume();
   if (transaction.get<Volume>(recoded_key(id))) return;
   const VolumePtr before = transaction.get<Volume>(volume_key(id));
@@ -65,13 +77,15 @@ void put_relinked(Transaction& transaction, const Stripes& stripes, const Recodi
   volume.clear_code_unknown();
   volume.set_sealed(true);
   *volume.mutable_committed() = volume.committed() | stripes.objects();
+  *volume.mutable_released() = volume.released() | (freed & volume.committed());
   *volume.mutable_recoding() = recoding;
+  if (!has_live_objects(volume)) release_stripes(transaction, volume);
   put_recoded(transaction, id, std::move(volume));
 }
 
 }  // namespace
 
-void relink_recodings(Catalog& catalog, const Salvage& salvage, Findings& findings,
+void relink_recodings(Catalog& catalog, const Salvage& salvage, Findings& findings, const Unwanted& unwanted,
                       const std::function<void(Transaction&)>& precondition) {
   std::vector<Candidate> maps;
   for (const auto& [map, bytes] : findings.maps) maps.push_back(candidate_for(findings, map, bytes));
@@ -79,11 +93,12 @@ void relink_recodings(Catalog& catalog, const Salvage& salvage, Findings& findin
   for (const Candidate& map : maps) {
     const auto is_given_up = [&](ObjectId object) { return is_released(catalog.view(), object); };
     if (catalog.view().find(recoded_key(map.stripes.volume()))) continue;
-    if (!is_worth_linking(findings, map) || std::ranges::any_of(map.objects, is_given_up)) continue;
+    if (!is_worth_linking(catalog.view(), findings, unwanted, map)) continue;
+    if (std::ranges::any_of(map.objects, is_given_up)) continue;
     salvage.adopt(findings, map.objects, precondition);
     catalog.transact([&](Transaction& transaction) {
       precondition(transaction);
-      put_relinked(transaction, map.stripes, map.recoding);
+      put_relinked(transaction, map.stripes, map.recoding, freed_in(unwanted, map.stripes.volume()));
     });
   }
   catalog.view().scan<Volume>(kRecodedPrefix, [&](std::string_view key, const VolumePtr& volume) {
