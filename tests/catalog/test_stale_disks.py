@@ -1,0 +1,167 @@
+"""Restores beside disks that missed a deletion, or that are the only ones to show it."""
+
+import shutil
+
+import numpy as np
+import pytest
+
+from tests.catalog import probes
+from tests.catalog.test_recovery import agree_to_doubts, answers
+from tests.client.test_changing_nodes import operate
+from tests.waiting import eventually
+
+SETTINGS = {"sweep_grace_seconds": 1, "repair_delay_seconds": 1, "down_after_seconds": 4}
+CODED = SETTINGS | {"raw_data_fragments": 2, "raw_parity_fragments": 2}
+ROWS = 300
+PACK_BYTES = ROWS * 4000
+
+
+def events(run):
+    event = np.arange(ROWS)
+    return {
+        "run": np.full(ROWS, run),
+        "event": event,
+        "time": (1_700_000_000 + 1000 * run) * 10**9 + event * 10**6,
+        "raw": [(b"<%d:%d>" % (run, each)).ljust(PACK_BYTES // ROWS, b".") for each in event],
+    }
+
+
+def counts(db, counter):
+    return [(node["counters"] or {}).get(counter, 0) for node in db.status()["nodes"]]
+
+
+def free(db, run):
+    db.delete([run], yes=True)
+    db.expire("0 s", yes=True)
+    eventually(lambda: db.usage()["to_free"] == 0)
+
+
+def grow(cluster, db, packs):
+    cluster.configure(7)
+    probes.start(cluster, [5, 6])
+    eventually(lambda: sum(counts(db, "recoded_bytes")) > packs * PACK_BYTES, 120)
+
+
+def restore(cluster, ids, backup=b"no backup\n"):
+    for node in cluster.nodes[:5]:
+        (node.data / "etcd").mkdir(parents=True, exist_ok=True)
+        (node.data / "etcd/restore.db").write_bytes(backup)
+    probes.start(cluster, ids)
+    cluster.wait_ready()
+    with cluster.connect() as db:
+        eventually(lambda: agree_to_doubts(db))
+
+
+def test_one_stale_and_rotten_copy_does_not_displace_whole_stripes(make_cluster):
+    cluster = make_cluster(**CODED)
+    with cluster.connect() as db:
+        for run in (1, 2):
+            db.through(0).load(events(run))
+        stale = cluster.nodes[np.argmax(counts(db, "raw_bytes_stored"))]
+        stale.stop()
+        free(db, 1)
+        grow(cluster, db, packs=1)
+        eventually(lambda: sum(counts(db, "raw_bytes_stored")) < 2.2 * PACK_BYTES)
+        expected = answers(db, "latest")
+    files = [path for path in (stale.data / "objects").rglob("*") if path.is_file()]
+    (copy,) = (path for path in files if b"<2:150>" in path.read_bytes())
+    copy.write_bytes(copy.read_bytes().replace(b"<2:150>", b"<2:rot>"))
+
+    cluster.down()
+    restore(cluster, range(7))
+    with cluster.connect(timeout=20) as db:
+        assert answers(db, "latest") == expected
+
+
+def test_late_disks_with_freed_stripes_leave_nothing_unreadable(make_cluster):
+    cluster = make_cluster(**CODED)
+    with cluster.connect() as db:
+        for node in range(5):  # Five volumes, so that the late nodes have a part in some.
+            db.through(node).load(events(node + 1))
+        grow(cluster, db, packs=5)
+        for node in cluster.nodes[5:]:
+            assert operate(cluster, "wait", node.id) == 0
+        for node in cluster.nodes[5:]:
+            node.stop()
+        db.delete(all=True, yes=True)
+        eventually(lambda: sum(counts(db, "raw_bytes_stored")) == 0)
+
+    cluster.down()
+    restore(cluster, range(5))
+    cluster.start()
+    await_reading(cluster, 0)
+    with cluster.connect() as db:
+        eventually(lambda: db.status()["redundancy"]["tolerates"] == 2, 30)
+
+
+def readings(cluster):
+    return sum(node.log.read_text().count("after the recovery have been read") for node in cluster.nodes)
+
+
+def await_reading(cluster, before):
+    eventually(lambda: readings(cluster) > before)
+    probes.command(cluster, "review")
+
+
+def untag(db):
+    db.untag("draft")
+
+
+def free_a_run_of_the_backup(db):
+    db.untag("draft")
+    free(db, 1)
+    eventually(lambda: sum(counts(db, "raw_bytes_stored")) == 0)
+
+
+def free_a_later_run(db):
+    free_a_run_of_the_backup(db)
+    db.load(events(4))
+    free(db, 4)
+    eventually(lambda: sum(counts(db, "raw_bytes_stored")) == 0)
+
+
+def free_a_live_run(db):
+    free_a_run_of_the_backup(db)
+    batch = events(4)
+    run = db.open_run(4)
+    run.append(batch, until=int(batch["time"][-1]) + 1)
+    run.close()
+    free(db, 4)
+    eventually(lambda: sum(counts(db, "raw_bytes_stored")) == 0)
+
+
+NOT_FOLLOWED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a late live run that was freed counts as incomplete"
+)
+
+
+@pytest.mark.parametrize(
+    "remove",
+    [untag, free_a_run_of_the_backup, free_a_later_run, pytest.param(free_a_live_run, marks=NOT_FOLLOWED)],
+)
+def test_a_late_removal_holds_and_the_writes_behind_it_come_back_in_place(make_cluster, remove):
+    cluster = make_cluster(**SETTINGS)
+    backup = cluster.folder / "backup"
+    with cluster.connect() as db:
+        db.load(events(1))
+        db.load({name: values for name, values in events(2).items() if name != "raw"}).tag("draft")
+        probes.command(cluster, "backup", backup)
+        remove(db)
+        db.load(events(3)).tag("paper")
+        expected = answers(db, "paper")
+
+    cluster.down()
+    for node in cluster.nodes:
+        node.data.rename(node.folder / "late")
+    restore(cluster, range(5), backup.read_bytes())
+    for node in cluster.nodes:
+        before = readings(cluster)
+        node.stop()
+        shutil.rmtree(node.data)
+        (node.folder / "late").rename(node.data)
+        cluster.start()
+        await_reading(cluster, before)
+    with cluster.connect(timeout=20) as db:
+        assert list(db.tags()) == ["paper"]
+        assert answers(db, "latest") == expected
+        eventually(lambda: db.status()["redundancy"]["tolerates"] == 2)
