@@ -18,6 +18,7 @@ E13 of the list for 0.8, found by a test of rates, and the part of M2 about nois
 ## M2: what live time misses
 
 **A part that gives only noise** was held to have no fix, since it looks like a sound part whose source is off. That is so for one part. But a reactor is off for all parts at once. The same census now refuses if a member's events cease in one part, while another has them throughout.
+At first it went by the part's own rate, which refused a strong source in one module. A part now owes only the share that the steady parts give.
 A detector of one part, or one whose parts all fail together, still gives the events of a stopped source, and no rule can be right for both.
 
 **Outages of under 40 mean gaps** were not tried again: [silent clauses](silent-clauses.md) shows that none can exist. **Cuts by place** stay open: see [a thinned place](bug-thinned-place.md).

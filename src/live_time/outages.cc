@@ -426,6 +426,9 @@ std::string Outages::if_it_was_on(size_t column, const Silences::ByValue& silent
             [&](const TimeSet& rest) { return silences_->is_beyond_chance(column, other, rest); }))
       alike.insert(columns_[column].declaration_of(other));
   const bool is_of_parts = silences_->spec().is_of_parts(column);
+  if (is_of_parts && alike.size() > kMostListed && alike.size() == silent.size())
+    return efficiency_with(plan_.search(), {parts_.columns.back().name}) +
+           (plan_.request.probes.parts ? ", and leave `parts` out" : "");
   if (is_of_parts || (alike.size() < silent.size() && alike.size() <= kMostListed))
     return efficiency_with(plan_.search(), alike);
   const std::vector<std::string> names = columns_[column].names();

@@ -190,8 +190,7 @@ bool Silences::matters(size_t column, const Label& value, const Silence& silence
                              std::bind_back(spoils, seldom_reached(column, value)), &LiveCells::Cell::times);
 }
 
-Silences::Silence Silences::unexplained_by_parts(const Silence& silence,
-                                                 const std::map<Label, uint64_t>& by_part) {
+bool Silences::are_missed(const Silence& silence, const std::map<Label, uint64_t>& by_part) {
   if (!parts_off_) {
     parts_off_.emplace();
     for (const Label& part : of(kParts) | std::views::keys) (*parts_off_)[part] = silent_times(kParts, part);
@@ -202,8 +201,13 @@ Silences::Silence Silences::unexplained_by_parts(const Silence& silence,
     due += static_cast<double>(count) * static_cast<double>(total_time(times_without(silence, off))) /
            std::max(columns_[kParts].time - static_cast<double>(total_time(off)), 1.0);
   }
+  return due > kMostGaps;
+}
+
+Silences::Silence Silences::unexplained_by_parts(const Silence& silence,
+                                                 const std::map<Label, uint64_t>& by_part) {
   Silence rest = silence;
-  if (due <= kMostGaps)
+  if (!are_missed(silence, by_part))
     for (const TimeSet& off : *parts_off_ | std::views::values) rest = times_without(rest, off);
   return rest;
 }

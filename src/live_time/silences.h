@@ -41,8 +41,9 @@ class Silences {
   // Whether it is beyond chance, and `times` has more of it than its very ends, in all or in one of `cells`.
   bool matters(size_t column, const Label& value, const Silence& silence, const TimeSet& times,
                const LiveCells& cells) const;
-  // What the parts' silences leave to explain of a silence of some events, of which they give so many. They
-  // explain nothing if the parts that were on should have given such events.
+  // Whether parts that give so many events of some kind would surely have given one, while on in `silence`.
+  bool are_missed(const Silence& silence, const std::map<Label, uint64_t>& by_part);
+  // What the parts' silences leave to explain of a silence of such events: all of it, if they are missed.
   Silence unexplained_by_parts(const Silence& silence, const std::map<Label, uint64_t>& by_part);
   // Whether some values' own gaps prove that they are never silent together, though none is beyond chance.
   bool cover_each_run(size_t column, std::span<const Label> values) const;

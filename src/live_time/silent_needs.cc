@@ -113,6 +113,19 @@ struct Judge {
     return common_times(times, united(std::move(open)));
   }
 
+  // Of all the events of the parts that give such events whenever they are on.
+  double share_in_steady_parts(const std::map<Label, uint64_t>& by_part) const {
+    double passing = 0, events = 1;
+    for (const auto& [part, size] : all.counts(kParts, runs)) {
+      if (!by_part.contains(part) ||
+          own.is_beyond_chance(kParts, part,
+                               times_without(own.silent_times(kParts, part), all.silent_times(kParts, part))))
+        continue;
+      passing += static_cast<double>(by_part.at(part)), events += static_cast<double>(size);
+    }
+    return passing / events;
+  }
+
   void require_none() const {
     const std::map<Label, uint64_t> by_part =
         parts.exist() ? own.counts(kParts, runs) : std::map<Label, uint64_t>();
@@ -121,12 +134,18 @@ struct Judge {
         return parts.exist() ? all.unexplained_by_parts(silence, by_part) : silence;
       });
     if (!parts.exist()) return;
-    // A signal may truly come and go, but then no part has it throughout.
-    if (need.member && (!own.of(kWhole).empty() || own.of(kParts).size() == by_part.size())) return;
-    for (const Label& part : own.of(kParts) | std::views::keys)
+    const double usual_share = need.member && !own.of(kParts).empty() ? share_in_steady_parts(by_part) : 0;
+    for (const auto sizes = all.counts(kParts, runs); const Label& part : own.of(kParts) | std::views::keys)
       require_none(kParts, part, times_needed(part),
-                   [off = all.silent_times(kParts, part)](const Silence& silence) {
-                     return times_without(silence, off);
+                   [&, off = all.silent_times(kParts, part)](const Silence& silence) {
+                     Silence rest = times_without(silence, off);
+                     if (!need.member) return rest;
+                     rest = times_without(rest, own.silent_times(kWhole, {}));
+                     // A source may truly come and go, so a part owes only what those give that never lack
+                     // such events.
+                     const auto owed =
+                         static_cast<uint64_t>(usual_share * static_cast<double>(sizes.at(part)));
+                     return all.are_missed(rest, {{part, owed}}) ? rest : Silence();
                    });
   }
 };

@@ -247,8 +247,17 @@ def test_what_truly_comes_and_goes_hides_no_outage_in_the_same_column(db, faults
     detector.assert_true(advised(detector.load(db), detector.search()))
 
 
-def test_a_module_that_gives_only_noise_is_noticed(db):
-    detector = Detector(noisy={2: [(220, 390)]})
+def test_a_source_may_come_and_go_in_one_module(db):
+    rng = np.random.default_rng(0)
+    t, module = np.sort(rng.uniform(0, END, 100_000)), rng.integers(20, size=100_000)
+    high = rng.random(len(t)) < np.where((module == 2) & within(t, [(220, 390)]), 0.9, 0.01)
+    snapshot = db.load(steady(t, [1] * len(t), module=module, energy=1.0 + 3 * high))
+    assert snapshot.rates(prompt=PROMPT)["live"][0].as_py() / 1e9 == pytest.approx(END, rel=0.001)
+
+
+@pytest.mark.parametrize("pauses", [[], [(50, 80)]])
+def test_a_module_that_gives_only_noise_is_noticed(db, pauses):
+    detector = Detector(noisy={2: [(220, 390)]}, pauses=pauses)
     detector.assert_true(advised(detector.load(db), detector.search()))
 
 
