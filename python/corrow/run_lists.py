@@ -17,19 +17,23 @@ _DASH = re.compile(r"[ \t]*[-\N{EN DASH}][ \t]*")
 _RUNS = re.compile(r"\W*(good\W?_?)?runs?(\W?_?(numbers?|no|id))?\W*", re.IGNORECASE)
 _REMARKS = re.compile(r"\W*(remark|comment|note|description)s?\W*", re.IGNORECASE)
 _TITLE = re.compile(r'[\s,;"=*~-]*[^\W\d]')
-_RUN_FIRST = re.compile(r'(?i)[\s"]*(?!(19|20)[0-9]{2}\b|.*runs)[0-9]')  # No year, and no count of runs.
+_YEAR = r"(?:19|20)[0-9]{2}\b"
+_RUN_FIRST = re.compile(rf'(?i)[\s"]*(?!{_YEAR}|.*runs)[0-9]')  # No year, and no count of runs.
 _WHOLE_FLOAT = re.compile(r"[0-9]+\.00?|[0-9]\.([0-9]+)[eE]\+0([0-9])")  # Not 4.000, which may be 4000.
 _DATE = re.compile(r"[0-9]+([-/.])[0-9]+\1[0-9]+|[0-9]+(:[0-9]{2})+\b")
 _BAD = "(?:bad|excluded?|rejected|vetoed|junk|unusable|failed)"
+# What a list calls itself, and not a sentence that speaks of bad runs.
 _OF_BAD_RUNS = re.compile(
-    rf"(?i){_BAD}[ _-]?runs?(?![a-z])"
-    r"|\bruns? to (?:be )?(?:skip|exclude|reject|drop|veto|ignore|remove)|black ?list"
+    rf"(?i)\W*(?:(?:{_YEAR}|a|the|all|known|list of|these are|this is) )*"
+    rf"(?:{_BAD}[ _-]?run(?:s?[ _-]?list|s)|(?:run )?black ?list(?:ed runs)?"
+    r"|runs to (?:be )?(?:skip|exclude|reject|drop|veto|ignore|remove)\w*)"
+    r"(?=\W*$|\s*[-,(0-9]| (?:in|of|for|from|at|after|before|since|during|with|without|due)\b)"
 )
-_OF_GOOD_RUNS = re.compile(
-    r"(?i)good|golden|\b(?:no|without|except|excluding|minus|after)\b"
-    r"|runs? (?:\w+ ){0,2}(?<!to be )(?:removed|excluded|dropped|skipped|omitted|left out|commented)"
+_OF_GOOD_RUNS = re.compile(rf"(?i)good|golden|^\s*#\s*(?:run )?(?!{_YEAR})[0-9]")  # Or one is commented out.
+_LEFT_OUT = re.compile(
+    rf"(?i)^\W*(?!{_YEAR})[0-9]|[:=]\s*[0-9]|\b(?:removed|excluded|dropped|skipped|omitted|out|commented)\b"
 )
-_VERDICT = re.compile(rf"(?i)\W*(?:{_BAD}|not good|do not use|don't use)(?: run)?\s*(?:$|[-:,;.!(])")
+_VERDICT = re.compile(rf"(?i)\W*(?:{_BAD}|not good|do not use|don't use)(?: run)?(?!-\w)\s*(?:$|[-:,;.!(])")
 _ADVICE = "keep just the good runs' numbers, one a line"
 
 
@@ -79,7 +83,7 @@ def _refuse_bad_runs(lines: list[str], path: PathLike) -> None:
     """By its titles. One that names the bad runs itself only says what the list leaves out."""
     titles = [*takewhile(lambda line: not _holds_only_runs(line) and not _headings(line), lines)]
     for title in () if any(map(_OF_GOOD_RUNS.search, titles)) else titles:
-        if (found := _OF_BAD_RUNS.search(title)) and not re.search(r"[:=]\s*[0-9]", title[found.end() :]):
+        if (found := _OF_BAD_RUNS.match(title)) and not _LEFT_OUT.search(title[found.end() :]):
             raise InputError(
                 f"{path} is titled {title.strip()!r}, but a good-run list names the runs to keep: "
                 "list those, or if it does, change the title"
@@ -111,9 +115,13 @@ def _below_headings(lines: list[str], path: PathLike) -> list[str]:
             break
     if start:
         at, separator, own, remarks = start
-        for title in lines[:at] if remarks and separator != " " else ():
-            if _holds_only_runs("".join(_COMMENT.sub("", title).split(separator)[own : own + 1])):
-                raise InputError(f"{path} has {title!r} above its heading: move it below, or start it with #")
+        for title in lines[:at] if remarks else ():
+            cells = _COMMENT.sub("", title).strip(" ").split(separator)
+            is_of_runs = separator == " " and "runs" in title.lower()
+            if _holds_only_runs("".join(cells[own : own + 1])) and not is_of_runs:
+                raise InputError(
+                    f"{path} has {title!r} above its heading: move a run below it, or start a title with #"
+                )
         below = lines[at + 1 :]
         return _without_remarks(below, separator, own, remarks, path) if remarks else below
     lines = [line for line in lines if _cells(line)]

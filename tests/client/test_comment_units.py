@@ -24,6 +24,8 @@ COMMENTS = {
     "# drift time in µs": ["time"],
     "# Milliseconds since the start": ["time"],
     "# source position (cm): (0, 0, 100)": ["x", "y", "z"],
+    "# UNITS: TIME NS, LENGTH M": ["x", "y", "z"],
+    "# XYZ M": ["x", "y", "z"],
     "# units: s, GeV": ["time", "energy"],
 }
 
@@ -149,3 +151,15 @@ def test_a_unit_that_is_plainly_given_takes_no_other(path, comment):
     path.write_text(f"# {comment}\n{ROWS}")
     with pytest.raises(corrow.InputError, match=re.escape("'energy = energy * 1 keV'")):
         read(path, "energy = energy * 1 GeV")
+
+
+def test_a_quantity_in_a_comment_is_no_unit(path):
+    path.write_text(f"# AmBe, energy (4.4 MeV)\n{ROWS}")
+    assert read(path)["energy"].to_pylist() == [1.5]
+
+
+def test_one_stated_unit_serves_files_whose_remarks_differ(tmp_path):
+    paths = [tmp_path / "a.csv", tmp_path / "b.csv"]
+    for path, remark in zip(paths, ["Co-60, 1.3 MeV", "Cs-137, 662 keV"], strict=True):
+        path.write_text(f"# {remark}\n{ROWS}")
+    assert len(read(paths, "energy = energy * 1 MeV")) == 2

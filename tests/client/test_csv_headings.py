@@ -27,6 +27,12 @@ def test_a_comment_is_no_part_of_the_last_heading(path, separator, comment):
     ("header", "names"),
     [
         ("time,energy,# of hits", "time energy of_hits"),
+        ("time,q,Total # of hits", "time q Total_of_hits"),
+        ("time,q,Total # of hits  # all", "time q Total_of_hits"),
+        ("time,q,n (# of PMTs)", "time q n_of_PMTs"),
+        ("time,q,Event # in spill", "time q Event_in_spill"),
+        ("time,q,hits  # first pass", "time q hits"),
+        ("time,q,hits # time in ns", "time q hits"),
         ("time,#hits,energy # all", "time hits energy"),
         ("time,event #,PMT #1", "time event PMT_1"),
         ('time,q,"a # b"', "time q a_b"),
@@ -64,3 +70,12 @@ def test_the_advice_for_events_that_are_floats_keeps_their_numbers(db):
         db.load(events)
     snapshot = db.load(events, set=re.findall("--set '(.*?)'", str(refusal.value)))
     assert snapshot.search().table["prompt_event"].to_pylist() == [100_000]
+
+
+@pytest.mark.parametrize("label", ["min", "H", "D", "100 ns"])
+def test_a_label_in_a_heading_is_a_unit_only_for_its_own_kind(path, label):
+    path.write_text(f"run,q ({label})\n1,2\n")
+    name = f"q_{label.replace(' ', '_')}"
+    assert len(read(path, f"z = {name}")) == 1
+    with pytest.raises(corrow.InputError, match=f"its unit as '{label}'"):
+        read(path, f"time = {name}")

@@ -9,6 +9,7 @@ from typing import Any
 import pyarrow as pa
 
 from corrow.sources.source import identifier
+from corrow.sources.units import KINDS, measure_of
 
 _KEY = re.compile(r"(?:(.+)[_.:])?units?", re.IGNORECASE)
 _FROM_ASTROPY = re.compile(r"^- \{?name: ([^,\n]+),?\s+unit: ([^,}\n]+)", re.MULTILINE)
@@ -22,12 +23,19 @@ def units_in(schema: pa.Schema) -> dict[str, str]:
     units = dict(_FROM_ASTROPY.findall(str(notes.get("table_meta_yaml", ""))))
     for key, value in notes.items():
         if found := _KEY.fullmatch(key):
-            with suppress(ValueError, TypeError):
-                listed = {found[1]: value} if found[1] else value
-                listed = json.loads(listed) if isinstance(listed, str) else listed
-                units |= listed if isinstance(listed, dict) else dict(zip(schema.names, listed, strict=True))
+            units |= {found[1]: value} if found[1] else _of_table(value, schema.names)
     units |= {name: unit for field in schema for name, unit in _of_field(field.name, field)}
     return {identifier(name): unit.strip("' ") for name, unit in units.items() if isinstance(unit, str)}
+
+
+def _of_table(units: Any, names: list[str]) -> dict[str, Any]:
+    with suppress(ValueError, TypeError):
+        units = json.loads(units)
+    if isinstance(units, str) and (measure := measure_of(units)):
+        return {name: units for name in names if KINDS.get(name) == measure[0]}
+    if isinstance(units, list) and len(units) == len(names):
+        return dict(zip(names, units, strict=True))
+    return units if isinstance(units, dict) else {}
 
 
 def _of_field(name: str, field: pa.Field, outer: str = "") -> Iterator[tuple[str, str]]:

@@ -27,7 +27,7 @@ from corrow.sources.csv_layout import Layout, find_layout
 from corrow.sources.csv_lines import MISSING, Lines, finds, may_have_joined_lines, open_bytes
 from corrow.sources.faults import refusal, try_each
 from corrow.sources.source import COMPRESSIONS, ReadOptions, Source, WidenedError
-from corrow.sources.units import KINDS, Stated, name_and_unit
+from corrow.sources.units import KINDS, stated_by
 from corrow.text_files import CUT_SHORT
 
 _TYPES = (pa.int64(), pa.uint64(), pa.float64(), pa.bool_())
@@ -85,9 +85,7 @@ def open_file(path: Path, _part: str, options: ReadOptions) -> list[Source]:
     cells = _Cells(str(path), options, options.decimal or _decimal_mark(sample))
     schema = pa.schema((name, cells.first_type(name, sample[name])) for name in names)
     stated = {
-        field.name: Stated().in_unit(name_and_unit(spellings[field.name][0])[1])
-        for field in schema
-        if field.type != pa.string()
+        field.name: stated_by(spellings[field.name][0]) for field in schema if field.type != pa.string()
     }
     # Arrow's CSV reader has no decimals of this width. A column of huge floats would be split twice.
     direct = pa.schema(

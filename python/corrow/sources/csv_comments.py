@@ -12,9 +12,8 @@ _PARTED = re.compile(
     r"(?i)(pico|nano|micro|milli|centi|kilo|mega|giga|electron)[- ](?=ev\b|electron|volt|sec|met)"
 )
 _GLUED = re.compile(r"(?=[kKGT]eV)")  # As in `EdepKeV`.
-_LABEL = re.compile(
-    r"\b(?!(?i:in|of|per|are|is|units?|times?)\b)([^\W\d_]{3,})[ -][A-Z]\b"
-)  # As in `Hall D`.
+# As in `Hall D`. After any other word a capital may be a unit, as in `LENGTH M`.
+_LABEL = re.compile(r"\b((?i:hall|building|lab|room|site|sector|station|crate|rack|setup))[ -][A-Z]\b")
 _FILLER = re.compile(r"(?i)\b(?:the|all|is|are|given|measured|units?(?: of)?)\b *")
 _GROUPS = {"energies": "energy", "times": "time"}
 _GROUPS |= dict.fromkeys(["lengths", "position", "positions", "coordinates"], "x y z")
@@ -37,7 +36,7 @@ def _statements(comment: str) -> Iterator[tuple[list[str], str]]:
         yield [name for name, kind in KINDS.items() if kind == kind_of(unit)], unit
     for clause in clauses:
         subject, unit = name_and_unit(re.sub(r" *[:=] *(?:in )?(?=[^\W\d]+$)", " in ", clause))
-        if unit:
+        if unit[:1].isalpha() or (unit and f"in {unit}" in clause):  # `energy (4.4 MeV)` gives a value.
             yield _GROUPS.get(subject.lower(), "").split() or [subject.lower()], unit
 
 

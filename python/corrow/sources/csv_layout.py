@@ -11,7 +11,7 @@ from itertools import pairwise, takewhile
 from corrow.errors import InputError
 from corrow.sources.columns import STANDARD
 from corrow.sources.source import identifier
-from corrow.sources.units import known_unit
+from corrow.sources.units import known_unit, name_and_unit
 
 _SEPARATORS = "\t;,| "
 _NUMERIC = re.compile(r"\s*[-+]?([.,]?[0-9]|nan\s*$|inf\s*$)", re.IGNORECASE)
@@ -53,14 +53,30 @@ def find_layout(lines: list[str], inputs: set[str]) -> Layout:
         ]
         return _layout_of(cut, lines, inputs)
 
-    # A sign starts a comment if the header is complete without it, and else is in a heading like `#hits`.
+    # A sign may start a comment if the header is complete without it. Else it is in a heading, as `#hits`.
     layouts = []
     for sign in range(min(max(map(len, starts), default=0), _MOST_SIGNS) + 1):
         with suppress(InputError):
             layouts.append(cut_at(sign))
+    cut_short = [cut for cut, longer in pairwise(layouts) if _cuts_a_heading(cut, longer, inputs)]
+    layouts = [each for each in layouts if each not in cut_short]
     return max(
         layouts or [cut_at(_MOST_SIGNS)], key=lambda each: (_known(each.headings), each.lines_before_data)
     )
+
+
+def _cuts_a_heading(cut: Layout, longer: Layout, inputs: set[str]) -> bool:
+    """Where both fit, a sign is part of the last heading, as in `Total # of hits`, unless something tells."""
+    start, whole = cut.headings[-1], longer.headings[-1]
+    if cut.headings[:-1] != longer.headings[:-1] or "#" not in (rest := whole.removeprefix(start)):
+        return False
+    read = {name.lower() for name in inputs}
+    if identifier(whole.strip()).lower() in read or re.search(r"[(\[][^)\]]*$", start):
+        return True
+    is_complete = identifier(start.strip()).lower() in read | ({*STANDARD} - {"run", "event"})
+    is_set_off = rest.startswith(("  ", "\t"))
+    gives_a_unit = name_and_unit(rest.lstrip("# "))[1].isalpha() and not re.match(r"[# ]*of |.*/", rest)
+    return not (is_complete or is_set_off or gives_a_unit)
 
 
 def _layout_of(lines: list[str], whole: list[str], inputs: set[str]) -> Layout:

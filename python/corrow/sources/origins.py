@@ -8,7 +8,10 @@ from corrow import times
 from corrow.errors import InputError
 from corrow.sources.terms import Sum
 
-_EPOCH = re.compile(r"[0.]+|(the )?(unix|epoch|unix epoch)", re.IGNORECASE)
+_EPOCH = re.compile(
+    r"(?i)[0.]+|((the )?(epoch|(unix|posix)( epoch| time)?)"
+    r"|(0?1(st)?[- ]jan(uary)?[- ]|jan(uary|\.)? 0?1(st)?,? )?1970( 00:00(:00)?)?)( \(?(utc|gmt)\)?)?"
+)
 # As UDUNITS writes it, with fields of any width; or without separators.
 _LOOSE_DATES = (
     r"(\d{4})[-/](\d\d?)[-/](\d\d?)(?:[T _]+(\d\d?)(?::(\d\d?)(?::(\d\d?)(\.\d+)?)?)?)?",

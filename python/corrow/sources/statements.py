@@ -55,7 +55,7 @@ def _verdicts(
             said = {measure_of(unit) or unit.casefold() for unit in units}
             if any(_is_bare(term, kind, stated.mentioned.get(kind, ())) for term in own):
                 yield name, "mention", True, said, own
-            if name in wrong or (kind and units):
+            if name in wrong or (kind and (stated.unit or stated.shared_of(kind))):
                 yield name, "unit" if stated.unit or stated.shared else "mention", name in wrong, said, own
             counts = kind == "time" and (target in outputs or not stated.origin_is_inherited)
             if stated.origin and counts and not origins.is_waived(terms):

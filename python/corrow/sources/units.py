@@ -110,6 +110,16 @@ def name_and_unit(heading: str) -> tuple[str, str]:
     return found[1], unit
 
 
+def stated_by(heading: str) -> Stated:
+    """What may be a label, as in `z (min)`, `E (D)` or `charge (100 ns)`, is a unit only for its own kind."""
+    stated = Stated().in_unit(name_and_unit(heading)[1])
+    if stated.origin or not (measure := measure_of(stated.unit)):
+        return stated
+    if re.match(NUMBER, stated.unit):  # Only a clock has ticks: `E (4.4 MeV)` names a line.
+        return Stated(shared=(stated.unit,)) if measure[0] == "time" else Stated()
+    return Stated(shared=(stated.unit,)) if re.fullmatch("(?i).|min", stated.unit) else stated
+
+
 def _parted(stated: str) -> tuple[str, str | None]:
     stated = re.sub(r"(?i)(?<=eV)_?(ee|nr|/c(\^?2)?)$", "", stated.strip("[]() "))
     stated = next((size for name, size in _OTHERS.items() if re.fullmatch(name, stated, re.I)), stated)
