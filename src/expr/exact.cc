@@ -106,11 +106,10 @@ class Evaluator {
       }
       case Op::kMin:
       case Op::kMax:
-        return picked(node, operand(0), operand(1), [&](size_t, Row a, Row b) {
-          return (a.value < b.value) == (node->op == Op::kMin) ? a : b;
-        });
+        return chosen(node, operand(0), operand(1),
+                      [&](size_t, Row a, Row b) { return extreme_of(node->op, a, b); });
       case Op::kWhere:
-        return picked(node, operand(1), operand(2), [test = operand(0)](size_t row, Row a, Row b) {
+        return chosen(node, operand(1), operand(2), [test = operand(0)](size_t row, Row a, Row b) {
           return test.real(row).value == 1 ? a : b;
         });
       case Op::kBitAnd:
@@ -230,6 +229,25 @@ class Evaluator {
   static Row rest_of(const Row& real, const Row& divisor) {
     const Row ratio = real / divisor;
     return ratio.size() < kLargestWhole && ratio.is_whole() ? Row{} : real + -(divisor * floor_of(ratio));
+  }
+
+  // The other's step counts only if one such step could make that the result.
+  static Row extreme_of(Op op, Row own, Row other) {
+    if (std::isnan(own.size()) || (op == Op::kMin ? other.value < own.value : other.value > own.value))
+      std::swap(own, other);
+    if ((own + -other).size() < other.step) own.step = std::max(own.step, other.step);
+    return own;
+  }
+
+  // Each row has the step of the operand that `choose` gives for it.
+  template <class Choose>
+  Value chosen(const NodePtr& node, const Value& left, const Value& right, const Choose& choose) const {
+    if (!kHasSteps || (left.exact && right.exact) || Expression(node).inputs().empty())
+      return picked(node, left, right, choose);
+    Value one{.exact = false};
+    for (size_t row = 0; row < rows_.table.rows; ++row)
+      one.reals.push_back(choose(row, left.quotient(row), right.quotient(row)));
+    return picked(node, one, one, [](size_t, Row a, Row) { return a; });
   }
 
   // An operator whose result is one of two values, or a part of one, which `exactly` gives for a row.

@@ -292,3 +292,34 @@ def test_no_step_is_advised_if_that_needs_a_guess(tmp_path, unit, step):
     with pytest.raises(corrow.InputError, match=f"its unit as '{unit}'") as refusal:
         read(write(tmp_path, "a", [1], units=unit), step)
     assert "--set" not in str(refusal.value)
+
+
+@pytest.mark.parametrize(
+    ("unit", "step"),
+    [("MeV", "energy = a * gain / 1000"), ("MeV", "energy = a * 1000 / gain"), ("ns", "time = t - a * 2 ns")],
+)
+def test_no_advice_drops_a_number_that_may_be_a_weight(tmp_path, unit, step):
+    test_no_step_is_advised_if_that_needs_a_guess(tmp_path, unit, step)
+
+
+@pytest.mark.parametrize("value", ["t - a * 0.5 ns", "t - a / 2", "(a + b) * 0.5 ns"])
+def test_a_share_of_a_time_is_no_tick(tmp_path, value):
+    path = write(tmp_path, "events", np.ones(1, [("a", "i8"), ("b", "i8")]), units=["ns", "ns"])
+    assert len(read(path, f"time = {value}")) == 1
+
+
+@pytest.mark.parametrize(
+    ("starts", "shift"),
+    [
+        ([-315_964_782], ""),
+        ([3600, 0], "+ where(source == 0, 0 s, 3600 s)"),
+        ([0, 3600], "+ source * 1800 s"),
+    ],
+)
+def test_dates_that_are_not_the_files_are_refused_but_not_replaced(tmp_path, starts, shift):
+    paths = [write(tmp_path, "t", [1], f"{each}.h5", offset=1_767_225_600 + each) for each in starts]
+    step = f"time = 1767225600 s {shift} + t * 1 ns"
+    with pytest.raises(corrow.InputError, match="add `0 s`") as refusal:
+        read(paths, step)
+    assert "--set" not in str(refusal.value)
+    assert len(read(paths, f"{step} + 0 s")) == len(starts)

@@ -195,3 +195,37 @@ def test_a_float16_is_refused_where_its_step_cannot_be_followed(db):
 def test_whole_floats_are_exact_integers(db):
     events = {"sec": [float(START)], "nsec": [1.0], "run": [1], "event": [0]}
     assert db.load(events, set="time = int(sec) * 1 s + int(nsec) * 1 ns").watermark == EPOCH + 2
+
+
+@pytest.mark.parametrize(
+    ("value", "c", "shift"),
+    [
+        ("int(where(c > 1e9, 0, c))", 1e30, 0),
+        ("where(c > 1e9, 0, int(c))", 1e18, 0),
+        ("int(min(20 / sqrt(c), 50))", 0.0, 50),
+        ("max(c, -3)", -1e30, -3),
+    ],
+)
+def test_a_float_that_is_not_chosen_makes_no_time_coarse(db, value, c, shift):
+    events = {"time": [EPOCH], "c": [c], "run": [1], "event": [0]}
+    assert db.load(events, set=f"time = time + {value} * 1 ns").watermark == EPOCH + shift + 1
+
+
+@pytest.mark.parametrize("walk", ["10 ns / sqrt(q)", "5 ns * exp(q - 4)", "25 ns / (q + 1)"])
+def test_a_correction_may_come_from_floats_of_two_widths(db, walk):
+    tables = [{"time": [EPOCH], "q": np.float64([4])}, {"time": [EPOCH + 100], "q": np.float32([4])}]
+    found = db.load(tables, set=["run = 1", "event = row", f"time = time - {walk}"]).search()
+    assert found.table["prompt_time"].to_pylist() == [EPOCH - 5, EPOCH + 95]
+
+
+def test_a_masked_mark_in_a_widened_float_makes_no_time_coarse(db):
+    tables = [{"time": [EPOCH], "c": np.float64([4])}, {"time": [EPOCH + 100], "c": np.float32([1e30])}]
+    steps = ["run = 1", "event = row", "time = time + int(where(c > 1e9, 0, c)) * 1 ns"]
+    assert db.load(tables, set=steps).watermark == EPOCH + 101
+
+
+@pytest.mark.xfail(strict=True, reason="The client takes a widened float's varying factor for 1")
+def test_a_widened_float_is_coarse_by_a_factor_from_a_column(db):
+    events = {"time": [EPOCH], "t": np.float16([1.1]), "tick": [2**30], "run": [1], "event": [0]}
+    with pytest.raises(corrow.InputError):
+        db.load(events, set="time = time + t * tick * 1 ns", time_step=1000)

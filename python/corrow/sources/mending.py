@@ -3,10 +3,11 @@
 import re
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
+from fractions import Fraction
 
 from corrow.sources import origins
 from corrow.sources.statements import Assignments, Fault, Input, faults_of
-from corrow.sources.terms import TOKEN, Factor, by_ranges, factor_of, follow
+from corrow.sources.terms import TOKEN, Factor, Sum, Value, by_ranges, factor_of, follow
 from corrow.sources.units import KINDS, Stated, measure_of, one_of, sizes_of
 
 _MOST_TRIES = 64
@@ -41,9 +42,21 @@ def _keeps_its_sense(own: Input, fault: Fault, steps: Assignments, mended: Assig
         {each for terms in value for each in origins.offsets(terms) if origins.is_date(each)}
         for value in (before, after)
     )
+    if not _weights(before, fault.column) <= _weights(after, fault.column):
+        return False
     measure = measure_of(own.columns[fault.column].units_of(KINDS.get(fault.target, ""))[0])
     scales = (abs(term.scale) for terms in after for term in terms if fault.column in dict(term.columns))
     return old <= new and (not measure or all(measure[1] <= 2 * each <= 4 * measure[1] for each in scales))
+
+
+def _weights(value: Value, column: str) -> set[Fraction]:
+    """The numbers that scale it where something else varies too. They may be there for that one's sake."""
+
+    def is_alone(terms: Sum) -> bool:
+        return not any(term.varies or dict(term.columns).keys() - {column} for term in terms)
+
+    own = (term for terms in value if not is_alone(terms) for term in terms if column in dict(term.columns))
+    return {abs(each.number) for term in own for each in term.factors} - {Fraction(1)}
 
 
 def _of_units(faults: list[Fault]) -> set[tuple[str, str]]:
@@ -96,15 +109,20 @@ def _with_unit(inputs: Sequence[Input], steps: Assignments, fault: Fault) -> Ite
 
 
 def _with_origin(inputs: Sequence[Input], steps: Assignments, fault: Fault) -> list[tuple[str, str]]:
-    """In place of the date that the steps add, if they add one."""
+    """In place of the date that the steps add, if that is an input's. Any other may be right as it is."""
     stated = [each.columns.get(fault.column, Stated()).origin for each in inputs]
     if not (date := _by_source(inputs, [*map(origins.as_quantity, stated)])):
         return []
 
-    def is_dated(tried: Assignments) -> bool:
+    def added(tried: Assignments) -> set[Fraction]:
         sums = (terms for each in inputs for terms in follow((), tried, each.source).get(fault.target, ()))
-        return any(origins.is_date(sum(origins.offsets(terms))) for terms in sums)
+        return {sum(origins.offsets(terms), Fraction(0)) for terms in sums}
 
+    def is_dated(tried: Assignments) -> bool:
+        return any(map(origins.is_date, added(tried)))
+
+    if len(added(steps)) > 1:  # The difference may stand for that of the origins, or come on top of it.
+        return []
     if not is_dated(steps):
         steps = (
             [*steps] if fault.target in dict(steps) else [*steps, (fault.target, f"{fault.column} * 1 ns")]
@@ -114,8 +132,8 @@ def _with_origin(inputs: Sequence[Input], steps: Assignments, fault: Fault) -> l
         value = f"({value})" if re.search("[|&]|<<|>>", value) else value
         return _replaced(steps, at, 0, len(value), f"{date} + {value}")
     for at, found, factor in _numbers(steps):
-        is_date = factor.kind == "time" and origins.is_date(factor.number * factor.unit)
-        if is_date and not is_dated(_replaced(steps, at, *found.span(), "0 s")):
+        is_own = factor.kind == "time" and round(factor.number * factor.unit) in map(origins.date_of, stated)
+        if is_own and not is_dated(_replaced(steps, at, *found.span(), "0 s")):
             return _replaced(steps, at, *found.span(), date)
     return []
 

@@ -6,7 +6,7 @@ from itertools import accumulate
 
 from corrow import times
 from corrow.errors import InputError
-from corrow.sources.terms import Sum
+from corrow.sources.terms import Sum, Value
 
 _EPOCH = re.compile(
     r"(?i)[0.]+|((the )?(epoch|(unix|posix)( epoch| time)?)"
@@ -50,8 +50,12 @@ def offsets(terms: Sum) -> list[Fraction]:
     return [term.scale for term in terms if term.is_constant]
 
 
-def is_waived(terms: Sum) -> bool:
-    """By a term `0 s`."""
+def is_waived(terms: Sum, of_any_file: Value) -> bool:
+    """By a term `0 s`, unless that is only one of several shifts from a date."""
+    return _adds_zero(terms) and (not is_date(sum(offsets(terms))) or all(map(_adds_zero, of_any_file)))
+
+
+def _adds_zero(terms: Sum) -> bool:
     return any(
         each.kind == "time" and not each.number for term in terms if term.is_constant for each in term.factors
     )

@@ -24,6 +24,7 @@ def misscaled(terms: Sum, kind: str, sizes: Mapping[str, Fraction]) -> set[str]:
     # Beside these, other powers and functions of a column are corrections.
     if linear := [(term, size(term)) for term in terms if degree(term) == 1 and not term.inner]:
         wrong = [term for term, own in linear if term.scale and not _converts(term, own, kind, linear)]
+        wrong = [term for term in wrong if kind != "time" or not _is_share(term, size(term), terms)]
         return {name for term in wrong for name, _ in term.columns if name in sizes}
     return {
         name
@@ -48,6 +49,13 @@ def has_factor(term: Term, size: Fraction) -> bool:
 def _partial_scales(term: Term) -> set[Fraction]:
     scales = [abs(each.number * each.unit) for each in term.factors]
     return {*scales, *accumulate(scales, mul)}
+
+
+def _is_share(term: Term, size: Fraction, terms: Sum) -> bool:
+    """A part of a time in its own unit, beside another time, as in a mean or in `time - width * 0.5 ns`."""
+    is_part = abs(term.scale) < size and abs(term.scale) not in sizes_of("time") and not term.varies
+    is_beside = any(not each.is_constant and each.columns != term.columns for each in terms)
+    return is_part and is_beside and prod(each.unit for each in term.factors) == size
 
 
 def _converts(term: Term, size: Fraction, kind: str, linear: list[tuple[Term, Fraction]]) -> bool:

@@ -34,7 +34,7 @@ def faults_of(inputs: Sequence[Input], steps: Assignments) -> list[Fault]:
     for place, each in enumerate(inputs):
         made = follow(each.columns, steps, each.source) if each.columns else {}
         for target in (name for name in dict.fromkeys([*KINDS, *sorted(outputs)]) if name in made):
-            for column, about, is_wrong, said, treatment in _verdicts(each, target, made[target], outputs):
+            for column, about, is_wrong, said, treatment in _verdicts(each, target, made[target], steps):
                 other, rival = first.setdefault((column, target, about == "origin", treatment), (said, place))
                 if is_wrong or other != said:
                     faults.append(Fault(place, column, target, about, -1 if is_wrong else rival))
@@ -42,10 +42,12 @@ def faults_of(inputs: Sequence[Input], steps: Assignments) -> list[Fault]:
 
 
 def _verdicts(
-    each: Input, target: str, value: Value, outputs: set[str]
+    each: Input, target: str, value: Value, steps: Assignments
 ) -> Iterator[tuple[str, Literal["unit", "mention", "origin"], bool, object, object]]:
     """For each statement that bears on it: whether it is broken, what it says, and what the steps do."""
     kind = KINDS.get(target, "")
+    has_origin = kind == "time" and any(stated.origin for stated in each.columns.values())
+    of_any_file = follow((), steps, None).get(target, ()) if has_origin else ()
     for terms in value:
         used = {name: each.columns[name] for term in terms for name, _ in term.columns}
         wrong = _against_own_units(terms, kind, used) | _against_shared_units(terms, kind, used)
@@ -57,8 +59,8 @@ def _verdicts(
                 yield name, "mention", True, said, own
             if name in wrong or (kind and (stated.unit or stated.shared_of(kind))):
                 yield name, "unit" if stated.unit or stated.shared else "mention", name in wrong, said, own
-            counts = kind == "time" and (target in outputs or not stated.origin_is_inherited)
-            if stated.origin and counts and not origins.is_waived(terms):
+            counts = kind == "time" and (target in dict(steps) or not stated.origin_is_inherited)
+            if stated.origin and counts and not origins.is_waived(terms, of_any_file):
                 date, is_added = origins.date_of(stated.origin), origins.is_added(stated.origin, terms)
                 offset = sum(origins.offsets(terms))
                 yield name, "origin", not is_added, stated.origin if date is None else date, offset

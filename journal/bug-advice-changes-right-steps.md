@@ -1,0 +1,17 @@
+# Advice changed right steps into wrong ones
+
+U3 of the list for 0.8. A test of the fixes for E7 and E8 found it. No release had it.
+
+**How it showed.** `time - width * 0.5 ns` was refused with the advice `width * 1 ns`, and `e * gain / 1000` with `e * gain * 1`.
+A right date beside a `start_time` in GPS seconds was replaced by one ten years earlier. `(left + right) * 0.5 ns` was refused.
+
+**Cause.** The advice only had to bring a column's scale near its unit, so it could delete a number that was there for something else.
+Every number of nanoseconds counted as a clock's tick. Any date in the step was replaced.
+
+**Fix.** Where something else varies in the sum, advice must keep every number that scales the column, or there is none.
+A share of a time in its own unit, beside another time, is taken. A date is replaced only if it is one input's origin.
+
+**Cost.** `e * gain / 1000` on MeV is still refused, since someone who believes in keV writes the same. `e * 1 MeV * gain / 1000` loads.
+So is `time - delay * 2 ns`, which reads as a tick, and a GPS start without `+ 0 s`. A wrong tick below the stated unit passes beside another time, as in 0.7.0.
+
+**Tests.** The last three of tests/client/test_hdf5_meanings.py.
