@@ -24,13 +24,21 @@ After a declaration the survivors use the lost voters' terms and indexes again. 
 | A new generation at each declaration | A power cut between the orders leaves one log in the new generation, and all others count as gone |
 | Record which logs belong to the new history | If only one node got the order and then died, the others may go on in the old one. Its mark would later disown all their new members |
 | Raise the survivors' term, by writing into etcd's log | A lost member whose committed index is higher answers that it matches, without comparing. It could then vote with another history |
-| **Record which members were given up** | Chosen. A mark only ever makes two logs count as wiped, which every start must bear anyway |
+| Record which members were given up | The first fix. See below |
+| **Record where the history forked** | Chosen |
 
-Each member keeps the ids in its `marks`, and a learner gets the leader's. One report that names an id is enough. If a chosen member has not heard of it, the start counts as a declaration,
-so the recovery from the disks runs. A given-up voter that is absent is still waited for, as before: if the mark is stale, it may hold the last commits.
+**The first fix was incomplete.** It named the members that the survivors' log listed. I had seen that others could have joined in the lost commits, and judged that to need too many faults. The fix's tester did it with one old disk:
+on eight nodes the catalog silently went back to the given-up history, and an acknowledged user was gone. 0.7.0 does the same.
 
-**Left.** Declarations made by 0.7.0 name no members. A lost voter whose etcd never stopped, as behind a partition, is not fenced; only the comparison of databases replaces it.
+Now each member that is started by a declaration, or later, keeps the term and index at which the furthest log ended. A log that has got beyond that without the mark belongs to the other history, whoever's it is, and counts as wiped.
+That also covers a survivor's true disk, which names no lost member. A lost voter's log that ends at the fork is still used.
+
+A fork counts only once a marked log has got beyond it, which takes an election. So orders that reached only one node do no harm, and the next start erases the mark. No second write is needed to confirm it, so there is no moment
+at which a commit is acknowledged and the fork does not count.
+
+**Left, from reading.** Declarations made by 0.7.0 have no fork. A lost voter whose etcd never stopped, as behind a partition, is not fenced; only the comparison of databases replaces it.
+If a lone member that got the order is cut off, and then follows the old history without a restart, the next cold start would disown the others and ask for a restore.
 
 **Cost.** One optional key in `marks`, and one field in reports and orders.
 
-**Tests.** `tests/catalog/test_lost_voters.py`, and `StartPlan.ADeclarationGivesUpTheLostMembersForGood`.
+**Tests.** `tests/catalog/test_lost_voters.py`, and `StartPlan.ADeclarationThatTookEffect...`.

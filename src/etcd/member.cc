@@ -152,9 +152,10 @@ void Member::start(const Order& order) {
   const auto command = member_command(options_, directory_, data_, to_run);
   if (order.kind() == Order::JOIN || order.kind() == Order::FOUND) drop_backup();
   if (order.kind() != Order::RESUME) erase_disk(order);
-  if (to_run.declaration() != 0) {
+  const std::set<Fork> forks = order.has_forks() ? from_message(order.forks()) : forks_;
+  if (declaration_ != to_run.declaration() || forks_ != forks) {
     declaration_ = to_run.declaration();
-    given_up_.insert_range(order.given_up());
+    forks_ = forks;
     save_marks();
   }
   if (order.kind() == Order::RESTORE) take_backup();
@@ -214,7 +215,7 @@ void Member::erase_disk(const Order& order) {
   generation_ = order.generation();
   highest_generation_.note(generation_);
   declaration_ = 0;
-  given_up_.clear();
+  forks_.clear();
   save_marks();
   fs::remove_all(discarded);
 }
@@ -236,14 +237,14 @@ void Member::load_marks() {
   }
   generation_ = marks.at("generation");
   declaration_ = marks.value("declaration", uint64_t{0});
-  given_up_ = marks.value("given_up", std::set<uint64_t>());
+  forks_ = marks.value("forks", std::set<Fork>());
   founded_ = marks.at("founded");
 }
 
 void Member::save_marks() const {
   const Json marks = {{"version", kMarksVersion},  {"cluster", options_.cluster_id},
                       {"generation", generation_}, {"declaration", declaration_},
-                      {"given_up", given_up_},     {"founded", founded_}};
+                      {"forks", forks_},           {"founded", founded_}};
   write_file(marks_, sealed("", marks.dump()));
 }
 
@@ -267,7 +268,7 @@ Report Member::make_report() {
   report.set_highest_generation(highest_generation_.get());
   report.set_generation_by_clock(generation_by_clock());
   report.set_declaration(declaration_);
-  report.mutable_given_up()->Assign(given_up_.begin(), given_up_.end());
+  *report.mutable_forks() = to_message(forks_);
   report.set_etcd_series(options_.series);
   report.set_founded(founded_);
   if (backup_checksum_) report.set_backup(*backup_checksum_);

@@ -1,12 +1,12 @@
 #pragma once
 
 #include <filesystem>
-#include <set>
 
 #include "catalog/kv.h"
 #include "etcd/client.h"
 #include "etcd/disk_probe.h"
 #include "etcd/file_watch.h"
+#include "etcd/forks.h"
 #include "etcd/generations.h"
 #include "etcd/process.h"
 
@@ -63,7 +63,7 @@ class Member {
   uint32_t generation_ = 0;
   HighestGeneration highest_generation_{options_};
   uint64_t declaration_ = 0;
-  std::set<uint64_t> given_up_;
+  std::set<Fork> forks_;
   bool founded_ = false;
   std::optional<uint32_t> backup_checksum_;
   bool backup_taken_ = false;

@@ -214,13 +214,20 @@ std::string doubt_of_rank(const Reports& reports, uint32_t latest) {
 
 Plan plan_resuming(size_t tolerated, Reports reports, const std::set<NodeId>& lost) {
   StartPlan plan{.generation = latest_generation(reports)};
-  for (const Report& report : reports | std::views::values) plan.given_up.insert_range(report.given_up());
+  const Report taker = std::ranges::max(reports | std::views::values, {}, [](const Report& report) {
+    return std::tuple(report.generation(), fork_taken(report), progress(report));
+  });
+  if (const auto fork = fork_taken(taker)) {
+    plan.forks = {*fork};
+    plan.declaration = taker.declaration();
+  }
   for (Report& report : reports | std::views::values) {
-    if (plan.given_up.contains(report.log().member())) report.clear_log();
+    if (was_given_up(report, taker)) report.clear_log();
   }
   const Report furthest = std::ranges::max(reports | std::views::values, {}, progress);
   if (!furthest.has_log())
     return wait("no node that answers has the catalog's log; start the others, or restore a backup");
+  if (!lost.empty()) plan.forks.insert(end_of(furthest.log()));
 
   // A change of members at the end of the log may or may not have taken effect, so satisfy both sides of it.
   std::vector<Roll> rolls;
@@ -240,9 +247,6 @@ Plan plan_resuming(size_t tolerated, Reports reports, const std::set<NodeId>& lo
                   roll.absent);
     }
     plan.nodes.merge(choose(roll.present, needed, reports, furthest));
-    for (const Seat& seat : voters.seats()) {
-      if (lost.contains(node_of(seat, reports))) plan.given_up.insert(seat.member());
-    }
     plan.hears_all &= roll.absent.empty();
     auto runs = [&](NodeId node) { return reports.at(node).running(); };
     plan.under_way = std::cmp_greater_equal(std::ranges::count_if(roll.present, runs), needed);
@@ -254,9 +258,6 @@ Plan plan_resuming(size_t tolerated, Reports reports, const std::set<NodeId>& lo
       std::ranges::max(reports | std::views::values | std::views::transform(&Report::starts));
   if (tries > 0)
     plan.nodes = choose_widely(rolls, tries == 1 ? reports.size() : tolerated, reports).value_or(plan.nodes);
-  plan.declares = !lost.empty() || std::ranges::any_of(plan.nodes, [&](NodeId node) {
-    return std::cmp_less(reports.at(node).given_up_size(), plan.given_up.size());
-  });
   return plan;
 }
 

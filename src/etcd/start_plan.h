@@ -3,7 +3,7 @@
 #include <expected>
 #include <set>
 
-#include "etcd/quorum.h"
+#include "etcd/forks.h"
 
 namespace corrow::etcd {
 
@@ -11,15 +11,15 @@ struct StartPlan {
   Order::Kind kind = Order::RESUME;  // Or FOUND, or RESTORE.
   std::set<NodeId> nodes;            // The others rejoin as learners, once these have a leader.
   uint32_t generation = 0;
-  bool hears_all = true;        // No voter is absent.
-  bool under_way = false;       // A quorum already runs, and may just be slow to elect.
-  std::set<uint64_t> given_up;  // The members that have been declared lost, now or earlier.
-  bool declares = false;        // That is news to a member, so commits may have gone with them.
+  bool hears_all = true;   // No voter is absent.
+  bool under_way = false;  // A quorum already runs, and may just be slow to elect.
+  std::set<Fork> forks;
+  uint64_t declaration = 0;  // Of a log that has taken the last fork, if any has.
 };
 
 // Which members may start when there is no leader, or what must be waited for. An operator has declared
-// that the nodes in `lost` and their disks are gone. The catalog then goes on without their logs, and uses
-// their terms and indexes again. So once any report names a member as given up, its log counts as wiped.
+// that the nodes in `lost` and their disks are gone. A log whose history an earlier declaration gave up
+// counts as wiped.
 //
 // A commit is on a quorum of q disks, of which f may since have been wiped or replaced by old ones. Logs
 // ranked by last term and index put all its holders first. So with fewer than q - f voters absent, the first

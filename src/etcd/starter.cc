@@ -159,8 +159,8 @@ void Starter::start(Order::Kind kind, const Reports& reports, const std::set<Nod
   }
   order.set_kind(kind);
   order.set_token(random_id());
-  if (plan->declares) order.set_declaration(random_id());
-  order.mutable_given_up()->Assign(plan->given_up.begin(), plan->given_up.end());
+  order.set_declaration(lost.empty() ? plan->declaration : random_id());
+  *order.mutable_forks() = to_message(plan->forks);
   // A member that resumes has the others in its log, even those that its node's list lacks.
   if (kind != Order::RESUME) {
     for (NodeId node : plan->nodes) order.add_seats()->set_node(node);

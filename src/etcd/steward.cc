@@ -304,7 +304,7 @@ void Steward::admit(NodeId node, const Report& report, const Report& own) {
   order.set_ticket(report.ticket());
   order.set_generation(own.generation());
   order.set_declaration(own.declaration());
-  *order.mutable_given_up() = own.given_up();
+  *order.mutable_forks() = own.forks();
   for (const Seat& seat : client_.seats_of(response.members())) *order.add_seats() = seat;
   send_orders(transport_, {{node, order}}, kChangeTimeout);
 }

@@ -4,6 +4,8 @@ import pytest
 
 from tests.catalog import probes
 from tests.catalog.test_backup import events
+from tests.catalog.test_recovery import agree_to_doubts
+from tests.waiting import eventually
 
 
 @pytest.fixture
@@ -59,3 +61,37 @@ def test_voters_that_joined_since_know_of_the_declaration(cluster_without_two):
     probes.kill(cluster)
     cluster.start()
     assert_all_is_kept(cluster)
+
+
+def test_voters_that_joined_in_the_history_that_was_given_up_do_not_bring_it_back(make_cluster):
+    cluster = make_cluster(5)
+    cluster.configure(8)
+    probes.kill(cluster)
+    cluster.start()
+    probes.wait_for(cluster, lambda now: len(now["voters"]) == 5 and now["following"] == now["voters"])
+    first = probes.catalog(cluster)["voters"]
+    spares = [node.id for node in cluster.nodes if node.id not in first]
+    survivors, later = first[:3], sorted(first[3:] + spares)
+    probes.commit(cluster, "before")
+    probes.keep_disk(cluster.nodes[survivors[2]])
+    probes.kill(cluster, survivors[:2])
+    probes.wait_for(
+        cluster, lambda now: len({*now["following"]} - {*survivors[:2]}) == 5 == len(now["voters"])
+    )
+    probes.kill(cluster, survivors)
+    probes.wait_for(cluster, lambda now: now["following"] == later == now["voters"])
+    probes.commit(cluster, "given-up")
+    probes.hold_elections(cluster, later, 12)
+    probes.kill(cluster)
+    probes.put_back_disk(cluster.nodes[survivors[2]])
+    probes.start(cluster, survivors)
+    probes.wait_for_obstacle(cluster, "do not answer")
+    probes.command(cluster, "declare-lost", *later)
+    probes.commit(cluster, "after")
+    with cluster.connect() as db:
+        eventually(lambda: agree_to_doubts(db))
+
+    probes.kill(cluster)
+    probes.start(cluster, later + survivors)
+    cluster.wait_ready(cluster.nodes)
+    assert probes.committed(cluster) == {"before", "after"}

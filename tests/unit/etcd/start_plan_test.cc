@@ -64,24 +64,25 @@ TEST(StartPlan, StartsABareQuorumOfTheFurthestAndAllThatTie) {
   EXPECT_THAT(plan_start(kSeven, logs({9, 9, 1, 9, 9, 9, 0}))->nodes, ElementsAre(0, 1, 3, 4, 5));
 }
 
-TEST(StartPlan, ADeclarationGivesUpTheLostMembersForGood) {
+TEST(StartPlan, ADeclarationThatTookEffectGivesUpEveryOtherLogBeyondItsFork) {
   const StartPlan declared = plan_start(kSeven, logs({5, 5, 5, kAbsent, kAbsent}), {3, 4}).value();
-  EXPECT_TRUE(declared.declares);
-  EXPECT_THAT(declared.given_up, ElementsAre(103, 104));
+  const auto plan_if_node_0_was_told = [&](const std::vector<uint64_t>& ends) {
+    Reports reports = logs(ends);
+    *reports[0].mutable_forks() = to_message(declared.forks);
+    reports[0].set_declaration(77);
+    return plan_start(kSeven, reports).value();
+  };
 
-  // The others missed the order, or are on old disks.
-  Reports reports = logs({6, 6, 6, 6, 90});
-  for (const NodeId node : declared.nodes) {
-    reports[node].mutable_given_up()->Assign(declared.given_up.begin(), declared.given_up.end());
-    const StartPlan plan = plan_start(kSeven, reports).value();
-    EXPECT_THAT(plan.nodes, ElementsAre(0, 1, 2));
-    EXPECT_EQ(plan.given_up, declared.given_up);
-    EXPECT_EQ(plan.declares, node != 2);
-  }
+  // The other two that were told are on old disks.
+  const StartPlan taken = plan_if_node_0_was_told({6, 5, 4, 6, 90});
+  EXPECT_THAT(taken.nodes, ElementsAre(0, 1, 2));
+  EXPECT_EQ(taken.forks, declared.forks);
+  EXPECT_EQ(taken.declaration, 77U);
+  EXPECT_THAT(plan_if_node_0_was_told({6, 5, 90, 90, 5}).nodes, ElementsAre(0, 1, 4));
 
-  Reports rejoined = logs({7, 7, 7, 9, 7});
-  rejoined[0].add_given_up(53);  // Node 3's earlier member.
-  EXPECT_THAT(plan_start(kSeven, rejoined)->nodes, testing::Contains(3));
+  const StartPlan never_taken = plan_if_node_0_was_told({5, 4, 4, 90, 90});
+  EXPECT_THAT(never_taken.nodes, ElementsAre(0, 3, 4));
+  EXPECT_THAT(never_taken.forks, testing::IsEmpty());
 }
 
 // The members of the last plan have elected nobody.
