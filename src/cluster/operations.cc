@@ -80,7 +80,8 @@ Member member_of(Transaction& transaction, NodeId node) {
 }
 
 // Depends on every member, so that two nodes can't each drain in the belief that the other stays.
-// A cluster that already has too few machines may still lose a node whose machine stays.
+// A cluster that already has too few machines may still lose a node whose machine stays, and
+// a trial may go back to its single host.
 void require_enough_without(Transaction& transaction, NodeId node, const Machines& machines) {
   std::vector<NodeId> staying;
   transaction.unguarded().scan<Member>(kMemberPrefix, [&](const std::string& key, const auto&) {
@@ -89,7 +90,8 @@ void require_enough_without(Transaction& transaction, NodeId node, const Machine
   });
   const bool machine_stays =
       std::ranges::contains(staying, machines.of(node), std::bind_front(&Machines::of, &machines));
-  const size_t left = machine_stays ? staying.size() : machines.count(staying);
+  const size_t left =
+      machine_stays || machines.count(staying) == 1 ? staying.size() : machines.count(staying);
   const size_t needed =
       std::max(kFewestMachines, take_census(all_volumes(transaction.unguarded())).widest + 2);
   if (left < needed) {

@@ -56,6 +56,17 @@ def test_a_drain_must_leave_five_machines(tmp_path):
         db.action("drain", node=6)
 
 
+def test_a_trial_can_drain_a_node_on_a_second_host(tmp_path):
+    with ExitStack() as stack:
+        *trial, sixth = ports.claim(6, stack, set())
+        folder.ClusterFolder(tmp_path).add([Host("127.0.0.1", port) for port in trial])
+        folder.ClusterFolder(tmp_path).add([Host("127.0.0.2", sixth)])
+        cluster = stack.enter_context(running_cluster(tmp_path, 6, {"cache_bytes": 64 << 20}))
+        db = stack.enter_context(cluster.connect())
+        db.action("drain", node=5)
+        eventually(lambda: db.status()["nodes"][5]["state"] == "draining")
+
+
 def test_votes_that_gathered_on_one_machine_spread_again(tmp_path):
     with cluster_on([1, 2, 3, 4, 5, 1, 1], tmp_path) as cluster:
         probes.kill(cluster, [3, 4])
