@@ -11,7 +11,7 @@ std::string efficiency_with(const SearchSpec& search, std::set<std::string> name
 }
 
 std::string leaving_out(const SearchSpec& search, const TimeSet& times, const TimeSet& silent) {
-  constexpr size_t kMostListed = 100;
+  constexpr size_t kMostListed = 24;  // A longer message would be cut.
   const TimeSet rest = times_without(search.times.value_or(TimeSet{{times.front().start, times.back().end}}),
                                      with_margin(silent, search.gap_margin));
   if (rest.empty() || rest.size() > kMostListed) return "leave it out of `times`";

@@ -206,7 +206,9 @@ class Inquiry {
         (sorted.gates_by_part || vetoes_read(plan, request, parts) || outages.differ_by_part());
     if (plan.search().window) {
       const auto [low, high] = possible_dt(plan.search());
-      asked.window = high - low;
+      // Under a `where`, the members' numbers don't tell whether the pairs on time are accidental.
+      if (!expr::can_fail(plan.search().where) || holds_several(low, *timeline_, cells))
+        asked.window = high - low;
     }
     const bool needs_members =
         gives_rates_ && (asked.shifts || holds_several(asked.window, *timeline_, cells));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "live_time/advice.h"
 #include "live_time/changes.h"
@@ -94,6 +95,7 @@ void Outages::find_lost_times() {
     require_beyond_chance(kWhole, {});
     pauses.append_range(silences_->of(kWhole, longest_).at({}));
   }
+  if (longest_) require_no_lull(kWhole, {}, pauses);
   if (!pauses.empty()) all_off_ = bridged(pauses, silences_->seldom_reached(kWhole, {}));
 
   if (!parts_.exist() || (!plan_.request.probes.parts &&
@@ -272,6 +274,7 @@ std::array<TimeSet, 2> Outages::off_for(const std::optional<Label>& part, const 
         continue;
       if (longest_) {
         if (silences_->of(kParts, longest_).contains(other)) require_beyond_chance(kParts, other);
+        require_no_lull(kParts, other, lost_.at(other));
         const TimeSet own = bridged(lost_.at(other), silences_->seldom_reached(kParts, other));
         if (need.member != Subject::kDelayed) off[0].append_range(own);
         if (need.member != Subject::kPrompt) off[1].append_range(own);
@@ -429,13 +432,36 @@ std::string Outages::if_it_was_on(size_t column, const Silences::ByValue& silent
   if (is_of_parts && alike.size() > kMostListed && alike.size() == silent.size())
     return efficiency_with(plan_.search(), {parts_.columns.back().name}) +
            (plan_.request.probes.parts ? ", and leave `parts` out" : "");
-  if (is_of_parts || (alike.size() < silent.size() && alike.size() <= kMostListed))
+  const bool is_of_a_veto = std::ranges::any_of(needs_, [&](const Need& need) {
+    return need.is_of_veto && !cut_on(need.cut, columns_[column].inputs(Subject::kEvent)).inputs().empty();
+  });
+  if (is_of_parts || ((alike.size() < silent.size() || is_of_a_veto) && alike.size() <= kMostListed))
     return efficiency_with(plan_.search(), alike);
   const std::vector<std::string> names = columns_[column].names();
   if (names.size() > 1 && !plan_.request.probes.parts &&
       !std::ranges::all_of(names, std::bind_front(&Outages::ties_pairs, this)))
     return parts_.option();
   return efficiency_with(plan_.search(), {names.back()});
+}
+
+// While the rate is lower than the run's, many gaps only just count as silences. To take those out, and leave
+// the shorter ones live, would raise that rate.
+void Outages::require_no_lull(size_t column, const Label& value, std::span<const Silence> silences) const {
+  std::vector<Silence> slight;
+  for (const Silence& silence : silences)
+    if (const Interval half{silence.front().start, std::midpoint(silence.front().start, silence.back().end)};
+        total_time(silence) <= longest_ &&
+        !silences_->is_beyond_chance(column, value, common_times(silence, {&half, 1})) &&
+        matters(silence, times_, column, value))
+      slight.push_back(silence);
+  if (slight.size() > 2)
+    fail(Fault::kInput,
+         "live time: {} has {} short silences, which may be outages or a lower rate. If that time was not "
+         "live, {}. If it was on, {}.",
+         columns_[column].text_of(value), slight.size(),
+         leaving_out(plan_.search(), times_, {{slight.front().front().start, slight.back().back().end}}),
+         column == kWhole ? "reprocess the run with `live` (--live)"
+                          : "give " + if_it_was_on(column, lost_, value));
 }
 
 void Outages::require_beyond_chance(size_t column, const Label& value) const {

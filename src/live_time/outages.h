@@ -54,6 +54,7 @@ class Outages {
   bool is_asked_widely(const std::string& column) const;
   bool ties_pairs(const std::string& column) const;
   void find_lost_times();
+  void require_no_lull(size_t column, const Label& value, std::span<const Silences::Silence> silences) const;
   const std::map<Label, uint64_t>& by_part(size_t column, const Label& value);
   Silences::ByValue unexplained(size_t column);
   std::optional<std::string> refusal_if_missed(size_t column, const Silences::ByValue& silent,

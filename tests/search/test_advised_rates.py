@@ -334,3 +334,35 @@ def test_the_error_in_a_long_window_is_the_spread_of_the_rate(db, delayed):
     per = nanoseconds([[start, start + 100] for start in range(100, 19_900, 100)]).tolist()
     rates = snapshot.rates(prompt=PROMPT, delayed=delayed, window=["1 s", "3 s"], per=per)
     assert np.std(rates["rate"]) == pytest.approx(np.mean(rates["error"]), rel=0.2)
+
+
+def test_the_error_of_true_pairs_in_a_long_window_is_poissons(db):
+    detector = Detector([1] * 40, muons=0)
+    search = detector.search(vetoes=[], window=[0, "5 ms"])
+    for row in detector.load(db).rates(**search).to_pylist():
+        assert row["error"] == pytest.approx(row["rate"] / row["count"] ** 0.5, rel=0.05)
+
+
+def test_the_longer_gaps_of_a_quiet_stretch_are_not_taken_out(db):
+    rng = np.random.default_rng(1)
+    t = np.sort(np.r_[rng.uniform(0, 200, 2000), rng.uniform(0, 190, 95_000)])
+    events, search = (
+        steady(t, [1] * len(t)),
+        {"per": nanoseconds([[190, 200]]).tolist(), "max_silence": "30 s"},
+    )
+    with pytest.raises(InputError, match="a lower rate"):
+        db.load(events).rates(**search)
+    declared = db.reprocess(events, live=nanoseconds([[0, 200]]).tolist())
+    assert declared.rates(**search)["live"].to_pylist() == [10**10]
+
+
+def test_the_advice_for_a_source_hides_no_modules_tagger(db):
+    detector = Detector([3] * 4, source=[(0, RUN)], untagged={1: [(205, 395)]})
+    detector.assert_true(advised(detector.load(db), detector.search(by="module")))
+
+
+@pytest.mark.xfail(reason="see journal/bug-silent-tagger.md", strict=True, raises=pytest.fail.Exception)
+def test_one_modules_tagger_that_is_off_in_all_of_the_scope_is_noticed(db):
+    detector = Detector(untagged={1: [(RUN, 2 * RUN)]})
+    with pytest.raises(InputError, match="module 1"):
+        detector.load(db).rates(**detector.search(runs=[2]))
