@@ -22,3 +22,17 @@ Waiting for a friend's values can't work: nothing says that the last job has add
 
 **Tests.** `tests/search/test_drawn_watches.py` draws appends, takeovers, trims, deletions, additions and resumptions. It holds seven watches, which look at drawn moments, against the reference on its own list of events.
 `test_a_bare_time_from_before_a_trim_resumes_at_the_trim` has the bare number.
+
+## What the fix broke
+
+Its tester found both.
+
+**W1.** The client of 0.7.0 takes the watermark less `final_until` for the search's reach. So if its watch began straight after a trim, it lagged for good by all the time taken back.
+`final_until` on the wire counts from the watermark again. The report also has `runs_end`, and the new client makes the correction.
+
+**W2.** With a growing friend, a value that no cut reads made a good pair void, and it came twice. Comparing pairs without the friends' own columns was tried, and the drawn test failed:
+the results then no longer add up to the search on the final snapshot, whose row has that value. So this stays, with its warning.
+A backfill of an old run searched all that had ever been watched; runs that ended before the watch began are now left out. So a veto that looks back into such a run does not see its new values.
+**Still open:** a friend's run that is deleted and added again between two looks can get the same version number, and its new pairs are missed, as in 0.7.0.
+
+The tests are in `tests/friends/test_watching.py`.

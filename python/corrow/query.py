@@ -68,7 +68,8 @@ class Query:
         with closing(stream), Progress("searching", " rows") as progress:
             for batch, metadata in stream:
                 self.schema = batch.schema
-                self.report = metadata.get("report", self.report)
+                if "report" in metadata:
+                    self.report = _from_runs_end(metadata["report"])
                 rows += batch.num_rows
                 size += batch.get_total_buffer_size()
                 memory.expect_download(size)
@@ -108,3 +109,10 @@ def _nothing_in_scope(report: Json) -> bool:
     if "live_time" in report:  # It counts no entries.
         return not any(row["recorded"] for row in report["live_time"])
     return report.get("entries") == 0
+
+
+def _from_runs_end(report: Json) -> Json:
+    """The cluster counts `final_until` from the watermark, but after a trim appends may start before that."""
+    if "runs_end" not in report:
+        return report
+    return report | {"final_until": report["final_until"] - report["watermark"] + report["runs_end"]}

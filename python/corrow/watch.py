@@ -111,7 +111,8 @@ class Watch(Iterator[Result]):
 
     def _start_of_new_values(self, names: list[str]) -> int:
         """The first prompt whose pairs the friends' later additions may change."""
-        given, starts = self.since.given, {run["run"]: run["start"] for run in self._latest.runs}
+        given = self.since.given
+        starts = {run["run"]: run["start"] for run in self._latest.runs if run["end"] > given.first}
         changed: set[int] = set()
         for old, new in zip(given.friends or (), names, strict=False):
             if old == new:

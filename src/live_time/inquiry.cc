@@ -14,6 +14,7 @@
 #include "live_time/run_ends.h"
 #include "search/spec/names.h"
 #include "search/spec/probe_dt.h"
+#include "search/spec/scope.h"
 #include "search/spec/shifts.h"
 #include "search/sweep/families.h"
 
@@ -476,6 +477,7 @@ class Inquiry {
   Json sweep_, by_;
   Json whole_{{"entries", 0},
               {"watermark", timeline_->watermark},
+              {"runs_end", end_of_runs(*timeline_)},
               {"final_until", timeline_->watermark},
               {"warnings", Json::array()}};
   std::map<std::vector<std::string>, Learnt> learnt_;  // By the columns of the parts.

@@ -132,7 +132,8 @@ Json Search::report(const Tally& total) const {
       {"count", total.at(kCountKey)},
       {"entries", picks ? std::ssize(*picks) : total.at(kEntriesKey) + state_->entries_passed_over()},
       {"watermark", plan.timeline->watermark},
-      {"final_until", shifted(end_of_runs(*plan.timeline), -plan.needs.reach.high)},
+      {"runs_end", end_of_runs(*plan.timeline)},
+      {"final_until", shifted(plan.timeline->watermark, -plan.needs.reach.high)},
       {"warnings", plan.search().warnings}};
   state_->output->report(total, report);
   return report;

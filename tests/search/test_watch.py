@@ -150,6 +150,13 @@ def test_pieces_by_prompt_times_add_up_in_every_output(db):
         assert sum(piece[name] for piece in pieces) == whole[name]
 
 
+def test_on_the_wire_a_trim_leaves_the_reach_as_the_client_before_reckons_it(db, monkeypatch):
+    monkeypatch.setattr("corrow.query._from_runs_end", lambda report: report)
+    before = db.open_run(1).append(events(pairs=3), until=T0 + HOUR)
+    after = db.trim(1, T0 + 25 * MS)
+    assert after.watermark - after.final_until(**SEARCH) == before.watermark - before.final_until(**SEARCH)
+
+
 def watching(cluster, dataset, tmp_path):
     (tmp_path / "search.json").write_text(json.dumps(SEARCH))
     return subprocess.Popen(

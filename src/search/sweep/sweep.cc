@@ -4,7 +4,6 @@
 
 #include "search/exact/name_check.h"
 #include "search/spec/implication.h"
-#include "search/spec/scope.h"
 #include "search/sweep/varied_pairs.h"
 #include "search/sweep/varied_vetoes.h"
 
@@ -120,7 +119,7 @@ void Sweep::report(const Tally& total, Json& report) const {
       for_place(family.places[variant], [&] { family.output->report(own, answer); });
       if (variant == 0) report["entries"] = std::max(report["entries"].get<int64_t>(), own.at(kEntriesKey));
     }
-    const Nanos final_until = shifted(end_of_runs(*family.plan.timeline), -family.plan.needs.reach.high);
+    const Nanos final_until = shifted(family.plan.timeline->watermark, -family.plan.needs.reach.high);
     report["final_until"] = std::min(report["final_until"].get<Nanos>(), final_until);
   }
   report.erase("count");

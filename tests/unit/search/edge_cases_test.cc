@@ -71,7 +71,7 @@ TEST(EdgeCases, WindowsHoldAtTheEndsOfTime) {
 }
 
 TEST(EdgeCases, FinalUntilAddsTheForwardReaches) {
-  TestSnapshot snapshot(runs_of({{999'999}}), [] { return 1; }, 1'000'000);
+  TestSnapshot snapshot(runs_of({{0}}), [] { return 1; }, 1'000'000);
   Json search = Json::parse(R"({"window": [0, 1000],
       "classes": {"early": {"with": "energy > 1", "window": [-5, 30]}},
       "vetoes": [{"events": "early", "window": ["prompt - 1 s", "delayed + 200 ns"]}]})");
