@@ -11,6 +11,6 @@ In a shorter window the error is still Poisson's. Its variance then lacks a shar
 
 **A new bug.** A test of the fix found true pairs' error 41% too large under a cut on distance, which the bound ignores. Under a `where` the variance is now added only off time. A long window on time with a `where` still has Poisson's error.
 
-**Cost.** Three counts of single events for such a search. `test_rates.py` held such windows to Poisson's error, and now lets theirs be larger, as under shifts.
+**Cost.** Three counts of single events for such a search. `test_rates.py` held such windows to Poisson's error, and now holds them exactly to the new one, from the reference's members.
 
 **Test.** `test_the_error_in_a_long_window_is_the_spread_of_the_rate` in `tests/search/test_advised_rates.py`.

@@ -66,6 +66,30 @@ def variance_per_count(spec):
     return sum(count**2 for count in counts.values()) / counts.total()
 
 
+def shared_variances(table, spec, recorded, intervals, by, values, rows):
+    """What accidental pairs add to each row's variance on time. Every drawn window holds many events."""
+    if "window" not in spec or "shifts" in spec:
+        return [0] * len(rows)
+    scope = {key: spec[key] for key in spec.keys() & {"classes", "define", "tables", "runs", "times"}}
+    cuts = [spec.get(member, "true") for member in ("prompt", "delayed")]
+    members = [
+        expected_rows(table, scope | {"prompt": cut}, recorded, 0, intervals, by, values)
+        for cut in [cuts[0], "({}) and ({})".format(*cuts)]
+    ]
+    any_value = expected_rows(table, scope | {"prompt": cuts[1]}, recorded, 0, intervals, None, [0])
+    variances = []
+    for index, row in enumerate(rows):
+        prompts, both = members[0][index]["count"], members[1][index]["count"]
+        delayed = any_value[index // len(values)]["count"]
+        if not (prompts and delayed and row["live"]):
+            variances.append(0)
+            continue
+        share = (spec["window"][1] - spec["window"][0]) / members[0][index]["live"]
+        accidentals = min(row["count"], prompts * delayed * share)
+        variances.append(accidentals**2 * (1 / prompts + (1 + 2 * both / prompts) / delayed / max(share, 1)))
+    return variances
+
+
 @pytest.mark.parametrize("segment_rows", [3, 4_194_304])
 def test_rates_are_those_of_the_reference(make_cluster, segment_rows):
     cluster = make_cluster(segment_rows=segment_rows)
@@ -73,8 +97,6 @@ def test_rates_are_those_of_the_reference(make_cluster, segment_rows):
     for seed in seeds(2):
         rng = np.random.default_rng([seed, segment_rows])
         sample, recorded, snapshot = load_with_gaps(cluster.connect(f"seed-{seed}"), rng)
-        runs = Counter(sample.table["run"].to_pylist())
-        mean_gap = min(sum(end - start for start, end in recorded[run]) / runs[run] for run in runs)
         for number in range(30):
             searches = Searches(f"rates {seed} {number}", sample)
             spec, dt = draw_exact(searches)
@@ -97,15 +119,17 @@ def test_rates_are_those_of_the_reference(make_cluster, segment_rows):
                 assert least <= set(values) <= most, json.dumps(spec)
             expected = expected_rows(sample.table, spec, recorded, dt, intervals, by, values)
             assert rows == expected, json.dumps(spec)
-            for row, found in zip(rows, rates, strict=True):
+            variances = shared_variances(sample.table, spec, recorded, intervals, by, values, rows)
+            for row, found, shared in zip(rows, rates, variances, strict=True):
                 per_second = SECOND / row["live"] if row["live"] else math.nan
                 wanted = (
                     row["count"] * per_second,
                     (row["count"] * variance_per_count(spec) or 1) ** 0.5 * per_second,
                 )
-                low, high = spec.get("window", [0, 0])
-                # Pairs share their events: see the next tests, and test_advised_rates.py.
-                if ("shifts" in spec or high - low > mean_gap) and found[1] > wanted[1]:
+                # A `where` that can fail leaves the error Poisson's, unless the window starts late.
+                if "where" not in spec or found != pytest.approx(wanted, nan_ok=True):
+                    wanted = wanted[0], math.hypot(wanted[1], shared**0.5 * per_second)
+                if "shifts" in spec and found[1] > wanted[1]:  # Pairs share their events: see the next tests.
                     found, wanted = found[0], wanted[0]
                 assert found == pytest.approx(wanted, nan_ok=True)
                 counted += row["count"] > 0
