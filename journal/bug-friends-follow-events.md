@@ -14,7 +14,8 @@ The version records a `Descent`: an earlier one that has all its events or only 
 The first try refused after a gain, a trim of that gain and another gain, so steps that lead back to the same content are now left out.
 
 **What stays open.** The steps of 0.7.0 are worked out from row counts, digests and spans. Its renumbering with a sparse `raw` and as many events as before looks like a calibration there.
-Reading both versions could tell while they last, and was not built. Two steps whose versions it freed have no counts, and are trusted, or every twice calibrated run would lose its friends.
+Reading both versions could tell while they last, and was not built. A step whose versions it freed has no counts, and is taken for a calibration unless it was reverted.
+The first fix doubted such a step after a trim, and a tester showed that this cut off the friends of every trimmed and calibrated run for good.
 Its loss and later gain without records is refused even if the numbers were new.
 
 **Cost.** A reprocessing with `raw` reads the saved index. At first it failed if that was out of reach, which two tests of restores caught. Now it goes on, and the run's friends are in doubt.

@@ -4,9 +4,10 @@
 #include <cmath>
 #include <ranges>
 
+#include "base/mix.h"
 #include "load/saved_time.h"
+#include "snapshots/bulk_read.h"
 #include "snapshots/events.h"
-#include "snapshots/losses.h"
 #include "snapshots/run_table.h"
 
 namespace corrow::dataset {
@@ -22,6 +23,17 @@ namespace {
 bool may_hold(std::span<const SegmentInfo> segments, uint64_t event) {
   return std::ranges::any_of(
       segments, [&](const SegmentInfo& each) { return each.min_event <= event && event <= each.max_event; });
+}
+
+uint64_t nulls_in(const Table& events) {
+  return std::ranges::count(events.columns.back().values<Address>(), uint64_t{0}, &Address::volume);
+}
+
+uint64_t prints_of(const Table& events) {
+  uint64_t sum = 0;
+  for (uint32_t row = 0; row < events.rows; ++row)
+    if (const uint64_t print = print_of(events, row)) sum += mix(print);
+  return sum;
 }
 
 }  // namespace
@@ -59,14 +71,13 @@ struct Inheritance::Found {
   void tally(Inherited& all, const Table& events, std::span<const Nanos> claimed) const {
     for (size_t row = 0; row < events.rows; ++row) {
       const Nanos time = claimed[row];
+      const bool is_same = stored[row] != kNoWatermark && fits(row, time);
+      (is_same ? *all.dropped_records : all.emptied_numbers) += lacks_record[row];
       if (stored[row] != kNoWatermark) {
         Inherited::Match& match = all.matches[version[row]];
         ++match.events;
         all.moved_events += stored[row] != times_of(events)[row];
-        if (fits(row, time)) {
-          *all.dropped_records += lacks_record[row];
-          continue;
-        }
+        if (is_same) continue;
         match.is_sure = false;
         if (!all.mismatch) all.mismatch = {numbers_of(events)[row], stored[row], time};
         continue;
@@ -98,7 +109,10 @@ Inheritance::Inheritance(ObjectReader& reader, std::span<const Ancestor> version
 void Inheritance::fill_addresses(Table& events, const Table& saved) {
   using enum Inherited::From;
   rows_ += events.rows;
-  nulls_ += std::ranges::count(addresses_of(events), uint64_t{0}, &Address::volume);
+  if (records_ == Records::kOwn) {
+    nulls_ += nulls_in(events);
+    prints_ += prints_of(events);
+  }
   const std::span<const Nanos> times = times_of(events);
   const std::span<const Nanos> stated = saved.columns.empty() ? times : saved.columns[0].values<Nanos>();
   if (!saved.columns.empty()) stated_.from = saved.find(kSavedTime) != nullptr ? kColumn : kBeforeSet;
@@ -168,18 +182,24 @@ void Inheritance::look_in(size_t index, Table& events, std::span<const Nanos> st
   ties->end(found.claims(index, stated, fits_after_set ? times : stated));
 }
 
-// Where events may have changed their numbers, only the counts tell.
+// Where events may have changed their numbers, the records must at least all be there.
 std::optional<uint64_t> Inheritance::dropped_records(const Inherited& found) const {
   if (nulls_ > 0 && found.matches[0].is_out_of_reach) return std::nullopt;
-  if (nulls_ == 0 || (found.matches[0].is_sure && found.matches[0].events == rows_))
-    return found.dropped_records;
-  uint64_t rows = 0, records = 0;
+  const uint64_t by_number = *found.dropped_records + found.emptied_numbers;
+  if (nulls_ == 0 || (found.matches[0].is_sure && 2 * found.matches[0].events >= rows_)) return by_number;
+  uint64_t rows = 0, records = 0, prints = 0;
   for (const SegmentInfo& segment : versions_[0].segments) {
     rows += segment.rows;
-    for (const uint64_t some : records_by_pack(reader_, segment) | std::views::values) records += some;
+    const uint32_t step = rows_to_read(reader_, segment);
+    for (uint32_t first = 0; first < segment.rows; first += step) {
+      const Table old = read_rows_in_bulk(reader_, segment, first, std::min(step, segment.rows - first));
+      records += old.rows - nulls_in(old);
+      prints += prints_of(old);
+    }
   }
+  if (prints == prints_) return 0;
   const uint64_t explained = (rows_ - nulls_) + (rows - std::min(rows, rows_));
-  return std::max(*found.dropped_records, records - std::min(records, explained));
+  return std::max(by_number, records - std::min(records, explained));
 }
 
 Inherited Inheritance::result() const {

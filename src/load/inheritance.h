@@ -37,6 +37,7 @@ struct Inherited {
   std::optional<Tie> tie;
   // At least so many events have one now, and a null in the upload's `raw`. Nullopt if that is out of reach.
   std::optional<uint64_t> dropped_records = 0;
+  uint64_t emptied_numbers = 0;  // Likewise, but they may be other events than had their numbers.
 };
 
 // Gives each event of a run the raw record that the first of `versions` with its number has, and finds out
@@ -75,6 +76,7 @@ class Inheritance {
   std::vector<OwnRecords> own_records_;  // One for each version, or none.
   uint64_t rows_ = 0;
   uint64_t nulls_ = 0;      // Rows that came with a null `raw`.
+  uint64_t prints_ = 0;     // A sum over the others' records.
   std::vector<Ties> ties_;  // One for each version, or none.
   // By `saved` if it has a column, and else by `time`; and by `time` where that may stand in.
   Inherited stated_;

@@ -13,13 +13,12 @@ namespace {
 // Among so many records two checksums seldom agree by chance.
 constexpr size_t kRecordsCompared = 4096;
 
-// 0 for none.
+}  // namespace
+
 uint64_t print_of(const Table& events, uint32_t row) {
   const Address& address = events.columns.back().values<Address>()[row];
   return address.volume == 0 ? 0 : ((uint64_t{address.length} + 1) << 32) | address.checksum;
 }
-
-}  // namespace
 
 std::vector<OwnRecords::Verdict> OwnRecords::judge(const Table& events, const Table& stored,
                                                    const SameEvents& same) {

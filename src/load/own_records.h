@@ -5,6 +5,9 @@
 
 namespace corrow::dataset {
 
+// Stands for the row's record, by its length and checksum. 0 for none.
+uint64_t print_of(const Table& events, uint32_t row);
+
 // What the raw records that come with a reprocessing say of its events, beside one saved version.
 //
 // An event with another record than before is another event. One whose record is the same, and is no other's,

@@ -60,7 +60,7 @@ Pedigree::Step Pedigree::unrecorded_step(const CatalogView& view, const std::str
   } else if (made.span().start() == replaced.span().start() && made.span().end() < replaced.span().end()) {
     step.gained = -1;
   }
-  step.reuses = step.gained.value_or(1) > 0 && (!inherited || follows_an_expiry(view, dataset, id_of(made)));
+  step.reuses = step.gained > 0 && (!inherited || follows_an_expiry(view, dataset, id_of(made)));
   return step;
 }
 
@@ -84,7 +84,7 @@ std::optional<std::vector<Pedigree::Step>> Pedigree::way(uint64_t from, uint64_t
   };
   for (const uint64_t write : up) {
     Step back = steps_.at(write);
-    back.gained = back.gained.transform(std::negate());
+    back.gained = -back.gained.value_or(1);  // A revert may have taken back new events.
     take(back, write, back.from);
   }
   for (const uint64_t write : down | std::views::reverse)
@@ -97,9 +97,8 @@ bool Pedigree::agree(uint64_t one, uint64_t other) const {
   if (!steps) return false;
   for (const auto& [place, later] : std::views::enumerate(*steps)) {
     for (const Step& earlier : std::span(*steps).first(place)) {
-      // Two steps of which nothing is known are most likely two calibrations.
-      if ((earlier.gained || later.gained) && earlier.gained.value_or(-1) < 0 &&
-          later.gained.value_or(1) > 0 && (earlier.reuses || later.reuses))
+      // A step of which nothing is known is most likely a calibration.
+      if (earlier.gained.value_or(0) < 0 && later.gained > 0 && (earlier.reuses || later.reuses))
         return false;
     }
   }

@@ -46,11 +46,18 @@ def add_histories(cluster):
         db.trim(1, START + 300 * MS)
         db.reprocess(in_order(last))
     begin("sparse", only_the_first(None)).reprocess(in_order(TIMES[:20] + TIMES[21:], only_the_first(None)))
-    db = begin("calibrated")
+    begin("slipped", only_the_first(None)).reprocess(
+        in_order([*TIMES[:20], *TIMES[21:], 400], only_the_first(None))
+    )
+    calibrated, trimmed, forgotten = begin("calibrated"), begin("trimmed"), begin("forgotten")
     for weight in 1, 2:
-        db.reprocess(in_order(TIMES, weight=[weight] * len(TIMES)))
-    db.expire(0, yes=True)
-    eventually(lambda: db.usage()["to_free"] == 0)
+        calibrated.reprocess(in_order(TIMES, weight=[weight] * len(TIMES)))
+    for db, last in (trimmed, TIMES[:30]), (forgotten, [*TIMES[:30], 55]):
+        db.trim(1, START + 300 * MS)
+        db.reprocess(in_order(last, weight=last))
+    for db in calibrated, trimmed, forgotten:
+        db.expire(0, yes=True)
+        eventually(lambda db=db: db.usage()["to_free"] == 0)
 
 
 def fill(cluster, folder):

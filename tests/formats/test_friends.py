@@ -9,6 +9,8 @@ from tests.formats.test_formats import Stored
 from tests.friends.events import START, scores, values
 from tests.friends.test_following import TIMES, followed
 
+UNTRACED = pytest.mark.xfail(reason="the catalog has no trace of it", strict=True, raises=AssertionError)
+
 
 @pytest.fixture(scope="module")
 def stored(tmp_path_factory):
@@ -41,7 +43,14 @@ def test_a_tag_holds_what_an_unrecorded_call_may_have_been_made_to(stored, name,
 
 @pytest.mark.parametrize(
     ("name", "expected"),
-    [("reused", None), ("sparse", None), ("restored", set(TIMES[:35])), ("calibrated", set(TIMES))],
+    [
+        ("reused", None),
+        ("sparse", None),
+        ("restored", set(TIMES[:35])),
+        ("calibrated", set(TIMES)),
+        ("trimmed", set(TIMES[:30])),
+        *(pytest.param(name, None, marks=UNTRACED) for name in ("slipped", "forgotten")),
+    ],
 )
 def test_a_friend_follows_only_its_own_events(stored, name, expected):
     assert followed(stored.cluster.connect(name).snapshot(), f"{name}.mine") == expected

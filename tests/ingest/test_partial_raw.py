@@ -31,10 +31,11 @@ def test_nulls_take_records_only_if_raw_is_named(db, kept, change):
     assert records(db.reprocess(partial, drop_columns=["raw"])) == kept
 
 
-def test_new_records_do_not_make_up_for_dropped_ones(db):
+@pytest.mark.parametrize("shift", [0, SECOND])
+def test_new_records_do_not_make_up_for_dropped_ones(db, shift):
     db.load(events(range(100), lambda row: row < 40))
     with pytest.raises(InputError, match="40 of its events would lose"):
-        db.reprocess(events(range(100), lambda row: row >= 40), trust_numbers=True)
+        db.reprocess(events(range(100), lambda row: row >= 40, shift), trust_numbers=True)
 
 
 def test_events_that_never_had_a_record_may_stay_without(db):
@@ -43,8 +44,8 @@ def test_events_that_never_had_a_record_may_stay_without(db):
 
     db.load(events(range(100), is_even))
     assert records(db.reprocess(events(range(110), is_even))) == 50
-    assert records(db.reprocess(events(range(10, 110), is_even))) == 45
-    assert records(db.reprocess(events(range(10, 110), is_even, first=1))) == 45
+    assert records(db.reprocess(events(range(10, 120), is_even))) == 45
+    assert records(db.reprocess(events(range(10, 120), is_even, first=1))) == 45
 
 
 def test_rows_in_any_order_are_compared_also_in_a_dry_run(make_cluster):
