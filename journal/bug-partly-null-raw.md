@@ -6,7 +6,7 @@ A lead of the list for 0.8. **Found by** reading the code, and reproduced on 0.7
 
 **Cause.** Only a `raw` of nothing but nulls counted as a dropped column.
 
-**Fix.** The upload is compared with the current version. An event that has a record there and a null now needs `drop_columns=["raw"]`. Where events may be renumbered, so does a number that loses its record, unless all such records turn up under other numbers.
+**Fix.** The upload is compared with the current version. An event that has a record there and a null now needs `drop_columns=["raw"]`. Where events may be renumbered, so does a number that loses its record, unless the upload has just the saved records, under any numbers.
 The first fix went by counts there. A tester showed that this still lost records when times were corrected, and refused an upload that lost one event and gained one.
 Counts alone would miss an upload that brings only the records which were missing. Filling the nulls from the saved version would leave no way to drop one record.
 
