@@ -14,6 +14,8 @@ A tag is refused if the last call's snapshot has expired, or if it would hold th
 **Options that were left.** A new version for each such call breaks "the same values again change nothing". Refusing if any call's snapshot has expired would make a friend that grows nightly impossible to tag.
 The change first had neither runs nor a removal, but the recovery of 0.7.0 reads the first run of such a change. So it has an empty removal.
 
+A tester found that the first fix could refuse to repeat a tag, and compared runs without their `Pedigree`. tests/friends/test_corners.py has both.
+
 **Cost.** A change and its note for each call that changes nothing.
 
 **Tests.** tests/friends/test_expiry.py and tests/formats/test_friends.py.

@@ -234,7 +234,7 @@ pb::Note::NamedTag Snapshots::tag(const Json& request) {
       fail(Fault::kConflict, "the tag '{}' already names snapshot {}, and a tag never moves", name,
            saved->snapshot());
     }
-    require_holdable(transaction.unguarded(), dataset, *snapshot.table);
+    if (!saved) require_holdable(transaction.unguarded(), dataset, *snapshot.table);
     put_tag(transaction, dataset, name, snapshot.id, *snapshot.table);
   });
   return named_tag(dataset, name, tag);
