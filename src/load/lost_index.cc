@@ -84,28 +84,15 @@ std::optional<VersionId> same_records_as(Context& context, VersionId id, const O
   return is_heir ? std::optional(parent) : std::nullopt;
 }
 
-// The version that stored an heir's records, if they are all known to be one's: each heir since took them
-// all, or the run had had no other version when it got this `number`. Any of those may have expired.
-std::optional<VersionId> sole_source_of(const CatalogView& view, VersionId id, uint32_t number) {
-  std::vector line{id};
-  while (const uint64_t parent = version_of(view, line.back())->inherits_from()) {
-    line.push_back({parent, id.run});
-    if (view.find(key::version(line.back())) == nullptr) return std::nullopt;
+// The version that stored an heir's records, if each heir since took them all. Any of those may have expired.
+std::optional<VersionId> sole_source_of(const CatalogView& view, VersionId id) {
+  VersionId source = id;
+  while (const uint64_t parent = version_of(view, source)->inherits_from()) {
+    source.write = parent;
+    const auto version = view.read<pb::Version>(key::version(source));
+    if (!version || version->raw_digest() != version_of(view, id)->raw_digest()) return std::nullopt;
   }
-  const auto has_the_same = [&](VersionId other) {
-    return version_of(view, other)->raw_digest() == version_of(view, id)->raw_digest();
-  };
-  if (line.size() == 1 || (line.size() != number && !std::ranges::all_of(line, has_the_same)))
-    return std::nullopt;
-  return line.back();
-}
-
-Ancestor as_left(const CatalogView& view, VersionId id) {
-  Ancestor ancestor{.write = id.write};
-  for (const SegmentInfo& segment : segments_of(view, id))
-    (is_written_off(view, object_of(segment)) ? ancestor.lost : ancestor.segments).push_back(segment);
-  ancestor.is_whole = ancestor.lost.empty();
-  return ancestor;
+  return source == id ? std::nullopt : std::optional(source);
 }
 
 // The version, or what stands in for it.
@@ -119,8 +106,7 @@ std::vector<Ancestor> ancestors_for(Context& context, Staging& scratch, VersionI
 
   std::vector<Ancestor> ancestors;
   Sequence wanted = ancestor.lost;
-  const uint32_t number = std::ranges::find(history, id, id_of)->version();
-  if (const auto source = sole_source_of(context.catalog.view(), id, number)) {
+  if (const auto source = sole_source_of(context.catalog.view(), id)) {
     ancestors.push_back({.segments = std::exchange(ancestor.segments, {}), .write = id.write});
     id = *source;
     ancestor.write = id.write;

@@ -1,26 +1,35 @@
 // A version that inherited its records loses its index, after those before it have expired.
 
 #include "removing.h"
+#include "support/errors.h"
 
 namespace corrow::dataset {
 namespace {
 
-// How many events the heir has, and how many of its segments survive.
-class LostHeir : public testing::TestWithParam<std::tuple<size_t, size_t>> {};
-INSTANTIATE_TEST_SUITE_P(OfExpiredVersions, LostHeir,
-                         testing::Combine(testing::Values(120, 110), testing::Values(0, 1)));
-
-TEST_P(LostHeir, HandsOnTheRecordsOfTheVersionThatStoredThem) {
-  const auto events = [](float energy) { return part(make_run(1, 120, energy), 0, std::get<0>(GetParam())); };
-  Site site;
+void lose_the_third_version(Site& site, const Events& events, size_t surviving_segments) {
   site[0].load(make_run(1, 120));
   site[0].reprocess(make_run(1, 120, 20), {}, false);
-  site[0].reprocess(events(30), {{"drop_events", true}}, false);
+  site[0].reprocess(events, {{"drop_events", true}}, false);
   expire_all(site[0]);
   await_freeing(site);
-  write_off(site, {std::from_range, index_of(site) | std::views::drop(std::get<1>(GetParam()))});
-  site[0].reprocess(events(40), {}, false);
-  EXPECT_EQ(site[0].read(), events(40));
+  write_off(site, {std::from_range, index_of(site) | std::views::drop(surviving_segments)});
+}
+
+TEST(LostHeir, HandsOnTheRecordsOfTheVersionThatStoredThem) {
+  for (const size_t surviving_segments : {0, 1}) {
+    Site site;
+    lose_the_third_version(site, make_run(1, 120, 30), surviving_segments);
+    site[0].reprocess(make_run(1, 120, 40), {}, false);
+    EXPECT_EQ(site[0].read(), make_run(1, 120, 40));
+  }
+}
+
+// Their numbers may since have gone to other events.
+TEST(LostHeir, HandsOnNoRecordOfAnEventThatItMayHaveDropped) {
+  Site site;
+  lose_the_third_version(site, part(make_run(1, 120, 30), 0, 110), 0);
+  EXPECT_THAT([&] { site[0].reprocess(make_run(1, 120, 40), {}, false); },
+              Fails(Fault::kConflict, "include 'raw'"));
 }
 
 }  // namespace
