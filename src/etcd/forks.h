@@ -9,9 +9,11 @@
 // and indexes beyond it again. Each member that runs from then on is told of that fork.
 namespace corrow::etcd {
 
-using Fork = std::pair<uint64_t, uint64_t>;  // A term and an index.
+using LogEnd = std::pair<uint64_t, uint64_t>;  // A term and an index.
+// A later declaration has a higher number, though it may go on from an earlier end.
+using Fork = std::pair<uint32_t, LogEnd>;
 
-Fork end_of(const Log& log);
+LogEnd end_of(const Log& log);
 std::set<Fork> from_message(const Forks& forks);
 Forks to_message(const std::set<Fork>& forks);
 

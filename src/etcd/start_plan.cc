@@ -227,7 +227,10 @@ Plan plan_resuming(size_t tolerated, Reports reports, const std::set<NodeId>& lo
   const Report furthest = std::ranges::max(reports | std::views::values, {}, progress);
   if (!furthest.has_log())
     return wait("no node that answers has the catalog's log; start the others, or restore a backup");
-  if (!lost.empty()) plan.forks.insert(end_of(furthest.log()));
+  if (!lost.empty()) {
+    const uint32_t last = fork_taken(taker).value_or(Fork()).first;
+    plan.forks.emplace(std::max(next_generation(reports), last + 1), end_of(furthest.log()));
+  }
 
   // A change of members at the end of the log may or may not have taken effect, so satisfy both sides of it.
   std::vector<Roll> rolls;

@@ -95,3 +95,33 @@ def test_voters_that_joined_in_the_history_that_was_given_up_do_not_bring_it_bac
     probes.start(cluster, later + survivors)
     cluster.wait_ready(cluster.nodes)
     assert probes.committed(cluster) == {"before", "after"}
+
+
+def declare(cluster, survivors, lost):
+    probes.start(cluster, survivors)
+    probes.wait_for_obstacle(cluster, "do not answer")
+    probes.command(cluster, "declare-lost", *lost)
+
+
+def test_the_last_declaration_counts(make_cluster):
+    cluster = make_cluster(5)
+    probes.commit(cluster, "before")
+    probes.keep_disk(cluster.nodes[2])
+    probes.kill(cluster, [3, 4])
+    probes.commit(cluster, "given-up")
+    probes.kill(cluster)
+    declare(cluster, [0, 1, 2], lost=[3, 4])
+    probes.commit(cluster, "given-up-too")
+    probes.kill(cluster)
+    probes.put_back_disk(cluster.nodes[2])
+    declare(cluster, [2, 3, 4], lost=[0, 1])
+    probes.commit(cluster, "after")
+    probes.hold_elections(cluster, [2, 3, 4], 6)
+
+    probes.kill(cluster)
+    probes.start(cluster, range(5))
+    now = probes.wait_for(
+        cluster, lambda now: now["leader"] is not None or "backup" in now.get("waiting", "")
+    )
+    assert now["leader"] is not None, now["waiting"]
+    assert probes.committed(cluster) == {"before", "after"}
