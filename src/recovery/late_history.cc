@@ -5,19 +5,12 @@
 
 #include "recovery/run_states.h"
 #include "recovery/tiling.h"
-#include "removal/release.h"
-#include "removal/unused.h"
-#include "snapshots/expiry.h"
-#include "snapshots/tags.h"
 #include "writing/affirmed.h"
 
 namespace corrow::dataset {
 namespace {
 
 using Entry = pb::Change::Run;
-
-// Its change, and at most two that put_step() edits beside it.
-constexpr size_t kKeysInStep = 3;
 
 // A load that was under way at the backup may have saved only a part.
 bool is_saved(const CatalogView& view, VersionId id) {
@@ -84,40 +77,11 @@ void LateHistory::save(VersionId id) const {
   if (const auto run = whole_state(id)) reading.catalog.put_runs(dataset, {&*run, 1});
 }
 
-// The era knew of no tag or dataset that was made since.
-bool LateHistory::takes_what_is_held(const CatalogView& view, const pb::Removal& removal) const {
-  if (!removal.tag().empty()) {
-    const auto saved = view.read<pb::Tag>(key::tags(dataset) + removal.tag());
-    std::set<std::string> named;
-    for (const pb::Note::NamedTag& tag : era.tags) {
-      if (tag.dataset() == dataset && tag.name() == removal.tag()) named.insert(tag.snapshot());
-    }
-    return saved && !named.contains(saved->snapshot());
-  }
-  if (removal.has_expiry()) {
-    return std::ranges::any_of(held_revisions(view, dataset) | std::views::keys, [&](uint64_t revision) {
-      return has_expired(removal.expiry(), revision) && !has_expired(view, dataset, revision);
-    });
-  }
-  if (removal.packs().empty() && removal.versions().empty()) return false;
-  // It has spared the packs of just those versions that it knew and kept.
-  std::set<VersionId> freed;
-  for (const Era::Dataset& each : era.datasets | std::views::values) {
-    for (const pb::Note::Step& step : each.steps | std::views::values)
-      freed.insert_range(step.change().removal().versions() | std::views::transform(id_of));
-  }
-  return std::ranges::any_of(kept_beside(view, dataset), [&](VersionId id) {
-    return freed.contains(id) || era.run(id).furthest() == nullptr;
-  });
-}
-
 // Whether its runs are saved, the live run has had no later write, and it would pass the checks of the write
 // that made it.
-bool LateHistory::fits(Transaction& transaction, const RunTable& table, const pb::Change& change,
-                       const std::set<VersionId>& gone) const {
+bool LateHistory::fits(Transaction& transaction, const RunTable& table, const pb::Change& change) const {
   std::vector<Entry> placed;
   for (const Entry& entry : change.runs()) {
-    if (gone.contains(id_of(entry))) continue;
     if (entry.has_span()) {
       const auto version = transaction.unguarded().read<pb::Version>(key::version(id_of(entry)));
       if (!version || is_being_reclaimed(transaction, entry) ||
@@ -143,10 +107,6 @@ bool LateHistory::fits(Transaction& transaction, const RunTable& table, const pb
 }
 
 bool LateHistory::commit(const std::string& name, const pb::Note::Step& step) const {
-  return commit(name, Stride{.steps = {&step}});
-}
-
-bool LateHistory::commit(const std::string& name, const Stride& stride) const {
   bool is_there = false;
   reading.catalog.transact([&](Transaction& transaction) {
     // A writer's way to the table would wait for the recovery, of which this may be a part.
@@ -154,73 +114,23 @@ bool LateHistory::commit(const std::string& name, const Stride& stride) const {
     const auto table = reading.context.tables.latest(transaction.unguarded(), name);
     const std::set<uint32_t> affirmed = affirmed_after(transaction, name, era.epoch);
     const auto is_affirmed = [&](const Entry& entry) { return affirmed.contains(entry.run()); };
-    const auto is_barred = [&](const pb::Note::Step* step) {
-      const pb::Change& change = step->change();
-      return std::ranges::any_of(change.runs(), is_affirmed) ||
-             (change.removal().all() && !affirmed.empty()) ||
-             takes_what_is_held(transaction.unguarded(), change.removal()) ||
-             !fits(transaction, *table, change, stride.gone);
-    };
-    is_there = table->secret == stride.steps.back()->change().secret();
-    if (stride.steps.front()->parent() != table->secret || std::ranges::any_of(stride.steps, is_barred))
+    is_there = table->secret == step.change().secret();
+    if (step.parent() != table->secret || std::ranges::any_of(step.change().runs(), is_affirmed) ||
+        !fits(transaction, *table, step.change()))
       return;
-    for (const VersionId id : stride.gone)
-      transaction.put(key::version(id), as_freed(*era.run(id).furthest()));
-    for (const pb::Note::Step* step : stride.steps) {
-      for (const Entry& first : step->change().runs() | std::views::take(1)) {
-        // Appends are guarded by this record, so writing it stops those under way.
-        if (table->is_live(first.run())) {
-          const std::string key = key::version(table->live->id);
-          transaction.put(key, *transaction.get<pb::Version>(key));
-        }
-        if (!first.has_span() && first.version() != 0)
-          transaction.put(key::version(id_of(first)), era.run(id_of(first)).as_opened());
+    for (const Entry& first : step.change().runs() | std::views::take(1)) {
+      // Appends are guarded by this record, so writing it stops those under way.
+      if (table->is_live(first.run())) {
+        const std::string key = key::version(table->live->id);
+        transaction.put(key, *transaction.get<pb::Version>(key));
       }
-      put_step(transaction, name, *step);
+      if (!first.has_span() && first.version() != 0)
+        transaction.put(key::version(id_of(first)), era.run(id_of(first)).as_opened());
     }
+    put_step(transaction, name, step);
     is_there = true;
   });
   return is_there;
-}
-
-// The revision of the change that lists it.
-std::optional<uint64_t> LateHistory::freed_by(VersionId id) const {
-  for (const auto& [revision, step] : own.steps) {
-    if (std::ranges::contains(step.change().removal().versions(), id, id_of)) return revision;
-  }
-  return std::nullopt;
-}
-
-// nullopt if a version is neither whole nor freed, or if the steps can't be taken in one commit.
-std::optional<LateHistory::Stride> LateHistory::stride_from(const pb::Note::Step& first) const {
-  Stride stride;
-  uint64_t last = first.revision();
-  size_t bytes = 0;
-  size_t keys = 0;
-  for (const pb::Note::Step& step :
-       std::ranges::subrange(own.steps.lower_bound(last), own.steps.end()) | std::views::values) {
-    if (stride.steps.empty() ? &step != &first : step.parent() != stride.steps.back()->change().secret())
-      continue;
-    stride.steps.push_back(&step);
-    for (const Entry& entry : step.change().runs()) {
-      const pb::Version* state = era.run(id_of(entry)).furthest();
-      const bool was_live = state != nullptr && state->has_live();
-      // A live run's batches come back between commits.
-      if (was_live && entry.version() != 0 && &step != &first) return std::nullopt;
-      if (!entry.has_span() || is_whole(id_of(entry))) continue;
-      const auto freeing = freed_by(id_of(entry));
-      if (!freeing || state == nullptr || was_live) return std::nullopt;
-      stride.gone.insert(id_of(entry));
-      last = std::max(last, *freeing);
-    }
-    bytes += step.ByteSizeLong();
-    keys += kKeysInStep;
-    if (!stride.gone.empty() &&
-        (2 * bytes > Kv::kMaxCommitBytes || 2 * (keys + stride.gone.size()) > Kv::kMaxOperations))
-      break;
-    if (step.revision() >= last) return stride;
-  }
-  return std::nullopt;
 }
 
 // Only if the dataset has had no change, batch or writer that the era lacks.
@@ -253,28 +163,18 @@ void LateHistory::extend_live_run() const {
   reading.catalog.extend_run(dataset, saved, run);
 }
 
-bool LateHistory::follow() const {
+void LateHistory::follow() const {
   extend_live_run();
-  for (const pb::Note::Step& first : own.steps | std::views::values) {
-    if (first.parent() != latest()->secret) continue;
-    const std::optional<Stride> stride = stride_from(first);
-    if (!stride) return false;
-    for (const pb::Note::Step* step : stride->steps) {
-      for (const Entry& entry : step->change().runs()) {
-        if (entry.has_span() && !stride->gone.contains(id_of(entry))) save(id_of(entry));
-      }
-    }
-    if (!commit(dataset, *stride)) return stride->steps.back()->change().has_removal();
-    // At once, since their objects may be gone, and would be taken for lost.
-    for (const pb::Note::Step* step : stride->steps) {
-      const auto freeing =
-          reading.context.catalog.view().get<pb::Freeing>(key::freeing(dataset, step->revision()));
-      if (freeing)
-        release(reading.context, *freeing, std::bind_front(&Reinstatement::transact, &reading.catalog));
-    }
-    if (std::ranges::none_of(first.change().runs(), &Entry::has_span)) extend_live_run();
+  for (const pb::Note::Step& step : own.steps | std::views::values) {
+    if (step.parent() != latest()->secret) continue;
+    // A removal knows of no tag that was made since.
+    if (step.change().has_removal() && !step.change().has_repeat()) return;
+    auto closed = step.change().runs() | std::views::filter(&Entry::has_span) | std::views::transform(id_of);
+    if (!std::ranges::all_of(closed, std::bind_front(&LateHistory::is_whole, this))) return;
+    for (const VersionId id : closed) save(id);
+    if (!commit(dataset, step)) return;
+    if (closed.empty()) extend_live_run();
   }
-  return false;
 }
 
 }  // namespace corrow::dataset

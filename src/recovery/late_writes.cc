@@ -269,15 +269,10 @@ std::vector<std::string> bring_back(Context& context, const cluster::Findings& f
     std::set datasets(std::from_range, era.datasets | std::views::keys);
     datasets.insert_range(era.runs | std::views::values | std::views::transform(&RunEvidence::dataset));
     datasets.erase("");
-    std::vector<LateHistory> held_up;
     for (const std::string& dataset : datasets) {
       const LateHistory history(reading, era, dataset);
       // An earlier era must not take the place of a later one that waits for more disks.
-      if (by_dataset[dataset].empty() && history.follow()) held_up.push_back(history);
-    }
-    for (const LateHistory& history : held_up) history.follow();  // A friend's tag may have gone by now.
-    for (const std::string& dataset : datasets) {
-      const LateHistory history(reading, era, dataset);
+      if (by_dataset[dataset].empty()) history.follow();
       affirm_current(history);
       by_dataset[dataset].insert_range(offer_leftovers(history, lineage->restore()));
     }

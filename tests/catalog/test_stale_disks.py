@@ -113,32 +113,27 @@ def free_a_run_of_the_backup(db):
     eventually(lambda: sum(counts(db, "raw_bytes_stored")) == 0)
 
 
-def free_a_later_run(db):
-    free_a_run_of_the_backup(db)
-    db.load(events(4))
-    free(db, 4)
-    eventually(lambda: sum(counts(db, "raw_bytes_stored")) == 0)
+def restore_without_the_disks(cluster):
+    cluster.down()
+    for node in cluster.nodes:
+        node.data.rename(node.folder / "late")
+        if (node.folder / "old").exists():
+            (node.folder / "old").rename(node.data)
+    restore(cluster, range(5), (cluster.folder / "backup").read_bytes())
 
 
-def free_a_live_run(db):
-    free_a_run_of_the_backup(db)
-    batch = events(4)
-    run = db.open_run(4)
-    run.append(batch, until=int(batch["time"][-1]) + 1)
-    run.close()
-    free(db, 4)
-    eventually(lambda: sum(counts(db, "raw_bytes_stored")) == 0)
+def return_the_disks(cluster):
+    for node in cluster.nodes:
+        before = readings(cluster)
+        node.stop()
+        shutil.rmtree(node.data)
+        (node.folder / "late").rename(node.data)
+        cluster.start()
+        await_reading(cluster, before)
 
 
-NOT_FOLLOWED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a late live run that was freed counts as incomplete"
-)
-
-
-@pytest.mark.parametrize(
-    "remove",
-    [untag, free_a_run_of_the_backup, free_a_later_run, pytest.param(free_a_live_run, marks=NOT_FOLLOWED)],
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no late removal is followed")
+@pytest.mark.parametrize("remove", [untag, free_a_run_of_the_backup])
 def test_a_late_removal_holds_and_the_writes_behind_it_come_back_in_place(make_cluster, remove):
     cluster = make_cluster(**SETTINGS)
     backup = cluster.folder / "backup"
@@ -150,18 +145,46 @@ def test_a_late_removal_holds_and_the_writes_behind_it_come_back_in_place(make_c
         db.load(events(3)).tag("paper")
         expected = answers(db, "paper")
 
-    cluster.down()
-    for node in cluster.nodes:
-        node.data.rename(node.folder / "late")
-    restore(cluster, range(5), backup.read_bytes())
-    for node in cluster.nodes:
-        before = readings(cluster)
-        node.stop()
-        shutil.rmtree(node.data)
-        (node.folder / "late").rename(node.data)
-        cluster.start()
-        await_reading(cluster, before)
+    restore_without_the_disks(cluster)
+    return_the_disks(cluster)
     with cluster.connect(timeout=20) as db:
         assert list(db.tags()) == ["paper"]
         assert answers(db, "latest") == expected
         eventually(lambda: db.status()["redundancy"]["tolerates"] == 2)
+
+
+def test_a_run_that_was_stored_after_its_deletion_stays(make_cluster):
+    cluster = make_cluster(**SETTINGS | {"sweep_grace_seconds": 600})
+    with cluster.connect() as db:
+        for run in (1, 2):
+            db.load(events(run))
+        probes.command(cluster, "backup", cluster.folder / "backup")
+        for node in cluster.nodes:  # These images will stand in.
+            probes.keep_disk(node)
+        db.delete([1], yes=True)
+        db.expire("0 s", yes=True)
+    restore_without_the_disks(cluster)
+    with cluster.connect(timeout=20) as db:
+        assert set(db.load(events(1)).runs) == {1, 2}
+    return_the_disks(cluster)
+    with cluster.connect(timeout=20) as db:
+        assert set(db.snapshot().runs) == {1, 2}, str(db.status()["restore"])
+
+
+def test_a_tag_that_was_made_since_stays(make_cluster):
+    cluster = make_cluster(**SETTINGS | {"sweep_grace_seconds": 600})
+    with cluster.connect() as db:
+        first = db.load(events(1))
+        expected = answers(db, "latest")
+        probes.command(cluster, "backup", cluster.folder / "backup")
+        first.tag("paper")
+        db.load(events(2))
+        db.untag("paper")
+        db.expire("0 s", yes=True)
+    restore_without_the_disks(cluster)
+    with cluster.connect(timeout=20) as db:
+        db.snapshot().tag("paper")
+    return_the_disks(cluster)
+    with cluster.connect(timeout=20) as db:
+        assert "paper" in db.tags(), str(db.status()["restore"])
+        assert answers(db, "paper") == expected
