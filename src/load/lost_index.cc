@@ -95,6 +95,14 @@ std::optional<VersionId> sole_source_of(const CatalogView& view, VersionId id) {
   return source == id ? std::nullopt : std::optional(source);
 }
 
+Ancestor as_left(const CatalogView& view, VersionId id) {
+  Ancestor ancestor{.write = id.write};
+  for (const SegmentInfo& segment : segments_of(view, id))
+    (is_written_off(view, object_of(segment)) ? ancestor.lost : ancestor.segments).push_back(segment);
+  ancestor.is_whole = ancestor.lost.empty();
+  return ancestor;
+}
+
 // The version, or what stands in for it.
 std::vector<Ancestor> ancestors_for(Context& context, Staging& scratch, VersionId id,
                                     std::span<const pb::Change::Run> history) {
