@@ -130,7 +130,7 @@ def test_it_reaches_this_release_and_its_segments_are_converted(archive, tmp_pat
         db.snapshot()  # It waits for the recovery.
         assert db.status()["upgrade"]["next"] == (corrow.__version__ if stored.format < 6 else None)
         db.action("finalise", release=corrow.__version__)
-        assert db.status()["upgrade"]["finalised"] == corrow.__version__
+        assert db.status()["upgrade"]["finalised"] == (corrow.__version__ if stored.format < 6 else "0.7.0")
         eventually(lambda: db.status()["upgrade"]["to_convert"] == {"segments": 0, "rows": 0})
         assert (total(db, "rows_converted") > 0) == (stored.format < 6)
 
