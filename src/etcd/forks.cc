@@ -21,19 +21,19 @@ Forks to_message(const std::set<Fork>& forks) {
   return message;
 }
 
-std::optional<Fork> fork_taken(const Report& report) {
-  std::optional<Fork> taken;
-  for (const Fork& fork : from_message(report.forks())) {
-    if (end_of(report.log()) > fork.second) taken = fork;
-  }
-  return taken;
+std::set<Fork> forks_taken(const Report& report) {
+  std::set<Fork> forks = from_message(report.forks());
+  std::erase_if(forks, [&](const Fork& fork) { return end_of(report.log()) <= fork.second; });
+  return forks;
 }
 
 // A member that ran 0.7.0 at the time kept only the declaration's number.
 bool was_given_up(const Report& other, const Report& taker) {
-  const auto fork = fork_taken(taker);
-  return fork && end_of(other.log()) > fork->second && !from_message(other.forks()).contains(*fork) &&
-         other.declaration() != taker.declaration();
+  const std::set<Fork> told = from_message(other.forks());
+  return other.declaration() != taker.declaration() &&
+         std::ranges::any_of(forks_taken(taker), [&](const Fork& fork) {
+           return end_of(other.log()) > fork.second && !told.contains(fork);
+         });
 }
 
 }  // namespace corrow::etcd

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <set>
 
 #include "etcd/quorum.h"
@@ -17,10 +16,10 @@ LogEnd end_of(const Log& log);
 std::set<Fork> from_message(const Forks& forks);
 Forks to_message(const std::set<Fork>& forks);
 
-// The latest that this member's log has got beyond. Until one has, a declaration has had no effect.
-std::optional<Fork> fork_taken(const Report& report);
+// Those that this member's log has got beyond. Until one has, a declaration has had no effect.
+std::set<Fork> forks_taken(const Report& report);
 
-// Whether the log of `other` got beyond the fork that `taker` took, without being told of it.
+// Whether the log of `other` got beyond a fork that `taker` took, without being told of it.
 bool was_given_up(const Report& other, const Report& taker);
 
 }  // namespace corrow::etcd

@@ -212,25 +212,27 @@ std::string doubt_of_rank(const Reports& reports, uint32_t latest) {
       ". But if it is nodes {} whose disks are from before the last restore, move their data/etcd away", few);
 }
 
+Fork last_fork(const Report& report) {
+  const std::set<Fork> taken = forks_taken(report);
+  return taken.empty() ? Fork() : *taken.rbegin();
+}
+
 Plan plan_resuming(size_t tolerated, Reports reports, const std::set<NodeId>& lost) {
   StartPlan plan{.generation = latest_generation(reports)};
   const Report taker = std::ranges::max(reports | std::views::values, {}, [](const Report& report) {
-    return std::tuple(report.generation(), fork_taken(report), progress(report));
+    return std::tuple(report.generation(), last_fork(report), progress(report));
   });
-  if (const auto fork = fork_taken(taker)) {
-    plan.forks = {*fork};
-    plan.declaration = taker.declaration();
-  }
+  plan.forks = forks_taken(taker);
+  if (!plan.forks.empty()) plan.declaration = taker.declaration();
   for (Report& report : reports | std::views::values) {
     if (was_given_up(report, taker)) report.clear_log();
   }
   const Report furthest = std::ranges::max(reports | std::views::values, {}, progress);
   if (!furthest.has_log())
     return wait("no node that answers has the catalog's log; start the others, or restore a backup");
-  if (!lost.empty()) {
-    const uint32_t last = fork_taken(taker).value_or(Fork()).first;
-    plan.forks.emplace(std::max(next_generation(reports), last + 1), end_of(furthest.log()));
-  }
+  if (!lost.empty())
+    plan.forks.emplace(std::max(next_generation(reports), last_fork(taker).first + 1),
+                       end_of(furthest.log()));
 
   // A change of members at the end of the log may or may not have taken effect, so satisfy both sides of it.
   std::vector<Roll> rolls;

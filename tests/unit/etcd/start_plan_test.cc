@@ -85,6 +85,19 @@ TEST(StartPlan, ADeclarationThatTookEffectGivesUpEveryOtherLogBeyondItsFork) {
   EXPECT_THAT(never_taken.forks, testing::IsEmpty());
 }
 
+TEST(StartPlan, ASecondDeclarationDoesNotBringBackWhatTheFirstGaveUp) {
+  Reports reports = logs({20, 20, 20, kAbsent, kAbsent});
+  *reports[0].mutable_forks() = to_message({Fork(1, {2, 5})});
+  const StartPlan second = plan_start(kSeven, reports, {3, 4}).value();
+
+  reports = logs({30, 30, kWiped, 9, 9});
+  for (const NodeId node : {0, 1}) {
+    *reports[node].mutable_forks() = to_message(second.forks);
+    reports[node].set_declaration(77);
+  }
+  EXPECT_FALSE(plan_start(kSeven, reports));
+}
+
 // The members of the last plan have elected nobody.
 std::set<NodeId> after_a_try(Reports& reports) {
   const StartPlan tried = plan_start(kSeven, reports).value();
