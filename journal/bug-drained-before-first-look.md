@@ -5,10 +5,10 @@
 A node counts the volumes of which it may have a last spare copy, and a drain waits for that to reach 0. Until its first sweep, it counts all that might have one. But a sweep skips a volume that repair is working on,
 and then counted only what it had visited. For up to 3 s, a node that had just come back with an old disk could so count as drained. Wiping it then lost the copy that would have undone a write-off.
 
-These are R2 and R3 of the list for 0.8.
+These are X1 and X2 of the list for 0.8.
 
 **The first fix** counted a volume until it had been visited. With 60 runs at a time, the unchanged test did not end in 8 of 200 before, and ended well in all of 300 after.
-A second reader then showed that it was not enough (R3): a disk that is mounted in a running node was counted only when the next sweep ended. If the node was already draining and was asked at once,
+A second reader then showed that it was not enough (X2): a disk that is mounted in a running node was counted only when the next sweep ended. If the node was already draining and was asked at once,
 the copy was lost in 6 of 6 runs, and a second later in 0 of 5.
 
 **The cause of both** was that the status repeated what a sweep had once seen. All that the answer needs is in memory, so `Spares` now works it out whenever a node is asked for its status,

@@ -1,6 +1,6 @@
 # What live time can't know
 
-*This was written for [the patches that followed 0.7.0](../experiments/after-0.7.0/README.md), which are not applied.*
+*This was written for [the patches that followed 0.7.0](../experiments/after-0.7.0/README.md), which are not applied. A part that gives only noise is [now noticed](bug-silent-tagger.md) if another is sound.*
 
 **Problem.** Three kinds of wrong rate remained after [the rules](live-time-by-rule.md). Can a rule end each?
 
