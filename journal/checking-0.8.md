@@ -1,0 +1,162 @@
+# Checking 0.8.0
+
+This release only fixes bugs. Ids from D1 to T5 are those of the list that it began with, at `9a86685f`. Each bug has its own `bug-*.md`.
+Testers and fixers were models, and no tester checked its own code.
+
+## Part 1 of 4, 2027-01-09
+
+### The work that had been refused
+
+Its commits were gone, but its tree was not. The speed work and the shorter manual are [patches](../experiments/after-0.7.0/README.md), and its journal entries are here, marked as such. Its bugs joined the list:
+
+| Id | Bug | Now |
+|---|---|---|
+| X1, X2 | [A drain let a last copy be wiped](bug-drained-before-first-look.md), after a start or when a disk was mounted | Fixed anew, by one mechanism |
+| X3, X4 | [A failed try's numbers cost an acknowledged batch; a friend's copy was tried for ever](late-gaps.md#two-cases-that-a-reading-suspected) | Taken over |
+| X5 | [A load on slow disks never ended](slow-loads.md) | Taken over |
+| R1 | [A thinned place biases a rate](bug-thinned-place.md) | Open |
+| X6 | A search that begins during a restart reads from afar for minutes | Open. The fix is in the first patch, among that of G3 |
+| X7, X8 | At 95 billion entries, mixed traffic had not ended after 50 s; a restart can move a seat to a small machine | Open. Seen only with that patch, on real machines |
+
+The tests of X2 to X5 were seen to fail on this line first. D1, E1 and M7, which it had also mended, were done again more widely.
+
+### The list
+
+| | Ids |
+|---|---|
+| Fixed | D1 to D3; E1 to E17; G1, G2, G4; J1 to J5; M4, M7; T2 |
+| Fixed in part | E18 (only bins under 25 ns); M2 (noise in one part); M3 (unwritten rows at a column's end); M6 (clocks that went back) |
+| Shown to have no fix | [M1](bug-old-disks-hide-writes.md)'s old disks; [the rest of M6](bug-fast-writer-lockout.md); M2's short outages |
+| Tried, and open | [G5](bug-wide-friends.md) |
+| Not worked on | G3; M1's batch in two datasets; M3's ties; M5; M8 to M11; T5 |
+
+Of the leads, these were real and are fixed: [the cold start that prefers lost voters](bug-lost-voters-outrank.md) (L1), [a partly null `raw`](bug-partly-null-raw.md), an `of` that expires during an upload, [`expire` beyond its report](bug-expire-beyond-report.md),
+[those of files](bug-leads-in-files.md), of watches and of live time, and the restore that waited for a removed node (O9). [The "unreadable" review](bug-review-says-unreadable.md) did not repeat in 59 restores, and its cause is unproven.
+Untried: grouped commits on a full catalog, a parked seat in a power cut, a histogram `by` a class, and `events=` with a missing run. Each addition still lists all earlier ones.
+
+### Three testers of 0.7.0
+
+| Part | What held | Finds |
+|---|---|---|
+| The core, with a record of calls | About 12,700 calls under 215 faults on 7 to 13 nodes, and audits of 192,000 records. Its checkers caught 12 of 12 spoiled records. They cover about 40 promises, and none of the requests behind the known bugs | O1, O2, O10 |
+| The clients | 63 dying writers, 36 interrupted fetches, 415 saved results, 672 sweeps, 973 rates | C1 to C12 |
+| The operator's tools | 59 restores; writes through an upgrade | O1 to O9 |
+
+| Id | Bug | Id | Bug |
+|---|---|---|---|
+| O1 | [A drain counted nodes](bug-drain-counts-nodes.md) | C1 | [`submit` went on after a refusal](bug-submit-after-refusal.md) |
+| O2 | [Votes gathered on one machine](bug-votes-gather.md) | C2 | [A comparison fetched nulls](bug-fetch-of-padded-columns.md) |
+| O3 | [A restore preferred a stale copy](bug-restore-prefers-one-stale-copy.md) | C3 | [Joined results lost members](bug-joined-results-lose-members.md) |
+| O4 | [A late load was reclaimed](bug-late-load-reclaimed.md) | C4 | [Scaled histograms](bug-scaled-histograms.md) |
+| O5 | [A lost index after an expiry](bug-lost-heir-of-expired.md) | C5 | [`filter` and a sorted index](bug-filter-sorted-index.md) |
+| O6 | [A user removed in a recovery](bug-user-removed-in-recovery.md) | C6 | [A changed search](bug-changed-search-spoils-result.md) |
+| O7 | [Freed stripes came back](bug-late-disk-revives-freed-stripes.md) | C7, C8, C11 | Sweeps: [parentheses](bug-sweep-parentheses-tags.md), [options](bug-saved-sweep-options.md), [shifts](bug-sweep-on-and-off-time.md) |
+| O8 | [A late deletion was undone](bug-late-deletion-is-undone.md) | C9 | [A hidden missing run](bug-missing-run-beside-list.md) |
+| O9 | [A restore waited for a removed node](bug-restore-waits-for-removed-node.md) | C10 | [Names in exports](bug-exports-and-users-names.md) |
+| O10 | [A deleted log still counted](bug-deleted-catalog-log-counts.md) | C12 | [The C++ example](bug-example-resumes-without-friends.md) |
+
+All are fixed but O8, and one corner each of O5 and C2.
+
+### Five testers of the fixes
+
+Every group of fixes but the quotas had flaws, and many were regressions. Fixes that judge by a rule of thumb, those of units and of live time, had the most.
+
+| Fixes | Finds | Outcome |
+|---|---|---|
+| Catalog, clocks, quotas, drains | L1's fix missed voters that joined in the lost history; D3's bore only one wrong clock while nodes were away; a trial could not drain | All mended |
+| Files, nulls, `why` | U1 to U8, all in files: [remarks taken for units](bug-remarks-taken-for-units.md), [advice that changed right steps](bug-advice-changes-right-steps.md), [an unused float](bug-unused-float-coarsens-time.md), [swapped origins](bug-origins-swapped.md). 30 of its 36 failing cases were regressions | Mended, in part by undoing pieces of E6 and E7. Half of U7 is open. Three kinds of right step are still refused, with an upgrade step |
+| Friends, watches | Old friends cut off by the upgrade; a partly null `raw` with corrected times; tags; [W1 and W2](bug-watch-after-trim.md#what-the-fix-broke) | Mended, but for F2, F3 and a part of W2 |
+| Live time, the client | `max_silence` took out quiet time; errors of true pairs were too large; three checks that could be hidden; advice in a circle | Mended, but for R2 and R3. The first is now a refusal, where 0.7.0 was right |
+| Restores, the catalog's files and forks | O8's fix could take writes from after the restore; O5's gave dropped events' records to others; L1's second fix misranked two declarations, and forgot the first | O8's is undone. O5's is narrowed. L1's is mended |
+
+**No tester has seen these last fixes.** Each passes the case that asked for it.
+
+Of 372 ordinary requests for rates, 0.7.0 refused 137 and the first fix 132. Two right answers are newly refused, which the target does not allow (R3). They were not counted again after the second fixes.
+`src/live_time` grew by 650 lines.
+
+### Open, beside the list's
+
+| Id | Bug | Expected failure |
+|---|---|---|
+| F1 | A friend follows two kinds of renumbering by 0.7.0 | Yes |
+| F2 | Untyped nulls in `set` round large integers | Yes |
+| F3 | Friends are refused after a sparse `raw` with drifting times, and after some reprocessings by 0.7.0. This is the price of E4 and E5 | The first only |
+| R1, R2 | A thinned place; one module's dead tagger | Yes |
+| R3 | Three right rates are refused; advice in a circle; Poisson's error in a long window with a `where` | No |
+| W2 | A watch misses a friend's run that was deleted and added again | Yes |
+| W3 | A bare `since` can be ambiguous; `why` with `shifts` is slow | No |
+| U6, U7 | A coarse float or wrong unit in a correction; units in `attrs` | All but the wrong unit |
+| O8, C2 | Late removals; C2's corner | Yes |
+| O5 | An heir that dropped events is refused | No: a test holds the refusal |
+| O11 | The brief false alarm after a restore | No |
+
+M8, M11, X6 to X8 and M10's open connections have no such test either.
+
+### Changed tests
+
+Second readers found these as strict as before, with the exceptions named.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `DeclaredGapsDoNotGrowABatchsCommit` | Leaves out volumes' records, with a lower limit | Those records now have no bound. Not yet mended |
+| `test_rates.py` | Long windows' errors | Was weaker, and now holds them exactly. That second change has had no reader |
+| `test_closure.py` | It had asserted E10 itself | As exact |
+| `test_comment_units.py`, `test_parted_histograms.py`, `test_null_acts_as_nan_in_any_type`, the reference's nulls | They follow the fixes | As strict. The reference lacks the new rule for `a \| b` |
+| Two tests that drop a record on purpose | They say `drop_columns` | As strict |
+| `retire` in `repair_test.cc`; `test_retired_keys.py`; `size_test.cc` | Asks for the disks first; shares a helper; holds repair back | As strict for their subjects |
+
+No fault test's limits, timing, workload or seed changed.
+
+### Tests that fail now and then
+
+**T1 was not found.** The seven shards of `asan/dataset_test` at `9a86685f` passed 17 of 17 runs, at loads of 130 to 550 on four cores; shard 4 ran twice. The refused tree had other tests in that shard, so the cause may be among those taken over.
+**T4:** `ACodedWriteThatNeedsASlowNode...` passed 262 times, sixteen at once on one core. A guess from reading: marking a node overdue also pings it, and a ping that takes over 12 ms makes it silent. The simulation's seed was not tried.
+A failing `./dev test` now ends with each failed test and its assertion. The tests of datasets that sleep were not rewritten.
+
+The whole run that began after the first hour got only as far as clang-tidy in 30 minutes, since it ran at the lowest priority at a load of 200 to 500. It was given up, and its stages were run singly on later commits.
+
+### Speed
+
+Start (release) `9a86685f`, candidate (main) `ec838137`. Three runs each, alternating, no warm-up, on 32 AMD EPYC cores of a shared host.
+
+    ./dev bench detectors --seed 8 --entries 1e7 --detectors harsh juno --rows standard live-time --searches 3
+    ./dev bench friends --seed 8 --seconds 4000 --turns 30
+    ./dev bench ingest --seed 8 --seconds 8
+    ./dev bench fetch --seed 8 --records 10000 --turns 3 --small-turns 10
+
+| Figure | Release | Main | Main / release, medians |
+|---|---|---|---|
+| Standard search, harsh, CPU ms | 12.6, 12.2, 10.4 | 18, 12.6, 11.8 | 1.03 |
+| Live time, harsh, CPU ms | 1018, 1277, 921 | 1451, 1314, 1156 | **1.29** |
+| Standard search, juno, CPU ms | 8.74, 9.93, 7.41 | missing, 7.26, 9.19 | 0.94 |
+| Live time, juno, CPU ms | 268, 265, 229 | missing, 311, 320 | **1.19** |
+| Friends: pairs, dense, CPU ms | 13.67, 10.79, 14.23 | 10.23, 8.92, 9.84 | **0.72** |
+| Friends: pairs, sparse, CPU ms | 12.19, 4.37, 3.79 | 4.90, 6.65, 4.12 | 1.12 |
+| Friends: singles, dense, CPU ms | 21.67, 22.59, 15.01 | 23.99, 14.50, 19.64 | 0.91 |
+| Friends: singles, sparse, CPU ms | 2.52, 2.54, 1.73 | 3.27, 1.89, 2.35 | 0.93 |
+| Friends: pairs, position, CPU ms | 2.80, 2.96, 2.53 | 3.67, 2.36, 2.88 | 1.03 |
+| Append, 90 MB/s, median ms | 81, 74.8, 60.7 | 80.5, 63.3, 66.1 | 0.88 |
+| Append, 90 MB/s, p99 ms | 146, 149, 142 | 147, 110, 138 | **0.95** |
+| Append, 100 kHz, median ms | 96.3, 99, 76.6 | 98.1, 88.9, 89.6 | 0.93 |
+| Append, 100 kHz, p99 ms | 166, 141, 118 | 135, 135, 121 | 0.96 |
+| Fetch 10,000 records, GB/s (higher is better) | 1.14, 1.20, 1.32 | 1.18, 1.31, 1.22 | 1.02 |
+| Fetch 40 records, median ms | 17.8, 17.2, 15 | 17.7, 15, 17.4 | 1.01 |
+| Fetch 40 records, p99 ms | 19.8, 21.6, 16.7 | 19.3, 17.6, 20.3 | 0.97 |
+
+Bold: main's median is outside the release's range.
+
+Main's first run printed no juno figures, so those ratios use two runs. The cause is unknown: the output filter dropped any error. Both commits miss the fetch target of 2 GB/s. Timings are noisy: whole runs took 117-183 s (release) and 144-235 s (main).
+The last fixes of live time, friends and watches came after that commit, and are not timed.
+
+### Leads left
+
+- `require_enough_without` counts dead nodes as staying. `seat_holders`, `parity_for` and the reserve count nodes, not machines. A node that can't join may be admitted again for ever, to spread the seats.
+- A running voter's log is never scrubbed. A lost voter whose etcd never stopped is not fenced.
+- `drain --wait` and `remove-node` ignore late writes in doubt. A restore makes retired founders voters. The reserve may refuse a `trim`.
+- A repeated try of a load whose version was freed is probably refused. `SharedRecords` keeps a count from during a write-off.
+- If most clocks are slow and a dataset has no agreed date yet, nothing bounds the error.
+- Plain Flight drops rows after `{"end": true}`. `events=result` goes by numbers alone after a renumbering. `corrow search f -o f` replaces a filtered result.
+- `where(c, bits | flags, b)` differs from `bits | flags` for a null. Parquet's `length_unit` is ignored. Runs below a later `# bad runs` count as good. 64 bins of `dt` in 1 µs are now refused.
+- `corrow watch --since` may lose pairs whose friend's values came after the stop. Shifting the newest run's times may make a watch repeat pairs.
+- Two taggers joined by `or`, of which one dies. Two `default`s over operations remain in `src/live_time`.
+- No test in the suite runs nodes of 0.7.0 beside these. Rows that resume on a gateway of the other release can mix both rules for nulls.
