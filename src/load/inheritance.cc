@@ -113,6 +113,7 @@ void Inheritance::fill_addresses(Table& events, const Table& saved) {
     nulls_ += nulls_in(events);
     prints_ += prints_of(events);
   }
+  addresses_of(events);  // Adding that column may move the others' values.
   const std::span<const Nanos> times = times_of(events);
   const std::span<const Nanos> stated = saved.columns.empty() ? times : saved.columns[0].values<Nanos>();
   if (!saved.columns.empty()) stated_.from = saved.find(kSavedTime) != nullptr ? kColumn : kBeforeSet;
