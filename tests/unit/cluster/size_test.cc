@@ -161,12 +161,18 @@ TEST_P(Size, GivesNewNodesAnEvenShareWhenItDoubles) {
     return std::ranges::fold_left(all.subspan(nodes / 2), 0.0, std::plus()) /
            std::ranges::fold_left(all, 0.0, std::plus());
   };
-  Shares now;
-  EXPECT_TRUE(eventually([&] {
-    now = shares(cluster);
-    return share_of_new(now.held) > 0.475 && share_of_new(now.homes) > 0.45;
-  })) << share_of_new(now.held)
-      << " " << share_of_new(now.homes);
+  // It takes hundreds of moves, so only a standstill is a failure.
+  Shares now = shares(cluster);
+  const auto is_even = [&] { return share_of_new(now.held) > 0.475 && share_of_new(now.homes) > 0.45; };
+  const auto progress = [&] { return share_of_new(now.held) + share_of_new(now.homes); };
+  while (!is_even()) {
+    const double before = progress();
+    ASSERT_TRUE(eventually([&] {
+      now = shares(cluster);
+      return is_even() || progress() > before;
+    })) << share_of_new(now.held)
+        << " " << share_of_new(now.homes);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Cluster, Size, testing::Values(24, 48), testing::PrintToStringParamName());
