@@ -115,6 +115,15 @@ A failing `./dev test` now ends with each failed test and its assertion. The tes
 
 The whole run that began after the first hour got only as far as clang-tidy in 30 minutes, since it ran at the lowest priority at a load of 200 to 500. It was given up, and its stages were run singly on later commits.
 
+The whole run on `25cc9bf7` **failed** in its C++ stage, for two causes:
+
+- Both sanitizers found a read of freed memory, made by the fix of E5. `Inheritance::fill_addresses` took a span of the times and then added the address column. A single row's bytes lie inside its column, and so moved.
+  No fixer had run a sanitizer, to spare the machine. The column is now added first, and the tests that failed are its tests.
+- `Size.GivesNewNodesAnEvenShareWhenItDoubles/48` had reached 0.462 of 0.475 after its 60 s under ASan. The release build passed 27 of 27, all in 9.3 to 9.8 s, and ASan 4 of 4 in 40 to 46 s, so it looks slow and not stuck.
+  It now waits while the shares grow, with the same targets. That change has had no second reader.
+
+There was no time for another whole run. Once, outside the suite, five nodes went from 0.7.0 to this release under load, with three going back on the way, and the records of both releases' clients showed no violation.
+
 ### Speed
 
 Start (release) `9a86685f`, candidate (main) `ec838137`. Three runs each, alternating, no warm-up, on 32 AMD EPYC cores of a shared host.
