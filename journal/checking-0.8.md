@@ -155,7 +155,15 @@ Start (release) `9a86685f`, candidate (main) `ec838137`. Three runs each, altern
 Bold: main's median is outside the release's range.
 
 Main's first run printed no juno figures, so those ratios use two runs. The cause is unknown: the output filter dropped any error. Both commits miss the fetch target of 2 GB/s. Timings are noisy: whole runs took 117-183 s (release) and 144-235 s (main).
-The last fixes of live time, friends and watches came after that commit, and are not timed.
+
+The first command ran again on `25cc9bf7`, which has the last fixes of live time. All five runs of each ended well.
+
+| CPU ms | Release | Main | Medians |
+|---|---|---|---|
+| Standard search, harsh | 9.25, 10.8, 12.5, 12.4, 14.3 | 9.54, 17.2, 11.6, 12.5, 10.7 | 0.94 |
+| Live time, harsh | 967, 921, 1073, 1044, 1125 | 1091, 1128, 1202, 1133, 1149 | **1.09** |
+| Standard search, juno | 6.37, 5.85, 6.44, 7.86, 7.29 | 8.02, 7.87, 8.16, 7.82, 11.3 | **1.25** |
+| Live time, juno | 218, 179, 225, 220, 245 | 286, 336, 322, 346, 322 | **1.46** |
 
 ### Leads left
 
