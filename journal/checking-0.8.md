@@ -110,7 +110,7 @@ No fault test's limits, timing, workload or seed changed.
 ### Tests that fail now and then
 
 **T1 was not found.** The seven shards of `asan/dataset_test` at `9a86685f` passed 17 of 17 runs, at loads of 130 to 550 on four cores; shard 4 ran twice. The refused tree had other tests in that shard, so the cause may be among those taken over.
-**T4:** `ACodedWriteThatNeedsASlowNode...` passed 262 times, sixteen at once on one core. A guess from reading: marking a node overdue also pings it, and a ping that takes over 12 ms makes it silent. The simulation's seed was not tried.
+**T4:** `ACodedWriteThatNeedsASlowNode...` passed 262 times, sixteen at once on one core. A guess from reading: marking a node overdue also pings it, and a ping that takes over 12 ms makes it silent.
 A failing `./dev test` now ends with each failed test and its assertion. The tests of datasets that sleep were not rewritten.
 
 The whole run that began after the first hour got only as far as clang-tidy in 30 minutes, since it ran at the lowest priority at a load of 200 to 500. It was given up, and its stages were run singly on later commits.
@@ -122,7 +122,13 @@ The whole run on `25cc9bf7` **failed** in its C++ stage, for two causes:
 - `Size.GivesNewNodesAnEvenShareWhenItDoubles/48` had reached 0.462 of 0.475 after its 60 s under ASan. The release build passed 27 of 27, all in 9.3 to 9.8 s, and ASan 4 of 4 in 40 to 46 s, so it looks slow and not stuck.
   It now waits while the shares grow, with the same targets. That change has had no second reader.
 
-There was no time for another whole run. Once, outside the suite, five nodes went from 0.7.0 to this release under load, with three going back on the way, and the records of both releases' clients showed no violation.
+The later stages were then started beside what was left of that run, which raised the load to 450. Seven of its eight sanitized shards of the simulation failed or timed out, nearly all in `SimulationOnSeveralDisks`.
+The failures that were read were calls that timed out and writes that outlasted the grace period, and no wrong answer. That is how T4 looked. Run once more unchanged, at a load of about 140, all eight passed.
+
+There was no time for another whole run. On `0c1d3dfb`, after which only text changed, these passed singly: the linters, the sanitized shards of datasets and the one of the cluster, 104 fault tests, 3,791 other Python tests and 35 timed ones.
+The demo, the older cases, and the list's cases but those of G3 and G5 passed on `8c2f7194`.
+
+Once, outside the suite, five nodes went from 0.7.0 to this release under load, with three going back on the way, and the records of both releases' clients showed no violation.
 
 ### Speed
 
