@@ -17,4 +17,4 @@ A longer election timeout for them was dropped on paper: they would be elected, 
 **Cost.** None for a start that works. From the third try on, a commit can be lost if more than two disks are old, which the first try would have kept.
 
 **Tests.** `test_a_member_that_cannot_vote_does_not_keep_the_others_from_starting`; `StartPlan.DoesNotRestOnABareQuorumTwice`; `StartPlan.NoQuorumWithoutACommitCanEverRun`, now over four tries.
-`test_five_voters_start_though_the_furthest_cannot_vote` is expected to fail.
+`test_the_voters_start_though_the_furthest_cannot_vote` is expected to fail for five voters. [Nine have no such gap](bug-cold-start-without-two.md).

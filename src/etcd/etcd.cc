@@ -24,6 +24,8 @@ constexpr Duration kLongestSettling = 30s;  // A node with a full disk, say, nev
 constexpr Duration kStatusTimeout = 500ms;
 constexpr Duration kLongestStatus = 5s;
 
+bool leads(const Report& report) { return report.leader() != 0 && report.leader() == report.member(); }
+
 }  // namespace
 
 struct Etcd::State {
@@ -55,7 +57,7 @@ struct Etcd::State {
   void supervise(const std::stop_token& stop) {
     const Report own = member.report();
     bool calm = true;
-    if (own.leader() != 0 && own.leader() == own.member()) {
+    if (leads(own)) {
       calm = !steward.step(own);
     } else if (own.leader() != 0) {
       starter.rest();
@@ -112,8 +114,19 @@ struct Etcd::State {
       return !own->learner() && leader != seats.end() &&
              std::ranges::contains(voters_following(leader->node()), options.self);
     }
-    return report.leaving() ||
-           std::cmp_greater_equal(std::ranges::count(seats, false, &Seat::learner), options.founders.size());
+    return report.leaving() || are_filled(seats);
+  }
+
+  bool are_filled(const std::vector<Seat>& seats) const {
+    const std::set<NodeId> voters(std::from_range, seats | std::views::filter(std::not_fn(&Seat::learner)) |
+                                                       std::views::transform(&Seat::node));
+    if (voters.size() < options.founders.size()) return false;
+    const auto is_content_leader = [&](const auto& voter) {
+      const Report& report = voter.second;
+      return leads(report) && report.seats_wanted() <= voters.size();
+    };
+    return voters.size() >= steward.wanted() ||
+           std::ranges::any_of(survey(transport, voters), is_content_leader);
   }
 
   google::protobuf::RepeatedField<NodeId> voters_following(NodeId leader) const {
@@ -195,6 +208,7 @@ Etcd::Etcd(EtcdOptions options, Transport& transport, const Directory& directory
     check(order.ParseFromString(request), "an order parses");
     Report report = state->member.obey(order);
     for (const NodeId voter : state->steward.voters_following()) report.add_voters_following(voter);
+    report.set_seats_wanted(state->steward.wanted());
     if (report.running()) state->start_supervising();
     return report.SerializeAsString();
   });
@@ -207,7 +221,7 @@ Etcd::Etcd(EtcdOptions options, Transport& transport, const Directory& directory
 Etcd::~Etcd() {
   state_->supervisor = {};
   const Report own = state_->member.report();
-  if (own.leader() != 0 && own.leader() == own.member()) state_->steward.hand_over(own.member());
+  if (leads(own)) state_->steward.hand_over(own.member());
 }
 
 relay::Store& Etcd::kv() { return state_->kv; }

@@ -1,6 +1,16 @@
 #include "etcd/spread.h"
 
+#include <ranges>
+
+#include "membership/machines.h"
+
 namespace corrow::etcd {
+
+size_t seats_wanted(size_t founders, std::span<const NodeAddress> eligible) {
+  const size_t machines = cluster::Machines(eligible).count(
+      {std::from_range, eligible | std::views::transform(&NodeAddress::id)});
+  return machines >= kMostSeats ? std::max(founders, kMostSeats) : founders;
+}
 
 Crowding crowding_of(NodeId node, const std::vector<Seat>& seats, const Directory& directory) {
   Crowding crowding;

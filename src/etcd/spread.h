@@ -1,10 +1,20 @@
 #pragma once
 
+#include <span>
+
 #include "base/directory.h"
 #include "etcd/quorum.h"
 
-// How the catalog's seats lie on machines and racks.
+// How many seats the catalog has, and how they lie on machines and racks.
 namespace corrow::etcd {
+
+// A commit is then on five disks, so one holder answers a cold start though two are absent and two are old.
+// That still holds while a seat moves.
+constexpr size_t kMostSeats = 9;
+static_assert(!needs_absent(kMostSeats - 1, 2, 0, failures_tolerated(kMostSeats)));
+
+// kMostSeats if the nodes that may vote have a machine for each. Otherwise as many as there were founders.
+size_t seats_wanted(size_t founders, std::span<const NodeAddress> eligible);
 
 // The other seats that fail together with a node. Machines matter most.
 struct Crowding {

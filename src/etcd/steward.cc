@@ -55,14 +55,15 @@ Steward::Steward(const EtcdOptions& options, const Directory& directory, Transpo
       starter_(starter),
       probe_(client, options.election_timeout),
       compactor_(options.history),
-      eligible_(directory.all()) {}
+      eligible_(directory.all()),
+      wanted_(seats_wanted(options.founders.size(), eligible_)) {}
 
 bool Steward::step(const Report& own) {
   if (following_at_.empty()) {
     seats_ = read_seats();
     leading_since_ = Clock::now();
   }
-  const bool wants_spares = !all_staying_ || seats_.size() < options_.founders.size();
+  const bool wants_spares = !all_staying_ || seats_.size() < wanted_;
   std::vector<NodeId> spares = candidates(wants_spares);
   const Reports reports = hear_from(spares);
 
@@ -91,8 +92,7 @@ bool Steward::step(const Report& own) {
     drop_spares(spares, [&](NodeId node) { return reports.at(node).leaving(); });
 
   const auto spreader = wants_spares || spares.empty() ? std::nullopt : std::optional(spares.front());
-  const auto change =
-      next_change(health, spares, options_.founders.size(), catch_up_time(own.bytes()), spreader);
+  const auto change = next_change(health, spares, wanted_, catch_up_time(own.bytes()), spreader);
   if (change && awaits_witnesses(own, following, reports)) return false;
   const bool admitting = change && change->kind == MemberChange::Kind::kAdmit;
   // A learner copies the leader's database.
@@ -252,7 +252,9 @@ void Steward::refresh_eligible() {
   } catch (const Error&) {
     return;  // Someone may be writing the list. The last good one holds.
   }
-  std::erase_if(eligible_, [this](const NodeAddress& node) { return !directory_.find(node.id); });
+  std::erase_if(eligible_,
+                [this](const NodeAddress& node) { return !directory_.find(node.id) || is_retired(node.id); });
+  wanted_ = seats_wanted(options_.founders.size(), eligible_);
 }
 
 // A few nodes without a seat: those that failed longest ago, then the least crowded. Unless `any`, only

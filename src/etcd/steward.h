@@ -30,6 +30,8 @@ class Steward {
   void set_down(NodeId node, bool down);
   // As of the last step; none while resting. Safe to call from any thread.
   std::set<NodeId> voters_following() const;
+  // The seats that it would fill. Safe to call from any thread.
+  size_t wanted() const { return wanted_; }
   // Passes the lead to another voter, which spares the catalog an election.
   void hand_over(uint64_t own_member) { hand_over_among(seats_, own_member); }
 
@@ -67,6 +69,7 @@ class Steward {
   RenewalProbe probe_;
   Compactor compactor_;
   std::vector<NodeAddress> eligible_;
+  std::atomic<size_t> wanted_;
   std::vector<Seat> seats_;                             // As of the last step.
   bool all_staying_ = false;                            // Every seat follows, and none is leaving.
   std::map<uint64_t, Clock::time_point> following_at_;  // By member.

@@ -47,21 +47,28 @@ def test_a_member_that_cannot_vote_does_not_keep_the_others_from_starting(make_c
     assert probes.committed(cluster) == {"only-on-four"}
 
 
-@pytest.mark.xfail(reason="it alone is sure to hold every commit, so the others wait for it", strict=False)
-def test_five_voters_start_though_the_furthest_cannot_vote(make_cluster, tmp_path):
-    cluster = make_cluster(5, election_timeout_seconds=2)
-    leader = cluster.nodes[probes.catalog(cluster)["leader"]]
-    others = [node.id for node in cluster.nodes if node is not leader]
-    with cluster.connect(timeout=1) as db, db.through(leader.id) as gateway:
-        gateway.add_user("saved")
+NEEDED = pytest.mark.xfail(reason="it alone is sure to hold every commit", strict=False)
+
+
+@pytest.mark.parametrize(("nodes", "useless"), [pytest.param(5, 1, marks=NEEDED), (9, 2)])
+def test_the_voters_start_though_the_furthest_cannot_vote(make_cluster, tmp_path, nodes, useless):
+    cluster = make_cluster(nodes, election_timeout_seconds=2)
+    catalog = probes.catalog(cluster)
+    furthest = sorted(catalog["voters"], key=lambda node: node != catalog["leader"])[:useless]
+    others = set(range(nodes)) - set(furthest)
+    probes.commit(cluster, "saved")
+    with cluster.connect(timeout=1) as db, db.through(catalog["leader"]) as gateway:
         probes.kill(cluster, others)
         with suppress(RetryableError):
-            gateway.add_user("only-in-the-leaders-log")
+            gateway.add_user("only-in-their-logs")
     probes.kill(cluster)
 
-    probes.start_with_a_useless_member(leader, tmp_path)
+    for node in furthest:
+        (tmp_path / str(node)).mkdir()
+        probes.start_with_a_useless_member(cluster.nodes[node], tmp_path / str(node))
     probes.start(cluster, others)
-    assert not probes.refuses_to_answer(cluster, seconds=45)
+    probes.wait_for(cluster, lambda status: status["quorum"])
+    assert "saved" in probes.committed(cluster)
 
 
 def test_commits_that_only_the_logs_hold_survive_a_power_cut(make_cluster):
@@ -235,3 +242,33 @@ def test_a_member_whose_database_has_rotted_is_replaced(make_cluster):
     cluster.start()
     assert probes.committed(cluster) == {"spelt-right", "later"}
     probes.wait_for(cluster, lambda s: "ordered to JOIN" in node.log.read_text() and len(s["voters"]) == 5)
+
+
+def nine_with_a_commit_on_a_bare_quorum(make_cluster, founders=9, old_disks=0):
+    """After the power cut. Also returns the holders of the commit, of which the first have old disks."""
+    cluster = make_cluster(founders, cores=1, cache_bytes=32 << 20)
+    cluster.configure(9)
+    cluster.start()
+    probes.wait_for(cluster, lambda status: len(status["following"]) == 9)
+    behind, holders = range(4), range(4, 9)
+    for node in holders[:old_disks]:
+        probes.keep_disk(cluster.nodes[node])
+    probes.kill(cluster, behind)
+    probes.commit(cluster, "last")
+    probes.kill(cluster)
+    for node in holders[:old_disks]:
+        probes.put_back_disk(cluster.nodes[node])
+    return cluster, holders
+
+
+@pytest.mark.parametrize(("founders", "old_disks"), [(9, 0), (9, 2), (5, 0)])
+def test_nine_machines_start_without_any_two(make_cluster, founders, old_disks):
+    cluster, holders = nine_with_a_commit_on_a_bare_quorum(make_cluster, founders, old_disks)
+    probes.start(cluster, set(range(9)) - set(holders[-2:]))
+    probes.wait_for(cluster, lambda status: status["quorum"])
+    probes.commit(cluster, "after")
+    assert probes.committed(cluster) == {"last", "after"}
+
+    cluster.start()
+    probes.wait_for_voters(cluster, range(9))
+    assert probes.committed(cluster) == {"last", "after"}

@@ -12,7 +12,7 @@ import pytest
 from tests.catalog import probes
 from tests.waiting import eventually
 
-VOTERS = 7
+VOTERS = 9
 SMALL = {"cores": 1, "cache_bytes": 32 << 20}
 METRICS = {
     "commits": r'grpc_server_started_total\{grpc_method="Txn".*\}',
@@ -56,18 +56,18 @@ def cost_of_a_start(cluster):
 
 
 def test_a_start_costs_etcd_no_more_in_a_larger_cluster(make_cluster):
-    small, large = (cost_of_a_start(make_cluster(nodes, **SMALL)) for nodes in (12, 36))
+    small, large = (cost_of_a_start(make_cluster(nodes, **SMALL)) for nodes in (14, 38))
     for name in METRICS:
         assert 0 < large[name] < 1.5 * small[name], (name, small, large)
 
 
 @pytest.mark.parametrize("fault", ["pause", "kill"])
 def test_a_node_is_current_at_once_when_its_first_two_relays_fail(make_cluster, fault):
-    cluster = make_cluster(11, **SMALL)
+    cluster = make_cluster(13, **SMALL)
     probes.wait_for_voters(cluster, range(VOTERS))
-    with cluster.connect() as db, db.through(10) as far, db.through(0) as voter:
+    with cluster.connect() as db, db.through(12) as far, db.through(0) as voter:
         far.add_user("before")
-        for relay in 10 % VOTERS, 11 % VOTERS:
+        for relay in 12 % VOTERS, 13 % VOTERS:
             getattr(cluster.nodes[relay], fault)()
         names, until = {"admin", "before"}, time.monotonic() + 8  # By then they have lost their seats.
         while time.monotonic() < until:
@@ -79,7 +79,7 @@ def test_a_node_is_current_at_once_when_its_first_two_relays_fail(make_cluster, 
 
 @pytest.mark.timed
 def test_reads_wait_for_no_election(make_cluster):
-    cluster = make_cluster(9, election_timeout_seconds=3, **SMALL)
+    cluster = make_cluster(11, election_timeout_seconds=3, **SMALL)
     probes.wait_for_voters(cluster, range(VOTERS))
     with cluster.connect() as db:
 
@@ -97,6 +97,6 @@ def test_reads_wait_for_no_election(make_cluster):
         for node in paused:
             cluster.nodes[node].pause()
         start = time.monotonic()
-        for node in set(range(9)) - paused:
+        for node in set(range(11)) - paused:
             assert "last" in gateways[node].users()
         assert time.monotonic() - start < 2.5

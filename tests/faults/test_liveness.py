@@ -13,18 +13,19 @@ from .machines import faulty_cluster
 from .network import processes
 
 DOWN_AFTER = 4
+STEADY, VICTIM = 9, 10  # The last two nodes, which have no votes.
 
 
 @pytest.fixture
 def machines(tmp_path):
-    with faulty_cluster(tmp_path / "cluster", 9, down_after_seconds=DOWN_AFTER) as started:
+    with faulty_cluster(tmp_path / "cluster", VICTIM + 1, down_after_seconds=DOWN_AFTER) as started:
         yield started
 
 
 @pytest.fixture
 def db(machines):
     """Through a node that has no vote, and no fault."""
-    with machines.cluster.connect() as connected, connected.through(7) as steady:
+    with machines.cluster.connect() as connected, connected.through(STEADY) as steady:
         yield steady
 
 
@@ -62,30 +63,32 @@ def test_a_stalled_catalog_and_an_election_mark_nobody_down_and_commit_nothing(m
 
 
 def test_a_dead_node_goes_down_during_repeated_elections(machines, db):
-    machines.cut_power([machines[8]])
+    machines.cut_power([machines[VICTIM]])
     leaders = set()
     for status in statuses(db, 2 * DOWN_AFTER - 1.5):
         leaders.add(status["catalog"]["leader"])
         stall_etcd(machines, [status["catalog"]["leader"]], 1.5)
-    assert down_in(db.status(counters=False)) == {8}
+    assert down_in(db.status(counters=False)) == {VICTIM}
     assert len(leaders - {None}) > 1
 
 
 @pytest.mark.parametrize("inbound", [True, False])
 def test_a_node_whose_peer_traffic_is_dropped_stays_down_alone_until_that_ends(machines, db, inbound):
-    links = [(other, 8) if inbound else (8, other) for other in others(machines, machines[8])]
+    links = [(other, VICTIM) if inbound else (VICTIM, other) for other in others(machines, machines[VICTIM])]
     before = db.status(counters=False)["catalog"]["revision"]
     with machines.network.no_connections(links, ["peer_port"]):
         assert any(map(down_in, statuses(db, 2 * DOWN_AFTER)))
-        assert all(down_in(status) == {8} for status in statuses(db, DOWN_AFTER))
+        assert all(down_in(status) == {VICTIM} for status in statuses(db, DOWN_AFTER))
     machines.recover()
     assert db.status(counters=False)["catalog"]["revision"] == before + 2
 
 
 def test_nodes_that_are_not_back_after_a_power_cut_are_never_up(machines, db):
     machines.cut_power(machines)
-    with machines.network.no_connections([(other, 8) for other in range(8)]):  # It does not even refuse.
-        for machine in machines[:8]:
+    with machines.network.no_connections(
+        [(other, VICTIM) for other in range(VICTIM)]
+    ):  # It does not even refuse.
+        for machine in machines[:VICTIM]:
             machine.start()
         first = next(status for status in statuses(db, 120) if "nodes" in status)
-    assert 8 in down_in(first)
+    assert VICTIM in down_in(first)

@@ -1,4 +1,4 @@
-"""The other schedules have seven nodes, which all vote. Here five more reach the catalog through them."""
+"""The other schedules have seven nodes, which all vote. Here three reach the catalog through nine others."""
 
 from . import schedule
 from .test_destroyed import assert_none

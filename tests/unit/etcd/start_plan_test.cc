@@ -264,7 +264,7 @@ TEST(StartPlan, NoQuorumWithoutACommitCanEverRun) {
   std::mt19937 random(1);
   int plans = 0;
   for (int trial = 0; trial < 50'000; ++trial) {
-    const size_t count = 4 + random() % 4;
+    const size_t count = 4 + random() % 6;
     std::vector<uint64_t> disks(count);
     for (size_t i = 0; i < count; ++i)
       disks[i] = i < quorum(count) ? kCommit + random() % 3 : 1 + random() % 9;
@@ -278,6 +278,7 @@ TEST(StartPlan, NoQuorumWithoutACommitCanEverRun) {
 
     Reports reports = logs(heard);
     const auto plan = plan_start(kSeven, reports);
+    ASSERT_TRUE(plan || count < 9) << std::format("disks {}, heard {}", disks, heard);
     if (!plan) continue;
     ++plans;
     std::set<NodeId> nodes = plan->nodes;
