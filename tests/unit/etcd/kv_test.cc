@@ -223,6 +223,20 @@ TEST(Members, AFullCatalogTakesCommitsAgainOnceItHasRoom) {
   EXPECT_TRUE(eventually([&] { return !fault_of([&] { kv.commit({}, {{"big", "small"}}); }); }));
 }
 
+TEST(Members, AFullCatalogRefusesCommitsThatComeTogether) {
+  TestMembers members(1, 1, {.quota_bytes = 4 << 20});
+  ASSERT_TRUE(members.settles_on(0, {0}));
+  const std::vector<Kv::Change> first{{"a", Bytes(1 << 18, 'x')}}, second{{"b", Bytes(1 << 18, 'x')}};
+  const std::vector<relay::Store::Commit> commits{{{}, first}, {{}, second}};
+  EXPECT_THAT(
+      [&] {
+        while (members[0].status()["bytes"] <= members.options.quota_bytes)
+          members[0].kv().commit_each(commits);
+        members[0].kv().commit_each(commits);
+      },
+      testing::ThrowsMessage<Error>(testing::HasSubstr("the catalog is full")));
+}
+
 TEST(Members, AFullCatalogCanBeReadAfterAPowerCut) {
   TestMembers members(1, 1);
   ASSERT_TRUE(members.settles_on(0, {0}));
