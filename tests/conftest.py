@@ -37,6 +37,14 @@ def pytest_collection_modifyitems(items):
     items.sort(key=lambda item: "cluster" in item.fixturenames)
 
 
+@pytest.fixture(autouse=True)
+def host_names(monkeypatch):
+    """Stands in for the name server, which no test may ask."""
+    addresses = {"localhost": "127.0.0.1"}
+    monkeypatch.setattr("corrow.deploy.hosts.gethostbyname", lambda name: addresses.get(name, name))
+    return addresses
+
+
 @contextmanager
 def running_cluster(folder, nodes, settings, disks=None):
     """Ends the nodes whatever happens. Their data is deleted, and their logs stay."""

@@ -78,8 +78,22 @@ def test_votes_that_gathered_on_one_machine_spread_again(tmp_path):
         assert probes.committed(cluster) == {"without-two-machines"}
 
 
-@pytest.mark.xfail(reason="machines are told apart by their names", raises=AssertionError, strict=True)
 def test_init_takes_no_second_name_for_a_fifth_machine(tmp_path):
     hosts = ["localhost:7500", *(f"127.0.0.{machine}" for machine in range(1, 5))]
     (tmp_path / "hosts").write_text("\n".join(hosts))
     assert cli.run(["init", str(tmp_path / "site"), str(tmp_path / "hosts")]) == 2
+
+
+def test_init_adds_no_machine_again_under_another_name(tmp_path, capsys, host_names):
+    def init(*lines):
+        (tmp_path / "hosts").write_text("\n".join(lines))
+        return cli.run(["init", str(tmp_path / "site"), str(tmp_path / "hosts")])
+
+    host_names.update({"a": "192.0.2.1", "a.example": "192.0.2.1", "f": "192.0.2.6"})
+    assert init(*"abcde") == 0
+    for alias in "a.example", "192.0.2.1":
+        assert init(f"{alias}:7500") == 2
+        assert "call that machine a " in capsys.readouterr().err
+    assert init("a:7500", "f") == 0
+    host_names["b"] = "192.0.2.1"  # What is already listed does not stand in the way.
+    assert init("g") == 0

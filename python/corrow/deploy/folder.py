@@ -11,7 +11,7 @@ from typing import Any
 
 from corrow.atomic import PRIVATE, write_text
 from corrow.config import Config, new_token
-from corrow.deploy.hosts import PORTS, Host
+from corrow.deploy.hosts import PORTS, Host, check_names
 from corrow.deploy.settings import check_settings
 from corrow.errors import InputError
 from corrow.text_files import read_toml, write_toml
@@ -47,6 +47,7 @@ class ClusterFolder:
         everyone = old + [host for host in hosts if host.address not in addresses]
         check_size(len(everyone))
         _check_ports(everyone)
+        check_names(old, everyone[len(old) :])
         _check_machines(everyone, everyone[len(old) :])
         model = read_toml(self.node_folder(0) / "node.toml") if old else {"settings": {}}
         if metrics_port is None and len(everyone) > len(old) and model.get("metrics"):

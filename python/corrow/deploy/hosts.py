@@ -2,7 +2,10 @@
 
 import os
 import re
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
+from socket import gethostbyname
 
 from corrow.atomic import PathLike
 from corrow.errors import InputError
@@ -51,3 +54,27 @@ def read_hosts(path: PathLike) -> list[Host]:
             raise InputError(f"{path}, line {number}: {host.port} can't be the first of {len(PORTS)} ports")
         hosts.append(host)
     return hosts
+
+
+def check_names(old: Sequence[Host], added: Sequence[Host]) -> None:
+    """Machines are told apart by their names, so a new name must lead elsewhere than all the others."""
+    known = {host.name for host in old}
+    names = list(dict.fromkeys(host.name for host in [*old, *added]))
+    if known.issuperset(names):
+        return
+    firsts: dict[str, str] = {}
+    with ThreadPoolExecutor() as pool:
+        for name, address in zip(names, pool.map(_resolved, names), strict=True):
+            if (first := firsts.setdefault(address, name)) != name and name not in known:
+                raise InputError(
+                    f"{first} and {name} are both {address}, so their nodes would fail together; "
+                    f"call that machine {first} on every line"
+                )
+
+
+def _resolved(name: str) -> str:
+    """A name may resolve only on the cluster's own network."""
+    try:
+        return gethostbyname(name)
+    except (OSError, UnicodeError):
+        return name
