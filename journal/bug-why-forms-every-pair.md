@@ -11,6 +11,6 @@ Ending a page at a prompt's first partner would have spared the plans, but a con
 
 **Cost.** A small plan for each stage and piece, on each page that has an open prompt.
 
-**Left.** With `shifts` a window is not cut into pieces, so a prompt with no partner meets all of it.
+**With `shifts`** (W3) the window was at first left whole, since a piece of it need not hold the first partner. Each piece now takes all shifts up to some time from the prompt, and a partner beyond that time is left to the next.
 
 **Test.** `test_a_wide_window_costs_little_more_than_its_search`. Its calls took 320 s of CPU in 0.7.0, and must take under 6. The drawn test of reasons holds the answers.

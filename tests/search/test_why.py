@@ -230,13 +230,15 @@ def test_the_scope_is_the_reason_in_a_run_that_could_not_be_searched(cluster, db
     assert snapshot.search(**pairs).compare(snapshot.search(**search)).lost["clause"].to_pylist() == ["runs"]
 
 
-def test_a_wide_window_costs_little_more_than_its_search(make_cluster):
+@pytest.mark.parametrize("shifts", [None, ["1 s", "3 s"]])
+def test_a_wide_window_costs_little_more_than_its_search(make_cluster, shifts):
     cluster, rng, rows = make_cluster(), np.random.default_rng(0), np.arange(500_000)
     columns = {"energy": rng.uniform(0, 10, len(rows)), "psd": rng.random(len(rows))}
     snapshot = cluster.connect().load(
         {"time": T0 + rows * 1000 * US, "run": rows * 0, "event": rows} | columns
     )
     search = {"prompt": "energy > 9.98", "delayed": "energy < 0.001", "window": ["0 ns", "200 s"]}
+    search |= {"shifts": shifts}
     start = cpu_seconds(cluster)
     wide, tight = (snapshot.search(**search, where=f"prompt.psd < {limit}") for limit in (1, 0.5))
     searched = cpu_seconds(cluster)

@@ -11,6 +11,7 @@
 #include "search/spec/cut_parts.h"
 #include "search/spec/entry.h"
 #include "search/spec/scope.h"
+#include "search/spec/shifts.h"
 
 namespace corrow {
 namespace {
@@ -219,6 +220,14 @@ std::vector<EventId> prompts_at(const Answers& answers, size_t first, size_t end
   return {std::from_range, prompts};
 }
 
+// Where partners are sought at one time.
+struct Piece {
+  std::optional<Offsets> window;
+  std::shared_ptr<const Shifts> shifts;
+  // From the prompt. A partner beyond it need not be the first, and is left to a later piece.
+  std::optional<Nanos> whole_until;
+};
+
 // A stage, as it is run.
 struct Trial {
   Trial(SearchRequest request, std::shared_ptr<const Timeline> timeline, const Plan& whole,
@@ -238,11 +247,15 @@ struct Trial {
 // Moves on the answers of one page by what a trial finds.
 class Examiner : public Output {
  public:
-  Examiner(const Trial& trial, const Asked& asked, Answers& answers)
-      : trial_(trial), asked_(asked), answers_(answers) {}
+  Examiner(const Trial& trial, const Piece& piece, const Asked& asked, Answers& answers)
+      : trial_(trial), piece_(piece), asked_(asked), answers_(answers) {}
 
   void add(const Tuples& found, Page& /*page*/) const override {
-    Tuples left = found.take(all_below(found.size()));
+    Tuples left = found.take(indices_where(found.size(), [&](uint32_t row) {
+      return !piece_.whole_until ||
+             found[Subject::kDelayed].stored_times()[row] - found[Subject::kPrompt].times()[row] <=
+                 *piece_.whole_until;
+    }));
     for (const auto& [index, test] : std::views::enumerate(trial_.tests)) {
       const std::optional<expr::Program>& cut = trial_.cuts[index];
       if (left.size() == 0) return;
@@ -284,19 +297,34 @@ class Examiner : public Output {
   }
 
   const Trial& trial_;
+  const Piece& piece_;
   const Asked& asked_;
   Answers& answers_;
 };
 
-// With shifts, the first piece need not hold the first partner.
-std::vector<std::optional<Offsets>> pieces_of_window(const SearchSpec& search, Nanos mean_gap) {
-  if (!search.window || search.shifts) return {search.window};
+std::vector<Piece> pieces_of_window(const SearchSpec& search, Nanos mean_gap) {
+  if (!search.window) return {{}};
   const auto [low, high] = *search.window;
-  std::vector<std::optional<Offsets>> pieces;
+  std::vector<Piece> pieces;
   Nanos from = low;
   for (Nanos length = mean_gap; length < (high - low) / kGrowth; from = low + length + 1)
-    pieces.emplace_back(Offsets{from, low + (length *= kGrowth)});
-  pieces.emplace_back(Offsets{from, high});
+    pieces.push_back({Offsets{from, low + (length *= kGrowth)}});
+  pieces.push_back({Offsets{from, high}});
+  return pieces;
+}
+
+// The windows of several shifts may overlap, so each piece starts afresh, and takes in more of them.
+std::vector<Piece> pieces_of_shifts(const SearchSpec& search, Nanos mean_gap) {
+  const auto [low, high] = *search.window;
+  const std::vector<Nanos>& all = search.shifts->all();
+  std::vector<Piece> pieces;
+  for (Nanos length = mean_gap; length < (high - low + all.back() - all.front()) / kGrowth;) {
+    length *= kGrowth;
+    const Json some = std::vector(all.begin(), std::ranges::upper_bound(all, all.front() + length));
+    pieces.push_back({Offsets{low, std::min(high, low + length)},
+                      std::make_shared<const Shifts>(SpecEntry(some, "shifts")), all.front() + low + length});
+  }
+  pieces.push_back({search.window, search.shifts});
   return pieces;
 }
 
@@ -352,11 +380,12 @@ class Why : public Output {
     PageReads reads(outer.cache(), timeline, timeline.segments[timeline.segment_of(rows.from.prompt)]);
     Reader with_friends(*whole_, reads, outer.limits());
     Answers answers;
-    auto examine = [&](const Stage& stage, std::vector<EventId> prompts, std::optional<Offsets> window) {
+    auto examine = [&](const Stage& stage, std::vector<EventId> prompts, const Piece& piece) {
       if (prompts.empty()) return;
       SearchRequest request{.search = stage.search, .skims = false, .level = whole_->request.level};
       request.search.events = std::move(prompts);
-      request.search.window = window;
+      request.search.window = piece.window;
+      request.search.shifts = piece.shifts;
       // An event out of scope may lack what the search needs.
       const bool is_in_scope = &stage != &steps_.of_scope;
       if (is_in_scope) request.needs = whole_->needs;
@@ -365,7 +394,7 @@ class Why : public Output {
       PageLimits endless = outer.limits();
       endless.until = Clock::time_point::max();
       Reader reader(trial.plan, source);
-      const Examiner examiner(trial, asked_, answers);
+      const Examiner examiner(trial, piece, asked_, answers);
       for (std::optional from = rows.from; from;)
         from = examiner.run({*from, rows.end}, endless, reader).resume;
     };
@@ -377,7 +406,8 @@ class Why : public Output {
     const Nanos mean_gap = std::min<expr::Wide>(
         (expr::Wide{segment.last_time} - segment.first_time) / segment.rows + 1, kMaxOffset);
     for (const Stage& stage : steps_.of_pairs | std::views::reverse)
-      for (const std::optional<Offsets>& piece : pieces_of_window(stage.search, mean_gap))
+      for (const Piece& piece :
+           (stage.search.shifts ? pieces_of_shifts : pieces_of_window)(stage.search, mean_gap))
         examine(stage, prompts_at(answers, steps_.of_prompts.end, stage.end), piece);
     return answers;
   }
