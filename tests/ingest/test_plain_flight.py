@@ -186,3 +186,15 @@ def test_a_removed_users_upload_is_not_saved(cluster, db):
         writer.done_writing()
         answers.read()
     assert db.load(events).written[0]["changed"]
+
+
+def test_rows_after_the_end_marker_fail_the_call(cluster, dataset):
+    rows = pa.table({"time": [1_700_000_000 * 10**9], "run": [1], "event": [0]})
+    writer, _ = begin_upload(Config.read(cluster.config), {"op": "load", "dataset": dataset}, rows.schema)
+    with (
+        pytest.raises(flight.FlightServerError, match="The answer is for the 1 before"),
+        writer,
+    ):
+        for _ in range(2):
+            writer.write_table(rows)
+            writer.write_metadata(pa.py_buffer(b'{"end": true}'))
