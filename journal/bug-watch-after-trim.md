@@ -33,6 +33,6 @@ Its tester found both.
 **W2.** With a growing friend, a value that no cut reads made a good pair void, and it came twice. Comparing pairs without the friends' own columns was tried, and the drawn test failed:
 the results then no longer add up to the search on the final snapshot, whose row has that value. So this stays, with its warning.
 A backfill of an old run searched all that had ever been watched; runs that ended before the watch began are now left out. So a veto that looks back into such a run does not see its new values.
-**Still open:** a friend's run that is deleted and added again between two looks can get the same version number, and its new pairs are missed, as in 0.7.0.
+[Mended later](bug-watch-misses-changes.md), with that: a friend's run that is deleted and added again between two looks can get the same version number, and its new pairs are missed, as in 0.7.0.
 
 The tests are in `tests/friends/test_watching.py`.

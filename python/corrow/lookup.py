@@ -22,6 +22,7 @@ _EVENTS_PER_SEARCH = 200_000
 _MOST_NAMED = 3
 _FARTHEST = 2**59  # Nanoseconds between a table's time and the snapshot's, beyond which all are alike.
 _TRUST = "If the numbers are right, say trust_numbers=True (--trust-numbers)"
+_PICK = "Or pick them by `times`. If the numbers are right, give them as a list of [run, event]"
 _IF_JOINED = (
     "If the table was joined from the results of several snapshots, fetch each by itself, "
     "or name one that has all its events with --snapshot or Snapshot.fetch"
@@ -44,8 +45,7 @@ class Lookup:
             return self._found([])
         earlier = self._with_times(wanted.earlier, times=[members.overlapping(own, reach)])
         windows = members.windows(own, earlier["time"].to_numpy(), reach)
-        starts = range(0, len(windows), _WINDOWS_PER_SEARCH)
-        found = self._found({"times": windows[start : start + _WINDOWS_PER_SEARCH]} for start in starts)
+        found = self._within(windows)
         if "time" in wanted.own.column_names:
             self._refuse_strangers(wanted.own, found)
         return found
@@ -66,8 +66,24 @@ class Lookup:
             self.refuse_rounded(named.filter(~timed))
         found = self._located(members.distinct(named.select(["run", "event"])))
         if timed.any():
-            self._refuse_renumbered(named.filter(timed), members.take(found, places[timed]))
+            self._refuse_renumbered(named.filter(timed), members.take(found, places[timed]), _TRUST)
         return found
+
+    def refuse_renumbered_picks(self, events: pa.Table) -> None:
+        """As `verified`, for a search's `events`, which skips those that the snapshot lacks."""
+        events = members.distinct(events.filter(events["time"].is_valid()))
+        found = members.distinct(self._found(_picks(events)))
+        missing = members.distinct(events, but_not=found)
+        self._refuse_renumbered(members.distinct(events, but_not=missing), found, _PICK)
+        times = missing["time"].to_numpy()
+        stored = self._within(members.windows(times, times[:0], (0, 0)))
+        if len(others := members.distinct(stored, but_not=found)):
+            other = others.slice(0, 1).to_pylist()[0]
+            raise InputError(
+                f"the table's events may have other numbers in snapshot {self._snapshot_id}: it lacks the "
+                f"one at {other['time']} ns, but has run {other['run']}, event {other['event']} there. "
+                f"Name the snapshot that the table came from. {_PICK}"
+            )
 
     def confirmed(self, parts: Sequence[pa.Table]) -> pa.Table:
         """Each of their events once, with its time and address here. Fails if a table gives it others."""
@@ -169,7 +185,7 @@ class Lookup:
                 f"{self._snapshot_id}. {_IF_JOINED}"
             )
 
-    def _refuse_renumbered(self, named: pa.Table, found: pa.Table) -> None:
+    def _refuse_renumbered(self, named: pa.Table, found: pa.Table, advice: str) -> None:
         """A reprocessing may correct times, or replace records. But it may number the events afresh too.
 
         So an event is the one meant if it has the same record, or else if no other is nearer to the time.
@@ -194,16 +210,16 @@ class Lookup:
                 for batch in batches:
                     rivals += np.diff(np.searchsorted(batch[0].to_numpy(), windows))[:, 0]
                     if (rivals > 0).any():
-                        raise self._renumbered(named, found, int(rows[np.argmax(rivals > 0)]))
+                        raise self._renumbered(named, found, int(rows[np.argmax(rivals > 0)]), advice)
 
-    def _renumbered(self, named: pa.Table, found: pa.Table, row: int) -> InputError:
+    def _renumbered(self, named: pa.Table, found: pa.Table, row: int, advice: str) -> InputError:
         meant, there = named.slice(row, 1).to_pylist()[0], found["time"][row].as_py()
         how = "has another record" if there == meant["time"] else f"is at {there} ns"
         return InputError(
             f"the table's numbers may be those of other events in snapshot {self._snapshot_id}: run "
             f"{meant['run']}, event {meant['event']} was at {meant['time']} ns, but there it {how}, "
             "and another event fits that time as well or better. "
-            f"Name the snapshot that the table came from. {_TRUST}"
+            f"Name the snapshot that the table came from. {advice}"
         )
 
     def _times(self, events: pa.Table) -> NDArray[np.int64]:
@@ -224,6 +240,10 @@ class Lookup:
         if len(found) < len(distinct):
             raise self._lacking(members.distinct(distinct, but_not=found), len(distinct))
         return found
+
+    def _within(self, windows: NDArray[np.int64]) -> pa.Table:
+        starts = range(0, len(windows), _WINDOWS_PER_SEARCH)
+        return self._found({"times": windows[start : start + _WINDOWS_PER_SEARCH]} for start in starts)
 
     def _found(self, scopes: Iterable[Json]) -> pa.Table:
         columns = {"columns": [f"prompt_{name}" for name in EVENTS.names]}

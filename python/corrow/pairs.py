@@ -14,6 +14,7 @@ from corrow.connection import Connection
 from corrow.copies import copied
 from corrow.errors import InputError
 from corrow.extras import require
+from corrow.marks import Given, Mark
 from corrow.origin import ORIGIN_KEY, Origin
 from corrow.times import Around
 from corrow.wire import Json
@@ -63,8 +64,9 @@ class Pairs:
         self.table = table.replace_schema_metadata({ORIGIN_KEY: origin.to_json()})
         self.origin = origin
         self.members = origin.members
+        given = Given(origin.dataset, origin.snapshot, origin.search.get("friends") or ())
         # Later appends can't change the pairs whose prompt is before it.
-        self.final_until = origin.final_until
+        self.final_until = None if origin.final_until is None else Mark.at(origin.final_until, given)
         self.report = report  # As docs/protocol.md describes it; empty if read from a file.
         self._connect = connect if isinstance(connect, _Opener) else _Opener(connect)
 
@@ -172,7 +174,7 @@ class Pairs:
             empty = replace(origin, numbers=seal.BROKEN)
             origin = seal.sealed(empty, rows) if seal.is_intact(origin, self.table) else empty
         chosen = type(self)(rows, origin, self.report, self._connect)
-        chosen._saved_earlier = earlier
+        chosen._saved_earlier, chosen.final_until = earlier, self.final_until
         return chosen
 
     def _names_its_events(self) -> bool:

@@ -2,14 +2,19 @@
 
 import os
 from collections.abc import Mapping
+from contextlib import suppress
 from typing import Any
 
 import pyarrow as pa
 
+from corrow.changes import changed_runs, revision_of
+from corrow.connection import Connection
+from corrow.errors import InputError
+from corrow.saved import origin_of
 from corrow.wire import Json
 
 
-def with_numbers(search: Json) -> Json:
+def with_numbers(db: Connection, snapshot_id: str, search: Json) -> Json:
     """The same search. If its `events` is a table, a result or a file, they become numbers by run."""
     events = search.get("events")
     if isinstance(getattr(events, "table", None), pa.Table):
@@ -18,13 +23,34 @@ def with_numbers(search: Json) -> Json:
         return search
     import numpy as np
 
-    from corrow import event_numbers
     from corrow.members import distinct
 
-    named = distinct(pa.concat_tables(event_numbers.read(events)))
+    named = distinct(pa.concat_tables(members_of(db, snapshot_id, events)))
     runs, firsts = np.unique(named["run"].to_numpy(), return_index=True)
     numbers = np.split(named["event"].to_numpy(), firsts[1:])
     return search | {"events": {str(run): own.tolist() for run, own in zip(runs, numbers, strict=False)}}
+
+
+def members_of(db: Connection, snapshot_id: str, events: Any) -> list[pa.Table]:
+    """As `event_numbers.read`. Fails if the table's numbers are other events' in this snapshot."""
+    import pyarrow.compute as pc
+
+    from corrow import event_numbers
+    from corrow.lookup import Lookup
+
+    members, origin = event_numbers.read(events), origin_of(events)
+    own_id = origin.snapshot if origin and origin.dataset == db.dataset else None
+    doubtful = pa.concat_tables(members)
+    with suppress(InputError):  # Its own snapshot is the later one, and has expired.
+        earlier, later = sorted([own_id or "0", snapshot_id], key=revision_of)
+        changed = changed_runs(db, db.dataset, revision_of(earlier), later)
+        runs = pa.array([run["run"] for run in changed if run["renumbered"]], pa.uint32())
+        doubtful = doubtful.filter(pc.is_in(doubtful["run"], runs))
+    if len(doubtful):
+        with suppress(InputError):
+            doubtful = Lookup(lambda: db, own_id).verified(doubtful) if own_id else doubtful
+        Lookup(lambda: db, snapshot_id).refuse_renumbered_picks(doubtful)
+    return members
 
 
 def _is_table(events: Any) -> bool:

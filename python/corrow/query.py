@@ -27,7 +27,7 @@ class Query:
     def __init__(
         self, db: Connection, snapshot_id: str, search: Json, output: str = "rows", **options: object
     ) -> None:
-        search = picks.with_numbers(friends.pinned(db, search))
+        search = picks.with_numbers(db, snapshot_id, friends.pinned(db, search))
         self.search = {key: copied(value) for key, value in search.items() if value is not None}
         if "sweep" in self.search:
             raise InputError(
@@ -58,7 +58,7 @@ class Query:
             own | {"tables": tables.prepared(own["tables"], self._event_columns)[1]}
             if "tables" in own
             else own
-            for own in map(picks.with_numbers, changes)
+            for own in (picks.with_numbers(self._db, self._request["snapshot"], each) for each in changes)
         ]
 
     def batches(self, *, limited: bool, hints: bool = True) -> Generator[pa.RecordBatch, None, None]:
@@ -89,9 +89,9 @@ class Query:
         if hints and causes and _nothing_in_scope(self.report):
             warnings.warn("; ".join(["no event is in scope", *causes]), stacklevel=3)
 
-    def finish(self) -> Json:
+    def finish(self, *, hints: bool = True) -> Json:
         """Runs a search whose answer is all in its report."""
-        for _ in self.batches(limited=False):
+        for _ in self.batches(limited=False, hints=hints):
             pass
         return self.report
 

@@ -3,7 +3,6 @@
 import warnings
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
-from pathlib import Path
 from typing import Any
 
 import pyarrow as pa
@@ -14,7 +13,7 @@ from corrow.connection import Connection
 from corrow.errors import InputError
 from corrow.lookup import EVENTS, Lookup
 from corrow.members import Members
-from corrow.origin import ORIGIN_KEY, Origin
+from corrow.origin import Origin
 from corrow.saved import no_rows, save_records_file
 
 SCHEMA = EVENTS.set(3, pa.field("raw", pa.binary()))
@@ -24,7 +23,7 @@ def named_in(
     db: Connection, snapshot_id: str, events: Any, part: Sequence[int] | None, trust_numbers: bool
 ) -> Members:
     """Of any table or file. A result's own snapshot, while it lasts, knows which records it means."""
-    origin = _origin_of(events)
+    origin = saved.origin_of(events)
     named = Members.of(event_numbers.read(events, origin.named if origin else ()), part)
     own = named.own
     if trust_numbers:
@@ -61,15 +60,6 @@ def save_records(db: Connection, origin: Origin, members: Members, around: objec
     if addresses.null_count:
         warnings.warn(f"{addresses.null_count:,} of the events have no raw record", stacklevel=3)
     return int(events.num_rows)
-
-
-def _origin_of(events: Any) -> Origin | None:
-    if isinstance(events, str | Path):
-        return (
-            saved.read_origin(events) if Path(events).is_file() and saved.names_its_origin(events) else None
-        )
-    text = (events.schema.metadata or {}).get(ORIGIN_KEY.encode()) if isinstance(events, pa.Table) else None
-    return Origin.from_json(text) if text else None
 
 
 def _labelled(events: pa.RecordBatch, records: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:

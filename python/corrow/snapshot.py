@@ -13,6 +13,7 @@ from corrow.atomic import PathLike
 from corrow.connection import Connection
 from corrow.errors import InputError
 from corrow.good_runs import GoodRunLists, narrowed
+from corrow.marks import Given, Mark
 from corrow.origin import Origin
 from corrow.pairs import Pairs
 from corrow.query import Query
@@ -118,9 +119,13 @@ class Snapshot:
 
     def final_until(self, /, **search: Any) -> int:
         """Later appends can't change this search's pairs whose prompt is before it."""
-        query = self._query(search | {"times": []}, "count")
-        list(query.batches(limited=False, hints=False))
-        return int(query.report["final_until"])
+        search = friends.pinned(self.db, search)
+        given = Given(self.db.dataset, self.id, search.get("friends") or ())
+        return Mark.at(self.empty_report(search)["final_until"], given)
+
+    def empty_report(self, search: Json) -> Json:
+        """The search's report with no event in scope, which costs nothing."""
+        return self._query(search | {"times": []}, "count").finish(hints=False)
 
     def stream(self, /, **search: Any) -> Iterator[pa.RecordBatch]:
         """The same rows in batches, however many. Leaving the loop cancels the search."""
@@ -269,7 +274,12 @@ class Snapshot:
         """
         from corrow.why import why
 
-        return why(partial(self._why_query, search), events.table if isinstance(events, Pairs) else events)
+        return why(
+            self.db,
+            self.id,
+            partial(self._why_query, search),
+            events.table if isinstance(events, Pairs) else events,
+        )
 
     def compare(self, later: "Snapshot | str", /, **search: Any) -> "Comparison":
         """The pairs that a search gains, loses and changes from this snapshot to `later`."""

@@ -3,40 +3,22 @@
 import time
 import warnings
 from collections import Counter
-from collections.abc import Iterator
-from typing import Any, NamedTuple
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from typing import Any
 
 import pyarrow as pa
 
 from corrow import friends, times
+from corrow.changes import changed_runs, revision_of
 from corrow.connection import Connection
 from corrow.errors import ConflictError, InputError, RetryableError
+from corrow.marks import Given, Mark
+from corrow.query import Query
 from corrow.snapshot import Result, Snapshot
 from corrow.wire import Json
 
 _POLL_SECONDS = 0.5
-
-
-class _Given(NamedTuple):
-    """What a watch has given is what this snapshot and these friends hold, from the prompts at `first` on."""
-
-    dataset: str
-    snapshot: str
-    revision: int
-    friends: list[str] | None
-    first: int
-
-
-class _Mark(int):
-    """A time up to which a watch has come. Unlike a bare one, it tells whether a trim came later."""
-
-    given: _Given
-
-
-def _mark(until: int, given: _Given) -> _Mark:
-    mark = _Mark(until)
-    mark.given = given._replace(first=min(given.first, until))
-    return mark
 
 
 class Watch(Iterator[Result]):
@@ -50,7 +32,9 @@ class Watch(Iterator[Result]):
         self._latest = _Latest(db)
         self._next_look = 0.0
         pinned = friends.pinned(db, search)
-        self._reach = self._latest.end - self._latest.snapshot.final_until(**pinned)
+        report = self._latest.snapshot.empty_report(pinned)
+        self._reach: int = self._latest.end - report["final_until"]
+        self._looks_back: int = report["looks_back"]
         # Pairs with an earlier prompt have come. `db.watch(since=...)` resumes there.
         self.since = self._first_mark(since, pinned)
 
@@ -64,9 +48,13 @@ class Watch(Iterator[Result]):
             except RetryableError as error:
                 warnings.warn(f"the watch goes on, but is late: {error}", stacklevel=2)
 
-    def _first_mark(self, since: object, search: Json) -> _Mark:
-        if isinstance(since, _Mark) and since.given.dataset == self._db.dataset:
-            return since
+    def _first_mark(self, since: object, search: Json) -> Mark:
+        if isinstance(since, str) and "@" in since:
+            since = Mark.from_text(since)
+        if isinstance(since, Mark) and since.given.dataset == self._db.dataset:
+            known = {name.partition("@")[0]: name for name in since.given.friends}
+            names = [known.get(name.partition("@")[0], name) for name in search.get("friends") or ()]
+            return Mark.at(since, since.given._replace(friends=names))
         latest = self._latest
         start = latest.end - self._reach if since is None else times.instant(since, "since")
         given = latest.given(search, start)
@@ -75,60 +63,77 @@ class Watch(Iterator[Result]):
             if not back["start"] < watermark <= back["end"]:
                 continue
             if watermark > latest.end or watermark == back["end"]:
-                return _mark(start, given._replace(snapshot=back["before"], revision=back["revision"] - 1))
+                return Mark.at(start, given._replace(snapshot=back["before"]))
             warnings.warn(
                 f"`since` lies in time that was taken back to {times.iso(back['start'])}, as by a trim, and "
                 "recorded again. If it is older than that, the later pairs are void: watch from there",
                 stacklevel=4,
             )
-        return _mark(start, given)
+        return Mark.at(start, given)
 
     def _look(self) -> Result | None:
         latest = self._latest
         latest.update()
-        search = friends.pinned(self._db, self._search)
-        start = min(self._go_back(), self._start_of_new_values(search.get("friends") or []))
-        until = latest.end - self._reach
-        if until < self.since or until <= start:
+        changes = self._go_back()
+        if (until := latest.end - self._reach) < self.since:
             return None
-        result = latest.snapshot.search_between(start, until, search)
-        if start < self.since:
-            result = self._without_given(result, start)
-        given = latest.given(search, self.since.given.first)
-        self.since = result.final_until = _mark(until, given)
+        search = friends.pinned(self._db, self._search)
+        changes += [*self._moved_runs(), *self._new_values(search.get("friends") or ())]
+        first = self.since.given.first
+        start = min([int(self.since), *(max(first, each - self._reach) for each in changes)])
+        mark, result = Mark.at(until, latest.given(search, first)), None
+        if start < until:
+            result = latest.snapshot.search_between(start, until, search)
+            if start < self.since:
+                result = self._without_given(result, start)
+            result.final_until = mark
+        self.since = mark
         return result
 
-    def _go_back(self) -> int:
-        """To any time that was taken back. Returns the first prompt whose pairs that may change."""
+    def _go_back(self) -> list[int]:
+        """To any time that was taken back. Returns where those times start."""
         given = self.since.given
-        starts: list[int] = [
-            back["start"] for back in self._latest.taken_back if back["revision"] > given.revision
-        ]
+        seen = revision_of(given.snapshot)
+        starts = [back["start"] for back in self._latest.taken_back if back["revision"] > seen]
         if starts and min(starts) < self.since:
             _warn_void("time was taken back to {}, as by a trim", min(starts))
-            self.since = _mark(min(starts), given)
-        return min([int(self.since), *(start - self._reach for start in starts)])
+        if starts:
+            first = min(given.first, min(starts) - self._reach)
+            self.since = Mark.at(min(self.since, *starts), given._replace(first=first))
+        return starts
 
-    def _start_of_new_values(self, names: list[str]) -> int:
-        """The first prompt whose pairs the friends' later additions may change."""
+    def _moved_runs(self) -> Iterator[int]:
+        """The start of each run that the watch has yet to leave, if the times that it saw have changed."""
+        given, latest = self.since.given, self._latest.snapshot.id
+        for run in changed_runs(self._db, given.dataset, revision_of(given.snapshot), latest):
+            spans = [
+                [run["start"], end]
+                for end in {int(self.since), self.since + self._reach}
+                if run["start"] < end <= run["end"]
+            ]
+            with suppress(InputError, ConflictError):  # The earlier snapshot has expired.
+                if all(
+                    self._checksum(given.snapshot, span) == self._checksum(latest, span) for span in spans
+                ):
+                    continue
+            yield run["start"]
+
+    def _checksum(self, snapshot_id: str, span: list[int]) -> Json:
+        """Of the times of the events in that span."""
+        scope = {"times": [span]}
+        axes = [{"of": "prompt.run", "edges": [0, 2**32]}]
+        query = Query(self._db, snapshot_id, scope, "histogram", axes=axes, weight="prompt.time % 1000003 ns")
+        return dict(query.finish(hints=False)["histogram"])
+
+    def _new_values(self, names: Sequence[str]) -> Iterator[int]:
+        """The start of each run in reach of the watched prompts in which a friend has changed."""
         given = self.since.given
-        starts = {run["run"]: run["start"] for run in self._latest.runs if run["end"] > given.first}
-        changed: set[int] = set()
-        for old, new in zip(given.friends or (), names, strict=False):
-            if old == new:
-                continue
-            try:
-                changed |= {int(run) for run, _ in self._versions(old).items() ^ self._versions(new).items()}
-            except (InputError, ConflictError):  # It has expired.
-                return given.first
-        earliest = min(
-            (starts[run] - self._reach for run in changed & starts.keys()), default=int(self.since)
-        )
-        return int(max(earliest, given.first))
-
-    def _versions(self, friend: str) -> Json:
-        dataset, _, snapshot = friend.partition("@")
-        return dict(self._db.read("snapshot", dataset=dataset, snapshot=snapshot)["runs"])
+        for old, new in zip(given.friends, names, strict=True):
+            dataset, _, snapshot_id = new.partition("@")
+            for run in changed_runs(self._db, dataset, revision_of(old.partition("@")[2]), snapshot_id):
+                own = self._latest.runs.get(run["run"])
+                if own and own["end"] > given.first - self._looks_back:
+                    yield own["start"]
 
     def _without_given(self, result: Result, start: int) -> Result:
         """If a pair that has come no longer holds, all from there on are void, and come again."""
@@ -136,7 +141,7 @@ class Watch(Iterator[Result]):
         earlier = Snapshot(self._db, {"id": given.snapshot, "watermark": 0})
         try:
             old = earlier.search_between(
-                start, int(self.since), self._search | {"friends": given.friends}
+                start, int(self.since), self._search | {"friends": given.friends or None}
             ).table
         except (InputError, ConflictError):
             _warn_void("what came from {} on may have changed, and its snapshot can't be searched", start)
@@ -145,7 +150,7 @@ class Watch(Iterator[Result]):
         before, now = Counter(_rows(old, names, start)), _rows(result.table, names, start)
         if void := before - Counter(now):
             first_void = min(row[0] for row in void)
-            _warn_void("time taken back, or a friend's new values, changed a pair at {}", first_void)
+            _warn_void("moved or trimmed times, or a friend's new values, changed a pair at {}", first_void)
             before = Counter({row: count for row, count in before.items() if row[0] < first_void})
         is_new = []
         for row in now:
@@ -159,7 +164,7 @@ class _Latest:
 
     snapshot: Snapshot
     revision: int
-    runs: list[Json]
+    runs: dict[int, Json]
     taken_back: list[Json]
     end: int
     _awaits_batch: bool
@@ -175,16 +180,16 @@ class _Latest:
         elif latest["id"] != self.snapshot.id:
             self.snapshot, self.end = Snapshot(self._db, latest), latest["watermark"]
 
-    def given(self, search: Json, first: int) -> _Given:
-        return _Given(self._db.dataset, self.snapshot.id, self.revision, search.get("friends"), first)
+    def given(self, search: Json, first: int) -> Given:
+        return Given(self._db.dataset, self.snapshot.id, search.get("friends") or (), first)
 
     def _read_runs(self, latest: Json) -> None:
         answer = self._db.read("runs", snapshot=latest["id"], brief=True, taken_back=True)
         self.snapshot = Snapshot(self._db, latest)
         self.revision = latest["revision"]
-        self.runs = [run for run in answer["runs"] if run["end"] is not None]
+        self.runs = {run["run"]: run for run in answer["runs"] if run["end"] is not None}
         self.taken_back = answer["taken_back"]
-        self.end = max((run["end"] for run in self.runs), default=0)
+        self.end = max((run["end"] for run in self.runs.values()), default=0)
         self._awaits_batch = len(self.runs) < len(answer["runs"])
 
 

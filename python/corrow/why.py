@@ -6,7 +6,8 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
-from corrow import event_numbers
+from corrow import event_numbers, picks
+from corrow.connection import Connection
 from corrow.query import Query
 
 REASON = pa.schema(
@@ -18,7 +19,7 @@ _AT_ONCE = 20_000
 Ask = Callable[[list[Sequence[int]]], Query]
 
 
-def why(ask: Ask, events: Any) -> pa.Table:
+def why(db: Connection, snapshot_id: str, ask: Ask, events: Any) -> pa.Table:
     """`events` is as in a search's scope. Of a result, the prompts are taken."""
     if isinstance(events, Mapping) and all(
         str(run).isdecimal() and isinstance(own, Iterable) for run, own in events.items()
@@ -29,7 +30,7 @@ def why(ask: Ask, events: Any) -> pa.Table:
     if isinstance(events, np.ndarray) and events.dtype.names is None:
         events = events.tolist()
     if not isinstance(events, list | tuple) or any(isinstance(each, Mapping) for each in events):
-        events = keys_of(event_numbers.read(events)[0].select(["run", "event"]))
+        events = keys_of(picks.members_of(db, snapshot_id, events)[0].select(["run", "event"]))
     found = reasons(ask, events)
     named = [
         pa.array([each[at] for each in events], field.type) for at, field in enumerate(event_numbers.SCHEMA)

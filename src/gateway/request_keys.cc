@@ -23,7 +23,7 @@ Keys own_keys(const std::string& operation) {
                              "time_step"};
   static const std::map<std::string, Keys> kKeys{
       {"snapshot", {"snapshot", "brief", "after"}},
-      {"runs", {"snapshot", "brief", "taken_back"}},
+      {"runs", {"snapshot", "brief", "taken_back", "changed_since"}},
       {"losses", {"snapshot", "run"}},
       {"tag", {"snapshot", "name"}},
       {"untag", {"name"}},

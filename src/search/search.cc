@@ -134,6 +134,7 @@ Json Search::report(const Tally& total) const {
       {"watermark", plan.timeline->watermark},
       {"runs_end", end_of_runs(*plan.timeline)},
       {"final_until", shifted(plan.timeline->watermark, -plan.needs.reach.high)},
+      {"looks_back", -plan.needs.reach.low},
       {"warnings", plan.search().warnings}};
   state_->output->report(total, report);
   return report;

@@ -4,6 +4,7 @@
 
 #include "catalog/restore.h"
 #include "snapshots/added_types.h"
+#include "snapshots/changed_runs.h"
 #include "snapshots/events.h"
 #include "snapshots/expiry.h"
 #include "snapshots/losses.h"
@@ -194,6 +195,15 @@ Json Snapshots::runs(const Caller& caller, const Json& request) {
       describe_addition(version_of(view, snapshot.table->find(run["run"])->id)->addition(), run);
   }
   Json answer = {{"runs", std::move(runs)}};
+  if (has(request, "changed_since")) {
+    Json& list = answer["changed"] = Json::array();
+    for (const auto& [number, run] : changed_runs(context_.catalog.view(), dataset_of(request),
+                                                  number_of(request, "changed_since"), snapshot.id.revision))
+      list.push_back({{"run", number},
+                      {"start", run.time.start},
+                      {"end", run.time.end},
+                      {"renumbered", run.may_be_renumbered}});
+  }
   if (!has(request, "taken_back") || !request["taken_back"].get<bool>()) return answer;
   Json& list = answer["taken_back"] = Json::array();
   for (const auto& [revision, time, before] :

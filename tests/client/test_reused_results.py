@@ -110,3 +110,50 @@ def test_missing_addresses_are_noticed_after_the_snapshot_has_expired(db, snapsh
     db.expire("0 s", yes=True)
     with pytest.raises(corrow.InputError):
         corrow.read_result(tmp_path / "joined.parquet", db).fetch()
+
+
+@pytest.mark.parametrize("first", [1, 1000])
+@pytest.mark.parametrize("form", ["result", "numbers", "file", "frame"])
+def test_a_result_picks_no_other_events_after_a_renumbering(db, snapshot, tmp_path, form, first):
+    result = snapshot.search(**SEARCH, columns=NUMBERS if form == "numbers" else None)
+    result.save(tmp_path / "pairs.parquet")
+    picks = {"file": tmp_path / "pairs.parquet", "frame": result.to_pandas()}.get(form, result)
+    assert db.reprocess(events(1), set=["time = time + 18 s"]).count(events=picks) == 40
+    later = db.reprocess(events(2), set=[f"event = event + {first}"])
+    for ask in (
+        lambda: later.count(events=picks),
+        lambda: later.why(picks, **SEARCH),
+        lambda: later.sweep([{"events": picks}, {}]),
+        lambda: snapshot.count(events=later.search(**SEARCH)),
+    ):
+        with pytest.raises(corrow.InputError, match="Name the snapshot that the table came from"):
+            ask()
+    assert snapshot.count(events=picks) == 40
+
+
+@pytest.mark.parametrize("raw_bytes", [0, 20])
+def test_a_result_picks_its_events_where_they_kept_their_numbers(db, raw_bytes):
+    runs = [events(run, raw_bytes=raw_bytes) for run in (1, 2, 3, 4)]
+    result = db.load(runs).search(**SEARCH)
+    db.reprocess(runs[0], set=["time = time + 7 ms"])
+    db.reprocess(events(2, raw_bytes=0)[3:], trust_numbers=True)
+    db.delete(3, yes=True)
+    for picks in result, result.to_pandas():
+        assert db.snapshot().count(events=picks) == 58
+    assert db.snapshot().count(events=[[99, 0], [4, 0]]) == 1
+
+
+def test_a_search_replaces_its_own_file_only_if_that_can_be_made_again(db, snapshot, cli, tmp_path):
+    result, path = snapshot.search(**SEARCH), tmp_path / "a.parquet"
+    db.load(events(3))
+    for save in (
+        result.part(0, 2).save,
+        result.save_records,
+        lambda path: pq.write_table(result.table[:3], path),
+        lambda path: pq.write_table(result.table.append_column("mine", result.table["dt"]), path),
+    ):
+        save(path)
+        assert "would replace" in cli("search", path, "-o", path, status=2).stderr
+    for name in "a.parquet", "a.root", "a.csv":
+        result.save(tmp_path / name)
+        assert "30 rows" in cli("search", name, "-o", name, "--snapshot", "latest").stderr

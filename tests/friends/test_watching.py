@@ -2,6 +2,7 @@
 
 import warnings
 
+import corrow
 import pytest
 
 from tests.friends.events import PAIRS, events, scores
@@ -52,17 +53,36 @@ def test_changes_behind_the_watch_do_not_show(db, mine, watch, deed, backfills):
     assert look(watch) == []
 
 
-@pytest.mark.parametrize(
-    "deletes",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(reason="its version is 1 again", raises=AssertionError, strict=True)
-        ),
-    ],
-)
+@pytest.mark.parametrize("deletes", [False, True])
 def test_a_new_pair_comes_late(db, mine, watch, deletes):
     if deletes:
         mine.delete(3, yes=True)
     mine.add_columns(scores(3, [0, 10, 20], psd=1.0), of=db.load(events(4, 30)))
     assert look(watch) == [(3, 20)]
+
+
+def test_a_veto_sees_new_values_in_a_run_that_ended_before_the_watch(db, mine):
+    mine.add_columns(scores(0, [29], tagged=True), of=db.load([events(0, 30), events(1, 30)]))
+    veto = {"events": "tagged", "window": ["prompt - 1 h", "prompt"]}
+    watch = db.watch(**PAIRS, vetoes=[veto], friends=[mine.dataset])
+    snapshot = db.load(events(2, 30))
+    assert look(watch) == []
+    mine.add_columns(scores(0, [29], tagged=False), of=snapshot, replace=True)
+    db.load(events(9, 5))
+    assert look(watch) == [(2, 0), (2, 10), (2, 20), (9, 0)]
+
+
+@pytest.mark.parametrize("source", ["result", "file", "snapshot", "text"])
+def test_values_that_came_after_a_search_are_seen_from_its_final_until(db, mine, source, tmp_path):
+    snapshot = db.load(events(0, 30))
+    mine.add_columns(scores(0, [0], psd=1.0), of=snapshot)
+    search = PAIRS | {"prompt": "energy > 3 and psd > 0.5", "friends": [mine.dataset]}
+    snapshot.save(tmp_path / "pairs.parquet", **search)
+    since = {
+        "result": snapshot.search(**search).final_until,
+        "file": corrow.read_result(tmp_path / "pairs.parquet").final_until,
+        "snapshot": snapshot.final_until(**search),
+        "text": snapshot.final_until(**search).to_text(),
+    }[source]
+    mine.add_columns(scores(0, [10], psd=1.0), of=db.load(events(1, 30)))
+    assert look(db.watch(since, **search)) == [(0, 10)]

@@ -25,7 +25,16 @@ SEARCHES = [  # With how far each looks ahead, in ms.
     (PAIRS | {"scope_of": "both", "times": [[T0 + 9 * MS, T0 + 150 * MS]], "shifts": ["20 ms"]}, 26),
     (PAIRS | {"prompt": "score > 0.3", "delayed": "not score > 0.8", "friends": None}, 6),
 ]
-SHOWN = ["prompt_time", "prompt_event", "delayed_event", "mu_count", "delayed_score"]
+SHOWN = [
+    "prompt_time",
+    "prompt_event",
+    "delayed_time",
+    "delayed_event",
+    "mu_count",
+    "mu_dt",
+    "prompt_score",
+    "delayed_score",
+]
 SCHEMA = pa.schema({"time": pa.int64(), "run": pa.uint32(), "event": pa.uint64(), "energy": pa.float64()})
 
 
@@ -87,6 +96,26 @@ class Detector:
         self.db.trim(newest, self.end)
         return self.forget()
 
+    def shift(self):
+        """The newest run, so that at least its last event passes all that any watch has seen."""
+        self.close()
+        newest = max(self.ends)
+        own = [row for row in self.events if row["run"] == newest]
+        by = self.end - own[-1]["time"] + self.rng.randint(0, 9) * MS
+        self.ends[newest] += by
+        self.db.reprocess(
+            pa.Table.from_pylist(own, SCHEMA),
+            set=[f"time = time + {by} ns"],
+            live=[[own[0]["time"] + by, self.end]],
+        )
+        for row in own:
+            row["time"] += by
+
+    def score_afresh(self):
+        self.friend.delete(1, yes=True)
+        self.scores = {}
+        self.score()
+
     def forget(self):
         self.events = [row for row in self.events if row["time"] < self.end]
 
@@ -139,14 +168,16 @@ class Watcher:
 
 
 @pytest.mark.parametrize("seed", seeds(4))
-def test_a_watch_adds_up_to_the_search(cluster, db, seed):
+@pytest.mark.parametrize("rewrites", [False, True])
+def test_a_watch_adds_up_to_the_search(cluster, db, seed, rewrites):
     rng = Random(seed)
     detector = Detector(db, cluster.connect(f"{db.dataset}.scores"), rng)
     detector.append()
     detector.score()
     watchers = [Watcher(detector, *each) for each in SEARCHES]
     steps = [detector.append, detector.open, detector.close, detector.take_back, detector.score]
-    for step in rng.choices(steps, [5, 1, 1, 2, 2], k=25):
+    steps += [detector.shift, detector.score_afresh] * rewrites
+    for step in rng.choices(steps, [5, 1, 1, 2, 2] + [1, 1] * rewrites, k=25):
         step()
         for watcher in rng.sample(watchers, 3):
             if rng.random() < 0.2:

@@ -125,7 +125,7 @@ def test_a_trim_is_told_and_the_time_after_it_is_watched_again(db, is_overtaken)
 @pytest.mark.parametrize("is_overtaken", [False, True])
 def test_a_bare_time_from_before_a_trim_resumes_at_the_trim(db, is_overtaken):
     rows = events(pairs=9)
-    since = db.open_run(1).append(rows[:9], until=T0 + HOUR).final_until(**SEARCH)
+    since = int(db.open_run(1).append(rows[:9], until=T0 + HOUR).final_until(**SEARCH))
     assert db.trim(1, T0 + 25 * MS).final_until(**SEARCH) == since - HOUR + 25 * MS
     later = rows[9:].drop_columns("run")
     db.open_run(2).append(later, since=T0 + 25 * MS, until=T0 + (2 * HOUR if is_overtaken else 100 * MS))
@@ -157,10 +157,10 @@ def test_on_the_wire_a_trim_leaves_the_reach_as_the_client_before_reckons_it(db,
     assert after.watermark - after.final_until(**SEARCH) == before.watermark - before.final_until(**SEARCH)
 
 
-def watching(cluster, dataset, tmp_path):
-    (tmp_path / "search.json").write_text(json.dumps(SEARCH))
+def watching(cluster, dataset, tmp_path, *options, search=SEARCH):
+    (tmp_path / "search.json").write_text(json.dumps(search))
     return subprocess.Popen(
-        [sys.executable, "-m", "corrow", "--dataset", dataset, "watch", tmp_path / "search.json"],
+        [sys.executable, "-m", "corrow", "--dataset", dataset, "watch", tmp_path / "search.json", *options],
         env=os.environ | {"CORROW_CONFIG": str(cluster.config)},
         stdout=subprocess.PIPE,
         stderr=subprocess.PIPE,
@@ -179,6 +179,41 @@ def test_the_command_prints_pairs_and_where_to_resume(cluster, db, dataset, tmp_
         assert "to resume, give --since" in command.stderr.read()
 
 
+def test_the_command_resumes_with_values_that_came_after_its_stop(cluster, db, dataset, tmp_path):
+    mine, run, rows = cluster.connect(f"{dataset}.psd"), db.open_run(1), events(pairs=3)
+
+    def score(event, snapshot):
+        mine.add_columns({"run": [1], "event": [event], "psd": [1.0]}, of=snapshot)
+
+    def first_pair(since):
+        search = SEARCH | {"prompt": "psd > 0.5", "friends": [mine.dataset]}
+        with watching(cluster, dataset, tmp_path, "--since", since, search=search) as command:
+            event = json.loads(command.stdout.readline())["prompt_event"]
+            command.send_signal(signal.SIGINT)
+            return event, command.stderr.read().partition("--since")[2].split()[0]
+
+    score(0, snapshot := append(run, rows, 0, 6))
+    event, since = first_pair(str(T0))
+    score(3, snapshot)
+    score(6, append(run, rows, 6, 9))
+    assert (event, first_pair(since)[0]) == (0, 3)
+
+
+@pytest.mark.parametrize("step", ["time = time + 25 ms", "time = time - 25 ms", "energy = energy * 1.01"])
+def test_the_newest_run_comes_again_only_if_its_times_have_moved(db, step, recwarn):
+    db.load(events(pairs=9))
+    watch = db.watch(since=0, **SEARCH)
+    given = prompts([next(watch)])
+    db.reprocess(events(pairs=9), set=[step])
+    db.load(events(2, pairs=1))
+    has_moved = step.startswith("time")
+    assert prompts([next(watch)]) == given * has_moved + [0]
+    assert (
+        any("00:00:00.000000123Z. The pairs from there on are void" in str(each.message) for each in recwarn)
+        == has_moved
+    )
+
+
 def test_the_command_repeats_no_pair_if_stopped_while_it_prints(cluster, db, dataset, tmp_path):
     run, pairs = db.open_run(1), 2000  # More lines than a pipe holds.
     with watching(cluster, dataset, tmp_path) as command:
@@ -187,7 +222,7 @@ def test_the_command_repeats_no_pair_if_stopped_while_it_prints(cluster, db, dat
         lines = [command.stdout.readline()]
         command.send_signal(signal.SIGTERM)
         lines += command.stdout.readlines()
-        since = int(command.stderr.read().partition("--since")[2].split()[0])
+        since = int(command.stderr.read().partition("--since")[2].split(",")[0])
     assert command.returncode == 130
     assert len(lines) + snapshot.count(**SEARCH, times=[[since, T0 + 9 * HOUR]]) == pairs
 

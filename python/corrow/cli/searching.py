@@ -111,7 +111,8 @@ def search(options: Options) -> None:
             "-o saves pairs, a cut flow, live time, rates or a histogram, so it does not go with --explain"
         )
     summary, given = _read_options(options)
-    if options.output and summary:
+    is_in_place = options.output and _is_same_file(options.file, options.output)
+    if is_in_place and (summary or not _can_be_made_again(options)):
         _refuse_to_overwrite(options.file, options.output)
     if not options.output:
         _import_arrow(options)
@@ -250,7 +251,7 @@ def watch(options: Options) -> None:
                 sys.stdout.flush()
                 printed_until = results.since
     finally:
-        print(f"to resume, give --since {printed_until}", file=sys.stderr)
+        print(f"to resume, give --since {printed_until.to_text()}", file=sys.stderr)
 
 
 @contextmanager
@@ -579,9 +580,30 @@ def _refuse_a_search(path: str) -> None:
         raise InputError(f"{path} is a search: save its result first, by `corrow search {path} -o FILE`")
 
 
-def _refuse_to_overwrite(source: str, output: str) -> None:
+def _can_be_made_again(options: Options) -> bool:
+    """Whether the file has just the rows and columns of its search, whose snapshot is still there."""
+    from corrow.saved import names_its_origin, read_origin, read_table
+
+    if not names_its_origin(options.file):
+        return False
+    if (origin := read_origin(options.file)).steps or origin.output != "rows":
+        return False
+    table = read_table(options.file)
+    try:
+        snapshot = connect(Options(**vars(options) | {"dataset": origin.dataset})).snapshot(origin.snapshot)
+        first = next(snapshot.stream(**origin.search), table)
+        return first.column_names == table.column_names and snapshot.count(**origin.search) == len(table)
+    except InputError:
+        return False
+
+
+def _is_same_file(source: str, output: str) -> bool:
     file = source if Path(source).exists() else source.rpartition(":")[0]  # As in FILE:TREE.
-    if Path(file).resolve() == Path(output).resolve():
+    return Path(file).resolve() == Path(output).resolve()
+
+
+def _refuse_to_overwrite(source: str, output: str) -> None:
+    if _is_same_file(source, output):
         raise InputError(f"the output would replace {source}: give it another name")
 
 

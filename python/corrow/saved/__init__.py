@@ -12,7 +12,7 @@ import pyarrow as pa
 from corrow import seal
 from corrow.atomic import PathLike, replacing
 from corrow.errors import Error, InputError
-from corrow.origin import Origin
+from corrow.origin import ORIGIN_KEY, Origin
 
 # Each module has `write(draft, tables, origin)`, `read_origin(path)` and `read_table(path)`.
 # CSV, being two files, has `save(path, tables, origin)` for `write`.
@@ -95,6 +95,14 @@ def read_origin(path: PathLike) -> Origin:
         return Origin.from_json(text)
     except (ValueError, KeyError, TypeError):
         raise InputError(f"{path}: the search and snapshot that it names are damaged") from None
+
+
+def origin_of(rows: Any) -> Origin | None:
+    """If they are a file or an Arrow table that names one."""
+    if isinstance(rows, str | Path):
+        return read_origin(rows) if Path(rows).is_file() and names_its_origin(rows) else None
+    text = (rows.schema.metadata or {}).get(ORIGIN_KEY.encode()) if isinstance(rows, pa.Table) else None
+    return Origin.from_json(text) if text else None
 
 
 def read_table(path: PathLike) -> pa.Table:

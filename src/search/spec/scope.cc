@@ -107,7 +107,7 @@ class RunNumbers {
  public:
   explicit RunNumbers(const Timeline& timeline) : timeline_(timeline) {}
 
-  void require(uint32_t run, std::string_view key) {
+  void require(uint32_t run) {
     // They mostly do, and then there is no need to list them.
     auto likely = std::ranges::lower_bound(timeline_.runs, run, {}, &Timeline::Run::number);
     if (likely != timeline_.runs.end() && likely->number == run) return;
@@ -117,11 +117,12 @@ class RunNumbers {
     }
     if (std::ranges::binary_search(numbers_, run)) return;
     if (numbers_.empty())
-      fail(Fault::kInput, "{}: run {} is not in this snapshot, which has no runs.", key, run);
+      fail(Fault::kInput, "runs: run {} is not in this snapshot, which has no runs.", run);
     fail(Fault::kInput,
-         "{}: run {} is not in this snapshot, whose runs go from {} to {}. Remove it, or give `runs` a range "
+         "runs: run {} is not in this snapshot, whose runs go from {} to {}. Remove it, or give `runs` a "
+         "range "
          "such as \"{}-{}\", which skips missing runs.",
-         key, run, numbers_.front(), numbers_.back(), numbers_.front(), numbers_.back());
+         run, numbers_.front(), numbers_.back(), numbers_.front(), numbers_.back());
   }
 
  private:
@@ -133,11 +134,11 @@ class RunNumbers {
 TimeSet runs_in_scope(const SearchSpec& search, const Timeline& timeline) {
   TimeSet runs{kAllTime};
   if (!search.runs && !search.events) return runs;
-  RunNumbers numbers(timeline);
   if (search.runs) {
+    RunNumbers numbers(timeline);
     std::vector<Interval> named;
     for (const RunRange& range : *search.runs) {
-      if (range.single) numbers.require(range.first, "runs");
+      if (range.single) numbers.require(range.first);
       named.push_back({range.first, Nanos{range.last} + 1});
     }
     runs = united(std::move(named));
@@ -146,7 +147,6 @@ TimeSet runs_in_scope(const SearchSpec& search, const Timeline& timeline) {
     std::vector<Interval> picked;
     for (const EventId& pick : *search.events) {
       if (!picked.empty() && picked.back().start == pick.run) continue;
-      numbers.require(pick.run, "events");
       picked.push_back({pick.run, Nanos{pick.run} + 1});
     }
     runs = common_times(runs, picked);

@@ -260,7 +260,7 @@ struct PromptScope {
   TimeSet all_times(const Timeline& timeline) const;
 };
 
-// Throws kInput if a run named by a single number, or in `events`, is not in the snapshot.
+// Throws kInput if a run named by a single number is not in the snapshot.
 PromptScope prompt_scope(const SearchSpec& search, const Timeline& timeline);
 
 }  // namespace corrow

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "snapshots/run_table.h"
+
+namespace corrow::dataset {
+
+// A run that was loaded, deleted or given another version. Recording and closing it are no change.
+struct ChangedRun {
+  Interval time;                   // Holds all those versions, and the one before.
+  bool may_be_renumbered = false;  // A number need not mean the same event in all of them.
+};
+
+// By their numbers, those that changed after the revision `since` and up to `revision`. The view must have
+// it.
+std::map<uint32_t, ChangedRun> changed_runs(const CatalogView& view, const std::string& dataset,
+                                            uint64_t since, uint64_t revision);
+
+}  // namespace corrow::dataset
