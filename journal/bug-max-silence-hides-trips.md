@@ -13,7 +13,7 @@ E10 of the list for 0.8, found by a test of rates that followed a refusal's advi
 | Better advice | No one length suits 0.3 Hz and trips of 40 s. A user's own guess would stay wrong |
 | Refusing the shorter silences | `"10 s"` beside one hiccup of 2 s was right to 0.2%, and would be refused with no length left to advise |
 
-**A new bug.** A test of the fix found 27 Hz for 10 after a source was removed: the longer gaps of the quiet stretch were taken out, and the shorter ones left. Over two silences that only just count are now refused, though 0.7.0 answered that case rightly.
+**A new bug.** A test of the fix found 27 Hz for 10 after a source was removed: the longer gaps of the quiet stretch were taken out, and the shorter ones left. The first cure was a refusal, where 0.7.0 had been right. [The second](bug-quiet-stretch-refused.md) answers.
 
 **Cost.** A long `max_silence` no longer keeps a pause live. `live` does that for the detector, and `efficiency=["module == 9"]` for a part. `test_closure.py` asserted the old way, a pause of 1,000 mean gaps that stayed live. It now asserts both cases.
 

@@ -16,7 +16,7 @@ E13 of the list for 0.8, found by a test of rates, and the part of M2 about nois
 **A failed try.** The old advice, `parts="flags"`, took the place of `module`, whose veto then asked for `parts="module"`, without end. The drawn test found that.
 
 **A test of the fix** found that the advised `efficiency=["flags"]` still hid one module's tagger, so a column that a veto reads is now declared by value.
-Two finds are open. One module's tagger that is off in all of the scope goes unnoticed, and its test is expected to fail. And for a gap in a friend's bool that a veto reads, the advised `parts` go in a circle, though the advised `times` work.
+Its other two finds are mended in [a dead tagger, or no beam](bug-dead-tagger-or-no-beam.md) and [advice in a circle](bug-advised-parts-circle.md).
 
 ## M2: what live time misses
 

@@ -23,6 +23,7 @@ std::string leaving_out(const SearchSpec& search, const TimeSet& times, const Ti
 void refuse_silent_cut(const Plan& plan, std::string_view cut, std::string_view part,
                        std::span<const Silences::Silence> silences, const TimeSet& times,
                        const std::set<std::string>& names) {
+  const TimeSet silent = united({std::from_range, silences | std::views::join});
   fail(
       Fault::kInput,
       "live time: no event of {}{}{} passes {} for {:.6g} s, from {} to {}{}. If that time was not live, {}. "
@@ -30,7 +31,8 @@ void refuse_silent_cut(const Plan& plan, std::string_view cut, std::string_view 
       RunStarts(*plan.timeline).runs_of(silences[0]), part.empty() ? "" : " in ", part, expr::quote(cut),
       static_cast<double>(total_time(silences[0])) / 1e9, silences[0].front().start, silences[0].back().end,
       silences.size() > 1 ? std::format(", nor in {} more such stretches", silences.size() - 1) : "",
-      leaving_out(plan.search(), times, united({std::from_range, silences | std::views::join})),
+      part.empty() || !times_without(times, silent).empty() ? leaving_out(plan.search(), times, silent)
+                                                            : std::format("leave {} out by a cut", part),
       efficiency_with(plan.search(), names));
 }
 

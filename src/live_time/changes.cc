@@ -240,9 +240,35 @@ class Changes::Limits {
                    : at_corners(op, of_one_sign(a), b);
       case kModulo:
         return {apply(kMin, b.low, number(0)), apply(kMax, b.high, number(0))};
-      default:
-        return between(kUnknown);
+      case kNumber:
+      case kInput:
+      case kAnd:
+      case kOr:
+      case kNot:
+      case kLess:
+      case kLessEqual:
+      case kEqual:
+      case kNotEqual:
+      case kLessOrGreater:
+      case kBitAnd:
+      case kBitOr:
+      case kBitNot:
+      case kShiftLeft:
+      case kShiftRight:
+      case kIsNan:
+      case kInt:
+      case kAsin:
+      case kAcos:
+      case kAtan:
+      case kTanh:
+      case kAtan2:
+      case kWhere:
+      case kLineDistance:
+      case kLookup:
+      case kBracketed:
+        break;
     }
+    return between(kUnknown);
   }
 
   static Ends squared(const Ends& a) {

@@ -50,14 +50,18 @@ void add_shared_events(PartFigures& part, const std::array<double, 3>& members,
   part.variance += twosomes * relative * std::sqrt(recorded / live_of(part));
 }
 
-// Only accidental pairs share events, and the members' numbers say how many of the pairs can be such.
-void add_shared_events(PartFigures& part, const std::array<double, 3>& members, int64_t window) {
+// Of two pairs that share an event one is accidental, and the members' numbers say how many of the pairs can
+// be such.
+void add_shared_events(PartFigures& part, const std::array<double, 3>& members, int64_t window,
+                       double shifted) {
   const auto [prompts, delayed, both] = members;
   if (!is_live(part) || prompts == 0 || delayed == 0) return;
-  const double share = static_cast<double>(window) / (*part.live_time)["recorded"].get<double>();
-  const double accidentals = std::min(static_cast<double>(part.count), prompts * delayed * share);
-  part.variance +=
-      accidentals * accidentals * (1 / prompts + (1 + 2 * both / prompts) / delayed / std::max(share, 1.0));
+  const double recorded = (*part.live_time)["recorded"], share = static_cast<double>(window) / recorded;
+  const auto count = static_cast<double>(part.count);
+  // Under a shift, vetoes take their share a second time.
+  const double accidentals = std::min({count, prompts * delayed * share, shifted * recorded / live_of(part)});
+  part.variance += accidentals * (2 * count - accidentals) *
+                   (1 / prompts + (1 + 2 * both / prompts) / delayed / std::max(share, 1.0));
 }
 
 void add_live_time(Json& row, std::span<const PartFigures> parts) {

@@ -23,8 +23,10 @@ bool is_live(const PartFigures& part);
 void add_shared_events(PartFigures& part, const std::array<double, 3>& members,
                        std::span<const int64_t> shifts);
 
-// The same without shifts, for a `window` so long that it may hold several events.
-void add_shared_events(PartFigures& part, const std::array<double, 3>& members, int64_t window);
+// The same without shifts, for a `window` so long that it may hold several events. At most `shifted` pairs
+// would be found under one shift.
+void add_shared_events(PartFigures& part, const std::array<double, 3>& members, int64_t window,
+                       double shifted);
 
 // Gives `row` its `recorded`, `live` and `error`. For several parts, `live` is the time by which their count
 // gives the sum of their rates.

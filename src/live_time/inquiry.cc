@@ -73,15 +73,6 @@ Json of_prompts(Json search) {
   return search;
 }
 
-std::string joined(const SpecEntry& written, std::span<const std::string> more) {
-  std::string cut = written.given() ? written.expression().text : "";
-  cut = std::ranges::all_of(cut, [](unsigned char letter) { return std::isspace(letter); })
-            ? "true"
-            : std::format("({})", cut);
-  for (const std::string& each : more) cut += " and " + each;
-  return cut;
-}
-
 Json keys_for(const std::array<TimeSet, 2>& off) {
   Json keys = Json::object();
   for (const auto& [place, times] : std::views::enumerate(off))
@@ -97,6 +88,7 @@ struct Share {
   std::string refusal;
   std::vector<Question*>
       members;  // If pairs share events: they count the prompts, the delayed events, and both.
+  Question* accidentals = nullptr;  // And then under a `where`, the pairs of the next window.
 };
 
 // One search of the request.
@@ -153,6 +145,7 @@ class Inquiry {
     live_times_.ask_all(kMostSweptSearches, whole_);
     Json unused = whole_;
     members_.ask_all(kMostSweptSearches, unused);
+    accidentals_.ask_all(by_.is_null() ? kMostSweptSearches : 1, unused);
     if (sweep_.is_null())
       whole_.update(report_of(searches[0]));
     else
@@ -207,12 +200,20 @@ class Inquiry {
         (sorted.gates_by_part || vetoes_read(plan, request, parts) || outages.differ_by_part());
     if (plan.search().window) {
       const auto [low, high] = possible_dt(plan.search());
-      // Under a `where`, the members' numbers don't tell whether the pairs on time are accidental.
-      if (!expr::can_fail(plan.search().where) || holds_several(low, *timeline_, cells))
-        asked.window = high - low;
+      asked.window = high - low;
     }
-    const bool needs_members =
+    const bool shares_events =
         gives_rates_ && (asked.shifts || holds_several(asked.window, *timeline_, cells));
+    auto ask_for_error = [&](Share& share, std::span<const std::string> cuts, bool is_shared) {
+      if (!shares_events || !share.live_time) return;
+      share.members = members_of(search, changes, cuts, is_shared);
+      if (asked.shifts || !expr::can_fail(plan.search().where)) return;
+      Json shifted = share.counts->changes;
+      shifted["shifts"] = Json::array({asked.window + 1});
+      if (!plan.search().scope_of) shifted["scope_of"] = "prompt";
+      share.accidentals = &accidentals_.add({{"output", "rates"}}, shifted, "");
+      share.accidentals->may_fail = true;
+    };
     for (const int64_t value : values) {
       Expression also;
       std::vector<std::string> cuts;
@@ -227,15 +228,14 @@ class Inquiry {
         shares.push_back(
             share_of(search, changes, label, cuts, true, [&] { return outages.off_for(part, also); }));
         shares.back().part = parts.text_of(part);
-        if (needs_members) shares.back().members = members_of(search, changes, cuts, true);
+        ask_for_error(shares.back(), cuts, true);
         cuts.pop_back();
       }
       if (sums_parts) continue;
       shares.push_back(share_of(search, changes, label, cuts, false, [&] {
         return outages.off_for(is_by_part ? std::optional(Label{value}) : std::nullopt, also);
       }));
-      if (needs_members)
-        shares.back().members = members_of(search, changes, cuts, is_by_part && parts.hold_pairs);
+      ask_for_error(shares.back(), cuts, is_by_part && parts.hold_pairs);
     }
     return asked;
   }
@@ -248,6 +248,7 @@ class Inquiry {
       return Outages(plan, request, cells, parts, learnt_[parts.names()], ask_);
     };
     Outages first = under(modules.hold_pairs && vetoes_read(plan, request, modules) ? modules : named);
+    if (request.contains(kTrialKey)) return first;
     const std::optional<std::string> refusal = first.unnamed_silence(prompts);
     if (!refusal) first.require_no_silent_cut();
     if (modules.exist() && first.parts().columns != modules.columns &&
@@ -372,9 +373,9 @@ class Inquiry {
   }
 
   // Null if it has no pairs.
-  static const Json* counts_of(const Share& share, int64_t value) {
-    if (share.counts == nullptr) return nullptr;
-    const auto& all = share.counts->report["counts"].get_ref<const Json::array_t&>();
+  static const Json* counts_of(const Question* question, int64_t value) {
+    if (question == nullptr || question->report.is_null()) return nullptr;
+    const auto& all = question->report["counts"].get_ref<const Json::array_t&>();
     const auto own = std::ranges::lower_bound(all, value, {},
                                               [](const Json& each) { return each["value"].get<int64_t>(); });
     const bool has_pairs =
@@ -385,15 +386,17 @@ class Inquiry {
 
   // A value without any pair, such as that of a few broken events, does not spoil the rates of the others.
   void judge_counts(const Asked& asked) const {
-    std::set<Json> counted;
+    std::map<Json, int64_t> counted;  // The most of any value.
     for (const auto& [value, shares] : asked.shares) {
+      std::map<Json, int64_t> sums;
       for (const Share& share : shares) {
-        const Json* counts = counts_of(share, value);
+        const Json* counts = counts_of(share.counts, value);
         if (counts == nullptr) continue;
         if (share.live_time) share.live_time->may_fail = false;
         for (size_t index = 0; const Json& row : share.counts->report["rows"])
-          if ((*counts)["counts"][index++] != 0) counted.insert(row);
+          if (const int64_t count = (*counts)["counts"][index++]; count != 0) sums[row] += count;
       }
+      for (const auto& [row, sum] : sums) counted[row] = std::max(counted[row], sum);
     }
     asked.ends.require_known(counted);
   }
@@ -402,7 +405,7 @@ class Inquiry {
   std::map<std::pair<int64_t, int64_t>, PartFigures> figures_of(const Share& share, int64_t value,
                                                                 const Asked& asked) {
     std::map<std::pair<int64_t, int64_t>, PartFigures> figures;
-    const Json* counts = counts_of(share, value);
+    const Json* counts = counts_of(share.counts, value);
     if (const std::string& refusal = share.live_time ? share.live_time->refusal : share.refusal;
         !refusal.empty()) {
       if (counts) throw Error(Fault::kInput, refusal);
@@ -419,6 +422,7 @@ class Inquiry {
       }
     }
     if (!share.members.empty()) {
+      const Json* accidentals = counts_of(share.accidentals, value);
       for (const auto& [index, row] :
            std::views::enumerate(share.members[0]->report["rows"].get_ref<const Json::array_t&>())) {
         std::array<double, 3> members{};
@@ -426,8 +430,10 @@ class Inquiry {
           count = question->report["counts"][0]["counts"][index].get<double>();
         if (asked.shifts)
           add_shared_events(figures[key_of(row)], members, asked.shifts->all());
-        else
-          add_shared_events(figures[key_of(row)], members, asked.window);
+        else if (!share.accidentals)
+          add_shared_events(figures[key_of(row)], members, asked.window, INFINITY);
+        else if (accidentals)
+          add_shared_events(figures[key_of(row)], members, asked.window, (*accidentals)["counts"][index]);
       }
     }
     double count = 1, live = 0;  // One pair more, since none in a short time shows little.
@@ -482,7 +488,8 @@ class Inquiry {
               {"warnings", Json::array()}};
   std::map<std::vector<std::string>, Learnt> learnt_;  // By the columns of the parts.
   std::vector<Calibration> mild_;                      // Those of the search before.
-  Questions counts_{base_, ask_}, live_times_{base_, ask_}, members_{singles_, ask_};
+  Questions counts_{base_, ask_}, live_times_{base_, ask_}, members_{singles_, ask_},
+      accidentals_{base_, ask_};
 };
 
 }  // namespace

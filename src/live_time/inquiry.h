@@ -7,6 +7,9 @@ namespace corrow {
 // Values of `by`, times runs or intervals. A gateway holds about a kilobyte for each.
 inline constexpr size_t kMostRateRows = 500'000;
 
+// Marks the request of a VetoTrial, in which only the silences of the detector and its parts count.
+inline constexpr const char* kTrialKey = "trial";
+
 // Answers a request for live time or rates, or a sweep of those, by several searches on one snapshot:
 //
 // 1. Its clauses are sorted, and each calibration is counted.

@@ -2,12 +2,12 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 
 #include "live_time/advice.h"
 #include "live_time/changes.h"
 #include "live_time/gates.h"
 #include "live_time/run_starts.h"
+#include "search/spec/implied_vetoes.h"
 
 namespace corrow {
 namespace {
@@ -36,9 +36,9 @@ double rounded_up(double value) {
 }
 
 // A stray event, or a pair, between two silences is no sign of life.
-TimeSet bridged(std::span<const Silence> silences, double seldom_reached) {
+TimeSet bridged(const TimeSet& silent, double seldom_reached) {
   TimeSet times;
-  for (const Interval& each : united({std::from_range, silences | std::views::join})) {
+  for (const Interval& each : silent) {
     const bool is_close =
         !times.empty() && static_cast<double>(each.start - times.back().end) < seldom_reached / 10;
     extend(times, {is_close ? times.back().end : each.start, each.end});
@@ -95,8 +95,7 @@ void Outages::find_lost_times() {
     require_beyond_chance(kWhole, {});
     pauses.append_range(silences_->of(kWhole, longest_).at({}));
   }
-  if (longest_) require_no_lull(kWhole, {}, pauses);
-  if (!pauses.empty()) all_off_ = bridged(pauses, silences_->seldom_reached(kWhole, {}));
+  if (!pauses.empty()) all_off_ = taken_out({}, pauses);
 
   if (!parts_.exist() || (!plan_.request.probes.parts &&
                           std::ranges::contains(plan_.search().efficiency, parts_.columns[0].name)))
@@ -274,8 +273,7 @@ std::array<TimeSet, 2> Outages::off_for(const std::optional<Label>& part, const 
         continue;
       if (longest_) {
         if (silences_->of(kParts, longest_).contains(other)) require_beyond_chance(kParts, other);
-        require_no_lull(kParts, other, lost_.at(other));
-        const TimeSet own = bridged(lost_.at(other), silences_->seldom_reached(kParts, other));
+        const TimeSet own = taken_out(other, lost_.at(other));
         if (need.member != Subject::kDelayed) off[0].append_range(own);
         if (need.member != Subject::kPrompt) off[1].append_range(own);
         continue;
@@ -405,9 +403,14 @@ std::string Outages::refusal_for(size_t column, const Silences::ByValue& silent,
       std::format("live time: {}. If such events truly come and go, give {}.",
                   described(column, value, silent.at(value)[0]), if_it_was_on(column, silent, value));
   const std::vector<std::string> names = columns_[column].names();
-  // What only a veto misses must not take the place of the parts that hold the pairs.
+  // It must not take the place of the parts that hold the pairs, if a veto goes by those or alone misses it.
+  const bool vetoes_need_others = std::ranges::any_of(plan_.search().vetoes, [&](const LookSpec& veto) {
+    return std::ranges::any_of(veto.where.inputs(), [&](const expr::Input& input) {
+      return probes_lack(input) && !columns_[column].has(input.name);
+    });
+  });
   if (const auto ties = std::bind_front(&Outages::ties_pairs, this);
-      !need.member && !std::ranges::all_of(names, ties) &&
+      (!need.member || vetoes_need_others) && !std::ranges::all_of(names, ties) &&
       std::ranges::any_of(plan_.schema(), ties, &Field::name))
     return std::format(
         "{} If that time was not live, {}.", cause,
@@ -444,24 +447,18 @@ std::string Outages::if_it_was_on(size_t column, const Silences::ByValue& silent
   return efficiency_with(plan_.search(), {names.back()});
 }
 
-// While the rate is lower than the run's, many gaps only just count as silences. To take those out, and leave
-// the shorter ones live, would raise that rate.
-void Outages::require_no_lull(size_t column, const Label& value, std::span<const Silence> silences) const {
-  std::vector<Silence> slight;
-  for (const Silence& silence : silences)
-    if (const Interval half{silence.front().start, std::midpoint(silence.front().start, silence.back().end)};
-        total_time(silence) <= longest_ &&
-        !silences_->is_beyond_chance(column, value, common_times(silence, {&half, 1})) &&
-        matters(silence, times_, column, value))
-      slight.push_back(silence);
-  if (slight.size() > 2)
-    fail(Fault::kInput,
-         "live time: {} has {} short silences, which may be outages or a lower rate. If that time was not "
-         "live, {}. If it was on, {}.",
-         columns_[column].text_of(value), slight.size(),
-         leaving_out(plan_.search(), times_, {{slight.front().front().start, slight.back().back().end}}),
-         column == kWhole ? "reprocess the run with `live` (--live)"
-                          : "give " + if_it_was_on(column, lost_, value));
+// What `max_silence` takes from a part, or from all if `part` is empty.
+TimeSet Outages::taken_out(const Label& part, const std::vector<Silence>& silences) {
+  const size_t column = part.empty() ? kWhole : kParts;
+  const auto [known, is_new] = learnt_.taken_out.try_emplace({part, silences});
+  if (!is_new) return known->second;
+  const bool may_be_a_lull = std::ranges::count_if(silences, [&](const Silence& each) {
+                               return common_times(each, all_off_).empty();
+                             }) > 1;
+  return known->second = bridged(may_be_a_lull ? silences_->outages(column, part, parts_.cut_for(part),
+                                                                    silences, longest_.value())
+                                               : united({std::from_range, silences | std::views::join}),
+                                 silences_->seldom_reached(column, part));
 }
 
 void Outages::require_beyond_chance(size_t column, const Label& value) const {

@@ -13,6 +13,7 @@ struct Learnt {
   std::pair<Json, std::shared_ptr<Silences>> silences;                    // The latest, with what was asked.
   std::map<std::string, std::vector<std::map<Label, uint64_t>>> passing;  // By the request; for each column.
   std::map<size_t, std::map<Label, std::map<Label, uint64_t>>> by_part;   // The events of a column's values.
+  std::map<std::pair<Label, std::vector<Silences::Silence>>, TimeSet> taken_out;
   SilentClauses clauses;
   SilentNeeds needs;
 };
@@ -54,7 +55,7 @@ class Outages {
   bool is_asked_widely(const std::string& column) const;
   bool ties_pairs(const std::string& column) const;
   void find_lost_times();
-  void require_no_lull(size_t column, const Label& value, std::span<const Silences::Silence> silences) const;
+  TimeSet taken_out(const Label& part, const std::vector<Silences::Silence>& silences);
   const std::map<Label, uint64_t>& by_part(size_t column, const Label& value);
   Silences::ByValue unexplained(size_t column);
   std::optional<std::string> refusal_if_missed(size_t column, const Silences::ByValue& silent,

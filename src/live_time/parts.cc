@@ -67,6 +67,29 @@ std::string listed(const Naming& naming, const Label& label, std::string_view fo
   return text;
 }
 
+// The terms of `or`, `max` and `+` at the top of `whole`, each with what stands in its place if it is alone.
+std::vector<Need::Tagger> terms_of(const Expression& whole) {
+  using enum expr::Op;
+  const expr::Node& node = whole.root();
+  if (node.op == kBracketed) return terms_of(Expression(node.operands[0]));
+  std::vector<Need::Tagger> terms;
+  const bool joins = node.op == kOr || node.op == kMax || node.op == kAdd;
+  if (!joins && node.op != kAnd && node.op != kLess && node.op != kLessEqual) return terms;
+  for (const auto& [index, operand] : std::views::enumerate(node.operands)) {
+    const Expression part(operand);
+    std::vector<Need::Tagger> own = terms_of(part);
+    if (joins && own.empty() && !part.inputs().empty() && part.inputs() != whole.inputs())
+      own = {{part, part}};
+    for (Need::Tagger& term : own | std::views::take(joins ? 0 : own.size())) {
+      auto alone = std::make_shared<expr::Node>(node);
+      alone->operands[index] = term.cut.shared_root();
+      term.cut = Expression(alone);
+    }
+    terms.append_range(own);
+  }
+  return terms;
+}
+
 }  // namespace
 
 std::vector<std::string> Naming::names() const {
@@ -144,6 +167,14 @@ Expression Need::own_cut() const {
   });
 }
 
+std::vector<Need::Tagger> Need::taggers() const {
+  if (!is_of_veto) return {};
+  const Expression whole = own_cut();
+  std::vector<Tagger> all = terms_of(whole);
+  for (Tagger& each : all) each.cut = Expression::all_of({whole, each.cut});
+  return all;
+}
+
 std::vector<uint8_t> Need::allows(const Naming& naming, std::span<const Label> labels) const {
   Schema schema;
   for (const auto& [name, type] : naming.columns)
@@ -173,8 +204,9 @@ std::vector<Need> events_needed(const SearchSpec& search) {
   std::vector<Need> needs{{own_cut(search.pair_cut(), kPrompt), kPrompt}};
   if (search.window) needs.push_back({own_cut(search.pair_cut(), kDelayed), kDelayed});
   std::set read(std::from_range, without_named(search.pair_cut(), search.efficiency).inputs());
-  auto add = [&](const Expression& events, const Expression& where) {
-    read.insert_range(needs.emplace_back(Expression::all_of({events, where})).cut.inputs());
+  auto add = [&](const std::string& name, const Expression& events, const Expression& where) {
+    needs.push_back({.cut = Expression::all_of({events, where}), .name = name});
+    read.insert_range(needs.back().cut.inputs());
   };
   std::set<std::string> of_vetoes;  // The classes that they read.
   auto note_veto = [&] {
@@ -183,19 +215,19 @@ std::vector<Need> events_needed(const SearchSpec& search) {
       if (input.source == Source::kClass) of_vetoes.insert(input.name);
   };
   for (const LookSpec& veto : search.vetoes) {
-    add(veto.events, veto.where);
+    add(veto.name, veto.events, veto.where);
     if (veto.use == LookSpec::Use::kVeto) note_veto();
   }
   for (const NearSpec& near : search.near)
     if (std::ranges::any_of(read, [&](const Input& input) {
           return input.source == Source::kNear && input.name.starts_with(near.look.name + "_");
         }))
-      add(near.look.events, near.look.where);
+      add(near.look.name, near.look.events, near.look.where);
   for (const ClassSpec& each : search.classes | std::views::reverse) {
     if (std::ranges::any_of(read, [&](const Input& input) {
           return input.source == Source::kClass && input.name == each.name;
         }))
-      add(each.with, each.where.with_subject(kEvent, kPrompt).with_subject(kOther, kEvent));
+      add(each.name, each.with, each.where.with_subject(kEvent, kPrompt).with_subject(kOther, kEvent));
     if (of_vetoes.contains(each.name)) note_veto();
   }
   return needs;

@@ -48,9 +48,16 @@ struct Need {
   expr::Expression cut;                 // On kEvent, and perhaps on the members.
   std::optional<expr::Subject> member;  // If they are one.
   bool is_of_veto = false;              // A veto looks for them, or a class that one reads.
+  std::string name;                     // Of the veto, class or near.
 
   // What `cut` asks of the event's own measured columns.
   expr::Expression own_cut() const;
+  // A veto's own cut may join the columns of several taggers, by `or`, `max` or a sum.
+  struct Tagger {
+    expr::Expression written;
+    expr::Expression cut;  // Of the events that pass by this one alone.
+  };
+  std::vector<Tagger> taggers() const;
   // For each of `labels`, whether `cut` allows an event that has it.
   std::vector<uint8_t> allows(const Naming& naming, std::span<const Label> labels) const;
 };

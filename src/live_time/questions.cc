@@ -11,6 +11,15 @@ void warn(Json& report, const Json& warning) {
   if (!std::ranges::contains(report["warnings"], warning)) report["warnings"].push_back(warning);
 }
 
+std::string joined(const SpecEntry& written, std::span<const std::string> more) {
+  std::string cut = written.given() ? written.expression().text : "";
+  cut = std::ranges::all_of(cut, [](unsigned char letter) { return std::isspace(letter); })
+            ? "true"
+            : std::format("({})", cut);
+  for (const std::string& each : more) cut += " and " + each;
+  return cut;
+}
+
 Questions::Question& Questions::add(const Json& keys, const Json& changes, const std::string& label) {
   const auto [entry, is_new] = all_.try_emplace({keys.dump(), changes.dump()}, changes, label);
   if (is_new) by_keys_[entry->first.first].push_back(&entry->second);

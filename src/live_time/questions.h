@@ -1,6 +1,7 @@
 #pragma once
 
 #include "live_time/steps.h"
+#include "search/spec/entry.h"
 
 namespace corrow {
 
@@ -32,6 +33,9 @@ class Questions {
   std::map<std::pair<std::string, std::string>, Question> all_;
   std::map<std::string, std::vector<Question*>> by_keys_;
 };
+
+// The cut that the user has `written`, if any, and `more`.
+std::string joined(const SpecEntry& written, std::span<const std::string> more);
 
 // Adds a warning to a report, once.
 void warn(Json& report, const Json& warning);

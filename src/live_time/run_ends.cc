@@ -1,5 +1,7 @@
 #include "live_time/run_ends.h"
 
+#include <cmath>
+
 #include "live_time/changes.h"
 
 namespace corrow {
@@ -28,7 +30,7 @@ RunEnds::RunEnds(const Timeline& timeline, const LiveCells& cells) {
                           static_cast<double>(std::max<uint64_t>(run.rows - 1, 1));
     }
   }
-  auto blamed = [&](std::span<const LiveCells::Cell> some, bool is_a_run) {
+  auto blamed = [&](std::span<const LiveCells::Cell> some) {
     std::set<uint32_t> runs;
     double unseen = 0, time = 0;
     for (const LiveCells::Cell& cell : some) {
@@ -37,21 +39,23 @@ RunEnds::RunEnds(const Timeline& timeline, const LiveCells& cells) {
         for (auto each = ends.lower_bound(start); each != ends.end() && each->first < end; ++each)
           runs.insert(each->second.first), unseen += each->second.second;
     }
-    return is_a_run || unseen > kSlightShare * time ? runs : std::set<uint32_t>();
+    return Unseen{std::move(runs), unseen / std::max(time, 1.0)};
   };
-  of_the_whole_ = blamed(cells.all(), false);
+  of_the_whole_ = blamed(cells.all());
   for (size_t row = 0; !ends.empty() && row < cells.rows(); ++row) {
     const auto [first, end] = cells.cells_of(row);
-    const Json keys = cells.keys_of(row);
-    if (auto runs = blamed(cells.all().subspan(first, end - first), keys.contains("run")); !runs.empty())
-      of_rows_[keys] = std::move(runs);
+    if (Unseen own = blamed(cells.all().subspan(first, end - first)); !own.runs.empty())
+      of_rows_[cells.keys_of(row)] = std::move(own);
   }
 }
 
-void RunEnds::require_known(const std::set<Json>& counted) const {
-  std::set<uint32_t> blamed = of_the_whole_;
+void RunEnds::require_known(const std::map<Json, int64_t>& counted) const {
+  std::set<uint32_t> blamed;
+  if (of_the_whole_.share > kSlightShare) blamed = of_the_whole_.runs;
   for (const auto& [keys, own] : of_rows_)
-    if (counted.contains(keys)) blamed.insert_range(own);
+    if (counted.contains(keys) &&
+        (keys.contains("run") || own.share > std::max(kSlightShare, 1 / std::sqrt(counted.at(keys)))))
+      blamed.insert_range(own.runs);
   const std::vector runs(std::from_range, blamed);
   if (!runs.empty())
     fail(

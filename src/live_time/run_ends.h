@@ -11,12 +11,17 @@ class RunEnds {
   RunEnds(const Timeline& timeline, const LiveCells& cells);
 
   // Throws kInput if that could change the rate of the whole, or of one of the runs or intervals that are
-  // `counted`, by more than a slight share. Those are keys of rows.
-  void require_known(const std::set<Json>& counted) const;
+  // `counted`, by more than a slight share, and an interval's by more than its error. Those are the counts by
+  // the keys of rows.
+  void require_known(const std::map<Json, int64_t>& counted) const;
 
  private:
-  std::set<uint32_t> of_the_whole_;             // The runs to blame.
-  std::map<Json, std::set<uint32_t>> of_rows_;  // Likewise.
+  struct Unseen {
+    std::set<uint32_t> runs;  // To blame.
+    double share = 0;         // Of the time.
+  };
+  Unseen of_the_whole_;
+  std::map<Json, Unseen> of_rows_;
 };
 
 }  // namespace corrow

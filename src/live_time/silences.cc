@@ -14,8 +14,6 @@ namespace {
 constexpr double kMostGaps = 40;
 // And for over so many in 0.05% of its time.
 constexpr double kSeldomGaps = 10;
-// With fewer events, a value's own mean gap could hide that it is off for half of a run.
-constexpr uint64_t kFewestForAMean = 80;
 constexpr uint64_t kOddGaps = 8;
 constexpr size_t kMostStays = 1 << 23;
 constexpr size_t kMostSilences = 1 << 20;
@@ -158,18 +156,24 @@ double Silences::mean_gap(size_t column, const Value& value, uint32_t run) const
   return std::max({columns_[column].time / count, value.usual_gap, by_share});
 }
 
-bool Silences::is_beyond_chance(size_t column, const Label& value, const Silence& silence) const {
-  if (silence.empty()) return false;
+double Silences::events_due(size_t column, const Label& value, const TimeSet& times, double enough) const {
+  if (times.empty()) return 0;
   auto recorded = [&](uint32_t run) -> const TimeSet& { return timeline_.runs[run].recorded; };
   double due = 0;
   for (auto run = std::ranges::partition_point(
-           runs_, [&](uint32_t each) { return recorded(each).back().end <= silence.front().start; });
-       run != runs_.end() && recorded(*run).front().start < silence.back().end && due <= kMostGaps; ++run)
-    due += static_cast<double>(total_time(common_times(silence, recorded(*run)))) /
+           runs_, [&](uint32_t each) { return recorded(each).back().end <= times.front().start; });
+       run != runs_.end() && recorded(*run).front().start < times.back().end && due <= enough; ++run)
+    due += static_cast<double>(total_time(common_times(times, recorded(*run)))) /
            mean_gap(column, value_of(column, value), *run);
+  return due;
+}
+
+bool Silences::is_beyond_chance(size_t column, const Label& value, const Silence& silence) const {
+  if (silence.empty()) return false;
   // The silence has itself lengthened the mean gap: n events all miss a share f with a chance of (1 - f)^n.
   const auto count = static_cast<double>(value_of(column, value).all.count);
-  return due > (count > kMostGaps ? -count * std::expm1(-kMostGaps / count) : kMostGaps);
+  return events_due(column, value, silence, kMostGaps) >
+         (count > kMostGaps ? -count * std::expm1(-kMostGaps / count) : kMostGaps);
 }
 
 TimeSet Silences::silent_times(size_t column, const Label& value) {
@@ -252,6 +256,59 @@ double Silences::seldom_reached(size_t column, const Label& value) const {
   for (const Stay& stay : own.stays)
     if (stay.count > kOddGaps) gap = std::max(gap, stay.usual_gap);
   return kSeldomGaps * gap;
+}
+
+std::vector<double> Silences::events_between(std::span<const Silence> silences,
+                                             const std::string& cut) const {
+  std::vector<double> counts;
+  for (const auto some : silences | std::views::pairwise | std::views::chunk(PerSpec::kMostIntervals)) {
+    Json request{{"output", "rates"}, {"search", {{"prompt", cut.empty() ? "true" : cut}}}};
+    Json& per = request["options"]["per"];
+    for (const auto& [one, next] : some) per.push_back({one.back().end, next.front().start});
+    request["search"]["times"].push_back({per.front()[0], per.back()[1]});
+    counts.append_range(ask_(request, nullptr)["counts"][0]["counts"].get<std::vector<double>>());
+  }
+  return counts;
+}
+
+// Silences between which the rate stays low make one lull. To take out its long gaps and keep the short ones
+// would raise its rate. So it is live as a whole, if it has a rate of its own that `longest` suits, or else
+// not at all.
+TimeSet Silences::outages(size_t column, const Label& value, const std::string& cut,
+                          std::vector<Silence> silences, Nanos longest) const {
+  std::ranges::sort(silences, {},
+                    [](const Silence& each) { return std::pair(each.front().start, -total_time(each)); });
+  Nanos end = kAllTime.start;
+  std::erase_if(silences, [&](const Silence& each) {
+    return each.front().start < std::exchange(end, std::max(end, each.back().end));
+  });
+  const std::vector<double> between = events_between(silences, cut);
+  TimeSet off;
+  for (size_t first = 0, last = 0; first < silences.size(); first = ++last) {
+    double events = 0;
+    for (; last + 1 < silences.size(); events += between[last++]) {
+      const Interval on{silences[last].back().end, silences[last + 1].front().start};
+      const double twice = 2 * between[last];
+      if (twice > kMostGaps + events_due(column, value, common_times({&on, 1}, recorded()), twice)) break;
+    }
+    const auto own = std::span(silences).subspan(first, last + 1 - first);
+    const Interval lull{own.front().front().start, own.back().back().end};
+    const TimeSet whole = common_times({&lull, 1}, recorded());
+    // The lull may have outages of its own, which must not lengthen its mean gap.
+    std::ranges::sort(own, std::greater(), [](const Silence& each) { return total_time(each); });
+    auto time = static_cast<double>(total_time(whole));
+    for (const Silence& each : own) {
+      const Nanos length = total_time(each);
+      if (length <= longest &&
+          static_cast<double>(length) * events <= kMostGaps * (time - static_cast<double>(length)))
+        break;
+      off.append_range(each), time -= static_cast<double>(length);
+    }
+    if (events > kMostGaps ? kSeldomGaps * time > events * static_cast<double>(longest)
+                           : total_time(own.back()) <= longest)
+      off.append_range(own.size() > 1 ? whole : own[0]);
+  }
+  return united(std::move(off));
 }
 
 // A second census finds where they lie, and reads only the segments that have one.

@@ -15,6 +15,9 @@ class Silences {
   using Silence = TimeSet;
   using ByValue = std::map<Label, std::vector<Silence>>;
 
+  // With fewer events, a value's own mean gap could hide that it is off for half of a run.
+  static constexpr uint64_t kFewestForAMean = 80;
+
   // Takes a census of `runs`, which are ascending indices. It sees only the events that pass the `prompt` of
   // `request`, unless it watches that search's cuts. Keeps references to `timeline` and `ask`.
   Silences(const Timeline& timeline, std::vector<uint32_t> runs, CensusSpec spec, const Ask& ask,
@@ -24,6 +27,8 @@ class Silences {
   void add_columns(std::span<const CensusSpec::Names> more);
 
   const CensusSpec& spec() const { return spec_; }
+  const std::vector<uint32_t>& runs() const { return runs_; }
+  const TimeSet& recorded() const { return columns_[kWhole].recorded; }
 
   // The events of each value in those of the runs that are `among`. Empty if the column has too many values.
   std::map<Label, uint64_t> counts(size_t column, std::span<const uint32_t> among) const;
@@ -51,6 +56,9 @@ class Silences {
   bool is_burst(size_t column, const Label& value);
   // A length that the value's silences seldom reach by chance.
   double seldom_reached(size_t column, const Label& value) const;
+  // What a `max_silence` of `longest` takes out, given these silences of a value, whose events pass `cut`.
+  TimeSet outages(size_t column, const Label& value, const std::string& cut, std::vector<Silence> silences,
+                  Nanos longest) const;
 
  private:
   struct Stay {
@@ -82,6 +90,8 @@ class Silences {
     return columns_[column].each.value().at(value);
   }
   double mean_gap(size_t column, const Value& value, uint32_t run) const;
+  double events_due(size_t column, const Label& value, const TimeSet& times, double enough) const;
+  std::vector<double> events_between(std::span<const Silence> silences, const std::string& cut) const;
   std::map<Label, std::vector<Interval>> inner_gaps(size_t column, std::optional<Nanos> longest) const;
 
   const Timeline& timeline_;

@@ -10,8 +10,9 @@ namespace corrow {
 // The searches of one inquiry mostly need the same, so it keeps its latest census of each need.
 class SilentNeeds {
  public:
-  // Throws kInput if the events of a veto fall silent within `times`, or those of a member do so in some
-  // parts and not in others. `all` is the census of all events, and `runs` are the indices of those in scope.
+  // Throws kInput if the events of a veto fall silent within `times` and its pairs don't show that they truly
+  // ceased, or if those of a member do so in some parts and not in others. `all` is the census of all events,
+  // and `runs` are the indices of those in scope.
   void require_none(const Plan& plan, const Json& request, const LiveCells& cells, const Parts& parts,
                     const TimeSet& times, const std::vector<uint32_t>& runs, Silences& all, const Ask& ask);
 
@@ -19,9 +20,9 @@ class SilentNeeds {
   struct Census {
     expr::Expression cut;
     std::vector<uint32_t> runs;
-    std::unique_ptr<Silences> silences;  // Null if there are none.
+    std::unique_ptr<Silences> silences;
   };
-  std::map<size_t, Census> latest_;  // By the index among events_needed().
+  std::map<std::pair<size_t, size_t>, Census> latest_;  // By the index among events_needed(), and of the cut.
 };
 
 }  // namespace corrow

@@ -43,12 +43,13 @@ Search plan_search(const Json& request, const std::shared_ptr<const Timeline>& t
   std::map<size_t, CodedCut> cuts;
   std::vector<Watched> watched = watched_in(census.search, spec.parts);
   if (request.contains(kNeedKey)) {
-    const expr::Expression cut = events_needed(census.search).at(request[kNeedKey]).own_cut();
+    const Need need = events_needed(census.search).at(request[kNeedKey]);
     if (spec.watched.empty()) {
-      search.prompt = cut;
+      search.prompt = need.own_cut();
     } else {
       RevisedRules::note();
-      watched = {Watched{cut}};
+      watched = {Watched{need.own_cut()}};
+      for (const Need::Tagger& tagger : need.taggers()) watched.push_back({tagger.cut});
     }
   }
   for (const size_t index : spec.watched | std::views::values)

@@ -7,7 +7,7 @@
 namespace corrow {
 
 // A CensusSpec. It is of all events, or with kNeedKey of those that are this one of events_needed(). If it
-// watches a cut, that is then the need's.
+// watches a cut, that is then the need's, or from 1 on one of its taggers'.
 inline constexpr const char* kCensusKey = "census";
 inline constexpr const char* kNeedKey = "need";
 // The index of a Calibration, and whether to count its strictest search.

@@ -110,7 +110,26 @@ class Pieces {
       case kModulo:
         if (index == 0) return given(cut_at_steps(Expression::of(kFloorDivide, {left, right})), kMonotonic);
         break;
-      default:
+      case kNumber:
+      case kInput:
+      case kAnd:
+      case kOr:
+      case kNot:
+      case kBitAnd:
+      case kBitOr:
+      case kBitNot:
+      case kShiftLeft:
+      case kShiftRight:
+      case kInt:
+      case kAsin:
+      case kAcos:
+      case kAtan:
+      case kTanh:
+      case kAtan2:
+      case kWhere:
+      case kLineDistance:
+      case kLookup:
+      case kBracketed:
         break;
     }
     return given(cut_at_steps(value), kConstant);

@@ -338,22 +338,43 @@ def test_the_error_in_a_long_window_is_the_spread_of_the_rate(db, delayed):
 
 def test_the_error_of_true_pairs_in_a_long_window_is_poissons(db):
     detector = Detector([1] * 40, muons=0)
-    search = detector.search(vetoes=[], window=[0, "5 ms"])
+    search = detector.search(vetoes=[], window=[0, "2 ms"])
     for row in detector.load(db).rates(**search).to_pylist():
         assert row["error"] == pytest.approx(row["rate"] / row["count"] ** 0.5, rel=0.05)
 
 
-def test_the_longer_gaps_of_a_quiet_stretch_are_not_taken_out(db):
+@pytest.mark.parametrize("where", ["prompt.module == delayed.module", "dt < 1 s", "prompt.energy > 1"])
+@pytest.mark.parametrize("true_pairs", [0, 40_000])
+def test_the_error_on_time_under_a_where_is_the_spread_of_the_rate(db, where, true_pairs):
+    rng = np.random.default_rng(0)
+    t, module = rng.uniform(0, 19_999, 200_000), rng.integers(2, size=200_000)
+    energy = np.repeat([4.0, 8.0], [40_000, 160_000 + true_pairs])
+    t, module = np.r_[t, t[:true_pairs] + 1e-4], np.r_[module, module[:true_pairs]]
+    snapshot = db.load(steady(t, [1] * len(t), energy=energy, module=module))
+    per = nanoseconds([[start, start + 100] for start in range(100, 19_900, 100)]).tolist()
+    rates = snapshot.rates(prompt=PROMPT, delayed="energy > 7", window=[0, "2 s"], where=where, per=per)
+    assert np.std(rates["rate"]) == pytest.approx(np.mean(rates["error"]), rel=0.2)
+
+
+@pytest.mark.parametrize("source", [200, 2000])
+@pytest.mark.parametrize("modules", [1, 2])
+@pytest.mark.parametrize("pauses", [[], [(50, 55), (95, 96), (392, 397)]])
+def test_a_quiet_stretch_is_live_but_for_its_outages(db, source, modules, pauses):
     rng = np.random.default_rng(1)
-    t = np.sort(np.r_[rng.uniform(0, 200, 2000), rng.uniform(0, 190, 95_000)])
-    events, search = (
-        steady(t, [1] * len(t)),
-        {"per": nanoseconds([[190, 200]]).tolist(), "max_silence": "30 s"},
-    )
-    with pytest.raises(InputError, match="a lower rate"):
-        db.load(events).rates(**search)
-    declared = db.reprocess(events, live=nanoseconds([[0, 200]]).tolist())
-    assert declared.rates(**search)["live"].to_pylist() == [10**10]
+    own = np.r_[rng.uniform(0, 400, 4000), rng.uniform(0, 380, 380 * source)]
+    own = own[~within(own, pauses)]
+    t = np.r_[own, rng.uniform(0, 400, 40_000 * (modules - 1))]
+    snapshot = db.load(steady(t, [1] * len(t), module=1 * (np.arange(len(t)) >= len(own))))
+    search = {"prompt": "module == 0", "per": nanoseconds([[0, 380], [380, 400]]).tolist()}
+    live = snapshot.rates(**search, max_silence="30 s")["live"].to_numpy() / 1e9
+    assert live == pytest.approx([374, 15] if pauses else [380, 20], abs=0.5)
+
+
+def test_a_quiet_stretch_that_max_silence_does_not_suit_is_taken_out_whole(db):
+    rng = np.random.default_rng(1)
+    t = np.r_[rng.uniform(0, 400, 4000), rng.uniform(0, 380, 190_000)]
+    per = nanoseconds([[381, 399]]).tolist()
+    assert db.load(steady(t, [1] * len(t))).rates(per=per, max_silence="50 ms")["live"].to_pylist() == [0]
 
 
 def test_the_advice_for_a_source_hides_no_modules_tagger(db):
@@ -361,8 +382,74 @@ def test_the_advice_for_a_source_hides_no_modules_tagger(db):
     detector.assert_true(advised(detector.load(db), detector.search(by="module")))
 
 
-@pytest.mark.xfail(reason="see journal/bug-silent-tagger.md", strict=True, raises=pytest.fail.Exception)
-def test_one_modules_tagger_that_is_off_in_all_of_the_scope_is_noticed(db):
-    detector = Detector(untagged={1: [(RUN, 2 * RUN)]})
-    with pytest.raises(InputError, match="module 1"):
-        detector.load(db).rates(**detector.search(runs=[2]))
+@pytest.mark.parametrize("form", ["veto", "near"])
+@pytest.mark.parametrize("untagged", [(RUN, 2 * RUN), (RUN + 0.5, END), (0, END)])
+def test_one_modules_tagger_that_is_off_in_all_of_the_scope_is_noticed(db, untagged, form):
+    detector = Detector(untagged={1: [untagged]})
+    snapshot, search = detector.load(db, without=["flags"]), detector.search("charge > 50", form=form)
+    for runs in [2], [2, 3]:
+        with pytest.raises(InputError, match="module 1"):
+            snapshot.rates(**search, runs=runs)
+    detector.assert_true(snapshot.rates(**search | {"prompt": f"{PROMPT} and module != 1"}), left_out=[1])
+
+
+def with_beam(detector, fakes, source):
+    """The beam is off in run 2, where a `source` may give pairs. Each spill may make a false pair."""
+    rng, events = np.random.default_rng(0), detector.events()
+    spills = rng.uniform(0, END - 1, 10 * END)
+    spills = spills[~within(spills, [(RUN, 2 * RUN)])]
+    pairs = np.r_[spills[: int(fakes * len(spills))] + 300e-6, rng.uniform(RUN, 2 * RUN - 1, source * RUN)]
+    more = [pd.DataFrame({"t": t, "energy": e}) for t, e in [(spills, -1.0), (pairs, 4), (pairs + 30e-6, 8)]]
+    events = pd.concat([events[["t", "energy", "module"]], *more]).fillna(0)
+    return steady(
+        events.t.values,
+        1 + (events.t.values // RUN).astype(int),
+        energy=events.energy.values,
+        module=events.module.values.astype(int),
+    )
+
+
+@pytest.mark.parametrize(("fakes", "source"), [(0, 0), (0, 10), (0.02, 0), (1, 0)])
+def test_a_veto_whose_events_are_truly_gone_refuses_nothing(db, fakes, source):
+    detector = Detector()
+    snapshot, search = db.load(with_beam(detector, fakes, source)), detector.search("energy > 100")
+    search["vetoes"].append({"events": "energy < 0", "window": ["prompt - 1 ms", "prompt"]})
+    for runs in [2], None:
+        row = next(row for row in snapshot.rates(**search, runs=runs).to_pylist() if row["run"] == 2)
+        assert row["rate"] == pytest.approx(20 + source, abs=4 * row["error"])
+
+
+@pytest.mark.parametrize("muon", ["charge > 50 or top > 50", "max(charge, top) > 50", "charge + top > 50"])
+def test_one_of_two_taggers_that_dies_is_noticed(db, muon):
+    detector = Detector([3] * 4)
+    events = detector.events()
+    events["top"] = events.charge * (events.event % 2)
+    events["charge"] -= events.top
+    events = events[(events.top == 0) | ~events.t.between(210, 390)]
+    snapshot, search = db.load(events.drop(columns=["t", "flags"])), detector.search(muon)
+    with pytest.raises(InputError, match="passes `top"):
+        snapshot.rates(**search, efficiency=["charge > 50"])
+    detector.assert_true(advised(snapshot, search))
+
+
+def test_two_vetoes_do_not_vouch_for_each_other(db):
+    detector = Detector(untagged={part: [(RUN, 2 * RUN)] for part in range(4)})
+    vetoes = [detector.search(muon)["vetoes"][0] for muon in ("charge > 50", "energy > 100")]
+    with pytest.raises(InputError, match="no event of run 2"):
+        detector.load(db, without=["flags"]).rates(**detector.search(vetoes=vetoes, runs=[2]))
+
+
+def test_an_interval_with_a_very_short_run_has_its_rate(db):
+    rng = np.random.default_rng(0)
+    t = np.sort(np.r_[rng.uniform(0, 100, 20_000), rng.uniform(110, 110.5, 100)])
+    snapshot = db.load(steady(t, 1 + (t > 105)))
+    row = snapshot.rates(per=nanoseconds([[0, 105], [105, 115]]).tolist()).to_pylist()[1]
+    assert row["rate"] == pytest.approx(200, abs=row["error"])
+
+
+def test_the_advice_for_a_gap_in_a_friends_tag_has_an_end(cluster, db, dataset):
+    detector = Detector()
+    events, snapshot = detector.events(), detector.load(db)
+    known = events.assign(tag=events["flags"] == 1)[~events.t.between(250, 390)]
+    friend = cluster.connect(f"{dataset}.mine").add_columns(known[["run", "event", "tag"]], of=snapshot)
+    detector.assert_true(advised(snapshot, detector.search("tag", friends=[friend])))

@@ -66,7 +66,7 @@ def variance_per_count(spec):
     return sum(count**2 for count in counts.values()) / counts.total()
 
 
-def shared_variances(table, spec, recorded, intervals, by, values, rows):
+def shared_variances(table, spec, recorded, intervals, by, values, rows, can_fail):
     """What accidental pairs add to each row's variance on time. Every drawn window holds many events."""
     if "window" not in spec or "shifts" in spec:
         return [0] * len(rows)
@@ -77,6 +77,9 @@ def shared_variances(table, spec, recorded, intervals, by, values, rows):
         for cut in [cuts[0], "({}) and ({})".format(*cuts)]
     ]
     any_value = expected_rows(table, scope | {"prompt": cuts[1]}, recorded, 0, intervals, None, [0])
+    window = spec["window"][1] - spec["window"][0]
+    later = {"scope_of": "prompt"} | spec | {"shifts": [window + 1]}
+    shifted = expected_rows(table, later, recorded, 0, intervals, by, values) if can_fail else None
     variances = []
     for index, row in enumerate(rows):
         prompts, both = members[0][index]["count"], members[1][index]["count"]
@@ -84,9 +87,12 @@ def shared_variances(table, spec, recorded, intervals, by, values, rows):
         if not (prompts and delayed and row["live"]):
             variances.append(0)
             continue
-        share = (spec["window"][1] - spec["window"][0]) / members[0][index]["live"]
+        share = window / members[0][index]["live"]
         accidentals = min(row["count"], prompts * delayed * share)
-        variances.append(accidentals**2 * (1 / prompts + (1 + 2 * both / prompts) / delayed / max(share, 1)))
+        if shifted:
+            accidentals = min(accidentals, shifted[index]["count"] * members[0][index]["live"] / row["live"])
+        twosomes = row["count"] ** 2 - (row["count"] - accidentals) ** 2
+        variances.append(twosomes * (1 / prompts + (1 + 2 * both / prompts) / delayed / max(share, 1)))
     return variances
 
 
@@ -119,16 +125,18 @@ def test_rates_are_those_of_the_reference(make_cluster, segment_rows):
                 assert least <= set(values) <= most, json.dumps(spec)
             expected = expected_rows(sample.table, spec, recorded, dt, intervals, by, values)
             assert rows == expected, json.dumps(spec)
-            variances = shared_variances(sample.table, spec, recorded, intervals, by, values, rows)
-            for row, found, shared in zip(rows, rates, variances, strict=True):
+            variances = [
+                shared_variances(sample.table, spec, recorded, intervals, by, values, rows, can_fail)
+                for can_fail in {False, "where" in spec}
+            ]
+            for row, found, *shared in zip(rows, rates, *variances, strict=True):
                 per_second = SECOND / row["live"] if row["live"] else math.nan
                 wanted = (
                     row["count"] * per_second,
                     (row["count"] * variance_per_count(spec) or 1) ** 0.5 * per_second,
                 )
-                # A `where` that can fail leaves the error Poisson's, unless the window starts late.
-                if "where" not in spec or found != pytest.approx(wanted, nan_ok=True):
-                    wanted = wanted[0], math.hypot(wanted[1], shared**0.5 * per_second)
+                errors = [math.hypot(wanted[1], each**0.5 * per_second) for each in shared]
+                wanted = wanted[0], errors[np.argmin(np.abs(np.subtract(errors, found[1])))]
                 if "shifts" in spec and found[1] > wanted[1]:  # Pairs share their events: see the next tests.
                     found, wanted = found[0], wanted[0]
                 assert found == pytest.approx(wanted, nan_ok=True)

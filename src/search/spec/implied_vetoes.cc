@@ -293,6 +293,15 @@ void spell_out_vetoes(SearchSpec& search) {
       });
 }
 
+void blind(SearchSpec& search, const std::string& name) {
+  RevisedRules::note();
+  std::erase_if(search.vetoes, [&](const LookSpec& veto) { return veto.name == name; });
+  for (NearSpec& near : search.near)
+    if (near.look.name == name) near.look.events = Expression::any_of({});
+  for (ClassSpec& each : search.classes)
+    if (each.name == name) each.with = Expression::any_of({});
+}
+
 bool asks_for(const Expression& cut, const NearSpec& near) {
   return !expr::can_pass(cut, sight_of(near).none);
 }

@@ -424,6 +424,7 @@ SearchRequest read_request(const Json& json, const SpecEntry& search, SearchRead
   if (request.by && entry[kEveryValueKey].given())
     request.search.prompt = tests_of_values(request.search.prompt, *request.by);
   complete(request.search, request);
+  for (const Json& name : entry[kBlindKey].json()) blind(request.search, name);
   return request;
 }
 
@@ -451,10 +452,12 @@ struct VariantReader::State {
   SpecEntry options;
   SpecEntry search;
   SearchReader reader;
+  SpecEntry blinded;
 };
 
 VariantReader::VariantReader(const Json& request, const SpecEntry& search, ReadTables& tables)
-    : state_(new State{SpecEntry(request, "")["options"], search, {search, tables}}),
+    : state_(new State{
+          SpecEntry(request, "")["options"], search, {search, tables}, SpecEntry(request, "")[kBlindKey]}),
       first_(read_request(request, state_->search, state_->reader)),
       first_terms_(state_->reader.terms()) {}
 
@@ -465,6 +468,7 @@ Variant VariantReader::vary(const std::function<const Json&(const std::string& k
   variant.dt = read_probe_dt(state_->options, variant.search, first_);
   variant.terms = state_->reader.terms();
   complete(variant.search, first_);
+  for (const Json& name : state_->blinded.json()) blind(variant.search, name);
   return variant;
 }
 

@@ -1,0 +1,91 @@
+#include "live_time/veto_trial.h"
+
+#include <absl/strings/str_join.h>
+
+#include <cmath>
+
+#include "live_time/inquiry.h"
+#include "live_time/questions.h"
+#include "search/spec/implied_vetoes.h"
+
+namespace corrow {
+namespace {
+
+// Standard errors by which a rate may differ by chance, and one run's of many.
+constexpr double kByChance = 3, kByChanceInARun = 5;
+
+struct Rate {
+  double hertz = 0, error = 0;
+};
+
+// With no row where nothing is live.
+std::vector<Json> rows_of(const VetoTrial& trial, const VetoTrial::Sample& sample, bool is_blind) {
+  if (sample.times.empty()) return {};
+  Json request = trial.request;
+  request.update({{"output", "rates"}, {kTrialKey, true}});
+  if (is_blind) request[kBlindKey] = trial.looks;
+  Json &search = request["search"], &options = request["options"];
+  for (const char* key : {"runs", "times", "prompt_times"}) search.erase(key);
+  for (const auto& [start, end] : sample.times) search["times"].push_back({start, end});
+  std::vector<std::string> cuts;
+  for (const Label& part : sample.parts) cuts.push_back(trial.parts.cut_for(part));
+  if (!cuts.empty())
+    search["prompt"] =
+        joined(SpecEntry(search, "")["prompt"], std::array{std::format("({})", absl::StrJoin(cuts, " or "))});
+  if (trial.plan.search().shifts) search["scope_of"] = "both";
+  options.erase("per");
+  if (trial.parts.hold_pairs || trial.parts.apart.empty()) options.erase("by");
+  options["parts"] = trial.parts.names();
+  if (!trial.plan.request.probes.max_silence) options["max_silence"] = total_time(sample.times);
+  try {
+    std::vector<Json> rows = inquire(request, trial.plan.timeline, trial.ask, [](size_t) {})["rates"];
+    std::erase_if(rows, [](const Json& row) { return row["live"] == 0; });
+    return rows;
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kInput) throw;
+    return {};  // The search need not suit the times beside its scope.
+  }
+}
+
+// The sum over the values of `by`, if the rows have those.
+Rate rate_of(std::span<const Json> rows, const std::string& by, double scale = 1) {
+  std::map<int64_t, std::array<double, 3>> sums;
+  for (const Json& row : rows) {
+    auto& [count, seconds, variance] = sums[row.value(by, int64_t{0})];
+    const double own = row["live"].get<double>() / 1e9;
+    count += row["count"].get<double>(), seconds += own;
+    if (row["count"] != 0) variance += std::pow(row["error"].get<double>() * own, 2);
+  }
+  Rate rate;
+  for (const auto& [count, seconds, variance] : sums | std::views::values)
+    rate = {rate.hertz + scale * count / seconds,
+            std::hypot(rate.error, scale * std::sqrt(std::max(variance, 1.0)) / seconds)};
+  return rate;
+}
+
+}  // namespace
+
+VetoTrial::Verdict VetoTrial::judge(const Sample& silent, const Sample& heard, double scale) const {
+  const std::vector<Json> own = rows_of(*this, silent, false), vetoed = rows_of(*this, heard, false),
+                          unvetoed = rows_of(*this, heard, true);
+  if (own.empty() || vetoed.empty() || unvetoed.empty()) return Verdict::kUnknown;
+  const std::string& by = plan.request.by_name;
+  const Rate usual = rate_of(vetoed, by, scale), whole = rate_of(own, by);
+  const double if_dead = rate_of(unvetoed, by, scale).hertz - usual.hertz;
+  auto may_be_spoilt = [&](const Rate& rate, double by_chance, double slight) {
+    const double rise = rate.hertz - usual.hertz, chance = by_chance * std::hypot(rate.error, usual.error);
+    const bool is_alive = rise < std::min(chance, if_dead - chance);
+    return !is_alive && if_dead > slight && rise + usual.error > by_chance * slight;
+  };
+  if (may_be_spoilt(whole, kByChance, whole.error / std::sqrt(doubts))) return Verdict::kMorePairs;
+  for (const auto rows : own | std::views::chunk_by([](const Json& one, const Json& next) {
+                           return one["run"] == next["run"];
+                         }))
+    if (const Rate rate = rate_of(rows, by); may_be_spoilt(rate, kByChanceInARun, rate.error))
+      return Verdict::kMorePairs;
+  return usual.hertz - whole.hertz > kByChanceInARun * std::hypot(whole.error, usual.error)
+             ? Verdict::kFewerPairs
+             : Verdict::kSound;
+}
+
+}  // namespace corrow
