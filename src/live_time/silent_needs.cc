@@ -65,7 +65,7 @@ struct Judge {
   const TimeSet& times;
   const std::vector<uint32_t>& runs;
   Silences& all;
-  VetoTrial trial;
+  VetoTrial& trial;
   std::vector<Doubt> doubts;
   const size_t finest = parts.exist() ? kParts : kWhole;
   const std::map<Label, uint64_t> sizes = all.counts(finest, runs);
@@ -226,7 +226,8 @@ struct Judge {
 void SilentNeeds::require_none(const Plan& plan, const Json& request, const LiveCells& cells,
                                const Parts& parts, const TimeSet& times, const std::vector<uint32_t>& runs,
                                Silences& all, const Ask& ask) {
-  Judge judge{plan, cells, parts, times, runs, all, {plan, request, parts, ask}};
+  VetoTrial trial{plan, request, parts, ask};
+  Judge judge{plan, cells, parts, times, runs, all, trial};
   for (const auto& [index, need] : std::views::enumerate(events_needed(plan.search()))) {
     const Expression cut = need.own_cut();
     // SilentClauses watches the members' other cuts.

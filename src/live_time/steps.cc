@@ -34,6 +34,8 @@ SearchRequest calibration_request(const Plan& plan, size_t index, bool is_strict
 
 Search plan_search(const Json& request, const std::shared_ptr<const Timeline>& timeline) {
   if (request.value("output", "") == "why") return why_search(request, timeline);
+  // These steps name cuts by their places in lists that each node makes, and the releases' lists differ.
+  if (request.value("output", "") == "live_time") RevisedRules::note();
   if (const auto step = request.find(kCalibrationKey); step != request.end())
     return {calibration_request(Plan(request, timeline), step->at(0), step->at(1)), timeline, any_output};
   if (!request.contains(kCensusKey)) return {request, timeline, any_output};
@@ -47,7 +49,6 @@ Search plan_search(const Json& request, const std::shared_ptr<const Timeline>& t
     if (spec.watched.empty()) {
       search.prompt = need.own_cut();
     } else {
-      RevisedRules::note();
       watched = {Watched{need.own_cut()}};
       for (const Need::Tagger& tagger : need.taggers()) watched.push_back({tagger.cut});
     }
