@@ -80,14 +80,30 @@ def _holds_only_runs(text: str) -> bool:
 
 
 def _refuse_bad_runs(lines: list[str], path: PathLike) -> None:
-    """By its titles. One that names the bad runs itself only says what the list leaves out."""
+    """By its titles and later headings. One that names the bad runs itself only says what is left out."""
     titles = [*takewhile(lambda line: not _holds_only_runs(line) and not _headings(line), lines)]
     for title in () if any(map(_OF_GOOD_RUNS.search, titles)) else titles:
-        if (found := _OF_BAD_RUNS.match(title)) and not _LEFT_OUT.search(title[found.end() :]):
+        if _heads_bad_runs(title):
             raise InputError(
                 f"{path} is titled {title.strip()!r}, but a good-run list names the runs to keep: "
                 "list those, or if it does, change the title"
             )
+    heading = ""
+    for line in lines[len(titles) :]:
+        if _heads_bad_runs(line) or _VERDICT.fullmatch(line):
+            heading = line
+        elif _OF_GOOD_RUNS.search(line) and not _RUN_FIRST.match(line):
+            heading = ""
+        elif heading and _cells(line):
+            raise InputError(
+                f"{path} has {line.strip()!r} below {heading.strip()!r}, but a good-run list names the runs "
+                "to keep: delete the bad ones, or if these are good, that heading"
+            )
+
+
+def _heads_bad_runs(line: str) -> bool:
+    found = _OF_BAD_RUNS.match(line)
+    return bool(found and not _LEFT_OUT.search(line[found.end() :]))
 
 
 def _headings(line: str) -> tuple[str, int, list[int]] | None:
