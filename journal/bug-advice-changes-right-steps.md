@@ -15,3 +15,19 @@ A share of a time in its own unit, beside another time, is taken. A date is repl
 So is `time - delay * 2 ns`, which reads as a tick, and a GPS start without `+ 0 s`. A wrong tick below the stated unit passes beside another time, as in 0.7.0.
 
 **Tests.** The last three of tests/client/test_hdf5_meanings.py.
+
+## The three kinds that stayed refused
+
+0.7.0 took them rightly, so they were regressions. Each is taken again on evidence that the mistaken step lacks.
+
+| Step | Taken if |
+|---|---|
+| `e * gain / 1000` on MeV | The gain's median in the first batch undoes the factor. Someone who believes in keV has a gain near 1. The batch is read only after a refusal |
+| `e * 50` | The factor is a tenfold or more from every conversion |
+| `time - delay * 2 ns` | It names the stated unit, is no conversion, and is subtracted or stands beside a coarser clock |
+| A start in GPS seconds, or an MJD | The added date is just that number from a known epoch |
+
+Taking any date beside a bare number, as 0.7.0 did, was E8 itself. So an origin like `12.5` still needs `+ 0 s`.
+
+**No fix** (U6's wrong unit): beside another time, `c * 0.025 ns` on a column in ns is the same text whether it means a weight or a tick of 25 ps. Naming another unit, or its factor, is refused.
+Refusing every power of 1,000 was tried and undone, since `elapsed * 1e-6` is a drift of 1 ppm.

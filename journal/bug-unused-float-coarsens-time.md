@@ -10,7 +10,8 @@ U6 of the list for 0.8. A test of the fix for E6 found it. 0.7.0 had it only wit
 **Fix.** Each row has the step of the chosen operand. In `min` and `max` the other's counts too, if it lies within that step.
 The client takes the slope of a power, and refuses a scale that it can't follow only where no other column gives a time.
 
-**Cost.** Beside another column's time, the client takes a widened float's varying factor for 1 and overlooks functions of it, so a coarse one may pass, as in 0.7.0.
-It can't tell which branch a row takes: a masked mark in a widened float, unless too large for any time, still asks for `time_step`. Both need each batch's own type sent to the cluster.
+**The second fix.** That left the client guessing: it took a varying factor for 1, overlooked functions, and could not tell which branch a row takes. It now sends each batch's own width beside a widened float, and the cluster's one check does the rest. The client's estimate is gone.
 
-**Tests.** The last four of tests/ingest/test_stated_units.py. The very last is expected to fail.
+**Cost.** A node of 0.7.0 refuses such an upload, for its key `widened`. That takes a float16, or two widths in one run, in what makes `time`.
+
+**Tests.** The last five of tests/ingest/test_stated_units.py.

@@ -15,3 +15,8 @@ Half of M3 of the list for 0.8.
 **Cost.** The last row is read once more. Only a column that ends in 0 is read backwards, to its next 0.
 
 **Tests.** `tests/client/test_hdf5_meanings.py`, with an expected failure for what is left.
+
+## It refused good files
+
+A time to the next event ends in one 0, and so may a sorted column or a failed fit. Such a file has the bytes of one whose writer stopped between two columns, so no rule can part them.
+The refusal now needs a last row that is 0 in every column, which is no event. One column alone gets a warning, and one that comes down to 0 nothing.

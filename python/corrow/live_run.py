@@ -19,6 +19,7 @@ from corrow.errors import Error
 from corrow.loading import accepting
 from corrow.snapshot import Snapshot
 from corrow.sources import ReadOptions, Steps, WidenedError, common_schema, fit, open_events
+from corrow.sources.narrow_floats import with_widths
 from corrow.sources.survey import warn_of_remarks
 from corrow.spent import read_once
 from corrow.transfer import Share, Transfer
@@ -162,7 +163,8 @@ class LiveRun:
         warn_of_remarks(sources, stacklevel=4)
         if not pieces:
             return _Batch(request, _NO_EVENTS, [])
-        return _Batch(request | {"set": options.steps} | accepting(time_step), common_schema(sources), pieces)
+        request |= {"set": options.steps} | accepting(time_step)
+        return _Batch(*with_widths(request, common_schema(sources), sources), pieces)
 
     def _share(self, batch: _Batch) -> Share:
         return Share(self._transfer, next(self._places), sum(piece.nbytes for piece in batch.pieces))
@@ -177,8 +179,7 @@ class LiveRun:
             nonlocal furthest, moved
             if after is not None and after >= self._failed_until:
                 raise Error(f"an earlier batch of run {self.run} failed: {self._failure}")
-            steps, time_step = batch.request.get("set", ()), batch.request.get("time_step", 0)
-            fitted = (fit(piece, batch.schema, steps, time_step) for piece in batch.pieces)
+            fitted = (fit(piece, batch.schema, batch.request.get("set", ())) for piece in batch.pieces)
             answer: Json = {}
             for sent, message in enumerate(call.upload(command, batch.schema, fitted), 1):
                 if sent > furthest:

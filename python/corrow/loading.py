@@ -25,6 +25,7 @@ from corrow.sources import (
     open_events,
 )
 from corrow.sources.faults import ColumnsError
+from corrow.sources.narrow_floats import with_widths
 from corrow.sources.null_columns import with_nulls_retyped
 from corrow.sources.row_numbers import steps_of_groups
 from corrow.sources.survey import open_loadable, warn_of_remarks, with_other_columns
@@ -164,7 +165,7 @@ def _owning_up(earlier: list[Json]) -> Iterator[None]:
 
 
 def _upload(db: Connection, request: Json, sources: list[Source]) -> Json:
-    schema = common_schema(sources)
+    request, schema = with_widths(request, common_schema(sources), sources)
     dates = {field.name for field in schema if pa.types.is_timestamp(field.type)}
     # A node of 0.6.2 refuses bare times only when asked.
     request = request | {"expect_dates": not ReadOptions.of(request["set"]).time_inputs() <= dates}
@@ -188,9 +189,7 @@ def _send(db: Connection, request: Json, schema: pa.Schema, sources: list[Source
                 yield batch
 
         reading = workers.read_ahead(
-            fit(batch, schema, request["set"], request.get("time_step", 0))
-            for source in sources
-            for batch in source.batches()
+            fit(batch, schema, request["set"]) for source in sources for batch in source.batches()
         )
         lanes = next(tries) < _TRIES_WITH_LANES
         with closing(reading), closing(call.upload(command, schema, batches(reading), lanes)) as upload:

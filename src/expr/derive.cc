@@ -100,7 +100,8 @@ bool is_beyond_floats(double value) { return 0x1p53 <= std::abs(value) && std::a
 
 }  // namespace
 
-Derivation::Derivation(const std::vector<std::string>& steps) {
+Derivation::Derivation(const std::vector<std::string>& steps, std::vector<std::string> widened)
+    : widened_(std::move(widened)) {
   if (steps.size() > kMaxSteps)
     fail(Fault::kInput, "set: there are {} steps, and the limit is {}.", steps.size(), kMaxSteps);
   for (std::string_view step : steps) {
@@ -132,7 +133,20 @@ Derivation::Derivation(const std::vector<std::string>& steps) {
   }
 }
 
+void Derivation::take_float_bits(Table& batch) {
+  float_bits_.clear();
+  for (const std::string& name : widened_) {
+    const Column* given = batch.find("bits of " + name);
+    if (given == nullptr || given->field.type != Type::kUInt8)
+      fail(Fault::kInput, "widened: the batch needs a uint8 column {}.", quote("bits of " + name));
+    for (const int bits : {32, 16})
+      if (std::ranges::contains(given->values<uint8_t>(), bits)) float_bits_[name] = bits;
+    batch.columns.erase(batch.columns.begin() + (given - batch.columns.data()));
+  }
+}
+
 void Derivation::apply(Table& batch, Decimals decimals, const std::vector<std::string>& timestamps) {
+  take_float_bits(batch);
   powers_of_time_.clear();
   timestamps_ = timestamps;
   for (const std::string& name : timestamps) powers_of_time_[name] = 1;
@@ -148,6 +162,10 @@ void Derivation::apply(Table& batch, Decimals decimals, const std::vector<std::s
                         : compute(step, batch, unrounded);
     column.field.name = step.name;
     std::erase(timestamps_, step.name);
+    if (const Node& root = step.value.root(); root.op == Op::kInput && float_bits_.contains(root.input.name))
+      float_bits_[step.name] = float_bits_[root.input.name];
+    else
+      float_bits_.erase(step.name);
     powers_of_time_[step.name] = power_of_time(step.value.root());
     if (step.rounded && power_of_time(step.name) < 1)
       step.value.root().span.refuse(
@@ -179,7 +197,7 @@ Column Derivation::compute(Step& step, const Table& batch, UnroundedColumns& unr
   column.data.reserve(table.rows * width(column.field.type));
   for (size_t first = 0; first < table.rows; first += kRowsAtOnce) {
     const Table part = table.slice(first, std::min(kRowsAtOnce, table.rows - first));
-    const ExactRows rows{part, rows_seen_ + first, unrounded, first};
+    const ExactRows rows{part, rows_seen_ + first, unrounded, first, float_bits_};
     if (step.leads_to_time) refuse_bare_terms(root, rows, false);
     if (keeps_digits) append_unrounded(step.value, rows, digits);
     if (!keeps_digits || !reads_digits) {

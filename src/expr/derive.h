@@ -23,8 +23,9 @@ namespace corrow::expr {
 // uint64s) or float64. The types depend on the schema alone, never on the values.
 class Derivation {
  public:
-  // Throws kInput if a step is malformed.
-  explicit Derivation(const std::vector<std::string>& steps);
+  // Throws kInput if a step is malformed. For each float column NAME among `widened`, a batch has a uint8
+  // column "bits of NAME" with the width that its values had, which apply() takes out.
+  explicit Derivation(const std::vector<std::string>& steps, std::vector<std::string> widened = {});
 
   // From now on a null acts in a step as in a cut, and where it makes the result NaN, that is null too.
   void keep_nulls() { keeps_nulls_ = true; }
@@ -58,6 +59,7 @@ class Derivation {
     // `digits` hold these rows from `first` on.
     void refuse_rounding(const ExactRows& rows, const Unrounded& digits, size_t first) const;
   };
+  void take_float_bits(Table& batch);
   Column compute(Step& step, const Table& batch, UnroundedColumns& unrounded);
   Column compute_around_nulls(Step& step, const Table& batch, UnroundedColumns& unrounded);
   // 1 for a time, -1 for a rate, and 0 for a bare number. A timestamp times `1 ns` has 2, and is a time too.
@@ -67,6 +69,8 @@ class Derivation {
   void refuse_bare_terms(const Node& node, const ExactRows& rows, bool is_scaled) const;
 
   std::vector<Step> steps_;
+  std::vector<std::string> widened_;
+  FloatBits float_bits_;                          // Of the columns so far.
   std::map<std::string, double> powers_of_time_;  // Of the columns so far.
   std::vector<std::string> timestamps_;           // Those of the batch that no step has replaced so far.
   uint64_t rows_seen_ = 0;

@@ -345,7 +345,7 @@ class Evaluator {
 
   Value input(const std::string& name) const {
     const auto found = rows_.unrounded.find(name);
-    if (found == rows_.unrounded.end()) return column(*rows_.table.find(name));
+    if (found == rows_.unrounded.end()) return with_own_steps(name, column(*rows_.table.find(name)));
     const auto& [values, steps, cancelled] = found->second;
     Value result{.exact = false};
     result.reals.reserve(rows_.table.rows);
@@ -353,6 +353,17 @@ class Evaluator {
       result.reals.push_back(
           {static_cast<Real>(values[row]), steps[row], cancelled.empty() ? 0 : cancelled[row]});
     return result;
+  }
+
+  Value with_own_steps(const std::string& name, Value floats) const {
+    const auto bits = rows_.float_bits.find(name);
+    if (!kHasSteps || bits == rows_.float_bits.end()) return floats;
+    const auto [least_normal, digits] = bits->second == 16 ? std::pair(0x1p-14, 10) : std::pair(0x1p-126, 23);
+    for (Row& real : floats.reals) {
+      if (std::isfinite(real.size()))
+        real.step = std::ldexp(1.0, std::ilogb(std::max(real.size(), least_normal)) - digits);
+    }
+    return floats;
   }
 
   static Value column(const Column& column) {

@@ -17,11 +17,15 @@ struct Unrounded {
 };
 using UnroundedColumns = std::map<std::string, Unrounded, std::less<>>;
 
+// For each float column that came in a wider type than its values had, their width: 16 or 32.
+using FloatBits = std::map<std::string, int, std::less<>>;
+
 struct ExactRows {
   const Table& table;                 // The columns that the expression uses, without nulls.
   uint64_t first_row;                 // For messages.
   const UnroundedColumns& unrounded;  // Of the whole batch. They stand in for the columns of those names.
   size_t first_in_batch;
+  const FloatBits& float_bits;
 };
 
 struct Integers {

@@ -18,9 +18,9 @@ constexpr const char* kIgnorable = "ignorable";
 // As in docs/protocol.md. Released clients send all of these, so none may ever be taken out,
 // though "expect_dates" no longer has an effect.
 Keys own_keys(const std::string& operation) {
-  static const Keys kOfLoads{"set",      "live",         "dry_run",     "expect_dates",  "survey",
-                             "beside",   "drop_columns", "drop_events", "trust_numbers", "dataset_revision",
-                             "time_step"};
+  static const Keys kOfLoads{"set",       "live",         "dry_run",     "expect_dates",  "survey",
+                             "beside",    "drop_columns", "drop_events", "trust_numbers", "dataset_revision",
+                             "time_step", "widened"};
   static const std::map<std::string, Keys> kKeys{
       {"snapshot", {"snapshot", "brief", "after"}},
       {"runs", {"snapshot", "brief", "taken_back", "changed_since"}},
@@ -35,7 +35,7 @@ Keys own_keys(const std::string& operation) {
       {"trim", {"run", "until", "dataset_revision", "progress"}},
       {"revert", {"run", "version", "dataset_revision"}},
       {"open_run", {"run", "writer"}},
-      {"append", {"run", "writer", "until", "since", "after", "set", "time_step"}},
+      {"append", {"run", "writer", "until", "since", "after", "set", "time_step", "widened"}},
       {"close_run", {"run", "writer"}},
       {"search", {"snapshot", "search", "output", "options", "sweep", "skims", "cursor", "until", "density"}},
       {"fetch", {"snapshot", "addresses", "bulk"}},

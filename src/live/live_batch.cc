@@ -68,7 +68,7 @@ Table LiveBatch::rows_to_store(const pb::Version& version, size_t first, size_t 
 
 void LiveBatch::receive(const Json& request, const Upload& upload, const IsEarly& is_early) {
   const std::vector<std::string> steps = texts_of(request, "set");
-  expr::Derivation derivation(steps);
+  expr::Derivation derivation(steps, texts_of(request, "widened"));
   size_t bytes = 0;
   while (std::optional<Batch> batch = upload()) {
     if (batch->table.rows == 0) continue;

@@ -129,7 +129,7 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
                 std::shared_ptr<const RunTable> base) {
   const std::string dataset = dataset_of(request);
   const std::vector<std::string> steps = texts_of(request, "set");
-  expr::Derivation derivation(steps);
+  expr::Derivation derivation(steps, texts_of(request, "widened"));
   const LoadRequest load{dataset,
                          receipt_key_of(request),
                          reprocess,

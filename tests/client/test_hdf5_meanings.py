@@ -2,6 +2,7 @@
 
 import re
 from contextlib import nullcontext
+from itertools import permutations
 
 import corrow
 import h5py
@@ -9,6 +10,7 @@ import numpy as np
 import pandas as pd
 import pytest
 import tables
+from corrow.sources import ReadOptions, open_events
 
 from tests.client.test_sources import read, refused_columns
 
@@ -296,13 +298,15 @@ def test_no_step_is_advised_if_that_needs_a_guess(tmp_path, unit, step):
 
 @pytest.mark.parametrize(
     ("unit", "step"),
-    [("MeV", "energy = a * gain / 1000"), ("MeV", "energy = a * 1000 / gain"), ("ns", "time = t - a * 2 ns")],
+    [("MeV", "energy = a * gain / 1000"), ("MeV", "energy = a * 1000 / gain")],
 )
 def test_no_advice_drops_a_number_that_may_be_a_weight(tmp_path, unit, step):
     test_no_step_is_advised_if_that_needs_a_guess(tmp_path, unit, step)
 
 
-@pytest.mark.parametrize("value", ["t - a * 0.5 ns", "t - a / 2", "(a + b) * 0.5 ns"])
+@pytest.mark.parametrize(
+    "value", ["t - a * 0.5 ns", "t - a / 2", "(a + b) * 0.5 ns", "t - a * 2 ns", "t + 2 * a"]
+)
 def test_a_share_of_a_time_is_no_tick(tmp_path, value):
     path = write(tmp_path, "events", np.ones(1, [("a", "i8"), ("b", "i8")]), units=["ns", "ns"])
     assert len(read(path, f"time = {value}")) == 1
@@ -311,7 +315,7 @@ def test_a_share_of_a_time_is_no_tick(tmp_path, value):
 @pytest.mark.parametrize(
     ("starts", "shift"),
     [
-        ([-315_964_782], ""),
+        ([-315_961_182], ""),
         ([3600, 0], "+ where(source == 0, 0 s, 3600 s)"),
         ([0, 3600], "+ source * 1800 s"),
     ],
@@ -323,3 +327,50 @@ def test_dates_that_are_not_the_files_are_refused_but_not_replaced(tmp_path, sta
         read(paths, step)
     assert "--set" not in str(refusal.value)
     assert len(read(paths, f"{step} + 0 s")) == len(starts)
+
+
+@pytest.mark.parametrize("start", [1_451_260_818, 1_451_260_800 * 10**9, 61041.0, 2461041.5, 3_850_070_400])
+def test_a_start_may_count_from_another_epoch(tmp_path, start):
+    path = write(tmp_path, "t", [1], offset=start)
+    assert len(read(path, "time = 1767225600 s + t * 1 ns")) == 1
+    assert refused_columns(path, steps="time = 1767229200 s + t * 1 ns") == ["t"]
+
+
+@pytest.mark.parametrize(
+    ("unit", "value", "right", "wrong"),
+    [
+        ("MeV", "e * gain / 1000", 1250, 1.25),
+        ("MeV", "e * 1000 / gain", 800, 0.8),
+        ("keV", "e * gain / 1000 / 1000", 1250, 1.25),
+    ],
+)
+def test_a_gains_values_tell_its_divisor_from_a_conversion(tmp_path, unit, value, right, wrong):
+    def file(gain):
+        return write(tmp_path, "events", np.array([(2, gain)], [("e", "f8"), ("gain", "f8")]), e_unit=unit)
+
+    assert len(read(file(right), f"energy = {value}")) == 1
+    assert refused_columns(file(wrong), steps=f"energy = {value}") == ["e"]
+    assert refused_columns(file(right), steps="energy = e * gain * 1 eV") == ["e"]
+
+
+def test_a_factor_far_from_any_conversion_is_a_calibration(tmp_path):
+    for unit, value in ("MeV", "e * 50"), ("keV", "e / 1000 / 0.02"):
+        assert len(read(write(tmp_path, "e", [1.0], units=unit), f"energy = {value}")) == 1
+
+
+@pytest.mark.parametrize("form", ["c * 1 {unit}", "c * {size} * 1 ns", "c * {size} / {own} * 1 {stated}"])
+def test_a_correction_to_a_time_takes_no_other_unit(tmp_path, form):
+    sizes = {"ps": 1e-3, "ns": 1, "us": 10**3, "ms": 10**6, "s": 10**9}
+    for stated, unit in permutations(sizes, 2):
+        path = write(tmp_path, "c", [5], units=stated)
+        value = form.format(unit=unit, size=sizes[unit], own=sizes[stated], stated=stated)
+        assert refused_columns(path, steps=f"time = time - {value}") == ["c"], value
+
+
+@pytest.mark.parametrize("last", [1, 40])
+def test_a_column_that_ends_in_zeros_beside_written_ones_is_only_pointed_out(tmp_path, last):
+    rows = np.rec.fromarrays([np.arange(20_000), np.arange(20_000) % 7 + 1.5], names=["event", "to_next"])
+    rows["to_next"][-last:] = 0
+    [source] = open_events(write(tmp_path, "events", rows), ReadOptions.of(()))
+    assert f"0 from row {20_000 - last:,} on" in source.remark
+    assert len(read(write(tmp_path, "sorted", np.sort(rows["to_next"])[::-1]))) == 20_000

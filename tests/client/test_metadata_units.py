@@ -23,15 +23,40 @@ def test_unix_time_needs_no_origin_however_it_is_spelt(epoch):
     assert read(pa.table(ROW, metadata={"time_unit": f"ns since {epoch}"})).to_pydict() == ROW
 
 
-@pytest.mark.xfail(strict=True, reason="A DataFrame's attrs are read only from its Parquet file")
 def test_a_frames_attrs_state_its_units():
     frame = pd.DataFrame(ROW)
     frame.attrs["units"] = {"energy": "keV"}
     with pytest.raises(corrow.InputError, match="keV"):
         read(frame)
+    with pytest.raises(corrow.InputError, match="keV"):
+        read(iter([frame]))
+    frame.attrs |= {"units": pd.Series({"energy": "MeV"}), "model": object(), 3: "x"}
+    assert read(frame).to_pydict() == ROW
 
 
-@pytest.mark.xfail(strict=True, reason="A table's one unit is held only to its standard columns")
 def test_a_tables_one_unit_holds_for_a_column_that_makes_the_energy():
     with pytest.raises(corrow.InputError, match="keV"):
         read(pa.table({"edep": [2200.0]}, metadata={"units": "keV"}), "energy = edep")
+
+
+@pytest.mark.parametrize("key", ["length_unit", "position_units", "Distance.unit", "units"])
+def test_a_unit_of_length_holds_for_positions(key):
+    notes = {key: '{"length": "cm"}' if key == "units" else "cm"}
+    for table, step in (ROW, ()), ({"vx": [1.0]}, "x = vx"):
+        with pytest.raises(corrow.InputError, match=r"x \* 1 cm"):
+            read(pa.table(table, metadata=notes), step)
+    assert len(read(pa.table(ROW, metadata=notes), "x = x * 1 cm")) == 1
+
+
+@pytest.mark.parametrize(
+    ("names", "notes", "step"),
+    [
+        ("x length", {"length_unit": "cm"}, ()),
+        ("energy charge", {"units": "MeV"}, "energy = charge * 0.002"),
+        ("edep gain", {"units": "keV"}, "energy = edep * gain / 1000"),
+        ("edep ticks", {"units": "keV"}, "time = ticks * 16 ns"),
+        ("sec nsec", {"time_unit": "s"}, "time = sec * 1 s + nsec * 1 ns"),
+    ],
+)
+def test_a_tables_unit_leaves_other_columns_alone(names, notes, step):
+    assert len(read(pa.table({name: [1] for name in names.split()}, metadata=notes), step)) == 1

@@ -187,9 +187,13 @@ def test_a_float32_is_no_finer_for_being_appended_with_a_float64(db):
         db.open_run(1).append(tables, EPOCH + 3002 * SECOND, set=steps)
 
 
-def test_a_float16_is_refused_where_its_step_cannot_be_followed(db):
-    with pytest.raises(corrow.InputError, match="any coarser"):
-        db.load({"t": np.float16([3])}, set="time = (int(t) << 20) * 1 ns", time_step=1000)
+def test_a_float16_is_coarse_after_a_shift(db):
+    with pytest.raises(corrow.InputError, match="time_step=2097152"):
+        db.load(
+            {"t": np.float16([3000]), "run": [1], "event": [0]},
+            set="time = (int(t) << 20) * 1 ns",
+            time_step=1000,
+        )
 
 
 def test_whole_floats_are_exact_integers(db):
@@ -224,8 +228,23 @@ def test_a_masked_mark_in_a_widened_float_makes_no_time_coarse(db):
     assert db.load(tables, set=steps).watermark == EPOCH + 101
 
 
-@pytest.mark.xfail(strict=True, reason="The client takes a widened float's varying factor for 1")
 def test_a_widened_float_is_coarse_by_a_factor_from_a_column(db):
     events = {"time": [EPOCH], "t": np.float16([1.1]), "tick": [2**30], "run": [1], "event": [0]}
     with pytest.raises(corrow.InputError):
         db.load(events, set="time = time + t * tick * 1 ns", time_step=1000)
+
+
+@pytest.mark.filterwarnings("ignore:`time` was rounded")
+@pytest.mark.parametrize("value", ["exp(c)", "c * tick", "copy * tick", "where(c > 9, 0, c * tick)", "c"])
+def test_a_widened_float_is_judged_as_it_is_alone(db, value):
+    def verdict(*kinds):
+        tables = [{"time": [EPOCH], "c": np.array([c], kind), "tick": [2**30]} for kind, c in kinds]
+        steps = ["run = 1", "event = row", "copy = c", f"time = time + {value} * 1 ns"]
+        try:
+            assert not any(" " in name for name in db.load(tables, set=steps).search().table.column_names)
+            db.delete(1, yes=True)
+        except corrow.InputError as error:
+            return re.findall(r"time_step=(\d+)", str(error))[0]
+        return None
+
+    assert verdict(("f4", 20.1), ("f8", 1)) == verdict(("f4", 20.1))

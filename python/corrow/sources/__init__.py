@@ -17,7 +17,7 @@ from corrow.sources import memory
 from corrow.sources.columns import to_events, with_small_offsets
 from corrow.sources.faults import cause_of, reading_column
 from corrow.sources.meanings import objection
-from corrow.sources.narrow_floats import refuse_coarse
+from corrow.sources.narrow_floats import BITS_OF
 from corrow.sources.source import (
     BATCH_BYTES,
     COMPRESSIONS,
@@ -88,16 +88,16 @@ def common_schema(sources: Sequence[Source]) -> pa.Schema:
     return pa.schema(map(sent, schema), schema.metadata)
 
 
-def fit(batch: pa.RecordBatch, schema: pa.Schema, steps: Steps = (), time_step: int = 0) -> pa.RecordBatch:
-    """`steps` say what the columns are for, and `time_step` what precision was accepted."""
+def fit(batch: pa.RecordBatch, schema: pa.Schema, steps: Steps = ()) -> pa.RecordBatch:
+    """`steps` say what the columns are for."""
     if batch.schema == schema:
         return batch
     options = ReadOptions.of(steps)
-    for name in options.time_inputs().intersection(schema.names):
-        if pa.types.is_floating(batch[name].type) and batch[name].type != schema.field(name).type:
-            refuse_coarse(name, batch[name], options, time_step)
 
     def cast(field: pa.Field) -> pa.Array:
+        if field.name.startswith(BITS_OF):
+            bits = batch[field.name.removeprefix(BITS_OF)].type.bit_width
+            return pa.repeat(pa.scalar(bits, field.type), len(batch))
         with reading_column(field.name):
             column = batch[field.name]
             if pa.types.is_decimal(column.type) and pa.types.is_floating(field.type):

@@ -2,7 +2,7 @@
 
 import json
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from typing import Any
 
@@ -12,27 +12,81 @@ from corrow.sources.source import identifier
 from corrow.sources.units import KINDS, measure_of
 
 _KEY = re.compile(r"(?:(.+)[_.:])?units?", re.IGNORECASE)
+_KIND = re.compile(
+    r"(time|energy|length|distance|pos(ition)?|coord(inate)?|spatial|vertex|xyz|)s?", re.IGNORECASE
+)
 _FROM_ASTROPY = re.compile(r"^- \{?name: ([^,\n]+),?\s+unit: ([^,}\n]+)", re.MULTILINE)
 
 
 def units_in(schema: pa.Schema) -> dict[str, str]:
     """By the name that a step has for the column."""
-    notes = _notes(schema)
-    with suppress(ValueError, TypeError):
-        notes |= json.loads(notes.get("PANDAS_ATTRS", "{}"))
-    units = dict(_FROM_ASTROPY.findall(str(notes.get("table_meta_yaml", ""))))
+    notes = _table_notes(schema)
+    units = {
+        name: unit
+        for kind, unit in _of_kinds(schema).items()
+        for name in schema.names
+        if KINDS.get(name) == kind
+    }
+    units |= dict(_FROM_ASTROPY.findall(str(notes.get("table_meta_yaml", ""))))
     for key, value in notes.items():
         if found := _KEY.fullmatch(key):
-            units |= {found[1]: value} if found[1] else _of_table(value, schema.names)
+            units |= {found[1]: value} if found[1] else _of_table(_parsed(value), schema.names)
     units |= {name: unit for field in schema for name, unit in _of_field(field.name, field)}
     return {identifier(name): unit.strip("' ") for name, unit in units.items() if isinstance(unit, str)}
 
 
-def _of_table(units: Any, names: list[str]) -> dict[str, Any]:
+def shared_units_in(schema: pa.Schema) -> tuple[str, ...]:
+    """Those that the table gives to no column, and that no standard one accounts for."""
+    return tuple(unit for kind, unit in _of_kinds(schema).items() if kind not in map(KINDS.get, schema.names))
+
+
+def notes_of(attrs: Mapping[Any, Any]) -> dict[str, str]:
+    """What pandas' `attrs` say of units, as its Parquet file would have it."""
+
+    def plain(value: Any) -> Any:
+        return (
+            dict(value)
+            if hasattr(value, "keys")
+            else value.tolist()
+            if hasattr(value, "tolist")
+            else str(value)
+        )
+
+    said = {key: value for key, value in attrs.items() if _KEY.fullmatch(str(key))}
+    return {"PANDAS_ATTRS": json.dumps(said, default=plain, skipkeys=True)} if said else {}
+
+
+def _table_notes(schema: pa.Schema) -> dict[str, Any]:
+    notes = _notes(schema)
     with suppress(ValueError, TypeError):
-        units = json.loads(units)
-    if isinstance(units, str) and (measure := measure_of(units)):
-        return {name: units for name in names if KINDS.get(name) == measure[0]}
+        notes |= json.loads(notes.get("PANDAS_ATTRS", "{}"))
+    return notes
+
+
+def _of_kinds(schema: pa.Schema) -> dict[str, str]:
+    """From a single `units`, or one like `length_unit` that names no column."""
+    said: list[tuple[str, Any]] = []
+    for key, value in _table_notes(schema).items():
+        if found := _KEY.fullmatch(key):
+            units = _parsed(value)
+            said += units.items() if isinstance(units, dict) and not found[1] else [(found[1] or "", units)]
+    return {
+        measure[0]: unit
+        for name, unit in said
+        if _KIND.fullmatch(name)
+        and name not in schema.names
+        and isinstance(unit, str)
+        and (measure := measure_of(unit))
+    }
+
+
+def _parsed(value: Any) -> Any:
+    with suppress(ValueError, TypeError):
+        return json.loads(value)
+    return value
+
+
+def _of_table(units: Any, names: list[str]) -> dict[str, Any]:
     if isinstance(units, list) and len(units) == len(names):
         return dict(zip(names, units, strict=True))
     return units if isinstance(units, dict) else {}

@@ -13,7 +13,7 @@ from corrow.errors import InputError
 from corrow.sources import hdf5_pandas
 from corrow.sources.faults import reading_column, try_each
 from corrow.sources.hdf5_file import Node, open_root_group, texts_in
-from corrow.sources.hdf5_tails import refuse_unwritten_end
+from corrow.sources.hdf5_tails import doubt_of_end, is_blank
 from corrow.sources.source import ReadOptions, Source, choose_parts, identifier, rows_per_batch, schema_of
 from corrow.sources.units import Stated
 
@@ -115,11 +115,16 @@ def _source(path: Path, root: Node, where: str, options: ReadOptions) -> Source:
 
     meant, counts = _fill_is_meant(options), {"run", "event", "energy", *options.time_inputs()}
 
+    remarks: list[str] = []
+
     def examined(name: str) -> Stated:
         kind, own = samples[name].type, identifier(name)
         is_seldom_zero = pa.types.is_floating(kind) or (pa.types.is_integer(kind) and own in counts)
         if is_seldom_zero and options.are_events and own not in meant and last(name).to_pylist() == [0]:
-            refuse_unwritten_end(lambda start, stop: columns.reader(start, stop)(name), rows, step)
+            doubt = doubt_of_end(lambda start, stop: columns.reader(start, stop)(name), rows, step)
+            if doubt and is_blank([cell.to_pylist() for cell in try_each(samples, last)[0].values()]):
+                raise InputError(doubt)
+            remarks.extend([f"column {name!r}: {doubt}"] if doubt else [])
         return columns.stated(name)
 
     last = columns.reader(max(rows - 1, 0), rows)
@@ -139,7 +144,15 @@ def _source(path: Path, root: Node, where: str, options: ReadOptions) -> Source:
                 yield pa.record_batch(arrays)
 
     stated = {identifier(name): own for name, own in stated.items()}
-    return Source(f"{path}:/{where}", schema_of(samples), rows, batches, unreadable | unread, stated=stated)
+    return Source(
+        f"{path}:/{where}",
+        schema_of(samples),
+        rows,
+        batches,
+        unreadable | unread,
+        "\n".join(remarks),
+        stated=stated,
+    )
 
 
 class _Table:

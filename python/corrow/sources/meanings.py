@@ -1,12 +1,14 @@
 """Refuses a load whose steps disagree with what its inputs say that their numbers mean."""
 
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from dataclasses import replace
 
+import numpy as np
 import pyarrow as pa
 
 from corrow.errors import InputError
-from corrow.sources.arrow_units import units_in
+from corrow.sources.arrow_units import shared_units_in, units_in
 from corrow.sources.faults import refusal
 from corrow.sources.mending import advice
 from corrow.sources.source import ReadOptions, Source, identifier
@@ -19,6 +21,11 @@ _TEMPORAL = Stated("ns", is_typed=True)  # As they are after `to_events`.
 def objection(sources: Sequence[Source], options: ReadOptions) -> tuple[int, InputError] | None:
     """The first source that would load as wrong numbers, and why."""
     inputs = [_input(source, index, options) for index, source in enumerate(sources)]
+    if not faults_of(inputs, options.assignments()):
+        return None
+    inputs = [
+        replace(own, typical=_typical(source, options)) for own, source in zip(inputs, sources, strict=True)
+    ]
     if not (faults := faults_of(inputs, options.assignments())):
         return None
     place = faults[0].place
@@ -50,6 +57,28 @@ def objection(sources: Sequence[Source], options: ReadOptions) -> tuple[int, Inp
     )
 
 
+def _typical(source: Source, options: ReadOptions) -> dict[str, float]:
+    """The median size of each number that the steps read, in the first rows."""
+    names = [
+        field.name
+        for field in source.schema
+        if identifier(field.name) in options.inputs()
+        and (
+            pa.types.is_integer(field.type)
+            or pa.types.is_floating(field.type)
+            or pa.types.is_decimal(field.type)
+        )
+    ]
+    typical = {}
+    with suppress(InputError, OSError, ValueError, StopIteration):  # Its load says what is wrong with it.
+        batch = next(source.batches() if len(names) > 1 else iter(()))
+        for name in names:
+            sizes = np.abs(batch[name].cast(pa.float64(), safe=False).to_numpy(zero_copy_only=False))
+            if len(sizes := sizes[np.isfinite(sizes) & (sizes > 0)]):
+                typical[identifier(name)] = float(np.median(sizes))
+    return typical
+
+
 def _cause(fault: Fault, inputs: Sequence[Input]) -> str:
     def said(place: int) -> str:
         own = inputs[place].columns[fault.column]
@@ -70,14 +99,14 @@ def _input(source: Source, index: int, options: ReadOptions) -> Input:
     mentions = None if options.standard_units else source.mentions
     mentioned = mentions.by_kind() if mentions else {}
     needed, typed = {*KINDS, *options.inputs()}, units_in(source.schema)
-    columns = {}
+    columns, shared = {}, shared_units_in(source.schema)
     for field in source.schema:
-        if not (source.stated or typed) and (
+        if not (source.stated or typed or shared) and (
             pa.types.is_integer(field.type) or pa.types.is_floating(field.type)
         ):
             continue
         whole = identifier(field.name)
-        stated = source.stated.get(whole, Stated()).in_unit(typed.get(whole, ""))
+        stated = source.stated.get(whole, Stated(shared=shared)).in_unit(typed.get(whole, ""))
         if mentions and field.type != pa.string():  # Dates have no unit.
             stated = stated if stated.unit else stated.in_unit(mentions.of_column.get(whole, ""))
             stated = replace(stated, mentioned=mentioned) if mentioned else stated

@@ -10,9 +10,16 @@ import pyarrow as pa
 
 from corrow.errors import InputError
 from corrow.extras import require
+from corrow.sources.arrow_units import notes_of
 from corrow.sources.faults import try_each
 from corrow.sources.source import ReadOptions, Source
 from corrow.sources.values import library_of, to_arrow
+
+
+class _Frame(dict[str, Any]):
+    """A detached frame's columns."""
+
+    notes: dict[str, str]
 
 
 def open_table(events: Any, options: ReadOptions) -> Source:
@@ -25,7 +32,7 @@ def open_table(events: Any, options: ReadOptions) -> Source:
         chosen = options.choose(name for name, _ in named)
         _refuse_other_labels({name: columns[name] for name in chosen})
         arrays, unreadable = try_each(chosen, lambda name: to_arrow(columns[name]))
-        table = pa.table(arrays)
+        table = pa.table(arrays, metadata=_notes(events) or None)
     return Source(
         f"the {type(events).__name__}",
         table.schema,
@@ -37,7 +44,7 @@ def open_table(events: Any, options: ReadOptions) -> Source:
 
 def drained(events: Any) -> Any:
     """The same events in a form that can be read twice, which an Arrow stream can't be."""
-    if isinstance(events, Mapping):
+    if isinstance(events, Mapping) and not isinstance(events, _Frame):
         return {name: list(each) if isinstance(each, Iterator) else each for name, each in events.items()}
     is_stream = hasattr(events, "__arrow_c_stream__") and not hasattr(events, "shape")
     if not is_stream:
@@ -65,7 +72,11 @@ def detached(value: Any) -> Any:
         return deepcopy(require("awkward", "root").to_packed(value))
     if library in ("pandas", "polars") and hasattr(value, "columns"):
         columns = _columns(value)
-        return detached(dict(columns)) if len(dict(columns)) == len(columns) else value
+        if len(dict(columns)) < len(columns):
+            return value
+        frame = _Frame(detached(dict(columns)))
+        frame.notes = _notes(value)
+        return frame
     if library == "polars" and hasattr(value, "dtype"):
         return value if value.dtype.is_object() else detached(to_arrow(value))
     if library == "pandas" and hasattr(value, "array"):
@@ -75,6 +86,12 @@ def detached(value: Any) -> Any:
         cells = np.ma.getdata(own)
         cells[...] = np.frompyfunc(detached, 1, 1)(cells)
     return own
+
+
+def _notes(events: Any) -> dict[str, str]:
+    if isinstance(events, _Frame):
+        return events.notes
+    return notes_of(getattr(events, "attrs", {})) if library_of(events) in ("pandas", "awkward") else {}
 
 
 def _detached_series(values: Any) -> Any:

@@ -1,6 +1,7 @@
 """The date that a file's times count from, and whether a step adds it."""
 
 import re
+from collections.abc import Iterator
 from fractions import Fraction
 from itertools import accumulate
 
@@ -19,6 +20,10 @@ _LOOSE_DATES = (
     r"((?:19|20)\d\d)(\d\d)(\d\d)(\d\d)(\d\d)(\d\d)(\.\d+)?",
 )
 _ZONE = r" *(?:Z|UTC|GMT)? *(?:([-+])(\d\d?):?(\d\d)?)?"
+# In Unix seconds, those of NTP, LabVIEW, EPICS and ROOT, and that of GPS, with or without its leap seconds.
+_EPOCHS = [*map(Fraction, (-2208988800, -2082844800, 631152000, 788918400))]
+_EPOCHS += [Fraction(315964800 - leaps) for leaps in (0, *range(13, 19))]
+_JULIAN_1970 = (Fraction(40587), Fraction("2440587.5"))  # As an MJD and a JD.
 _UNIX_DATES = (10**18, 2**63)  # From 2001 on. A number lies between these in at most one unit.
 
 
@@ -64,11 +69,25 @@ def _adds_zero(terms: Sum) -> bool:
 def is_added(origin: str, terms: Sum) -> bool:
     """A number that is no date may be in any unit. Words, such as "the start of the run", take any date."""
     added = {round(each) for each in (Fraction(0), *offsets(terms), *accumulate(offsets(terms)))}
+    if any(abs(each - date) <= slack for date, slack in _from_other_epochs(origin) for each in added):
+        return True
     if (nanos := date_of(origin)) is not None:
         return nanos in added
     if numbers := _in_each_unit(origin):
         return any(round(each) in added - {0} for each in numbers)
     return any(map(is_date, added))
+
+
+def _from_other_epochs(origin: str) -> Iterator[tuple[Fraction, Fraction]]:
+    """A number doesn't say what it counts from. These are the dates that it may be, and how exactly."""
+    numbers = _in_each_unit(origin)
+    yield from ((epoch * times.SECOND + round(each), Fraction(0)) for epoch in _EPOCHS for each in numbers)
+    if days := re.fullmatch(r"\d+\.?(\d*)", origin):
+        day = 86400 * times.SECOND
+        slack = min(
+            max(Fraction(day, 10 ** len(days[1])), Fraction(origin) * day / 2**52), Fraction(times.SECOND)
+        )
+        yield from (((Fraction(origin) - first) * day, slack) for first in _JULIAN_1970)
 
 
 def _in_each_unit(origin: str) -> list[Fraction]:

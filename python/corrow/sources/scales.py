@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 from fractions import Fraction
 from itertools import accumulate
-from math import prod
+from math import log, prod
 from operator import mul
 
 from corrow.sources.terms import Sum, Term
@@ -24,7 +24,8 @@ def misscaled(terms: Sum, kind: str, sizes: Mapping[str, Fraction]) -> set[str]:
     # Beside these, other powers and functions of a column are corrections.
     if linear := [(term, size(term)) for term in terms if degree(term) == 1 and not term.inner]:
         wrong = [term for term, own in linear if term.scale and not _converts(term, own, kind, linear)]
-        wrong = [term for term in wrong if kind != "time" or not _is_share(term, size(term), terms)]
+        wrong = [term for term in wrong if not _is_undone_by_gains(term, size(term), sizes)]
+        wrong = [term for term in wrong if kind != "time" or not _is_weighted(term, size(term), terms)]
         return {name for term in wrong for name, _ in term.columns if name in sizes}
     return {
         name
@@ -51,11 +52,31 @@ def _partial_scales(term: Term) -> set[Fraction]:
     return {*scales, *accumulate(scales, mul)}
 
 
-def _is_share(term: Term, size: Fraction, terms: Sum) -> bool:
-    """A part of a time in its own unit, beside another time, as in a mean or in `time - width * 0.5 ns`."""
-    is_part = abs(term.scale) < size and abs(term.scale) not in sizes_of("time") and not term.varies
-    is_beside = any(not each.is_constant and each.columns != term.columns for each in terms)
-    return is_part and is_beside and prod(each.unit for each in term.factors) == size
+def _is_weighted(term: Term, size: Fraction, terms: Sum) -> bool:
+    """A time in its own unit, with a weight, beside another: as in a mean, or in `time - delay * 2 ns`."""
+    if term.varies or prod(each.unit for each in term.factors) != size:
+        return False
+    weight = abs(term.scale) / size
+    if any(abs(weight / rival - 1) < _MOST_DRIFT for rival in _conversions("time", size)):
+        return False
+    others = [each for each in terms if not each.is_constant and each.columns != term.columns]
+    # A multiple of the coarsest column is the length of the clock's tick.
+    return any(weight < 1 or term.scale < 0 or not each.factors or each.scale > term.scale for each in others)
+
+
+def _is_undone_by_gains(term: Term, size: Fraction, sizes: Mapping[str, Fraction]) -> bool:
+    """As in `e * gain / 1000`, where the gain's values show that it is in thousandths."""
+    gains = [own for name, own in term.gains if name not in sizes]
+    is_converted = prod(each.unit for each in term.factors) == size or has_factor(term, size)
+    names_another = any(each.kind and each.unit != size for each in term.factors)
+    ratio = abs(term.scale) / size
+    left = log(ratio.numerator) - log(ratio.denominator) + sum(gains)
+    return bool(gains) and is_converted and not names_another and abs(left) < abs(sum(gains)) / 2
+
+
+def _conversions(kind: str, size: Fraction) -> set[Fraction]:
+    """By which a step is off if it takes a column of that unit, or the index, to have another."""
+    return ({unit / size for unit in sizes_of(kind)} | {Fraction(1000), Fraction(1, 1000)}) - {Fraction(1)}
 
 
 def _converts(term: Term, size: Fraction, kind: str, linear: list[tuple[Term, Fraction]]) -> bool:
@@ -64,7 +85,7 @@ def _converts(term: Term, size: Fraction, kind: str, linear: list[tuple[Term, Fr
     def is_near(ratio: Fraction) -> bool:
         if kind == "time" or not ratio:
             return abs(abs(ratio) - 1) < _MOST_DRIFT
-        rivals = {unit / size for unit in sizes_of(kind)} | {Fraction(1000) ** power for power in (-1, 0, 1)}
+        rivals = _conversions(kind, size) | {Fraction(1)}
         return min(rivals, key=lambda rival: max(abs(ratio) / rival, rival / abs(ratio))) == 1
 
     ratio, power = abs(term.scale) / size, term.power_of(kind)
@@ -89,7 +110,11 @@ def _converts(term: Term, size: Fraction, kind: str, linear: list[tuple[Term, Fr
         return not converts_again or (ratio < 1 and kind != "time")
     if is_named and term.varies:
         return True
-    return not converts_again and (is_named or term.varies or is_mean)
+    # A sampling fraction, say, is a tenfold or more from every conversion.
+    is_apart = kind != "time" and all(
+        max(ratio / each, each / ratio) >= 10 for each in _conversions(kind, size)
+    )
+    return not converts_again and (is_named or term.varies or is_mean or is_apart)
 
 
 def _may_convert(term: Term, size: Fraction, kind: str) -> bool:

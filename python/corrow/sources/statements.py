@@ -1,7 +1,7 @@
 """Compares what each input states of its units and origin of time with what the load's steps do."""
 
 from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
 from corrow.sources import origins
@@ -17,6 +17,7 @@ class Input:
     name: str
     source: int | None  # What `source` stands for in its rows, unless it has such a column.
     columns: Mapping[str, Stated]  # By the names that steps use.
+    typical: Mapping[str, float] = field(default_factory=dict)  # How large some columns' values are.
 
 
 class Fault(NamedTuple):
@@ -32,7 +33,12 @@ def faults_of(inputs: Sequence[Input], steps: Assignments) -> list[Fault]:
     first: dict[object, tuple[object, int]] = {}  # For each treatment of a column, who stated what.
     outputs = {name for name, _ in steps}
     for place, each in enumerate(inputs):
-        made = follow(each.columns, steps, each.source) if each.columns else {}
+        gains = {
+            name: size
+            for name, size in each.typical.items()
+            if not measure_of(each.columns.get(name, Stated()).unit)
+        }
+        made = follow(each.columns, steps, each.source, gains) if each.columns else {}
         for target in (name for name in dict.fromkeys([*KINDS, *sorted(outputs)]) if name in made):
             for column, about, is_wrong, said, treatment in _verdicts(each, target, made[target], steps):
                 other, rival = first.setdefault((column, target, about == "origin", treatment), (said, place))

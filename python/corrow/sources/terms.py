@@ -4,11 +4,11 @@ import ast
 import operator
 import re
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from fractions import Fraction
 from functools import lru_cache, reduce
 from itertools import pairwise, product
-from math import floor, prod, trunc
+from math import floor, log, prod, trunc
 from typing import Any
 
 from corrow.sources.units import NUMBER, unit_of_expression
@@ -45,6 +45,8 @@ class Term:
     columns: tuple[tuple[str, Fraction], ...] = ()  # Those that are followed, each with its power.
     varies: bool = False  # It has a further factor, which is no constant.
     inner: bool = False  # It went into an operation that is not followed, which may give it back.
+    # The columns without a unit that scale it, each with the logarithm of its typical factor.
+    gains: tuple[tuple[str, float], ...] = field(default=(), compare=False)
 
     @property
     def scale(self) -> Fraction:
@@ -63,9 +65,16 @@ Value = tuple[Sum, ...]  # In each row it is one of these, as after `where` or `
 _UNKNOWN: Value = ((Term(varies=True),),)
 
 
-def follow(names: Collection[str], steps: Sequence[tuple[str, str]], source: int | None) -> dict[str, Value]:
+def follow(
+    names: Collection[str],
+    steps: Sequence[tuple[str, str]],
+    source: int | None,
+    typical: Mapping[str, float] = {},
+) -> dict[str, Value]:
     """Each of these columns, and each that the steps make, after all steps. `source` is that name's value."""
     made: dict[str, Value] = {name: ((Term(columns=((name, Fraction(1)),)),),) for name in names}
+    for name, size in typical.items():
+        made[name] = ((replace(made.get(name, _UNKNOWN)[0][0], gains=((name, log(size)),)),),)
     if source is not None:
         made["source"] = _number(source)
     for name, text in steps:
@@ -216,7 +225,11 @@ def _combined(left: Value, right: Value, join: Callable[[Sum, Sum], Sum]) -> Val
     if min(sizes) > 1 and prod(sizes) > _MOST_TERMS:
         return _opaque([left, right])
     sums = tuple(dict.fromkeys(join(*pair) for pair in product(left, right)))
-    lengths = (max(len(terms) // 4, len(term.factors), len(term.columns)) for terms in sums for term in terms)
+    lengths = (
+        max(len(terms) // 4, len(term.factors), len(term.columns), len(term.gains))
+        for terms in sums
+        for term in terms
+    )
     return _opaque([left, right]) if max(lengths) > _MOST_TERMS else sums
 
 
@@ -227,6 +240,7 @@ def _product(left: Sum, right: Sum) -> Sum:
             one.columns + other.columns,
             one.varies or other.varies,
             one.inner or other.inner,
+            one.gains + other.gains,
         )
         for one, other in product(left, right)
     )
@@ -255,6 +269,7 @@ def _raised(base: Value, power: Fraction) -> Value:
                 tuple((name, own * power) for name, own in term.columns),
                 term.varies or sum(each.scale != 0 for each in terms) > 1,
                 term.inner,
+                tuple((name, own * power) for name, own in term.gains if len(terms) == 1),
             )
             for term in terms
             if term.scale
