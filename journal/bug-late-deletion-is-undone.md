@@ -1,30 +1,36 @@
 # A removal on late disks was undone, with all writes behind it
 
-O8 of the list for 0.8. Found by a test of the operator's tools. **It is open.**
+O8 of the list for 0.8. Found by a test of the operator's tools.
 
 **How it showed.** A restore ended without the disks. They returned unharmed, and nothing had been written since. If they showed any deletion, expiry or untag, it was
 undone, later loads went to `main.late-*`, and later tags were dropped. If the deleted run had been freed, `latest` could not be searched.
 
 **Cause.** `LateHistory::follow` stopped at the first removal, for fear of a tag made since, without looking for one.
 
-**A fix that was undone.** A removal followed on like any change, unless it would take what is held now:
+**The first fix was undone.** It followed a removal unless that would take something made since, and judged that by what the catalog held. Its tester showed two silent losses of writes that were acknowledged after the restore.
+A `load` that changed nothing left no trace, so the late deletion took its run. And a tag that was made again with the same name and snapshot passed for the late history's own.
 
-| Removal | Stops if |
+**Fix.** In a restored catalog, every answered write that changes no run affirms the whole dataset: `load`, `reprocess`, `revert`, `add_columns`, `tag`, and a live writer's calls.
+The trace is a number among the affirmed runs, so it has a note, outlasts further restores, and is carried by nodes of 0.7.0. A late removal follows unless:
+
+| It stops if | Since |
 |---|---|
-| Untag | The tag now names a snapshot that it never named in that history |
-| Expiry, or deletion of the dataset | A tag, or a friend's, holds a snapshot that would expire |
-| Deletion | A `reprocess` or `revert` has affirmed one of its runs since |
-| Freeing | A dataset of late writes keeps a version that the history freed or never knew |
+| The dataset or a friend of it is affirmed in a later epoch | Someone was told that something is saved |
+| A node of an earlier release has run in a later epoch | It leaves no such trace. Its member's record shows it, and `untraced/` after its upgrade |
+| The administrator has agreed that removals stay undone | More disks could otherwise carry out what the review said would not happen |
+| It expires what a friend's tag holds, or frees what a dataset of late writes keeps | Their own removals may not have followed |
 
-A load that the late history itself freed has no objects left. Committing it as freed, as a recovery does, would show an empty run to searches, and for good if a writer got in
-before the deletion. So it comes in one commit with all the changes up to its freeing.
+A version that the late history itself freed has no objects left. Committing it as freed, as a recovery does, would leave `latest` unreadable for good if a writer got in
+before the deletion. So it comes in one commit with all the changes up to its freeing. The first fix gave up if a live run lay in that stretch, which is the usual case on a detector.
+Now a live run that was closed in it is saved whole beforehand, one that was freed comes as freed, and one that stays open gets its batches afterwards.
 
-**Left.** That stretch is not followed if a live run began or ended in it, or if it takes over half of what one commit may hold. A late *live* run that was freed is such a case.
-The writes behind it are then offered apart, as before. A live run's batches come back between commits, so this needs writers to be held off meanwhile.
+**Turned down.** A trace for each run and tag would let more removals follow, but an answer also names a snapshot, and every kind of write would need its own argument.
+Receipts as the trace miss tags, and a second restore loses them. Repeating a removal as a new change after other writes would mix two histories.
 
-**Why it was undone.** Its tester showed two silent losses of writes that were acknowledged after the restore. A `load` that changed nothing leaves no trace, since only `reprocess` affirms, so the late deletion took its run.
-And a tag that was made again with the same name and snapshot passed for the late history's own. The old bug loses no write, and the review names it.
+**Left.** After any write, the removals are still given up, and later writes are offered apart. The doubt now names the runs and tags, and says which runs were freed.
+A stretch of over about 680 changes does not fit a commit. If 0.7.0 answered a write that changed nothing, and another restore follows from a backup that does not show it, nothing is left of that write.
 
-[The patch](../experiments/recovery/late-removals.patch) needs every write that changes nothing to leave a trace, tags too.
+**Cost.** One commit and one note for each dataset after a restore. An append looks up two keys more.
 
-**Tests,** in `tests/catalog/test_stale_disks.py`: `test_a_late_removal_holds_...` is expected to fail. The two after it hold what the fix broke.
+**Tests.** `tests/unit/dataset/late_removals_test.cc`, and three in `tests/catalog/test_stale_disks.py`, of which the first was the expected failure.
+`TheRecordOfARunThatWasFreedDoesNotExtendIt` had asserted the bug. It now makes a tag after the restore, and its assertions are as they were.

@@ -393,7 +393,7 @@ void Publication::publish_alone(Staging& staging, const AgreedTime& time) {
     const Plan decided = plan(transaction, *table, staging.write());
     staging.publish(transaction, decided.changes);
     if (!decided.changes.empty()) put_change(transaction, request_.dataset, *table, time, decided.changes);
-    if (request_.reprocess) affirm(transaction, request_.dataset, decided.unchanged);
+    affirm(transaction, request_.dataset, request_.reprocess ? decided.unchanged : std::set<uint32_t>());
     put_receipt(transaction, request_.receipt, staging.write());
   });
   const auto receipt = context_.catalog.view().get<pb::Receipt>(request_.receipt);

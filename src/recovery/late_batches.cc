@@ -122,7 +122,7 @@ void LateBatches::take_noted_state(const RunEvidence& run) {
   }
 }
 
-void LateBatches::copy_rows_to(RunState& run) const {
+RunState LateBatches::added_to(const RunState& saved) const {
   std::vector<SegmentPart> parts;
   uint64_t row = 0;
   for (const pb::Segment& segment : run_.segments) {
@@ -132,7 +132,18 @@ void LateBatches::copy_rows_to(RunState& run) const {
     parts.emplace_back(from_record(segment), row - segment.first_row(), end - row);
     row = end;
   }
+  RunState run = saved;
   copy_rows(reading_, parts, since_, run);
+  check(run.version.fields_digest() == state().fields_digest(), "a run's late rows make up its digest");
+  run.version.set_tries_digest(state().tries_digest());
+  auto& recorded = *run.version.mutable_recorded();
+  recorded.erase(recorded.begin() + state().paged_intervals(), recorded.end());
+  recorded.MergeFrom(state().recorded());
+  pb::Version::Live& live = *run.version.mutable_live() = state().live();
+  keep_ids_of(run.version, saved.version);
+  // The writer's next batch must not vouch for the time of batches that are still missing.
+  if (!reading_.findings.is_complete() || !is_all_) live.set_resumed(live.has_span());
+  return run;
 }
 
 void copy_rows(const LateReading& reading, std::span<const SegmentPart> parts, Nanos since, RunState& run) {

@@ -44,19 +44,17 @@ class LateBatches {
   Nanos since() const { return since_; }
   // As far as the disks have all of the run. It may lack its schema, and paged intervals before since().
   const pb::Version& state() const { return run_.version; }
-  // Nothing that may have been acknowledged lies beyond both.
-  bool is_all() const { return is_all_; }
 
-  // As copy_rows().
-  void copy_rows_to(RunState& run) const;
+  // `saved`, which ends by since(), with these batches. It stores their rows, as copy_rows() does.
+  RunState added_to(const RunState& saved) const;
 
  private:
   void take_noted_state(const RunEvidence& run);
 
   const LateReading& reading_;
   Nanos since_ = kNoWatermark;
-  RunState run_;  // Its segments hold the rows from since_ on, in order, and may overlap.
-  bool is_all_ = false;
+  RunState run_;         // Its segments hold the rows from since_ on, in order, and may overlap.
+  bool is_all_ = false;  // Nothing that may have been acknowledged lies beyond these and the catalog's.
 };
 
 }  // namespace corrow::dataset

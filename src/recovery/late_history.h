@@ -11,8 +11,8 @@ class LateHistory {
       : reading(late), era(of), dataset(std::move(name)), own(of.dataset(dataset)) {}
 
   // Brings back what follows on from the catalog's history, with its ids. Others may write meanwhile, and
-  // what they have written always stays. Throws kRetry.
-  void follow() const;
+  // what they have written always stays. True if it has stopped at a removal. Throws kRetry.
+  bool follow() const;
 
   std::shared_ptr<const RunTable> latest() const;
   // Whether the catalog has that change.
@@ -33,9 +33,24 @@ class LateHistory {
   const Era::Dataset& own;
 
  private:
+  // Steps that are committed together, so that no snapshot ever shows a version whose objects are `gone`.
+  struct Stride {
+    std::vector<const pb::Note::Step*> steps;
+    std::set<VersionId> gone;
+  };
+
   std::optional<Nanos> closed_until(VersionId id) const;
   void extend_live_run() const;
+  bool can_save(const pb::Change::Run& entry) const;
+  std::optional<uint64_t> freed_by(VersionId id) const;
+  std::optional<Stride> stride_from(const pb::Note::Step& first) const;
   bool fits(Transaction& transaction, const RunTable& table, const pb::Change& change) const;
+  bool may_follow(Transaction& transaction, const std::string& name, const Stride& stride) const;
+  void save_runs_of(const Stride& stride) const;
+  bool has_runs_of(Transaction& transaction, const pb::Change& change, const std::set<VersionId>& gone) const;
+  void put_stride(Transaction& transaction, const std::string& name, const RunTable& table,
+                  const Stride& stride) const;
+  bool commit(const std::string& name, const Stride& stride) const;
 };
 
 }  // namespace corrow::dataset

@@ -40,6 +40,42 @@ struct Writes {
   uint64_t digest = 0;  // So that an agreement covers no other writes with the same numbers.
 };
 
+constexpr std::string_view kRemovalsShown = "the disks show that its changes";
+
+// What some changes took away.
+struct Removals {
+  void add(const pb::Note::Step& step) {
+    const pb::Removal& removal = step.change().removal();
+    for (const Entry& entry : removal.versions()) freed.add(entry.run(), 0);
+    // What was only freed is freed again, if it has expired here too.
+    if (!removal.packs().empty() || !removal.versions().empty()) return;
+    changes.add(step.revision(), step.change().secret());
+    for (const Entry& entry : step.change().runs()) deleted.add(entry.run(), 0);
+    if (!removal.tag().empty() && tags.size() < kMostNamed) tags.push_back(removal.tag());
+    has_all |= removal.all();
+  }
+  std::string text() const {
+    std::string text = std::format(
+        "{} {} deleted, expired or untagged something; that would stay as it is now, unless you repeat it",
+        kRemovalsShown, changes.text());
+    if (has_all) text += "; they deleted the dataset";
+    if (!deleted.numbers.empty()) text += std::format("; they deleted runs {}", deleted.text());
+    if (!tags.empty()) text += std::format("; they removed the tags {}", tags);
+    if (!freed.numbers.empty())
+      text += std::format(
+          "; versions of runs {} were freed, so these may be unreadable until they are deleted or "
+          "reprocessed",
+          freed.text());
+    return text;
+  }
+
+  Writes changes;  // By their revisions.
+  Writes deleted;
+  Writes freed;
+  std::vector<std::string> tags;
+  bool has_all = false;
+};
+
 // What neither the dataset nor those that were offered beside it have of one era's history.
 class Leftovers {
  public:
@@ -66,7 +102,7 @@ class Leftovers {
   std::string name_;
   Writes whole_;
   Writes broken_;
-  Writes removals_;  // By their revisions.
+  Removals removals_;
 };
 
 Leftovers::Leftovers(const LateHistory& history) : history_(history) {
@@ -127,11 +163,7 @@ void Leftovers::add_step(const pb::Note::Step& step) {
   // Its client has then tried again, or been told that it failed.
   const bool was_unanswered =
       !history_.reading.lacks_many && history_.own.reached && step.revision() > *history_.own.reached;
-  // What was only freed is freed again, if it has expired here too.
-  const pb::Removal& removal = step.change().removal();
-  if (step.change().has_removal() && !step.change().has_repeat() && removal.packs().empty() &&
-      removal.versions().empty() && !was_unanswered)
-    removals_.add(step.revision(), step.change().secret());
+  if (step.change().has_removal() && !step.change().has_repeat() && !was_unanswered) removals_.add(step);
   std::vector<Entry> change;
   for (const Entry& entry : step.change().runs() | std::views::filter(&Entry::has_span)) {
     const VersionId id = id_of(entry);
@@ -174,12 +206,7 @@ std::vector<std::string> Leftovers::doubts() const {
             broken_.text()),
         broken_.digest);
   }
-  if (!removals_.numbers.empty()) {
-    add(std::format("the disks show that its changes {} deleted, expired or untagged something; that would "
-                    "stay as it is now",
-                    removals_.text()),
-        removals_.digest);
-  }
+  if (!removals_.changes.numbers.empty()) add(removals_.text(), removals_.changes.digest);
   const auto table = history_.latest();
   std::map<uint64_t, uint64_t> named = history_.own.named;
   named.try_emplace(history_.own.reached.value_or(0), 0);
@@ -238,10 +265,18 @@ void affirm_current(const LateHistory& history) {
   std::vector<pb::Note::Affirmation> current = history.own.affirmations;
   std::erase_if(current, [&](const pb::Note::Affirmation& each) {
     const RunTable::Entry* entry = table->find(each.run());
-    return entry == nullptr || entry->id.write != each.write();
+    return each.run() != kWholeDataset && (entry == nullptr || entry->id.write != each.write());
   });
   history.reading.catalog.transact(
       [&](Transaction& transaction) { affirm_again(transaction, history.dataset, current); });
+}
+
+// What an administrator was told would stay does so, even if more disks let its removal follow on.
+void affirm_agreed(const LateHistory& history, const proto::Lineage::Restore& restore) {
+  const std::string start = std::format("dataset '{}': {}", history.dataset, kRemovalsShown);
+  if (std::ranges::any_of(restore.doubts_agreed(),
+                          [&](const std::string& doubt) { return doubt.starts_with(start); }))
+    affirm(history.reading.context.catalog, history.dataset);
 }
 
 std::vector<std::string> offer_leftovers(const LateHistory& history, const proto::Lineage::Restore& restore) {
@@ -269,10 +304,16 @@ std::vector<std::string> bring_back(Context& context, const cluster::Findings& f
     std::set datasets(std::from_range, era.datasets | std::views::keys);
     datasets.insert_range(era.runs | std::views::values | std::views::transform(&RunEvidence::dataset));
     datasets.erase("");
+    std::vector<LateHistory> held_up;
     for (const std::string& dataset : datasets) {
       const LateHistory history(reading, era, dataset);
+      affirm_agreed(history, lineage->restore());
       // An earlier era must not take the place of a later one that waits for more disks.
-      if (by_dataset[dataset].empty()) history.follow();
+      if (by_dataset[dataset].empty() && history.follow()) held_up.push_back(history);
+    }
+    for (const LateHistory& history : held_up) history.follow();  // A friend's tag may have gone by now.
+    for (const std::string& dataset : datasets) {
+      const LateHistory history(reading, era, dataset);
       affirm_current(history);
       by_dataset[dataset].insert_range(offer_leftovers(history, lineage->restore()));
     }

@@ -17,17 +17,6 @@ std::string_view family_of(std::string_view dataset) {
   return dataset.substr(0, std::min(dataset.find(kLateInfix), kMaxNameBytes - kLateSuffixBytes));
 }
 
-// What the rest of the dataset's family keeps.
-std::set<VersionId> kept_beside(const CatalogView& view, const std::string& dataset) {
-  std::set<VersionId> kept;
-  view.scan<pb::Head>(key::head(family_of(dataset)), [&](const std::string& key, const auto&) {
-    const std::string other = key.substr(key::kHeads.size());
-    if (other != dataset && family_of(other) == family_of(dataset))
-      kept.merge(Lifetimes(view, other).kept(view));
-  });
-  return kept;
-}
-
 // A pack holds records of one write's runs, and a version takes records only within its run. So these are
 // the runs that may name a pack which one of `runs` names.
 std::set<uint32_t> written_with(const std::set<uint32_t>& runs,
@@ -60,6 +49,16 @@ PackSet packs_of(ObjectReader& reader, const SegmentInfo& segment, const std::st
 }
 
 }  // namespace
+
+std::set<VersionId> kept_beside(const CatalogView& view, const std::string& dataset) {
+  std::set<VersionId> kept;
+  view.scan<pb::Head>(key::head(family_of(dataset)), [&](const std::string& key, const auto&) {
+    const std::string other = key.substr(key::kHeads.size());
+    if (other != dataset && family_of(other) == family_of(dataset))
+      kept.merge(Lifetimes(view, other).kept(view));
+  });
+  return kept;
+}
 
 Unused::Unused(const CatalogView& view, const std::string& dataset) {
   const auto version_of = [&](VersionId id) { return view.read<pb::Version>(key::version(id)); };

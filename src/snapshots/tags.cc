@@ -138,7 +138,8 @@ void put_tag(Transaction& transaction, const std::string& dataset, const std::st
   transaction.put(key::tags(dataset) + name, std::move(tag));
 }
 
-std::map<uint64_t, std::string> held_revisions(const CatalogView& view, const std::string& dataset) {
+std::map<uint64_t, std::string> held_revisions(const CatalogView& view, const std::string& dataset,
+                                               const std::set<std::string>& without_own_tags) {
   std::map<uint64_t, std::string> held;
   std::map<std::string, std::map<uint64_t, Kv::Revision>> unrecorded;  // By dataset.
   view.scan<pb::Tag>(key::kTags, [&](const std::string& key, const auto& tag) {
@@ -147,7 +148,7 @@ std::map<uint64_t, std::string> held_revisions(const CatalogView& view, const st
     const std::string name = std::format("the tag '{}'", key.substr(slash + 1));
     const uint64_t tagged = SnapshotId::parse(tag->snapshot()).value().revision;
     if (owner == dataset) {
-      held[tagged] = name;
+      if (!without_own_tags.contains(key.substr(slash + 1))) held[tagged] = name;
       return;
     }
     const std::string holder = std::format("{} of its friend '{}'", name, owner);

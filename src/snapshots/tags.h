@@ -16,6 +16,7 @@ void put_tag(Transaction& transaction, const std::string& dataset, const std::st
              const SnapshotId& id, const RunTable& table);
 
 // The dataset's revisions that tags hold, each with one such tag, for a person to read.
-std::map<uint64_t, std::string> held_revisions(const CatalogView& view, const std::string& dataset);
+std::map<uint64_t, std::string> held_revisions(const CatalogView& view, const std::string& dataset,
+                                               const std::set<std::string>& without_own_tags = {});
 
 }  // namespace corrow::dataset

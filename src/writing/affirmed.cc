@@ -47,10 +47,18 @@ void enter(Transaction& transaction, const std::string& key, const std::set<uint
 
 }  // namespace
 
-void affirm(Transaction& transaction, const std::string& dataset, const std::set<uint32_t>& runs) {
-  if (runs.empty() || !last_restore(transaction.unguarded())) return;
+void affirm(Transaction& transaction, const std::string& dataset, std::set<uint32_t> runs) {
+  if (!last_restore(transaction.unguarded())) return;
   require_recovered(transaction);  // So that the epoch still holds.
+  runs.insert(kWholeDataset);
   enter(transaction, key_of(dataset, epoch_of(transaction.unguarded())), runs);
+}
+
+void affirm(Catalog& catalog, const std::string& dataset) {
+  if (const CatalogView view = catalog.view();
+      !last_restore(view) || view.find(key_of(dataset, epoch_of(view))) != nullptr)
+    return;
+  catalog.transact([&](Transaction& transaction) { affirm(transaction, dataset); });
 }
 
 void carry_affirmed(Transaction& transaction, const std::string& dataset, uint32_t epoch) {

@@ -8,8 +8,13 @@
 // so that no late write takes its place. See docs/formats/notes.md.
 namespace corrow::dataset {
 
-// Does nothing unless the catalog has been restored.
-void affirm(Transaction& transaction, const std::string& dataset, const std::set<uint32_t>& runs);
+// Among the affirmed runs, it stands for all that the dataset has: no late removal takes any of that.
+inline constexpr uint32_t kWholeDataset = UINT32_MAX;
+
+// Enters kWholeDataset too. Does nothing unless the catalog has been restored.
+void affirm(Transaction& transaction, const std::string& dataset, std::set<uint32_t> runs = {});
+// For a write that may have had no commit of its own. Throws kRetry.
+void affirm(Catalog& catalog, const std::string& dataset);
 
 // For a catalog that goes on in a later `epoch` without a recovery.
 void carry_affirmed(Transaction& transaction, const std::string& dataset, uint32_t epoch);

@@ -113,6 +113,13 @@ def free_a_run_of_the_backup(db):
     eventually(lambda: sum(counts(db, "raw_bytes_stored")) == 0)
 
 
+def free_a_later_load(db):
+    db.load(events(4))
+    db.untag("draft")
+    free(db, 4)
+    eventually(lambda: sum(counts(db, "raw_bytes_stored")) < 3.5 * PACK_BYTES)
+
+
 def restore_without_the_disks(cluster):
     cluster.down()
     for node in cluster.nodes:
@@ -132,8 +139,7 @@ def return_the_disks(cluster):
         await_reading(cluster, before)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no late removal is followed")
-@pytest.mark.parametrize("remove", [untag, free_a_run_of_the_backup])
+@pytest.mark.parametrize("remove", [untag, free_a_run_of_the_backup, free_a_later_load])
 def test_a_late_removal_holds_and_the_writes_behind_it_come_back_in_place(make_cluster, remove):
     cluster = make_cluster(**SETTINGS)
     backup = cluster.folder / "backup"

@@ -200,6 +200,7 @@ TEST_F(LateGaps, TheRecordOfARunThatWasFreedDoesNotExtendIt) {
   agree_to_all_doubts();
   restore_on_old_images();
   const std::string id = site[0].latest();
+  site[0].act("tag", {{"name", "since"}});  // So the deletion does not follow.
 
   site.stop();
   for (size_t node = 0; node < shelf.size(); ++node) site.add_disk(node, shelf[node]);

@@ -1,0 +1,206 @@
+// Deletions, expiries and untags that only late disks show.
+#include "removing.h"
+#include "true_disks.h"
+
+namespace corrow::dataset {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class LateRemovals : public TrueDisks {
+ protected:
+  // The files go too, as the sweepers would have it.
+  void free_expired() {
+    expire_all(site[0]);
+    await_freeing(site);
+    delete_unknown(site);
+    start_without({3, 4, 5});
+  }
+  void free_run(uint32_t run) {
+    delete_runs(site[0], {run});
+    free_expired();
+  }
+  void record(const Writer& writer, size_t batches) {
+    writer.open();
+    for (size_t batch = 0; batch < batches; ++batch) append(writer, batch);
+  }
+  void add_friend() {
+    Batch batch = make_batch(first, false);
+    std::erase_if(batch.table.columns, [](const Column& column) { return column.field.name == "time"; });
+    batch.timestamps = {};
+    batch.table.columns[0].field.name = "psd";
+    site[0].send("add_columns", upload_of({batch}), {{"dataset", "mine"}, {"of", "main"}});
+  }
+  void expect_all_to_come_back() {
+    site[0].act("tag", {{"name", "paper"}});
+    const Answers answers(site, {"paper", "latest"});
+    const std::set<ObjectId> packs = live_packs(site[0]);
+    restore_on_old_images();
+    EXPECT_THAT(put_back(), IsEmpty());
+    answers.expect_in(site, {"paper", "latest"});
+    EXPECT_EQ(live_packs(site[0]), packs);
+    expect_whole(site);
+    restore_again();
+    EXPECT_THAT(late_doubts(site), IsEmpty());
+    answers.expect_in(site, {"paper", "latest"});
+  }
+  // Run 5 was live, and the late disks show that it was deleted with run 1.
+  void miss_a_deletion() {
+    site[0].load(second);
+    record(writer, 2);
+    close_and_merge(writer);
+    site[0].act("tag", {{"name", "draft"}});
+    old = images();
+    site[0].act("untag", {{"name", "draft"}});
+    delete_runs(site[0], {1, 5});
+    restore_on_old_images();
+  }
+  // Beside those that stood in.
+  std::vector<std::string> add_disks(const Images& disks) {
+    site.stop();
+    for (NodeId node = 0; node < disks.size(); ++node) site.add_disk(node, disks[node]);
+    site.start();
+    return late_doubts(site);
+  }
+  void expect_nothing_to_be_taken() {
+    EXPECT_THAT(add_disks(shelf),
+                Contains(HasSubstr(R"(deleted runs [1, 5]; they removed the tags ["draft"])")));
+    EXPECT_EQ(site[0].read(), first + second + part(live, 0, 4));
+    EXPECT_EQ(site[0].read("draft"), site[0].read());
+  }
+
+  const Events second = make_run(2, 20);
+  const Writer writer{site, 5};
+};
+
+TEST_F(LateRemovals, AFreedRunOfTheBackupGoes) {
+  old = images();
+  site[0].load(second);
+  free_run(1);
+  site[0].load(make_run(3, 20));
+  expect_all_to_come_back();
+}
+
+TEST_F(LateRemovals, ALoadThatWasFreedIsPassedOverThoughAnotherTookItsTime) {
+  site[0].act("tag", {{"name", "draft"}});
+  old = images();
+  site[0].load(second);
+  site[0].act("untag", {{"name", "draft"}});
+  delete_runs(site[0], {1, 2});
+  Events other = first;
+  for (Event& event : other) event.run = 7;
+  site[0].load(other);
+  free_expired();
+  expect_all_to_come_back();
+}
+
+TEST_F(LateRemovals, AnHeirKeepsTheRecordsOfALiveRunThatWasFreed) {
+  old = images();
+  record(writer, 3);
+  close_and_merge(writer);
+  site[0].reprocess(part(make_run(5, 60, 2), 0, 6), Json::object(), false);
+  free_expired();
+  expect_all_to_come_back();
+}
+
+TEST_F(LateRemovals, TheLiveRunOfTheBackupGoes) {
+  record(writer, 2);
+  old = images();
+  append(writer, 2);
+  close_and_merge(writer);
+  free_run(5);
+  site[0].load(second);
+  expect_all_to_come_back();
+}
+
+TEST_F(LateRemovals, LiveRunsComeBackFromBetweenALoadAndItsFreeing) {
+  old = images();
+  site[0].load(second);
+  record(writer, 30);
+  close_and_merge(writer);
+  const Writer next{site, 6};
+  next.open();
+  next.append(make_run(6, 4), make_run(6, 4).back().time + 1);
+  free_run(2);
+  expect_all_to_come_back();
+}
+
+TEST_F(LateRemovals, ADatasetThatWasDeletedAndMadeAgainComesBack) {
+  old = images();
+  site[0].act("delete", {{"all", true}, {"yes", true}});
+  site[0].load(make_run(1, 20, 2));
+  free_expired();
+  expect_all_to_come_back();
+}
+
+TEST_F(LateRemovals, AnExpiryFollowsTheUntagOfAFriend) {
+  add_friend();
+  site[0].act("tag", {{"dataset", "mine"}, {"name", "draft"}});
+  old = images();
+  site[0].act("untag", {{"dataset", "mine"}, {"name", "draft"}});
+  site[0].load(second);
+  free_run(1);
+  expect_all_to_come_back();
+}
+
+TEST_F(LateRemovals, AReportOrARefusedWriteKeepsNothing) {
+  miss_a_deletion();
+  site[0].act("delete", {{"runs", {2}}});
+  EXPECT_THAT([&] { site[0].load(make_run(1, 20, 2)); }, Fails(Fault::kConflict, "already loaded"));
+  EXPECT_THAT(put_back(), IsEmpty());
+  EXPECT_EQ(site[0].read(), second);
+}
+
+TEST_F(LateRemovals, NoneFollowsOnceAnEarlierReleaseHasRunSinceTheRestore) {
+  miss_a_deletion();
+  site[0].catalog.transact([](Transaction& transaction) {
+    cluster::Member member = *transaction.get<cluster::Member>(cluster::member_key(4));
+    member.set_release("0.7.0");
+    transaction.put(cluster::member_key(4), std::move(member));
+  });
+  expect_nothing_to_be_taken();
+}
+
+TEST_F(LateRemovals, OneThatWasAgreedToBeGivenUpDoesNotFollowWithMoreDisks) {
+  old = images();
+  site[0].load(second);
+  const ObjectId segment = index_of(site).back();
+  delete_runs(site[0], {1});
+  const Images whole = images();
+  lose(site, {segment});
+  restore_on_old_images();
+  const auto doubts = put_back();
+  EXPECT_THAT(doubts, Contains(HasSubstr("would stay as it is now")));
+  keep_apart(doubts);
+
+  EXPECT_THAT(add_disks(whole), IsEmpty());
+  EXPECT_EQ(site[0].read(), first + second);
+}
+
+// The write, and whether another restore follows it.
+class LateRemovalsAfterAWrite : public LateRemovals,
+                                public testing::WithParamInterface<std::pair<std::string, bool>> {};
+INSTANTIATE_TEST_SUITE_P(
+    ThatChangesNoRun, LateRemovalsAfterAWrite,
+    testing::ValuesIn(std::vector<std::pair<std::string, bool>>{
+        {"load", false}, {"load", true}, {"tag", false}, {"tag", true}, {"close", true}, {"friend", true}}));
+
+TEST_P(LateRemovalsAfterAWrite, TakeNothing) {
+  miss_a_deletion();
+  const std::map<std::string, std::function<void()>> writes{
+      {"load", [&] { site[0].load(first); }},
+      {"tag", [&] { site[0].act("tag", {{"name", "draft"}}); }},
+      {"close", [&] { writer.close(); }},
+      {"friend", [&] { add_friend(); }}};
+  writes.at(GetParam().first)();
+  if (GetParam().second) {
+    now += time_to_restore;
+    restore_again();
+  }
+  expect_nothing_to_be_taken();
+}
+
+}  // namespace
+}  // namespace corrow::dataset
