@@ -464,6 +464,9 @@ std::vector<std::string> Reinstatement::put_tags(std::span<const pb::Note::Named
                   "dataset '{}': the snapshot of the tag '{}' has not come back; the tag would be dropped",
                   named.dataset(), named.name()));
   }
+  for (const pb::Note::NamedTag& named : tags) {
+    if (named.holds_until() > 0) transact([&](Transaction& transaction) { extend_hold(transaction, named); });
+  }
   return {std::from_range, doubts};
 }
 

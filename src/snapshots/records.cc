@@ -168,6 +168,7 @@ pb::Note::NamedTag named_tag(const std::string& dataset, const std::string& name
   named.set_dataset(dataset);
   named.set_name(name);
   named.set_snapshot(tag.snapshot());
+  named.set_holds_until(tag.holds_until());
   return named;
 }
 

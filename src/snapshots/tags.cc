@@ -64,13 +64,71 @@ std::map<uint64_t, Kv::Revision> unrecorded_calls(const CatalogView& view, const
   return calls;
 }
 
-bool was_friend_of(const CatalogView& view, const std::string& dataset, uint64_t revision,
-                   const std::string& of) {
+// The dataset that it was a friend of at that revision, or "".
+std::string of_dataset_at(const CatalogView& view, const std::string& dataset, uint64_t revision) {
   const auto change = view.read<pb::Change>(key::change(dataset, revision));
-  if (!change || change->runs().empty()) return false;
+  if (!change || change->runs().empty()) return "";
   const auto version = view.read<pb::Version>(key::version({change->runs(0).write(), change->runs(0).run()}));
-  return version && version->addition().of_dataset() == of;
+  return version ? version->addition().of_dataset() : "";
 }
+
+struct SavedTag {
+  std::string owner;
+  std::string name;
+  uint64_t revision = 0;
+  std::string of;  // Empty unless it is a friend's.
+  std::shared_ptr<const pb::Tag> record;
+};
+
+std::vector<SavedTag> saved_tags(const CatalogView& view) {
+  std::vector<SavedTag> tags;
+  view.scan<pb::Tag>(key::kTags, [&](const std::string& key, const auto& tag) {
+    const size_t slash = key.find('/', key::kTags.size());
+    const std::string owner = key.substr(key::kTags.size(), slash - key::kTags.size());
+    const uint64_t revision = SnapshotId::parse(tag->snapshot()).value().revision;
+    tags.emplace_back(owner, key.substr(slash + 1), revision, of_dataset_at(view, owner, revision), tag);
+  });
+  return tags;
+}
+
+// What friends' tags hold for the calls that changed no value. A tag's own record may lack that, if it comes
+// from a backup or from release 0.7.0.
+class Repeats {
+ public:
+  explicit Repeats(const CatalogView& view) : view_(view) {}
+
+  // The last revision of `tag.of` that an unrecorded call may have been made to, or 0.
+  uint64_t unrecorded_until(const SavedTag& tag) {
+    if (!unrecorded_.contains(tag.owner)) unrecorded_[tag.owner] = unrecorded_calls(view_, tag.owner);
+    const auto& calls = unrecorded_[tag.owner];
+    return calls.contains(tag.revision) ? revision_at(view_, tag.of, calls.at(tag.revision)) : 0;
+  }
+
+  // Whether a recorded one that may count for the tag was made to such a revision.
+  bool any_made_to(const SavedTag& tag, const std::function<bool(uint64_t)>& is_it) {
+    const auto [known, is_new] = steps_.try_emplace(tag.owner);
+    for (uint64_t step = 1; is_new && step <= latest_revision(view_, tag.owner); ++step) {
+      const auto change = change_at(view_, tag.owner, step);
+      known->second.emplace_back(step, changes_table(*change), change->repeat().of_revision());
+    }
+    for (const auto& [step, is_snapshot, of_revision] : known->second) {
+      if (step > tag.revision && is_snapshot) break;
+      if (of_revision != 0 && is_it(of_revision)) return true;
+    }
+    return false;
+  }
+
+ private:
+  struct Step {
+    uint64_t revision;
+    bool is_snapshot;
+    uint64_t of_revision;
+  };
+
+  const CatalogView& view_;
+  std::map<std::string, std::map<uint64_t, Kv::Revision>> unrecorded_;  // By dataset.
+  std::map<std::string, std::vector<Step>> steps_;                      // The same.
+};
 
 void write_head(Transaction& transaction, const std::string& dataset) {
   if (const auto head = transaction.get<pb::Head>(key::head(dataset)))
@@ -138,31 +196,51 @@ void put_tag(Transaction& transaction, const std::string& dataset, const std::st
   transaction.put(key::tags(dataset) + name, std::move(tag));
 }
 
+std::vector<pb::Note::NamedTag> tags_with_unsaved_holds(const CatalogView& view) {
+  std::vector<pb::Note::NamedTag> tags;
+  Repeats repeats(view);
+  for (const SavedTag& tag : saved_tags(view)) {
+    const uint64_t until = tag.of.empty() ? 0 : repeats.unrecorded_until(tag);
+    if (until > tag.record->holds_until())
+      tags.emplace_back(named_tag(tag.owner, tag.name, *tag.record)).set_holds_until(until);
+  }
+  return tags;
+}
+
+void extend_hold(Transaction& transaction, const pb::Note::NamedTag& named) {
+  const std::string key = key::tags(named.dataset()) + named.name();
+  const auto saved = transaction.get<pb::Tag>(key);
+  if (!saved || saved->snapshot() != named.snapshot() || saved->holds_until() >= named.holds_until()) return;
+  pb::Tag tag = *saved;
+  tag.set_holds_until(named.holds_until());
+  transaction.put(key, std::move(tag));
+}
+
 std::map<uint64_t, std::string> held_revisions(const CatalogView& view, const std::string& dataset,
                                                const std::set<std::string>& without_own_tags) {
   std::map<uint64_t, std::string> held;
-  std::map<std::string, std::map<uint64_t, Kv::Revision>> unrecorded;  // By dataset.
-  view.scan<pb::Tag>(key::kTags, [&](const std::string& key, const auto& tag) {
-    const size_t slash = key.find('/', key::kTags.size());
-    const std::string owner = key.substr(key::kTags.size(), slash - key::kTags.size());
-    const std::string name = std::format("the tag '{}'", key.substr(slash + 1));
-    const uint64_t tagged = SnapshotId::parse(tag->snapshot()).value().revision;
-    if (owner == dataset) {
-      if (!without_own_tags.contains(key.substr(slash + 1))) held[tagged] = name;
-      return;
+  Repeats repeats(view);
+  const auto is_loose = [&](uint64_t revision) {
+    return !held.contains(revision) && revision <= latest_revision(view, dataset) &&
+           !has_expired(view, dataset, revision);
+  };
+  for (const SavedTag& tag : saved_tags(view)) {
+    if (tag.owner == dataset) {
+      if (!without_own_tags.contains(tag.name)) held[tag.revision] = std::format("the tag '{}'", tag.name);
+      continue;
     }
-    const std::string holder = std::format("{} of its friend '{}'", name, owner);
-    for (const pb::Tag::Hold& hold : tag->holds())
+    const std::string holder = std::format("the tag '{}' of its friend '{}'", tag.name, tag.owner);
+    for (const pb::Tag::Hold& hold : tag.record->holds())
       if (hold.dataset() == dataset) held.try_emplace(hold.revision(), holder);
-    if (!was_friend_of(view, owner, tagged, dataset)) return;
-    if (!unrecorded.contains(owner)) unrecorded[owner] = unrecorded_calls(view, owner);
-    if (const auto call = unrecorded[owner].find(tagged); call != unrecorded[owner].end()) {
-      for (uint64_t revision = revision_at(view, dataset, call->second); revision > 0; --revision) {
-        if (!has_expired(view, dataset, revision) && changes_table(*change_at(view, dataset, revision)))
-          held.try_emplace(revision, holder);
-      }
+    if (tag.of != dataset) continue;
+    if (repeats.any_made_to(tag, is_loose)) {
+      for (const Call& call : calls_in(view, tag.owner, replay(view, tag.owner, {}, tag.revision)))
+        if (is_loose(call.of_revision)) held[call.of_revision] = holder;
     }
-  });
+    for (uint64_t revision = std::max(tag.record->holds_until(), repeats.unrecorded_until(tag)); revision > 0;
+         --revision)
+      if (is_loose(revision) && changes_table(*change_at(view, dataset, revision))) held[revision] = holder;
+  }
   return held;
 }
 

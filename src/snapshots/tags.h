@@ -15,6 +15,11 @@ void require_holdable(const CatalogView& view, const std::string& dataset, const
 void put_tag(Transaction& transaction, const std::string& dataset, const std::string& name,
              const SnapshotId& id, const RunTable& table);
 
+// Those whose `holds_until` is less than the receipts show, with the right one.
+std::vector<pb::Note::NamedTag> tags_with_unsaved_holds(const CatalogView& view);
+// Raises the `holds_until` of that tag, if the catalog has it.
+void extend_hold(Transaction& transaction, const pb::Note::NamedTag& named);
+
 // The dataset's revisions that tags hold, each with one such tag, for a person to read.
 std::map<uint64_t, std::string> held_revisions(const CatalogView& view, const std::string& dataset,
                                                const std::set<std::string>& without_own_tags = {});

@@ -1,22 +1,25 @@
 """Friends and tags that release 0.7.0 stored, without the records of their types, calls and descent."""
 
+import json
 from pathlib import Path
 
 import pytest
 from corrow import InputError
 
+from tests.catalog import probes
+from tests.catalog.test_recovery import lose_the_catalog, restore
 from tests.formats.test_formats import Stored
 from tests.friends.events import START, scores, values
 from tests.friends.test_following import TIMES, followed
+from tests.waiting import eventually
 
+ARCHIVE = Path(__file__).with_name("friends-7.tar.xz")
 UNTRACED = pytest.mark.xfail(reason="the catalog has no trace of it", strict=True, raises=AssertionError)
 
 
 @pytest.fixture(scope="module")
 def stored(tmp_path_factory):
-    with Stored(
-        Path(__file__).with_name("friends-7.tar.xz"), tmp_path_factory.mktemp("old")
-    ).running() as own:
+    with Stored(ARCHIVE, tmp_path_factory.mktemp("old")).running() as own:
         yield own
 
 
@@ -39,6 +42,24 @@ def test_a_tag_holds_what_an_unrecorded_call_may_have_been_made_to(stored, name,
     db = stored.cluster.connect(name)
     assert db.expire(0, yes=True)["snapshots"] == expired
     assert values(db.snapshot(stored.contents["papers"][name]), f"{name}.mine@paper") == {(1, 1): 0.5}
+
+
+def test_it_still_does_after_a_restore_without_the_receipts(tmp_path):
+    with Stored(ARCHIVE, tmp_path).running() as stored:
+        cluster = stored.cluster
+
+        def has_noted_the_tag():
+            """Its record is written again after the note."""
+            listing = probes.etcdctl(cluster, 0, "get", "tag/twice.mine/paper", "-wjson").stdout
+            return listing and json.loads(listing)["kvs"][0]["version"] > 1
+
+        eventually(has_noted_the_tag)
+        lose_the_catalog(cluster)
+        restore(cluster, has_backup=False)
+        for name, paper in stored.contents["papers"].items():
+            db = cluster.connect(name)
+            db.expire(0, yes=True)
+            assert values(db.snapshot(paper), f"{name}.mine@paper") == {(1, 1): 0.5}
 
 
 @pytest.mark.parametrize(

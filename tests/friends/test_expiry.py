@@ -139,11 +139,13 @@ def test_an_addition_whose_snapshot_expires_meanwhile_is_refused(db, snapshot, m
         loading._send(mine, request, schema, [Source("scores", schema, None, batches)])
 
 
-@pytest.mark.parametrize("has_backup", [True, False])
-def test_a_tag_still_holds_after_a_restore(make_cluster, has_backup):
+@pytest.mark.parametrize(("has_backup", "is_tagged"), [(True, False), (True, True), (False, False)])
+def test_a_tag_still_holds_after_a_restore(make_cluster, has_backup, is_tagged):
     cluster = make_cluster()
     db, mine = cluster.connect(), cluster.connect("mine")
-    mine.add_columns(scores(1, [1], psd=0.1), of=db.load(events(1)))
+    first = mine.add_columns(scores(1, [1], psd=0.1), of=db.load(events(1)))
+    if is_tagged:
+        first.tag("paper")
     back_up(cluster)()
     later = db.load(events(2))
     mine.add_columns(scores(1, [1], psd=0.1), of=later).tag("paper")
