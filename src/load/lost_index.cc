@@ -116,9 +116,9 @@ std::vector<Ancestor> ancestors_for(Context& context, Staging& scratch, VersionI
   Sequence wanted = ancestor.lost;
   if (const auto source = sole_source_of(context.catalog.view(), id)) {
     ancestors.push_back({.segments = std::exchange(ancestor.segments, {}), .write = id.write});
+    own = own_packs_of(context, *source, id);
     id = *source;
     ancestor.write = id.write;
-    own = own_packs_of(context, id);
     wanted = {{.first_time = INT64_MIN, .last_time = INT64_MAX}};  // An heir may have corrected the times.
   }
   ancestor.segments.append_range(make_stand_ins(context, scratch, id, own.packs, wanted));

@@ -46,9 +46,8 @@ std::vector<uint64_t> volumes_of(const CatalogView& view, VersionId id) {
   return volumes;
 }
 
-Search find_packs(Context& context, VersionId id) {
+Search find_packs(Context& context, VersionId id, const std::set<uint64_t>& volumes) {
   Search search;
-  const std::vector<uint64_t> volumes = volumes_of(context.catalog.view(), id);
   for (const uint64_t volume : volumes) {
     const std::vector<ObjectId> packs = live_objects_in(context.catalog.view(), volume);
     for (const ObjectId& pack : packs) {
@@ -154,9 +153,11 @@ Table events_of(Context& context, VersionId id, ObjectId pack) {
   return found && found->write == id.write ? std::move(found->events[id.run]) : Table();
 }
 
-OwnPacks own_packs_of(Context& context, VersionId id) {
+OwnPacks own_packs_of(Context& context, VersionId id, std::optional<VersionId> heir) {
   const auto version = version_of(context.catalog.view(), id);
-  Search search = find_packs(context, id);
+  std::set volumes(std::from_range, volumes_of(context.catalog.view(), id));
+  if (heir) volumes.insert_range(volumes_of(context.catalog.view(), *heir));
+  Search search = find_packs(context, id, volumes);
   OwnPacks own{.has_all_records = mark_strays(search.packs, *version),
                .stored_none = search.packs.empty() && !search.any_written_off && !search.failure};
   if (!own.has_all_records && search.failure) throw Error(*search.failure);

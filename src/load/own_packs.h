@@ -14,8 +14,9 @@ struct OwnPacks {
   bool stored_none = false;  // As far as the catalog knows its volumes.
 };
 
-// Throws kRetry if a pack that may matter is out of reach.
-OwnPacks own_packs_of(Context& context, VersionId id);
+// A recovery has listed a freed version's volumes only for its `heir`. Throws kRetry if a pack that may
+// matter is out of reach.
+OwnPacks own_packs_of(Context& context, VersionId id, std::optional<VersionId> heir = {});
 
 // The version's events in the pack, in the bare schema.
 Table events_of(Context& context, VersionId id, ObjectId pack);

@@ -91,18 +91,6 @@ bool is_needed(const Catalog& catalog, const cluster::Findings& findings, const 
          !std::ranges::all_of(numbers_in(live_objects(*volume) & stripes.objects()), is_found);
 }
 
-// A disk that missed a freeing still has its packs, and their volume may have no record to say so.
-PackSet freed_packs(const CatalogView& view) {
-  PackSet freed;
-  for (const std::string& dataset : datasets_in(view)) {
-    view.scan<pb::Change>(key::changes(dataset), [&](const std::string&, const auto& change) {
-      for (const pb::Removal::Packs& packs : change->removal().packs())
-        freed[packs.volume()] = freed[packs.volume()] | numbers_of(packs);
-    });
-  }
-  return freed;
-}
-
 void note_unheard(Restore& restore, const cluster::Findings& findings) {
   std::set<std::pair<NodeId, std::string>> places = findings.unread;
   for (const NodeId node : findings.absent) places.emplace(node, "");

@@ -4,7 +4,10 @@
 #include <ranges>
 
 #include "catalog/restore.h"
+#include "recovery/memo_writer.h"
+#include "removal/unused.h"
 #include "snapshots/events.h"
+#include "snapshots/expiry.h"
 #include "volumes/holder.h"
 #include "volumes/volume.h"
 #include "writing/labelled_pack.h"
@@ -17,8 +20,17 @@ using cluster::Findings;
 constexpr unsigned kParallelReads = 8;
 constexpr size_t kUsesAtOnce = 256;
 
-// For each unread version, the first and last time of its segments that were not found.
+// For each unread version, the first and last time of its segments that were not found. Also all time
+// for the freed versions whose records it may have: their packs bear their labels, with uncorrected times.
 using Gaps = std::map<VersionId, std::pair<Nanos, Nanos>>;
+
+// In a dataset of late writes, the versions that it was made from are another dataset's.
+void add_freed_sources(const CatalogView& view, VersionId id, Gaps& gaps) {
+  while (const auto version = id.write == 0 ? nullptr : view.read<pb::Version>(key::version(id))) {
+    if (version->freed()) gaps[id] = {INT64_MIN, INT64_MAX};
+    id.write = version->inherits_from();
+  }
+}
 
 Gaps gaps_in(const CatalogView& view, const Findings& findings) {
   Gaps gaps;
@@ -29,6 +41,18 @@ Gaps gaps_in(const CatalogView& view, const Findings& findings) {
         gaps.try_emplace(id, segment.first_time, 0).first->second.second = segment.last_time;
     }
   });
+  if (gaps.empty()) return gaps;
+  // An heir takes records from any earlier version of its line, not just from the one before.
+  for (const std::string& dataset : datasets_in(view)) {
+    for (const std::vector<VersionId>& line : Lifetimes(view, dataset).lines()) {
+      bool has_unread_heir = false;
+      for (const VersionId id : line | std::views::reverse) {
+        if (!has_unread_heir && !gaps.contains(id)) continue;
+        has_unread_heir = true;
+        add_freed_sources(view, id, gaps);
+      }
+    }
+  }
   return gaps;
 }
 
@@ -53,6 +77,9 @@ std::map<uint64_t, cluster::NumberSet> packs_to_read(const CatalogView& view, co
     if (volume)
       objects =
           objects - (is_from_backup(cluster::volume_key(id)) ? volume->committed() : volume->released());
+  }
+  for (const auto& [id, freed] : freed_packs(view)) {
+    if (packs.contains(id)) packs[id] = packs[id] - freed;
   }
   return packs;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "removal/release.h"
 #include "snapshots/expiry.h"
 #include "snapshots/losses.h"
 #include "snapshots/write_limits.h"
@@ -49,6 +50,18 @@ PackSet packs_of(ObjectReader& reader, const SegmentInfo& segment, const std::st
 }
 
 }  // namespace
+
+PackSet freed_packs(const CatalogView& view) {
+  PackSet freed;
+  view.scan<pb::Head>(key::kHeads, [&](std::string_view head, const auto&) {
+    view.scan<pb::Change>(key::changes(head.substr(key::kHeads.size())),
+                          [&](const std::string&, const auto& change) {
+                            for (const pb::Removal::Packs& packs : change->removal().packs())
+                              freed[packs.volume()] = freed[packs.volume()] | numbers_of(packs);
+                          });
+  });
+  return freed;
+}
 
 std::set<VersionId> kept_beside(const CatalogView& view, const std::string& dataset) {
   std::set<VersionId> kept;

@@ -7,6 +7,9 @@ namespace corrow::dataset {
 
 using PackSet = std::map<uint64_t, cluster::NumberSet>;  // By volume.
 
+// A disk that missed a freeing still has its packs, and their volume may have no record to say so.
+PackSet freed_packs(const CatalogView& view);
+
 // What the rest of its family keeps: a dataset, and those that restores have made of its late writes.
 std::set<VersionId> kept_beside(const CatalogView& view, const std::string& dataset);
 
