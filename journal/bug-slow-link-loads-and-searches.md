@@ -31,3 +31,15 @@ Linux counts by connection, which other calls share. So a message for any other 
 **Open.** A slow message is not seen while other calls get answers from the same node, at under 4 kB/s, or outside Linux. Nor are bytes that a tunnel has taken and not yet passed on; that and the 4 kB/s have no test. The first needs to know which socket is whose, and pyarrow does not tell.
 
 **Test.** `tests/client/test_slow_messages.py`, on a false clock. The load in `test_slow_link.py`, on a real cluster, is no longer expected to fail.
+
+## Beside other calls
+
+M9 of the list for 0.8. Any answer to another thread took back all that was counted, so a thread that polled made a slow load fail.
+
+Whose socket it is need not be known. Each call now notes the size of its whole messages, twice over for their framing. Only what those don't explain counts as moving.
+
+A balance over the whole try was turned down: the doubling would leave a debt after another call's large message, and fail two slow searches that now share a link.
+
+**Left.** Other calls that take over half of the bytes. Under 4 kB/s a message can't be told from pings, and bytes in a tunnel can't be seen. There was no macOS or Windows to try.
+
+**Test.** `test_a_load_outlasts_its_timeout_beside_other_calls_to_its_node`, and its like on the false clock.

@@ -45,7 +45,6 @@ _IMMEDIATE_RETRIES = 2  # As many as nodes may be down.
 _OVERLOAD_PAUSE_SECONDS = 0.25, 10.0  # The least and the most.
 _SHARE_OF_RACES = 0.05
 _END = object()
-_LAST_HEARD: dict[str, float] = {}  # By address, from any call of this process.
 _RANDOM = random.SystemRandom()  # Scripts that share a seed must not share a gateway.
 
 
@@ -279,8 +278,6 @@ class _Try:
                 for count, message in enumerate(messages):
                     self.call.node.last_heard = time.monotonic()
                     inbox.put((self, message))
-                    if not self.call.cancelled:
-                        _LAST_HEARD[self.call.node.address] = time.monotonic()
                     if count >= _MESSAGES_AHEAD and not self.call.cancelled:
                         self.taken.get()
                     self.call.check_wanted()
@@ -476,6 +473,7 @@ class _WatchedRace(_Race[T]):
         super().__init__(*request)
         self._moved = self._last_moved
         self._traffic: sockets.Traffic | None = None
+        self._explained = sockets.explained()
         self._last_look = 0.0
         self._slow_since = math.inf  # Later tries have long pings.
         self._crawled: dict[Node, float] = {}  # When each was last seen at it.
@@ -494,17 +492,19 @@ class _WatchedRace(_Race[T]):
         if now < (due := max(self._last_look, self._last_message) + _LOOK_SECONDS):
             return due
         before, self._traffic = self._traffic, sockets.traffic()
+        earlier, self._explained = self._explained, sockets.explained()
         if before is not None:
             for attempt in self._tries:
-                self._count(attempt, sockets.carried(attempt.call.node.address, before, self._traffic), now)
+                size = sockets.carried(address := attempt.call.node.address, before, self._traffic)
+                self._count(attempt, size, self._explained[address] - earlier[address], now)
         self._last_look = now
         return now + _LOOK_SECONDS
 
-    def _count(self, attempt: _Try, size: int, now: float) -> None:
+    def _count(self, attempt: _Try, size: int, explained: int, now: float) -> None:
         node = attempt.call.node
-        if _LAST_HEARD.get(node.address, 0) > self._last_look:  # The bytes so far may have been that message.
+        if explained > size:  # The bytes so far may have been those messages.
             attempt.looks = attempt.last_moved = 0
-        elif size > LEAST_BYTES_A_SECOND * (now - self._last_look):
+        elif size - explained > LEAST_BYTES_A_SECOND * (now - self._last_look):
             attempt.looks += 1
             if attempt.looks >= _STEADY_LOOKS:
                 attempt.last_moved = self._crawled[node] = now

@@ -5,6 +5,7 @@ import socket
 import struct
 import sys
 import threading
+from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import Future
 from contextlib import suppress
@@ -22,6 +23,8 @@ _LOOKUP_SECONDS = 0.02
 _lookups: dict[str, Future[set[_Peer]]] = {}
 _count: Future[Traffic] | None = None
 _count_lock = threading.Lock()
+_BYTES_AROUND_MESSAGE = 500  # Its call's headers, and the frames of HTTP/2 and TLS.
+_explained: Counter[str] = Counter()
 
 
 def finds_half_made() -> bool:
@@ -75,6 +78,18 @@ def carried(address: str, before: Traffic, after: Traffic) -> int:
     except TimeoutError:
         return 0
     return sum(max(size - before.get(ends, 0), 0) for ends, size in after.items() if ends[0] in peers)
+
+
+def note_message(address: str, size: int) -> None:
+    """A whole message has gone to HOST:PORT, or come from there."""
+    with _count_lock:
+        _explained[address] += 2 * (size + _BYTES_AROUND_MESSAGE)
+
+
+def explained() -> Counter[str]:
+    """By address, more than all the bytes of whole messages so far. Any others are of one still under way."""
+    with _count_lock:
+        return _explained.copy()
 
 
 def _looked_up(address: str) -> Future[set[_Peer]]:

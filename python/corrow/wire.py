@@ -37,6 +37,7 @@ _CHANNEL_OPTIONS = [
 # An upload takes lanes once it has sent this much this fast. On a slower link they would only queue.
 _LANES_AFTER_BYTES = 8 << 20
 _LANES_FROM_BYTES_A_SECOND = 200e6
+_BYTES_FOR_COLUMN = 100  # In a schema and a batch's header.
 _SLOW_LINK_BATCH_BYTES = 256 << 10  # Each that has gone shows that the upload moves.
 
 
@@ -165,6 +166,7 @@ class Call:
         """Returns the node, once it has shown that it is running."""
         with _Translated(self.node):
             _ping(self._client(), self.node.options)
+        self._note(0)
         return self.node
 
     def action(self, name: str, request: bytes) -> Json:
@@ -173,6 +175,7 @@ class Call:
             results = list(self._client().do_action(flight.Action(name, request), self.node.options))
         if not results:
             raise RetryableError(f"{self.node.address} ended the call without an answer")
+        self._note(len(request) + results[0].body.size)
         return _decode(results[0].body)
 
     def download(self, request: bytes, threads: bool = True) -> Iterator[tuple[pa.RecordBatch, Json]]:
@@ -182,7 +185,9 @@ class Call:
             self._reader = reader = self._client().do_get(flight.Ticket(request), options)
             if self.cancelled:
                 reader.cancel()
+            self._note(len(request))
             for batch, metadata in reader:
+                self._note(_size_of(batch) + len(metadata or b""))
                 yield batch, _decode(metadata) if metadata else {}
 
     def upload(
@@ -197,6 +202,7 @@ class Call:
             writer, answers = self._client().do_put(descriptor, schema, self.node.options)
             try:
                 batches = _in_small_pieces(batches) if self._piecemeal else iter(batches)
+                batches = self._noted(batches)
                 for fast in _send(writer, batches):
                     yield None
                     self.check_wanted()
@@ -214,7 +220,17 @@ class Call:
             writer.close()
         if answer is None:
             raise RetryableError(f"{self.node.address} ended the upload without an answer")
+        self._note(len(request))
         yield answer
+
+    def _note(self, size: int) -> None:
+        if not self.cancelled:  # Or its last message would be taken off the bytes of the try that follows it.
+            sockets.note_message(self.node.address, size)
+
+    def _noted(self, batches: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
+        for batch in batches:
+            yield batch
+            self._note(_size_of(batch))
 
     def _send_in_lanes(
         self,
@@ -257,6 +273,10 @@ def _ping(client: flight.FlightClient, options: flight.FlightCallOptions) -> Non
     # Not list_actions: if a stopping node cancels that, pyarrow interrupts the main thread.
     with suppress(NotImplementedError):
         client.get_schema(flight.FlightDescriptor.for_command(b"ping"), options)
+
+
+def _size_of(batch: pa.RecordBatch) -> int:
+    return int(batch.get_total_buffer_size() + _BYTES_FOR_COLUMN * batch.num_columns)
 
 
 def _in_small_pieces(batches: Iterable[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:

@@ -3,6 +3,7 @@
 import socket
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing, suppress
 from dataclasses import replace
 
@@ -184,3 +185,17 @@ def test_one_record_may_take_longer_than_the_timeout(db, far, monkeypatch, write
         monkeypatch.setattr(sockets, "traffic", dict)
         far.open_run(1).append(event, until=time_at(event, 0) + 1)
     assert_holds(db.snapshot(), event)
+
+
+def test_a_load_outlasts_its_timeout_beside_other_calls_to_its_node(cluster, db, dataset, link):
+    event = make_run(1, 1, raw=False).append_column("raw", pa.array([b"".join(RECORDS.to_pylist())]))
+    config = replace(Config.read(cluster.config), nodes=link.addresses[:1])
+    with (
+        Database(config, dataset, timeout=6) as far,
+        Database(config, dataset, timeout=60) as other,
+        ThreadPoolExecutor() as pool,
+    ):
+        load = pool.submit(far.load, event)
+        while not wait([load], timeout=0.2).done:
+            other.read("revision")
+        assert_holds(db.snapshot(load.result().id), event)

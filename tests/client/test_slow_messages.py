@@ -1,6 +1,7 @@
 """A load or search whose one message takes longer than the timeout. The clock and the link are false."""
 
 import math
+from collections import Counter
 from concurrent.futures import Future
 from queue import Empty
 from types import SimpleNamespace
@@ -32,9 +33,14 @@ class Link:
             return loading._send(self.db, {}, pa.schema([]), [])
         return list(parts.messages(self.db.gateways, {"output": "count"}))[-1][1]
 
-    def answer_others(self, every):
+    def answer_others(self, every, share):
+        """Their messages take that share of the bytes."""
+        answered = Counter()
+
         def moves(address):
-            gateways._LAST_HEARD[address] = self.now // every * every
+            if answered[address] < self.now // every:
+                answered[address] = self.now // every
+                sockets.note_message(address, int(20_000 * every * share))
             return True
 
         self.moves = moves
@@ -77,7 +83,6 @@ def link(request, monkeypatch):
     monkeypatch.setattr(link.db, "action", lambda *_, **__: {})
     monkeypatch.setattr(link.db.gateways, "responsive", lambda: None)
     monkeypatch.setattr(gateways, "time", SimpleNamespace(monotonic=lambda: link.now))
-    monkeypatch.setattr(gateways, "_LAST_HEARD", {})
     monkeypatch.setattr(gateways._Race, "_wait", wait_falsely)
     monkeypatch.setattr(sockets, "carried", lambda address, *_: 10_000 * link.moves(address))
     yield link
@@ -118,15 +123,14 @@ def test_it_ends_within_the_timeout_once_they_stop(link, stop):
     assert stop + TIMEOUT - 1 <= link.now <= stop + TIMEOUT
 
 
-@pytest.mark.xfail(raises=RetryableError, reason="Its bytes are not counted: see the README's known issues")
 def test_it_goes_on_beside_other_calls_to_the_same_nodes(link):
-    link.answer_others(every=1)
+    link.answer_others(every=1, share=0.05)
     assert link.run()["done"]
 
 
 @pytest.mark.parametrize("every", [1, 7])
 def test_the_bytes_of_other_calls_do_not_keep_it_waiting(link, every):
-    link.answer_others(every)
+    link.answer_others(every, share=1)
     link.takes = math.inf
     with pytest.raises(RetryableError, match="no progress"):
         link.run()
