@@ -120,9 +120,10 @@ class Lookup:
     def refuse_lost_addresses(self, events: pa.Table) -> None:
         """A null means that an event has no record, unless its row came from a table without addresses."""
         bare = members.distinct(events.filter(events["address"].is_null()))
-        stored = self._found([])
-        with suppress(InputError):  # Addresses outlast their snapshot.
+        try:
             stored = self._found(_picks(bare))
+        except InputError as error:  # Addresses outlast their snapshot.
+            return self._require_still_bare(bare, error)
         stored = members.distinct(stored.filter(stored["address"].is_valid()))
         named = members.distinct(bare, but_not=members.distinct(bare, but_not=stored))
         if (same := named["time"].to_numpy() == stored["time"].to_numpy()).any():
@@ -153,6 +154,18 @@ class Lookup:
                 f"the event numbers may have lost digits: the table has only numbers that {how} gives, "
                 f"and the snapshot has others between them. {event_numbers.ADVICE}. "
                 f"A column of the events' times would settle it. {_TRUST}"
+            )
+
+    def _require_still_bare(self, bare: pa.Table, expired: InputError) -> None:
+        """An event keeps its record, so one that has none in the latest snapshot has none to fetch."""
+        latest = self._connect().read("snapshot", brief=True)["id"]
+        stored = Lookup(self._connect, latest)._found(_picks(bare))
+        if len(left := members.distinct(bare, but_not=stored.filter(stored["address"].is_null()))):
+            event = left.slice(0, 1).to_pylist()[0]
+            raise InputError(
+                f"the table has no address for run {event['run']}, event {event['event']}, and only its "
+                f"snapshot could show that it had no record: {expired}. Filter out the rows without an "
+                "address, or name a snapshot that has their events with --snapshot or Snapshot.fetch"
             )
 
     def _refuse_strangers(self, events: pa.Table, found: pa.Table) -> None:

@@ -99,9 +99,14 @@ def test_rates_on_time_and_shifted_make_one_table(snapshot):
     assert table["live"].to_pylist() == alone
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="only the snapshot shows what a null means"
-)
+def test_events_without_records_stay_null_after_the_snapshot_has_expired(db):
+    raw = [record(1, event) if event % 2 else None for event in range(30)]
+    result = db.load(events(raw_bytes=0).append_column("raw", [raw])).search()
+    db.reprocess(events(raw_bytes=0), set="time = time + 18 s")
+    db.expire("0 s", yes=True)
+    assert pa.Table.from_batches(result.fetch())["raw"].to_pylist() == raw
+
+
 def test_missing_addresses_are_noticed_after_the_snapshot_has_expired(db, snapshot, tmp_path):
     few = snapshot.search(**SEARCH, runs=[2], columns=[*NUMBERS, "prompt_time", "delayed_time"])
     tables = [snapshot.search(**SEARCH, runs=[1]).table, few.table]
