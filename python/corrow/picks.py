@@ -31,6 +31,13 @@ def with_numbers(db: Connection, snapshot_id: str, search: Json) -> Json:
     return search | {"events": {str(run): own.tolist() for run, own in zip(runs, numbers, strict=False)}}
 
 
+def all_with_numbers(db: Connection, snapshot_id: str, searches: list[Json]) -> list[Json]:
+    """A table that several share is read once."""
+    tables = {id(search["events"]): {"events": search["events"]} for search in searches if "events" in search}
+    numbers = {key: with_numbers(db, snapshot_id, own) for key, own in tables.items()}
+    return [search | numbers[id(search["events"])] if "events" in search else search for search in searches]
+
+
 def members_of(db: Connection, snapshot_id: str, events: Any) -> list[pa.Table]:
     """As `event_numbers.read`. Fails if the table's numbers are other events' in this snapshot."""
     import pyarrow.compute as pc

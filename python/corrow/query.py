@@ -6,7 +6,7 @@ from contextlib import closing
 
 import pyarrow as pa
 
-from corrow import friends, memory, parts, picks, tables
+from corrow import friends, memory, parts, tables
 from corrow.connection import Connection
 from corrow.copies import copied
 from corrow.errors import InputError
@@ -27,7 +27,7 @@ class Query:
     def __init__(
         self, db: Connection, snapshot_id: str, search: Json, output: str = "rows", **options: object
     ) -> None:
-        search = picks.with_numbers(db, snapshot_id, friends.pinned(db, search))
+        search = friends.pinned(db, search)
         self.search = {key: copied(value) for key, value in search.items() if value is not None}
         if "sweep" in self.search:
             raise InputError(
@@ -58,7 +58,7 @@ class Query:
             own | {"tables": tables.prepared(own["tables"], self._event_columns)[1]}
             if "tables" in own
             else own
-            for own in (picks.with_numbers(self._db, self._request["snapshot"], each) for each in changes)
+            for own in changes
         ]
 
     def batches(self, *, limited: bool, hints: bool = True) -> Generator[pa.RecordBatch, None, None]:

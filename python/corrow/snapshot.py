@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
 
-from corrow import friends, histograms, summaries, sweeps
+from corrow import friends, histograms, picks, summaries, sweeps
 from corrow.atomic import PathLike
 from corrow.connection import Connection
 from corrow.errors import InputError
@@ -296,6 +296,7 @@ class Snapshot:
         return compare(self.db, sides[0], sides[1], hidden)
 
     def _query(self, search: Json, output: str = "rows", **options: object) -> Query:
+        search = picks.with_numbers(self.db, self.id, search)
         query = Query(self.db, self.id, self._good_runs.restrict(search), output, **options)
         query.search = self._good_runs.kept(search, query.search)
         return query
@@ -315,7 +316,8 @@ class Snapshot:
 
     def _sweep(self, searches: Any, output: str, shared: Json) -> tuple[list[Json], list[Json]]:
         whole = friends.all_pinned(self.db, sweeps.listed(searches, shared))
-        return whole, sweeps.reports(whole, output, self._good_runs.restrict, self._query)
+        numbered = picks.all_with_numbers(self.db, self.id, whole)
+        return whole, sweeps.reports(numbered, output, self._good_runs.restrict, self._query)
 
     def _query_with_options(self, arguments: Json, output: str) -> Query:
         search, options = summaries.split_options(arguments, output)
