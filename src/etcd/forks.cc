@@ -6,33 +6,39 @@ LogEnd end_of(const Log& log) { return {log.last_term(), log.last_index()}; }
 
 std::set<Fork> from_message(const Forks& forks) {
   std::set<Fork> all;
-  for (const Forks::End& end : forks.ends()) all.emplace(end.number(), LogEnd(end.term(), end.index()));
+  for (const Forks::End& end : forks.ends())
+    all.emplace(end.number(), LogEnd(end.term(), end.index()), end.follows());
   return all;
 }
 
 Forks to_message(const std::set<Fork>& forks) {
   Forks message;
-  for (const auto& [number, at] : forks) {
+  for (const auto& [number, at, follows] : forks) {
     Forks::End& end = *message.add_ends();
     end.set_number(number);
     end.set_term(at.first);
     end.set_index(at.second);
+    end.set_follows(follows);
   }
   return message;
 }
 
 std::set<Fork> forks_taken(const Report& report) {
   std::set<Fork> forks = from_message(report.forks());
-  std::erase_if(forks, [&](const Fork& fork) { return end_of(report.log()) <= fork.second; });
+  std::erase_if(forks, [&](const Fork& fork) { return end_of(report.log()) <= fork.end; });
   return forks;
 }
 
-// A member that ran 0.7.0 at the time kept only the declaration's number.
+// A member that ran 0.7.0 at the time kept only the declaration's number. A declaration that 0.7.0 made has
+// no fork at all, and is the later one unless a fork follows it.
 bool was_given_up(const Report& other, const Report& taker) {
   const std::set<Fork> told = from_message(other.forks());
-  return other.declaration() != taker.declaration() &&
-         std::ranges::any_of(forks_taken(taker), [&](const Fork& fork) {
-           return end_of(other.log()) > fork.second && !told.contains(fork);
+  const std::set<Fork> taken = forks_taken(taker);
+  if (told.empty() && other.declaration() != 0 &&
+      !std::ranges::contains(taken, other.declaration(), &Fork::follows))
+    return false;
+  return other.declaration() != taker.declaration() && std::ranges::any_of(taken, [&](const Fork& fork) {
+           return end_of(other.log()) > fork.end && !told.contains(fork);
          });
 }
 

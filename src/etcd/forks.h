@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/json.h"
 #include "etcd/quorum.h"
 
 // After `declare-lost` the catalog goes on from the end of the furthest log that is left, and uses the terms
@@ -9,8 +10,13 @@
 namespace corrow::etcd {
 
 using LogEnd = std::pair<uint64_t, uint64_t>;  // A term and an index.
-// A later declaration has a higher number, though it may go on from an earlier end.
-using Fork = std::pair<uint32_t, LogEnd>;
+struct Fork {
+  uint32_t number = 0;  // Higher for a later declaration, though it may go on from an earlier end.
+  LogEnd end;
+  uint64_t follows = 0;  // The declaration that the log had until then.
+  auto operator<=>(const Fork&) const = default;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fork, number, end, follows)
 
 LogEnd end_of(const Log& log);
 std::set<Fork> from_message(const Forks& forks);

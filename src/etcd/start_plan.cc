@@ -223,16 +223,17 @@ Plan plan_resuming(size_t tolerated, Reports reports, const std::set<NodeId>& lo
     return std::tuple(report.generation(), last_fork(report), progress(report));
   });
   plan.forks = forks_taken(taker);
-  if (!plan.forks.empty()) plan.declaration = taker.declaration();
   for (Report& report : reports | std::views::values) {
     if (was_given_up(report, taker)) report.clear_log();
   }
   const Report furthest = std::ranges::max(reports | std::views::values, {}, progress);
   if (!furthest.has_log())
     return wait("no node that answers has the catalog's log; start the others, or restore a backup");
+  if (!plan.forks.empty())
+    plan.declaration = (furthest.forks().ends().empty() ? furthest : taker).declaration();
   if (!lost.empty())
-    plan.forks.emplace(std::max(next_generation(reports), last_fork(taker).first + 1),
-                       end_of(furthest.log()));
+    plan.forks.emplace(std::max(next_generation(reports), last_fork(taker).number + 1),
+                       end_of(furthest.log()), furthest.declaration());
 
   // A change of members at the end of the log may or may not have taken effect, so satisfy both sides of it.
   std::vector<Roll> rolls;

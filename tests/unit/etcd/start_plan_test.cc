@@ -85,9 +85,26 @@ TEST(StartPlan, ADeclarationThatTookEffectGivesUpEveryOtherLogBeyondItsFork) {
   EXPECT_THAT(never_taken.forks, testing::IsEmpty());
 }
 
+TEST(StartPlan, AForkGivesUpOnlyThoseDeclarationsOfTheReleaseBeforeThatItFollowed) {
+  Reports reports = logs({5, 5, 5, kAbsent, kAbsent});
+  for (Report& report : reports | std::views::values) report.set_declaration(11);
+  const StartPlan declared = plan_start(kSeven, reports, {3, 4}).value();
+  const auto plan_if_others_have = [&](uint64_t declaration, const std::vector<uint64_t>& ends) {
+    reports = logs(ends);
+    for (auto& [node, report] : reports) report.set_declaration(node == 0 ? 77 : declaration);
+    *reports[0].mutable_forks() = to_message(declared.forks);
+    return plan_start(kSeven, reports).value();
+  };
+
+  EXPECT_THAT(plan_if_others_have(11, {6, 5, 5, 90, 90}).nodes, ElementsAre(0, 1, 2));
+  const StartPlan later = plan_if_others_have(99, {6, 90, 90, 90, 5});
+  EXPECT_THAT(later.nodes, ElementsAre(1, 2, 3));
+  EXPECT_EQ(later.declaration, 99U);
+}
+
 TEST(StartPlan, ASecondDeclarationDoesNotBringBackWhatTheFirstGaveUp) {
   Reports reports = logs({20, 20, 20, kAbsent, kAbsent});
-  *reports[0].mutable_forks() = to_message({Fork(1, {2, 5})});
+  *reports[0].mutable_forks() = to_message({Fork{.number = 1, .end = {2, 5}}});
   const StartPlan second = plan_start(kSeven, reports, {3, 4}).value();
 
   reports = logs({30, 30, kWiped, 9, 9});
