@@ -60,12 +60,17 @@ struct Datasets::State {
           stagings.upkeep();
         } while (compactor.step() && !stop.stop_requested());
       });
+  std::atomic<uint64_t> conversions = 0, freeings = 0;
   dataset::Converter converter{context};
-  std::jthread conversion = run_periodically("conversion", 10 * context.options.upkeep_period,
-                                             std::bind_front(&dataset::Converter::upkeep, &converter));
+  std::jthread conversion =
+      run_periodically("conversion", 10 * context.options.upkeep_period, [this](const std::stop_token& stop) {
+        ++conversions;
+        converter.upkeep(stop);
+      });
   dataset::Collector collector{context};
   std::jthread collection =
       run_periodically("freeing", context.options.upkeep_period, [this](const std::stop_token& stop) {
+        ++freeings;
         if (salvage.is_first_node()) collector.upkeep(stop);
       });
   dataset::InferredHolds holds{context};
@@ -213,6 +218,8 @@ std::optional<Nanos> Datasets::writers_clock(const std::string& dataset, uint64_
 }
 
 Json Datasets::status() const { return state_->snapshots.status(); }
+
+std::pair<uint64_t, uint64_t> Datasets::rounds() const { return {state_->conversions, state_->freeings}; }
 
 Json Datasets::to_convert() const {
   const auto [segments, rows] = state_->context.old_segments.totals(state_->context.catalog.view());

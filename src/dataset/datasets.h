@@ -46,6 +46,8 @@ class Datasets {
   Json status() const;
   // The key "to_convert" of its "upgrade".
   Json to_convert() const;
+  // How often conversion, and freeing, have begun to look for work.
+  std::pair<uint64_t, uint64_t> rounds() const;
 
  private:
   struct State;

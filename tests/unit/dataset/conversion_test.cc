@@ -6,18 +6,22 @@
 namespace corrow::dataset {
 namespace {
 
-// Meanwhile the nodes write old segments, and convert none.
-std::atomic<bool> is_old = false;
+constexpr Duration kUpkeepPeriod = 2ms;
 
-const DatasetOptions kOptions{.segment_rows = 50,
-                              .encode =
-                                  [](const Table& rows, Level level, ThreadPool*, const Bytes&) {
-                                    return is_old ? banded::encode_segment(rows)
-                                                  : encode_segment(rows, level);
-                                  },
-                              .sort_rows = 200,
-                              .upkeep_period = 2ms,
-                              .has_spare_room = [] { return !is_old; }};
+class Conversion : public testing::Test {
+ protected:
+  // Meanwhile the nodes write old segments, and convert none.
+  std::atomic<bool> is_old = false;
+
+  DatasetOptions options{.segment_rows = 50,
+                         .encode =
+                             [this](const Table& rows, Level level, ThreadPool*, const Bytes&) {
+                               return is_old ? banded::encode_segment(rows) : encode_segment(rows, level);
+                             },
+                         .sort_rows = 200,
+                         .upkeep_period = kUpkeepPeriod,
+                         .has_spare_room = [this] { return !is_old; }};
+};
 
 uint64_t rows_left(Site& site) {
   site[0].catalog.sync();
@@ -30,7 +34,7 @@ bool converts(Site& site) {
 
 // What a cluster holds before an upgrade: loaded, replaced, closed and live runs.
 struct OldData {
-  explicit OldData(Site& site) {
+  OldData(Site& site, std::atomic<bool>& is_old) {
     is_old = true;
     keep(site, id_of(site[0].load(make_run(1, 170) + make_run(2, 60))));
     keep(site, id_of(site[1].reprocess(make_run(1, 170, 9), Json::object(), false)));
@@ -45,7 +49,7 @@ struct OldData {
       // A slow read that began before the merge would outlast the short grace of the merged segments.
       EXPECT_TRUE(eventually([&] { return site[0].count_keys("untidy/") == 0; }));
       site[1].catalog.sync();
-      std::this_thread::sleep_for(kOptions.upkeep_period);  // For so long a layout may lag.
+      std::this_thread::sleep_for(kUpkeepPeriod);  // For so long a layout may lag.
     }
   }
 
@@ -55,7 +59,7 @@ struct OldData {
   void expect_converted(Site& site) const {
     for (size_t node = 0; node < site.disks.size(); ++node) {
       site[node].catalog.sync();
-      std::this_thread::sleep_for(kOptions.upkeep_period);  // For so long a layout may lag.
+      std::this_thread::sleep_for(kUpkeepPeriod);  // For so long a layout may lag.
       for (const auto& [id, events] : snapshots) {
         EXPECT_EQ(site[node].read(id), events);
         for (const Timeline::Segment& segment : site[node].timeline(id)->segments)
@@ -68,10 +72,9 @@ struct OldData {
   std::map<std::string, Events> snapshots;
 };
 
-TEST(Conversion, GivesLongSegmentsTheirSkims) {
-  DatasetOptions options = kOptions;
+TEST_F(Conversion, GivesLongSegmentsTheirSkims) {
   options.segment_rows = options.sort_rows = kLeastSkimmedRows;
-  options.encode = [](const Table& rows, Level level, ThreadPool*, const Bytes&) {
+  options.encode = [this](const Table& rows, Level level, ThreadPool*, const Bytes&) {
     return encode_segment(rows, level - is_old);
   };
   Site site(options, 5);
@@ -82,15 +85,15 @@ TEST(Conversion, GivesLongSegmentsTheirSkims) {
 
   is_old = false;
   ASSERT_TRUE(converts(site));
-  std::this_thread::sleep_for(kOptions.upkeep_period);  // For so long a layout may lag.
+  std::this_thread::sleep_for(kUpkeepPeriod);  // For so long a layout may lag.
   EXPECT_EQ(site[0].read(id), events);
   EXPECT_GT(read_footer(site[0].reader(), site[0].timeline(id)->segments.front().stored).skims.length, 0);
 }
 
-TEST(Conversion, RewritesEveryVersionOnceAndReleasesTheOld) {
-  Site site(kOptions, 5);
-  const OldData data(site);
-  std::this_thread::sleep_for(50 * kOptions.upkeep_period);
+TEST_F(Conversion, RewritesEveryVersionOnceAndReleasesTheOld) {
+  Site site(options, 5);
+  const OldData data(site, is_old);
+  ASSERT_TRUE(site.has_a_round());
   EXPECT_EQ(rows_left(site), OldData::kRows);
   std::set<ObjectId> old;
   for (const auto& [id, events] : data.snapshots) {
@@ -111,8 +114,8 @@ TEST(Conversion, RewritesEveryVersionOnceAndReleasesTheOld) {
   data.expect_converted(site);
 }
 
-TEST(Conversion, SpreadsOverTheNodesAndEachTakesItsNewestCurrentRunsFirst) {
-  Site site(kOptions, 5);
+TEST_F(Conversion, SpreadsOverTheNodesAndEachTakesItsNewestCurrentRunsFirst) {
+  Site site(options, 5);
   is_old = true;
   for (uint32_t run = 1; run <= 100; ++run) site[run].load(make_run(run, 4));
   const std::string replaced = site[0].latest();
@@ -120,7 +123,7 @@ TEST(Conversion, SpreadsOverTheNodesAndEachTakesItsNewestCurrentRunsFirst) {
   is_old = false;
   ASSERT_TRUE(converts(site));
 
-  std::this_thread::sleep_for(kOptions.upkeep_period);
+  std::this_thread::sleep_for(kUpkeepPeriod);
   std::vector<ObjectId> expected;
   for (const Timeline::Segment& segment : site[0].timeline()->segments)
     expected.insert(expected.begin(), object_of(segment.stored));
@@ -136,8 +139,8 @@ TEST(Conversion, SpreadsOverTheNodesAndEachTakesItsNewestCurrentRunsFirst) {
   }
 }
 
-TEST(Conversion, TakesTheSegmentsOfALoadThatBeganBeforeFinalising) {
-  Site site(kOptions);
+TEST_F(Conversion, TakesTheSegmentsOfALoadThatBeganBeforeFinalising) {
+  Site site(options);
   is_old = true;
   const Events events = make_run(1, 600);
   site[0].writer.after_next_segment([&] { is_old = false; });
@@ -148,8 +151,7 @@ TEST(Conversion, TakesTheSegmentsOfALoadThatBeganBeforeFinalising) {
   EXPECT_EQ(site[1].read(), events);
 }
 
-TEST(Conversion, OthersTakeTheShareOfANodeThatDoesNotGetOn) {
-  DatasetOptions options = kOptions;
+TEST_F(Conversion, OthersTakeTheShareOfANodeThatDoesNotGetOn) {
   options.abandon_after = 1s;
   Site site(options);
   is_old = true;
@@ -163,13 +165,12 @@ TEST(Conversion, OthersTakeTheShareOfANodeThatDoesNotGetOn) {
   EXPECT_EQ(site[idle + 1].read(), events);
 }
 
-TEST(Conversion, WaitsForRoom) {
+TEST_F(Conversion, WaitsForRoom) {
   std::atomic<int> asked = 0;
   std::atomic<bool> room = false;
-  DatasetOptions options = kOptions;
   options.has_spare_room = [&] { return ++asked, room.load(); };
   Site site(options);
-  const OldData data(site);
+  const OldData data(site, is_old);
   is_old = false;
   ASSERT_TRUE(eventually([&] { return asked > 10; }));
   EXPECT_EQ(rows_left(site), OldData::kRows);
@@ -177,18 +178,18 @@ TEST(Conversion, WaitsForRoom) {
   EXPECT_TRUE(converts(site));
 }
 
-TEST(Conversion, DoesNothingInAClusterWithoutOldSegments) {
-  Site site(kOptions);
+TEST_F(Conversion, DoesNothingInAClusterWithoutOldSegments) {
+  Site site(options);
   site[0].load(make_run(1, 170));
   EXPECT_EQ(rows_left(site), 0U);
-  std::this_thread::sleep_for(50 * kOptions.upkeep_period);
+  ASSERT_TRUE(site.has_a_round());
   EXPECT_EQ(site.total("rows_converted"), 0);
   EXPECT_EQ(site[0].count_keys("layout/"), 0U);
 }
 
-TEST(Conversion, GoesOnAfterAStopAtAnyCommit) {
-  Site site(kOptions, 3, 200ms);
-  const OldData data(site);
+TEST_F(Conversion, GoesOnAfterAStopAtAnyCommit) {
+  Site site(options, 3, 200ms);
+  const OldData data(site, is_old);
   is_old = false;
   for (int64_t commits = 1; rows_left(site) > 0; ++commits) {
     site.kv.commits_left = commits;
@@ -200,10 +201,10 @@ TEST(Conversion, GoesOnAfterAStopAtAnyCommit) {
   data.expect_converted(site);
 }
 
-TEST(Conversion, AnyBackupOrNoneRecoversTheNewSegmentsOnceTheOldAreDeleted) {
+TEST_F(Conversion, AnyBackupOrNoneRecoversTheNewSegmentsOnceTheOldAreDeleted) {
   for (const bool has_backup : {true, false}) {
-    Site site(kOptions, 5, 500ms);
-    const OldData data(site);
+    Site site(options, 5, 500ms);
+    const OldData data(site, is_old);
     const Kv::Listing backup = has_backup ? site.kv.list() : Kv::Listing();
     const SegmentInfo last_to_go = site[0].timeline(data.snapshots.begin()->first)->segments.front().stored;
     is_old = false;

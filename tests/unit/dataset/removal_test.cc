@@ -243,7 +243,7 @@ TEST(Removal, NothingIsFreedWhileAKeptVersionCantShowWhatItNames) {
   lose(site, index);
   site.start();
   expire_all(site[0]);
-  std::this_thread::sleep_for(300ms);
+  ASSERT_TRUE(site.has_a_round());
   EXPECT_EQ(site[0].act("usage")["to_free"], 1);
   EXPECT_EQ(live_packs(site[0]), packs);
 }
@@ -378,7 +378,7 @@ TEST(Removal, ADatasetOfLateWritesKeepsTheRecordsThatItHasInherited) {
   const std::vector<std::string> doubts = late_doubts(site);
   ASSERT_THAT(doubts, ElementsAre(HasSubstr("kept apart")));
   expire_all(site[0]);
-  std::this_thread::sleep_for(100ms);
+  ASSERT_TRUE(site.has_a_round());
   EXPECT_EQ(site[0].act("usage")["to_free"], 1);
 
   agree(site, doubts);

@@ -396,6 +396,18 @@ class Site {
     return eventually([&] { return gateways_[0].count_keys("staging/") == 0; });
   }
 
+  // Waits until each node has had a whole round of conversion and of freeing, on the catalog as it is now.
+  bool has_a_round() {
+    return std::ranges::all_of(gateways_, [](Gateway& gateway) {
+      gateway.catalog.sync();
+      const auto before = gateway.datasets->rounds();
+      return eventually([&] {
+        const auto [conversions, freeings] = gateway.datasets->rounds();
+        return conversions > before.first + 1 && freeings > before.second + 1;
+      });
+    });
+  }
+
   RecordingKv kv;
   std::deque<MemoryFileSystem> disks;
   std::map<NodeId, std::vector<std::shared_ptr<FaultyDisk>>> further;
