@@ -63,7 +63,11 @@ def test_voters_that_joined_since_know_of_the_declaration(cluster_without_two):
     assert_all_is_kept(cluster)
 
 
-def test_voters_that_joined_in_the_history_that_was_given_up_do_not_bring_it_back(make_cluster):
+ALONE = pytest.mark.xfail(reason="nothing tells them of the declaration", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize("alone", [False, pytest.param(True, marks=ALONE)])
+def test_voters_that_joined_in_the_history_that_was_given_up_do_not_bring_it_back(make_cluster, alone):
     cluster = make_cluster(5)
     cluster.configure(8)
     probes.kill(cluster)
@@ -92,7 +96,9 @@ def test_voters_that_joined_in_the_history_that_was_given_up_do_not_bring_it_bac
         eventually(lambda: agree_to_doubts(db))
 
     probes.kill(cluster)
-    probes.start(cluster, later + survivors)
+    probes.start(cluster, later if alone else survivors)
+    probes.wait_for(cluster, lambda now: now["quorum"] or "do not answer" in now["waiting"])
+    probes.start(cluster, survivors if alone else later)
     cluster.wait_ready(cluster.nodes)
     assert probes.committed(cluster) == {"before", "after"}
 
