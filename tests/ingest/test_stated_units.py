@@ -237,14 +237,17 @@ def test_a_widened_float_is_coarse_by_a_factor_from_a_column(db):
 @pytest.mark.filterwarnings("ignore:`time` was rounded")
 @pytest.mark.parametrize("value", ["exp(c)", "c * tick", "copy * tick", "where(c > 9, 0, c * tick)", "c"])
 def test_a_widened_float_is_judged_as_it_is_alone(db, value):
-    def verdict(*kinds):
-        tables = [{"time": [EPOCH], "c": np.array([c], kind), "tick": [2**30]} for kind, c in kinds]
-        steps = ["run = 1", "event = row", "copy = c", f"time = time + {value} * 1 ns"]
+    def verdict(second, *kinds):
+        start = EPOCH + second * SECOND
+        tables = [{"time": [start], "c": np.array([c], kind), "tick": [2**30]} for kind, c in kinds]
+        steps = [f"event = row + {second}", "copy = c", f"time = time + {value} * 1 ns"]
         try:
-            assert not any(" " in name for name in db.load(tables, set=steps).search().table.column_names)
-            db.delete(1, yes=True)
+            snapshot = run.append(tables, start + 60 * SECOND, set=steps)
         except corrow.InputError as error:
             return re.findall(r"time_step=(\d+)", str(error))[0]
-        return None
+        return snapshot.search().table.column_names
 
-    assert verdict(("f4", 20.1), ("f8", 1)) == verdict(("f4", 20.1))
+    run = db.open_run(1)
+    together = verdict(0, ("f4", 20.1), ("f8", 1))
+    run = db.open_run(1)
+    assert together == verdict(100, ("f4", 20.1))
