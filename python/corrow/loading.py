@@ -76,9 +76,13 @@ def load_runs(
             continue
         except ColumnsError as error:
             raise with_other_columns(error, events, options) from None
-        for note in answer.get("notes", ()):
-            warnings.warn(note, stacklevel=4)
-        return answer
+        return _with_notes_told(answer)
+
+
+def _with_notes_told(answer: Json) -> Json:
+    for note in answer.get("notes", ()):
+        warnings.warn(note, stacklevel=5)
+    return answer
 
 
 def add_columns(db: Connection, events: Any, of: str, replace: bool, set: Steps = (), **reading: Any) -> Json:
@@ -95,7 +99,7 @@ def add_columns(db: Connection, events: Any, of: str, replace: bool, set: Steps 
                 raise InputError("there is nothing to add: the list of files is empty")
             warn_of_remarks(sources, stacklevel=4)
             sources = with_nulls_retyped(sources)
-            return _send(db, request, common_schema(sources), sources)
+            return _with_notes_told(_send(db, request, common_schema(sources), sources))
 
 
 def accepting(time_step: Any) -> Json:

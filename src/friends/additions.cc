@@ -14,6 +14,7 @@
 #include "snapshots/expiry.h"
 #include "snapshots/request.h"
 #include "snapshots/usage.h"
+#include "volumes/objects.h"
 #include "writing/affirmed.h"
 #include "writing/notes.h"
 #include "writing/receipts.h"
@@ -25,6 +26,11 @@ namespace {
 constexpr size_t kMostParts = 4096;
 constexpr size_t kBytesInCommit = Kv::kMaxCommitBytes / 4;
 constexpr size_t kBytesForKey = Kv::kMaxCommitBytes / Kv::kMaxOperations;
+
+bool is_lost(const CatalogView& view, const Part& part) {
+  return std::ranges::any_of(
+      part.segments, [&](const SegmentInfo& segment) { return is_written_off(view, object_of(segment)); });
+}
 
 // One call, from its upload to its change of the run table.
 class Addition {
@@ -74,6 +80,7 @@ class Addition {
       check_dataset(context_.catalog.view(), *table);
       find_unrecorded_types(*table);
       for_each_index(&pool, runs_.size(), [&](size_t index) { merge(runs_[index], *table); });
+      refuse_mere_correction();
       if (!is_recorded) record(staging);
       with_usage(context_, [&] { commit(staging); }, caller_.working);
     }
@@ -81,6 +88,7 @@ class Addition {
                             std::vector(std::from_range, runs_ | std::views::transform(&Run::number)));
     for (auto&& [report, run] : std::views::zip(answer["runs"].get_ref<Json::array_t&>(), runs_))
       report["rows"] = run.part.rows;
+    answer["notes"] = notes();
     note_changes(context_, dataset_, std::nullopt, staging.persistence());
     return answer;
   }
@@ -95,6 +103,7 @@ class Addition {
     // The write of the friend's version that `version` was merged with, or 0 for none.
     std::optional<uint64_t> follows;
     bool changes_nothing = false;
+    Coverage coverage;         // If it drops all earlier parts.
     bool is_recorded = false;  // The catalog has `version` as it is now.
   };
 
@@ -189,6 +198,9 @@ class Addition {
         all_alike = std::ranges::all_of(table.closed, std::bind_front(&Addition::is_alike, this));
       if (*all_alike && !std::ranges::contains(runs_, entry.id.run, &Run::number)) continue;
       const std::vector<Part> parts = parts_of(context_.catalog.view(), entry.id);
+      if (std::ranges::any_of(parts,
+                              [&](const Part& part) { return is_lost(context_.catalog.view(), part); }))
+        continue;
       found_types_[entry.id] = find_types(parts);
     }
   }
@@ -205,17 +217,16 @@ class Addition {
     std::vector<Part> earlier;
     AddedTypes types;
     uint64_t events = 0;
+    run.coverage = {};
     if (saved.write != 0) {
-      const CatalogView view = context_.catalog.view();
-      const auto version = version_of(view, saved);
-      earlier = parts_of(view, saved);
-      if (const std::lock_guard lock(mutex_);
-          following_.follows(view, version->numbered_by(), earlier, {run.part.of_write, run.number})) {
-        types = known_types(view, saved).value();
-        events = version->addition().events();
-      } else {
-        require_fresh_start(run, *version);
+      const auto version = version_of(context_.catalog.view(), saved);
+      earlier = parts_of(context_.catalog.view(), saved);
+      if (starts_afresh(run, *version, earlier)) {
         earlier.clear();
+      } else {
+        const std::optional<AddedTypes> known = known_types(context_.catalog.view(), saved);
+        types = known ? *known : find_types(earlier);
+        events = version->addition().events();
       }
     }
     const Overlap overlap = overlap_of(run.number, run.part, earlier, reads_.cache, [this] { step(); });
@@ -282,16 +293,73 @@ class Addition {
     }
   }
 
-  void require_fresh_start(const Run& run, const pb::Version& saved) const {
+  bool still_hold(const Run& run, const pb::Version& saved, std::span<const Part> parts) {
+    const CatalogView view = context_.catalog.view();
+    const std::lock_guard lock(mutex_);
+    return following_.follows(view, saved.numbered_by(), parts, {run.part.of_write, run.number});
+  }
+
+  // Whether the call takes the place of all the `parts` of `saved`, since it can't be merged with them.
+  // Throws kInput if it would have to, and may not.
+  bool starts_afresh(Run& run, const pb::Version& saved, std::span<const Part> parts) {
     const auto is_given = [&](const pb::Version::Field& field) {
-      return std::ranges::contains(run.part.columns, field.name(), &Field::name);
+      return run.part.find(field.name()) != nullptr;
     };
-    if (replaces_ && std::ranges::all_of(saved.addition().columns(), is_given)) return;
+    const bool replaces_columns = replaces_ && std::ranges::all_of(saved.addition().columns(), is_given);
+    const Timeline::Run& events = *of_runs_.at(run.number);
+    const bool holds = still_hold(run, saved, parts);
+    std::vector<Part> readable, lost;
+    for (const Part& part : parts) (is_lost(context_.catalog.view(), part) ? lost : readable).push_back(part);
+    // Of a lost part's events only the count and the range are known.
+    const uint64_t rows = lost.empty() ? 0 : std::min<uint64_t>(saved.addition().events(), events.rows);
+    const auto is_spanned = [&](const Part& part) {
+      return run.part.rows == events.rows ||
+             (run.part.segments.front().min_event <= part.segments.front().min_event &&
+              part.segments.back().max_event <= run.part.segments.back().max_event);
+    };
+    const bool is_whole = replaces_columns && run.part.rows >= rows;
+    if (holds && (lost.empty() || !is_whole || !std::ranges::all_of(lost, is_spanned))) return false;
+    if (!is_whole)
+      fail_partial(run,
+                   lost.empty() ? "again" : std::format("for {} events, since some are written off", rows));
+    const Coverage coverage =
+        coverage_of(run.part, readable, *of_.timeline, events, reads_.cache, [this] { step(); });
+    if (holds && coverage.left_out > 0) return false;
+    run.coverage = coverage;
+    return true;
+  }
+
+  // A call that names just some of the events that have values may be meant to keep the others.
+  void refuse_mere_correction() const {
+    if (std::ranges::any_of(runs_, [](const Run& run) { return run.coverage.new_events > 0; })) return;
+    for (const Run& run : runs_) {
+      if (run.coverage.left_out > 0)
+        fail_partial(run,
+                     std::format("also for the {} events whose values this call would drop (a null will do)",
+                                 run.coverage.left_out));
+    }
+  }
+
+  [[noreturn]] void fail_partial(const Run& run, std::string_view how) const {
     fail(Fault::kInput,
-         "'{}' has values for another version of run {}, and its events may have been renumbered since. To "
-         "drop "
-         "those, give all of the run's columns, and say 'replace' (--replace)",
-         dataset_, run.number);
+         "'{0}' has values for another version of run {1}, and its events may have been renumbered since, so "
+         "none of those can stay. "
+         "Give all of the run's columns {2}, and say 'replace' (--replace). Or first drop them: `corrow "
+         "delete {1} --dataset {0} --yes`",
+         dataset_, run.number, how);
+  }
+
+  std::vector<std::string> notes() const {
+    const auto drops = [](const Run& run) { return run.coverage.left_out > 0; };
+    const auto first = std::ranges::find_if(runs_, drops);
+    if (first == runs_.end()) return {};
+    uint64_t events = 0;
+    for (const Run& run : runs_) events += run.coverage.left_out;
+    const auto others = std::ranges::count_if(runs_, drops) - 1;
+    return {
+        std::format("Run {}{} may have been renumbered, so '{}' now has only this call's values there. Those "
+                    "of {} other events were dropped. `revert` brings them back.",
+                    first->number, others > 0 ? std::format(" and {} more", others) : "", dataset_, events)};
   }
 
   void record(Staging& staging) {
@@ -384,7 +452,8 @@ Json add_columns(Context& context, Loads& loads, Snapshots& snapshots, const Cal
         addition.prepare(batch);
       },
       std::bind_front(&Addition::publish, &addition));
-  answer["notes"] = derivation.notes();
+  Json& notes = *answer.emplace("notes", Json::array()).first;
+  for (std::string& note : derivation.notes()) notes.push_back(std::move(note));
   return answer;
 }
 

@@ -16,17 +16,25 @@ std::string text_of(long double value) {
                                                                    : std::format("{}", real);
 }
 
-}  // namespace
+// Whether each of so many events was found.
+std::vector<bool> which_of(std::span<const PartReader::Hits> found, size_t events) {
+  std::vector<bool> is_found(events);
+  for (const PartReader::Hits& hits : found)
+    for (const uint32_t index : hits.indices) is_found[index] = true;
+  return is_found;
+}
 
-std::optional<uint64_t> stray_event(const Part& part, const Timeline& timeline, const Timeline::Run& run,
-                                    SegmentCache& cache, const std::function<void()>& step) {
-  PartReader reader({&part, 1}, cache, PartReader::Reads::kAhead);
-  std::vector<std::vector<bool>> seen;  // By segment and row.
-  for (const SegmentInfo& segment : part.segments) seen.emplace_back(segment.rows);
+// Visits the numbers of the run's events, but for blocks of which `parts` have none. `reader` is theirs.
+void each_block(const Timeline& timeline, const Timeline::Run& run, std::span<const Part> parts,
+                PartReader& reader, SegmentCache& cache, const std::function<void()>& step,
+                const std::function<void(std::span<const uint64_t>)>& visit) {
   for (uint64_t row = run.first_row; row < run.first_row + run.rows;) {
     const Timeline::Segment& segment = timeline.segments[timeline.segment_of(row)];
     row += segment.rows;
-    if (!part.may_have(segment.stored.min_event, segment.stored.max_event)) continue;
+    if (std::ranges::none_of(parts, [&](const Part& part) {
+          return part.may_have(segment.stored.min_event, segment.stored.max_event);
+        }))
+      continue;
     const std::shared_ptr<const Footer> footer = cache.footer(segment.stored);
     const auto stored = row_source(*footer, [&](const PiecePlace& piece) {
       step();
@@ -44,16 +52,53 @@ std::optional<uint64_t> stray_event(const Part& part, const Timeline& timeline, 
         const WantedColumn wanted{kEventColumn, reinterpret_cast<char*>(events.data())};
         stored->gather(rows, {&wanted, 1});
       }
-      for (const PartReader::Hits& hits : reader.find(events))
-        for (const uint32_t own : hits.rows) seen[hits.segment - part.segments.data()][own] = true;
+      visit(events);
     }
   }
+}
+
+}  // namespace
+
+std::optional<uint64_t> stray_event(const Part& part, const Timeline& timeline, const Timeline::Run& run,
+                                    SegmentCache& cache, const std::function<void()>& step) {
+  PartReader reader({&part, 1}, cache, PartReader::Reads::kAhead);
+  std::vector<std::vector<bool>> seen;  // By segment and row.
+  for (const SegmentInfo& segment : part.segments) seen.emplace_back(segment.rows);
+  each_block(timeline, run, {&part, 1}, reader, cache, step, [&](std::span<const uint64_t> events) {
+    for (const PartReader::Hits& hits : reader.find(events))
+      for (const uint32_t own : hits.rows) seen[hits.segment - part.segments.data()][own] = true;
+  });
   for (const auto& [segment, rows] : std::views::zip(part.segments, seen)) {
     const size_t row = std::ranges::find(rows, false) - rows.begin();
     if (row < rows.size())
       return reader.events_of(segment, row / kBlockRows).as<uint64_t>()[row % kBlockRows];
   }
   return std::nullopt;
+}
+
+Coverage coverage_of(const Part& part, std::span<const Part> earlier, const Timeline& timeline,
+                     const Timeline::Run& run, SegmentCache& cache, const std::function<void()>& step) {
+  Coverage coverage{.new_events = part.rows};
+  const std::vector<std::string> names = names_in(earlier);
+  PartReader own({&part, 1}, cache, PartReader::Reads::kAhead),
+      others(earlier, cache, PartReader::Reads::kAhead);
+  each_block(timeline, run, earlier, others, cache, step, [&](std::span<const uint64_t> events) {
+    step();
+    const std::vector<bool> had = which_of(others.find(events), events.size());
+    const std::vector<bool> has = which_of(own.find(events), events.size());
+    std::vector<uint64_t> rest;
+    for (size_t index = 0; index < events.size(); ++index) {
+      if (had[index] && has[index]) --coverage.new_events;
+      if (had[index] && !has[index]) rest.push_back(events[index]);
+    }
+    const std::vector found = others.find(rest);
+    std::vector<uint8_t> has_value(rest.size());
+    for (const std::string& name : names)
+      std::ranges::transform(has_value, others.read_exactly(found, rest.size(), name).valid,
+                             has_value.begin(), std::bit_or());
+    coverage.left_out += std::ranges::count(has_value, 1);
+  });
+  return coverage;
 }
 
 Overlap overlap_of(uint32_t run, const Part& part, std::span<const Part> earlier, SegmentCache& cache,
@@ -72,12 +117,8 @@ Overlap overlap_of(uint32_t run, const Part& part, std::span<const Part> earlier
       const Buffer numbers = own.events_of(segment, block);
       const std::span<const uint64_t> events = numbers.as<uint64_t>();
       const std::vector found = others.find(events), own_rows = own.find(events);
-      std::vector<bool> is_shared(events.size());
-      for (const PartReader::Hits& hits : found) {
-        covered[hits.part] += hits.rows.size();
-        for (const uint32_t index : hits.indices) is_shared[index] = true;
-      }
-      overlap.shared_events += std::ranges::count(is_shared, true);
+      for (const PartReader::Hits& hits : found) covered[hits.part] += hits.rows.size();
+      overlap.shared_events += std::ranges::count(which_of(found, events.size()), true);
       for (const Field& field : part.columns) {
         if (!before.contains(field.name)) {
           overlap.changes_nothing = false;

@@ -10,6 +10,15 @@ namespace corrow::dataset {
 std::optional<uint64_t> stray_event(const Part& part, const Timeline& timeline, const Timeline::Run& run,
                                     SegmentCache& cache, const std::function<void()>& step);
 
+// How a part that is to take the place of all `earlier` ones compares with them, by the numbers that the run
+// of `timeline` has.
+struct Coverage {
+  uint64_t new_events = 0;  // Only the part has a row for them.
+  uint64_t left_out = 0;    // They have a value, and the part has no row for them.
+};
+Coverage coverage_of(const Part& part, std::span<const Part> earlier, const Timeline& timeline,
+                     const Timeline::Run& run, SegmentCache& cache, const std::function<void()>& step);
+
 // How a new part meets those that a run has.
 struct Overlap {
   bool changes_nothing = true;

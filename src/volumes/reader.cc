@@ -30,7 +30,8 @@ void refuse_if_freed(const Want& want) {
     fail(
         Fault::kConflict,
         "object {} of volume {:016x} was lost with its disks, and is written off; leave its run out, or have "
-        "that run reprocessed",
+        "that run reprocessed. For a friend's run, add all its values again in one call with 'replace', or "
+        "delete the run first",
         lost.object, lost.volume);
   }
   fail(Fault::kRetry,
