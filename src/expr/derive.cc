@@ -328,10 +328,11 @@ void Derivation::refuse_coarse_floats(std::optional<Nanos> accepted) const {
       std::ceil(coarsest));
 }
 
+bool Derivation::rounded_times() const { return std::ranges::any_of(steps_, &Step::rounded); }
+
 std::vector<std::string> Derivation::notes() const {
   std::vector<std::string> notes;
-  if (std::ranges::any_of(steps_, &Step::rounded))
-    notes.emplace_back("`time` was rounded to whole nanoseconds.");
+  if (rounded_times()) notes.emplace_back("`time` was rounded to whole nanoseconds.");
   if (ignored_row_column_)
     notes.emplace_back(
         "`event = row` numbered the rows from 0. For the file's column of that name, write event = `row`, "

@@ -41,6 +41,9 @@ class Derivation {
   // After the last batch: throws kInput if `time` came from floats that step by over 1 ns and `accepted`.
   void refuse_coarse_floats(std::optional<Nanos> accepted) const;
 
+  // After the last batch: some time fell between two nanoseconds.
+  bool rounded_times() const;
+
   // For the user, after the last batch: any rounding, and what `row` meant.
   std::vector<std::string> notes() const;
 

@@ -237,7 +237,21 @@ bool asks_for_fraction(const Level& nanoseconds) {
 
 constexpr double kEdgeRounding = 1e-6;
 
-// In nanoseconds, of those bins whose edges both come to a time.
+}  // namespace
+
+void refuse_limit_finer_than_times(const Node& comparison) {
+  if (!reads_time(comparison)) return;
+  Equation equation;
+  equation.add(*comparison.operands[0], {1});
+  equation.add(*comparison.operands[1], {-1});
+  for (const Level& limit : Solver::times_at(equation))
+    if (asks_for_fraction(limit))
+      comparison.span.refuse(
+          std::format("this sets a limit at {:.3f} ns, which is not a whole number of nanoseconds, as times "
+                      "are. Round it, or cut on a column that has the finer times.",
+                      total(limit).value));
+}
+
 std::vector<double> widths_in_time(const Node& value, const Edges& edges) {
   std::vector<double> widths;
   if (!reads_time(value)) return widths;
@@ -257,21 +271,6 @@ std::vector<double> widths_in_time(const Node& value, const Edges& edges) {
     before = std::move(here);
   }
   return widths;
-}
-
-}  // namespace
-
-void refuse_limit_finer_than_times(const Node& comparison) {
-  if (!reads_time(comparison)) return;
-  Equation equation;
-  equation.add(*comparison.operands[0], {1});
-  equation.add(*comparison.operands[1], {-1});
-  for (const Level& limit : Solver::times_at(equation))
-    if (asks_for_fraction(limit))
-      comparison.span.refuse(
-          std::format("this sets a limit at {:.3f} ns, which is not a whole number of nanoseconds, as times "
-                      "are. Round it, or cut on a column that has the finer times.",
-                      total(limit).value));
 }
 
 bool has_bin_finer_than_times(const Node& value, const Edges& edges) {

@@ -12,6 +12,9 @@ namespace corrow::expr {
 // digits of a long limit, such as `1 s / 3`, ask for no such precision.
 void refuse_limit_finer_than_times(const Node& comparison);
 
+// In nanoseconds, of those bins whose edges both come to a time.
+std::vector<double> widths_in_time(const Node& value, const Edges& edges);
+
 // Whether some bin of `value` spans less than a nanosecond.
 bool has_bin_finer_than_times(const Node& value, const Edges& edges);
 

@@ -42,6 +42,7 @@ struct Timeline {
     uint32_t like_before = 0;        // At least this many runs just before it share its `schema`.
     bool vouched = false;            // `recorded` was declared with these very events.
     bool live = false;               // Its last segment may go on beyond the watermark.
+    bool rounded = false;            // Some of its times are known to have been rounded to nanoseconds.
   };
   struct Segment {
     uint64_t first_row = 0;

@@ -24,7 +24,8 @@ struct LiveBatch {
   std::optional<Nanos> after;  // The `until` of the batch before, if the writer gave it.
   Present present;
 
-  Table events;  // Without addresses. It has no columns if it has no rows.
+  bool rounded = false;  // Some of its times were.
+  Table events;          // Without addresses. It has no columns if it has no rows.
   std::vector<std::optional<std::string_view>> records;  // One for each row, or none at all.
 
  private:

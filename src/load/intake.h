@@ -25,6 +25,7 @@ struct Uploaded {
   Schema schema;  // As stored, with the address.
   bool has_raw = false;
   std::vector<UploadedRun> runs;  // In order of time.
+  bool rounded = false;           // Some times were.
 };
 
 // Takes the batches of one load through a pipeline. Workers check each batch and store its raw records; the

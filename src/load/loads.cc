@@ -165,7 +165,8 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
     intake.add(std::move(batch), std::move(saved));
     caller.working();
   });
-  const Uploaded uploaded = intake.finish();
+  Uploaded uploaded = intake.finish();
+  uploaded.rounded = derivation.rounded_times();
   if (caller.gone()) fail(Fault::kRetry, "the load was cancelled");
   derivation.refuse_coarse_floats(time_step);
   if (!load.trims && !derivation.knows_time_unit()) {

@@ -453,3 +453,11 @@ def test_the_advice_for_a_gap_in_a_friends_tag_has_an_end(cluster, db, dataset):
     known = events.assign(tag=events["flags"] == 1)[~events.t.between(250, 390)]
     friend = cluster.connect(f"{dataset}.mine").add_columns(known[["run", "event", "tag"]], of=snapshot)
     detector.assert_true(advised(snapshot, detector.search("tag", friends=[friend])))
+
+
+def test_rates_by_a_class_are_those_of_its_two_cuts(db):
+    snapshot = Detector().load(db)
+    search = {"classes": {"after": {"with": "energy > 100", "window": ["-10 ms", "0 ns"]}}, "runs": [2]}
+    apart = [snapshot.rates(**search, prompt=f"{PROMPT} and {cut}") for cut in ("not after", "after")]
+    together = snapshot.rates(**search, prompt=PROMPT, by="after").drop_columns("after")
+    assert together.to_pylist() == [each.to_pylist()[0] for each in apart]

@@ -1,9 +1,16 @@
 """Times are whole nanoseconds, so finer limits and bins would miscount."""
 
+import math
+from fractions import Fraction
+from itertools import pairwise
+
 import corrow
+import numpy as np
 import pytest
 
 from .random_events import EPOCH
+
+pytestmark = pytest.mark.filterwarnings("ignore:`time` was rounded")
 
 WINDOW = ["0 ns", "5 ns"]
 
@@ -81,24 +88,63 @@ def test_bins_are_judged_by_the_time_that_they_span(snapshot):
     assert snapshot.histogram(axis, window=WINDOW).values().tolist() == [1, 1]
 
 
-@pytest.mark.filterwarnings("ignore:`time` was rounded")
-def test_bins_of_a_tick_that_was_rounded_are_refused_and_either_advice_counts_right(db):
-    ticks = [tick for pair in range(16 * 32) for tick in (pair * 1001, pair * 1001 + 16 + pair // 16)]
-    snapshot = db.load({"tick": ticks}, set=["run = 1", "event = row", f"time = {EPOCH} ns + tick / 640 MHz"])
-
-    def counts(of, bins, ends=("25 ns", "75 ns")):
-        axis = {"of": of, "bins": bins, "range": [*ends]}
-        return snapshot.histogram(axis, window=["0 ns", "100 ns"]).values().tolist()
-
-    for bins in (32, 16, 4):
-        with pytest.raises(corrow.InputError, match="no whole number of nanoseconds wide"):
-            counts("dt", bins)
-    assert counts("dt", 2) == [256, 256]
-    assert counts("delayed.tick - prompt.tick", 32, (16, 48)) == [16] * 32
+def drawn_ticks(pairs=3000):
+    rng = np.random.default_rng(0)
+    prompts, apart = np.cumsum(rng.integers(10**5, 10**6, pairs)), rng.integers(1, 100, pairs)
+    return np.sort(np.r_[prompts, prompts + apart]), apart
 
 
-@pytest.mark.xfail(strict=True, reason="no run records the tick that its times were rounded from")
-@pytest.mark.filterwarnings("ignore:`time` was rounded")
+def assert_counts(snapshot, dts, edges, of="dt", window=None):
+    """`dts` and `edges` are exact, in nanoseconds."""
+    axis = {"of": of, "edges": [float(edge) for edge in edges]}
+    found = snapshot.histogram(axis, window=[0, window or int(max(dts)) + 2]).values().tolist()
+    assert found == [sum(low <= dt < high for dt in dts) for low, high in pairwise(edges)]
+
+
+@pytest.mark.parametrize("hertz", [640_000_000, 400_000_000, 300_000_000, 156_250_000, 32_000_000])
+@pytest.mark.parametrize("way", ["load", "append", "reprocess"])
+def test_bins_count_the_times_of_a_fractional_clock_as_they_were(db, hertz, way):
+    (ticks, apart), tick = drawn_ticks(), Fraction(10**9, hertz)
+    steps = ["run = 1", "event = row", f"time = {EPOCH + 7} ns + tick / {hertz} Hz"]
+    if way == "append":
+        db.open_run(1).append({"tick": ticks}, set=steps, until=EPOCH + 10**12)
+    else:
+        db.load({"tick": ticks}, set=steps)
+    if way == "reprocess":
+        time = EPOCH + 7 + ticks * tick.numerator // tick.denominator
+        db.reprocess({"time": time, "tick": -ticks}, set=steps[:2])
+    snapshot, dts = db.snapshot(), [tick * int(each) for each in apart]
+    for edges in [tick * k for k in range(16, 49)], [tick * k for k in (1, 3, 10, 30)], range(0, 150, 2):
+        assert_counts(snapshot, dts, edges)
+    assert_counts(
+        snapshot, [100 - dt for dt in dts], range(50), "100 - (delayed.time - prompt.time) / 1 ns", 200
+    )
+
+
+@pytest.mark.parametrize("hertz", [640_000_000, 40_079_000, 32_768])
+@pytest.mark.parametrize("rounded", [math.floor, round])
+def test_bins_of_whole_ticks_count_right_though_the_times_came_rounded(db, hertz, rounded):
+    (ticks, apart), tick = drawn_ticks(), Fraction(10**9, hertz)
+    time = [EPOCH + rounded(tick * int(each)) for each in ticks]
+    snapshot = db.load({"time": time}, set=["run = 1", "event = row"])
+    for step in 1, 3:
+        assert_counts(snapshot, [tick * int(k) for k in apart], [tick * k for k in range(4, 40, step)])
+
+
+@pytest.mark.parametrize("tick", [1, 4, 25])
+def test_any_bins_count_the_times_of_a_whole_clock(db, tick):
+    ticks, apart = drawn_ticks()
+    snapshot = db.load({"time": EPOCH + tick * ticks}, set=["run = 1", "event = row"])
+    assert_counts(snapshot, (tick * apart).tolist(), [Fraction(1000 * k, 64) for k in range(65)])
+
+
+def test_narrow_fractional_bins_of_times_rounded_from_picoseconds_are_refused(db):
+    steps = ["run = 1", "event = row", f"time = {EPOCH} ns + tick * 1 ps"]
+    axis = {"of": "dt", "bins": 64, "range": ["0 ns", "1 us"]}
+    with pytest.raises(corrow.InputError, match="no whole number of nanoseconds wide"):
+        db.load({"tick": drawn_ticks()[0]}, set=steps).histogram(axis, window=[0, "1 us"])
+
+
 def test_bins_of_a_slower_clocks_tick_count_right(db):
     ticks = [tick for pair in range(16) for tick in (pair * 1001, pair * 1001 + 4 + pair // 4)]
     snapshot = db.load({"tick": ticks}, set=["run = 1", "event = row", f"time = {EPOCH} ns + tick / 32 MHz"])

@@ -74,3 +74,13 @@ def test_too_many_parts_are_refused(snapshot):
             snapshot.histogram(AXIS, **options)
     with pytest.raises(corrow.InputError, match="no `per` or `by`"):
         snapshot.sweep([SEARCH], "histogram", axes=AXIS, per="run")
+
+
+@pytest.mark.parametrize("own", ["energy > 2", {"with": "energy > 2", "window": ["-2 ms", "-1.9 ms"]}])
+def test_by_a_class(make_cluster, own):
+    sample = random_events.dense(np.random.default_rng(2), 2000, 250 * random_events.US)
+    snapshot = make_cluster(segment_rows=50).connect().load(sample.table)
+    search = {"window": [0, "1 ms"], "classes": {"own": own}}
+    apart = [snapshot.histogram(AXIS, **search, prompt=cut).values().tolist() for cut in ("not own", "own")]
+    assert all(map(any, apart))
+    assert snapshot.histogram(AXIS, **search, by="own").values().tolist() == apart

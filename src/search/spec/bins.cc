@@ -250,11 +250,6 @@ Edges read_axis_edges(const SpecEntry& axis, const expr::Expression& of) {
     axis.refuse(
         "a bin is under 1 ns wide, but times are whole nanoseconds. Use wider bins, or a column that has "
         "the finer times.");
-  if (has_bins_beating_with_times(of.root(), edges))
-    axis.refuse(
-        "these bins are no whole number of nanoseconds wide, but times are, so some would get their "
-        "neighbours' counts. Use a width that is whole both in nanoseconds and in your clock's ticks, or a "
-        "column that has the ticks.");
   return edges;
 }
 

@@ -91,6 +91,7 @@ Offsets reach_of(const SearchRequest& request, const SearchSpec& search) {
   add(search.where);
   for (const AxisSpec& axis : request.axes) add(axis.of);
   if (request.weight) add(*request.weight);
+  if (request.by) add(*request.by);
   for (const NamedValue& defined : search.defined_of_pair) add(defined.value);
   for (const NamedValue& defined : search.defined)
     reach = hull(reach, reaches.of(defined.value, {{Subject::kEvent, {0, delayed.high}}}));
