@@ -3,8 +3,10 @@
 import itertools
 import shutil
 import time
+from functools import partial
 from random import Random
 
+from corrow import ConflictError
 from corrow.text_files import read_toml, write_toml
 
 from tests.catalog import probes
@@ -99,7 +101,11 @@ class Trial:
     def agree(self, db):
         """True once nothing is left to agree to."""
         if restore := db.status(counters=False)["restore"]:
-            db.action("agree_to_restore", **restore)
+            try:
+                db.action("agree_to_restore", **restore)
+            except ConflictError as error:
+                if "in doubt" not in str(error):  # The next status has that doubt.
+                    raise
         return not restore
 
 
@@ -153,12 +159,9 @@ class ChangingTrial(Trial):
 
     def lose_and_find(self):
         site = write_off.LocalSite(self.machines, "index")
-        self.workload.note("fault", kind="power_cut")
-        lost = site.lose_three()
+        note_fault = partial(self.workload.note, "fault", kind="power_cut")
         with self.workload.record.call("written_off"), site.connect(timeout=PATIENCE) as db:
-            write_off.write_off(site, db, lost)
-            write_off.take_back(site, lost)
-            site.recover(PATIENCE)
+            write_off.lose_until_written_off(site, db, PATIENCE, note_fault)
 
 
 def run(folder, seed, nodes=7, harsh=False, changes=False, owning=False):

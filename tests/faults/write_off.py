@@ -19,28 +19,34 @@ from .workload import Workload
 STILL_LOST = "data is unreadable, though every machine has come back with its disk"
 
 
-def holders_of_fullest_volume(machines, tier):
+class NothingLostError(AssertionError):
+    """The three had only files that await their deletion."""
+
+
+def fullest_volume(machines, tier, but):
+    """With its holders."""
     holders, files = defaultdict(list), Counter()
     for machine in machines:
         volumes = Counter(each.volume for each in fragments(machine.node.data))
         files += volumes
         for volume in volumes:
             holders[volume].append(machine)
-    return holders[
-        max((v for v in files if v % 2 == (tier == "raw") and len(holders[v]) == 3), key=files.get)
-    ]
+    fitting = (v for v in files.keys() - but if v % 2 == (tier == "raw") and len(holders[v]) == 3)
+    volume = max(fitting, key=files.get)
+    return volume, holders[volume]
 
 
 class LocalSite:
     def __init__(self, machines, tier):
-        self.machines, self.tier, self.lost = machines, tier, []
+        self.machines, self.tier, self.lost, self.tried = machines, tier, [], set()
         self.config, self.connect = machines.cluster.config, machines.cluster.connect
 
     def ids(self):
         return [machine.id for machine in self.machines]
 
     def lose_three(self):
-        self.lost = holders_of_fullest_volume(self.machines, self.tier)
+        volume, self.lost = fullest_volume(self.machines, self.tier, but=self.tried)
+        self.tried.add(volume)
         self.machines.cut_power(self.lost)
         return [machine.id for machine in self.lost]
 
@@ -116,7 +122,10 @@ def write_off(site, db, lost):
     for node in lost:
         command(site, "drain", node)
     deadline = time.monotonic() + 60
-    while not db.status()["redundancy"]["written_off_objects"]:
+    while not (status := db.status())["redundancy"]["written_off_objects"]:
+        down = {node["id"] for node in status["nodes"] if node["state"] == "down"}
+        if down >= set(lost) and not status["redundancy"]["degraded_volumes"]:
+            raise NothingLostError
         assert time.monotonic() < deadline, "nothing was written off"
         time.sleep(1)
         command(site, "write-off")
@@ -128,6 +137,19 @@ def take_back(site, lost):
     command(site, "write-off", "--undo")
     for node in lost:
         command(site, "drain", node, "--undo")
+
+
+def lose_until_written_off(site, db, patience, before_each=lambda: None):
+    """Loses three machines, writes them off and takes them back, until that has hit some data."""
+    has_lost = False
+    while not has_lost:
+        before_each()
+        lost = site.lose_three()
+        with suppress(NothingLostError):
+            write_off(site, db, lost)
+            has_lost = True
+        take_back(site, lost)
+        site.recover(patience)
 
 
 def misreported_losses(db):
