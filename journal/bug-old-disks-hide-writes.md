@@ -11,6 +11,6 @@ Waiting for a fourth then would stop ingest on five nodes with two slow or dead,
 **Considered.** Comparing the disks' last times: an image from T and a machine that was off since T are alike, and no write happens on an idle cluster.
 Asking clients for their last snapshot ids: they are refused already, which tells each writer, but a recovery can't wait for clients.
 
-**The other half,** a late batch that ends up in two datasets, loses nothing, and was not worked on.
+**The other half,** a late batch that ends up in two datasets, [is fixed](bug-late-batch-in-two-datasets.md) but for two corners.
 
 **Test.** `test_a_recovery_from_old_disks_alone_has_the_last_write_or_a_doubt`, which is expected to fail.

@@ -29,6 +29,13 @@ TimeSet set_of(const google::protobuf::RepeatedPtrField<pb::Interval>& records) 
 
 TimeSet below(const TimeSet& set, int64_t end) { return common_times(set, TimeSet{{INT64_MIN, end}}); }
 
+std::vector<SegmentPart> parts_of(const FoundBatch& batch) {
+  std::vector<SegmentPart> parts;
+  for (const SegmentInfo& segment : batch.segments | std::views::values)
+    parts.emplace_back(segment, 0, segment.rows);
+  return parts;
+}
+
 // Those whose records are on the disks too.
 TimeSet whole_rows(const LateReading& reading, const pb::Segment& segment) {
   if (reading.catalog.is_whole(segment)) return {rows_of(segment)};
@@ -78,8 +85,10 @@ LateCopy::LateCopy(const LateReading& reading, VersionId id, RunEvidence run, st
   if (const auto own = std::ranges::find(saved, id, &RunState::id); own != saved.end())
     held_tries_ = tries_stood_for(own->version, run);
   find_held(saved, tries, last);
+  find_kept(saved, run);
 
-  const RowSet missing = take_committed_rows();
+  RowSet missing = take_committed_rows();
+  if (hold_what_was_kept_as_tries()) missing = take_committed_rows();
   is_all_ &= missing.empty();
 
   const Nanos end = watermark_of(furthest_).value_or(kNoWatermark);
@@ -141,6 +150,29 @@ void LateCopy::find_held(std::span<const RunState> saved, const Tries& tries, co
   }
   held_rows_ = united(std::move(held_rows_));
   held_times_ = united(std::move(held_times_));
+}
+
+void LateCopy::find_kept(std::span<const RunState> saved, const RunEvidence& run) {
+  for (const RunState& each : saved) {
+    const pb::Version::Copied& copied = each.version.copied();
+    if (each.id != id_ && copied.write() != id_.write) continue;
+    // A try's label may have been deleted since.
+    TimeSet times =
+        each.id == id_ ? TimeSet() : times_without(set_of(each.version.recorded()), set_of(copied.times()));
+    for (const uint64_t id :
+         each.id == id_ ? tries_stood_for(each.version, run) : std::set(std::from_range, copied.tries())) {
+      if (!run.batches.contains(id)) continue;
+      const pb::Note::Batch& label = run.batches.at(id).label;
+      times.emplace_back(label.has_follows() ? label.follows() : label.step().start(), label.step().end());
+    }
+    kept_tries_.add(each, united(times));
+    times.append_range(set_of(copied.times()));
+    kept_.add(each, united(std::move(times)));
+  }
+  for (const FoundBatch& batch : run.batches | std::views::values) {
+    kept_tries_.add_end(batch.label.step().end());
+    kept_.add_end(batch.label.step().end());
+  }
 }
 
 // Fewer, if the rows around that time are missing.
@@ -213,6 +245,34 @@ LateCopy::RowSet LateCopy::take_committed_rows() {
   return missing;
 }
 
+// If that is any of what the copy has got so far, it gives up all that, and returns true.
+bool LateCopy::hold_what_was_kept_as_tries() {
+  const TimeSet alike =
+      kept_tries_.times_alike(std::vector(std::from_range, parts_ | std::views::values), times_);
+  if (alike.empty()) return false;
+  RowSet rows;
+  for (const Interval time : alike) rows.emplace_back(rows_before(time.start), rows_before(time.end));
+  held_rows_.append_range(common_times(united(std::move(rows)), rows_));
+  held_rows_ = united(std::move(held_rows_));
+  held_times_.append_range(alike);
+  held_times_ = united(std::move(held_times_));
+  rows_.clear();
+  times_.clear();
+  parts_.clear();
+  return true;
+}
+
+// The try's time, less what the catalog has of it at either end. nullopt if that leaves no event.
+std::optional<Interval> LateCopy::time_not_kept(const FoundBatch& batch) const {
+  const TimeSet step{time_of_step(&batch)};
+  const TimeSet left = times_without(step, kept_.times_alike(parts_of(batch), step));
+  const auto is_empty = [&](Interval time) {
+    return parts_in(reading_.context.reader, parts_of(batch), time).empty();
+  };
+  if (left != step && std::ranges::all_of(left, is_empty)) return std::nullopt;
+  return Interval{left.front().start, left.back().end};
+}
+
 // For repeating the number of a committed event. With many machines lacking, any of the last batches may be a
 // failed try, even if the run has taken it.
 bool LateCopy::was_refused(const FoundBatch& batch, const LastBatches& last) const {
@@ -247,11 +307,13 @@ void LateCopy::take_tries(std::vector<const FoundBatch*> tries) {
     const std::vector others(std::from_range,
                              parts_ | std::views::values | std::views::transform(&SegmentPart::segment));
     if (!checks.goes_with(others, *batch)) continue;
+    const std::optional<Interval> time = time_not_kept(*batch);
+    if (!time) continue;
     kept.push_back(batch);
-    tries_[batch->label.id()] = step;
+    tries_[batch->label.id()] = *time;
     taken.insert(std::ranges::upper_bound(taken, step), step);
-    for (const SegmentInfo& segment : batch->segments | std::views::values)
-      parts_.emplace(step.start, SegmentPart(segment, 0, segment.rows));
+    for (const SegmentPart& part : parts_in(reading_.context.reader, parts_of(*batch), *time))
+      parts_.emplace(time->start, part);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/time_set.h"
+#include "recovery/kept_batches.h"
 #include "recovery/last_batches.h"
 #include "recovery/late_batches.h"
 
@@ -29,7 +30,10 @@ class LateCopy {
   int64_t rows_before(Nanos time) const;
   Nanos time_of(const pb::Segment& segment, int64_t row) const;
   TimeSet times_around(const RowSet& rows) const;
+  void find_kept(std::span<const RunState> saved, const RunEvidence& run);
   RowSet take_committed_rows();
+  bool hold_what_was_kept_as_tries();
+  std::optional<Interval> time_not_kept(const FoundBatch& batch) const;
   bool was_refused(const FoundBatch& batch, const LastBatches& last) const;
   void take_tries(std::vector<const FoundBatch*> tries);
 
@@ -46,6 +50,8 @@ class LateCopy {
   RowSet held_rows_;
   TimeSet held_times_;
   std::set<uint64_t> held_tries_;
+  KeptBatches kept_tries_{reading_};
+  KeptBatches kept_{reading_};  // Those, and the committed batches of earlier copies.
 
   // What the copy gets.
   RowSet rows_;

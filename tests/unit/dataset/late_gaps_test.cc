@@ -1,5 +1,8 @@
 // Late disks that have only some of a live run's batches.
+#include <random>
+
 #include "removing.h"
+#include "support/errors.h"
 #include "true_disks.h"
 
 namespace corrow::dataset {
@@ -231,6 +234,57 @@ TEST_F(LateGaps, AMissingPackCostsAMergedSegmentOnlyItsOwnRows) {
   EXPECT_EQ(site[0].read("latest", keep_what_is_there()), part(live, 2, 6) + part(live, 8, 60));
   expect_whole(site);
   EXPECT_EQ(site[0].read("latest", keep_the_rest()), part(live, 6, 8));
+}
+
+// The files come back in three turns that are drawn with this seed, and each turn's doubts are agreed to.
+class LateTurns : public LateGaps, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Seed, LateTurns, testing::Range(0, 8));
+
+TEST_P(LateTurns, EachBatchIsInJustOneDataset) {
+  std::mt19937 random(GetParam());
+  constexpr size_t kBatches = 30;
+  for (size_t batch = 1; batch < kBatches; ++batch) {
+    // A try is kept by the nanosecond, so an event without a record would come again with its twin.
+    if (random() % 4 == 0 && live[2 * batch].raw && live[2 * batch + 1].raw) {
+      site[0].writer.after_next_pack(
+          [&] { site[0].writer.after_next_segment([] { fail(Fault::kRetry, "died"); }); });
+      fault_of([&] { append(writer, batch); });
+    }
+    append(writer, batch);
+  }
+  if (GetParam() % 2 == 0) close_and_merge(writer);
+  site.stop();
+  whole = images();
+  std::map<ObjectId, size_t> turn_of;
+  std::vector<Images> turns;
+  for (size_t turn = 0; turn < 3; ++turn) {
+    mount(whole);
+    lose_if(site, [&](FragmentId id) {
+      return turn_of.try_emplace({id.volume, id.object}, random() % 5 / 2 * (random() % 3 > 0))
+                 .first->second > turn;
+    });
+    turns.push_back(images());
+  }
+  restore_on_old_images();
+  site[0].load(make_run(2, 20));
+
+  Events kept = part(live, 0, 2);
+  std::string story;
+  for (const Images& disks : turns) {
+    site.stop();
+    for (size_t node = 0; node < disks.size(); ++node) site.add_disk(node, disks[node]);
+    site.start();
+    for (auto doubts = late_doubts(site); !doubts.empty();) {
+      agree(site, doubts);
+      const std::string apart = offered_in(std::exchange(doubts, late_doubts(site)));
+      const Events events = apart == "none" ? Events() : site[0].read("latest", apart);
+      story += std::format("turn {} kept {}\n", &disks - turns.data(),
+                           events | std::views::transform(&Event::event));
+      kept.append_range(events);
+    }
+  }
+  std::ranges::sort(kept);
+  EXPECT_EQ(kept, part(live, 0, 2 * kBatches)) << story;
 }
 
 using LateFriends = TrueDisks;
