@@ -17,6 +17,6 @@ For the third, the first node writes what the receipts show into the tag, as `ho
 
 **Left.** A catalog that is lost before any first node has run 0.8.0 takes the later receipts with it. Nothing on the disks shows those calls.
 
-**Cost.** A tag also holds the snapshot of a call that changed no value and came after it, until the friend next changes. A restore without a backup already had that effect.
+**Cost.** A tag also holds the snapshot of a call that changed no value and came after it, until the friend next changes. The manual promises that, and a test of the client found it missing (V14).
 
 **Tests.** `test_a_tag_still_holds_after_a_restore[True-True]`, and `test_it_still_does_after_a_restore_without_the_receipts`. The tester's cases for all three ways failed before, and pass.

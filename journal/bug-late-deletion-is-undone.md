@@ -24,6 +24,8 @@ A version that the late history itself freed has no objects left. Committing it 
 before the deletion. So it comes in one commit with all the changes up to its freeing. The first fix gave up if a live run lay in that stretch, which is the usual case on a detector.
 Now a live run that was closed in it is saved whole beforehand, one that was freed comes as freed, and one that stays open gets its batches afterwards.
 
+**A slip.** As first landed, it checked a change's placement before saving its versions. For a friend that throws, so late disks were never read to the end. [The test of V6](bug-late-friend-on-other-events.md) found it.
+
 **Turned down.** A trace for each run and tag would let more removals follow, but an answer also names a snapshot, and every kind of write would need its own argument.
 Receipts as the trace miss tags, and a second restore loses them. Repeating a removal as a new change after other writes would mix two histories.
 

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "catalog/restore.h"
 #include "snapshots/pedigree.h"
+#include "snapshots/snapshot_id.h"
 
 namespace corrow::dataset {
 
@@ -19,6 +21,10 @@ const Following::Past& Following::past_of(const CatalogView& view, uint32_t run)
 
 bool Following::follows(const CatalogView& view, uint64_t numbered_by, std::span<const Part> parts,
                         VersionId version) {
+  const auto is_of_lost_batches = [&](const Part& part) {
+    return may_be_of_lost_batches(view, *version_of(view, {part.write, version.run}), version.run);
+  };
+  if (last_restore(view) && std::ranges::any_of(parts, is_of_lost_batches)) return false;
   if (std::ranges::all_of(parts, [&](const Part& part) { return part.of_write == version.write; }))
     return true;
   if (numbered_by != version.write && numbered_by != numbering_of(version, *version_of(view, version)))

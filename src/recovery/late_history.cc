@@ -7,6 +7,7 @@
 #include "recovery/run_states.h"
 #include "recovery/tiling.h"
 #include "removal/release.h"
+#include "snapshots/snapshot_id.h"
 #include "writing/affirmed.h"
 
 namespace corrow::dataset {
@@ -27,6 +28,22 @@ bool is_being_reclaimed(Transaction& transaction, const Entry& entry) {
   const auto staging = transaction.get<pb::Staging>(key::staging(entry.write()));
   return staging && staging->state() != pb::Staging::OPEN &&
          !std::ranges::contains(staging->published(), entry.run());
+}
+
+// Whether it would pass the checks of the write that made it. Its runs are saved.
+bool fits(Transaction& transaction, const RunTable& table, const pb::Change& change,
+          const std::set<VersionId>& gone) {
+  std::vector<Entry> placed;
+  std::ranges::copy_if(change.runs(), std::back_inserter(placed), [&](const Entry& entry) {
+    return entry.has_span() && !table.is_live(entry.run()) && !gone.contains(id_of(entry));
+  });
+  try {
+    check_placement(transaction, table, placed);
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kConflict) throw;
+    return false;
+  }
+  return true;
 }
 
 bool opens(const Entry& entry) { return !entry.has_span() && entry.version() != 0; }
@@ -97,23 +114,12 @@ bool LateHistory::has_runs_of(Transaction& transaction, const pb::Change& change
   });
 }
 
-// Whether the live run has had no later write, and it would pass the checks of the write that made it.
-bool LateHistory::fits(Transaction& transaction, const RunTable& table, const pb::Change& change) const {
-  std::vector<Entry> placed;
-  std::ranges::copy_if(change.runs(), std::back_inserter(placed),
-                       [&](const Entry& entry) { return entry.has_span() && !table.is_live(entry.run()); });
-  if (table.live) {
-    const auto live = transaction.get<pb::Version>(key::version(table.live->id));
-    const pb::Version* last = era.run(table.live->id).furthest();
-    if (last == nullptr || !leads_to(*live, *last) || !knows_writer_of(*last, *live)) return false;
-  }
-  try {
-    check_placement(transaction, table, placed);
-  } catch (const Error& error) {
-    if (error.fault() != Fault::kConflict) throw;
-    return false;
-  }
-  return true;
+// Whether the live run has had no write that the era lacks.
+bool LateHistory::knows_live_run(Transaction& transaction, const RunTable& table) const {
+  if (!table.live) return true;
+  const auto live = transaction.get<pb::Version>(key::version(table.live->id));
+  const pb::Version* last = era.run(table.live->id).furthest();
+  return last != nullptr && leads_to(*live, *last) && knows_writer_of(*last, *live);
 }
 
 void LateHistory::put_stride(Transaction& transaction, const std::string& name, const RunTable& table,
@@ -146,7 +152,9 @@ bool LateHistory::commit(const std::string& name, const Stride& stride) const {
     const auto has_runs = [&](const pb::Note::Step* step) {
       return has_runs_of(transaction, step->change(), stride.gone);
     };
-    if (!may_follow(transaction, name, stride) || !std::ranges::all_of(stride.steps, has_runs)) return;
+    if (!may_follow(transaction, name, stride) || !std::ranges::all_of(stride.steps, has_runs) ||
+        !fits(transaction, *table, stride.steps.front()->change(), stride.gone))
+      return;
     put_stride(transaction, name, *table, stride);
     is_there = true;
   });
@@ -159,13 +167,17 @@ bool LateHistory::may_follow(Transaction& transaction, const std::string& name, 
   transaction.get<pb::Head>(key::head(name));
   const auto table = reading.context.tables.latest(transaction.unguarded(), name);
   const std::set<uint32_t> affirmed = affirmed_after(transaction, name, era.epoch);
-  const auto changes_affirmed = [&](const pb::Note::Step* step) {
-    return std::ranges::any_of(step->change().runs(),
-                               [&](const Entry& entry) { return affirmed.contains(entry.run()); });
+  const auto is_barred = [&](const Entry& entry) {
+    const pb::Version* version = era.run(id_of(entry)).furthest();
+    return affirmed.contains(entry.run()) ||
+           (name == dataset && entry.has_span() && version != nullptr &&
+            may_be_of_lost_batches(transaction.unguarded(), *version, entry.run()));
+  };
+  const auto has_barred_run = [&](const pb::Note::Step* step) {
+    return std::ranges::any_of(step->change().runs(), is_barred);
   };
   return stride.steps.front()->parent() == table->secret &&
-         std::ranges::none_of(stride.steps, changes_affirmed) &&
-         fits(transaction, *table, stride.steps.front()->change()) &&
+         std::ranges::none_of(stride.steps, has_barred_run) && knows_live_run(transaction, *table) &&
          may_remove(transaction, reading.context.tables, era, name, stride.steps);
 }
 
@@ -260,7 +272,7 @@ bool LateHistory::follow() const {
     bool may = false;
     reading.catalog.transact(
         [&](Transaction& transaction) { may = may_follow(transaction, dataset, *stride); });
-    if (!may) return stride->steps.back()->change().has_removal();
+    if (!may) return true;
     save_runs_of(*stride);
     if (!commit(dataset, *stride)) return false;
     // At once, since their objects may be gone, and would be taken for lost.

@@ -11,7 +11,7 @@ class LateHistory {
       : reading(late), era(of), dataset(std::move(name)), own(of.dataset(dataset)) {}
 
   // Brings back what follows on from the catalog's history, with its ids. Others may write meanwhile, and
-  // what they have written always stays. True if it has stopped at a removal. Throws kRetry.
+  // what they have written always stays. True if it has stopped at a change that is whole. Throws kRetry.
   bool follow() const;
 
   std::shared_ptr<const RunTable> latest() const;
@@ -44,7 +44,7 @@ class LateHistory {
   bool can_save(const pb::Change::Run& entry) const;
   std::optional<uint64_t> freed_by(VersionId id) const;
   std::optional<Stride> stride_from(const pb::Note::Step& first) const;
-  bool fits(Transaction& transaction, const RunTable& table, const pb::Change& change) const;
+  bool knows_live_run(Transaction& transaction, const RunTable& table) const;
   bool may_follow(Transaction& transaction, const std::string& name, const Stride& stride) const;
   void save_runs_of(const Stride& stride) const;
   bool has_runs_of(Transaction& transaction, const pb::Change& change, const std::set<VersionId>& gone) const;

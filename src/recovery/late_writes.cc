@@ -279,6 +279,18 @@ void affirm_agreed(const LateHistory& history, const proto::Lineage::Restore& re
     affirm(history.reading.context.catalog, history.dataset);
 }
 
+// A friend's values wait for their events, and an expiry for the removal of a friend's tag.
+void follow_in_turns(std::span<const LateHistory> histories) {
+  for (bool has_moved = true; std::exchange(has_moved, false);) {
+    for (const LateHistory& history : histories) {
+      const uint64_t before = history.latest()->revision;
+      history.follow();
+      const auto after = history.latest();
+      has_moved |= after->revision > before && history.own.steps.contains(after->revision);
+    }
+  }
+}
+
 std::vector<std::string> offer_leftovers(const LateHistory& history, const proto::Lineage::Restore& restore) {
   const Leftovers left(history);
   const bool is_agreed = std::ranges::contains(restore.doubts_agreed(), left.offer());
@@ -311,7 +323,7 @@ std::vector<std::string> bring_back(Context& context, const cluster::Findings& f
       // An earlier era must not take the place of a later one that waits for more disks.
       if (by_dataset[dataset].empty() && history.follow()) held_up.push_back(history);
     }
-    for (const LateHistory& history : held_up) history.follow();  // A friend's tag may have gone by now.
+    follow_in_turns(held_up);
     for (const std::string& dataset : datasets) {
       const LateHistory history(reading, era, dataset);
       affirm_current(history);

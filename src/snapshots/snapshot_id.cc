@@ -13,14 +13,37 @@ namespace {
 // A catalog that is restored from a backup forgets changes and batches, and may then take others with the
 // same numbers. A change is told from its replacement by its secret. A batch is told from its replacement by
 // the newest process that had appended by then, since every process is new after a restore.
-uint64_t digest_of(const RunTable& table, const pb::Version::Live& live, const SnapshotId& id) {
+uint64_t digest_of(uint64_t secret, const pb::Version::Live& live, const SnapshotId& id) {
   const uint64_t process = process_at(live, id.watermark);
   const std::array words{id.revision, static_cast<uint64_t>(id.watermark), id.live_rows, process};
-  return hash_bytes(bytes_of(std::span<const uint64_t>(words)), table.shown_secret);
+  return hash_bytes(bytes_of(std::span<const uint64_t>(words)), secret);
 }
 
 const pb::Version::Live& live_of(const pb::Version* version) {
   return version ? version->live() : pb::Version::Live::default_instance();
+}
+
+bool has_digest(const SnapshotId& id, uint64_t secret, const pb::Version::Live& live) {
+  const auto names_it = [&](const pb::Version::Live& naming) {
+    return (!naming.has_span() || id.watermark <= naming.span().end()) &&
+           id.digest == digest_of(secret, naming, id);
+  };
+  return names_it(live) || std::ranges::any_of(live.originals(), names_it);
+}
+
+bool came_from_history(const CatalogView& view, const std::string& dataset, const SnapshotId& id) {
+  if (id.revision > latest_revision(view, dataset)) return false;
+  const uint64_t secret = change_at(view, dataset, id.revision)->secret();
+  if (has_digest(id, secret, live_of(nullptr))) return true;
+  for (uint64_t revision = id.revision; revision > 0; --revision) {
+    const auto change = change_at(view, dataset, revision);
+    for (const pb::Change::Run& run : change->runs()) {
+      if (!run.has_span() && run.version() != 0)
+        return has_digest(id, secret,
+                          live_of(view.get<pb::Version>(key::version({run.write(), run.run()})).get()));
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -56,7 +79,7 @@ SnapshotId current_snapshot(const CatalogView& view, const RunTable& table) {
     id.watermark = live->live().span().end();
     id.live_rows = live->rows();
   }
-  id.digest = digest_of(table, live_of(live.get()), id);
+  id.digest = digest_of(table.shown_secret, live_of(live.get()), id);
   return id;
 }
 
@@ -66,11 +89,16 @@ bool holds_snapshot(const CatalogView& view, const RunTable& table, const Snapsh
     return false;
   }
   const auto live = table.live ? version_of(view, table.live->id) : nullptr;
-  const pb::Version::Live& own = live_of(live.get());
-  return id.digest == digest_of(table, own, id) ||
-         std::ranges::any_of(own.originals(), [&](const pb::Version::Live& original) {
-           return id.watermark <= original.span().end() && id.digest == digest_of(table, original, id);
-         });
+  return has_digest(id, table.shown_secret, live_of(live.get()));
+}
+
+bool may_be_of_lost_batches(const CatalogView& view, const pb::Version& added, uint32_t run) {
+  if (!added.has_addition()) return false;
+  const pb::Version::Addition& addition = added.addition();
+  const uint64_t write = addition.of_write() != 0 ? addition.of_write() : added.numbered_by();
+  const auto events = view.get<pb::Version>(key::version({write, run}));
+  return events && events->has_live() &&
+         !came_from_history(view, addition.of_dataset(), SnapshotId::parse(addition.of_snapshot()).value());
 }
 
 }  // namespace corrow::dataset

@@ -88,17 +88,18 @@ def test_an_owner_adds_columns_within_her_quota(db, dataset):
         assert values(snapshot, mine.dataset) == {(1, 1): 0.1}
 
 
-@pytest.mark.parametrize("before", ["nothing", "expiry", "tag"])
+@pytest.mark.parametrize("before", ["nothing", "expiry", "tag", "the only tag"])
 def test_a_tag_holds_the_snapshot_of_a_call_that_changed_no_value(db, snapshot, mine, before):
     first = mine.add_columns(scores(1, [1], psd=0.1), of=snapshot)
     later = db.load(events(3))
     if before == "expiry":
         expire(db)
-    if before == "tag":
+    if before.endswith("tag"):
         first.tag("paper")
     again = mine.add_columns(scores(1, [1], psd=0.1), of=later)
     assert again == first
-    again.tag("paper")
+    if before != "the only tag":
+        again.tag("paper")
     recalibrate(db)
     db.delete(2, yes=True)
     assert expire(db)["snapshots"] == 1
