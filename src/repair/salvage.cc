@@ -411,16 +411,20 @@ void Salvage::adopt(const Findings& findings, const std::set<ObjectId>& objects,
 }
 
 void Salvage::reseat(const Findings& findings, const Precondition& precondition) const {
+  const bool is_recovering = pending_recovery(context_.catalog.view()) != nullptr;
   for (const uint64_t id : findings.volumes | std::views::keys) {
-    if (const VolumePtr volume = context_.map.volume(id); !volume || !needs_reseating(*volume, findings, id))
-      continue;
+    const auto correct = [&](Volume& volume) {
+      if (!needs_reseating(volume, findings, id))
+        return is_recovering && drop_stale_marks(volume, findings, id);
+      reseat_volume(volume, findings, id, parity_for(context_.options, findings, id));
+      return true;
+    };
+    const VolumePtr known = context_.map.volume(id);
+    if (!known) continue;
+    if (Volume copy = *known; !correct(copy)) continue;
     context_.catalog.transact([&](Transaction& transaction) {
       precondition(transaction);
-      edit_volume(transaction, id, [&](Volume& volume) {
-        if (!needs_reseating(volume, findings, id)) return false;
-        reseat_volume(volume, findings, id, parity_for(context_.options, findings, id));
-        return true;
-      });
+      edit_volume(transaction, id, correct);
     });
   }
 }

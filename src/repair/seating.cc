@@ -113,6 +113,22 @@ Volume seat_holders(const Findings& findings, uint64_t id, const NumberSet& want
   return volume;
 }
 
+NumberSet found_in_slot(const Volume& volume, int slot, const Findings::Volume& found) {
+  return found.held_by(volume.slots(slot).node(), fragment_in_slot(volume, slot));
+}
+
+// The heartbeats in a backup don't say what is in reach.
+NumberSet out_of_reach(Volume volume, const Findings::Volume& found, bool heeds_marks) {
+  const NumberSet live = live_objects(volume);
+  Roster answering;
+  for (auto [index, slot] : std::views::enumerate(*volume.mutable_slots())) {
+    answering.nodes[slot.node()].up = true;
+    if (!heeds_marks) slot.clear_missing();
+    *slot.mutable_missing() = slot.missing() | (live - found_in_slot(volume, index, found));
+  }
+  return answering.stranded(volume);
+}
+
 }  // namespace
 
 Volume make_volume(const Findings& findings, uint64_t id, const NumberSet& objects, uint32_t parity) {
@@ -142,17 +158,18 @@ void add_objects(Volume& volume, const Findings& findings, uint64_t id, const Nu
 bool needs_reseating(const Volume& volume, const Findings& findings, uint64_t id) {
   if (!volume.sealed()) return false;
   if (volume.code_unknown()) return true;
-  // Neither the heartbeats in a backup nor its `missing` say what is in reach.
-  const NumberSet live = live_objects(volume);
-  Volume listed = volume;
-  Roster answering;
-  for (auto [index, slot] : std::views::enumerate(*listed.mutable_slots())) {
-    answering.nodes[slot.node()].up = true;
-    *slot.mutable_missing() =
-        live - found_of(findings, id).held_by(slot.node(), fragment_in_slot(volume, index));
-  }
-  return std::ranges::any_of(numbers_in(answering.stranded(listed)),
+  return std::ranges::any_of(numbers_in(out_of_reach(volume, found_of(findings, id), /*heeds_marks=*/false)),
                              [&](uint32_t number) { return findings.has({id, number}); });
+}
+
+bool drop_stale_marks(Volume& volume, const Findings& findings, uint64_t id) {
+  const Findings::Volume& found = found_of(findings, id);
+  const NumberSet hidden =
+      out_of_reach(volume, found, /*heeds_marks=*/true) - out_of_reach(volume, found, /*heeds_marks=*/false);
+  if (is_empty(hidden)) return false;
+  for (auto [index, slot] : std::views::enumerate(*volume.mutable_slots()))
+    *slot.mutable_missing() = slot.missing() - (hidden & found_in_slot(volume, index, found));
+  return true;
 }
 
 void reseat_volume(Volume& volume, const Findings& findings, uint64_t id, uint32_t parity) {
