@@ -22,7 +22,7 @@ So no date of 0.7.0 counts. What it superseded ages from the first change or `ex
 
 **Cost.** One round of five small calls for each change of the run table. Appends make none. It waits a second only if no three answers agree and a node is silent.
 
-**What is left.** Three of five clocks that are wrong together can still age a snapshot: slow ones by no more than the time since the change before, and fast ones at the expiry by their error.
+**What is left.** Three of five clocks that are wrong together can still age a snapshot: slow ones by no more than the time since the change before or the dataset's last event, and fast ones at the expiry by their error.
 
 ## Every use of a wall clock in the server
 

@@ -7,8 +7,8 @@
 namespace corrow::cluster {
 namespace {
 
-// Three copies, and two failures.
-constexpr size_t kFewestMachines = 5;
+constexpr size_t kFailures = 2;
+constexpr size_t kFewestMachines = 3 + kFailures;
 constexpr size_t kMostSerialDigits = 40;
 
 // What the volumes add up to that have live objects, or are open: a paused writer may yet commit one there.
@@ -35,7 +35,9 @@ Census take_census(const VolumeWalk& volumes, const Roster& roster = {}, const R
         census.volumes_of[slot.node()] += roster.has_remains(*volume, slot);
       return;
     }
-    const int tolerance = live ? answering.tolerance(*volume) : std::max(answering.tolerance(*volume), 0);
+    int tolerance = answering.tolerance(*volume);
+    // Its holders may each lack other objects.
+    if (tolerance < 0 && is_empty(answering.stranded(*volume))) tolerance = 0;
     ++census.volumes;
     census.tolerates = std::min(tolerance, census.tolerates.value_or(tolerance));
     if (live) census.widest = std::max<size_t>(census.widest, volume->slots_size());
@@ -82,7 +84,8 @@ Member member_of(Transaction& transaction, NodeId node) {
 // Depends on every member, so that two nodes can't each drain in the belief that the other stays.
 // A cluster that already has too few machines may still lose a node whose machine stays, and
 // a trial may go back to its single host.
-void require_enough_without(Transaction& transaction, NodeId node, const Machines& machines) {
+void require_enough_without(Transaction& transaction, NodeId node, const Roster& roster) {
+  const Machines& machines = roster.machines;
   std::vector<NodeId> staying;
   transaction.unguarded().scan<Member>(kMemberPrefix, [&](const std::string& key, const auto&) {
     if (key != member_key(node) && !transaction.get<Member>(key)->draining())
@@ -93,12 +96,23 @@ void require_enough_without(Transaction& transaction, NodeId node, const Machine
   const size_t left =
       machine_stays || machines.count(staying) == 1 ? staying.size() : machines.count(staying);
   const size_t needed =
-      std::max(kFewestMachines, take_census(all_volumes(transaction.unguarded())).widest + 2);
+      std::max(kFewestMachines, take_census(all_volumes(transaction.unguarded())).widest + kFailures);
   if (left < needed) {
     fail(Fault::kConflict,
          "without node {} there would be {} machines, and the data needs {}; add a node first, on another "
          "machine",
          node, machines.count(staying), needed);
+  }
+  // Those that are down take none of its data, which would then gather on the others' machines.
+  const auto is_up = [&](NodeId each) { return roster[each].up; };
+  std::vector running(std::from_range, staying | std::views::filter(is_up));
+  const size_t machines_up = machines.count(running);
+  running.push_back(node);
+  if (is_up(node) && machines_up < machines.count(running) && machines_up < needed - kFailures &&
+      machines.count(staying) > 1) {
+    fail(Fault::kConflict,
+         "without node {} only {} machines would be up, and the data needs {}; start the others, or add some",
+         node, machines_up, needed - kFailures);
   }
 }
 
@@ -116,18 +130,18 @@ Order order_about(NodeId node, Catalog& catalog, const Json& request) {
   return {catalog, request, "drain/" + std::to_string(node)};
 }
 
-void drain(Transaction& transaction, NodeId node, bool draining, const Machines& machines) {
+void drain(Transaction& transaction, NodeId node, bool draining, const Roster& roster) {
   Member member = member_of(transaction, node);
   if (member.removed() && draining) revoke_key(transaction, node);
   const bool reinstated = !draining && reinstate_key(transaction, node);
   if (member.draining() == draining || (member.removed() && reinstated)) return;
   if (member.removed()) fail(Fault::kConflict, "node {} was removed; start it to bring it back", node);
-  if (draining) require_enough_without(transaction, node, machines);
+  if (draining) require_enough_without(transaction, node, roster);
   member.set_draining(draining);
   transaction.put(member_key(node), std::move(member));
 }
 
-void remove_node(Transaction& transaction, NodeId node, const Machines& machines) {
+void remove_node(Transaction& transaction, NodeId node, const Roster& roster) {
   Member member = member_of(transaction, node);
   if (member.removed()) return;
   if (const int64_t held = take_census(all_volumes(transaction.unguarded())).volumes_of[node]; held > 0) {
@@ -137,7 +151,7 @@ void remove_node(Transaction& transaction, NodeId node, const Machines& machines
   if (state_of(transaction, node).up)
     fail(Fault::kConflict,
          "node {} still counts as up; stop it, and wait until `corrow status` shows it down", node);
-  if (!member.draining()) require_enough_without(transaction, node, machines);
+  if (!member.draining()) require_enough_without(transaction, node, roster);
   member.set_draining(true);
   member.set_removed(true);
   member.clear_incarnation();  // A process that was only paused can commit nothing more, and stops.
@@ -200,7 +214,7 @@ void add_node_operations(Context context, Api& api) {
         const NodeId node = node_in(request);
         const Order order = order_about(node, context.catalog, request);
         const auto roster = context.map.roster();
-        order.carry_out([&](Transaction& in) { drain(in, node, !order.undoes(), roster->machines); });
+        order.carry_out([&](Transaction& in) { drain(in, node, !order.undoes(), *roster); });
         return Json::object();
       }};
   api.actions["write_off"] = {Role::kAdmin, [context](const Caller&, const Json& request) {
@@ -213,7 +227,7 @@ void add_node_operations(Context context, Api& api) {
                                   const auto roster = context.map.roster();
                                   bool revoked = false;
                                   order_about(node, context.catalog, request).carry_out([&](Transaction& in) {
-                                    remove_node(in, node, roster->machines);
+                                    remove_node(in, node, *roster);
                                     revoked = revoke_key(in, node, serial);
                                   });
                                   return Json{{"revoked", revoked}};

@@ -5,6 +5,7 @@
 
 #include "base/text.h"
 #include "membership/upgrade.h"
+#include "volumes/pack.h"
 
 namespace corrow::cluster {
 namespace {
@@ -15,26 +16,30 @@ constexpr size_t kFailures = 2;
 // takes no writes in the last half of the former.
 constexpr uint64_t kLeastBytes = uint64_t{2} << 30;
 
-bool is_short(std::vector<Disks::Report> disks, bool Disks::Report::* is_for_tier, size_t nodes) {
+bool is_short(std::vector<Disks::Report> disks, bool Disks::Report::* is_for_tier, size_t machines) {
   std::erase_if(disks, [&](const Disks::Report& disk) { return !(disk.*is_for_tier) || !disk.device; });
   const FileSystem::Space space = Disks::space_of(disks);
   const uint64_t stored =
       std::ranges::fold_left(disks | std::views::transform(&Disks::Report::stored), uint64_t{0}, std::plus());
-  return space.available < reserve_for(space.capacity, stored, nodes);
+  return space.available < reserve_for(space.capacity, stored, machines);
 }
 
 }  // namespace
 
-uint64_t reserve_for(uint64_t capacity, uint64_t stored, size_t nodes) {
-  const uint64_t for_repair = nodes > kFailures ? stored / (nodes - kFailures) * kFailures : 0;
+uint64_t reserve_for(uint64_t capacity, uint64_t stored, size_t machines) {
+  const uint64_t for_repair = machines > kFailures ? stored / (machines - kFailures) * kFailures : 0;
   return for_repair + std::min(kLeastBytes, capacity / 10) + stored / 20;
 }
 
 void report_reserve(Context context) {
   const std::vector<Disks::Report> disks = context.store.report();
-  const size_t nodes = context.map.roster()->staying().size();
-  const bool is =
-      is_short(disks, &Disks::Report::for_index, nodes) || is_short(disks, &Disks::Report::for_raw, nodes);
+  const auto roster = context.map.roster();
+  const std::vector<NodeId> staying = roster->staying();
+  // A site with too few machines can't make up for two of them anyway.
+  const size_t machines =
+      std::min(staying.size(), std::max<size_t>(roster->machines.count(staying), Code().width() + kFailures));
+  const bool is = is_short(disks, &Disks::Report::for_index, machines) ||
+                  is_short(disks, &Disks::Report::for_raw, machines);
   const std::string key = std::format("{}{}", kShortOfRoom, context.self);
   if (const CatalogView view = context.catalog.view();
       is == (view.find(key) != nullptr) || !may_use(view, kLevel7))

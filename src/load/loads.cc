@@ -149,6 +149,7 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
   if (!base) base = context_.tables.latest(context_.catalog.view(), load.dataset);
   refuse_friend(context_.catalog.view(), *base);
   Staging staging(stagings_, caller, dataset, load.receipt);
+  if (load.trims) staging.allow_the_reserve();
   History replaced =
       reprocess && !survey ? kept_history(context_.catalog.view(), dataset, base->revision) : History();
   // A try that follows a saved one is only compared with that, and needs no room.

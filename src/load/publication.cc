@@ -10,6 +10,7 @@
 #include "snapshots/added_types.h"
 #include "snapshots/bulk_read.h"
 #include "snapshots/expiry.h"
+#include "snapshots/pedigree.h"
 #include "snapshots/request.h"
 #include "snapshots/snapshots.h"
 #include "snapshots/usage.h"
@@ -167,9 +168,10 @@ void Publication::transact(const std::function<void(Transaction&)>& body) {
 bool Publication::has_same_digests(const Candidate& candidate, const CatalogView& view, VersionId id) const {
   const auto saved = version_of(view, id);
   const pb::Version& given = candidate.version;
-  return given.rows() == saved->rows() && given.fields_digest() == saved->fields_digest() &&
+  return std::cmp_equal(given.rows(), rows_of(*saved).value_or(given.rows())) &&
+         given.fields_digest() == saved->fields_digest() &&
          (!has_raw_ || given.raw_digest() == saved->raw_digest()) &&
-         (!request_.live || candidate.recorded == recorded_of(view, id, *saved)) &&
+         (!request_.live || saved->freed() || candidate.recorded == recorded_of(view, id, *saved)) &&
          // A reprocessing may do no more than vouch for the recorded time.
          (!request_.live || !request_.reprocess || request_.trims || is_vouched(*saved));
 }
@@ -312,6 +314,7 @@ void Publication::check_same_upload() const {
   for (const Candidate& candidate : candidates_) {
     const RunTable::Entry* saved = table->find(candidate.run.number);
     if (saved == nullptr || !has_same_digests(candidate, context_.catalog.view(), saved->id)) fail_reused();
+    if (version_of(context_.catalog.view(), saved->id)->freed()) continue;
     const std::vector<SegmentInfo> segments = segments_of(context_.catalog.view(), saved->id);
     if (!has_same_records(candidate, segments)) fail_reused();
   }
@@ -410,7 +413,7 @@ Json published(Context& context, const std::string& dataset, const std::string& 
   for (const uint32_t run : runs) {
     const RunTable::Entry* saved = table->find(run);
     if (saved == nullptr) fail_reused();
-    const uint64_t rows = view.read<pb::Version>(key::version(saved->id))->rows();
+    const uint64_t rows = rows_of(*view.read<pb::Version>(key::version(saved->id))).value_or(0);
     report.push_back(report_run(run, rows, saved->version, saved->id.write == write));
   }
   Json answer = written(view, *table);

@@ -225,7 +225,7 @@ void Staging::store(const std::function<std::vector<ObjectId>()>& write,
 
 // What the user has already counts only at the end, since this may turn out to be the same again.
 void Staging::take_room(uint64_t bytes) {
-  context_.options.require_room();
+  if (!may_use_reserve_) context_.options.require_room();
   require_quota(caller_, stored_bytes_ += bytes);
 }
 

@@ -44,6 +44,9 @@ class Staging {
   Staging& operator=(const Staging&) = delete;
   ~Staging();
 
+  // For a write that only takes back events. Call it before anything is stored.
+  void allow_the_reserve() { may_use_reserve_ = true; }
+
   uint64_t write() const { return write_; }
   const Persistence& persistence() const { return persistence_; }
 
@@ -88,6 +91,7 @@ class Staging {
   const std::string dataset_;
   const std::string receipt_;
   const uint64_t write_ = random_id();
+  bool may_use_reserve_ = false;
 
   std::atomic<uint64_t> stored_bytes_ = 0;
   std::mutex queue_mutex_;

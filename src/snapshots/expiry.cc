@@ -26,7 +26,10 @@ Lifetimes::Lifetimes(const CatalogView& view, const std::string& dataset, uint64
     const auto change = change_at(view, dataset, step);
     if (change->removal().has_expiry()) expiry_ = change->removal().expiry();
     if (changes_table(*change)) revisions_.push_back(step);
-    if (change->time_is_agreed()) dates_.emplace_back(change->time(), revisions_.size());
+    for (const pb::Change::Run& run : change->runs())
+      if (run.has_span()) dates_.emplace_back(run.span().end(), 0);
+    if (change->has_time())
+      dates_.emplace_back(change->time(), change->time_is_agreed() ? revisions_.size() : 0);
     if (change->removal().all()) {
       for (const size_t stay : std::exchange(current_, {}) | std::views::values) stays_[stay].end = step;
     }
@@ -46,12 +49,15 @@ void Lifetimes::enter(uint64_t revision, const pb::Change::Run& run) {
 }
 
 // Most clocks may have been wrong together, as after a power cut. That shows in a date that is yet to come,
-// or that goes back.
+// or that is before another date or the end of a run.
 std::vector<Nanos> Lifetimes::dates(Nanos now) const {
   std::vector<Nanos> dates;
+  Nanos latest = 0;
   for (const auto& [date, count] : dates_) {
-    const Nanos latest = dates.empty() ? date : std::max(date, dates.back());
-    if (date - kLongestLead <= now && date >= latest - kLongestLead) dates.resize(count, latest);
+    if (date > now + kLongestLead) continue;
+    latest = std::max(latest, date);
+    if (count > 0 && date >= latest - kLongestLead)
+      dates.resize(count, dates.empty() ? date : std::max(date, dates.back()));
   }
   return dates;
 }

@@ -52,7 +52,8 @@ class Lifetimes {
   std::map<uint32_t, size_t> current_;  // Of those, by run.
   size_t lines_ = 0;
   std::vector<uint64_t> revisions_;
-  std::vector<std::pair<Nanos, size_t>> dates_;  // Each agreed one, and how many of `revisions_` it bounds.
+  // Each agreed one, and how many of `revisions_` it bounds. With 0, a time that had only come by then.
+  std::vector<std::pair<Nanos, size_t>> dates_;
   pb::Expiry expiry_;
 };
 

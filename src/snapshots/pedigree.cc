@@ -8,11 +8,6 @@ namespace {
 
 VersionId id_of(const pb::Change::Run& change) { return {change.write(), change.run()}; }
 
-std::optional<int64_t> rows_of(const pb::Version& version) {
-  if (!version.freed()) return version.rows();
-  return version.has_freed_rows() ? std::optional(version.freed_rows()) : std::nullopt;
-}
-
 bool follows_an_expiry(const CatalogView& view, const std::string& dataset, VersionId id) {
   if (view.find(key::expiry(dataset)) == nullptr) return false;
   for (uint64_t step = 1;; ++step) {
@@ -23,6 +18,11 @@ bool follows_an_expiry(const CatalogView& view, const std::string& dataset, Vers
 }
 
 }  // namespace
+
+std::optional<int64_t> rows_of(const pb::Version& version) {
+  if (!version.freed()) return version.rows();
+  return version.has_freed_rows() ? std::optional(version.freed_rows()) : std::nullopt;
+}
 
 Pedigree::Pedigree(const CatalogView& view, const std::string& dataset,
                    std::span<const pb::Change::Run> history) {

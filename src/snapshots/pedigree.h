@@ -4,6 +4,9 @@
 
 namespace corrow::dataset {
 
+// Also of one that is freed, unless release 0.7.0 has freed it.
+std::optional<int64_t> rows_of(const pb::Version& version);
+
 // Which versions of a run mean the same event by each number.
 //
 // A version may descend from an earlier one that has all its events, or only such. So the versions form

@@ -35,15 +35,18 @@ uint64_t distinct_bytes(ObjectReader& reader, std::span<const SegmentInfo> segme
 
 }  // namespace
 
-std::optional<uint64_t> SharedRecords::bytes(const Versions& versions) const {
+std::optional<uint64_t> SharedRecords::bytes(const CatalogView& view, const Versions& versions) const {
   const std::lock_guard lock(mutex_);
-  const auto found = bytes_.find(versions);
-  return found == bytes_.end() ? std::nullopt : std::optional(found->second);
+  const auto found = counts_.find(versions);
+  const auto is_lost = [&](ObjectId segment) { return is_written_off(view, segment); };
+  if (found == counts_.end() || !std::ranges::all_of(found->second.left_out, is_lost)) return std::nullopt;
+  return found->second.bytes;
 }
 
 void SharedRecords::count(const Catalog& catalog, ObjectReader& reader, const Versions& versions,
                           const std::function<void()>& working) {
-  if (bytes(versions)) return;
+  if (bytes(catalog.view(), versions)) return;
+  std::vector<ObjectId> left_out;
   std::vector<SegmentInfo> segments;
   uint64_t rows = 0;
   uint64_t largest = 0;  // It still counts if its segments are written off.
@@ -54,7 +57,11 @@ void SharedRecords::count(const Catalog& catalog, ObjectReader& reader, const Ve
     rows += version->rows();
     largest = std::max(largest, version->raw_bytes());
     for (const SegmentInfo& segment : segments_of(view, id)) {
-      if (!is_written_off(view, object_of(segment))) segments.push_back(segment);
+      if (is_written_off(view, object_of(segment))) {
+        left_out.push_back(object_of(segment));
+      } else {
+        segments.push_back(segment);
+      }
     }
   }
   uint64_t total = 0;
@@ -67,7 +74,7 @@ void SharedRecords::count(const Catalog& catalog, ObjectReader& reader, const Ve
          error.what());
   }
   const std::lock_guard lock(mutex_);
-  bytes_[versions] = std::max(total, largest);
+  counts_[versions] = {std::max(total, largest), std::move(left_out)};
 }
 
 }  // namespace corrow::dataset

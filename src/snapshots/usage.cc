@@ -80,7 +80,7 @@ class Tally {
       return version->raw_digest() == 0 || records.contains(id);
     };
     if (stored == all || std::ranges::all_of(line, adds_nothing)) return stored;
-    if (const auto counted = shared_.bytes(versions)) return *counted;
+    if (const auto counted = shared_.bytes(view_, versions)) return *counted;
     uncounted_.push_back(std::move(versions));
     return all;
   }

@@ -130,6 +130,23 @@ def test_a_local_cluster_is_started_and_restored_without_waiting_for_a_retired_n
         assert db.status()["retired"] == [5]
 
 
+def test_a_local_cluster_is_restored_though_most_founders_are_retired(make_cluster, tmp_path):
+    cluster = make_cluster(down_after_seconds=3)
+    cluster.configure(8)
+    cluster.start()
+    probes.commit(cluster, "ana")
+    for node in cluster.nodes[1:4]:
+        assert operate(cluster, "drain", node.id, "--wait") == 0
+        node.stop()
+        eventually(lambda node=node: operate(cluster, "remove-node", node.id) == 0)
+    probes.command(cluster, "backup", tmp_path / "backup")
+
+    cluster.down()
+    probes.command(cluster, "restore", cluster.folder, tmp_path / "backup")
+    probes.wait_for_voters(cluster, [0, 4, 5, 6, 7])
+    assert probes.committed(cluster) == {"ana"}
+
+
 def test_removing_a_dead_node_revokes_its_key_at_once(make_cluster):
     cluster = make_cluster(6, down_after_seconds=3)
     cluster.nodes[5].kill()

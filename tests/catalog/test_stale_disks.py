@@ -1,9 +1,11 @@
 """Restores beside disks that missed a deletion, or that are the only ones to show it."""
 
+import re
 import shutil
 
 import numpy as np
 import pytest
+from corrow import InputError
 
 from tests.catalog import probes
 from tests.catalog.test_recovery import agree_to_doubts, answers
@@ -129,7 +131,7 @@ def restore_without_the_disks(cluster):
     restore(cluster, range(5), (cluster.folder / "backup").read_bytes())
 
 
-def return_the_disks(cluster):
+def return_the_disks(cluster, repairs=False):
     for node in cluster.nodes:
         before = readings(cluster)
         node.stop()
@@ -137,6 +139,7 @@ def return_the_disks(cluster):
         (node.folder / "late").rename(node.data)
         cluster.start()
         await_reading(cluster, before)
+        assert not repairs or operate(cluster, "wait", node.id) == 0
 
 
 @pytest.mark.parametrize("remove", [untag, free_a_run_of_the_backup, free_a_later_load])
@@ -194,3 +197,61 @@ def test_a_tag_that_was_made_since_stays(make_cluster):
     with cluster.connect(timeout=20) as db:
         assert "paper" in db.tags(), str(db.status()["restore"])
         assert answers(db, "paper") == expected
+
+
+def test_a_drain_waits_for_late_writes_that_are_in_doubt(make_cluster, capsys):
+    cluster = make_cluster(**SETTINGS)
+    with cluster.connect() as db:
+        probes.command(cluster, "backup", cluster.folder / "backup")
+        db.load(events(1))
+        holder = np.argmax(counts(db, "raw_bytes_stored"))
+    restore_without_the_disks(cluster)
+    with cluster.connect() as db:
+        db.action("open_run", dataset="main", run=2, writer="detector")
+    return_the_disks(cluster)
+    cluster.configure(6)
+    cluster.start()
+    assert operate(cluster, "drain", holder) == 0
+
+    def awaits_the_review():
+        assert operate(cluster, "--timeout", 3, "drain", holder, "--wait") != 0
+        return "catalog review" in capsys.readouterr().err
+
+    eventually(awaits_the_review)
+    with cluster.connect() as db:
+        review = db.status()["restore"]
+        db.action("agree_to_restore", id=review["id"], doubts=review["doubts"])
+        assert operate(cluster, "drain", holder, "--wait") == 0
+        assert sorted(each["rows"] for each in db.status()["datasets"]) == [0, ROWS]
+
+
+@pytest.mark.parametrize("goes_on", [True, False])
+def test_a_friends_late_values_come_back_only_with_their_batch(make_cluster, goes_on):
+    cluster = make_cluster(**SETTINGS | {"sweep_grace_seconds": 600})
+    db, mine = cluster.connect(), cluster.connect("ana.psd")
+
+    def record(first, delay=0):
+        batch = {name: values[first : first + 100] for name, values in events(1).items()}
+        batch["time"] += delay
+        db.open_run(1).append(batch, until=int(batch["time"][-1]) + 1)
+        return {"run": batch["run"], "event": batch["event"], "psd": np.ones(100)}
+
+    mine.add_columns(record(0), of="main")
+    probes.command(cluster, "backup", cluster.folder / "backup")
+    for node in cluster.nodes:
+        probes.keep_disk(node)
+    mine.add_columns(record(100), of="main")
+    restore_without_the_disks(cluster)
+    if goes_on:
+        record(100, delay=10**9)
+    return_the_disks(cluster, repairs=goes_on)
+
+    assert db.snapshot().count(prompt="psd > 0", friends=["ana.psd"]) == (100 if goes_on else 200)
+    review = db.status()["restore"]
+    apart = re.findall(r"ana.psd.late-\w+", str(review["doubts"]))
+    assert len(apart) == goes_on
+    if goes_on:
+        db.action("agree_to_restore", id=review["id"], doubts=review["doubts"])
+        probes.command(cluster, "review")
+        with pytest.raises(InputError, match="renumbered"):
+            db.snapshot().count(prompt="psd > 0", friends=apart)

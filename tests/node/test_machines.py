@@ -39,11 +39,11 @@ def test_the_votes_of_one_machine_count_as_one_failure(tmp_path, monkeypatch):
 
 
 @contextmanager
-def cluster_on(machines, path):
+def cluster_on(machines, path, **settings):
     with ExitStack() as stack:
         claimed = zip(machines, ports.claim(len(machines), stack, set()), strict=True)
         folder.ClusterFolder(path).add([Host(f"127.0.0.{machine}", port) for machine, port in claimed])
-        yield stack.enter_context(running_cluster(path, len(machines), {"cache_bytes": 64 << 20}))
+        yield stack.enter_context(running_cluster(path, len(machines), {"cache_bytes": 64 << 20} | settings))
 
 
 def test_a_drain_must_leave_five_machines(tmp_path):
@@ -54,6 +54,21 @@ def test_a_drain_must_leave_five_machines(tmp_path):
         with pytest.raises(ConflictError, match="4 machines"):
             db.action("drain", node=5)
         db.action("drain", node=6)
+
+
+def test_a_drain_must_leave_a_running_machine_for_each_copy(tmp_path):
+    with (
+        cluster_on([1, 2, 3, 4, 5, 6, 1], tmp_path, down_after_seconds=3) as cluster,
+        cluster.connect() as db,
+    ):
+        probes.kill(cluster, [5])
+        probes.wait_for(cluster, lambda now: 5 not in now["voters"] and len(now["following"]) >= 5)
+        probes.kill(cluster, [3, 4])
+        eventually(lambda: [node["state"] for node in db.status()["nodes"]].count("down") == 3)
+        with pytest.raises(ConflictError, match="only 2 machines would be up"):
+            db.action("drain", node=2)
+        db.action("drain", node=6)
+        db.action("drain", node=5)
 
 
 def test_a_trial_can_drain_a_node_on_a_second_host(tmp_path):

@@ -95,6 +95,11 @@ def drain(options: Options) -> None:
     db.action("drain", node=options.node, undo=options.undo)
 
     def obstacle(answer: "Json") -> str | None:
+        if (restore := answer.get("restore")) and (restore["doubts"] or restore["progress"] is not None):
+            return (
+                f"`corrow catalog review` to have no doubt left, since node {options.node} may hold"
+                " writes that turned up after the restore"
+            )
         for node in answer["nodes"]:
             if node["id"] != options.node:
                 continue

@@ -221,6 +221,16 @@ TEST(Removal, ADateByOneNodesClockDoesNotCount) {
   expect_no_date(site, first);
 }
 
+TEST(Removal, AFirstDateBeforeTheDatasetsEventsDoesNotCount) {
+  std::atomic<bool> is_slow = true;
+  const auto clock = [&] { return is_slow ? kEpoch / 2 : wall_clock(); };
+  Site site({.segment_rows = 50, .upkeep_period = 5ms, .agreed_clock = clock});
+  const std::string first = id_of(site[0].load(make_run(1, 10)));
+  site[0].load(make_run(2, 10));
+  is_slow = false;
+  expect_no_date(site, first);
+}
+
 TEST(Removal, AChangeIsMadeThoughTooFewNodesTellTheTime) {
   std::atomic<bool> is_told = false;
   Site site({.upkeep_period = 5ms, .agreed_clock = [&] {
@@ -309,10 +319,40 @@ TEST(Removal, LoadsLeaveRoomForTheLiveRunAndForRepair) {
   const Writer writer{site, 9};
   writer.open();
   writer.append(make_run(9, 10), make_run(9, 10).back().time + 1);
+  writer.close();
+  EXPECT_EQ(site[0].act("trim", {{"run", 9}, {"until", make_run(9, 10)[4].time}})["runs"][0]["rows"], 4);
 
   delete_runs(site[0], {1});
   expire_all(site[0]);
   EXPECT_TRUE(eventually([&] { return !fault_of([&] { site[0].load(make_run(2, 10)); }); }));
+}
+
+TEST(Removal, ATryOfALoadThatWasFreedGetsTheSameAnswer) {
+  Site site;
+  const Json request = {{"request", "first"}};
+  const Json answer = site[0].load(make_run(1, 20), request);
+  site[0].reprocess(with_other_records(make_run(1, 20)));
+  expire_all(site[0]);
+  await_freeing(site);
+  EXPECT_EQ(site[0].load(make_run(1, 20), request), answer);
+  EXPECT_THAT([&] { site[0].load(make_run(1, 20, 2), request); }, Fails(Fault::kInput, "another upload"));
+  EXPECT_EQ(site[0].read(), with_other_records(make_run(1, 20)));
+}
+
+TEST(Removal, SharedRecordsAreCountedAgainOnceAWriteOffIsUndone) {
+  Site site;
+  const Events events = make_run(1, 40);
+  site[0].load(events);
+  site[0].reprocess(part(events, 0, 30), {{"drop_events", true}}, false);
+  site[0].act("tag", {{"name", "paper"}});
+  site[0].reprocess(part(events, 10, 40), {{"drop_events", true}}, false);
+  expire_all(site[0]);
+  await_freeing(site);
+  const Json whole = site[0].act("usage")["raw_bytes"];
+  write_off(site, index_of(site));
+  EXPECT_LT(site[1].act("usage")["raw_bytes"], whole);
+  site[0].act("write_off", {{"undo", true}});
+  EXPECT_EQ(site[1].act("usage")["raw_bytes"], whole);
 }
 
 TEST(Removal, NothingIsReleasedBeforeItsListHasANote) {
