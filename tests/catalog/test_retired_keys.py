@@ -4,7 +4,8 @@ import shutil
 import socket
 import ssl
 import tomllib
-from contextlib import suppress
+from contextlib import closing, suppress
+from http.client import HTTPSConnection
 from unittest import mock
 
 import pytest
@@ -19,16 +20,19 @@ from tests.client.test_changing_nodes import nodes_of, operate
 from tests.waiting import eventually
 
 
+def tls_of(holder):
+    tls = ssl.create_default_context(cafile=holder.folder / "authority.pem")
+    tls.load_cert_chain(holder.folder / "node.pem", holder.folder / "node.key")
+    return tls
+
+
 def ports_open_to(cluster, holder):
     """Those of node 0."""
     listed = tomllib.loads((cluster.folder / "nodes.toml").read_text())["node"][0]
-    authority, certificate, key = (holder.folder / name for name in ["authority.pem", "node.pem", "node.key"])
 
     def answers(port, request):
-        tls = ssl.create_default_context(cafile=authority)
-        tls.load_cert_chain(certificate, key)
         try:
-            with tls.wrap_socket(
+            with tls_of(holder).wrap_socket(
                 socket.create_connection(("127.0.0.1", port), 30), server_hostname="127.0.0.1"
             ) as peer:
                 peer.sendall(request)
@@ -152,6 +156,25 @@ def test_removing_a_dead_node_revokes_its_key_at_once(make_cluster):
     cluster.nodes[5].kill()
     remove_silent_last(cluster)
     assert not any(ports_open_to(cluster, cluster.nodes[5]).values())
+
+
+@pytest.mark.xfail(
+    reason="etcd checks a key only in the handshake", raises=pytest.fail.Exception, strict=False
+)
+def test_a_removal_ends_the_connections_to_etcd_that_its_key_has_open(make_cluster):
+    cluster = make_cluster(6, down_after_seconds=3)
+    port = read_toml(cluster.folder / "nodes.toml")["node"][0]["etcd_client_port"]
+    with closing(HTTPSConnection("127.0.0.1", port, context=tls_of(cluster.nodes[5]), timeout=30)) as member:
+
+        def ask():
+            member.request("GET", "/version")
+            return member.getresponse().read()
+
+        assert b"etcdserver" in ask()
+        cluster.nodes[5].kill()
+        remove_silent_last(cluster)
+        with pytest.raises(OSError):
+            ask()
 
 
 @pytest.mark.parametrize("command", ["drain", "remove-node"])
