@@ -18,6 +18,7 @@ from typing import Any, Generic, TypeVar
 from corrow import sockets, workers
 from corrow.config import Config
 from corrow.errors import DeniedError, RetryableError
+from corrow.overload import Overload
 from corrow.transfer import LEAST_BYTES_A_SECOND, SLOW_PING_SECONDS, SLOW_SECONDS, Share
 from corrow.wire import (
     PING_SECONDS,
@@ -42,7 +43,6 @@ _STEADY_LOOKS = 4  # Fewer may be bursts of other calls to the same node.
 _LONGEST_SILENCE_SECONDS = 60.0
 _MESSAGES_AHEAD = 4
 _IMMEDIATE_RETRIES = 2  # As many as nodes may be down.
-_OVERLOAD_PAUSE_SECONDS = 0.25, 10.0  # The least and the most.
 _SHARE_OF_RACES = 0.05
 _END = object()
 _RANDOM = random.SystemRandom()  # Scripts that share a seed must not share a gateway.
@@ -156,6 +156,7 @@ class Gateways:
         self._nodes = [Node(address, config) for address in _in_order_of_choice(config)]
         self._avoided: dict[Node, tuple[float, float]] = {}
         self._patience: dict[str, Patience] = {}
+        self.overload = Overload()
         self._lock = threading.Lock()
 
     def __len__(self) -> int:
@@ -331,6 +332,7 @@ class _Race(Generic[T]):
                 self._won(sender)
                 if message is _END:
                     self._tries.clear()
+                    self._gateways.overload.wake_one()
                     return
                 progress = is_progress(message)
                 if progress:
@@ -347,6 +349,7 @@ class _Race(Generic[T]):
                 at_stake = self._last_message - self._last_progress  # Another node would do that work again.
                 self._next_try = self._last_message + max(self._patience.later(), self._silence, at_stake / 4)
         finally:
+            self._gateways.overload.leave(self)
             for attempt in self._tries:
                 attempt.cancel()
 
@@ -400,6 +403,7 @@ class _Race(Generic[T]):
             self._add_try(now)
 
     def _add_try(self, now: float) -> None:
+        self._gateways.overload.leave(self)
         self._next_try = now + self._patience.first() * 2 ** len(self._tries)
         node = self._first or self._gateways.pick(self.nodes())
         self._first = None
@@ -427,8 +431,9 @@ class _Race(Generic[T]):
         if not isinstance(error, RetryableError):
             raise error
         overloaded = isinstance(error, OverloadedError)
-        # Avoiding nodes that are only overloaded would have every client connect to them all.
-        self._gateways.demote(attempt.call.node, silent_since=-math.inf if overloaded else math.inf)
+        # Leaving each node that is only overloaded would have every client connect to them all.
+        if not overloaded or len(self._failures) < _IMMEDIATE_RETRIES:
+            self._gateways.demote(attempt.call.node, silent_since=-math.inf if overloaded else math.inf)
         self._failures.append(error)
         if isinstance(error, UntrustedNodeError):
             self._untrusted.add(attempt.call.node)
@@ -445,10 +450,15 @@ class _Race(Generic[T]):
             raise self._give_up()
         excess = min(len(self._failures) - _IMMEDIATE_RETRIES, 6)
         pause = 0.005 * 2**excess if excess > 0 else 0
-        if overloaded:  # As long again as it has waited, or the refusals would take the cores.
-            least, most = _OVERLOAD_PAUSE_SECONDS
-            pause = min(max(now - self._last_progress, least), most)
+        if overloaded:
+            pause = self._gateways.overload.pause(self._last_progress, now)
         self._next_try = now + pause * _RANDOM.uniform(0.5, 1.5)
+        if overloaded and not self._tries:
+            self._gateways.overload.join(self, self._last_progress, lambda: self._wake(attempt))
+
+    def _wake(self, ended: _Try) -> None:
+        self._next_try = 0
+        self._inbox.put((ended, None))
 
     def _give_up(self) -> RetryableError:
         for attempt in self._tries:

@@ -2,6 +2,8 @@
 
 #include "base/counters.h"
 #include "base/transport.h"
+#include "gateway/longest_queue.h"
+#include "membership/health.h"
 #include "worker/admission.h"
 #include "worker/forecast.h"
 
@@ -14,18 +16,22 @@ namespace corrow {
 // many for a node's threads. So dear searches are refused long before cheap ones.
 //
 // Most searches visit most nodes, so under overload they queue on the slowest, and the others look idle. A
-// gateway learns from its searches which node that is, and asks it before each new one. It holds two more
-// to the same limits, since they show a burst sooner: its own node, and its own searches that still await a
-// first result.
+// gateway learns from the LongestQueue, or else from its searches, which node that is, and asks it before
+// each new one. It holds two more to the same limits, since they show a burst sooner: its own node, and its
+// own searches that still await a first result.
 class Door {
  public:
-  Door(Transport& transport, const Admission& backlog, const Forecast& forecast, unsigned cores,
-       Counter& refused);
+  // `lag` is as OwnLag gives it.
+  Door(Transport& transport, Health& health, const Admission& backlog, Forecast& forecast,
+       LongestQueue& longest, std::function<Duration()> lag, unsigned cores, Counter& refused);
 
   // Keep the ticket until the search has a first result. Throws kRetry if the user has a full share, and
   // Overloaded if the cluster has. A `shape` of 0 is unknown.
   Admission::Ticket let_in(const std::string& user, uint64_t shape);
 
+  // Call it several times a second. The queue of a node that is not busy comes from a fault, and searches go
+  // round it.
+  void watch(bool is_busy);
   // A node that is hard at work says that it has this many calls in hand.
   void note_backlog(NodeId node, size_t calls);
 
@@ -37,7 +43,9 @@ class Door {
     uint64_t limit = 0;
     Duration wait{};  // For the search that asks. A node of 0.6.2 leaves it out.
 
-    bool is_full_for_all() const { return all >= 2 * limit; }
+    bool has_share() const;
+    bool is_full() const;
+    bool is_full_for_all() const { return Load{0, all, limit, wait}.is_full(); }
   };
 
   Load load_of(const Admission& calls, const std::string& user) const;
@@ -46,16 +54,21 @@ class Door {
   void refuse_if_full(const Load& load, const std::string& user);
 
   Transport& transport_;
+  Health& health_;
   const Admission& backlog_;
-  const Forecast& forecast_;
+  Forecast& forecast_;
+  LongestQueue& longest_;
+  const std::function<Duration()> lag_;
   const size_t limit_;
   Counter& refused_;
   std::mutex mutex_;
   NodeId busiest_ = 0;
   size_t its_backlog_ = 0;  // As last heard.
+  Clock::time_point last_heard_;
   // Once it is full for all, the questions of hundreds of gateways would take its core. So each believes that
   // answer for a while, and twice as long if it gets it again.
   Load believed_;
+  uint64_t believed_shape_ = 0;  // Its wait holds for no other.
   Clock::time_point believed_until_;
   Duration believed_for_{};
   Admission unanswered_{"searches", {.each_user = SIZE_MAX, .all = SIZE_MAX}};

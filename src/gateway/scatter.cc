@@ -43,6 +43,7 @@ Scatter::Scatter(Query query, std::shared_ptr<const Timeline> timeline, Schema s
       context_(std::move(context)),
       ledger_(std::move(ledger)) {
   inbox_->schema = std::move(schema);
+  allow_for_load();
   open(slices);
 }
 
@@ -54,7 +55,6 @@ Scatter::~Scatter() {
 // This is all that most slices cost the gateway: they go into the bundle of their home, or of the spare that
 // stands in for a silent one. Those that need more thought wait for dispatch().
 void Scatter::open(std::span<const Slice> slices) {
-  std::vector<uint64_t> volumes;
   std::vector<std::pair<const Timeline::Segment*, uint32_t>> places;
   places.reserve(slices.size());
   uint32_t most_rows = 0;
@@ -62,13 +62,12 @@ void Scatter::open(std::span<const Slice> slices) {
   for (const Slice& slice : slices) {
     while (segment->first_row + segment->rows <= slice.from.prompt) ++segment;
     const Address& footer = segment->stored.footer;
-    const auto [volume, is_new] = volumes_.try_emplace(footer.volume, volumes.size());
-    if (is_new) volumes.push_back(footer.volume);
+    const auto volume = volumes_.try_emplace(footer.volume, volumes_.size()).first;
     places.emplace_back(&*segment, volume->second);
     most_rows = std::max(most_rows, segment->rows);
   }
   cold_patience_ = worth_a_move(most_rows);
-  holders_ = context_.reader.holders(volumes);
+  look_up_holders();
 
   std::vector<Holders> answering(holders_.size());
   for (const auto& [all, some] : std::views::zip(holders_, answering))
@@ -147,7 +146,16 @@ void Scatter::advance(size_t window_bytes, Clock::time_point until, const std::f
   }
 }
 
+void Scatter::look_up_holders() {
+  std::vector<uint64_t> volumes(volumes_.size());
+  for (const auto& [volume, place] : volumes_) volumes[place] = volume;
+  holders_ = context_.reader.holders(volumes);
+  holders_seen_ = Clock::now();
+}
+
 void Scatter::dispatch() {
+  // Nodes come and go while a long search runs.
+  if (!waiting_.empty() && Clock::now() - holders_seen_ >= kSliceWorkTime) look_up_holders();
   size_t held_before = 0;
   Part counted = ledger_.begin();
   while (!waiting_.empty()) {
@@ -277,7 +285,9 @@ Bytes Scatter::own_part_of_request(uint32_t id) {
       .may_decline = !callee.warming,
       .may_leave_out = true,
       .byte_budget = std::max({2 * call.expected_bytes, window_bytes_ / first_round_, kLeastCallBytes}),
-      .most_slowness = call.most_slowness};
+      .most_slowness = call.most_slowness,
+      .work_before = callee.work,
+      .stretch = stretch_};
   for (const Part part : call.parts) request.slices.append_range(part->slices());
   if (query_.request_for) request.query.request = query_.request_for(request.slices);
   return encode(request);
@@ -396,9 +406,11 @@ void Scatter::accept(uint32_t id, SliceReply reply) {
   for (const Part part : call.parts) waiting_.erase(part->slice.from);
   const size_t spans = reply.spans.size() + reply.left_out;
   work_done_ += reply.work;
+  // A search that only waited for cores is not long. At a low priority it would wait until the load ends.
+  const bool lacked_cores = reply.busy && reply.disk.delivered < kShortWork;
   const std::vector<Part> left = ledger_.settle(call.parts, std::move(reply));
   slices_done_ += spans - left.size();
-  if (worked && !left.empty() && Clock::now() - call.sent > kSliceWorkTime)
+  if (worked && !lacked_cores && !left.empty() && Clock::now() - call.sent > kSliceWorkTime)
     worker(call.node).out_of_time = true;
   for (const Part part : left) wait_again(part);
 }

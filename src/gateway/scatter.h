@@ -42,6 +42,7 @@ class Scatter {
     size_t most_direct = SIZE_MAX;  // With more first calls than this, they go by branches.
     size_t nodes = 0;               // Of the Grid, if it is known.
     Tolls* tolls = nullptr;         // Unless the nodes are few.
+    std::function<float()> stretch = [] { return 1; };  // Of this node: see CorePace.
     // Told of each busy node's backlog.
     std::function<void(NodeId, size_t)> on_backlog;
   };
@@ -139,6 +140,7 @@ class Scatter {
   std::optional<NodeId> node_of_piece(std::span<const NodeId> nodes, size_t piece,
                                       const Holders& holders) const;
   Holders holders_of(Part part);
+  void look_up_holders();
   void dispatch();
   std::optional<Choice> choose(Part part, bool by_rank);
   void assign(Part part, Choice choice, uint64_t rows, size_t bytes);
@@ -164,6 +166,8 @@ class Scatter {
   uint32_t run_of(Part part) const { return timeline_->runs[segment_of(part).run].number; }
 
   Duration patience() const;
+  void allow_for_load();
+  Duration time_for_answer() const;
   void judge(std::span<const Answer> answers);
   void take_word(uint32_t id, const Attention& known);
   void pass_on_backlog(NodeId node, const Attention& attention) const;
@@ -195,6 +199,7 @@ class Scatter {
   size_t window_bytes_ = 0;
   std::unordered_map<uint64_t, uint32_t> volumes_;  // Their places in `holders_`.
   std::vector<Holders> holders_;
+  Clock::time_point holders_seen_;
   std::unordered_map<NodeId, Worker> workers_;
   std::map<Cursor, Part> waiting_;  // The parts that want a call.
   std::map<uint32_t, Call> calls_;
@@ -203,12 +208,14 @@ class Scatter {
   uint32_t unsent_ = 0;        // The first call that is still forming.
   uint32_t first_round_ = 0;   // Its number of calls.
   size_t expected_bytes_ = 0;  // From all calls.
+  float stretch_ = 1;
   bool has_hedged_ = false;
   size_t replies_ = 0;
   Duration half_answered_after_{};  // Of the first round.
   Duration work_done_{};
   size_t slices_done_ = 0;
   Clock::time_point last_work_ = started_;
+  Duration excused_{};                    // Silence, as of the last review.
   Duration cold_patience_ = kWorthAMove;  // For its largest segment.
   Clock::time_point next_review_ = started_ + kWorthAMove;
   size_t questions_left_ = 0;

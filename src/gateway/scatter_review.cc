@@ -26,6 +26,8 @@ constexpr Duration kLongestBetweenQuestions = 500ms;
 // A node that has been silent this long is lost. If all holders of a slice are, it is more likely this node
 // that is cut off.
 constexpr Duration kOutOfReach = 400ms;
+// What a node's network thread may have to do before it answers: a few dozen handshakes.
+constexpr Duration kWorkAheadOfAnswer = 40ms;
 // Bytes come from a disk about this many times slower than they are searched in memory.
 constexpr int kColdToWarm = 100;
 // A head speaks by twice the time that half its leaves took.
@@ -33,7 +35,7 @@ constexpr int kLateBranch = 3;
 
 }  // namespace
 
-bool Scatter::is_stalled() const { return Clock::now() - last_work_ > 2 * kEffortPeriod; }
+bool Scatter::is_stalled() const { return Clock::now() - last_work_ > 2 * (kEffortPeriod + excused_); }
 
 std::string Scatter::account() const {
   if (workers_.empty()) return "no calls";
@@ -49,9 +51,17 @@ std::string Scatter::account() const {
 
 // What a move costs, if the spare has to read what the search looks at. That is little if it looks at little.
 Duration Scatter::patience() const {
-  if (slices_done_ == 0) return cold_patience_;
+  if (slices_done_ == 0) return std::max(cold_patience_, excused_);
   const Duration each = std::min<Duration>(work_done_ / slices_done_, cold_patience_);
-  return std::clamp(kColdToWarm * each, kWorthAMove, cold_patience_);
+  return std::max(std::clamp(kColdToWarm * each, kWorthAMove, cold_patience_), excused_);
+}
+
+Duration Scatter::time_for_answer() const { return kSliceWorkTime + 2 * excused_; }
+
+void Scatter::allow_for_load() {
+  stretch_ = context_.stretch();
+  peers_.health().excuse_silence(duration_cast<Duration>((stretch_ - 1) * kWorkAheadOfAnswer));
+  excused_ = peers_.health().excused_silence();
 }
 
 bool Scatter::is_lost(NodeId node) { return worker(node).stalled && peers_.stalled(node, kOutOfReach); }
@@ -92,11 +102,12 @@ void Scatter::take_word(uint32_t id, const Attention& known) {
   if (known.busy || known.work > least) last_work_ = Clock::now();
   call.known = known;
   worker(call.node).slowness = known.disk.slowness;
-  pass_on_backlog(call.node, known);
+  // A node that gave no answer, or that has yet to take the call in hand, says nothing of its queue.
+  if (known.backlog > 0) pass_on_backlog(call.node, known);
   if (known.work > call.last_worked.work) call.last_worked = known;
   call.asking = false;
   call.told = true;
-  if (call.idle() > kLost) {
+  if (call.idle() > kLost + 2 * excused_) {
     call.cancel.request_stop();
     give_up(id, Error(Fault::kRetry, std::format("node {} has stopped working on it", call.node)));
   }
@@ -151,7 +162,8 @@ Norm Scatter::norm_at(Clock::time_point now) const {
 void Scatter::review() {
   const auto now = Clock::now();
   if (now < next_review_) return;
-  next_review_ = now + kReviewPeriod;
+  allow_for_load();
+  next_review_ = now + std::max(kReviewPeriod, excused_ / 8);
   for (auto& [node, worker] : workers_) look_up_health(node, worker);
   refuse_if_cut_off();
   review_branches(now);
@@ -169,7 +181,8 @@ void Scatter::review_branches(Clock::time_point now) {
     const bool is_late = !branches_.at(number).heard && 2 * replies_ >= first_round_ &&
                          waited > std::max(patience(), kLateBranch * half_answered_after_);
     if (is_late && !std::exchange(branches_.at(number).doubted, true)) ping(head);
-    const bool has_failed = is_lost(head) || (!branches_.at(number).heard && waited > kOverdue);
+    const bool has_failed =
+        is_lost(head) || (!branches_.at(number).heard && waited > kOverdue + 2 * excused_);
     if (!has_failed && !((is_late || worker(head).stalled) && context_.allowance.has_room())) continue;
     context_.counts.lost += has_failed;
     bypass(number);
@@ -182,8 +195,8 @@ void Scatter::review_call(uint32_t id, const Norm& norm, Clock::time_point now) 
   Call& call = calls_.at(id);
   if (!is_heard(call)) return;
   const bool is_silent = worker(call.node).stalled;
-  const bool is_overdue =
-      call.idle() > kOverdue && !call.known.busy && norm.slowness <= call.known.slowest_relief(patience());
+  const bool is_overdue = call.idle() > kOverdue + 2 * excused_ && !call.known.busy &&
+                          norm.slowness <= call.known.slowest_relief(patience());
   // After a hedge, its other holders may have been slow, or their disks too slow to relieve a node that
   // answered.
   if (call.hedged ? !call.told && !is_silent : !is_silent && !is_overdue && !call.known.is_poor(norm)) return;
@@ -202,10 +215,10 @@ void Scatter::review_call(uint32_t id, const Norm& norm, Clock::time_point now) 
 
 void Scatter::ask_questions(Norm norm, Clock::time_point now) {
   if (now >= next_questions_) {
-    next_questions_ = now + std::min((now - started_) / 2, kLongestBetweenQuestions);
+    next_questions_ = now + std::max(std::min((now - started_) / 2, kLongestBetweenQuestions), excused_ / 2);
     questions_left_ = kMostInTrouble + 1 + first_round_ / kCallsForEachQuestion;
   }
-  norm.patience = std::min(norm.patience, (1 + norm.presumed) * kWorthAMove);
+  norm.patience = std::min(norm.patience, std::max((1 + norm.presumed) * kWorthAMove, excused_ / 2));
   std::vector<std::tuple<bool, Clock::time_point, uint32_t>> due;
   for (const auto& [id, call] : calls_) {
     const bool stands_out = is_heard(call) && !call.hedged && !call.known.busy &&
@@ -213,7 +226,7 @@ void Scatter::ask_questions(Norm norm, Clock::time_point now) {
     const Clock::time_point last_word = call.sent + call.known.took;
     const Duration period = is_heard(call) ? std::clamp(call.known.took, kFirstEffortPeriod, kEffortPeriod)
                                            : Branches::kLongestSilence;
-    if (!call.asking && (stands_out || now - last_word > period))
+    if (!call.asking && (stands_out || now - last_word > std::max(period, excused_ / 2)))
       due.emplace_back(!stands_out, last_word, id);
   }
   std::ranges::sort(due);
@@ -237,7 +250,7 @@ void Scatter::ask_effort(uint32_t id) {
   call.asking = true;
   const uint64_t name = first_id_ + id;
   // No answer counts as no work.
-  peers_.call(call.node, kEffortMethod, Bytes(bytes_of(std::span(&name, 1))), kSliceWorkTime,
+  peers_.call(call.node, kEffortMethod, Bytes(bytes_of(std::span(&name, 1))), time_for_answer(),
               call.cancel.get_token(), [inbox = inbox_, id, sent = call.sent](const Reply& reply) {
                 const EffortReply effort = reply ? decode_effort(*reply) : EffortReply();
                 const Attention known{Clock::now() - sent, effort.work, effort.busy, effort.backlog,
@@ -249,7 +262,7 @@ void Scatter::ask_effort(uint32_t id) {
 
 void Scatter::ping(NodeId node) {
   ++context_.counts.questions;
-  peers_.call(node, Peers::kPingMethod, {}, kSliceWorkTime, {}, [](const Reply&) {});
+  peers_.call(node, Peers::kPingMethod, {}, time_for_answer(), {}, [](const Reply&) {});
 }
 
 // The client hears from this node all the while, so only a refusal sends it to another.

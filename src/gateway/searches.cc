@@ -26,6 +26,7 @@ constexpr size_t kBatchBytes = 2 << 20;
 constexpr size_t kMostDirectCalls = 24;
 // A connection that a node's restart has ended is made again within this time, and not by a search.
 constexpr Duration kGreetingPeriod = 10s;
+constexpr Duration kQueuePeriod = 200ms;
 constexpr size_t kShortTable = 64;  // Runs.
 
 std::string to_text(Cursor cursor) { return std::format("{}.{}", cursor.prompt, cursor.delayed); }
@@ -217,8 +218,10 @@ Searches::Searches(const Catalog& catalog, Datasets& datasets, ObjectReader& rea
       datasets_(datasets),
       cache_(worker.cache()),
       tolls_(worker.tolls()),
-      door_(peers.unjudged(), worker.backlog(), worker.forecast(), worker.cores(),
-            counters["searches_refused"]),
+      lag_(peers.self(), peers.unjudged()),
+      longest_queue_(peers.self(), peers.unjudged()),
+      door_(peers.unjudged(), peers.health(), worker.backlog(), worker.forecast(), longest_queue_,
+            std::bind_front(&OwnLag::measure, &lag_), worker.cores(), counters["searches_refused"]),
       branches_(peers.self(), peers.unjudged(), counters),
       counts_(counters),
       context_{.peers = peers,
@@ -227,13 +230,18 @@ Searches::Searches(const Catalog& catalog, Datasets& datasets, ObjectReader& rea
                .branches = branches_,
                .allowance = allowance_,
                .counts = counts_,
+               .stretch = std::bind_front(&Worker::stretch, &worker),
                .on_backlog = std::bind_front(&Door::note_backlog, &door_)},
       searches_(counters["searches"]),
-      greeter_(run_periodically("greeting", 1s, std::bind_front(&Searches::greet_neighbours, this))) {}
+      greeter_(run_periodically("greeting", 1s, std::bind_front(&Searches::greet_neighbours, this))),
+      queue_watcher_(
+          run_periodically("watching the queue", kQueuePeriod,
+                           [this, &worker](const std::stop_token&) { door_.watch(worker.is_busy()); })) {}
 
 // Most gateways have few searches, and each would else begin with dozens of handshakes.
 void Searches::greet_neighbours(const std::stop_token& stop) {
   const std::vector<NodeId> nodes = context_.homes.nodes();
+  longest_queue_.set_nodes(nodes);
   if (nodes.size() <= kMostDirectCalls || level_in_force(catalog_.view()) < kLevel7) return;
   nodes_ = nodes.size();
   const std::vector<NodeId> neighbours = Grid(context_.peers.self(), nodes.size()).neighbours(nodes);

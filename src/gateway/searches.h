@@ -3,6 +3,7 @@
 #include "base/api.h"
 #include "dataset/datasets.h"
 #include "gateway/door.h"
+#include "gateway/own_lag.h"
 #include "gateway/scatter.h"
 #include "live_time/inquiry.h"
 #include "membership/peers.h"
@@ -32,6 +33,8 @@ class Searches {
   Datasets& datasets_;
   SegmentCache& cache_;
   Tolls& tolls_;
+  OwnLag lag_;
+  LongestQueue longest_queue_;
   Door door_;
   Branches branches_;
   Allowance allowance_;
@@ -43,6 +46,7 @@ class Searches {
   Admission rate_rows_{"rows of rates", {.each_user = kMostRateRows, .all = 2 * kMostRateRows}};
   std::atomic<size_t> nodes_ = 0;  // Of the Grid.
   std::jthread greeter_;
+  std::jthread queue_watcher_;
 };
 
 }  // namespace corrow

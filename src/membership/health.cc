@@ -26,6 +26,7 @@ constexpr Duration kLongestHold = 30s;
 constexpr Duration kTick = 4ms;
 constexpr Duration kLeastPingPatience = 12ms;
 constexpr Duration kMostPingPatience = 300ms;
+constexpr Duration kMostExcusedSilence = 10s;
 constexpr std::chrono::duration<double> kMemoryOfPings = 4s;
 constexpr Duration kLongestUsualCall = 50ms;
 // Between pings to a node that is alive but slow, and to one that is silent.
@@ -52,6 +53,19 @@ Standing Health::standing(NodeId node, Work work, Duration least_silence) const 
     standing.lag = found->second.lag;
   }
   return standing;
+}
+
+Duration Health::excused_silence() const {
+  std::lock_guard lock(mutex_);
+  return excused_at(Clock::now());
+}
+
+Duration Health::excused_at(Clock::time_point now) const { return duration_cast<Duration>(excused_.at(now)); }
+
+void Health::excuse_silence(Duration time) {
+  std::lock_guard lock(mutex_);
+  const auto now = Clock::now();
+  excused_.set(std::clamp(time, excused_at(now), kMostExcusedSilence), now);
 }
 
 Json Health::report() const {
@@ -190,15 +204,16 @@ Duration Health::ping_patience() const {
 // Marks the nodes that have left a ping unanswered, and returns those that are due one.
 std::vector<NodeId> Health::review() {
   const auto now = Clock::now();
+  const Duration patience = std::max(ping_patience(), excused_at(now));
   std::vector<NodeId> due;
   // Silence that most calls have is no reason to ask. A search of hundreds of nodes would ping them all.
-  const Duration usual_silence = std::max(ping_patience(), 2 * usual_call_);
+  const Duration usual_silence = std::max({ping_patience(), patience / 2, 2 * usual_call_});
   std::erase_if(contacts_, [](const auto& entry) {
     return entry.second.calls == 0 && !entry.second.silent && !entry.second.doubted && !entry.second.pinged;
   });
   for (auto& [node, contact] : contacts_) {
     if (contact.pinged) {
-      if (now - std::max(*contact.pinged, contact.quiet_since) > ping_patience()) contact.silent = true;
+      if (now - std::max(*contact.pinged, contact.quiet_since) > patience) contact.silent = true;
     } else if (now >= contact.next_ping &&
                (contact.silent || contact.doubted || now - contact.quiet_since > usual_silence)) {
       contact.pinged = now;
@@ -222,7 +237,7 @@ std::vector<NodeId> Health::next_pings(const std::stop_token& stop) {
   wake_.wait(lock, stop, [this] { return !contacts_.empty(); });
   wake_.wait_for(lock, stop, kSilentGap, calling);
   asleep_ = false;
-  wake_.wait_for(lock, stop, kTick, [] { return false; });
+  wake_.wait_for(lock, stop, std::max(kTick, excused_at(Clock::now()) / 16), [] { return false; });
   // Only trouble brings pings, so good times must lower it by themselves.
   round_trip_ = duration_cast<Duration>(round_trip_ * std::exp((start - Clock::now()) / kMemoryOfPings));
   return review();

@@ -8,6 +8,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/fading.h"
 #include "base/json.h"
 #include "base/types.h"
 
@@ -35,6 +36,10 @@ class Health {
  public:
   // A caller for whom going round a node is costly may have silence count only after `least_silence`.
   Standing standing(NodeId node, Work work, Duration least_silence = {}) const;
+  // Load, here or there, may now keep a sound node silent for this long. That fades within seconds. Late
+  // pings can't tell it, since faults make them too.
+  void excuse_silence(Duration time);
+  Duration excused_silence() const;
   // What is held against any peer, for sum_up_health().
   Json report() const;
 
@@ -86,6 +91,7 @@ class Health {
   };
 
   Lapse& note_lapse(NodeId node, Work work, Duration waited);
+  Duration excused_at(Clock::time_point now) const;
   Duration ping_patience() const;
   std::vector<NodeId> review();
 
@@ -95,6 +101,7 @@ class Health {
   std::unordered_map<NodeId, Contact> contacts_;  // Those with a call under way, and the silent.
   Duration round_trip_ = 1ms;                     // Of pings, smoothed.
   Duration usual_call_ = 4ms;                     // Three in four, of any kind, are answered sooner.
+  Fading excused_{2s};
   std::array<std::unordered_map<NodeId, Lapse>, kKindsOfWork> lapses_;
   std::array<std::array<Times, 8>, kKindsOfWork> times_;  // By work, and by size.
 };

@@ -17,7 +17,7 @@ Peers::~Peers() { Peers::close(); }
 void Peers::ping(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     for (const NodeId node : health_.next_pings(stop)) {
-      transport_.call(node, kPingMethod, {}, kPingTimeout, stop,
+      transport_.call(node, kPingMethod, {}, std::max(kPingTimeout, 2 * health_.excused_silence()), stop,
                       [this, node](const Reply& reply) { health_.ping_ended(node, reply.has_value()); });
     }
   }

@@ -15,19 +15,23 @@ clockid_t own_clock() {
 
 }  // namespace
 
+// These read the clock before they lock, as Scheduler::settle() does.
 void Effort::begin() {
+  const Duration now = thread_time();
   std::lock_guard lock(mutex_);
-  begun_[own_clock()] = thread_time();
+  begun_[own_clock()] = now;
 }
 
 void Effort::end() {
+  const Duration now = thread_time();
   std::lock_guard lock(mutex_);
-  ended_ += thread_time() - begun_.extract(own_clock()).mapped();
+  ended_ += now - begun_.extract(own_clock()).mapped();
 }
 
-bool Effort::is_amid_work(unsigned cores) const {
+bool Effort::is_amid_work(unsigned cores, float stretch) const {
+  const float usable = cores / std::min(stretch, gateways_stretch_);
   const std::chrono::duration<double> since = Clock::now() - arrival_;
-  return thread_time(CLOCK_PROCESS_CPUTIME_ID) - process_time_ >= kBusyShare * cores * since ||
+  return thread_time(CLOCK_PROCESS_CPUTIME_ID) - process_time_ >= kBusyShare * usable * since ||
          disk_work().delivered >= kBusyShare * since;
 }
 

@@ -14,7 +14,8 @@ namespace corrow {
 // threads.
 class Effort {
  public:
-  explicit Effort(const DiskPace& pace) : pace_(pace) {}
+  // `stretch` is that of the call.
+  explicit Effort(const DiskPace& pace, float stretch = 1) : pace_(pace), gateways_stretch_(stretch) {}
 
   // The calling thread works for the call between these.
   void begin();
@@ -24,13 +25,17 @@ class Effort {
   DiskWork disk_work() const { return {pace_.delivered() - delivered_before_, pace_.slowness()}; }
   // Whether this node's cores or its disk have been at work since the call came. The call then waits for its
   // turn, and not for a disk that is failing.
-  bool is_amid_work(unsigned cores) const;
+  //
+  // A node with a `stretch` can get only a part of its cores, and is judged by that part. But only as far as
+  // the gateway's node is no better off, since work should leave a node that alone is starved.
+  bool is_amid_work(unsigned cores, float stretch = 1) const;
 
  private:
   mutable std::mutex mutex_;
   std::map<clockid_t, Duration> begun_;  // By each thread's own clock.
   Duration ended_{};
   const DiskPace& pace_;
+  const float gateways_stretch_;
   const Duration delivered_before_ = pace_.delivered();
   const Clock::time_point arrival_ = Clock::now();
   const Duration process_time_ = thread_time(CLOCK_PROCESS_CPUTIME_ID);

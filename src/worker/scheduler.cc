@@ -80,15 +80,6 @@ struct Scheduler::Turn {
 
 thread_local Scheduler::Turn* Scheduler::own_turn_ = nullptr;
 
-double Scheduler::Usage::at(Clock::time_point now) const {
-  return seconds_ * std::exp((updated_ - now) / kMemory);
-}
-
-void Scheduler::Usage::add(Duration work, Clock::time_point now) {
-  seconds_ = at(now) + Seconds(work).count();
-  updated_ = now;
-}
-
 Scheduler::Scheduler(unsigned cores, const Admission& calls, WorkClock work_clock)
     : cores_(cores),
       calls_(calls),
@@ -96,10 +87,16 @@ Scheduler::Scheduler(unsigned cores, const Admission& calls, WorkClock work_cloc
       threads_{ThreadPool(std::max(cores / 2, 1U)), ThreadPool(cores + kSpareThreads),
                ThreadPool(cores + kSpareThreads)} {}
 
+float Scheduler::stretch() const {
+  std::lock_guard lock(mutex_);
+  return pace_.stretch(Clock::now());
+}
+
 void Scheduler::post(const std::string& user, bool long_running, Clock::time_point began, Unit unit) {
   std::unique_lock lock(mutex_);
   Account& account = account_of(user, long_running);
   if (!floods(user)) note_analyst(user);
+  pace_.count_units(1, Clock::now());
   const Lane lane = choose_lane(account, long_running);
   queues_[lane][&account].emplace(lane == kShort ? began : Clock::now(),
                                   Queued{&account, began, std::move(unit)});
@@ -108,7 +105,7 @@ void Scheduler::post(const std::string& user, bool long_running, Clock::time_poi
 }
 
 Scheduler::Account& Scheduler::account_of(const std::string& user, bool long_running) {
-  return accounts_.try_emplace({user, long_running}, user).first->second;
+  return accounts_.try_emplace({user, long_running}, user, Fading(kMemory)).first->second;
 }
 
 bool Scheduler::floods(const std::string& user) const {
@@ -127,7 +124,7 @@ void Scheduler::note_analyst(const std::string& user) {
 
 Scheduler::Lane Scheduler::choose_lane(const Account& account, bool long_running) const {
   if (floods(account.user)) return others_search(account.user) ? kFlood : kLong;
-  const double busy_at = std::max(kBusyShare * cores_, kLeastBusyCores) * kMemory.count();
+  const Seconds busy_at = std::max(kBusyShare * cores_, kLeastBusyCores) * kMemory;
   // A thread that one of low priority started would inherit that, and could not raise it.
   const bool from_long = own_niceness == kNiceness[kLong];
   return long_running || from_long || account.usage.at(Clock::now()) > busy_at ? kLong : kShort;
@@ -148,7 +145,7 @@ Scheduler::Queued Scheduler::take_next(Lane lane) {
   }
   auto place = [&, now = Clock::now()](const Claim& claim) {
     const double waited = lane == kShort ? Seconds(now - claim.began).count() : 0;
-    return kSlip * claim.account->usage.at(now) / cores_ - waited;
+    return kSlip * claim.account->usage.at(now).count() / cores_ - waited;
   };
   const auto chosen = queues_[lane].find(std::ranges::min_element(claims, {}, place)->account);
   Queue& queue = chosen->second;
@@ -172,6 +169,7 @@ void Scheduler::run_next(Lane lane) {
     return threads_[kFlood].post([this] { run_next(kFlood); });
   }
   run(std::move(next), lane, lock);
+  pace_.count_units(-1, Clock::now());
 }
 
 void Scheduler::run_here_if_idle(const std::string& user, Clock::time_point began, Unit unit) {
@@ -191,13 +189,19 @@ void Scheduler::run(Queued queued, Lane lane, std::unique_lock<std::mutex>& lock
   queued.unit();
   own_turn_ = nullptr;
   if (turn.loan) turn.loan->give_back();
-  lock.lock();
-  settle(turn);
+  settle(turn, lock);
 }
 
-void Scheduler::settle(Turn& turn) {
+// The kernel often ends a thread's time as it reads its own clock. One of low priority may then wait for
+// seconds, so it must hold no lock.
+void Scheduler::settle(Turn& turn, std::unique_lock<std::mutex>& lock) {
   const Duration before = std::exchange(turn.charged_until, work_clock_());
-  turn.account->usage.add(turn.charged_until - before, Clock::now());
+  const Duration work = turn.charged_until - before;
+  const bool was_posted = can_give_way();
+  const Duration waited = was_posted ? take_wait_for_core() : 0s;
+  lock.lock();
+  if (was_posted) pace_.note_work(work, waited, Clock::now());
+  turn.account->usage.add(work, Clock::now());
   if (turn.loan) return;  // The lender counts as running.
   if (--running_[turn.lane] <= cores_ / 2 && turn.lane == kShort && queues_[kShort].empty())
     short_work_ebbed_.notify_all();
@@ -218,8 +222,8 @@ bool Scheduler::can_give_way() { return own_niceness != 0; }
 void Scheduler::give_way(const std::stop_token& stop) {
   Turn& turn = *own_turn_;
   const std::string& user = turn.account->user;
-  std::unique_lock lock(mutex_);
-  settle(turn);
+  std::unique_lock lock(mutex_, std::defer_lock);
+  settle(turn, lock);
   turn.account = &account_of(user, /*long_running=*/true);
   lock.unlock();
   // A thread can't get its priority back, so this one leaves its lane for good.

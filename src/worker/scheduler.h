@@ -6,6 +6,7 @@
 
 #include "base/threads.h"
 #include "worker/admission.h"
+#include "worker/core_pace.h"
 
 namespace corrow {
 
@@ -35,6 +36,8 @@ class Scheduler {
   Scheduler(unsigned cores, const Admission& calls, WorkClock work_clock = [] { return thread_time(); });
 
   unsigned cores() const { return cores_; }
+  // As CorePace gives it.
+  float stretch() const;
 
   // `unit` must not throw. `began` is when its search did.
   void post(const std::string& user, bool long_running, Clock::time_point began, Unit unit);
@@ -54,20 +57,9 @@ class Scheduler {
   // Their threads end in reverse order, since the others hand units to the flood's.
   enum Lane { kFlood, kLong, kShort, kLanes };
 
-  // Seconds of work, fading with time.
-  class Usage {
-   public:
-    double at(Clock::time_point now) const;
-    void add(Duration work, Clock::time_point now);
-
-   private:
-    double seconds_ = 0;
-    Clock::time_point updated_;
-  };
-
   struct Account {
     std::string user;
-    Usage usage;
+    Fading usage;
   };
 
   struct Queued {
@@ -86,8 +78,9 @@ class Scheduler {
   void note_analyst(const std::string& user);
   Lane choose_lane(const Account& account, bool long_running) const;
   Queued take_next(Lane lane);
-  void settle(Turn& turn);
 
+  // Takes `lock`.
+  void settle(Turn& turn, std::unique_lock<std::mutex>& lock);
   void run_next(Lane lane);
   void run(Queued queued, Lane lane, std::unique_lock<std::mutex>& lock);
 
@@ -96,7 +89,8 @@ class Scheduler {
   const unsigned cores_;
   const Admission& calls_;
   const WorkClock work_clock_;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
+  CorePace pace_{cores_};                   // Of the units that were posted. The others found a core free.
   std::array<unsigned, kLanes> running_{};  // Units.
   unsigned long_turns_ = 0;
   std::condition_variable short_work_ebbed_;

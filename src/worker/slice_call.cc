@@ -85,6 +85,8 @@ Bytes encode(const SliceCall& call) {
   message.set_may_leave_out(call.may_leave_out);
   message.mutable_slices()->Reserve(3 * call.slices.size());
   message.set_byte_budget(call.byte_budget);
+  message.set_work_before_ns(call.work_before / 1ns);
+  message.set_stretch(call.stretch);
   if (call.most_slowness < kAnySlowness) message.set_most_slowness(call.most_slowness);
   for (const Slice& slice : call.slices) {
     for (uint64_t number : {slice.from.prompt, slice.from.delayed, slice.end}) message.add_slices(number);
@@ -105,7 +107,9 @@ SliceCall decode_call(const Bytes& bytes) {
                  .long_running = message.long_running(),
                  .may_decline = message.may_decline(),
                  .may_leave_out = message.may_leave_out(),
-                 .byte_budget = message.byte_budget()};
+                 .byte_budget = message.byte_budget(),
+                 .work_before = message.work_before_ns() * 1ns,
+                 .stretch = std::max(1.0F, message.stretch())};
   if (message.has_most_slowness()) call.most_slowness = message.most_slowness();
   for (int i = 0; i < message.slices_size(); i += 3) {
     call.slices.push_back({{message.slices(i), message.slices(i + 1)}, message.slices(i + 2)});

@@ -44,6 +44,8 @@ struct SliceCall {
   size_t byte_budget = 0;              // The node starts no more pages once it has this many bytes of rows.
   std::vector<Slice> slices;           // Disjoint and in order.
   float most_slowness = kAnySlowness;  // A node whose disk is slower hands all slices back.
+  Duration work_before{};              // What the node has already done for the search.
+  float stretch = 1;                   // Of the gateway's node: see CorePace.
 };
 
 // A part of a slice, which ends where the next span starts or where the slice does.

@@ -105,7 +105,9 @@ class Job : public std::enable_shared_from_this<Job> {
     auto over = [this] { return running_ == 0 && !wants_work(); };
     if (!rested_.wait_for(lock, abandoned_, kSliceWorkTime, over)) {
       rested_.wait(lock, abandoned_, [&] { return first_turn_ || over(); });
-      if (first_turn_) rested_.wait_until(lock, abandoned_, *first_turn_ + kSliceWorkTime, over);
+      // Short work takes one call, however scarce the cores are.
+      const auto time = std::max(kSliceWorkTime, duration_cast<Duration>(kShortWork * call_.stretch));
+      if (first_turn_) rested_.wait_until(lock, abandoned_, *first_turn_ + time, over);
     }
     closed_ = true;
     rested_.wait(lock, [this] { return running_ == 0; });

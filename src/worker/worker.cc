@@ -22,7 +22,7 @@ Worker::Worker(Datasets& datasets, SegmentCache& cache, const DiskPace& pace, co
       seal_(seal),
       slice_calls_(counters["slice_calls"]),
       pace_(pace),
-      forecast_(cores),
+      forecast_(cores, std::bind_front(&Worker::stretch, this)),
       budget_(cores),
       scheduler_(cores, backlog_) {
   transport.serve(std::string(kSliceMethod), std::bind_front(&Worker::work, this));
@@ -34,12 +34,14 @@ Bytes Worker::work(const Bytes& request, const std::stop_token& abandoned) {
   SliceCall call = decode_call(request);
   tolls_.merge(call.query.tolls);
   const Admission::Ticket counted = backlog_.admit(call.query.user);
-  const Forecast::Ticket foreseen = forecast_.take(call.query.shape, call.began);
+  const auto effort = new_effort(call);
+  const Duration before = call.long_running ? kShortWork : call.work_before;
+  const Forecast::Ticket foreseen =
+      forecast_.take(call.query.shape, call.began, [&] { return before + effort->spent(); });
   // Less work goes first, but only by so much that none waits for ever.
   call.began += kYieldsToLess * std::min(forecast_.work(call.query.shape), kShortWork);
   auto timeline = datasets_.resolve(call.query.dataset, call.query.snapshot);
   const auto occupied = call.long_running ? nullptr : tolls_.occupy();
-  const auto effort = new_effort(call.id);
   if (const DiskWork disk = effort->disk_work(); disk.slowness > call.most_slowness)
     return encode(handed_back(call, disk));
   const std::vector<Slice> asked = call.slices;
@@ -53,7 +55,7 @@ Bytes Worker::work(const Bytes& request, const std::stop_token& abandoned) {
   if (call.may_leave_out) leave_out_empty(reply, asked);
   if (!call.long_running && declined.empty() && !abandoned.stop_requested())
     forecast_.learn(call.query.shape, reply.work);
-  reply.busy = effort->is_amid_work(cores());
+  reply.busy = effort->is_amid_work(cores(), stretch());
   reply.backlog = backlog_.count();
   reply.disk = effort->disk_work();
   // If its memory is short, so is that of its spares, and they would have to read what it sheds.
@@ -62,9 +64,17 @@ Bytes Worker::work(const Bytes& request, const std::stop_token& abandoned) {
   return encode(std::move(reply));
 }
 
-std::shared_ptr<Effort> Worker::new_effort(uint64_t call) {
+bool Worker::is_busy() const {
+  const float own_stretch = stretch();
   std::lock_guard lock(mutex_);
-  const auto entry = efforts_.emplace(std::piecewise_construct, std::tuple(call), std::tie(pace_));
+  return std::ranges::any_of(
+      efforts_, [&](const auto& each) { return each.second.is_amid_work(cores(), own_stretch); });
+}
+
+std::shared_ptr<Effort> Worker::new_effort(const SliceCall& call) {
+  std::lock_guard lock(mutex_);
+  const auto entry =
+      efforts_.emplace(std::piecewise_construct, std::tuple(call.id), std::tie(pace_, call.stretch));
   return {&entry->second, [this, entry](Effort*) {
             std::lock_guard lock(mutex_);
             efforts_.erase(entry);
@@ -74,11 +84,12 @@ std::shared_ptr<Effort> Worker::new_effort(uint64_t call) {
 Bytes Worker::tell_effort(const Bytes& request, const std::stop_token&) {
   uint64_t call = 0;
   request.copy(room_in(std::span(&call, 1)).data(), sizeof call);
+  const float own_stretch = stretch();
   std::lock_guard lock(mutex_);
   const auto found = efforts_.find(call);
   if (found == efforts_.end()) return encode(EffortReply());
   const Effort& effort = found->second;
-  return encode(EffortReply{effort.spent(), effort.is_amid_work(cores()),
+  return encode(EffortReply{effort.spent(), effort.is_amid_work(cores(), own_stretch),
                             static_cast<uint32_t>(backlog_.count()), effort.disk_work()});
 }
 

@@ -24,16 +24,19 @@ class Worker {
          RosterHomes& rosters, Transport& transport, Seal seal, unsigned cores, Counters& counters);
 
   unsigned cores() const { return scheduler_.cores(); }
+  float stretch() const { return scheduler_.stretch(); }
   SegmentCache& cache() const { return cache_; }
   // The calls that this node has in hand.
   const Admission& backlog() const { return backlog_; }
-  const Forecast& forecast() const { return forecast_; }
+  Forecast& forecast() const { return forecast_; }
   Tolls& tolls() const { return tolls_; }
+  // Whether it would say so of any call.
+  bool is_busy() const;
 
  private:
   Bytes work(const Bytes& request, const std::stop_token& abandoned);
   // kEffortMethod knows of it for as long as it lives.
-  std::shared_ptr<Effort> new_effort(uint64_t call);
+  std::shared_ptr<Effort> new_effort(const SliceCall& call);
   Bytes tell_effort(const Bytes& request, const std::stop_token&);
 
   Datasets& datasets_;
@@ -44,10 +47,10 @@ class Worker {
   Counter& slice_calls_;
   const DiskPace& pace_;
   Admission backlog_{"calls for slices", {.each_user = 256, .all = 768}};
-  Forecast forecast_;
+  mutable Forecast forecast_;
   mutable Tolls tolls_;
   SearchBudget budget_;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::multimap<uint64_t, Effort> efforts_;  // By call.
   Scheduler scheduler_;
 };

@@ -5,6 +5,7 @@ import struct
 import threading
 import time
 import zlib
+from concurrent.futures import ThreadPoolExecutor
 from queue import Empty, SimpleQueue
 
 import corrow
@@ -235,6 +236,24 @@ def test_an_overloaded_cluster_is_asked_seldom_and_no_gateway_is_avoided(scripte
         snapshot.search()
     assert len(script.callers) <= 8  # If every pause is the shortest that can be drawn.
     assert len(lanes(snapshot.db.gateways)) == 4
+
+
+def test_nor_is_each_of_its_gateways_connected_to(scripted):
+    snapshot, script = scripted([("overloaded", 0)] * 4)
+    assert len(snapshot.search()) == ROWS
+    assert len(set(script.callers)) == 3
+
+
+def test_a_search_that_ends_gives_its_place_to_the_one_that_has_waited(scripted, monkeypatch):
+    snapshot, _ = scripted([("overloaded", 0)])
+    monkeypatch.setattr(snapshot.db.gateways.overload, "pause", lambda *_: refused.set() or 3600)
+    refused = threading.Event()
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(snapshot.search)
+        assert refused.wait(30)
+        while not waiting.done():
+            snapshot.search()
+    assert len(waiting.result()) == ROWS
 
 
 def test_silence_without_end_gives_a_retryable_error(scripted):

@@ -23,7 +23,6 @@ def events():
     }
 
 
-@pytest.mark.xfail(reason="a busy node is as silent as a lost one", raises=AssertionError, strict=False)
 def test_busy_nodes_are_not_taken_for_lost(make_cluster, tmp_path):
     cluster = make_cluster(NODES, cores=1, segment_rows=10_000, cache_bytes=64 << 20)
     with cluster.connect() as db, ExitStack() as connections:

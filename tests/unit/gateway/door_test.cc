@@ -4,6 +4,7 @@
 
 #include "base/overloaded.h"
 #include "base/plain.h"
+#include "gateway/own_lag.h"
 #include "support/eventually.h"
 #include "support/lossy_network.h"
 
@@ -36,11 +37,17 @@ class DoorTest : public testing::Test {
   LossyNetwork network;
   std::unique_ptr<Transport> here = network.attach(0);
   std::unique_ptr<Transport> there = network.attach(1);
-  Forecast forecast{1};
-  Door door{*here, backlog, forecast, 1, refused};
+  float stretch = 1;
+  Forecast forecast{1, [this] { return stretch; }};
+  Health health;
+  Duration lag{};
+  LongestQueue longest{0, *here};
+  Door door{*here, health, backlog, forecast, longest, [this] { return lag; }, 1, refused};
   Admission other_backlog{"calls", {.each_user = 1000, .all = 1000}};
   Forecast other_forecast{1};
-  Door other_door{*there, other_backlog, other_forecast, 1, refused};
+  LongestQueue other_longest{1, *there};
+  Door other_door{*there, health, other_backlog, other_forecast, other_longest, [] { return 0s; },
+                  1,      refused};
   std::vector<Admission::Ticket> tickets;
 };
 
@@ -100,16 +107,18 @@ TEST_F(DoorTest, DearSearchesAreRefusedWhileCheapOnesGetIn) {
   const uint64_t dear = shape_of_text("energy ** 1.1 > 2");
   const auto young = Clock::now() + 1h;
   for (Forecast* full : {&forecast, &other_forecast}) {
+    std::this_thread::sleep_for(1s);  // For which the other node expects those that were let in.
     full->learn(cheap, 2ms);
     full->learn(dear, 200ms);
     std::vector<Forecast::Ticket> calls;
-    for (int call = 0; call < 5; ++call) calls.push_back(full->take(dear, young));
+    for (int call = 0; call < 5; ++call) calls.push_back(full->take(dear, young, [] { return 0s; }));
     auto answer = [&](std::string_view text) {
       return door.note_backlog(1, 5), knock(std::to_string(random_id()), shape_of_text(text));
     };
     EXPECT_TRUE(eventually([&] { return answer("energy ** 0.95 > 12") == kOverloaded; }));
     EXPECT_EQ(answer("energy > 10"), kLetIn);
     calls.pop_back();
+    std::this_thread::sleep_for(500ms);  // For which it may believe a refusal.
     EXPECT_EQ(answer("energy ** 0.95 > 12"), kLetIn);
   }
 }
@@ -117,8 +126,72 @@ TEST_F(DoorTest, DearSearchesAreRefusedWhileCheapOnesGetIn) {
 TEST_F(DoorTest, SearchesOfHoursShutNobodyOut) {
   forecast.learn(1, 500ms);
   std::vector<Forecast::Ticket> calls;
-  for (int call = 0; call < 20; ++call) calls.push_back(forecast.take(1, Clock::now() - 1min));
+  for (int call = 0; call < 20; ++call)
+    calls.push_back(forecast.take(1, Clock::now() - 1min, [] { return 1s; }));
   EXPECT_EQ(knock("analyst", 1), kLetIn);
+}
+
+TEST_F(DoorTest, SearchesThatAreOldFromWaitingCount) {
+  forecast.learn(1, 50ms);
+  std::vector<Forecast::Ticket> calls;
+  for (int call = 0; call < 21; ++call)
+    calls.push_back(forecast.take(1, Clock::now() - 3s, [] { return 0s; }));
+  EXPECT_EQ(knock("analyst", 1), kOverloaded);
+}
+
+TEST_F(DoorTest, ANodeThatGetsLessOfItsCoreLetsFewerIn) {
+  forecast.learn(1, 10ms);
+  std::vector<Forecast::Ticket> calls;
+  for (int call = 0; call < 20; ++call) calls.push_back(forecast.take(1, Clock::now(), [] { return 0s; }));
+  EXPECT_EQ(knock("first", 1), kLetIn);
+  EXPECT_EQ(health.excused_silence(), 0s);
+  stretch = 6;
+  EXPECT_EQ(knock("second", 1), kOverloaded);
+  EXPECT_GT(health.excused_silence(), 0s);
+}
+
+TEST_F(DoorTest, SoDoesOneThatIsBehindWithItsMessages) {
+  std::promise<void> taken_up;
+  here->serve("ping", [done = taken_up.get_future().share()](const Bytes&, const std::stop_token&) {
+    return done.wait(), Bytes();
+  });
+  OwnLag own(0, *here);
+  EXPECT_TRUE(
+      eventually([&] { return tickets.clear(), lag = own.measure(), knock("analyst") == kOverloaded; }));
+  taken_up.set_value();
+  EXPECT_TRUE(eventually([&] { return lag = own.measure(), knock("analyst") == kLetIn; }));
+  here->close();
+}
+
+TEST_F(DoorTest, TheBusiestNodesRoomIsNotGivenToAllWhoAskAtOnce) {
+  other_forecast.learn(1, 500ms);
+  EXPECT_TRUE(eventually(
+      [&] { return tickets.clear(), door.note_backlog(1, 5), knock("analyst", 1) == kOverloaded; }));
+}
+
+TEST_F(DoorTest, AGatewayThatHasNeverSearchedKnowsWhomToAsk) {
+  for (int user = 0; user < 100; ++user) tickets.push_back(other_backlog.admit(std::to_string(user)));
+  other_longest.set_nodes(std::array<NodeId, 2>{0, 1});
+  EXPECT_TRUE(eventually([&] {
+    tickets.resize(100);
+    return other_longest.note_own(300ms), longest.news() && knock("analyst") == kOverloaded;
+  }));
+}
+
+TEST(LongestQueue, AllHearOfItAndNoShorterOneTakesItsPlace) {
+  const std::vector<NodeId> nodes(std::from_range, std::views::iota(0, 11));
+  LossyNetwork network;
+  std::vector<std::unique_ptr<Transport>> transports;
+  std::deque<LongestQueue> queues;
+  for (const NodeId node : nodes)
+    queues.emplace_back(node, *transports.emplace_back(network.attach(node))).set_nodes(nodes);
+  EXPECT_TRUE(eventually([&] {
+    for (const NodeId node : nodes) queues[node].note_own(node == 9 ? 2s : 1s);
+    return std::ranges::all_of(queues, [](const LongestQueue& queue) {
+      return queue.news().value_or(LongestQueue::News()).node == 9;
+    });
+  }));
+  for (const auto& transport : transports) transport->close();
 }
 
 TEST_F(DoorTest, AFloodAsksANodeThatIsFullSeldom) {

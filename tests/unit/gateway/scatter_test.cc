@@ -31,7 +31,7 @@ struct Ring : ObjectReader {
     return std::vector<bool>(addresses.size());
   }
   bool is_written_off(ObjectId) override { return false; }
-  size_t copies = 3;
+  std::atomic<size_t> copies = 3;
 };
 
 // Nodes that find one pair in each segment of one row.
@@ -65,7 +65,8 @@ class ScatterTest : public testing::Test {
             .counts = counts,
             .most_direct = most_direct,
             .nodes = kNodes,
-            .tolls = &tolls};
+            .tolls = &tolls,
+            .stretch = [this] { return stretch; }};
   }
 
   void set_homes(const std::function<uint32_t(uint32_t row)>& home) {
@@ -123,6 +124,7 @@ class ScatterTest : public testing::Test {
   Duration crawler_work{};
   Duration work_of_others = 1h;
   bool busy = false;
+  float stretch = 1;
   std::set<NodeId> cold;
   Duration effort{};  // What nodes say of their calls under way. Unless 0, it grows.
   const Clock::time_point started = Clock::now();
@@ -342,6 +344,33 @@ TEST_F(ScatterTest, AFurtherCallIsLongOnlyAfterMuchWork) {
   }
 }
 
+TEST_F(ScatterTest, NorAfterALongWaitForACore) {
+  crawler = 5;
+  busy = true;
+  ring.copies = 1;
+  std::atomic_flag waited;
+  trouble = [&](NodeId node, const std::stop_token& abandoned) {
+    if (node == crawler && !waited.test_and_set()) sleep_for(kSliceWorkTime, abandoned);
+  };
+  stretch = 100;
+  expect_each_pair_once();
+  EXPECT_EQ(long_calls, 0);
+}
+
+TEST_F(ScatterTest, HoldersThatComeUpDuringASearchTakeTheirSlices) {
+  ring.copies = 0;
+  crawler = 0;
+  busy = true;
+  trouble = [&](NodeId, const std::stop_token& abandoned) {
+    if (ring.copies.exchange(3) == 0) sleep_for(kSliceWorkTime, abandoned);
+  };
+  expect_each_pair_once();
+  auto left_the_gateway = [](const auto& nodes) {
+    return std::ranges::any_of(nodes | std::views::drop(1), [](int calls) { return calls > 0; });
+  };
+  EXPECT_GT(std::ranges::count_if(asked, left_the_gateway), kSegments / 2);
+}
+
 TEST_F(ScatterTest, ANodeThatComputesIsLeftToIt) {
   effort = 1h;
   trouble = [](NodeId node, const std::stop_token& abandoned) {
@@ -481,6 +510,37 @@ TEST_P(BudgetTest, NodesThatAreLostAreLeftWithoutAnyAllowance) {
   }
   expect_each_pair_once();
   EXPECT_FALSE(allowance.has_room());
+}
+
+TEST_P(BudgetTest, NodesThatAreTooBusyToSpeakAreNotTakenForLost) {
+  stretch = 100;
+  const auto until = Clock::now() + 1500ms;
+  trouble = [until](NodeId node, const std::stop_token& abandoned) {
+    if (node % 2 == 1) sleep_for(until - Clock::now(), abandoned);
+  };
+  for (Peers& each : peers) {
+    for (const std::string_view method : {Peers::kPingMethod, kEffortMethod}) {
+      each.serve(std::string(method), [this, node = each.self()](const Bytes&, const std::stop_token& stop) {
+        trouble(node, stop);
+        return encode(EffortReply{.busy = true});
+      });
+    }
+  }
+  allowance.note_calls(0, 2 * Allowance::kBurst);
+  expect_each_pair_once();
+  // Any number may be lost by then.
+  if (Clock::now() - started < kOverdue) {
+    EXPECT_EQ(counts.lost, 0);
+  }
+}
+
+TEST_P(BudgetTest, ButOneThatIsLostUnderLoadIsStillLeft) {
+  stretch = 20;
+  trouble = [](NodeId, const std::stop_token&) {};
+  allowance.note_calls(0, 2 * Allowance::kBurst);
+  network.isolate(5, true);
+  expect_each_pair_once();
+  EXPECT_LT(Clock::now() - started, kLost);
 }
 
 TEST_P(BudgetTest, RacesAndFailuresCountNothingTwice) {

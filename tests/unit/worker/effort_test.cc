@@ -5,6 +5,7 @@
 #include <latch>
 
 #include "base/threads.h"
+#include "worker/core_pace.h"
 #include "worker/timed_source.h"
 
 namespace corrow {
@@ -50,6 +51,32 @@ TEST(DiskPace, SlownessFollowsTheLatestReadsAndIsForgotten) {
   read(30, 45ms);
   EXPECT_NEAR(pace.slowness(now), 3, 0.01);
   EXPECT_EQ(pace.slowness(now + 1min), 1);
+}
+
+TEST(CorePace, OnlyTimeWithoutACoreStretchesWork) {
+  const auto stretch = [](int units, Duration work, Duration wait, Duration later = 0s) {
+    CorePace pace(1);
+    const auto start = Clock::now();
+    pace.count_units(units, start);
+    pace.note_work(work, wait, start + 1s);
+    return pace.stretch(start + 1s + later);
+  };
+  EXPECT_NEAR(stretch(1, 100ms, 900ms), 10, 0.5);
+  EXPECT_NEAR(stretch(1, 100ms, 0s), 1, 0.01);  // It waited for a disk.
+  EXPECT_NEAR(stretch(3, 1s, 2s), 1, 0.01);     // They waited for each other.
+  EXPECT_NEAR(stretch(1, 100ms, 900ms, 1min), 1, 0.01);
+}
+
+TEST(Effort, AStarvedNodeIsBusyOnlyIfItsGatewayIsStarvedToo) {
+  constexpr unsigned kManyCores = 1'000'000;
+  constexpr float kStarved = 1e15;
+  const DiskPace pace;
+  const Effort alone(pace);
+  const Effort among_many(pace, kStarved);
+  for (const Duration start = thread_time(); thread_time() < start + 5ms;) continue;
+  EXPECT_FALSE(alone.is_amid_work(kManyCores, kStarved));
+  EXPECT_FALSE(among_many.is_amid_work(kManyCores));
+  EXPECT_TRUE(among_many.is_amid_work(kManyCores, kStarved));
 }
 
 TEST(Effort, CountsAThreadThatIsStillAtItButNotItsWaiting) {
