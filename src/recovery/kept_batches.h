@@ -8,7 +8,7 @@ namespace corrow::dataset {
 // Those rows of the adopted parts that lie in that time. Throws kRetry.
 std::vector<SegmentPart> parts_in(ObjectReader& reader, std::span<const SegmentPart> parts, Interval time);
 
-// Batches of a live run that the catalog has. One that was kept as a try may turn up again among committed
+// Batches of a live run that are kept apart. One that was kept as a try may turn up again among committed
 // rows, or the other way round, or as another try, and then only its events show that it is the same.
 class KeptBatches {
  public:

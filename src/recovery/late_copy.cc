@@ -155,12 +155,10 @@ void LateCopy::find_held(std::span<const RunState> saved, const Tries& tries, co
 void LateCopy::find_kept(std::span<const RunState> saved, const RunEvidence& run) {
   for (const RunState& each : saved) {
     const pb::Version::Copied& copied = each.version.copied();
-    if (each.id != id_ && copied.write() != id_.write) continue;
+    if (copied.write() != id_.write) continue;
     // A try's label may have been deleted since.
-    TimeSet times =
-        each.id == id_ ? TimeSet() : times_without(set_of(each.version.recorded()), set_of(copied.times()));
-    for (const uint64_t id :
-         each.id == id_ ? tries_stood_for(each.version, run) : std::set(std::from_range, copied.tries())) {
+    TimeSet times = times_without(set_of(each.version.recorded()), set_of(copied.times()));
+    for (const uint64_t id : copied.tries()) {
       if (!run.batches.contains(id)) continue;
       const pb::Note::Batch& label = run.batches.at(id).label;
       times.emplace_back(label.has_follows() ? label.follows() : label.step().start(), label.step().end());

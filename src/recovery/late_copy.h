@@ -51,7 +51,7 @@ class LateCopy {
   TimeSet held_times_;
   std::set<uint64_t> held_tries_;
   KeptBatches kept_tries_{reading_};
-  KeptBatches kept_{reading_};  // Those, and the committed batches of earlier copies.
+  KeptBatches kept_{reading_};  // Those of earlier copies, and their committed batches.
 
   // What the copy gets.
   RowSet rows_;

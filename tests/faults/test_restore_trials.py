@@ -1,5 +1,7 @@
 """The command `restore` reaches its verdict."""
 
+import itertools
+import re
 from unittest import mock
 
 import pytest
@@ -21,19 +23,18 @@ def test_a_doubt_that_overtakes_an_agreement_is_left_to_the_next():
         trial.agree(db)
 
 
-def test_a_write_off_passes_over_a_volume_without_live_data(tmp_path):
+def test_a_write_off_passes_over_a_volume_without_live_data(tmp_path, capsys):
     with (
         faulty_cluster(tmp_path / "cluster", 9, sweep_grace_seconds=600) as machines,
         machines.cluster.connect(timeout=restores.PATIENCE) as db,
     ):
-        for run in (1, 2):
+        runs = itertools.count(1)
+        for run in itertools.islice(runs, 4):
             db.through(0).load(events(run))
-        db.through(1).load(events(3))
-        for run in (1, 2):
             free(db, run)
         site = write_off.LocalSite(machines, "raw")
-        freed, holders = write_off.fullest_volume(machines, "raw", but=set())
-        _, others = write_off.fullest_volume(machines, "raw", but={freed})
-        write_off.lose_until_written_off(site, db, restores.PATIENCE)
-        assert site.lost in (holders, others)  # The first three may happen to hold all of an index too.
-        assert db.snapshot().losses() == []
+        write_off.lose_until_written_off(
+            site, db, restores.PATIENCE, lambda: db.through(1).load(events(next(runs)))
+        )
+        assert re.search("Objects written off: [1-9]", capsys.readouterr().err)
+        assert not list(db.snapshot().losses())
