@@ -18,3 +18,14 @@ A second option beside a bare `--since` would have kept that a number, but a scr
 **Cost.** A look after a change of the runs reads the dataset's changes once more. A script that reads the printed `--since` as a number must cut it at the comma.
 
 **Tests.** `tests/friends/test_watching.py`; the command and the shift in `tests/search/test_watch.py`; `test_drawn_watches.py`, which now also shifts runs and deletes the friend's.
+
+## Searching again went wrong
+
+V10, from a later tester of the clients, whose V9 was the two leads above. The first three were regressions.
+
+| Seen | Fix |
+|---|---|
+| A change of the run before the live one repeated the live run, or ended the watch | The search starts after a run that has changed behind it. If it is refused, it starts beyond the reach of renumbered runs |
+| An expiry repeated all that was watched | A running watch with friends keeps a digest of each row. One that has just resumed has none, and still warns and repeats the run |
+| `max_rows` counted the whole run | It counts the new rows |
+| After a trim, late pairs waited for the next run | They come at once, unless those within reach of the trim have changed, which are not final |

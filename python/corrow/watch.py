@@ -5,7 +5,6 @@ import warnings
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
-from typing import Any
 
 import pyarrow as pa
 
@@ -13,6 +12,7 @@ from corrow import friends, times
 from corrow.changes import changed_runs, revision_of
 from corrow.connection import Connection
 from corrow.errors import ConflictError, InputError, RetryableError
+from corrow.given_rows import GivenRows, Row, digests
 from corrow.marks import Given, Mark
 from corrow.query import Query
 from corrow.snapshot import Result, Snapshot
@@ -37,6 +37,7 @@ class Watch(Iterator[Result]):
         self._looks_back: int = report["looks_back"]
         # Pairs with an earlier prompt have come. `db.watch(since=...)` resumes there.
         self.since = self._first_mark(since, pinned)
+        self._given_rows = GivenRows(self.since)
 
     def __next__(self) -> Result:
         while True:
@@ -74,21 +75,57 @@ class Watch(Iterator[Result]):
     def _look(self) -> Result | None:
         latest = self._latest
         latest.update()
-        changes = self._go_back()
-        if (until := latest.end - self._reach) < self.since:
-            return None
+        trims = self._go_back()
         search = friends.pinned(self._db, self._search)
-        changes += [*self._moved_runs(), *self._new_values(search.get("friends") or ())]
-        first = self.since.given.first
-        start = min([int(self.since), *(max(first, each - self._reach) for each in changes)])
-        mark, result = Mark.at(until, latest.given(search, first)), None
-        if start < until:
-            result = latest.snapshot.search_between(start, until, search)
-            if start < self.since:
-                result = self._without_given(result, start)
+        values = list(self._new_values(search.get("friends") or ()))
+        since, given, until = int(self.since), self.since.given, latest.end - self._reach
+        if until < since and not (values and self._is_as_given(until, search)):
+            return None
+        if until > since:  # Such a look may have come between a trim and what was recorded next.
+            trims += [back["start"] for back in latest.taken_back if 0 <= back["start"] - since < self._reach]
+        changed = changed_runs(self._db, given.dataset, revision_of(given.snapshot), latest.snapshot.id)
+        change = min([since + self._reach, *trims, *values, *self._moved(changed)])
+        behind = [run["end"] for run in changed if run["end"] <= min(change, since)]
+        start = min(since, max([given.first, change - self._reach, *behind]))
+        mark, result = Mark.at(max(until, since), latest.given(search, given.first)), None
+        if start < mark:
+            result = self._news(start, int(mark), search)
             result.final_until = mark
         self.since = mark
         return result
+
+    def _news(self, start: int, end: int, search: Json) -> Result:
+        if start == self.since:
+            whole = result = self._latest.snapshot.search_between(start, end, search)
+        else:
+            start, whole = self._search_again(start, end, search | {"max_rows": None})
+            result = self._without_given(whole, start)
+            if search.get("max_rows") is not None and len(result) > search["max_rows"]:
+                raise InputError(f"a look finds more than max_rows = {search['max_rows']:,} new rows")
+        if search.get("friends") and "prompt_time" in whole.table.column_names:
+            self._given_rows.replace_from(start, whole.table)
+        else:
+            self._given_rows = GivenRows(end)
+        return result
+
+    def _search_again(self, start: int, end: int, search: Json) -> tuple[int, Result]:
+        """From `start`, or else from beyond the runs behind the watch that a friend no longer fits."""
+        latest = self._latest.snapshot
+        try:
+            return start, latest.search_between(start, end, search)
+        except InputError:
+            changed = changed_runs(self._db, self._db.dataset, 0, latest.id)
+            runs = (self._latest.runs.get(run["run"]) for run in changed if run["renumbered"])
+            ends = [run["end"] + self._looks_back for run in runs if run]
+            if not (later := [each for each in ends if start < each <= self.since]):
+                raise
+        return self._search_again(min(later), end, search)
+
+    def _is_as_given(self, start: int, search: Json) -> bool:
+        """Of the pairs from `start` to `since`, which a trim has made less than final."""
+        now = self._latest.snapshot.search_between(start, int(self.since), search | {"max_rows": None})
+        before, rows = self._before_and_now(now.table, start)
+        return before == rows
 
     def _go_back(self) -> list[int]:
         """To any time that was taken back. Returns where those times start."""
@@ -102,10 +139,10 @@ class Watch(Iterator[Result]):
             self.since = Mark.at(min(self.since, *starts), given._replace(first=first))
         return starts
 
-    def _moved_runs(self) -> Iterator[int]:
+    def _moved(self, changed: list[Json]) -> Iterator[int]:
         """The start of each run that the watch has yet to leave, if the times that it saw have changed."""
         given, latest = self.since.given, self._latest.snapshot.id
-        for run in changed_runs(self._db, given.dataset, revision_of(given.snapshot), latest):
+        for run in changed:
             spans = [
                 [run["start"], end]
                 for end in {int(self.since), self.since + self._reach}
@@ -135,19 +172,26 @@ class Watch(Iterator[Result]):
                 if own and own["end"] > given.first - self._looks_back:
                     yield own["start"]
 
-    def _without_given(self, result: Result, start: int) -> Result:
-        """If a pair that has come no longer holds, all from there on are void, and come again."""
+    def _before_and_now(self, table: pa.Table, start: int) -> tuple[list[Row] | None, list[Row]]:
+        """The rows that have come from `start` on, if known, and the table's in the same form."""
         given = self.since.given
         earlier = Snapshot(self._db, {"id": given.snapshot, "watermark": 0})
+        search = self._search | {"friends": given.friends or None, "max_rows": None}
         try:
-            old = earlier.search_between(
-                start, int(self.since), self._search | {"friends": given.friends or None}
-            ).table
+            old = earlier.search_between(start, int(self.since), search).table
         except (InputError, ConflictError):
+            kept = self._given_rows.between(start, self.since)
+            return kept, [] if kept is None else digests(table)
+        names = [name for name in old.column_names if name in table.column_names]
+        return _rows(old, names, start), _rows(table, names, start)
+
+    def _without_given(self, result: Result, start: int) -> Result:
+        """If a pair that has come no longer holds, all from there on are void, and come again."""
+        given, now = self._before_and_now(result.table, start)
+        if given is None:
             _warn_void("what came from {} on may have changed, and its snapshot can't be searched", start)
             return result
-        names = [name for name in old.column_names if name in result.table.column_names]
-        before, now = Counter(_rows(old, names, start)), _rows(result.table, names, start)
+        before = Counter(given)
         if void := before - Counter(now):
             first_void = min(row[0] for row in void)
             _warn_void("moved or trimmed times, or a friend's new values, changed a pair at {}", first_void)
@@ -193,7 +237,7 @@ class _Latest:
         self._awaits_batch = len(self.runs) < len(answer["runs"])
 
 
-def _rows(table: pa.Table, names: list[str], start: int) -> list[tuple[Any, ...]]:
+def _rows(table: pa.Table, names: list[str], start: int) -> list[Row]:
     """Each begins with its prompt's time, or with `start` if the search's `columns` leave that out."""
     prompts = table["prompt_time"].to_pylist() if "prompt_time" in names else [start] * len(table)
     columns = ([value if value == value else "NaN" for value in table[name].to_pylist()] for name in names)

@@ -3,9 +3,10 @@
 import warnings
 
 import corrow
+import pyarrow as pa
 import pytest
 
-from tests.friends.events import PAIRS, events, scores
+from tests.friends.events import MS, PAIRS, START, events, scores
 
 
 def look(watch):
@@ -86,3 +87,59 @@ def test_values_that_came_after_a_search_are_seen_from_its_final_until(db, mine,
     }[source]
     mine.add_columns(scores(0, [10], psd=1.0), of=db.load(events(1, 30)))
     assert look(db.watch(since, **search)) == [(0, 10)]
+
+
+def started(db, mine, **keys):
+    mine.add_columns(scores(0, [0], psd=1.0), of=db.load(events(0, 30)))
+    return db.watch(**PAIRS | {"prompt": "energy > 3 and psd > 0.5", "friends": [mine.dataset]} | keys)
+
+
+@pytest.mark.parametrize("deed", ["control", "trust_numbers", "calibrate", "delete"])
+def test_the_run_before_the_live_one_does_not_show(db, mine, deed):
+    watch = started(db, mine, window=["0 ns", "900 ms"])
+    mine.add_columns(scores(1, [20], psd=1.0), of=db.load(events(1, 23)))
+    rows = events(2, 60)  # It starts just after run 1.
+    rows = rows.set_column(0, "time", pa.array(rows["time"].to_numpy() - (10**6 - 2300) * MS))
+    run = db.open_run(2)
+    run.append(rows[:30], until=rows["time"][30].as_py())
+    mine.add_columns(scores(2, [0, 10], psd=1.0), of=db.dataset)
+    assert look(watch)[-2:] == [(2, 0), (2, 10)]
+    if deed == "delete":
+        db.delete(1, yes=True)
+    elif deed != "control":
+        db.reprocess(events(1, 23), set=["energy = energy * 1.01"], trust_numbers=deed == "trust_numbers")
+    run.append(rows[30:59], until=rows["time"][59].as_py())
+    mine.add_columns(scores(2, [40], psd=1.0), of=db.dataset)
+    assert look(watch) == [(2, 40)]
+
+
+@pytest.mark.parametrize("expires", ["control", "friend", "events"])
+def test_an_expiry_repeats_no_pair(db, mine, expires):
+    watch = started(db, mine)
+    snapshot = db.load([events(1, 30), events(2, 30)])
+    mine.add_columns([scores(run, [0, 10], psd=1.0) for run in (1, 2)], of=snapshot)
+    assert len(look(watch)) == 4
+    mine.add_columns([scores(2, [5], psd=1.0), scores(3, [0], psd=1.0)], of=db.load(events(3, 30)))
+    if expires != "control":
+        (mine if expires == "friend" else db).expire("0 s", yes=True)
+    assert look(watch) == [(3, 0)]
+
+
+@pytest.mark.parametrize("most", [100, 3], ids=["control", "3"])
+def test_max_rows_bounds_each_result(db, mine, most):
+    watch, rows, run = started(db, mine, max_rows=most), events(1, 70), db.open_run(1)
+    for at in 0, 20, 40:
+        run.append(rows[at : at + 20], until=rows["time"][at + 20].as_py())
+        mine.add_columns(scores(1, [at, at + 10], psd=1.0), of=db.dataset)
+        assert look(watch) == [(1, at), (1, at + 10)]
+
+
+@pytest.mark.parametrize("trims", [False, True], ids=["control", "trim"])
+def test_late_pairs_come_after_a_trim(db, mine, trims):
+    watch = started(db, mine)
+    db.load(events(1, 50))
+    assert look(watch) == []
+    if trims:
+        db.trim(1, START + (10**6 + 3000) * MS)
+    mine.add_columns(scores(1, [0, 10], psd=1.0), of=db.dataset)
+    assert look(watch) == [(1, 0), (1, 10)]

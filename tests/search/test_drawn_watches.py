@@ -148,6 +148,7 @@ class Watcher:
 
     def look(self):
         """Returns whether it was time to compare."""
+        since = self.watch.since
         with warnings.catch_warnings(record=True) as warned:
             warnings.simplefilter("always")
             result = self.watch._look()
@@ -162,7 +163,10 @@ class Watcher:
             assert until <= self.watch.since
             return False
         self.rows += rows_of(result.table)
-        assert result.final_until == result.report["final_until"] == until
+        assert result.report["final_until"] == until
+        # After a trim it stays where it was, or goes back to the trim.
+        assert result.final_until == until or until < result.final_until <= min(since, self.detector.end)
+        expected = self.detector.final_rows(self.search, result.final_until)
         assert sorted(self.rows) == sorted(expected), self.search
         return True
 
