@@ -13,3 +13,12 @@ Sharing the unit even beside a standard column would have refused `energy = char
 **Cost.** pandas keeps `attrs` when a column is converted, so a frame with stale ones is refused until they are mended.
 
 **Tests.** `tests/client/test_metadata_units.py`, and the lists of `test_run_list*.py`.
+
+## More of the same
+
+V11 and V12, from a later tester of the clients. These are now read: `attrs` in Arrow's own form of a frame, a `units` that is no JSON, an HDF5 group's units, `Runs #4100, #4101`, and more titles of bad runs.
+GPS time is taken with or without its leap seconds, and no advice adds an epoch to a step that already adds over a year.
+
+A group's `start_time` is not asked of a column whose values are dates already.
+
+**Left.** Under `run remark`, `4100 - 5000 events` is a range with a remark, since `4100 - 4102 all fine` has the same form.

@@ -25,21 +25,26 @@ _BAD = "(?:bad|excluded?|rejected|vetoed|junk|unusable|failed)"
 # What a list calls itself, and not a sentence that speaks of bad runs.
 _OF_BAD_RUNS = re.compile(
     rf"(?i)\W*(?:(?:{_YEAR}|a|the|all|known|list of|these are|this is) )*"
-    rf"(?:{_BAD}[ _-]?run(?:s?[ _-]?list|s)|(?:run )?black ?list(?:ed runs)?"
+    rf"(?:{_BAD}[ _-]?run(?:s?[ _-]?(?:list|numbers?|ids?)|s)|{_BAD}_run|(?:run )?black ?list(?:ed runs)?"
     r"|runs to (?:be )?(?:skip|exclude|reject|drop|veto|ignore|remove)\w*)"
     r"(?=\W*$|\s*[-,(0-9]| (?:in|of|for|from|at|after|before|since|during|with|without|due)\b)"
 )
-_OF_GOOD_RUNS = re.compile(rf"(?i)good|golden|^\s*#\s*(?:run )?(?!{_YEAR})[0-9]")  # Or one is commented out.
+_OF_GOOD_RUNS = re.compile(
+    rf"(?i)good|golden|^\s*#[\s*-]*(?:run )?(?!{_YEAR})[0-9]"
+)  # Or one is commented out.
 _LEFT_OUT = re.compile(
-    rf"(?i)^\W*(?!{_YEAR})[0-9]|[:=]\s*[0-9]|\b(?:removed|excluded|dropped|skipped|omitted|out|commented)\b"
+    rf"(?i)^\W*(?!{_YEAR})[0-9]|[:=]\s*[0-9]"
+    r"|(?<![,(-])(?<![,-] )\b(?:removed|excluded|dropped|skipped|omitted|out|commented)\b"
 )
-_VERDICT = re.compile(rf"(?i)\W*(?:{_BAD}|not good|do not use|don't use)(?: run)?(?!-\w)\s*(?:$|[-:,;.!(])")
+_VERDICT = re.compile(
+    rf"(?i)\W*(?:{_BAD}|not good|do not use|don't use)(?: run|(?<=bad) \w+)?(?!-\w)\s*(?:$|[-:,;.!(])"
+)
 _ADVICE = "keep just the good runs' numbers, one a line"
 
 
 def entries_of(text: str, path: PathLike) -> list[str]:
     """Its runs and ranges, as text."""
-    lines = [_RUN_SIGN.sub(r"\1 ", line) for line in text.splitlines()]
+    lines = [*map(_without_signs, text.splitlines())]
     _refuse_bad_runs(lines, path)
     lines = _below_headings(lines, path)
     rows = [[*map(without_point, cells)] for line in lines if (cells := _cells(line))]
@@ -66,6 +71,13 @@ def run_spans(entries: Iterable[Any], where: str) -> list[Span]:
     return spans
 
 
+def _without_signs(line: str) -> str:
+    """After `Runs #4100`, a further `#` before a number is no comment either."""
+    if re.match(r"(?i)[^#]*\bruns? ?#[0-9]", line):
+        return re.sub("#(?=[0-9])", " ", line)
+    return _RUN_SIGN.sub(r"\1 ", line)
+
+
 def _cells(line: str) -> list[str]:
     return _CELL.findall(_DASH.sub("-", _COMMENT.sub("", line)))
 
@@ -82,7 +94,8 @@ def _holds_only_runs(text: str) -> bool:
 def _refuse_bad_runs(lines: list[str], path: PathLike) -> None:
     """By its titles and later headings. One that names the bad runs itself only says what is left out."""
     titles = [*takewhile(lambda line: not _holds_only_runs(line) and not _headings(line), lines)]
-    for title in () if any(map(_OF_GOOD_RUNS.search, titles)) else titles:
+    is_good = any(_OF_GOOD_RUNS.search(title) and not _heads_bad_runs(title) for title in titles)
+    for title in () if is_good else titles:
         if _heads_bad_runs(title):
             raise InputError(
                 f"{path} is titled {title.strip()!r}, but a good-run list names the runs to keep: "
@@ -90,7 +103,7 @@ def _refuse_bad_runs(lines: list[str], path: PathLike) -> None:
             )
     heading = ""
     for line in lines[len(titles) :]:
-        if _heads_bad_runs(line) or _VERDICT.fullmatch(line):
+        if _heads_bad_runs(line) or re.fullmatch(rf"(?i)\W*(?:{_BAD}|not good|do not use)\W*", line):
             heading = line
         elif _OF_GOOD_RUNS.search(line) and not _RUN_FIRST.match(line):
             heading = ""

@@ -374,3 +374,34 @@ def test_a_column_that_ends_in_zeros_beside_written_ones_is_only_pointed_out(tmp
     [source] = open_events(write(tmp_path, "events", rows), ReadOptions.of(()))
     assert f"0 from row {20_000 - last:,} on" in source.remark
     assert len(read(write(tmp_path, "sorted", np.sort(rows["to_next"])[::-1]))) == 20_000
+
+
+@pytest.mark.parametrize("key", ["units", "energy_unit"])
+@pytest.mark.parametrize("name", ["energy", "edep"])
+def test_a_groups_unit_holds_for_its_arrays(tmp_path, key, name):
+    with h5py.File(path := write(tmp_path, f"events/{name}", [1.0]), "a") as file:
+        file["events"].attrs[key] = "keV"
+    assert refused_columns(path, steps=f"energy = {name}") == [name]
+    assert len(read(path, f"energy = {name} * 1 keV")) == 1
+
+
+@pytest.mark.parametrize("epoch", ["GPS epoch", "1980-01-06"])
+def test_gps_time_may_leave_out_its_leap_seconds_and_is_not_told_to_add_its_epoch_twice(tmp_path, epoch):
+    path = write(tmp_path, "t", [1], units=f"seconds since {epoch}")
+    for offset in "315964800 s - 16 s", "315964784 s":
+        assert len(read(path, f"time = t * 1 s + {offset}")) == 1
+    with pytest.raises(corrow.InputError, match="add `0 s`") as refusal:
+        read(path, "time = t * 1 s + 315532800 s")
+    assert "--set" not in str(refusal.value)
+
+
+def test_a_speed_is_not_advised_to_multiply_by_its_time(tmp_path):
+    with pytest.raises(corrow.InputError) as refusal:
+        read(write(tmp_path, "a", [1], units="us"), "z = a * 1.6 mm / 1 us")
+    assert "mm * 1 us" not in str(refusal.value)
+
+
+def test_a_groups_start_is_not_asked_of_times_that_are_dates(tmp_path):
+    with h5py.File(path := write(tmp_path, "events/t", [1_767_225_601]), "a") as file:
+        file["events"].attrs["start_time"] = 1_767_225_600
+    assert len(read(path, "time = t * 1 s")) == 1

@@ -60,3 +60,22 @@ def test_a_unit_of_length_holds_for_positions(key):
 )
 def test_a_tables_unit_leaves_other_columns_alone(names, notes, step):
     assert len(read(pa.table({name: [1] for name in names.split()}, metadata=notes), step)) == 1
+
+
+def test_attrs_hold_in_arrows_form_of_a_frame():
+    frame = pd.DataFrame(ROW)
+    frame.attrs["units"] = {"energy": "keV"}
+    with pytest.raises(corrow.InputError, match="keV"):
+        read(pa.Table.from_pandas(frame))
+
+
+@pytest.mark.parametrize("units", ["{'energy': 'keV'}", "ns,keV,mm", "x=mm; energy=keV", "keV (calibrated)"])
+def test_units_need_not_be_json(units):
+    with pytest.raises(corrow.InputError, match="keV"):
+        read(pa.table(ROW, metadata={"units": units}), "energy = energy * 1.02")
+
+
+def test_a_comment_may_part_its_units_by_spaces(tmp_path):
+    (path := tmp_path / "a.csv").write_text("# energy [keV] time [ns]\nenergy,time,x\n2200,1,1\n")
+    with pytest.raises(corrow.InputError, match="keV"):
+        read(path, "energy = energy * 1 GeV")

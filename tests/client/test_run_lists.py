@@ -39,6 +39,7 @@ def runs_in(folder, text):
         "4100\n# bad runs\n# 4101\n4102",
         "4100\n# bad runs: 4101\n4102\n# bad runs",
         "4100\n# bad runs\n# none\n# good runs\n4102",
+        "# Excluded runs:\n#  - 4101 HV trip\n4100\n# bad weather\n4102",
         "4100.0\n4102.0",
         "4.100E+03\n4.102E+03",
         "4.100000000000000000e+03\n4.102000000000000000e+03",
@@ -66,6 +67,11 @@ def test_titles_remarks_and_whole_floats_change_no_run(tmp_path, text):
         ("run,remark\n4100,ok\n4101,BAD: HV trip", "marks its run as bad"),
         ("# good runs\n4100\n\n# bad runs\n4101", "the runs to keep"),
         ("run,remark\n4100,ok\n# BAD:\n4101,no good", "the runs to keep"),
+        ("Bad runs (not good for physics)\n4101", "the runs to keep"),
+        ("# Bad runs, excluded from the analysis\n4101", "the runs to keep"),
+        ("bad_run\n4101", "the runs to keep"),
+        ("Bad run numbers\n4101", "the runs to keep"),
+        ("run,remark\n4100,ok\n4101,bad HV", "marks its run as bad"),
         ("Bad runs (no HV)\n4100", "the runs to keep"),
         ("Bad runs after the repair\n4100", "the runs to keep"),
         ("2001 ok\nrun comment\n4102 ok", "above its heading"),
@@ -90,3 +96,7 @@ def test_a_list_that_may_end_inside_a_number_is_pointed_out(tmp_path):
 
 def test_a_range_beside_a_remark_keeps_its_end(tmp_path):
     assert runs_in(tmp_path, "run remark\n4100 - 4102 all fine\n") == ["4100-4102"]
+
+
+def test_each_run_may_have_a_number_sign(tmp_path):
+    assert runs_in(tmp_path, "Runs #4100, #4101, #4102\n") == [4100, 4101, 4102]

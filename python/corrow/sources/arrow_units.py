@@ -1,5 +1,6 @@
 """Units in the metadata of a Parquet file or an Arrow table. There is no standard, only these habits."""
 
+import ast
 import json
 import re
 from collections.abc import Iterator, Mapping
@@ -9,12 +10,10 @@ from typing import Any
 import pyarrow as pa
 
 from corrow.sources.source import identifier
-from corrow.sources.units import KINDS, measure_of
+from corrow.sources.units import KINDS, OF_A_KIND, measure_of
 
 _KEY = re.compile(r"(?:(.+)[_.:])?units?", re.IGNORECASE)
-_KIND = re.compile(
-    r"(time|energy|length|distance|pos(ition)?|coord(inate)?|spatial|vertex|xyz|)s?", re.IGNORECASE
-)
+_KIND = re.compile(f"{OF_A_KIND}|", re.IGNORECASE)
 _FROM_ASTROPY = re.compile(r"^- \{?name: ([^,\n]+),?\s+unit: ([^,}\n]+)", re.MULTILINE)
 
 
@@ -58,6 +57,8 @@ def notes_of(attrs: Mapping[Any, Any]) -> dict[str, str]:
 
 def _table_notes(schema: pa.Schema) -> dict[str, Any]:
     notes = _notes(schema)
+    with suppress(ValueError, TypeError, KeyError):
+        notes |= json.loads(notes["pandas"])["attributes"]
     with suppress(ValueError, TypeError):
         notes |= json.loads(notes.get("PANDAS_ATTRS", "{}"))
     return notes
@@ -83,7 +84,18 @@ def _of_kinds(schema: pa.Schema) -> dict[str, str]:
 def _parsed(value: Any) -> Any:
     with suppress(ValueError, TypeError):
         return json.loads(value)
+    if not isinstance(value, str):
+        return value
+    with suppress(ValueError, SyntaxError, TypeError):
+        return ast.literal_eval(value) if value.startswith(("{", "[")) else _listed(value)
     return value
+
+
+def _listed(text: str) -> Any:
+    """As `ns,keV` or `energy=keV`."""
+    if named := re.findall(r"(?:^|[,;])\s*([^\W\d]\w*)\s*[=:]\s*([^,;]+)", text):
+        return dict(named)
+    return [each.strip() for each in text.split(",")] if "," in text else text
 
 
 def _of_table(units: Any, names: list[str]) -> dict[str, Any]:

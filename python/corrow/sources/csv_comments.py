@@ -15,6 +15,7 @@ _GLUED = re.compile(r"(?=[kKGT]eV)")  # As in `EdepKeV`.
 # As in `Hall D`. After any other word a capital may be a unit, as in `LENGTH M`.
 _LABEL = re.compile(r"\b((?i:hall|building|lab|room|site|sector|station|crate|rack|setup))[ -][A-Z]\b")
 _FILLER = re.compile(r"(?i)\b(?:the|all|is|are|given|measured|units?(?: of)?)\b *")
+_BREAK = re.compile(r"[#,;]|(?<=\])\s+(?=\w+ ?\[)")
 _GROUPS = {"energies": "energy", "times": "time"}
 _GROUPS |= dict.fromkeys(["lengths", "position", "positions", "coordinates"], "x y z")
 # Those that an expression lacks.
@@ -28,9 +29,7 @@ _OTHERS = {
 
 def _statements(comment: str) -> Iterator[tuple[list[str], str]]:
     """The columns and the unit of each clause that says just that, or of each in a list of units."""
-    clauses = [
-        clause for each in re.split("[#,;]", comment) if (clause := _FILLER.sub("", each).strip(' .:"'))
-    ]
+    clauses = [clause for each in _BREAK.split(comment) if (clause := _FILLER.sub("", each).strip(' .:"'))]
     units = [known_unit(clause.removeprefix("in ").strip("[]()")) or "" for clause in clauses]
     for unit in units if all(units) and len({*map(kind_of, units)}) == len({*units}) else ():
         yield [name for name, kind in KINDS.items() if kind == kind_of(unit)], unit

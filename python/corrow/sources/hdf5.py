@@ -15,7 +15,7 @@ from corrow.sources.faults import reading_column, try_each
 from corrow.sources.hdf5_file import Node, open_root_group, texts_in
 from corrow.sources.hdf5_tails import doubt_of_end, is_blank
 from corrow.sources.source import ReadOptions, Source, choose_parts, identifier, rows_per_batch, schema_of
-from corrow.sources.units import Stated
+from corrow.sources.units import KINDS, OF_A_KIND, Stated, measure_of
 
 _MOST_RAGGED_ROWS = 1024  # The first row says little about the size of the others.
 # Attributes for what times count from. NeXus has `offset` and `start`.
@@ -184,6 +184,7 @@ class _Table:
         shared = table.texts("units?", name)
         if not units and len(shared) == len(table.members):
             units = [shared[place]]
+        shared = shared or _units_of_kinds(table, table.members, name)
         return _stated(units or shared, origin, self._start(name), is_own=len(units) == 1)
 
 
@@ -192,12 +193,14 @@ class _Group:
 
     def __init__(self, root: Node, where: str, options: ReadOptions) -> None:
         group = _find(root, where)
+        self._group = group
         self._dataset = cache(lambda name: _find(group, name))
         contents = {
             name: node
             for name, node in _walk(group, "", [])
             if node is None or node.rows is not None or hdf5_pandas.is_frame(node)
         }
+        self._all = list(contents)
         self._timed, self._fill_is_meant = options.time_inputs(), _fill_is_meant(options)
         self.names = options.choose(contents, {name: _above(name) for name in contents})
         self._start: Callable[[str], str] = lambda name: _start_at(root, _joined(where, name), name)
@@ -227,7 +230,19 @@ class _Group:
         viewed = (text for key in ("offset", "start") for text in texts_in(node.of_values(key), name))
         is_timed = any(f"{each}_".startswith(f"{identifier(name)}_") for each in self._timed)
         origin = (node.texts(_ORIGIN, name) or [*viewed]) if is_timed else []
-        return _stated(units, origin, self._start(name) if is_timed else "", is_own=len(set(units)) == 1)
+        units = units or self._group.texts(rf"{re.escape(name)}_units?", name)
+        shared = _units_of_kinds(self._group, self._all, name)
+        return _stated(
+            units or shared, origin, self._start(name) if is_timed else "", is_own=len(set(units)) == 1
+        )
+
+
+def _units_of_kinds(holder: Node, names: list[str], name: str) -> list[str]:
+    """Those of a `units` or `length_unit` that may be this column's, as no other standard one is meant."""
+    columns = "|".join(each for each in names if re.fullmatch(OF_A_KIND, each, re.IGNORECASE))
+    units = holder.all_texts(rf"(?!(?:{columns})_)(?:{OF_A_KIND}_)?units?", name)
+    others = {KINDS.get(each) for each in names} - {KINDS.get(name)}
+    return [unit for unit in units if (measure := measure_of(unit)) and measure[0] not in others]
 
 
 def _fill_is_meant(options: ReadOptions) -> set[str]:

@@ -71,6 +71,11 @@ class Node:
         name = next((name for name in self._node.attrs if re.fullmatch(pattern, name, re.I)), None)
         return texts_in(self._node.attrs[name], member) if name else []
 
+    def all_texts(self, pattern: str, member: str) -> list[str]:
+        """The same, of every such attribute."""
+        names = (name for name in self._node.attrs if re.fullmatch(pattern, name, re.I))
+        return [text for name in names for text in texts_in(self._node.attrs[name], member)]
+
     def of_values(self, name: str) -> Any:
         """An attribute that says what the values mean. A view that has none goes by its sources'."""
         if (own := self.attribute(name)) is not None:

@@ -71,7 +71,7 @@ def _typical(source: Source, options: ReadOptions) -> dict[str, float]:
     ]
     typical = {}
     with suppress(InputError, OSError, ValueError, StopIteration):  # Its load says what is wrong with it.
-        batch = next(source.batches() if len(names) > 1 else iter(()))
+        batch = next(source.batches() if names else iter(()))
         for name in names:
             sizes = np.abs(batch[name].cast(pa.float64(), safe=False).to_numpy(zero_copy_only=False))
             if len(sizes := sizes[np.isfinite(sizes) & (sizes > 0)]):

@@ -79,6 +79,8 @@ def _with_unit(inputs: Sequence[Input], steps: Assignments, fault: Fault) -> Ite
         yield [*steps, (fault.target, f"{fault.column} * {quantity}")]
     for at, found, factor in _numbers(steps):
         divides = found.string[: found.start()].rstrip().endswith("/")
+        if divides and factor.power > 0 and KINDS.get(fault.target) != kind:  # As in a speed.
+            continue
         size = (factor.number * factor.unit) ** (-1 if divides and factor.number else 1)
         is_tick = kind == "time" and bool(factor.kind)
         if factor.kind in (kind, "") and (is_tick or (size in sizes_of(kind) and (factor.kind or size != 1))):
@@ -119,7 +121,7 @@ def _with_origin(inputs: Sequence[Input], steps: Assignments, fault: Fault) -> l
         return {sum(origins.offsets(terms), Fraction(0)) for terms in sums}
 
     def is_dated(tried: Assignments) -> bool:
-        return any(map(origins.is_date, added(tried)))
+        return any(map(origins.is_origin, added(tried)))
 
     if len(added(steps)) > 1:  # The difference may stand for that of the origins, or come on top of it.
         return []

@@ -22,7 +22,8 @@ _LOOSE_DATES = (
 _ZONE = r" *(?:Z|UTC|GMT)? *(?:([-+])(\d\d?):?(\d\d)?)?"
 # In Unix seconds, those of NTP, LabVIEW, EPICS and ROOT, and that of GPS, with or without its leap seconds.
 _EPOCHS = [*map(Fraction, (-2208988800, -2082844800, 631152000, 788918400))]
-_EPOCHS += [Fraction(315964800 - leaps) for leaps in (0, *range(13, 19))]
+_GPS_EPOCHS = [315964800 - leaps for leaps in (0, *range(13, 19))]
+_EPOCHS += map(Fraction, _GPS_EPOCHS)
 _JULIAN_1970 = (Fraction(40587), Fraction("2440587.5"))  # As an MJD and a JD.
 _UNIX_DATES = (10**18, 2**63)  # From 2001 on. A number lies between these in at most one unit.
 
@@ -31,6 +32,8 @@ def date_of(origin: str) -> int | None:
     """In nanoseconds. None if it is neither a date nor Unix time."""
     if _EPOCH.fullmatch(origin):
         return 0
+    if re.fullmatch("(?i)(the )?gps( epoch| time)?", origin):
+        return int(_GPS_EPOCHS[0] * times.SECOND)
     if found := next(filter(None, (re.fullmatch(form + _ZONE, origin) for form in _LOOSE_DATES)), None):
         *fields, fraction, sign, hours, minutes = found.groups("")
         origin = "{}-{:0>2}-{:0>2}T{:0>2}:{:0>2}:{:0>2}".format(*fields)
@@ -43,6 +46,11 @@ def date_of(origin: str) -> int | None:
 
 def is_date(nanos: Fraction | int) -> bool:
     return _UNIX_DATES[0] <= nanos < _UNIX_DATES[1]
+
+
+def is_origin(offset: Fraction | int) -> bool:
+    """Whether it is too large to be a correction."""
+    return abs(Fraction(offset)) > 366 * 86400 * 10**9
 
 
 def as_quantity(origin: str) -> str:
@@ -71,11 +79,13 @@ def is_added(origin: str, terms: Sum) -> bool:
     added = {round(each) for each in (Fraction(0), *offsets(terms), *accumulate(offsets(terms)))}
     if any(abs(each - date) <= slack for date, slack in _from_other_epochs(origin) for each in added):
         return True
-    if (nanos := date_of(origin)) is not None:
+    if (nanos := date_of(origin)) == _GPS_EPOCHS[0] * times.SECOND:
+        return any(epoch * times.SECOND in added for epoch in _GPS_EPOCHS)
+    if nanos is not None:
         return nanos in added
     if numbers := _in_each_unit(origin):
         return any(round(each) in added - {0} for each in numbers)
-    return any(map(is_date, added))
+    return any(map(is_origin, added))
 
 
 def _from_other_epochs(origin: str) -> Iterator[tuple[Fraction, Fraction]]:

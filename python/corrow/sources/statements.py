@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from fractions import Fraction
 from typing import Literal, NamedTuple
 
 from corrow.sources import origins
@@ -66,6 +67,9 @@ def _verdicts(
             if name in wrong or (kind and (stated.unit or stated.shared_of(kind))):
                 yield name, "unit" if stated.unit or stated.shared else "mention", name in wrong, said, own
             counts = kind == "time" and (target in dict(steps) or not stated.origin_is_inherited)
+            if stated.origin_is_inherited and not origins.is_origin(sum(origins.offsets(terms))):
+                size = Fraction(each.typical.get(name, 0))  # The start of a run says nothing against dates.
+                counts &= not any(origins.is_date(term.scale * size) for term in own)
             if stated.origin and counts and not origins.is_waived(terms, of_any_file):
                 date, is_added = origins.date_of(stated.origin), origins.is_added(stated.origin, terms)
                 offset = sum(origins.offsets(terms))

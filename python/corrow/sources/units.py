@@ -20,6 +20,8 @@ _WORDS = {"pico": "p", "nano": "n", "micro": "u", "milli": "m", "centi": "c", "k
 _WORDS |= {"met(er|re)s?$": "m", "sec(ond)?s?$": "s", "minutes?$": "min", "hours?$": "h", "days?$": "d"}
 _WORDS |= {"^mega": "m", "^giga": "g", "^tera": "t", "electronvolts?$": "ev"}
 KINDS = {"time": "time", "saved_time": "time", "energy": "energy", **dict.fromkeys("xyz", "length")}
+# As in a table's `length_unit`.
+OF_A_KIND = "(?:time|energy|length|distance|pos(?:ition)?|coord(?:inate)?|spatial|vertex|xyz)s?"
 NUMBER = r"(?:[0-9][0-9_]*\.?[0-9_]*|\.[0-9]+)(?:[eE][-+]?[0-9]+)?+"
 _RATES = {"Hz": "s", "kHz": "ms", "MHz": "us", "GHz": "ns"}
 # Those that an expression lacks.
@@ -121,6 +123,7 @@ def stated_by(heading: str) -> Stated:
 
 
 def _parted(stated: str) -> tuple[str, str | None]:
+    stated = re.sub(r"(?<=\w) \([a-z ]+\)$", "", stated)  # A remark.
     stated = re.sub(r"(?i)(?<=eV)_?(ee|nr|/c(\^?2)?)$", "", stated.strip("[]() "))
     stated = next((size for name, size in _OTHERS.items() if re.fullmatch(name, stated, re.I)), stated)
     found = re.fullmatch(r"([0-9]*\.?[0-9]+(?:[eE][-+]?[0-9]{1,2})?)[ *]*(\D+)", stated)
