@@ -12,6 +12,7 @@
 #include "live_time/outputs.h"
 #include "live_time/questions.h"
 #include "live_time/run_ends.h"
+#include "live_time/uneven_pairs.h"
 #include "search/spec/names.h"
 #include "search/spec/probe_dt.h"
 #include "search/spec/scope.h"
@@ -143,6 +144,9 @@ class Inquiry {
     for (size_t place = 0; place < searches.size(); ++place)
       in_place(place, [&] { judge_counts(searches[place]); });
     live_times_.ask_all(kMostSweptSearches, whole_);
+    live_times_.for_each(kPlacesKey, [&](const Json& request, Json& report) {
+      mend_for_uneven_pairs(request, *timeline_, report, ask_);
+    });
     Json unused = whole_;
     members_.ask_all(kMostSweptSearches, unused);
     accidentals_.ask_all(by_.is_null() ? kMostSweptSearches : 1, unused);

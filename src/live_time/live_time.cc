@@ -18,6 +18,7 @@
 #include "live_time/place_check.h"
 #include "live_time/probes.h"
 #include "live_time/recorded_check.h"
+#include "live_time/uneven_pairs.h"
 #include "search/exact/event_checks.h"
 #include "search/exact/prompt_rows.h"
 #include "search/spec/cut_parts.h"
@@ -43,6 +44,8 @@ enum Sum : uint8_t { kExactlyLive, kProbesTried, kProbesVetoed, kSums };
 constexpr uint64_t kFirstFarKey = 2 * kFirstOutputKey;
 constexpr uint64_t kFirstInnerKey = 4 * kFirstOutputKey;
 constexpr uint64_t kFirstDoubtKey = 8 * kFirstOutputKey;
+// And those of the first trial's probes in each cell of the volume: the tried, and then the vetoed.
+constexpr uint64_t kFirstPlaceKey = 9 * kFirstOutputKey;
 
 // By this share the live times of the least and the greatest `dt` may differ. Pairs that are spread evenly
 // between them then have their rate within half of it.
@@ -121,6 +124,7 @@ class LiveTime : public Output {
       const expr::Expression of_cuts = volume_of_cuts(plan.request, Changes(plan, cells_.times()));
       volume_.emplace(expr::Expression::all_of({plan.request.probes.volume, of_cuts}));
       place_check_.emplace(plan, of_cuts, *volume_, cells_);
+      maps_places_ = plan.request.probes.volume.passes_everything();
     }
   }
 
@@ -170,6 +174,7 @@ class LiveTime : public Output {
       require_alike(figures, trial, figures_of(trial, total));
     require_slight_doubts(total);
     report["live_time"] = cells_.report(figures);
+    if (maps_places_) report_places(total, report[kPlacesKey]);
   }
 
  private:
@@ -181,6 +186,19 @@ class LiveTime : public Output {
   };
 
   bool needs_events() const { return !plan_.vetoes.empty(); }
+
+  void report_places(const Tally& total, Json& places) const {
+    for (const auto [low, high] : volume_.value().box()) places["box"].push_back({low, high});
+    for (uint64_t key = kFirstPlaceKey; key < kFirstPlaceKey + ProbeVolume::kCells; ++key) {
+      places["tried"].push_back(total.at(key));
+      places["passed"].push_back(total.at(key) - total.at(key + ProbeVolume::kCells));
+    }
+    std::vector<double> sums(1);
+    for (const Cell& cell : cells_.all())
+      sums.push_back(sums.back() + static_cast<double>(total.at(trials_.front().key(cell, kExactlyLive))));
+    for (size_t row = 0; row < cells_.rows(); ++row)
+      places["before"].push_back(sums[cells_.cells_of(row).second] - sums[cells_.cells_of(row).first]);
+  }
 
   void plan_trials() {
     TimeSet allowed = recorded_time(*plan_.timeline);
@@ -554,6 +572,20 @@ class LiveTime : public Output {
       for (size_t variant = 0; variant < variants_; ++variant)
         page.count(key_for(variant, key), sets.count(1 + variant, first, end));
     }
+    if (maps_places_ && &trial == &trials_.front()) count_places(points, sets, page);
+  }
+
+  void count_places(std::span<const ProbeVolume::Point> points, const RowSets& vetoed, Page& page) const {
+    auto count = [&](uint64_t first_key, const Indices& probes) {
+      std::array<int64_t, ProbeVolume::kCells> counts{};
+      for (const uint32_t probe : probes) ++counts[volume_.value().cell_of(points[probe])];
+      for (const auto [cell, own] : std::views::enumerate(counts))
+        if (own > 0) page.count(first_key + cell, own);
+    };
+    count(kFirstPlaceKey, all_below(points.size()));
+    count(kFirstPlaceKey + ProbeVolume::kCells, vetoed.rows(0));
+    for (size_t variant = 0; variant < variants_; ++variant)
+      count(key_for(variant, kFirstPlaceKey + ProbeVolume::kCells), vetoed.rows(1 + variant));
   }
 
   const Plan& plan_;
@@ -569,6 +601,7 @@ class LiveTime : public Output {
   std::vector<const VetoPlan*> probed_needs_;  // Each comes with a veto in `probed_`.
   std::optional<ProbeVolume> volume_;
   std::optional<PlaceCheck> place_check_;
+  bool maps_places_ = false;
 };
 
 }  // namespace

@@ -27,16 +27,9 @@ bool is_edge_of_a_table(const Expression& test) {
 
 // Vetoes around both members cost such pairs two places, and a probe only one. Shifts part those in time.
 void refuse_members_apart(const Expression& clause, const SearchSpec& search) {
-  auto is_watched = [&](expr::Subject member) {
-    return std::ranges::any_of(search.vetoes, [&](const LookSpec& veto) {
-      return std::ranges::any_of(veto.where.inputs(), [&](const Input& input) {
-        return is_position(input) && (input.subject == member || input.subject == expr::Subject::kMember);
-      });
-    });
-  };
-  if (!search.shifts && is_watched(expr::Subject::kPrompt) && is_watched(expr::Subject::kDelayed) &&
-      expr::can_pass(clause) && !expr::can_pass(at_one_point(clause)) &&
-      !expr::can_pass(at_one_point(clause, kHairsBreadth)))
+  if (!search.shifts && vetoes_read_place_of(search, expr::Subject::kPrompt) &&
+      vetoes_read_place_of(search, expr::Subject::kDelayed) && expr::can_pass(clause) &&
+      !expr::can_pass(at_one_point(clause)) && !expr::can_pass(at_one_point(clause, kHairsBreadth)))
     tests_in(clause).front().root().span.refuse(
         "live time: this keeps the members apart, and vetoes look around both, but a probe has both at one "
         "point. Veto around one member only, or take accidentals from `shifts`.");
@@ -128,12 +121,17 @@ bool is_corrected_by_place(const Expression& test) {
   }));
 }
 
-bool needs_volume(const SearchSpec& search) {
-  return std::ranges::any_of(search.vetoes, [](const LookSpec& veto) {
-    return std::ranges::any_of(veto.where.inputs(), [](const Input& input) {
-      return input.subject != expr::Subject::kEvent && is_position(input);
+bool vetoes_read_place_of(const SearchSpec& search, expr::Subject member) {
+  return std::ranges::any_of(search.vetoes, [&](const LookSpec& veto) {
+    return std::ranges::any_of(veto.where.inputs(), [&](const Input& input) {
+      return is_position(input) && (input.subject == member || input.subject == expr::Subject::kMember);
     });
   });
+}
+
+bool needs_volume(const SearchSpec& search) {
+  return vetoes_read_place_of(search, expr::Subject::kPrompt) ||
+         vetoes_read_place_of(search, expr::Subject::kDelayed);
 }
 
 Expression volume_of_cuts(const SearchRequest& request, const Changes& changes) {
@@ -195,10 +193,10 @@ std::vector<ProbeVolume::Point> ProbeVolume::draw(std::span<const uint64_t> seed
   return points;
 }
 
-size_t ProbeVolume::cell_of(const Point& point) const {
+size_t ProbeVolume::cell_in(const std::array<expr::Range, 3>& box, const Point& point) {
   size_t cell = 0;
   for (size_t axis = 0; axis < point.size(); ++axis) {
-    const double along = (point[axis] - box_[axis].low) / (box_[axis].high - box_[axis].low) * kCellsAcross;
+    const double along = (point[axis] - box[axis].low) / (box[axis].high - box[axis].low) * kCellsAcross;
     cell = cell * kCellsAcross +
            (along > 0 ? static_cast<size_t>(std::min<double>(along, kCellsAcross - 1)) : 0);
   }

@@ -15,6 +15,7 @@ expr::Expression volume_of_cuts(const SearchRequest& request, const Changes& cha
 
 // Whether a veto depends on where a pair lies.
 bool needs_volume(const SearchSpec& search);
+bool vetoes_read_place_of(const SearchSpec& search, expr::Subject member);
 bool is_about_position(const expr::Expression& cut);
 // Whether the place only corrects what the test is about: an energy, or another column by a table.
 bool is_corrected_by_place(const expr::Expression& test);
@@ -35,7 +36,8 @@ class ProbeVolume {
   std::vector<uint8_t> inside(std::span<const Point> points) const;
   const std::array<expr::Range, 3>& box() const { return box_; }
   // Which part of a grid over the volume holds a point of it.
-  size_t cell_of(const Point& point) const;
+  size_t cell_of(const Point& point) const { return cell_in(box_, point); }
+  static size_t cell_in(const std::array<expr::Range, 3>& box, const Point& point);
 
  private:
   Point in_box(uint64_t seed) const;

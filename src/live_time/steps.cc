@@ -8,6 +8,7 @@
 #include "live_time/outputs.h"
 #include "live_time/parts.h"
 #include "live_time/silent_clauses.h"
+#include "live_time/uneven_pairs.h"
 #include "search/outputs/why.h"
 
 namespace corrow {
@@ -36,6 +37,7 @@ Search plan_search(const Json& request, const std::shared_ptr<const Timeline>& t
   if (request.value("output", "") == "why") return why_search(request, timeline);
   // These steps name cuts by their places in lists that each node makes, and the releases' lists differ.
   if (request.value("output", "") == "live_time") RevisedRules::note();
+  if (request.contains(kPlacesKey)) return weighed_pairs_search(request, timeline);
   if (const auto step = request.find(kCalibrationKey); step != request.end())
     return {calibration_request(Plan(request, timeline), step->at(0), step->at(1)), timeline, any_output};
   if (!request.contains(kCensusKey)) return {request, timeline, any_output};

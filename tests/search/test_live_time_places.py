@@ -152,12 +152,52 @@ def test_a_cut_that_stands_for_a_place_in_one_run_of_many_is_noticed(db, run):
         db.load(events).live_time(prompt="r < 5 m and side > 0", vetoes=[NEAR])
 
 
-@pytest.mark.xfail(reason="see journal/bug-thinned-place.md", strict=True, raises=AssertionError)
-@pytest.mark.parametrize("cut", ["depth > 1 m", "kept"])
-def test_a_cut_that_thins_out_one_place_gives_the_true_rate(db, cut):
+@pytest.fixture(scope="module")
+def thinned(cluster):
     events = drawn()
     events |= {"depth": abs(events["z"] - 1250), "kept": (events["z"] < 0) | (events["event"] % 10 == 0)}
-    assert_true_rate(db.load(events), {"prompt": f"{SINGLES} and {cut}"})
+    events["hole"] = np.linalg.norm([events["x"], events["y"], events["z"] - 1250], axis=0) < 1500
+    events["late"] = 1.0 * (events["kept"] | (events["run"] < 5))
+    events["slope"] = np.random.default_rng(0).uniform(-6000, 6000, len(events["z"])) + events["z"]
+    return cluster.connect("thinned-places").load(events)
+
+
+@pytest.mark.parametrize("cut", ["depth > 1 m", "kept", "late > 0", "slope > 0"])
+@pytest.mark.parametrize("search", [{}, PAIRED | {"where": "distance < 1 mm"}])
+def test_a_cut_that_thins_out_one_place_gives_the_true_rate(thinned, cut, search):
+    search = search | {"prompt": f"{SINGLES} and {cut}"}
+    rates, truth = thinned.rates(**search, vetoes=[NEAR]), thinned.rates(**search)["rate"].to_numpy()
+    assert rates["rate"].to_numpy() == pytest.approx(truth, rel=0.06)
+    assert np.mean(rates["rate"]) == pytest.approx(truth.mean(), rel=0.03)
+    assert thinned.live_time(**search, vetoes=[NEAR])["live"] == rates["live"]
+
+
+@pytest.mark.xfail(reason="see journal/bug-thinned-place.md", strict=True, raises=AssertionError)
+def test_a_small_hole_where_next_to_no_pair_is_live_biases_no_rate(thinned):
+    search = {"prompt": f"{SINGLES} and not hole"}
+    rates = thinned.rates(**search, vetoes=[NEAR])
+    assert np.mean(rates["rate"]) == pytest.approx(thinned.count(**search) / SECONDS, rel=0.015)
+
+
+def test_a_sweep_and_intervals_follow_a_thinned_place(thinned):
+    search = {"prompt": f"{SINGLES} and kept"}
+    searches = [search | {"vetoes": [NEAR | {"where": f"distance(prompt) < {far} m"}]} for far in (2, 3)]
+    for own, rows in zip(searches, thinned.sweep(searches, output="rates", per="2 min"), strict=True):
+        assert rows["rate"].to_numpy() == pytest.approx(thinned.count(**search) / SECONDS, rel=0.06)
+        assert rows == thinned.rates(**own, per="2 min")
+
+
+def test_a_cut_that_leaves_the_pairs_as_even_as_they_were_costs_no_time(db):
+    events = drawn()
+    extra = (events["kind"] == 1) & (events["z"] > 0)
+    events |= {"wall": 1.0 * extra, "psd": np.random.default_rng(0).random(len(extra))}
+    events["energy"] = np.where((events["kind"] == 0) | extra, 4.0, 9.0)
+    snapshot = db.load(events)
+    plain, *others = (
+        snapshot.live_time(prompt=f"r < 5 m and energy < 5 and {cut}", vetoes=[NEAR])["live"]
+        for cut in ("true", "wall < 0.5", "psd < 0.5")
+    )
+    assert others == [plain, plain]
 
 
 def test_many_intervals_add_up_to_the_whole(snapshot):
