@@ -143,3 +143,11 @@ def test_late_pairs_come_after_a_trim(db, mine, trims):
         db.trim(1, START + (10**6 + 3000) * MS)
     mine.add_columns(scores(1, [0, 10], psd=1.0), of=db.dataset)
     assert look(watch) == [(1, 0), (1, 10)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing holds what the earlier watch gave")
+def test_a_watch_that_resumes_after_an_expiry_repeats_no_pair(db, mine, watch):
+    mine.add_columns(scores(3, [20], psd=1.0), of=db.load(events(4, 30)))
+    mine.expire("0 s", yes=True)
+    search = PAIRS | {"prompt": "energy > 3 and psd > 0.5", "friends": [mine.dataset]}
+    assert look(db.watch(watch.since, **search)) == [(3, 20)]
