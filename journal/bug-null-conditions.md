@@ -17,6 +17,7 @@ The interval rules and the narrowing have the new comparison. No switch over ope
 | A null has no bits | `(mu_flags & 1) == 0` would pass, against the documented rule for NaN |
 
 As a condition `a | b` is `a or b`. Otherwise a null integer on one side would have dropped what the other keeps, which 0.7.0 got right by luck.
+A test of this fix found that `where(c, bits | flags, b)` still dropped it. The rule now follows a condition into the sides of `where()`, and the reference has it too: see `test_a_null_hides_no_bits_beside_it`.
 
 **Two releases at one level.** A search spread over nodes of 0.7.0 and 0.8.0 would add up two rules. Planning now notes each use of a revised rule (`RevisedRules`).
 The calls of such a search name a level that 0.7.0 refuses, and a new node refuses it from an old gateway. The slices go to other holders or stay at the gateway.

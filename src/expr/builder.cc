@@ -29,6 +29,16 @@ bool is_either(const Node& node) {
          std::ranges::none_of(node.operands, [](const NodePtr& side) { return side->op == Op::kNumber; });
 }
 
+// The same holds where `where()` passes it on.
+bool chooses_either(const Node& node) {
+  return is_either(node) ||
+         (node.op == Op::kWhere && (chooses_either(*node.operands[1]) || chooses_either(*node.operands[2])));
+}
+
+bool is_same_input(const Node& one, const Node& other) {
+  return one.op == Op::kInput && other.op == Op::kInput && one.input == other.input;
+}
+
 std::optional<Number> radix_number(std::string_view digits) {
   Wide value = 0;
   int base = digits[1] == 'x' || digits[1] == 'X' ? 16 : 2;
@@ -106,6 +116,12 @@ NodePtr Builder::condition(NodePtr node) const {
         std::format("{} is a constant, so it is always true or always false. Compare a column with it.",
                     quote(span.text())));
   if (is_either(*node)) return apply(Op::kOr, node->operands, span);
+  if (chooses_either(*node)) {
+    std::vector<NodePtr> operands = node->operands;
+    for (NodePtr& side : std::span(operands).subspan(1))
+      if (chooses_either(*side)) side = condition(side);
+    node = apply(Op::kWhere, std::move(operands), span);
+  }
   auto zero = std::make_shared<Node>(Node{.op = Op::kNumber, .number = Number::of(Wide{0}), .span = span});
   auto test = std::make_shared<Node>(*apply(Op::kLessOrGreater, {std::move(node), zero}, span));
   test->implicit = true;
@@ -113,6 +129,11 @@ NodePtr Builder::condition(NodePtr node) const {
 }
 
 NodePtr Builder::apply(Op op, std::vector<NodePtr> operands, Span span) const {
+  // In a step there is no other event to name, so `a != a` is a test for null, whatever the type.
+  if (loading_ && (op == Op::kEqual || op == Op::kNotEqual) && is_same_input(*operands[0], *operands[1])) {
+    const NodePtr is_null = apply(Op::kIsNan, {operands[0]}, span);
+    return op == Op::kEqual ? apply(Op::kNot, {is_null}, span) : is_null;
+  }
   auto node = std::make_shared<Node>(Node{.op = logical_form(op, operands), .span = std::move(span)});
   bool logical = node->op == Op::kAnd || node->op == Op::kOr || node->op == Op::kNot;
   node->operands = std::move(operands);

@@ -2,16 +2,45 @@
 
 #include <algorithm>
 #include <cmath>
+#include <format>
 #include <numeric>
+#include <ranges>
 
 #include "expr/derive.h"
 #include "expr/program.h"
+#include "expr/suggest.h"
 
 namespace corrow::expr {
 namespace {
 
+std::vector<Values> values_for(const Program& program, const Table& inputs) {
+  std::vector<Values> values;
+  for (const Input& input : program.inputs()) {
+    const Column& column = *inputs.find(input.name);
+    values.push_back({.data = column.data.data()});
+    if (!column.valid.empty()) values.back().valid = reinterpret_cast<const uint8_t*>(column.valid.data());
+  }
+  return values;
+}
+
+// Throws kInput if the result of a row with a null is the conversion's integer, rounded.
+void refuse_lost_digits(const Conversion& conversion, const Layout& layout, const Table& inputs,
+                        std::span<const double> results, const std::vector<bool>& has_null) {
+  const Program program(conversion.integer, layout);
+  std::vector<Wide> integers(inputs.rows);
+  program.evaluate(values_for(program, inputs), integers);
+  for (const auto [integer, result, counts] : std::views::zip(integers, results, has_null)) {
+    if (counts && std::abs(result) < 0x1p64 && static_cast<double>(integer) == result &&
+        static_cast<Wide>(result) != integer)
+      conversion.whole.refuse(
+          std::format("{} is {}, which a float would round to {:.0f}. Keep to integers, or first subtract an "
+                      "offset from it.",
+                      quote(conversion.integer.text()), integer, result));
+  }
+}
+
 // What a cut makes of `value`, which reads only `inputs`. NaN counts as null.
-Column as_in_a_cut(const Expression& value, const Table& inputs) {
+Column as_in_a_cut(const Expression& value, const Table& inputs, const std::vector<bool>& has_null) {
   const Schema schema = inputs.schema();
   std::set<std::string, std::less<>> nullable;
   for (const Column& column : inputs.columns)
@@ -19,15 +48,12 @@ Column as_in_a_cut(const Expression& value, const Table& inputs) {
   Layout layout = Layout::of(schema, "the file");
   layout.nullable = &nullable;
   const Program program(value, layout);
-  std::vector<Values> values;
-  for (const Input& input : program.inputs()) {
-    const Column& column = *inputs.find(input.name);
-    values.push_back({.data = column.data.data()});
-    if (!column.valid.empty()) values.back().valid = reinterpret_cast<const uint8_t*>(column.valid.data());
-  }
+  const std::vector<Values> values = values_for(program, inputs);
   Column result = program.evaluate(values, inputs.rows);
   std::vector<double> reals(inputs.rows);
   program.evaluate(values, reals);
+  for (const Conversion& each : program.conversions())
+    refuse_lost_digits(each, layout, inputs, reals, has_null);
   result.valid.resize(inputs.rows);
   std::ranges::transform(reals, result.valid.begin(), [](double real) { return !std::isnan(real); });
   return result;
@@ -72,7 +98,7 @@ Column Derivation::compute_around_nulls(Step& step, const Table& batch, Unrounde
   }
   if (!std::ranges::contains(has_null, true)) return compute(step, batch, unrounded);
 
-  const Column loose = as_in_a_cut(step.value, inputs);
+  const Column loose = as_in_a_cut(step.value, inputs, has_null);
   const size_t whole = std::ranges::find(has_null, false) - has_null.begin();
   if (whole == batch.rows) inputs = inputs.slice(0, 0);
   for (size_t row = 0; row < inputs.rows; ++row) {

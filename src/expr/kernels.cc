@@ -268,14 +268,8 @@ Kernel operator_kernel(Op op, T) {
     case kBitOr: return each_row<T, 2>([](T a, T b) { return a | b; });
     case kShiftLeft: return each_row<T, 2>([](T a, T b) { return U(b) < kBits ? T(U(a) << b) : 0; });
     case kShiftRight: return each_row<T, 2>([](T a, T b) { return U(b) < kBits ? a >> b : a >> (kBits - 1) >> 1; });
-    case kNumber: case kInput: case kAnd: case kOr: case kNot: case kLess: case kLessEqual: case kEqual:
-    case kNotEqual: case kLessOrGreater: case kDivide: case kPower: case kNegate: case kBitNot: case kSqrt:
-    case kAbs: case kIsNan: case kInt: case kFloor: case kExp: case kLog: case kLog10: case kSin: case kCos:
-    case kAsin: case kAcos: case kAtan: case kTanh: case kAtan2: case kWhere: case kLineDistance:
-    case kLookup: case kBracketed:
-      break;
+    default: return comparison_kernel<T>(op);  // Which lists every operation.
   }
-  return comparison_kernel<T>(op);
 }
 // clang-format on
 

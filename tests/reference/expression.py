@@ -102,9 +102,17 @@ def _call(name, arguments):
         return values if values.dtype == object else np.floor(values)
     if name == "int":  # As floats, which can be null.
         return np.where(abs(real(*arguments)) < 2**63, np.trunc(real(*arguments)), np.nan)
-    if name == "where":
-        return np.where(_truth(arguments[0]), *_alike(*arguments[1:]))
     return reduce({"min": np.minimum, "max": np.maximum}[name], _alike(*arguments))
+
+
+def _holds(node, scope):
+    """As a condition `a | b` is `a or b`, also where `where` passes it on."""
+    match node:
+        case ast.BinOp(left, ast.BitOr(), right):
+            return _holds(left, scope) | _holds(right, scope)
+        case ast.Call(ast.Name("where"), arguments):
+            return np.where(*(_holds(each, scope) for each in arguments))
+    return _truth(_value(node, scope))
 
 
 def _value(node, scope):
@@ -119,10 +127,12 @@ def _value(node, scope):
             return scope.member(member).name(name)
         case ast.Call(ast.Name("distance" | "dt" | "line_distance" as name), [ast.Name(member), *rest]):
             return getattr(scope, name)(scope.member(member), *(real(_value(each, scope)) for each in rest))
+        case ast.Call(ast.Name("where"), [test, *sides]):
+            return np.where(_holds(test, scope), *_alike(*(_value(each, scope) for each in sides)))
         case ast.Call(ast.Name(name), arguments):
             return _call(name, [_value(each, scope) for each in arguments])
         case ast.UnaryOp(ast.Not(), operand):
-            return ~_truth(_value(operand, scope))
+            return ~_holds(operand, scope)
         case ast.UnaryOp(ast.USub(), operand):
             return -exact(_value(operand, scope))
         case ast.UnaryOp(ast.Invert(), operand):
@@ -133,7 +143,7 @@ def _value(node, scope):
             return _binary(type(op), _value(left, scope), _value(right, scope))
         case ast.BoolOp(op, operands):
             join = operator.and_ if isinstance(op, ast.And) else operator.or_
-            return reduce(join, (_truth(_value(each, scope)) for each in operands))
+            return reduce(join, (_holds(each, scope) for each in operands))
         case ast.Compare(first, [ast.In() | ast.NotIn() as op], [ast.Tuple(items) | ast.List(items)]):
             tests = (_compare(ast.Eq, _value(first, scope), _value(item, scope)) for item in items)
             return reduce(np.logical_or, tests, np.array([False])).astype(bool) ^ isinstance(op, ast.NotIn)
@@ -152,7 +162,8 @@ def evaluate(text, scope):
 
 def passes(cut, scope):
     """A missing cut passes everything."""
-    return _truth(evaluate(cut, scope)) if cut else np.ones(len(scope), dtype=bool)
+    with np.errstate(all="ignore"):
+        return np.full(len(scope), _holds(_parse(str(cut)), scope) if cut else True)
 
 
 def instant(value):

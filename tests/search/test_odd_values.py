@@ -7,10 +7,11 @@ from itertools import product
 from random import Random
 
 import corrow
+import numpy as np
 import pyarrow as pa
 import pytest
 
-from tests.reference import one_value
+from tests.reference import expression, one_value
 
 from .harness import seeds
 
@@ -188,6 +189,32 @@ def test_a_condition_holds_where_the_references_does(cluster, dataset, seed):
             assert found["prompt_event"].to_pylist() == [row for row, holds in enumerate(kept) if holds], keys
         checked += 1
     assert checked > 180
+
+
+@pytest.mark.parametrize("sides", [("my_word", "tiny"), ("flag", "my_long"), ("my_huge", "my_tiny")])
+def test_a_null_hides_no_bits_beside_it(cluster, dataset, sides):
+    sample = Sample(cluster, dataset, Random(0))
+    leaves = {leaf.text: np.array(leaf.values, float) for leaf in sample.leaves()}
+
+    class Scope:
+        name = leaves.get
+
+        def __len__(self):
+            return PROMPTS
+
+    either = " | ".join(sides)
+    chosen = f"where(mark, {either}, my_flag)"
+    for cut in (
+        f"({either})",
+        chosen,
+        f"not {chosen}",
+        f"where(my_mark, 2, {chosen})",
+        f"where({chosen}, word, 0)",
+    ):
+        kept = np.flatnonzero(expression.passes(cut, Scope())).tolist()
+        for keys, skims in product(uses_of(cut), (True, False)):
+            found = sample.snapshot.search(**sample.search | keys, columns=["prompt_event"], skims=skims)
+            assert found.table["prompt_event"].to_pylist() == kept, keys
 
 
 def is_same(found, expected, tolerance):

@@ -1,11 +1,11 @@
-"""A column of only nulls has no say in the type that it shares with other sources."""
+"""A column of only nulls has no say in the type that it shares with other sources, or in a step's."""
 
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 
 import pyarrow as pa
 
-from corrow.sources.source import Source
+from corrow.sources.source import ReadOptions, Source
 
 
 def with_nulls_retyped(sources: Sequence[Source]) -> list[Source]:
@@ -20,6 +20,19 @@ def with_nulls_retyped(sources: Sequence[Source]) -> list[Source]:
         field.name: field for source, names in empty for field in source.schema if field.name not in names
     }
     return [_retyped(source, {name: given[name] for name in names & given.keys()}) for source, names in empty]
+
+
+def with_null_inputs_narrowed(sources: Sequence[Source], options: ReadOptions) -> list[Source]:
+    """Untyped nulls are read as float64. For the steps they get a type that gives way to any other."""
+    names = options.inputs() - options.inputs_of({"run", "event"})  # These two take NaN, but no null.
+    for source in sources:
+        names = _only_null(
+            source, names & {field.name for field in source.schema if pa.types.is_floating(field.type)}
+        )
+    return [
+        _retyped(source, {name: source.schema.field(name).with_type(pa.uint8()) for name in names})
+        for source in sources
+    ]
 
 
 def _only_null(source: Source, names: set[str]) -> set[str]:

@@ -108,7 +108,10 @@ class ReadOptions:
 
     def time_inputs(self) -> set[str]:
         """The file's columns that `time` or `saved_time` is made from, in one step or several."""
-        needed = {"time"} | {"saved_time"} & self.outputs()
+        return self.inputs_of({"time"} | {"saved_time"} & self.outputs())
+
+    def inputs_of(self, needed: set[str]) -> set[str]:
+        """The file's columns that these are made from."""
         for step in reversed(self.steps):
             if _target(step) in needed:
                 needed = needed - {_target(step)} | _names_read(step)
