@@ -46,7 +46,7 @@ bool FriendSketch::is_place(size_t column) const {
 }
 
 std::optional<size_t> FriendSketch::column_of(std::string_view name) const {
-  const size_t column = std::ranges::find(schema_, name, &Field::name) - schema_.begin();
+  const size_t column = finder_.index_of(name);
   if (column == schema_.size() || (sources_[column].stored && !is_place(column))) return std::nullopt;
   return column;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/column_finder.h"
 #include "friends/joined_rows.h"
 #include "index/added_sketch.h"
 
@@ -34,6 +35,7 @@ class FriendSketch : public AddedSketch {
   Bytes encode_values(size_t column, uint8_t* codes);
 
   const Schema& schema_;
+  mutable ColumnFinder finder_{schema_};
   const std::vector<JoinedRows::Source> sources_;
   const std::optional<std::array<size_t, 3>> axes_;
   const SegmentInfo segment_;

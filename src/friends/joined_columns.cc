@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/column_finder.h"
 #include "expr/suggest.h"
 #include "friends/following.h"
 #include "friends/friend_sketch.h"
@@ -106,14 +107,14 @@ class JoinedColumns : public Joined {
     if (refusals_.contains(run.number)) throw Error(Fault::kInput, refusals_.at(run.number));
     const std::shared_ptr<const Footer> footer = cache.footer(segment);
     std::vector<JoinedRows::Source> sources;
+    ColumnFinder finder(footer->schema);
     for (const Field& field : *run.schema) {
       JoinedRows::Source& source = sources.emplace_back(Field{position_.outer(field.name), field.type});
       if (const auto owner = owners_.find(source.field.name); owner != owners_.end()) {
         source.parts = parts_in(*owner->second, run.number);
         if (!source.parts.empty()) source.work = JoinWork::of(segment, source.parts.front(), cache);
       } else {
-        source.stored =
-            std::ranges::find(footer->schema, source.field.name, &Field::name) - footer->schema.begin();
+        source.stored = finder.index_of(source.field.name);
         source.stored_type = footer->schema.at(*source.stored).type;
       }
     }
@@ -132,9 +133,10 @@ class JoinedColumns : public Joined {
   }
 
   Schema widened(Schema schema) const {
+    const std::set stored(std::from_range, schema | std::views::transform(&Field::name));
     for (const auto& each : friends_)
       for (const Field& field : each->columns)
-        if (!has_column(schema, field.name)) schema.insert(schema.end() - 1, field);
+        if (!stored.contains(field.name)) schema.insert(schema.end() - 1, field);
     for (Field& field : schema) {
       field.name = position_.inner(field.name);
       if (Position::is_axis(field.name) && !is_float(field.type)) field.type = Type::kFloat64;

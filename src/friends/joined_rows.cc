@@ -1,6 +1,7 @@
 #include "friends/joined_rows.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "search/exact/common_schema.h"
 
@@ -24,13 +25,9 @@ uint64_t work_for(std::span<const uint32_t> rows) {
 }  // namespace
 
 void JoinedRows::gather(std::span<const uint32_t> rows, std::span<const WantedColumn> columns) {
-  struct Out {
-    char* values = nullptr;
-    uint8_t* valid = nullptr;
-  };
   std::vector<WantedColumn> stored;
   std::vector<std::pair<WantedColumn, Buffer>> retyped;
-  std::map<size_t, Out> added;
+  std::map<size_t, PartReader::Target> added;
   for (const WantedColumn& wanted : columns) {
     const size_t column = wanted.column % sources_.size();
     const Source& source = sources_[column];
@@ -59,14 +56,20 @@ void JoinedRows::gather(std::span<const uint32_t> rows, std::span<const WantedCo
                                        [](size_t, expr::Wide) {});
     std::copy_n(wide.data(), wide.size(), wanted.out);
   }
-  std::map<const Part*, std::vector<PartReader::Hits>> found;
-  for (const auto& [column, out] : added) {
+  struct Read {
+    const Source* source;  // Any of one friend's.
+    PartReader::Targets targets;
+  };
+  std::map<const Part*, Read> reads;
+  for (auto& [column, target] : added) {
     const Source& source = sources_[column];
-    PartReader& reader = reader_of(source);
-    const auto [hits, is_new] = found.try_emplace(source.parts.data());
-    if (is_new) hits->second = reader.find(events);
-    if (is_new && source.work) *source.work->rows += work_for(rows);
-    reader.read(hits->second, rows.size(), source.field, out.values, out.valid);
+    target.field = &source.field;
+    reads.try_emplace(source.parts.data(), &source).first->second.targets.emplace(source.field.name, target);
+  }
+  for (const auto& [source, targets] : reads | std::views::values) {
+    PartReader& reader = reader_of(*source);
+    if (source->work) *source->work->rows += work_for(rows);
+    reader.read(reader.find(events), rows.size(), targets);
   }
 }
 

@@ -42,6 +42,26 @@ void read_ahead(SegmentCache& cache, const Footer& footer, const PiecePlace& blo
   }
 }
 
+// What one segment has of one column, for some events.
+struct StoredCells {
+  // Calls take(index, value, is_given) for each that counts. The value is in its part's type, and means
+  // nothing unless it is given, and was asked for.
+  void each(auto take) const {
+    visit_type(type, [&, replaces = hits->part->replaces]<class T>(T) {
+      if constexpr (std::is_arithmetic_v<T>) {
+        for (const auto [index, value, is_given] :
+             std::views::zip(hits->indices, values.as<T>(), given.as<uint8_t>()))
+          if (is_given || replaces) take(index, value, is_given);
+      }
+    });
+  }
+
+  const PartReader::Hits* hits;
+  Type type;
+  Buffer values;
+  Buffer given;
+};
+
 }  // namespace
 
 const PartReader::Open& PartReader::open(const SegmentInfo& segment) {
@@ -142,68 +162,85 @@ std::vector<PartReader::Hits> PartReader::find(std::span<const uint64_t> events)
   return found;
 }
 
+// A segment's columns are gathered together, since finding one in a unit takes passing all before it.
 template <class Take>
-void PartReader::each_cell(std::span<const Hits> found, const std::string& name, bool needs_values,
-                           Take take) {
+void PartReader::each_column(std::span<const Hits> found, const Targets& targets, Take take) {
   for (const Hits& hits : found) {
     const Part& part = *hits.part;
-    const Field* own = part.find(name);
-    if (own == nullptr) continue;
-    const size_t column = own - part.columns.data();
-    Buffer stored(hits.rows.size() * width(own->type)), given(hits.rows.size());
-    const std::array wanted{WantedColumn{part.validity_of(column), given.as<char>().data()},
-                            WantedColumn{Part::values_of(column), stored.as<char>().data()}};
-    if (!needs_values) std::ranges::fill(stored.as<char>(), 0);
-    open(*hits.segment).rows->gather(hits.rows, std::span(wanted).first(needs_values ? 2 : 1));
-    visit_type(own->type, [&, replaces = part.replaces]<class T>(T) {
-      if constexpr (std::is_arithmetic_v<T>) {
-        for (const auto [index, value, is_given] :
-             std::views::zip(hits.indices, stored.as<T>(), given.as<uint8_t>()))
-          if (is_given || replaces) take(index, value, is_given);
-      }
-    });
+    std::vector<std::pair<const Target*, StoredCells>> stored;
+    std::vector<WantedColumn> wanted;
+    for (const auto& [column, own] : std::views::enumerate(part.columns)) {
+      const auto target = targets.find(own.name);
+      if (target == targets.end()) continue;
+      StoredCells cells{&hits, own.type, Buffer(hits.rows.size() * width(own.type)),
+                        Buffer(hits.rows.size())};
+      wanted.push_back({part.validity_of(column), cells.given.as<char>().data()});
+      if (target->second.values)
+        wanted.push_back({Part::values_of(column), cells.values.as<char>().data()});
+      else
+        std::ranges::fill(cells.values.as<char>(), 0);
+      stored.emplace_back(&target->second, std::move(cells));
+    }
+    if (!wanted.empty()) open(*hits.segment).rows->gather(hits.rows, wanted);
+    for (const auto& [target, cells] : stored) take(*target, cells);
   }
 }
 
 PartReader::Cells PartReader::read_exactly(std::span<const Hits> found, size_t count,
                                            const std::string& name) {
   Cells cells{std::vector<long double>(count), std::vector<uint8_t>(count)};
-  each_cell(found, name, true, [&](uint32_t index, auto value, uint8_t is_given) {
-    cells.values[index] = value;
-    cells.valid[index] = is_given;
+  const Targets targets{{name, {.values = reinterpret_cast<char*>(cells.values.data())}}};
+  each_column(found, targets, [&](const Target&, const StoredCells& stored) {
+    stored.each([&](uint32_t index, auto value, uint8_t is_given) {
+      cells.values[index] = value;
+      cells.valid[index] = is_given;
+    });
   });
   return cells;
 }
 
-void PartReader::read(std::span<const Hits> found, size_t count, const Field& field, char* values,
-                      uint8_t* valid) {
-  if (valid) std::fill_n(valid, count, 0);
-  visit_type(field.type, [&]<class T>(T) {
-    if constexpr (std::is_arithmetic_v<T>) {
-      T* const out = reinterpret_cast<T*>(values);
-      if (out) std::fill_n(out, count, kNull<T>);
-      bool all_fit = true;
-      const auto take = [out, valid, &all_fit]<class From>(uint32_t index, From value, uint8_t is_given) {
-        if (valid) valid[index] = is_given;
-        if (!out) return;
-        out[index] = is_given ? static_cast<T>(+value) : kNull<T>;
-        if (std::integral<From> && !std::same_as<From, T> && is_given)
-          all_fit &= std::equal_to<long double>()(value, out[index]);
-      };
-      each_cell(found, field.name, out != nullptr, take);
-      if (all_fit) return;
-      // One that has been replaced does no harm.
-      const Cells exact = read_exactly(found, count, field.name);
-      for (size_t index = 0; index < count; ++index) {
-        if (!exact.valid[index] ||
-            !std::islessgreater(exact.values[index], static_cast<long double>(out[index])))
-          continue;
-        fail(Fault::kInput,
-             "column '{}' has values that make it {}, which can't hold {:.0f}: replace that one, or those",
-             field.name, type_name(field.type), exact.values[index]);
+void PartReader::read(std::span<const Hits> found, size_t count, const Targets& targets) {
+  for (const Target& target : targets | std::views::values) {
+    if (target.valid) std::fill_n(target.valid, count, 0);
+    visit_type(target.field->type, [&]<class T>(T) {
+      if constexpr (std::is_arithmetic_v<T>)
+        if (target.values) std::fill_n(reinterpret_cast<T*>(target.values), count, kNull<T>);
+    });
+  }
+  std::set<const Field*> with_misfits;
+  each_column(found, targets, [&](const Target& target, const StoredCells& stored) {
+    visit_type(target.field->type, [&]<class T>(T) {
+      if constexpr (std::is_arithmetic_v<T>) {
+        bool all_fit = true;
+        stored.each([out = reinterpret_cast<T*>(target.values), valid = target.valid, &all_fit]<class From>(
+                        uint32_t index, From value, uint8_t is_given) {
+          if (valid) valid[index] = is_given;
+          if (!out) return;
+          out[index] = is_given ? static_cast<T>(+value) : kNull<T>;
+          if (std::integral<From> && !std::same_as<From, T> && is_given)
+            all_fit &= std::equal_to<long double>()(value, out[index]);
+        });
+        if (!all_fit) with_misfits.insert(target.field);
       }
-    }
+    });
   });
+  // One that has been replaced does no harm.
+  for (const Field* field : with_misfits) {
+    const Cells exact = read_exactly(found, count, field->name);
+    visit_type(field->type, [&]<class T>(T) {
+      if constexpr (std::is_arithmetic_v<T>) {
+        const T* const out = reinterpret_cast<T*>(targets.at(field->name).values);
+        for (size_t index = 0; index < count; ++index) {
+          if (!exact.valid[index] ||
+              !std::islessgreater(exact.values[index], static_cast<long double>(out[index])))
+            continue;
+          fail(Fault::kInput,
+               "column '{}' has values that make it {}, which can't hold {:.0f}: replace that one, or those",
+               field->name, type_name(field->type), exact.values[index]);
+        }
+      }
+    });
+  }
 }
 
 }  // namespace corrow::dataset

@@ -36,10 +36,17 @@ class PartReader {
   // `events` are distinct, in any order. The hits are in the order of the parts.
   std::vector<Hits> find(std::span<const uint64_t> events);
 
-  // Writes for each of `count` events its value in `field`'s type, NaN or 0 for null; and 1, or 0 for null.
-  // Either may be null. Throws kInput for a value that the type can't hold.
-  void read(std::span<const Hits> found, size_t count, const Field& field, char* values, uint8_t* valid);
-  // The same in a type that holds every value of every other.
+  // Room for each event's value in `field`'s type, NaN or 0 for null; and for 1, or 0 for null. Either may be
+  // null.
+  struct Target {
+    const Field* field = nullptr;
+    char* values = nullptr;
+    uint8_t* valid = nullptr;
+  };
+  using Targets = std::map<std::string_view, Target>;  // By the columns' names.
+  // Fills them for `count` events. Throws kInput for a value that its type can't hold.
+  void read(std::span<const Hits> found, size_t count, const Targets& targets);
+  // One column, in a type that holds every value of every other.
   struct Cells {
     std::vector<long double> values;
     std::vector<uint8_t> valid;
@@ -55,10 +62,9 @@ class PartReader {
     std::unique_ptr<RowSource> rows;
   };
   const Open& open(const SegmentInfo& segment);
-  // Calls take(index, value, is_given) for each cell that counts, the oldest first. The value is in its
-  // part's type, and means nothing unless it is given and `needs_values`.
+  // Calls take(target, cells) with the StoredCells of each of `found` that has its column, the oldest first.
   template <class Take>
-  void each_cell(std::span<const Hits> found, const std::string& name, bool needs_values, Take take);
+  void each_column(std::span<const Hits> found, const Targets& targets, Take take);
   std::shared_ptr<const Buffer> kept_events(const SegmentInfo& segment, size_t block);
   // `events` ascend, and lie in the segment's range. Its indices are among them.
   Hits find_in(const Part& part, const SegmentInfo& segment, std::span<const uint64_t> events);

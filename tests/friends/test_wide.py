@@ -1,6 +1,10 @@
 """A search's cost follows the number of its friends' columns, and not their square."""
 
+from itertools import product
+from random import Random
+
 import numpy as np
+import pyarrow as pa
 import pytest
 
 from bench.harness.processes import cpu_seconds
@@ -8,7 +12,7 @@ from bench.harness.processes import cpu_seconds
 from .events import events, scores
 
 
-@pytest.mark.xfail(reason="columns are looked up by name in lists", strict=False, raises=AssertionError)
+@pytest.mark.timed
 def test_six_times_the_columns_cost_at_most_twelve_times(make_cluster):
     cluster = make_cluster()
     snapshot = cluster.connect().load(events(1, 300_000))
@@ -24,3 +28,24 @@ def test_six_times_the_columns_cost_at_most_twelve_times(make_cluster):
 
     few = cost(2)
     assert cost(12) < 12 * few
+
+
+def test_each_column_gets_its_own_values(db, mine):
+    """They are read together, from parts that have them in other orders, beside runs with other columns."""
+    snapshot = db.load([events(1).drop_columns("x"), events(2).append_column("more", [np.arange(100)])])
+    rng, model = Random(0), {}
+    for kind in ["int8", "float32", "bool", "uint32"] * 3:
+        run, numbers = rng.choice([1, 2]), rng.sample(range(100), 60)
+        table = scores(run, numbers)
+        for name in rng.sample([f"c{column}" for column in range(40)], 25):
+            cells = pa.array(rng.choices([None, *range(5)], k=60)).cast(kind)
+            table = table.append_column(name, cells)
+            model |= {
+                (run, event, f"prompt_{name}"): cell
+                for event, cell in zip(numbers, cells.to_pylist(), strict=True)
+            }
+        friend = mine.add_columns(table, of=snapshot, replace=True)
+    rows = snapshot.search(friends=[friend]).table.to_pylist()
+    assert len(rows) == 200
+    for row, name in product(rows, {name for _, _, name in model}):
+        assert row[name] == model.get((row["prompt_run"], row["prompt_event"], name))

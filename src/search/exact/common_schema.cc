@@ -2,7 +2,10 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
+#include <unordered_map>
 
+#include "base/column_finder.h"
 #include "base/error.h"
 #include "search/spec/scope.h"
 
@@ -49,17 +52,19 @@ void convert(std::span<const From> values, std::span<To> out,
 }
 
 Schema schema_of(const Variants& variants) {
-  Schema schema = {
-      {"time", Type::kInt64}, {"run", Type::kUInt32}, {"event", Type::kUInt64}, {"address", Type::kAddress}};
+  Schema schema = {{"time", Type::kInt64}, {"run", Type::kUInt32}, {"event", Type::kUInt64}};
+  std::unordered_map<std::string_view, size_t> places = {{"time", 0}, {"run", 1}, {"event", 2}};
   for (const Timeline::Run* run : variants) {
     for (const Field& field : *run->schema) {
-      auto known = std::ranges::find(schema, field.name, &Field::name);
-      if (known == schema.end())
-        schema.insert(known - 1, field);
+      if (field.name == "address") continue;
+      const auto [place, is_new] = places.try_emplace(field.name, schema.size());
+      if (is_new)
+        schema.push_back(field);
       else
-        known->type = common_type(known->type, field.type);
+        schema[place->second].type = common_type(schema[place->second].type, field.type);
     }
   }
+  schema.push_back({"address", Type::kAddress});
   return schema;
 }
 
@@ -103,18 +108,19 @@ std::vector<uint32_t> CommonSchema::variant_runs() const {
 }
 
 std::vector<size_t> CommonSchema::narrowed_columns() const {
-  std::vector<size_t> columns;
-  for (size_t column = 0; variants.size() > 1 && column < schema.size(); ++column) {
-    const Type common = schema[column].type;
-    auto is_narrowed = [&](const Timeline::Run* run) {
-      const auto own = std::ranges::find(*run->schema, schema[column].name, &Field::name);
-      if (own == run->schema->end()) return false;
-      return is_float(common) ? !is_float(own->type) && width(own->type) == sizeof(double)
-                              : common == Type::kUInt64 && is_signed(own->type);
-    };
-    if (std::ranges::any_of(variants, is_narrowed)) columns.push_back(column);
+  if (variants.size() <= 1) return {};
+  std::set<size_t> columns;
+  ColumnFinder finder(schema);
+  for (const Timeline::Run* run : variants) {
+    for (const Field& own : *run->schema) {
+      const size_t column = finder.index_of(own.name);
+      const Type common = schema.at(column).type;
+      if (is_float(common) ? !is_float(own.type) && width(own.type) == sizeof(double)
+                           : common == Type::kUInt64 && is_signed(own.type))
+        columns.insert(column);
+    }
   }
-  return columns;
+  return {std::from_range, columns};
 }
 
 Variants runs_in_reach(const Timeline& timeline, const PromptScope& prompts, Offsets reach) {

@@ -155,8 +155,12 @@ Bytes Events::append_to(Bytes& out, size_t column) const {
   out.resize_and_overwrite(start + size() * width(reader_->plan().schema()[column].type),
                            [](char*, size_t end) { return end; });
   gather(column, out.data() + start);
-  if (reader_->plan().is_nullable(column)) return {reinterpret_cast<const char*>(valid(column)), size()};
   Bytes valid;
+  if (reader_->plan().is_nullable(column)) {
+    valid.resize(size());
+    gather<uint8_t>(reader_->validity_of(column), reinterpret_cast<uint8_t*>(valid.data()));
+    return valid;
+  }
   if (reader_->plan().columns.variants.size() == 1) return valid;
   for (Place place : places_) {
     if (!reader_->fits(place, column)) reader_->refuse_misfit(place, column);
@@ -166,9 +170,12 @@ Bytes Events::append_to(Bytes& out, size_t column) const {
 }
 
 void Events::load(std::span<const size_t> columns) const {
+  std::vector wanted(std::from_range, columns);
+  for (const size_t column : columns)
+    if (reader_->plan().is_nullable(column)) wanted.push_back(reader_->validity_of(column));
   for (size_t index = 0; index < size(); ++index)
     if (index == 0 || places_[index] / kBatchRows != places_[index - 1] / kBatchRows)
-      reader_->load(places_[index] / kBatchRows, columns);
+      reader_->load(places_[index] / kBatchRows, wanted);
 }
 
 Tuples Tuples::take(std::span<const uint32_t> indices) const {

@@ -1,5 +1,6 @@
 #include "search/exact/reader.h"
 
+#include "base/column_finder.h"
 #include "index/segment_rows.h"
 #include "search/coarse/pass.h"
 #include "search/exact/events.h"
@@ -161,16 +162,18 @@ void Reader::load(uint32_t number, std::span<const size_t> columns) {
   const std::span data = std::span(data_).subspan(number * stride_, stride_);
   auto is_read = [&](size_t column) { return data[column] != nullptr; };
   if (std::ranges::all_of(columns, is_read)) return;
-  std::set<size_t> missing = *batch.likely;
-  missing.insert_range(columns);
+  std::set missing(std::from_range, columns);
+  const bool is_first = batch.columns.empty();
+  if (is_first) missing.insert_range(*batch.likely);
   std::erase_if(missing, is_read);
 
   const PageReads::Stored& stored = reads_.of(*batch.segment);
   const Schema& schema = stored.schema;
   const size_t rows = batch.rows.size();
+  ColumnFinder finder(schema);
   auto stored_column = [&](size_t column) {
     const std::string& name = plan_.schema()[column].name;
-    return column < schema.size() && schema[column].name == name ? column : index_of(schema, name);
+    return column < schema.size() && schema[column].name == name ? column : finder.index_of(name);
   };
   std::vector<WantedColumn> wanted;
   for (; !missing.empty() && *missing.rbegin() >= validity_of(0); missing.erase(std::prev(missing.end()))) {
@@ -187,7 +190,7 @@ void Reader::load(uint32_t number, std::span<const size_t> columns) {
     else
       wanted.push_back({own, read.emplace_back(rows * width(schema[own].type)).as<char>().data()});
   }
-  if (batch.columns.empty()) cache().exact_rows += static_cast<int64_t>(rows);
+  if (is_first) cache().exact_rows += static_cast<int64_t>(rows);
   stored.rows->gather(batch.rows, wanted);
   for (auto&& [column, values] : std::views::zip(missing, read)) {
     const Field& field = plan_.schema()[column];
