@@ -120,6 +120,7 @@ TEST_F(Conversion, SpreadsOverTheNodesAndEachTakesItsNewestCurrentRunsFirst) {
   for (uint32_t run = 1; run <= 100; ++run) site[run].load(make_run(run, 4));
   const std::string replaced = site[0].latest();
   site[0].reprocess(make_run(100, 4, 9));
+  ASSERT_TRUE(site.has_a_round());  // One that had begun would still take the replaced version for current.
   is_old = false;
   ASSERT_TRUE(converts(site));
 
