@@ -9,6 +9,7 @@ With `charge > 50 or top > 50`, the death of one tagger went unnoticed.
 
 **Fix.** The pairs decide (`veto_trial.cc`). Three rates are taken: in the silence, where the veto has events, and there without the veto. The last two say how much a dead tagger would add.
 The silence stays live if that is less than the error, or if the first rate shows that it was not added. All the vetoes in doubt are left out together, since two that tag the same muons would each seem idle.
+If the search has no rate beside its scope, the three are taken without its cuts on the run, the time and friends.
 
 With that, more can be looked at without refusing more: the neighbouring runs whenever some part has few such events; the other parts, by their sizes, for one that never has any; and each term of an `or`, a `max` or a sum that reads other columns than the rest.
 

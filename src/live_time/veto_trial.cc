@@ -6,6 +6,7 @@
 
 #include "live_time/inquiry.h"
 #include "live_time/questions.h"
+#include "search/spec/friends.h"
 #include "search/spec/implied_vetoes.h"
 
 namespace corrow {
@@ -63,12 +64,28 @@ Rate rate_of(std::span<const Json> rows, const std::string& by, double scale = 1
   return rate;
 }
 
+// Those by which a cut may suit only the runs in scope, but for any that a veto needs.
+std::set<std::string> columns_of_the_scope(const Plan& plan) {
+  std::set<std::string> names{"run", "time"};
+  for (const auto& [index, field] : std::views::enumerate(plan.schema()))
+    if (plan.is_nullable(index)) names.insert(field.name);
+  for (const Need& need : events_needed(plan.search()))
+    for (const expr::Input& input : need.is_of_veto ? need.cut.inputs() : std::vector<expr::Input>())
+      names.erase(input.name);
+  return names;
+}
+
 }  // namespace
 
 VetoTrial::Verdict VetoTrial::judge(const Sample& silent, const Sample& heard, double scale) const {
   const std::vector<Json> own = rows_of(*this, silent, false), vetoed = rows_of(*this, heard, false),
                           unvetoed = rows_of(*this, heard, true);
-  if (own.empty() || vetoed.empty() || unvetoed.empty()) return Verdict::kUnknown;
+  if (own.empty() || vetoed.empty() || unvetoed.empty()) {
+    if (request.contains(kWithoutKey)) return Verdict::kUnknown;
+    Json looser = request;
+    looser[kWithoutKey] = columns_of_the_scope(plan);
+    return VetoTrial{plan, looser, parts, ask, looks, doubts}.judge(silent, heard, scale);
+  }
   const std::string& by = plan.request.by_name;
   const Rate usual = rate_of(vetoed, by, scale), whole = rate_of(own, by);
   const double if_dead = rate_of(unvetoed, by, scale).hertz - usual.hertz;

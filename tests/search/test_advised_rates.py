@@ -2,6 +2,7 @@
 
 import json
 import re
+from contextlib import nullcontext
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -417,6 +418,20 @@ def test_a_veto_whose_events_are_truly_gone_refuses_nothing(db, fakes, source):
     for runs in [2], None:
         row = next(row for row in snapshot.rates(**search, runs=runs).to_pylist() if row["run"] == 2)
         assert row["rate"] == pytest.approx(20 + source, abs=4 * row["error"])
+
+
+@pytest.mark.parametrize("cut", ["run == 2", "score > 0", "energy * gain > 1"])
+@pytest.mark.parametrize("dead", [False, True])
+def test_a_cut_that_suits_only_the_scope_still_tells_a_dead_tagger(cluster, db, dataset, cut, dead):
+    detector = Detector(untagged={1: [(RUN, 2 * RUN)] * dead})
+    events = with_beam(detector, 1, 0)
+    snapshot, own = db.load(events), pd.DataFrame(events).query("run == 2")[["run", "event"]]
+    search = detector.search("energy > 100", prompt=f"{PROMPT} and {cut}", runs=[2])
+    search["vetoes"].append({"events": "energy < 0", "window": ["prompt - 1 ms", "prompt"]})
+    search["friends"] = [cluster.connect(f"{dataset}.mine").add_columns(own.assign(score=1.0), of=snapshot)]
+    search["tables"] = {"gain": {"by": "run", "values": {2: 1.0}}}
+    with pytest.raises(InputError, match="module 1") if dead else nullcontext():
+        assert snapshot.rates(**search)["rate"].to_pylist() == pytest.approx([20], rel=0.05)
 
 
 @pytest.mark.parametrize("muon", ["charge > 50 or top > 50", "max(charge, top) > 50", "charge + top > 50"])

@@ -63,6 +63,7 @@ void drop_cuts_on(const SpecEntry& columns, SearchSpec& search) {
         if (finds_others || is_open(value)) open.emplace(expr::Source::kNear, name);
   }
   std::erase_if(search.vetoes, looks_at_it);
+  std::erase_if(search.tables, is_open);
   for (Expression* cut : {&search.prompt, &search.delayed, &search.where})
     *cut = cut->relaxed(std::not_fn(is_open));
 }

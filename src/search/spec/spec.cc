@@ -452,12 +452,11 @@ struct VariantReader::State {
   SpecEntry options;
   SpecEntry search;
   SearchReader reader;
-  SpecEntry blinded;
+  SpecEntry request;
 };
 
 VariantReader::VariantReader(const Json& request, const SpecEntry& search, ReadTables& tables)
-    : state_(new State{
-          SpecEntry(request, "")["options"], search, {search, tables}, SpecEntry(request, "")[kBlindKey]}),
+    : state_(new State{SpecEntry(request, "")["options"], search, {search, tables}, SpecEntry(request, "")}),
       first_(read_request(request, state_->search, state_->reader)),
       first_terms_(state_->reader.terms()) {}
 
@@ -467,8 +466,9 @@ Variant VariantReader::vary(const std::function<const Json&(const std::string& k
   Variant variant{state_->reader.varied(state_->search, value_of)};
   variant.dt = read_probe_dt(state_->options, variant.search, first_);
   variant.terms = state_->reader.terms();
+  drop_cuts_on(state_->request[kWithoutKey], variant.search);
   complete(variant.search, first_);
-  for (const Json& name : state_->blinded.json()) blind(variant.search, name);
+  for (const Json& name : state_->request[kBlindKey].json()) blind(variant.search, name);
   return variant;
 }
 
