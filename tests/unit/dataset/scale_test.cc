@@ -63,13 +63,14 @@ TEST(Scale, TenYearsOfRunsStaySmallInTheCatalogAndResolve) {
   until_answered([&] { return site[0].catalog.sync(), Json(); });
   const double cold = microseconds([&] { site[0].timeline(); });
   const Writer writer{site, kRuns + 1};
-  const std::string opened = id_of(writer.open());
+  const std::string opened = id_of(until_answered([&] { return writer.open(); }));
   const double changed = microseconds([&] { site[0].timeline(opened); });
   std::vector<double> grown;
   std::vector<double> repeated;
   for (uint64_t batch = 0; batch < 41; ++batch) {
     const Nanos time = kEpoch + static_cast<Nanos>(batch);
-    const std::string id = id_of(writer.append({{time, writer.run, batch}}, time + 1));
+    const std::string id =
+        id_of(until_answered([&] { return writer.append({{time, writer.run, batch}}, time + 1); }));
     grown.push_back(microseconds([&] { site[0].timeline(id); }));
     repeated.push_back(microseconds([&] { site[0].timeline(id); }));
     EXPECT_EQ(site[0].timeline(id)->rows(), uint64_t{kRuns} * kSegmentsInRun * kRowsInSegment + batch + 1);
