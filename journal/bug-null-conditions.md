@@ -8,7 +8,7 @@ E1 of the list for 0.8. A test of searches found it.
 **Cause.** A bare value became `value != 0`, and a null passes `!=`, as NaN does.
 
 **Fix.** It becomes a comparison of its own, `kLessOrGreater`, which a null fails like all the others. `Compiler::false_if_null` is the one place where a null leaves a condition.
-The interval rules and the narrowing have the new comparison. No switch over operations in `src/expr` or `src/search` has a `default`.
+The interval rules and the narrowing have the new comparison. No switch over operations in `src/expr` or `src/search` has a `default`, but one that passes on to a full one.
 
 | Option | Why not |
 |---|---|
