@@ -49,8 +49,8 @@ def members_of(db: Connection, snapshot_id: str, events: Any) -> list[pa.Table]:
     own_id = origin.snapshot if origin and origin.dataset == db.dataset else None
     doubtful = pa.concat_tables(members)
     with suppress(InputError):  # Its own snapshot is the later one, and has expired.
-        earlier, later = sorted([own_id or "0", snapshot_id], key=revision_of)
-        changed = changed_runs(db, db.dataset, revision_of(earlier), later)
+        # From the very start, since a joined table has only its first part's origin.
+        changed = changed_runs(db, db.dataset, 0, max(own_id or "0", snapshot_id, key=revision_of))
         runs = pa.array([run["run"] for run in changed if run["renumbered"]], pa.uint32())
         doubtful = doubtful.filter(pc.is_in(doubtful["run"], runs))
     if len(doubtful):

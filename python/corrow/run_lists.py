@@ -12,6 +12,7 @@ from corrow.spans import Span
 
 _COMMENT = re.compile(r"#(?!N/A|[A-Z/0]+[!?]).*")  # But not a spreadsheet's #N/A or #REF! in place of a run.
 _RUN_SIGN = re.compile(r'(?i)\b(runs?) ?#(?=\s*(?:$|[,;|"]|(?:remark|comment|note|description)s?\b)|[0-9])')
+_LATER_SIGN = re.compile(r"#(?=[0-9])|(?<=,)\s*#(?= [0-9]+\s*(?:,|$))")
 _CELL = re.compile(r'[^\s,;|"]+')
 _DASH = re.compile(r"[ \t]*[-\N{EN DASH}][ \t]*")
 _RUNS = re.compile(r"\W*(good\W?_?)?runs?(\W?_?(numbers?|no|id))?\W*", re.IGNORECASE)
@@ -27,10 +28,10 @@ _OF_BAD_RUNS = re.compile(
     rf"(?i)\W*(?:(?:{_YEAR}|a|the|all|known|list of|these are|this is) )*"
     rf"(?:{_BAD}[ _-]?run(?:s?[ _-]?(?:list|numbers?|ids?)|s)|{_BAD}_run|(?:run )?black ?list(?:ed runs)?"
     r"|runs to (?:be )?(?:skip|exclude|reject|drop|veto|ignore|remove)\w*)"
-    r"(?=\W*$|\s*[-,(0-9]| (?:in|of|for|from|at|after|before|since|during|with|without|due)\b)"
+    r"(?=\W*$|\s*[-,:(0-9]| (?:below|in|of|for|from|at|after|before|since|during|with|without|due)\b)"
 )
 _OF_GOOD_RUNS = re.compile(
-    rf"(?i)good|golden|^\s*#[\s*-]*(?:run )?(?!{_YEAR})[0-9]"
+    rf"(?i)(?<!not )good|golden|^\s*#[\s*-]*(?:run )?(?!{_YEAR})[0-9]"
 )  # Or one is commented out.
 _LEFT_OUT = re.compile(
     rf"(?i)^\W*(?!{_YEAR})[0-9]|[:=]\s*[0-9]"
@@ -44,7 +45,7 @@ _ADVICE = "keep just the good runs' numbers, one a line"
 
 def entries_of(text: str, path: PathLike) -> list[str]:
     """Its runs and ranges, as text."""
-    lines = [*map(_without_signs, text.splitlines())]
+    lines = [*_without_signs(text.splitlines())]
     _refuse_bad_runs(lines, path)
     lines = _below_headings(lines, path)
     rows = [[*map(without_point, cells)] for line in lines if (cells := _cells(line))]
@@ -71,11 +72,13 @@ def run_spans(entries: Iterable[Any], where: str) -> list[Span]:
     return spans
 
 
-def _without_signs(line: str) -> str:
-    """After `Runs #4100`, a further `#` before a number is no comment either."""
-    if re.match(r"(?i)[^#]*\bruns? ?#[0-9]", line):
-        return re.sub("#(?=[0-9])", " ", line)
-    return _RUN_SIGN.sub(r"\1 ", line)
+def _without_signs(lines: list[str]) -> Iterable[str]:
+    """After `Runs #4100`, a further `#` before a number is no comment either, also below a last comma."""
+    goes_on = False
+    for line in lines:
+        has_signs = goes_on or bool(re.match(r"(?i)[^#]*\bruns? ?#[0-9]", line))
+        goes_on = has_signs and line.rstrip().endswith(",")
+        yield _LATER_SIGN.sub(" ", line) if has_signs else _RUN_SIGN.sub(r"\1 ", line)
 
 
 def _cells(line: str) -> list[str]:

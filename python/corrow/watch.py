@@ -119,6 +119,17 @@ class Watch(Iterator[Result]):
             ends = [run["end"] + self._looks_back for run in runs if run]
             if not (later := [each for each in ends if start < each <= self.since]):
                 raise
+        skipped = [
+            each
+            for each in self._new_values(search.get("friends") or ())
+            if each < min(later) - self._looks_back
+        ]
+        if skipped:
+            warnings.warn(
+                f"a friend no longer fits a run before {times.iso(min(later))}, so the pairs of its new "
+                f"values from {times.iso(min(skipped))} to there don't come: search those runs alone",
+                stacklevel=5,
+            )
         return self._search_again(min(later), end, search)
 
     def _is_as_given(self, start: int, search: Json) -> bool:
@@ -211,6 +222,7 @@ class _Latest:
     runs: dict[int, Json]
     taken_back: list[Json]
     end: int
+    _newest: Json | None
     _awaits_batch: bool
 
     def __init__(self, db: Connection) -> None:
@@ -223,6 +235,8 @@ class _Latest:
             self._read_runs(latest)
         elif latest["id"] != self.snapshot.id:
             self.snapshot, self.end = Snapshot(self._db, latest), latest["watermark"]
+            if self._newest:
+                self._newest["end"] = self.end
 
     def given(self, search: Json, first: int) -> Given:
         return Given(self._db.dataset, self.snapshot.id, search.get("friends") or (), first)
@@ -233,7 +247,8 @@ class _Latest:
         self.revision = latest["revision"]
         self.runs = {run["run"]: run for run in answer["runs"] if run["end"] is not None}
         self.taken_back = answer["taken_back"]
-        self.end = max((run["end"] for run in self.runs.values()), default=0)
+        self._newest = max(self.runs.values(), key=lambda run: run["end"], default=None)
+        self.end = self._newest["end"] if self._newest else 0
         self._awaits_batch = len(self.runs) < len(answer["runs"])
 
 

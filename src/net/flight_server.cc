@@ -155,17 +155,6 @@ class UploadStream {
     return batch;
   }
 
-  // Only after the answer, since a client may wait for that before it closes its side.
-  void refuse_rest() {
-    while (const auto message = ended_ ? reader_.next() : std::nullopt) {
-      if (message->rows && message->rows->num_rows() > 0)
-        fail(Fault::kInput,
-             R"(rows came after {{"end": true}}, and were not saved. The answer is for the {} before it. )"
-             "Send the marker once, after the last batch",
-             rows_);
-    }
-  }
-
  private:
   // Returns the batch that the message stands for, if any.
   Lanes::Rows obey(const Json& message) {
@@ -283,7 +272,6 @@ class FlightServer::Server : public grpc::Service {
     UploadStream stream(session, reader, signs, lanes_, request.value("lane_timeout", double{INFINITY}),
                         /*keeps_nulls=*/request.value("op", "") == "add_columns");
     signs.say(to_text(session.run(session.api().uploads, operation, request, Upload(std::ref(stream)))));
-    stream.refuse_rest();
   }
 
   void download(FlightCall& call, Session& session) {

@@ -9,7 +9,7 @@ from tests.catalog import probes
 from tests.faults.network import processes
 from tests.waiting import eventually
 
-NODES, VOTERS = 40, 7
+NODES, VOTERS = 40, 9
 LEFT_FOR_THE_START = 0.25
 
 
@@ -37,7 +37,7 @@ def test_a_crowd_that_waits_for_the_catalog_leaves_it_room_to_start(make_cluster
     at_rest = cores_used(cluster)
 
     probes.kill(cluster)
-    probes.start(cluster, [node for node in range(NODES) if node not in (VOTERS - 2, VOTERS - 1)])
+    probes.start(cluster, [node for node in range(NODES) if node not in range(VOTERS - 3, VOTERS)])
     probes.wait_for_obstacle(cluster, "do not answer")
     eventually(lambda: cores_used(cluster) < (1 - LEFT_FOR_THE_START) * at_rest, seconds=40)
 

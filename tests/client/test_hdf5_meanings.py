@@ -385,6 +385,13 @@ def test_a_groups_unit_holds_for_its_arrays(tmp_path, key, name):
     assert len(read(path, f"energy = {name} * 1 keV")) == 1
 
 
+def test_a_groups_unit_may_be_another_arrays(tmp_path):
+    with h5py.File(path := write(tmp_path, "events/ticks", [1]), "a") as file:
+        file["events/rise_time"] = [3.5]
+        file["events"].attrs["time_unit"] = "ns"
+    assert len(read(path, "time = ticks * 16 ns")) == 1
+
+
 @pytest.mark.parametrize("epoch", ["GPS epoch", "1980-01-06"])
 def test_gps_time_may_leave_out_its_leap_seconds_and_is_not_told_to_add_its_epoch_twice(tmp_path, epoch):
     path = write(tmp_path, "t", [1], units=f"seconds since {epoch}")

@@ -55,6 +55,8 @@ def test_a_unit_of_length_holds_for_positions(key):
         ("energy charge", {"units": "MeV"}, "energy = charge * 0.002"),
         ("edep gain", {"units": "keV"}, "energy = edep * gain / 1000"),
         ("edep ticks", {"units": "keV"}, "time = ticks * 16 ns"),
+        ("ticks rise_time", {"time_unit": "us"}, "time = ticks * 16 ns"),
+        ("npe e_true", {"energy_unit": "MeV"}, "energy = npe / 1000"),
         ("sec nsec", {"time_unit": "s"}, "time = sec * 1 s + nsec * 1 ns"),
     ],
 )
@@ -79,3 +81,16 @@ def test_a_comment_may_part_its_units_by_spaces(tmp_path):
     (path := tmp_path / "a.csv").write_text("# energy [keV] time [ns]\nenergy,time,x\n2200,1,1\n")
     with pytest.raises(corrow.InputError, match="keV"):
         read(path, "energy = energy * 1 GeV")
+
+
+@pytest.mark.parametrize("unit", ["ns (gps)", "ns (since gps epoch)"])
+def test_a_remark_may_change_what_a_unit_means(unit):
+    with pytest.raises(corrow.InputError, match="gps"):
+        read(pa.table(ROW, metadata={"time_unit": unit}))
+
+
+@pytest.mark.parametrize("units", ["time=ns energy={}", "{{0: 'ns', 1: '{}'}}"])
+def test_units_may_be_parted_by_spaces_or_go_by_place(units):
+    assert read(pa.table(ROW, metadata={"units": units.format("MeV")})).to_pydict() == ROW
+    with pytest.raises(corrow.InputError, match="keV"):
+        read(pa.table(ROW, metadata={"units": units.format("keV")}))

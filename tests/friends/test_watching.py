@@ -151,3 +151,39 @@ def test_a_watch_that_resumes_after_an_expiry_repeats_no_pair(db, mine, watch):
     mine.expire("0 s", yes=True)
     search = PAIRS | {"prompt": "energy > 3 and psd > 0.5", "friends": [mine.dataset]}
     assert look(db.watch(watch.since, **search)) == [(3, 20)]
+
+
+def runs_and_prompts(result):
+    return [(row["prompt_run"], row["prompt_event"]) for row in result.table.to_pylist()]
+
+
+@pytest.mark.parametrize("search", [PAIRS, {}], ids=["pairs", "single events"])
+def test_late_values_of_the_live_run(db, mine, search):
+    rows, run, given = events(1), db.open_run(1), []
+
+    def append(at):
+        return run.append(rows[at : at + 20], until=rows["time"][at + 20].as_py())
+
+    mine.add_columns(scores(1, [0], psd=1.0), of=append(0))
+    watch = db.watch(**search | {"prompt": "psd > 0.5", "friends": [mine.dataset]})
+    for at in 20, 40:
+        snapshot = append(at)
+        given += runs_and_prompts(next(watch))
+        mine.add_columns(scores(1, [at], psd=1.0), of=snapshot)
+    append(60)
+    assert given + runs_and_prompts(next(watch)) == [(1, 20), (1, 40)]
+
+
+SKIPS = pytest.mark.xfail(reason="it searches again only beyond that run", raises=UserWarning, strict=True)
+
+
+@pytest.mark.filterwarnings("error:a friend no longer fits")
+@pytest.mark.parametrize("trust", [False, pytest.param(True, marks=SKIPS)])
+def test_late_values_before_a_renumbered_run(db, mine, trust):
+    mine.add_columns(scores(0, [0], psd=1.0), of=db.load(events(0, 30)))
+    watch = db.watch(**PAIRS | {"prompt": "psd > 0.5", "friends": [mine.dataset]})
+    mine.add_columns(scores(2, [5], psd=0.0), of=db.load([events(run, 30) for run in (1, 2, 3)]))
+    assert runs_and_prompts(next(watch)) == []
+    db.reprocess(events(2, 30), set=["energy = energy * 1.01"], trust_numbers=trust)
+    mine.add_columns(scores(1, [10], psd=1.0), of=db.load(events(4, 30)))
+    assert runs_and_prompts(next(watch)) == [(1, 10)]

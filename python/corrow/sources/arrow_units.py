@@ -12,6 +12,7 @@ import pyarrow as pa
 from corrow.sources.source import identifier
 from corrow.sources.units import KINDS, OF_A_KIND, measure_of
 
+_NAME = r"[^\W\d]\w*"
 _KEY = re.compile(r"(?:(.+)[_.:])?units?", re.IGNORECASE)
 _KIND = re.compile(f"{OF_A_KIND}|", re.IGNORECASE)
 _FROM_ASTROPY = re.compile(r"^- \{?name: ([^,\n]+),?\s+unit: ([^,}\n]+)", re.MULTILINE)
@@ -74,7 +75,7 @@ def _of_kinds(schema: pa.Schema) -> dict[str, str]:
     return {
         measure[0]: unit
         for name, unit in said
-        if _KIND.fullmatch(name)
+        if _KIND.fullmatch(str(name))
         and name not in schema.names
         and isinstance(unit, str)
         and (measure := measure_of(unit))
@@ -93,7 +94,7 @@ def _parsed(value: Any) -> Any:
 
 def _listed(text: str) -> Any:
     """As `ns,keV` or `energy=keV`."""
-    if named := re.findall(r"(?:^|[,;])\s*([^\W\d]\w*)\s*[=:]\s*([^,;]+)", text):
+    if named := re.findall(rf"\b({_NAME})\s*[=:]\s*([^,;]+?)(?=\s*(?:[,;]|$)|\s+{_NAME}\s*[=:])", text):
         return dict(named)
     return [each.strip() for each in text.split(",")] if "," in text else text
 
@@ -101,7 +102,11 @@ def _listed(text: str) -> Any:
 def _of_table(units: Any, names: list[str]) -> dict[str, Any]:
     if isinstance(units, list) and len(units) == len(names):
         return dict(zip(names, units, strict=True))
-    return units if isinstance(units, dict) else {}
+    return (
+        {names[key] if key in range(len(names)) else str(key): unit for key, unit in units.items()}
+        if isinstance(units, dict)
+        else {}
+    )
 
 
 def _of_field(name: str, field: pa.Field, outer: str = "") -> Iterator[tuple[str, str]]:

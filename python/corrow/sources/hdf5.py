@@ -184,8 +184,9 @@ class _Table:
         shared = table.texts("units?", name)
         if not units and len(shared) == len(table.members):
             units = [shared[place]]
-        shared = shared or _units_of_kinds(table, table.members, name)
-        return _stated(units or shared, origin, self._start(name), is_own=len(units) == 1)
+        of_kinds = [] if units or shared else _units_of_kinds(table, table.members, name)
+        stated = _stated(units or shared or of_kinds, origin, self._start(name), is_own=len(units) == 1)
+        return replace(stated, may_be_others=bool(of_kinds) and name not in KINDS)
 
 
 class _Group:
@@ -231,10 +232,11 @@ class _Group:
         is_timed = any(f"{each}_".startswith(f"{identifier(name)}_") for each in self._timed)
         origin = (node.texts(_ORIGIN, name) or [*viewed]) if is_timed else []
         units = units or self._group.texts(rf"{re.escape(name)}_units?", name)
-        shared = _units_of_kinds(self._group, self._all, name)
-        return _stated(
-            units or shared, origin, self._start(name) if is_timed else "", is_own=len(set(units)) == 1
+        of_kinds = [] if units else _units_of_kinds(self._group, self._all, name)
+        stated = _stated(
+            units or of_kinds, origin, self._start(name) if is_timed else "", is_own=len(set(units)) == 1
         )
+        return replace(stated, may_be_others=bool(of_kinds) and name not in KINDS)
 
 
 def _units_of_kinds(holder: Node, names: list[str], name: str) -> list[str]:

@@ -106,7 +106,9 @@ def _input(source: Source, index: int, options: ReadOptions) -> Input:
         ):
             continue
         whole = identifier(field.name)
-        stated = source.stated.get(whole, Stated(shared=shared)).in_unit(typed.get(whole, ""))
+        stated = source.stated.get(whole, Stated(shared=shared, may_be_others=bool(shared))).in_unit(
+            typed.get(whole, "")
+        )
         if mentions and field.type != pa.string():  # Dates have no unit.
             stated = stated if stated.unit else stated.in_unit(mentions.of_column.get(whole, ""))
             stated = replace(stated, mentioned=mentioned) if mentioned else stated

@@ -102,7 +102,7 @@ def _against_shared_units(terms: Sum, kind: str, used: Mapping[str, Stated]) -> 
     bare = {name for term in terms for name, _ in term.columns if _is_bare(term, kind, shared.get(name, ()))}
     tries = [(name, measure_of(unit)) for name, units in shared.items() for unit in units]
     suits = any(not measure or not misscaled(terms, kind, {name: measure[1]}) for name, measure in tries)
-    return bare if suits or any(own.unit for own in used.values()) else set(shared)
+    return bare if suits or any(own.unit or own.may_be_others for own in used.values()) else set(shared)
 
 
 def _is_bare(term: Term, kind: str, units: Sequence[str]) -> bool:

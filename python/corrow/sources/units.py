@@ -27,6 +27,8 @@ _RATES = {"Hz": "s", "kHz": "ms", "MHz": "us", "GHz": "ns"}
 # Those that an expression lacks.
 _OTHERS = {"inch(es)?": "25.4 mm", "ft|feet": "304.8 mm", "dm": "10 cm", "microns?": "1 um", "nm": "1e-3 um"}
 _OTHERS |= {"fs|femtoseconds?": "1e-3 ps", "mins": "1 min", "hrs?": "1 h", "weeks?": "7 d", "PeV": "1e3 TeV"}
+# Any other may change what a value means, as `(gps)` and `(log)` do.
+_REMARK = r"(?i) \((?:calibrated|corrected|reco(?:nstructed)?|fitted|true|visible|deposited)\)$"
 _SINCE = re.compile(r"(?i)\s+(?:since|after|from|ref)\s+|\s*@\s*")  # As UDUNITS spells it.
 _IN_HEADING = re.compile(r"(.*\S)(?:\s*[(\[](?:in )?([^()\[\]]+)[)\]]|(?:\s*/\s*| in )([^/()\[\]]+))\s*")
 
@@ -35,6 +37,7 @@ _IN_HEADING = re.compile(r"(.*\S)(?:\s*[(\[](?:in )?([^()\[\]]+)[)\]]|(?:\s*/\s*
 class Stated:
     unit: str = ""
     shared: tuple[str, ...] = ()  # If it has none: those of its table, which doesn't say whose they are.
+    may_be_others: bool = False  # Those may all be meant for other columns.
     mentioned: Mapping[str, tuple[str, ...]] = field(default_factory=dict)  # In comments, by kind.
     origin: str = ""  # What it counts from.
     origin_is_inherited: bool = False  # From a group or a table, so it may only note when a run began.
@@ -123,7 +126,7 @@ def stated_by(heading: str) -> Stated:
 
 
 def _parted(stated: str) -> tuple[str, str | None]:
-    stated = re.sub(r"(?<=\w) \([a-z ]+\)$", "", stated)  # A remark.
+    stated = re.sub(_REMARK, "", stated)
     stated = re.sub(r"(?i)(?<=eV)_?(ee|nr|/c(\^?2)?)$", "", stated.strip("[]() "))
     stated = next((size for name, size in _OTHERS.items() if re.fullmatch(name, stated, re.I)), stated)
     found = re.fullmatch(r"([0-9]*\.?[0-9]+(?:[eE][-+]?[0-9]{1,2})?)[ *]*(\D+)", stated)
