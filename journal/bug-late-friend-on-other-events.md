@@ -11,8 +11,12 @@ When the true disks returned, the batch was kept apart, but the scores came back
 Otherwise a late addition does not follow on, and is offered apart. A search with such values is refused wherever they are, since a recovery, or 0.7.0, may have put them in place without their batch.
 Datasets now follow in turns, so that a friend can wait for its batch.
 
-**Turned down.** Passing a run that was closed before that snapshot's revision: a new history may have closed it at the same revision, with other events.
+**What it broke.** It first refused all values whose snapshot was lost, if their run had ever been live. Its tester showed that this took the scores of a run that was closed long before, since the id depends on the live run's batches.
+An addition now keeps its run's newest appender, on which two histories agree only if they have the same batches. One of 0.7.0 has none, and passes if its run was closed by the snapshot's revision and watermark.
+A new history may have closed it by then with other events, but 0.7.0 passed that too, and a refusal would leave right values readable nowhere.
 
-**Cost.** Right values are refused too if their snapshot was lost for another reason. Adding them again mends that. In a restored catalog, a search with a friend checks one id for each of its additions to such runs.
+**Open.** Values for a batch that is kept apart are kept too, but can't be searched: `main.late-*` does not take a friend of `main`. An expected failure shows it.
 
-**Test.** `test_a_friends_late_values_come_back_only_with_their_batch`.
+**Cost.** In a restored catalog, a search with a friend checks one id for each of its additions to such runs.
+
+**Tests.** `test_a_friends_late_values_*`.

@@ -148,6 +148,7 @@ class Addition {
     version.mutable_addition()->set_of_dataset(of_name_.dataset);
     version.mutable_addition()->set_of_snapshot(of_.id.text());
     version.mutable_addition()->set_of_write(entry.id.write);
+    version.set_tries_digest(process_at(*version_of(context_.catalog.view(), entry.id), of_.id.watermark));
     version.mutable_addition()->set_replaces(replaces_);
     return {run.number,
             is_live ? Interval{found->second->recorded.front().start, of_.id.watermark} : entry.span, version,

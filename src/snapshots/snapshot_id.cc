@@ -46,6 +46,15 @@ bool came_from_history(const CatalogView& view, const std::string& dataset, cons
   return false;
 }
 
+bool was_closed_by(const CatalogView& view, const std::string& dataset, VersionId id, uint64_t revision) {
+  const auto closes_it = [&](const pb::Change::Run& run) {
+    return run.has_span() && VersionId{run.write(), run.run()} == id;
+  };
+  for (revision = std::min(revision, latest_revision(view, dataset)); revision > 0; --revision)
+    if (std::ranges::any_of(change_at(view, dataset, revision)->runs(), closes_it)) return true;
+  return false;
+}
+
 }  // namespace
 
 uint64_t process_at(const pb::Version::Live& live, Nanos watermark) {
@@ -97,8 +106,18 @@ bool may_be_of_lost_batches(const CatalogView& view, const pb::Version& added, u
   const pb::Version::Addition& addition = added.addition();
   const uint64_t write = addition.of_write() != 0 ? addition.of_write() : added.numbered_by();
   const auto events = view.get<pb::Version>(key::version({write, run}));
-  return events && events->has_live() &&
-         !came_from_history(view, addition.of_dataset(), SnapshotId::parse(addition.of_snapshot()).value());
+  const SnapshotId id = SnapshotId::parse(addition.of_snapshot()).value();
+  if (!events || !events->has_live() || came_from_history(view, addition.of_dataset(), id)) return false;
+  // What was lost may be other runs' alone.
+  const pb::Version::Live& live = events->live();
+  const bool had_ended = live.span().end() <= id.watermark &&
+                         was_closed_by(view, addition.of_dataset(), {write, run}, id.revision);
+  if (added.tries_digest() == 0) return !had_ended;  // Release 0.7.0 kept no appender.
+  const auto has_appender = [&](const pb::Version::Live& naming) {
+    return process_at(naming, id.watermark) == added.tries_digest();
+  };
+  const bool is_shared = has_appender(live) || std::ranges::any_of(live.originals(), has_appender);
+  return !is_shared || (!had_ended && live.span().end() < id.watermark);
 }
 
 }  // namespace corrow::dataset

@@ -35,7 +35,7 @@ SnapshotId current_snapshot(const CatalogView& view, const RunTable& table);
 // `view` has all of the snapshot, and the id came from this history. `table` is at the id's revision.
 bool holds_snapshot(const CatalogView& view, const RunTable& table, const SnapshotId& id);
 
-// Whether this version of a friend was added to a run that was live, in a snapshot that a restore has lost.
+// Whether this version of a friend was added to batches of a live run that a restore may have lost.
 // The run may have gone on with other events under the same numbers.
 bool may_be_of_lost_batches(const CatalogView& view, const pb::Version& added, uint32_t run);
 

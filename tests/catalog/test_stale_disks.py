@@ -225,33 +225,51 @@ def test_a_drain_waits_for_late_writes_that_are_in_doubt(make_cluster, capsys):
         assert sorted(each["rows"] for each in db.status()["datasets"]) == [0, ROWS]
 
 
-@pytest.mark.parametrize("goes_on", [True, False])
-def test_a_friends_late_values_come_back_only_with_their_batch(make_cluster, goes_on):
+def miss_scores(make_cluster, of_run, goes_on):
+    """Run 1 is closed. The restore lacks a batch of run 2, and 100 scores that were added after it."""
     cluster = make_cluster(**SETTINGS | {"sweep_grace_seconds": 600})
     db, mine = cluster.connect(), cluster.connect("ana.psd")
 
-    def record(first, delay=0):
-        batch = {name: values[first : first + 100] for name, values in events(1).items()}
+    def record(run, first, delay=0):
+        batch = {name: values[first : first + 100] for name, values in events(run).items()}
         batch["time"] += delay
-        db.open_run(1).append(batch, until=int(batch["time"][-1]) + 1)
+        db.open_run(run).append(batch, until=int(batch["time"][-1]) + 1)
         return {"run": batch["run"], "event": batch["event"], "psd": np.ones(100)}
 
-    mine.add_columns(record(0), of="main")
+    scores = {1: record(1, 0)}
+    db.open_run(1).close()
+    mine.add_columns(record(2, 0), of="main")
     probes.command(cluster, "backup", cluster.folder / "backup")
     for node in cluster.nodes:
         probes.keep_disk(node)
-    mine.add_columns(record(100), of="main")
+    scores[2] = record(2, 100)
+    mine.add_columns(scores[of_run], of="main")
     restore_without_the_disks(cluster)
     if goes_on:
-        record(100, delay=10**9)
+        record(2, 100, delay=10**9)
     return_the_disks(cluster, repairs=goes_on)
+    return cluster, db
 
-    assert db.snapshot().count(prompt="psd > 0", friends=["ana.psd"]) == (100 if goes_on else 200)
+
+@pytest.mark.parametrize(("of_run", "goes_on"), [(1, True), (2, False)])
+def test_a_friends_late_values_come_back_to_their_events(make_cluster, of_run, goes_on):
+    _, db = miss_scores(make_cluster, of_run, goes_on)
+    assert db.snapshot().count(prompt="psd > 0", friends=["ana.psd"]) == 200
+    assert "ana.psd" not in str(db.status()["restore"]["doubts"])
+
+
+NO_FRIEND = pytest.mark.xfail(strict=True, raises=InputError, reason="it is a friend of main alone")
+
+
+@pytest.mark.parametrize("reads_them", [False, pytest.param(True, marks=NO_FRIEND)])
+def test_a_friends_late_values_are_kept_apart_with_their_batch(make_cluster, reads_them):
+    cluster, db = miss_scores(make_cluster, of_run=2, goes_on=True)
+    assert db.snapshot().count(prompt="psd > 0", friends=["ana.psd"]) == 100
     review = db.status()["restore"]
-    apart = re.findall(r"ana.psd.late-\w+", str(review["doubts"]))
-    assert len(apart) == goes_on
-    if goes_on:
-        db.action("agree_to_restore", id=review["id"], doubts=review["doubts"])
-        probes.command(cluster, "review")
-        with pytest.raises(InputError, match="renumbered"):
-            db.snapshot().count(prompt="psd > 0", friends=apart)
+    values, batches = re.findall(r"[\w.]+\.late-\w+", str(review["doubts"]))
+    db.action("agree_to_restore", id=review["id"], doubts=review["doubts"])
+    probes.command(cluster, "review")
+    with pytest.raises(InputError, match="renumbered"):
+        db.snapshot().count(prompt="psd > 0", friends=[values])
+    if reads_them:
+        assert cluster.connect(batches).snapshot().count(prompt="psd > 0", friends=[values]) == 100
