@@ -17,6 +17,7 @@ The trace is a number among the affirmed runs, so it has a note, outlasts furthe
 |---|---|
 | The dataset or a friend of it is affirmed in a later epoch | Someone was told that something is saved |
 | A node of an earlier release has run in a later epoch | It leaves no such trace. Its member's record shows it, and `untraced/` after its upgrade |
+| The disks show another history in between | A second restore loses `untraced/`. The fix's tester so lost a tag and a load that 0.7.0 had acknowledged. A flag in the restart's note would let more follow, but miss a node that went back later |
 | The administrator has agreed that removals stay undone | More disks could otherwise carry out what the review said would not happen |
 | It expires what a friend's tag holds, or frees what a dataset of late writes keeps | Their own removals may not have followed |
 
@@ -30,7 +31,7 @@ Now a live run that was closed in it is saved whole beforehand, one that was fre
 Receipts as the trace miss tags, and a second restore loses them. Repeating a removal as a new change after other writes would mix two histories.
 
 **Left.** After any write, the removals are still given up, and later writes are offered apart. The doubt now names the runs and tags, and says which runs were freed.
-A stretch of over about 680 changes does not fit a commit. If 0.7.0 answered a write that changed nothing, and another restore follows from a backup that does not show it, nothing is left of that write.
+A stretch of over about 680 changes does not fit a commit.
 
 **Cost.** One commit and one note for each dataset after a restore. An append looks up two keys more.
 

@@ -178,7 +178,7 @@ bool LateHistory::may_follow(Transaction& transaction, const std::string& name, 
   };
   return stride.steps.front()->parent() == table->secret &&
          std::ranges::none_of(stride.steps, has_barred_run) && knows_live_run(transaction, *table) &&
-         may_remove(transaction, reading.context.tables, era, name, stride.steps);
+         may_remove(transaction, reading.context.tables, reading.evidence, era, name, stride.steps);
 }
 
 // Whether the catalog or the disks have all that this entry closes or loads.

@@ -51,8 +51,8 @@ bool frees_what_is_kept_apart(const CatalogView& view, const Era& era, const std
 
 }  // namespace
 
-bool may_remove(Transaction& transaction, RunTables& tables, const Era& era, const std::string& dataset,
-                std::span<const pb::Note::Step* const> steps) {
+bool may_remove(Transaction& transaction, RunTables& tables, const Evidence& evidence, const Era& era,
+                const std::string& dataset, std::span<const pb::Note::Step* const> steps) {
   const CatalogView& view = transaction.unguarded();
   std::set<std::string> untagged;
   bool removes = false;
@@ -65,7 +65,9 @@ bool may_remove(Transaction& transaction, RunTables& tables, const Era& era, con
         frees_what_is_kept_apart(view, era, dataset, removal))
       return false;
   }
-  return !removes || !was_written_after(transaction, tables, dataset, era.epoch);
+  // Only its own catalog could tell whether an earlier release ran in a history in between.
+  const bool is_latest = era.epoch == evidence.eras.front().epoch;
+  return !removes || (is_latest && !was_written_after(transaction, tables, dataset, era.epoch));
 }
 
 }  // namespace corrow::dataset

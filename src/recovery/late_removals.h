@@ -9,7 +9,7 @@ namespace corrow::dataset {
 
 // Whether the removals among the era's next steps may follow. The transaction commits only if no write
 // intervenes.
-bool may_remove(Transaction& transaction, RunTables& tables, const Era& era, const std::string& dataset,
-                std::span<const pb::Note::Step* const> steps);
+bool may_remove(Transaction& transaction, RunTables& tables, const Evidence& evidence, const Era& era,
+                const std::string& dataset, std::span<const pb::Note::Step* const> steps);
 
 }  // namespace corrow::dataset

@@ -161,6 +161,11 @@ TEST_F(LateRemovals, NoneFollowsOnceAnEarlierReleaseHasRunSinceTheRestore) {
     transaction.put(cluster::member_key(4), std::move(member));
   });
   expect_nothing_to_be_taken();
+
+  now += time_to_restore;
+  restore_again();
+  EXPECT_EQ(site[0].read(), first + second + part(live, 0, 4));
+  EXPECT_EQ(site[0].read("draft"), site[0].read());
 }
 
 TEST_F(LateRemovals, OneThatWasAgreedToBeGivenUpDoesNotFollowWithMoreDisks) {
