@@ -234,9 +234,12 @@ Searches::Searches(const Catalog& catalog, Datasets& datasets, ObjectReader& rea
                .on_backlog = std::bind_front(&Door::note_backlog, &door_)},
       searches_(counters["searches"]),
       greeter_(run_periodically("greeting", 1s, std::bind_front(&Searches::greet_neighbours, this))),
-      queue_watcher_(
-          run_periodically("watching the queue", kQueuePeriod,
-                           [this, &worker](const std::stop_token&) { door_.watch(worker.is_busy()); })) {}
+      queue_watcher_(run_periodically(
+          "watching the queue", kQueuePeriod,
+          [this, &worker, &stretch = counters["search_stretch_percent"]](const std::stop_token&) {
+            door_.watch(worker.is_busy());
+            stretch = std::lround(100 * (worker.stretch() - 1));
+          })) {}
 
 // Most gateways have few searches, and each would else begin with dozens of handshakes.
 void Searches::greet_neighbours(const std::stop_token& stop) {

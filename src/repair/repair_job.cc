@@ -170,10 +170,18 @@ class JobRun {
     return claimed;
   }
 
+  // A coded fragment is rebuilt from several times its bytes, and moving those comes before searches. So they
+  // count too, as far as searches lack cores. The two then settle at about half the cores each.
+  size_t cost_of(size_t bytes) const {
+    const VolumePtr volume = context_.map.volume(job_.volume);
+    const size_t stretched = bytes + bytes * context_.counters["search_stretch_percent"] / 100;
+    return std::min(stretched, volume ? bytes * volume->data_fragments() : bytes);
+  }
+
   NumberSet copy(const NumberSet& objects) {
     const bool as_heir = job_.kind == Job::kTakeOver || job_.kind == Job::kRebalance;
     const auto pace = [this, as_heir](size_t bytes) {
-      throttle_.pay(bytes, stop_);
+      throttle_.pay(cost_of(bytes), stop_);
       const VolumePtr volume = context_.map.volume(job_.volume);
       if (!volume || !is_needed(*context_.map.roster(), *volume) ||
           (as_heir && !is_mine_to_take(volume->slots(job_.slot)))) {

@@ -164,7 +164,17 @@ bool Gather::may_pass_over(const Ask& ask) const {
   const NodeId holder = volume.slots(ask.slot).node();
   return work_ != Work::kBulkRead || volume.data_fragments() == 1 || !is_direct(ask) ||
          passed_over_.size() < kMostPassedOver || passed_over_.contains(holder) ||
-         health_.standing(holder, work_, kCallTimeout).silent;
+         health_.standing(holder, work_, kCallTimeout).silent || is_in_silent_rack(holder);
+}
+
+// That is one fault, whatever its size. Load does not keep to a rack.
+bool Gather::is_in_silent_rack(NodeId holder) const {
+  const std::string& rack = (*roster_)[holder].rack;
+  const auto is_silent_there = [&](NodeId node) {
+    return (*roster_)[node].rack == rack && health_.standing(node, work_, least_silence_).silent;
+  };
+  return !rack.empty() && is_silent_there(holder) &&
+         2 * static_cast<size_t>(std::ranges::count_if(passed_over_, is_silent_there)) > passed_over_.size();
 }
 
 // Asks for whatever more the want needs if no late call is ever answered.

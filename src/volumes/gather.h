@@ -92,6 +92,7 @@ class Gather {
   std::vector<std::pair<Prospect, Ask>> untried(size_t want);
   size_t backlog_of(const Ask& ask);
   bool may_pass_over(const Ask& ask) const;
+  bool is_in_silent_rack(NodeId holder) const;
   void plan(size_t want);
   void enqueue(Ask ask);
   void forget(size_t want, int slot);

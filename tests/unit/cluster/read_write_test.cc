@@ -235,6 +235,35 @@ TEST(ReadWrite, ALargeFetchRebuildsAroundAFourthHolderOnlyAfterALongSilence) {
   EXPECT_GE(Clock::now() - start, 2s);
 }
 
+TEST(ReadWrite, ButAroundAWholeRackAtOnce) {
+  constexpr NodeId kRacks = 6;
+  StorageOptions options = TestCluster::quiet();
+  options.down_after = 1h;
+  options.raw_data_fragments = 4;
+  options.raw_parity_fragments = 2;
+  Duration quickest = 1h;
+  // A busy machine may hold up one try.
+  for (int tries = 0; tries < 3 && quickest >= 4s; ++tries) {
+    TestCluster cluster(4 * kRacks, options, kRacks);
+    std::set<NodeId> needed;
+    for (NodeId via = 0; needed.size() < 4; via = (via + 1) % (4 * kRacks)) {
+      const std::vector<Saved> pack = cluster.write_pack(via, 100, 40'000);
+      if (cluster.commit(pack[0].object()) == Commit::kSealed) continue;
+      if (cluster.volume(pack[0].address.volume)->data_fragments() == 1) continue;
+      const std::vector<NodeId> holders = cluster.nodes_of(pack[0].address.volume);
+      for (const NodeId node : std::span(holders).first(options.raw_data_fragments)) {
+        if (node % kRacks == 1 && needed.insert(node).second) cluster.saved.append_range(pack);
+      }
+    }
+    cluster.sync();
+    const auto start = Clock::now();
+    for (const NodeId node : needed) cluster.network.isolate(node, true);
+    EXPECT_TRUE(cluster.read_back(0));
+    quickest = std::min(quickest, Clock::now() - start);
+  }
+  EXPECT_LT(quickest, 4s);  // When any silent holder is passed over.
+}
+
 TEST(ReadWrite, OnlyASmallFetchPutsItsReadsInTheDisksQueueAtOnceAndNotTooMany) {
   TestCluster cluster(5);
   const std::vector<Saved> pack = cluster.write_pack(0, 1300, 9000);
