@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable, Generator, Iterable
 from contextlib import closing
 from dataclasses import dataclass
+from functools import partial
 from hashlib import blake2b
 from heapq import nlargest
 from itertools import islice
@@ -388,6 +389,9 @@ class _Race(Generic[T]):
     def _call(self, node: Node) -> Call:
         return Call(node, self._ping_seconds)
 
+    def _next_node(self) -> Node | None:
+        return self._gateways.pick(self.nodes())
+
     def _wait(self, until: float) -> tuple[_Try, Any]:
         try:
             return self._inbox.get(timeout=max(until - time.monotonic(), 0))
@@ -405,7 +409,7 @@ class _Race(Generic[T]):
     def _add_try(self, now: float) -> None:
         self._gateways.overload.leave(self)
         self._next_try = now + self._patience.first() * 2 ** len(self._tries)
-        node = self._first or self._gateways.pick(self.nodes())
+        node = self._first or self._next_node()
         self._first = None
         if node is not None:
             attempt, work = _Try(self._call(node), now, SimpleQueue()), self._resume()
@@ -561,17 +565,42 @@ class _SharingRace(_Race[T]):
         self._last_moved = self._last_held = 0.0
         self._unseen: set[Node] = set()  # They missed a ping, and no bytes were seen ahead of it.
         self._last_look = time.monotonic()
+        self._scouts: list[_Try] = []
         self._longest_silence = min(self._gateways.timeout / 2, _LONGEST_SILENCE_SECONDS)
 
     def messages(
         self, is_progress: Callable[[T], bool], shows_work: Callable[[T], bool]
     ) -> Generator[T, None, None]:
         with self._transfer.joined(self._share, self):
-            yield from super().messages(is_progress, shows_work)
+            try:
+                yield from super().messages(is_progress, shows_work)
+            finally:
+                for scout in self._scouts:
+                    scout.cancel()
+
+    def _scout(self, now: float) -> None:
+        """Pings the nodes that come next, or a second silent one would cost twice the wait again."""
+
+        def ping(call: Call) -> Generator[Node, None, None]:
+            yield call.ping()
+
+        for _ in range(_IMMEDIATE_RETRIES):
+            if node := self._gateways.pick(self.nodes() + [scout.call.node for scout in self._scouts]):
+                self._scouts.append(scout := _Try(Call(node), now, SimpleQueue()))
+                workers.spawn(partial(scout.pump, ping, SimpleQueue()), scout.interrupt)
+
+    def _next_node(self) -> Node | None:
+        silent = [scout.call.node for scout in self._scouts if scout.call.node.last_heard < scout.started]
+        stand_out = silent if len(silent) < len(self._scouts) else []
+        return self._gateways.pick(self.nodes() + stand_out) or super()._next_node()
 
     def _look(self, now: float) -> float:
         if now >= self._last_look + _LOOK_SECONDS:
             self._count_bytes(now)
+            if len(self._tries) == 1 and not (
+                self._scouts or self._tries[0].answered or self._transfer.crawls
+            ):
+                self._scout(now)
             self._last_look = now
         self._crawls |= self._transfer.crawls
         if self._tries and self._crawls:  # No missed ping would end the wait.
