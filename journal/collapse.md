@@ -1,6 +1,6 @@
 # The collapse at 50 searches a second
 
-*This was written for [the patches that followed 0.7.0](../experiments/after-0.7.0/README.md), which are not applied.*
+*This was written for [the patches that followed 0.7.0](../experiments/after-0.7.0/README.md), which are not applied. [The cure that is in use](bug-overload-collapse.md) takes only a part.*
 
 ## The problem
 

@@ -1,5 +1,7 @@
 #include "gateway/door.h"
 
+#include <ranges>
+
 #include "base/overloaded.h"
 #include "base/plain.h"
 #include "base/text.h"
@@ -25,6 +27,9 @@ constexpr int kSilenceToWait = 2;
 constexpr int kHops = 4;
 // A node with fewer calls than this is not worth the round trip.
 constexpr size_t kWorthAsking = 3;
+constexpr int kWaitToLead = 3;
+constexpr Duration kMostLead = 2s;
+constexpr Duration kLongestPause = 20s;  // Between a client's tries.
 constexpr Duration kLeastBelief = 5ms;
 constexpr Duration kLongestBelief = 500ms;
 
@@ -41,10 +46,12 @@ Door::Door(Transport& transport, Health& health, const Admission& backlog, Forec
       limit_(kBacklog + kBacklogForEachCore * cores),
       refused_(refused) {
   transport.serve(std::string(kLoadMethod), [this](const Bytes& request, const std::stop_token&) {
-    const size_t end = std::min(request.find('\0'), request.size());
-    const uint64_t shape = end < request.size() ? leading_number<uint64_t>(request.substr(end + 1)) : 0;
-    const Load load = load_here(request.substr(0, end), shape);
-    if (!load.is_full()) forecast_.expect(shape);
+    // The user, the shape and the lead. Earlier releases leave out the last ones.
+    auto fields = request | std::views::split('\0') | std::ranges::to<std::vector<std::string>>();
+    fields.resize(3, "0");
+    const auto shape = leading_number<uint64_t>(fields[1]);
+    const Load load = load_here(fields[0], shape);
+    if (!load.is_full(leading_number<int64_t>(fields[2]) * 1ms)) forecast_.expect(shape);
     return Bytes(bytes_of(std::span(&load, 1)));
   });
   transport.serve(std::string(kPassOnMethod), [this](const Bytes& request, const std::stop_token&) {
@@ -57,11 +64,24 @@ Door::Door(Transport& transport, Health& health, const Admission& backlog, Forec
 }
 
 Admission::Ticket Door::let_in(const std::string& user, uint64_t shape) {
-  refuse_if_full(load_here(user, shape), user);
-  if (const auto load = ask_busiest(user, shape)) refuse_if_full(*load, user);
+  const Duration lead = knock(user);
+  refuse_if_full(load_here(user, shape), user, lead);
+  if (const auto load = ask_busiest(user, shape, lead)) refuse_if_full(*load, user, lead);
   std::lock_guard lock(mutex_);
-  refuse_if_full(load_of(unanswered_, user), user);
+  refuse_if_full(load_of(unanswered_, user), user, lead);
+  refusals_.erase(user);
   return unanswered_.admit(user);
+}
+
+// Returns the user's lead: how much longer a queue they may join for having waited. Those who ask again as
+// soon as they have an answer would else keep all places for ever.
+Duration Door::knock(const std::string& user) {
+  const auto now = Clock::now();
+  std::lock_guard lock(mutex_);
+  Refusals& refusals = refusals_.try_emplace(user, now, now).first->second;
+  if (now - std::exchange(refusals.last, now) > kLongestPause || unanswered_.count(user) > 0)
+    refusals.first = now;
+  return std::min((now - refusals.first) / kWaitToLead, kMostLead);
 }
 
 void Door::watch(bool is_busy) {
@@ -87,18 +107,19 @@ Door::Load Door::load_here(const std::string& user, uint64_t shape) const {
 
 // A node that does not answer is forgotten, since searches go round it. But where load explains it, an answer
 // that is late shows a queue that the node itself can't see.
-std::optional<Door::Load> Door::ask_busiest(const std::string& user, uint64_t shape) {
+std::optional<Door::Load> Door::ask_busiest(const std::string& user, uint64_t shape, Duration lead) {
   const auto asked = Clock::now();
   const Duration excused = health_.excused_silence();
   std::unique_lock lock(mutex_);
   Load believed = believed_;
   if (shape != believed_shape_) believed.wait = 0s;
-  if (asked < believed_until_ && believed.is_full()) return believed;
+  if (asked < believed_until_ && believed.is_full(lead)) return believed;
   const std::optional<LongestQueue::News> news = longest_.news();
   if (!news && its_backlog_ < kWorthAsking) return std::nullopt;
   const LongestQueue::News busiest = news.value_or(LongestQueue::News{busiest_, busiest_});
   lock.unlock();
-  const Bytes request = shape == 0 ? user : user + '\0' + std::to_string(shape);
+  const Bytes request =
+      shape == 0 ? user : user + '\0' + std::to_string(shape) + '\0' + std::to_string(lead / 1ms);
   const Duration time = std::clamp(excused, kTimeout, kLongestTimeout);
   const Reply reply =
       (busiest.head == busiest.node
@@ -118,19 +139,20 @@ std::optional<Door::Load> Door::ask_busiest(const std::string& user, uint64_t sh
     believed_shape_ = shape;
     believed_until_ = Clock::now() + std::clamp(load.wait - 2 * kLongestWait, believed_for_, kLongestBelief);
   }
+  if (!reply && load.is_full()) load.wait += lead;  // Its queue may have any length.
   return load;
 }
 
 bool Door::Load::has_share() const { return own >= limit / kShares; }
 
 // Users who have nothing running come first.
-bool Door::Load::is_full() const {
+bool Door::Load::is_full(Duration lead) const {
   const int slack = own > 0 ? 1 : 2;
-  return has_share() || all >= slack * limit || wait >= slack * kLongestWait;
+  return has_share() || all >= slack * limit || wait >= slack * kLongestWait + lead;
 }
 
-void Door::refuse_if_full(const Load& load, const std::string& user) {
-  if (!load.is_full()) return;
+void Door::refuse_if_full(const Load& load, const std::string& user, Duration lead) {
+  if (!load.is_full(lead)) return;
   ++refused_;
   if (load.has_share()) fail(Fault::kRetry, "user '{}' already has {} searches under way", user, load.own);
   health_.excuse_silence(kSilenceToWait * std::max(load.wait, 2 * kLongestWait));

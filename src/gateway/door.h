@@ -44,14 +44,21 @@ class Door {
     Duration wait{};  // For the search that asks. A node of 0.6.2 leaves it out.
 
     bool has_share() const;
-    bool is_full() const;
+    bool is_full(Duration lead = {}) const;
     bool is_full_for_all() const { return Load{0, all, limit, wait}.is_full(); }
   };
 
+  // A user's, since this gateway last let one of their searches in.
+  struct Refusals {
+    Clock::time_point first;
+    Clock::time_point last;
+  };
+
+  Duration knock(const std::string& user);
   Load load_of(const Admission& calls, const std::string& user) const;
   Load load_here(const std::string& user, uint64_t shape) const;
-  std::optional<Load> ask_busiest(const std::string& user, uint64_t shape);
-  void refuse_if_full(const Load& load, const std::string& user);
+  std::optional<Load> ask_busiest(const std::string& user, uint64_t shape, Duration lead);
+  void refuse_if_full(const Load& load, const std::string& user, Duration lead);
 
   Transport& transport_;
   Health& health_;
@@ -64,13 +71,13 @@ class Door {
   std::mutex mutex_;
   NodeId busiest_ = 0;
   size_t its_backlog_ = 0;  // As last heard.
-  Clock::time_point last_heard_;
   // Once it is full for all, the questions of hundreds of gateways would take its core. So each believes that
   // answer for a while, and twice as long if it gets it again.
   Load believed_;
   uint64_t believed_shape_ = 0;  // Its wait holds for no other.
   Clock::time_point believed_until_;
   Duration believed_for_{};
+  std::map<std::string, Refusals> refusals_;
   Admission unanswered_{"searches", {.each_user = SIZE_MAX, .all = SIZE_MAX}};
 };
 

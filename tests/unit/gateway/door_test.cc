@@ -139,6 +139,16 @@ TEST_F(DoorTest, SearchesThatAreOldFromWaitingCount) {
   EXPECT_EQ(knock("analyst", 1), kOverloaded);
 }
 
+TEST_F(DoorTest, AUserWhoHasWaitedGetsInWhereANewcomerDoesNot) {
+  forecast.learn(1, 50ms);
+  std::vector<Forecast::Ticket> calls;
+  for (int call = 0; call < 21; ++call) calls.push_back(forecast.take(1, Clock::now(), [] { return 0s; }));
+  EXPECT_EQ(knock("patient", 1), kOverloaded);
+  EXPECT_TRUE(eventually([&] { return knock("patient", 1) == kLetIn; }));
+  EXPECT_EQ(knock("newcomer", 1), kOverloaded);
+  EXPECT_EQ(knock("patient", 1), kOverloaded);
+}
+
 TEST_F(DoorTest, ANodeThatGetsLessOfItsCoreLetsFewerIn) {
   forecast.learn(1, 10ms);
   std::vector<Forecast::Ticket> calls;
