@@ -50,8 +50,9 @@ def test_a_member_that_cannot_vote_does_not_keep_the_others_from_starting(make_c
 NEEDED = pytest.mark.xfail(reason="it alone is sure to hold every commit", strict=False)
 
 
-@pytest.mark.parametrize(("nodes", "useless"), [pytest.param(5, 1, marks=NEEDED), (9, 2)])
-def test_the_voters_start_though_the_furthest_cannot_vote(make_cluster, tmp_path, nodes, useless):
+@pytest.mark.parametrize(("nodes", "useless", "seconds"), [pytest.param(5, 1, 45, marks=NEEDED), (9, 2, 180)])
+def test_the_voters_start_though_the_furthest_cannot_vote(make_cluster, tmp_path, nodes, useless, seconds):
+    """Tries last 10, 20, 40 and 80 s, and the members take turns."""
     cluster = make_cluster(nodes, election_timeout_seconds=2)
     catalog = probes.catalog(cluster)
     furthest = sorted(catalog["voters"], key=lambda node: node != catalog["leader"])[:useless]
@@ -67,7 +68,7 @@ def test_the_voters_start_though_the_furthest_cannot_vote(make_cluster, tmp_path
         (tmp_path / str(node)).mkdir()
         probes.start_with_a_useless_member(cluster.nodes[node], tmp_path / str(node))
     probes.start(cluster, others)
-    probes.wait_for(cluster, lambda status: status["quorum"])
+    assert not probes.refuses_to_answer(cluster, seconds=seconds)
     assert "saved" in probes.committed(cluster)
 
 

@@ -63,7 +63,9 @@ def test_voters_that_joined_since_know_of_the_declaration(cluster_without_two):
     assert_all_is_kept(cluster)
 
 
-ALONE = pytest.mark.xfail(reason="nothing tells them of the declaration", raises=AssertionError, strict=True)
+ALONE = pytest.mark.xfail(
+    reason="nothing tells them of the declaration", raises=pytest.fail.Exception, strict=True
+)
 
 
 @pytest.mark.parametrize("alone", [False, pytest.param(True, marks=ALONE)])
@@ -100,7 +102,8 @@ def test_voters_that_joined_in_the_history_that_was_given_up_do_not_bring_it_bac
     probes.wait_for(cluster, lambda now: now["quorum"] or "do not answer" in now["waiting"])
     probes.start(cluster, survivors if alone else later)
     cluster.wait_ready(cluster.nodes)
-    assert probes.committed(cluster) == {"before", "after"}
+    if (kept := probes.committed(cluster)) != {"before", "after"}:
+        pytest.fail(f"the catalog has {kept}")
 
 
 def declare(cluster, survivors, lost):
