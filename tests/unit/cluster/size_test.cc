@@ -151,6 +151,13 @@ TEST_P(Size, LetsEachWriterKeepACopyWhenAllLoad) {
   for (const size_t held : shares(cluster).held) EXPECT_NEAR(held, 4 * kRounds, 2 * kRounds);
 }
 
+// It takes hundreds of moves, so under a sanitizer only a standstill is a failure.
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+constexpr Duration kTimeToRebalance = 1h;
+#else
+constexpr Duration kTimeToRebalance = 60s;
+#endif
+
 TEST_P(Size, GivesNewNodesAnEvenShareWhenItDoubles) {
   TestCluster cluster(nodes / 2, options());
   for (NodeId node = 0; node < nodes / 2; ++node) load(cluster, node, 100);
@@ -161,11 +168,12 @@ TEST_P(Size, GivesNewNodesAnEvenShareWhenItDoubles) {
     return std::ranges::fold_left(all.subspan(nodes / 2), 0.0, std::plus()) /
            std::ranges::fold_left(all, 0.0, std::plus());
   };
-  // It takes hundreds of moves, so only a standstill is a failure.
   Shares now = shares(cluster);
   const auto is_even = [&] { return share_of_new(now.held) > 0.475 && share_of_new(now.homes) > 0.45; };
   const auto progress = [&] { return share_of_new(now.held) + share_of_new(now.homes); };
+  const auto deadline = Clock::now() + kTimeToRebalance;
   while (!is_even()) {
+    ASSERT_TRUE(Clock::now() < deadline) << progress();
     const double before = progress();
     ASSERT_TRUE(eventually([&] {
       now = shares(cluster);
