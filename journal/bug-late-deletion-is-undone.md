@@ -27,6 +27,9 @@ Now a live run that was closed in it is saved whole beforehand, one that was fre
 
 **A slip.** As first landed, it checked a change's placement before saving its versions. For a friend that throws, so late disks were never read to the end. [The test of V6](bug-late-friend-on-other-events.md) found it.
 
+**Its tester's other finds.** A friend's `revert` left no trace, and a friend without runs was overlooked. A recovery hung if an earlier doubt was agreed to during it, since that trace waited for the recovery.
+And, as in 0.7.0, a late `trim` took events that a `load` had been answered for. A load now affirms its runs as a reprocessing does, so late versions of them are offered apart.
+
 **Turned down.** A trace for each run and tag would let more removals follow, but an answer also names a snapshot, and every kind of write would need its own argument.
 Receipts as the trace miss tags, and a second restore loses them. Repeating a removal as a new change after other writes would mix two histories.
 

@@ -397,7 +397,7 @@ void Publication::publish_alone(Staging& staging, const AgreedTime& time) {
     const Plan decided = plan(transaction, *table, staging.write());
     staging.publish(transaction, decided.changes);
     if (!decided.changes.empty()) put_change(transaction, request_.dataset, *table, time, decided.changes);
-    affirm(transaction, request_.dataset, request_.reprocess ? decided.unchanged : std::set<uint32_t>());
+    affirm(transaction, request_.dataset, decided.unchanged);
     put_receipt(transaction, request_.receipt, staging.write());
   });
   const auto receipt = context_.catalog.view().get<pb::Receipt>(request_.receipt);
@@ -460,6 +460,7 @@ Json revert(Context& context, const Json& request) {
     check_placement(transaction, *table, changes);
     check_reverted_types(transaction.unguarded(), *table, {wanted->write(), run});
     put_change(transaction, dataset, *table, time, changes);
+    affirm(transaction, dataset);  // A friend's change does not show in the history of its events.
   });
   if (!overtaken.is_null()) return overtaken;
   const CatalogView view = context.catalog.view();

@@ -18,9 +18,11 @@ bool was_written_after(Transaction& transaction, RunTables& tables, const std::s
                        uint32_t epoch) {
   const CatalogView& view = transaction.unguarded();
   const auto was_written = [&](const std::string& name) {
-    const auto addition = an_addition_in(view, *tables.latest(view, name));
-    return (name == dataset || (addition && addition->of_dataset() == dataset)) &&
-           !affirmed_after(transaction, name, epoch).empty();
+    const auto table = tables.latest(view, name);
+    const auto addition = an_addition_in(view, *table);
+    const bool may_be_friend =
+        addition ? addition->of_dataset() == dataset : table->closed.empty() && !table->live;
+    return (name == dataset || may_be_friend) && !affirmed_after(transaction, name, epoch).empty();
   };
   return cluster::is_untraced_after(view, epoch) || std::ranges::any_of(datasets_in(view), was_written);
 }

@@ -274,9 +274,16 @@ void affirm_current(const LateHistory& history) {
 // What an administrator was told would stay does so, even if more disks let its removal follow on.
 void affirm_agreed(const LateHistory& history, const proto::Lineage::Restore& restore) {
   const std::string start = std::format("dataset '{}': {}", history.dataset, kRemovalsShown);
-  if (std::ranges::any_of(restore.doubts_agreed(),
-                          [&](const std::string& doubt) { return doubt.starts_with(start); }))
-    affirm(history.reading.context.catalog, history.dataset);
+  if (std::ranges::none_of(restore.doubts_agreed(),
+                           [&](const std::string& doubt) { return doubt.starts_with(start); }))
+    return;
+  // A writer's way would wait for the recovery, of which this may be a part.
+  history.reading.catalog.transact([&](Transaction& transaction) {
+    pb::Note::Affirmation all;
+    all.set_epoch(epoch_of(transaction.unguarded()));
+    all.set_run(kWholeDataset);
+    affirm_again(transaction, history.dataset, {&all, 1});
+  });
 }
 
 // A friend's values wait for their events, and an expiry for the removal of a friend's tag.

@@ -26,11 +26,11 @@ class LateRemovals : public TrueDisks {
     writer.open();
     for (size_t batch = 0; batch < batches; ++batch) append(writer, batch);
   }
-  void add_friend() {
+  void add_friend(const std::string& name = "psd") {
     Batch batch = make_batch(first, false);
     std::erase_if(batch.table.columns, [](const Column& column) { return column.field.name == "time"; });
     batch.timestamps = {};
-    batch.table.columns[0].field.name = "psd";
+    batch.table.columns[0].field.name = name;
     site[0].send("add_columns", upload_of({batch}), {{"dataset", "mine"}, {"of", "main"}});
   }
   void expect_all_to_come_back() {
@@ -182,6 +182,38 @@ TEST_F(LateRemovals, OneThatWasAgreedToBeGivenUpDoesNotFollowWithMoreDisks) {
 
   EXPECT_THAT(add_disks(whole), IsEmpty());
   EXPECT_EQ(site[0].read(), first + second);
+}
+
+TEST_F(LateRemovals, NoneFollowsAFriendsRevert) {
+  add_friend();
+  add_friend("other");
+  old = images();
+  delete_runs(site[0], {1});
+  restore_on_old_images();
+  site[0].act("revert", {{"dataset", "mine"}, {"run", 1}, {"version", 1}});
+  EXPECT_THAT(add_disks(shelf), Contains(HasSubstr("deleted runs [1]")));
+  EXPECT_EQ(site[0].read(), first);
+}
+
+TEST_F(LateRemovals, ATrimDoesNotFollowALoadOfAllItsEvents) {
+  old = images();
+  site[0].act("trim", {{"run", 1}, {"until", first[10].time}});
+  restore_on_old_images();
+  site[0].load(first);
+  EXPECT_THAT(add_disks(shelf), Contains(HasSubstr("kept apart")));
+  EXPECT_EQ(site[0].read(), first);
+}
+
+TEST_F(LateRemovals, ARecoveryEndsThoughADoubtOfBeforeIsAgreedToMeanwhile) {
+  miss_a_deletion();
+  site[0].load(first);
+  const auto doubts = add_disks(shelf);
+  site.roll_back(site.kv.list());
+  site.start({}, [&] {
+    site[0].act("agree_to_restore", {{"id", site[0].review.status({0})["id"]}, {"doubts", doubts}});
+  });
+  agree_to_all_doubts();
+  EXPECT_EQ(site[0].read(), first + second + part(live, 0, 4));
 }
 
 // The write, and whether another restore follows it.
