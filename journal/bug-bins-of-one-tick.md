@@ -25,3 +25,5 @@ The refusal stays only for a run that is known to be rounded and shows no tick, 
 **Cost.** For such an axis, each node reads the first times of each run in which it finds pairs. During an upgrade it runs on nodes of its gateway's release.
 
 **Tests.** `tests/search/test_fine_times.py`. The test that held the first fix's refusal is replaced by ones of the counts.
+
+**A test of the fix** found that a slower clock's exact times fitted a false one that divides the bins, and were moved. The times must now also show as many of the clock's lags as chance would (`test_false_clocks.py`).

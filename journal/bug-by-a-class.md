@@ -9,3 +9,5 @@ A lead of the list for 0.8, from reading the code.
 **Fix.** A class is taken by its name too, for histograms and rates, and its window counts towards the search's reach. It costs nothing.
 
 **Tests.** `test_by_a_class` in `tests/search/test_parted_histograms.py`, and `test_rates_by_a_class_are_those_of_its_two_cuts` in `test_advised_rates.py`.
+
+**A test of the fix** was the suite: the first fix let a class hide a column of its name. The gateway now takes the class only if there is no such column.

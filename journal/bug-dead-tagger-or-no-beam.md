@@ -25,3 +25,5 @@ A tagger whose false pairs are within about three errors of the rate passes.
 **Cost.** Three inquiries for each part or detector with such a silence. A census on the sketches of up to eight more runs if a part has under 80 of a veto's events, and one for each tagger. Of that test's 372 ordinary requests, 0.7.0 refuses 137, and this 130, none of them newly.
 
 **Tests.** In `tests/search/test_advised_rates.py`: `test_one_modules_tagger_that_is_off_in_all_of_the_scope_is_noticed`, `test_a_veto_whose_events_are_truly_gone_refuses_nothing`, `test_one_of_two_taggers_that_dies_is_noticed` and `test_two_vetoes_do_not_vouch_for_each_other`.
+
+**A test of the fix** found that a source in another run, or the background of a dropped cut, hid a dead tagger. Runs far above the median are now left out, and without a cut only a rate that shows the tagger alive counts (`test_hidden_taggers.py`).

@@ -29,3 +29,5 @@ So a rate is still a count over a live time, as in a sum over parts. Runs that d
 **Cost.** Under a veto by position, with a cut on a user's column and no `volume`: one more count for each search and part, unless the shares are even. Two more if the pairs are uneven, and a live time for each group of runs that differs.
 
 **Tests.** Those with `thin` in `tests/search/test_live_time_places.py`, and `test_a_cut_that_leaves_the_pairs_as_even_as_they_were_costs_no_time`. That of the small hole is expected to fail.
+
+**A test of the fix** found a sound interval 14% low, since a run had one factor. Pairs are now weighed and grouped by interval (`test_thinned_intervals.py`).

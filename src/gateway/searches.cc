@@ -13,6 +13,7 @@
 #include "live_time/steps.h"
 #include "membership/upgrade.h"
 #include "search/spec/entry.h"
+#include "search/spec/implied_vetoes.h"
 #include "search/spec/shifts.h"
 
 namespace corrow {
@@ -269,6 +270,7 @@ std::unique_ptr<Download> Searches::start(const Caller& caller, Json request) {
   const Stretch stretch = parse_stretch(request, timeline->rows());
   request.erase(kVariantsKey);
   condense_shifts(request);
+  mark_by_class(request, *timeline);
   Query query{.user = caller.user,
               .dataset = dataset,
               .snapshot = timeline->snapshot + (timeline->joined ? timeline->joined->name() : ""),

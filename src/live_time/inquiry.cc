@@ -13,6 +13,7 @@
 #include "live_time/questions.h"
 #include "live_time/run_ends.h"
 #include "live_time/uneven_pairs.h"
+#include "search/spec/implied_vetoes.h"
 #include "search/spec/names.h"
 #include "search/spec/probe_dt.h"
 #include "search/spec/scope.h"
@@ -144,9 +145,8 @@ class Inquiry {
     for (size_t place = 0; place < searches.size(); ++place)
       in_place(place, [&] { judge_counts(searches[place]); });
     live_times_.ask_all(kMostSweptSearches, whole_);
-    live_times_.for_each(kPlacesKey, [&](const Json& request, Json& report) {
-      mend_for_uneven_pairs(request, *timeline_, report, ask_);
-    });
+    live_times_.for_each(
+        kPlacesKey, [&](const Json& request, Json& report) { mend_for_uneven_pairs(request, report, ask_); });
     Json unused = whole_;
     members_.ask_all(kMostSweptSearches, unused);
     accidentals_.ask_all(by_.is_null() ? kMostSweptSearches : 1, unused);
@@ -178,7 +178,11 @@ class Inquiry {
     if (gives_rates_) require_friends_cover(plan, request, cells, ask_);
     const std::optional<Expression>& by = plan.request.by;
     const std::vector<int64_t> values = by ? values_of(request) : std::vector<int64_t>(1);
-    auto cut_for = [&](int64_t value) { return std::format("{} == {}", as_written_in(search, by_), value); };
+    auto cut_for = [&](int64_t value) {
+      return std::format("{} == {}",
+                         request.contains(kByClassKey) ? plan.request.by_name : as_written_in(search, by_),
+                         value);
+    };
     std::vector<std::string> prompts;  // Of each row's events, if they differ.
     if (by && !std::ranges::all_of(by->inputs(), is_run_or_time))
       for (const int64_t value : values)

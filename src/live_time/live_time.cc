@@ -196,8 +196,13 @@ class LiveTime : public Output {
     std::vector<double> sums(1);
     for (const Cell& cell : cells_.all())
       sums.push_back(sums.back() + static_cast<double>(total.at(trials_.front().key(cell, kExactlyLive))));
-    for (size_t row = 0; row < cells_.rows(); ++row)
-      places["before"].push_back(sums[cells_.cells_of(row).second] - sums[cells_.cells_of(row).first]);
+    for (size_t row = 0; row < cells_.rows(); ++row) {
+      const auto [first, end] = cells_.cells_of(row);
+      places["before"].push_back(sums[end] - sums[first]);
+      places["spans"].push_back(first == end ? Json()
+                                             : Json{cells_.all()[first].times.front().start,
+                                                    cells_.all()[end - 1].times.back().end});
+    }
   }
 
   void plan_trials() {

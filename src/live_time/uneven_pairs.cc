@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "live_time/live_cells.h"
 #include "live_time/probe_volume.h"
 #include "search/outputs/output.h"
 #include "search/spec/cut_parts.h"
@@ -19,7 +20,9 @@ constexpr double kWeightUnit = 1.0 / 4096;  // In a tally.
 class WeighedPairs : public Output {
  public:
   WeighedPairs(const Plan& plan, const SearchSpec& vetoed, const Json& places)
-      : plan_(plan), weights_(places.at("weights").get<std::vector<double>>()) {
+      : plan_(plan),
+        cells_(plan, probe_times(plan, Subject::kPrompt, plan.request.probes.dt.low)),
+        weights_(places.at("weights").get<std::vector<double>>()) {
     for (size_t axis = 0; axis < box_.size(); ++axis)
       box_[axis] = {places["box"][axis][0], places["box"][axis][1]};
     for (const Subject member : {Subject::kPrompt, Subject::kDelayed})
@@ -28,7 +31,7 @@ class WeighedPairs : public Output {
           axes_.push_back(plan.compile(expression_of(expr::Input::column(axis, member))));
   }
 
-  size_t bins() const override { return 3 * plan_.timeline->runs.size(); }
+  size_t bins() const override { return 3 * cells_.indices(); }
 
   void add(const Tuples& pairs, Page& page) const override {
     std::vector<std::vector<double>> at;
@@ -37,14 +40,15 @@ class WeighedPairs : public Output {
       return weights_[ProbeVolume::cell_in(box_,
                                            {at[first][pair], at[first + 1][pair], at[first + 2][pair]})];
     };
-    const Timeline& timeline = *plan_.timeline;
+    const std::span<const Nanos> times = pairs[Subject::kPrompt].times();
     std::map<uint64_t, int64_t> sums;
     for (size_t pair = 0; pair < pairs.size(); ++pair) {
       const double one = weight(0, pair), other = weight(at.size() - 3, pair);
-      const uint64_t run = timeline.segments[timeline.segment_of(pairs[Subject::kPrompt].row(pair))].run;
+      const auto cell = cells_.within({times[pair], times[pair] + 1});
+      if (cell.empty()) continue;
       // Shifts let each member be vetoed apart.
       const double both = plan_.search().shifts ? std::sqrt(one * other) : (one + other) / 2;
-      for (uint64_t key = kFirstOutputKey + 3 * run; const double term : {1.0, both, both * both})
+      for (uint64_t key = kFirstOutputKey + 3 * cell[0].index; const double term : {1.0, both, both * both})
         sums[key++] += std::llround(term / kWeightUnit);
     }
     page.tally.append_range(sums);
@@ -52,15 +56,17 @@ class WeighedPairs : public Output {
 
   void report(const Tally& total, Json& report) const override {
     Json& all = report[kPlacesKey] = Json::array();
-    for (uint64_t key = kFirstOutputKey; const Timeline::Run& run : plan_.timeline->runs) {
-      auto sum = [&](uint64_t which) { return static_cast<double>(total.at(key + which)) * kWeightUnit; };
-      if (sum(0) > 0) all.push_back({run.number, sum(0), sum(1), sum(2)});
-      key += 3;
+    for (const LiveCells::Cell& cell : cells_.all()) {
+      auto sum = [&](uint64_t which) {
+        return static_cast<double>(total.at(kFirstOutputKey + 3 * cell.index + which)) * kWeightUnit;
+      };
+      all.push_back({cell.times.front().start, cell.times.back().end, sum(0), sum(1), sum(2)});
     }
   }
 
  private:
   const Plan& plan_;
+  const LiveCells cells_;
   const std::vector<double> weights_;
   std::array<expr::Range, 3> box_;
   std::vector<expr::Program> axes_;  // Three for each member around which a veto looks.
@@ -105,26 +111,28 @@ struct Weights {
 
 class Mender {
  public:
-  Mender(const std::set<std::string>& columns, const Timeline& timeline, Json& report, const Ask& ask)
-      : columns_(columns), timeline_(timeline), report_(report), ask_(ask) {}
+  Mender(const std::set<std::string>& columns, TimeSet scope, Json& report, const Ask& ask)
+      : columns_(columns), scope_(std::move(scope)), report_(report), ask_(ask) {}
 
-  // The live shares may differ from run to run, and so may the pairs' places. Runs that disagree are measured
-  // apart.
+  // The live shares may differ in time, and so may the pairs' places. Runs or intervals that disagree are
+  // measured apart.
   void judge(Json request, const Json& places) {
     const Weights weights(places);
     if (weights.probes.variance() < kSlightShare * kSlightShare) return;
     Json counting = request;
     counting[kPlacesKey] = {{"box", places["box"]}, {"weights", weights.of_cells}};
-    const auto [all, by_run] = weigh(counting);
-    std::map<int, std::vector<uint32_t>> groups;  // Below the others, like them, and above.
-    for (const auto& [run, own] : by_run) {
+    const auto [all, by_cell] = weigh(counting);
+    if (cells_.empty()) cells_ = united({std::from_range, by_cell | std::views::keys});
+    std::map<int, TimeSet> groups;  // Below the others, like them, and above.
+    for (const auto& [cell, own] : by_cell) {
       Weighed others = all;
       others.add(own, -1);
-      groups[!differ(own, others) ? 0 : own.mean() < all.mean() ? -1 : 1].push_back(run);
+      groups[!differ(own, others) ? 0 : own.mean() < all.mean() ? -1 : 1].push_back(cell);
     }
     if (groups.size() > 1) {
-      for (const std::vector<uint32_t>& runs : groups | std::views::values) {
-        request["search"]["runs"] = runs;
+      for (const TimeSet& cells : groups | std::views::values) {
+        Json& times = request["search"]["times"] = Json::array();
+        for (const auto& [start, end] : common_times(united(cells), scope_)) times.push_back({start, end});
         try {
           judge(request, ask_(request, nullptr)[kPlacesKey]);
         } catch (const Error& error) {  // Those runs may have too few events to be judged alone.
@@ -139,25 +147,23 @@ class Mender {
     const Weighed with_cuts = weigh(counting).first;
     counting[kWithoutKey] = columns_;
     if (differ(with_cuts, weigh(counting).first))
-      mend(by_run, all.mean(), all.variance() / all.count / all.mean() / all.mean());
+      mend(by_cell, all.mean(), all.variance() / all.count / all.mean() / all.mean());
   }
 
  private:
-  std::pair<Weighed, std::map<uint32_t, Weighed>> weigh(const Json& request) const {
+  std::pair<Weighed, std::map<Interval, Weighed>> weigh(const Json& request) const {
     Weighed all;
-    std::map<uint32_t, Weighed> by_run;
-    for (const Json report = ask_(request, nullptr); const Json& run : report[kPlacesKey]) {
-      all.add(by_run[run[0]] = {run[1], run[2], run[3]}, 1);
+    std::map<Interval, Weighed> by_cell;
+    for (const Json report = ask_(request, nullptr); const Json& cell : report[kPlacesKey]) {
+      all.add(by_cell[Interval{cell[0], cell[1]}] = {cell[2], cell[3], cell[4]}, 1);
     }
-    return {all, by_run};
+    return {all, by_cell};
   }
 
-  // Divides those runs' live time by `factor`, which has that relative `variance`. Each row's live share is
+  // Divides those cells' live time by `factor`, which has that relative `variance`. Each row's live share is
   // raised to the same power, so a row changes as much as it is vetoed.
-  void mend(const std::map<uint32_t, Weighed>& runs, double factor, double variance) {
-    std::array<TimeSet, 2> times;  // Of the other runs, and of these.
-    for (const Timeline::Run& run : timeline_.runs)
-      times[runs.contains(run.number)].append_range(run.recorded);
+  void mend(const std::map<Interval, Weighed>& cells, double factor, double variance) {
+    const TimeSet times = united({std::from_range, cells | std::views::keys});
     struct Piece {
       Json* row;
       double before, share;
@@ -165,13 +171,11 @@ class Mender {
     std::vector<Piece> pieces;
     for (size_t index = 0; Json& row : report_["live_time"]) {
       const double before = report_[kPlacesKey]["before"][index], live = lives_[index++];
-      auto time_of = [&](bool is_own) {
-        const Interval interval{row["start"], row["end"]};
-        return static_cast<double>(total_time(common_times({&interval, 1}, times[is_own])));
-      };
       if (live == 0) continue;
-      const double own =
-          row.contains("run") ? runs.contains(row["run"]) : time_of(true) / (time_of(true) + time_of(false));
+      const Json& span = report_[kPlacesKey]["spans"][index - 1];
+      const TimeSet all = common_times(TimeSet{Interval{span[0], span[1]}}, cells_);
+      const double own = static_cast<double>(total_time(common_times(all, times))) /
+                         static_cast<double>(std::max<Nanos>(total_time(all), 1));
       if (own > 0) pieces.push_back({&row, own * before, live / before});
     }
     auto live_at = [&](double power) {
@@ -192,7 +196,8 @@ class Mender {
   }
 
   const std::set<std::string>& columns_;
-  const Timeline& timeline_;
+  const TimeSet scope_;
+  TimeSet cells_;  // All of them.
   Json& report_;
   const Ask& ask_;
   const std::vector<double> lives_{
@@ -202,12 +207,13 @@ class Mender {
 
 }  // namespace
 
-void mend_for_uneven_pairs(const Json& request, const Timeline& timeline, Json& report, const Ask& ask) {
+void mend_for_uneven_pairs(const Json& request, Json& report, const Ask& ask) {
   const SearchSpec search = parse_search_request(request).search;
   std::set<std::string> columns;
   for (const expr::Input& input : without_named(search.pair_cut(), search.efficiency).inputs())
     if (is_users_column(input) && !holds_equal(search, input.name)) columns.insert(input.name);
-  if (!columns.empty()) Mender(columns, timeline, report, ask).judge(request, report[kPlacesKey]);
+  if (!columns.empty())
+    Mender(columns, search.times.value_or(TimeSet{kAllTime}), report, ask).judge(request, report[kPlacesKey]);
   report.erase(kPlacesKey);
 }
 

@@ -8,12 +8,13 @@
 namespace corrow {
 
 // In a report of live time whose volume is that of the cuts: the `box` of the volume, the probes that were
-// `tried` and that `passed` in each cell of its grid, and each row's live time `before` the probes. In a
-// request: the `box`, and the `weights` of its cells by which pairs are to be counted.
+// `tried` and that `passed` in each cell of its grid, and each row's live time (with the `spans` of its time)
+// `before` the probes. In a request: the `box`, and the `weights` of its cells by which pairs are to be
+// counted.
 inline constexpr const char* kPlacesKey = "places";
 
 // Mends the `report` of the live time for `request`, in the runs where some cut does that.
-void mend_for_uneven_pairs(const Json& request, const Timeline& timeline, Json& report, const Ask& ask);
+void mend_for_uneven_pairs(const Json& request, Json& report, const Ask& ask);
 
 // Reports for each run the number of its pairs, and the sums of their weights and of the squares. Given
 // kWithoutKey, it has no vetoes.

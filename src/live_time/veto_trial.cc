@@ -64,6 +64,15 @@ Rate rate_of(std::span<const Json> rows, const std::string& by, double scale = 1
   return rate;
 }
 
+std::map<uint32_t, Rate> rates_by_run(std::span<const Json> rows, const std::string& by) {
+  std::map<uint32_t, Rate> rates;
+  for (const auto own : rows | std::views::chunk_by([](const Json& one, const Json& next) {
+                          return one["run"] == next["run"];
+                        }))
+    rates[own[0]["run"].get<uint32_t>()] = rate_of(own, by);
+  return rates;
+}
+
 // Those by which a cut may suit only the runs in scope, but for any that a veto needs.
 std::set<std::string> columns_of_the_scope(const Plan& plan) {
   std::set<std::string> names{"run", "time"};
@@ -78,8 +87,8 @@ std::set<std::string> columns_of_the_scope(const Plan& plan) {
 }  // namespace
 
 VetoTrial::Verdict VetoTrial::judge(const Sample& silent, const Sample& heard, double scale) const {
-  const std::vector<Json> own = rows_of(*this, silent, false), vetoed = rows_of(*this, heard, false),
-                          unvetoed = rows_of(*this, heard, true);
+  std::vector<Json> own = rows_of(*this, silent, false), vetoed = rows_of(*this, heard, false),
+                    unvetoed = rows_of(*this, heard, true);
   if (own.empty() || vetoed.empty() || unvetoed.empty()) {
     if (request.contains(kWithoutKey)) return Verdict::kUnknown;
     Json looser = request;
@@ -87,19 +96,30 @@ VetoTrial::Verdict VetoTrial::judge(const Sample& silent, const Sample& heard, d
     return VetoTrial{plan, looser, parts, ask, looks, doubts}.judge(silent, heard, scale);
   }
   const std::string& by = plan.request.by_name;
+  // A run with a source would hide a rise.
+  const std::map<uint32_t, Rate> by_run = rates_by_run(vetoed, by);
+  std::vector sorted(std::from_range, by_run | std::views::values);
+  std::ranges::sort(sorted, {}, &Rate::hertz);
+  for (const Rate median = sorted[(sorted.size() - 1) / 2]; std::vector<Json>* rows : {&vetoed, &unvetoed})
+    std::erase_if(*rows, [&](const Json& row) {
+      const auto run = by_run.find(row["run"].get<uint32_t>());
+      return run == by_run.end() ||
+             run->second.hertz - median.hertz > kByChanceInARun * std::hypot(run->second.error, median.error);
+    });
   const Rate usual = rate_of(vetoed, by, scale), whole = rate_of(own, by);
   const double if_dead = rate_of(unvetoed, by, scale).hertz - usual.hertz;
   auto may_be_spoilt = [&](const Rate& rate, double by_chance, double slight) {
     const double rise = rate.hertz - usual.hertz, chance = by_chance * std::hypot(rate.error, usual.error);
     const bool is_alive = rise < std::min(chance, if_dead - chance);
-    return !is_alive && if_dead > slight && rise + usual.error > by_chance * slight;
+    // Without some of the cuts, the error says nothing of what is slight.
+    return !is_alive &&
+           (request.contains(kWithoutKey) || (if_dead > slight && rise + usual.error > by_chance * slight));
   };
-  if (may_be_spoilt(whole, kByChance, whole.error / std::sqrt(doubts))) return Verdict::kMorePairs;
-  for (const auto rows : own | std::views::chunk_by([](const Json& one, const Json& next) {
-                           return one["run"] == next["run"];
-                         }))
-    if (const Rate rate = rate_of(rows, by); may_be_spoilt(rate, kByChanceInARun, rate.error))
-      return Verdict::kMorePairs;
+  const bool is_doubted = may_be_spoilt(whole, kByChance, whole.error / std::sqrt(doubts));
+  if (request.contains(kWithoutKey)) return is_doubted ? Verdict::kUnknown : Verdict::kSound;
+  if (is_doubted) return Verdict::kMorePairs;
+  for (const auto& [run, rate] : rates_by_run(own, by))
+    if (may_be_spoilt(rate, kByChanceInARun, rate.error)) return Verdict::kMorePairs;
   return usual.hertz - whole.hertz > kByChanceInARun * std::hypot(whole.error, usual.error)
              ? Verdict::kFewerPairs
              : Verdict::kSound;

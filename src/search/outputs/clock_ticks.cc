@@ -58,8 +58,9 @@ const std::vector<TickingClock>& usual_clocks() {
   return clocks;
 }
 
-// With its phase, if the times were rounded from its ticks.
-std::optional<TickingClock> fitted(TickingClock clock, std::span<const Nanos> times) {
+// With its phase, if the times were rounded from its ticks. If it `has_ties`, a half may have gone either
+// way.
+std::optional<TickingClock> fitted(TickingClock clock, std::span<const Nanos> times, bool has_ties) {
   if (clock.count == 1 || clock.count >= clock.period) return std::nullopt;
   std::set<int64_t> lags;
   int64_t spread = 0;
@@ -71,8 +72,15 @@ std::optional<TickingClock> fitted(TickingClock clock, std::span<const Nanos> ti
     for (int64_t last = *lags.rbegin() - clock.period; const int64_t lag : lags)
       if (const int64_t rest = clock.period - (lag - std::exchange(last, lag)); rest < spread)
         spread = rest, clock.phase = lag;
-    if (spread > std::min(clock.count, clock.period - 2)) return std::nullopt;
+    if (spread > std::min(clock.count - (has_ties && clock.count % 2 == 0 ? 0 : 1), clock.period - 2))
+      return std::nullopt;
   }
+  // A slower clock's times may fit too, but they leave out some of the lags.
+  const auto all = static_cast<double>(clock.count);
+  const double each = static_cast<double>(times.size()) / all, missed = std::exp(-each);
+  const double variance = all * missed * std::max(0.0, 1 - (1 + each) * missed);
+  if (all - static_cast<double>(lags.size()) > all * missed + 5 * std::sqrt(variance) + 0.5)
+    return std::nullopt;
   // Other times may lag less than any of these.
   clock.phase -= clock.count - spread, clock.longest_lag = 2 * clock.count - spread;
   const double share =
@@ -147,10 +155,10 @@ TickingClock UnroundedAxis::clock_of(uint32_t run_index, Reader& reader) const {
     const std::vector<Nanos> times = first_times(timeline_, run, reader);
     auto try_each = [&](std::span<const TickingClock> clocks) {
       for (auto clock = clocks.begin(); !found && clock != clocks.end(); ++clock)
-        found = fitted(*clock, times);
+        found = fitted(*clock, times, !run.rounded);
     };
-    try_each(of_bins_);
     if (run.rounded) try_each(usual_clocks());
+    try_each(of_bins_);
   }
   if (!found && run.rounded && has_bins_beating_with_times(axis_.of.root(), axis_.edges))
     axis_.of.root().span.refuse(std::format(

@@ -9,6 +9,7 @@
 #include "expr/analysis.h"
 #include "expr/suggest.h"
 #include "search/spec/cut_parts.h"
+#include "search/spec/entry.h"
 #include "search/spec/implication.h"
 
 namespace corrow {
@@ -291,6 +292,16 @@ void spell_out_vetoes(SearchSpec& search) {
         return std::ranges::all_of(test.inputs(),
                                    [](const Input& input) { return input.subject == Subject::kEvent; });
       });
+}
+
+void mark_by_class(Json& request, const Timeline& timeline) {
+  request.erase(kByClassKey);
+  const SpecEntry whole(request, ""), by = whole["options"]["by"];
+  if (by.json().is_string() && whole["search"]["classes"][by.text()].given() &&
+      std::ranges::none_of(timeline.runs, [&](const Timeline::Run& run) {
+        return std::ranges::contains(*run.schema, by.text(), &Field::name);
+      }))
+    request[kByClassKey] = true;
 }
 
 void blind(SearchSpec& search, const std::string& name) {

@@ -23,6 +23,10 @@ bool probes_lack(const expr::Input& input);
 // A cut on the search's pairs, with a number for each column of the user's whose value the search fixes.
 expr::Expression with_fixed_columns(expr::Expression cut, const SearchSpec& search);
 
+// The key of a request whose `by` is a class. The gateway sets it, unless a column has that name too.
+inline constexpr const char* kByClassKey = "by_class";
+void mark_by_class(Json& request, const Timeline& timeline);
+
 // The key of a request that names vetoes, classes and nears which are to see no event. Users can't give it.
 inline constexpr const char* kBlindKey = "blind";
 void blind(SearchSpec& search, const std::string& name);

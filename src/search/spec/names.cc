@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <format>
 
-#include "base/revised_rules.h"
 #include "expr/lexer.h"
 #include "expr/suggest.h"
 
@@ -197,11 +196,7 @@ Expression SearchNames::read_class(const std::string& name, const SpecEntry& ent
 }
 
 std::string as_written_in(const SpecEntry& search, const std::string& name) {
-  const bool is_class = search["classes"][name].given();
-  if (is_class) RevisedRules::note();
-  return is_class || search["define"][name].given() || search["tables"][name].given()
-             ? name
-             : std::format("`{}`", name);
+  return search["define"][name].given() || search["tables"][name].given() ? name : std::format("`{}`", name);
 }
 
 }  // namespace corrow

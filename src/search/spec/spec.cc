@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "base/revised_rules.h"
 #include "expr/suggest.h"
 #include "search/spec/bins.h"
 #include "search/spec/cut_parts.h"
@@ -86,7 +87,8 @@ Offsets read_probe_dt(const SpecEntry& options, const SearchSpec& search, const 
 }
 
 expr::Expression read_by(const SpecEntry& entry, const SpecEntry& search, const SearchRequest& request,
-                         const expr::Scope& scope) {
+                         const expr::Scope& scope, bool is_class) {
+  if (is_class) RevisedRules::note();
   if (!entry.json().is_string() || entry.text().empty() || entry.text().contains('`'))
     entry.refuse_sort(R"(the name of one integer column, such as "module")");
   const std::string name = entry.text();
@@ -97,7 +99,8 @@ expr::Expression read_by(const SpecEntry& entry, const SpecEntry& search, const 
   if (std::ranges::contains(kTaken, name))
     entry.refuse(std::format("the rates have a column {} of their own.", quote(name)));
   ReadTables tables;
-  return as_key(expr::parse_value({entry.place(), as_written_in(search, name)}, scope), tables)
+  return as_key(expr::parse_value({entry.place(), is_class ? name : as_written_in(search, name)}, scope),
+                tables)
       .with_subject(Subject::kEvent, Subject::kPrompt);
 }
 
@@ -411,7 +414,7 @@ SearchRequest read_request(const Json& json, const SpecEntry& search, SearchRead
     if (!request.per_run) request.per = read_per(per);
   }
   if (const SpecEntry by = options["by"]; by.given()) {
-    request.by = read_by(by, search, request, reader.event_scope());
+    request.by = read_by(by, search, request, reader.event_scope(), json.contains(kByClassKey));
     request.by_name = by.text();
   }
   request.search = reader.spec();
