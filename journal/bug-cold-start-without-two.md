@@ -19,6 +19,9 @@ A cluster that began with five machines kept five voters however large it grew, 
 **Fix.** The leader's node fills nine seats if the nodes that may vote lie on nine machines. The rules of a cold start are unchanged: five holders, less two old and two absent, leave one.
 The furthest three logs are sure to hold every commit, so any two may be too slow as well. A node without a seat is ready once the leader wants no more. A leader of 0.7.0 wants as many as there were founders, so nobody waits for it.
 
+**Its flaw** (Y5), found by a test of the catalog. With three of nine machines drained, the nine seats were filled from the rest, four of them on one machine. That and one more then ended the quorum, which seven seats had borne.
+A seat beyond the founders' number now goes only to a machine that has none: `test_further_votes_do_not_gather_on_one_machine`.
+
 **What has no fix.** With five or six machines a commit must go through while two are away, so it may be on only three or four disks. Two of those come back old, and the other holders are late.
 The disks that answer are then exactly those of a cluster in which the commit never happened and the late ones are dead. Starting in one case loses it in the other.
 Seven machines could do it only by the third option. Eight could, with eight voters; they keep seven.

@@ -6,6 +6,7 @@
 #include "etcd/orders.h"
 #include "etcd/parking.h"
 #include "etcd/version.h"
+#include "membership/machines.h"
 
 namespace corrow::etcd {
 namespace {
@@ -91,8 +92,9 @@ bool Steward::step(const Report& own) {
   if (voters_following().size() >= fewest_voters(options_.founders.size()))
     drop_spares(spares, [&](NodeId node) { return reports.at(node).leaving(); });
 
+  const size_t wanted = wants_spares ? seats_for_now(spares) : wanted_.load();
   const auto spreader = wants_spares || spares.empty() ? std::nullopt : std::optional(spares.front());
-  const auto change = next_change(health, spares, wanted_, catch_up_time(own.bytes()), spreader);
+  const auto change = next_change(health, spares, wanted, catch_up_time(own.bytes()), spreader);
   if (change && awaits_witnesses(own, following, reports)) return false;
   const bool admitting = change && change->kind == MemberChange::Kind::kAdmit;
   // A learner copies the leader's database.
@@ -173,6 +175,19 @@ Reports Steward::hear_from(std::vector<NodeId>& spares) {
            series_of(reports.at(node)) < oldest_series(seats_, reports);
   });
   return reports;
+}
+
+// Puts the spares first whose machines have no seat. Only they get one beyond the founders' number, or two
+// machines might come to hold most.
+size_t Steward::seats_for_now(std::vector<NodeId>& spares) const {
+  const cluster::Machines machines(eligible_);
+  const auto is_alone = [&](NodeId node) {
+    return std::ranges::none_of(
+        seats_, [&](const Seat& seat) { return machines.of(seat.node()) == machines.of(node); });
+  };
+  std::ranges::stable_partition(spares, is_alone);
+  if (spares.empty() || is_alone(spares.front())) return wanted_;
+  return std::clamp<size_t>(seats_.size(), options_.founders.size(), wanted_);
 }
 
 // Other nodes are then asked before these.

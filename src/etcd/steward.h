@@ -40,6 +40,7 @@ class Steward {
   bool is_retired(NodeId node) const;
   bool is_down(NodeId node) const;
   Reports hear_from(std::vector<NodeId>& spares);
+  size_t seats_for_now(std::vector<NodeId>& spares) const;
   void drop_spares(std::vector<NodeId>& spares, const std::function<bool(NodeId)>& unfit);
   std::vector<SeatHealth> assess(const std::vector<Seat>& seats, const Reports& reports);
   void note_voters(const std::vector<SeatHealth>& health);

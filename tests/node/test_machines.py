@@ -93,6 +93,16 @@ def test_votes_that_gathered_on_one_machine_spread_again(tmp_path):
         assert probes.committed(cluster) == {"without-two-machines"}
 
 
+def test_further_votes_do_not_gather_on_one_machine(tmp_path):
+    with cluster_on([*range(1, 10), 1, 1, 1], tmp_path) as cluster:
+        probes.wait_for_voters(cluster, range(9))
+        probes.kill(cluster, [6, 7, 8])
+        probes.wait_for(cluster, lambda now: len({*now["voters"]} - {6, 7, 8}) >= 7)
+        probes.start(cluster, [6])
+        voters = probes.wait_for(cluster, lambda now: 6 in now["voters"])["voters"]
+        assert len({*voters} & {0, 9, 10, 11}) <= 2
+
+
 def test_init_takes_no_second_name_for_a_fifth_machine(tmp_path):
     hosts = ["localhost:7500", *(f"127.0.0.{machine}" for machine in range(1, 5))]
     (tmp_path / "hosts").write_text("\n".join(hosts))
