@@ -7,6 +7,20 @@
 #include "snapshots/snapshot_id.h"
 
 namespace corrow::dataset {
+namespace {
+
+// A version that may reuse numbers starts a numbering of its own. This gives the one that it comes from.
+uint64_t first_numbering(const CatalogView& view, VersionId id) {
+  while (const auto version = view.read<pb::Version>(key::version(id))) {
+    const uint64_t earlier =
+        numbering_of(id, *version) != id.write ? version->numbered_by() : version->descent().from();
+    if (earlier == 0) break;
+    id.write = earlier;
+  }
+  return id.write;
+}
+
+}  // namespace
 
 const Following::Past& Following::past_of(const CatalogView& view, uint32_t run) {
   for (const uint64_t latest = latest_revision(view, of_); revision_ < latest;) {
@@ -27,8 +41,7 @@ bool Following::follows(const CatalogView& view, uint64_t numbered_by, std::span
   if (last_restore(view) && std::ranges::any_of(parts, is_of_lost_batches)) return false;
   if (std::ranges::all_of(parts, [&](const Part& part) { return part.of_write == version.write; }))
     return true;
-  if (numbered_by != version.write && numbered_by != numbering_of(version, *version_of(view, version)))
-    return false;
+  if (first_numbering(view, {numbered_by, version.run}) != first_numbering(view, version)) return false;
   const Past& past = past_of(view, version.run);
   if (past.history.size() <= 1 &&
       std::ranges::all_of(parts, [](const Part& part) { return part.of_write == 0; }))

@@ -65,7 +65,8 @@ void set_descent(const CatalogView& view, const std::string& dataset,
   const auto from = saved(descent.from());
   descent.set_gained(static_cast<int64_t>(run.rows - (from->freed() ? from->freed_rows() : from->rows())));
   descent.set_reuses(shared < run.rows && (may_reuse || shared + found.unknown_events < run.rows));
-  version.set_numbered_by(numbering_of({descent.from(), run.number}, *from));
+  // Release 0.7.0 goes by this alone.
+  if (!descent.reuses()) version.set_numbered_by(numbering_of({descent.from(), run.number}, *from));
 }
 
 }  // namespace corrow::dataset
