@@ -92,9 +92,9 @@ bool Steward::step(const Report& own) {
   if (voters_following().size() >= fewest_voters(options_.founders.size()))
     drop_spares(spares, [&](NodeId node) { return reports.at(node).leaving(); });
 
-  const size_t wanted = wants_spares ? seats_for_now(spares) : wanted_.load();
+  wanted_now_ = wants_spares ? seats_for_now(spares) : wanted_;
   const auto spreader = wants_spares || spares.empty() ? std::nullopt : std::optional(spares.front());
-  const auto change = next_change(health, spares, wanted, catch_up_time(own.bytes()), spreader);
+  const auto change = next_change(health, spares, wanted_now_, catch_up_time(own.bytes()), spreader);
   if (change && awaits_witnesses(own, following, reports)) return false;
   const bool admitting = change && change->kind == MemberChange::Kind::kAdmit;
   // A learner copies the leader's database.

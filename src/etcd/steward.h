@@ -31,7 +31,7 @@ class Steward {
   // As of the last step; none while resting. Safe to call from any thread.
   std::set<NodeId> voters_following() const;
   // The seats that it would fill. Safe to call from any thread.
-  size_t wanted() const { return wanted_; }
+  size_t wanted() const { return wanted_now_; }
   // Passes the lead to another voter, which spares the catalog an election.
   void hand_over(uint64_t own_member) { hand_over_among(seats_, own_member); }
 
@@ -70,7 +70,8 @@ class Steward {
   RenewalProbe probe_;
   Compactor compactor_;
   std::vector<NodeAddress> eligible_;
-  std::atomic<size_t> wanted_;
+  size_t wanted_;
+  std::atomic<size_t> wanted_now_ = wanted_;
   std::vector<Seat> seats_;                             // As of the last step.
   bool all_staying_ = false;                            // Every seat follows, and none is leaving.
   std::map<uint64_t, Clock::time_point> following_at_;  // By member.
