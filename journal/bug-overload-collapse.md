@@ -33,7 +33,7 @@ Shares are of that best rate: while searches arrive, and then until the last cal
 | `LongestQueue` | 70%; 69% | 49%; 55% | 1.2 |
 | `OwnLag`. Rows, through any gateway | 58%; 64% | 53%; 63% | 2.5 |
 | The same, with searches of 2.6 CPU s in place of 0.15 | 43%; 91% | 32%; 81% | 1.2 |
-| With the lead of those who have waited, as it stands | 63%; 71% | 55%; 65% | 2.5 |
+| With the lead of those who have waited | 63%; 71% | 55%; 65% | 2.5 |
 | The same, through any gateway | | 37%; 65% | 2.0 |
 
 From the fourth row on, the first search after the last call had ended took its usual time. The dear searches' first figures are low because the flood lasted only two of them.
@@ -44,6 +44,8 @@ When 400 analysts asked within one second, with default settings, 297 had answer
 - **Late pings can't measure load.** At the onset a gateway has made none, and later all time out. Three pauses in a row would also have excused a fourth.
 - **The door first starved users.** Of 64 who each asked again at once, on seven nodes, one waited for the whole 31 s, where 0.7.0 took 3.4 s at most. So a refused user earns a lead, and a client wakes its oldest waiting request. The longest wait in 45 s was then 22 s.
   A lead for users who had searches under way took the median at ten times the rate to 13 s, from 5.
+- **The stretch alone comes too late** for a gateway whose node has finished no work yet, and the suite's flood failed once for that. A search now also counts its own thread's wait for a core.
+  It excuses only silence, since a first form also stopped the hedging of slow nodes. The table was made before this.
 - The patch's limit of two lost nodes was left out, since a rack would cost 4 s with no load. So was its longer short work, which is speed.
 
 ## Cost, and what remains

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "gateway/grid.h"
+#include "worker/core_pace.h"
 #include "worker/slice_job.h"
 
 namespace corrow {
@@ -43,6 +44,7 @@ Scatter::Scatter(Query query, std::shared_ptr<const Timeline> timeline, Schema s
       context_(std::move(context)),
       ledger_(std::move(ledger)) {
   inbox_->schema = std::move(schema);
+  take_wait_for_core();  // Reviews count it from here.
   allow_for_load();
   open(slices);
 }
@@ -206,7 +208,8 @@ Scatter::Worker& Scatter::worker(NodeId node) {
 }
 
 void Scatter::look_up_health(NodeId node, Worker& worker) const {
-  const Standing standing = peers_.health().standing(node, Work::kSearch, patience());
+  const Standing standing =
+      peers_.health().standing(node, Work::kSearch, std::max(patience(), least_silence_));
   worker.stalled = standing.silent;
   worker.lagging = standing.lag > 0s;
 }

@@ -216,6 +216,7 @@ class Scatter {
   size_t slices_done_ = 0;
   Clock::time_point last_work_ = started_;
   Duration excused_{};                    // Silence, as of the last review.
+  Duration least_silence_{};              // That this thread's own waits for a core would explain.
   Duration cold_patience_ = kWorthAMove;  // For its largest segment.
   Clock::time_point next_review_ = started_ + kWorthAMove;
   size_t questions_left_ = 0;

@@ -10,6 +10,7 @@
 
 #include "base/plain.h"
 #include "gateway/scatter.h"
+#include "worker/core_pace.h"
 #include "worker/slice_job.h"
 
 namespace corrow {
@@ -28,6 +29,9 @@ constexpr Duration kLongestBetweenQuestions = 500ms;
 constexpr Duration kOutOfReach = 400ms;
 // What a node's network thread may have to do before it answers: a few dozen handshakes.
 constexpr Duration kWorkAheadOfAnswer = 40ms;
+// A sudden load has no stretch yet. But this thread's wait for a core shows it, and a question on a new
+// connection has many such waits.
+constexpr int kWaitsInAnswer = 16;
 // Bytes come from a disk about this many times slower than they are searched in memory.
 constexpr int kColdToWarm = 100;
 // A head speaks by twice the time that half its leaves took.
@@ -162,6 +166,8 @@ Norm Scatter::norm_at(Clock::time_point now) const {
 void Scatter::review() {
   const auto now = Clock::now();
   if (now < next_review_) return;
+  const Duration explained = std::min(kWaitsInAnswer * take_wait_for_core(), kOverdue / 2);
+  least_silence_ = std::max(least_silence_ - kReviewPeriod / 4, explained);
   allow_for_load();
   next_review_ = now + std::max(kReviewPeriod, excused_ / 8);
   for (auto& [node, worker] : workers_) look_up_health(node, worker);
