@@ -179,8 +179,8 @@ Part 1 passed the project's CI and landed.
 
 | | Ids |
 |---|---|
-| Fixed | [G5](bug-wide-friends.md); [T5](bug-restore-trial-without-verdict.md); [M1's batch in two datasets](bug-late-batch-in-two-datasets.md); [O11](bug-review-says-unreadable.md); [R1](bug-thinned-place.md), [R2, R3](bug-dead-tagger-or-no-beam.md); [W2, W3](bug-watch-misses-changes.md); F2; [U7](bug-units-of-whole-tables.md); C2; X6. Several keep a corner, which their files and the README name |
-| Fixed in part | [G3](bug-overload-collapse.md) (not for ten times the cheapest searches, and one figure was 37%); [M5](bug-cold-start-without-two.md) (from nine machines on); [O8](bug-late-deletion-is-undone.md) (unless a write was answered since); [E18](bug-bins-of-one-tick.md) (axes of `dt`); M2 (3% is left); M8 (three stalls of five); M9; [M10](bug-two-names-for-a-machine.md); U6 |
+| Fixed | [G5](bug-wide-friends.md); [T5](bug-restore-trial-without-verdict.md); [M1's batch in two datasets](bug-late-batch-in-two-datasets.md); [O11](bug-review-says-unreadable.md); [R1](bug-thinned-place.md), [R2, R3](bug-dead-tagger-or-no-beam.md); [W2, W3](bug-watch-misses-changes.md); [F2](bug-untyped-nulls-round.md); [U7](bug-units-of-whole-tables.md); C2; [X6](bug-search-during-restart.md). Several keep a corner, which their files and the README name |
+| Fixed in part | [G3](bug-overload-collapse.md) (not for ten times the cheapest searches, and one figure was 37%); [M5](bug-cold-start-without-two.md) (from nine machines on); [O8](bug-late-deletion-is-undone.md) (unless a write was answered since); [E18](bug-bins-of-one-tick.md) (axes of `dt`); M2 (3% is left); M8 (the stalls of [a rack](bug-rack-stalls-fetch.md), [a repair](bug-repair-starves-searches.md) and [two faults](bug-two-silent-gateways.md)); M9; [M10](bug-two-names-for-a-machine.md); U6 |
 | Tried, and open | [M3's ties](bug-ties-by-row-order.md); [F1 and F3](bug-friends-refused-or-misled-by-old-steps.md); O5's corner. Their fixes are one patch, which gave new wrong answers |
 | Open | [M10's connections](bug-open-connections-to-etcd.md) and [the square of additions](bug-additions-list-their-square.md), both tried only on paper; [M11](bug-etcd-3.5-never-ran.md); X7, X8; [T1 and T4](bug-tests-that-race.md), though two racing tests were found and mended |
 
@@ -199,11 +199,11 @@ The first tester of the core could not start for an hour, and tested nothing. A 
 
 | Id | Bug | Id | Bug |
 |---|---|---|---|
-| V1, V14 | [A friend's tag lost its hold](bug-friends-tag-loses-its-hold.md) | V7 | A written-off friend could not be added again |
+| V1, V14 | [A friend's tag lost its hold](bug-friends-tag-loses-its-hold.md) | V7 | [A written-off friend could not be added again](bug-written-off-friend.md) |
 | V2 | [A restore forgot inherited packs](bug-restore-forgets-inherited-packs.md) | V8 | [A stale fork disowned the catalog](bug-lost-voters-outrank.md) |
 | V3 | [Two releases mixed a live time](bug-releases-mix-live-time.md) | V9, V10 | [Watches](bug-watch-misses-changes.md) lost or repeated pairs |
 | V4, V5 | [Friends beside 0.7.0](bug-friends-beside-0.7.0.md) | V11, V12 | [Lists of runs, and units](bug-units-of-whole-tables.md) |
-| V6 | [A late friend on other events](bug-late-friend-on-other-events.md) | V13 | A correction dropped a run's other values |
+| V6 | [A late friend on other events](bug-late-friend-on-other-events.md) | V13 | [A correction dropped other values](bug-correction-drops-friends-values.md) |
 
 All are fixed but V4, and a corner each of V1, V10 and V13. The suite itself found [L2](bug-lost-voters-start-alone.md), which is open.
 
