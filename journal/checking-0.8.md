@@ -239,6 +239,44 @@ Open with no expected failure: the rest of G3, M8, E18, U6, O8, M1 and V1; M11; 
 The run on `b6abe9e5`, beside other work, failed [two tests that race](bug-tests-that-race.md). A shard of searches under TSan then timed out at a load of 590, and the run was ended.
 The Python tests ran apart on `27c31a88`. All 108 fault tests passed, and all others but two. One had counted on seven voters. The other showed that a class now hid a column of its name, which is mended.
 
+### Speed again
+
+`9a86685f` against a trial of `2cab26d4` with the patch of ties and drifts. So it lacks the fixes of the stalls and the last mends. Three runs each, alternating, on the same kind of host.
+
+    ./dev bench detectors --seed 8 --entries 1e7 --detectors juno --rows standard live-time --searches 3
+    ./dev bench friends --seed 8 --seconds 4000 --turns 30
+    ./dev bench ingest --seed 8 --seconds 8 --nodes 12
+    ./dev bench fetch --seed 8 --records 10000 --turns 3 --small-turns 10
+
+| Figure | Release 1 | Release 2 | Release 3 | Trial 1 | Trial 2 | Trial 3 | Trial / release, medians |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Standard search, nodes' CPU, ms | 5.4 | 7.39 | 9.95 | 8.19 | 7.67 | 8.15 | 1.10 |
+| Live time, CPU, ms | 252 | 237 | 231 | 526 | 469 | 579 | 2.22 |
+| Friends: pairs, dense, CPU ms | 10.32 | 10.28 | 9.92 | 10.50 | 12.35 | 17.07 | 1.20 |
+| Friends: pairs, sparse, CPU ms | 4.15 | 4.06 | 4.24 | 6.98 | 4.76 | 11.57 | 1.68 |
+| Friends: singles, dense, CPU ms | 16.35 | 19.04 | 18.05 | 18.11 | 15.87 | 23.30 | 1.00 |
+| Friends: singles, sparse, CPU ms | 2.35 | 2.62 | 1.84 | 2.85 | 2.15 | 4.01 | 1.21 |
+| Friends: pairs, position, CPU ms | 2.21 | 2.70 | 2.34 | 3.67 | 2.28 | 4.39 | 1.57 |
+| Stored column: pairs, dense, CPU ms | 2.05 | 2.19 | 2.16 | 2.59 | 2.54 | 5.57 | 1.20 |
+| Stored column: pairs, sparse, CPU ms | 5.58 | 2.04 | 1.95 | 2.37 | 2.21 | 4.39 | 1.16 |
+| Stored column: singles, dense, CPU ms | 13.11 | 14.82 | 13.73 | 14.65 | 13.53 | 21.35 | 1.07 |
+| Stored column: singles, sparse, CPU ms | 1.80 | 1.57 | 1.54 | 1.92 | 1.48 | 3.60 | 1.22 |
+| Stored column: pairs, position, CPU ms | 2.11 | 2.39 | 2.35 | 3.25 | 2.26 | 5.97 | 1.38 |
+| Append at 90 MB/s, median, ms | 58 | 59.2 | 61.4 | 62.9 | 61.5 | 74.6 | 1.06 |
+| Append at 90 MB/s, p99 (worst of 80), ms | 124 | 104 | 123 | 134 | 147 | 154 | 1.20 |
+| Append in the burst, median, ms | 79.5 | 78.3 | 77.4 | 79.3 | 76.1 | 95.1 | 1.01 |
+| Append in the burst, p99 (of 140), ms | 143 | 114 | 111 | 119 | 125 | 132 | 1.10 |
+| Fetch rate, GB/s (higher is better) | 1.28 | 1.31 | 1.21 | 1.29 | 1.33 | 0.995 | 1.01 |
+| Fetch of 40, median, ms | 16.8 | 16.5 | 14.5 | 14.3 | 16.4 | 17.8 | 0.99 |
+| Fetch of 40, p99 (worst of 10), ms | 19.7 | 19.2 | 18 | 17.2 | 22.9 | 20.4 | 1.06 |
+| Fetch of 40, a node paused, median, ms | 15.6 | 15.6 | 16.1 | 14.5 | 15.6 | 18.4 | 1.00 |
+| Fetch of 40, a node paused, p99 (worst of 70), ms | 172 | 168 | 167 | 381 | 365 | 445 | 2.27 |
+| Large fetch, worst paused node, times as long | 1.63 | 1.7 | 1.63 | 1.78 | 2.19 | 1.61 | 1.09 |
+| Large fetch, gateway paused, times as long | 2.01 | 1.82 | 1.52 | 1.63 | 1.75 | 1.61 | 0.90 |
+| Wait for the host's CPUs, s | 1.68 | 0.44 | 7.29 | 0.62 | 1.01 | 52.26 | 0.60 |
+
+Live time and the small fetch beside a paused node doubled, in every run. The second has no known cause; the first guess is that G3's fix excuses silence. The trial's third run was disturbed by the host.
+
 ### Leads left
 
 - After a cold start or a rack's outage the voters may shrink towards five for some seconds, and a second power cut then needs them all. Just after a seat has moved, `declare-lost` was once refused for the earlier list of voters.
