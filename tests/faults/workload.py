@@ -243,7 +243,8 @@ class Workload:
         db = self.connect(self.patience)
         with self.record.call("audit"):
             fetched = set()
-            for name in [None, *map(str, rng.choice(self.names, 3) if self.names else [])]:
+            names = self.names.copy()  # Writers may add to it while NumPy reads it.
+            for name in [None, *map(str, rng.choice(names, 3) if names else [])]:
                 try:
                     snapshot = self.describe(db, name)
                 except corrow.InputError:  # It is in the record.
