@@ -227,17 +227,21 @@ Open with no expected failure: the rest of G3, M8, E18, U6, O8, M1 and V1; M11; 
 | Test | Change | Second reader |
 |---|---|---|
 | `test_liveness.py`, `test_relays.py` | Two more nodes, for nine voters | As strict |
-| `test_crowd.py` | Three voters stay away, not two | None |
+| `test_crowd.py` | Three voters stay away, not two | As strict |
+| `test_relayed.py` | None, but nine voters leave three nodes behind relays, not five | Covers less |
 | The five voters' cold start; `size_test.cc` | Longer limits | Looser. Both limits are back, the second only without a sanitizer |
 | `test_lost_voters.py` | One order of the start is an expected failure | Looser, as it must be while L2 is open |
 | Tests of datasets that slept; the harness's `restore`; the tests of watches and units | They wait for conditions, or follow the fixes | As strict |
 | The error of true pairs; `door_test.cc` | A window of 2 ms for 5; a sleep before admission | **Weaker,** and not mended |
-| `scale_test.cc`; the order of conversion | Retries; a wait for a round | None |
+| `scale_test.cc`; the order of conversion | Retries; a wait for a round | The first is slightly looser |
 
 ### Whole runs
 
 The run on `b6abe9e5`, beside other work, failed [two tests that race](bug-tests-that-race.md). A shard of searches under TSan then timed out at a load of 590, and the run was ended.
 The Python tests ran apart on `27c31a88`. All 108 fault tests passed, and all others but two. One had counted on seven voters. The other showed that a class now hid a column of its name, which is mended.
+
+The run on `a2fb4fe0`, alone on the machine, **failed one test,** and so did not reach the timed ones. In `test_killed_nodes_go_forth_back_and_forth_under_load` the harness's audit drew from a list while a writer added to it, and NumPy raised an error.
+It now draws from a copy. There was no time for another whole run.
 
 ### Speed again
 
