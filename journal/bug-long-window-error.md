@@ -12,7 +12,7 @@ In a shorter window the error is still Poisson's. Its variance then lacks a shar
 **A new bug.** A test of the fix found true pairs' error 41% too large under a cut on distance, which the bound ignores. The first cure added the variance under a `where` only off time, which left Poisson's error for accidentals on time (R3 of that list).
 
 **Its fix.** Under a `where` the accidentals are now counted, by the same search with one shift of the window's length. The variance also gained the term for an event that is in one true pair and one accidental.
-That adds 5% to the error where 2.5% of the pairs are accidental and the rest are true, so `test_the_error_of_true_pairs_in_a_long_window_is_poissons` now takes 2 ms for 5.
+That adds 5% to the error where 2.5% of the pairs are accidental and the rest are true. The test of true pairs, which expected Poisson's error within 5%, was first given a window of 2 ms for 5, which made it weaker. The 5% is real: with a accidentals to each of n true pairs the variance is n ((1 + 2a)² + a). The test now holds that within 1% at 2, 5 and 10 ms.
 Summing the squares of each event's number of pairs would need no model, but a delayed event's pairs lie in several slices. It costs one more count, and its test is `test_the_error_on_time_under_a_where_is_the_spread_of_the_rate`.
 
 **Cost.** Three counts of single events for such a search. `test_rates.py` held such windows to Poisson's error, and now holds them exactly to the new one, from the reference's members.

@@ -337,11 +337,16 @@ def test_the_error_in_a_long_window_is_the_spread_of_the_rate(db, delayed):
     assert np.std(rates["rate"]) == pytest.approx(np.mean(rates["error"]), rel=0.2)
 
 
-def test_the_error_of_true_pairs_in_a_long_window_is_poissons(db):
+@pytest.mark.parametrize("milliseconds", [2, 5, 10])
+def test_the_error_of_true_pairs_in_a_long_window_grows_only_by_their_accidentals(db, milliseconds):
+    """With `a` accidental pairs to each of n true ones, the variance is n ((1 + 2a)^2 + a)."""
     detector = Detector([1] * 40, muons=0)
-    search = detector.search(vetoes=[], window=[0, "2 ms"])
-    for row in detector.load(db).rates(**search).to_pylist():
-        assert row["error"] == pytest.approx(row["rate"] / row["count"] ** 0.5, rel=0.05)
+    a = detector.pairs * milliseconds / 1000
+    variance_per_count = ((1 + 2 * a) ** 2 + a) / (1 + a)
+    search = detector.search(vetoes=[], window=[0, f"{milliseconds} ms"])
+    rates = detector.load(db).rates(**search).to_pandas()
+    expected = rates["rate"] * np.sqrt(variance_per_count / rates["count"])
+    assert len(rates) == 3 and list(rates["error"]) == pytest.approx(list(expected), rel=0.01)
 
 
 @pytest.mark.parametrize("where", ["prompt.module == delayed.module", "dt < 1 s", "prompt.energy > 1"])
