@@ -23,4 +23,4 @@ after it has looked at its disks. The guess at a start is gone. That also closes
 Both failed once that day under load (T2). Neither is about faults.
 
 - `HasEachNodeRecordItsVolumesSizesInOneCommit` also counted the commits of repairs, which begin if nodes start slowly. With repair held back, as in its neighbour, 14 runs on one core all made 24 commits, against 24 to 51 before. Its limit is unchanged.
-- `DeclaredGapsDoNotGrowABatchsCommit` also weighed the records of volumes, which grow when holders stall. Pausing its process made 11 of 24 runs fail. It now leaves those records out, and its limit fell from 1,500 bytes to 1,000.
+- `DeclaredGapsDoNotGrowABatchsCommit` also weighed the records of volumes, which grow when holders stall. Pausing its process made 11 of 24 runs fail. It first left those records out, and its limit fell from 1,500 bytes to 1,000. The stall was a wrong guess: printed, the records showed lists of released objects, which grow once the test outlasts their grace. Now only the lists of released and missed objects are left out. The commit has 829 bytes, and 16 of 16 runs pass, twelve of them paused.

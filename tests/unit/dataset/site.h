@@ -306,15 +306,24 @@ class RecordingKv : public MemoryKv {
     for (const auto& [guards, changes] : commits_) MemoryKv::commit(guards, changes);
   }
 
-  // In bytes of values. Those of volumes are left out, since they grow with the writes that a stalled holder
-  // misses.
+  // In bytes of values, without the lists of missed and released objects, which depend on the machine's pace.
   size_t largest_commit() {
     std::lock_guard lock(mutex_);
     size_t largest = 0;
     for (const auto& [guards, changes] : commits_) {
       size_t bytes = 0;
-      for (const Change& change : changes)
-        if (change.value && !change.key.starts_with(cluster::kVolumePrefix)) bytes += change.value->size();
+      for (const Change& change : changes) {
+        if (!change.value) continue;
+        if (change.key.starts_with(cluster::kVolumePrefix)) {
+          cluster::Volume volume;
+          EXPECT_TRUE(volume.ParseFromString(*change.value));
+          for (cluster::Slot& slot : *volume.mutable_slots()) slot.clear_missing();
+          volume.clear_released();
+          bytes += volume.ByteSizeLong();
+        } else {
+          bytes += change.value->size();
+        }
+      }
       largest = std::max(largest, bytes);
     }
     return largest;
