@@ -9,6 +9,7 @@
 #include "snapshots/bulk_read.h"
 #include "snapshots/events.h"
 #include "snapshots/run_table.h"
+#include "writing/digest.h"
 
 namespace corrow::dataset {
 namespace {
@@ -18,11 +19,6 @@ namespace {
        "a part of the index of run {} was lost and written off, and its packs do not show which raw record "
        "event {} had; include 'raw'",
        runs_of(events)[row], numbers_of(events)[row]);
-}
-
-bool may_hold(std::span<const SegmentInfo> segments, uint64_t event) {
-  return std::ranges::any_of(
-      segments, [&](const SegmentInfo& each) { return each.min_event <= event && event <= each.max_event; });
 }
 
 uint64_t nulls_in(const Table& events) {
@@ -133,6 +129,9 @@ void Inheritance::fill_addresses(Table& events, const Table& saved) {
       give_up(index);
     }
   }
+  run_ = runs_of(events)[0];
+  if (std::ranges::any_of(versions_, [](const Ancestor& each) { return each.proof.has_value(); }))
+    raw_digest_ += raw_digest(events);
   found.tally(stated_, events, stated);
   if (after_set_) found.tally(*after_set_, events, times);
 }
@@ -166,10 +165,12 @@ void Inheritance::look_in(size_t index, Table& events, std::span<const Nanos> st
       const std::vector verdicts = own_records_[index].judge(events, old, same);
       for (const auto [row, verdict] : std::views::zip(same.rows, verdicts)) found.verdicts[row] = verdict;
     }
+    if (version.proof) proofs_.insert(*version.proof);
     if (ties != nullptr) ties->compare(old, same);
   });
   for (size_t row = 0; row < events.rows && records_ == Records::kInherited && !version.lost.empty(); ++row) {
-    if (found.stored[row] != kNoWatermark || !may_hold(version.lost, numbers_of(events)[row])) continue;
+    if (found.stored[row] != kNoWatermark || !version.may_have_lost(numbers_of(events)[row])) continue;
+    if (version.proof) proofs_.insert(*version.proof);
     if (!version.has_all_records) fail_lost(events, row);
     found.doubted[row] = true;
   }
@@ -204,6 +205,13 @@ std::optional<uint64_t> Inheritance::dropped_records(const Inherited& found) con
 }
 
 Inherited Inheritance::result() const {
+  if (proofs_.size() != proofs_.count(raw_digest_)) {
+    fail(Fault::kConflict,
+         "a part of the index of run {} was lost and written off, and these events would not get just the "
+         "raw records that it had; give all the events that it had and no number that it had dropped, or "
+         "include 'raw'",
+         run_);
+  }
   // If neither fits, the one that misses by less is the one to report.
   const auto miss = [](const Inherited& found) {
     return std::pair(

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "load/lost_index.h"
 #include "load/own_records.h"
 #include "load/ties.h"
@@ -60,7 +62,7 @@ class Inheritance {
   // `events` has rows, in event order, and `saved` is theirs from derive_with_saved_times(). Calls may come
   // in any order. Throws kConflict if what would decide for an event was written off.
   void fill_addresses(Table& events, const Table& saved);
-  // It may read.
+  // It may read, and may throw kConflict likewise.
   Inherited result() const;
 
  private:
@@ -81,6 +83,9 @@ class Inheritance {
   // By `saved` if it has a column, and else by `time`; and by `time` where that may stand in.
   Inherited stated_;
   std::optional<Inherited> after_set_;
+  uint32_t run_ = 0;
+  uint64_t raw_digest_ = 0;    // Only if some version has a `proof`.
+  std::set<uint64_t> proofs_;  // Of those that were asked.
 };
 
 }  // namespace corrow::dataset

@@ -11,7 +11,7 @@ namespace corrow::dataset {
 namespace {
 
 Sequence make_stand_ins(Context& context, Staging& scratch, VersionId id, std::span<const ObjectId> packs,
-                        std::span<const SegmentInfo> lost) {
+                        const std::function<bool(Nanos time, uint64_t event)>& is_wanted) {
   const size_t full = full_segment_rows(context, bare_schema());
   Sequence made;
   Table held;
@@ -28,10 +28,8 @@ Sequence make_stand_ins(Context& context, Staging& scratch, VersionId id, std::s
   for (const ObjectId& pack : packs) {
     const Table events = events_of(context, id, pack);
     std::vector<uint32_t> wanted;
-    for (const auto [row, time] : std::views::enumerate(times_of(events))) {
-      const auto segment = std::ranges::lower_bound(lost, time, {}, &SegmentInfo::last_time);
-      if (segment != lost.end() && segment->first_time <= time) wanted.push_back(row);
-    }
+    for (uint32_t row = 0; row < events.rows; ++row)
+      if (is_wanted(times_of(events)[row], numbers_of(events)[row])) wanted.push_back(row);
     if (!wanted.empty()) append_to(held, events.take(wanted));
     if (held.rows >= full) store();
   }
@@ -84,13 +82,13 @@ std::optional<VersionId> same_records_as(Context& context, VersionId id, const O
   return is_heir ? std::optional(parent) : std::nullopt;
 }
 
-// The version that stored an heir's records, if each heir since took them all. Any of those may have expired.
-std::optional<VersionId> sole_source_of(const CatalogView& view, VersionId id) {
+// The version that stored an heir's records. It may have expired, and so may any heir since.
+std::optional<VersionId> source_of(const CatalogView& view, VersionId id) {
+  if (version_of(view, id)->raw_digest() == 0) return std::nullopt;
   VersionId source = id;
   while (const uint64_t parent = version_of(view, source)->inherits_from()) {
     source.write = parent;
-    const auto version = view.read<pb::Version>(key::version(source));
-    if (!version || version->raw_digest() != version_of(view, id)->raw_digest()) return std::nullopt;
+    if (view.find(key::version(source)) == nullptr) return std::nullopt;
   }
   return source == id ? std::nullopt : std::optional(source);
 }
@@ -113,23 +111,38 @@ std::vector<Ancestor> ancestors_for(Context& context, Staging& scratch, VersionI
     return ancestors_for(context, scratch, *parent, history);
 
   std::vector<Ancestor> ancestors;
-  Sequence wanted = ancestor.lost;
-  if (const auto source = sole_source_of(context.catalog.view(), id)) {
+  const std::optional<VersionId> source = source_of(context.catalog.view(), id);
+  if (source) {
     ancestors.push_back({.segments = std::exchange(ancestor.segments, {}), .write = id.write});
     own = own_packs_of(context, *source, id);
+    const uint64_t digest = version_of(context.catalog.view(), id)->raw_digest();
     id = *source;
-    ancestor.write = id.write;
-    wanted = {{.first_time = INT64_MIN, .last_time = INT64_MAX}};  // An heir may have corrected the times.
+    if (digest == version_of(context.catalog.view(), id)->raw_digest()) {
+      ancestor.write = id.write;
+    } else {
+      ancestor.proof = digest;
+    }
   }
-  ancestor.segments.append_range(make_stand_ins(context, scratch, id, own.packs, wanted));
-  ancestor.has_all_records = own.has_all_records;
-  if (own.records > 0 && own.records == version_of(context.catalog.view(), id)->rows()) ancestor.lost.clear();
+  const auto is_wanted = [&](Nanos time, uint64_t event) {
+    if (source) return ancestor.may_have_lost(event);  // An heir may have corrected the times.
+    const auto segment = std::ranges::lower_bound(ancestor.lost, time, {}, &SegmentInfo::last_time);
+    return segment != ancestor.lost.end() && segment->first_time <= time;
+  };
+  ancestor.segments.append_range(make_stand_ins(context, scratch, id, own.packs, is_wanted));
+  ancestor.has_all_records = own.has_all_records || ancestor.proof;
+  if (!ancestor.proof && own.records > 0 && own.records == version_of(context.catalog.view(), id)->rows())
+    ancestor.lost.clear();
   std::ranges::stable_sort(ancestor.segments, {}, &SegmentInfo::first_time);
   ancestors.push_back(std::move(ancestor));
   return ancestors;
 }
 
 }  // namespace
+
+bool Ancestor::may_have_lost(uint64_t event) const {
+  return std::ranges::any_of(
+      lost, [&](const SegmentInfo& each) { return each.min_event <= event && event <= each.max_event; });
+}
 
 std::vector<Ancestor> ancestors_of(Context& context, Staging& scratch,
                                    std::span<const pb::Change::Run> history) {

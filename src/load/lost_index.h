@@ -15,6 +15,11 @@ struct Ancestor {
   bool has_all_records = true;
   uint64_t write = 0;     // Of the version whose events these are.
   bool is_whole = false;  // `segments` are all of that version's own.
+  // If there is one, `segments` may have events that the version had dropped. Then they hold only for an
+  // upload whose records come to this digest, which is the version's.
+  std::optional<uint64_t> proof;
+
+  bool may_have_lost(uint64_t event) const;
 };
 
 // The versions in a run's `history`, the current one first. Earlier ones still know the events that it has

@@ -57,11 +57,64 @@ TEST(LostHeir, HandsOnItsRecordsAfterAnEarlierRestore) {
   EXPECT_EQ(site[0].read(), make_run(1, 120, 40));
 }
 
+TEST(LostHeir, HandsOnTheRecordsOfTheEventsThatItKept) {
+  for (const size_t surviving_segments : {0, 1}) {
+    const auto kept = [](int calibration) {
+      Events events = make_run(1, 120, calibration);
+      std::erase_if(events, [](const Event& each) { return each.event % 7 == 0 || each.event > 100; });
+      return events;
+    };
+    Site site;
+    lose_the_third_version(site, kept(30), surviving_segments);
+    site[0].reprocess(kept(40), {}, false);
+    EXPECT_EQ(site[0].read(), kept(40));
+  }
+}
+
+TEST(LostHeir, HandsOnThoseThatItKeptAfterARestoreWithoutItsIndex) {
+  Site site;
+  site[0].load(make_run(1, 120));
+  site[0].reprocess(part(make_run(1, 120), 0, 110), {}, false);
+  expire_all(site[0]);
+  await_freeing(site);
+  const std::vector<ObjectId> index = index_of(site);
+  lose(site, index);
+  recover(site, {});
+  write_off(site, index);
+  site[0].reprocess(part(make_run(1, 120, 40), 0, 110), {}, false);
+  EXPECT_EQ(site[0].read(), part(make_run(1, 120, 40), 0, 110));
+}
+
+TEST(LostHeir, HandsOnNoRecordOfAnEventThatItDroppedFromItsMiddle) {
+  Site site;
+  Events kept = make_run(1, 120, 30);
+  kept.erase(kept.begin() + 60);
+  lose_the_third_version(site, kept, 0);
+  EXPECT_THAT([&] { site[0].reprocess(make_run(1, 120, 40), {{"trust_numbers", true}}, false); },
+              Fails(Fault::kConflict, "no number that it had dropped"));
+}
+
 // Their numbers may since have gone to other events.
-TEST(LostHeir, HandsOnNoRecordOfAnEventThatItMayHaveDropped) {
+TEST(LostHeir, HandsOnNoRecordOfAnEventThatItDroppedFromItsEnd) {
   Site site;
   lose_the_third_version(site, part(make_run(1, 120, 30), 0, 110), 0);
-  EXPECT_THAT([&] { site[0].reprocess(make_run(1, 120, 40), {}, false); },
+  Events events = make_run(1, 120, 40);
+  site[0].reprocess(events, {}, false);
+  for (Event& event : events | std::views::drop(110)) event.raw.reset();
+  EXPECT_EQ(site[0].read(), events);
+}
+
+TEST(LostHeir, HandsOnNoRecordToAnEventThatHadTakenADroppedOnesNumber) {
+  Site site;
+  site[0].load(make_run(1, 120));
+  site[0].reprocess(part(make_run(1, 120), 0, 110), {}, false);
+  expire_all(site[0]);
+  await_freeing(site);
+  site[0].reprocess(make_run(1, 120, 30), {}, false);
+  expire_all(site[0]);
+  await_freeing(site);
+  write_off(site, index_of(site));
+  EXPECT_THAT([&] { site[0].reprocess(make_run(1, 120, 30), {{"trust_numbers", true}}, false); },
               Fails(Fault::kConflict, "include 'raw'"));
 }
 
