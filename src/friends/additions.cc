@@ -9,6 +9,7 @@
 #include "friends/following.h"
 #include "friends/friend.h"
 #include "friends/merge_check.h"
+#include "friends/renumbering.h"
 #include "load/publication.h"
 #include "membership/upgrade.h"
 #include "snapshots/expiry.h"
@@ -37,6 +38,7 @@ class Addition {
  public:
   Addition(Context& context, Snapshots& snapshots, const Caller& caller, const Json& request)
       : context_(context),
+        snapshots_(snapshots),
         caller_(caller),
         dataset_(dataset_of(request)),
         receipt_(receipt_key_of(request)),
@@ -80,7 +82,6 @@ class Addition {
       check_dataset(context_.catalog.view(), *table);
       find_unrecorded_types(*table);
       for_each_index(&pool, runs_.size(), [&](size_t index) { merge(runs_[index], *table); });
-      refuse_mere_correction();
       if (!is_recorded) record(staging);
       with_usage(context_, [&] { commit(staging); }, caller_.working);
     }
@@ -103,8 +104,16 @@ class Addition {
     // The write of the friend's version that `version` was merged with, or 0 for none.
     std::optional<uint64_t> follows;
     bool changes_nothing = false;
-    Coverage coverage;         // If it drops all earlier parts.
-    bool is_recorded = false;  // The catalog has `version` as it is now.
+    std::optional<uint64_t> awaits;  // An event whose values must still be given again.
+    uint64_t renumbered = 0;         // The numbers whose values it drops, since other events have them now.
+    bool is_recorded = false;        // The catalog has `version` as it is now.
+  };
+
+  // Some of a run's parts, with what they have between them.
+  struct Values {
+    std::vector<Part> parts;
+    AddedTypes types;  // Empty if they are yet to be read.
+    uint64_t events = 0;
   };
 
   void step() const {
@@ -215,41 +224,44 @@ class Addition {
   void merge(Run& run, const RunTable& table) {
     const VersionId saved{write_of(table, run.number), run.number};
     if (run.follows == saved.write) return;
-    std::vector<Part> earlier;
-    AddedTypes types;
-    uint64_t events = 0;
-    run.coverage = {};
-    if (saved.write != 0) {
-      const auto version = version_of(context_.catalog.view(), saved);
-      earlier = parts_of(context_.catalog.view(), saved);
-      if (starts_afresh(run, *version, earlier)) {
-        earlier.clear();
-      } else {
-        const std::optional<AddedTypes> known = known_types(context_.catalog.view(), saved);
-        types = known ? *known : find_types(earlier);
-        events = version->addition().events();
-      }
+    Values earlier = saved.write == 0 ? Values() : values_of(saved);
+    run.awaits.reset();
+    run.renumbered = 0;
+    if (earlier.parts.empty() || can_merge(run, earlier)) {
+      record_values(run, merged(run, std::move(earlier)));
+    } else {
+      record_values(run, given_again(run, std::move(earlier)));
     }
-    const Overlap overlap = overlap_of(run.number, run.part, earlier, reads_.cache, [this] { step(); });
+    run.follows = saved.write;
+    run.is_recorded = false;
+  }
+
+  Values values_of(VersionId id) {
+    Values values{parts_of(context_.catalog.view(), id)};
+    values.types = known_types(context_.catalog.view(), id).value_or(AddedTypes());
+    values.events = version_of(context_.catalog.view(), id)->addition().events();
+    return values;
+  }
+
+  Values merged(Run& run, Values values) {
+    if (values.types.empty()) values.types = find_types(values.parts);
+    const Overlap overlap = overlap_of(run.number, run.part, values.parts, reads_.cache, [this] { step(); });
     if (!overlap.changes_nothing && overlap.still_count.size() >= kMostParts) {
       fail(Fault::kInput,
            "run {} has had {} additions, which is the limit: add more at a time, to another friend",
            run.number, kMostParts);
     }
-    pb::Version::Addition& addition = *run.version.mutable_addition();
-    addition.mutable_earlier()->Assign(overlap.still_count.begin(), overlap.still_count.end());
-    addition.set_events(events + run.part.rows - overlap.shared_events);
-    const std::set counting(std::from_range, overlap.still_count);
-    std::erase_if(earlier, [&](const Part& part) { return !counting.contains(part.write); });
-    earlier.push_back(run.part);
-    settle_types(run, earlier, std::move(types));
-    run.follows = saved.write;
     run.changes_nothing = overlap.changes_nothing;
-    run.is_recorded = false;
+    const std::set counting(std::from_range, overlap.still_count);
+    std::erase_if(values.parts, [&](const Part& part) { return !counting.contains(part.write); });
+    values.parts.push_back(run.part);
+    values.events += run.part.rows - overlap.shared_events;
+    settle_types(run, values.parts, values.types);
+    return values;
   }
 
   // `parts` are those of the run's new version, and `types` those of the one before.
-  void settle_types(Run& run, std::span<const Part> parts, AddedTypes types) {
+  void settle_types(const Run& run, std::span<const Part> parts, AddedTypes& types) {
     for (const auto& [name, own] : run.own_types) {
       const auto [known, is_new] = types.try_emplace(name, own);
       AddedType& type = known->second;
@@ -261,12 +273,21 @@ class Addition {
       type = left.traits == 0 ? AddedType{type.common, type.traits & AddedType::kGiven}
                               : AddedType{left.common, left.traits | own.traits};
     }
-    run.version.mutable_addition()->clear_columns();
-    for (const std::string& name : names_in(parts)) {
-      pb::Version::Field& field = *run.version.mutable_addition()->add_columns();
+  }
+
+  static void record_values(Run& run, const Values& values) {
+    run.version.set_numbered_by(run.awaits ? 0 : run.part.numbered_by);
+    pb::Version::Addition& addition = *run.version.mutable_addition();
+    addition.set_events(values.events);
+    addition.clear_earlier();
+    for (const Part& part : values.parts | std::views::take(values.parts.size() - 1))
+      addition.add_earlier(part.write);
+    addition.clear_columns();
+    for (const std::string& name : names_in(values.parts)) {
+      pb::Version::Field& field = *addition.add_columns();
       field.set_name(name);
-      field.set_type(std::to_underlying(types.at(name).common));
-      field.set_traits(types.at(name).traits);
+      field.set_type(std::to_underlying(values.types.at(name).common));
+      field.set_traits(values.types.at(name).traits);
     }
   }
 
@@ -294,73 +315,148 @@ class Addition {
     }
   }
 
-  bool still_hold(const Run& run, const pb::Version& saved, std::span<const Part> parts) {
+  bool still_hold(const Run& run, uint64_t numbered_by, std::span<const Part> parts) {
     const CatalogView view = context_.catalog.view();
     const std::lock_guard lock(mutex_);
-    return following_.follows(view, saved.numbered_by(), parts, {run.part.of_write, run.number});
+    return following_.follows(view, numbered_by, parts, {run.part.of_write, run.number});
   }
 
-  // Whether the call takes the place of all the `parts` of `saved`, since it can't be merged with them.
-  // Throws kInput if it would have to, and may not.
-  bool starts_afresh(Run& run, const pb::Version& saved, std::span<const Part> parts) {
-    const auto is_given = [&](const pb::Version::Field& field) {
-      return run.part.find(field.name()) != nullptr;
-    };
-    const bool replaces_columns = replaces_ && std::ranges::all_of(saved.addition().columns(), is_given);
-    const Timeline::Run& events = *of_runs_.at(run.number);
-    const bool holds = still_hold(run, saved, parts);
-    std::vector<Part> readable, lost;
-    for (const Part& part : parts) (is_lost(context_.catalog.view(), part) ? lost : readable).push_back(part);
-    // Of a lost part's events only the count and the range are known.
-    const uint64_t rows = lost.empty() ? 0 : std::min<uint64_t>(saved.addition().events(), events.rows);
+  std::vector<Part> lost_among(std::vector<Part> parts) const {
+    std::erase_if(parts, [&](const Part& part) { return !is_lost(context_.catalog.view(), part); });
+    return parts;
+  }
+
+  std::vector<Part> readable_among(std::vector<Part> parts) const {
+    std::erase_if(parts, [&](const Part& part) { return is_lost(context_.catalog.view(), part); });
+    return parts;
+  }
+
+  std::vector<uint64_t> not_given(const Run& run, const std::vector<Part>& earlier,
+                                  std::span<const Part> later, size_t enough) {
+    return left_out(readable_among(earlier), later, enough, *of_.timeline, *of_runs_.at(run.number),
+                    reads_.cache, [this] { step(); });
+  }
+
+  // That a call needs to take the place of these. Of a lost part's events only the count and range are known.
+  uint64_t least_rows(const Run& run, const Values& saved) const {
+    return lost_among(saved.parts).empty() ? 0
+                                           : std::min<uint64_t>(saved.events, of_runs_.at(run.number)->rows);
+  }
+
+  bool may_replace(const Run& run, const Values& saved) const {
+    const auto is_given = [&](const std::string& name) { return run.part.find(name) != nullptr; };
+    return replaces_ && std::ranges::all_of(names_in(saved.parts), is_given) &&
+           run.part.rows >= least_rows(run, saved);
+  }
+
+  // Whether the `saved` values hold for the call's events, and it does not make up for any that are lost.
+  bool can_merge(const Run& run, const Values& saved) {
+    const Part& last = saved.parts.back();
+    if (last.is_pending() || !still_hold(run, last.numbered_by, saved.parts)) return false;
     const auto is_spanned = [&](const Part& part) {
-      return run.part.rows == events.rows ||
+      return run.part.rows == of_runs_.at(run.number)->rows ||
              (run.part.segments.front().min_event <= part.segments.front().min_event &&
               part.segments.back().max_event <= run.part.segments.back().max_event);
     };
-    const bool is_whole = replaces_columns && run.part.rows >= rows;
-    if (holds && (lost.empty() || !is_whole || !std::ranges::all_of(lost, is_spanned))) return false;
-    if (!is_whole)
-      fail_partial(run,
-                   lost.empty() ? "again" : std::format("for {} events, since some are written off", rows));
-    const Coverage coverage =
-        coverage_of(run.part, readable, *of_.timeline, events, reads_.cache, [this] { step(); });
-    if (holds && coverage.left_out > 0) return false;
-    run.coverage = coverage;
-    return true;
+    const std::vector<Part> lost = lost_among(saved.parts);
+    return lost.empty() || !may_replace(run, saved) || !std::ranges::all_of(lost, is_spanned) ||
+           !not_given(run, saved.parts, {&run.part, 1}, 1).empty();
   }
 
-  // A call that names just some of the events that have values may be meant to keep the others.
-  void refuse_mere_correction() const {
-    if (std::ranges::any_of(runs_, [](const Run& run) { return run.coverage.new_events > 0; })) return;
-    for (const Run& run : runs_) {
-      if (run.coverage.left_out > 0)
-        fail_partial(run,
-                     std::format("also for the {} events whose values this call would drop (a null will do)",
-                                 run.coverage.left_out));
+  // The `saved` values go once this call and those that it continues have given them all again. Until then
+  // they stay beside those.
+  Values given_again(Run& run, Values saved) {
+    auto begun = saved.parts.end();
+    const auto is_continued = [&](const Part& part) {
+      return part.is_pending() && still_hold(run, part.of_write, {&part, 1});
+    };
+    while (begun != saved.parts.begin() && is_continued(begun[-1])) --begun;
+    if (begun == saved.parts.end() && !may_replace(run, saved)) fail_partial(run, least_rows(run, saved));
+    const uint64_t shared =
+        shared_events(run.part, readable_among(saved.parts), reads_.cache, [this] { step(); });
+    const bool may_be_new_events = shared == 0 && !saved.parts.back().is_pending();
+    const std::vector continued(begun, saved.parts.end());
+    saved.parts.erase(begun, saved.parts.end());
+
+    Values fresh = merged(run, {continued});
+    run.changes_nothing = run.changes_nothing && has_cells_of(run.part, continued);
+    const std::vector left = not_given(run, saved.parts, fresh.parts, may_be_new_events ? SIZE_MAX : 1);
+    if (left.empty() || (may_be_new_events && are_renumbered(run, saved.parts.back(), left))) {
+      run.renumbered = left.size();
+      run.changes_nothing = false;
+      fresh.events = events_in(fresh.parts);
+      return fresh;
+    }
+    run.awaits = left.front();
+    if (saved.types.empty()) saved.types = find_types(saved.parts);
+    join_types(saved.types, fresh.types);
+    saved.parts.append_range(fresh.parts);
+    saved.events = least_rows(run, saved) > 0 ? std::max(saved.events, run.part.rows)
+                                              : saved.events + run.part.rows - shared;
+    return saved;
+  }
+
+  // Whether `parts` have a value or a null wherever `part` has.
+  bool has_cells_of(const Part& part, std::vector<Part> parts) {
+    std::erase_if(parts, [&](const Part& other) {
+      return std::ranges::any_of(part.columns, [&](const Field& field) { return !other.find(field.name); });
+    });
+    return shared_events(part, parts, reads_.cache, [this] { step(); }) == part.rows;
+  }
+
+  uint64_t events_in(std::span<const Part> parts) {
+    uint64_t events = 0;
+    for (; !parts.empty(); parts = parts.subspan(1))
+      events += parts[0].rows - shared_events(parts[0], parts.subspan(1), reads_.cache, [this] { step(); });
+    return events;
+  }
+
+  // Whether other events are shown to have all these numbers than when `part` was added.
+  bool are_renumbered(const Run& run, const Part& part, std::span<const uint64_t> numbers) {
+    const auto version = version_of(context_.catalog.view(), {part.write, run.number});
+    try {
+      const Snapshot then = snapshots_.resolve(of_name_.dataset, version->addition().of_snapshot());
+      return are_all_renumbered(numbers, run.number, *then.timeline, *of_.timeline, reads_.cache,
+                                [this] { step(); });
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kInput && error.fault() != Fault::kConflict) throw;
+      return false;  // That snapshot has expired, or is lost.
     }
   }
 
-  [[noreturn]] void fail_partial(const Run& run, std::string_view how) const {
+  [[noreturn]] void fail_partial(const Run& run, uint64_t rows) const {
     fail(Fault::kInput,
          "'{0}' has values for another version of run {1}, and its events may have been renumbered since, so "
          "none of those can stay. "
          "Give all of the run's columns {2}, and say 'replace' (--replace). Or first drop them: `corrow "
          "delete {1} --dataset {0} --yes`",
-         dataset_, run.number, how);
+         dataset_, run.number,
+         rows == 0 ? "again" : std::format("for {} events, since some are written off", rows));
   }
 
   std::vector<std::string> notes() const {
-    const auto drops = [](const Run& run) { return run.coverage.left_out > 0; };
-    const auto first = std::ranges::find_if(runs_, drops);
-    if (first == runs_.end()) return {};
-    uint64_t events = 0;
-    for (const Run& run : runs_) events += run.coverage.left_out;
-    const auto others = std::ranges::count_if(runs_, drops) - 1;
-    return {
-        std::format("Run {}{} may have been renumbered, so '{}' now has only this call's values there. Those "
-                    "of {} other events were dropped. `revert` brings them back.",
-                    first->number, others > 0 ? std::format(" and {} more", others) : "", dataset_, events)};
+    std::vector<std::string> notes;
+    const auto name = [](auto& runs) {
+      const auto others = std::ranges::distance(runs) - 1;
+      return std::format("Run {}{}", runs.front().number,
+                         others > 0 ? std::format(" and {} more", others) : "");
+    };
+    if (auto runs = runs_ | std::views::filter([](const Run& run) { return run.awaits.has_value(); })) {
+      notes.push_back(std::format(
+          "{} may have been renumbered, and '{}' has older values there, as for event {}. Both are kept, but "
+          "the new ones can't be searched until each older one is given again, if only as a null. To drop "
+          "those instead, delete the friend's run, and repeat this call.",
+          name(runs), dataset_, *runs.front().awaits));
+    }
+    if (auto runs = runs_ | std::views::filter([](const Run& run) { return run.renumbered > 0; })) {
+      notes.push_back(std::format(
+          "{} had other numbers before, so '{}' now has only this call's values there. Those of {} numbers "
+          "that "
+          "mean other events now were dropped. `revert` brings them back.",
+          name(runs), dataset_,
+          std::ranges::fold_left(runs | std::views::transform(&Run::renumbered), uint64_t{0}, std::plus())));
+    }
+    return notes;
   }
 
   void record(Staging& staging) {
@@ -424,6 +520,7 @@ class Addition {
   }
 
   Context& context_;
+  Snapshots& snapshots_;
   const Caller& caller_;
   const std::string dataset_;
   const std::string receipt_;

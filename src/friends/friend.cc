@@ -26,7 +26,7 @@ Friend::Friend(Context& context, const std::string& dataset, const Snapshot& sna
        const RunTable::Entry& entry : snapshot.table->closed) {
     const auto version = version_of(view, entry.id);
     of_dataset = version->addition().of_dataset();
-    const Run& run = runs[entry.id.run] = {version->numbered_by(), parts_of(view, entry.id)};
+    const Run& run = runs[entry.id.run] = {parts_of(view, entry.id)};
     if (const auto own = recorded_types(*version)) {
       join_types(types, *own);
     } else {

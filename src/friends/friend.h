@@ -35,7 +35,6 @@ struct Friend {
   Friend(Context& context, const std::string& dataset, const Snapshot& snapshot);
 
   struct Run {
-    uint64_t numbered_by;
     std::vector<Part> parts;
   };
   SnapshotName name;

@@ -123,7 +123,7 @@ class JoinedColumns : public Joined {
 
   static std::span<const Part> parts_in(const Friend& owner, uint32_t run) {
     const auto found = owner.runs.find(run);
-    return found == owner.runs.end() ? std::span<const Part>() : found->second.parts;
+    return found == owner.runs.end() ? std::span<const Part>() : before_pending(found->second.parts);
   }
 
   std::optional<std::string> name_of_both(const Schema& stored) const {
@@ -151,7 +151,21 @@ class JoinedColumns : public Joined {
       const auto own = each->runs.find(run);
       if (own == each->runs.end()) continue;
       if (!following) following.emplace(each->of_dataset);
-      if (following->follows(view, own->second.numbered_by, own->second.parts, entry.id)) continue;
+      const std::span parts = own->second.parts, shown = before_pending(parts);
+      const auto is_for_it = [&](const Part& part) {
+        return following->follows(view, part.of_write, {&part, 1}, entry.id);
+      };
+      if (std::ranges::any_of(parts.subspan(shown.size()), is_for_it)) {
+        refusals_[run] = std::format(
+            "friends: run {1} may have been renumbered, and only some of the values that '{0}' had there "
+            "have "
+            "been added again. Add the others too, if only as nulls. Or drop them all, with `corrow delete "
+            "{1} "
+            "--dataset {0} --yes`, and then add those that you want.",
+            each->name.dataset, run);
+        continue;
+      }
+      if (!shown.empty() && following->follows(view, shown.back().numbered_by, shown, entry.id)) continue;
       refusals_[run] = std::format(
           "friends: '{}' was added to another version of run {}, and its events may have been renumbered "
           "since. "

@@ -17,7 +17,7 @@ std::string text_of(long double value) {
 }
 
 // Whether each of so many events was found.
-std::vector<bool> which_of(std::span<const PartReader::Hits> found, size_t events) {
+std::vector<bool> which_of(std::ranges::range auto&& found, size_t events) {
   std::vector<bool> is_found(events);
   for (const PartReader::Hits& hits : found)
     for (const uint32_t index : hits.indices) is_found[index] = true;
@@ -76,29 +76,47 @@ std::optional<uint64_t> stray_event(const Part& part, const Timeline& timeline, 
   return std::nullopt;
 }
 
-Coverage coverage_of(const Part& part, std::span<const Part> earlier, const Timeline& timeline,
-                     const Timeline::Run& run, SegmentCache& cache, const std::function<void()>& step) {
-  Coverage coverage{.new_events = part.rows};
+std::vector<uint64_t> left_out(std::span<const Part> earlier, std::span<const Part> later, size_t enough,
+                               const Timeline& timeline, const Timeline::Run& run, SegmentCache& cache,
+                               const std::function<void()>& step) {
+  std::vector<uint64_t> left;
   const std::vector<std::string> names = names_in(earlier);
-  PartReader own({&part, 1}, cache, PartReader::Reads::kAhead),
-      others(earlier, cache, PartReader::Reads::kAhead);
-  each_block(timeline, run, earlier, others, cache, step, [&](std::span<const uint64_t> events) {
+  PartReader old(earlier, cache, PartReader::Reads::kAhead), given(later, cache, PartReader::Reads::kAhead);
+  each_block(timeline, run, earlier, old, cache, step, [&](std::span<const uint64_t> events) {
+    if (left.size() >= enough) return;
     step();
-    const std::vector<bool> had = which_of(others.find(events), events.size());
-    const std::vector<bool> has = which_of(own.find(events), events.size());
-    std::vector<uint64_t> rest;
-    for (size_t index = 0; index < events.size(); ++index) {
-      if (had[index] && has[index]) --coverage.new_events;
-      if (had[index] && !has[index]) rest.push_back(events[index]);
+    const std::vector found = given.find(events);
+    std::set<uint64_t> own;
+    for (const std::string& name : names) {
+      const auto has_column = [&](const PartReader::Hits& hits) { return hits.part->find(name) != nullptr; };
+      const std::vector<bool> is_given = which_of(found | std::views::filter(has_column), events.size());
+      std::vector<uint64_t> rest;
+      for (size_t index = 0; index < events.size(); ++index)
+        if (!is_given[index]) rest.push_back(events[index]);
+      const PartReader::Cells cells = old.read_exactly(old.find(rest), rest.size(), name);
+      for (size_t index = 0; index < rest.size(); ++index)
+        if (cells.valid[index]) own.insert(rest[index]);
     }
-    const std::vector found = others.find(rest);
-    std::vector<uint8_t> has_value(rest.size());
-    for (const std::string& name : names)
-      std::ranges::transform(has_value, others.read_exactly(found, rest.size(), name).valid,
-                             has_value.begin(), std::bit_or());
-    coverage.left_out += std::ranges::count(has_value, 1);
+    left.append_range(own);
   });
-  return coverage;
+  std::ranges::sort(left);
+  return left;
+}
+
+uint64_t shared_events(const Part& part, std::span<const Part> others, SegmentCache& cache,
+                       const std::function<void()>& step) {
+  uint64_t shared = 0;
+  PartReader reader(others, cache);
+  for (const SegmentInfo& segment : part.segments) {
+    if (!reader.has_any(segment.min_event, segment.max_event)) continue;
+    for (size_t block = 0; block < parts_for(segment.rows, kBlockRows); ++block) {
+      step();
+      const Buffer numbers = reader.events_of(segment, block);
+      const std::span<const uint64_t> events = numbers.as<uint64_t>();
+      shared += std::ranges::count(which_of(reader.find(events), events.size()), true);
+    }
+  }
+  return shared;
 }
 
 Overlap overlap_of(uint32_t run, const Part& part, std::span<const Part> earlier, SegmentCache& cache,

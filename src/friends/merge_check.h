@@ -10,14 +10,15 @@ namespace corrow::dataset {
 std::optional<uint64_t> stray_event(const Part& part, const Timeline& timeline, const Timeline::Run& run,
                                     SegmentCache& cache, const std::function<void()>& step);
 
-// How a part that is to take the place of all `earlier` ones compares with them, by the numbers that the run
-// of `timeline` has.
-struct Coverage {
-  uint64_t new_events = 0;  // Only the part has a row for them.
-  uint64_t left_out = 0;    // They have a value, and the part has no row for them.
-};
-Coverage coverage_of(const Part& part, std::span<const Part> earlier, const Timeline& timeline,
-                     const Timeline::Run& run, SegmentCache& cache, const std::function<void()>& step);
+// The events of that run that have a value in `earlier`, for which `later` have neither a value nor a null.
+// Ascending. It stops once it has `enough`.
+std::vector<uint64_t> left_out(std::span<const Part> earlier, std::span<const Part> later, size_t enough,
+                               const Timeline& timeline, const Timeline::Run& run, SegmentCache& cache,
+                               const std::function<void()>& step);
+
+// How many of the part's events have a row in `others` too.
+uint64_t shared_events(const Part& part, std::span<const Part> others, SegmentCache& cache,
+                       const std::function<void()>& step);
 
 // How a new part meets those that a run has.
 struct Overlap {

@@ -12,6 +12,7 @@ namespace corrow::dataset {
 
 Part::Part(uint64_t its_write, const pb::Version& version, std::vector<SegmentInfo> its_segments)
     : write(its_write),
+      numbered_by(version.numbered_by()),
       rows(version.rows()),
       of_revision(SnapshotId::parse(version.addition().of_snapshot()).value().revision),
       of_write(version.addition().of_write()),
@@ -36,6 +37,11 @@ std::vector<Part> parts_of(const CatalogView& view, VersionId id) {
   std::vector<Part> parts;
   for (const uint64_t write : writes)
     parts.emplace_back(write, *version_of(view, {write, id.run}), segments_of(view, {write, id.run}));
+  return parts;
+}
+
+std::span<const Part> before_pending(std::span<const Part> parts) {
+  while (!parts.empty() && parts.back().is_pending()) parts = parts.first(parts.size() - 1);
   return parts;
 }
 

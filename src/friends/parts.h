@@ -18,8 +18,11 @@ struct Part {
   bool may_have(uint64_t least_event, uint64_t greatest_event) const {
     return least_event <= segments.back().max_event && segments.front().min_event <= greatest_event;
   }
+  // It left values of another numbering to be given again. A run whose last part did can't be searched.
+  bool is_pending() const { return numbered_by == 0; }
 
   uint64_t write;
+  uint64_t numbered_by;
   uint64_t rows;
   uint64_t of_revision;  // Of the snapshot that it was added to.
   uint64_t of_write;     // Of the run's version in that, or 0 if it is not recorded.
@@ -30,6 +33,9 @@ struct Part {
 
 // All that make up a version of a friend's run, the oldest first.
 std::vector<Part> parts_of(const CatalogView& view, VersionId id);
+
+// Those of the newest version among them that is not pending.
+std::span<const Part> before_pending(std::span<const Part> parts);
 
 // Those of all the parts' columns, each once, in the order in which they came.
 std::vector<std::string> names_in(std::span<const Part> parts);

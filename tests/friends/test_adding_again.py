@@ -1,13 +1,20 @@
-"""A run whose values can't stay is added anew, but never by a call that may be meant to keep some."""
+"""A run that may have been renumbered is added again, and keeps its older values until all have been."""
 
 import warnings
+from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
+import pyarrow as pa
 import pytest
 from corrow import ConflictError, InputError, cli
 
 from tests.waiting import eventually
 
 from .events import events, scores, values
+from .test_expiry import expire
+
+pytestmark = pytest.mark.filterwarnings("ignore:Run .* may have been renumbered")
+PENDING = "only some of the values"
 
 
 def renumbered(db, mine, before, rows=100):
@@ -16,21 +23,81 @@ def renumbered(db, mine, before, rows=100):
     return db.reprocess(tables, set=["energy = energy * 1.01"], trust_numbers=True)
 
 
-@pytest.mark.parametrize("advice", ["all", "nulls", "delete"])
-@pytest.mark.parametrize("before", [[0, 10, 20], range(100)], ids=["sparse", "dense"])
-def test_a_correction_drops_no_other_value(db, mine, before, advice):
-    snapshot = renumbered(db, mine, before)
-    saved, correction = mine.snapshot(), scores(1, [0], psd=0.5)
-    with pytest.raises(InputError, match=f"the {len(before) - 1} events whose values this call would drop"):
-        mine.add_columns([correction, scores(2, before, psd=0.5)], of=snapshot, replace=True)
-    assert mine.snapshot() == saved
+def numbered(numbers):
+    return events(1).set_column(2, "event", pa.array(numbers, pa.uint64()))
 
-    rest = {"all": [1.0], "nulls": [None], "delete": []}[advice] * (len(before) - 1)
+
+@pytest.mark.parametrize("advice", ["all", "nulls", "delete"])
+@pytest.mark.parametrize(
+    ("before", "named"),
+    [([0, 10, 20], [0]), (range(100), [0]), ([0, 10, 20], [0, 30]), ([0, 10, 20], [30])],
+    ids=["sparse", "dense", "and a new event", "only a new event"],
+)
+def test_a_correction_drops_no_other_value(db, mine, before, named, advice):
+    first = db.load([events(1), events(2)])
+    snapshot, correction = renumbered(db, mine, before), scores(1, named, psd=0.5)
+    with pytest.warns(UserWarning, match="Run 1 may have been renumbered"):
+        friend = mine.add_columns([correction, scores(2, before, psd=0.5)], of=snapshot, replace=True)
+    expire(mine)
+    assert values(first, friend, runs=[1]) == {(1, event): 1.0 for event in before}
+    assert values(snapshot, friend, runs=[2]) == {(2, event): 0.5 for event in before}
+    with pytest.raises(InputError, match=PENDING):
+        values(snapshot, friend)
+    assert mine.add_columns(correction, of=snapshot, replace=True) == friend
+
+    rest = sorted({*before} - {*named})
     if advice == "delete":
         mine.delete(1, yes=True)
-    given = dict(zip(before, [0.5, *rest], strict=False))
-    friend = mine.add_columns(scores(1, given, psd=[*given.values()]), of=snapshot, replace=True)
-    assert values(snapshot, friend, runs=[1]) == {(1, event): psd for event, psd in given.items() if psd}
+    given = correction if advice == "delete" else scores(1, rest, psd=1.0 if advice == "all" else None)
+    friend = mine.add_columns(given, of=snapshot, replace=True)
+    kept = {(1, event): 1.0 for event in rest if advice == "all"}
+    assert values(snapshot, friend, runs=[1]) == kept | {(1, event): 0.5 for event in named}
+
+
+@pytest.mark.parametrize("at_once", [False, True], ids=["only the first replaces", "all at once"])
+def test_jobs_share_a_renumbered_run(db, mine, at_once):
+    mine.add_columns(scores(1, range(100), psd=0.5), of=db.load(events(1)))
+    snapshot = db.reprocess(numbered(np.arange(100)[::-1] + 5))
+
+    def job(first):
+        own = range(5 + first, 105, 6)
+        mine.add_columns(scores(1, own, psd=[*own]), of=snapshot, replace=at_once or first == 0)
+
+    with ThreadPoolExecutor(6 if at_once else 1) as pool:
+        list(pool.map(job, range(6)))
+    expire(mine)
+    assert values(snapshot, mine.dataset) == {(1, event): event for event in range(5, 105)}
+    assert [(run["rows"], run["columns"]["psd"]) for run in mine.runs()] == [(100, "int64")]
+
+
+def test_each_column_of_an_event_must_come_again(db, mine):
+    mine.add_columns(scores(1, [0, 10], label=1), of=db.load([events(1), events(2)]))
+    snapshot = renumbered(db, mine, [0, 10])
+    mine.add_columns(scores(1, [0, 20], psd=0.5, label=2), of=snapshot, replace=True)
+    with pytest.raises(InputError, match=PENDING):
+        values(snapshot, mine.add_columns(scores(1, [10], psd=0.5), of=snapshot), runs=[1])
+    friend = mine.add_columns(scores(1, [10], label=None), of=snapshot)
+    assert values(snapshot, friend, "label", runs=[1]) == {(1, 0): 2, (1, 20): 2}
+
+
+def test_a_run_is_renumbered_again_before_all_its_values_have_come(db, mine):
+    second = renumbered(db, mine, [0, 10])
+    mine.add_columns(scores(1, [0, 20], psd=0.5), of=second, replace=True)
+    third = db.reprocess(events(1), set=["energy = energy * 1.02"], trust_numbers=True)
+    friend = mine.add_columns(scores(1, [0, 10], psd=0.25), of=third, replace=True)
+    for snapshot in second, third:
+        with pytest.raises(InputError, match=PENDING):
+            values(snapshot, friend, runs=[1])
+    friend = mine.add_columns(scores(1, [20], psd=0.25), of=third)
+    assert values(third, friend, runs=[1]) == {(1, event): 0.25 for event in (0, 10, 20)}
+
+
+def test_a_correction_to_the_older_version_is_not_passed_over(db, mine):
+    first = db.load([events(1), events(2)])
+    mine.add_columns(scores(1, [0], psd=0.5), of=renumbered(db, mine, [0, 10]), replace=True)
+    with pytest.raises(InputError, match=PENDING):
+        values(first, mine.add_columns(scores(1, [10], psd=0.25), of=first, replace=True))
+    assert values(first, mine.revert(1, 1), runs=[1]) == {(1, 0): 1.0, (1, 10): 1.0}
 
 
 @pytest.mark.parametrize(
@@ -54,12 +121,26 @@ def test_an_erased_value_need_not_be_given_again(db, mine):
     assert values(snapshot, friend) == {(1, 0): 0.5}
 
 
-def test_new_candidates_take_the_place_of_the_old_and_it_is_said(db, mine):
-    snapshot = renumbered(db, mine, [0, 10, 20])
-    candidates = [scores(1, [0, 30], psd=0.5), scores(2, [10], psd=0.5)]
-    with pytest.warns(UserWarning, match="Run 1 and 1 more .* 4 other events were dropped"):
+@pytest.mark.parametrize(
+    "doubt", [None, "one kept its number", "a correction", "expired", "only times moved"]
+)
+def test_values_go_unnamed_only_if_their_numbers_are_shown_to_be_others(db, mine, doubt):
+    mine.add_columns(scores(1, [10, 60], psd=1.0), of=db.load(events(1)))
+    numbers = np.arange(100) + (np.arange(100) >= (50 if doubt == "one kept its number" else 0))
+    if doubt == "only times moved":
+        snapshot = db.reprocess(events(1), set=["time = time + 7 ns"], trust_numbers=True)
+    else:
+        snapshot = db.reprocess(numbered(numbers))
+    if doubt == "expired":
+        expire(db)
+    candidates = scores(1, [10 if doubt == "a correction" else 11, 31], psd=0.5)
+    with pytest.warns(UserWarning, match="Both are kept" if doubt else "2 numbers that mean other events"):
         friend = mine.add_columns(candidates, of=snapshot, replace=True)
-    assert set(values(snapshot, friend)) == {(1, 0), (1, 30), (2, 10)}
+    if doubt:
+        with pytest.raises(InputError, match=PENDING):
+            values(snapshot, friend)
+    else:
+        assert set(values(snapshot, friend)) == {(1, 11), (1, 31)}
 
 
 def test_a_run_that_is_written_off_is_added_again(make_cluster):
