@@ -50,6 +50,19 @@ bool numbers_events(const Column& column, std::span<const uint64_t> numbers) {
   });
 }
 
+// The `given` values by stored row. NaN for all events of a time if one of them is not among `same`.
+Values by_stored_row(const Values& given, std::span<const Nanos> times, const SameEvents& same) {
+  std::vector<std::optional<uint32_t>> rows(times.size());
+  for (const auto [row, at] : std::views::zip(same.rows, same.stored_rows)) rows[at] = row;
+  Values values(times.size(), NAN);
+  for (const auto tie : std::views::iota(size_t{0}, times.size()) |
+                            std::views::chunk_by([&](size_t a, size_t b) { return times[a] == times[b]; })) {
+    if (std::ranges::all_of(tie, [&](size_t at) { return rows[at].has_value(); }))
+      for (const size_t at : tie) values[at] = given[*rows[at]];
+  }
+  return values;
+}
+
 }  // namespace
 
 // The claims and stored rows of each time that has more than one number.
@@ -133,6 +146,34 @@ void Ties::compare(const Table& stored, const SameEvents& same) {
       if (now != before) witness.unexplained[row] = witness.changed = true;
     }
   }
+  if (std::ranges::adjacent_find(times_of(stored)) != times_of(stored).end()) look_for_trades(stored, same);
+}
+
+void Ties::look_for_trades(const Table& stored, const SameEvents& same) {
+  const auto saved = [&](const Witness& each) {
+    return stored.find(events_->columns[each.column].field.name);
+  };
+  for (Witness& witness : witnesses_)
+    if (witness.counts()) witness.order.add(stored, *saved(witness));
+  if (std::ranges::none_of(witnesses_, &Witness::is_suspect)) return;
+  const std::span<const Nanos> times = times_of(stored);
+  for (Witness& witness : witnesses_) {
+    const Column &given = events_->columns[witness.column], *old = saved(witness);
+    if (old == nullptr) continue;
+    if (!witness.counts()) witness.order.add(stored, *old);
+    const auto pair =
+        witness.trades.compare(times, values_of(*old), by_stored_row(values_of(given), times, same));
+    if (!pair) continue;
+    const auto [one, other] = *pair;
+    Trade& trade = trades_.emplace_back(
+        Tie{numbers_of(stored)[one], numbers_of(stored)[other], times[one], given.field.name});
+    for (const auto& [index, each] : std::views::enumerate(witnesses_)) {
+      const Column* column = saved(each);
+      if (column == nullptr) continue;
+      const std::vector values = comparable(*column, std::array{one, other}, column->field.type);
+      if (values[0] != values[1]) trade.differ_in.push_back(index);
+    }
+  }
 }
 
 void Ties::end(std::vector<Claim> claims) {
@@ -173,10 +214,26 @@ void Ties::judge(const Contest& contest) {
   if (!alike_) contest.find_alike(asked, [&](uint32_t, const Tie& tie) { alike_ = alike_.value_or(tie); });
 }
 
+std::optional<Tie> Ties::hidden_by_row_order() const {
+  if (!first_ || std::ranges::none_of(witnesses_, &Witness::is_suspect)) return std::nullopt;
+  const auto would_have_shown = [&](size_t index) {
+    const Witness& each = witnesses_[index];
+    return !each.numbers_events && !each.order.may_be_followed() && each.trades.keeps_all_order();
+  };
+  for (const Trade& trade : trades_)
+    if (std::ranges::none_of(trade.differ_in, would_have_shown)) return trade.tie;
+  const auto is_blind = [](const Witness& each) { return each.counts() && each.follows_order(); };
+  const auto vouches = [](const Witness& each) { return !each.follows_order() && each.trades.keeps_ties(); };
+  return std::ranges::any_of(witnesses_, is_blind) && std::ranges::none_of(witnesses_, vouches)
+             ? first_
+             : std::nullopt;
+}
+
 std::optional<Tie> Ties::unsettled() const {
   for (const Witness& witness : witnesses_) {
     if (witness.move && !witness.has_new_value) return witness.move;
   }
+  if (std::optional<Tie> hidden = hidden_by_row_order()) return hidden;
   if (std::ranges::any_of(witnesses_, [](const Witness& each) { return each.counts() && each.settles_all; }))
     return std::nullopt;
   // What the columns settled together is void if one of them changed later in the run.

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/table.h"
+#include "load/trades.h"
 #include "writing/event_numbers.h"
 
 namespace corrow::dataset {
@@ -17,6 +17,9 @@ struct Tie {
 //
 // Only a column that no event has changed can do so, and not one that just numbers the events again. And none
 // counts if another has moved: each of its changes gave an event the value of one that it ties with.
+//
+// If an unchanged column may follow the rows' order, the others must not show Trades. If it surely does, one
+// of them must show that the ties have kept their order.
 class Ties {
  public:
   // An uploaded row, and a time at which it may have been saved.
@@ -46,13 +49,23 @@ class Ties {
     bool settles_all = true;  // By itself.
     bool was_asked = false;   // Together with the others that counted at the time.
     std::optional<Tie> move;
+    RowOrder order;
+    Trades trades;
     std::vector<bool> unexplained;  // The part's changed rows, until their value is found in a tie.
 
     bool counts() const { return !changed && !numbers_events; }
+    bool is_suspect() const { return counts() && order.may_be_followed(); }
+    bool follows_order() const { return numbers_events || order.is_followed(); }
+  };
+  struct Trade {
+    Tie tie;
+    std::vector<size_t> differ_in;  // The witnesses in which the two saved events do.
   };
   class Contest;
 
+  void look_for_trades(const Table& stored, const SameEvents& same);
   void judge(const Contest& contest);
+  std::optional<Tie> hidden_by_row_order() const;
 
   ObjectReader& reader_;
   std::span<const SegmentInfo> version_;
@@ -60,6 +73,7 @@ class Ties {
   std::vector<Witness> witnesses_;
   std::optional<Tie> first_;
   std::optional<Tie> alike_;  // In all columns that were asked.
+  std::vector<Trade> trades_;
 };
 
 }  // namespace corrow::dataset
