@@ -100,6 +100,7 @@ Inheritance::Inheritance(ObjectReader& reader, std::span<const Ancestor> version
     if (records == Records::kOwn) own_records_.emplace_back();
     if (records == Records::kOwn || !trusts_numbers) ties_.emplace_back(reader, version.segments);
   }
+  drifts_.resize(own_records_.size());
 }
 
 void Inheritance::fill_addresses(Table& events, const Table& saved) {
@@ -168,6 +169,8 @@ void Inheritance::look_in(size_t index, Table& events, std::span<const Nanos> st
     if (version.proof) proofs_.insert(*version.proof);
     if (ties != nullptr) ties->compare(old, same);
   });
+  if (records_ == Records::kOwn && stated_.from != Inherited::From::kColumn)
+    allow_for_drift(index, times, stated, found);
   for (size_t row = 0; row < events.rows && records_ == Records::kInherited && !version.lost.empty(); ++row) {
     if (found.stored[row] != kNoWatermark || !version.may_have_lost(numbers_of(events)[row])) continue;
     if (version.proof) proofs_.insert(*version.proof);
@@ -182,6 +185,20 @@ void Inheritance::look_in(size_t index, Table& events, std::span<const Nanos> st
   if (after_set_ && !fits_after_set) after_set_->matches[index].is_sure = false;
   // The stated times claim even if they don't fit: a step may have shifted slipped events onto saved times.
   ties->end(found.claims(index, stated, fits_after_set ? times : stated));
+}
+
+// Whether there is one is known only at the run's end.
+void Inheritance::allow_for_drift(size_t index, std::span<const Nanos> times, std::span<const Nanos> stated,
+                                  Found& found) {
+  using enum OwnRecords::Verdict;
+  for (size_t row = 0; row < times.size(); ++row) {
+    const Nanos saved = found.stored[row];
+    if (saved == kNoWatermark || found.version[row] != index) continue;
+    drifts_[index].add(saved, times[row], found.verdicts[row] == kSame);
+    if (found.verdicts[row] != kNone || saved == stated[row] || saved == times[row]) continue;
+    found.verdicts[row] = kMovedAlike;
+    adrift_.insert(index);
+  }
 }
 
 // Where events may have changed their numbers, the records must at least all be there.
@@ -223,6 +240,7 @@ Inherited Inheritance::result() const {
   for (const auto& [index, match] : std::views::enumerate(result.matches)) {
     const std::optional<Tie> tie = ties_.empty() ? std::nullopt : ties_[index].unsettled();
     if (tie || ties_.empty()) match.is_sure = false;
+    if (adrift_.contains(index) && !drifts_[index].is_steady()) match.is_sure = false;
     if (!result.tie) result.tie = tie;
   }
   if (records_ == Records::kOwn) result.dropped_records = dropped_records(result);

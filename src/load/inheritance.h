@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "load/drift.h"
 #include "load/lost_index.h"
 #include "load/own_records.h"
 #include "load/ties.h"
@@ -70,12 +71,16 @@ class Inheritance {
   void give_up(size_t index);
   void look_in(size_t index, Table& events, std::span<const Nanos> stated, EventNumbers& numbers,
                Found& found);
+  void allow_for_drift(size_t index, std::span<const Nanos> times, std::span<const Nanos> stated,
+                       Found& found);
   std::optional<uint64_t> dropped_records(const Inherited& found) const;
 
   ObjectReader& reader_;
   std::span<const Ancestor> versions_;
   const Records records_;
   std::vector<OwnRecords> own_records_;  // One for each version, or none.
+  std::vector<Drift> drifts_;            // Likewise.
+  std::set<size_t> adrift_;              // The versions in which only that can show some event.
   uint64_t rows_ = 0;
   uint64_t nulls_ = 0;      // Rows that came with a null `raw`.
   uint64_t prints_ = 0;     // A sum over the others' records.

@@ -49,19 +49,7 @@ def test_an_empty_column_of_a_file_goes_through_any_step(db, mine, tmp_path, val
     assert values(snapshot, friend, "made").get((1, 7)) == expected
 
 
-@pytest.mark.parametrize(
-    "drift",
-    [
-        0,
-        pytest.param(
-            1,
-            marks=pytest.mark.xfail(
-                reason="events without a record need saved_time", strict=True, raises=AssertionError
-            ),
-        ),
-    ],
-    ids=["control", "drift"],
-)
+@pytest.mark.parametrize("drift", [0, 1], ids=["control", "drift"])
 def test_a_friend_follows_the_same_records_at_corrected_times(db, mine, drift):
     record = only_the_first(None)
     friend = copy_energy(mine, db.load(in_order(TIMES, record)))
