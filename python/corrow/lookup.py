@@ -1,6 +1,6 @@
 """The times and addresses that a fetch needs, from the index."""
 
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, suppress
 
 import numpy as np
@@ -69,14 +69,22 @@ class Lookup:
             self._refuse_renumbered(named.filter(timed), members.take(found, places[timed]), _TRUST)
         return found
 
-    def refuse_renumbered_picks(self, events: pa.Table) -> None:
-        """As `verified`, for a search's `events`, which skips those that the snapshot lacks."""
+    def refuse_renumbered_picks(self, events: pa.Table, shifts: Mapping[int, int]) -> None:
+        """As `verified`, for a search's `events`, which skips those that the snapshot lacks.
+
+        One that has moved just as far as its whole run, by `shifts`, is the one meant, unless another has
+        taken its very time.
+        """
         events = members.distinct(events.filter(events["time"].is_valid()))
         found = members.distinct(self._found(_picks(events)))
         missing = members.distinct(events, but_not=found)
-        self._refuse_renumbered(members.distinct(events, but_not=missing), found, _PICK)
-        times = missing["time"].to_numpy()
-        stored = self._within(members.windows(times, times[:0], (0, 0)))
+        named = members.distinct(events, but_not=missing)
+        given, expected = named["time"].to_numpy(), _shifted_times(named, shifts)
+        moved = (found["time"].to_numpy() == expected) & (expected != given)
+        moved &= ~np.isin(given, self._at(given[moved])["time"])
+        named = named.drop_columns("time").append_column("time", [np.where(moved, expected, given)])
+        self._refuse_renumbered(named, found, _PICK)
+        stored = self._at(np.union1d(missing["time"].to_numpy(), _shifted_times(missing, shifts)))
         if len(others := members.distinct(stored, but_not=found)):
             other = others.slice(0, 1).to_pylist()[0]
             raise InputError(
@@ -254,6 +262,9 @@ class Lookup:
             raise self._lacking(members.distinct(distinct, but_not=found), len(distinct))
         return found
 
+    def _at(self, times: NDArray[np.int64]) -> pa.Table:
+        return self._within(members.windows(times, times[:0], (0, 0)))
+
     def _within(self, windows: NDArray[np.int64]) -> pa.Table:
         starts = range(0, len(windows), _WINDOWS_PER_SEARCH)
         return self._found({"times": windows[start : start + _WINDOWS_PER_SEARCH]} for start in starts)
@@ -278,6 +289,12 @@ class Lookup:
             "Name the dataset and the snapshot that the table came from."
             + event_numbers.rounding_hint(missing["event"].to_numpy())
         )
+
+
+def _shifted_times(events: pa.Table, shifts: Mapping[int, int]) -> NDArray[np.int64]:
+    runs, places = np.unique(events["run"].to_numpy(), return_inverse=True)
+    by_run = np.array([shifts.get(run, 0) for run in runs.tolist()], np.int64)
+    return np.asarray(events["time"].to_numpy() + by_run[places])
 
 
 def _picks(distinct: pa.Table) -> Iterator[Json]:

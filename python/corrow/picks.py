@@ -7,7 +7,7 @@ from typing import Any
 
 import pyarrow as pa
 
-from corrow.changes import changed_runs, revision_of
+from corrow.changes import changed_runs, revision_of, shifted_runs
 from corrow.connection import Connection
 from corrow.errors import InputError
 from corrow.saved import origin_of
@@ -54,9 +54,12 @@ def members_of(db: Connection, snapshot_id: str, events: Any) -> list[pa.Table]:
         runs = pa.array([run["run"] for run in changed if run["renumbered"]], pa.uint32())
         doubtful = doubtful.filter(pc.is_in(doubtful["run"], runs))
     if len(doubtful):
+        shifts = {}
         with suppress(InputError):
-            doubtful = Lookup(lambda: db, own_id).verified(doubtful) if own_id else doubtful
-        Lookup(lambda: db, snapshot_id).refuse_renumbered_picks(doubtful)
+            if own_id:
+                doubtful = Lookup(lambda: db, own_id).verified(doubtful)
+                shifts = shifted_runs(db, own_id, snapshot_id)
+        Lookup(lambda: db, snapshot_id).refuse_renumbered_picks(doubtful, shifts)
     return members
 
 

@@ -162,3 +162,22 @@ def test_a_search_replaces_its_own_file_only_if_that_can_be_made_again(db, snaps
     for name in "a.parquet", "a.root", "a.csv":
         result.save(tmp_path / name)
         assert "30 rows" in cli("search", name, "-o", name, "--snapshot", "latest").stderr
+
+
+@pytest.mark.parametrize("shift", ["7 ms", "18 s", "-18 s"])
+def test_a_result_picks_its_events_after_a_trusted_shift_of_their_run(db, shift):
+    run = events(raw_bytes=0)
+    result = db.load(run).search(**SEARCH)
+    steps = [f"time = time + {shift}"]
+    assert db.reprocess(run, set=steps, trust_numbers=True).count(events=result) == 20
+    for numbers in "event + 1", "event + 1000", "29 - event":
+        with pytest.raises(corrow.InputError, match="Name the snapshot that the table came from"):
+            db.reprocess(run, set=[*steps, f"event = {numbers}"], trust_numbers=True).count(events=result)
+
+
+def test_a_pulser_that_has_lost_its_first_event_and_gained_a_last_was_not_shifted(db):
+    run = events(raw_bytes=0)
+    pulses = "time = 1700000000 s + event * 1 ms"
+    result = db.load(run, set=pulses).search(prompt="event < 5")
+    with pytest.raises(corrow.InputError, match="Name the snapshot that the table came from"):
+        db.reprocess(run, set=f"{pulses} + 1 ms", trust_numbers=True).count(events=result)
