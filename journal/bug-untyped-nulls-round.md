@@ -11,6 +11,23 @@ Columns that lead to `run` or `event` stay floats, since those take no null. If 
 
 **Wrong turns.** Bool gives way too, but `~` and `|` would turn its nulls into values. With uint8, `fine != fine` was refused as a mistake; in a step it now means `isnan(fine)`.
 
-**Left.** Beside real floats, `where(isnan(fine), rough, fine) - offset` still rounds `rough` without a word. Sending such rows through a load's exact arithmetic was tried, and dropped: with NaN it rounds there too, in any load.
-
 **Tests.** `tests/friends/test_corners.py`.
+
+## Beside real floats
+
+**How it showed.** `where(isnan(f), big, f) - offset` gave 0 for 49, in loads and friends, also in 0.7.0. So did `big + f - offset`, and a comparison or function of either.
+
+**Cause.** A step that gives a float worked in float64 from its first float on, and only its result was checked for lost digits. A search refuses such a sum, by `Program::conversions`.
+
+**Fix.** The same conversions now say in which rows an integer is rounded. There, each sum, choice and remainder is worked out in 113 bits, and what reads it gets the nearest float64. Rows with nulls go the same way.
+A value that only differs in its last bits is kept, so a file that was loaded rightly gives the same bits again.
+
+**Options.** Refusing, as a search does, would have refused `time + tof`, which 0.7.0 loads as well as a float can. Using 113 bits for every row would change stored values and slow every step.
+
+**Cost.** One more pass over each 64-bit integer that meets a float in a step, and slow arithmetic for the chunks in which one is rounded. Not timed.
+
+**Left.** Inside a number that leads to `time`, a comparison of such a sum still sees it rounded. As a step of its own it does not.
+
+Of 258 drawn steps, 0.7.0 gave 91 wrongly. All now agree with fractions, and the other 167 keep their bits.
+
+**Tests.** `tests/friends/test_large_integers.py`, `Derivation.AFloatRoundsNoLargeIntegerBesideIt`.

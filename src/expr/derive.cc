@@ -8,6 +8,7 @@
 
 #include "base/bare_time.h"
 #include "base/error.h"
+#include "expr/large_integers.h"
 #include "expr/program.h"
 #include "expr/suggest.h"
 
@@ -200,16 +201,25 @@ Column Derivation::compute(Step& step, const Table& batch, UnroundedColumns& unr
     const ExactRows rows{part, rows_seen_ + first, unrounded, first, float_bits_};
     if (step.leads_to_time) refuse_bare_terms(root, rows, false);
     if (keeps_digits) append_unrounded(step.value, rows, digits);
-    if (!keeps_digits || !reads_digits) {
-      column.data += step.compute(rows, column.field.type, digits);
-      continue;
+    Column own{column.field};
+    if (keeps_digits && reads_digits) {
+      // A decimal that is only scaled, as in `1.2345678901234567 * 1e18`, is a measurement and no count.
+      if (root.kind == kTime || root.op == Op::kAdd || root.op == Op::kSubtract)
+        step.refuse_rounding(rows, digits, first);
+      own.data.resize(part.rows * sizeof(double));
+      for (size_t row = first; double& real : own.values<double>())
+        real = static_cast<double>(digits.values[row++]);
+    } else {
+      own.data = step.compute(rows, column.field.type, digits);
     }
-    // A decimal that is only scaled, as in `1.2345678901234567 * 1e18`, is a measurement and no count.
-    if (root.kind == kTime || root.op == Op::kAdd || root.op == Op::kSubtract)
-      step.refuse_rounding(rows, digits, first);
-    column.data.resize(digits.values.size() * sizeof(double));
-    for (size_t row = first; row < digits.values.size(); ++row)
-      column.values<double>()[row] = static_cast<double>(digits.values[row]);
+    // The digits that lead to `time` are held to the steps of their floats instead.
+    const bool is_restored = (!step.leads_to_time || keeps_digits || own.field.type == Type::kBool) &&
+                             restore_large_integers(step.value, rows, own);
+    if (is_restored && keeps_digits && !step.leads_to_time) {
+      for (size_t row = first; const double real : own.values<double>())
+        if (Quad& kept = digits.values[row++]; static_cast<double>(kept) != real) kept = real;
+    }
+    column.data += own.data;
   }
   if (keeps_digits || !digits.values.empty())
     unrounded[step.name] = std::move(digits);

@@ -7,28 +7,19 @@
 #include <ranges>
 
 #include "expr/derive.h"
-#include "expr/program.h"
+#include "expr/large_integers.h"
+#include "expr/on_table.h"
 #include "expr/suggest.h"
 
 namespace corrow::expr {
 namespace {
 
-std::vector<Values> values_for(const Program& program, const Table& inputs) {
-  std::vector<Values> values;
-  for (const Input& input : program.inputs()) {
-    const Column& column = *inputs.find(input.name);
-    values.push_back({.data = column.data.data()});
-    if (!column.valid.empty()) values.back().valid = reinterpret_cast<const uint8_t*>(column.valid.data());
-  }
-  return values;
-}
-
 // Throws kInput if the result of a row with a null is the conversion's integer, rounded.
-void refuse_lost_digits(const Conversion& conversion, const Layout& layout, const Table& inputs,
-                        std::span<const double> results, const std::vector<bool>& has_null) {
-  const Program program(conversion.integer, layout);
+void refuse_lost_digits(const Conversion& conversion, const Table& inputs, std::span<const double> results,
+                        const std::vector<bool>& has_null) {
+  const auto [program, values] = OnTable::of(conversion.integer, inputs);
   std::vector<Wide> integers(inputs.rows);
-  program.evaluate(values_for(program, inputs), integers);
+  program.evaluate(values, integers);
   for (const auto [integer, result, counts] : std::views::zip(integers, results, has_null)) {
     if (counts && std::abs(result) < 0x1p64 && static_cast<double>(integer) == result &&
         static_cast<Wide>(result) != integer)
@@ -41,19 +32,11 @@ void refuse_lost_digits(const Conversion& conversion, const Layout& layout, cons
 
 // What a cut makes of `value`, which reads only `inputs`. NaN counts as null.
 Column as_in_a_cut(const Expression& value, const Table& inputs, const std::vector<bool>& has_null) {
-  const Schema schema = inputs.schema();
-  std::set<std::string, std::less<>> nullable;
-  for (const Column& column : inputs.columns)
-    if (!column.valid.empty()) nullable.insert(column.field.name);
-  Layout layout = Layout::of(schema, "the file");
-  layout.nullable = &nullable;
-  const Program program(value, layout);
-  const std::vector<Values> values = values_for(program, inputs);
+  const auto [program, values] = OnTable::of(value, inputs);
   Column result = program.evaluate(values, inputs.rows);
   std::vector<double> reals(inputs.rows);
   program.evaluate(values, reals);
-  for (const Conversion& each : program.conversions())
-    refuse_lost_digits(each, layout, inputs, reals, has_null);
+  for (const Conversion& each : program.conversions()) refuse_lost_digits(each, inputs, reals, has_null);
   result.valid.resize(inputs.rows);
   std::ranges::transform(reals, result.valid.begin(), [](double real) { return !std::isnan(real); });
   return result;
@@ -83,11 +66,12 @@ Column Derivation::compute_around_nulls(Step& step, const Table& batch, Unrounde
   for (const Input& input : step.value.inputs()) {
     if (const Column* given = batch.find(input.name)) {
       Column& column = inputs.columns.emplace_back(*given);
+      if (const auto own = unrounded.find(input.name); own != unrounded.end()) digits.insert(*own);
       for (size_t row = column.valid.find('\0'); row != Bytes::npos; row = column.valid.find('\0', row + 1)) {
         has_null[row] = true;
         if (is_float(column.field.type)) set_value(column, row, NAN);
+        if (digits.contains(input.name)) digits[input.name].values[row] = NAN;
       }
-      if (const auto own = unrounded.find(input.name); own != unrounded.end()) digits.insert(*own);
     } else if (input.name == "row") {
       Column& rows =
           inputs.columns.emplace_back(Field{"row", Type::kInt64}, Bytes(batch.rows * sizeof(int64_t), 0));
@@ -98,7 +82,13 @@ Column Derivation::compute_around_nulls(Step& step, const Table& batch, Unrounde
   }
   if (!std::ranges::contains(has_null, true)) return compute(step, batch, unrounded);
 
-  const Column loose = as_in_a_cut(step.value, inputs, has_null);
+  Column loose = as_in_a_cut(step.value, inputs, has_null);
+  if (const ExactRows rows{inputs, rows_seen_, digits, 0, float_bits_};
+      restore_large_integers(step.value, rows, loose) && loose.field.type == Type::kFloat64) {
+    Unrounded own;
+    append_unrounded(step.value, rows, own);
+    step.refuse_rounding(rows, own, 0);
+  }
   const size_t whole = std::ranges::find(has_null, false) - has_null.begin();
   if (whole == batch.rows) inputs = inputs.slice(0, 0);
   for (size_t row = 0; row < inputs.rows; ++row) {

@@ -7,7 +7,7 @@
 #include <numeric>
 #include <utility>
 
-#include "expr/program.h"
+#include "expr/on_table.h"
 
 namespace corrow::expr {
 namespace {
@@ -170,8 +170,7 @@ class Evaluator {
   }
 
   bool is_real(const NodePtr& node) const {
-    const Schema schema = rows_.table.schema();
-    return Program(Expression(node), Layout::of(schema, "the file")).type() == Type::kFloat64;
+    return OnTable::of(Expression(node), rows_.table).program.type() == Type::kFloat64;
   }
 
   // As in a cut, but for each `int` of a fraction, whose rounded result would pass for an exact integer.
@@ -517,11 +516,8 @@ void append_unrounded(const Expression& expression, const ExactRows& rows, Unrou
 }
 
 Column evaluate_plainly(const Expression& expression, const Table& table) {
-  Schema schema = table.schema();
-  Program program(expression, Layout::of(schema, "the file"));
-  std::vector<Values> inputs;
-  for (const Input& input : program.inputs()) inputs.push_back({table.find(input.name)->data.data()});
-  return program.evaluate(inputs, table.rows);
+  const auto [program, values] = OnTable::of(expression, table);
+  return program.evaluate(values, table.rows);
 }
 
 }  // namespace corrow::expr

@@ -21,7 +21,7 @@ using UnroundedColumns = std::map<std::string, Unrounded, std::less<>>;
 using FloatBits = std::map<std::string, int, std::less<>>;
 
 struct ExactRows {
-  const Table& table;                 // The columns that the expression uses, without nulls.
+  const Table& table;                 // The columns that the expression uses. A null acts as NaN.
   uint64_t first_row;                 // For messages.
   const UnroundedColumns& unrounded;  // Of the whole batch. They stand in for the columns of those names.
   size_t first_in_batch;

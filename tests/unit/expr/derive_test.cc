@@ -48,6 +48,19 @@ TEST(Derivation, TimesAreExact) {
   }
 }
 
+TEST(Derivation, AFloatRoundsNoLargeIntegerBesideIt) {
+  const std::string since = "where(isnan(e), ticks, e) - where(isnan(e), 680000000000000000, 1)";
+  EXPECT_THAT(derived<double>("since = " + since, Type::kFloat64), ElementsAre(699, 2));
+  EXPECT_THAT(derived<uint8_t>("is_two = " + since + " == 2", Type::kBool), ElementsAre(0, 1));
+
+  Table table = kFile;
+  table.find("e")->valid = {1, 0};
+  Derivation derivation({"since = " + since});
+  derivation.keep_nulls();
+  derivation.apply(table);
+  EXPECT_THAT(table.columns.back().values<double>(), ElementsAre(699, 2));
+}
+
 Derivation applied(const std::vector<std::string>& steps, const std::vector<std::string>& timestamps = {}) {
   Table table = kFile;
   Derivation derivation(steps);
