@@ -21,6 +21,7 @@ _MOST_RAGGED_ROWS = 1024  # The first row says little about the size of the othe
 # Attributes for what times count from. NeXus has `offset` and `start`.
 _ORIGIN = "(?:time_?)?(?:offset|start|origin|epoch)(?:_?time)?|reference_time|t0"
 _ORIGIN_OF_ALL = "time_(?:offset|origin|epoch)|offset|epoch"  # A table's `start` may be that of its run.
+_TIME_SCALE = "time_?(?:scale|sys(?:tem)?|standard)|calendar"
 # As netCDF and NeXus name them, each with the value that changes nothing.
 _PACKING = {"scale_factor": "1", "scaling_factor": "1", "add_offset": "0"}
 Contents = dict[str, Node | None]  # By path. None for what can't be opened.
@@ -186,6 +187,7 @@ class _Table:
             units = [shared[place]]
         of_kinds = [] if units or shared else _units_of_kinds(table, table.members, name)
         stated = _stated(units or shared or of_kinds, origin, self._start(name), is_own=len(units) == 1)
+        stated = replace(stated, time_scale=" ".join(table.texts(_TIME_SCALE, name)))
         return replace(stated, may_be_others=bool(of_kinds) and name not in KINDS)
 
 
@@ -236,6 +238,9 @@ class _Group:
         stated = _stated(
             units or of_kinds, origin, self._start(name) if is_timed else "", is_own=len(set(units)) == 1
         )
+        if is_timed:
+            scales = node.texts(_TIME_SCALE, name) or self._group.texts(_TIME_SCALE, name)
+            stated = replace(stated, time_scale=" ".join(scales))
         return replace(stated, may_be_others=bool(of_kinds) and name not in KINDS)
 
 

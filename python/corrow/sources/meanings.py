@@ -6,6 +6,7 @@ from dataclasses import replace
 
 import numpy as np
 import pyarrow as pa
+from numpy.typing import NDArray
 
 from corrow.errors import InputError
 from corrow.sources.arrow_units import shared_units_in, units_in
@@ -13,6 +14,7 @@ from corrow.sources.faults import refusal
 from corrow.sources.mending import advice
 from corrow.sources.source import ReadOptions, Source, identifier
 from corrow.sources.statements import Fault, Input, faults_of
+from corrow.sources.time_scales import clock_of, is_gps_count, sizes_in_gps_time
 from corrow.sources.units import KINDS, Stated, measure_of
 
 _TEMPORAL = Stated("ns", is_typed=True)  # As they are after `to_events`.
@@ -23,9 +25,7 @@ def objection(sources: Sequence[Source], options: ReadOptions) -> tuple[int, Inp
     inputs = [_input(source, index, options) for index, source in enumerate(sources)]
     if not faults_of(inputs, options.assignments()):
         return None
-    inputs = [
-        replace(own, typical=_typical(source, options)) for own, source in zip(inputs, sources, strict=True)
-    ]
+    inputs = [_with_values(own, source, options) for own, source in zip(inputs, sources, strict=True)]
     if not (faults := faults_of(inputs, options.assignments())):
         return None
     place = faults[0].place
@@ -49,34 +49,52 @@ def objection(sources: Sequence[Source], options: ReadOptions) -> tuple[int, Inp
     for fault in faults:
         whole = inputs[place].columns[fault.column].part_of or fault.column
         causes.setdefault(whole, {})[_cause(fault, inputs)] = None
-    waiver = ". If that offset is not meant, add `0 s`" * any(fault.about == "origin" for fault in faults)
+    hints = "".join(f". {hint}" for hint in dict.fromkeys(_hints(faults, inputs[place])))
     *others, last = causes
     return place, refusal(
         {name: "; and ".join(causes[name]) for name in others}
-        | {last: "; and ".join(causes[last]) + way + waiver}
+        | {last: "; and ".join(causes[last]) + way + hints}
     )
 
 
-def _typical(source: Source, options: ReadOptions) -> dict[str, float]:
-    """The median size of each number that the steps read, in the first rows."""
+def _with_values(own: Input, source: Source, options: ReadOptions) -> Input:
+    read, timed = options.inputs(), options.time_inputs()
+    sizes = _first_sizes(source, read | timed)
+    return replace(
+        own,
+        typical={name: float(np.median(each)) for name, each in sizes.items() if name in read},
+        least={name: float(each.min()) for name, each in sizes.items() if name in timed},
+    )
+
+
+def _first_sizes(source: Source, wanted: set[str]) -> dict[str, NDArray[np.float64]]:
+    """Of the numbers in the first rows of these columns, but for 0."""
     names = [
         field.name
         for field in source.schema
-        if identifier(field.name) in options.inputs()
+        if identifier(field.name) in wanted
         and (
             pa.types.is_integer(field.type)
             or pa.types.is_floating(field.type)
             or pa.types.is_decimal(field.type)
         )
     ]
-    typical = {}
+    found = {}
     with suppress(InputError, OSError, ValueError, StopIteration):  # Its load says what is wrong with it.
         batch = next(source.batches() if names else iter(()))
         for name in names:
             sizes = np.abs(batch[name].cast(pa.float64(), safe=False).to_numpy(zero_copy_only=False))
             if len(sizes := sizes[np.isfinite(sizes) & (sizes > 0)]):
-                typical[identifier(name)] = float(np.median(sizes))
-    return typical
+                found[identifier(name)] = sizes
+    return found
+
+
+def _hints(faults: Sequence[Fault], own: Input) -> Iterator[str]:
+    for fault in (each for each in faults if KINDS.get(each.target) == "time"):
+        if clock := clock_of(own.columns[fault.column]):
+            yield clock.hint()
+    if any(fault.about == "origin" for fault in faults):
+        yield "If that offset is not meant, add `0 s`"
 
 
 def _cause(fault: Fault, inputs: Sequence[Input]) -> str:
@@ -99,6 +117,7 @@ def _input(source: Source, index: int, options: ReadOptions) -> Input:
     mentions = None if options.standard_units else source.mentions
     mentioned = mentions.by_kind() if mentions else {}
     needed, typed = {*KINDS, *options.inputs()}, units_in(source.schema)
+    timed = options.time_inputs() if options.are_events else set()
     columns, shared = {}, shared_units_in(source.schema)
     for field in source.schema:
         if not (source.stated or typed or shared) and (
@@ -114,11 +133,21 @@ def _input(source: Source, index: int, options: ReadOptions) -> Input:
             stated = replace(stated, mentioned=mentioned) if mentioned else stated
         for name, own in _parts(whole, field.type, stated, needed):
             own = own if own.is_typed else own.in_unit(typed.get(name, ""))
+            own = _with_implied_origin(own, name, source) if name in timed else own
             options.stated[name] = own
             if name in needed and own != Stated():
                 columns[name] = replace(own, part_of=whole)
     is_free = "source" not in map(identifier, source.schema.names)
     return Input(source.name, index if is_free else None, columns)
+
+
+def _with_implied_origin(stated: Stated, name: str, source: Source) -> Stated:
+    """A unit like `GPS seconds` implies that epoch, unless the values can't count from it."""
+    if (units := sizes_in_gps_time(stated)) and (stated.origin_is_inherited or not stated.origin):
+        sizes = _first_sizes(source, {name})
+        if sizes and is_gps_count(float(np.median(sizes[name])), units):
+            return replace(stated, origin="the GPS epoch", origin_is_inherited=False)
+    return stated
 
 
 def _parts(name: str, kind: pa.DataType, stated: Stated, needed: set[str]) -> Iterator[tuple[str, Stated]]:

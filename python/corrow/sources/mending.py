@@ -8,6 +8,7 @@ from fractions import Fraction
 from corrow.sources import origins
 from corrow.sources.statements import Assignments, Fault, Input, faults_of
 from corrow.sources.terms import TOKEN, Factor, Sum, Value, by_ranges, factor_of, follow
+from corrow.sources.time_scales import clock_of
 from corrow.sources.units import KINDS, Stated, measure_of, one_of, sizes_of
 
 _MOST_TRIES = 64
@@ -30,7 +31,10 @@ def advice(inputs: Sequence[Input], steps: Assignments) -> str:
     if not all(_keeps_its_sense(inputs[each.place], each, steps, mended) for each in at_first):
         return ""
     for fault in {each.target: each for each in faults if each.about == "origin"}.values():
-        mended = _with_origin(inputs, mended, fault)
+        if not (mended := _with_origin(inputs, mended, fault)):
+            return ""
+    if any(_keeps_leap_seconds(inputs[each.place], each, mended) for each in at_first):
+        return ""
     changed = {name for name, value in mended if (name, value) not in steps}
     return " ".join(f"--set '{name} = {value}'" for name, value in mended if name in changed)
 
@@ -47,6 +51,17 @@ def _keeps_its_sense(own: Input, fault: Fault, steps: Assignments, mended: Assig
     measure = measure_of(own.columns[fault.column].units_of(KINDS.get(fault.target, ""))[0])
     scales = (abs(term.scale) for terms in after for term in terms if fault.column in dict(term.columns))
     return old <= new and (not measure or all(measure[1] <= 2 * each <= 4 * measure[1] for each in scales))
+
+
+def _keeps_leap_seconds(own: Input, fault: Fault, steps: Assignments) -> bool:
+    if KINDS.get(fault.target) != "time":
+        return False
+    return any(
+        (clock := clock_of(own.columns[name])) and clock.is_named and not clock.is_converted(terms)
+        for terms in follow(own.columns, steps, own.source)[fault.target]
+        for term in terms
+        for name, _ in term.columns
+    )
 
 
 def _weights(value: Value, column: str) -> set[Fraction]:
@@ -112,8 +127,10 @@ def _with_unit(inputs: Sequence[Input], steps: Assignments, fault: Fault) -> Ite
 
 def _with_origin(inputs: Sequence[Input], steps: Assignments, fault: Fault) -> list[tuple[str, str]]:
     """In place of the date that the steps add, if that is an input's. Any other may be right as it is."""
+    steps = steps if fault.target in dict(steps) else [*steps, (fault.target, f"{fault.column} * 1 ns")]
     stated = [each.columns.get(fault.column, Stated()).origin for each in inputs]
-    if not (date := _by_source(inputs, [*map(origins.as_quantity, stated)])):
+    dates = [_offset(each, steps, fault) for each in inputs]
+    if not (all(dates) and (date := _by_source(inputs, dates))):
         return []
 
     def added(tried: Assignments) -> set[Fraction]:
@@ -126,9 +143,6 @@ def _with_origin(inputs: Sequence[Input], steps: Assignments, fault: Fault) -> l
     if len(added(steps)) > 1:  # The difference may stand for that of the origins, or come on top of it.
         return []
     if not is_dated(steps):
-        steps = (
-            [*steps] if fault.target in dict(steps) else [*steps, (fault.target, f"{fault.column} * 1 ns")]
-        )
         at = max(at for at, (name, _) in enumerate(steps) if name == fault.target)
         value = steps[at][1]
         value = f"({value})" if re.search("[|&]|<<|>>", value) else value
@@ -138,6 +152,14 @@ def _with_origin(inputs: Sequence[Input], steps: Assignments, fault: Fault) -> l
         if is_own and not is_dated(_replaced(steps, at, *found.span(), "0 s")):
             return _replaced(steps, at, *found.span(), date)
     return []
+
+
+def _offset(own: Input, steps: Assignments, fault: Fault) -> str:
+    stated = own.columns.get(fault.column, Stated())
+    if not (clock := clock_of(stated)):
+        return origins.as_quantity(stated.origin)
+    sums = follow(own.columns, steps, own.source)[fault.target]
+    return min((clock.offset(terms, own.least) for terms in sums), key=len)
 
 
 def _numbers(steps: Assignments) -> Iterator[tuple[int, re.Match[str], Factor]]:

@@ -22,7 +22,8 @@ _LOOSE_DATES = (
 _ZONE = r" *(?:Z|UTC|GMT)? *(?:([-+])(\d\d?):?(\d\d)?)?"
 # In Unix seconds, those of NTP, LabVIEW, EPICS and ROOT, and that of GPS, with or without its leap seconds.
 _EPOCHS = [*map(Fraction, (-2208988800, -2082844800, 631152000, 788918400))]
-_GPS_EPOCHS = [315964800 - leaps for leaps in (0, *range(13, 19))]
+GPS_EPOCH = 315964800
+_GPS_EPOCHS = [GPS_EPOCH - leaps for leaps in (0, *range(13, 19))]
 _EPOCHS += map(Fraction, _GPS_EPOCHS)
 _JULIAN_1970 = (Fraction(40587), Fraction("2440587.5"))  # As an MJD and a JD.
 _UNIX_DATES = (10**18, 2**63)  # From 2001 on. A number lies between these in at most one unit.
@@ -54,13 +55,20 @@ def is_origin(offset: Fraction | int) -> bool:
 
 
 def as_quantity(origin: str) -> str:
-    if (nanos := date_of(origin)) is None:
-        return "UNIX_SECONDS * 1 s"
+    return "UNIX_SECONDS * 1 s" if (nanos := date_of(origin)) is None else quantity(nanos)
+
+
+def quantity(nanos: int) -> str:
     return f"{nanos} ns" if nanos % times.SECOND else f"{nanos // times.SECOND} s"
 
 
 def offsets(terms: Sum) -> list[Fraction]:
     return [term.scale for term in terms if term.is_constant]
+
+
+def added_by(terms: Sum) -> set[int]:
+    """The dates that it may be meant to add, before any corrections."""
+    return {round(each) for each in (Fraction(0), *offsets(terms), *accumulate(offsets(terms)))}
 
 
 def is_waived(terms: Sum, of_any_file: Value) -> bool:
@@ -76,7 +84,7 @@ def _adds_zero(terms: Sum) -> bool:
 
 def is_added(origin: str, terms: Sum) -> bool:
     """A number that is no date may be in any unit. Words, such as "the start of the run", take any date."""
-    added = {round(each) for each in (Fraction(0), *offsets(terms), *accumulate(offsets(terms)))}
+    added = added_by(terms)
     if any(abs(each - date) <= slack for date, slack in _from_other_epochs(origin) for each in added):
         return True
     if (nanos := date_of(origin)) == _GPS_EPOCHS[0] * times.SECOND:

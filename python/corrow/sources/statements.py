@@ -8,6 +8,7 @@ from typing import Literal, NamedTuple
 from corrow.sources import origins
 from corrow.sources.scales import has_factor, is_taken_amiss, misscaled
 from corrow.sources.terms import Sum, Term, Value, follow
+from corrow.sources.time_scales import clock_of
 from corrow.sources.units import KINDS, Stated, measure_of
 
 Assignments = Sequence[tuple[str, str]]  # Each step's name and value.
@@ -19,6 +20,7 @@ class Input:
     source: int | None  # What `source` stands for in its rows, unless it has such a column.
     columns: Mapping[str, Stated]  # By the names that steps use.
     typical: Mapping[str, float] = field(default_factory=dict)  # How large some columns' values are.
+    least: Mapping[str, float] = field(default_factory=dict)  # Of the first values that make a time.
 
 
 class Fault(NamedTuple):
@@ -72,6 +74,7 @@ def _verdicts(
                 counts &= not any(origins.is_date(term.scale * size) for term in own)
             if stated.origin and counts and not origins.is_waived(terms, of_any_file):
                 date, is_added = origins.date_of(stated.origin), origins.is_added(stated.origin, terms)
+                is_added |= (clock := clock_of(stated)) is not None and clock.is_converted(terms)
                 offset = sum(origins.offsets(terms))
                 yield name, "origin", not is_added, stated.origin if date is None else date, offset
 

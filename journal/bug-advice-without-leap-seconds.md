@@ -1,0 +1,24 @@
+# The step advised for GPS time left out the leap seconds
+
+**Found by** a test of the fixes to files. 0.7.0 has it too.
+
+**How it showed.** For `ns since GPS epoch` the advice added 315964800 s, so every time came out 18 s late. The same mistake was in four more places:
+
+| The file says | Was |
+|---|---|
+| `s since 1958-01-01`, `since J2000` | Advised as if it counted no leap seconds |
+| `s since 1970-01-01 TAI` | Refused with the right step, `- 37 s` |
+| `GPS seconds`, `ns (gps)` | Advised only a factor, and then loaded ten years early |
+| A start of 1451260818 | Advised as Unix time, though it may be GPS time |
+
+**Cause.** An origin was only a date. Nothing knew that some clocks count leap seconds.
+
+**Fix.** `sources/time_scales.py` reads the scale from the origin, the unit or an attribute. A step is advised only if the scale and its epoch are named, the first rows are from 2017 or later, and the user's step subtracts nothing that could be the lead.
+Otherwise the message names the epoch and the lead. A unit in GPS time implies that epoch.
+
+**Options.** A table of all leap seconds could advise a step for older data too, but a file may span one, and only reading it whole would tell.
+Refusing a step without the lead would refuse those who keep GPS time on purpose, as 0.7.0 let them.
+
+**Cost.** No step is advised any more for a start that is a bare number and over ten years old, since it could be GPS time. A further leap second would need a new constant.
+
+**Test.** `tests/client/test_time_scales.py`.

@@ -1,0 +1,93 @@
+"""A refusal's advice turns GPS time, TAI and the like into Unix time, or gives no step."""
+
+import re
+
+import corrow
+import h5py
+import pytest
+
+UNIX, GPS, SECOND = 1_767_225_600, 1_451_260_818, 10**9
+IDS = ["run = 1", "event = row"]
+
+
+def write(path, values, name="t", **attributes):
+    with h5py.File(path, "w") as file:
+        file.create_dataset(name, data=values).attrs.update(attributes)
+    return path
+
+
+def refusal(db, path, *steps):
+    with pytest.raises(corrow.InputError) as error:
+        db.load(path, set=[*IDS, *steps])
+    return str(error.value), re.findall("--set '([^']+)'", str(error.value))
+
+
+def loaded(db, path, *steps):
+    return db.load(path, set=[*IDS, *steps]).search().table["prompt_time"].to_pylist()
+
+
+@pytest.mark.parametrize(
+    ("units", "count"),
+    [
+        ("s since GPS epoch", GPS),
+        ("s since the GPS epoch (1980-01-06 00:00:00 UTC)", GPS),
+        ("GPS seconds since 1980-01-06", GPS),
+        ("GPS seconds", GPS),
+        ("s since 2026-01-01 00:00:00 GPS", 18),
+        ("s since 1970-01-01 TAI", UNIX + 37),
+        ("s since the PTP epoch", UNIX + 37),
+        ("TAI seconds since 1958-01-01", UNIX + 378_691_237),
+    ],
+)
+def test_the_advised_step_takes_out_the_leap_seconds(db, tmp_path, units, count):
+    path = write(tmp_path / "a.h5", [count], units=units)
+    assert loaded(db, path, *refusal(db, path, "time = t * 1 s")[1]) == [UNIX * SECOND]
+
+
+@pytest.mark.parametrize(("origin", "count"), [("GPS epoch", GPS * SECOND), ("J2000", 820_497_669_184_000_000)])
+def test_so_it_does_without_a_step(db, tmp_path, origin, count):
+    path = write(tmp_path / "a.h5", [count], "time", units=f"ns since {origin}")
+    assert loaded(db, path, *refusal(db, path)[1]) == [UNIX * SECOND]
+
+
+def test_each_file_is_advised_by_its_own_scale(db, tmp_path):
+    paths = [
+        write(tmp_path / "a.h5", [GPS], units="s since 1980-01-06", timesys="GPS"),
+        write(tmp_path / "b.h5", [1], units="s since 2026-01-01"),
+    ]
+    assert loaded(db, paths, *refusal(db, paths, "time = t")[1]) == [UNIX * SECOND, (UNIX + 1) * SECOND]
+
+
+@pytest.mark.parametrize(
+    ("units", "counts", "value"),
+    [
+        ("s since GPS epoch", [1_167_264_000, 1_167_265_000, 1_167_266_000], "t * 1 s"),
+        ("s since GPS epoch", [GPS], "t * 1 s - 18 s"),
+        ("s since GPS epoch", [GPS], "315964800 s + t * 1 ms"),
+        ("s since 1980-01-06", [GPS], "t * 1 s"),
+        ("s since 1958-01-01", [UNIX + 378_691_237], "t * 1 s"),
+        ("s since 1100000000", [1], "t * 1 s"),
+        ("s since the TAI epoch", [UNIX + 37], "t * 1 s"),
+        ("TAI seconds since 1993-01-01", [1_041_379_210], "t * 1 s"),
+        ("ns (TAI)", [(UNIX + 37) * SECOND], "t"),
+    ],
+)
+def test_leap_seconds_that_need_a_guess_are_only_named(db, tmp_path, units, counts, value):
+    message, advised = refusal(db, write(tmp_path / "a.h5", counts, units=units), f"time = {value}")
+    assert "leap seconds" in message
+    assert not advised
+
+
+@pytest.mark.parametrize(
+    ("units", "count", "value"),
+    [
+        ("s since 1970-01-01 TAI", UNIX + 37, "t * 1 s - 37 s"),
+        ("s since 1958-01-01", UNIX + 378_691_237, "t * 1 s - 378691237 s"),
+        ("s since 1980-01-06", GPS - 18, "t * 1 s + 315964800 s"),
+        ("GPS seconds", GPS, "t * 1 s + 315964782 s"),
+        ("GPS seconds", 2 * UNIX, f"t * 1 s - {UNIX} s"),
+        ("GPS ns", SECOND, f"{UNIX - 1} s + t * 1 ns"),
+    ],
+)
+def test_right_steps_are_taken(db, tmp_path, units, count, value):
+    assert loaded(db, write(tmp_path / "a.h5", [count], units=units), f"time = {value}") == [UNIX * SECOND]
