@@ -31,3 +31,14 @@ Taking any date beside a bare number, as 0.7.0 did, was E8 itself. So an origin 
 
 **No fix** (U6's wrong unit): beside another time, `c * 0.025 ns` on a column in ns is the same text whether it means a weight or a tick of 25 ps. Naming another unit, or its factor, is refused.
 Refusing every power of 1,000 was tried and undone, since `elapsed * 1e-6` is a drift of 1 ppm.
+
+## A long tick in a correction
+
+`time + c * 4 ns` on a column in ns passed for a weight, as in 0.7.0. A quantity of over twice the column's own unit now counts as a tick there too, as it does for the clock.
+The message advises no step, and says that a weight is written `4 * c * 1 ns`.
+
+Refusing every such quantity was considered, and dropped: `width * 0.5 ns`, `rise * 0.3 ns` and `delay * 2 ns` are ordinary corrections. So a wrong tick of 2 ns or less still passes, and has an expected failure.
+
+**Cost.** A true weight above 2 that is joined to its unit, which 0.7.0 took, must be rewritten.
+
+**Test.** `test_a_correction_takes_no_tick_that_is_not_its_unit`.

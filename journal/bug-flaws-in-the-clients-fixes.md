@@ -13,6 +13,6 @@ Y1 to Y4. **Found by** a test of those fixes.
 | Y3 | `Runs #1, #2,` lost its next line. Runs below `# bad runs: HV trips` counted as good | Each line was judged alone; a colon ended the heading | A list goes on below a last comma. Those headings count | `test_run_lists.py` |
 | Y4 | Joined results picked other events | Only runs renumbered since the first part's snapshot were checked | Every run that was ever renumbered is | `test_joined_picks.py` |
 
-**Left.** A list of units that happens to be as long as the table is read by place, and so may be refused. So is an int32 beside a float32 in what makes `time`.
+**Two refusals, mended later.** One was of [a list of units in another order](bug-units-of-whole-tables.md). The other was of an int32 beside a float32 in what makes `time`: the client sent the integer's width as that of a float. Its test is `test_an_integer_beside_a_narrow_float_is_not_judged_as_one`.
 
 **Cost.** Picks in a run that was ever renumbered are looked up first.

@@ -21,4 +21,27 @@ GPS time is taken with or without its leap seconds, and no advice adds an epoch 
 
 A group's `start_time` is not asked of a column whose values are dates already.
 
-**Left.** Under `run remark`, `4100 - 5000 events` is a range with a remark, since `4100 - 4102 all fine` has the same form.
+## Units beside a standard column, and lists
+
+Testers of the clients found the first three, and reading the code the others.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| Under `length_unit = "cm"`, `z = depth` loaded as mm beside an `x`, in HDF5 and Arrow | Any standard column of that kind was taken to account for the unit | It also holds for a column that the step scales by under a tenth, or averages. A name like `depth_mm` keeps out |
+| `"MeV, ns, mm, rad"` on four columns was refused | A list as long as the table went by place | It goes by kind if by place a standard column gets another kind, and in some order all fit |
+| With `--skip`, or pandas' index, keV in a list loaded as MeV | The list was held against the chosen columns | It is held against the file's own |
+| So they did from a list of another length | It was ignored | It holds as in the first row, unless it has two units of that kind |
+| `x = pos_0` was refused as a time | A table's units of three kinds passed for those of a vector's elements | They don't |
+
+Holding the unit to every column, as when no standard one is there, would have refused `z = drift * 1.6`, which 0.7.0 loads rightly. So `z = depth * 2` still passes.
+
+**Cost.** An unscaled column in mm beside an `x` in cm needs `* 1 mm`.
+
+**Test.** `tests/client/test_units_of_tables.py`.
+
+## A count read as the end of a range
+
+Under `run remark`, `4100 - 5000 events` was the runs 4100 to 5000, also in 0.7.0. It is now refused if a plural or a unit follows the number.
+The first try refused every spaced range with a remark, but 0.7.0 reads `4100 - 4102 calibration source` rightly. So a count of something in another language is still a range, which an expected failure in `test_run_lists.py` shows.
+
+`# Bad runs (removed)` above the first run no longer refuses the list, unless another heading follows. Further down it still does, since the bad runs may be those below it.

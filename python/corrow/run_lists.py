@@ -8,6 +8,7 @@ from typing import Any
 
 from corrow.atomic import PathLike
 from corrow.errors import InputError
+from corrow.sources.units import measure_of
 from corrow.spans import Span
 
 _COMMENT = re.compile(r"#(?!N/A|[A-Z/0]+[!?]).*")  # But not a spreadsheet's #N/A or #REF! in place of a run.
@@ -36,6 +37,15 @@ _OF_GOOD_RUNS = re.compile(
 _LEFT_OUT = re.compile(
     rf"(?i)^\W*(?!{_YEAR})[0-9]|[:=]\s*[0-9]"
     r"|(?<![,(-])(?<![,-] )\b(?:removed|excluded|dropped|skipped|omitted|out|commented)\b"
+    r"|\b(?:were|been) (?:taken off|deleted)\b"
+)
+_ARE_GONE = re.compile(r"(?i)\s*#.*\((?:all |already )?(?:removed|deleted|omitted)\)\.?\s*")
+_SPACED_RANGE = re.compile(r"\s*([0-9]+)(?=.?[ \t])[ \t]*[-\N{EN DASH}][ \t]*([0-9]+) +(([^\W\d]+).*)")
+# What a number before it may count or measure: a plural, as in `good events`, or a unit that searches lack.
+_COUNTED = re.compile(
+    r"(?i)(?:(?!(?:all|both|no|the|after|before|during|with|without|for|from|in|on|at|of)\b)[\w-]+ ){0,3}"
+    r"(?!runs\b|physics\b)\w{2,}(?<![su])s\b"
+    r"|(?:[nu\N{MICRO SIGN}mkgt]?(?:v|hz|b|bar|g|w|bq|pa|pe|evt?)|[numk]a|[kl]|p\.e|adc|pot|(?:in )?total)\b"
 )
 _VERDICT = re.compile(
     rf"(?i)\W*(?:{_BAD}|not good|do not use|don't use)(?: run|(?<=bad) \w+)?(?!-\w)\s*(?:$|[-:,;.!(])"
@@ -98,8 +108,12 @@ def _refuse_bad_runs(lines: list[str], path: PathLike) -> None:
     """By its titles and later headings. One that names the bad runs itself only says what is left out."""
     titles = [*takewhile(lambda line: not _holds_only_runs(line) and not _headings(line), lines)]
     is_good = any(_OF_GOOD_RUNS.search(title) and not _heads_bad_runs(title) for title in titles)
+    # Above another heading, `# Bad runs (removed)` heads them.
+    has_parts = any(
+        not _cells(line) and re.search(r"(?i)good|golden|runs", line) for line in lines[len(titles) :]
+    )
     for title in () if is_good else titles:
-        if _heads_bad_runs(title):
+        if _heads_bad_runs(title) and (has_parts or not _ARE_GONE.fullmatch(title)):
             raise InputError(
                 f"{path} is titled {title.strip()!r}, but a good-run list names the runs to keep: "
                 "list those, or if it does, change the title"
@@ -179,6 +193,8 @@ def _without_remarks(
     if separator == " ":
         if own != 0:
             return lines
+        for line in lines:
+            _refuse_count(line, path)
         remarks = [1]  # However many spaces there are.
         lines = [
             " ".join(re.sub(f"{_DASH.pattern}(?=[0-9])", "-", _COMMENT.sub("", line)).split())
@@ -206,6 +222,16 @@ def _without_remarks(
                 f"put the remark in quotes, or {_ADVICE}"
             )
     return [row[own] for row in rows]
+
+
+def _refuse_count(line: str, path: PathLike) -> None:
+    """`4100 - 5000 events` has the form of `4100 - 4102 all fine`."""
+    found = _SPACED_RANGE.match(line)
+    if found and int(found[1]) < int(found[2]) and (_COUNTED.match(found[3]) or measure_of(found[4])):
+        raise InputError(
+            f"{path}: in the row {line!r}, {found[2]} may end a range or start a remark: "
+            f"write a range as {found[1]}-{found[2]}, or a remark in quotes and without the dash"
+        )
 
 
 def _refuse_table(rows: list[list[str]], path: PathLike) -> None:

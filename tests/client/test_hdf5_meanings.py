@@ -412,3 +412,19 @@ def test_a_groups_start_is_not_asked_of_times_that_are_dates(tmp_path):
     with h5py.File(path := write(tmp_path, "events/t", [1_767_225_601]), "a") as file:
         file["events"].attrs["start_time"] = 1_767_225_600
     assert len(read(path, "time = t * 1 s")) == 1
+
+
+@pytest.mark.parametrize("value", ["time + c * 4 ns", "sec * 1 s + 4 ns * c", "time - c / 0.25 GHz"])
+def test_a_correction_takes_no_tick_that_is_not_its_unit(tmp_path, value):
+    path = write(tmp_path, "c", [5], units="ns")
+    with pytest.raises(corrow.InputError, match=re.escape("write `4 * c * 1 ns`")) as refusal:
+        read(path, f"time = {value}")
+    assert "--set" not in str(refusal.value)
+    for right in "4 * c * 1 ns", "c * 0.3 ns", "c * 5 ns / 10":
+        assert len(read(path, f"time = time - {right}")) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="a right weight is written the same way")
+@pytest.mark.parametrize("tick", ["0.025 ns", "2 ns"])
+def test_a_correction_takes_no_short_tick_either(tmp_path, tick):
+    assert refused_columns(write(tmp_path, "c", [5], units="ns"), steps=f"time = time + c * {tick}") == ["c"]

@@ -27,7 +27,10 @@ def runs_in(folder, text):
         'comment,run\nok,4100\n# from here on with Bob\n"#3 is off",4102',
         "Run #4100\n4102",
         "# bad runs removed\n4100\n4102",
+        "# Bad runs (removed)\n4100\n4102",
+        "4100\n# bad runs in May were taken off\n4102",
         "Runs #4100,\n #4102",
+        'run remark\n4100 "- 5000 events"\n4102 "6000 events"',
         "# bad runs: 4101\n4100\n4102",
         "# 4101 bad run\n4100\n4102",
         "# removed bad run 4101\n4100\n4102",
@@ -78,6 +81,12 @@ def test_titles_remarks_and_whole_floats_change_no_run(tmp_path, text):
         ("Bad runs (no HV)\n4100", "the runs to keep"),
         ("Bad runs after the repair\n4100", "the runs to keep"),
         ("2001 ok\nrun comment\n4102 ok", "above its heading"),
+        ("# Bad runs (removed)\n4101\n# Good runs\n4100", "the runs to keep"),
+        ("# Bad runs (removed)\n4101\n# Physics runs\n4100", "the runs to keep"),
+        ("4100\n4102\n# Bad runs (removed)\n4101", "the runs to keep"),
+        ("# Bad runs (removed from the analysis)\n4101", "the runs to keep"),
+        ("run remark\n4100 - 5000 events", "range as 4100-5000"),
+        ("run comment\n4099 ok\n4100   -4500 V on the cathode", "range as 4100-4500"),
         ("4.000", "'4.000'"),
         ("4100.5", "'4100.5'"),
         ('run,remark\n4100,"8 inch\n4101,ok\n4102,5"', "stray quote"),
@@ -103,3 +112,31 @@ def test_a_range_beside_a_remark_keeps_its_end(tmp_path):
 
 def test_each_run_may_have_a_number_sign(tmp_path):
     assert runs_in(tmp_path, "Runs #4100, #4101, #4102\n") == [4100, 4101, 4102]
+
+
+def test_a_range_without_spaces_may_have_any_remark(tmp_path):
+    assert runs_in(tmp_path, "run remark\n4100-4102 events of May\n4104 - 4106\n") == [
+        "4100-4102",
+        "4104-4106",
+    ]
+
+
+@pytest.mark.parametrize(
+    "remark", ["calibration source", "HV stable", "physics runs", "after the repairs", "AmBe"]
+)
+def test_a_remark_that_no_number_counts_leaves_a_range(tmp_path, remark):
+    assert runs_in(tmp_path, f"run remark\n4100 - 4102 {remark}\n") == ["4100-4102"]
+
+
+@pytest.mark.parametrize(
+    "remark",
+    [
+        *["good muon events", "evts", "s live", "keV line", "Hz", "triggers lost"],
+        pytest.param(
+            "Ereignisse", marks=pytest.mark.xfail(strict=True, reason="only English plurals are known")
+        ),
+    ],
+)
+def test_a_number_that_may_count_its_remark_ends_no_range(tmp_path, remark):
+    with pytest.raises(corrow.InputError, match="may end a range"):
+        runs_in(tmp_path, f"run remark\n4100 - 5000 {remark}\n")

@@ -44,7 +44,9 @@ def test_the_advised_step_takes_out_the_leap_seconds(db, tmp_path, units, count)
     assert loaded(db, path, *refusal(db, path, "time = t * 1 s")[1]) == [UNIX * SECOND]
 
 
-@pytest.mark.parametrize(("origin", "count"), [("GPS epoch", GPS * SECOND), ("J2000", 820_497_669_184_000_000)])
+@pytest.mark.parametrize(
+    ("origin", "count"), [("GPS epoch", GPS * SECOND), ("J2000", 820_497_669_184_000_000)]
+)
 def test_so_it_does_without_a_step(db, tmp_path, origin, count):
     path = write(tmp_path / "a.h5", [count], "time", units=f"ns since {origin}")
     assert loaded(db, path, *refusal(db, path)[1]) == [UNIX * SECOND]

@@ -251,3 +251,11 @@ def test_a_widened_float_is_judged_as_it_is_alone(db, value):
     together = verdict(0, ("f4", 20.1), ("f8", 1))
     run = db.open_run(1)
     assert together == verdict(100, ("f4", 20.1))
+
+
+@pytest.mark.parametrize("kinds", [("i4", "f4"), ("u4", "f4"), ("i2", "f2")])
+def test_an_integer_beside_a_narrow_float_is_not_judged_as_one(db, kinds):
+    large = np.iinfo(kinds[0]).max
+    tables = [{"time": [EPOCH], "c": np.array([c], kind)} for c, kind in zip((large, 5), kinds, strict=True)]
+    found = db.load(tables[::-1], set=["run = 1", "event = row", "time = time + c * 1 ns"]).search()
+    assert found.table["prompt_time"].to_pylist() == [EPOCH + 5, EPOCH + large]

@@ -96,7 +96,8 @@ def fit(batch: pa.RecordBatch, schema: pa.Schema, steps: Steps = ()) -> pa.Recor
 
     def cast(field: pa.Field) -> pa.Array:
         if field.name.startswith(BITS_OF):
-            bits = batch[field.name.removeprefix(BITS_OF)].type.bit_width
+            own = batch[field.name.removeprefix(BITS_OF)].type
+            bits = own.bit_width if pa.types.is_floating(own) else 64
             return pa.repeat(pa.scalar(bits, field.type), len(batch))
         with reading_column(field.name):
             column = batch[field.name]

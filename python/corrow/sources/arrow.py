@@ -77,7 +77,7 @@ def _parquet(path: Path, options: ReadOptions) -> Source:
         spans = (partial(read_whole, every[first : first + count]) for first in every[::count])
         return chain.from_iterable(workers.in_order(spans, at_once, at_first=at_once))
 
-    source = Source(str(path), schema, metadata.num_rows, batches)
+    source = Source(str(path), schema, metadata.num_rows, batches, all_names=whole.names)
     for name in chosen[len(names) :]:
         source = _with_range(source, name, ranges[name])
     return source
@@ -116,7 +116,9 @@ def _ipc(path: Path, options: ReadOptions) -> Source:
     chosen = options.choose([*whole.names, *ranges])
     names = [name for name in chosen if name not in ranges]
     schema = pa.schema((field for field in whole if field.name in names), whole.metadata)
-    source = Source(str(path), schema, None, lambda: (batch.select(names) for batch in read()))
+    source = Source(
+        str(path), schema, None, lambda: (batch.select(names) for batch in read()), all_names=whole.names
+    )
     for name in chosen[len(names) :]:
         source = _with_range(source, name, ranges[name])
     return source

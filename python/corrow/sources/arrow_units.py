@@ -3,14 +3,14 @@
 import ast
 import json
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from typing import Any
 
 import pyarrow as pa
 
 from corrow.sources.source import identifier
-from corrow.sources.units import KINDS, OF_A_KIND, measure_of
+from corrow.sources.units import KINDS, OF_A_KIND, Stated, go_by_place, measure_of
 
 _NAME = r"[^\W\d]\w*"
 _KEY = re.compile(r"(?:(.+)[_.:])?units?", re.IGNORECASE)
@@ -18,8 +18,8 @@ _KIND = re.compile(f"{OF_A_KIND}|", re.IGNORECASE)
 _FROM_ASTROPY = re.compile(r"^- \{?name: ([^,\n]+),?\s+unit: ([^,}\n]+)", re.MULTILINE)
 
 
-def units_in(schema: pa.Schema) -> dict[str, str]:
-    """By the name that a step has for the column."""
+def units_in(schema: pa.Schema, names: Sequence[str]) -> dict[str, str]:
+    """By the name that a step has for the column. `names` are those of the whole table."""
     notes = _table_notes(schema)
     units = {
         name: unit
@@ -30,14 +30,21 @@ def units_in(schema: pa.Schema) -> dict[str, str]:
     units |= dict(_FROM_ASTROPY.findall(str(notes.get("table_meta_yaml", ""))))
     for key, value in notes.items():
         if found := _KEY.fullmatch(key):
-            units |= {found[1]: value} if found[1] else _of_table(_parsed(value), schema.names)
+            units |= {found[1]: value} if found[1] else _of_table(_parsed(value), names, schema)
     units |= {name: unit for field in schema for name, unit in _of_field(field.name, field)}
     return {identifier(name): unit.strip("' ") for name, unit in units.items() if isinstance(unit, str)}
 
 
-def shared_units_in(schema: pa.Schema) -> tuple[str, ...]:
-    """Those that the table gives to no column, and that no standard one accounts for."""
-    return tuple(unit for kind, unit in _of_kinds(schema).items() if kind not in map(KINDS.get, schema.names))
+def stated_of_all(schema: pa.Schema, names: Sequence[str]) -> Stated:
+    """The units that the table gives to no column. They are spare if a standard one accounts for them."""
+    of_kinds, standard = _of_kinds(schema), {*map(KINDS.get, schema.names)}
+    shared = [unit for kind, unit in of_kinds.items() if kind not in standard]
+    spare = [unit for kind, unit in of_kinds.items() if kind in standard]
+    for key, value in _table_notes(schema).items():
+        if key.lower() in ("unit", "units") and isinstance(units := _parsed(value), list):
+            unplaced = [] if _of_table(units, names, schema) else [*filter(measure_of, map(str, units))]
+            (shared if len(units) == len(names) else spare).extend(unplaced)
+    return Stated(shared=tuple(shared), may_be_others=bool(shared), spare=tuple(spare))
 
 
 def notes_of(attrs: Mapping[Any, Any]) -> dict[str, str]:
@@ -99,8 +106,12 @@ def _listed(text: str) -> Any:
     return [each.strip() for each in text.split(",")] if "," in text else text
 
 
-def _of_table(units: Any, names: list[str]) -> dict[str, Any]:
-    if isinstance(units, list) and len(units) == len(names):
+def _of_table(units: Any, names: Sequence[str], schema: pa.Schema) -> dict[str, Any]:
+    if isinstance(units, list) and len(units) < len(names):
+        with suppress(ValueError, TypeError, KeyError):
+            index = schema.pandas_metadata["index_columns"]
+            names = [name for name in names if name not in index]
+    if isinstance(units, list) and go_by_place([*map(str, units)], names):
         return dict(zip(names, units, strict=True))
     return (
         {names[key] if key in range(len(names)) else str(key): unit for key, unit in units.items()}

@@ -11,7 +11,7 @@ from itertools import pairwise, takewhile
 from corrow.errors import InputError
 from corrow.sources.columns import STANDARD
 from corrow.sources.source import identifier
-from corrow.sources.units import known_unit, name_and_unit
+from corrow.sources.units import go_by_place, known_unit, name_and_unit
 
 _SEPARATORS = "\t;,| "
 _NUMERIC = re.compile(r"\s*[-+]?([.,]?[0-9]|nan\s*$|inf\s*$)", re.IGNORECASE)
@@ -114,7 +114,7 @@ def _units(layout: Layout, comments: list[str]) -> dict[str, str]:
         others = [cell for cell in row if re.search(r"\w", cell) and not known_unit(cell)]
         is_named = bool(set(others) & set(layout.names[1:]) & set(row[:1]))  # As `k [cm]` above `run k`.
         if (
-            len(row) == len(layout.headings)
+            go_by_place(row, layout.names)
             and any(map(known_unit, row))
             and 2 * len(others) <= len(row)
             and not is_named

@@ -15,7 +15,7 @@ from corrow.sources.faults import reading_column, try_each
 from corrow.sources.hdf5_file import Node, open_root_group, texts_in
 from corrow.sources.hdf5_tails import doubt_of_end, is_blank
 from corrow.sources.source import ReadOptions, Source, choose_parts, identifier, rows_per_batch, schema_of
-from corrow.sources.units import KINDS, OF_A_KIND, Stated, measure_of
+from corrow.sources.units import KINDS, OF_A_KIND, Stated, go_by_place, measure_of
 
 _MOST_RAGGED_ROWS = 1024  # The first row says little about the size of the others.
 # Attributes for what times count from. NeXus has `offset` and `start`.
@@ -183,12 +183,13 @@ class _Table:
         origin = table.texts(rf"{own}_(?:{_ORIGIN})", name) or table.texts(_ORIGIN_OF_ALL, name)
         units = table.texts(rf"(?:{own}|FIELD_{place})_units?", name)
         shared = table.texts("units?", name)
-        if not units and len(shared) == len(table.members):
+        if not units and go_by_place(shared, table.members):
             units = [shared[place]]
-        of_kinds = [] if units or shared else _units_of_kinds(table, table.members, name)
-        stated = _stated(units or shared or of_kinds, origin, self._start(name), is_own=len(units) == 1)
+        elif len(shared) == len(table.members):
+            shared = [*filter(measure_of, shared)]
+        stated = _stated(units or shared, origin, self._start(name), is_own=len(units) == 1)
         stated = replace(stated, time_scale=" ".join(table.texts(_TIME_SCALE, name)))
-        return replace(stated, may_be_others=bool(of_kinds) and name not in KINDS)
+        return stated if units or shared else _with_units_of_kinds(stated, table, table.members, name)
 
 
 class _Group:
@@ -234,22 +235,21 @@ class _Group:
         is_timed = any(f"{each}_".startswith(f"{identifier(name)}_") for each in self._timed)
         origin = (node.texts(_ORIGIN, name) or [*viewed]) if is_timed else []
         units = units or self._group.texts(rf"{re.escape(name)}_units?", name)
-        of_kinds = [] if units else _units_of_kinds(self._group, self._all, name)
-        stated = _stated(
-            units or of_kinds, origin, self._start(name) if is_timed else "", is_own=len(set(units)) == 1
-        )
+        stated = _stated(units, origin, self._start(name) if is_timed else "", is_own=len(set(units)) == 1)
         if is_timed:
             scales = node.texts(_TIME_SCALE, name) or self._group.texts(_TIME_SCALE, name)
             stated = replace(stated, time_scale=" ".join(scales))
-        return replace(stated, may_be_others=bool(of_kinds) and name not in KINDS)
+        return stated if units else _with_units_of_kinds(stated, self._group, self._all, name)
 
 
-def _units_of_kinds(holder: Node, names: list[str], name: str) -> list[str]:
-    """Those of a `units` or `length_unit` that may be this column's, as no other standard one is meant."""
+def _with_units_of_kinds(stated: Stated, holder: Node, names: list[str], name: str) -> Stated:
+    """Those of a `units` or `length_unit`. They are spare if another standard column is meant."""
     columns = "|".join(each for each in names if re.fullmatch(OF_A_KIND, each, re.IGNORECASE))
     units = holder.all_texts(rf"(?!(?:{columns})_)(?:{OF_A_KIND}_)?units?", name)
     others = {KINDS.get(each) for each in names} - {KINDS.get(name)}
-    return [unit for unit in units if (measure := measure_of(unit)) and measure[0] not in others]
+    shared = tuple(unit for unit in units if (measure := measure_of(unit)) and measure[0] not in others)
+    spare = tuple(unit for unit in units if unit not in shared)
+    return replace(stated, shared=shared, spare=spare, may_be_others=bool(shared) and name not in KINDS)
 
 
 def _fill_is_meant(options: ReadOptions) -> set[str]:

@@ -9,13 +9,15 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from corrow.errors import InputError
-from corrow.sources.arrow_units import shared_units_in, units_in
+from corrow.sources.arrow_units import stated_of_all, units_in
 from corrow.sources.faults import refusal
 from corrow.sources.mending import advice
+from corrow.sources.scales import doubted_weights
 from corrow.sources.source import ReadOptions, Source, identifier
-from corrow.sources.statements import Fault, Input, faults_of
+from corrow.sources.statements import Assignments, Fault, Input, faults_of
+from corrow.sources.terms import follow
 from corrow.sources.time_scales import clock_of, is_gps_count, sizes_in_gps_time
-from corrow.sources.units import KINDS, Stated, measure_of
+from corrow.sources.units import KINDS, Stated, measure_of, one_of
 
 _TEMPORAL = Stated("ns", is_typed=True)  # As they are after `to_events`.
 
@@ -49,7 +51,9 @@ def objection(sources: Sequence[Source], options: ReadOptions) -> tuple[int, Inp
     for fault in faults:
         whole = inputs[place].columns[fault.column].part_of or fault.column
         causes.setdefault(whole, {})[_cause(fault, inputs)] = None
-    hints = "".join(f". {hint}" for hint in dict.fromkeys(_hints(faults, inputs[place])))
+    hints = "".join(
+        f". {hint}" for hint in dict.fromkeys(_hints(faults, inputs[place], options.assignments()))
+    )
     *others, last = causes
     return place, refusal(
         {name: "; and ".join(causes[name]) for name in others}
@@ -89,10 +93,15 @@ def _first_sizes(source: Source, wanted: set[str]) -> dict[str, NDArray[np.float
     return found
 
 
-def _hints(faults: Sequence[Fault], own: Input) -> Iterator[str]:
+def _hints(faults: Sequence[Fault], own: Input, steps: Assignments) -> Iterator[str]:
     for fault in (each for each in faults if KINDS.get(each.target) == "time"):
         if clock := clock_of(own.columns[fault.column]):
             yield clock.hint()
+        elif fault.about == "unit" and (measure := measure_of(unit := own.columns[fault.column].unit)):
+            for terms in follow(own.columns, steps, own.source)[fault.target]:
+                for weight in doubted_weights(terms, fault.column, measure[1]):
+                    spelt = f"{float(weight):.15g} * {fault.column} * {one_of(unit, 'time')}"
+                    yield f"If its factor is a weight, and not the length of a tick, write `{spelt}`"
     if any(fault.about == "origin" for fault in faults):
         yield "If that offset is not meant, add `0 s`"
 
@@ -116,18 +125,17 @@ def _cause(fault: Fault, inputs: Sequence[Input]) -> str:
 def _input(source: Source, index: int, options: ReadOptions) -> Input:
     mentions = None if options.standard_units else source.mentions
     mentioned = mentions.by_kind() if mentions else {}
-    needed, typed = {*KINDS, *options.inputs()}, units_in(source.schema)
+    needed, typed = {*KINDS, *options.inputs()}, units_in(source.schema, source.all_names)
     timed = options.time_inputs() if options.are_events else set()
-    columns, shared = {}, shared_units_in(source.schema)
+    columns, of_all = {}, stated_of_all(source.schema, source.all_names)
     for field in source.schema:
-        if not (source.stated or typed or shared) and (
+        if not (source.stated or typed or of_all.shared or of_all.spare) and (
             pa.types.is_integer(field.type) or pa.types.is_floating(field.type)
         ):
             continue
         whole = identifier(field.name)
-        stated = source.stated.get(whole, Stated(shared=shared, may_be_others=bool(shared))).in_unit(
-            typed.get(whole, "")
-        )
+        stated = source.stated.get(whole, replace(of_all, may_be_others=False) if whole in KINDS else of_all)
+        stated = stated.in_unit(typed.get(whole, ""))
         if mentions and field.type != pa.string():  # Dates have no unit.
             stated = stated if stated.unit else stated.in_unit(mentions.of_column.get(whole, ""))
             stated = replace(stated, mentioned=mentioned) if mentioned else stated
@@ -160,6 +168,6 @@ def _parts(name: str, kind: pa.DataType, stated: Stated, needed: set[str]) -> It
         members = [(identifier(each.name), each.type) for each in kind] if pa.types.is_struct(kind) else []
         members += [(str(index), kind.value_type) for index in range(getattr(kind, "list_size", 0))]
         for index, (member, own) in enumerate(members):
-            is_listed = len(stated.shared) == len(members)
+            is_listed = len(stated.shared) == len(members) and not stated.may_be_others
             part = replace(stated, shared=()).in_unit(stated.shared[index]) if is_listed else stated
             yield from _parts(f"{name}_{member}", own, part, needed)

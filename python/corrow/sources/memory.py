@@ -25,11 +25,13 @@ class _Frame(dict[str, Any]):
 def open_table(events: Any, options: ReadOptions) -> Source:
     unreadable: dict[str, str] = {}
     if isinstance(events, pa.Table | pa.RecordBatch):
-        table = pa.table(events).select(options.choose(events.column_names))
+        names = events.column_names
+        table = pa.table(events).select(options.choose(names))
     else:
         named = _columns(events)
         columns = dict(named)
-        chosen = options.choose(name for name, _ in named)
+        names = [name for name, _ in named]
+        chosen = options.choose(names)
         _refuse_other_labels({name: columns[name] for name in chosen})
         arrays, unreadable = try_each(chosen, lambda name: to_arrow(columns[name]))
         table = pa.table(arrays, metadata=_notes(events) or None)
@@ -39,6 +41,7 @@ def open_table(events: Any, options: ReadOptions) -> Source:
         table.num_rows,
         lambda: iter(table.to_batches()),
         unreadable,
+        all_names=names,
     )
 
 

@@ -12,7 +12,7 @@ from corrow.sources.units import sizes_of
 _MOST_DRIFT = Fraction(1, 100)  # A clock is not calibrated by more: such a factor is the length of a tick.
 
 
-def misscaled(terms: Sum, kind: str, sizes: Mapping[str, Fraction]) -> set[str]:
+def misscaled(terms: Sum, kind: str, sizes: Mapping[str, Fraction], are_own: bool = False) -> set[str]:
     """Those columns, with units of these sizes, that this sum does not bring to the index's unit."""
 
     def degree(term: Term) -> Fraction:
@@ -25,7 +25,10 @@ def misscaled(terms: Sum, kind: str, sizes: Mapping[str, Fraction]) -> set[str]:
     if linear := [(term, size(term)) for term in terms if degree(term) == 1 and not term.inner]:
         wrong = [term for term, own in linear if term.scale and not _converts(term, own, kind, linear)]
         wrong = [term for term in wrong if not _is_undone_by_gains(term, size(term), sizes)]
-        wrong = [term for term in wrong if kind != "time" or not _is_weighted(term, size(term), terms)]
+        weighted = [term for term in wrong if kind == "time" and _is_weighted(term, size(term), terms)]
+        wrong = [
+            term for term in wrong if term not in weighted or (are_own and _names_tick(term, size(term)))
+        ]
         return {name for term in wrong for name, _ in term.columns if name in sizes}
     return {
         name
@@ -33,6 +36,12 @@ def misscaled(terms: Sum, kind: str, sizes: Mapping[str, Fraction]) -> set[str]:
         for name, _ in term.columns
         if name in sizes and (term.inner or degree(term) > 0) and not _may_convert(term, sizes[name], kind)
     }
+
+
+def doubted_weights(terms: Sum, column: str, size: Fraction) -> list[Fraction]:
+    """Those of a time in a unit of that size that are refused only for being written like a tick."""
+    own = (term for term in terms if dict(term.columns) == {column: 1} and _names_tick(term, size))
+    return [abs(term.scale) / size for term in own if _is_weighted(term, size, terms)]
 
 
 def is_taken_amiss(term: Term, kind: str, size: Fraction) -> bool:
@@ -62,6 +71,11 @@ def _is_weighted(term: Term, size: Fraction, terms: Sum) -> bool:
     others = [each for each in terms if not each.is_constant and each.columns != term.columns]
     # A multiple of the coarsest column is the length of the clock's tick.
     return any(weight < 1 or term.scale < 0 or not each.factors or each.scale > term.scale for each in others)
+
+
+def _names_tick(term: Term, size: Fraction) -> bool:
+    """As `c * 4 ns` does, and `4 * c * 1 ns` doesn't. A share of a time is no tick, nor is a round trip."""
+    return abs(term.scale) > size and prod(abs(each.number) for each in term.factors if each.kind) > 2
 
 
 def _is_undone_by_gains(term: Term, size: Fraction, sizes: Mapping[str, Fraction]) -> bool:

@@ -39,6 +39,7 @@ class Source:
     remark: str = ""  # For whoever loads it.
     mentions: Mentions = field(default_factory=Mentions)  # Complete once all batches are read.
     stated: Mapping[str, Stated] = field(default_factory=dict)  # By identifier, beyond what `schema` says.
+    all_names: Sequence[str] = ()  # With the skipped columns, which have a place in a list of units too.
 
 
 class WidenedError(Error):

@@ -1,8 +1,9 @@
 """Compares what each input states of its units and origin of time with what the load's steps do."""
 
 from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from fractions import Fraction
+from math import prod
 from typing import Literal, NamedTuple
 
 from corrow.sources import origins
@@ -12,6 +13,7 @@ from corrow.sources.time_scales import clock_of
 from corrow.sources.units import KINDS, Stated, measure_of
 
 Assignments = Sequence[tuple[str, str]]  # Each step's name and value.
+_MOST_CALIBRATION = Fraction(1, 10)
 
 
 @dataclass(frozen=True)
@@ -59,6 +61,7 @@ def _verdicts(
     of_any_file = follow((), steps, None).get(target, ()) if has_origin else ()
     for terms in value:
         used = {name: each.columns[name] for term in terms for name, _ in term.columns}
+        used = {name: _with_spare_units(stated, name, terms, kind) for name, stated in used.items()}
         wrong = _against_own_units(terms, kind, used) | _against_shared_units(terms, kind, used)
         for name, stated in used.items():
             own = tuple(term for term in terms if name in dict(term.columns))
@@ -79,6 +82,24 @@ def _verdicts(
                 yield name, "origin", not is_added, stated.origin if date is None else date, offset
 
 
+def _with_spare_units(stated: Stated, name: str, terms: Sum, kind: str) -> Stated:
+    """`z = depth` shows that it is a length like the table's others, as `z = drift * 1.6` doesn't."""
+    spare = stated.spare_of(kind)
+    if not spare or stated.units_of(kind) != spare or stated.unit or stated.shared_of(kind):
+        return stated
+    if "_" in name and measure_of(name.rpartition("_")[2]) not in (None, *map(measure_of, spare)):
+        return stated
+    weights = [
+        (term.columns[0][0], abs(prod((each.number for each in term.factors), start=Fraction(1))))
+        for term in terms
+        if [power for _, power in term.columns] == [1] and not term.inner
+    ]
+    own = [weight for of, weight in weights if of == name]
+    of_a_mean = sum((weight for _, weight in weights), Fraction(0))
+    is_unscaled = own and any(abs(weight - 1) <= _MOST_CALIBRATION for weight in (*own, of_a_mean))
+    return replace(stated, shared=spare, may_be_others=True) if is_unscaled else stated
+
+
 def _against_own_units(terms: Sum, kind: str, used: Mapping[str, Stated]) -> set[str]:
     measures = {name: measure for name, stated in used.items() if (measure := measure_of(stated.unit))}
     wrong: set[str] = set()
@@ -86,7 +107,7 @@ def _against_own_units(terms: Sum, kind: str, used: Mapping[str, Stated]) -> set
         sizes = {name: size for name, (of, size) in measures.items() if of == own}
         # A column of the user's own may stay in its unit.
         judged = tuple(term for term in terms if own == kind or (not kind and term.power_of(own) > 0))
-        wrong |= misscaled(judged, own, sizes)
+        wrong |= misscaled(judged, own, sizes, are_own=True)
         for term in (term for term in terms if term not in judged):
             of_kind = [(name, power) for name, power in term.columns if name in sizes]
             if [power for _, power in of_kind] == [1] and is_taken_amiss(term, own, sizes[of_kind[0][0]]):

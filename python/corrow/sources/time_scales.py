@@ -57,9 +57,15 @@ class Clock(NamedTuple):
 
     def hint(self) -> str:
         name, lead, _ = self.scale
-        counts = f"{name} counts leap seconds" if self.is_named and self.date is not None else f"If it is {name}, it counts leap seconds"
+        counts = (
+            f"{name} counts leap seconds"
+            if self.is_named and self.date is not None
+            else f"If it is {name}, it counts leap seconds"
+        )
         adds = f"add {origins.quantity(self.date)} and " if self.date else ""
-        return f"{counts}, so the step must {adds}subtract its lead over UTC: {lead} s since 2017, less before"
+        return (
+            f"{counts}, so the step must {adds}subtract its lead over UTC: {lead} s since 2017, less before"
+        )
 
     @property
     def _lead(self) -> Fraction:

@@ -1,7 +1,8 @@
 """Units as files spell them, and what a file states of a column."""
 
 import re
-from collections.abc import Mapping
+from collections import Counter
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from fractions import Fraction
 from functools import lru_cache
@@ -38,6 +39,7 @@ class Stated:
     unit: str = ""
     shared: tuple[str, ...] = ()  # If it has none: those of its table, which doesn't say whose they are.
     may_be_others: bool = False  # Those may all be meant for other columns.
+    spare: tuple[str, ...] = ()  # Its table's, but those of other columns. They hold where it isn't scaled.
     mentioned: Mapping[str, tuple[str, ...]] = field(default_factory=dict)  # In comments, by kind.
     origin: str = ""  # What it counts from.
     origin_is_inherited: bool = False  # From a group or a table, so it may only note when a run began.
@@ -58,7 +60,14 @@ class Stated:
 
     def units_of(self, kind: str) -> tuple[str, ...]:
         """Those that it may be in if it is of that kind, by its firmest statement."""
-        return (self.unit,) if self.unit else self.shared_of(kind) or self.mentioned.get(kind, ())
+        if self.unit:
+            return (self.unit,)
+        return self.shared_of(kind) or self.mentioned.get(kind, ()) or self.spare_of(kind)
+
+    def spare_of(self, kind: str) -> tuple[str, ...]:
+        """If they agree. None of time, since the cluster tells a bare time's unit by its size."""
+        units = tuple(unit for unit in self.spare if kind != "time" and _kind_in(unit) == kind)
+        return units if len({*map(measure_of, units)}) == 1 else ()
 
 
 @lru_cache(maxsize=4096)
@@ -90,6 +99,23 @@ def measure_of(stated: str) -> tuple[str, Fraction] | None:
     """The kind and size of a unit such as `keV` or `25 ns`."""
     number, unit = _parted(stated)
     return (kind_of(unit), Fraction(number) * _UNITS[unit][1]) if unit and Fraction(number) else None
+
+
+def _kind_in(stated: str) -> str | None:
+    return measure[0] if (measure := measure_of(stated)) else None
+
+
+def go_by_place(units: Sequence[str], names: Sequence[str]) -> bool:
+    """Unless that gives a standard column another's kind of unit, and in some other order all have theirs."""
+    if len(units) != len(names):
+        return False
+    kinds = [*map(_kind_in, units)]
+    standard = {"run": "", "event": "", **KINDS}
+    if all(standard.get(name, kind) == kind for name, kind in zip(names, kinds, strict=True) if kind):
+        return True
+    given, needed = Counter(filter(None, kinds)), Counter(KINDS[name] for name in names if name in KINDS)
+    is_one_of_each = len(given) == given.total() and needed.keys() <= given.keys()
+    return not (needed <= given or is_one_of_each)
 
 
 def unit_of_expression(name: str) -> tuple[str, Fraction, int]:
