@@ -10,6 +10,7 @@ from corrow.wire import Json
 
 # Keys whose text is no expression. Inside a table, only `by` is one.
 _PLAIN_KEYS = ("good_runs", "runs", "times", "per", "columns", "tables", "friends", "events", "position")
+_MARK = "0value0"
 _PLACEHOLDER = re.compile(r"\{(\w+)\}")
 _NUMBER = re.compile(r"[-+]?(?:[0-9][\w.]*|\.[0-9]\w*)(?:(?<=[eE])[-+][0-9]+)?(?:\s+[^\W\d]+)?")
 _FRACTION = re.compile(r"-?[0-9]+\.[0-9]+")
@@ -24,6 +25,14 @@ def filled(search: Json, point: Json) -> Json:
     """`search` itself, unless some text in it has a name of `point` in braces."""
     made: Json = _filled(search, point, ())
     return made
+
+
+def is_in_a_name(name: str, search: Json) -> bool:
+    """Whether its values name a file, a tag or a column, or are otherwise part of a word."""
+    marked = filled({key: value for key, value in search.items() if key != "sweep"}, {name: _MARK})
+    named = repr([marked.get(key) for key in ("good_runs", "friends", "events")])
+    is_in_a_path = re.search(rf"{_MARK}[^']*\.[^\W\d]", repr(marked.get("tables")))
+    return _MARK in named or bool(is_in_a_path or re.search(rf"(?<!\\)[\w.]{_MARK}", repr(marked)))
 
 
 def _filled(value: Any, point: Json, keys: tuple[Any, ...]) -> Any:

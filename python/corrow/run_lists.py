@@ -48,7 +48,9 @@ _COUNTED = re.compile(
     r"|(?:[nu\N{MICRO SIGN}mkgt]?(?:v|hz|b|bar|g|w|bq|pa|pe|evt?)|[numk]a|[kl]|p\.e|adc|pot|(?:in )?total)\b"
 )
 _VERDICT = re.compile(
-    rf"(?i)\W*(?:{_BAD}|not good|do not use|don't use)(?: run|(?<=bad) \w+)?(?!-\w)\s*(?:$|[-:,;.!(])"
+    rf"(?i)\W*(?:{_BAD}|not good|do not use|don't use)"
+    r"(?:(?: run|(?<=bad) \w+)?(?!-\w)\s*(?:$|[-:,;.!(])|(?: run)? (?:for|from|in|by|due|because|this|it)\b"
+    r"|(?-i:(?<=BAD)) )"
 )
 _ADVICE = "keep just the good runs' numbers, one a line"
 
@@ -173,8 +175,21 @@ def _below_headings(lines: list[str], path: PathLike) -> list[str]:
     lines = [line for line in lines if _cells(line)]
     first = next((at for at, line in enumerate(lines) if not _TITLE.match(_DATE.sub("", line))), len(lines))
     are_titles = all(re.search(r"\b[^\W\d]+\b", line) and not _may_name_a_run(line) for line in lines[:first])
-    heads_columns = 0 < first < len(lines) and len(_cells(lines[first - 1])) == len(_cells(lines[first])) > 1
+    heads_columns = 0 < first < len(lines) and _heads_columns(lines[first - 1], lines[first:])
     return lines[first:] if are_titles and not heads_columns else lines
+
+
+def _heads_columns(title: str, rows: list[str]) -> bool:
+    """It has a word for each number of the first row, or a cell for each column, of which some are empty."""
+    if len(_cells(title)) == len(_cells(rows[0])) > 1:
+        return True
+    for separator in ",;\t|":
+        own, *below = (
+            _COMMENT.sub("", line).rstrip(f'{separator} "').count(separator) for line in (title, *rows)
+        )
+        if own == max(below) and sum(bool(_cells(cell)) for cell in title.split(separator)) > 1:
+            return True
+    return False
 
 
 def _without_remarks(

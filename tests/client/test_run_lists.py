@@ -26,6 +26,9 @@ def runs_in(folder, text):
         "Run #,Comment\n4100,#3 is off\n#4101,bad\n4102,bad PMT masked",
         'comment,run\nok,4100\n# from here on with Bob\n"#3 is off",4102',
         "Run #4100\n4102",
+        "Good runs, reactor on\n4100,\n4102,",
+        "\tGood runs\n\t4100\n\t4102",
+        ",Good runs\n,4100\n,4102",
         "# bad runs removed\n4100\n4102",
         "# Bad runs (removed)\n4100\n4102",
         "4100\n# bad runs in May were taken off\n4102",
@@ -87,6 +90,12 @@ def test_titles_remarks_and_whole_floats_change_no_run(tmp_path, text):
         ("# Bad runs (removed from the analysis)\n4101", "the runs to keep"),
         ("run remark\n4100 - 5000 events", "range as 4100-5000"),
         ("run comment\n4099 ok\n4100   -4500 V on the cathode", "range as 4100-4500"),
+        ("From;To\n1;\n3;6", "other columns"),
+        ("Good runs,Bad runs\n1,2\n3,\n4,", "other columns"),
+        ("good\tbad\n1\t\n\t2\n3", "other columns"),
+        ("run,remark\n1,ok\n2,do not use for physics", "marks its run as bad"),
+        ("run,remark\n1,ok\n2,rejected by the shifter", "marks its run as bad"),
+        ("run,remark\n1,ok\n2,BAD HV trip", "marks its run as bad"),
         ("4.000", "'4.000'"),
         ("4100.5", "'4100.5'"),
         ('run,remark\n4100,"8 inch\n4101,ok\n4102,5"', "stray quote"),
@@ -140,3 +149,9 @@ def test_a_remark_that_no_number_counts_leaves_a_range(tmp_path, remark):
 def test_a_number_that_may_count_its_remark_ends_no_range(tmp_path, remark):
     with pytest.raises(corrow.InputError, match="may end a range"):
         runs_in(tmp_path, f"run remark\n4100 - 5000 {remark}\n")
+
+
+@pytest.mark.xfail(strict=True, reason="`bad PMT masked` has the same form")
+def test_a_longer_remark_may_mark_its_run_as_bad(tmp_path):
+    with pytest.raises(corrow.InputError, match="marks its run as bad"):
+        runs_in(tmp_path, "run,remark\n1,ok\n2,bad HV trip\n")

@@ -137,13 +137,14 @@ def sweep(options: Options) -> None:
     else:
         _import_arrow(options)
     from corrow.display import summary_cells, text_table
+    from corrow.placeholders import is_in_a_name
 
     arguments, own_snapshot = _read_search(options, summary, given)
     if options.vary:
         own = arguments.get("sweep") or {}
         if not isinstance(own, dict):
             raise InputError(f"{options.file} lists its searches under [[sweep]], which --vary would replace")
-        varied = {name: _values(text) for name, text in options.vary}
+        varied = {name: _values(text, is_in_a_name(name, arguments)) for name, text in options.vary}
         if len(varied) < len(options.vary):
             raise InputError("--vary has one name twice: give all its values at once, as A,B,C")
         arguments["sweep"] = own | varied
@@ -218,7 +219,7 @@ def why(options: Options) -> None:
     numbers = [re.fullmatch(r"([0-9]+):([0-9]+)", each) for each in options.events]
     if all(numbers):
         events = [[int(each[1]), int(each[2])] for each in numbers if each]
-    elif len(numbers) == 1 and Path(options.events[0].partition(":")[0]).is_file():
+    elif len(numbers) == 1 and _file_of(options.events[0]).is_file():
         events = options.events[0]
     else:
         raise InputError("name each event as RUN:EVENT, such as 4100:17, or give one file that lists them")
@@ -427,7 +428,7 @@ def _add_answers(parser: argparse.ArgumentParser) -> "argparse._MutuallyExclusiv
     parser.add_argument(
         "--efficiency",
         action="extend",
-        type=lambda names: [name.strip() for name in names.split(",")],
+        type=comma_list,
         metavar="NAMES",
         help="for --live-time and --rates: clauses that read these, as A,B, cost no live time",
     )
@@ -547,12 +548,14 @@ def _number(word: str) -> Any:
     )
 
 
-def _values(text: str) -> Any:
+def _values(text: str, are_names: bool) -> Any:
     if text.count(":") == 2 and "," not in text:
         return dict(
             zip(("from", "step", "count"), (_number(word.strip()) for word in text.split(":")), strict=True)
         )
-    return [_number(word) for word in comma_list(text)]
+    words = comma_list(text)
+    numbers = [*map(_number, words)]
+    return words if are_names and [*map(str, numbers)] != words else numbers  # Version 1.10 is not 1.1.
 
 
 def _axis(of: str, bins: str, *limits: str) -> dict[str, Any]:
@@ -597,9 +600,12 @@ def _can_be_made_again(options: Options) -> bool:
         return False
 
 
+def _file_of(source: str) -> Path:
+    return Path(source if Path(source).exists() else source.rpartition(":")[0])  # As in FILE:TREE.
+
+
 def _is_same_file(source: str, output: str) -> bool:
-    file = source if Path(source).exists() else source.rpartition(":")[0]  # As in FILE:TREE.
-    return Path(file).resolve() == Path(output).resolve()
+    return _file_of(source).resolve() == Path(output).resolve()
 
 
 def _refuse_to_overwrite(source: str, output: str) -> None:

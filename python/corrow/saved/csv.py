@@ -51,7 +51,9 @@ def read_table(path: Path) -> pa.Table:
     types = {name: pa.type_for_alias("string" if kind == "address" else kind) for name, kind in named.items()}
     options = pyarrow.csv.ConvertOptions(column_types=types, null_values=[""], strings_can_be_null=True)
     # With one column, an empty line is a null.
-    parsing = pyarrow.csv.ParseOptions(ignore_empty_lines=len(named) > 1)
+    parsing = pyarrow.csv.ParseOptions(
+        ignore_empty_lines=len(named) > 1, newlines_in_values="string" in named.values()
+    )
     table = pyarrow.csv.read_csv(path, parse_options=parsing, convert_options=options)
     columns = [
         _addresses(table[name]) if named.get(name) == "address" else table[name]
