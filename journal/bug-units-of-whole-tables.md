@@ -28,7 +28,7 @@ Testers of the clients found the first three, and reading the code the others.
 | Seen | Cause | Fix |
 |---|---|---|
 | Under `length_unit = "cm"`, `z = depth` loaded as mm beside an `x`, in HDF5 and Arrow | Any standard column of that kind was taken to account for the unit | It also holds for a column that the step scales by under a tenth, or averages. A name like `depth_mm` keeps out |
-| `"MeV, ns, mm, rad"` on four columns was refused | A list as long as the table went by place | It goes by kind if by place a standard column gets another kind, and in some order all fit |
+| `"MeV, ns, mm, rad"` on four columns was refused | A list as long as the table went by place | It goes by kind if by place two standard columns lack their kind, and in some order all fit |
 | With `--skip`, or pandas' index, keV in a list loaded as MeV | The list was held against the chosen columns | It is held against the file's own |
 | So they did from a list of another length | It was ignored | It holds as in the first row, unless it has two units of that kind |
 | `x = pos_0` was refused as a time | A table's units of three kinds passed for those of a vector's elements | They don't |

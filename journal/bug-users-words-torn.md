@@ -1,6 +1,6 @@
 # Users' words were rewritten or torn apart
 
-**Found by** a tester of the clients. 0.7.0 has all of these.
+**Found by** a tester of the clients. 0.7.0 has those of the first six rows too; the last two were not tried there.
 
 | Seen | Cause | Fix |
 |---|---|---|
@@ -10,6 +10,8 @@
 | A comparison in CSV of over 1 MB could not be read, if a clause had two lines | Arrow cut its blocks at any line's end | It is told that text may have some |
 | `From;To` above `1;` and `3;6` lost runs 4 and 5. A column of bad runs beside the good ones was kept | A header was one only if the first row was full | It is one if the widest row has as many columns, and such a table is refused |
 | The remarks `do not use for physics` and `BAD HV trip` kept their runs | A verdict had to end the remark | A preposition may follow it, and anything may follow `BAD` |
+| So did `4101 # bad`, `HV trip - bad` and `# Calibration runs (do not use)` | Only the start of a remark or heading was read | A plain verdict counts there too |
+| `corrow watch RESULT` printed no new pair that needs a friend | It kept the friends' saved snapshots | It follows their latest, as it does the events' |
 
 Keeping every such word of `--vary` as text would have made the labels of `0.5,0.70` text too.
 
@@ -17,4 +19,4 @@ Keeping every such word of `--vary` as text would have made the labels of `0.5,0
 
 **Cost.** A saved CSV file with text is read somewhat more slowly. Not timed.
 
-**Tests.** `tests/client/test_users_words.py` and `test_run_lists.py`.
+**Tests.** `tests/client/test_users_words.py` and `test_run_lists.py`; `tests/friends/test_watching_a_result.py`.

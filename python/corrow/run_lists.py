@@ -52,6 +52,11 @@ _VERDICT = re.compile(
     r"(?:(?: run|(?<=bad) \w+)?(?!-\w)\s*(?:$|[-:,;.!(])|(?: run)? (?:for|from|in|by|due|because|this|it)\b"
     r"|(?-i:(?<=BAD)) )"
 )
+_NOT_GOOD = "(?:bad(?: run)?|not good|do not use|don't use)"
+# As in `HV trip - bad`, `4101 # bad` and `# Calibration runs (do not use)`.
+_LAST_VERDICT = re.compile(rf"(?i).*(?: -|[,;(]) *{_NOT_GOOD}\W*")
+_MARKED_RUN = re.compile(rf"(?i)\s*[0-9-]+[\s,;]*#\s*(?:{_NOT_GOOD}|{_BAD})\W*")
+_MARKED_HEADING = re.compile(rf"(?i)\W*(?:[^\W\d]+ ){{0,2}}runs\W+{_NOT_GOOD}\W*")
 _ADVICE = "keep just the good runs' numbers, one a line"
 
 
@@ -122,6 +127,8 @@ def _refuse_bad_runs(lines: list[str], path: PathLike) -> None:
             )
     heading = ""
     for line in lines[len(titles) :]:
+        if _MARKED_RUN.fullmatch(line):
+            raise _marked_as_bad(line, path)
         if _heads_bad_runs(line) or re.fullmatch(rf"(?i)\W*(?:{_BAD}|not good|do not use)\W*", line):
             heading = line
         elif _OF_GOOD_RUNS.search(line) and not _RUN_FIRST.match(line):
@@ -133,9 +140,13 @@ def _refuse_bad_runs(lines: list[str], path: PathLike) -> None:
             )
 
 
+def _marked_as_bad(line: str, path: PathLike) -> InputError:
+    return InputError(f"{path}: the row {line!r} marks its run as bad: delete it, or change the remark")
+
+
 def _heads_bad_runs(line: str) -> bool:
     found = _OF_BAD_RUNS.match(line)
-    return bool(found and not _LEFT_OUT.search(line[found.end() :]))
+    return bool((found and not _LEFT_OUT.search(line[found.end() :])) or _MARKED_HEADING.fullmatch(line))
 
 
 def _headings(line: str) -> tuple[str, int, list[int]] | None:
@@ -227,10 +238,9 @@ def _without_remarks(
         )
         if others.strip() or not "".join(row[own : own + 1]).strip():
             raise InputError(f"{path}: the row {line!r} lacks its run, or has a cell without a heading")
-        if _VERDICT.match(" ".join(cell for index, cell in enumerate(row) if index != own)):
-            raise InputError(
-                f"{path}: the row {line!r} marks its run as bad: delete it, or change the remark"
-            )
+        remark = " ".join(cell for index, cell in enumerate(row) if index != own)
+        if _VERDICT.match(remark) or _LAST_VERDICT.fullmatch(remark):
+            raise _marked_as_bad(line, path)
         if "".join(row[max(own, *remarks) + 1 :]).strip() and _may_name_a_run(" ".join(row[own + 1 :])):
             raise InputError(
                 f"{path}: the row {line!r} has a number that may be a run or part of a remark: "

@@ -45,7 +45,8 @@ def test_the_advised_step_takes_out_the_leap_seconds(db, tmp_path, units, count)
 
 
 @pytest.mark.parametrize(
-    ("origin", "count"), [("GPS epoch", GPS * SECOND), ("J2000", 820_497_669_184_000_000)]
+    ("origin", "count"),
+    [("GPS epoch", GPS * SECOND), ("J2000", 820_497_669_184_000_000), ("1970 TAI", (UNIX + 37) * SECOND)],
 )
 def test_so_it_does_without_a_step(db, tmp_path, origin, count):
     path = write(tmp_path / "a.h5", [count], "time", units=f"ns since {origin}")
@@ -88,6 +89,7 @@ def test_leap_seconds_that_need_a_guess_are_only_named(db, tmp_path, units, coun
         ("s since 1980-01-06", GPS - 18, "t * 1 s + 315964800 s"),
         ("GPS seconds", GPS, "t * 1 s + 315964782 s"),
         ("GPS seconds", 2 * UNIX, f"t * 1 s - {UNIX} s"),
+        ("GPS time", SECOND, f"{UNIX - 16} s + t * 16 ns"),
         ("GPS ns", SECOND, f"{UNIX - 1} s + t * 1 ns"),
     ],
 )

@@ -236,7 +236,10 @@ def why(options: Options) -> None:
 
 def watch(options: Options) -> None:
     """Print each pair of the live run once it is final, as a line of JSON."""
-    arguments, _ = _read_search(options)
+    arguments, own_snapshot = _read_search(options)
+    if own_snapshot is not None and arguments.get("friends") and not options.friends:
+        # Like its own snapshot, those of a result's friends have no new events.
+        arguments["friends"] = [name.partition("@")[0] for name in arguments["friends"]]
     results = connect(options).watch(options.since, **arguments)
     printed_until = results.since
     try:

@@ -9,6 +9,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from corrow.errors import InputError
+from corrow.sources import origins
 from corrow.sources.arrow_units import stated_of_all, units_in
 from corrow.sources.faults import refusal
 from corrow.sources.mending import advice
@@ -141,7 +142,7 @@ def _input(source: Source, index: int, options: ReadOptions) -> Input:
             stated = replace(stated, mentioned=mentioned) if mentioned else stated
         for name, own in _parts(whole, field.type, stated, needed):
             own = own if own.is_typed else own.in_unit(typed.get(name, ""))
-            own = _with_implied_origin(own, name, source) if name in timed else own
+            own = _with_implied_origin(own, name, source, options) if name in timed else own
             options.stated[name] = own
             if name in needed and own != Stated():
                 columns[name] = replace(own, part_of=whole)
@@ -149,10 +150,12 @@ def _input(source: Source, index: int, options: ReadOptions) -> Input:
     return Input(source.name, index if is_free else None, columns)
 
 
-def _with_implied_origin(stated: Stated, name: str, source: Source) -> Stated:
-    """A unit like `GPS seconds` implies that epoch, unless the values can't count from it."""
+def _with_implied_origin(stated: Stated, name: str, source: Source, options: ReadOptions) -> Stated:
+    """A unit like `GPS seconds` implies that epoch, unless the steps add a date, or the values don't fit."""
     if (units := sizes_in_gps_time(stated)) and (stated.origin_is_inherited or not stated.origin):
-        sizes = _first_sizes(source, {name})
+        sums = follow((), options.assignments(), None).get("time", ())
+        is_dated = any(origins.is_origin(sum(origins.offsets(terms))) for terms in sums)
+        sizes = {} if is_dated else _first_sizes(source, {name})
         if sizes and is_gps_count(float(np.median(sizes[name])), units):
             return replace(stated, origin="the GPS epoch", origin_is_inherited=False)
     return stated

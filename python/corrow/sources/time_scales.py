@@ -48,7 +48,9 @@ class Clock(NamedTuple):
         may_be_subtracted = any(term.scale >= SECOND or term.scale < 0 for term in terms if term != own)
         if may_be_subtracted or self.date - self._lead + counts[own] < _LAST_LEAP:
             return ""
-        return f"{origins.quantity(self.date)} - {self.scale.lead} s"
+        return (
+            f"{origins.quantity(self.date)} - {self.scale.lead} s" if self.date else f"-{self.scale.lead} s"
+        )
 
     def is_converted(self, terms: Sum) -> bool:
         """The sum adds its origin, less a lead that it has had."""
@@ -79,8 +81,10 @@ def clock_of(stated: Stated) -> Clock | None:
         scale, rest = _BY_WORD[found[1].lower()], _WORD.sub("", stated.origin).strip(" ,:()[]")
         if not rest and len(scale.epochs) == 1:
             return Clock(scale, scale.epochs[0] * SECOND, True)
+        if rest and not re.search(r"\d", rest):  # As `the last GPS pulse`.
+            return None
         date = origins.date_of(rest) if re.match(r"\d{4}([-/]|$)", rest) else None
-        if date is not None and not re.search("Z|UTC|GMT", rest):
+        if date is not None and not re.search(r"Z|UTC|GMT|:.*[-+]", rest):
             return Clock(scale, date, True)
     elif found := _WORD.search(" ".join([stated.unit, *stated.shared, stated.time_scale])):
         scale = _BY_WORD[found[1].lower()]
@@ -96,7 +100,7 @@ def clock_of(stated: Stated) -> Clock | None:
 def sizes_in_gps_time(stated: Stated) -> Sequence[Fraction | int]:
     """What its unit may be in ns, if that is like `GPS seconds`, `ns (gps)` or `GPS time`."""
     said = f"{stated.unit} {stated.time_scale}"
-    if not any(_BY_WORD[word.lower()] is _GPS for word in _WORD.findall(said)):
+    if not stated.unit or not any(_BY_WORD[word.lower()] is _GPS for word in _WORD.findall(said)):
         return ()
     if not (unit := re.sub(r"[(),_\[\]]|\b(since|in)\b", " ", _WORD.sub("", said)).strip()):
         return _SIZES

@@ -106,12 +106,13 @@ def _kind_in(stated: str) -> str | None:
 
 
 def go_by_place(units: Sequence[str], names: Sequence[str]) -> bool:
-    """Unless that gives a standard column another's kind of unit, and in some other order all have theirs."""
+    """Unless that gives standard columns other kinds of unit, and in some other order all have theirs."""
     if len(units) != len(names):
         return False
     kinds = [*map(_kind_in, units)]
-    standard = {"run": "", "event": "", **KINDS}
-    if all(standard.get(name, kind) == kind for name, kind in zip(names, kinds, strict=True) if kind):
+    standard = {"run": None, "event": None, **KINDS}
+    misfits = [kind for name, kind in zip(names, kinds, strict=True) if standard.get(name, kind) != kind]
+    if len(misfits) < 2 or not any(misfits):  # One alone may be a `z` that is still a drift time.
         return True
     given, needed = Counter(filter(None, kinds)), Counter(KINDS[name] for name in names if name in KINDS)
     is_one_of_each = len(given) == given.total() and needed.keys() <= given.keys()
