@@ -58,3 +58,19 @@ def test_a_null_integer_may_choose_the_large_one(db, mine):
 def test_a_result_that_is_still_too_large_is_refused(db, mine, way):
     with pytest.raises(corrow.InputError, match="a float would round"):
         made(db, mine, way, inputs(None), [f"{FILLED} - 5000"])
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "is_late",
+        pytest.param(
+            f"{FILLED} - offset > 9",
+            marks=pytest.mark.xfail(strict=True, reason="a time's own step compares as a cut does"),
+        ),
+    ],
+)
+def test_a_condition_in_a_time_sees_every_digit(db, condition):
+    steps = [f"is_late = {FILLED} - offset > 9", f"time = time - where({condition}, 7 ns, 0 ns)"]
+    found = db.load(IDS | TIMES | inputs(math.nan), set=steps).search()
+    assert found.table["prompt_time"].to_pylist() == [BIG - 7, BIG + 1]
