@@ -8,7 +8,6 @@ from typing import Any
 
 from corrow.atomic import PathLike
 from corrow.errors import InputError
-from corrow.sources.units import measure_of
 from corrow.spans import Span
 
 _COMMENT = re.compile(r"#(?!N/A|[A-Z/0]+[!?]).*")  # But not a spreadsheet's #N/A or #REF! in place of a run.
@@ -40,12 +39,13 @@ _LEFT_OUT = re.compile(
     r"|\b(?:were|been) (?:taken off|deleted)\b"
 )
 _ARE_GONE = re.compile(r"(?i)\s*#.*\((?:all |already )?(?:removed|deleted|omitted)\)\.?\s*")
-_SPACED_RANGE = re.compile(r"\s*([0-9]+)(?=.?[ \t])[ \t]*[-\N{EN DASH}][ \t]*([0-9]+) +(([^\W\d]+).*)")
-# What a number before it may count or measure: a plural, as in `good events`, or a unit that searches lack.
+_SPACED_RANGE = re.compile(r"\s*([0-9]+)(?=.?[ \t])[ \t]*[-\N{EN DASH}][ \t]*([0-9]+) +(.*)")
+# What a number before it may count or measure: a plural, as in `good events`, or a unit.
 _COUNTED = re.compile(
     r"(?i)(?:(?!(?:all|both|no|the|after|before|during|with|without|for|from|in|on|at|of)\b)[\w-]+ ){0,3}"
     r"(?!runs\b|physics\b)\w{2,}(?<![su])s\b"
-    r"|(?:[nu\N{MICRO SIGN}mkgt]?(?:v|hz|b|bar|g|w|bq|pa|pe|evt?)|[numk]a|[kl]|p\.e|adc|pot|(?:in )?total)\b"
+    r"|(?:[nu\N{MICRO SIGN}mckgt]?(?:s|sec|m|v|hz|b|bar|g|w|bq|pa|pe|evt?)"
+    r"|[numk]a|[dhkl]|min|p\.e|adc|pot|(?:in )?total)\b"
 )
 _VERDICT = re.compile(
     rf"(?i)\W*(?:{_BAD}|not good|do not use|don't use)"
@@ -252,7 +252,7 @@ def _without_remarks(
 def _refuse_count(line: str, path: PathLike) -> None:
     """`4100 - 5000 events` has the form of `4100 - 4102 all fine`."""
     found = _SPACED_RANGE.match(line)
-    if found and int(found[1]) < int(found[2]) and (_COUNTED.match(found[3]) or measure_of(found[4])):
+    if found and int(found[1]) < int(found[2]) and _COUNTED.match(found[3]):
         raise InputError(
             f"{path}: in the row {line!r}, {found[2]} may end a range or start a remark: "
             f"write a range as {found[1]}-{found[2]}, or a remark in quotes and without the dash"
