@@ -13,7 +13,7 @@ from corrow import friends, removal, saved, times
 from corrow.atomic import PathLike
 from corrow.config import Config, new_token
 from corrow.connection import Connection
-from corrow.errors import InputError
+from corrow.errors import ConflictError, InputError
 from corrow.snapshot import Result, Snapshot
 from corrow.watch import Watch
 from corrow.wire import Json
@@ -171,15 +171,22 @@ class Database(Connection):
         from corrow.loading import trim_run
 
         end = times.instant(until, "until")
-        for each in self.runs():
-            if each["run"] == run and each["live"] and each["rows"] and each["start"] < end < each["end"]:
-                # The cluster would refuse it too, but only once the run is closed for good.
-                if not self.snapshot().count(runs=[run], times=[[each["start"], end]]):
-                    raise InputError(
-                        f"run {run} has recorded no event before {end}, so nothing would be left of it"
-                    )
-                self.open_run(run).close()
-        return Snapshot.after(self, trim_run(self, run, end))
+        live = next((each for each in self.runs() if each["run"] == run and each["live"]), None)
+        if not (live and live["rows"] and live["start"] < end < live["end"]):
+            return Snapshot.after(self, trim_run(self, run, end))
+        # The cluster would refuse these too, but only once the run is closed for good.
+        if not self.snapshot().count(runs=[run], times=[[live["start"], end]]):
+            raise InputError(f"run {run} has recorded no event before {end}, so nothing would be left of it")
+        if (usage := self.usage())["quota"] and usage["owned_bytes"] >= usage["quota"]:
+            raise ConflictError(
+                f"your quota of {usage['quota']} bytes is used up, and a trim stores a new index;"
+                " `corrow delete` and `corrow expire` make room"
+            )
+        self.open_run(run).close()
+        try:
+            return Snapshot.after(self, trim_run(self, run, end))
+        except ConflictError as error:
+            raise ConflictError(f"run {run} is now closed, but not trimmed: {error}") from None
 
     def delete(
         self, runs: int | Iterable[int] | None = None, *, all: bool = False, yes: bool = False

@@ -8,6 +8,7 @@ from collections import deque
 from concurrent.futures import Future, wait
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from itertools import count
 from typing import Any, Self
 
@@ -15,7 +16,7 @@ import pyarrow as pa
 
 from corrow import times, workers
 from corrow.connection import Connection
-from corrow.errors import Error
+from corrow.errors import ConflictError, Error, InputError
 from corrow.loading import accepting
 from corrow.snapshot import Snapshot
 from corrow.sources import ReadOptions, Steps, WidenedError, common_schema, fit, open_events
@@ -172,11 +173,13 @@ class LiveRun:
     def _send(self, batch: _Batch, after: int | None, share: Share, lane: int) -> Snapshot:
         if "since" in batch.request and (batch.request["since"], after) == (self._last_until, self.watermark):
             after = self._last_until  # Where saved time is sent again, this shows that `since` means no gap.
-        command = encode(batch.request if after is None else batch.request | {"after": after})
+        request = batch.request if after is None else batch.request | {"after": after}
+        tries = count()
         furthest, moved = 0, 0.0  # The most pieces that a try has sent, and when.
 
-        def send(call: Call) -> Json:
+        def send(command: bytes, call: Call) -> Json:
             nonlocal furthest, moved
+            next(tries)
             if after is not None and after >= self._failed_until:
                 raise Error(f"an earlier batch of run {self.run} failed: {self._failure}")
             fitted = (fit(piece, batch.schema, batch.request.get("set", ())) for piece in batch.pieces)
@@ -190,9 +193,20 @@ class LiveRun:
         # The cluster acknowledges rows that it already has, so a silent node can be raced by a second.
         gateways = self._db.gateways
         patience = gateways.patience("append", least=1.0)
-        answer = gateways.once(
-            send, patience, gateways.responsive(lane), lambda: max(self._last_saved, moved), share
-        )
+
+        def ask(request: Json) -> Json:
+            attempt, first = partial(send, encode(request)), gateways.responsive(lane)
+            return gateways.once(attempt, patience, first, lambda: max(self._last_saved, moved), share)
+
+        try:
+            answer = ask(request)
+        except ConflictError as conflict:
+            if next(tries) == 1:
+                raise
+            try:  # Another try may have been saved before this writer was fenced.
+                answer = ask(batch.request | {"confirm": True})
+            except (ConflictError, InputError):
+                raise conflict from None
         until = batch.request["until"]
         with self._lock:
             self._last_until, self._last_saved = until, time.monotonic()

@@ -35,7 +35,7 @@ Keys own_keys(const std::string& operation) {
       {"trim", {"run", "until", "dataset_revision", "progress"}},
       {"revert", {"run", "version", "dataset_revision"}},
       {"open_run", {"run", "writer"}},
-      {"append", {"run", "writer", "until", "since", "after", "set", "time_step", "widened"}},
+      {"append", {"run", "writer", "until", "since", "after", "set", "time_step", "widened", "confirm"}},
       {"close_run", {"run", "writer"}},
       {"search", {"snapshot", "search", "output", "options", "sweep", "skims", "cursor", "until", "density"}},
       {"fetch", {"snapshot", "addresses", "bulk"}},

@@ -7,11 +7,13 @@
 #include "live/live_steps.h"
 #include "live/resend.h"
 #include "snapshots/events.h"
+#include "snapshots/request.h"
 #include "snapshots/snapshots.h"
 #include "snapshots/usage.h"
 #include "snapshots/write_limits.h"
 #include "writing/digest.h"
 #include "writing/notes.h"
+#include "writing/receipts.h"
 #include "writing/task_window.h"
 #include "writing/time_unit.h"
 #include "writing/writing.h"
@@ -59,6 +61,16 @@ size_t live_pack_bytes(const ObjectWriter& writer, RawRecords records) {
       {std::max(raw_bytes(records) * 3 / 8, disks * kWorthASync), disks * kPackBytes, kLargestLivePack});
 }
 
+// False if the run has left that watermark: it may be another try of this batch that has used up the quota.
+bool precheck_quota(Context& context, const Caller& caller, const LiveWriter& who,
+                    std::optional<Nanos> watermark) {
+  const CatalogView view = context.catalog.view();
+  const auto [id, version] = own_live_run(view, *context.tables.latest(view, who.dataset), who);
+  if (watermark_of(*version) != watermark) return false;
+  check_quota(context, view, caller, who.dataset);
+  return true;
+}
+
 // Fills in the rows' addresses.
 std::vector<ObjectId> store_records(Context& context, ThreadPool& pool, const Origin& origin, Table& rows,
                                     RawRecords records) {
@@ -99,6 +111,29 @@ std::vector<SegmentInfo> store_rows(Context& context, ThreadPool& pool, const Ta
   }
   window.drain();
   return segments;
+}
+
+// The answer that an earlier try of the batch earned before its writer was fenced.
+Json confirm(Context& context, const LiveBatch& batch) {
+  const LiveWriter& who = batch.who;
+  std::shared_ptr<const pb::Version> version;
+  std::vector<SegmentInfo> segments;
+  Json answer;
+  {
+    const CatalogView view = context.catalog.view();
+    const std::optional<VersionId> id = saved_before_fence(view, who, batch.until);
+    if (!id) fail(Fault::kConflict, "this writer had not saved the batch when it was fenced");
+    version = version_of(view, *id);
+    segments = segments_of(view, *id);
+    compare_resent_time(batch, batch.until, recorded_of(view, *id, *version), {});
+    const auto closing = first_change(view, who.dataset, 0, [&](const pb::Change::Run& change) {
+      return change.write() == id->write && change.has_span();
+    });
+    const uint64_t revision = closing.value_or(latest_revision(view, who.dataset));
+    answer = written(view, *context.tables.holding(view, who.dataset, revision, {&who.run, 1}));
+  }
+  compare_resent(context.reader, batch, batch.events.rows, *version, segments);
+  return answer;
 }
 
 }  // namespace
@@ -223,7 +258,7 @@ bool Appends::extend(const Caller& caller, const LiveBatch& batch, const Saved& 
                         batch.present.latest());
   }
   // The commit decides. But a recovery may bring back what is stored, so a refusal should come before.
-  check_quota(context_, context_.catalog.view(), caller, batch.who.dataset);
+  if (!precheck_quota(context_, caller, batch.who, saved.watermark())) return false;
   if (!saved.watermark() && rewind_for(context_, batch.who, step)) return false;
   note_changes(context_, batch.who.dataset, saved.opened);
   const auto write = [&] {
@@ -267,6 +302,7 @@ bool Appends::extend(const Caller& caller, const LiveBatch& batch, const Saved& 
 Json Appends::run(const Caller& caller, const Json& request, const Upload& upload) {
   const LiveBatch batch(request, upload, memory_, std::bind_front(&Appends::is_early, this));
   context_.catalog.sync();
+  if (flag_of(request, "confirm")) return confirm(context_, batch);
   std::optional<Stored> ahead;
   if (batch.after) {
     // Whether a quota has room for it depends on the batches before it.

@@ -37,6 +37,10 @@ VersionId begin_run(Transaction& transaction, const RunTable& table, const LiveW
   return id;
 }
 
+std::string receipt_key(std::string_view deed, const LiveWriter& who) {
+  return key::receipt(who.dataset, hash_bytes(std::format("{} {}", deed, who.run), who.writer));
+}
+
 // The old writers are remembered, since those that 0.5.0 let in have no receipt.
 void take_over(Transaction& transaction, VersionId id, pb::Version version, const LiveWriter& who) {
   pb::Version::Live& live = *version.mutable_live();
@@ -44,6 +48,14 @@ void take_over(Transaction& transaction, VersionId id, pb::Version version, cons
   if (live.fenced_size() == kRememberedWriters) {
     live.mutable_fenced()->erase(live.fenced().begin());
     live.set_forgotten(live.forgotten() + 1);
+  }
+  if (live.has_span()) {
+    LiveWriter old = who;
+    old.writer = live.writer();
+    pb::Receipt opening;
+    opening.set_write(id.write);
+    opening.set_fenced_at(live.span().end());
+    transaction.put(receipt_key("open", old), std::move(opening));
   }
   live.add_fenced(live.writer());
   live.set_writer(who.writer);
@@ -65,10 +77,6 @@ void note_fences(Context& context, const LiveWriter& who) {
   }
   note_run(context, who.dataset, id,
            [&](Transaction& transaction) { put_receipt(transaction, receipt, id.write); });
-}
-
-std::string receipt_key(std::string_view deed, const LiveWriter& who) {
-  return key::receipt(who.dataset, hash_bytes(std::format("{} {}", deed, who.run), who.writer));
 }
 
 // Makes `who` the writer, unless another has been let in since the catalog's revision `ordered`. The run's
@@ -116,6 +124,13 @@ std::pair<VersionId, std::shared_ptr<const pb::Version>> own_live_run(const Cata
   auto version = version_of(view, table.live->id);
   if (version->live().writer() != who.writer) fail_fenced(who);
   return {table.live->id, std::move(version)};
+}
+
+std::optional<VersionId> saved_before_fence(const CatalogView& view, const LiveWriter& who, Nanos until) {
+  const auto opening = view.get<pb::Receipt>(receipt_key("open", who));
+  if (!opening || !opening->has_fenced_at() || until > opening->fenced_at()) return std::nullopt;
+  const VersionId id{opening->write(), who.run};
+  return view.find(key::version(id)) != nullptr ? std::optional(id) : std::nullopt;
 }
 
 Json open_run(Context& context, const Json& request) {

@@ -19,6 +19,9 @@ std::pair<VersionId, std::shared_ptr<const pb::Version>> own_live_run(const Cata
                                                                       const RunTable& table,
                                                                       const LiveWriter& who);
 
+// The version that a fenced writer had taken at least as far as `until`, unless that has expired.
+std::optional<VersionId> saved_before_fence(const CatalogView& view, const LiveWriter& who, Nanos until);
+
 // The actions of those names.
 Json open_run(Context& context, const Json& request);
 Json close_run(Context& context, const Json& request);

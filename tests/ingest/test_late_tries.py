@@ -1,7 +1,7 @@
 """A try of a write may be lost, or arrive long after its call. It undoes nothing that was saved meanwhile."""
 
 import json
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from unittest import mock
 
 import corrow
@@ -115,6 +115,32 @@ def test_a_late_open_run_does_not_fence_its_repeat(db):
     run = db.open_run(1)
     deliver()
     assert_holds(run.append(VERSIONS[1], until=time_at(VERSIONS[1], -1) + 1), VERSIONS[1])
+
+
+def take_over(db, rows, until, then):
+    """The successor saves the very batch that is under way, if that is missing."""
+    successor = db.open_run(1)
+    successor.append(rows, until=until, since=time_at(rows, 0))
+    if then:
+        successor.close()
+    if then == "trimmed":
+        db.trim(1, time_at(rows, 1))
+
+
+@pytest.mark.parametrize("then", [None, "closed", "trimmed"])
+@pytest.mark.parametrize("saved", [True, False])
+def test_a_batch_that_is_fenced_on_its_way_is_acknowledged_if_it_was_saved_first(db, saved, then):
+    events, run = VERSIONS[1], db.open_run(1)
+    run.append(events[:10], until=time_at(events, 10))
+    until = time_at(events, -1) + 1
+    with (
+        first_try_fails(lambda: take_over(db, events[10:], until, then), after_its_commit=saved),
+        nullcontext() if saved else pytest.raises(corrow.ConflictError, match=r"fenced|closed"),
+    ):
+        assert_holds(run.append(events[10:], until=until), events)
+    assert (run.watermark == until) == saved
+    with pytest.raises(corrow.ConflictError, match=r"fenced|closed"):
+        run.append(events[10:], until=until)
 
 
 def test_a_writer_opens_its_run_only_once(db):

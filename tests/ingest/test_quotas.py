@@ -149,3 +149,30 @@ def test_rows_that_must_be_sorted_take_no_more_of_the_quota(make_cluster):
     db.load(events)
     with owner(db, db.usage()["index_bytes"] * 3 // 2)() as own:
         assert own.load(shuffled(events).to_reader(10_000)).count() == len(events)
+
+
+def test_a_trim_beyond_the_quota_leaves_the_run_live(db):
+    mine, events = owner(db, 1)(), make_run(1, EVENTS)
+    mine.open_run(1).append(events, until=time_at(events, -1) + 1)
+    with pytest.raises(corrow.ConflictError, match="quota"):
+        mine.trim(1, time_at(events, 10))
+    assert mine.runs()[0]["live"]
+
+
+def test_a_trim_that_is_refused_once_it_has_closed_the_run_says_so(db):
+    events = make_run(1, EVENTS)
+    db.open_run(1).append(events, until=time_at(events, -1) + 1)
+    mine = owner(db, db.usage()["index_bytes"] + db.usage()["raw_bytes"] + 100)()
+    mine.open_run(1).append(events, until=time_at(events, -1) + 1)
+    with pytest.raises(corrow.ConflictError, match=r"run 1 is now closed, but not trimmed: .* quota"):
+        mine.trim(1, time_at(events, -1))
+
+
+def test_all_tries_of_the_batch_that_passes_the_quota_are_acknowledged(db):
+    events = shuffled(make_run(1, 200_000, raw=False)).select(["event"])
+    events = events.append_column("time", make_run(1, len(events), raw=False)["time"])
+    for _ in range(8):
+        run = owner(db, 1)().open_run(1)
+        with ThreadPoolExecutor(12) as pool:
+            tries = [pool.submit(run.append, events, until=time_at(events, -1) + 1) for _ in range(12)]
+        assert [each.exception() for each in tries] == [None] * 12

@@ -1,0 +1,13 @@
+# A refused trim closed the live run
+
+**Found by** a check of the promise that a conflict changes nothing. 0.7.0 has it too. An owner who had passed her quota trimmed her live run. The trim was refused, but the run was closed for good.
+
+**Cause.** The client closes the run and then trims it, and foresaw only the refusal of a trim that leaves no event.
+
+**Fix.** It also asks whether the quota is used up before it closes.
+
+**What is left.** The new index's size is known only once it is written, and another writer may reprocess the run between the two steps. Such a conflict now says that the run was closed, as one after several uploads names the runs that were saved.
+Closing and trimming in one commit would end that. But the trim would then inherit records from a version that still grows and is compacted, which nothing else does. It was not tried.
+Freeing trims from the quota was left, since each stores an index, so they could pass it without bound.
+
+**Cost.** One more call in the trim of a live run. **Tests.** The two of trims in tests/ingest/test_quotas.py, which failed before.
