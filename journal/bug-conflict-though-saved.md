@@ -19,4 +19,4 @@ So of two tries of the batch that passes the quota, one was refused for the othe
 
 **Cost.** One more record in a takeover's commit, an optional stored field, and a key in the protocol. A refused batch that had several tries is sent once more.
 
-**Tests.** `test_a_batch_that_is_fenced_on_its_way_is_acknowledged_if_it_was_saved_first` in tests/ingest/test_late_tries.py, and `test_all_tries_of_the_batch_that_passes_the_quota_are_acknowledged` in test_quotas.py. Both failed before.
+**Tests.** `test_a_batch_that_is_fenced_on_its_way_is_acknowledged_if_it_was_saved_first` in tests/ingest/test_late_tries.py, and `test_all_tries_of_the_batch_that_passes_the_quota_are_acknowledged` in test_quotas.py. Both failed before. The first also failed if the takeover was slow, since the client then raced it with a second try. That try now waits.

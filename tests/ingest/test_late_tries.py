@@ -1,6 +1,7 @@
 """A try of a write may be lost, or arrive long after its call. It undoes nothing that was saved meanwhile."""
 
 import json
+import threading
 from contextlib import contextmanager, nullcontext
 from unittest import mock
 
@@ -37,24 +38,29 @@ def held_up(db, name):
 @contextmanager
 def first_try_fails(meanwhile, *, after_its_commit):
     """Of the first write in the block. Someone else writes before the second try."""
-    tries = []
+    tries, failed = [], threading.Event()
 
-    def fail(send):
-        tries.append(None)
-        if after_its_commit:
-            send()
-        meanwhile()
+    def fail(request, send):
+        tries.append(request)
+        try:
+            if after_its_commit:
+                send()
+            meanwhile()
+        finally:
+            failed.set()
         raise TransportError("the connection broke")
 
     def action(call, name, request):
         if name == "revert" and not tries:
-            fail(lambda: ACTION(call, name, request))
+            fail(request, lambda: ACTION(call, name, request))
         return ACTION(call, name, request)
 
-    def upload(call, *arguments):
+    def upload(call, request, *arguments):
         if not tries:
-            fail(lambda: list(UPLOAD(call, *arguments)))
-        yield from UPLOAD(call, *arguments)
+            fail(request, lambda: list(UPLOAD(call, request, *arguments)))
+        if request == tries[0]:  # A slow append is raced by a second try.
+            failed.wait()
+        yield from UPLOAD(call, request, *arguments)
 
     with mock.patch.object(Call, "action", action), mock.patch.object(Call, "upload", upload):
         yield
