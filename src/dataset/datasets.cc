@@ -3,6 +3,7 @@
 #include "catalog/restore.h"
 #include "friends/additions.h"
 #include "friends/joins.h"
+#include "friends/old_steps.h"
 #include "live/appends.h"
 #include "live/compaction.h"
 #include "live/conversion.h"
@@ -157,7 +158,13 @@ void Datasets::add_operations(Api& api) {
   change("abandon", &dataset::abandon);
   change("untag", &dataset::untag);
   change("delete", &dataset::delete_runs);
-  change("expire", &dataset::expire);
+  write(api.actions, "expire", [noted, &context](const Caller& caller, const Json& request) {
+    return noted(request, [&] {
+      if (dataset::flag_of(request, "yes"))
+        settle_old_steps(context, dataset::dataset_of(request), caller.working);
+      return expire(context, request);
+    });
+  });
   for (const char* name : {"untag", "delete", "expire"}) api.actions.at(name).needs = Role::kAdmin;
   api.actions["usage"] = {Role::kRead, std::bind_front(&dataset::report_usage, std::ref(context))};
   write(api.uploads, "load", std::bind_front(&dataset::Loads::load, &state.loads),

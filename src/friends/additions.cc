@@ -9,6 +9,7 @@
 #include "friends/following.h"
 #include "friends/friend.h"
 #include "friends/merge_check.h"
+#include "friends/old_steps.h"
 #include "friends/renumbering.h"
 #include "load/publication.h"
 #include "membership/upgrade.h"
@@ -316,9 +317,12 @@ class Addition {
   }
 
   bool still_hold(const Run& run, uint64_t numbered_by, std::span<const Part> parts) {
-    const CatalogView view = context_.catalog.view();
-    const std::lock_guard lock(mutex_);
-    return following_.follows(view, numbered_by, parts, {run.part.of_write, run.number});
+    Pedigree::Doubts doubts;
+    std::unique_lock lock(mutex_);
+    const bool follows = following_.follows(context_.catalog.view(), numbered_by, parts,
+                                            {run.part.of_write, run.number}, doubts);
+    lock.unlock();
+    return follows && !any_has_slipped(context_, run.number, doubts, [this] { step(); });
   }
 
   std::vector<Part> lost_among(std::vector<Part> parts) const {

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "catalog/restore.h"
-#include "snapshots/pedigree.h"
 #include "snapshots/snapshot_id.h"
 
 namespace corrow::dataset {
@@ -34,7 +33,7 @@ const Following::Past& Following::past_of(const CatalogView& view, uint32_t run)
 }
 
 bool Following::follows(const CatalogView& view, uint64_t numbered_by, std::span<const Part> parts,
-                        VersionId version) {
+                        VersionId version, Pedigree::Doubts& doubts) {
   const auto is_of_lost_batches = [&](const Part& part) {
     return may_be_of_lost_batches(view, *version_of(view, {part.write, version.run}), version.run);
   };
@@ -47,10 +46,14 @@ bool Following::follows(const CatalogView& view, uint64_t numbered_by, std::span
       std::ranges::all_of(parts, [](const Part& part) { return part.of_write == 0; }))
     return true;
   const Pedigree pedigree(view, of_, past.history);
+  const auto agrees = [&](uint64_t write) {
+    doubts.merge(pedigree.doubts_between(write, version.write));
+    return pedigree.agree(write, version.write);
+  };
   return std::ranges::all_of(parts, [&](const Part& part) {
-    if (part.of_write != 0) return pedigree.agree(part.of_write, version.write);
+    if (part.of_write != 0) return agrees(part.of_write);
     const auto next = past.writes.upper_bound(part.of_revision);
-    return next != past.writes.begin() && pedigree.agree(std::prev(next)->second, version.write);
+    return next != past.writes.begin() && agrees(std::prev(next)->second);
   });
 }
 

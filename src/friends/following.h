@@ -1,7 +1,7 @@
 #pragma once
 
 #include "friends/parts.h"
-#include "snapshots/run_table.h"
+#include "snapshots/pedigree.h"
 
 namespace corrow::dataset {
 
@@ -10,8 +10,10 @@ class Following {
  public:
   explicit Following(std::string of) : of_(std::move(of)) {}
 
-  // `parts` are those of a friend's version that has `numbered_by`.
-  bool follows(const CatalogView& view, uint64_t numbered_by, std::span<const Part> parts, VersionId version);
+  // `parts` are those of a friend's version that has `numbered_by`. A yes holds unless any_has_slipped() of
+  // the `doubts` that it adds.
+  bool follows(const CatalogView& view, uint64_t numbered_by, std::span<const Part> parts, VersionId version,
+               Pedigree::Doubts& doubts);
 
  private:
   struct Past {

@@ -7,6 +7,7 @@
 #include "expr/suggest.h"
 #include "friends/following.h"
 #include "friends/friend_sketch.h"
+#include "friends/old_steps.h"
 #include "index/joined.h"
 
 namespace corrow::dataset {
@@ -16,10 +17,21 @@ bool has_column(const Schema& schema, std::string_view name) {
   return std::ranges::contains(schema, name, &Field::name);
 }
 
+std::string renumbered(const Friend& owner, uint32_t run) {
+  return std::format(
+      "friends: '{}' was added to another version of run {}, and its events may have been renumbered since. "
+      "Search the snapshot that it was added to, leave the run out, or add the columns to this version.",
+      owner.name.dataset, run);
+}
+
 class JoinedColumns : public Joined {
  public:
-  JoinedColumns(std::vector<std::shared_ptr<const Friend>> friends, Position position, std::string name)
-      : friends_(std::move(friends)), position_(std::move(position)), name_(std::move(name)) {
+  JoinedColumns(Context& context, std::vector<std::shared_ptr<const Friend>> friends, Position position,
+                std::string name)
+      : context_(context),
+        friends_(std::move(friends)),
+        position_(std::move(position)),
+        name_(std::move(name)) {
     for (const auto& each : friends_) {
       for (const Field& field : each->columns) {
         const auto [other, is_new] = owners_.emplace(field.name, each.get());
@@ -69,7 +81,17 @@ class JoinedColumns : public Joined {
   }
   const std::set<std::string, std::less<>>& nullable() const override { return nullable_; }
   std::string shown(const std::string& column) const override { return position_.outer(column); }
-  const std::map<uint32_t, std::string>& refusals() const override { return refusals_; }
+  bool admits_all() const override { return refusals_.empty() && trials_.empty(); }
+
+  void admit(uint32_t run) const override {
+    if (refusals_.contains(run)) throw Error(Fault::kInput, refusals_.at(run));
+    if (!trials_.contains(run)) return;
+    Trial& trial = trials_.at(run);
+    const std::lock_guard lock(trial.mutex);
+    for (const auto& [owner, doubts] : trial.doubts)
+      if (any_has_slipped(context_, run, doubts, [] {})) throw Error(Fault::kInput, renumbered(*owner, run));
+    trial.doubts.clear();
+  }
 
   bool covers(const Timeline::Run& run, const std::string& column) const override {
     const std::string name = position_.outer(column);
@@ -98,13 +120,19 @@ class JoinedColumns : public Joined {
   }
 
  private:
+  // What is yet to be settled when a search reaches a run.
+  struct Trial {
+    std::mutex mutex;
+    std::map<const Friend*, Pedigree::Doubts> doubts;
+  };
+
   bool moves_position() const {
     return !position_.is_usual() || std::ranges::any_of(nullable_, Position::is_axis);
   }
 
   std::vector<JoinedRows::Source> sources_of(const Timeline::Run& run, const SegmentInfo& segment,
                                              SegmentCache& cache) const {
-    if (refusals_.contains(run.number)) throw Error(Fault::kInput, refusals_.at(run.number));
+    admit(run.number);
     const std::shared_ptr<const Footer> footer = cache.footer(segment);
     std::vector<JoinedRows::Source> sources;
     ColumnFinder finder(footer->schema);
@@ -152,8 +180,9 @@ class JoinedColumns : public Joined {
       if (own == each->runs.end()) continue;
       if (!following) following.emplace(each->of_dataset);
       const std::span parts = own->second.parts, shown = before_pending(parts);
+      Pedigree::Doubts doubts;
       const auto is_for_it = [&](const Part& part) {
-        return following->follows(view, part.of_write, {&part, 1}, entry.id);
+        return following->follows(view, part.of_write, {&part, 1}, entry.id, doubts);
       };
       if (std::ranges::any_of(parts.subspan(shown.size()), is_for_it)) {
         refusals_[run] = std::format(
@@ -165,30 +194,33 @@ class JoinedColumns : public Joined {
             each->name.dataset, run);
         continue;
       }
-      if (!shown.empty() && following->follows(view, shown.back().numbered_by, shown, entry.id)) continue;
-      refusals_[run] = std::format(
-          "friends: '{}' was added to another version of run {}, and its events may have been renumbered "
-          "since. "
-          "Search the snapshot that it was added to, leave the run out, or add the columns to this version.",
-          each->name.dataset, run);
+      doubts.clear();
+      if (shown.empty() || !following->follows(view, shown.back().numbered_by, shown, entry.id, doubts)) {
+        refusals_[run] = renumbered(*each, run);
+      } else if (!doubts.empty()) {
+        trials_[run].doubts[each.get()] = std::move(doubts);
+      }
     }
   }
 
+  Context& context_;
   const std::vector<std::shared_ptr<const Friend>> friends_;
   const Position position_;
   const std::string name_;
   std::map<std::string, const Friend*> owners_;  // By the user's names of their columns.
   std::set<std::string, std::less<>> nullable_;
   std::map<uint32_t, std::string> refusals_;
+  mutable std::map<uint32_t, Trial> trials_;
 };
 
 }  // namespace
 
-std::shared_ptr<const Timeline> join(const CatalogView& view, const Snapshot& base,
+std::shared_ptr<const Timeline> join(Context& context, const Snapshot& base,
                                      std::vector<std::shared_ptr<const Friend>> friends, Position position,
                                      std::string name) {
-  auto joined = std::make_shared<JoinedColumns>(std::move(friends), std::move(position), std::move(name));
-  auto timeline = std::make_shared<Timeline>(joined->lay_out(view, base));
+  auto joined =
+      std::make_shared<JoinedColumns>(context, std::move(friends), std::move(position), std::move(name));
+  auto timeline = std::make_shared<Timeline>(joined->lay_out(context.catalog.view(), base));
   timeline->joined = std::move(joined);
   return timeline;
 }

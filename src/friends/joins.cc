@@ -80,7 +80,7 @@ std::shared_ptr<const Timeline> Joins::joined(const std::string& dataset, const 
   std::unique_lock lock(mutex_);
   if (auto known = timelines_.find(key)) return *known;
   lock.unlock();
-  auto timeline = join(context_.catalog.view(), base, std::move(friends), std::move(position), key.second);
+  auto timeline = join(context_, base, std::move(friends), std::move(position), key.second);
   lock.lock();
   timelines_.insert(key, timeline);
   return timeline;

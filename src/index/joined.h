@@ -24,8 +24,9 @@ class Joined {
   // What users call a column.
   virtual std::string shown(const std::string& column) const = 0;
 
-  // The runs that no search may reach, by number, each with the reason.
-  virtual const std::map<uint32_t, std::string>& refusals() const = 0;
+  // Throws kInput if no search may reach the run. It may read, the first time.
+  virtual void admit(uint32_t run) const = 0;
+  virtual bool admits_all() const = 0;
   // Whether a column of nullable() has been added to any event of the run.
   virtual bool covers(const Timeline::Run& run, const std::string& column) const = 0;
 

@@ -93,14 +93,6 @@ std::optional<VersionId> source_of(const CatalogView& view, VersionId id) {
   return source == id ? std::nullopt : std::optional(source);
 }
 
-Ancestor as_left(const CatalogView& view, VersionId id) {
-  Ancestor ancestor{.write = id.write};
-  for (const SegmentInfo& segment : segments_of(view, id))
-    (is_written_off(view, object_of(segment)) ? ancestor.lost : ancestor.segments).push_back(segment);
-  ancestor.is_whole = ancestor.lost.empty();
-  return ancestor;
-}
-
 // The version, or what stands in for it.
 std::vector<Ancestor> ancestors_for(Context& context, Staging& scratch, VersionId id,
                                     std::span<const pb::Change::Run> history) {
@@ -142,6 +134,14 @@ std::vector<Ancestor> ancestors_for(Context& context, Staging& scratch, VersionI
 bool Ancestor::may_have_lost(uint64_t event) const {
   return std::ranges::any_of(
       lost, [&](const SegmentInfo& each) { return each.min_event <= event && event <= each.max_event; });
+}
+
+Ancestor as_left(const CatalogView& view, VersionId id) {
+  Ancestor ancestor{.write = id.write};
+  for (const SegmentInfo& segment : segments_of(view, id))
+    (is_written_off(view, object_of(segment)) ? ancestor.lost : ancestor.segments).push_back(segment);
+  ancestor.is_whole = ancestor.lost.empty();
+  return ancestor;
 }
 
 std::vector<Ancestor> ancestors_of(Context& context, Staging& scratch,

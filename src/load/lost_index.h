@@ -22,6 +22,9 @@ struct Ancestor {
   bool may_have_lost(uint64_t event) const;
 };
 
+// What is left of the version's own segments.
+Ancestor as_left(const CatalogView& view, VersionId id);
+
 // The versions in a run's `history`, the current one first. Earlier ones still know the events that it has
 // dropped. Empty if none has a record.
 std::vector<Ancestor> ancestors_of(Context& context, Staging& scratch,

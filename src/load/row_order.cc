@@ -5,13 +5,10 @@
 #include "snapshots/events.h"
 
 namespace corrow::dataset {
-namespace {
 
 bool are_same(long double one, long double other) {
   return one == other || (std::isnan(one) && std::isnan(other));
 }
-
-}  // namespace
 
 Values values_of(const Column& column) {
   return visit_type(column.field.type, [&]<class T>(T) {

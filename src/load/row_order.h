@@ -5,9 +5,12 @@
 
 namespace corrow::dataset {
 
+inline constexpr size_t kFirstField = 3;  // After time, run and event.
+
 // A column's, none of them rounded.
 using Values = std::vector<long double>;
 Values values_of(const Column& column);
+bool are_same(long double one, long double other);  // Two NaNs are.
 
 // Tells whether a column's values follow from the order of a run's rows and their times. Such a column stays
 // as it is when two events of one time change places, so it can't show that none have.

@@ -13,8 +13,6 @@
 namespace corrow::dataset {
 namespace {
 
-constexpr size_t kFirstField = 3;
-
 // The values in `rows`, as bits that are equal where they equal those of a column of the type `other`. Floats
 // are compared in the coarser type, so that a new type alone changes no value.
 std::vector<uint64_t> comparable(const Column& column, std::span<const uint32_t> rows, Type other) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "verdict.pb.h"
+
 namespace corrow::dataset {
 namespace {
 
@@ -17,7 +19,20 @@ bool follows_an_expiry(const CatalogView& view, const std::string& dataset, Vers
   }
 }
 
+std::string verdict_key(VersionId id) { return std::format("verdict/{:016x}/{}", id.write, id.run); }
+
 }  // namespace
+
+std::optional<bool> find_slip(const CatalogView& view, VersionId made) {
+  const auto verdict = view.get<pb::Verdict>(verdict_key(made));
+  return verdict ? std::optional(verdict->slipped()) : std::nullopt;
+}
+
+void put_slip(Transaction& transaction, VersionId made, bool slipped) {
+  pb::Verdict verdict;
+  verdict.set_slipped(slipped);
+  transaction.put(verdict_key(made), verdict);
+}
 
 std::optional<int64_t> rows_of(const pb::Version& version) {
   if (!version.freed()) return version.rows();
@@ -35,6 +50,7 @@ Pedigree::Pedigree(const CatalogView& view, const std::string& dataset,
     if (!steps_.contains(step.from)) step.from = 0;  // A restore may bring a version back alone.
     steps_[made.write()] = step;
     digests_[made.write()] = version->fields_digest();
+    if (!version->freed()) stored_.push_back(made.write());
   }
 }
 
@@ -53,7 +69,10 @@ Pedigree::Step Pedigree::unrecorded_step(const CatalogView& view, const std::str
   }
   const pb::Change::Run& replaced = before.back();
   const auto rows = rows_of(*version), rows_before = rows_of(*version_of(view, id_of(replaced)));
-  Step step{replaced.write()};
+  const std::optional<bool> slipped = find_slip(view, id_of(made));
+  if (slipped == true) return {};
+  Step step{.from = replaced.write(),
+            .is_unchecked = version->inherits_from() == 0 && version->raw_digest() != 0 && !slipped};
   if (rows && rows_before) {
     step.gained = *rows - *rows_before;
     if (version->inherits_from() == 0 && step.gained != 0) return {};
@@ -64,13 +83,35 @@ Pedigree::Step Pedigree::unrecorded_step(const CatalogView& view, const std::str
   return step;
 }
 
+std::vector<uint64_t> Pedigree::line_of(uint64_t write) const {
+  std::vector line{write};
+  while (steps_.contains(line.back()) && steps_.at(line.back()).from != 0)
+    line.push_back(steps_.at(line.back()).from);
+  return line;
+}
+
+Pedigree::Doubts Pedigree::doubts() const {
+  Doubts doubts;
+  std::set<uint64_t> seen;
+  for (const uint64_t later : stored_) {
+    const std::vector line = line_of(later);
+    const auto earlier = std::ranges::find_first_of(line | std::views::drop(1), stored_);
+    if (earlier == line.end()) continue;
+    for (const uint64_t made : std::ranges::subrange(line.begin(), earlier))
+      if (steps_.at(made).is_unchecked && seen.insert(made).second) doubts.insert({made, *earlier, later});
+  }
+  return doubts;
+}
+
+Pedigree::Doubts Pedigree::doubts_between(uint64_t one, uint64_t other) const {
+  Doubts between = doubts();
+  std::erase_if(between, [up = line_of(one), down = line_of(other)](const Doubt& doubt) {
+    return std::ranges::contains(up, doubt.made) == std::ranges::contains(down, doubt.made);
+  });
+  return between;
+}
+
 std::optional<std::vector<Pedigree::Step>> Pedigree::way(uint64_t from, uint64_t to) const {
-  const auto line_of = [&](uint64_t write) {
-    std::vector line{write};
-    while (steps_.contains(line.back()) && steps_.at(line.back()).from != 0)
-      line.push_back(steps_.at(line.back()).from);
-    return line;
-  };
   std::vector up = line_of(from), down = line_of(to);
   if (up.back() != down.back()) return std::nullopt;
   for (; !up.empty() && !down.empty() && up.back() == down.back(); down.pop_back()) up.pop_back();

@@ -70,7 +70,8 @@ def test_it_still_does_after_a_restore_without_the_receipts(tmp_path):
         ("restored", set(TIMES[:35])),
         ("calibrated", set(TIMES)),
         ("trimmed", set(TIMES[:30])),
-        *(pytest.param(name, None, marks=UNTRACED) for name in ("slipped", "forgotten")),
+        ("slipped", None),
+        pytest.param("forgotten", None, marks=UNTRACED),
     ],
 )
 def test_a_friend_follows_only_its_own_events(stored, name, expected):

@@ -70,10 +70,9 @@ size_t run_key(const Node& lookup) {
 }
 
 void check_names(const Plan& plan) {
-  if (const auto& joined = plan.timeline->joined; joined && !joined->refusals().empty())
+  if (const auto& joined = plan.timeline->joined; joined && !joined->admits_all())
     for (const Timeline::Run* run : runs_in_reach(*plan.timeline, plan.scope, plan.needs.reach))
-      if (joined->refusals().contains(run->number))
-        throw Error(Fault::kInput, joined->refusals().at(run->number));
+      joined->admit(run->number);
   for (const auto& [name, value] : plan.search().defined) {
     if (std::ranges::contains(plan.schema(), name, &Field::name))
       fail(Fault::kInput, "define.{}: the events already have a column {}. Choose another name.", name,
