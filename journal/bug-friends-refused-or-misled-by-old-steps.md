@@ -1,35 +1,48 @@
 # Friends refused after a drift, and misjudged after steps of 0.7.0
 
-**This fix did not land, and the bugs are open.** It is in [a patch](../experiments/friends/ties-drifts-and-old-steps.patch) on `2cab26d4`. A test of it found this:
-
-- With a sparse `raw`, a dropped event and numbers by row, a friend followed onto 1,499 neighbours if any unchanged column came from the row, such as a seeded split. `Drift::settles` took any change of shift, though each new time was another number's saved time.
-- After 0.7.0 had reused dropped numbers, any times passed for a drift. Where the events may have changed, one shift should be demanded for all.
-- `compare_versions` stored "not sure" as "other events", and so refused friends that are right without the patch.
-
-The first two turn refusals into wrong answers, which is worse than the bugs.
-
 F1 and F3 of the round for 0.8. **Found by** the fixer and the tester of [E4 and E5](bug-friends-follow-events.md), whose fix caused F3.
 
-**How it showed.** After a reprocessing with a sparse `raw` and drifting times, friends were refused. So they were if 0.7.0 had changed the number of events with such a `raw`, or lost and then gained events.
-And they still followed its renumberings that kept the count, or whose middle version it had freed.
+**How it showed.** After a reprocessing with a sparse `raw` and drifting times, friends were refused. And they still followed a renumbering by 0.7.0 with such a `raw`, if it kept the count.
 
 **Cause.** An event without a record had to move exactly as far as one with a record. Steps of 0.7.0 were guessed from counts.
 
-**Fix.** `Drift` carries the shift from a known record from neighbour to neighbour. Its greatest change, d, says how well saved times are known, and events within 2d must differ in a record or an unchanged column.
-A slip makes d as long as a gap, so it puts itself in doubt, and no constant is needed.
+## The first fix did not land
 
-Where the catalog has only a guess, `compare_versions` feeds one stored version to the same `Inheritance` that judges an upload. That happens when a search reaches the run, not when the friend is joined, so a run out of scope costs nothing.
-The verdict is kept in the catalog, and `expire` makes those that friends need before it frees the evidence.
+It carried any shift from neighbour to neighbour, if an unchanged column told near events apart. And it fed 0.7.0's stored versions to the same rule. A tester found this:
+
+- With a dropped event and numbers by row, a friend followed onto 1,499 neighbours if any unchanged column came from the row, such as a seeded split.
+- After 0.7.0 had reused dropped numbers, any times passed for a drift.
+- "Not sure" was stored as "other events", which refused friends that had been right.
+
+The first two turned refusals into wrong answers. The mistake was one rule for two questions. To follow where a friend was refused needs a proof of the same events. To refuse where it followed needs a proof of others.
+
+## The second fix
+
+**`Drift`** takes only times that lie on one straight line over the saved ones, but for rounding, with at least one event known by its record. That is as exact as the plain shift that was taken before. No column has a say.
+
+**`have_slipped`** looks at the events that have left their saved times, less the shift of the last known record. Over three in four must lie exactly where another was saved, and have that one's gap and not their own.
+In a pulser's run the gaps say nothing, and a clock may jump by whole periods. There the event must have all the other's values.
+
+That happens when a search or an addition reaches the run, so a run out of scope costs nothing. The verdict is kept in the catalog, and `expire` makes those that friends need before it frees the evidence. It can only cut a version off from its `Pedigree`.
+
+**`events=result`** was refused after a shift with `trust_numbers`, since other events were then nearer to the old times. The client now takes an event that has moved just as far as both ends of its run, unless another lies exactly at its old time.
+A draft counted only rivals that were not picked themselves, and so took a pulser that had lost its first event.
 
 | Left | Why |
 |---|---|
+| Each shift on the line between its two neighbours' | It would take curved drifts. But in bunched times it lets the last event move by hundreds of nanoseconds, onto another |
 | A verdict in each node's memory | After an expiry, nodes would differ, and a refused friend would follow again |
-| Give old versions a `Descent` | It can't say "lost some and gained others, rightly", and versions would change under a recovery |
-| Compare only the two ends | A later step may have had `saved_time`, which is not stored |
+| Verdicts made in the background | A search just after the upgrade would be wrong |
+| Give old versions a `Descent` | Versions would change under a recovery |
 
-**What has no fix.** If 0.7.0 freed the version that the friend was added to, only digests are left of it, and a friend stores no times. A trim and a calibration then leave the same kind of record as a trim and a reuse. The friend follows, as in 0.7.0.
-A restore without a backup loses the verdicts, and those whose versions are gone are then guessed again.
+## Still open
 
-**Cost.** One reading of both indexes for each such pair, in the planning of the first search, one pair at a time on a node. It was not timed on large runs. `expire` fails, retryably, while such a version is out of reach. Verdicts are never deleted.
+- A drift that is curved, has kinks, or is rounded to a coarser tick needs `saved_time`. One event that is 3 ms off may as well be another.
+- Friends stay refused if 0.7.0 changed the count with a sparse `raw`, or lost and then gained events.
+- A friend still follows a slip of 0.7.0 that left no proof: one of under five events, one beside a drift, one in a pulser's run beside a calibration, or one in a stretch without records that the sample of its segment misses.
+- If 0.7.0 freed the version that the friend was added to, only digests are left of it, and a friend stores no times. That has no fix.
+- A restore loses the verdicts that its backup lacks, and those whose versions are gone can't be made again. Tags, watches and `events=` use a verdict, but make none.
 
-**Tests.** tests/friends/test_drift.py, tests/faults/test_mixed_friends.py and tests/formats/test_friends.py.
+**Cost.** For each step of 0.7.0 with its own records, eight samples of each segment, and if records are missing, one reading of both indexes. It was not timed. The search or `expire` fails, retryably, while such a version is out of reach. Verdicts are never deleted.
+
+**Tests.** tests/friends/test_drift.py, tests/faults/test_old_slips.py, tests/formats/test_friends.py and tests/client/test_reused_results.py.
