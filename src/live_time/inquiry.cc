@@ -68,11 +68,25 @@ bool holds_several(Nanos window, const Timeline& timeline, const LiveCells& cell
   });
 }
 
-// The search for its prompts alone.
-Json of_prompts(Json search) {
+// The search for its prompts alone, without all that is about a pair.
+Json of_prompts(const SpecEntry& search) {
+  ReadTables tables;
+  SearchSpec unused;
+  const SearchNames names(search, tables, unused);
+  Json singles = search.json();
   for (const char* key : {"delayed", "window", "shifts", "scope_of", "vetoes", "near", "where", "columns"})
-    search.erase(key);
-  return search;
+    singles.erase(key);
+  for (const char* sort : {"define", "tables"})
+    for (const std::string& name : search[sort].members(SIZE_MAX) | std::views::keys)
+      if (names.is_of_pair(name)) singles[sort].erase(name);
+  return singles;
+}
+
+// As a sweep would give them.
+Json changes_between(const Json& search, Json other) {
+  for (const auto& [key, value] : search.items())
+    if (other.emplace(key, nullptr).first.value() == value) other.erase(key);
+  return other;
 }
 
 Json keys_for(const std::array<TimeSet, 2>& off) {
@@ -123,7 +137,7 @@ class Inquiry {
     by_ = base_["options"].value("by", Json());
     base_["output"] = "live_time";
     singles_ = base_;
-    singles_.update({{"output", "rates"}, {"search", of_prompts(base_["search"])}});
+    singles_.update({{"output", "rates"}, {"search", nullptr}});
     for (const char* key : {"dt", "by"}) singles_["options"].erase(key);
   }
 
@@ -212,9 +226,15 @@ class Inquiry {
     }
     const bool shares_events =
         gives_rates_ && (asked.shifts || holds_several(asked.window, *timeline_, cells));
+    Json to_singles;
+    if (shares_events) {
+      Json singles = of_prompts(search);
+      if (singles_["search"].is_null()) singles_["search"] = singles;
+      to_singles = changes_between(singles_["search"], std::move(singles));
+    }
     auto ask_for_error = [&](Share& share, std::span<const std::string> cuts, bool is_shared) {
       if (!shares_events || !share.live_time) return;
-      share.members = members_of(search, changes, cuts, is_shared);
+      share.members = members_of(search, to_singles, cuts, is_shared);
       if (asked.shifts || !expr::can_fail(plan.search().where)) return;
       Json shifted = share.counts->changes;
       shifted["shifts"] = Json::array({asked.window + 1});
@@ -320,15 +340,14 @@ class Inquiry {
   }
 
   // The last of `cuts` holds for the delayed event too, if it `is_shared`.
-  std::vector<Question*> members_of(const SpecEntry& search, const Json& changes,
-                                    std::span<const std::string> cuts, bool is_shared) {
+  std::vector<Question*> members_of(const SpecEntry& search, Json changes, std::span<const std::string> cuts,
+                                    bool is_shared) {
     const std::string prompt = joined(search["prompt"], cuts),
                       delayed = joined(search["delayed"], cuts.last(is_shared));
     std::vector<Question*> members;
     for (const std::string& cut : {prompt, delayed, std::format("{} and {}", prompt, delayed)}) {
-      Json own = of_prompts(changes);
-      own["prompt"] = cut;
-      members.push_back(&members_.add(Json::object(), own, "for the error: "));
+      changes["prompt"] = cut;
+      members.push_back(&members_.add(Json::object(), changes, "for the error: "));
     }
     return members;
   }
@@ -370,7 +389,7 @@ class Inquiry {
 
   // Those that the prompt's cut leaves open, whether or not they are in a pair.
   std::vector<int64_t> values_of(Json request) const {
-    request["search"] = of_prompts(request["search"]);
+    request["search"] = of_prompts(SpecEntry(request["search"], ""));
     request["options"].erase("dt");
     request["output"] = "rates";
     request[kEveryValueKey] = true;
@@ -486,7 +505,7 @@ class Inquiry {
   const std::shared_ptr<const Timeline> timeline_;
   const Ask& ask_;
   Json base_;     // The request for the live time, without its sweep.
-  Json singles_;  // That for the counts of its prompts.
+  Json singles_;  // That for the counts of the prompts, of the first search that needs those.
   const bool gives_rates_;
   Json sweep_, by_;
   Json whole_{{"entries", 0},
