@@ -34,7 +34,7 @@ void add_run(Timeline& timeline, const CatalogView& view, const RunTable::Entry&
   Timeline::Run run{entry.id.run, entry.version, timeline.rows(), rows, next_schema(timeline, version, rows)};
   run.vouched = is_vouched(version);
   run.live = live;
-  run.rounded = version.rounded();
+  run.rounded = version.rounded() && rows > version.unrounded_rows();
   for (const Interval& on : recorded_of(view, entry.id, version)) {
     if (on.start < watermark) run.recorded.push_back({on.start, std::min(on.end, watermark)});
   }

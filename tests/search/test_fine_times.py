@@ -8,6 +8,9 @@ import corrow
 import numpy as np
 import pytest
 
+from tests.ingest.test_live_run import segments
+from tests.waiting import eventually
+
 from .random_events import EPOCH
 
 pytestmark = pytest.mark.filterwarnings("ignore:`time` was rounded")
@@ -150,3 +153,21 @@ def test_bins_of_a_slower_clocks_tick_count_right(db):
     snapshot = db.load({"tick": ticks}, set=["run = 1", "event = row", f"time = {EPOCH} ns + tick / 32 MHz"])
     axis = {"of": "dt", "bins": 4, "range": ["125 ns", "250 ns"]}
     assert snapshot.histogram(axis, window=["0 ns", "1 us"]).values().tolist() == [4] * 4
+
+
+@pytest.mark.parametrize("tick", [Fraction(25, 16), Fraction(1)])
+def test_a_later_batch_that_is_rounded_changes_no_snapshots_histogram(cluster, db, dataset, tick):
+    ticks = drawn_ticks()[0]
+    first = {
+        "event": np.arange(6000),
+        "tick": ticks,
+        "time": EPOCH + ticks * tick.numerator // tick.denominator,
+    }
+    alone = cluster.connect(f"{dataset}-alone").open_run(1).append(first, until=EPOCH + 10**10)
+    with db.open_run(1) as run:
+        earlier = run.append(first, until=EPOCH + 10**10)
+        steps = ["event = 6000 + row", f"time = {EPOCH + 10**10} ns + tick / 640 MHz"]
+        run.append({"tick": ticks}, set=steps, until=EPOCH + 2 * 10**10)
+    eventually(lambda: segments(db) == 1)  # Until then, nodes remember its layout.
+    axis, window = {"of": "dt", "bins": 40, "range": ["0 ns", "100 ns"]}, ["0 ns", "100 ns"]
+    assert earlier.histogram(axis, window=window) == alone.histogram(axis, window=window)
