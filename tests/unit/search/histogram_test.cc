@@ -43,6 +43,21 @@ TEST(Histogram, BinsThePairsOfTheResult) {
   }
 }
 
+TEST(Histogram, IsTheSameIfOnlySomeNodesKnowOfAMergeInTheLiveRun) {
+  std::vector<TestEvent> events(100);
+  for (uint32_t i = 0; i < events.size(); ++i) events[i] = {.time = i, .event = i, .flags = i % 3};
+  TestSnapshot before(runs_of(events), [] { return 50; }, 50), after(runs_of(events), [] { return 100; }, 50);
+  const Json request = Json::parse(R"({"search": {}, "output": "histogram", "options": {
+    "axes": [{"of": "prompt.x", "bins": 1, "range": [0, 1]}], "per": "10 ns", "by": "flags"}})");
+  const Search of_gateway = plan_search(request, before.timeline()),
+               of_node = plan_search(request, after.timeline());
+  const Page page =
+      of_node.run(of_gateway.slices().at(0), {1 << 20, Clock::time_point::max()}, after.cache());
+  Tally total;
+  add(total, page.tally);
+  EXPECT_EQ(of_gateway.report(total), before.search(request).report);
+}
+
 TEST(Histogram, HasMoreBinsThanAPageHasEvents) {
   std::vector<TestEvent> events;
   std::vector<int64_t> expected(302 * 302);
