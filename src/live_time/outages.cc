@@ -77,7 +77,7 @@ Outages::Outages(const Plan& plan, const Json& request, const LiveCells& cells, 
 }
 
 // `max_silence` must suit the slowest part and run, so it also takes out the shorter silences that would be
-// refused without it.
+// refused without it. Those beside the scope count too, lest they pass for a low rate between the others.
 void Outages::find_lost_times() {
   TimeSet undeclared;
   for (const Timeline::Run& run : plan_.timeline->runs)
@@ -85,7 +85,9 @@ void Outages::find_lost_times() {
   const TimeSet doubted = common_times(undeclared, times_);
   std::vector<Silence> pauses;
   for (const Silence& silence : silences_->of(kWhole) | std::views::values | std::views::join)
-    if (matters(silence, doubted, kWhole, {})) pauses.push_back(common_times(silence, undeclared));
+    if (longest_ || matters(silence, doubted, kWhole, {}))
+      pauses.push_back(common_times(silence, undeclared));
+  std::erase(pauses, Silence());
   if (!longest_ && !pauses.empty())
     fail(Fault::kInput,
          "live time: {}. If that is a pause, or events are missing, it is not live: {}. To settle it for "

@@ -271,6 +271,33 @@ std::vector<double> Silences::events_between(std::span<const Silence> silences,
   return counts;
 }
 
+// For each stretch between two silences, given its `events`. Those that are too short to tell alone do so
+// together, if none among them has under half of its run's rate. One bunch of events tells nothing.
+std::vector<bool> Silences::at_full_rate(size_t column, const Label& value, std::span<const Silence> silences,
+                                         std::span<const double> events) const {
+  const std::vector<Stay>& stays = value_of(column, value).stays;
+  std::vector<bool> full(events.size());
+  std::vector<size_t> unproven;
+  double together = 0;
+  for (size_t index = 0; index < events.size(); ++index) {
+    const Interval between{silences[index].back().end, silences[index + 1].front().start};
+    const TimeSet on = common_times({&between, 1}, recorded());
+    const double twice = 2 * events[index], time = static_cast<double>(total_time(on));
+    full[index] = twice > kMostGaps + events_due(column, value, on, twice);
+    const auto stay = std::ranges::lower_bound(stays, between.start, {}, &Stay::last);
+    if (stay == stays.end() || time <= stay->usual_gap) continue;
+    if (twice * static_cast<double>(total_time(timeline_.runs[stay->run].recorded)) <
+        time * static_cast<double>(stay->count)) {
+      unproven.clear(), together = 0;
+      continue;
+    }
+    unproven.push_back(index), together += events[index];
+    if (together > kMostGaps)
+      for (const size_t each : std::exchange(unproven, {})) full[each] = true;
+  }
+  return full;
+}
+
 // Silences between which the rate stays low make one lull. To take out its long gaps and keep the short ones
 // would raise its rate. So it is live as a whole, if it has a rate of its own that `longest` suits, or else
 // not at all.
@@ -283,14 +310,11 @@ TimeSet Silences::outages(size_t column, const Label& value, const std::string& 
     return each.front().start < std::exchange(end, std::max(end, each.back().end));
   });
   const std::vector<double> between = events_between(silences, cut);
+  const std::vector<bool> full = at_full_rate(column, value, silences, between);
   TimeSet off;
   for (size_t first = 0, last = 0; first < silences.size(); first = ++last) {
     double events = 0;
-    for (; last + 1 < silences.size(); events += between[last++]) {
-      const Interval on{silences[last].back().end, silences[last + 1].front().start};
-      const double twice = 2 * between[last];
-      if (twice > kMostGaps + events_due(column, value, common_times({&on, 1}, recorded()), twice)) break;
-    }
+    while (last + 1 < silences.size() && !full[last]) events += between[last++];
     const auto own = std::span(silences).subspan(first, last + 1 - first);
     const Interval lull{own.front().front().start, own.back().back().end};
     const TimeSet whole = common_times({&lull, 1}, recorded());

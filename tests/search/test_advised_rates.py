@@ -383,6 +383,29 @@ def test_a_quiet_stretch_that_max_silence_does_not_suit_is_taken_out_whole(db):
     assert db.load(steady(t, [1] * len(t))).rates(per=per, max_silence="50 ms")["live"].to_pylist() == [0]
 
 
+@pytest.mark.parametrize(("on", "off"), [(1, 5), (0.5, 10), (0.15, 4)])
+@pytest.mark.parametrize("modules", [1, 2])
+def test_trips_that_follow_each_other_closely_are_not_live(db, on, off, modules):
+    rng = np.random.default_rng(1)
+    trips = [(start, start + off) for start in np.arange(100, 500, on + off)]
+    t, module = rng.uniform(0, 1000, 30_000 * modules), np.arange(30_000 * modules) % modules
+    kept = (module > 0) | ~within(t, trips)
+    snapshot = db.load(steady(t[kept], [1] * kept.sum(), module=module[kept]))
+    rates = snapshot.rates(prompt="module == 0", max_silence="30 s")
+    assert rates["rate"].to_pylist() == pytest.approx([30], rel=0.025)
+
+
+@pytest.mark.parametrize("bunch", [1, 2, 5])
+def test_a_quiet_stretch_after_such_trips_is_live(db, bunch):
+    rng = np.random.default_rng(1)
+    t = np.r_[rng.uniform(0, 400, 2000), rng.uniform(0, 360, 360 * 400)]
+    t = t[~within(t, [(start, start + 0.95) for start in range(340, 360)])]
+    t = np.add.outer(t, 1e-6 * np.arange(bunch)).ravel()
+    per = nanoseconds([[340, 358], [360, 399]]).tolist()
+    live = db.load(steady(t, [1] * len(t))).rates(per=per, max_silence="30 s")["live"].to_numpy() / 1e9
+    assert live == pytest.approx([0.9, 39], rel=0.2)
+
+
 def test_the_advice_for_a_source_hides_no_modules_tagger(db):
     detector = Detector([3] * 4, source=[(0, RUN)], untagged={1: [(205, 395)]})
     detector.assert_true(advised(detector.load(db), detector.search(by="module")))
