@@ -214,7 +214,7 @@ struct Judge {
           heard.times = times_without(heard.times, silent_times);
       const VetoTrial::Verdict verdict = trial.judge(doubt.silent, heard, doubt.scale);
       const bool is_usual = total_time(doubt.heard.times) > total_time(doubt.silences[0]);
-      if (verdict == kMorePairs || (verdict != kSound && doubt.shows_in_scope) ||
+      if (verdict == kFalsePairs || (verdict != kSound && doubt.shows_in_scope) ||
           (verdict == kUnknown && is_usual))
         refuse_silent_cut(plan, doubt.cut, doubt.part, doubt.silences, times, {doubt.cut});
     }

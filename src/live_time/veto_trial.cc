@@ -106,10 +106,17 @@ VetoTrial::Verdict VetoTrial::judge(const Sample& silent, const Sample& heard, d
       return run == by_run.end() ||
              run->second.hertz - median.hertz > kByChanceInARun * std::hypot(run->second.error, median.error);
     });
-  const Rate usual = rate_of(vetoed, by, scale), whole = rate_of(own, by);
-  const double if_dead = rate_of(unvetoed, by, scale).hertz - usual.hertz;
+  const Rate usual = rate_of(vetoed, by, scale), blind = rate_of(unvetoed, by, scale),
+             whole = rate_of(own, by);
+  // The two share the pairs that pass the veto.
+  const double if_dead = blind.hertz - usual.hertz,
+               its_error = std::sqrt(std::abs(usual.error * usual.error - blind.error * blind.error));
   auto may_be_spoilt = [&](const Rate& rate, double by_chance, double slight) {
     const double rise = rate.hertz - usual.hertz, chance = by_chance * std::hypot(rate.error, usual.error);
+    // If the true pairs are fewer too, only a rate too low to hold the false ones shows that those are gone.
+    if (rise < -chance)
+      return if_dead > by_chance * std::hypot(rate.error, its_error) &&
+             if_dead < rate.hertz + by_chance * std::hypot(rate.error, blind.error);
     const bool is_alive = rise < std::min(chance, if_dead - chance);
     // Without some of the cuts, the error says nothing of what is slight.
     return !is_alive &&
@@ -117,9 +124,9 @@ VetoTrial::Verdict VetoTrial::judge(const Sample& silent, const Sample& heard, d
   };
   const bool is_doubted = may_be_spoilt(whole, kByChance, whole.error / std::sqrt(doubts));
   if (request.contains(kWithoutKey)) return is_doubted ? Verdict::kUnknown : Verdict::kSound;
-  if (is_doubted) return Verdict::kMorePairs;
+  if (is_doubted) return Verdict::kFalsePairs;
   for (const auto& [run, rate] : rates_by_run(own, by))
-    if (may_be_spoilt(rate, kByChanceInARun, rate.error)) return Verdict::kMorePairs;
+    if (may_be_spoilt(rate, kByChanceInARun, rate.error)) return Verdict::kFalsePairs;
   return usual.hertz - whole.hertz > kByChanceInARun * std::hypot(whole.error, usual.error)
              ? Verdict::kFewerPairs
              : Verdict::kSound;

@@ -13,7 +13,7 @@ struct VetoTrial {
     TimeSet times;
     std::vector<Label> parts;
   };
-  enum class Verdict : uint8_t { kSound, kMorePairs, kFewerPairs, kUnknown };
+  enum class Verdict : uint8_t { kSound, kFalsePairs, kFewerPairs, kUnknown };
 
   const Plan& plan;
   const Json& request;  // The plan's.

@@ -6,15 +6,17 @@ import pytest
 from corrow import InputError
 
 
-def events(dead, source=0, background=0):
+def events(dead, source=0, background=0, reactor=0, fakes=True):
     rng = np.random.default_rng(1)
 
     def draw(hertz, start=0, end=1199.9):
         return rng.uniform(start, end, rng.poisson(hertz * (end - start)))
 
     muons, junk = draw(3), draw(background)
-    pairs = np.r_[draw(1), muons[::3] + 3e-4, draw(source, 800, 999.9)]
     tagged = muons[(muons // 200 != 2) | (not dead)]
+    false_pairs = muons[::3] + 3e-4 if fakes else []
+    pairs, more = np.r_[draw(1), false_pairs, draw(source, 800, 999.9)], draw(reactor)
+    pairs = np.r_[pairs, more[more // 200 != 2]]
     kinds = [
         (draw(30), 1, 1),
         (tagged, 200, 1),
@@ -53,6 +55,18 @@ def check(db, all_, may_refuse=True, friend=None, **more):
 @pytest.mark.parametrize(("source", "scope"), [(20, {"runs": [3]}), (5, {"runs": [3]}), (5, {})])
 def test_a_calibration_run_hides_no_dead_tagger(db, source, scope):
     check(db, events(True, source), **scope)
+
+
+@pytest.mark.parametrize("reactor", [2, 10])
+@pytest.mark.parametrize("has_friend", [False, True])
+def test_nor_does_a_reactor_that_is_off(cluster, db, dataset, reactor, has_friend):
+    friend = cluster.connect(f"{dataset}.mine") if has_friend else None
+    check(db, events(True, reactor=reactor), friend=friend, runs=[3])
+
+
+@pytest.mark.parametrize(("dead", "fakes"), [(False, True), (True, False)])
+def test_a_reactor_that_is_off_refuses_nothing_else(db, dead, fakes):
+    check(db, events(dead, reactor=10, fakes=fakes), may_refuse=False, runs=[3])
 
 
 def test_nor_does_the_background_that_a_friend_cuts(cluster, db, dataset):
