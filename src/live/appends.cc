@@ -136,6 +136,15 @@ Json confirm(Context& context, const LiveBatch& batch) {
   return answer;
 }
 
+// Nothing else on the disks would tell a recovery that this try could not be committed.
+void note_refusal(Context& context, const std::string& dataset, const pb::Note::Batch& label) {
+  pb::Note note;
+  note.set_dataset(dataset);
+  *note.mutable_batch() = label;
+  note.mutable_batch()->set_refused(true);
+  keep_note(context, note, kSteady);
+}
+
 }  // namespace
 
 Appends::Appends(Context& context)
@@ -257,7 +266,7 @@ bool Appends::extend(const Caller& caller, const LiveBatch& batch, const Saved& 
     refuse_coarse_start(batch.who.run, stepped.live().span().start(), times_of(rows).front(),
                         batch.present.latest());
   }
-  // The commit decides. But a recovery may bring back what is stored, so a refusal should come before.
+  // The commit decides, but a refusal then costs a note.
   if (!precheck_quota(context_, caller, batch.who, saved.watermark())) return false;
   if (!saved.watermark() && rewind_for(context_, batch.who, step)) return false;
   note_changes(context_, batch.who.dataset, saved.opened);
@@ -267,7 +276,9 @@ bool Appends::extend(const Caller& caller, const LiveBatch& batch, const Saved& 
     return stored.objects;
   };
   bool committed = false;
-  write_and_commit(context_, write, [&](Transaction& transaction) {
+  bool is_uncharged = false;
+  const auto record = [&](Transaction& transaction) {
+    is_uncharged = false;
     require_recovered(transaction);
     // Loads go on beside appends: only a run's first batch depends on the other runs.
     const auto table = saved.watermark() ? context_.tables.latest(transaction.unguarded(), batch.who.dataset)
@@ -276,7 +287,9 @@ bool Appends::extend(const Caller& caller, const LiveBatch& batch, const Saved& 
     committed = id == saved.id && watermark_of(*version) == saved.watermark();
     if (!committed) return false;
     if (!saved.watermark()) check_is_latest(*table, batch.who.run, step);
+    is_uncharged = true;
     charge(context_, transaction, caller, batch.who.dataset, id.write);
+    is_uncharged = false;
     pb::Version next = stepped;
     add_rows(next, stored.label.added());
     if (rows.rows == 0) put_run_note(transaction, id, stored.objects.front());
@@ -292,7 +305,14 @@ bool Appends::extend(const Caller& caller, const LiveBatch& batch, const Saved& 
     }
     claim_compaction(transaction, batch.who.dataset, id, context_.options.self);
     return true;
-  });
+  };
+  try {
+    write_and_commit(context_, write, record);
+  } catch (const Error& error) {
+    if (is_uncharged && error.fault() == Fault::kConflict)
+      note_refusal(context_, batch.who.dataset, stored.label);
+    throw;
+  }
   if (!committed) return false;
   if (rows.rows > 0) numbers_.committed(saved.id, saved.version->rows(), rows);
   context_.counters["rows_appended"] += static_cast<int64_t>(rows.rows);

@@ -103,7 +103,7 @@ void add_note(Era& era, const pb::Note& note, ObjectId object, const cluster::Fi
   RunEvidence& run = era.runs[{note.batch().write(), note.batch().run()}];
   run.dataset = note.dataset();
   FoundBatch& batch = run.batches[note.batch().id()];
-  batch.label = note.batch();
+  if (!batch.label.refused()) batch.label = note.batch();
   if (note.has_segment()) batch.segments[note.segment().first_row()] = own_segment(note, object);
   const auto has_it = [&](const auto& holding) { return contains(holding.objects, object.number); };
   batch.lacks_copies |=
@@ -226,7 +226,8 @@ Evidence::Evidence(const cluster::Findings& findings, const Filter& wanted)
   }
   for (auto& [epoch, era] : by_epoch) {
     for (RunEvidence& run : era.runs | std::views::values) {
-      for (FoundBatch& batch : run.batches | std::views::values) batch.whole = is_whole(batch, findings);
+      for (FoundBatch& batch : run.batches | std::views::values)
+        batch.whole = !batch.label.refused() && is_whole(batch, findings);
     }
     eras.emplace_back(std::move(era)).epoch = epoch;
   }

@@ -18,7 +18,7 @@ struct RunState {
 struct FoundBatch {
   pb::Note::Batch label;
   std::map<uint64_t, SegmentInfo> segments;  // By their first row in the batch.
-  bool whole = false;                        // All its segments were found, and its packs may be stored.
+  bool whole = false;                        // Not refused, with all its segments, and maybe its packs.
   bool lacks_copies = false;                 // Fewer were found than a commit waits for.
 };
 

@@ -376,6 +376,25 @@ TEST(Restores, ALastBatchThatOnlyThreeMachinesSawIsMissed) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(doubts, Contains(HasSubstr("a batch is missing"))), "is missing");
 }
 
+TEST(Restores, ABatchThatAQuotaRefusedAtItsCommitStaysAway) {
+  Site site({.segment_rows = 50, .upkeep_period = 5ms}, 5);
+  const Caller owner{.user = "ana", .datasets = {"main"}, .quota = 1};
+  const Events live = make_run(5, 4);
+  const Writer writer{site, 5};
+  writer.open();
+  site[0].writer.after_next_pack([&] { site[1].load(make_run(1, 20)); });
+  Json request = writer.identity();
+  request["until"] = live.back().time + 1;
+  const auto append = [&] { site[0].send("append", upload_of(make_batches(live)), request, owner); };
+  EXPECT_THAT(append, Fails(Fault::kConflict, "quota"));
+
+  recover(site, {});
+  EXPECT_EQ(site[0].read(), make_run(1, 20));
+  writer.append(live, live.back().time + 1);
+  recover(site, {});
+  EXPECT_EQ(site[0].read(), make_run(1, 20) + live);
+}
+
 class ForeignMemos : public testing::TestWithParam<std::string> {};
 INSTANTIATE_TEST_SUITE_P(NamedOrNot, ForeignMemos, testing::Values("trial", ""));
 

@@ -212,8 +212,9 @@ class Gateway {
   Json act(const std::string& name, const Json& request = Json::object()) {
     return api_.actions.at(name).run({}, request);
   }
-  Json send(const std::string& name, const Upload& upload, const Json& request = Json::object()) {
-    return api_.uploads.at(name).run({}, request, upload);
+  Json send(const std::string& name, const Upload& upload, const Json& request = Json::object(),
+            const Caller& caller = {}) {
+    return api_.uploads.at(name).run(caller, request, upload);
   }
   Json load(const Events& events, const Json& request = Json::object()) {
     return send("load", upload_of(make_batches(events)), request);
