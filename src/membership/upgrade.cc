@@ -1,6 +1,7 @@
 #include "membership/upgrade.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/text.h"
 #include "catalog/restore.h"
@@ -14,19 +15,25 @@ using cluster::Member;
 
 const std::string kKey(Kv::kLevelKey);
 
-// The members that last ran a release below `level`, in order.
-std::vector<NodeId> behind(const CatalogView& view, uint32_t level) {
+// In order, and without those that were removed.
+std::vector<NodeId> members_that(const CatalogView& view, const std::function<bool(const Member&)>& fit) {
   std::vector<NodeId> nodes;
   view.scan<Member>(cluster::kMemberPrefix, [&](std::string_view key, const auto& member) {
-    if (!member->removed() && member->level() < level)
+    if (!member->removed() && fit(*member))
       nodes.push_back(leading_number<NodeId>(key.substr(cluster::kMemberPrefix.size())));
   });
   std::ranges::sort(nodes);
   return nodes;
 }
 
-// `level` is one of this release's two.
-void bring_into_force(Transaction& transaction, Levels& levels, Level level) {
+// The members that last ran a release below `level`.
+std::vector<NodeId> behind(const CatalogView& view, uint32_t level) {
+  return members_that(view, [&](const Member& member) { return member.level() < level; });
+}
+
+// `level` is one of this release's two. `name` is of a release that has the higher.
+void bring_into_force(Transaction& transaction, Levels& levels, Level level,
+                      std::string_view name = this_release().name) {
   // Depends on every member, so that none goes back meanwhile.
   transaction.unguarded().scan<Member>(cluster::kMemberPrefix, [&](const std::string& key, const auto&) {
     Member member = *transaction.get<Member>(key);
@@ -38,7 +45,7 @@ void bring_into_force(Transaction& transaction, Levels& levels, Level level) {
   const Release& own = this_release();
   levels.set_in_force(level);
   levels.set_highest(std::max<uint32_t>(levels.highest(), level));
-  levels.set_release(level == own.level ? own.name : own.oldest_name);
+  levels.set_release(level == own.level ? name : own.oldest_name);
   transaction.put(kKey, levels);
 }
 
@@ -72,16 +79,24 @@ void finalise(Transaction& transaction, const std::string& release) {
   const Release& own = this_release();
   Levels levels = admit(transaction);
   if (release == levels.release()) return;
-  if (release != own.name) {
+  const CatalogView& view = transaction.unguarded();
+  // Several releases may share a level.
+  const auto runs_it = [&](const Member& member) {
+    return member.level() == own.level && member.release() == release;
+  };
+  if (release != own.name && members_that(view, runs_it).empty()) {
     fail(Fault::kConflict, "the node that was asked runs release {}, not {:.40?}; see `corrow status`",
          own.name, release);
   }
-  if (levels.in_force() == own.level) return;
-  if (const std::vector<NodeId> nodes = behind(transaction.unguarded(), own.level); !nodes.empty()) {
-    fail(Fault::kConflict, "nodes {} last ran an earlier release; start them with {}, or remove them", nodes,
-         own.name);
+  const std::vector<NodeId> earlier = members_that(view, [&](const Member& member) {
+    if (member.level() < own.level) return levels.in_force() < own.level;
+    return strverscmp(member.release().c_str(), release.c_str()) < 0;
+  });
+  if (!earlier.empty()) {
+    fail(Fault::kConflict, "nodes {} last ran an earlier release; start them with {}, or remove them",
+         earlier, release);
   }
-  bring_into_force(transaction, levels, own.level);
+  if (levels.in_force() < own.level) bring_into_force(transaction, levels, own.level, release);
 }
 
 }  // namespace

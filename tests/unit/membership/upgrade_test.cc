@@ -110,6 +110,30 @@ TEST_F(UpgradeTest, FinalisingIsRepeatableButOnlyForTheReleaseThatRuns) {
   EXPECT_EQ(finalise("99.0.0"), Fault::kConflict);
 }
 
+TEST_F(UpgradeTest, OfReleasesThatShareALevelOnlyTheEarliestThatRunsIsFinalised) {
+  finalised_at(own.oldest);
+  enrol(0);
+  Member earlier;
+  earlier.set_level(own.level);
+  earlier.set_release("0.7.0");
+  catalog.transact([&](Transaction& in) { in.put(member_key(1), earlier); });
+  Upgrade upgrade(catalog);
+  Api api;
+  upgrade.add_operations(api, [] {});
+  const auto finalise = [&](std::string_view release) {
+    return fault_of([&] { api.actions["finalise"].run({}, {{"release", release}}); });
+  };
+
+  EXPECT_EQ(finalise(own.name), Fault::kConflict);
+  EXPECT_EQ(finalise("0.6.9"), Fault::kConflict);
+  EXPECT_EQ(level_in_force(catalog.view()), own.oldest);
+  EXPECT_EQ(finalise("0.7.0"), std::nullopt);
+  EXPECT_EQ(level_in_force(catalog.view()), own.level);
+  EXPECT_EQ(finalise(own.name), Fault::kConflict);
+  enrol(1);
+  EXPECT_EQ(finalise(own.name), std::nullopt);
+}
+
 TEST_F(UpgradeTest, NothingIsFinalisedDuringARecovery) {
   restore();
   Upgrade upgrade(catalog);
