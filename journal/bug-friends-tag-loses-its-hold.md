@@ -15,7 +15,7 @@ For the third, the first node writes what the receipts show into the tag, as `ho
 
 **Turned down.** Holding all of 0.7.0's snapshots for every old tag after a restore would need no new field, but `expire` could then never free them.
 
-**Left.** A catalog that is lost before any first node has run 0.8.0 takes the later receipts with it. Nothing on the disks shows those calls.
+**Left.** A catalog that is lost before any first node has run 0.8.0 takes the later receipts with it. Nothing on the disks shows those calls. `test_it_does_if_the_catalog_was_lost_before_the_upgrade` is expected to fail.
 
 **Cost.** A tag also holds the snapshot of a call that changed no value and came after it, until the friend next changes. The manual promises that, and a test of the client found it missing (V14).
 

@@ -22,4 +22,4 @@ That was among the 12 above. A batch that the run itself has under another id ma
 
 **Cost.** A reading of late disks reads the batches that overlap.
 
-**Test.** `LateTurns.EachBatchIsInJustOneDataset`.
+**Test.** `LateTurns.EachBatchIsInJustOneDataset`. `LateGaps.AnEventThatTwoTriesShareIsInJustOneDataset` is expected to fail.

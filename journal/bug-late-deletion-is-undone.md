@@ -34,7 +34,7 @@ And, as in 0.7.0, a late `trim` took events that a `load` had been answered for.
 Receipts as the trace miss tags, and a second restore loses them. Repeating a removal as a new change after other writes would mix two histories.
 
 **Left.** After any write, the removals are still given up, and later writes are offered apart. The doubt now names the runs and tags, and says which runs were freed.
-A stretch of over about 680 changes does not fit a commit.
+`test_a_late_removal_holds_beside_a_write_that_it_does_not_touch` is expected to fail. A stretch of over about 680 changes does not fit a commit.
 
 **Cost.** One commit and one note for each dataset after a restore. An append looks up two keys more.
 

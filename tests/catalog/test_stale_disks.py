@@ -199,6 +199,43 @@ def test_a_tag_that_was_made_since_stays(make_cluster):
         assert answers(db, "paper") == expected
 
 
+@pytest.mark.xfail(reason="any write bars them all", raises=pytest.fail.Exception, strict=True)
+def test_a_late_removal_holds_beside_a_write_that_it_does_not_touch(make_cluster):
+    cluster = make_cluster(**SETTINGS)
+    with cluster.connect() as db:
+        db.load(events(1)).tag("draft")
+        probes.command(cluster, "backup", cluster.folder / "backup")
+        db.untag("draft")
+        restore_without_the_disks(cluster)
+        db.snapshot().tag("paper")
+        return_the_disks(cluster)
+        assert "they removed the tags" in str(db.status()["restore"]["doubts"]) or "draft" not in db.tags()
+        if "draft" in db.tags():
+            pytest.fail("the removal was given up")
+
+
+def test_a_friends_late_tag_gives_no_wrong_answer_once_its_events_have_expired(make_cluster):
+    cluster = make_cluster(**SETTINGS | {"sweep_grace_seconds": 600})
+    db, mine = cluster.connect(), cluster.connect("mine")
+    first = db.load(events(1))
+    added = mine.add_columns({"run": [1], "event": [0], "psd": [1.0]}, of=first)
+    probes.command(cluster, "backup", cluster.folder / "backup")
+    for node in cluster.nodes:
+        probes.keep_disk(node)
+    added.tag("paper")
+    restore_without_the_disks(cluster)
+    db.delete([1], yes=True)
+    db.expire("0 s", yes=True)
+    return_the_disks(cluster)
+
+    assert mine.snapshot("paper") == added
+    with pytest.raises(InputError, match="expired"):
+        first.count(prompt="psd > 0", friends=["mine@paper"])
+    others = db.load(events(1) | {"time": events(2)["time"]})
+    with pytest.raises(InputError, match="renumbered"):
+        others.count(prompt="psd > 0", friends=["mine@paper"])
+
+
 def test_a_drain_waits_for_late_writes_that_are_in_doubt(make_cluster, capsys):
     cluster = make_cluster(**SETTINGS)
     with cluster.connect() as db:

@@ -62,6 +62,14 @@ def test_it_still_does_after_a_restore_without_the_receipts(tmp_path):
             assert values(db.snapshot(paper), f"{name}.mine@paper") == {(1, 1): 0.5}
 
 
+@pytest.mark.xfail(reason="only the lost receipts showed that call", strict=True, raises=InputError)
+def test_it_does_if_the_catalog_was_lost_before_the_upgrade(tmp_path):
+    with Stored(ARCHIVE, tmp_path).running(has_backup=False) as stored:
+        db = stored.cluster.connect("twice")
+        db.expire(0, yes=True)
+        assert values(db.snapshot(stored.contents["papers"]["twice"]), "twice.mine@paper") == {(1, 1): 0.5}
+
+
 @pytest.mark.parametrize(
     ("name", "expected"),
     [

@@ -1,4 +1,6 @@
 // Late disks that have only some of a live run's batches.
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "removing.h"
@@ -234,6 +236,25 @@ TEST_F(LateGaps, AMissingPackCostsAMergedSegmentOnlyItsOwnRows) {
   EXPECT_EQ(site[0].read("latest", keep_what_is_there()), part(live, 2, 6) + part(live, 8, 60));
   expect_whole(site);
   EXPECT_EQ(site[0].read("latest", keep_the_rest()), part(live, 6, 8));
+}
+
+// Expected to fail: each try is kept whole, since its recorded time must go with all its events.
+TEST_F(LateGaps, AnEventThatTwoTriesShareIsInJustOneDataset) {
+  append_until(3);
+  Events other = part(live, 6, 8);
+  other[0].energy += 1;
+  site[0].writer.after_next_pack(
+      [&] { site[0].writer.after_next_segment([] { fail(Fault::kRetry, "died"); }); });
+  EXPECT_THAT([&] { writer.append(other, start_of(4)); }, Fails(Fault::kRetry, "died"));
+  append_until(6);
+  restore_without({segments[3], segments[4]});
+
+  const std::string apart = keep_what_is_there();
+  Events kept = site[0].read("latest", apart);
+  const std::string rest = keep_the_rest();
+  kept.append_range(site[0].read("latest", rest));
+  ASSERT_THAT(kept, testing::IsSupersetOf(part(live, 2, 12)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(std::ranges::count(kept, live[7]), 1), "Which is: 2");
 }
 
 // The files come back in three turns that are drawn with this seed, and each turn's doubts are agreed to.
