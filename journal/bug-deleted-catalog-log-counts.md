@@ -13,6 +13,6 @@ and gets a new copy as after a crash. etcd's own doings are told apart: it purge
 **Cost.** Two listings of small folders in each poll. If most voters lose their logs at once, the catalog now stops then, and needs a restore. Before, it ran on
 without safe commits until the next power cut.
 
-**Left.** A log that is overwritten in place, at its length, is not noticed.
+A log that is overwritten in place [is found by a scrub](bug-leads-in-the-catalog.md).
 
 **Test.** `tests/catalog/test_harmed_files.py`.

@@ -42,7 +42,7 @@ above all that is known, and no lower than the median clock. It also kept only t
 **And a third** (V8), found by a test of going back to 0.7.0. That release drops the forks, and its own declarations have none. A stale log with the fork of an earlier declaration then disowned all the current ones, and the status asked for a restore.
 Their reports look just like those of voters that 0.7.0 had declared before the fork. So a fork now names the declaration that it follows, and an unknown one without a fork is ranked as 0.7.0 ranks it.
 
-**Left, from reading.** Declarations made by 0.7.0 have no fork. A lost voter whose etcd never stopped, as behind a partition, is not fenced; only the comparison of databases replaces it.
+**Left, from reading.** Declarations made by 0.7.0 have no fork. A lost voter whose etcd never stopped [is now fenced](bug-lost-voters-not-fenced.md).
 If a lone member that got the order is cut off, and then follows the old history without a restart, the next cold start would disown the others and ask for a restore.
 
 **Cost.** One optional key in `marks`, and one field in reports and orders.

@@ -10,7 +10,7 @@
 #include "corrowd/kept_out.h"
 #include "corrowd/key_file.h"
 #include "corrowd/metrics.h"
-#include "etcd/quorum.h"
+#include "etcd/orders.h"
 #include "gateway/request_keys.h"
 #include "membership/machines.h"
 #include "membership/node_state.h"
@@ -158,8 +158,7 @@ KeyOptions Daemon::key_options() {
 }
 
 bool Daemon::refuses_key(NodeId node, Duration timeout) {
-  const Reply reply = transport_->start_call(node, kReleaseMethod, {}, timeout).get();
-  return !reply && std::string_view(reply.error().what()).contains("certificate revoked");
+  return etcd::any_refuses_key(*transport_, {node}, timeout);
 }
 
 // A node whose key is refused can't read in the catalog that it has been retired.

@@ -34,7 +34,9 @@ std::optional<MemberChange> next_change(const std::vector<SeatHealth>& seats,
 
   const size_t full_strength = fewest_voters(wanted);
   auto vacant = std::ranges::find(voters, State::kVacant, &SeatHealth::state);
-  auto dead = std::ranges::find_if(voters, [&](const SeatHealth& s) { return is_dead(s, catch_up_time); });
+  auto dead = std::ranges::find_if(voters, [&](const SeatHealth& s) {
+    return is_dead(s, catch_up_time) && (s.state != State::kVacant || wanted < kMostSeats);
+  });
   if (dead != voters.end() && voters.size() > full_strength)
     return MemberChange{Kind::kRemove, dead->seat.node()};
   auto learner = std::ranges::find_if(seats, [](const SeatHealth& s) { return s.seat.learner(); });

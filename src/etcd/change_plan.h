@@ -41,6 +41,8 @@ struct MemberChange {
 // are tolerated, a dead voter is dropped only while five remain, and a fifth only to be replaced at once.
 // A voter that is leaving goes the same way, but only while all voters follow. So does the most crowded one,
 // once a `spreader` has joined: a spare with which the seats are better spread.
+// Of kMostSeats, the vacant are renewed one by one however long that takes, since a cold start can use their
+// logs.
 std::optional<MemberChange> next_change(const std::vector<SeatHealth>& seats,
                                         const std::vector<NodeId>& spares, size_t wanted,
                                         Duration catch_up_time, std::optional<NodeId> spreader = {});

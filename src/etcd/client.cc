@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "base/read_file.h"
 #include "base/text.h"
+#include "etcd/forks.h"
 #include "etcd/names.h"
 #include "etcd/quorum.h"
 
@@ -295,10 +296,17 @@ void Client::check_declarations(const api::MemberListResponse& list) {
     declarations.insert_range(member.client_urls() | std::views::filter(is_declaration_url));
   std::unique_lock lock(mutex_);
   if (!declarations_) declarations_ = declarations;
+  if (!std::ranges::includes(*declarations_, declarations)) {
+    lock.unlock();
+    outdate("voters have been declared lost, and the last commits may be gone with them");
+  }
+  // A declaration leaves the list only for a later one. Those who never heard of it may have a quorum too.
+  const auto is_listed = [&](const std::string& known) { return declarations.contains(known); };
+  if (!last_declarations_.empty() && std::ranges::none_of(last_declarations_, is_listed) &&
+      !last_members_.contains(list.header().member_id()))
+    fail(Fault::kRetry, "{}", kApart);
   last_declarations_ = declarations;
-  if (std::ranges::includes(*declarations_, declarations)) return;
-  lock.unlock();
-  outdate("voters have been declared lost, and the last commits may be gone with them");
+  last_members_ = {std::from_range, list.members() | std::views::transform(&api::Member::id)};
 }
 
 void Client::check_origin(const api::ResponseHeader& header) {
@@ -419,6 +427,9 @@ std::vector<Seat> Client::seats_of(const google::protobuf::RepeatedPtrField<api:
     seat.set_node(node_at(directory_, member.peer_urls(0)));
     seat.set_learner(member.is_learner());
     seat.set_parked(member.peer_urls(0) == parking_url(seat.node()));
+    const auto told = std::ranges::find_if(member.client_urls(), is_declaration_url);
+    if (!member.client_urls().empty())
+      seat.set_declaration(told == member.client_urls().end() ? 0 : declaration_in(*told));
   }
   std::ranges::sort(seats, {}, &Seat::node);
   return seats;

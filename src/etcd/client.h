@@ -122,6 +122,8 @@ class Client {
 
   // A linearizable read of nothing, after which `member` has applied every commit so far. Throws kRetry.
   api::ResponseHeader read_current(Link& member, Context&& context);
+  // A commit of nothing. Throws kRetry.
+  api::ResponseHeader prove_quorum(Link& member, Duration timeout);
 
   // The membership as `link` knows it, which calls then follow. Throws kRetry.
   std::vector<Seat> read_seats(Link& link, Duration timeout);
@@ -133,7 +135,6 @@ class Client {
 
  private:
   std::optional<NodeId> link_to_unlisted(const api::Member& member);
-  api::ResponseHeader prove_quorum(Link& member, Duration timeout);
   void check_origin(const api::ResponseHeader& header);
   void check_declarations(const api::MemberListResponse& list);
 
@@ -158,6 +159,7 @@ class Client {
   std::vector<NodeId> voters_;                         // In order of preference.
   std::optional<std::set<std::string>> declarations_;  // Those of the first list of members.
   std::set<std::string> last_declarations_;
+  std::set<uint64_t> last_members_;
   bool voters_relay_ = false;
 };
 

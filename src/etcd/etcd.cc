@@ -2,8 +2,10 @@
 
 #include "base/threads.h"
 #include "etcd/backup.h"
+#include "etcd/eraser.h"
 #include "etcd/etcd_kv.h"
 #include "etcd/member.h"
+#include "etcd/names.h"
 #include "etcd/orders.h"
 #include "etcd/parking.h"
 #include "etcd/starter.h"
@@ -23,6 +25,12 @@ constexpr Duration kSettlingPause = 2ms;    // For each node of the cluster, sin
 constexpr Duration kLongestSettling = 30s;  // A node with a full disk, say, never gets its vote.
 constexpr Duration kStatusTimeout = 500ms;
 constexpr Duration kLongestStatus = 5s;
+constexpr Duration kScrubPeriod = 5s;
+constexpr int kPausesPerScrub = 2000;  // Each as long as its processor time.
+constexpr Duration kErasingPeriod = 1s;
+constexpr std::string_view kDeadlocked =
+    "too few voters agree, so their databases are damaged; start any that are down, and if this lasts, "
+    "restore a backup";
 
 bool leads(const Report& report) { return report.leader() != 0 && report.leader() == report.member(); }
 
@@ -37,7 +45,8 @@ struct Etcd::State {
         kv(client),
         member(options, directory, client, kv),
         starter(options, directory, transport),
-        steward(options, directory, transport, client, starter) {}
+        steward(options, directory, transport, client, starter),
+        eraser(options.self, directory, transport, client) {}
 
   // Most nodes never run a member, and so never need these threads.
   void start_supervising() {
@@ -47,7 +56,41 @@ struct Etcd::State {
         sleep_for(kDiskProbePeriod - member.probe_disk(), stop);
       });
       supervisor = run_periodically("catalog", kBusyPeriod, std::bind_front(&State::supervise, this));
+      scrubber = run_periodically("catalog log", kScrubPeriod, std::bind_front(&State::scrub, this));
+      erasing = run_periodically("catalog strays", kBusyPeriod, std::bind_front(&State::erase_strays, this));
     });
+  }
+
+  void erase_strays(const std::stop_token& stop) {
+    const auto due = Clock::now() + kErasingPeriod;
+    const Report own = member.report();
+    leads(own) ? eraser.step(own, std::bind_front(&Steward::is_retired, &steward)) : eraser.rest();
+    sleep_for(due - Clock::now(), stop);
+  }
+
+  void scrub(const std::stop_token& stop) {
+    const Duration before = thread_time();
+    member.scrub_log();
+    sleep_for(std::min((thread_time() - before) * kPausesPerScrub, options.comparison_period), stop);
+  }
+
+  // The report of the leader that `follower` names. Its own stands in if this node's list lacks that one.
+  Report leader_of(const Report& follower, const std::vector<Seat>& seats) const {
+    const auto seat = std::ranges::find(seats, follower.leader(), &Seat::member);
+    if (seat == seats.end()) fail(Fault::kRetry, "the catalog has no leader");
+    if (seat->node() == kUnknownNode) return follower;
+    Report leader = survey(transport, {seat->node()})[seat->node()];
+    if (!leads(leader)) fail(Fault::kRetry, "node {} does not say that it leads the catalog", seat->node());
+    return leader;
+  }
+
+  // Throws kRetry unless this node may serve under that leader.
+  void enter_history(const Report& leader, const std::vector<Seat>& seats) {
+    apart = keeps_apart(member.report(), leader, seats);
+    if (apart) fail(Fault::kRetry, "{}", kApart);
+    if (leader.has_fenced() && !leader.fenced())
+      fail(Fault::kRetry, "the voters that were declared lost are being shut out");
+    member.mark_served(leader);
   }
 
   bool has_a_part(const Report& own) const {
@@ -189,14 +232,18 @@ struct Etcd::State {
   Member member;
   Starter starter;
   Steward steward;
+  Eraser eraser;
   std::optional<Clock::time_point> found_at;
   std::atomic<bool> settled = false;
   std::atomic<bool> in_doubt = false;  // About the voters.
+  std::atomic<bool> apart = false;
   std::atomic<bool> stopping = false;
   std::once_flag supervising;
   std::jthread poller;
   std::jthread prober;
   std::jthread supervisor;
+  std::jthread scrubber;
+  std::jthread erasing;
   std::jthread discoverer;
 };
 
@@ -209,6 +256,7 @@ Etcd::Etcd(EtcdOptions options, Transport& transport, const Directory& directory
     Report report = state->member.obey(order);
     for (const NodeId voter : state->steward.voters_following()) report.add_voters_following(voter);
     report.set_seats_wanted(state->steward.wanted());
+    if (leads(report)) report.set_fenced(state->steward.has_fenced());
     if (report.running()) state->start_supervising();
     return report.SerializeAsString();
   });
@@ -227,15 +275,19 @@ Etcd::~Etcd() {
 relay::Store& Etcd::kv() { return state_->kv; }
 
 Kv::Lineage Etcd::lineage() {
-  Kv::Lineage lineage;
-  state_->client.call([&](Link& member, Context&) {
-    const Report report = survey(state_->transport, {member.node})[member.node];
+  Client& client = state_->client;
+  Report report;
+  std::vector<Seat> seats;  // Only if there has been a declaration.
+  client.call([&](Link& member, Context&) {
+    report = survey(state_->transport, {member.node})[member.node];
     if (!report.running()) fail(Fault::kRetry, "node {} does not say that it runs a member", member.node);
-    lineage = {.id = state_->client.history().origin,
-               .restored = report.generation() > 0,
-               .declaration = report.declaration()};
+    if (report.declaration() != 0 || state_->member.report().has_served())
+      seats = client.read_seats(member, kStatusTimeout);
   });
-  return lineage;
+  if (!seats.empty()) state_->enter_history(state_->leader_of(report, seats), seats);
+  return {.id = client.history().origin,
+          .restored = report.generation() > 0,
+          .declaration = report.declaration()};
 }
 
 // A learner's node is a relay already, so that it is one as soon as others hear that it votes.
@@ -294,12 +346,10 @@ Json Etcd::status() {
     known = state_->ask_voters();
     if (known && !(*known)["following"].empty()) break;  // A new leader's node takes a moment to count them.
   } while (Clock::now() < give_up && state_->most_members_run() && sleep_for(kBusyPeriod, {}));
-  if (known && state_->client.is_deadlocked()) {
+  if (known && (state_->apart || state_->client.is_deadlocked())) {
     (*known)["quorum"] = false;
     (*known)["following"].clear();
-    (*known)["waiting"] =
-        "too few voters agree, so their databases are damaged; start any that are down, and if this lasts, "
-        "restore a backup";
+    (*known)["waiting"] = state_->apart ? kApart : kDeadlocked;
   }
   if (known) return *known;
   return {{"quorum", false},

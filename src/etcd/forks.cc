@@ -1,6 +1,14 @@
 #include "etcd/forks.h"
 
 namespace corrow::etcd {
+namespace {
+
+// A member that has a leader reports no log, and gets ever further.
+bool is_beyond(const Report& report, const Fork& fork) {
+  return report.leader() != 0 || end_of(report.log()) > fork.end;
+}
+
+}  // namespace
 
 LogEnd end_of(const Log& log) { return {log.last_term(), log.last_index()}; }
 
@@ -25,8 +33,13 @@ Forks to_message(const std::set<Fork>& forks) {
 
 std::set<Fork> forks_taken(const Report& report) {
   std::set<Fork> forks = from_message(report.forks());
-  std::erase_if(forks, [&](const Fork& fork) { return end_of(report.log()) <= fork.end; });
+  std::erase_if(forks, [&](const Fork& fork) { return !is_beyond(report, fork); });
   return forks;
+}
+
+Fork last_fork(const Report& report) {
+  const std::set<Fork> taken = forks_taken(report);
+  return taken.empty() ? Fork() : *taken.rbegin();
 }
 
 // A member that ran 0.7.0 at the time kept only the declaration's number. A declaration that 0.7.0 made has
@@ -38,8 +51,19 @@ bool was_given_up(const Report& other, const Report& taker) {
       !std::ranges::contains(taken, other.declaration(), &Fork::follows))
     return false;
   return other.declaration() != taker.declaration() && std::ranges::any_of(taken, [&](const Fork& fork) {
-           return end_of(other.log()) > fork.end && !told.contains(fork);
+           return is_beyond(other, fork) && !told.contains(fork);
          });
+}
+
+bool is_overtaken(const Report& other, const Report& taker) {
+  return other.generation() == taker.generation() && last_fork(other) < last_fork(taker) &&
+         was_given_up(other, taker);
+}
+
+// Release 0.7.0 may start a lost voter beside the others, without telling it. Their seats then show that.
+bool keeps_apart(const Report& node, const Report& leader, const std::vector<Seat>& seats) {
+  return is_overtaken(leader, node.served()) &&
+         !std::ranges::contains(seats, node.served().declaration(), &Seat::declaration);
 }
 
 }  // namespace corrow::etcd

@@ -1,6 +1,8 @@
 #include "etcd/log_reader.h"
 
+#include <fcntl.h>
 #include <isa-l/crc.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
@@ -85,6 +87,7 @@ class Membership {
       Seat& seat = *voters.add_seats();
       seat.set_member(id);
       seat.set_node(node_at(directory, member.at("peerURLs").at(0)));
+      seat.set_parked(member.at("peerURLs").at(0) == parking_url(seat.node()));
     }
     return voters;
   }
@@ -186,6 +189,15 @@ std::optional<Log> read_log(const fs::path& data, const Directory& directory) {
   for (const fs::path& segment : segments) reader.read_segment(segment, segment == *segments.rbegin());
   Log log = reader.finish(data / "member/snap", directory);
   return log.last_index() > 0 ? std::optional(log) : std::nullopt;
+}
+
+void uncache_log(const fs::path& data) {
+  for (const fs::path& path : fs::directory_iterator(data / "member/wal")) {
+    const int file = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+    if (file < 0) continue;  // It has just been purged.
+    posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED);
+    close(file);
+  }
 }
 
 }  // namespace corrow::etcd

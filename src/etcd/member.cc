@@ -33,6 +33,29 @@ bool has_quorum(Kv& kv) {
   }
 }
 
+// Empty if a member could start from this log, and it reaches `index`.
+std::string damage_in(const fs::path& data, const Directory& directory, uint64_t index) try {
+  return read_log(data, directory).value_or(Log()).last_index() < index ? "it lacks commits" : "";
+} catch (const Error& error) {
+  return error.what();
+}
+
+Json history_of(const Report& report) {
+  return {{"leader", report.leader()},
+          {"generation", report.generation()},
+          {"declaration", report.declaration()},
+          {"forks", from_message(report.forks())}};
+}
+
+Report from_history(const Json& history) {
+  Report report;
+  report.set_leader(history.at("leader"));
+  report.set_generation(history.at("generation"));
+  report.set_declaration(history.at("declaration"));
+  *report.mutable_forks() = to_message(history.at("forks"));
+  return report;
+}
+
 }  // namespace
 
 Member::Member(const EtcdOptions& options, const Directory& directory, Client& client, Kv& kv)
@@ -130,6 +153,32 @@ Duration Member::probe_disk() {
   return disk_.sample();
 }
 
+void Member::scrub_log() {
+  std::unique_lock lock(mutex_);
+  if (status_.leader() == 0 || log_damaged_) return;
+  const uint64_t ticket = ticket_;
+  // It may hear of a commit a moment before it writes it.
+  const uint64_t index = std::exchange(logged_index_, status_.committed_index());
+  lock.unlock();
+
+  uncache_log(data_);
+  // etcd writes and purges meanwhile, so only what two readings find is damage.
+  const std::string damage = damage_in(data_, directory_, index);
+  if (damage.empty() || damage != damage_in(data_, directory_, index)) return;
+  lock.lock();
+  if (ticket != ticket_) return;
+  spdlog::warn("catalog: the log of this node's member is damaged: {}", damage);
+  log_damaged_ = true;
+}
+
+void Member::mark_served(const Report& leader) try {
+  std::lock_guard lock(mutex_);
+  const Report before = std::exchange(served_, from_history(history_of(leader)));
+  if (history_of(before) != history_of(served_)) save_marks();
+} catch (const std::exception& error) {
+  spdlog::warn("catalog: {}", error.what());  // A node with a full disk still serves.
+}
+
 void Member::mark_founded() {
   std::lock_guard lock(mutex_);
   if (!std::exchange(founded_, true)) save_marks();
@@ -139,6 +188,8 @@ void Member::stop() {
   runs_ = false;
   process_.reset();
   files_ = {};
+  logged_index_ = 0;
+  log_damaged_ = false;
   status_.Clear();
   log_is_current_ = false;
   ticket_ = random_id();
@@ -239,12 +290,17 @@ void Member::load_marks() {
   declaration_ = marks.value("declaration", uint64_t{0});
   forks_ = marks.value("forks", std::set<Fork>());
   founded_ = marks.at("founded");
+  if (marks.contains("served")) served_ = from_history(marks["served"]);
 }
 
 void Member::save_marks() const {
-  const Json marks = {{"version", kMarksVersion},  {"cluster", options_.cluster_id},
-                      {"generation", generation_}, {"declaration", declaration_},
-                      {"forks", forks_},           {"founded", founded_}};
+  const Json marks = {{"version", kMarksVersion},
+                      {"cluster", options_.cluster_id},
+                      {"generation", generation_},
+                      {"declaration", declaration_},
+                      {"forks", forks_},
+                      {"founded", founded_},
+                      {"served", history_of(served_)}};
   write_file(marks_, sealed("", marks.dump()));
 }
 
@@ -269,6 +325,8 @@ Report Member::make_report() {
   report.set_generation_by_clock(generation_by_clock());
   report.set_declaration(declaration_);
   *report.mutable_forks() = to_message(forks_);
+  if (served_.declaration() != 0) *report.mutable_served() = served_;
+  report.set_log_damaged(log_damaged_);
   report.set_etcd_series(options_.series);
   report.set_founded(founded_);
   if (backup_checksum_) report.set_backup(*backup_checksum_);

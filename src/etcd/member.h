@@ -30,6 +30,10 @@ class Member {
   bool poll();
   // While the member runs, times a sync for later reports. Returns how long it took. Call from one thread.
   Duration probe_disk();
+  // Reads the running member's log, as a cold start would, for later reports. Call from one thread.
+  void scrub_log();
+  // Records the history in which this node is about to serve.
+  void mark_served(const Report& leader);
   // Records that the catalog has worked, after which this node objects to founding it again.
   void mark_founded();
   void set_leaving(bool leaving) { leaving_ = leaving; }
@@ -65,11 +69,14 @@ class Member {
   uint64_t declaration_ = 0;
   std::set<Fork> forks_;
   bool founded_ = false;
+  Report served_;
   std::optional<uint32_t> backup_checksum_;
   bool backup_taken_ = false;
   bool without_backup_ = false;
   std::optional<Process> process_;
-  FileWatch files_;  // Of that process.
+  FileWatch files_;            // Of that process.
+  uint64_t logged_index_ = 0;  // It had committed this much at the last scrub.
+  bool log_damaged_ = false;
   std::atomic<bool> runs_ = false;
   api::StatusResponse status_;
   Clock::time_point led_at_;          // When it last had a leader, or started.

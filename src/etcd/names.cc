@@ -32,6 +32,10 @@ std::string declaration_url(uint64_t declaration) {
 
 bool is_declaration_url(std::string_view url) { return url.starts_with(kDeclaration); }
 
+uint64_t declaration_in(const std::string& url) {
+  return std::stoull(url.substr(kDeclaration.size()), nullptr, 16);
+}
+
 NodeId node_at(const Directory& directory, const std::string& peer_url) {
   for (const NodeAddress& node : directory.all()) {
     if (url(node.host, node.etcd_peer_port) == peer_url || parking_url(node.id) == peer_url) return node.id;

@@ -21,6 +21,8 @@ std::string peer_url(const Directory& directory, const Seat& seat);
 // before they use it.
 std::string declaration_url(uint64_t declaration);
 bool is_declaration_url(std::string_view url);
+// The reverse of declaration_url().
+uint64_t declaration_in(const std::string& url);
 // It also advertises this if its node is a relay, as those of release 0.6.2 are not.
 constexpr std::string_view kRelayUrl = "unixs://relay:0";
 // kUnknownNode if the directory has no node with this peer URL.

@@ -1,5 +1,7 @@
 #include "etcd/orders.h"
 
+#include "base/release.h"
+
 namespace corrow::etcd {
 
 Reports send_orders(Transport& transport, const std::map<NodeId, Order>& orders, Duration timeout) {
@@ -18,6 +20,15 @@ Reports survey(Transport& transport, const std::set<NodeId>& nodes) {
   std::map<NodeId, Order> orders;
   for (NodeId node : nodes) orders[node].set_kind(Order::REPORT);
   return send_orders(transport, orders, 1s);
+}
+
+bool any_refuses_key(Transport& transport, const std::set<NodeId>& nodes, Duration timeout) {
+  std::vector<std::future<Reply>> replies;
+  for (const NodeId node : nodes) replies.push_back(transport.start_call(node, kReleaseMethod, {}, timeout));
+  return std::ranges::any_of(replies, [](std::future<Reply>& future) {
+    const Reply reply = future.get();
+    return !reply && std::string_view(reply.error().what()).contains("certificate revoked");
+  });
 }
 
 }  // namespace corrow::etcd

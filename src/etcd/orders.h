@@ -15,4 +15,7 @@ Reports send_orders(Transport& transport, const std::map<NodeId, Order>& orders,
 // Asks each node for its report.
 Reports survey(Transport& transport, const std::set<NodeId>& nodes);
 
+// Whether any of them says that this node's key is revoked.
+bool any_refuses_key(Transport& transport, const std::set<NodeId>& nodes, Duration timeout);
+
 }  // namespace corrow::etcd

@@ -212,11 +212,6 @@ std::string doubt_of_rank(const Reports& reports, uint32_t latest) {
       ". But if it is nodes {} whose disks are from before the last restore, move their data/etcd away", few);
 }
 
-Fork last_fork(const Report& report) {
-  const std::set<Fork> taken = forks_taken(report);
-  return taken.empty() ? Fork() : *taken.rbegin();
-}
-
 Plan plan_resuming(size_t tolerated, Reports reports, const std::set<NodeId>& lost) {
   StartPlan plan{.generation = latest_generation(reports)};
   const Report taker = std::ranges::max(reports | std::views::values, {}, [](const Report& report) {

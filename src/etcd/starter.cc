@@ -31,6 +31,17 @@ bool may_yet_elect(const Report& report, const StartPlan& plan) {
   return report.running() && report.leaderless_ms() * 1ms < first * (1 << doublings);
 }
 
+std::set<NodeId> parked_among(const std::set<NodeId>& nodes, const Reports& reports) {
+  std::set<NodeId> parked;
+  for (const NodeId node : nodes) {
+    for (const Voters& voters : reports.at(node).log().voters()) {
+      for (const Seat& seat : voters.seats())
+        if (seat.parked() && nodes.contains(seat.node())) parked.insert(seat.node());
+    }
+  }
+  return parked;
+}
+
 // `order` for each of the nodes that `wanted` picks, with that node's ticket.
 std::map<NodeId, Order> addressed(const Order& order, const Reports& reports,
                                   const std::function<bool(NodeId)>& wanted) {
@@ -49,7 +60,7 @@ bool Starter::step() {
     rest();
     return true;
   }
-  const auto plan = plan_start(options_.founders, reports);
+  const auto plan = plan_for(reports);
   if (!plan) {
     possible_since_.reset();
     if (has_waited_long() && std::exchange(logged_obstacle_, plan.error()) != plan.error())
@@ -83,7 +94,7 @@ void Starter::declare_lost(const std::set<NodeId>& lost) {
   for (NodeId node : lost) {
     if (reports.contains(node)) fail(Fault::kConflict, "node {} answers, so it is not lost", node);
   }
-  const auto plan = plan_start(options_.founders, reports, lost);
+  const auto plan = plan_for(reports, lost);
   if (!plan) throw Error(Fault::kConflict, plan.error());
   spdlog::warn("catalog: {}", std::format("an operator has declared nodes {} lost", lost));
   start(plan->kind, reports, lost);
@@ -94,13 +105,32 @@ void Starter::start_widely(const Reports& reports) { start(Order::RESUME, report
 std::string Starter::obstacle() {
   const Reports reports = look_around();
   if (has_leader(reports)) return "a member has a leader, but this node has not reached it yet";
-  const auto plan = plan_start(options_.founders, reports);
+  const auto plan = plan_for(reports);
   if (!plan) return plan.error();
+  if (const std::set<NodeId> parked = parked_among(plan->nodes, reports); !parked.empty()) {
+    return std::format(
+        "the members are starting, but nodes {} were away and may be unable to catch up; if this lasts, "
+        "restore a backup",
+        parked);
+  }
   std::set<NodeId> slow = plan->nodes;
   std::erase_if(slow, [&](NodeId node) { return reports.at(node).disk() != Report::SLOW; });
   if (slow.empty()) return "the members are starting";
   return std::format(
       "the members are starting, but nodes {} have slow disks; if this lasts, stop those nodes", slow);
+}
+
+// Retired founders whose disks were emptied can't ask the others for the cluster's past.
+std::expected<StartPlan, std::string> Starter::plan_for(const Reports& reports,
+                                                        const std::set<NodeId>& lost) {
+  auto plan = plan_start(options_.founders, reports, lost);
+  if (!plan || plan->kind != Order::FOUND) return plan;
+  std::set<NodeId> unheard(std::from_range, directory_.all() | std::views::transform(&NodeAddress::id));
+  std::erase_if(unheard, [&](NodeId node) { return reports.contains(node); });
+  if (any_refuses_key(transport_, unheard, kWaitForAbsent))
+    return std::unexpected("this node has been retired, so its key is refused; leave it stopped");
+  plan->hears_all = unheard.empty();
+  return plan;
 }
 
 bool Starter::has_waited_long() const { return Clock::now() - led_at_.load() > kQuietAtFirst; }

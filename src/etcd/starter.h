@@ -32,6 +32,7 @@ class Starter {
   std::string obstacle();
 
  private:
+  std::expected<StartPlan, std::string> plan_for(const Reports& reports, const std::set<NodeId>& lost = {});
   bool has_waited_long() const;
   Reports look_around();
   bool is_due(const StartPlan& plan, const Reports& reports) const;

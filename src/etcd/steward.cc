@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "etcd/forks.h"
 #include "etcd/names.h"
 #include "etcd/orders.h"
 #include "etcd/parking.h"
@@ -38,6 +39,8 @@ State state_of(const Seat& seat, const Reports& reports) {
   if (report.starting()) return State::kStarting;
   return report.member() == seat.member() && report.leader() != 0 ? State::kFollowing : State::kStruggling;
 }
+
+bool awaits_unparking(const Seat& seat) { return seat.parked() && seat.has_declaration(); }
 
 api::IdRequest naming(uint64_t member) {
   api::IdRequest request;
@@ -80,15 +83,19 @@ bool Steward::step(const Report& own) {
   const bool all_following = following.size() == seats_.size();
   all_staying_ = all_following && std::ranges::none_of(health, &SeatHealth::leaving);
   note_voters(health);
+  if (fence(own, reports)) return true;
   if (loses_renewals(following)) {
     spdlog::warn("catalog: heartbeats don't reach this node, so it gives up the lead");
     hand_over(own.member());
     return true;
   }
-  if (stop_unfit(following, [this](NodeId node, uint64_t) { return is_retired(node); })) return true;
+  if (stop_unfit(following,
+                 [&](NodeId node, uint64_t) { return is_retired(node) || reports.at(node).log_damaged(); }))
+    return true;
   if (leave_slow_disk(own, following)) return true;
   compactor_.step(client_.link(options_.self), own.revision());
   if (!all_staying_ && !wants_spares) return true;  // Look for spares before deciding.
+  drop_spares(spares, [&](NodeId node) { return keeps_apart(reports.at(node), own, seats_); });
   if (voters_following().size() >= fewest_voters(options_.founders.size()))
     drop_spares(spares, [&](NodeId node) { return reports.at(node).leaving(); });
 
@@ -103,9 +110,10 @@ bool Steward::step(const Report& own) {
   if (seeding ? admitting || !is_sound() : !change) compare_voters(own, following, seeding);
   if (stop_unfit(following, [this](NodeId, uint64_t member) { return compared_.diverged.contains(member); }))
     return true;
+  const bool needs_renewing = own.log_damaged() && !change && following.size() > quorum(seats_.size());
   if (compared_.diverged.contains(own.member())) {
     step_down(own, reports);
-  } else if (change == MemberChange{MemberChange::Kind::kRemove, options_.self}) {
+  } else if (change == MemberChange{MemberChange::Kind::kRemove, options_.self} || needs_renewing) {
     hand_over(own.member());
   } else if (seeding && !is_sound()) {
     return false;
@@ -114,7 +122,7 @@ bool Steward::step(const Report& own) {
     admit(change->node, reports.at(change->node), own);
   } else if (change) {
     carry_out(*change, *std::ranges::find(seats_, change->node, &Seat::node), reports);
-  } else if (const auto parked = std::ranges::find_if(seats_, &Seat::parked); parked != seats_.end()) {
+  } else if (const auto parked = std::ranges::find_if(seats_, awaits_unparking); parked != seats_.end()) {
     if (std::ranges::none_of(seats_, &Seat::learner)) unpark(*parked);
   } else if (all_following) {
     free_space(own, following);
@@ -122,6 +130,57 @@ bool Steward::step(const Report& own) {
   if (change) seats_ = read_seats();
   return change || probe_.in_doubt() || std::ranges::any_of(seats_, &Seat::learner);
 }
+
+// A member that missed a declaration may still run, with other entries under the same terms and indexes. etcd
+// shuts out only one that has been removed. True if the seats have changed.
+bool Steward::fence(const Report& own, const Reports& reports) {
+  const auto is_untold = [&](const Seat& seat) {
+    if (own.declaration() == 0 || !seat.has_declaration() || seat.declaration() == own.declaration())
+      return false;
+    const auto report = reports.find(seat.node());
+    return report == reports.end() ||
+           (report->second.running() && report->second.declaration() != own.declaration());
+  };
+  const std::vector<Seat> untold(std::from_range, seats_ | std::views::filter(is_untold));
+  size_t voters = std::ranges::count(seats_, false, &Seat::learner);
+  std::set<NodeId> others = voters_following();
+  for (const Seat& seat : untold) others.erase(seat.node());
+  // If the quorum needs some of them, release 0.7.0 has started them beside the others.
+  const bool are_needed = others.size() < quorum(voters);
+  has_fenced_ = !unseated_ && (untold.empty() || (are_needed && voters_following().size() >= quorum(voters)));
+  if (has_fenced_ || are_needed) return false;
+
+  keep_seat();
+  for (const Seat& seat : untold) {
+    if (!seat.learner() && voters > fewest_voters(options_.founders.size())) {
+      --voters;
+    } else if (!seat.learner() && seat.node() != kUnknownNode) {
+      unseated_ = seat.node();
+    }
+    carry_out({MemberChange::Kind::kRemove, seat.node()}, seat, reports);
+    keep_seat();
+  }
+  seats_ = read_seats();
+  return true;
+}
+
+// The seat goes to a member that never runs, so that a quorum stays as large as it was. It stays parked,
+// since a member ends if one that it dials has removed it, in whatever history.
+void Steward::keep_seat() {
+  if (unseated_ && !std::ranges::contains(read_seats(), *unseated_, &Seat::node)) {
+    api::MemberAddRequest request;
+    request.add_peer_urls(parking_url(*unseated_));
+    api::MemberAddResponse response;
+    Context context(kChangeTimeout);
+    expect_ok(client_.link(options_.self).cluster.MemberAdd(&context, request, &response));
+    record_change();
+  }
+  unseated_.reset();
+}
+
+// A log shows that an entry was committed only once it has another. Until then, a cold start would need a
+// quorum of the earlier voters too.
+void Steward::record_change() { client_.prove_quorum(client_.link(options_.self), kChangeTimeout); }
 
 // A member may go on voting, and even be elected, though its node can't look after any other: the node hangs,
 // or is retired, and a key is checked only on the calls that a node makes. One that is down but answers is
@@ -361,16 +420,18 @@ void Steward::carry_out(const MemberChange& change, const Seat& seat, const Repo
     if (status.error_code() == grpc::FAILED_PRECONDITION) return;  // It has not caught up yet.
     expect_ok(status);
     spdlog::info("catalog: node {} votes", seat.node());
+    record_change();
     std::lock_guard lock(mutex_);
     voters_following_.insert(seat.node());  // Its node waits for this, and the next step may be slow.
     return;
   }
   expect_ok(cluster.MemberRemove(&context, naming(seat.member()), &response));
-  spdlog::info("catalog: node {} gives up its seat", seat.node());
   if (seat.learner()) {
     failed_at_[seat.node()] = Clock::now();
     shunned_until_[seat.node()] = Clock::now() + kShunnedFor;
   }
+  record_change();
+  spdlog::info("catalog: node {} gives up its seat", seat.node());
 }
 
 // Unless `at_once`: soon after a member is first seen, and as often as the catalog's size allows.
@@ -463,6 +524,8 @@ void Steward::free_space(const Report& own, const Reports& following) {
 void Steward::rest() {
   following_at_.clear();
   compared_ = {};
+  unseated_.reset();
+  has_fenced_ = false;
   probe_.reset();
   note_voters({});
 }

@@ -26,24 +26,29 @@ class Steward {
   void follow(const Report& own);
   // The nodes whose keys are revoked. Safe to call from any thread.
   void set_retired(std::set<NodeId> nodes);
+  bool is_retired(NodeId node) const;
   // As the catalog has it. Safe to call from any thread.
   void set_down(NodeId node, bool down);
   // As of the last step; none while resting. Safe to call from any thread.
   std::set<NodeId> voters_following() const;
   // The seats that it would fill. Safe to call from any thread.
   size_t wanted() const { return wanted_now_; }
+  // As in a report. Safe to call from any thread.
+  bool has_fenced() const { return has_fenced_; }
   // Passes the lead to another voter, which spares the catalog an election.
   void hand_over(uint64_t own_member) { hand_over_among(seats_, own_member); }
 
  private:
   std::vector<Seat> read_seats();
-  bool is_retired(NodeId node) const;
   bool is_down(NodeId node) const;
   Reports hear_from(std::vector<NodeId>& spares);
   size_t seats_for_now(std::vector<NodeId>& spares) const;
   void drop_spares(std::vector<NodeId>& spares, const std::function<bool(NodeId)>& unfit);
   std::vector<SeatHealth> assess(const std::vector<Seat>& seats, const Reports& reports);
   void note_voters(const std::vector<SeatHealth>& health);
+  bool fence(const Report& own, const Reports& reports);
+  void keep_seat();
+  void record_change();
   void hand_over_among(const std::vector<Seat>& seats, uint64_t own_member);
   void move_lead(NodeId leader, uint64_t heir);
   bool leave_slow_disk(const Report& own, const Reports& following);
@@ -87,7 +92,9 @@ class Steward {
   size_t absent_at_wider_start_ = 0;
   Clock::time_point leading_since_;
   Comparison compared_;
-  uint64_t introduced_ = 0;  // The last learner that witnesses have listed.
+  uint64_t introduced_ = 0;         // The last learner that witnesses have listed.
+  std::optional<NodeId> unseated_;  // By fence(), though its seat can't be spared.
+  std::atomic<bool> has_fenced_ = false;
 
   mutable std::mutex mutex_;
   std::set<NodeId> voters_following_;

@@ -273,3 +273,19 @@ def test_nine_machines_start_without_any_two(make_cluster, founders, old_disks):
     cluster.start()
     probes.wait_for_voters(cluster, range(9))
     assert probes.committed(cluster) == {"last", "after"}
+
+
+def test_nine_machines_do_so_again_while_voters_are_still_rejoining(make_cluster, tmp_path):
+    cluster, holders = nine_with_a_commit_on_a_bare_quorum(make_cluster)
+    for node in range(4):  # As if the catalog were large, they take long to join.
+        (tmp_path / str(node)).mkdir()
+        probes.start_with_a_useless_member(cluster.nodes[node], tmp_path / str(node))
+    probes.start(cluster, holders)
+    probes.wait_for(cluster, lambda status: status["learners"])
+    time.sleep(7)  # A voter that does not follow counts as dead after 5 s.
+    probes.commit(cluster, "between")
+    probes.kill(cluster)
+
+    probes.start(cluster, range(7))
+    probes.wait_for(cluster, lambda status: status["quorum"])
+    assert probes.committed(cluster) == {"last", "between"}

@@ -36,3 +36,35 @@ def test_the_member_gets_a_new_copy_so_that_two_other_disks_may_go(make_cluster,
         other.wipe()
     cluster.start()
     assert "after" in probes.committed(cluster)
+
+
+def flip(log, place):
+    log.seek(place)
+    log.write(b"rot")
+
+
+def zero(log, place):
+    """As a power cut would leave the last record."""
+    log.seek(place // 512 * 512)
+    log.write(bytes(512))
+
+
+@pytest.mark.parametrize("harm", [flip, zero])
+def test_logs_that_rot_are_replaced_before_a_power_cut_needs_them(make_cluster, harm):
+    cluster = make_cluster()
+    probes.commit(cluster, "before")
+
+    def joins():
+        return [node.log.read_text().count("ordered to JOIN") for node in cluster.nodes]
+
+    earlier = joins()
+    for node in cluster.nodes:
+        (path,) = node.data.glob("etcd/data/member/wal/*.wal")
+        with path.open("r+b") as log:
+            harm(log, log.read(1 << 20).index(b"peerURLs", 512))
+    eventually(lambda: all(now > then for now, then in zip(joins(), earlier, strict=True)), 120)
+    probes.wait_for(cluster, lambda status: len(status["following"]) == 5)
+
+    probes.kill(cluster)
+    cluster.start()
+    assert probes.committed(cluster) == {"before"}

@@ -1,5 +1,7 @@
 """Voters that were declared lost come back, with more elections and commits than the others had seen."""
 
+from functools import partial
+
 import pytest
 
 from tests.catalog import probes
@@ -8,8 +10,12 @@ from tests.catalog.test_recovery import agree_to_doubts
 from tests.waiting import eventually
 
 
-@pytest.fixture
-def cluster_without_two(make_cluster):
+def pause(cluster, ids):
+    for node in ids:
+        cluster.nodes[node].pause()
+
+
+def lose_two(make_cluster, take_away):
     cluster = make_cluster(5)
     probes.commit(cluster, "before")
     probes.keep_disk(cluster.nodes[2])
@@ -17,7 +23,8 @@ def cluster_without_two(make_cluster):
     for number in range(30):
         probes.commit(cluster, f"given-up-{number}")
     probes.hold_elections(cluster, [2, 3, 4], 12)
-    probes.kill(cluster)
+    take_away(cluster, [3, 4])
+    probes.kill(cluster, [2])
     probes.put_back_disk(cluster.nodes[2])
     probes.start(cluster, range(3))
     probes.wait_for_obstacle(cluster, "nodes {3, 4} do not answer")
@@ -26,6 +33,11 @@ def cluster_without_two(make_cluster):
     with cluster.connect() as db:
         db.load(events(1)).tag("paper")
     return cluster
+
+
+@pytest.fixture
+def cluster_without_two(make_cluster):
+    return lose_two(make_cluster, lambda cluster, _: probes.kill(cluster))
 
 
 def assert_all_is_kept(cluster):
@@ -41,6 +53,23 @@ def test_commits_since_the_declaration_outlive_their_return_in_a_power_cut(clust
     cluster.start()
     assert_all_is_kept(cluster)
     probes.wait_for_voters(cluster, range(5))
+
+
+def test_voters_whose_members_never_stopped_do_not_bring_their_history_back(make_cluster):
+    cluster = lose_two(make_cluster, pause)
+    for node in cluster.nodes[3:]:
+        node.resume()
+    eventually(lambda: all("starts afresh" in node.log.read_text() for node in cluster.nodes[3:]))
+    probes.wait_for(cluster, lambda now: now["following"] == [0, 1, 2, 3, 4])
+    assert_all_is_kept(cluster)
+    assert not any("member has ended" in node.log.read_text() for node in cluster.nodes[:3])
+
+
+def test_one_that_returns_alone_gets_its_vote_back(cluster_without_two):
+    probes.start(cluster_without_two, [3])
+    probes.wait_for(
+        cluster_without_two, lambda now: (now["following"], now["voters"]) == ([0, 1, 2, 3], [0, 1, 2, 3, 4])
+    )
 
 
 def test_voters_that_joined_since_know_of_the_declaration(cluster_without_two):
@@ -63,13 +92,8 @@ def test_voters_that_joined_since_know_of_the_declaration(cluster_without_two):
     assert_all_is_kept(cluster)
 
 
-ALONE = pytest.mark.xfail(
-    reason="nothing tells them of the declaration", raises=pytest.fail.Exception, strict=True
-)
-
-
-@pytest.mark.parametrize("alone", [False, pytest.param(True, marks=ALONE)])
-def test_voters_that_joined_in_the_history_that_was_given_up_do_not_bring_it_back(make_cluster, alone):
+def lose_all_voters(make_cluster, take_away):
+    """Five of eight become the voters, unknown to the other three, who declare them lost."""
     cluster = make_cluster(5)
     cluster.configure(8)
     probes.kill(cluster)
@@ -88,7 +112,7 @@ def test_voters_that_joined_in_the_history_that_was_given_up_do_not_bring_it_bac
     probes.wait_for(cluster, lambda now: now["following"] == later == now["voters"])
     probes.commit(cluster, "given-up")
     probes.hold_elections(cluster, later, 12)
-    probes.kill(cluster)
+    take_away(cluster, later)
     probes.put_back_disk(cluster.nodes[survivors[2]])
     probes.start(cluster, survivors)
     probes.wait_for_obstacle(cluster, "do not answer")
@@ -96,14 +120,76 @@ def test_voters_that_joined_in_the_history_that_was_given_up_do_not_bring_it_bac
     probes.commit(cluster, "after")
     with cluster.connect() as db:
         eventually(lambda: agree_to_doubts(db))
+        db.load(events(1)).tag("paper")
+    return cluster, survivors, later
 
+
+def start_in_turn(cluster, first, second):
     probes.kill(cluster)
-    probes.start(cluster, later if alone else survivors)
+    probes.start(cluster, first)
     probes.wait_for(cluster, lambda now: now["quorum"] or "do not answer" in now["waiting"])
-    probes.start(cluster, survivors if alone else later)
+    probes.start(cluster, second)
+
+
+@pytest.fixture
+def cluster_without_five(make_cluster):
+    return lose_all_voters(make_cluster, lambda cluster, _: probes.kill(cluster))
+
+
+def test_voters_that_joined_in_the_history_that_was_given_up_do_not_bring_it_back(cluster_without_five):
+    cluster, survivors, later = cluster_without_five
+    start_in_turn(cluster, survivors, later)
     cluster.wait_ready(cluster.nodes)
-    if (kept := probes.committed(cluster)) != {"before", "after"}:
-        pytest.fail(f"the catalog has {kept}")
+    assert probes.committed(cluster) == {"before", "after"}
+
+
+@pytest.mark.xfail(reason="nothing tells them of the declaration", raises=pytest.fail.Exception, strict=True)
+def test_they_do_not_start_it_alone(cluster_without_five):
+    cluster, _, later = cluster_without_five
+    start_in_turn(cluster, later, [])
+    if not probes.refuses_to_answer(cluster, seconds=60):
+        pytest.fail(f"the catalog has {probes.committed(cluster)}")
+
+
+def test_if_they_do_the_others_keep_apart_and_lose_nothing(cluster_without_five):
+    cluster, survivors, later = cluster_without_five
+    start_in_turn(cluster, later, survivors)
+    with cluster.connect() as db:
+        for node in survivors:
+            status = partial(db.through(node).status, counters=False)
+            eventually(lambda s=status: "keeps apart" in s()["catalog"].get("waiting", ""))
+        db.through(later[0]).load(events(2))
+        follower = min(set(later) - {probes.status_with_leader(db.through(later[0]))["catalog"]["leader"]})
+        cluster.nodes[follower].stop()  # They then want a spare.
+        probes.start(cluster, later)
+        cluster.wait_ready(cluster.nodes[node] for node in later)
+        assert probes.status_with_leader(db.through(follower))["catalog"]["voters"] == later
+
+    start_in_turn(cluster, survivors, later)
+    cluster.wait_ready(cluster.nodes)
+    assert_all_is_kept(cluster)
+
+    def offers_their_load(db):
+        return "main.late-" in str((db.status()["restore"] or {}).get("doubts"))
+
+    with cluster.connect() as db:
+        eventually(lambda: offers_their_load(db))
+
+
+def test_they_are_stopped_if_they_ran_on_with_a_quorum_of_their_own(make_cluster):
+    cluster, survivors, later = lose_all_voters(make_cluster, pause)
+    for node in later:
+        cluster.nodes[node].resume()
+
+    def have_come_over(db):
+        for node in survivors:
+            assert set(db.through(node).users()) == {"admin", "before", "after"}
+        return all("starts afresh" in cluster.nodes[node].log.read_text() for node in later)
+
+    with cluster.connect() as db:
+        eventually(lambda: have_come_over(db))
+    cluster.wait_ready(cluster.nodes)
+    assert_all_is_kept(cluster)
 
 
 def declare(cluster, survivors, lost):
@@ -134,3 +220,18 @@ def test_the_last_declaration_counts(make_cluster):
     )
     assert now["leader"] is not None, now["waiting"]
     assert probes.committed(cluster) == {"before", "after"}
+
+
+def test_the_voters_from_before_a_seat_moved_do_not_count(make_cluster):
+    cluster = make_cluster(6, down_after_seconds=600)  # So that nothing else is committed.
+    probes.commit(cluster, "before")
+
+    def removals():
+        return sum(node.log.read_text().count("node 5 gives up its seat") for node in cluster.nodes)
+
+    earlier = removals()
+    probes.kill(cluster, [5])
+    eventually(lambda: removals() > earlier)
+    probes.kill(cluster)
+    declare(cluster, [0, 1, 2], lost=[3, 4, 5])
+    assert probes.committed(cluster) == {"before"}

@@ -4,8 +4,12 @@ import itertools
 import os
 import signal
 import threading
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+
+import pytest
+from corrow.text_files import write_toml
 
 from tests.catalog import probes
 from tests.waiting import eventually
@@ -99,3 +103,17 @@ def test_the_status_knows_who_follows_though_the_leaders_corrowd_hangs(make_clus
     with cluster.connect() as db:
         other = db.through((leader.id + 1) % 5)
         eventually(lambda: other.status(counters=False)["catalog"]["following"], 8)
+
+
+@pytest.mark.xfail(reason="seats don't go by cores", raises=pytest.fail.Exception, strict=False)
+def test_a_restart_moves_no_seat_to_a_smaller_machine(make_cluster):
+    cluster = make_cluster(5, cores=2)
+    cluster.configure(6)
+    settings = cluster.nodes[5].folder / "node.toml"
+    write_toml(settings, tomllib.loads(settings.read_text()) | {"cores": 1})
+    cluster.start()
+    cluster.nodes[0].stop()
+    cluster.start()
+    status = probes.wait_for(cluster, lambda now: len(now["voters"]) == len(now["following"]) == 5)
+    if 5 in status["voters"]:
+        pytest.fail("the machine with one core votes")

@@ -49,6 +49,14 @@ TEST(ChangePlan, SeveralRestartedVotersRejoinOneAtATime) {
   EXPECT_EQ(next("ffffvv+s"), "wait");
 }
 
+TEST(ChangePlan, NineStayAtLeastEightHoweverLongThatTakes) {
+  EXPECT_EQ(next("fffffVVVV", {}, 9), "remove 5");
+  EXPECT_EQ(next("fffffVVV", {9}, 9), "admit 9");
+  EXPECT_EQ(next("fffffVVV+b", {}, 9), "promote 8");
+  EXPECT_EQ(next("fffffVVQ+b", {}, 9), "remove 7");
+  EXPECT_EQ(next("fffffV+b"), "remove 5");
+}
+
 TEST(ChangePlan, ALearnerThatStallsIsEvicted) {
   EXPECT_EQ(next("ffffff+B"), "remove 6");
   EXPECT_EQ(next("ffffff+S"), "remove 6");

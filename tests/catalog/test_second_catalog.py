@@ -1,0 +1,82 @@
+"""Machines that the cluster has left behind must not run a catalog of their own."""
+
+import shutil
+
+import pytest
+from corrow.text_files import read_toml, write_toml
+
+from tests.catalog import probes
+from tests.catalog.test_recovery import agree_to_doubts
+from tests.client.test_changing_nodes import operate
+from tests.waiting import eventually
+
+
+@pytest.fixture
+def cluster_without_founders(make_cluster):
+    """They are retired and stopped, and their disks are empty."""
+    cluster = make_cluster(down_after_seconds=3, cores=1, cache_bytes=32 << 20)
+    probes.commit(cluster, "before")
+    cluster.configure(10)
+    cluster.start()
+    for node in cluster.nodes[:5]:
+        assert operate(cluster, "drain", node.id, "--wait") == 0
+    probes.kill(cluster, range(5))
+    for node in cluster.nodes[:5]:
+        eventually(lambda node=node: operate(cluster, "remove-node", node.id) == 0)
+        node.wipe()
+    return cluster
+
+
+def outcome_at(cluster, node):
+    def catalog(db):
+        status = db.through(node).status(counters=False)["catalog"]
+        return (status["quorum"] or "retired" in status["waiting"]) and status
+
+    with cluster.connect() as db:
+        return eventually(lambda: catalog(db))
+
+
+def test_retired_founders_found_no_second_catalog(cluster_without_founders):
+    cluster = cluster_without_founders
+    probes.start(cluster, range(5))
+    assert not any(outcome_at(cluster, node)["quorum"] for node in range(5))
+    cluster.nodes[5].stop()
+    probes.start(cluster, [5])
+    with cluster.connect() as db:
+        assert "before" in db.through(5).users()
+
+
+@pytest.mark.xfail(reason="to them it is the first start", raises=pytest.fail.Exception, strict=True)
+def test_nor_do_they_while_all_others_are_off(cluster_without_founders):
+    probes.kill(cluster_without_founders)
+    probes.start(cluster_without_founders, range(5))
+    if outcome_at(cluster_without_founders, 0)["quorum"]:
+        pytest.fail("they have founded an empty catalog")
+
+
+def test_voters_that_all_hung_through_a_restore_come_over_when_they_wake(make_cluster, tmp_path):
+    cluster = make_cluster(down_after_seconds=3, cores=1, cache_bytes=32 << 20)
+    probes.command(cluster, "backup", tmp_path / "backup")
+    for node in cluster.nodes:
+        node.pause()
+    cluster.configure(10)
+    hung, others = cluster.nodes[:5], cluster.nodes[5:]
+    listing = read_toml(cluster.folder / "nodes.toml") | {"founders": [node.id for node in others]}
+    for node in others:
+        (node.folder / "nodes.toml").unlink()  # It is a hard link.
+        write_toml(node.folder / "nodes.toml", listing)
+        (node.data / "etcd").mkdir(parents=True)
+        shutil.copy(tmp_path / "backup", node.data / "etcd/restore.db")
+    cluster.start()
+
+    with cluster.connect() as db:
+        restored = db.through(9)
+        eventually(lambda: agree_to_doubts(restored))
+        restored.add_user("after")
+        for node in hung:
+            node.resume()
+        eventually(lambda: all("ordered to ERASE" in node.log.read_text() for node in hung))
+        for node in hung:
+            node.stop()
+        cluster.start()
+        assert all("after" in db.through(node.id).users() for node in cluster.nodes)
