@@ -187,13 +187,21 @@ void Health::ping_ended(NodeId node, bool answered) {
   Contact& contact = contacts_[node];
   if (answered) {
     // The end of a pause says nothing of how long pings take.
-    if (!contact.missed_ping)
-      round_trip_ += (std::min(now - *contact.pinged, 2 * ping_patience()) - round_trip_) / 8;
+    if (!contact.missed_ping) learn_round_trip(*contact.pinged, now);
     contact.quiet_since = now;
   }
   contact.silent = contact.missed_ping = !answered;
   contact.pinged.reset();
   contact.next_ping = now + (answered ? kBusyGap : kSilentGap);
+}
+
+// A node that alone was late has most likely been paused. If that built on the patience, each pause would
+// take twice as long to notice as the last.
+void Health::learn_round_trip(Clock::time_point pinged, Clock::time_point now) {
+  const Duration patience = ping_patience();
+  const bool alone_late = now - pinged > patience && std::exchange(last_late_answer_, now) < pinged;
+  const Duration most = alone_late ? std::max(round_trip_, 2 * kLeastPingPatience) : 2 * patience;
+  round_trip_ += (std::min(now - pinged, most) - round_trip_) / 8;
 }
 
 // It grows when pings are slow, as they are when this node or the whole cluster is short of processor time.

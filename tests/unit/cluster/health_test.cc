@@ -70,6 +70,35 @@ TEST(Health, WhatIsUsualDependsOnTheWorkAndItsSize) {
   EXPECT_EQ(health.usual(Work::kRead, 3 << 20), 50ms);
 }
 
+// Pauses the nodes until all are found silent, and as long again. Returns the time that it took to find them.
+Duration time_to_notice(Health& health, const std::vector<NodeId>& nodes) {
+  const auto start = Clock::now();
+  for (const NodeId node : nodes) health.call_started(node);
+  const auto is_silent = [&](NodeId node) { return health.standing(node, Work::kRead).silent; };
+  while (!std::ranges::all_of(nodes, is_silent)) health.next_pings({});
+  const Duration took = Clock::now() - start;
+  std::this_thread::sleep_for(took);
+  for (const NodeId node : nodes) {
+    health.ping_ended(node, /*answered=*/true);
+    health.call_ended(node, 2 * took, /*answered=*/true, /*cancelled=*/false);
+  }
+  return took;
+}
+
+TEST(Health, OnePauseAfterAnotherIsStillNoticedSoon) {
+  Health health;
+  NodeId node = 0;
+  while (node < 8) time_to_notice(health, {node++});
+  // A busy machine may hold up some tries.
+  EXPECT_TRUE(eventually([&] { return time_to_notice(health, {node++}) < 300ms; }));
+}
+
+TEST(Health, NodesThatAreLateTogetherEarnMorePatience) {
+  Health health;
+  NodeId node = 0;
+  EXPECT_TRUE(eventually([&] { return time_to_notice(health, {node++, node++, node++}) > 500ms; }));
+}
+
 TEST(WritePatience, IsLongerForWhatWouldCostMoreToSendAgain) {
   const Health health;
   EXPECT_EQ(WritePatience(health, 1, 8 << 20).silence, 300ms);
