@@ -164,7 +164,16 @@ bool Gather::may_pass_over(const Ask& ask) const {
   const NodeId holder = volume.slots(ask.slot).node();
   return work_ != Work::kBulkRead || volume.data_fragments() == 1 || !is_direct(ask) ||
          passed_over_.size() < kMostPassedOver || passed_over_.contains(holder) ||
-         health_.standing(holder, work_, kCallTimeout).silent || is_in_silent_rack(holder);
+         health_.standing(holder, work_, kCallTimeout).silent || is_in_silent_rack(holder) || is_left_behind(holder);
+}
+
+// Load makes holders late by degrees. Here all have either answered long ago, or answer not even a ping.
+bool Gather::is_left_behind(NodeId holder) const {
+  if (!slowest_answer_) return false;
+  const Duration silence = std::max(least_silence_, Health::late_after(work_, *slowest_answer_));
+  const auto is_silent = [&](NodeId node) { return health_.standing(node, work_, silence).silent; };
+  return is_silent(holder) &&
+         std::ranges::all_of(sent_, [&](const Call& call) { return !call.under_way || is_silent(call.node); });
 }
 
 // That is one fault, whatever its size. Load does not keep to a rack.
@@ -302,6 +311,7 @@ void Gather::conclude(Call& call, Reply answer, Clock::time_point arrived) {
     bytes = *reply;
     bytes.copy(room.data(), room.size(), payload);
     budget_.earn(call.bytes);
+    slowest_answer_ = std::max(slowest_answer_.value_or(0s), arrived - call.sent);
     health_.learn(work_, arrived - call.sent, call.bytes);
     health_.answered(call.node, work_, std::max(arrived - call.excused_until, Duration()), call.usual);
   }

@@ -93,6 +93,7 @@ class Gather {
   size_t backlog_of(const Ask& ask);
   bool may_pass_over(const Ask& ask) const;
   bool is_in_silent_rack(NodeId holder) const;
+  bool is_left_behind(NodeId holder) const;
   void plan(size_t want);
   void enqueue(Ask ask);
   void forget(size_t want, int slot);
@@ -124,6 +125,7 @@ class Gather {
   std::vector<Ask> local_;
   std::vector<Call> sent_;
   size_t under_way_ = 0;
+  std::optional<Duration> slowest_answer_;
   std::optional<Calls> calls_;  // Most reads of the index need none.
 };
 

@@ -219,7 +219,8 @@ TEST_F(Rebuilding, PrefersTheDisksThatHaveNothingElseToRead) {
   }));
 }
 
-TEST(ReadWrite, ALargeFetchRebuildsAroundAFourthHolderOnlyAfterALongSilence) {
+// A large fetch's time, if four holders are silent and the others take `delay` for each read.
+Duration fetch_around_four(Duration delay) {
   StorageOptions options = TestCluster::quiet();
   options.down_after = 1h;
   options.raw_data_fragments = options.raw_parity_fragments = 4;
@@ -229,10 +230,27 @@ TEST(ReadWrite, ALargeFetchRebuildsAroundAFourthHolderOnlyAfterALongSilence) {
          cluster.volume(cluster.saved[0].address.volume)->data_fragments() == 1);
   const std::vector<NodeId> holders = cluster.nodes_of(cluster.saved[0].address.volume);
   cluster.sync();
+  for (const NodeId node : std::span(holders).last(4)) {
+    Transport& own = *cluster[node].transport;
+    own.serve(std::string(kBulkReadMethod),
+              [&own, node, delay](const Bytes& request, const std::stop_token& abandoned) {
+                sleep_for(delay, abandoned);
+                return own.start_call(node, kReadMethod, request, 1min).get().value_or(Bytes());
+              });
+  }
   const auto start = Clock::now();
   for (const NodeId node : std::span(holders).first(4)) cluster.network.isolate(node, true);
   EXPECT_TRUE(cluster.read_back(holders.back()));
-  EXPECT_GE(Clock::now() - start, 2s);
+  return Clock::now() - start;
+}
+
+TEST(ReadWrite, UnderLoadALargeFetchRebuildsAroundAFourthHolderOnlyAfterALongSilence) {
+  EXPECT_GE(fetch_around_four(1s), 4s);
+}
+
+TEST(ReadWrite, ButSoonIfAllOthersHaveLongAnswered) {
+  // A busy machine may hold up some tries.
+  EXPECT_TRUE(eventually([] { return fetch_around_four(0s) < 4s; }));
 }
 
 TEST(ReadWrite, ButAroundAWholeRackAtOnce) {
