@@ -52,6 +52,13 @@ double microseconds(Call call) {
   return std::chrono::duration<double, std::micro>(Clock::now() - start).count();
 }
 
+// A starved node's copy of so large a catalog may lag for longer than a request waits.
+void catch_up(Site& site) {
+  const Kv::Revision last = site.kv.revision();
+  for (size_t node = 0; node < site.disks.size(); ++node)
+    ASSERT_TRUE(site[node].catalog.wait_past(last - 1, Clock::now() + 10min));
+}
+
 // Prints the times that journal/snapshots.md quotes, and asserts none of them.
 TEST(Scale, TenYearsOfRunsStaySmallInTheCatalogAndResolve) {
   Site site;
@@ -60,17 +67,18 @@ TEST(Scale, TenYearsOfRunsStaySmallInTheCatalogAndResolve) {
   for (const Kv::Entry& entry : site.kv.list().entries) bytes += entry.key.size() + entry.value.size();
   EXPECT_LT(bytes, 20 << 20);
 
-  until_answered([&] { return site[0].catalog.sync(), Json(); });
+  catch_up(site);
   const double cold = microseconds([&] { site[0].timeline(); });
   const Writer writer{site, kRuns + 1};
-  const std::string opened = id_of(until_answered([&] { return writer.open(); }));
+  catch_up(site);
+  const std::string opened = id_of(writer.open());
   const double changed = microseconds([&] { site[0].timeline(opened); });
   std::vector<double> grown;
   std::vector<double> repeated;
   for (uint64_t batch = 0; batch < 41; ++batch) {
     const Nanos time = kEpoch + static_cast<Nanos>(batch);
-    const std::string id =
-        id_of(until_answered([&] { return writer.append({{time, writer.run, batch}}, time + 1); }));
+    catch_up(site);
+    const std::string id = id_of(writer.append({{time, writer.run, batch}}, time + 1));
     grown.push_back(microseconds([&] { site[0].timeline(id); }));
     repeated.push_back(microseconds([&] { site[0].timeline(id); }));
     EXPECT_EQ(site[0].timeline(id)->rows(), uint64_t{kRuns} * kSegmentsInRun * kRowsInSegment + batch + 1);

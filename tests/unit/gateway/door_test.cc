@@ -32,6 +32,34 @@ class DoorTest : public testing::Test {
     }
   }
 
+  // Whether it gets in, and no try that began after `deadline` was refused.
+  static bool gets_in_by(Clock::time_point deadline, const std::function<Answer()>& try_once) {
+    for (bool may_refuse = true; may_refuse; std::this_thread::yield()) {
+      may_refuse = Clock::now() < deadline;
+      if (try_once() == kLetIn) return true;
+    }
+    return false;
+  }
+
+  // The door may go on believing a refusal for `belief`.
+  void expect_only_cheap_searches_get_past(Forecast& full, Duration belief) {
+    const uint64_t dear = shape_of_text("energy ** 1.1 > 2");
+    const auto young = Clock::now() + 1h;
+    full.learn(shape_of_text("energy > 1.5"), 2ms);
+    full.learn(dear, 200ms);
+    std::vector<Forecast::Ticket> calls;
+    for (int call = 0; call < 5; ++call) calls.push_back(full.take(dear, young, [] { return 0s; }));
+    auto answer = [&](std::string_view text) {
+      return door.note_backlog(1, 5), knock(std::to_string(random_id()), shape_of_text(text));
+    };
+    EXPECT_TRUE(eventually([&] { return answer("energy ** 0.95 > 12") == kOverloaded; }));
+    const auto believed_until = Clock::now() + belief;
+    EXPECT_EQ(answer("energy > 10"), kLetIn);
+    calls.pop_back();
+    EXPECT_TRUE(gets_in_by(believed_until, [&] { return answer("energy ** 0.95 > 12"); }));
+  }
+
+  static constexpr Duration kFirstBelief = 10ms;
   Admission backlog{"calls", {.each_user = 1000, .all = 1000}};
   Counter refused = 0;
   LossyNetwork network;
@@ -74,8 +102,7 @@ TEST_F(DoorTest, AnIdleGatewayRefusesForJustAsLongAsTheBusiestNodeIsFull) {
   // A machine too busy to answer in time lets one in.
   EXPECT_TRUE(eventually([&] { return door.note_backlog(1, 40), knock("analyst") == kOverloaded; }));
   tickets.clear();
-  std::this_thread::sleep_for(10ms);  // For which it believes a first refusal.
-  EXPECT_EQ(knock("analyst"), kLetIn);
+  EXPECT_TRUE(gets_in_by(Clock::now() + kFirstBelief, [&] { return knock("analyst"); }));
 }
 
 TEST_F(DoorTest, AGatewayRefusesForAtMostHalfASecondAfterALongOverload) {
@@ -85,8 +112,7 @@ TEST_F(DoorTest, AGatewayRefusesForAtMostHalfASecondAfterALongOverload) {
     knock("analyst");
   }
   tickets.clear();
-  std::this_thread::sleep_for(500ms);
-  EXPECT_EQ(knock("analyst"), kLetIn);
+  EXPECT_TRUE(gets_in_by(Clock::now() + 500ms, [&] { return knock("analyst"); }));
 }
 
 TEST_F(DoorTest, ABusiestNodeThatHasGoneShutsNobodyOut) {
@@ -103,24 +129,11 @@ TEST_F(DoorTest, OneUsersFloodShutsNobodyElseOut) {
 }
 
 TEST_F(DoorTest, DearSearchesAreRefusedWhileCheapOnesGetIn) {
-  const uint64_t cheap = shape_of_text("energy > 1.5");
-  const uint64_t dear = shape_of_text("energy ** 1.1 > 2");
-  const auto young = Clock::now() + 1h;
-  for (Forecast* full : {&forecast, &other_forecast}) {
-    std::this_thread::sleep_for(1s);  // For which the other node expects those that were let in.
-    full->learn(cheap, 2ms);
-    full->learn(dear, 200ms);
-    std::vector<Forecast::Ticket> calls;
-    for (int call = 0; call < 5; ++call) calls.push_back(full->take(dear, young, [] { return 0s; }));
-    auto answer = [&](std::string_view text) {
-      return door.note_backlog(1, 5), knock(std::to_string(random_id()), shape_of_text(text));
-    };
-    EXPECT_TRUE(eventually([&] { return answer("energy ** 0.95 > 12") == kOverloaded; }));
-    EXPECT_EQ(answer("energy > 10"), kLetIn);
-    calls.pop_back();
-    std::this_thread::sleep_for(500ms);  // For which it may believe a refusal.
-    EXPECT_EQ(answer("energy ** 0.95 > 12"), kLetIn);
-  }
+  expect_only_cheap_searches_get_past(forecast, 0s);
+}
+
+TEST_F(DoorTest, LikewiseIfAnotherNodeIsFull) {
+  expect_only_cheap_searches_get_past(other_forecast, kFirstBelief);
 }
 
 TEST_F(DoorTest, SearchesOfHoursShutNobodyOut) {
