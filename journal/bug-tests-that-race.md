@@ -15,7 +15,7 @@ The product may do that, since the order is only a preference.
 **Fix.** The test waits until each node has had a whole round. With 200 ms put between a node's listing and its first job, it failed 8 of 8 times before, and passes 8 of 8.
 
 `Scale.TenYearsOfRunsStaySmallInTheCatalogAndResolve` failed in the same run, under ASan, with the retryable "this node's copy of the catalog is behind". It floods three starved nodes with ten years of commits, and retried only its first call.
-It now retries its writes too, as a client does. Which of them had failed is not known, and the failure was not repeated.
+Each write now waits until all three copies have caught up, and must then succeed at its first try. Which of them had failed is not known, and the failure was not repeated.
 
 Four tests that slept, and then asserted that nothing was converted or freed, wait for such a round too. The tests of conversion no longer share a flag.
 The sleeps that remain are part of a workload, or exactly the time for which a layout may lag. Only the second for a sweep in `recovery_test.cc` is still a guess, and too short a one can't fail it.

@@ -102,7 +102,7 @@ class Health {
   std::unordered_map<NodeId, Contact> contacts_;  // Those with a call under way, and the silent.
   Duration round_trip_ = 1ms;                     // Of pings, smoothed.
   Duration usual_call_ = 4ms;                     // Three in four, of any kind, are answered sooner.
-  Clock::time_point last_late_answer_;  // To a ping.
+  Clock::time_point last_late_answer_;            // To a ping.
   Fading excused_{2s};
   std::array<std::unordered_map<NodeId, Lapse>, kKindsOfWork> lapses_;
   std::array<std::array<Times, 8>, kKindsOfWork> times_;  // By work, and by size.

@@ -164,7 +164,8 @@ bool Gather::may_pass_over(const Ask& ask) const {
   const NodeId holder = volume.slots(ask.slot).node();
   return work_ != Work::kBulkRead || volume.data_fragments() == 1 || !is_direct(ask) ||
          passed_over_.size() < kMostPassedOver || passed_over_.contains(holder) ||
-         health_.standing(holder, work_, kCallTimeout).silent || is_in_silent_rack(holder) || is_left_behind(holder);
+         health_.standing(holder, work_, kCallTimeout).silent || is_in_silent_rack(holder) ||
+         is_left_behind(holder);
 }
 
 // Load makes holders late by degrees. Here all have either answered long ago, or answer not even a ping.
@@ -172,8 +173,9 @@ bool Gather::is_left_behind(NodeId holder) const {
   if (!slowest_answer_) return false;
   const Duration silence = std::max(least_silence_, Health::late_after(work_, *slowest_answer_));
   const auto is_silent = [&](NodeId node) { return health_.standing(node, work_, silence).silent; };
-  return is_silent(holder) &&
-         std::ranges::all_of(sent_, [&](const Call& call) { return !call.under_way || is_silent(call.node); });
+  return is_silent(holder) && std::ranges::all_of(sent_, [&](const Call& call) {
+           return !call.under_way || is_silent(call.node);
+         });
 }
 
 // That is one fault, whatever its size. Load does not keep to a rack.
