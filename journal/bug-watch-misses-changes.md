@@ -26,6 +26,30 @@ V10, from a later tester of the clients, whose V9 was the two leads above. The f
 | Seen | Fix |
 |---|---|
 | A change of the run before the live one repeated the live run, or ended the watch | The search starts after a run that has changed behind it. If it is refused, it starts beyond the reach of renumbered runs |
-| An expiry repeated all that was watched | A running watch with friends keeps a digest of each row. One that has just resumed has none, and still warns and repeats the run |
+| An expiry repeated all that was watched | A running watch with friends keeps a digest of each row. For one that has just resumed, see below |
 | `max_rows` counted the whole run | It counts the new rows |
 | After a trim, late pairs waited for the next run | They come at once, unless those within reach of the trim have changed, which are not final |
+
+## Skipped and repeated, with only a warning
+
+Half of Y2, and V10's corner.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| Late pairs before a renumbered run never came | A look was one span, so it began beyond that run | It searches just the spans in reach of changed values. Those in reach of a run that a friend doesn't fit are *owed*, also in `final_until`, and come once it fits |
+| A calibrated run between two with late values came again | The same span held it | It is left out. Where it is in reach, old and new values are compared on the latest events |
+| A watch that resumed after an expiry repeated a run | Nothing held what had come | `final_until` has a checksum of the rows since the run that last got values. A classifier mostly goes on in order, so those are the first rows of today's answer. If no first rows have that sum, the watch fails, and names a mark to go back to |
+| So did one whose `columns` lack `prompt_time` | It kept no digests | It asks for the times apart |
+| So did any watch after a calibration of its newest run and an expiry | The earlier times could not be summed any more | It keeps that sum as it goes |
+
+**Turned down.** Failing at a run that doesn't fit would end an alarm whenever jobs add an old run again. All digests in `final_until` would not fit on a command line.
+Advising a bare time would forget what is owed.
+
+**A bare number still has no fix.** "Resume here" and "start here" are the same call, and only the first wants late pairs before that time. Refusing numbers beside a friend would break the second, which 0.7.0 does rightly.
+What it gives is the search from that time on, which a test now holds.
+
+**Still void, with a warning.** A pair that has come and no longer holds can only be taken back. So are a run's pairs if it is trimmed and the earlier snapshot expires at once, or if a resumed watch meets it again after a renumbering.
+
+**Cost.** Each look that advances also sums its new events' times. Resuming with friends searches the last run with values once.
+
+**Tests.** `tests/friends/test_watching.py` and `test_drawn_watching.py`; `test_after_an_expiry_the_newest_run_never_comes_again`.

@@ -18,6 +18,7 @@ from corrow.origin import Origin
 from corrow.pairs import Pairs
 from corrow.query import Query
 from corrow.saved import no_rows, save_result, save_table
+from corrow.spans import Span
 from corrow.times import Around
 from corrow.wire import Json
 
@@ -111,10 +112,10 @@ class Snapshot:
         """Every pair that qualifies. More than `max_rows` (100 million) is an error."""
         return self._result(self._query(search), hints=True)
 
-    def search_between(self, start: int, end: int, search: Json) -> Result:
+    def search_within(self, spans: list[Span], search: Json) -> Result:
         """Those whose prompt also lies in these times, which may hold no event."""
         key = "prompt_times" if search.get("scope_of") == "both" else "times"
-        within = narrowed({"times": search.get(key)}, None, [[start, end]], None)["times"]
+        within = narrowed({"times": search.get(key)}, None, [*map(list, spans)], None)["times"]
         return self._result(self._query(search | {key: within}), hints=False)
 
     def final_until(self, /, **search: Any) -> int:

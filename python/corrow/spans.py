@@ -44,3 +44,9 @@ def common_times(these: list[Span], disjoint: list[Span]) -> list[Span]:
                 "or another unit. Give nanoseconds or a date. For an open start, give 0"
             )
     return intersection(these, disjoint)
+
+
+def without(these: list[Span], disjoint: list[Span]) -> list[Span]:
+    """`disjoint` ascend."""
+    ends = [-(2**64), *(end for span in disjoint for end in span), 2**64]
+    return intersection(these, [gap for gap in zip(ends[::2], ends[1::2], strict=True) if gap[0] < gap[1]])

@@ -2,9 +2,11 @@
 
 import time
 import warnings
+from bisect import bisect_left
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
+from typing import NamedTuple
 
 import pyarrow as pa
 
@@ -13,12 +15,26 @@ from corrow.changes import changed_runs, revision_of
 from corrow.connection import Connection
 from corrow.errors import ConflictError, InputError, RetryableError
 from corrow.given_rows import GivenRows, Row, digests
-from corrow.marks import Given, Mark
+from corrow.marks import Checksum, Given, Mark
 from corrow.query import Query
 from corrow.snapshot import Result, Snapshot
+from corrow.spans import Span, intersection, united, without
 from corrow.wire import Json
 
 _POLL_SECONDS = 0.5
+
+
+class _Look(NamedTuple):
+    search: Json  # With its friends' snapshots.
+    end: int
+    settled: int  # The events of earlier prompts may have changed, and that is not to show.
+    has_trim: bool
+
+
+class _Found(NamedTuple):
+    spans: list[Span]
+    result: Result | None  # None if there is no span.
+    timed: pa.Table  # Its rows, with `prompt_time` if they are to be compared.
 
 
 class Watch(Iterator[Result]):
@@ -38,6 +54,7 @@ class Watch(Iterator[Result]):
         # Pairs with an earlier prompt have come. `db.watch(since=...)` resumes there.
         self.since = self._first_mark(since, pinned)
         self._given_rows = GivenRows(self.since)
+        self._recall_rows(pinned)
 
     def __next__(self) -> Result:
         while True:
@@ -72,6 +89,17 @@ class Watch(Iterator[Result]):
             )
         return Mark.at(start, given)
 
+    def _recall_rows(self, search: Json) -> None:
+        """The last that an earlier watch gave: from its snapshots, or else by their checksum."""
+        given, end = self.since.given, int(self.since)
+        if not given.rows or given.rows.start >= end:
+            return
+        span = given.rows.start, end
+        if (old := self._earlier(given.snapshot, given.friends, span)) is not None:
+            self._given_rows.replace(*span, digests(old))
+        elif (now := self._earlier(self._latest.snapshot.id, search.get("friends"), span)) is not None:
+            self._given_rows.recognise(given.rows, end, digests(now))
+
     def _look(self) -> Result | None:
         latest = self._latest
         latest.update()
@@ -84,58 +112,90 @@ class Watch(Iterator[Result]):
         if until > since:  # Such a look may have come between a trim and what was recorded next.
             trims += [back["start"] for back in latest.taken_back if 0 <= back["start"] - since < self._reach]
         changed = changed_runs(self._db, given.dataset, revision_of(given.snapshot), latest.snapshot.id)
-        change = min([since + self._reach, *trims, *values, *self._moved(changed)])
+        change = min([since + self._reach, *trims, *self._moved(changed)])
         behind = [run["end"] for run in changed if run["end"] <= min(change, since)]
-        start = min(since, max([given.first, change - self._reach, *behind]))
-        mark, result = Mark.at(max(until, since), latest.given(search, given.first)), None
-        if start < mark:
-            result = self._news(start, int(mark), search)
-            result.final_until = mark
-        self.since = mark
-        return result
-
-    def _news(self, start: int, end: int, search: Json) -> Result:
-        if start == self.since:
-            whole = result = self._latest.snapshot.search_between(start, end, search)
-        else:
-            start, whole = self._search_again(start, end, search | {"max_rows": None})
-            result = self._without_given(whole, start)
-            if search.get("max_rows") is not None and len(result) > search["max_rows"]:
-                raise InputError(f"a look finds more than max_rows = {search['max_rows']:,} new rows")
-        if search.get("friends") and "prompt_time" in whole.table.column_names:
-            self._given_rows.replace_from(start, whole.table)
+        settled = min(since, max([change - self._reach, *behind]))  # Before it, only friends' changes show.
+        may_fit = values or latest.revision > revision_of(given.snapshot)
+        again = united([*values, (settled, since), *(given.owed if may_fit else ())], touching=True)
+        again = intersection(again, [(given.first, since)] if given.first < since else [])
+        end = max(until, since)
+        result, owed = None, list(given.owed)
+        if again or since < end:
+            look = _Look(search, end, settled if changed else given.first, bool(trims))
+            result, owed = self._news(look, again)
+        now = latest.given(search, given.first)._replace(owed=owed, times=self._times_seen(end, changed))
+        if search.get("friends"):
+            # The next values mostly go on from the last.
+            start = max(values)[0] if values else given.rows.start if given.rows else since
+            now = now._replace(rows=self._given_rows.checksum(min(start, end), end))
         else:
             self._given_rows = GivenRows(end)
+        self.since = Mark.at(end, now)
+        if result is not None:
+            result.final_until = self.since
         return result
 
-    def _search_again(self, start: int, end: int, search: Json) -> tuple[int, Result]:
-        """From `start`, or else from beyond the runs behind the watch that a friend no longer fits."""
-        latest = self._latest.snapshot
-        try:
-            return start, latest.search_between(start, end, search)
-        except InputError:
-            changed = changed_runs(self._db, self._db.dataset, 0, latest.id)
-            runs = (self._latest.runs.get(run["run"]) for run in changed if run["renumbered"])
-            ends = [run["end"] + self._looks_back for run in runs if run]
-            if not (later := [each for each in ends if start < each <= self.since]):
-                raise
-        skipped = [
-            each
-            for each in self._new_values(search.get("friends") or ())
-            if each < min(later) - self._looks_back
-        ]
-        if skipped:
+    def _news(self, look: _Look, again: list[Span]) -> tuple[Result | None, list[Span]]:
+        """Beyond `since`, and in the spans that are searched `again`. Also returns those that are owed."""
+        since = int(self.since)
+        found = self._find(look, again)
+        is_new, void = self._compare(look, found)
+        if void is not None and without([(void, since)], again):
+            found = self._find(look, again := united([*again, (void, since)], touching=True))
+        owed = without(united([*self.since.given.owed, *again], touching=True), found.spans)
+        if late := without(owed, list(self.since.given.owed)):
             warnings.warn(
-                f"a friend no longer fits a run before {times.iso(min(later))}, so the pairs of its new "
-                f"values from {times.iso(min(skipped))} to there don't come: search those runs alone",
-                stacklevel=5,
+                f"the watch goes on, but is late: a friend does not fit a run, so new pairs from "
+                f"{times.iso(late[0][0])} to {times.iso(late[-1][1])} come once it does",
+                stacklevel=4,
             )
-        return self._search_again(min(later), end, search)
+        if found.result is None:
+            return None, owed
+        is_new += [True] * (len(found.result) - len(is_new))
+        result = found.result if all(is_new) else found.result.filter(pa.array(is_new))
+        if (most := look.search.get("max_rows")) is not None and len(result) > most:
+            raise InputError(f"a look finds more than max_rows = {most:,} new rows")
+        self._given_rows.replace(since if void is None else void, 2**63, [])
+        for span in found.spans if look.search.get("friends") else ():
+            self._given_rows.replace(*span, digests(_within(found.timed, span)))
+        return result, owed
+
+    def _find(self, look: _Look, again: list[Span]) -> _Found:
+        """Of `again`, it leaves out the prompts in reach of any run that a friend does not fit."""
+        latest, ahead = self._latest.snapshot, [(int(self.since), look.end)] * (self.since < look.end)
+        search = look.search | {"max_rows": None} if again else look.search
+        try:
+            result = latest.search_within(spans := united(again + ahead, touching=True), search)
+        except InputError:
+            if not again:
+                raise
+            if not (spans := united(without(again, self._unfit(again, search)) + ahead, touching=True)):
+                return _Found([], None, pa.table({}))
+            result = latest.search_within(spans, search)
+        if "prompt_time" in result.table.column_names or not (again or search.get("friends")):
+            return _Found(spans, result, result.table)
+        return _Found(spans, result, latest.search_within(spans, _with_times(search)).table)
+
+    def _unfit(self, spans: list[Span], search: Json) -> list[Span]:
+        """The prompts in reach of each run near these that a friend does not fit."""
+        latest, unfit = self._latest, []
+        for number, run in latest.runs.items():
+            if intersection([self._in_reach(run)], spans):
+                try:
+                    scope = {"runs": [number], "friends": search.get("friends")}
+                    Query(self._db, latest.snapshot.id, scope, "explain").finish(hints=False)
+                except InputError:
+                    unfit.append(self._in_reach(run))
+        return united(unfit, touching=True)
+
+    def _in_reach(self, run: Json) -> Span:
+        return run["start"] - self._reach, run["end"] + self._looks_back
 
     def _is_as_given(self, start: int, search: Json) -> bool:
         """Of the pairs from `start` to `since`, which a trim has made less than final."""
-        now = self._latest.snapshot.search_between(start, int(self.since), search | {"max_rows": None})
-        before, rows = self._before_and_now(now.table, start)
+        span = start, int(self.since)
+        now = self._latest.snapshot.search_within([span], _with_times(search))
+        before, rows = self._before_and_now(now.table, span, [self.since.given.snapshot])
         return before == rows
 
     def _go_back(self) -> list[int]:
@@ -152,66 +212,111 @@ class Watch(Iterator[Result]):
 
     def _moved(self, changed: list[Json]) -> Iterator[int]:
         """The start of each run that the watch has yet to leave, if the times that it saw have changed."""
-        given, latest = self.since.given, self._latest.snapshot.id
+        given, latest, seen = self.since.given, self._latest.snapshot.id, self.since + self._reach
         for run in changed:
             spans = [
-                [run["start"], end]
-                for end in {int(self.since), self.since + self._reach}
-                if run["start"] < end <= run["end"]
+                (run["start"], end) for end in {int(self.since), seen} if run["start"] < end <= run["end"]
             ]
-            with suppress(InputError, ConflictError):  # The earlier snapshot has expired.
-                if all(
-                    self._checksum(given.snapshot, span) == self._checksum(latest, span) for span in spans
-                ):
-                    continue
-            yield run["start"]
+            before = {span: self._sum_of_times(given.snapshot, span) for span in spans}
+            if None in before.values() and given.times:
+                before = {(given.times.start, seen): given.times.total}
+            if any(old is None or old != self._sum_of_times(latest, span) for span, old in before.items()):
+                yield run["start"]
 
-    def _checksum(self, snapshot_id: str, span: list[int]) -> Json:
-        """Of the times of the events in that span."""
-        scope = {"times": [span]}
-        axes = [{"of": "prompt.run", "edges": [0, 2**32]}]
-        query = Query(self._db, snapshot_id, scope, "histogram", axes=axes, weight="prompt.time % 1000003 ns")
-        return dict(query.finish(hints=False)["histogram"])
+    def _times_seen(self, until: int, changed: list[Json]) -> Checksum | None:
+        """Of the watched events of the runs that a watch which has come so far has yet to leave."""
+        given, end = self.since.given, until + self._reach
+        starts = (run["start"] for run in self._latest.runs.values() if run["end"] >= until)
+        start = max(min(starts, default=until), given.first)
+        rest, total = (start, end), 0
+        if given.times and given.times.start == start and not changed:
+            rest, total = (self.since + self._reach, end), given.times.total
+        more = self._sum_of_times(self._latest.snapshot.id, rest)
+        return None if more is None else Checksum(start, total + more)
 
-    def _new_values(self, names: Sequence[str]) -> Iterator[int]:
-        """The start of each run in reach of the watched prompts in which a friend has changed."""
+    def _sum_of_times(self, snapshot_id: str, span: Span) -> int | None:
+        """Tells whether the events in that span have moved. None if the snapshot can't be searched."""
+        if span[0] >= span[1]:
+            return 0
+        axes, weight = [{"of": "prompt.run", "edges": [0, 2**32]}], "prompt.time % 1000003 ns + 1 ns"
+        query = Query(self._db, snapshot_id, {"times": [list(span)]}, "histogram", axes=axes, weight=weight)
+        with suppress(InputError, ConflictError):
+            return int(sum(query.finish(hints=False)["histogram"]["sums"]))
+        return None
+
+    def _new_values(self, names: Sequence[str]) -> Iterator[Span]:
+        """The watched prompts in reach of each run in which a friend has changed."""
         given = self.since.given
         for old, new in zip(given.friends, names, strict=True):
             dataset, _, snapshot_id = new.partition("@")
             for run in changed_runs(self._db, dataset, revision_of(old.partition("@")[2]), snapshot_id):
                 own = self._latest.runs.get(run["run"])
                 if own and own["end"] > given.first - self._looks_back:
-                    yield own["start"]
+                    yield self._in_reach(own)
 
-    def _before_and_now(self, table: pa.Table, start: int) -> tuple[list[Row] | None, list[Row]]:
-        """The rows that have come from `start` on, if known, and the table's in the same form."""
+    def _earlier(self, snapshot_id: str, names: Sequence[str] | None, span: Span) -> pa.Table | None:
+        """The search's rows in these snapshots, unless they can't be searched."""
+        snapshot = Snapshot(self._db, {"id": snapshot_id, "watermark": 0})
+        with suppress(InputError, ConflictError):
+            return snapshot.search_within(
+                [span], _with_times(self._search | {"friends": names or None})
+            ).table
+        return None
+
+    def _before_and_now(
+        self, table: pa.Table, span: Span, snapshot_ids: list[str]
+    ) -> tuple[list[Row] | None, list[Row]]:
+        """The rows that have come in that span, if known, and the table's in the same form."""
+        for snapshot_id in snapshot_ids:
+            if (old := self._earlier(snapshot_id, self.since.given.friends, span)) is not None:
+                names = [name for name in old.column_names if name in table.column_names]
+                return _rows(old, names), _rows(table, names)
+        return self._given_rows.between(*span), digests(table)
+
+    def _compare(self, look: _Look, found: _Found) -> tuple[list[bool], int | None]:
+        """Whether each of the first rows is new, and the time of any that has come and no longer holds.
+
+        All from there on are void, and come again.
+        """
+        given, latest = self.since.given, self._latest.snapshot.id
+        again, owed = intersection(found.spans, [(given.first, int(self.since))]), list(given.owed)
+        rest = without(again, owed)
+        pieces = [
+            *((span, []) for span in intersection(again, owed)),
+            *((span, [latest, given.snapshot]) for span in intersection(rest, [(given.first, look.settled)])),
+            *((span, [given.snapshot]) for span in intersection(rest, [(look.settled, look.end)])),
+        ]
+        is_new: list[bool] = []
+        for span, snapshot_ids in sorted(piece for piece in pieces if piece[0][0] < piece[0][1]):
+            came, now = self._before_and_now(_within(found.timed, span), span, snapshot_ids)
+            if came is None:
+                if not look.has_trim:
+                    self._refuse_if_expired(again[0][0])
+                _warn_void("the events from {} on may be others than those that came", span[0])
+                return is_new, span[0]
+            before = Counter(came)
+            void = min((row[0] for row in before - Counter(now)), default=None)
+            for row in now:
+                if void is None or row[0] < void:
+                    is_new.append(before[row] <= 0)
+                    before[row] -= 1
+            if void is not None:
+                _warn_void("moved or trimmed times, or a friend's new values, changed a pair at {}", void)
+                return is_new, void
+        return is_new, None
+
+    def _refuse_if_expired(self, start: int) -> None:
         given = self.since.given
-        earlier = Snapshot(self._db, {"id": given.snapshot, "watermark": 0})
-        search = self._search | {"friends": given.friends or None, "max_rows": None}
         try:
-            old = earlier.search_between(start, int(self.since), search).table
-        except (InputError, ConflictError):
-            kept = self._given_rows.between(start, self.since)
-            return kept, [] if kept is None else digests(table)
-        names = [name for name in old.column_names if name in table.column_names]
-        return _rows(old, names, start), _rows(table, names, start)
-
-    def _without_given(self, result: Result, start: int) -> Result:
-        """If a pair that has come no longer holds, all from there on are void, and come again."""
-        given, now = self._before_and_now(result.table, start)
-        if given is None:
-            _warn_void("what came from {} on may have changed, and its snapshot can't be searched", start)
-            return result
-        before = Counter(given)
-        if void := before - Counter(now):
-            first_void = min(row[0] for row in void)
-            _warn_void("moved or trimmed times, or a friend's new values, changed a pair at {}", first_void)
-            before = Counter({row: count for row, count in before.items() if row[0] < first_void})
-        is_new = []
-        for row in now:
-            is_new.append(before[row] <= 0)
-            before[row] -= 1
-        return result if all(is_new) else result.filter(pa.array(is_new))
+            scope = {"times": [], "friends": given.friends or None}
+            Query(self._db, given.snapshot, scope, "count").finish(hints=False)
+        except (InputError, ConflictError) as error:
+            mark = Mark.at(start, given._replace(rows=None, times=None))
+            raise ConflictError(
+                f"the pairs from {times.iso(start)} on may have changed, and the watch can't tell which have "
+                "come, since a snapshot that it saw has expired. Drop all that you have from there on, and "
+                f"watch with since={mark.to_text()!r} (--since)"
+            ) from error
 
 
 class _Latest:
@@ -252,16 +357,27 @@ class _Latest:
         self._awaits_batch = len(self.runs) < len(answer["runs"])
 
 
-def _rows(table: pa.Table, names: list[str], start: int) -> list[Row]:
-    """Each begins with its prompt's time, or with `start` if the search's `columns` leave that out."""
-    prompts = table["prompt_time"].to_pylist() if "prompt_time" in names else [start] * len(table)
+def _with_times(search: Json) -> Json:
+    """With `prompt_time` among its columns, and however many rows."""
+    columns = search.get("columns")
+    if isinstance(columns, list | tuple) and "prompt_time" not in columns:
+        columns = [*columns, "prompt_time"]
+    return search | {"columns": columns, "max_rows": None}
+
+
+def _within(table: pa.Table, span: Span) -> pa.Table:
+    first, end = (bisect_left(table["prompt_time"], each, key=pa.Int64Scalar.as_py) for each in span)
+    return table[first:end]
+
+
+def _rows(table: pa.Table, names: list[str]) -> list[Row]:
     columns = ([value if value == value else "NaN" for value in table[name].to_pylist()] for name in names)
-    return list(zip(prompts, *columns, strict=True))
+    return list(zip(table["prompt_time"].to_pylist(), *columns, strict=True))
 
 
 def _warn_void(cause: str, start: int) -> None:
     warnings.warn(
         f"{cause.format(times.iso(start))}. The pairs from there on are void, "
         "and the watch goes on from there",
-        stacklevel=5,
+        stacklevel=6,
     )

@@ -1,10 +1,12 @@
 """A watch whose friend is named without a snapshot."""
 
+import re
 import warnings
 
 import corrow
 import pyarrow as pa
 import pytest
+from corrow.marks import Mark
 
 from tests.friends.events import MS, PAIRS, START, events, scores
 
@@ -145,12 +147,53 @@ def test_late_pairs_come_after_a_trim(db, mine, trims):
     assert look(watch) == [(1, 0), (1, 10)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing holds what the earlier watch gave")
-def test_a_watch_that_resumes_after_an_expiry_repeats_no_pair(db, mine, watch):
-    mine.add_columns(scores(3, [20], psd=1.0), of=db.load(events(4, 30)))
+SCORED = PAIRS | {"prompt": "energy > 3 and psd > 0.5"}
+
+
+def resumed(db, mine, watch, **keys):
+    return db.watch(watch.since.to_text(), **SCORED | keys, friends=[mine.dataset])
+
+
+@pytest.mark.parametrize("expires", ["friend", "events"])
+def test_a_watch_that_resumes_after_an_expiry_repeats_no_pair(db, mine, watch, expires):
+    for run, event in (3, 20), (4, 0), (4, 20):
+        mine.add_columns(scores(run, [event], psd=1.0), of=db.load(events(len(db.runs()), 30)))
+        (mine if expires == "friend" else db).expire("0 s", yes=True)
+        watch = resumed(db, mine, watch)
+        assert look(watch) == [(run, event)]
+
+
+@pytest.mark.parametrize(("run", "event", "psd"), [(3, 0, 0.0), (2, 20, 1.0)], ids=["changed", "far back"])
+def test_it_fails_if_it_cant_tell_what_came_and_its_advice_is_right(db, mine, watch, run, event, psd):
+    came = (
+        db.snapshot().search(**SCORED, friends=[mine.dataset], runs=[2, 3]).table["prompt_time"].to_pylist()
+    )
+    mine.add_columns(scores(run, [event], psd=psd), of=db.load(events(4, 30)), replace=True)
     mine.expire("0 s", yes=True)
-    search = PAIRS | {"prompt": "energy > 3 and psd > 0.5", "friends": [mine.dataset]}
-    assert look(db.watch(watch.since, **search)) == [(3, 20)]
+    with pytest.raises(corrow.ConflictError, match="has expired") as refusal:
+        look(resumed(db, mine, watch))
+    start = Mark.from_text(re.search(r"since='(.*)'", str(refusal.value))[1])
+    rest = next(db.watch(start, **SCORED, friends=[mine.dataset])).table["prompt_time"].to_pylist()
+    final = db.snapshot().search(**SCORED, friends=[mine.dataset], runs=["2-4"]).table["prompt_time"]
+    assert [time for time in came if time < start] + rest == final.to_pylist()
+
+
+@pytest.mark.filterwarnings("error:.*are void")
+def test_an_expiry_repeats_no_row_that_lacks_its_time(db, mine):
+    watch = started(db, mine, columns=["prompt_run", "prompt_event"])
+    mine.add_columns(scores(1, [10], psd=1.0), of=db.load(events(1, 30)))
+    assert runs_and_prompts(next(watch)) == [(1, 10)]
+    mine.add_columns(scores(1, [0], psd=1.0), of=db.dataset)
+    mine.expire("0 s", yes=True)
+    assert next(watch).table.to_pylist() == [{"prompt_run": 1, "prompt_event": 0}]
+
+
+def test_a_bare_number_gives_all_pairs_from_there_on_however_late(db, mine):
+    mine.add_columns(scores(1, [30], psd=1.0), of=db.load(events(1, 50)))
+    watch = db.watch(events(1)["time"][10].as_py(), **SCORED, friends=[mine.dataset])
+    assert look(watch) == [(1, 30)]
+    mine.add_columns(scores(1, [0, 10, 40], psd=1.0), of=db.dataset)
+    assert look(watch) == [(1, 10), (1, 40)]
 
 
 def runs_and_prompts(result):
@@ -174,11 +217,8 @@ def test_late_values_of_the_live_run(db, mine, search):
     assert given + runs_and_prompts(next(watch)) == [(1, 20), (1, 40)]
 
 
-SKIPS = pytest.mark.xfail(reason="it searches again only beyond that run", raises=UserWarning, strict=True)
-
-
-@pytest.mark.filterwarnings("error:a friend no longer fits")
-@pytest.mark.parametrize("trust", [False, pytest.param(True, marks=SKIPS)])
+@pytest.mark.filterwarnings("error::UserWarning")
+@pytest.mark.parametrize("trust", [False, True])
 def test_late_values_before_a_renumbered_run(db, mine, trust):
     mine.add_columns(scores(0, [0], psd=1.0), of=db.load(events(0, 30)))
     watch = db.watch(**PAIRS | {"prompt": "psd > 0.5", "friends": [mine.dataset]})
@@ -187,3 +227,31 @@ def test_late_values_before_a_renumbered_run(db, mine, trust):
     db.reprocess(events(2, 30), set=["energy = energy * 1.01"], trust_numbers=trust)
     mine.add_columns(scores(1, [10], psd=1.0), of=db.load(events(4, 30)))
     assert runs_and_prompts(next(watch)) == [(1, 10)]
+
+
+@pytest.mark.filterwarnings("error::UserWarning")
+@pytest.mark.parametrize("trust", [False, True])
+def test_late_values_on_both_sides_of_a_reprocessed_run(db, mine, watch, trust):
+    db.load(events(4, 30))
+    assert look(watch) == []
+    db.reprocess(events(3, 30), set=["energy = energy * 1.01"], trust_numbers=trust)
+    mine.add_columns([scores(run, [20], psd=1.0) for run in (2, 4)], of=db.dataset)
+    assert runs_and_prompts(next(watch)) == [(2, 20), (4, 20)]
+
+
+@pytest.mark.parametrize("resumes", [False, True])
+@pytest.mark.parametrize("cure", ["revert", "add again"])
+def test_pairs_in_a_run_that_a_friend_does_not_fit_come_once_it_does(db, mine, watch, cure, resumes):
+    mine.add_columns(scores(2, [20], psd=1.0), of=db.load(events(4, 30)))
+    db.reprocess(events(2, 29), trust_numbers=True)
+    assert look(watch) == []
+    if cure == "revert":
+        db.revert(2, 1)
+    else:
+        mine.add_columns(scores(2, [0, 10, 20], psd=1.0), of=db.dataset, replace=True)
+    if resumes:
+        with pytest.warns(UserWarning, match="are void"):
+            pairs = runs_and_prompts(next(resumed(db, mine, watch)))
+        assert pairs == [(2, 0), (2, 10), (2, 20), (3, 0), (3, 10)]
+    else:
+        assert look(watch) == [(2, 20)]

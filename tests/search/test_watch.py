@@ -214,6 +214,28 @@ def test_the_newest_run_comes_again_only_if_its_times_have_moved(db, step, recwa
     )
 
 
+@pytest.mark.filterwarnings("error:.*are void")
+@pytest.mark.parametrize("resumes", [False, True])
+@pytest.mark.parametrize("step", ["time = time + 25 ms", "energy = energy * 1.01"])
+def test_after_an_expiry_the_newest_run_never_comes_again(db, step, resumes):
+    rows, run = events(pairs=9), db.open_run(1)
+    watch = db.watch(**SEARCH)
+    for first in 0, 9:
+        append(run, rows, first, first + 9)
+        assert prompts([next(watch)]) == [first, first + 3, first + 6]
+    append(run, rows, 18, 27)
+    run.close()
+    db.reprocess(rows, set=[step])
+    db.expire(0, yes=True)
+    if resumes:
+        watch = db.watch(watch.since.to_text(), **SEARCH)
+    if step.startswith("time"):
+        with pytest.raises(corrow.ConflictError, match="has expired"):
+            next(watch)
+    else:
+        assert prompts([next(watch)]) == [18, 21, 24]
+
+
 def test_the_command_repeats_no_pair_if_stopped_while_it_prints(cluster, db, dataset, tmp_path):
     run, pairs = db.open_run(1), 2000  # More lines than a pipe holds.
     with watching(cluster, dataset, tmp_path) as command:
