@@ -2,7 +2,6 @@
 
 #include <ranges>
 
-#include "base/common_type.h"
 #include "friends/column_types.h"
 #include "snapshots/request.h"
 
@@ -52,7 +51,7 @@ Friend::Friend(Context& context, const std::string& dataset, const Snapshot& sna
         join_types(types, {{field.name, find_type(run->parts, field.name, wanted, reads.cache, [] {})}});
     }
     field.type = types.at(field.name).settled();
-    is_retyped |= field.type != std::ranges::fold_left_first(own, common_type);
+    mixes_types = true;
   }
 }
 

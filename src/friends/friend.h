@@ -39,8 +39,8 @@ struct Friend {
   };
   SnapshotName name;
   std::string of_dataset;
-  Schema columns;           // Of all runs together.
-  bool is_retyped = false;  // The type of some column is not just the common one of its parts.
+  Schema columns;            // Of all runs together.
+  bool mixes_types = false;  // Some column was added in several.
   std::map<uint32_t, Run> runs;
 };
 

@@ -93,6 +93,8 @@ class JoinedColumns : public Joined {
     trial.doubts.clear();
   }
 
+  bool needs_revised_rules() const override { return std::ranges::any_of(friends_, &Friend::mixes_types); }
+
   bool covers(const Timeline::Run& run, const std::string& column) const override {
     const std::string name = position_.outer(column);
     return std::ranges::any_of(parts_in(*owners_.at(name), run.number),

@@ -11,9 +11,6 @@ namespace {
 constexpr size_t kMostFriends = 32;
 // In a name, it follows the snapshot's id. No tag has it.
 constexpr char kJoinMark = '\n';
-// Nodes send each other values without their types, so they must agree on those. Release 0.7.0 would not for
-// a retyped friend. It refuses a name that begins the friends with this, and shows it.
-constexpr const char* kRetypedMark = "this friend needs every node to be upgraded";
 
 }  // namespace
 
@@ -49,11 +46,7 @@ std::shared_ptr<const Timeline> Joins::by_name(const std::string& dataset, const
   const Snapshot base = snapshots_.resolve(dataset, name.substr(0, mark));
   if (mark == std::string::npos) return base.timeline;
   Json search = Json::parse(name.substr(mark + 1));
-  if (Json& friends = search["friends"]; !friends.empty() && friends[0].is_array()) friends.erase(0);
-  auto timeline = joined(dataset, base, search);
-  if (timeline->joined && timeline->joined->name() != name.substr(mark))
-    fail(Fault::kInput, "friends: {}", kRetypedMark);
-  return timeline;
+  return joined(dataset, base, search);
 }
 
 std::shared_ptr<const Timeline> Joins::joined(const std::string& dataset, const Snapshot& base,
@@ -73,8 +66,6 @@ std::shared_ptr<const Timeline> Joins::joined(const std::string& dataset, const 
   if (!may_use(context_.catalog.view(), kLevel7))
     fail(Fault::kInput, "`position` needs the upgrade to be finalised: see `corrow finalise`");
   search["friends"] = pinned;
-  if (std::ranges::any_of(friends, &Friend::is_retyped))
-    pinned.insert(pinned.begin(), Json::array({kRetypedMark}));
   const std::pair key{base.timeline,
                       kJoinMark + Json{{"friends", pinned}, {"position", position.columns()}}.dump()};
   std::unique_lock lock(mutex_);

@@ -1,6 +1,7 @@
 #include "live_time/steps.h"
 
 #include "base/revised_rules.h"
+#include "index/joined.h"
 #include "live_time/census.h"
 #include "live_time/clauses.h"
 #include "live_time/gates.h"
@@ -34,6 +35,7 @@ SearchRequest calibration_request(const Plan& plan, size_t index, bool is_strict
 }  // namespace
 
 Search plan_search(const Json& request, const std::shared_ptr<const Timeline>& timeline) {
+  if (timeline->joined && timeline->joined->needs_revised_rules()) RevisedRules::note();
   if (request.value("output", "") == "why") return why_search(request, timeline);
   // These steps name cuts by their places in lists that each node makes, and the releases' lists differ.
   if (request.value("output", "") == "live_time") RevisedRules::note();
