@@ -191,6 +191,7 @@ class Searches::Result : public Download {
     Batch batch{.table = std::move(rows),
                 .note = {{"snapshot", timeline_->snapshot}, {"cursor", to_text(cursor)}}};
     if (timeline_->joined) batch.note["friends"] = timeline_->joined->friends();
+    if (query_.needs_revised_rules) batch.note["revised"] = true;
     return batch;
   }
 

@@ -34,6 +34,10 @@ Trimming plan_trim(Context& context, const Json& request) {
   const Nanos until = time_of(request, "until");
   const CatalogView view = context.catalog.view();
   auto table = context.tables.latest(view, dataset);
+  if (const auto addition = an_addition_in(view, *table)) {
+    fail(Fault::kInput, "'{}' is a friend, and has no times of its own: trim '{}', and it follows", dataset,
+         addition->of_dataset());
+  }
   if (table->is_live(run))
     fail(Fault::kConflict, "run {} is live, so it can't be trimmed; close it first", run);
   const RunTable::Entry* saved = table->find(run);

@@ -7,7 +7,7 @@ import pyarrow as pa
 import pytest
 from corrow import InputError
 
-from tests.friends.events import events, scores
+from tests.friends.events import events, scores, values
 from tests.friends.test_following import TIMES, copy_energy, each_its_own, followed, in_order
 
 from .machines import faulty_cluster
@@ -40,7 +40,6 @@ def test_it_follows_no_number_that_this_release_saw_used_again(machines):
         assert followed(old.snapshot(), "mine") is None
 
 
-@pytest.mark.xfail(reason="it needs every node to be upgraded", raises=InputError, strict=False)
 def test_a_friend_whose_type_the_releases_settle_otherwise_is_searched_beside_it(machines):
     with machines.cluster.connect() as db, machines.cluster.connect("mine") as mine:
         for run in range(1, 7):
@@ -53,3 +52,34 @@ def test_a_friend_whose_type_the_releases_settle_otherwise_is_searched_beside_it
                 with db.through(gateway) as one:
                     found = one.snapshot().search(prompt="psd == 50", friends=["mine"])
                     assert found.table["prompt_label"].to_pylist() == [None] + [50] * 5
+
+
+@pytest.mark.parametrize("first", [0, 4], ids=["from this release", "to it"])
+def test_rows_resume_only_under_the_rule_for_nulls_that_they_began_with(machines, first):
+    count = 1_500_000
+    swap(machines, [0, 1], shutil.which("corrowd"))
+    with machines.cluster.connect() as db, machines.cluster.connect("mine") as mine:
+        snapshot = db.load(events(1, count))
+        friend = mine.add_columns(scores(1, range(0, count, 2), label=True), of=snapshot)
+        address = db.through(first).gateways.pick([]).address
+        db.gateways._nodes.sort(key=lambda node: node.address != address)
+        batches = snapshot.stream(prompt="label", friends=[friend])
+        begun = next(batches)["prompt_event"].to_numpy()
+        machines[first].node.kill()
+        numbers = np.concatenate([begun, *(batch["prompt_event"].to_numpy() for batch in batches)])
+        assert np.array_equal(numbers, np.arange(0, count, numbers[1]))
+
+
+@pytest.mark.filterwarnings("ignore:Run 1 may have been renumbered")
+def test_it_neither_searches_nor_frees_a_run_that_is_added_again_in_part(machines):
+    swap(machines, [0], shutil.which("corrowd"))
+    with machines.cluster.connect() as db, machines.cluster.connect("mine") as mine:
+        first = db.load(events(1))
+        mine.through(4).add_columns(scores(1, [0, 10], psd=1.0), of=first)
+        second = db.reprocess(events(1), set=["energy = energy * 1.01"], trust_numbers=True)
+        mine.through(0).add_columns(scores(1, [0, 20], psd=0.5), of=second, replace=True)
+        mine.through(4).expire(0, yes=True)
+        for snapshot in first, second:
+            with pytest.raises(InputError, match="renumbered"):
+                values(db.through(4).snapshot(snapshot), "mine")
+        assert values(db.through(0).snapshot(first), "mine") == {(1, 0): 1.0, (1, 10): 1.0}

@@ -81,3 +81,11 @@ def test_a_tag_that_holds_no_searchable_version_of_a_run_is_refused(db, mine, tr
     assert followed(later, friend) is None
     with pytest.raises(InputError, match="have expired"):
         friend.tag("paper")
+
+
+def test_a_friend_is_not_trimmed_but_its_events_are(db, snapshot, mine):
+    mine.add_columns(scores(1, [0, 50], psd=1.0), of=snapshot)
+    until = events(1)["time"][20].as_py()
+    with pytest.raises(InputError, match=f"trim '{db.dataset}'"):
+        mine.trim(1, until)
+    assert values(db.trim(1, until), mine.dataset) == {(1, 0): 1.0}
