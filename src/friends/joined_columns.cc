@@ -93,7 +93,9 @@ class JoinedColumns : public Joined {
     trial.doubts.clear();
   }
 
-  bool needs_revised_rules() const override { return std::ranges::any_of(friends_, &Friend::mixes_types); }
+  bool needs_revised_rules() const override {
+    return follows_anew_ || std::ranges::any_of(friends_, &Friend::mixes_types);
+  }
 
   bool covers(const Timeline::Run& run, const std::string& column) const override {
     const std::string name = position_.outer(column);
@@ -199,9 +201,12 @@ class JoinedColumns : public Joined {
       doubts.clear();
       if (shown.empty() || !following->follows(view, shown.back().numbered_by, shown, entry.id, doubts)) {
         refusals_[run] = renumbered(*each, run);
-      } else if (!doubts.empty()) {
-        trials_[run].doubts[each.get()] = std::move(doubts);
+        continue;
       }
+      if (!doubts.empty()) trials_[run].doubts[each.get()] = std::move(doubts);
+      const uint64_t recorded = parts.back().numbered_by;
+      follows_anew_ |=
+          recorded != entry.id.write && recorded != numbering_of(entry.id, *version_of(view, entry.id));
     }
   }
 
@@ -213,6 +218,7 @@ class JoinedColumns : public Joined {
   std::set<std::string, std::less<>> nullable_;
   std::map<uint32_t, std::string> refusals_;
   mutable std::map<uint32_t, Trial> trials_;
+  bool follows_anew_ = false;  // A friend holds for a run for which release 0.7.0 refuses it.
 };
 
 }  // namespace

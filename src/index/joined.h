@@ -28,7 +28,7 @@ class Joined {
   virtual void admit(uint32_t run) const = 0;
   virtual bool admits_all() const = 0;
 
-  // Release 0.7.0 may give a column another type, and nodes send each other values without their types.
+  // Release 0.7.0 may refuse a friend, or give a column another type: see RevisedRules.
   virtual bool needs_revised_rules() const = 0;
   // Whether a column of nullable() has been added to any event of the run.
   virtual bool covers(const Timeline::Run& run, const std::string& column) const = 0;

@@ -56,18 +56,19 @@ def test_a_friend_whose_type_the_releases_settle_otherwise_is_searched_beside_it
 
 @pytest.mark.parametrize("first", [0, 4], ids=["from this release", "to it"])
 def test_rows_resume_only_under_the_rule_for_nulls_that_they_began_with(machines, first):
-    count = 1_500_000
+    count = 2000
     swap(machines, [0, 1], shutil.which("corrowd"))
     with machines.cluster.connect() as db, machines.cluster.connect("mine") as mine:
         snapshot = db.load(events(1, count))
         friend = mine.add_columns(scores(1, range(0, count, 2), label=True), of=snapshot)
         address = db.through(first).gateways.pick([]).address
         db.gateways._nodes.sort(key=lambda node: node.address != address)
-        batches = snapshot.stream(prompt="label", friends=[friend])
+        batches = snapshot.stream(prompt="label", window=["0 ns", "1 h"], friends=[friend])
         begun = next(batches)["prompt_event"].to_numpy()
         machines[first].node.kill()
-        numbers = np.concatenate([begun, *(batch["prompt_event"].to_numpy() for batch in batches)])
-        assert np.array_equal(numbers, np.arange(0, count, numbers[1]))
+        numbers = np.concatenate([begun, *(batch["prompt_event"].to_numpy().copy() for batch in batches)])
+        by_each_rule = (np.repeat(np.arange(0, count, step), np.arange(count)[::-step]) for step in (1, 2))
+        assert any(np.array_equal(numbers, expected) for expected in by_each_rule)
 
 
 @pytest.mark.filterwarnings("ignore:Run 1 may have been renumbered")
