@@ -395,6 +395,17 @@ def test_trips_that_follow_each_other_closely_are_not_live(db, on, off, modules)
     assert rates["rate"].to_pylist() == pytest.approx([30], rel=0.025)
 
 
+@pytest.mark.parametrize("pairs", [{}, {"window": ["999 ns", "1001 ns"]}])
+@pytest.mark.xfail(strict=True, reason="the last event before each silence is counted")
+def test_the_events_that_bound_a_trip_do_not_raise_the_rate(db, pairs):
+    t = np.random.default_rng(1).uniform(0, 1000, 300_000)
+    t = t[(t < 100) | (t > 500) | (t % 0.5 < 0.04)]
+    t = np.r_[t, t + 1e-6] if pairs else t
+    per = nanoseconds([[100, 500]]).tolist()
+    rates = db.load(steady(t, [1] * len(t))).rates(**pairs, per=per, max_silence="0.2 s")
+    assert rates["rate"].to_pylist() == pytest.approx([300], rel=0.035)
+
+
 @pytest.mark.parametrize("bunch", [1, 2, 5])
 def test_a_quiet_stretch_after_such_trips_is_live(db, bunch):
     rng = np.random.default_rng(1)
