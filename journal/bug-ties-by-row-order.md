@@ -39,7 +39,8 @@ The saved and the uploaded bytes are the same in both, so any rule errs in one. 
 
 **What still passes.** In drawn uploads, trades passed a column that only may follow the order if the new fit differed by 20% or had Cauchy's tails. A single trade can pass any, if the fit's noise is near the two events' difference.
 
-**Cost.** In a run with ties, a pass over each unchanged column. If one is suspect, also over the others, and two sorts of each in which a tie has turned. It was not timed.
+**Cost.** In a run with ties, a pass over each unchanged column. If one is suspect, also over the others, and two sorts of each in which a tie has turned.
+Three million events in pairs, with four columns fitted again, took 89 s against 46 s with a suspect column, and 20 s against 22 s without. That is one run each, on an overloaded machine.
 Some right uploads now need `trust_numbers`. Of several hundred drawn ones whose only unchanged column was suspect, at least six had at most four ties and one noisy column, and one had both fits of some ties drawn afresh. That trial was cut off by its time limit, so these are no rates.
 
 **Test.** tests/ingest/test_row_order.py, where the case without a fix is expected to fail.
