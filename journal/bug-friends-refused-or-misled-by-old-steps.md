@@ -28,6 +28,11 @@ That happens when a search or an addition reaches the run, so a run out of scope
 **`events=result`** was refused after a shift with `trust_numbers`, since other events were then nearer to the old times. The client now takes an event that has moved just as far as both ends of its run, unless another lies exactly at its old time.
 A draft counted only rivals that were not picked themselves, and so took a pulser that had lost its first event.
 
+A tester of the second fix found two narrow ways in which a refusal had become a wrong answer. Both are closed:
+
+- A neighbour 1 or 2 ns later, which had taken a lost event's number, passed for rounding. A drift is now refused if the run both lost events and had two that close.
+- `events=` took a shifted pulser that had lost its first event, even with other records, and shifted ties that had traded. A shift now vouches only for an event without a record or a tie, in a run whose length shows that it is not evenly spaced.
+
 | Left | Why |
 |---|---|
 | Each shift on the line between its two neighbours' | It would take curved drifts. But in bunched times it lets the last event move by hundreds of nanoseconds, onto another |
@@ -41,6 +46,7 @@ A draft counted only rivals that were not picked themselves, and so took a pulse
 - Friends stay refused if 0.7.0 changed the count with a sparse `raw`, or lost and then gained events.
 - A friend still follows a slip of 0.7.0 that left no proof: one of under five events, one beside a drift, one in a pulser's run beside a calibration, or one in a stretch without records that the sample of its segment misses.
 - If 0.7.0 freed the version that the friend was added to, only digests are left of it, and a friend stores no times. That has no fix.
+- `events=result` goes by times and records. So it picks the other event if two of one time, without records, have traded numbers. Refusing all such ties would refuse a plain calibration too. A shifted pulser that lost its first event and gained a last also passes, if it fires in a pattern or its time was declared.
 - A restore loses the verdicts that its backup lacks, and those whose versions are gone can't be made again. Tags, watches and `events=` use a verdict, but make none.
 
 **Cost.** For each step of 0.7.0 with its own records, eight samples of each segment, and if records are missing, one reading of both indexes. It was not timed. The search or `expire` fails, retryably, while such a version is out of reach. Verdicts are never deleted.

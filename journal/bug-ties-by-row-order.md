@@ -26,6 +26,8 @@ The k-th greatest miss is held against the k-th greatest change. A column that d
 | `detector` 0, sometimes with a veto's 1, was refused | It looks like the place in a tie | That only "may follow" |
 | One NaN in 2,000 fits let all ties trade | The greatest change set the margin | NaN is left out, and a wild fit hides only one trade |
 
+A tester of the second fix found a refusal of an upload that dropped one event of each tie. No tie was then whole, so no column had kept one's order. That is now asked only if the suspect column has told two uploaded events apart.
+
 | Left | Why |
 |---|---|
 | No column counts that goes the same way in every tie | Events of one trigger are mostly sorted by module |

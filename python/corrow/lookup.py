@@ -72,8 +72,8 @@ class Lookup:
     def refuse_renumbered_picks(self, events: pa.Table, shifts: Mapping[int, int]) -> None:
         """As `verified`, for a search's `events`, which skips those that the snapshot lacks.
 
-        One that has moved just as far as its whole run, by `shifts`, is the one meant, unless another has
-        taken its very time.
+        One without a record that has moved just as far as its whole run, by `shifts`, is the one meant,
+        unless another has its old time or its new one.
         """
         events = members.distinct(events.filter(events["time"].is_valid()))
         found = members.distinct(self._found(_picks(events)))
@@ -81,7 +81,11 @@ class Lookup:
         named = members.distinct(events, but_not=missing)
         given, expected = named["time"].to_numpy(), _shifted_times(named, shifts)
         moved = (found["time"].to_numpy() == expected) & (expected != given)
-        moved &= ~np.isin(given, self._at(given[moved])["time"])
+        if moved.any():
+            moved &= named["address"].is_null().to_numpy()
+            there = self._at(np.union1d(given[moved], expected[moved]))
+            times, counts = np.unique(there["time"].to_numpy(), return_counts=True)
+            moved &= ~np.isin(given, times) & ~np.isin(expected, times[counts > 1])
         named = named.drop_columns("time").append_column("time", [np.where(moved, expected, given)])
         self._refuse_renumbered(named, found, _PICK)
         stored = self._at(np.union1d(missing["time"].to_numpy(), _shifted_times(missing, shifts)))

@@ -163,6 +163,7 @@ void Inheritance::look_in(size_t index, Table& events, std::span<const Nanos> st
       if (index == 0 && addresses[row].volume == 0) found.lacks_record[row] = true;
     }
     if (records_ == Records::kOwn) {
+      drifts_[index].look_at(times_of(old));
       const std::vector verdicts = own_records_[index].judge(events, old, same);
       for (const auto [row, verdict] : std::views::zip(same.rows, verdicts)) found.verdicts[row] = verdict;
     }
@@ -240,7 +241,9 @@ Inherited Inheritance::result() const {
   for (const auto& [index, match] : std::views::enumerate(result.matches)) {
     const std::optional<Tie> tie = ties_.empty() ? std::nullopt : ties_[index].unsettled();
     if (tie || ties_.empty()) match.is_sure = false;
-    if (adrift_.contains(index) && !drifts_[index].is_steady()) match.is_sure = false;
+    uint64_t rows = 0;
+    for (const SegmentInfo& segment : versions_[index].segments) rows += segment.rows;
+    if (adrift_.contains(index) && !drifts_[index].is_steady(rows)) match.is_sure = false;
     if (!result.tie) result.tie = tie;
   }
   if (records_ == Records::kOwn) result.dropped_records = dropped_records(result);

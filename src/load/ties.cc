@@ -220,7 +220,9 @@ std::optional<Tie> Ties::hidden_by_row_order() const {
   };
   for (const Trade& trade : trades_)
     if (std::ranges::none_of(trade.differ_in, would_have_shown)) return trade.tie;
-  const auto is_blind = [](const Witness& each) { return each.counts() && each.follows_order(); };
+  const auto is_blind = [](const Witness& each) {
+    return each.counts() && each.follows_order() && each.trades.keeps_ties();
+  };
   const auto vouches = [](const Witness& each) { return !each.follows_order() && each.trades.keeps_ties(); };
   return std::ranges::any_of(witnesses_, is_blind) && std::ranges::none_of(witnesses_, vouches)
              ? first_

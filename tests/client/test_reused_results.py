@@ -175,9 +175,36 @@ def test_a_result_picks_its_events_after_a_trusted_shift_of_their_run(db, shift)
             db.reprocess(run, set=[*steps, f"event = {numbers}"], trust_numbers=True).count(events=result)
 
 
-def test_a_pulser_that_has_lost_its_first_event_and_gained_a_last_was_not_shifted(db):
+@pytest.mark.parametrize("shift", ["1 ms", "18 s"])
+def test_a_pulser_may_have_lost_its_first_event_and_gained_a_last(db, shift):
     run = events(raw_bytes=0)
     pulses = "time = 1700000000 s + event * 1 ms"
     result = db.load(run, set=pulses).search(prompt="event < 5")
     with pytest.raises(corrow.InputError, match="Name the snapshot that the table came from"):
-        db.reprocess(run, set=f"{pulses} + 1 ms", trust_numbers=True).count(events=result)
+        db.reprocess(run, set=f"{pulses} + {shift}", trust_numbers=True).count(events=result)
+
+
+def test_a_shift_does_not_vouch_for_an_event_with_another_record(db):
+    result = db.load(events()).search(**SEARCH)
+    with pytest.raises(corrow.InputError, match="Name the snapshot that the table came from"):
+        db.reprocess(events(pairs=11)[3:], set=["event = row", "time = time + 18 s"]).count(events=result)
+
+
+@pytest.mark.parametrize(
+    "shift",
+    [
+        "18 s",
+        pytest.param(
+            "0 s",
+            marks=pytest.mark.xfail(
+                reason="only times are compared", raises=pytest.fail.Exception, strict=True
+            ),
+        ),
+    ],
+)
+def test_tied_events_without_records_may_have_traded_numbers(db, shift):
+    run = pa.concat_tables([events(raw_bytes=0), events(raw_bytes=0)[-1:]])
+    result = db.load(run, set=["event = row", "energy = row"]).search(prompt="energy == 30")
+    steps = ["event = where(row < 29, row, 59 - row)", "energy = row", f"time = time + {shift}"]
+    with pytest.raises(corrow.InputError, match="Name the snapshot that the table came from"):
+        db.reprocess(run, set=steps).count(events=result)

@@ -64,3 +64,17 @@ def test_it_follows_a_clock_that_wandered(db, mine, tells):
     corrected = version(times + np.int64(1000 * np.sin(ALL / 100)))
     saved = {"saved_time": START + times[ROWS]} if tells else {}
     assert followed(db.reprocess(corrected | saved), friend) == set(ROWS)
+
+
+@pytest.mark.parametrize("gap", [1, 2, 1000])
+def test_a_neighbour_within_the_rounding_may_have_taken_a_lost_events_number(db, mine, gap):
+    times = np.where(ROWS[-1] == ALL, CLOCKS["random"][ROWS[-2]] + gap, CLOCKS["random"])
+    friend = copy_energy(mine, db.load(version(times)))
+    corrected = times + np.int64(times * 1e-5)
+
+    def without(event):
+        return followed(db.reprocess(pa.table(version(corrected, np.delete(ALL, event)))[:-1]), friend)
+
+    assert without(ROWS[-2]) is None
+    db.revert(1, 1)
+    assert without(ROWS[-1]) == (set(ROWS[:-1]) if gap == 1000 else None)

@@ -144,3 +144,10 @@ def test_the_run_may_come_shuffled_and_in_parts(make_cluster):
     with pytest.raises(corrow.InputError, match="changed places"):
         reprocess(ROWS ^ 1)
     assert records(reprocess(ROWS)) == OWN
+
+
+def test_one_event_of_each_tie_may_be_dropped(db):
+    events = pa.table({"time": TIMES, "event": ROWS, "entry": ROWS % 100, "charge": CHARGE})
+    db.load(events.append_column("raw", [list(OWN.values())]), set="run = 1")
+    left = np.unique(TIMES, return_index=True)[1]
+    assert records(db.reprocess(events.take(left), set="run = 1")) == {row: OWN[row] for row in left}
