@@ -16,9 +16,11 @@
 **Fix.** `sources/time_scales.py` reads the scale from the origin, the unit or an attribute. A step is advised only if the scale and its epoch are named, the first rows are from 2017 or later, and the user's step subtracts nothing that could be the lead.
 Otherwise the message names the epoch and the lead. A unit in GPS time implies that epoch.
 
+The first fix went by the epoch's name even in `UTC seconds since GPS epoch`, as a tester found. Two scales that differ now give no step.
+
 **Options.** A table of all leap seconds could advise a step for older data too, but a file may span one, and only reading it whole would tell.
 Refusing a step without the lead would refuse those who keep GPS time on purpose, as 0.7.0 let them.
 
-**Cost.** No step is advised any more for a start that is a bare number and over ten years old, since it could be GPS time. A further leap second would need a new constant.
+**Cost.** No step is advised any more for a start that is a bare number and over ten years old, since it could be GPS time. Unix seconds of 2007 to 2016 in a unit like `s (GPS)` look like GPS time, and are refused with its step unless `0 s` is added. A further leap second would need a new constant.
 
 **Test.** `tests/client/test_time_scales.py`.

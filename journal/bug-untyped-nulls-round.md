@@ -24,9 +24,11 @@ A value that only differs in its last bits is kept, so a file that was loaded ri
 
 **Options.** Refusing, as a search does, would have refused `time + tof`, which 0.7.0 loads as well as a float can. Using 113 bits for every row would change stored values and slow every step.
 
-**Cost.** One more pass over each 64-bit integer that meets a float in a step, and slow arithmetic for the chunks in which one is rounded. Not timed.
+**Cost.** One more pass over each 64-bit integer that meets a float in a step, and slow arithmetic for the chunks in which one is rounded. A dry run of a million such rows took 1.6 s, against 0.4 s in 0.7.0, once and on a busy machine.
 
-**Left.** Inside a number that leads to `time`, a comparison of such a sum still sees it rounded. As a step of its own it does not.
+**Left.** Inside a number that leads to `time`, a comparison of such a sum still sees it rounded. As a step of its own it does not. And `a = big + f` is a float64, so a later `a - offset` lacks the digits. Both have expected failures.
+
+A tester found that the first fix missed `big + f > offset`, whose sides have the same float64, and kept a number where the truth is NaN. Both are mended.
 
 Of 258 drawn steps, 0.7.0 gave 91 wrongly. All now agree with fractions, and the other 167 keep their bits.
 

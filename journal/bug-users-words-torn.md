@@ -8,7 +8,7 @@
 | `--efficiency 'max(a, b) > 50'` was refused, and so was such a value of `--vary` | Lists were split at every comma | Not in parentheses |
 | `corrow why` refused a file with a colon in its name | It took the first colon for that of `FILE:TREE` | The whole name is tried first, as elsewhere |
 | A comparison in CSV of over 1 MB could not be read, if a clause had two lines | Arrow cut its blocks at any line's end | It is told that text may have some |
-| `From;To` above `1;` and `3;6` lost runs 4 and 5. A column of bad runs beside the good ones was kept | A header was one only if the first row was full | It is one if the widest row has as many columns, and such a table is refused |
+| `From;To` above `1;` and `3;6` lost runs 4 and 5. A column of bad runs beside the good ones was kept | A header was one only if the first row was full | It is one if the widest row has as many columns, and such a table is refused. The first fix took `Good runs, phase II` for one, so a space after the comma now makes it a title |
 | The remarks `do not use for physics` and `BAD HV trip` kept their runs | A verdict had to end the remark | A preposition may follow it, and anything may follow `BAD` |
 | So did `4101 # bad`, `HV trip - bad` and `# Calibration runs (do not use)` | Only the start of a remark or heading was read | A plain verdict counts there too |
 | `corrow watch RESULT` printed no new pair that needs a friend | It kept the friends' saved snapshots | It follows their latest, as it does the events' |

@@ -42,8 +42,9 @@ _ARE_GONE = re.compile(r"(?i)\s*#.*\((?:all |already )?(?:removed|deleted|omitte
 _SPACED_RANGE = re.compile(r"\s*([0-9]+)(?=.?[ \t])[ \t]*[-\N{EN DASH}][ \t]*([0-9]+) +(.*)")
 # What a number before it may count or measure: a plural, as in `good events`, or a unit.
 _COUNTED = re.compile(
-    r"(?i)(?:(?!(?:all|both|no|the|after|before|during|with|without|for|from|in|on|at|of)\b)[\w-]+ ){0,3}"
-    r"(?!runs\b|physics\b)\w{2,}(?<![su])s\b"
+    r"(?i)(?:(?!(?:all|both|was|were|no|the|after|before|during"
+    r"|with|without|for|from|in|on|at|of)\b)[\w-]+ ){0,3}"
+    r"(?!(?:runs|physics|was|has|looks|seems)\b)\w{2,}(?<![su])s\b"
     r"|(?:[nu\N{MICRO SIGN}mckgt]?(?:s|sec|m|v|hz|b|bar|g|w|bq|pa|pe|evt?)"
     r"|[numk]a|[dhkl]|min|p\.e|adc|pot|(?:in )?total)\b"
 )
@@ -53,9 +54,9 @@ _VERDICT = re.compile(
     r"|(?-i:(?<=BAD)) )"
 )
 _NOT_GOOD = "(?:bad(?: run)?|not good|do not use|don't use)"
-# As in `HV trip - bad`, `4101 # bad` and `# Calibration runs (do not use)`.
+# As in `HV trip - bad` and `# Calibration runs (do not use)`.
 _LAST_VERDICT = re.compile(rf"(?i).*(?: -|[,;(]) *{_NOT_GOOD}\W*")
-_MARKED_RUN = re.compile(rf"(?i)\s*[0-9-]+[\s,;]*#\s*(?:{_NOT_GOOD}|{_BAD})\W*")
+_COMMENTED_RUN = re.compile(r"\s*[0-9-]+[\s,;]*#(.*)")
 _MARKED_HEADING = re.compile(rf"(?i)\W*(?:[^\W\d]+ ){{0,2}}runs\W+{_NOT_GOOD}\W*")
 _ADVICE = "keep just the good runs' numbers, one a line"
 
@@ -116,9 +117,8 @@ def _refuse_bad_runs(lines: list[str], path: PathLike) -> None:
     titles = [*takewhile(lambda line: not _holds_only_runs(line) and not _headings(line), lines)]
     is_good = any(_OF_GOOD_RUNS.search(title) and not _heads_bad_runs(title) for title in titles)
     # Above another heading, `# Bad runs (removed)` heads them.
-    has_parts = any(
-        not _cells(line) and re.search(r"(?i)good|golden|runs", line) for line in lines[len(titles) :]
-    )
+    comments = (line for line in lines[len(titles) :] if re.search(r"\w", line) and not _cells(line))
+    has_parts = any(not re.match(rf"\W*(?!{_YEAR})[0-9]", line) for line in comments)
     for title in () if is_good else titles:
         if _heads_bad_runs(title) and (has_parts or not _ARE_GONE.fullmatch(title)):
             raise InputError(
@@ -127,7 +127,7 @@ def _refuse_bad_runs(lines: list[str], path: PathLike) -> None:
             )
     heading = ""
     for line in lines[len(titles) :]:
-        if _MARKED_RUN.fullmatch(line):
+        if (commented := _COMMENTED_RUN.fullmatch(line)) and _is_verdict_on_its_run(commented[1]):
             raise _marked_as_bad(line, path)
         if _heads_bad_runs(line) or re.fullmatch(rf"(?i)\W*(?:{_BAD}|not good|do not use)\W*", line):
             heading = line
@@ -138,6 +138,13 @@ def _refuse_bad_runs(lines: list[str], path: PathLike) -> None:
                 f"{path} has {line.strip()!r} below {heading.strip()!r}, but a good-run list names the runs "
                 "to keep: delete the bad ones, or if these are good, that heading"
             )
+
+
+def _is_verdict_on_its_run(comment: str) -> bool:
+    """Not one on another run, or on a part, as `bad PMT` is."""
+    if re.match(r"(?i)\W*(?:bad (?!run)\w+\s*(?:$|\W\s|[0-9(])|[a-z ]+[:(]\s*[0-9])", comment):
+        return False
+    return bool(_VERDICT.match(comment) or _LAST_VERDICT.fullmatch(comment))
 
 
 def _marked_as_bad(line: str, path: PathLike) -> InputError:
@@ -198,7 +205,12 @@ def _heads_columns(title: str, rows: list[str]) -> bool:
         own, *below = (
             _COMMENT.sub("", line).rstrip(f'{separator} "').count(separator) for line in (title, *rows)
         )
-        if own == max(below) and sum(bool(_cells(cell)) for cell in title.split(separator)) > 1:
+        is_prose = f"{separator} " in title
+        if (
+            own == max(below)
+            and not is_prose
+            and sum(bool(_cells(cell)) for cell in title.split(separator)) > 1
+        ):
             return True
     return False
 

@@ -10,6 +10,8 @@
 namespace corrow::expr {
 namespace {
 
+constexpr std::array kComparisons{Op::kLess, Op::kLessEqual, Op::kEqual, Op::kNotEqual, Op::kLessOrGreater};
+
 // For each row, whether a conversion rounds its integer.
 std::vector<bool> rounded_rows(const Expression& expression, const Table& table) {
   std::vector<bool> rounded(table.rows);
@@ -27,7 +29,7 @@ std::vector<bool> rounded_rows(const Expression& expression, const Table& table)
 }
 
 // Makes a column of each operator that needs every digit. Sums and choices above it read those digits, and
-// functions and comparisons the nearest float64.
+// functions the nearest float64.
 class Parts {
  public:
   explicit Parts(const ExactRows& rows) : rows_(rows), table_(rows.table) {
@@ -52,19 +54,37 @@ class Parts {
 
   Expression replaced(const Expression& whole) {
     return with_parts_replaced(whole, [&](const Expression& part) -> std::optional<Expression> {
-      if (!needs_every_digit(part.root().op)) return std::nullopt;
+      const bool compares = std::ranges::contains(kComparisons, part.root().op);
+      if (!compares && !needs_every_digit(part.root().op)) return std::nullopt;
       if (OnTable::of(part, table_).program.conversions().empty()) return part;
       auto node = std::make_shared<Node>(part.root());
       for (NodePtr& operand : node->operands)
         operand = as_column(replaced(Expression(operand))).shared_root();
+      if (compares) take_common_part(*node);
       return as_column(Expression(node));
     });
+  }
+
+  // Two large sides may have the same float64, but not once that is taken from both.
+  void take_common_part(Node& comparison) {
+    Unrounded common = digits_of(Expression(comparison.operands[0]));
+    for (Quad& value : common.values) {
+      const auto real = static_cast<double>(value);
+      value = std::isfinite(real) && std::abs(real) >= 0x1p53 ? real : 0;
+    }
+    const Expression taken = added(std::move(common), comparison.span);
+    for (NodePtr& side : comparison.operands)
+      side =
+          as_column(Expression::of(Op::kSubtract, {Expression(side), taken}, comparison.span)).shared_root();
   }
 
   // Without the steps of its floats, within which a choice or a remainder would go as in a cut.
   Expression as_column(const Expression& part) {
     if (part.inputs().empty() || OnTable::of(part, table_).program.type() != Type::kFloat64) return part;
-    Unrounded digits = digits_of(part);
+    return added(digits_of(part), part.root().span);
+  }
+
+  Expression added(Unrounded digits, const Span& span) {
     std::ranges::fill(digits.steps, 0);
     const std::string name = std::format("`{}", table_.columns.size());  // No step can name it.
     Column column{{name, Type::kFloat64}, Bytes(table_.rows * sizeof(double), 0)};
@@ -72,7 +92,7 @@ class Parts {
                            [](Quad value) { return static_cast<double>(value); });
     table_.columns.push_back(std::move(column));
     digits_[name] = std::move(digits);
-    return reading(name, part.root().span);
+    return reading(name, span);
   }
 
   const ExactRows& rows_;
@@ -95,7 +115,7 @@ bool restore_large_integers(const Expression& expression, const ExactRows& rows,
   visit_type(result.field.type, [&]<class T>(T) {
     for (size_t row = 0; row < exact.size(); ++row) {
       const auto real = static_cast<double>(exact[row]);
-      if (!rounded[row] || std::isnan(real)) continue;
+      if (!rounded[row] || (std::isnan(real) && !std::is_same_v<T, double>)) continue;
       if constexpr (std::is_same_v<T, double>) {
         if (T& own = result.values<T>()[row]; !differs_in_last_bits(own, real)) own = real;
       } else if constexpr (std::is_integral_v<T>) {
@@ -104,7 +124,7 @@ bool restore_large_integers(const Expression& expression, const ExactRows& rows,
                                                     rows.first_row + row, type_name(result.field.type)));
         result.values<T>()[row] = static_cast<T>(static_cast<Wide>(exact[row] + (real < 0 ? -0.5 : 0.5)));
       }
-      if (!result.valid.empty()) result.valid[row] = 1;
+      if (!result.valid.empty()) result.valid[row] = std::isnan(real) ? 0 : 1;
     }
   });
   return true;

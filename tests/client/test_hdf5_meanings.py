@@ -428,3 +428,8 @@ def test_a_correction_takes_no_tick_that_is_not_its_unit(tmp_path, value):
 @pytest.mark.parametrize("tick", ["0.025 ns", "2 ns"])
 def test_a_correction_takes_no_short_tick_either(tmp_path, tick):
     assert refused_columns(write(tmp_path, "c", [5], units="ns"), steps=f"time = time + c * {tick}") == ["c"]
+
+
+@pytest.mark.parametrize(("unit", "value"), [("4 ns", "2 * c * 4 ns"), ("us", "1.05 * c * 1000 ns")])
+def test_a_weight_may_stand_beside_the_files_own_tick(tmp_path, unit, value):
+    assert len(read(write(tmp_path, "c", [5], units=unit), f"time = time - {value}")) == 1

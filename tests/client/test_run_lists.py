@@ -26,6 +26,7 @@ def runs_in(folder, text):
         "Run #,Comment\n4100,#3 is off\n#4101,bad\n4102,bad PMT masked",
         'comment,run\nok,4100\n# from here on with Bob\n"#3 is off",4102',
         "Run #4100\n4102",
+        "4100 # excluded: 4101\n4102 # bad PMT, masked",
         "4100 # bad PMT\n# Calibration runs (do not use)\n# 4101\n4102",
         "run;remark\n4100;not bad\n4102;noisy channel, excluded",
         "Good runs, reactor on\n4100,\n4102,",
@@ -102,6 +103,11 @@ def test_titles_remarks_and_whole_floats_change_no_run(tmp_path, text):
         ("4100\n4101 # bad", "marks its run as bad"),
         ("4100\n# Calibration runs (do not use)\n4101", "the runs to keep"),
         ("# Calibration runs (do not use)\n4101\n# Good runs\n4100", "the runs to keep"),
+        *(
+            (f"4100\n4101 # {words}", "marks its run")
+            for words in ["bad: HV trip", "BAD HV trip", "HV - bad"]
+        ),
+        ("# Bad runs (removed)\n4101\n# OK\n4100", "the runs to keep"),
         ("4.000", "'4.000'"),
         ("4100.5", "'4100.5'"),
         ('run,remark\n4100,"8 inch\n4101,ok\n4102,5"', "stray quote"),
@@ -161,3 +167,7 @@ def test_a_number_that_may_count_its_remark_ends_no_range(tmp_path, remark):
 def test_a_longer_remark_may_mark_its_run_as_bad(tmp_path):
     with pytest.raises(corrow.InputError, match="marks its run as bad"):
         runs_in(tmp_path, "run,remark\n1,ok\n2,bad HV trip\n")
+
+
+def test_a_title_with_a_comma_heads_no_columns(tmp_path):
+    assert runs_in(tmp_path, "Good runs, reactor on\n4100\n4101,4102\n") == [4100, 4101, 4102]

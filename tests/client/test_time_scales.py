@@ -70,6 +70,8 @@ def test_each_file_is_advised_by_its_own_scale(db, tmp_path):
         ("s since 1980-01-06", [GPS], "t * 1 s"),
         ("s since 1958-01-01", [UNIX + 378_691_237], "t * 1 s"),
         ("s since 1100000000", [1], "t * 1 s"),
+        ("UTC seconds since GPS epoch", [GPS - 18], "t * 1 s"),
+        ("GPS seconds since J2000", [820_497_618], "t * 1 s"),
         ("s since the TAI epoch", [UNIX + 37], "t * 1 s"),
         ("TAI seconds since 1993-01-01", [1_041_379_210], "t * 1 s"),
         ("ns (TAI)", [(UNIX + 37) * SECOND], "t"),
@@ -95,3 +97,9 @@ def test_leap_seconds_that_need_a_guess_are_only_named(db, tmp_path, units, coun
 )
 def test_right_steps_are_taken(db, tmp_path, units, count, value):
     assert loaded(db, write(tmp_path / "a.h5", [count], units=units), f"time = {value}") == [UNIX * SECOND]
+
+
+@pytest.mark.xfail(strict=True, raises=corrow.InputError, reason="it is also a GPS time of 2024")
+def test_an_old_unix_time_may_come_from_a_gps_receiver(db, tmp_path):
+    path = write(tmp_path / "a.h5", [1_400_000_000], units="s (GPS)")
+    assert loaded(db, path, "time = t * 1 s") == [1_400_000_000 * SECOND]

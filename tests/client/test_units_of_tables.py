@@ -75,6 +75,10 @@ def test_a_list_in_another_order_goes_by_kind(tmp_path, layout, names, units):
 def test_a_list_that_fits_in_no_order_goes_by_place(tmp_path, layout):
     assert refused_columns(saved(tmp_path, layout, "time energy x z", units="ns, MeV, mm, ns")) == ["z"]
     assert refused_columns(saved(tmp_path, layout, "x y z r", units="mm, mm, us, mm")) == ["z"]
+    in_ticks = saved(tmp_path, layout, "time x y z r", units="ticks, mm, mm, ns, mm")
+    assert refused_columns(in_ticks, steps="time = time * 16 ns") == ["z"]
+    with pytest.raises(corrow.InputError, match="cm"):
+        read(saved(tmp_path, layout, "run time x y z", units="ns, cm, m"))
 
 
 def test_a_list_holds_though_a_column_is_skipped_or_has_no_place_in_it(tmp_path):

@@ -29,7 +29,7 @@ def test_a_varied_part_of_a_name_keeps_its_zeros(db, cli, tmp_path, search, valu
 def test_a_comma_in_a_call_parts_no_list(db, cli, tmp_path):
     db.load(events(100))
     (tmp_path / "a.toml").write_text('prompt = "{cut}"')
-    shown = cli("sweep", "a.toml", "--vary", "cut=max(0, abs(energy)) > 1,energy > 0").stdout
+    shown = cli("sweep", "a.toml", "--vary", "cut=max(0, abs(energy)) > 1,run in [1,2]").stdout
     assert [line.split()[-1] for line in shown.splitlines()[1:]] == ["50", "100"]
 
 
@@ -43,3 +43,9 @@ def test_a_large_comparison_comes_back_from_csv_with_a_clause_of_two_lines(db, t
     comparison = snapshot.search().compare(snapshot.search(prompt="(energy > 1\n  or energy < 0)"))
     comparison.save(tmp_path / "a.csv")
     assert len(corrow.read_result(tmp_path / "a.csv", db)) == 100_000
+
+
+def test_even_steps_in_a_name_keep_their_width(db, cli, tmp_path):
+    db.load(events(1) | {"q09": [0], "q10": [2]})
+    (tmp_path / "a.toml").write_text('prompt = "q{v} > 1"')
+    assert cli("sweep", "a.toml", "--vary", "v=09:1:2").stdout.split()[2:] == ["09", "0", "10", "1"]

@@ -20,6 +20,9 @@ CASES = {
     f"{FILLED} * 2 - offset * 2": [98, 8],
     "big + half - offset": [49.5, 8.5],
     "max(big + half, 0) - offset": [49.5, 8.5],
+    "big + half > offset + 8": [True, True],
+    "big + half <= offset + 49": [False, True],
+    "where(half > 0, half * 1.4, big) >= 0.7": [True, True],
     "big % 12.5": [0.5, 9],
     "big % (half * 20)": [8, 9],
     "big + 0.1 - offset": [49.1, 8.1],
@@ -74,3 +77,14 @@ def test_a_condition_in_a_time_sees_every_digit(db, condition):
     steps = [f"is_late = {FILLED} - offset > 9", f"time = time - where({condition}, 7 ns, 0 ns)"]
     found = db.load(IDS | TIMES | inputs(math.nan), set=steps).search()
     assert found.table["prompt_time"].to_pylist() == [BIG - 7, BIG + 1]
+
+
+def test_a_root_of_what_is_truly_negative_is_no_number(db, mine):
+    [values] = made(db, mine, "load", inputs(1.0), ["sqrt(offset + half - big)"]).values()
+    assert all(map(math.isnan, values))
+
+
+@pytest.mark.xfail(strict=True, reason="a step reads the float64 that the earlier one stored")
+def test_the_sum_and_the_difference_may_be_two_steps(db):
+    found = db.load(IDS | TIMES | inputs(1.0), set=["a = big + half", "c = a - offset"]).search()
+    assert found.table["prompt_c"].to_pylist() == [49.5, 8.5]

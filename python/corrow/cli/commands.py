@@ -58,10 +58,10 @@ def import_arrow_without_numpy() -> None:
 
 
 def comma_list(text: str) -> list[str]:
-    """A comma in parentheses, as in `max(a, b)`, parts nothing."""
+    """A comma in brackets, as in `max(a, b)`, parts nothing."""
     items: list[str] = []
     for piece in text.split(","):
-        is_open = items and items[-1].count("(") > items[-1].count(")")
+        is_open = items and sum(map(items[-1].count, "([")) > sum(map(items[-1].count, ")]"))
         items.append(f"{items.pop()},{piece}" if is_open else piece)
     return [item.strip() for item in items]
 

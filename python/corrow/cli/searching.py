@@ -552,6 +552,9 @@ def _number(word: str) -> Any:
 
 
 def _values(text: str, are_names: bool) -> Any:
+    if are_names and (padded := re.fullmatch(r"(0[0-9]+):([0-9]+):([0-9]{1,6})", text)):
+        first, step, count = map(int, padded.groups())
+        return [str(first + step * index).zfill(len(padded[1])) for index in range(count)]
     if text.count(":") == 2 and "," not in text:
         return dict(
             zip(("from", "step", "count"), (_number(word.strip()) for word in text.split(":")), strict=True)

@@ -63,7 +63,7 @@ def _partial_scales(term: Term) -> set[Fraction]:
 
 def _is_weighted(term: Term, size: Fraction, terms: Sum) -> bool:
     """A time in its own unit, with a weight, beside another: as in a mean, or in `time - delay * 2 ns`."""
-    if term.varies or prod(each.unit for each in term.factors) != size:
+    if term.varies or size not in (prod(each.unit for each in term.factors), _quantity(term)):
         return False
     weight = abs(term.scale) / size
     if any(abs(weight / rival - 1) < _MOST_DRIFT for rival in _conversions("time", size)):
@@ -75,7 +75,12 @@ def _is_weighted(term: Term, size: Fraction, terms: Sum) -> bool:
 
 def _names_tick(term: Term, size: Fraction) -> bool:
     """As `c * 4 ns` does, and `4 * c * 1 ns` doesn't. A share of a time is no tick, nor is a round trip."""
-    return abs(term.scale) > size and prod(abs(each.number) for each in term.factors if each.kind) > 2
+    return abs(term.scale) > size and _quantity(term) > 2 * size
+
+
+def _quantity(term: Term) -> Fraction:
+    """Its scale without the bare numbers."""
+    return prod((abs(each.number) * each.unit for each in term.factors if each.kind), start=Fraction(1))
 
 
 def _is_undone_by_gains(term: Term, size: Fraction, sizes: Mapping[str, Fraction]) -> bool:

@@ -77,6 +77,10 @@ class Clock(NamedTuple):
 def clock_of(stated: Stated) -> Clock | None:
     """None unless the file names such a scale, or its origin may be in one."""
     date = origins.date_of(stated.origin)
+    of_unit = " ".join([stated.unit, *stated.shared, stated.time_scale])
+    named = [_BY_WORD[word.lower()] for word in _WORD.findall(f"{of_unit} {stated.origin}")]
+    if len({each.name for each in named}) > 1 or (named and re.search("(?i)utc|unix|posix", of_unit)):
+        return Clock(named[0], None, True)
     if found := _WORD.search(stated.origin):
         scale, rest = _BY_WORD[found[1].lower()], _WORD.sub("", stated.origin).strip(" ,:()[]")
         if not rest and len(scale.epochs) == 1:
@@ -86,8 +90,8 @@ def clock_of(stated: Stated) -> Clock | None:
         date = origins.date_of(rest) if re.match(r"\d{4}([-/]|$)", rest) else None
         if date is not None and not re.search(r"Z|UTC|GMT|:.*[-+]", rest):
             return Clock(scale, date, True)
-    elif found := _WORD.search(" ".join([stated.unit, *stated.shared, stated.time_scale])):
-        scale = _BY_WORD[found[1].lower()]
+    elif named:
+        scale = named[0]
     elif date and re.fullmatch(r"\d{10}(\d{3})*\.?\d*", stated.origin) and is_gps_count(date, [1]):
         return Clock(_GPS, _GPS_EPOCH + date, False)
     else:

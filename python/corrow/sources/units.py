@@ -65,9 +65,10 @@ class Stated:
         return self.shared_of(kind) or self.mentioned.get(kind, ()) or self.spare_of(kind)
 
     def spare_of(self, kind: str) -> tuple[str, ...]:
-        """If they agree. None of time, since the cluster tells a bare time's unit by its size."""
+        """Unless the index's is one of several. None of time, whose size tells its unit."""
         units = tuple(unit for unit in self.spare if kind != "time" and _kind_in(unit) == kind)
-        return units if len({*map(measure_of, units)}) == 1 else ()
+        measures = {*map(measure_of, units)}
+        return () if len(measures) > 1 and (kind, Fraction(1)) in measures else units
 
 
 @lru_cache(maxsize=4096)
@@ -111,7 +112,11 @@ def go_by_place(units: Sequence[str], names: Sequence[str]) -> bool:
         return False
     kinds = [*map(_kind_in, units)]
     standard = {"run": None, "event": None, **KINDS}
-    misfits = [kind for name, kind in zip(names, kinds, strict=True) if standard.get(name, kind) != kind]
+    misfits = [
+        kind
+        for name, kind, unit in zip(names, kinds, units, strict=True)
+        if standard.get(name, kind) != kind and (kind or not unit)  # An unknown one may be of any kind.
+    ]
     if len(misfits) < 2 or not any(misfits):  # One alone may be a `z` that is still a drift time.
         return True
     given, needed = Counter(filter(None, kinds)), Counter(KINDS[name] for name in names if name in KINDS)
