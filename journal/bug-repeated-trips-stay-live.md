@@ -10,12 +10,14 @@ The rest of E10 of the list for 0.8, found by a test of the clients.
 
 The new test showed a second cause. The whole detector's silences outside the scope were left out, so a gap in `per` or `times` looked like a low rate. With `max_silence` all now count, as a part's did.
 
+A third left rows of short stretches too high: 333 Hz for 300, at 12 events each. A stretch is live from its first event to its last, which loses a mean gap at each end, yet only the first was left out of the count. Now both are, as is a pair whose delayed event is the last. 0.7.0 has that fault too.
+
 | Considered | Why not |
 |---|---|
 | Taking every lull out whole | The time after a source is taken out would have no rate |
 | One verdict for the whole lull | Trips may lead straight into a quiet stretch |
 | The chance that all events miss the silences | A quiet stretch of pairs fails that test too |
 
-**What it can't tell.** A part that gives only one or two events between trips still looks like a lower rate. And a stretch is live from its first event to its last, so its rate is high by about one event.
+**What it can't tell.** A part that gives only one or two events between trips still looks like a lower rate.
 
-**Tests.** `test_trips_that_follow_each_other_closely_are_not_live` and `test_a_quiet_stretch_after_such_trips_is_live` in `tests/search/test_advised_rates.py`.
+**Tests.** `test_trips_that_follow_each_other_closely_are_not_live`, `test_the_events_that_bound_a_trip_do_not_raise_the_rate` and `test_a_quiet_stretch_after_such_trips_is_live` in `tests/search/test_advised_rates.py`.

@@ -330,8 +330,8 @@ class Inquiry {
               .refusal = label + error.what()};
     }
     Share share{&live_times_.add(keys_for(off), narrowed(cuts), label)};
-    // The event that ends a silence starts the clock, so it came in no live time.
-    off[0] = with_margin(std::move(off[0]), 1);
+    // The events at the ends of a silence stop and start the clock, so they came in no live time.
+    for (TimeSet& times : off) times = with_margin(moved(times, -1), 2);
     Json keys = keys_for(off);
     keys["output"] = "rates";
     if (gives_rates_ || is_a_part) share.counts = &counts_.add(keys, narrowed(cuts.last(is_a_part)), label);

@@ -396,7 +396,6 @@ def test_trips_that_follow_each_other_closely_are_not_live(db, on, off, modules)
 
 
 @pytest.mark.parametrize("pairs", [{}, {"window": ["999 ns", "1001 ns"]}])
-@pytest.mark.xfail(strict=True, reason="the last event before each silence is counted")
 def test_the_events_that_bound_a_trip_do_not_raise_the_rate(db, pairs):
     t = np.random.default_rng(1).uniform(0, 1000, 300_000)
     t = t[(t < 100) | (t > 500) | (t % 0.5 < 0.04)]
