@@ -271,33 +271,6 @@ std::vector<double> Silences::events_between(std::span<const Silence> silences,
   return counts;
 }
 
-// For each stretch between two silences, given its `events`. Those that are too short to tell alone do so
-// together, if none among them has under half of its run's rate. One bunch of events tells nothing.
-std::vector<bool> Silences::at_full_rate(size_t column, const Label& value, std::span<const Silence> silences,
-                                         std::span<const double> events) const {
-  const std::vector<Stay>& stays = value_of(column, value).stays;
-  std::vector<bool> full(events.size());
-  std::vector<size_t> unproven;
-  double together = 0;
-  for (size_t index = 0; index < events.size(); ++index) {
-    const Interval between{silences[index].back().end, silences[index + 1].front().start};
-    const TimeSet on = common_times({&between, 1}, recorded());
-    const double twice = 2 * events[index], time = static_cast<double>(total_time(on));
-    full[index] = twice > kMostGaps + events_due(column, value, on, twice);
-    const auto stay = std::ranges::lower_bound(stays, between.start, {}, &Stay::last);
-    if (stay == stays.end() || time <= stay->usual_gap) continue;
-    if (twice * static_cast<double>(total_time(timeline_.runs[stay->run].recorded)) <
-        time * static_cast<double>(stay->count)) {
-      unproven.clear(), together = 0;
-      continue;
-    }
-    unproven.push_back(index), together += events[index];
-    if (together > kMostGaps)
-      for (const size_t each : std::exchange(unproven, {})) full[each] = true;
-  }
-  return full;
-}
-
 // Silences between which the rate stays low make one lull. To take out its long gaps and keep the short ones
 // would raise its rate. So it is live as a whole, if it has a rate of its own that `longest` suits, or else
 // not at all.
@@ -309,12 +282,22 @@ TimeSet Silences::outages(size_t column, const Label& value, const std::string& 
   std::erase_if(silences, [&](const Silence& each) {
     return each.front().start < std::exchange(end, std::max(end, each.back().end));
   });
-  const std::vector<double> between = events_between(silences, cut);
-  const std::vector<bool> full = at_full_rate(column, value, silences, between);
+  std::vector<double> between = events_between(silences, cut);
   TimeSet off;
   for (size_t first = 0, last = 0; first < silences.size(); first = ++last) {
     double events = 0;
-    while (last + 1 < silences.size() && !full[last]) events += between[last++];
+    for (; last + 1 < silences.size(); events += between[last++]) {
+      const Interval stretch{silences[last].back().end, silences[last + 1].front().start};
+      const TimeSet on = common_times({&stretch, 1}, recorded());
+      // A bunch counts as one event, and as many more as the full rate gives in its length.
+      const std::vector<Stay>& stays = value_of(column, value).stays;
+      const Stay& stay =
+          *std::ranges::lower_bound(stays.begin(), stays.end() - 1, stretch.start, {}, &Stay::last);
+      const double fit = static_cast<double>(total_time(on)) / std::max(stay.usual_gap, 1.0);
+      between[last] = std::min(between[last], 1 + fit);
+      const double twice = 2 * between[last];
+      if (twice > kMostGaps + events_due(column, value, on, twice)) break;
+    }
     const auto own = std::span(silences).subspan(first, last + 1 - first);
     const Interval lull{own.front().front().start, own.back().back().end};
     const TimeSet whole = common_times({&lull, 1}, recorded());

@@ -92,8 +92,6 @@ class Silences {
   double mean_gap(size_t column, const Value& value, uint32_t run) const;
   double events_due(size_t column, const Label& value, const TimeSet& times, double enough) const;
   std::vector<double> events_between(std::span<const Silence> silences, const std::string& cut) const;
-  std::vector<bool> at_full_rate(size_t column, const Label& value, std::span<const Silence> silences,
-                                 std::span<const double> events) const;
   std::map<Label, std::vector<Interval>> inner_gaps(size_t column, std::optional<Nanos> longest) const;
 
   const Timeline& timeline_;

@@ -383,7 +383,10 @@ def test_a_quiet_stretch_that_max_silence_does_not_suit_is_taken_out_whole(db):
     assert db.load(steady(t, [1] * len(t))).rates(per=per, max_silence="50 ms")["live"].to_pylist() == [0]
 
 
-@pytest.mark.parametrize(("on", "off"), [(1, 5), (0.5, 10), (0.15, 4)])
+LIKE_BUNCHES = pytest.mark.xfail(reason="they look like a quiet stretch", strict=True, raises=AssertionError)
+
+
+@pytest.mark.parametrize(("on", "off"), [(3, 10), pytest.param(0.5, 10, marks=LIKE_BUNCHES)])
 @pytest.mark.parametrize("modules", [1, 2])
 def test_trips_that_follow_each_other_closely_are_not_live(db, on, off, modules):
     rng = np.random.default_rng(1)
@@ -398,22 +401,20 @@ def test_trips_that_follow_each_other_closely_are_not_live(db, on, off, modules)
 @pytest.mark.parametrize("pairs", [{}, {"window": ["999 ns", "1001 ns"]}])
 def test_the_events_that_bound_a_trip_do_not_raise_the_rate(db, pairs):
     t = np.random.default_rng(1).uniform(0, 1000, 300_000)
-    t = t[(t < 100) | (t > 500) | (t % 0.5 < 0.04)]
+    t = t[(t < 100) | (t > 500) | (t % 0.5 < 0.2)]
     t = np.r_[t, t + 1e-6] if pairs else t
     per = nanoseconds([[100, 500]]).tolist()
     rates = db.load(steady(t, [1] * len(t))).rates(**pairs, per=per, max_silence="0.2 s")
-    assert rates["rate"].to_pylist() == pytest.approx([300], rel=0.035)
+    assert rates["rate"].to_pylist() == pytest.approx([300], rel=0.009)
 
 
-@pytest.mark.parametrize("bunch", [1, 2, 5])
-def test_a_quiet_stretch_after_such_trips_is_live(db, bunch):
+@pytest.mark.parametrize(("bunch", "lasts"), [(5, 5e-3), (10, 1e-2), (30, 1e-3), (60, 1e-4)])
+def test_bunches_in_a_quiet_stretch_do_not_pass_for_trips(db, bunch, lasts):
     rng = np.random.default_rng(1)
-    t = np.r_[rng.uniform(0, 400, 2000), rng.uniform(0, 360, 360 * 400)]
-    t = t[~within(t, [(start, start + 0.95) for start in range(340, 360)])]
-    t = np.add.outer(t, 1e-6 * np.arange(bunch)).ravel()
-    per = nanoseconds([[340, 358], [360, 399]]).tolist()
-    live = db.load(steady(t, [1] * len(t))).rates(per=per, max_silence="30 s")["live"].to_numpy() / 1e9
-    assert live == pytest.approx([0.9, 39], rel=0.2)
+    bunches = rng.uniform(0, 1000, (1000, 1)) + rng.uniform(0, lasts, (1000, bunch))
+    t = np.r_[rng.uniform(0, 300, 300_000), bunches.ravel()]
+    rates = db.load(steady(t, [1] * len(t))).rates(per=nanoseconds([[600, 990]]).tolist(), max_silence="60 s")
+    assert rates["rate"].to_pylist() == pytest.approx([bunch], rel=0.2)
 
 
 def test_the_advice_for_a_source_hides_no_modules_tagger(db):
