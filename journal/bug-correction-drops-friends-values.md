@@ -22,6 +22,7 @@ The new one is refused as it was before the call, now with the advice to give th
 **What no rule can do.** A correction and a new set of candidates are the very same request, and want different answers. So new candidates that leave an old one out now need the `delete`.
 One case keeps the meaning that 0.7.0's manual and tests gave it: the times show that every number with a value is another event's now, and the call names none of them. No old value is then right under its number, and none is corrected.
 Those are dropped, with a warning, and stay in the earlier snapshots. The proof is asked of each number, since after a shift of all times a few coincide by chance.
+A test of this fix shifted a periodic clock by whole ticks, and all coincided. So the run must also have kept its first and last time.
 
 **Cost.** Each call to a pending run reads the numbers that have been given so far. The proof reads both versions' times and numbers twice.
 

@@ -50,6 +50,9 @@ What it gives is the search from that time on, which a test now holds.
 
 **Still void, with a warning.** A pair that has come and no longer holds can only be taken back. So are a run's pairs if it is trimmed and the earlier snapshot expires at once, or if a resumed watch meets it again after a renumbering.
 
+**What a test of this found.** A column that a friend gained made all digests differ, and `columns` as an array raised KeyError. Both are mended.
+**Open:** a search's `final_until` has no checksum, so a watch from there fails if its run has got values and the friend's snapshot has expired, even if they all lie beyond it. Digests of a whole result would cost more than the search.
+
 **Cost.** Each look that advances also sums its new events' times. Resuming with friends searches the last run with values once.
 
 **Tests.** `tests/friends/test_watching.py` and `test_drawn_watching.py`; `test_after_an_expiry_the_newest_run_never_comes_again`.

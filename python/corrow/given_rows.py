@@ -17,11 +17,14 @@ class GivenRows:
     def __init__(self, start: int) -> None:
         self._start = start  # Of the prompts that it knows.
         self._times, self._digests = array("q"), array("Q")
+        self._columns = {"prompt_time"}
 
-    def replace(self, start: int, end: int, rows: list[Row]) -> None:
-        """`rows` are all the `digests` in that span. They are of no use if a gap follows them."""
+    def replace(self, start: int, end: int, table: pa.Table) -> None:
+        """The table has all the rows in that span. They are of no use if a gap follows them."""
+        self._columns.update(table.column_names)
         if end < self._start:
             return
+        rows = digests(table)
         self._start, own = min(self._start, start), self._between(start, end)
         self._times[own] = array("q", (time for time, _ in rows))
         self._digests[own] = array("Q", (digest for _, digest in rows))
@@ -31,14 +34,18 @@ class GivenRows:
         own = self._between(start, end)
         return None if start < self._start else list(zip(self._times[own], self._digests[own], strict=True))
 
+    def digests_like_own(self, table: pa.Table) -> list[Row]:
+        """A column that has been added since changes no row."""
+        return digests(table.select([name for name in table.column_names if name in self._columns]))
+
     def checksum(self, start: int, end: int) -> Checksum:
         """Of those that it knows in that span."""
         start = max(start, self._start)
         return Checksum(start, sum(self._digests[self._between(start, end)]) % 2**64)
 
-    def recognise(self, checksum: Checksum, end: int, rows: list[Row]) -> None:
+    def recognise(self, checksum: Checksum, end: int, rows: pa.Table) -> None:
         """Takes the first few of the `rows` from its start to `end`, if just those have that checksum."""
-        totals = [total % 2**64 for total in accumulate((digest for _, digest in rows), initial=0)]
+        totals = [total % 2**64 for total in accumulate((digest for _, digest in digests(rows)), initial=0)]
         if checksum.total in totals:
             self.replace(checksum.start, end, rows[: totals.index(checksum.total)])
 

@@ -14,7 +14,7 @@ from corrow import friends, times
 from corrow.changes import changed_runs, revision_of
 from corrow.connection import Connection
 from corrow.errors import ConflictError, InputError, RetryableError
-from corrow.given_rows import GivenRows, Row, digests
+from corrow.given_rows import GivenRows, Row
 from corrow.marks import Checksum, Given, Mark
 from corrow.query import Query
 from corrow.snapshot import Result, Snapshot
@@ -96,9 +96,9 @@ class Watch(Iterator[Result]):
             return
         span = given.rows.start, end
         if (old := self._earlier(given.snapshot, given.friends, span)) is not None:
-            self._given_rows.replace(*span, digests(old))
+            self._given_rows.replace(*span, old)
         elif (now := self._earlier(self._latest.snapshot.id, search.get("friends"), span)) is not None:
-            self._given_rows.recognise(given.rows, end, digests(now))
+            self._given_rows.recognise(given.rows, end, now)
 
     def _look(self) -> Result | None:
         latest = self._latest
@@ -155,9 +155,9 @@ class Watch(Iterator[Result]):
         result = found.result if all(is_new) else found.result.filter(pa.array(is_new))
         if (most := look.search.get("max_rows")) is not None and len(result) > most:
             raise InputError(f"a look finds more than max_rows = {most:,} new rows")
-        self._given_rows.replace(since if void is None else void, 2**63, [])
+        self._given_rows.replace(since if void is None else void, 2**63, pa.table({}))
         for span in found.spans if look.search.get("friends") else ():
-            self._given_rows.replace(*span, digests(_within(found.timed, span)))
+            self._given_rows.replace(*span, _within(found.timed, span))
         return result, owed
 
     def _find(self, look: _Look, again: list[Span]) -> _Found:
@@ -271,7 +271,7 @@ class Watch(Iterator[Result]):
             if (old := self._earlier(snapshot_id, self.since.given.friends, span)) is not None:
                 names = [name for name in old.column_names if name in table.column_names]
                 return _rows(old, names), _rows(table, names)
-        return self._given_rows.between(*span), digests(table)
+        return self._given_rows.between(*span), self._given_rows.digests_like_own(table)
 
     def _compare(self, look: _Look, found: _Found) -> tuple[list[bool], int | None]:
         """Whether each of the first rows is new, and the time of any that has come and no longer holds.
@@ -360,7 +360,7 @@ class _Latest:
 def _with_times(search: Json) -> Json:
     """With `prompt_time` among its columns, and however many rows."""
     columns = search.get("columns")
-    if isinstance(columns, list | tuple) and "prompt_time" not in columns:
+    if columns is not None and "prompt_time" not in [*columns]:
         columns = [*columns, "prompt_time"]
     return search | {"columns": columns, "max_rows": None}
 

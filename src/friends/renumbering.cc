@@ -35,6 +35,12 @@ struct Events {
     }
   }
 
+  std::pair<Nanos, Nanos> first_and_last() const {
+    std::pair<Nanos, Nanos> ends{INT64_MAX, INT64_MIN};
+    each([&](uint64_t, Nanos time) { ends = {std::min(ends.first, time), std::max(ends.second, time)}; });
+    return ends;
+  }
+
   std::vector<std::optional<Nanos>> times_of(std::span<const uint64_t> numbers) const {
     std::vector<std::optional<Nanos>> times(numbers.size());
     each([&](uint64_t event, Nanos time) {
@@ -56,6 +62,8 @@ struct Events {
 bool are_all_renumbered(std::span<const uint64_t> numbers, uint32_t run, const Timeline& one,
                         const Timeline& other, SegmentCache& cache, const std::function<void()>& step) {
   const Events ours{one, run, cache, step}, theirs{other, run, cache, step};
+  // After a shift by whole ticks of a clock, times coincide too.
+  if (ours.first_and_last() != theirs.first_and_last()) return false;
   const std::vector our_times = ours.times_of(numbers), their_times = theirs.times_of(numbers);
   const auto only_ours = theirs.lacking(our_times), only_theirs = ours.lacking(their_times);
   return std::ranges::equal(our_times, their_times, [&](const auto& our, const auto& their) {

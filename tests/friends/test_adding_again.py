@@ -57,16 +57,16 @@ def test_a_correction_drops_no_other_value(db, mine, before, named, advice):
 @pytest.mark.parametrize("at_once", [False, True], ids=["only the first replaces", "all at once"])
 def test_jobs_share_a_renumbered_run(db, mine, at_once):
     mine.add_columns(scores(1, range(100), psd=0.5), of=db.load(events(1)))
-    snapshot = db.reprocess(numbered(np.arange(100)[::-1] + 5))
+    snapshot = db.reprocess(numbered(np.arange(100)[::-1]))
 
     def job(first):
-        own = range(5 + first, 105, 6)
+        own = range(first, 100, 6)
         mine.add_columns(scores(1, own, psd=[*own]), of=snapshot, replace=at_once or first == 0)
 
     with ThreadPoolExecutor(6 if at_once else 1) as pool:
         list(pool.map(job, range(6)))
     expire(mine)
-    assert values(snapshot, mine.dataset) == {(1, event): event for event in range(5, 105)}
+    assert values(snapshot, mine.dataset) == {(1, event): event for event in range(100)}
     assert [(run["rows"], run["columns"]["psd"]) for run in mine.runs()] == [(100, "int64")]
 
 
@@ -121,14 +121,12 @@ def test_an_erased_value_need_not_be_given_again(db, mine):
     assert values(snapshot, friend) == {(1, 0): 0.5}
 
 
-@pytest.mark.parametrize(
-    "doubt", [None, "one kept its number", "a correction", "expired", "only times moved"]
-)
+@pytest.mark.parametrize("doubt", [None, "one kept its number", "a correction", "expired", "7 ns", "1 s"])
 def test_values_go_unnamed_only_if_their_numbers_are_shown_to_be_others(db, mine, doubt):
     mine.add_columns(scores(1, [10, 60], psd=1.0), of=db.load(events(1)))
     numbers = np.arange(100) + (np.arange(100) >= (50 if doubt == "one kept its number" else 0))
-    if doubt == "only times moved":
-        snapshot = db.reprocess(events(1), set=["time = time + 7 ns"], trust_numbers=True)
+    if doubt in ("7 ns", "1 s"):
+        snapshot = db.reprocess(events(1), set=[f"time = time + {doubt}"], trust_numbers=True)
     else:
         snapshot = db.reprocess(numbered(numbers))
     if doubt == "expired":

@@ -4,6 +4,7 @@ import re
 import warnings
 
 import corrow
+import numpy as np
 import pyarrow as pa
 import pytest
 from corrow.marks import Mark
@@ -180,12 +181,28 @@ def test_it_fails_if_it_cant_tell_what_came_and_its_advice_is_right(db, mine, wa
 
 @pytest.mark.filterwarnings("error:.*are void")
 def test_an_expiry_repeats_no_row_that_lacks_its_time(db, mine):
-    watch = started(db, mine, columns=["prompt_run", "prompt_event"])
+    watch = started(db, mine, columns=np.array(["prompt_run", "prompt_event"]))
     mine.add_columns(scores(1, [10], psd=1.0), of=db.load(events(1, 30)))
     assert runs_and_prompts(next(watch)) == [(1, 10)]
     mine.add_columns(scores(1, [0], psd=1.0), of=db.dataset)
     mine.expire("0 s", yes=True)
     assert next(watch).table.to_pylist() == [{"prompt_run": 1, "prompt_event": 0}]
+
+
+def test_a_new_column_and_an_expiry_repeat_no_pair(db, mine, watch):
+    mine.add_columns(scores(3, [0, 10, 20], psd=1.0, label=7), of=db.load(events(4, 30)))
+    mine.expire("0 s", yes=True)
+    assert look(watch) == [(3, 20)]
+
+
+@pytest.mark.xfail(strict=True, raises=corrow.ConflictError, reason="a search's mark has no checksum")
+def test_a_watch_goes_on_from_a_search_whose_friend_has_expired(db, mine):
+    rows, run = events(1), db.open_run(1)
+    mine.add_columns(scores(1, [0], psd=1.0), of=run.append(rows[:20], until=rows["time"][20].as_py()))
+    since = db.snapshot().search(**SCORED, friends=[mine.dataset]).final_until
+    mine.add_columns(scores(1, [30], psd=1.0), of=run.append(rows[20:40], until=rows["time"][40].as_py()))
+    mine.expire("0 s", yes=True)
+    assert look(db.watch(since, **SCORED, friends=[mine.dataset])) == [(1, 30)]
 
 
 def test_a_bare_number_gives_all_pairs_from_there_on_however_late(db, mine):
