@@ -153,18 +153,19 @@ void Ties::look_for_trades(const Table& stored, const SameEvents& same) {
   };
   for (Witness& witness : witnesses_)
     if (witness.counts()) witness.order.add(stored, *saved(witness));
-  if (std::ranges::none_of(witnesses_, &Witness::is_suspect)) return;
+  const bool has_suspect = std::ranges::any_of(witnesses_, &Witness::is_suspect);
   const std::span<const Nanos> times = times_of(stored);
   for (Witness& witness : witnesses_) {
     const Column &given = events_->columns[witness.column], *old = saved(witness);
-    if (old == nullptr) continue;
-    if (!witness.counts()) witness.order.add(stored, *old);
-    const auto pair =
-        witness.trades.compare(times, values_of(*old), by_stored_row(values_of(given), times, same));
+    if (old == nullptr || (!has_suspect && (!witness.changed || witness.trades.is_noisy()))) continue;
+    if (has_suspect && !witness.counts()) witness.order.add(stored, *old);
+    const auto pair = witness.trades.compare(times, values_of(*old),
+                                             by_stored_row(values_of(given), times, same), has_suspect);
     if (!pair) continue;
     const auto [one, other] = *pair;
     Trade& trade = trades_.emplace_back(
-        Tie{numbers_of(stored)[one], numbers_of(stored)[other], times[one], given.field.name});
+        Tie{numbers_of(stored)[one], numbers_of(stored)[other], times[one], given.field.name},
+        witness.column - kFirstField);
     for (const auto& [index, each] : std::views::enumerate(witnesses_)) {
       const Column* column = saved(each);
       if (column == nullptr) continue;
@@ -213,7 +214,10 @@ void Ties::judge(const Contest& contest) {
 }
 
 std::optional<Tie> Ties::hidden_by_row_order() const {
-  if (!first_ || std::ranges::none_of(witnesses_, &Witness::is_suspect)) return std::nullopt;
+  if (!first_) return std::nullopt;
+  for (const Trade& trade : trades_)
+    if (!witnesses_[trade.witness].trades.is_noisy()) return trade.tie;
+  if (std::ranges::none_of(witnesses_, &Witness::is_suspect)) return std::nullopt;
   const auto would_have_shown = [&](size_t index) {
     const Witness& each = witnesses_[index];
     return !each.numbers_events && !each.order.may_be_followed() && each.trades.keeps_all_order();

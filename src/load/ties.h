@@ -16,7 +16,8 @@ struct Tie {
 // Decides whether a run's columns tell apart the events that their saved times don't, in one saved version.
 //
 // Only a column that no event has changed can do so, and not one that just numbers the events again. And none
-// counts if another has moved: each of its changes gave an event the value of one that it ties with.
+// counts if another has moved: each of its changes gave an event the value of one that it ties with, if only
+// after a calibration.
 //
 // If an unchanged column may follow the rows' order, the others must not show Trades. If it surely does, one
 // of them must show that the ties have kept their order.
@@ -59,6 +60,7 @@ class Ties {
   };
   struct Trade {
     Tie tie;
+    size_t witness;
     std::vector<size_t> differ_in;  // The witnesses in which the two saved events do.
   };
   class Contest;

@@ -22,6 +22,20 @@ std::vector<Rank> ranks_of(const Values& values, std::vector<uint32_t> rows) {
   return ranks;
 }
 
+// A calibration does, however the ties have traded. It needs no sort.
+bool keep_order_of_least(auto& ties, const Values& before, const Values& now) {
+  std::pair<long double, long double> last(NAN, NAN);
+  for (const auto tie : ties) {
+    const auto least_of = [&](const Values& values) {
+      return values[std::ranges::min(tie, {}, [&](uint32_t row) { return values[row]; })];
+    };
+    const std::pair least(least_of(before), least_of(now));
+    if ((least.first - last.first) * (least.second - last.second) < 0) return false;
+    last = least;
+  }
+  return true;
+}
+
 // How the new ranks of one time's events lie to the saved ones.
 struct Fit {
   Fit(std::span<const uint32_t> tie, std::span<const Rank> before, std::span<const Rank> now) {
@@ -51,7 +65,7 @@ struct Fit {
 }  // namespace
 
 std::optional<Trades::Pair> Trades::compare(std::span<const Nanos> times, const Values& before,
-                                            const Values& now) {
+                                            const Values& now, bool bears_noise) {
   std::vector<uint32_t> rows;
   for (uint32_t row = 0; row < times.size(); ++row)
     if (!std::isunordered(before[row], now[row])) rows.push_back(row);
@@ -62,12 +76,16 @@ std::optional<Trades::Pair> Trades::compare(std::span<const Nanos> times, const 
           .add((before[a] < before[b]) == (now[a] < now[b]));
   }
   if (within_ties_.failed == turned || between_times_.opposite().is_rule()) return std::nullopt;
+  auto ties = rows | std::views::chunk_by([&](uint32_t a, uint32_t b) { return times[a] == times[b]; });
+  if (!bears_noise && !keep_order_of_least(ties, before, now)) {
+    is_noisy_ = true;
+    return std::nullopt;
+  }
 
   const std::vector saved_ranks = ranks_of(before, rows), new_ranks = ranks_of(now, rows);
   std::vector<int64_t> changes;
   std::vector<Fit> traded;
-  for (const auto tie :
-       rows | std::views::chunk_by([&](uint32_t a, uint32_t b) { return times[a] == times[b]; })) {
+  for (const auto tie : ties) {
     const Fit fit(tie, saved_ranks, new_ranks);
     changes.push_back(fit.change);
     if (fit.miss > fit.change) traded.push_back(fit);

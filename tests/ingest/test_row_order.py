@@ -94,6 +94,25 @@ def test_by_itself_it_tells_no_events_apart(db, column):
         db.reprocess(kept | {"energy": AFRESH[all_traded(kept["time"])]}, set=BY_ROW)
 
 
+UNRECOGNISED = {
+    "live time": TIMES - EPOCH - ROWS * 1000,
+    "events in the last 10 ms": ROWS - np.searchsorted(TIMES, TIMES - 10**7),
+    "buffer": ROWS % 4,
+    "seeded split": CHARGE,
+}
+
+
+@pytest.mark.parametrize("column", UNRECOGNISED)
+def test_no_column_outvotes_one_that_was_only_calibrated_and_has_moved(db, column):
+    kept = {"time": TIMES, "kept": UNRECOGNISED[column]}
+    db.load(kept | {"energy": ENERGY, "raw": list(OWN.values())}, set=BY_ROW)
+    for fit in "calibrated", "a fit gave NaN":
+        with pytest.raises(corrow.InputError, match="changed places"):
+            db.reprocess(kept | {"energy": FITS[fit][all_traded(TIMES)]}, set=BY_ROW)
+    for energy in FITS.values():
+        assert records(db.reprocess(kept | {"energy": energy}, set=BY_ROW)) == OWN
+
+
 def test_one_trade_shows_among_a_few_events(db):
     kept = {"time": EPOCH + ROWS[:12] // 2 * 1000, "since": [1000, 0] * 6}
     db.load(kept | {"energy": 1.0 + ROWS[:12], "raw": list(OWN.values())[:12]}, set=BY_ROW)
@@ -130,7 +149,7 @@ def test_a_calibration_that_turns_ties_around_is_no_trade(db, change):
 def test_an_events_own_column_outvotes_what_looks_like_a_trade(db, gain):
     kept, adc = {"time": IN_PAIRS, "side": SIDE}, CHARGE.argsort()
     db.load(kept | {"adc": adc, "angle": ENERGY, "raw": list(OWN.values())}, set=BY_ROW)
-    turned = {"adc": gain * adc, "angle": 1.01 * ENERGY[ROWS ^ 1]}
+    turned = {"adc": gain * adc, "angle": FITS["fitted again"][ROWS ^ 1]}
     assert records(db.reprocess(kept | turned, set=BY_ROW)) == OWN
 
 
