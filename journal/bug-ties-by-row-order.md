@@ -9,8 +9,8 @@ If every true column had been calibrated, none had "only moved", and the events 
 
 | An unchanged column | Then |
 |---|---|
-| Surely follows the order: it has even steps, or is 0 in ties and goes with the gap | Some other column must keep the ties' order, and none may show a trade |
-| May follow it: it has one value in each tie's second place, and is otherwise level or goes with the gap | None may show a trade |
+| Surely follows the order: it counts in steps of 1, or is 0 in ties and goes with the gap | Some other column must keep the ties' order, and none may show a trade |
+| May follow it: it has other even steps, or one value in each tie's second place, and is otherwise level or goes with the gap | None may show a trade |
 | Neither | None may show a trade in which no other rank has changed at all |
 
 `Trades` compares a changed column by ranks, which a calibration keeps. A tie has traded if two of its events fit each other's saved ranks, and both miss their own by over twice the tie's size times the run's other changes.
@@ -28,6 +28,7 @@ The k-th greatest miss is held against the k-th greatest change. A column that d
 
 A tester of the second fix found a refusal of an upload that dropped one event of each tie. No tie was then whole, so no column had kept one's order. That is now asked only if the suspect column has told two uploaded events apart.
 It also traded ties behind a live-time counter and `row % 4`, with a plain gain. No list of such columns can be whole, so the table's last row was added.
+At first any even steps were taken as sure. That failed an older unit test, whose only witness goes in steps of 7.
 
 | Left | Why |
 |---|---|

@@ -68,16 +68,19 @@ void RowOrder::add(const Table& events, const Column& column) {
     }
     if (row == 1 || times[row - 2] == times[row]) continue;
     const long double step = value - before, rounding = 4 * std::abs(value) * precision;
-    even_steps_.add(step != 0 && std::abs(step - (before - values[row - 2])) <= rounding);
+    const bool is_even = step != 0 && std::abs(step - (before - values[row - 2])) <= rounding;
+    even_steps_.add(is_even);
+    counts_.add(is_even && !is_float(column.field.type) && std::abs(step) == 1);
   }
 }
 
 bool RowOrder::is_followed() const {
-  return splits_a_tie_ && (even_steps_.is_rule() || since_last_.are_given() || until_next_.are_given());
+  return splits_a_tie_ && (counts_.is_rule() || since_last_.are_given() || until_next_.are_given());
 }
 
 bool RowOrder::may_be_followed() const {
-  return is_followed() || (splits_a_tie_ && (since_last_.may_decide() || until_next_.may_decide()));
+  return is_followed() ||
+         (splits_a_tie_ && (even_steps_.is_rule() || since_last_.may_decide() || until_next_.may_decide()));
 }
 
 }  // namespace corrow::dataset

@@ -21,7 +21,8 @@ class RowOrder {
 
   // It counts the rows, or gives the time to a neighbour.
   bool is_followed() const;
-  // Or it may be any function of that time, or the place in a tie. But so may a module's number.
+  // Or it has other even steps, or may be any function of that time or of the place in a tie. But so may an
+  // event's own value.
   bool may_be_followed() const;
 
  private:
@@ -45,6 +46,7 @@ class RowOrder {
 
   bool splits_a_tie_ = false;
   Share even_steps_;  // Not those among the events of one time, where modules may come in turn.
+  Share counts_;      // Those of them that are an integer's steps of 1.
   Gaps since_last_;
   Gaps until_next_;
 };

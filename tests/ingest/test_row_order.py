@@ -37,9 +37,9 @@ SURELY_BY_ORDER = {
     "until the next": (TIMES, np.r_[SINCE[1:], -1]),
     "entry in its file": (TIMES, ROWS % 100),
     "rows left": (TIMES, ROWS[::-1].copy()),
-    "part of the run": (TIMES, np.float32(ROWS / len(ROWS))),
 }
 MAYBE_BY_ORDER = {
+    "part of the run": (TIMES, np.float32(ROWS / len(ROWS))),
     "place in the trigger": (IN_CROWDS, PLACE + 1),
     "pile-up": (TIMES, SINCE[:-1][SINCE[1:] == 0].min() > SINCE),
     "a veto's hit": (TIMES, np.int32(np.diff(TIMES, prepend=0) == 0)),
