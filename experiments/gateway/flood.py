@@ -12,6 +12,7 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
+from threading import Timer
 
 import corrow
 import numpy as np
@@ -113,6 +114,7 @@ def main():
     parser.add_argument("--timeout", type=float, default=5)
     parser.add_argument("--seconds", type=float, default=12)
     parser.add_argument("--loads", type=float, nargs="+", default=[0.3, 3, 10], help="0: all ask once")
+    parser.add_argument("--pause", type=float, help="the last node stops so many seconds into each flood")
     options = parser.parse_args()
     settings = {"cores": 1, "segment_rows": 25_000, "cache_bytes": 64 << 20}
     with LocalCluster.up(options.folder, options.nodes, settings) as cluster:
@@ -140,7 +142,11 @@ def main():
             before = {name: counters.total(db, name) for name in COUNTERS.split()}
             start, used = now(), cpu(cluster)
             floods = [pool.submit(offer, options, n, start, rate, seconds) for n, pool in enumerate(clients)]
+            fault = Timer(options.pause or 1e6, cluster.nodes[-1].pause)
+            fault.start()
             appends = append_until(live, lambda floods=floods: all(each.done() for each in floods))
+            fault.cancel()
+            cluster.nodes[-1].resume()
             asked = [one for each in floods for one in each.result()]
             lasted, used = now() - start, cpu(cluster) - used
             after = [ask(options, number) for number in range(3)]
@@ -152,6 +158,7 @@ def main():
             print(
                 f"  of the best rate: {during / best:.0%} meanwhile, {len(right) / lasted / best:.0%} in all"
             )
+            print("  answers in each second:", *np.bincount([int(ended - start) for _, ended in right]))
             print(f"  {used / lasted:.2f} cores, {used / max(len(right), 1):.3f} CPU s for each answer")
             print(
                 "  searches:", spread([ended - began for began, ended in right]), "appends:", spread(appends)
