@@ -74,10 +74,10 @@ class Scatter {
     bool repeats = false;
     std::optional<uint32_t> branch;
     Clock::time_point sent;
-    Attention known;        // By the node's last word on it.
-    Attention last_worked;  // Its last word that showed more work.
-    bool asking = false;    // For a newer word.
-    bool told = false;      // That has come since the last review.
+    Attention known;                         // By the node's last word on it.
+    Attention last_worked;                   // Its last word that showed more work.
+    std::optional<Clock::time_point> asked;  // Set while a newer word is awaited.
+    bool told = false;                       // That has come since the last review.
     bool hedged = false;
     std::stop_source cancel;
 
@@ -177,6 +177,7 @@ class Scatter {
   void ask_questions(Norm norm, Clock::time_point now);
   bool is_heard(const Call& call) const { return !call.branch || branches_.at(*call.branch).heard; }
   bool is_lost(NodeId node);
+  bool is_left_behind(Clock::time_point silent_since, Clock::time_point now) const;
   Norm norm_among(std::vector<double> shares, size_t nodes) const;
   Norm norm_of_replies() const;
   Norm norm_at(Clock::time_point now) const;

@@ -70,6 +70,12 @@ void Scatter::allow_for_load() {
 
 bool Scatter::is_lost(NodeId node) { return worker(node).stalled && peers_.stalled(node, kOutOfReach); }
 
+// Load does not excuse the last few nodes for longer than most took over all their work.
+bool Scatter::is_left_behind(Clock::time_point silent_since, Clock::time_point now) const {
+  return calls_.size() <= kMostInTrouble && replies_ > kMostInTrouble &&
+         now - silent_since > std::max({kOutOfReach, cold_patience_, least_silence_, half_answered_after_});
+}
+
 // A node with a slow disk still answers in time, but has done next to nothing. It must not get the rest.
 void Scatter::judge(std::span<const Answer> answers) {
   std::vector<std::pair<NodeId, Attention>> given;
@@ -109,7 +115,7 @@ void Scatter::take_word(uint32_t id, const Attention& known) {
   // A node that gave no answer, or that has yet to take the call in hand, says nothing of its queue.
   if (known.backlog > 0) pass_on_backlog(call.node, known);
   if (known.work > call.last_worked.work) call.last_worked = known;
-  call.asking = false;
+  call.asked.reset();
   call.told = true;
   if (call.idle() > kLost + 2 * excused_) {
     call.cancel.request_stop();
@@ -171,6 +177,9 @@ void Scatter::review() {
   allow_for_load();
   next_review_ = now + std::max(kReviewPeriod, excused_ / 8);
   for (auto& [node, worker] : workers_) look_up_health(node, worker);
+  for (const Call& call : calls_ | std::views::values) {
+    if (call.asked && is_left_behind(*call.asked, now)) worker(call.node).stalled = true;
+  }
   refuse_if_cut_off();
   review_branches(now);
   auto in_doubt = [&](const Call& call) { return call.at_least(now).may_be_poor(); };
@@ -232,7 +241,8 @@ void Scatter::ask_questions(Norm norm, Clock::time_point now) {
     const Clock::time_point last_word = call.sent + call.known.took;
     const Duration period = is_heard(call) ? std::clamp(call.known.took, kFirstEffortPeriod, kEffortPeriod)
                                            : Branches::kLongestSilence;
-    if (!call.asking && (stands_out || now - last_word > std::max(period, excused_ / 2)))
+    const bool is_excused = now - last_word <= excused_ / 2 && !is_left_behind(last_word, now);
+    if (!call.asked && (stands_out || (now - last_word > period && !is_excused)))
       due.emplace_back(!stands_out, last_word, id);
   }
   std::ranges::sort(due);
@@ -253,7 +263,7 @@ void Scatter::ask_questions(Norm norm, Clock::time_point now) {
 void Scatter::ask_effort(uint32_t id) {
   ++context_.counts.questions;
   Call& call = calls_.at(id);
-  call.asking = true;
+  call.asked = Clock::now();
   const uint64_t name = first_id_ + id;
   // No answer counts as no work.
   peers_.call(call.node, kEffortMethod, Bytes(bytes_of(std::span(&name, 1))), time_for_answer(),

@@ -543,6 +543,15 @@ TEST_P(BudgetTest, ButOneThatIsLostUnderLoadIsStillLeft) {
   EXPECT_LT(Clock::now() - started, kLost);
 }
 
+TEST_P(BudgetTest, AndSoonIfAllOthersHaveLongAnswered) {
+  stretch = 1000;
+  trouble = [](NodeId, const std::stop_token&) {};
+  network.isolate(1, true);
+  expect_each_pair_once();
+  EXPECT_LT(Clock::now() - started, kLost);  // This load excuses two silences of 10 s.
+  EXPECT_EQ(counts.lost, 0);
+}
+
 TEST_P(BudgetTest, RacesAndFailuresCountNothingTwice) {
   network.set_faults(0, 5ms);
   trouble = [](NodeId node, const std::stop_token& abandoned) {
