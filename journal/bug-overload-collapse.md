@@ -48,11 +48,41 @@ When 400 analysts asked within one second, with default settings, 297 had answer
   It excuses only silence, since a first form also stopped the hedging of slow nodes. The table was made before this.
 - The patch's limit of two lost nodes was left out, since a rack would cost 4 s with no load. So was its longer short work, which is speed.
 
+## A node that is paused in a flood
+
+The excuse was applied to the question, to the wait before a ping, and to the ping. So a paused node could hold every search for twice the excused silence, or 20 s.
+Now a search's last two nodes get only as long as half of the others took, and as long again to answer a question. Their slices then go to spares, within the budget. They don't count as lost, so this can't bring the collapse back.
+
+With `--cores 3 --pause 6 --seconds 16`, on a machine whose load of 270 to 440 moved the best rate between 7 and 15 a second:
+
+| | Three times: shares; longest gap in the answers | Ten times | Slowest append, s |
+|---|---|---|---|
+| Before | 62%, 115%; 7 s | 48%, 95%; 1 s | 3.6 |
+| With twice those times | 73%, 107%; 2 s | 46%, 100%; 5 s | 4.1 |
+| The same again | 66%, 85%; 1 s | 60%, 79%; none | 1.7 |
+| As kept | 67%, 72%; 1 s | 57%, 71%; none | 1.4 |
+
+These are single runs, and the last two had the quietest machine. Only the unit test shows the gain by itself: 2.6 s for 15.
+A paused head is still excused in full. To pass over a head takes a handshake with each of its leaves, and the late branch is nearly always that of the voters.
+
+## Ten times the cheapest searches
+
+**The refusals were the wrong guess.** A client that held back searches whose like had just been refused made a quarter to a half as many, and gained nothing clear. It was dropped.
+On seven nodes the share meanwhile was 49 and 61% with it, and 60 to 77% without. On forty it was 5 to 88% with it, and 19 and 40% without.
+
+**The causes.** The gateways' logs show about 60 searches let in during the first second or two, before any queue could be known. That is 6 s of work. And nearly every search then waited for a voter.
+An idle voter's `corrowd` takes 4 to 6% of a core here, and another node's 1%. On two cores a node's fair share is 5%, so voters get on only while the others rest. Appends need them too.
+Once the catalog also replaced voters that were only starved, which added to their work.
+
+On three cores, `--window "1 ms"` gave 26% meanwhile and 65% in all for a cluster's first flood, and 54% and 83% for a later one. The slowest appends took 4.7 and 2.6 s.
+On two cores of the busy machine the worst run answered 4 of 1,489, and an append took 39 s. A profile of that run had over a third of the nodes' time in the kernel's handing out of fresh pages.
+
 ## Cost, and what remains
 
 - Under overload a paused node is left later. With 64 users on seven nodes, answers stopped for about 2 s. On a core shared by N processes it is 40 ms later for each.
 - On shared cores searches are refused sooner, so a saturated cluster has a shorter median and a longer tail.
-- A refusal costs one or two CPU ms. At ten times the rate of the cheapest searches, 290 a second on two cores, refusals take the cores: 4% were answered meanwhile and 36% in all, and an append took 11 s. All was normal at once afterwards.
+- At ten times the rate of the cheapest searches, 290 a second on two cores, 4% were answered meanwhile and 36% in all, and an append took 11 s. All was normal at once afterwards.
 - None of this has run on real machines.
 
 **Tests.** `tests/node/test_flood.py`, `DoorTest`, `BudgetTest.NodesThatAreTooBusyToSpeakAreNotTakenForLost`, `ScatterTest.NorAfterALongWaitForACore`, `CorePace`, and those of overload in `test_failover.py`.
+For the paused node, `BudgetTest.AndSoonIfAllOthersHaveLongAnswered`. `test_a_sudden_flood_stalls_no_append` is expected to fail.

@@ -25,3 +25,21 @@ No test is marked as expected to fail. No cause in Corrow is known that one coul
 **Cost.** None.
 
 **Test.** `test_stopping_a_node_leaves_its_member_to_it`.
+
+## A second attempt
+
+This is part of M8 of the list for 0.8, and is still open. `python -m experiments.gateway.restarts` restarts nodes that share one core with programs that never rest, beside one writer.
+
+| The longest append, s | Before the stop | As the leader stops | Until it is ready again |
+|---|---|---|---|
+| Seven nodes and ten such programs, four restarts | Not taken | 0.87 to 1.66 | 0.85 to 2.34 |
+| Thirteen and three, beside other clusters' starts, three restarts | 0.74 to 1.00 | 0.32 to 0.65 | 1.33 to 2.16 |
+| The four restarts after those | 0.14 to 0.18 | 0.18 to 0.35 | 0.26 to 0.53 |
+
+**The wrong guess** was that the lead is not passed on in time. The longest stalls came while the node started and rejoined, though that is also the longest of the three periods.
+The logs show writes that left the starting node as too slow, and a client that moved between gateways.
+
+With every node let run for 4 ms in each 100, appends took up to 6.1 s with no restart, and up to 8.1 s with one. So no step of an upgrade was found that waits needlessly, and nothing was changed.
+To keep writes off a node that has just started was not tried.
+
+`test_stopping_the_leader_stalls_no_append` starves nodes in that way, and is expected to fail.

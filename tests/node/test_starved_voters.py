@@ -18,9 +18,9 @@ from tests.catalog import probes
 @contextmanager
 def starved(nodes):
     def throttle():
-        while not over.wait(0.004):
+        while not over.wait(0.002):
             signal("pause")
-            over.wait(0.03)
+            over.wait(0.12)
             signal("resume")
 
     def signal(name):
