@@ -1,13 +1,14 @@
 # Machines that had been left behind ran a second catalog
 
-Z3-1 and Z3-2. **Found by** a test of the operator's tools. 0.7.0 has both.
+Z3-1, Z3-2 and Z3-4. **Found by** a test of the operator's tools. 0.7.0 has them all.
 
 | | Showed as | Cause |
 |---|---|---|
 | Z3-1 | All founders were retired, emptied and started again. They founded an empty catalog, and acknowledged a load. Real nodes that restarted believed it, and exited | The real nodes refused their keys, which passed for absence. A first start needs only the founders |
 | Z3-2 | All five voters hung through a restore on other founders. They woke, and went on with the old catalog for good | Generations were compared only while no member had a leader |
+| Z3-4 | A restore on founders that were all retired seemed to work. Writes then hung, or were lost when those stopped | The real nodes refused their orders, so kept the old catalog and got no seat |
 
-**Fix.** No catalog is founded while any listed node refuses the key, and a first start waits a second for listed nodes that don't answer.
+**Fix.** Only a founder whose key no listed node refuses may order a founding or a restore, and it waits a second for listed nodes that don't answer.
 The leader's node erases any unseated member of an earlier generation, or on a retired node, as it does [after a declaration](bug-lost-voters-not-fenced.md). It keeps a call open to a node that hangs.
 
 **Left,** for the reason of [L2](bug-lost-voters-start-alone.md). Emptied founders that reach no other node see just what they saw at the first start. Woken voters answer until the leader reaches them.

@@ -120,15 +120,22 @@ std::string Starter::obstacle() {
       "the members are starting, but nodes {} have slow disks; if this lasts, stop those nodes", slow);
 }
 
-// Retired founders whose disks were emptied can't ask the others for the cluster's past.
+// Retired founders can't ask the others for the cluster's past, nor give them seats. So a new catalog is
+// ordered only by a founder whose key nobody refuses.
 std::expected<StartPlan, std::string> Starter::plan_for(const Reports& reports,
                                                         const std::set<NodeId>& lost) {
   auto plan = plan_start(options_.founders, reports, lost);
-  if (!plan || plan->kind != Order::FOUND) return plan;
+  if (!plan || plan->kind == Order::RESUME) return plan;
+  if (!std::ranges::contains(options_.founders, options_.self))
+    return std::unexpected(
+        "the founders are about to make the catalog, unless all of them have been retired");
   std::set<NodeId> unheard(std::from_range, directory_.all() | std::views::transform(&NodeAddress::id));
   std::erase_if(unheard, [&](NodeId node) { return reports.contains(node); });
-  if (any_refuses_key(transport_, unheard, kWaitForAbsent))
-    return std::unexpected("this node has been retired, so its key is refused; leave it stopped");
+  if (any_refuses_key(transport_, unheard, kWaitForAbsent)) {
+    return std::unexpected(
+        "this node has been retired, so its key is refused; stop it, and before a restore name another under "
+        "`founders` in nodes.toml");
+  }
   plan->hears_all = unheard.empty();
   return plan;
 }

@@ -289,3 +289,16 @@ def test_nine_machines_do_so_again_while_voters_are_still_rejoining(make_cluster
     probes.start(cluster, range(7))
     probes.wait_for(cluster, lambda status: status["quorum"])
     assert probes.committed(cluster) == {"last", "between"}
+
+
+@pytest.mark.xfail(reason="seven voters need all but one", raises=pytest.fail.Exception, strict=True)
+def test_nine_machines_do_so_though_two_others_lost_power_first(make_cluster):
+    cluster = make_cluster(9, cores=1, cache_bytes=32 << 20)
+    probes.kill(cluster, [7, 8])
+    probes.wait_for_voters(cluster, range(7))
+    probes.kill(cluster)
+    probes.start(cluster, range(2, 9))
+    if not probes.wait_for(cluster, lambda now: now["quorum"] or "{0, 1} do not" in now["waiting"])["quorum"]:
+        probes.command(cluster, "declare-lost", 0, 1)
+        probes.commit(cluster, "after")
+        pytest.fail("they had to be declared lost")

@@ -1,5 +1,6 @@
 """Machines that the cluster has left behind must not run a catalog of their own."""
 
+import re
 import shutil
 
 import pytest
@@ -52,6 +53,26 @@ def test_nor_do_they_while_all_others_are_off(cluster_without_founders):
     probes.start(cluster_without_founders, range(5))
     if outcome_at(cluster_without_founders, 0)["quorum"]:
         pytest.fail("they have founded an empty catalog")
+
+
+def test_a_restore_waits_for_a_founder_that_is_not_retired(cluster_without_founders):
+    cluster = cluster_without_founders
+    probes.kill(cluster)
+    for node in cluster.nodes[:5]:
+        (node.data / "etcd").mkdir(parents=True)
+        (node.data / "etcd/restore.db").write_bytes(b"no backup\n")
+    probes.start(cluster, [5])
+    probes.wait_for_obstacle(cluster, "do not answer")
+    probes.start(cluster, range(5))
+    assert not any(outcome_at(cluster, node)["quorum"] for node in range(6))
+
+    cluster.down()
+    listing = cluster.folder / "nodes.toml"  # Each node has a hard link to it.
+    listing.write_text(re.sub(r"(?s)founders = \[.*?\]", "founders = [5, 6, 7, 8, 9]", listing.read_text()))
+    probes.command(cluster, "restore", cluster.folder, "--without-backup")
+    probes.kill(cluster, range(5))
+    probes.commit(cluster, "after")
+    assert probes.committed(cluster) == {"after"}
 
 
 def test_voters_that_all_hung_through_a_restore_come_over_when_they_wake(make_cluster, tmp_path):
