@@ -10,9 +10,12 @@ Testers of 0.8 had left these, most from reading. A fixer tried each.
 | `finalise 0.8.0` passes beside 0.7.0 | It did, since only levels were compared. And the status advised `finalise 0.7.0`, which a node of 0.8.0 refused | It takes any release that a member runs at this level, unless another runs an earlier one | `UpgradeTest.OfReleasesThatShareALevel...` |
 | A power cut finds a parked seat | Harmless, even with two other disks wiped. But if the quorum needs that voter, and it is further behind than the logs reach, nobody can send it a database, or commit its unparking | **Open.** The status names it, and advises a restore. Parking is needed since a joiner must resolve every name, and etcd sends databases only to a member's listed address | `test_parked_seats.py`, with an expected failure |
 
+**The second fix had a flaw** (Q2-1), which its tester found. Two nodes that couldn't join took turns as the spare, so a restarted voter's seat was never renewed. One whose last try failed now waits for that:
+`test_nodes_that_cannot_join_do_not_keep_a_restarted_voter_out`.
+
 ## Those that stay as they are
 
-- **The voters shrink in a rack's outage.** That is promised, and lets six that are left bear two more failures. A cold start then needs only those, less one.
+- **The voters shrink in a rack's outage.** That is promised, and lets six that are left bear two more failures. A cold start then [needs those, less one](bug-staggered-power-cut.md).
 - **A former voter's list of members.** A member without a leader refuses to give it, and a learner always does. A stale list only chooses whom to ask: each of those must itself be a voter with a leader.
   A list of [another history](bug-lost-voters-not-fenced.md) did harm, and is now refused.
 - **A friend's late tag comes back after what it held has expired.** It does, and keeps the friend's own snapshot. A search of the expired events is refused, and so is one of others with their numbers.

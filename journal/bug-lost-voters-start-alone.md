@@ -22,6 +22,7 @@ The five have the same disks, and hear the same, as in a cluster whose other thr
 it keeps apart, gets no seat, and says what to do. After a restart of all, the declared history goes on, and the five's loads come back as late writes. Their changes of users are lost.
 It is left to the operator because the five may have run for months.
 
-**Cost.** After a declaration, a node's start asks the leader's node too.
+**Its flaw** (Q2-2), found by the fix's tester. After any declaration, a node's start had to reach the leader's node, so one cut link kept it out. It now must only while a seat has missed the declaration, or it would keep apart:
+`test_a_node_then_starts_though_the_leaders_node_does_not_answer`.
 
 **Tests.** `test_if_they_do_the_others_keep_apart_and_lose_nothing`. `test_they_do_not_start_it_alone` is expected to fail.

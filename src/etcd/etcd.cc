@@ -74,11 +74,17 @@ struct Etcd::State {
     sleep_for(std::min((thread_time() - before) * kPausesPerScrub, options.comparison_period), stop);
   }
 
-  // The report of the leader that `follower` names. Its own stands in if this node's list lacks that one.
-  Report leader_of(const Report& follower, const std::vector<Seat>& seats) const {
+  // The report of the leader that `follower` names. Its own stands in if all is as it should be, or
+  // this node's list lacks the leader.
+  Report leader_of(const Report& follower, const std::vector<Seat>& seats) {
     const auto seat = std::ranges::find(seats, follower.leader(), &Seat::member);
     if (seat == seats.end()) fail(Fault::kRetry, "the catalog has no leader");
-    if (seat->node() == kUnknownNode) return follower;
+    const auto is_untold = [&](const Seat& other) {
+      return other.has_declaration() && other.declaration() != follower.declaration();
+    };
+    const bool is_doubtful =
+        std::ranges::any_of(seats, is_untold) || keeps_apart(member.report(), follower, seats);
+    if (!is_doubtful || seat->node() == kUnknownNode) return follower;
     Report leader = survey(transport, {seat->node()})[seat->node()];
     if (!leads(leader)) fail(Fault::kRetry, "node {} does not say that it leads the catalog", seat->node());
     return leader;

@@ -98,6 +98,10 @@ bool Steward::step(const Report& own) {
   drop_spares(spares, [&](NodeId node) { return keeps_apart(reports.at(node), own, seats_); });
   if (voters_following().size() >= fewest_voters(options_.founders.size()))
     drop_spares(spares, [&](NodeId node) { return reports.at(node).leaving(); });
+  // Or nodes that can't join would take turns for ever, ahead of a voter that has only restarted.
+  if (std::ranges::contains(health, State::kVacant, &SeatHealth::state) &&
+      seats_.size() > fewest_voters(options_.founders.size()))
+    std::erase_if(spares, [this](NodeId node) { return shunned_until_[node] != Clock::time_point(); });
 
   wanted_now_ = wants_spares ? seats_for_now(spares) : wanted_;
   const auto spreader = wants_spares || spares.empty() ? std::nullopt : std::optional(spares.front());
@@ -420,6 +424,7 @@ void Steward::carry_out(const MemberChange& change, const Seat& seat, const Repo
     if (status.error_code() == grpc::FAILED_PRECONDITION) return;  // It has not caught up yet.
     expect_ok(status);
     spdlog::info("catalog: node {} votes", seat.node());
+    shunned_until_.erase(seat.node());
     record_change();
     std::lock_guard lock(mutex_);
     voters_following_.insert(seat.node());  // Its node waits for this, and the next step may be slow.

@@ -1,5 +1,7 @@
 """Voters that were declared lost come back, with more elections and commits than the others had seen."""
 
+import os
+import signal
 from functools import partial
 
 import pytest
@@ -70,6 +72,22 @@ def test_one_that_returns_alone_gets_its_vote_back(cluster_without_two):
     probes.wait_for(
         cluster_without_two, lambda now: (now["following"], now["voters"]) == ([0, 1, 2, 3], [0, 1, 2, 3, 4])
     )
+
+
+def test_a_node_then_starts_though_the_leaders_node_does_not_answer(make_cluster):
+    cluster = make_cluster(5, down_after_seconds=600, election_timeout_seconds=2)  # So it keeps the lead.
+    cluster.configure(6)
+    cluster.start()
+    probes.kill(cluster)
+    declare(cluster, [0, 1, 2], lost=[3, 4])
+    probes.wait_for(cluster, lambda now: now["quorum"])
+    probes.start(cluster, [3, 4])
+    cluster.wait_ready()
+    os.kill(cluster.nodes[probes.catalog(cluster)["leader"]].pid, signal.SIGSTOP)
+    log = cluster.nodes[5].log
+    starts = log.read_text().count("info serving")
+    probes.start(cluster, [5])
+    eventually(lambda: log.read_text().count("info serving") > starts)
 
 
 def test_voters_that_joined_since_know_of_the_declaration(cluster_without_two):

@@ -117,3 +117,21 @@ def test_a_restart_moves_no_seat_to_a_smaller_machine(make_cluster):
     status = probes.wait_for(cluster, lambda now: len(now["voters"]) == len(now["following"]) == 5)
     if 5 in status["voters"]:
         pytest.fail("the machine with one core votes")
+
+
+def test_nodes_that_cannot_join_do_not_keep_a_restarted_voter_out(make_cluster, tmp_path):
+    cluster = make_cluster(9, cores=1, cache_bytes=32 << 20)
+    leader = probes.catalog(cluster)["leader"]
+    restarted, *useless = [node for node in range(9) if node != leader][:3]
+    probes.kill(cluster, useless)
+    probes.wait_for(cluster, lambda now: len(now["voters"]) == 7)
+    for node in useless:
+        (tmp_path / str(node)).mkdir()
+        probes.start_with_a_useless_member(cluster.nodes[node], tmp_path / str(node))
+    probes.wait_for(cluster, lambda now: now["learners"])
+    log = cluster.nodes[restarted].log
+    joins = log.read_text().count("ordered to JOIN")
+    probes.kill(cluster, [restarted])
+    probes.start(cluster, [restarted])
+    eventually(lambda: log.read_text().count("ordered to JOIN") > joins, 150)  # Each of them gets 30 s.
+    probes.wait_for(cluster, lambda now: restarted in now["following"])
