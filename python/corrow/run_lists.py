@@ -205,12 +205,7 @@ def _heads_columns(title: str, rows: list[str]) -> bool:
         own, *below = (
             _COMMENT.sub("", line).rstrip(f'{separator} "').count(separator) for line in (title, *rows)
         )
-        is_prose = f"{separator} " in title
-        if (
-            own == max(below)
-            and not is_prose
-            and sum(bool(_cells(cell)) for cell in title.split(separator)) > 1
-        ):
+        if own == max(below) and sum(bool(_cells(cell)) for cell in title.split(separator)) > 1:
             return True
     return False
 

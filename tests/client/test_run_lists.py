@@ -169,5 +169,14 @@ def test_a_longer_remark_may_mark_its_run_as_bad(tmp_path):
         runs_in(tmp_path, "run,remark\n1,ok\n2,bad HV trip\n")
 
 
+@pytest.mark.parametrize(
+    "text", ["Good runs, Bad runs\n1, 2\n3,\n4,", "First run, Last run\n1, 5\n7,\n8, 12"]
+)
+def test_ragged_columns_are_refused_with_spaces_too(tmp_path, text):
+    with pytest.raises(corrow.InputError):
+        runs_in(tmp_path, text)
+
+
+@pytest.mark.xfail(strict=True, raises=corrow.InputError, reason="it looks like two ragged columns")
 def test_a_title_with_a_comma_heads_no_columns(tmp_path):
     assert runs_in(tmp_path, "Good runs, reactor on\n4100\n4101,4102\n") == [4100, 4101, 4102]
