@@ -19,12 +19,16 @@ A third left rows of short stretches too high: 333 Hz for 300, at 12 events each
 | The chance that all events miss the silences | A quiet stretch of pairs fails that test too |
 
 **Why it was undone.** A test of the fix took out a source of 1 kHz, and left a background of bunches: five events in 5 ms, once a second. They passed for stretches between trips, and the rate was 7 to 60 times too high, where 0.7.0 is right.
-Those are the very events that a part of 1 kHz gives if it trips after each 5 ms, so no rule can be right in both. The old bug is milder, and needs a `max_silence` that is longer than the trips, which the refusal does not advise.
+Those are the very events that a part of 1 kHz gives if it trips after each 5 ms, so no rule can be right in both. The old bug needs a `max_silence` that is longer than the trips.
+
+It was taken for the milder one, on the wrong guess that no refusal advises that. But if such trips fill a whole run, they are its usual gap. A test of the undoing was advised 200 s for trips of 10 s, was refused anything shorter, and got 1.5 Hz for 30.
+The message now says which silences the option leaves in. That is no fix.
 
 **Two fixes stay.**
 
 - Bunches of over 20 events failed in the same way before that try, since the rule for lulls came in this round: 891 Hz for 30. A stretch now counts as at most one event and what the full rate gives in its length.
   Capping only the proof left 876 Hz, since the bunches still shortened the lull's mean gap. A cap of twice the full rate left 44 Hz.
+  **Still open, where 0.7.0 is right:** bunches of 20 events in 20 ms are 23 to 43% high. Probably two that follow each other prove the full rate, and split the lull.
 - The last event before each silence was counted, though it stops the clock. That was 1.7% at 60 events between trips. Neither of a silence's two events now counts.
 
 **Cost.** `rates` counts up to one event's pairs fewer for each silence that it takes out.

@@ -489,7 +489,7 @@ std::string Outages::cure_for(size_t column, std::span<const Silence> silences) 
       if (is_allowed && (!silences_->spec().is_of_parts(column) || can_give(need, value)))
         least = std::max(least, silences_->seldom_reached(column, value));
   return std::format(
-      R"(give the option max_silence="{:g} s" (--max-silence), which takes out every such silence, or {})",
+      R"(give the option max_silence="{:g} s" (--max-silence), which takes out such silences unless they have under 40 events between them, or {})",
       rounded_up(2 * least) / 1e9,
       leaving_out(plan_.search(), times_, united({std::from_range, silences | std::views::join})));
 }

@@ -417,6 +417,15 @@ def test_bunches_in_a_quiet_stretch_do_not_pass_for_trips(db, bunch, lasts):
     assert rates["rate"].to_pylist() == pytest.approx([bunch], rel=0.2)
 
 
+@pytest.mark.xfail(reason="bunches that touch pass for the full rate", strict=True, raises=AssertionError)
+def test_nor_do_long_bunches(db):
+    rng = np.random.default_rng(2)
+    source = rng.uniform(0, 200, 200_000)
+    t = np.r_[source, (rng.uniform(0, 500, (500, 1)) + rng.uniform(0, 0.03, (500, 30))).ravel()]
+    rates = db.load(steady(t, [1] * len(t))).rates(per=nanoseconds([[250, 490]]).tolist(), max_silence="60 s")
+    assert rates["live"].to_pylist() == pytest.approx([240e9], rel=0.01)
+
+
 def test_the_advice_for_a_source_hides_no_modules_tagger(db):
     detector = Detector([3] * 4, source=[(0, RUN)], untagged={1: [(205, 395)]})
     detector.assert_true(advised(detector.load(db), detector.search(by="module")))
