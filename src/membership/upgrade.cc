@@ -78,13 +78,13 @@ void finalise(Transaction& transaction, const std::string& release) {
   require_recovered(transaction);  // Until then the catalog may lack members.
   const Release& own = this_release();
   Levels levels = admit(transaction);
-  if (release == levels.release()) return;
+  if (release == levels.release() && levels.in_force() < own.level) return;
   const CatalogView& view = transaction.unguarded();
   // Several releases may share a level.
   const auto runs_it = [&](const Member& member) {
     return member.level() == own.level && member.release() == release;
   };
-  if (release != own.name && members_that(view, runs_it).empty()) {
+  if (release != own.name && release != levels.release() && members_that(view, runs_it).empty()) {
     fail(Fault::kConflict, "the node that was asked runs release {}, not {:.40?}; see `corrow status`",
          own.name, release);
   }

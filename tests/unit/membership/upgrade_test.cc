@@ -108,6 +108,12 @@ TEST_F(UpgradeTest, FinalisingIsRepeatableButOnlyForTheReleaseThatRuns) {
   };
   EXPECT_EQ(finalise(own.name), std::nullopt);
   EXPECT_EQ(finalise("99.0.0"), Fault::kConflict);
+
+  Member gone_back;
+  gone_back.set_level(own.level);
+  gone_back.set_release("0.7.0");
+  catalog.transact([&](Transaction& in) { in.put(member_key(1), gone_back); });
+  EXPECT_EQ(finalise(own.name), Fault::kConflict);
 }
 
 TEST_F(UpgradeTest, OfReleasesThatShareALevelOnlyTheEarliestThatRunsIsFinalised) {
