@@ -279,7 +279,7 @@ It now draws from a copy. There was no time for another whole run.
 | Large fetch, gateway paused, times as long | 2.01 | 1.82 | 1.52 | 1.63 | 1.75 | 1.61 | 0.90 |
 | Wait for the host's CPUs, s | 1.68 | 0.44 | 7.29 | 0.62 | 1.01 | 52.26 | 0.60 |
 
-Live time and the small fetch beside a paused node doubled, in every run. The second has no known cause; the first guess is that G3's fix excuses silence. The trial's third run was disturbed by the host.
+Live time and the small fetch beside a paused node doubled, in every run. The second has no known cause; the first guess was that G3's fix excuses silence, which [proved wrong](bug-pauses-double-the-patience.md). The trial's third run was disturbed by the host.
 
 ### Leads left
 
@@ -290,3 +290,96 @@ Live time and the small fetch beside a paused node doubled, in every run. The se
 - `events=result` is refused after a shift of times that kept the numbers, and a good list with `# Bad runs (removed)`. The message for a friend's `trim` misleads.
 - `DeclaredGapsDoNotGrowABatchsCommit` still does not bound volumes' records.
 - Untested: users' text in queries and exports; a full catalog on real nodes; recoding beside freeing; renewed certificates; quotas and rates in a record under faults.
+
+## Part 3 of 4, 2027-01-09
+
+Part 2 passed the project's CI and landed.
+
+### What was still open
+
+| | Ids |
+|---|---|
+| Fixed | [V4](bug-friends-beside-0.7.0.md); [Y2 and V10's corner](bug-watch-misses-changes.md); [O5's corner](bug-lost-heir-of-expired.md); [leap seconds](bug-advice-without-leap-seconds.md); [`length_unit` and lists of units](bug-units-of-whole-tables.md); [the slow fetch beside a paused node](bug-pauses-double-the-patience.md), which 0.7.0 has too |
+| Fixed in part | [L2](bug-lost-voters-start-alone.md): the others no longer join the old history, but it still starts and takes writes. [M3's ties](bug-ties-by-row-order.md); [F1 and F3](bug-friends-refused-or-misled-by-old-steps.md); [V13](bug-correction-drops-friends-values.md); [large integers in steps](bug-untyped-nulls-round.md); [U6](bug-advice-changes-right-steps.md); G3 (a paused node in a flood); M8 ([unlabelled nodes](bug-rack-stalls-fetch.md), shown only in one process) |
+| Tried, and open | [G3 at ten times the cheapest searches](bug-overload-collapse.md): 26 to 54% on three cores, and at worst 4 of 1,489 on two. M8's stall in an upgrade. X8 |
+| Not tried again | The rest of M1, M2, M5, M6, M9, M10, O8, V1 and E18; M11; X7; T1 and T4; rows after Flight's end marker; the square of additions |
+
+Part 2's leads are in [those of the catalog](bug-leads-in-the-catalog.md) and [of friends](bug-leads-in-friends.md). The worst was real: [lost voters that had never stopped](bug-lost-voters-not-fenced.md) were not fenced (Z18).
+
+### Three testers of part 2's code
+
+| Part | What held | Finds |
+|---|---|---|
+| The core | 39,390 recorded entries under 146 faults of 24 kinds, and an audit of 648,013 records. Nothing acknowledged was lost, and no search was wrong. The checker caught 19 of 19 planted errors | Z1 to Z5 |
+| The clients | 552 drawn rates, but for 34 refusals and 11 cases of a documented limit; 99 sweeps, 160 watches, about 50 files, plain Flight and the C++ examples. It stopped after a quarter of an hour | Z6 to Z12 |
+| The operator's tools | 12,046 comparisons across 13 restores, 7 declarations and 14 steps to and from 0.7.0. Its server of 0.6.2 did not start, so that upgrade had only the suite's tests | Z5, Z13 to Z15 |
+
+Of the 274 promises, 7 were broken, the record checked 77 (43 only in part), and probes 39. **151 were not checked:** 74 of the language, files and clients, 28 of size and cost, 14 of upgrades, and 35 others.
+
+| Id | Bug | State |
+|---|---|---|
+| Z1 | [A later batch changed a snapshot's histogram](bug-later-batch-changes-histogram.md), since this round | Fixed |
+| Z2 | [A restore brought back batches that a quota refused](bug-refused-batch-comes-back.md) | Fixed |
+| Z3 | [A saved batch got a conflict](bug-conflict-though-saved.md) | Fixed |
+| Z4 | [A refused trim closed the run](bug-refused-trim-closes-run.md) | In part |
+| Z5 | [Nine machines that lose power seconds apart](bug-leads-in-the-catalog.md) can't start without any two | Open |
+| Z6 | [Rates were refused with a quantity about a pair](bug-rates-refuse-pair-names.md), mostly since this round | Fixed |
+| Z7 | [A dead tagger in a weaker run](bug-dead-tagger-in-a-weaker-run.md) | Fixed |
+| Z8 | [Close trips stay live](bug-repeated-trips-stay-live.md) | Open: its fix was undone |
+| Z9 | [`--skip` voided a list of units](bug-units-of-whole-tables.md) | Fixed |
+| Z10 to Z12 | [`--vary` rewrote names, run lists were misread, and users' words were torn](bug-users-words-torn.md) | Fixed, but for some remarks |
+| Z13, Z14 | [Retired founders, and voters that hung through a restore, made a second catalog](bug-second-catalog.md) | Fixed, each but for a corner |
+| Z15 | [A restore onto removed founders reported success](bug-second-catalog.md) | Z15STATE |
+| Z16 | [A compaction mixed up a histogram's groups](bug-merge-mixes-up-histograms.md), found while mending Z1 | Fixed |
+| Z17 | [Bunches passed for trips, since this round, and a silence added an event](bug-repeated-trips-stay-live.md) | In part |
+
+### Five more testers of fixes
+
+| Fixes | Finds | Outcome |
+|---|---|---|
+| Ties, drifts, files, steps | Q1: eleven, of which five are right in 0.7.0 | Mended, but for `events=` after traded ties, some columns of the rows' order, a sum over two steps, and a title with a comma |
+| The catalog; fenced batches | Q2: two new hangs, of vacant seats and of a node that can't reach the leader. `finalise` still passes beside 0.7.0 in a cluster that 0.8.0 founded | Q2STATE |
+| Friends, watches | Q3: a loss that V13's fix missed, and five regressions | Three mended. Open: a watch from a search after an expiry, and no heartbeat while old versions are compared. One is an upgrade step |
+| Live time, pauses | Q4: Z8's fix made rates 7 to 60 times too high | Undone |
+| The second mends of files and live time | Q5: ragged run lists again; advice that leads into Z8; long bunches | The first is mended. The others are Z8 and Z17 |
+
+A tester who wrote no fix counted the 372 ordinary rates again: 0.7.0 refuses 137 and this release 130, none newly, and all common answers agree within their errors.
+
+**No tester has seen** the mends of Q2 and Q3, the ties' mends of Q1, the fix of Z15, or the last fix of G3. Those of Z4, Z13, Z14 and a voter's rotten log were not tried by one.
+The fix of `events=` after a shift has a new corner, in which a pulser's events are picked wrongly. Part 2 refused that.
+
+Not seen to fail without their fixes, though a tester's case or a test on a cluster had: the suite's cases for Z10 to Z12, Q1's files and Q3, and the unit tests of Z16 and of large integers.
+Open with no expected failure: G3's share and its paused branch; the rest of E18 and V13; M8's slow fetches; M11; X7; Z4's rest; Q3's heartbeat; the pulser; the old client's mixed nulls; and slips by 0.7.0 that left no proof.
+
+### Tests that changed
+
+| Test | Change | Second reader |
+|---|---|---|
+| `test_relayed.py` | Also 14 nodes, so five are behind relays again | Stricter |
+| The error of true pairs | The exact variance within 1%. Poisson's had been the wrong expectation | Stricter |
+| `test_lost_voters.py`, `test_late_tries.py`, `test_watching.py`; part 2's `workload.py` | They follow the fixes | As strict |
+| `DeclaredGapsDoNotGrowABatchsCommit` | Weighs volumes' records again | Stricter than in part 2. Unlike 0.7.0 it leaves out two lists |
+| `door_test.cc`, `scale_test.cc` | Conditions for sleeps and retries | Stricter than in part 2, and **slightly weaker** than in 0.7.0: 10 ms of refusals, and a wait for all copies |
+| The cold start of nine voters | Part 2 doubled its own new limit | It admits one more failed try |
+| `test_adding_again.py` | The new rule of V13 | As strict, but for a warning over several runs |
+| `LostHeir` | It had asserted O5's refusal | As strict |
+| The fourth holder in `read_write_test.cc` | It had asserted M8's stall | None |
+
+### Whole runs
+
+The run that began after the first hour shared a host that took a third of the machine's time away. It was started again at once on `f0f59d97`, and in 30 minutes passed only the linters and builds.
+A fixer's own run found that M3's fix had broken `Reprocess.TellsTiedEventsApartAcrossSegmentsAndSortBuffers`. The fix was mended, and the test is unchanged.
+PYSTATE
+
+### Speed once more
+
+BENCH
+
+### Leads for part 4
+
+- In a flood the steward removed voters that were only starved. After 10 s without a sync, each request's authentication asks them again.
+- Writes once stalled for 134 s beside a wipe and a pause, at a load of 300.
+- A retried `open_run` that is "fenced" has also fenced its predecessor. `Context::last_present` keeps a time from when most clocks were fast. The status may go by an old copy of the catalog behind a slow relay.
+- `4101 # bad data` keeps its run, and `# Bad runs (removed)` is refused before a later comment. `GPS seconds (not UTC)` loads ten years early.
+- One addition to 299 watched runs made a look take 5.7 s.
+- Untested: a full catalog on real nodes, the reserve, changes of keys, renewed certificates, recoding beside freeing, and rates over trimmed runs.
