@@ -322,14 +322,14 @@ Of the 274 promises, 7 were broken, the record checked 77 (43 only in part), and
 | Z2 | [A restore brought back batches that a quota refused](bug-refused-batch-comes-back.md) | Fixed |
 | Z3 | [A saved batch got a conflict](bug-conflict-though-saved.md) | Fixed |
 | Z4 | [A refused trim closed the run](bug-refused-trim-closes-run.md) | In part |
-| Z5 | [Nine machines that lose power seconds apart](bug-leads-in-the-catalog.md) can't start without any two | Open |
+| Z5 | [Nine machines that lose power seconds apart](bug-leads-in-the-catalog.md) can't start without any two | Open. The manual's promise, made in part 2, now says nine voters and not nine machines, which is no fix |
 | Z6 | [Rates were refused with a quantity about a pair](bug-rates-refuse-pair-names.md), mostly since this round | Fixed |
 | Z7 | [A dead tagger in a weaker run](bug-dead-tagger-in-a-weaker-run.md) | Fixed |
 | Z8 | [Close trips stay live](bug-repeated-trips-stay-live.md) | Open: its fix was undone |
 | Z9 | [`--skip` voided a list of units](bug-units-of-whole-tables.md) | Fixed |
 | Z10 to Z12 | [`--vary` rewrote names, run lists were misread, and users' words were torn](bug-users-words-torn.md) | Fixed, but for some remarks |
 | Z13, Z14 | [Retired founders, and voters that hung through a restore, made a second catalog](bug-second-catalog.md) | Fixed, each but for a corner |
-| Z15 | [A restore onto removed founders reported success](bug-second-catalog.md) | Z15STATE |
+| Z15 | [A restore onto removed founders reported success](bug-second-catalog.md) | Fixed. The tester's own case was not run again |
 | Z16 | [A compaction mixed up a histogram's groups](bug-merge-mixes-up-histograms.md), found while mending Z1 | Fixed |
 | Z17 | [Bunches passed for trips, since this round, and a silence added an event](bug-repeated-trips-stay-live.md) | In part |
 
@@ -338,7 +338,7 @@ Of the 274 promises, 7 were broken, the record checked 77 (43 only in part), and
 | Fixes | Finds | Outcome |
 |---|---|---|
 | Ties, drifts, files, steps | Q1: eleven, of which five are right in 0.7.0 | Mended, but for `events=` after traded ties, some columns of the rows' order, a sum over two steps, and a title with a comma |
-| The catalog; fenced batches | Q2: two new hangs, of vacant seats and of a node that can't reach the leader. `finalise` still passes beside 0.7.0 in a cluster that 0.8.0 founded | Q2STATE |
+| The catalog; fenced batches | Q2: two new hangs, of vacant seats and of a node that can't reach the leader. `finalise` still passes beside 0.7.0 in a cluster that 0.8.0 founded | Mended. One of the tester's three cases was not run again |
 | Friends, watches | Q3: a loss that V13's fix missed, and five regressions | Three mended. Open: a watch from a search after an expiry, and no heartbeat while old versions are compared. One is an upgrade step |
 | Live time, pauses | Q4: Z8's fix made rates 7 to 60 times too high | Undone |
 | The second mends of files and live time | Q5: ragged run lists again; advice that leads into Z8; long bunches | The first is mended. The others are Z8 and Z17 |
@@ -357,13 +357,14 @@ Open with no expected failure: G3's share and its paused branch; the rest of E18
 |---|---|---|
 | `test_relayed.py` | Also 14 nodes, so five are behind relays again | Stricter |
 | The error of true pairs | The exact variance within 1%. Poisson's had been the wrong expectation | Stricter |
-| `test_lost_voters.py`, `test_late_tries.py`, `test_watching.py`; part 2's `workload.py` | They follow the fixes | As strict |
+| `test_lost_voters.py` | L2's expected failure is split in two, and its cluster also loads and tags a run | One reader: as strict. Another missed its last two assertions, which are back |
+| `test_late_tries.py`, `test_watching.py`; part 2's `workload.py` | They follow the fixes | As strict |
 | `DeclaredGapsDoNotGrowABatchsCommit` | Weighs volumes' records again | Stricter than in part 2. Unlike 0.7.0 it leaves out two lists |
 | `door_test.cc`, `scale_test.cc` | Conditions for sleeps and retries | Stricter than in part 2, and **slightly weaker** than in 0.7.0: 10 ms of refusals, and a wait for all copies |
 | The cold start of nine voters | Part 2 doubled its own new limit | It admits one more failed try |
 | `test_adding_again.py` | The new rule of V13 | As strict, but for a warning over several runs |
 | `LostHeir` | It had asserted O5's refusal | As strict |
-| The fourth holder in `read_write_test.cc` | It had asserted M8's stall | None |
+| The fourth holder in `read_write_test.cc` | It had asserted M8's stall, so its limit and workload changed | **Weaker in one way:** the new test passes on any one quick try |
 
 ### Whole runs
 
@@ -373,7 +374,28 @@ PYSTATE
 
 ### Speed once more
 
-BENCH
+`9a86685f` against `01aab035`, which lacks the last mends. The commands are the first three of [part 2's](#speed-again), three runs each, alternating. [Fetches](bug-pauses-double-the-patience.md) were timed apart.
+
+| Figure | Start 1 | Start 2 | Start 3 | Cand. 1 | Cand. 2 | Cand. 3 | Cand. / start, medians |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Standard search, CPU ms | 8.31 | 6.23 | 8.81 | 7.2 | 8.27 | 10.2 | 1.00 |
+| Live time, CPU ms | 186 | 226 | 270 | 461 | 479 | 475 | **2.10** |
+| Friends' pairs, dense, CPU ms | 8.38 | 11.25 | 7.24 | 9.87 | 11.20 | 14.87 | 1.34 |
+| Friends' pairs, sparse, CPU ms | 4.23 | 4.56 | 4.45 | 4.00 | 4.26 | 5.76 | 0.96 |
+| Friends' pairs, position, CPU ms | 2.93 | 2.01 | 3.05 | 2.92 | 2.42 | 2.87 | 0.98 |
+| Friends' pairs, position, first search, CPU ms | 460 | 476 | 421 | 782 | 673 | 693 | **1.51** |
+| Stored column's pairs, dense, CPU ms | 2.27 | 3.48 | 2.19 | 2.49 | 3.83 | 2.90 | 1.28 |
+| Stored column's pairs, sparse, CPU ms | 2.09 | 2.10 | 1.95 | 2.25 | 2.19 | 3.06 | 1.08 |
+| Stored column's pairs, position, CPU ms | 2.64 | 2.12 | 2.43 | 2.27 | 3.30 | 2.45 | 1.01 |
+| Append, steady, median, ms | 56.1 | 59.2 | 59.3 | 61.7 | 61 | 56.8 | 1.03 |
+| Append, steady, p99 (worst of 80), ms | 108 | 134 | 119 | 140 | 133 | 149 | 1.18 |
+| Append, burst, median, ms | 71.1 | 75.7 | 74.3 | 75.7 | 77.6 | 75.5 | 1.02 |
+| Append, burst, p99 (of 140), ms | 98 | 122 | 115 | 110 | 109 | 115 | 0.96 |
+| Whole detectors command, wall s | 36 | 10 | 35 | 41 | 56 | 106 | 1.60 |
+| Whole run, wall s | 79.0 | 48.0 | 74.3 | 80.8 | 96.0 | 145.6 | 1.29 |
+| Whole run, host CPU s | 197.2 | 126.4 | 144.9 | 214.9 | 172.9 | 202.6 | 1.40 |
+
+Live time and a first search with a friend's position were worse in every run. So was the wall time of the whole command for detectors, which also draws and loads its data. That was not traced.
 
 ### Leads for part 4
 

@@ -163,10 +163,13 @@ def test_voters_that_joined_in_the_history_that_was_given_up_do_not_bring_it_bac
 
 @pytest.mark.xfail(reason="nothing tells them of the declaration", raises=pytest.fail.Exception, strict=True)
 def test_they_do_not_start_it_alone(cluster_without_five):
-    cluster, _, later = cluster_without_five
+    cluster, survivors, later = cluster_without_five
     start_in_turn(cluster, later, [])
     if not probes.refuses_to_answer(cluster, seconds=60):
         pytest.fail(f"the catalog has {probes.committed(cluster)}")
+    probes.start(cluster, survivors)
+    cluster.wait_ready(cluster.nodes)
+    assert probes.committed(cluster) == {"before", "after"}
 
 
 def test_if_they_do_the_others_keep_apart_and_lose_nothing(cluster_without_five):
