@@ -368,9 +368,11 @@ Open with no expected failure: G3's share and its paused branch; the rest of E18
 
 ### Whole runs
 
-The run that began after the first hour shared a host that took a third of the machine's time away. It was started again at once on `f0f59d97`, and in 30 minutes passed only the linters and builds.
+The run that began after the first hour shared a host that took a third of the machine's time away. After eleven minutes it was started again on `f0f59d97`, and in 30 minutes passed only the linters and builds.
 A fixer's own run found that M3's fix had broken `Reprocess.TellsTiedEventsApartAcrossSegmentsAndSortBuffers`. The fix was mended, and the test is unchanged.
-PYSTATE
+
+The Python tests but the timed ones ran apart on `f2681ac4`. One of 4,507 failed: `test_promises_hold_while_old_segments_are_converted[full_disk-isolate]` did not get its first 60 batches in 120 s, before any fault.
+Its record shows that appends went on, the first at about 2 s each. In those minutes the load was 225, and the host took 56% of the machine's time. The test is unchanged.
 
 ### Speed once more
 
