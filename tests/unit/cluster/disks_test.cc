@@ -650,31 +650,40 @@ TEST(Capacity, GuidesTheDealingOfRawVolumes) {
   EXPECT_NEAR(held[1] / held[0], 3, 0.6);
 }
 
+// The moves are drawn, and a node holds one slot of a volume at most. So a large node may end a little short,
+// but only if it has a slot in every volume of every node that has too much.
 TEST(Capacity, GuidesRebalancing) {
   Roster roster;
   for (NodeId node = 0; node < 8; ++node)
     roster.nodes[node] = {.up = true, .raw_capacity = node < 2 ? 3 * kGiga : kGiga};
-  std::map<uint64_t, std::shared_ptr<Volume>> volumes;
-  for (uint64_t i = 0; i < 400; ++i) {
-    Volume& volume = *(volumes[2 * i + kRaw] = std::make_shared<Volume>());
-    volume.set_data_fragments(1);
-    volume.set_sealed(true);
-    volume.set_slot_bytes(1000);
-    *volume.mutable_committed() = set_of({0});
-    for (uint64_t slot = 0; slot < 3; ++slot) volume.add_slots()->set_node((3 * i + slot) % 8);
-  }
-  const VolumeWalk walk = [&](const VolumeVisit& visit) {
-    for (const auto& [id, volume] : volumes) visit(id, volume);
-  };
-  for (NodeId node = 0; node < 8; ++node) {
-    Rebalancer rebalancer(node);
-    while (const auto job = rebalancer.choose(roster, weigh(roster, walk), walk))
-      volumes[job->volume]->mutable_slots(job->slot)->set_node(node);
-  }
-  // The shares are 300 and 100 slots.
-  for (const auto& [node, bytes] : weigh(roster, walk).loads[kRaw]) {
-    EXPECT_GE(bytes, node < 2 ? 295'000 : 95'000);
-    EXPECT_LE(bytes, node < 2 ? 300'000 : 150'000);
+  const auto share = [](NodeId node) { return node < 2 ? 300'000 : 100'000; };
+  for (const uint64_t width : {1, 3}) {
+    std::map<uint64_t, std::shared_ptr<Volume>> volumes;
+    for (uint64_t i = 0; i < 1200 / width; ++i) {
+      Volume& volume = *(volumes[2 * i + kRaw] = std::make_shared<Volume>());
+      volume.set_data_fragments(1);
+      volume.set_sealed(true);
+      volume.set_slot_bytes(1000);
+      *volume.mutable_committed() = set_of({0});
+      for (uint64_t slot = 0; slot < width; ++slot) volume.add_slots()->set_node((width * i + slot) % 8);
+    }
+    const VolumeWalk walk = [&](const VolumeVisit& visit) {
+      for (const auto& [id, volume] : volumes) visit(id, volume);
+    };
+    for (NodeId node = 0; node < 8; ++node) {
+      Rebalancer rebalancer(node);
+      while (const auto job = rebalancer.choose(roster, weigh(roster, walk), walk))
+        volumes[job->volume]->mutable_slots(job->slot)->set_node(node);
+    }
+    const Balance::Loads loads = weigh(roster, walk).loads[kRaw];
+    for (const auto& [node, bytes] : loads) {
+      EXPECT_LE(bytes, node < 2 ? 300'000 : 150'000);
+      if (bytes >= share(node)) continue;
+      EXPECT_EQ(node, 1) << "only the last to take its share can lack any";
+      const auto has_too_much = [&](const Slot& slot) { return loads.at(slot.node()) > share(slot.node()); };
+      for (const auto& [id, volume] : volumes)
+        EXPECT_TRUE(slot_of(*volume, node) || std::ranges::none_of(volume->slots(), has_too_much)) << id;
+    }
   }
 }
 
