@@ -24,3 +24,21 @@ Refusing a step without the lead would refuse those who keep GPS time on purpose
 **Cost.** No step is advised any more for a start that is a bare number and over ten years old, since it could be GPS time. Unix seconds of 2007 to 2016 in a unit like `s (GPS)` look like GPS time, and are refused with its step unless `0 s` is added. A further leap second would need a new constant.
 
 **Test.** `tests/client/test_time_scales.py`.
+
+## A unit that names GPS and no origin
+
+**Found by** testers of the fix above.
+
+**How it showed.** Unix seconds of 2014 in `s (GPS)` were refused with a step that put them in 2024. 0.7.0 loaded them rightly. And `GPS seconds (not UTC)` loaded ten years early, as in 0.7.0.
+A comparison of 288 files and steps with 0.7.0 showed the same for `s (GPS clock)`, `GPS seconds since epoch`, and `timesys = "GPS"` without a unit.
+
+**Cause.** An origin that was only implied was reported as if the file stated it. And it was implied only if the rest of the text was a known unit.
+
+**Fix.** The refusal names both readings, with the year and the step of each. If either step needs a guess, it gives both in words only, since one step alone would pass for the right one.
+Where the unit can't be read, the user's step gives its size. A scale after `not` is not named, and GPS after `Unix` or `UTC` only set the clock.
+
+**Options.** The expected failure wanted `s (GPS)` to load as Unix time. But the same bytes are GPS time of 2024, which would then be ten years early without a word. That test now follows both steps.
+
+**Cost.** Unix times from before 2017 in the further units need `0 s` too.
+
+**Left.** A group's or table's `time_unit = "GPS seconds"` is not read. Taking it as every column's scale would also reach the corrections beside the time. It has an expected failure.

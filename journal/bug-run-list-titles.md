@@ -13,3 +13,23 @@ E16, and the part of M4 about lists, of the list for 0.8.
 **Other tries.** Refusing every `bad` would refuse `# bad runs removed` and `bad PMT masked`. Words can't be judged in general: a title in other words, or another language, still passes.
 
 **Tests.** `tests/client/test_run_lists.py`.
+
+## Titles with commas, and longer verdicts
+
+Testers of the earlier fixes found these. 0.7.0 reads the first two rightly, and has the others.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| The title `Good runs, phase II` was refused | It has the form of two ragged columns | It is prose if a space follows the comma, one part names the list, no other names a column, and no cell below is empty |
+| `# Bad runs (removed)` was refused before any later comment | Each comment was taken to start a second part | Only one with runs below it does, if it heads good runs or is set off as the first was |
+| `4101 # bad data` and `bad HV trip` kept their run | What followed `bad` was taken for a part of the detector | It judges the run, unless it names a part or says that the fault was mended |
+| `4100 - 5000 Ereignisse` was a range | Only English plurals marked a count | A range that would hold the next row's run is in doubt, in any language. So is one before "events" in five more languages |
+
+**Options.** The space after the comma alone had let `Good runs, Bad runs` pass. Empty cells alone miss a table typed by hand.
+Refusing every spaced range before a remark would refuse `4100 - 4102 AmBe`. Letting `bad HV, fixed` pass in a column of remarks was tried and undone, since `bad HV, replaced by 4102` passed too.
+
+**Check.** About 500 lists were read by 0.7.0, and before and after the change.
+
+**Cost.** `4100 # bad weather` is refused, though its author may have meant to keep the run.
+
+**Left.** `4100 - 5000 Myonen` in a last row is still a range, with an expected failure. Ragged columns headed `Good runs, calibration`, with no empty cell, are one list, as in 0.7.0: nothing tells them from a title.

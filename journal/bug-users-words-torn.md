@@ -15,10 +15,10 @@
 
 Keeping every such word of `--vary` as text would have made the labels of `0.5,0.70` text too.
 
-**Left.** `bad HV trip` keeps its run, since `bad PMT masked` has the same form. It has an expected failure.
+**Left.** `bad HV trip` keeps its run, since `bad PMT masked` has the same form. It was [mended later](bug-run-list-titles.md#titles-with-commas-and-longer-verdicts).
 
 **Cost.** A saved CSV file with text is read somewhat more slowly. Not timed.
 
 **Tests.** `tests/client/test_users_words.py` and `test_run_lists.py`; `tests/friends/test_watching_a_result.py`.
 
-**A mend that was undone.** A title with a space after its comma was taken for prose, so that `Good runs, phase II` passed again. A test of that found `Good runs, Bad runs` read as one list. The title is refused again, with an expected failure.
+**A mend that was undone.** A title with a space after its comma was taken for prose, so that `Good runs, phase II` passed again. A test of that found `Good runs, Bad runs` read as one list. The title was refused again until the same later mend.

@@ -39,6 +39,18 @@ _LEFT_OUT = re.compile(
     r"|\b(?:were|been) (?:taken off|deleted)\b"
 )
 _ARE_GONE = re.compile(r"(?i)\s*#.*\((?:all |already )?(?:removed|deleted|omitted)\)\.?\s*")
+# As `# OK` and `# Physics runs` do, and `# after the repair` doesn't.
+_HEADS_KEPT_RUNS = re.compile(
+    r"(?i)\W*(?:(?:the|all|to|for|runs|these|are) )*(?:good|golden|ok(?:ay)?|fine|keep|kept|used?|usable"
+    r"|valid|accepted|approved|selected|included?|passed|physics|analysis|rest|remaining|others?)\b"
+    r"|\W*(?:[\w-]+ ){1,2}runs\s*(?:$|\W\W|[:(]|(?:of|in|for|from)\b)"
+)
+# What the second column of a table may hold.
+_OF_A_COLUMN = re.compile(
+    rf"(?i)(?:^(?:\w+[ -])?runs?(?: to \w+)?|^n|(?:^|[\W_])(?:(?:{_BAD}|good)(?: ones|.runs?)?|do not use"
+    r"|black ?list|from|to|until|through|first|last|begin|start|end|stop|min|max"
+    r"|\w*time|duration|count|number|flag|status|n?events|entries|triggers|seconds|hours))(?: *[(\[].*)?\W*$"
+)
 _SPACED_RANGE = re.compile(r"\s*([0-9]+)(?=.?[ \t])[ \t]*[-\N{EN DASH}][ \t]*([0-9]+) +(.*)")
 # What a number before it may count or measure: a plural, as in `good events`, or a unit.
 _COUNTED = re.compile(
@@ -46,14 +58,29 @@ _COUNTED = re.compile(
     r"|with|without|for|from|in|on|at|of)\b)[\w-]+ ){0,3}"
     r"(?!(?:runs|physics|was|has|looks|seems)\b)\w{2,}(?<![su])s\b"
     r"|(?:[nu\N{MICRO SIGN}mckgt]?(?:s|sec|m|v|hz|b|bar|g|w|bq|pa|pe|evt?)"
-    r"|[numk]a|[dhkl]|min|p\.e|adc|pot|(?:in )?total)\b"
+    r"|[numk]a|[dhkl]|min|p\.e|adc|pot|(?:in )?total|ereignisse|eventi|событи\w)\b|个?事[例件]|イベント"
 )
 _VERDICT = re.compile(
     rf"(?i)\W*(?:{_BAD}|not good|do not use|don't use)"
     r"(?:(?: run|(?<=bad) \w+)?(?!-\w)\s*(?:$|[-:,;.!(])|(?: run)? (?:for|from|in|by|due|because|this|it)\b"
     r"|(?-i:(?<=BAD)) )"
 )
-_NOT_GOOD = "(?:bad(?: run)?|not good|do not use|don't use)"
+# Whatever follows these, they judge the run, unless they name a part or say that it was mended.
+_FAULT = re.compile(r"(?i)\W*(?:bad|junk|unusable|failed|not good|do not use|don't use) ")
+_ON_A_PART = re.compile(
+    r"(?i)\W*(?:bad|junk|unusable|failed|do not use|don't use) "
+    r"(?:(?:run )?[0-9]|(?:(?!run |in |for )\w+ )?(?:runs|ones"
+    r"|(?:pmt|sipm|tube|ch|chan|channel|pixel|cell|wire|strip|string|dom|module|sensor|board|card|crate"
+    r"|cable|fib(?:er|re)|fan|disk)s?)(?![a-z]))"
+)
+_IS_MENDED = re.compile(
+    r"(?i)(?<!not )(?<!no )(?<!be )(?<!yet )(?<!never )(?<!until )(?<!n't )(?<![0-9] is )"
+    r"\b(?:masked|fixed|repaired|replaced|swapped"
+    r"|corrected|recalibrated|recovered|reprocessed|ok(?:ay)?|fine|good|usable|harmless|unaffected|keep|kept"
+    r"|no (?:effect|impact)|(?<=\w )(?<!run )"
+    r"(?:removed|excluded|rejected|skipped|dropped|cut|trimmed|vetoed|filtered|flagged))\b"
+)
+_NOT_GOOD = "(?:bad(?: run| data)?|not good|do not use|don't use)"
 # As in `HV trip - bad` and `# Calibration runs (do not use)`.
 _LAST_VERDICT = re.compile(rf"(?i).*(?: -|[,;(]) *{_NOT_GOOD}\W*")
 _COMMENTED_RUN = re.compile(r"\s*[0-9-]+[\s,;]*#(.*)")
@@ -116,11 +143,10 @@ def _refuse_bad_runs(lines: list[str], path: PathLike) -> None:
     """By its titles and later headings. One that names the bad runs itself only says what is left out."""
     titles = [*takewhile(lambda line: not _holds_only_runs(line) and not _headings(line), lines)]
     is_good = any(_OF_GOOD_RUNS.search(title) and not _heads_bad_runs(title) for title in titles)
-    # Above another heading, `# Bad runs (removed)` heads them.
-    comments = (line for line in lines[len(titles) :] if re.search(r"\w", line) and not _cells(line))
-    has_parts = any(not re.match(rf"\W*(?!{_YEAR})[0-9]", line) for line in comments)
     for title in () if is_good else titles:
-        if _heads_bad_runs(title) and (has_parts or not _ARE_GONE.fullmatch(title)):
+        if _heads_bad_runs(title) and (
+            not _ARE_GONE.fullmatch(title) or _has_second_part(title, titles, lines)
+        ):
             raise InputError(
                 f"{path} is titled {title.strip()!r}, but a good-run list names the runs to keep: "
                 "list those, or if it does, change the title"
@@ -140,11 +166,31 @@ def _refuse_bad_runs(lines: list[str], path: PathLike) -> None:
             )
 
 
+def _has_second_part(title: str, titles: list[str], lines: list[str]) -> bool:
+    """Runs follow a heading of good ones, or one that is set off as `title` is. So that heads its own."""
+    last = next((at for at in reversed(range(len(lines))) if _cells(lines[at])), 0)
+    return any(
+        _HEADS_KEPT_RUNS.match(line) or (title == titles[-1] and not re.search(r"\w", before))
+        for before, line in pairwise(lines[len(titles) : last])
+        if re.match(rf"\W*(?:{_YEAR}|[^\W\d])", line) and not _cells(line)
+    )
+
+
 def _is_verdict_on_its_run(comment: str) -> bool:
     """Not one on another run, or on a part, as `bad PMT` is."""
-    if re.match(r"(?i)\W*(?:bad (?!run)\w+\s*(?:$|\W\s|[0-9(])|[a-z ]+[:(]\s*[0-9])", comment):
-        return False
-    return bool(_VERDICT.match(comment) or _LAST_VERDICT.fullmatch(comment))
+    if _LAST_VERDICT.fullmatch(comment):
+        return True
+    if re.match(r"(?i)\W*bad (?!run)\w+\s*(?:$|\W\s|[0-9(])", comment):
+        return _is_fault(comment)
+    return not re.match(r"(?i)\W*[a-z ]+[:(]\s*[0-9]", comment) and _is_verdict(comment)
+
+
+def _is_verdict(remark: str) -> bool:
+    return bool(_VERDICT.match(remark) or _LAST_VERDICT.fullmatch(remark)) or _is_fault(remark)
+
+
+def _is_fault(remark: str) -> bool:
+    return bool(_FAULT.match(remark)) and not (_ON_A_PART.match(remark) or _IS_MENDED.search(remark))
 
 
 def _marked_as_bad(line: str, path: PathLike) -> InputError:
@@ -199,6 +245,8 @@ def _below_headings(lines: list[str], path: PathLike) -> list[str]:
 
 def _heads_columns(title: str, rows: list[str]) -> bool:
     """It has a word for each number of the first row, or a cell for each column, of which some are empty."""
+    if _is_prose(title, rows):
+        return False
     if len(_cells(title)) == len(_cells(rows[0])) > 1:
         return True
     for separator in ",;\t|":
@@ -208,6 +256,20 @@ def _heads_columns(title: str, rows: list[str]) -> bool:
         if own == max(below) and sum(bool(_cells(cell)) for cell in title.split(separator)) > 1:
             return True
     return False
+
+
+def _is_prose(title: str, rows: list[str]) -> bool:
+    """As `Good runs, phase II` is: one part names the list, no other a column, and no cell is empty."""
+    parts = re.split("[,;] ", _COMMENT.sub("", title).strip(' ,;"'))
+    names = [part for part in parts if re.search(r"(?i)(?:runs|list|selection|GRL)\b", part)]
+    others = [part for part in parts if part not in names[:1]]
+    cells = (re.split("[,;]", _COMMENT.sub("", row))[: len(parts)] for row in rows)
+    return (
+        bool(names and others)
+        and not any(re.search(r"[,;|\t]", part) for part in parts)
+        and not any(_OF_A_COLUMN.search(part) for part in others)
+        and all(cell.strip() for row in cells for cell in row)
+    )
 
 
 def _without_remarks(
@@ -226,8 +288,7 @@ def _without_remarks(
     if separator == " ":
         if own != 0:
             return lines
-        for line in lines:
-            _refuse_count(line, path)
+        _refuse_counts(lines, path)
         remarks = [1]  # However many spaces there are.
         lines = [
             " ".join(re.sub(f"{_DASH.pattern}(?=[0-9])", "-", _COMMENT.sub("", line)).split())
@@ -246,7 +307,7 @@ def _without_remarks(
         if others.strip() or not "".join(row[own : own + 1]).strip():
             raise InputError(f"{path}: the row {line!r} lacks its run, or has a cell without a heading")
         remark = " ".join(cell for index, cell in enumerate(row) if index != own)
-        if _VERDICT.match(remark) or _LAST_VERDICT.fullmatch(remark):
+        if _is_verdict(remark):
             raise _marked_as_bad(line, path)
         if "".join(row[max(own, *remarks) + 1 :]).strip() and _may_name_a_run(" ".join(row[own + 1 :])):
             raise InputError(
@@ -256,14 +317,17 @@ def _without_remarks(
     return [row[own] for row in rows]
 
 
-def _refuse_count(line: str, path: PathLike) -> None:
-    """`4100 - 5000 events` has the form of `4100 - 4102 all fine`."""
-    found = _SPACED_RANGE.match(line)
-    if found and int(found[1]) < int(found[2]) and _COUNTED.match(found[3]):
-        raise InputError(
-            f"{path}: in the row {line!r}, {found[2]} may end a range or start a remark: "
-            f"write a range as {found[1]}-{found[2]}, or a remark in quotes and without the dash"
-        )
+def _refuse_counts(lines: list[str], path: PathLike) -> None:
+    """`4100 - 5000 events` has the form of `4100 - 4102 all fine`. A range would not hold the next row."""
+    for line, below in pairwise([*lines, ""]):
+        found, after = _SPACED_RANGE.match(line), re.match(r"\s*[0-9]+", below)
+        if not found or (first := int(found[1])) >= (last := int(found[2])):
+            continue
+        if _COUNTED.match(found[3]) or (found[3][:1].isalpha() and after and first < int(after[0]) < last):
+            raise InputError(
+                f"{path}: in the row {line!r}, {found[2]} may end a range or start a remark: "
+                f"write a range as {found[1]}-{found[2]}, or a remark in quotes and without the dash"
+            )
 
 
 def _refuse_table(rows: list[list[str]], path: PathLike) -> None:

@@ -108,6 +108,7 @@ def test_titles_remarks_and_whole_floats_change_no_run(tmp_path, text):
             for words in ["bad: HV trip", "BAD HV trip", "HV - bad"]
         ),
         ("# Bad runs (removed)\n4101\n# OK\n4100", "the runs to keep"),
+        ("# Bad runs (removed)\n4101\n\n# Phase II\n4100", "the runs to keep"),
         ("4.000", "'4.000'"),
         ("4100.5", "'4100.5'"),
         ('run,remark\n4100,"8 inch\n4101,ok\n4102,5"', "stray quote"),
@@ -153,9 +154,8 @@ def test_a_remark_that_no_number_counts_leaves_a_range(tmp_path, remark):
     "remark",
     [
         *["good muon events", "evts", "s live", "keV line", "Hz", "triggers lost"],
-        pytest.param(
-            "Ereignisse", marks=pytest.mark.xfail(strict=True, reason="only English plurals are known")
-        ),
+        "Ereignisse",
+        pytest.param("Myonen", marks=pytest.mark.xfail(strict=True, reason="only English plurals are known")),
     ],
 )
 def test_a_number_that_may_count_its_remark_ends_no_range(tmp_path, remark):
@@ -163,20 +163,80 @@ def test_a_number_that_may_count_its_remark_ends_no_range(tmp_path, remark):
         runs_in(tmp_path, f"run remark\n4100 - 5000 {remark}\n")
 
 
-@pytest.mark.xfail(strict=True, reason="`bad PMT masked` has the same form")
-def test_a_longer_remark_may_mark_its_run_as_bad(tmp_path):
+def test_a_range_that_holds_the_next_row_may_be_a_count_in_any_language(tmp_path):
+    with pytest.raises(corrow.InputError, match="may end a range"):
+        runs_in(tmp_path, "run remark\n4100 - 5000 Myonen\n4101 - 300 Myonen\n")
+
+
+REMARKED = ["4100\n4101 # {}\n", 'run,remark\n4100,ok\n4101,"{}"\n', "run remark\n4100 ok\n4101 {}\n"]
+
+
+@pytest.mark.parametrize("form", REMARKED)
+@pytest.mark.parametrize(
+    "remark",
+    [
+        *[
+            "bad data",
+            "bad HV trip",
+            "Bad data quality",
+            "junk data",
+            "failed DQ checks",
+            "HV trip, bad data",
+        ],
+        *["bad timing, not fixed", "bad PMT, do not use", "bad data in all channels", "bad data, removed"],
+    ],
+)
+def test_a_longer_remark_may_mark_its_run_as_bad(tmp_path, form, remark):
     with pytest.raises(corrow.InputError, match="marks its run as bad"):
-        runs_in(tmp_path, "run,remark\n1,ok\n2,bad HV trip\n")
+        runs_in(tmp_path, form.format(remark))
+
+
+@pytest.mark.parametrize("form", REMARKED)
+@pytest.mark.parametrize(
+    "remark",
+    [
+        *["bad channel map updated", "bad veto PMT", "failed fan", "bad timing corrected offline"],
+        *["bad spills removed", "bad weather but data fine", "not bad", "do not use outer PMTs"],
+    ],
+)
+def test_a_bad_part_or_a_mended_fault_keeps_its_run(tmp_path, form, remark):
+    assert runs_in(tmp_path, form.format(remark)) == [4100, 4101]
 
 
 @pytest.mark.parametrize(
-    "text", ["Good runs, Bad runs\n1, 2\n3,\n4,", "First run, Last run\n1, 5\n7,\n8, 12"]
+    "text",
+    [
+        "Good runs, Bad runs\n1, 2\n3,\n4,",
+        "First run, Last run\n1, 5\n7,\n8, 12",
+        "Good runs, Bad runs\n1, 2\n3\n4",
+        "Good runs, calibration\n1, 2\n3,\n4,",
+        "Good runs from, to\n1, 5\n7",
+        "Von, Bis\n1\n3, 6",
+        "Good runs, events\n1\n2, 5000",
+    ],
 )
 def test_ragged_columns_are_refused_with_spaces_too(tmp_path, text):
     with pytest.raises(corrow.InputError):
         runs_in(tmp_path, text)
 
 
-@pytest.mark.xfail(strict=True, raises=corrow.InputError, reason="it looks like two ragged columns")
-def test_a_title_with_a_comma_heads_no_columns(tmp_path):
-    assert runs_in(tmp_path, "Good runs, reactor on\n4100\n4101,4102\n") == [4100, 4101, 4102]
+@pytest.mark.parametrize(
+    "rows", ["4100\n4101,4102\n4103", "4100, 4101\n4102\n4103", "4100, 4101, 4102, 4103"]
+)
+@pytest.mark.parametrize(
+    "title", ["Good runs, reactor on", "Good runs, phase II", "Far hall, physics runs", "Run list, final"]
+)
+def test_a_title_with_a_comma_heads_no_columns(tmp_path, title, rows):
+    assert runs_in(tmp_path, f"{title}\n{rows}\n") == [4100, 4101, 4102, 4103]
+
+
+@pytest.mark.parametrize(
+    "rest",
+    [
+        "4100\n# after the repair\n4102",
+        "4100\n4102\n\n# all good, checked in May",
+        "# April\n4100\n\n# May\n4102",
+    ],
+)
+def test_a_comment_may_follow_a_note_that_bad_runs_are_gone(tmp_path, rest):
+    assert runs_in(tmp_path, f"# Bad runs (removed)\n{rest}\n") == [4100, 4102]

@@ -26,13 +26,20 @@ def loaded(db, path, *steps):
     return db.load(path, set=[*IDS, *steps]).search().table["prompt_time"].to_pylist()
 
 
+def by_each_epoch(db, path, gps, unix):
+    """What the two steps give, each as a run of its own."""
+    for run, step in enumerate([unix, gps], 1):
+        snapshot = db.load(path, set=[f"run = {run}", "event = row", step])
+    return [snapshot.search(runs=[run]).table["prompt_time"].to_pylist() for run in (2, 1)]
+
+
 @pytest.mark.parametrize(
     ("units", "count"),
     [
         ("s since GPS epoch", GPS),
         ("s since the GPS epoch (1980-01-06 00:00:00 UTC)", GPS),
         ("GPS seconds since 1980-01-06", GPS),
-        ("GPS seconds", GPS),
+        ("s since GPS epoch (not UTC)", GPS),
         ("s since 2026-01-01 00:00:00 GPS", 18),
         ("s since 1970-01-01 TAI", UNIX + 37),
         ("s since the PTP epoch", UNIX + 37),
@@ -99,7 +106,60 @@ def test_right_steps_are_taken(db, tmp_path, units, count, value):
     assert loaded(db, write(tmp_path / "a.h5", [count], units=units), f"time = {value}") == [UNIX * SECOND]
 
 
-@pytest.mark.xfail(strict=True, raises=corrow.InputError, reason="it is also a GPS time of 2024")
-def test_an_old_unix_time_may_come_from_a_gps_receiver(db, tmp_path):
-    path = write(tmp_path / "a.h5", [1_400_000_000], units="s (GPS)")
+@pytest.mark.parametrize(
+    ("attributes", "step"),
+    [
+        ({"units": "s (GPS)"}, "time * 1 s"),
+        ({"units": "s (GPS)"}, "time * 1 ms"),
+        ({"units": "GPS seconds"}, "time * 1 s"),
+        ({"units": "GPS seconds"}, None),
+        ({"units": "GPS seconds (not UTC)"}, "time * 1 s"),
+        ({"units": "GPS seconds, not Unix time"}, "time * 1 s"),
+        ({"units": "GPS seconds since epoch"}, "time * 1 s"),
+        ({"units": "s (GPS clock)"}, "time * 1 s"),
+        ({"units": "s", "timesys": "GPS"}, None),
+        ({"timesys": "GPS"}, "time * 1 s"),
+    ],
+)
+def test_a_count_that_fits_both_epochs_gets_a_step_for_each(db, tmp_path, attributes, step):
+    path = write(tmp_path / "a.h5", [GPS], "time", **attributes)
+    message, advised = refusal(db, path, *([f"time = {step}"] if step else []))
+    assert re.search("GPS epoch.* 2026.*--set.*Unix time.* 2015.*--set", message)
+    assert by_each_epoch(db, path, *advised) == [[UNIX * SECOND], [GPS * SECOND]]
+
+
+def test_so_does_one_that_needs_no_factor(db, tmp_path):
+    path = write(tmp_path / "a.h5", [GPS * SECOND + 1], "time", units="ns (gps)")
+    times = by_each_epoch(db, path, *refusal(db, path)[1])
+    assert times == [[UNIX * SECOND + 1], [GPS * SECOND + 1]]
+
+
+@pytest.mark.parametrize(
+    ("units", "count"), [("GPS seconds (ahead of UTC)", GPS), ("GPS seconds", 1_100_000_000)]
+)
+def test_neither_epoch_gets_a_step_if_the_lead_needs_a_guess(db, tmp_path, units, count):
+    message, advised = refusal(db, write(tmp_path / "a.h5", [count], units=units), "time = t * 1 s")
+    assert re.search("add 315964800 s.*leap seconds.*Unix time.*add `0 s`", message)
+    assert not advised
+
+
+@pytest.mark.parametrize(
+    "units",
+    [
+        "Unix seconds (GPS)",
+        "GPS-disciplined Unix seconds",
+        "s (GPS, Unix epoch)",
+        "s (not GPS)",
+        "UTC seconds (not GPS)",
+    ],
+)
+def test_an_old_unix_time_may_come_from_a_gps_receiver(db, tmp_path, units):
+    path = write(tmp_path / "a.h5", [1_400_000_000], units=units)
     assert loaded(db, path, "time = t * 1 s") == [1_400_000_000 * SECOND]
+
+
+@pytest.mark.xfail(strict=True, reason="a group's unit is read only if it is a plain one")
+def test_a_group_may_say_that_its_times_are_gps_seconds(db, tmp_path):
+    with h5py.File(path := write(tmp_path / "a.h5", [GPS]), "a") as file:
+        file.attrs["time_unit"] = "GPS seconds"
+    assert "GPS epoch" in refusal(db, path, "time = t * 1 s")[0]

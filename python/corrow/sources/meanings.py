@@ -12,13 +12,14 @@ from corrow.errors import InputError
 from corrow.sources import origins
 from corrow.sources.arrow_units import stated_of_all, units_in
 from corrow.sources.faults import refusal
-from corrow.sources.mending import advice
+from corrow.sources.mending import advice, advice_by_epoch
 from corrow.sources.scales import doubted_weights
 from corrow.sources.source import ReadOptions, Source, identifier
 from corrow.sources.statements import Assignments, Fault, Input, faults_of
 from corrow.sources.terms import follow
-from corrow.sources.time_scales import clock_of, is_gps_count, sizes_in_gps_time
+from corrow.sources.time_scales import clock_of, is_gps_count, may_imply_gps_epoch, sizes_of_unit
 from corrow.sources.units import KINDS, Stated, measure_of, one_of
+from corrow.times import SECOND, iso
 
 _TEMPORAL = Stated("ns", is_typed=True)  # As they are after `to_events`.
 
@@ -33,6 +34,11 @@ def objection(sources: Sequence[Source], options: ReadOptions) -> tuple[int, Inp
         return None
     place = faults[0].place
     faults = [fault for fault in faults if fault.place == place]
+    for fault in faults:
+        if fault.about == "origin" and (undated := inputs[place].columns[fault.column].undated):
+            return place, refusal(
+                {_whole(fault, inputs): _both_epochs(undated, fault, inputs, options.assignments())}
+            )
     way = f", as in {steps}" if (steps := advice(inputs, options.assignments())) else ""
     if doubted := [fault for fault in faults if fault.about == "mention"]:
         doubts = (
@@ -50,8 +56,7 @@ def objection(sources: Sequence[Source], options: ReadOptions) -> tuple[int, Inp
         )
     causes: dict[str, dict[str, None]] = {}
     for fault in faults:
-        whole = inputs[place].columns[fault.column].part_of or fault.column
-        causes.setdefault(whole, {})[_cause(fault, inputs)] = None
+        causes.setdefault(_whole(fault, inputs), {})[_cause(fault, inputs)] = None
     hints = "".join(
         f". {hint}" for hint in dict.fromkeys(_hints(faults, inputs[place], options.assignments()))
     )
@@ -59,6 +64,24 @@ def objection(sources: Sequence[Source], options: ReadOptions) -> tuple[int, Inp
     return place, refusal(
         {name: "; and ".join(causes[name]) for name in others}
         | {last: "; and ".join(causes[last]) + way + hints}
+    )
+
+
+def _whole(fault: Fault, inputs: Sequence[Input]) -> str:
+    return inputs[fault.place].columns[fault.column].part_of or fault.column
+
+
+def _both_epochs(nanos: int, fault: Fault, inputs: Sequence[Input], steps: Assignments) -> str:
+    stated = inputs[fault.place].columns[fault.column]
+    said = ", ".join(filter(None, [*stated.units_of("time"), stated.time_scale]))
+    gps, unix = (each and f", as in {each}" for each in advice_by_epoch(inputs, steps))
+    hint = f" {clock.hint()}." if (clock := clock_of(stated)) else ""
+    apart = ". Files that differ in this need a load each" if len(inputs) > 1 else ""
+    return (
+        f"the file gives it as {said!r}, but doesn't say what it counts from. "
+        f"If that is the GPS epoch, so that it starts in {iso(origins.GPS_EPOCH * SECOND + nanos)[:4]}, "
+        f"add {origins.GPS_EPOCH} s{gps}.{hint} "
+        f"If it is Unix time, and starts in {iso(nanos)[:4]}, or no offset is meant, add `0 s`{unix}{apart}"
     )
 
 
@@ -152,12 +175,14 @@ def _input(source: Source, index: int, options: ReadOptions) -> Input:
 
 def _with_implied_origin(stated: Stated, name: str, source: Source, options: ReadOptions) -> Stated:
     """A unit like `GPS seconds` implies that epoch, unless the steps add a date, or the values don't fit."""
-    if (units := sizes_in_gps_time(stated)) and (stated.origin_is_inherited or not stated.origin):
-        sums = follow((), options.assignments(), None).get("time", ())
+    if may_imply_gps_epoch(stated):
+        sums = follow([name], options.assignments(), None).get("time", ())
+        scales = [term.scale for terms in sums for term in terms if dict(term.columns) == {name: 1}]
         is_dated = any(origins.is_origin(sum(origins.offsets(terms))) for terms in sums)
         sizes = {} if is_dated else _first_sizes(source, {name})
-        if sizes and is_gps_count(float(np.median(sizes[name])), units):
-            return replace(stated, origin="the GPS epoch", origin_is_inherited=False)
+        for unit in (sizes_of_unit(stated) or scales) if sizes else ():
+            if is_gps_count(nanos := round(float(np.median(sizes[name])) * unit)):
+                return replace(stated, origin="the GPS epoch", origin_is_inherited=False, undated=nanos)
     return stated
 
 

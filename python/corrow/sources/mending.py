@@ -1,14 +1,15 @@
 """The steps that a refusal advises: the user's own, changed until they agree with every input."""
 
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
+from dataclasses import replace
 from fractions import Fraction
 
 from corrow.sources import origins
 from corrow.sources.statements import Assignments, Fault, Input, faults_of
 from corrow.sources.terms import TOKEN, Factor, Sum, Value, by_ranges, factor_of, follow
-from corrow.sources.time_scales import clock_of
+from corrow.sources.time_scales import as_unix_time, clock_of, with_scale_apart
 from corrow.sources.units import KINDS, Stated, measure_of, one_of, sizes_of
 
 _MOST_TRIES = 64
@@ -16,6 +17,38 @@ _MOST_TRIES = 64
 
 def advice(inputs: Sequence[Input], steps: Assignments) -> str:
     """The options that take the place of those for the same columns. Empty if that needs a guess."""
+    return _as_options(_mended(inputs, steps), steps)
+
+
+def advice_by_epoch(inputs: Sequence[Input], steps: Assignments) -> tuple[str, str]:
+    """For times that name no origin: if they count from the epoch of GPS, and if they are Unix time."""
+    undated = {name for each in inputs for name, own in each.columns.items() if own.undated is not None}
+
+    def read(how: Callable[[Stated], Stated]) -> list[Input]:
+        changed = ({name: how(each.columns[name]) for name in undated & {*each.columns}} for each in inputs)
+        return [
+            replace(each, columns={**each.columns, **own}) for each, own in zip(inputs, changed, strict=True)
+        ]
+
+    unix = _mended(read(as_unix_time), steps)
+    if unix or not faults_of(read(as_unix_time), steps):
+        for fault in {
+            each.target: each for each in faults_of(inputs, unix) if each.about == "origin"
+        }.values():
+            unix = _adding("0 s", _with_own_step(unix, fault), fault.target)
+    first, second = (
+        "" if faults_of(inputs, each) else _as_options(each, steps)
+        for each in (_mended(read(with_scale_apart), steps), unix)
+    )
+    return (first, second) if first and second else ("", "")  # One alone would pass for the right one.
+
+
+def _as_options(mended: Assignments, steps: Assignments) -> str:
+    changed = {name for name, value in mended if (name, value) not in steps}
+    return " ".join(f"--set '{name} = {value}'" for name, value in mended if name in changed)
+
+
+def _mended(inputs: Sequence[Input], steps: Assignments) -> Assignments:
     mended, faults = list(steps), faults_of(inputs, steps)
     at_first = [each for each in faults if each.about != "origin"]
     for _ in range(_MOST_TRIES):
@@ -27,16 +60,15 @@ def advice(inputs: Sequence[Input], steps: Assignments) -> str:
                 mended = tried
                 break
         else:
-            return ""
+            return []
     if not all(_keeps_its_sense(inputs[each.place], each, steps, mended) for each in at_first):
-        return ""
+        return []
     for fault in {each.target: each for each in faults if each.about == "origin"}.values():
         if not (mended := _with_origin(inputs, mended, fault)):
-            return ""
+            return []
     if any(_keeps_leap_seconds(inputs[each.place], each, mended) for each in at_first):
-        return ""
-    changed = {name for name, value in mended if (name, value) not in steps}
-    return " ".join(f"--set '{name} = {value}'" for name, value in mended if name in changed)
+        return []
+    return mended
 
 
 def _keeps_its_sense(own: Input, fault: Fault, steps: Assignments, mended: Assignments) -> bool:
@@ -127,7 +159,7 @@ def _with_unit(inputs: Sequence[Input], steps: Assignments, fault: Fault) -> Ite
 
 def _with_origin(inputs: Sequence[Input], steps: Assignments, fault: Fault) -> list[tuple[str, str]]:
     """In place of the date that the steps add, if that is an input's. Any other may be right as it is."""
-    steps = steps if fault.target in dict(steps) else [*steps, (fault.target, f"{fault.column} * 1 ns")]
+    steps = _with_own_step(steps, fault)
     stated = [each.columns.get(fault.column, Stated()).origin for each in inputs]
     dates = [_offset(each, steps, fault) for each in inputs]
     if not (all(dates) and (date := _by_source(inputs, dates))):
@@ -143,15 +175,23 @@ def _with_origin(inputs: Sequence[Input], steps: Assignments, fault: Fault) -> l
     if len(added(steps)) > 1:  # The difference may stand for that of the origins, or come on top of it.
         return []
     if not is_dated(steps):
-        at = max(at for at, (name, _) in enumerate(steps) if name == fault.target)
-        value = steps[at][1]
-        value = f"({value})" if re.search("[|&]|<<|>>", value) else value
-        return _replaced(steps, at, 0, len(value), f"{date} + {value}")
+        return _adding(date, steps, fault.target)
     for at, found, factor in _numbers(steps):
         is_own = factor.kind == "time" and round(factor.number * factor.unit) in map(origins.date_of, stated)
         if is_own and not is_dated(_replaced(steps, at, *found.span(), "0 s")):
             return _replaced(steps, at, *found.span(), date)
     return []
+
+
+def _with_own_step(steps: Assignments, fault: Fault) -> Assignments:
+    return steps if fault.target in dict(steps) else [*steps, (fault.target, f"{fault.column} * 1 ns")]
+
+
+def _adding(date: str, steps: Assignments, target: str) -> list[tuple[str, str]]:
+    at = max(at for at, (name, _) in enumerate(steps) if name == target)
+    value = steps[at][1]
+    summand = f"({value})" if re.search("[|&]|<<|>>", value) else value
+    return _replaced(steps, at, 0, len(value), f"{date} + {summand}")
 
 
 def _offset(own: Input, steps: Assignments, fault: Fault) -> str:

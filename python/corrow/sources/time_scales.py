@@ -3,6 +3,7 @@
 import re
 import time
 from collections.abc import Mapping, Sequence
+from dataclasses import replace
 from fractions import Fraction
 from typing import NamedTuple
 
@@ -28,6 +29,9 @@ _TT = _Scale("TT", "69.184", (946728000,))
 _BY_WORD = {"gps": _GPS, "gpst": _GPS, "tai": _TAI, "tai93": _TAI._replace(epochs=())}
 _BY_WORD |= {"ptp": _TAI._replace(epochs=(0,)), "j2000": _TT, "tt": _TT._replace(epochs=())}
 _WORD = re.compile(rf"(?i)(?:the )?(?<![a-z])({'|'.join(_BY_WORD)})(?![a-z0-9])(?: time)?(?: epoch| ?scale)?")
+_OF_UTC = "utc|unix|posix"
+_ANY = rf"(?:{_OF_UTC}|{'|'.join(_BY_WORD)})\b(?: time| epoch| seconds)?"
+_DENIED = re.compile(rf"(?i)\b(?:not|non|neither)[- ](?:in |the )?{_ANY}(?:(?:/| n?or ){_ANY})*")
 
 
 class Clock(NamedTuple):
@@ -76,13 +80,14 @@ class Clock(NamedTuple):
 
 def clock_of(stated: Stated) -> Clock | None:
     """None unless the file names such a scale, or its origin may be in one."""
-    date = origins.date_of(stated.origin)
-    of_unit = " ".join([stated.unit, *stated.shared, stated.time_scale])
-    named = [_BY_WORD[word.lower()] for word in _WORD.findall(f"{of_unit} {stated.origin}")]
-    if len({each.name for each in named}) > 1 or (named and re.search("(?i)utc|unix|posix", of_unit)):
+    origin = re.sub(r"[ ,]*\(\)$", "", _DENIED.sub("", stated.origin))
+    date = origins.date_of(origin)
+    of_unit = _affirmed(stated)
+    named = [_BY_WORD[word.lower()] for word in _WORD.findall(f"{of_unit} {origin}")]
+    if len({each.name for each in named}) > 1 or (named and re.search(_OF_UTC, of_unit.lower())):
         return Clock(named[0], None, True)
-    if found := _WORD.search(stated.origin):
-        scale, rest = _BY_WORD[found[1].lower()], _WORD.sub("", stated.origin).strip(" ,:()[]")
+    if found := _WORD.search(origin):
+        scale, rest = _BY_WORD[found[1].lower()], _WORD.sub("", origin).strip(" ,:()[]")
         if not rest and len(scale.epochs) == 1:
             return Clock(scale, scale.epochs[0] * SECOND, True)
         if rest and not re.search(r"\d", rest):  # As `the last GPS pulse`.
@@ -92,7 +97,7 @@ def clock_of(stated: Stated) -> Clock | None:
             return Clock(scale, date, True)
     elif named:
         scale = named[0]
-    elif date and re.fullmatch(r"\d{10}(\d{3})*\.?\d*", stated.origin) and is_gps_count(date, [1]):
+    elif date and re.fullmatch(r"\d{10}(\d{3})*\.?\d*", origin) and is_gps_count(date):
         return Clock(_GPS, _GPS_EPOCH + date, False)
     else:
         scales = (each for each in (_GPS, _TAI, _TT) if date == each.epochs[0] * SECOND)
@@ -101,17 +106,44 @@ def clock_of(stated: Stated) -> Clock | None:
     return Clock(scale, date if is_epoch else None, True)
 
 
-def sizes_in_gps_time(stated: Stated) -> Sequence[Fraction | int]:
-    """What its unit may be in ns, if that is like `GPS seconds`, `ns (gps)` or `GPS time`."""
-    said = f"{stated.unit} {stated.time_scale}"
-    if not stated.unit or not any(_BY_WORD[word.lower()] is _GPS for word in _WORD.findall(said)):
-        return ()
-    if not (unit := re.sub(r"[(),_\[\]]|\b(since|in)\b", " ", _WORD.sub("", said)).strip()):
-        return _SIZES
-    return [measure[1]] if (measure := measure_of(unit)) else ()
+def _affirmed(stated: Stated) -> str:
+    return _DENIED.sub("", " ".join([stated.unit, *stated.shared, stated.time_scale]))
 
 
-def is_gps_count(number: float, sizes: Sequence[Fraction | int]) -> bool:
-    """In one of these units it leads from the epoch of GPS to a past date, as no recent Unix time does."""
-    dates = (_GPS_EPOCH + round(number * size) for size in sizes)
-    return any(origins.is_date(date) and date < time.time_ns() + 86400 * SECOND for date in dates)
+def may_imply_gps_epoch(stated: Stated) -> bool:
+    """As `GPS seconds` may. In `Unix time (GPS)` or `GPS-locked UTC`, it only set the clock."""
+    if not (stated.origin_is_inherited or re.fullmatch("(?i)((the )?epoch)?", stated.origin)):
+        return False
+    if re.search(r"(?:unix|posix) epoch|\b1970\b", said := _affirmed(stated).lower()):
+        return False
+    said = re.split(rf"(?:gps[- ]\w+ed )?(?:{_OF_UTC})", said)[0]
+    return any(_BY_WORD[word] is _GPS for word in _WORD.findall(said))
+
+
+def sizes_of_unit(stated: Stated) -> Sequence[Fraction | int]:
+    """What it may be in ns, if it is like `GPS seconds` or just `GPS time`."""
+    if measure := measure_of(unit := _bare(stated.unit)):
+        return [measure[1]]
+    return _SIZES if stated.unit and not unit else ()
+
+
+def with_scale_apart(stated: Stated) -> Stated:
+    """`s (GPS)` as the unit `s` and that scale."""
+    is_known = measure_of(unit := _bare(stated.unit)) and _WORD.search(stated.unit)
+    return replace(stated, unit=unit, time_scale=_affirmed(stated)) if is_known else stated
+
+
+def as_unix_time(stated: Stated) -> Stated:
+    """Without its scale, and the origin that this implies."""
+    origin = stated.origin if stated.undated is None else ""
+    shared = tuple(map(_bare, stated.shared))
+    return replace(stated, unit=_bare(stated.unit), shared=shared, time_scale="", origin=origin)
+
+
+def _bare(unit: str) -> str:
+    return re.sub(r"[(),_\[\]]|\b(since|in)\b", " ", _WORD.sub("", _DENIED.sub("", unit))).strip()
+
+
+def is_gps_count(nanos: int) -> bool:
+    """It leads from the epoch of GPS to a past date, as no recent Unix time does."""
+    return origins.is_date(date := _GPS_EPOCH + nanos) and date < time.time_ns() + 86400 * SECOND

@@ -43,6 +43,7 @@ class Stated:
     mentioned: Mapping[str, tuple[str, ...]] = field(default_factory=dict)  # In comments, by kind.
     origin: str = ""  # What it counts from.
     origin_is_inherited: bool = False  # From a group or a table, so it may only note when a run began.
+    undated: int | None = None  # Its first values in ns, if its origin is only implied by its scale.
     time_scale: str = ""  # As an attribute names it.
     is_typed: bool = False  # Its unit comes from its type.
     part_of: str = ""  # The file's column.
