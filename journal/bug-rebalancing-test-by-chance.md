@@ -16,3 +16,8 @@ and that node is short only if no move is left to it. It also runs with volumes 
 It fails if sizes are ignored, if a node stops at 85%, or if it takes from nodes that have no more than their share.
 
 **Cost.** None.
+
+## The same mistake in Python
+
+`test_the_audit_checks_counts_of_drawn_searches` wants some row to be compared, from about 20 searches that are drawn anew each time. Twelve runs compared 7 to 53 rows, so none was within reach of chance.
+It now draws about 80, which compared 39 to 136. Both benchmarks of `test_drawn.py` also drew a fresh seed for their data, so a failure could not have been repeated. They now name one.

@@ -55,7 +55,8 @@ def test_analysts_differ_in_their_limits_and_forms():
 
 
 def bench(options):
-    return subprocess.check_output([sys.executable, "-m", "bench", *options.split()], cwd=CHECKOUT, text=True)
+    command = [sys.executable, "-m", "bench", *options.split(), "--seed=8"]
+    return subprocess.check_output(command, cwd=CHECKOUT, text=True)
 
 
 @pytest.mark.timeout(1800)  # Its dearest picks may each take the whole 120 s.
@@ -77,7 +78,7 @@ def test_the_benchmark_measures_every_target_that_needs_no_baseline(tmp_path):
 
 def test_the_audit_checks_counts_of_drawn_searches():
     options = (
-        "--entries 1e6 --run-seconds 500 --nodes 5 --rate 10 --seconds 2 --users 4 --processes 1 --phases 1"
+        "--entries 1e6 --run-seconds 500 --nodes 5 --rate 5 --seconds 16 --users 4 --processes 1 --phases 1"
     )
     output = bench(f"traffic --detector 1 --standard-alone --output counts --no-ingest {options}")
     assert re.search(r"\d+ right \([1-9][\d,]* rows compared .* 0 refused", output)
