@@ -12,10 +12,10 @@ header is a comment too or shares a name with it. A stream must end where its fi
 `cat` had the same fault, and are refused (sources/joined.py).
 
 **What failed or was turned down.** Walking an Arrow file's messages fails on files from Polars, and searching the whole file for
-a joint would read it twice, so the footer's list of batches is read. Joined HDF5 files are not detected.
+a joint would read it twice, so the footer's list of batches is read. Joined HDF5 files passed until a tester showed that half the events were left out; now the signature is sought where the superblock says that the file ends.
 
 **Cost.** A comment with exactly as many words as a commented header has columns is refused.
 
 **Test.** tests/client/test_csv_layouts.py: `test_numpy_appends_another_table`, `test_a_first_table_is_no_title`,
 `test_a_row_of_dates_is_no_comment`. tests/client/test_whole_files.py: `test_files_that_were_joined_are_refused`,
-`test_a_stream_needs_its_end`.
+`test_so_are_hdf5_files_though_a_record_may_be_one`, `test_a_stream_needs_its_end`.

@@ -120,25 +120,29 @@ def _revision(db: Connection) -> Json:
     return db.read("revision", of_dataset=True)
 
 
-def _upload_groups(db: Connection, request: Json, sources: list[Source]) -> Json:
+def _upload_groups(db: Connection, request: Json, sources: list[Source], by_type: bool = True) -> Json:
     """One upload has one schema. Files with others go apart, unless that would publish part of a run.
 
     Each upload is told of the others' runs, and none is saved until all have passed a dry run.
     """
     if not sources:
         raise InputError("there is nothing to load: the list of files is empty")
-    groups: dict[frozenset[tuple[str, pa.DataType]], list[Source]] = {}
+    groups: dict[frozenset[tuple[str, pa.DataType | None]], list[Source]] = {}
     for source in sources:
-        groups.setdefault(frozenset((field.name, field.type) for field in source.schema), []).append(source)
+        columns = frozenset((field.name, field.type if by_type else None) for field in source.schema)
+        groups.setdefault(columns, []).append(source)
     if len(groups) == 1:
         return _upload(db, request, sources)
     dry = {"dry_run": True}
     steps = steps_of_groups(request["set"], sources, [*groups.values()])
     uploads = [(request | {"set": own}, group) for own, group in zip(steps, groups.values(), strict=True)]
     surveys = [_upload(db, own | dry | {"survey": True}, group)["runs"] for own, group in uploads]
-    runs = [run for survey in surveys for run in survey]
-    if len({run["run"] for run in runs}) < len(runs):
-        return _upload(db, request, sources)
+    holders: dict[int, list[Source]] = {}
+    for survey, group in zip(surveys, groups.values(), strict=True):
+        for run in survey:
+            if (other := holders.setdefault(run["run"], group)) is not group:
+                common_schema([other[0], group[0]])  # Only their types may differ.
+                return _upload_groups(db, request, sources, by_type=False)
     uploads = [
         (own | {"beside": [run for other in surveys if other is not survey for run in other]}, group)
         for survey, (own, group) in zip(surveys, uploads, strict=True)

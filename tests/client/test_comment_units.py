@@ -163,3 +163,11 @@ def test_one_stated_unit_serves_files_whose_remarks_differ(tmp_path):
     for path, remark in zip(paths, ["Co-60, 1.3 MeV", "Cs-137, 662 keV"], strict=True):
         path.write_text(f"# {remark}\n{ROWS}")
     assert len(read(paths, "energy = energy * 1 MeV")) == 2
+
+
+@pytest.mark.parametrize("rows", [",time,edep\n0,100,700\n", "time,edep,\n100,700,\n"])
+def test_a_list_of_units_may_leave_out_columns_without_a_heading(tmp_path, rows):
+    (path := tmp_path / "a.csv").write_text(f"# units: ns,keV\n{rows}")
+    assert read(path, "energy = edep * 1 keV")["edep"].to_pylist() == [700]
+    with pytest.raises(corrow.InputError, match="keV"):
+        read(path, "energy = edep * 1 MeV")

@@ -208,3 +208,23 @@ def test_a_stream_is_loaded_whole_when_a_file_beside_it_is_read_again(db, tmp_pa
     )
     stream = pa.table({"run": [2], "event": [0], "time": [count], "q": [1.0]}).to_reader()
     assert db.load([stream, path], set="time = time * 1 ns").count() == count + 2
+
+
+def test_files_that_share_a_run_leave_those_with_other_columns_apart(db, tmp_path):
+    def write(name, run, event, column, value):
+        (tmp_path / name).write_text(
+            f"time,run,event,{column}\n{T0 + 10 * run + event},{run},{event},{value}\n"
+        )
+        return tmp_path / name
+
+    first, apart = write("a.csv", 1, 0, "k", 1), write("c.csv", 2, 0, "q", 1)
+    with pytest.raises(corrow.InputError, match=r"a\.csv and \S*b\.csv hold one run"):
+        db.load([apart, first, write("b.csv", 1, 1, "j", 1)])
+    assert db.load([apart, first, write("b.csv", 1, 1, "k", 0.5)]).count() == 3
+
+
+def test_columns_may_be_those_of_a_frame(db):
+    frame = pa.table({"time": [T0], "run": [1], "event": [0], "note": ["text"]}).to_pandas()
+    with pytest.raises(corrow.InputError, match="`set` takes text"):
+        db.load(frame, set=5)
+    assert db.load(frame, columns=frame.columns[:3]).count() == 1

@@ -65,6 +65,24 @@ def test_files_that_were_joined_are_refused(tmp_path, name, write):
         read(path)
 
 
+@pytest.mark.parametrize("user_block", [0, 1024])
+@pytest.mark.parametrize("version", ["earliest", "latest"])
+def test_so_are_hdf5_files_though_a_record_may_be_one(tmp_path, version, user_block):
+    def write(record):
+        with h5py.File(path, "w", libver=version, userblock_size=user_block) as file:
+            file["time"], file["raw"] = [T0], np.frombuffer(record, "u1")[None]
+        return path.read_bytes()
+
+    path = tmp_path / "a.h5"
+    record = write(b"waveform")
+    whole = write(record)
+    path.write_bytes(whole + bytes(4096))
+    assert read(path)["raw"].to_pylist() == [record]
+    path.write_bytes(whole + record)
+    with pytest.raises(corrow.InputError, match="joined end to end"):
+        read(path)
+
+
 def test_raw_records_may_be_files_themselves(tmp_path):
     table = pa.table({"raw": [b"PAR1PAR1", b"ARROW1ARROW1"]})
     pq.write_table(table, tmp_path / "a.parquet", compression="none")

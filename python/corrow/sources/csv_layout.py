@@ -107,19 +107,23 @@ def _layout_of(lines: list[str], whole: list[str], inputs: set[str]) -> Layout:
 
 def _units(layout: Layout, comments: list[str]) -> dict[str, str]:
     """From a title or comment with a cell for each column, most of which are units, or no words."""
+    headed = [
+        name for name, heading in zip(layout.names, layout.headings, strict=True) if heading.strip("# ")
+    ]
     for line in comments:
         row = [
             cell.strip(" ()[]") for cell in _cells([re.sub(r"(?i)^[# ]*(units?: *)?", "", line)], layout)[0]
         ]
         others = [cell for cell in row if re.search(r"\w", cell) and not known_unit(cell)]
-        is_named = bool(set(others) & set(layout.names[1:]) & set(row[:1]))  # As `k [cm]` above `run k`.
+        names = headed if len(row) == len(headed) else layout.names
+        is_named = bool(set(others) & set(names[1:]) & set(row[:1]))  # As `k [cm]` above `run k`.
         if (
-            go_by_place(row, layout.names)
+            go_by_place(row, names)
             and any(map(known_unit, row))
             and 2 * len(others) <= len(row)
             and not is_named
         ):
-            cells = zip(layout.names, row, strict=True)
+            cells = zip(names, row, strict=True)
             return {name: unit for name, unit in cells if re.search(r"[^\W\d]", unit)}
     return {}
 

@@ -14,6 +14,7 @@ from corrow.errors import InputError
 from corrow.extras import require
 from corrow.sources.faults import try_each
 from corrow.sources.hdf5_holes import require_written
+from corrow.sources.joined import refuse_joined_hdf5
 from corrow.sources.values import from_numpy
 
 h5py = require("h5py", "hdf5")
@@ -26,6 +27,7 @@ def open_root_group(path: Path) -> Iterator["Node"]:
     if not h5py.is_hdf5(path):
         raise InputError("it is not an HDF5 file")
     with h5py.File(path) as file:
+        refuse_joined_hdf5(path, file.userblock_size)
         yield Node(file["/"])
 
 

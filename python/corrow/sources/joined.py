@@ -11,6 +11,7 @@ from corrow.errors import InputError
 from corrow.spans import Span
 
 IPC_MAGIC = b"ARROW1"
+_HDF5_MAGIC = b"\x89HDF\r\n\x1a\n"
 _JOINED = "it is several files joined end to end, of which only one can be read: load each by itself"
 _BLOCK = struct.Struct("<qi4xq")  # A batch's offset, and the sizes of its header and body.
 _BATCHES_ENTRY = 10  # In the list of where the footer's fields are.
@@ -19,6 +20,18 @@ _BATCHES_ENTRY = 10  # In the list of where the footer's fields are.
 def refuse_joined_root(path: Path, end: int) -> None:
     with _mapped(path) as content:
         if content[end : end + 4] == b"root":
+            raise InputError(_JOINED)
+
+
+def refuse_joined_hdf5(path: Path, start: int) -> None:
+    """h5py doesn't tell where the file ends, so this reads the superblock, which lies at `start`."""
+    with _mapped(path) as content:
+        block = content[start : start + 128]
+        size, at = (block[13], 24 + 4 * block[8]) if block[8] < 2 else (block[9], 12)
+        base, _, end = (int.from_bytes(block[at + each * size :][:size], "little") for each in range(3))
+        user_blocks = [0, *(1 << power for power in range(9, len(content).bit_length()))]
+        places = (start + end - base + each for each in user_blocks)
+        if any(content[place : place + len(_HDF5_MAGIC)] == _HDF5_MAGIC for place in places):
             raise InputError(_JOINED)
 
 

@@ -77,7 +77,7 @@ class ReadOptions:
             _target(one) in {_target(other), *_names_read(other)} for one, other in permutations(steps, 2)
         ):
             raise InputError("the order of these steps matters, so give a list, and not a set")
-        steps = _listed(steps or ())
+        steps = _listed(() if steps is None else steps, "set")
         for step in steps:
             _refuse_dates(step)
         records = [identifier(_value(step)) for step in steps if _target(step) == "raw"]
@@ -89,8 +89,8 @@ class ReadOptions:
         return ReadOptions(
             others,
             (*records, "raw")[0],
-            columns and _listed(columns),
-            _listed(skip),
+            None if columns is None else _listed(columns, "columns"),
+            _listed(skip, "skip"),
             decimal,
             consent(standard_units, "standard_units"),
         )
@@ -227,5 +227,8 @@ def _matches(name: str, patterns: Iterable[str]) -> bool:
     return any(name == pattern or fnmatchcase(name, pattern) for pattern in patterns)
 
 
-def _listed(items: str | Sequence[str]) -> list[str]:
-    return [items] if isinstance(items, str) else list(items)
+def _listed(items: str | Sequence[str], option: str) -> list[str]:
+    listed = [*items] if isinstance(items, Iterable) and not isinstance(items, str) else [items] * bool(items)
+    if not all(isinstance(each, str) for each in listed):
+        raise InputError(f"`{option}` takes text, or a list of texts, not {items!r}")
+    return listed
