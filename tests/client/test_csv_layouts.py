@@ -161,3 +161,9 @@ def test_what_a_step_reads_keeps_its_value_at_any_size(path, digits):
 def test_a_title_with_as_many_cells_is_no_header(path, title):
     write(path, f"{title}\nt,channel,edep", "{},{},{}")
     assert read(path, "energy = edep").column_names == ["t", "channel", "edep"]
+
+
+@pytest.mark.parametrize("text", [",time\n0,100\n1,200\n", "Events;;\ntime;;\n100;;\n200;;\n"])
+def test_half_of_the_columns_may_lack_a_heading(path, text):
+    path.write_text(text)
+    assert read(path).to_pydict() == {"time": [100, 200]}

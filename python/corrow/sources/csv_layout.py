@@ -268,12 +268,18 @@ def _with_separator(lines: list[str], separator: str, inputs: set[str]) -> Layou
     first_data = next(
         (index for index, row in enumerate(rows) if len(row) == width and _is_data(row)), len(rows)
     )
-    above = [
-        index for index in range(first_data) if len(rows[index]) == width and _words(rows[index]) > width // 2
-    ]
+    read = {name.lower() for name in inputs}
+
+    def may_head(row: list[str]) -> bool:
+        """With few headings, all must be names that the load reads. Spaces may only be padding."""
+        names = {identifier(cell.strip()).lower() for cell in row if cell.strip()}
+        return _words(row) > width // 2 or (
+            not separator.isspace() and bool(names) and names <= {*STANDARD, *read}
+        )
+
+    above = [index for index in range(first_data) if len(rows[index]) == width and may_head(rows[index])]
     if not above:
         return None
-    read = {name.lower() for name in inputs}
     # A comment is the header only if the rows below it hold no more than units.
     has_plain_header = any(
         not lines[index].startswith("#") and not any(known_unit(cell.strip(" ()[]")) for cell in rows[index])
