@@ -13,6 +13,7 @@ from corrow.errors import ConflictError, InputError
 from corrow.fetch import ADDRESS, same_records
 from corrow.members import Members, Reach
 from corrow.query import Query
+from corrow.run_versions import RunVersions
 from corrow.saved import no_rows
 from corrow.wire import Json
 
@@ -22,7 +23,8 @@ _EVENTS_PER_SEARCH = 200_000
 _MOST_NAMED = 3
 _FARTHEST = 2**59  # Nanoseconds between a table's time and the snapshot's, beyond which all are alike.
 _TRUST = "If the numbers are right, say trust_numbers=True (--trust-numbers)"
-_PICK = "Or pick them by `times`. If the numbers are right, give them as a list of [run, event]"
+_LIST = "If the numbers are right, give them as a list of [run, event]"
+_PICK = f"Or pick them by `times`. {_LIST}"
 _IF_JOINED = (
     "If the table was joined from the results of several snapshots, fetch each by itself, "
     "or name one that has all its events with --snapshot or Snapshot.fetch"
@@ -69,23 +71,26 @@ class Lookup:
             self._refuse_renumbered(named.filter(timed), members.take(found, places[timed]), _TRUST)
         return found
 
-    def refuse_renumbered_picks(self, events: pa.Table, shifts: Mapping[int, int]) -> None:
+    def refuse_renumbered_picks(self, events: pa.Table, versions: RunVersions | None) -> None:
         """As `verified`, for a search's `events`, which skips those that the snapshot lacks.
 
-        One without a record that has moved just as far as its whole run, by `shifts`, is the one meant,
-        unless another has its old time or its new one.
+        One without a record is the one meant if its run was only shifted, unless another has its time.
+        With `versions`, the events must have their `address`.
         """
+        shifts = versions.shifts if versions else {}
         events = members.distinct(events.filter(events["time"].is_valid()))
         found = members.distinct(self._found(_picks(events)))
         missing = members.distinct(events, but_not=found)
         named = members.distinct(events, but_not=missing)
         given, expected = named["time"].to_numpy(), _shifted_times(named, shifts)
         moved = (found["time"].to_numpy() == expected) & (expected != given)
-        if moved.any():
-            moved &= named["address"].is_null().to_numpy()
-            there = self._at(np.union1d(given[moved], expected[moved]))
-            times, counts = np.unique(there["time"].to_numpy(), return_counts=True)
-            moved &= ~np.isin(given, times) & ~np.isin(expected, times[counts > 1])
+        if versions:
+            bare, runs = named["address"].is_null().to_numpy(), named["run"].to_numpy()
+            ties = self._ties(found.filter(bare)["time"].to_numpy())
+            tied = bare & np.isin(found["time"], ties["time"])
+            self._refuse_traded(found.filter(tied), ties, versions)
+            moved &= bare & ~tied
+            moved &= np.isin(runs, [*filter(versions.is_only_shifted, np.unique(runs[moved]).tolist())])
         named = named.drop_columns("time").append_column("time", [np.where(moved, expected, given)])
         self._refuse_renumbered(named, found, _PICK)
         stored = self._at(np.union1d(missing["time"].to_numpy(), _shifted_times(missing, shifts)))
@@ -237,6 +242,19 @@ class Lookup:
                     if (rivals > 0).any():
                         raise self._renumbered(named, found, int(rows[np.argmax(rivals > 0)]), advice)
 
+    def _refuse_traded(self, picks: pa.Table, ties: pa.Table, versions: RunVersions) -> None:
+        """Only their values tell events of one time apart."""
+        for run in np.unique(picks["run"]).tolist():
+            own = picks.filter(picks["run"].to_numpy() == run)
+            for some in own.combine_chunks().to_batches(_WINDOWS_PER_SEARCH):
+                rivals = ties["event"].to_numpy()[np.isin(ties["time"], some["time"])]
+                if traded := versions.traded(run, some["event"].to_numpy(), rivals):
+                    raise InputError(
+                        f"the table's events may have other numbers in snapshot {self._snapshot_id}: there "
+                        f"the values of run {run}, event {traded[0]} fit event {traded[1]} better, which has "
+                        f"the same time. Name the snapshot that the table came from. {_LIST}"
+                    )
+
     def _renumbered(self, named: pa.Table, found: pa.Table, row: int, advice: str) -> InputError:
         meant, there = named.slice(row, 1).to_pylist()[0], found["time"][row].as_py()
         how = "has another record" if there == meant["time"] else f"is at {there} ns"
@@ -268,6 +286,12 @@ class Lookup:
 
     def _at(self, times: NDArray[np.int64]) -> pa.Table:
         return self._within(members.windows(times, times[:0], (0, 0)))
+
+    def _ties(self, times: NDArray[np.int64]) -> pa.Table:
+        """The events at those of these times that have several."""
+        there = self._at(times)
+        _, places, counts = np.unique(there["time"].to_numpy(), return_inverse=True, return_counts=True)
+        return there.filter(counts[places] > 1)
 
     def _within(self, windows: NDArray[np.int64]) -> pa.Table:
         starts = range(0, len(windows), _WINDOWS_PER_SEARCH)

@@ -7,7 +7,7 @@ from typing import Any
 
 import pyarrow as pa
 
-from corrow.changes import changed_runs, revision_of, shifted_runs
+from corrow.changes import changed_runs, revision_of
 from corrow.connection import Connection
 from corrow.errors import InputError
 from corrow.saved import origin_of
@@ -44,6 +44,7 @@ def members_of(db: Connection, snapshot_id: str, events: Any) -> list[pa.Table]:
 
     from corrow import event_numbers
     from corrow.lookup import Lookup
+    from corrow.run_versions import RunVersions
 
     members, origin = event_numbers.read(events), origin_of(events)
     own_id = origin.snapshot if origin and origin.dataset == db.dataset else None
@@ -54,12 +55,12 @@ def members_of(db: Connection, snapshot_id: str, events: Any) -> list[pa.Table]:
         runs = pa.array([run["run"] for run in changed if run["renumbered"]], pa.uint32())
         doubtful = doubtful.filter(pc.is_in(doubtful["run"], runs))
     if len(doubtful):
-        shifts = {}
+        versions = None
         with suppress(InputError):
             if own_id:
                 doubtful = Lookup(lambda: db, own_id).verified(doubtful)
-                shifts = shifted_runs(db, own_id, snapshot_id)
-        Lookup(lambda: db, snapshot_id).refuse_renumbered_picks(doubtful, shifts)
+                versions = RunVersions(db, own_id, snapshot_id) if own_id != snapshot_id else None
+        Lookup(lambda: db, snapshot_id).refuse_renumbered_picks(doubtful, versions)
     return members
 
 

@@ -1,12 +1,13 @@
 """Results that are joined, compared, filtered, saved and repeated."""
 
 import corrow
+import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from tests.client.samples import SEARCH, events, load_declared, record
+from tests.client.samples import MS, SEARCH, T0, events, load_declared, record, with_column
 
 NUMBERS = ["prompt_run", "prompt_event", "delayed_run", "delayed_event"]
 AXIS = {"of": "prompt.energy", "edges": [0, 10]}
@@ -164,9 +165,10 @@ def test_a_search_replaces_its_own_file_only_if_that_can_be_made_again(db, snaps
         assert "30 rows" in cli("search", name, "-o", name, "--snapshot", "latest").stderr
 
 
-@pytest.mark.parametrize("shift", ["7 ms", "18 s", "-18 s"])
+@pytest.mark.parametrize("shift", ["7 ms", "10 ms", "18 s", "-18 s"])
 def test_a_result_picks_its_events_after_a_trusted_shift_of_their_run(db, shift):
     run = events(raw_bytes=0)
+    run = with_column(run, "time", run["time"].to_numpy() + (np.arange(30) == 8))  # So no pulser's.
     result = db.load(run).search(**SEARCH)
     steps = [f"time = time + {shift}"]
     assert db.reprocess(run, set=steps, trust_numbers=True).count(events=result) == 20
@@ -184,27 +186,49 @@ def test_a_pulser_may_have_lost_its_first_event_and_gained_a_last(db, shift):
         db.reprocess(run, set=f"{pulses} + {shift}", trust_numbers=True).count(events=result)
 
 
+@pytest.mark.parametrize(
+    ("gaps", "lost", "declared"),
+    [([1, 2, 7] * 11, 3, False), ([1] * 30, 1, True), ([1] * 9 + [2] + [1] * 20, 1, False)],
+    ids=["in a pattern", "declared", "a missed pulse"],
+)
+def test_so_may_a_pulser_whose_length_does_not_give_it_away(db, gaps, lost, declared):
+    def version(ticks, start):
+        times = start + (ticks - ticks[0]) * MS
+        run = {"time": times, "run": np.ones_like(ticks), "event": np.arange(len(ticks)), "tick": ticks}
+        return {"events": run, "live": [[start - 5, start + 10**9]] if declared else None}
+
+    ticks = np.cumsum(gaps)
+    result = db.load(**version(ticks[:-lost], T0)).search(prompt="event < 5")
+    later = db.reprocess(**version(ticks[lost:], T0 + 18 * 10**9), trust_numbers=True)
+    with pytest.raises(corrow.InputError, match="Name the snapshot that the table came from"):
+        later.count(events=result)
+
+
 def test_a_shift_does_not_vouch_for_an_event_with_another_record(db):
     result = db.load(events()).search(**SEARCH)
     with pytest.raises(corrow.InputError, match="Name the snapshot that the table came from"):
         db.reprocess(events(pairs=11)[3:], set=["event = row", "time = time + 18 s"]).count(events=result)
 
 
+NO_VALUES = pytest.mark.xfail(reason="only times are compared", raises=pytest.fail.Exception, strict=True)
+
+
 @pytest.mark.parametrize(
-    "shift",
-    [
-        "18 s",
-        pytest.param(
-            "0 s",
-            marks=pytest.mark.xfail(
-                reason="only times are compared", raises=pytest.fail.Exception, strict=True
-            ),
-        ),
-    ],
+    ("shift", "expires"), [("18 s", False), ("0 s", False), pytest.param("0 s", True, marks=NO_VALUES)]
 )
-def test_tied_events_without_records_may_have_traded_numbers(db, shift):
+def test_tied_events_without_records_may_have_traded_numbers(db, shift, expires):
     run = pa.concat_tables([events(raw_bytes=0), events(raw_bytes=0)[-1:]])
     result = db.load(run, set=["event = row", "energy = row"]).search(prompt="energy == 30")
     steps = ["event = where(row < 29, row, 59 - row)", "energy = row", f"time = time + {shift}"]
+    later = db.reprocess(run, set=steps)
+    if expires:
+        db.expire("0 s", yes=True)
     with pytest.raises(corrow.InputError, match="Name the snapshot that the table came from"):
-        db.reprocess(run, set=steps).count(events=result)
+        later.count(events=result)
+
+
+def test_tied_events_without_records_are_picked_after_a_calibration(db):
+    run = pa.concat_tables([events(raw_bytes=0)] * 2)
+    result = db.load(run, set=["event = row", "energy = row"]).search(prompt="energy >= 20")
+    later = db.reprocess(run, set=["event = row", "energy = row * 1.01"], trust_numbers=True)
+    assert later.search(events=result).table["prompt_event"] == result.table["prompt_event"]
