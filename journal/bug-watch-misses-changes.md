@@ -51,8 +51,20 @@ What it gives is the search from that time on, which a test now holds.
 **Still void, with a warning.** A pair that has come and no longer holds can only be taken back. So are a run's pairs if it is trimmed and the earlier snapshot expires at once, or if a resumed watch meets it again after a renumbering.
 
 **What a test of this found.** A column that a friend gained made all digests differ, and `columns` as an array raised KeyError. Both are mended.
-**Open:** a search's `final_until` has no checksum, so a watch from there fails if its run has got values and the friend's snapshot has expired, even if they all lie beyond it. Digests of a whole result would cost more than the search.
 
 **Cost.** Each look that advances also sums its new events' times. Resuming with friends searches the last run with values once.
 
 **Tests.** `tests/friends/test_watching.py` and `test_drawn_watching.py`; `test_after_an_expiry_the_newest_run_never_comes_again`.
+
+## A watch from a search failed after an expiry
+
+A search's `final_until` has no checksum. So a watch from there failed if its run had got values and a snapshot had expired, even if all those values lay beyond it. 0.7.0 was right there.
+
+**Fix.** A friend's run keeps each call's part, with the range of its event numbers. The action `runs` now gives that range for the calls since a revision, unless one was reverted, deleted or wholly replaced.
+If no event of that range is in reach of the pairs that have come, they have not changed. And if only the events' snapshot has expired, the latest one stands in for it, also where no run has changed.
+
+**Turned down.** A checksum of a result's last rows. The result may have been filtered or cut down in a file, and rows that it lacks would then come again without a word. `snapshot.final_until` has no rows at all.
+
+**Open.** If the new values may lie before the mark, and the friend's snapshot has expired, the watch still fails and says where to start again. 0.7.0 lost those pairs silently.
+
+**Cost.** One count for each such run, where the watch would have failed. `runs` reads a friend's changes once more. **Tests.** Those with the fixture `searched` in `tests/friends/test_watching.py`.

@@ -121,7 +121,7 @@ class Watch(Iterator[Result]):
         end = max(until, since)
         result, owed = None, list(given.owed)
         if again or since < end:
-            look = _Look(search, end, settled if changed else given.first, bool(trims))
+            look = _Look(search, end, settled, bool(trims))
             result, owed = self._news(look, again)
         now = latest.given(search, given.first)._replace(owed=owed, times=self._times_seen(end, changed))
         if search.get("friends"):
@@ -246,13 +246,30 @@ class Watch(Iterator[Result]):
 
     def _new_values(self, names: Sequence[str]) -> Iterator[Span]:
         """The watched prompts in reach of each run in which a friend has changed."""
+        return (self._in_reach(self._latest.runs[run["run"]]) for run in self._friends_changes(names))
+
+    def _friends_changes(self, names: Sequence[str]) -> Iterator[Json]:
         given = self.since.given
         for old, new in zip(given.friends, names, strict=True):
             dataset, _, snapshot_id = new.partition("@")
             for run in changed_runs(self._db, dataset, revision_of(old.partition("@")[2]), snapshot_id):
                 own = self._latest.runs.get(run["run"])
                 if own and own["end"] > given.first - self._looks_back:
-                    yield self._in_reach(own)
+                    yield run
+
+    def _keeps_values(self, span: Span, names: Sequence[str]) -> bool:
+        """Whether the friends have only got values for events beyond the reach of these prompts."""
+        seen = [[span[0] - self._looks_back, span[1] + self._reach]]
+        for run in self._friends_changes(names):
+            if not intersection([self._in_reach(self._latest.runs[run["run"]])], [span]):
+                continue
+            if not run.get("added_to"):
+                return False
+            cut = "{} <= event <= {}".format(*run["added_to"])
+            scope = {"runs": [run["run"]], "times": seen, "prompt": cut}
+            if Query(self._db, self._latest.snapshot.id, scope, "count").finish(hints=False)["count"]:
+                return False
+        return True
 
     def _earlier(self, snapshot_id: str, names: Sequence[str] | None, span: Span) -> pa.Table | None:
         """The search's rows in these snapshots, unless they can't be searched."""
@@ -281,6 +298,7 @@ class Watch(Iterator[Result]):
         given, latest = self.since.given, self._latest.snapshot.id
         again, owed = intersection(found.spans, [(given.first, int(self.since))]), list(given.owed)
         rest = without(again, owed)
+        names = look.search.get("friends") or ()
         pieces = [
             *((span, []) for span in intersection(again, owed)),
             *((span, [latest, given.snapshot]) for span in intersection(rest, [(given.first, look.settled)])),
@@ -289,6 +307,8 @@ class Watch(Iterator[Result]):
         is_new: list[bool] = []
         for span, snapshot_ids in sorted(piece for piece in pieces if piece[0][0] < piece[0][1]):
             came, now = self._before_and_now(_within(found.timed, span), span, snapshot_ids)
+            if came is None and snapshot_ids and span[1] <= look.settled and self._keeps_values(span, names):
+                came = now
             if came is None:
                 if not look.has_trim:
                     self._refuse_if_expired(again[0][0])

@@ -202,7 +202,8 @@ Json Snapshots::runs(const Caller& caller, const Json& request) {
       list.push_back({{"run", number},
                       {"start", run.time.start},
                       {"end", run.time.end},
-                      {"renumbered", run.may_be_renumbered}});
+                      {"renumbered", run.may_be_renumbered},
+                      {"added_to", run.added_to ? Json(*run.added_to) : Json()}});
   }
   if (!has(request, "taken_back") || !request["taken_back"].get<bool>()) return answer;
   Json& list = answer["taken_back"] = Json::array();

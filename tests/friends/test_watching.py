@@ -195,14 +195,55 @@ def test_a_new_column_and_an_expiry_repeat_no_pair(db, mine, watch):
     assert look(watch) == [(3, 20)]
 
 
-@pytest.mark.xfail(strict=True, raises=corrow.ConflictError, reason="a search's mark has no checksum")
-def test_a_watch_goes_on_from_a_search_whose_friend_has_expired(db, mine):
+@pytest.fixture
+def searched(db, mine):
+    """The `final_until` of a search of the live run's first 20 events. It has got 20 more since."""
     rows, run = events(1), db.open_run(1)
     mine.add_columns(scores(1, [0], psd=1.0), of=run.append(rows[:20], until=rows["time"][20].as_py()))
+    mine.add_columns(scores(1, [5], psd=1.0), of=db.dataset)
     since = db.snapshot().search(**SCORED, friends=[mine.dataset]).final_until
-    mine.add_columns(scores(1, [30], psd=1.0), of=run.append(rows[20:40], until=rows["time"][40].as_py()))
+    run.append(rows[20:40], until=rows["time"][40].as_py())
+    return since
+
+
+def test_a_watch_goes_on_from_a_search_whose_friend_has_expired(db, mine, searched):
+    for event in 30, 20:
+        mine.add_columns(scores(1, [event], psd=1.0), of=db.dataset)
     mine.expire("0 s", yes=True)
-    assert look(db.watch(since, **SCORED, friends=[mine.dataset])) == [(1, 30)]
+    watch = db.watch(searched, **SCORED, friends=[mine.dataset])
+    assert look(watch) == [(1, 20), (1, 30)]
+    mine.add_columns(scores(1, [10], psd=1.0), of=db.dataset)
+    mine.expire("0 s", yes=True)
+    assert look(watch) == [(1, 10)]
+
+
+def test_a_watch_goes_on_from_a_search_whose_own_snapshot_has_expired(db, mine, searched):
+    db.open_run(1).close()
+    db.open_run(2)
+    mine.add_columns(scores(1, [10, 30], psd=1.0), of=db.dataset)
+    assert db.expire("0 s", yes=True)["snapshots"]
+    assert look(db.watch(searched, **SCORED, friends=[mine.dataset])) == [(1, 10), (1, 30)]
+
+
+@pytest.mark.parametrize("deed", ["correct", "revert", "delete"])
+def test_an_expiry_hides_no_change_of_what_a_search_gave(db, mine, searched, deed):
+    if deed == "correct":
+        mine.add_columns(scores(1, [1], psd=0.0), of=db.dataset, replace=True)
+    elif deed == "revert":
+        mine.revert(1, 1)
+    else:
+        mine.delete(1, yes=True)
+    mine.add_columns(scores(1, [30], psd=1.0), of=db.dataset)
+    mine.expire("0 s", yes=True)
+    with pytest.raises(corrow.ConflictError, match="has expired"):
+        look(db.watch(searched, **SCORED, friends=[mine.dataset]))
+
+
+@pytest.mark.xfail(strict=True, raises=corrow.ConflictError, reason="a search's mark has no checksum")
+def test_late_pairs_come_after_a_search_whose_friend_has_expired(db, mine, searched):
+    mine.add_columns(scores(1, [10, 30], psd=1.0), of=db.dataset)
+    mine.expire("0 s", yes=True)
+    assert look(db.watch(searched, **SCORED, friends=[mine.dataset])) == [(1, 10), (1, 30)]
 
 
 def test_a_bare_number_gives_all_pairs_from_there_on_however_late(db, mine):
