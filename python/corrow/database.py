@@ -182,6 +182,12 @@ class Database(Connection):
                 f"your quota of {usage['quota']} bytes is used up, and a trim stores a new index;"
                 " `corrow delete` and `corrow expire` make room"
             )
+        try:
+            if usage["quota"]:  # The cluster measures the new index before it asks for the run to be closed.
+                return Snapshot.after(self, trim_run(self, run, end))
+        except ConflictError as error:
+            if f"run {run} is live" not in str(error):
+                raise
         self.open_run(run).close()
         try:
             return Snapshot.after(self, trim_run(self, run, end))

@@ -107,6 +107,10 @@ Json Loads::trim(const Caller& caller, const Json& request) {
     note_changes(context_, dataset);
     return answer;
   }
+  if (caller.quota > 0) {
+    const auto slot = take_slot();
+    check_live_trim(context_, caller, request);
+  }
   const Trimming trimming = plan_trim(context_, request);
   return run(caller, trimming.request, trimming.upload, true, trimming.base);
 }

@@ -5,6 +5,8 @@
 #include "index/segment_rows.h"
 #include "snapshots/bulk_read.h"
 #include "snapshots/request.h"
+#include "snapshots/usage.h"
+#include "writing/writing.h"
 
 namespace corrow::dataset {
 namespace {
@@ -26,7 +28,43 @@ Upload events_before(ObjectReader& reader, std::vector<SegmentInfo> segments, si
   };
 }
 
+// Of an index of those rows. Its pieces may be smaller than segments, which adds a few footers.
+uint64_t index_bytes_before(Context& context, std::span<const SegmentInfo> segments, Nanos until,
+                            const std::function<void()>& working) {
+  constexpr size_t kPieceBytes = 32 << 20;
+  uint64_t bytes = 0;
+  Table piece;
+  const auto measure = [&] {
+    for (const auto& each : encode_segments(context, piece, full_segment_rows(context, piece.schema())))
+      bytes += index_bytes(each.info);
+    piece = {};
+  };
+  for (const SegmentInfo& segment : segments) {
+    const uint32_t rows = rows_before(context.reader, segment, until);
+    for (uint32_t row = 0, count = 0; row < rows; row += count) {
+      working();
+      count = std::min(rows - row, rows_to_read(context.reader, segment));
+      const Table more = read_rows_in_bulk(context.reader, segment, row, count);
+      if (piece.rows == 0) piece = Table::zeros(more.schema());
+      piece.append(more);
+      if (piece.bytes() >= kPieceBytes) measure();
+    }
+  }
+  if (piece.rows > 0) measure();
+  return bytes;
+}
+
 }  // namespace
+
+void check_live_trim(Context& context, const Caller& caller, const Json& request) {
+  const auto table = context.tables.latest(context.catalog.view(), dataset_of(request));
+  if (!table->is_live(number_of(request, "run"))) return;
+  const std::vector segments = segments_of(context.catalog.view(), table->live->id);
+  const uint64_t bytes = index_bytes_before(context, segments, time_of(request, "until"), caller.working);
+  with_usage(
+      context, [&] { require_quota(caller, bytes_owned(context, context.catalog.view(), caller) + bytes); },
+      caller.working);
+}
 
 Trimming plan_trim(Context& context, const Json& request) {
   const std::string dataset = dataset_of(request);

@@ -15,4 +15,8 @@ struct Trimming {
 // would be left of it.
 Trimming plan_trim(Context& context, const Json& request);
 
+// For the live run, which must be closed for good before its trim: throws kConflict if the new index would
+// pass the caller's quota. It stores nothing.
+void check_live_trim(Context& context, const Caller& caller, const Json& request);
+
 }  // namespace corrow::dataset

@@ -159,11 +159,33 @@ def test_a_trim_beyond_the_quota_leaves_the_run_live(db):
     assert mine.runs()[0]["live"]
 
 
-def test_a_trim_that_is_refused_once_it_has_closed_the_run_says_so(db):
-    events = make_run(1, EVENTS)
+def recorded(db, events):
     db.open_run(1).append(events, until=time_at(events, -1) + 1)
-    mine = owner(db, db.usage()["index_bytes"] + db.usage()["raw_bytes"] + 100)()
-    mine.open_run(1).append(events, until=time_at(events, -1) + 1)
+    return db
+
+
+def test_a_trim_closes_the_live_run_only_if_its_index_fits(db):
+    events = make_run(1, EVENTS)
+    recorded(db, events).trim(1, time_at(events, 30))
+    needed = db.usage()["index_bytes"] + db.usage()["raw_bytes"]
+    mine = recorded(owner(db, needed - 100)(), events)
+    with pytest.raises(corrow.ConflictError, match="quota"):
+        mine.trim(1, time_at(events, 30))
+    assert mine.runs()[0]["live"]
+    assert recorded(owner(db, needed + 100)(), events).trim(1, time_at(events, 30)).count() == 30
+
+
+def test_a_trim_that_is_refused_once_it_has_closed_the_run_says_so(db, monkeypatch):
+    events, connect = make_run(1, EVENTS), owner(db, 10**6)
+    mine, other = recorded(connect(), events), connect("b").open_run(1)
+    run = mine.open_run(1)
+
+    def use_up_the_quota(_run):
+        heavy = make_run(1, EVENTS, raw=False).append_column("raw", [[bytes(10**5)] * EVENTS])
+        other.append(heavy, until=time_at(heavy, -1) + 1)
+        return run
+
+    monkeypatch.setattr(mine, "open_run", use_up_the_quota)
     with pytest.raises(corrow.ConflictError, match=r"run 1 is now closed, but not trimmed: .* quota"):
         mine.trim(1, time_at(events, -1))
 
