@@ -141,6 +141,16 @@ def test_values_go_unnamed_only_if_their_numbers_are_shown_to_be_others(db, mine
         assert set(values(snapshot, friend)) == {(1, 11), (1, 31)}
 
 
+@pytest.mark.xfail(strict=True, raises=InputError, reason="it is taken for a whole new list of candidates")
+@pytest.mark.filterwarnings("ignore:.*numbers that mean other events")
+def test_a_correction_under_a_new_number_drops_no_other_value(db, mine):
+    first = db.load(events(1))
+    mine.add_columns(scores(1, [10, 60], psd=1.0), of=first)
+    snapshot = db.reprocess(numbered(np.arange(100) + 1))
+    friend = mine.add_columns(scores(1, [11], psd=0.5), of=snapshot, replace=True)
+    assert values(first, friend) == {(1, 10): 1.0, (1, 60): 1.0}
+
+
 def test_a_run_that_is_written_off_is_added_again(make_cluster):
     cluster = make_cluster()
     db, mine = cluster.connect(), cluster.connect("mine")
