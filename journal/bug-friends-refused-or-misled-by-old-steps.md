@@ -40,13 +40,29 @@ A tester of the second fix found two narrow ways in which a refusal had become a
 | Verdicts made in the background | A search just after the upgrade would be wrong |
 | Give old versions a `Descent` | Versions would change under a recovery |
 
+## Three flaws that were left
+
+The second fix's author and tester had listed them. The first two were regressions.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| `events=result` picked other events in a shifted pulser that had lost its first and gained a last | Only the run's length was looked at. A pattern, a missed pulse or declared times passed | Both versions' numbers and times are read. All must have moved alike, and the first half of the gaps must not recur later |
+| The first search with a friend failed with "no progress" | The gateway compared the old versions while it planned, before its first batch | It does so after that, on a thread, and sends heartbeats. A node that finds no verdict first brings its catalog up to date, so that workers don't repeat the work |
+| `events=result` picked the other of two tied events without records | Only times were compared | It is refused if another event of that time has more of the picked one's old values. A calibration gives none of them to another |
+
+The test of a trusted shift had itself used a run that fires in a pattern, whose upload is the very same if it loses six events and gains six. One of its times now differs by 1 ns.
+With the whole run compared, another event at an old time is no reason to refuse. Undoing the shifts altogether would have refused every trusted shift again.
+
+**Cost.** `events=` reads 32 bytes for each event of a shifted run in which it picks some without records. In any run that may have been renumbered, it searches once more for their ties.
+A search that is given up still finishes its comparisons.
+
 ## Still open
 
 - A drift that is curved, has kinks, or is rounded to a coarser tick needs `saved_time`. One event that is 3 ms off may as well be another.
 - Friends stay refused if 0.7.0 changed the count with a sparse `raw`, or lost and then gained events.
 - A friend still follows a slip of 0.7.0 that left no proof: one of under five events, one beside a drift, one in a pulser's run beside a calibration, or one in a stretch without records that the sample of its segment misses.
 - If 0.7.0 freed the version that the friend was added to, only digests are left of it, and a friend stores no times. That has no fix.
-- `events=result` goes by times and records. So it picks the other event if two of one time, without records, have traded numbers. Refusing all such ties would refuse a plain calibration too. A shifted pulser that lost its first event and gained a last also passes, if it fires in a pattern or its time was declared.
+- `events=result` picks the other event if two of one time, without records, have traded numbers, and either the result's snapshot has expired or all their values have changed. Refusing all such ties would refuse a plain calibration too.
 - A restore loses the verdicts that its backup lacks, and those whose versions are gone can't be made again. Tags, watches and `events=` use a verdict, but make none.
 
 **Cost.** For each step of 0.7.0 with its own records, eight samples of each segment, and if records are missing, one reading of both indexes. It was not timed. The search or `expire` fails, retryably, while such a version is out of reach. Verdicts are never deleted.

@@ -85,6 +85,10 @@ class JoinedColumns : public Joined {
 
   void admit(uint32_t run) const override {
     if (refusals_.contains(run)) throw Error(Fault::kInput, refusals_.at(run));
+  }
+
+  void admit_by_rows(uint32_t run) const override {
+    admit(run);
     if (!trials_.contains(run)) return;
     Trial& trial = trials_.at(run);
     const std::lock_guard lock(trial.mutex);
@@ -136,7 +140,7 @@ class JoinedColumns : public Joined {
 
   std::vector<JoinedRows::Source> sources_of(const Timeline::Run& run, const SegmentInfo& segment,
                                              SegmentCache& cache) const {
-    admit(run.number);
+    admit_by_rows(run.number);
     const std::shared_ptr<const Footer> footer = cache.footer(segment);
     std::vector<JoinedRows::Source> sources;
     ColumnFinder finder(footer->schema);

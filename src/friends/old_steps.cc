@@ -14,6 +14,12 @@ bool has_slipped(Context& context, uint32_t run, const Pedigree::Doubt& doubt,
                  const std::function<void()>& step) {
   const VersionId made{doubt.made, run};
   if (const auto known = find_slip(context.catalog.view(), made)) return *known;
+  try {
+    context.catalog.sync();  // A search's gateway has only just entered its verdict.
+  } catch (const Error& error) {
+    spdlog::warn("two versions of run {} may have been compared already: {}", run, error.what());
+  }
+  if (const auto known = find_slip(context.catalog.view(), made)) return *known;
   const Sequence earlier = as_left(context.catalog.view(), {doubt.earlier, run}).segments;
   const Sequence later = as_left(context.catalog.view(), {doubt.later, run}).segments;
   const bool slipped = have_slipped(context.reader, earlier, later, step);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <future>
 
 #include "base/revised_rules.h"
 #include "gateway/grid.h"
@@ -132,7 +133,10 @@ class Searches::Result : public Download {
     const Clock::time_point until = Clock::now() + kHeartbeat;
     if (ticket_->cancel.stop_requested()) fail(Fault::kConflict, "the search was cancelled");
 
-    if (!scatter_) scatter();
+    if (!scatter_) {
+      if (!is_checked(until)) return batch(Table::zeros(search_.schema()), stretch_.from);
+      scatter();
+    }
     const size_t window = std::min(kAllWindowsBytes / owner_.admission_.count(), kMostWindowBytes);
     scatter_->advance(window, until, caller_.gone);
     Ledger& ledger = scatter_->ledger();
@@ -172,8 +176,20 @@ class Searches::Result : public Download {
     }
   }
 
+  // For a friend, whole versions of runs may have to be compared. The client must hear from us meanwhile.
+  bool is_checked(Clock::time_point until) {
+    const auto check_rows = [this] { search_.check_sample(owner_.cache_); };
+    if (timeline_->joined && !timeline_->joined->admits_all()) {
+      if (!check_.valid()) check_ = std::async(std::launch::async, check_rows);
+      if (check_.wait_until(until) != std::future_status::ready) return false;
+      check_.get();
+    } else if (stretch_.from == Cursor{}) {
+      check_rows();
+    }
+    return true;
+  }
+
   void scatter() {
-    if (stretch_.from == Cursor{}) search_.check_sample(owner_.cache_);
     std::vector<Slice> slices = search_.slices(stretch_.from);
     std::erase_if(slices, [&](const Slice& slice) { return slice.from.prompt >= stretch_.until; });
     if (!slices.empty()) end_ = slices.back().end = std::min(slices.back().end, stretch_.until);
@@ -212,6 +228,7 @@ class Searches::Result : public Download {
   uint64_t end_ = 0;  // Of the last slice.
   bool started_ = false;
   bool done_ = false;
+  std::future<void> check_;  // Comes last, since its thread uses the others.
 };
 
 Searches::Searches(const Catalog& catalog, Datasets& datasets, ObjectReader& reader, Peers& peers,

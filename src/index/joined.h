@@ -24,8 +24,11 @@ class Joined {
   // What users call a column.
   virtual std::string shown(const std::string& column) const = 0;
 
-  // Throws kInput if no search may reach the run. It may read, the first time.
+  // Throws kInput if no search may reach the run.
   virtual void admit(uint32_t run) const = 0;
+  // Likewise, but also for what only the run's rows show. The first call may read them all.
+  virtual void admit_by_rows(uint32_t run) const = 0;
+  // Neither has anything to do.
   virtual bool admits_all() const = 0;
 
   // Release 0.7.0 may refuse a friend, or give a column another type: see RevisedRules.

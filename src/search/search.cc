@@ -114,7 +114,7 @@ Bytes Search::roster(const RosterWanted& wanted, const PageLimits& limits, Segme
 
 void Search::check_sample(SegmentCache& cache) const {
   if (state_->own_plan)
-    check_bare_lengths(state_->plan, cache);
+    check_by_rows(state_->plan, cache);
   else
     dynamic_cast<const Sweep&>(*state_->output).check_samples(cache);
 }

@@ -1,10 +1,14 @@
 """Friends and tags that release 0.7.0 stored, without the records of their types, calls and descent."""
 
 import json
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 from corrow import InputError
+from corrow.config import Config
+from corrow.wire import Node
+from pyarrow import flight
 
 from tests.catalog import probes
 from tests.catalog.test_recovery import lose_the_catalog, restore
@@ -84,3 +88,26 @@ def test_it_does_if_the_catalog_was_lost_before_the_upgrade(tmp_path):
 )
 def test_a_friend_follows_only_its_own_events(stored, name, expected):
     assert followed(stored.cluster.connect(name).snapshot(), f"{name}.mine") == expected
+
+
+def test_a_search_sends_heartbeats_while_old_versions_are_compared(tmp_path):
+    with Stored(ARCHIVE, tmp_path).running() as stored:
+        cluster, config = stored.cluster, Config.read(stored.cluster.config)
+        own, mine = (cluster.connect(name).snapshot().id for name in ("slipped", "slipped.mine"))
+        client = Node(cluster.nodes[0].address, config).client
+        options = flight.FlightCallOptions(headers=[(b"authorization", f"Bearer {config.token}".encode())])
+
+        def search(**scope):
+            request = {"op": "search", "dataset": "slipped", "snapshot": own}
+            request["search"] = {"friends": [f"slipped.mine@{mine}"], **scope}
+            return client.do_get(flight.Ticket(json.dumps(request)), options)
+
+        search(runs=[]).read_all()  # Now it knows the snapshots.
+        with ExitStack() as paused:
+            for node in cluster.nodes[1:]:  # So the comparison waits.
+                node.pause()
+                paused.callback(node.resume)
+            reader = search()
+            assert [reader.read_chunk().data.num_rows for _ in range(2)] == [0, 0]
+        reader.cancel()
+        assert followed(cluster.connect("slipped").snapshot(), "slipped.mine") is None

@@ -58,6 +58,12 @@ std::vector<double> sample_of(const expr::Program& program, const Plan& plan, Se
   return values;
 }
 
+void admit_runs(const Plan& plan, void (Joined::*admit)(uint32_t) const) {
+  if (const auto& joined = plan.timeline->joined; joined && !joined->admits_all())
+    for (const Timeline::Run* run : runs_in_reach(*plan.timeline, plan.scope, plan.needs.reach))
+      std::invoke(admit, *joined, run->number);
+}
+
 }  // namespace
 
 size_t run_key(const Node& lookup) {
@@ -70,9 +76,7 @@ size_t run_key(const Node& lookup) {
 }
 
 void check_names(const Plan& plan) {
-  if (const auto& joined = plan.timeline->joined; joined && !joined->admits_all())
-    for (const Timeline::Run* run : runs_in_reach(*plan.timeline, plan.scope, plan.needs.reach))
-      joined->admit(run->number);
+  admit_runs(plan, &Joined::admit);
   for (const auto& [name, value] : plan.search().defined) {
     if (std::ranges::contains(plan.schema(), name, &Field::name))
       fail(Fault::kInput, "define.{}: the events already have a column {}. Choose another name.", name,
@@ -89,7 +93,8 @@ void check_names(const Plan& plan) {
   }
 }
 
-void check_bare_lengths(const Plan& plan, SegmentCache& cache) {
+void check_by_rows(const Plan& plan, SegmentCache& cache) {
+  admit_runs(plan, &Joined::admit_by_rows);
   for (const BareEdges& edges : plan.search().bare_edges) {
     if (!edges.is_large) continue;
     std::vector<double> values = sample_of(plan.compile(edges.of), plan, cache);

@@ -13,7 +13,8 @@ size_t run_key(const expr::Node& lookup);
 // What the snapshot's runs show to be wrong with the search's quantities and tables, used or not.
 void check_names(const Plan& plan);
 
-// Fails if the first events in scope would fit a table's bare edges far better if those were centimetres.
-void check_bare_lengths(const Plan& plan, SegmentCache& cache);
+// Fails if the rows show that a friend does not fit a run in reach, or if the first events in scope would fit
+// a table's bare edges far better if those were centimetres.
+void check_by_rows(const Plan& plan, SegmentCache& cache);
 
 }  // namespace corrow

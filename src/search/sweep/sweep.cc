@@ -58,7 +58,7 @@ Sweep::Sweep(const Json& request, const std::shared_ptr<const Timeline>& timelin
 
 void Sweep::check_samples(SegmentCache& cache) const {
   for (const Planned& family : families_)
-    for_place(family.places.front(), [&] { check_bare_lengths(family.plan, cache); });
+    for_place(family.places.front(), [&] { check_by_rows(family.plan, cache); });
 }
 
 bool Sweep::has_work(const Plan& /*plan*/, const Timeline::Segment& segment) const {
