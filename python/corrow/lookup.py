@@ -86,9 +86,10 @@ class Lookup:
         moved = (found["time"].to_numpy() == expected) & (expected != given)
         if versions:
             bare, runs = named["address"].is_null().to_numpy(), named["run"].to_numpy()
-            ties = self._ties(found.filter(bare)["time"].to_numpy())
-            tied = bare & np.isin(found["time"], ties["time"])
-            self._refuse_traded(found.filter(tied), ties, versions)
+            there = self._at(found.filter(bare)["time"].to_numpy())
+            times, counts = np.unique(there["time"].to_numpy(), return_counts=True)
+            tied = bare & np.isin(found["time"], times[counts > 1])
+            self._refuse_traded(found.filter(tied), versions)
             moved &= bare & ~tied
             moved &= np.isin(runs, [*filter(versions.is_only_shifted, np.unique(runs[moved]).tolist())])
         named = named.drop_columns("time").append_column("time", [np.where(moved, expected, given)])
@@ -242,13 +243,12 @@ class Lookup:
                     if (rivals > 0).any():
                         raise self._renumbered(named, found, int(rows[np.argmax(rivals > 0)]), advice)
 
-    def _refuse_traded(self, picks: pa.Table, ties: pa.Table, versions: RunVersions) -> None:
+    def _refuse_traded(self, picks: pa.Table, versions: RunVersions) -> None:
         """Only their values tell events of one time apart."""
         for run in np.unique(picks["run"]).tolist():
             own = picks.filter(picks["run"].to_numpy() == run)
             for some in own.combine_chunks().to_batches(_WINDOWS_PER_SEARCH):
-                rivals = ties["event"].to_numpy()[np.isin(ties["time"], some["time"])]
-                if traded := versions.traded(run, some["event"].to_numpy(), rivals):
+                if traded := versions.traded(run, some["event"].to_numpy()):
                     raise InputError(
                         f"the table's events may have other numbers in snapshot {self._snapshot_id}: there "
                         f"the values of run {run}, event {traded[0]} fit event {traded[1]} better, which has "
@@ -286,12 +286,6 @@ class Lookup:
 
     def _at(self, times: NDArray[np.int64]) -> pa.Table:
         return self._within(members.windows(times, times[:0], (0, 0)))
-
-    def _ties(self, times: NDArray[np.int64]) -> pa.Table:
-        """The events at those of these times that have several."""
-        there = self._at(times)
-        _, places, counts = np.unique(there["time"].to_numpy(), return_inverse=True, return_counts=True)
-        return there.filter(counts[places] > 1)
 
     def _within(self, windows: NDArray[np.int64]) -> pa.Table:
         starts = range(0, len(windows), _WINDOWS_PER_SEARCH)

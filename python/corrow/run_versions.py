@@ -1,7 +1,7 @@
 """What two versions of a run show about events that have no record to be known by."""
 
-from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Generator
+from contextlib import closing
 
 import numpy as np
 import pyarrow as pa
@@ -47,29 +47,28 @@ class RunVersions:
             and gaps[: len(gaps) // 2].tobytes() not in gaps[1:].tobytes()
         )
 
-    def traded(self, run: int, picks: NDArray[np.uint64], ties: NDArray[np.uint64]) -> tuple[int, int] | None:
-        """One of `picks`, and the number of its time, among `ties`, that now has more of its values."""
+    def traded(self, run: int, picks: NDArray[np.uint64]) -> tuple[int, int] | None:
+        """One of `picks`, and another number of its time that now has more of its values."""
         before, after = (
-            {
-                row["prompt_event"]: row
-                for batch in self._batches(each, {"events": {run: numbers}})
-                for row in batch.to_pylist()
-            }
-            for each, numbers in zip(self._ids, (picks, ties), strict=True)
+            pa.Table.from_batches(self._batches(each, {"events": {run: picks}})).sort_by("prompt_event")
+            for each in self._ids
         )
-        by_time = defaultdict(list)
-        for row in after.values():
-            by_time[row["prompt_time"]].append(row)
-        for number, meant in before.items():
-            kept = _alike(meant, after[number])
-            for rival in by_time[after[number]["prompt_time"]] if kept < _alike(meant, meant) else ():
-                if _alike(meant, rival) > kept:
-                    return number, rival["prompt_event"]
+        names = {*before.column_names} & {*after.column_names} - _NO_VALUES
+        meant = {name: before[name].to_numpy() for name in names}
+        times = after["prompt_time"].to_numpy()
+        kept = sum((meant[name] == after[name].to_numpy() for name in names), np.zeros(len(times), int))
+        if not len(moments := np.unique(times[kept < len(names)])):
+            return None
+        with closing(self._batches(self._ids[1], {"times": np.c_[moments, moments + 1]})) as batches:
+            for batch in batches:
+                there = {name: np.asarray(batch[name]) for name in names}
+                rivals, ends = np.searchsorted(batch["prompt_time"], [times, times + 1])
+                while len(rows := np.flatnonzero(rivals < ends)):
+                    alike = sum(meant[name][rows] == there[name][rivals[rows]] for name in names)
+                    for row in rows[alike > kept[rows]]:
+                        return before["prompt_event"][row].as_py(), batch["prompt_event"][rivals[row]].as_py()
+                    rivals += 1
         return None
 
-    def _batches(self, snapshot_id: str, search: Json) -> Iterator[pa.RecordBatch]:
+    def _batches(self, snapshot_id: str, search: Json) -> Generator[pa.RecordBatch, None, None]:
         return Query(self._db, snapshot_id, search).batches(limited=False, hints=False)
-
-
-def _alike(one: Json, other: Json) -> int:
-    return sum(one[name] == other.get(name) for name in one.keys() - _NO_VALUES)
