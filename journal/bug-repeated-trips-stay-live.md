@@ -1,6 +1,6 @@
 # Trips that followed each other closely stayed live
 
-The rest of E10 of the list for 0.8, found by a test of the clients. **Open:** its fix was undone.
+The rest of E10 of the list for 0.8, found by a test of the clients. The first fix was undone. The second refuses where the events can't tell, and leaves a part **open**.
 
 **How it showed.** A module of 30 Hz was on for 0.5 s and off for 10 s, again and again. With `max_silence="30 s"` it had 1.07 Hz of pairs for 2.5.
 
@@ -22,15 +22,44 @@ A third left rows of short stretches too high: 333 Hz for 300, at 12 events each
 Those are the very events that a part of 1 kHz gives if it trips after each 5 ms, so no rule can be right in both. The old bug needs a `max_silence` that is longer than the trips.
 
 It was taken for the milder one, on the wrong guess that no refusal advises that. But if such trips fill a whole run, they are its usual gap. A test of the undoing was advised 200 s for trips of 10 s, was refused anything shorter, and got 1.5 Hz for 30.
-The message now says which silences the option leaves in. That is no fix.
 
 **Two fixes stay.**
 
 - Bunches of over 20 events failed in the same way before that try, since the rule for lulls came in this round: 891 Hz for 30. A stretch now counts as at most one event and what the full rate gives in its length.
   Capping only the proof left 876 Hz, since the bunches still shortened the lull's mean gap. A cap of twice the full rate left 44 Hz.
-  **Still open, where 0.7.0 is right:** bunches of 20 events in 20 ms are 23 to 43% high. Probably two that follow each other prove the full rate, and split the lull.
+  That left bunches of 20 events in 20 ms 23 to 43% high, where 0.7.0 is right.
 - The last event before each silence was counted, though it stops the clock. That was 1.7% at 60 events between trips. Neither of a silence's two events now counts.
 
 **Cost.** `rates` counts up to one event's pairs fewer for each silence that it takes out.
 
-**Tests.** In `tests/search/test_advised_rates.py`, `test_trips_that_follow_each_other_closely_are_not_live` is expected to fail. `test_bunches_in_a_quiet_stretch_do_not_pass_for_trips` and `test_the_events_that_bound_a_trip_do_not_raise_the_rate` failed before their fixes.
+## The second fix
+
+**Why long bunches failed.** The guess was that two which touch split the lull. They do, but there was a second cause: the lull's outages were found by its time over its events, which bunches shorten. At 30 events a bunch, any gap over 1.3 mean ones was an outage.
+A lull now has a usual gap, found as a run's is. And the full rate ends it only by outlasting its mean silence.
+
+**Trips or bunches.** Long stretches at the full rate speak for trips. Many silences with the lengths that chance gives speak for bunches. With one sign the call is answered. With both or neither it is refused, and the message gives the declaration for each reading (`lulls.cc`).
+A shorter `max_silence` is advised only once it has been tried on those silences, and else the `times` without the lull. Beside a slow module, a fast one's trips made a lull of the whole detector, which hid them. So each part is then judged too.
+
+| Considered | Why not |
+|---|---|
+| Refusing every lull whose events come at the full rate | A background of bunches after a source, which 0.7.0 answers rightly, would always be refused |
+| Better advice alone | The advice for one module's outage would hide another's trips |
+| The shortest silence, or the variance, as the test of chance | One stray event or one long trip would fool them. The quartiles take more |
+| Weighing the stretches by their capped counts | Two dense bunches close together outweighed all single ones, and right rates were refused |
+
+150 drawn detectors of each kind, all near this ambiguity, were asked with four values of `max_silence` by someone who follows the true reading. Of 600 answers, these were over 4% off:
+
+| | 0.7.0 | Before | Now |
+|---|---|---|---|
+| Close trips | 261 | 137 | 37 |
+| Quiet stretches, most with bunches | 51 | 105 | 55 |
+
+**Cost.** About 50 of those 1,200 calls were right and now take one refusal. Under a lull of the whole detector, each part costs one count of single events.
+
+**Open.**
+
+- Bunches of over 40 events that are few or regular pass for trips. So do about ten smaller ones in a short lull. 0.7.0 is right there, but they are the very events of [E10](bug-max-silence-hides-trips.md).
+- Short stretches between trips of random lengths pass for bunches.
+- Trips that are a run's usual gap are no silences. The refusal of a short `max_silence` now says that the longer one leaves them live, and to shut them out by a gate.
+
+**Tests.** Those with `bunches` or `trips` in `tests/search/test_advised_rates.py`. Two are expected to fail, for the first two open cases.

@@ -20,6 +20,7 @@ using Silence = Silences::Silence;
 constexpr double kMissing = 20;
 // Enough for any six columns. Each costs a pass over the events.
 constexpr size_t kMostCombinations = 64;
+constexpr std::string_view kDeclareLive = "reprocess the run with `live` (--live)";
 
 TimeSet joined(const Silences::ByValue& silences) {
   return united({std::from_range, silences | std::views::values | std::views::join | std::views::join});
@@ -33,6 +34,10 @@ double sum_of(const std::map<Label, uint64_t>& counts) {
 double rounded_up(double value) {
   const double power = std::pow(10, std::floor(std::log10(std::max(value, 1.0))));
   return power * (value <= power ? 1 : value <= 2 * power ? 2 : value <= 5 * power ? 5 : 10);
+}
+
+std::string max_silence_option(double length) {
+  return std::format(R"(the option max_silence="{:g} s" (--max-silence))", length / 1e9);
 }
 
 // A stray event, or a pair, between two silences is no sign of life.
@@ -90,23 +95,29 @@ void Outages::find_lost_times() {
   std::erase(pauses, Silence());
   if (!longest_ && !pauses.empty())
     fail(Fault::kInput,
-         "live time: {}. If that is a pause, or events are missing, it is not live: {}. To settle it for "
-         "everyone, reprocess the run with `live` (--live).",
-         described(kWhole, {}, pauses[0]), cure_for(parts_.exist() ? kParts : kWhole, pauses));
+         "live time: {}. If that is a pause, or events are missing, it is not live: {}. If it was on, "
+         "or to settle it for everyone, {}.",
+         described(kWhole, {}, pauses[0]), cure_for(parts_.exist() ? kParts : kWhole, pauses), kDeclareLive);
   if (longest_ && !silences_->of(kWhole, longest_).empty()) {
     require_beyond_chance(kWhole, {});
     pauses.append_range(silences_->of(kWhole, longest_).at({}));
   }
-  if (!pauses.empty()) all_off_ = taken_out({}, pauses);
+  if (!pauses.empty()) {
+    require_no_doubt({}, pauses, times_);
+    all_off_ = verdict_on({}, pauses).off;
+    has_lulls_ = !times_without(common_times(all_silent_, undeclared), all_off_).empty();
+  }
 
   if (!parts_.exist() || (!plan_.request.probes.parts &&
                           std::ranges::contains(plan_.search().efficiency, parts_.columns[0].name)))
     return;
   if (longest_) lost_ = silences_->of(kParts, longest_);
-  for (const auto& [part, silences] : silences_->of(kParts))
+  for (const auto& [part, silences] : silences_->of(kParts)) {
+    if (has_lulls_) lost_.try_emplace(part);
     for (const Silence& silence : silences)
       if (!longest_ || silences_->is_beyond_chance(kParts, part, times_without(silence, all_silent_)))
         lost_[part].push_back(silence);
+  }
   std::erase_if(lost_, [&](const auto& each) { return parts_.is_declared(each.first, plan_.search()); });
 }
 
@@ -275,7 +286,11 @@ std::array<TimeSet, 2> Outages::off_for(const std::optional<Label>& part, const 
         continue;
       if (longest_) {
         if (silences_->of(kParts, longest_).contains(other)) require_beyond_chance(kParts, other);
-        const TimeSet own = taken_out(other, lost_.at(other));
+        // Beside slow parts, the trips of a fast one make a lull of the whole detector.
+        const Silences::ByValue& all = silences_->of(kParts);
+        if (has_lulls_ && all.contains(other)) require_no_doubt(other, all.at(other), open);
+        require_no_doubt(other, lost_.at(other), open);
+        const TimeSet& own = verdict_on(other, lost_.at(other)).off;
         if (need.member != Subject::kDelayed) off[0].append_range(own);
         if (need.member != Subject::kPrompt) off[1].append_range(own);
         continue;
@@ -449,18 +464,55 @@ std::string Outages::if_it_was_on(size_t column, const Silences::ByValue& silent
   return efficiency_with(plan_.search(), {names.back()});
 }
 
-// What `max_silence` takes from a part, or from all if `part` is empty.
-TimeSet Outages::taken_out(const Label& part, const std::vector<Silence>& silences) {
+// What `max_silence` makes of a part's silences, or of the whole detector's if `part` is empty.
+const Verdict& Outages::verdict_on(const Label& part, const std::vector<Silence>& silences) {
   const size_t column = part.empty() ? kWhole : kParts;
-  const auto [known, is_new] = learnt_.taken_out.try_emplace({part, silences});
-  if (!is_new) return known->second;
+  std::pair key(part, silences);
+  if (const auto known = learnt_.verdicts.find(key); known != learnt_.verdicts.end()) return known->second;
   const bool may_be_a_lull = std::ranges::count_if(silences, [&](const Silence& each) {
                                return common_times(each, all_off_).empty();
                              }) > 1;
-  return known->second = bridged(may_be_a_lull ? silences_->outages(column, part, parts_.cut_for(part),
-                                                                    silences, longest_.value())
-                                               : united({std::from_range, silences | std::views::join}),
-                                 silences_->seldom_reached(column, part));
+  Verdict verdict = may_be_a_lull
+                        ? silences_->outages(column, part, parts_.cut_for(part), silences, longest_.value())
+                        : Verdict{united({std::from_range, silences | std::views::join})};
+  verdict.off = bridged(verdict.off, silences_->seldom_reached(column, part));
+  return learnt_.verdicts[std::move(key)] = std::move(verdict);
+}
+
+void Outages::require_no_doubt(const Label& part, const std::vector<Silence>& silences,
+                               const TimeSet& times) {
+  const size_t column = part.empty() ? kWhole : kParts;
+  const Verdict& verdict = verdict_on(part, silences);
+  const auto doubted = std::ranges::find_if(verdict.doubted, [&](const Silence& each) {
+    return silences_->matters(column, part, times_without(each, all_off_), times, cells_);
+  });
+  if (doubted == verdict.doubted.end()) return;
+
+  const double shortest = advised_longest(parts_.exist() ? kParts : kWhole);
+  const Verdict then =
+      silences_->outages(column, part, parts_.cut_for(part), silences, static_cast<Nanos>(shortest));
+  const bool settles = then.doubted.empty() && std::ranges::all_of(verdict.doubted, [&](const Silence& each) {
+                         return holds(then.off, each.front().start);
+                       });
+  std::string if_on(kDeclareLive);
+  if (std::isfinite(verdict.live_from)) {
+    if_on = "give " + max_silence_option(rounded_up(2 * verdict.live_from));
+  } else if (column == kParts) {
+    if_on = "give " + efficiency_with(plan_.search(), {parts_.declaration_of(part)});
+    // That keeps its other silences live too.
+    if (const TimeSet others = times_without(
+            times_without(verdict.off, bridged(united({std::from_range, verdict.doubted | std::views::join}),
+                                               silences_->seldom_reached(column, part))),
+            all_off_);
+        !common_times(others, times).empty())
+      if_on += ", and for its outages " + leaving_out(plan_.search(), times_, others);
+  }
+  fail(Fault::kInput,
+       "live time: {}. That is one of {} silences under `max_silence` that may be trips, or the gaps between "
+       "bunches of events. If it was off, {}. If it was on, {}.",
+       described(column, part, *doubted), verdict.doubted.size(),
+       settles ? "give " + max_silence_option(shortest) : leaving_out(plan_.search(), times_, verdict.lulls),
+       if_on);
 }
 
 void Outages::require_beyond_chance(size_t column, const Label& value) const {
@@ -468,9 +520,11 @@ void Outages::require_beyond_chance(size_t column, const Label& value) const {
   if (static_cast<double>(longest_.value()) >= least) return;
   fail(
       Fault::kInput,
-      R"(live time: chance alone gives {} silences as long as `max_silence`, so the rate would be too high. Give max_silence="{:g} s" or more{}.)",
+      R"(live time: chance alone gives {} silences as long as `max_silence`, so the rate would be too high. Give max_silence="{:g} s" or more{}. If those are trips, that leaves them live: {} as well.)",
       columns_[column].text_of(value), rounded_up(2 * least) / 1e9,
-      column == kWhole ? "" : ", or leave that part out by a cut");
+      column == kWhole ? "" : ", or leave that part out by a cut",
+      column == kWhole ? "shut them out by a cut or a table on `time`"
+                       : "shut them out by a cut or a table on that part and `time`");
 }
 
 std::string Outages::described(size_t column, const Label& value, const Silence& silence) const {
@@ -480,7 +534,7 @@ std::string Outages::described(size_t column, const Label& value, const Silence&
 }
 
 // A `max_silence` must suit every part that the search may need.
-std::string Outages::cure_for(size_t column, std::span<const Silence> silences) {
+double Outages::advised_longest(size_t column) {
   const std::vector values(std::from_range, silences_->counts(column, runs_) | std::views::keys);
   double least = silences_->seldom_reached(kWhole, {});
   for (size_t need = 0; column != kWhole && need < needs_.size(); ++need)
@@ -488,9 +542,12 @@ std::string Outages::cure_for(size_t column, std::span<const Silence> silences) 
          std::views::zip(values, needs_[need].allows(columns_[column], values)))
       if (is_allowed && (!silences_->spec().is_of_parts(column) || can_give(need, value)))
         least = std::max(least, silences_->seldom_reached(column, value));
+  return rounded_up(2 * least);
+}
+
+std::string Outages::cure_for(size_t column, std::span<const Silence> silences) {
   return std::format(
-      R"(give the option max_silence="{:g} s" (--max-silence), which takes out such silences unless they have under 40 events between them, or {})",
-      rounded_up(2 * least) / 1e9,
+      "give {}, which takes out such silences, or {}", max_silence_option(advised_longest(column)),
       leaving_out(plan_.search(), times_, united({std::from_range, silences | std::views::join})));
 }
 

@@ -13,7 +13,7 @@ struct Learnt {
   std::pair<Json, std::shared_ptr<Silences>> silences;                    // The latest, with what was asked.
   std::map<std::string, std::vector<std::map<Label, uint64_t>>> passing;  // By the request; for each column.
   std::map<size_t, std::map<Label, std::map<Label, uint64_t>>> by_part;   // The events of a column's values.
-  std::map<std::pair<Label, std::vector<Silences::Silence>>, TimeSet> taken_out;
+  std::map<std::pair<Label, std::vector<Silences::Silence>>, Verdict> verdicts;
   SilentClauses clauses;
   SilentNeeds needs;
 };
@@ -55,7 +55,9 @@ class Outages {
   bool is_asked_widely(const std::string& column) const;
   bool ties_pairs(const std::string& column) const;
   void find_lost_times();
-  TimeSet taken_out(const Label& part, const std::vector<Silences::Silence>& silences);
+  const Verdict& verdict_on(const Label& part, const std::vector<Silences::Silence>& silences);
+  void require_no_doubt(const Label& part, const std::vector<Silences::Silence>& silences,
+                        const TimeSet& times);
   const std::map<Label, uint64_t>& by_part(size_t column, const Label& value);
   Silences::ByValue unexplained(size_t column);
   std::optional<std::string> refusal_if_missed(size_t column, const Silences::ByValue& silent,
@@ -65,6 +67,7 @@ class Outages {
   std::string if_it_was_on(size_t column, const Silences::ByValue& silent, const Label& value) const;
   void require_beyond_chance(size_t column, const Label& value) const;
   std::string described(size_t column, const Label& value, const Silences::Silence& silence) const;
+  double advised_longest(size_t column);
   std::string cure_for(size_t column, std::span<const Silences::Silence> silences);
 
   const Plan& plan_;
@@ -84,6 +87,7 @@ class Outages {
   TimeSet all_off_;     // What `max_silence` takes from all of it.
   Silences::ByValue
       lost_;  // The parts' silences that `max_silence` takes out, or that are refused without it.
+  bool has_lulls_ = false;  // Whether `max_silence` leaves pauses live that no run declares so.
   std::map<std::pair<size_t, std::string>, const std::vector<std::map<Label, uint64_t>>*> passing_;
 };
 

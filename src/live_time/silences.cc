@@ -2,41 +2,16 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numbers>
 #include <numeric>
 
 #include "live_time/changes.h"
+#include "live_time/usual_gap.h"
 
 namespace corrow {
 namespace {
 
-// A steady detector is silent for so many mean gaps once in 2e17 events.
-constexpr double kMostGaps = 40;
-// And for over so many in 0.05% of its time.
-constexpr double kSeldomGaps = 10;
-constexpr uint64_t kOddGaps = 8;
 constexpr size_t kMostStays = 1 << 23;
 constexpr size_t kMostSilences = 1 << 20;
-
-// The mean gap, for events that come at random. It weighs each gap by its length, so a burst or a bunch of
-// events does not shorten it. It leaves out the gaps beyond chance, and the few longest of the rest.
-double usual_gap(const Presence& presence, double time) {
-  auto length_of = [](size_t bits) { return std::ldexp(std::numbers::sqrt2 / 2, static_cast<int>(bits)); };
-  double gap = 0;
-  for (double limit = kMostGaps * time / static_cast<double>(presence.count);; limit = kMostGaps * gap) {
-    double sum = 0, squares = 0;
-    uint64_t odd = std::min(kOddGaps, presence.count / 4);
-    for (size_t bits = presence.gaps.size() - 1; bits > 0; --bits) {
-      if (presence.gaps[bits] == 0 || length_of(bits) > limit) continue;
-      const uint64_t skipped = std::min(odd, presence.gaps[bits]);
-      odd -= skipped;
-      const double own = static_cast<double>(presence.gaps[bits] - skipped) * length_of(bits);
-      sum += own, squares += own * length_of(bits);
-    }
-    gap = sum > 0 ? squares / sum / 2 : 0;
-    if (kMostGaps * gap <= limit) return gap;
-  }
-}
 
 bool follow_each_other(const std::map<Label, Presence>& presences) {
   std::vector<std::pair<Nanos, Nanos>> spans;
@@ -271,10 +246,7 @@ std::vector<double> Silences::events_between(std::span<const Silence> silences,
   return counts;
 }
 
-// Silences between which the rate stays low make one lull. To take out its long gaps and keep the short ones
-// would raise its rate. So it is live as a whole, if it has a rate of its own that `longest` suits, or else
-// not at all.
-TimeSet Silences::outages(size_t column, const Label& value, const std::string& cut,
+Verdict Silences::outages(size_t column, const Label& value, const std::string& cut,
                           std::vector<Silence> silences, Nanos longest) const {
   std::ranges::sort(silences, {},
                     [](const Silence& each) { return std::pair(each.front().start, -total_time(each)); });
@@ -282,40 +254,22 @@ TimeSet Silences::outages(size_t column, const Label& value, const std::string& 
   std::erase_if(silences, [&](const Silence& each) {
     return each.front().start < std::exchange(end, std::max(end, each.back().end));
   });
-  std::vector<double> between = events_between(silences, cut);
-  TimeSet off;
-  for (size_t first = 0, last = 0; first < silences.size(); first = ++last) {
-    double events = 0;
-    for (; last + 1 < silences.size(); events += between[last++]) {
-      const Interval stretch{silences[last].back().end, silences[last + 1].front().start};
-      const TimeSet on = common_times({&stretch, 1}, recorded());
-      // A bunch counts as one event, and as many more as the full rate gives in its length.
-      const std::vector<Stay>& stays = value_of(column, value).stays;
-      const Stay& stay =
-          *std::ranges::lower_bound(stays.begin(), stays.end() - 1, stretch.start, {}, &Stay::last);
-      const double fit = static_cast<double>(total_time(on)) / std::max(stay.usual_gap, 1.0);
-      between[last] = std::min(between[last], 1 + fit);
-      const double twice = 2 * between[last];
-      if (twice > kMostGaps + events_due(column, value, on, twice)) break;
-    }
-    const auto own = std::span(silences).subspan(first, last + 1 - first);
-    const Interval lull{own.front().front().start, own.back().back().end};
-    const TimeSet whole = common_times({&lull, 1}, recorded());
-    // The lull may have outages of its own, which must not lengthen its mean gap.
-    std::ranges::sort(own, std::greater(), [](const Silence& each) { return total_time(each); });
-    auto time = static_cast<double>(total_time(whole));
-    for (const Silence& each : own) {
-      const Nanos length = total_time(each);
-      if (length <= longest &&
-          static_cast<double>(length) * events <= kMostGaps * (time - static_cast<double>(length)))
-        break;
-      off.append_range(each), time -= static_cast<double>(length);
-    }
-    if (events > kMostGaps ? kSeldomGaps * time > events * static_cast<double>(longest)
-                           : total_time(own.back()) <= longest)
-      off.append_range(own.size() > 1 ? whole : own[0]);
+  const std::vector<double> between = events_between(silences, cut);
+  const std::vector<Stay>& stays = value_of(column, value).stays;
+  std::vector<Lapse> lapses;
+  lapses.reserve(silences.size());
+  for (const Silence& each : silences)
+    lapses.push_back({each, events_due(column, value, each, INFINITY), {}});
+  for (auto [lapse, next, count] : std::views::zip(lapses, silences | std::views::drop(1), between)) {
+    const Interval stretch{lapse.silence.back().end, next.front().start};
+    const TimeSet on = common_times({&stretch, 1}, recorded());
+    const auto time = static_cast<double>(total_time(on));
+    const Stay& stay =
+        *std::ranges::lower_bound(stays.begin(), stays.end() - 1, stretch.start, {}, &Stay::last);
+    lapse.after = {time, events_due(column, value, on, INFINITY), count,
+                   std::min(count, 1 + time / std::max(stay.usual_gap, 1.0))};
   }
-  return united(std::move(off));
+  return judge_lapses(lapses, recorded(), longest);
 }
 
 // A second census finds where they lie, and reads only the segments that have one.

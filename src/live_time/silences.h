@@ -3,6 +3,7 @@
 #include "base/time_set.h"
 #include "live_time/census.h"
 #include "live_time/live_cells.h"
+#include "live_time/lulls.h"
 #include "live_time/steps.h"
 
 namespace corrow {
@@ -57,7 +58,7 @@ class Silences {
   // A length that the value's silences seldom reach by chance.
   double seldom_reached(size_t column, const Label& value) const;
   // What a `max_silence` of `longest` takes out, given these silences of a value, whose events pass `cut`.
-  TimeSet outages(size_t column, const Label& value, const std::string& cut, std::vector<Silence> silences,
+  Verdict outages(size_t column, const Label& value, const std::string& cut, std::vector<Silence> silences,
                   Nanos longest) const;
 
  private:

@@ -383,18 +383,83 @@ def test_a_quiet_stretch_that_max_silence_does_not_suit_is_taken_out_whole(db):
     assert db.load(steady(t, [1] * len(t))).rates(per=per, max_silence="50 ms")["live"].to_pylist() == [0]
 
 
-LIKE_BUNCHES = pytest.mark.xfail(reason="they look like a quiet stretch", strict=True, raises=AssertionError)
+def as_told(db, events, was, **search):
+    """The rates for someone who knows that the detector `was` "on" or "off" in its silences."""
+    snapshot = db.load(events)
+    for _ in range(4):
+        try:
+            return snapshot.rates(**search)["rate"].to_pylist()
+        except InputError as error:
+            (cure,) = (
+                each
+                for each in str(error).split(". If ")[1:]
+                if each.startswith("it was on") == (was == "on")
+            )
+            options = options_in(cure)
+            if "max_silence" in options:
+                options.pop("times", None)
+            if "`live`" in cure:
+                snapshot = db.reprocess(
+                    events, live=[[int(min(events["time"])), int(max(events["time"])) + 1]]
+                )
+            search |= options
+    pytest.fail(f"the refusals have no end: {search}")
 
 
-@pytest.mark.parametrize(("on", "off"), [(3, 10), pytest.param(0.5, 10, marks=LIKE_BUNCHES)])
-@pytest.mark.parametrize("modules", [1, 2])
-def test_trips_that_follow_each_other_closely_are_not_live(db, on, off, modules):
+def tripping(on, off, others, until=500):
+    """Module 0 has 30 Hz, and trips again and again. The `others` are the rates of more modules."""
     rng = np.random.default_rng(1)
-    trips = [(start, start + off) for start in np.arange(100, 500, on + off)]
-    t, module = rng.uniform(0, 1000, 30_000 * modules), np.arange(30_000 * modules) % modules
-    kept = (module > 0) | ~within(t, trips)
-    snapshot = db.load(steady(t[kept], [1] * kept.sum(), module=module[kept]))
-    rates = snapshot.rates(prompt="module == 0", max_silence="30 s")
+    t = [rng.uniform(0, 1000, int(1000 * rate)) for rate in (30, *others)]
+    t[0] = t[0][~within(t[0], [(start, start + off) for start in np.arange(100, until, on + off)])]
+    module = np.repeat(range(len(t)), [len(each) for each in t])
+    return steady(np.concatenate(t), [1] * len(module), module=module)
+
+
+@pytest.mark.parametrize(("on", "longest"), [(3, "30 s"), (0.5, "5 s")])
+@pytest.mark.parametrize("others", [[], [30]])
+def test_trips_that_follow_each_other_closely_are_not_live(db, on, longest, others):
+    rates = db.load(tripping(on, 10, others)).rates(prompt="module == 0", max_silence=longest)
+    assert rates["rate"].to_pylist() == pytest.approx([30], rel=0.025)
+
+
+@pytest.mark.parametrize(
+    ("others", "longest"), [([], "30 s"), ([], "5 min"), ([30], "30 s"), ([30, 0.3], None), ([0.3], None)]
+)
+@pytest.mark.parametrize("until", [160, 500, 700])
+def test_the_advice_takes_out_trips_that_look_like_bunches(db, others, longest, until):
+    rates = as_told(db, tripping(0.5, 10, others, until), "off", by="module", max_silence=longest)
+    assert rates[0] == pytest.approx(30, rel=0.025)
+
+
+@pytest.mark.parametrize("others", [[], [30]])
+@pytest.mark.parametrize("longest", [None, "30 s"])
+def test_the_advice_keeps_bunches_that_look_like_trips(db, others, longest):
+    events = tripping(0.5, 10, others)
+    rates = as_told(db, events, "on", by="module", max_silence=longest)
+    assert rates[0] == pytest.approx(sum(events["module"] == 0) / 1000, rel=0.001)
+
+
+def test_the_advice_for_a_modules_bunches_hides_none_of_its_outages(db):
+    events = pd.DataFrame(tripping(0.5, 10, [30]))
+    events = events[(events.module == 1) | ~events.time.between(*nanoseconds([700, 900]))]
+    per = nanoseconds([[100, 499], [600, 1000]]).tolist()
+    rates = as_told(db, events, "on", prompt="module == 0", per=per, max_silence="30 s")
+    assert rates == pytest.approx([30 * 0.5 / 10.5, 30], rel=0.1)
+
+
+def test_close_trips_in_a_quiet_stretch_do_not_pass_for_its_usual_gaps(db):
+    rng = np.random.default_rng(1)
+    t = np.r_[rng.uniform(0, 1000, 10_000), rng.uniform(0, 400, 100_000)]
+    t = t[~within(t, [(start, start + rng.uniform(5, 15)) for start in range(420, 980, 20)])]
+    per = nanoseconds([[410, 990]]).tolist()
+    (rate,) = as_told(db, steady(t, [1] * len(t)), "off", per=per, max_silence="60 s")
+    assert rate == pytest.approx(10, rel=0.1) or np.isnan(rate)
+
+
+def test_a_gate_settles_trips_that_look_like_bunches(db):
+    start, end = nanoseconds([100, 509])
+    gate = f"not ({start} ns <= time < {end} ns and (time - {start} ns) % 10500 ms < 10 s)"
+    rates = db.load(tripping(0.5, 10, [])).rates(prompt=gate, max_silence="30 s")
     assert rates["rate"].to_pylist() == pytest.approx([30], rel=0.025)
 
 
@@ -417,13 +482,42 @@ def test_bunches_in_a_quiet_stretch_do_not_pass_for_trips(db, bunch, lasts):
     assert rates["rate"].to_pylist() == pytest.approx([bunch], rel=0.2)
 
 
-@pytest.mark.xfail(reason="bunches that touch pass for the full rate", strict=True, raises=AssertionError)
-def test_nor_do_long_bunches(db):
+def bunches_after_a_source(bunch, lasts, singles=0):
     rng = np.random.default_rng(2)
     source = rng.uniform(0, 200, 200_000)
-    t = np.r_[source, (rng.uniform(0, 500, (500, 1)) + rng.uniform(0, 0.03, (500, 30))).ravel()]
-    rates = db.load(steady(t, [1] * len(t))).rates(per=nanoseconds([[250, 490]]).tolist(), max_silence="60 s")
+    bunches = rng.uniform(0, 500, (500, 1)) + rng.uniform(0, lasts, (500, bunch))
+    t = np.r_[source, bunches.ravel(), rng.uniform(0, 500, 500 * singles)]
+    return steady(t, [1] * len(t))
+
+
+QUIET = nanoseconds([[250, 490]]).tolist()
+
+
+@pytest.mark.parametrize("bunches", [(30, 0.03), (20, 0.02), (30, 0.2), (30, 0.03, 1)])
+def test_nor_do_long_bunches(db, bunches):
+    rates = db.load(bunches_after_a_source(*bunches)).rates(per=QUIET, max_silence="60 s")
     assert rates["live"].to_pylist() == pytest.approx([240e9], rel=0.01)
+
+
+@pytest.mark.parametrize(("bunch", "longest"), [(100, "60 s"), (20, "2 s")])
+def test_the_advice_keeps_bunches_that_come_at_random(db, bunch, longest):
+    events = bunches_after_a_source(bunch, bunch / 1000)
+    rates = as_told(db, events, "on", per=QUIET, max_silence=longest)
+    assert rates == pytest.approx([within(events["time"], QUIET).sum() / 240], rel=0.01)
+
+
+@pytest.mark.xfail(reason="they give the same events as trips", strict=True, raises=AssertionError)
+def test_long_bunches_that_come_regularly_are_live(db):
+    events = tripping(3, 10, [])
+    assert as_told(db, events, "on", max_silence="30 s") == pytest.approx(
+        [len(events["time"]) / 1000], rel=0.01
+    )
+
+
+@pytest.mark.xfail(reason="they give the same events as bunches", strict=True, raises=AssertionError)
+def test_close_trips_of_random_lengths_are_not_live(db):
+    rates = as_told(db, bunches_after_a_source(10, 0.01), "off", max_silence="60 s")
+    assert rates == pytest.approx([1000], rel=0.05)
 
 
 def test_the_advice_for_a_source_hides_no_modules_tagger(db):
