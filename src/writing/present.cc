@@ -63,7 +63,9 @@ void Present::refuse_future(const Context& context, uint32_t run, Nanos end, Nan
   // for a silent node, and hundreds of loaders of old runs should not each call every node.
   const bool is_live = writer_ != 0;
   if (is_live) note_if_agreed(context, wall_clock());
-  if (future_is_meant_ || end <= watermark || end <= context.last_present) return;
+  if (future_is_meant_ || end <= watermark) return;
+  // The clocks may have been set back since they were asked.
+  if (end <= context.last_present && end <= wall_clock()) return;
   const bool is_clients_present = client_clock_ && is_near(end, *client_clock_);
   if (is_clients_present && is_near(end, wall_clock() - (is_live ? 0 : kRecent))) return;
   if (const auto known = context.writer_clocks.latest(dataset_, writer_);

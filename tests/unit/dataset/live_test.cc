@@ -396,6 +396,16 @@ TEST(Future, IsNotLoadedOnTheWordOfOneFastClock) {
   writer.append({}, truth, {{"clock", truth}});
 }
 
+TEST(Future, IsRefusedAgainOnceFastClocksHaveBeenSet) {
+  std::atomic<Nanos> lead = 24 * kHour;
+  Site site({.cluster_clock = [&] { return wall_clock() + lead; }});
+  site[0].load(moved_to(wall_clock() - kHour, make_run(1, 4)));
+  lead = 0;
+  const Nanos now = wall_clock();
+  const auto refused = Fails(Fault::kInput, "in the future");
+  EXPECT_THAT([&] { site[0].load(moved_to(now + kHour, make_run(2, 4)), {{"clock", now}}); }, refused);
+}
+
 TEST(Future, IsNotReachedInShortSteps) {
   Site site;
   const Writer writer{site, 1};
