@@ -391,6 +391,12 @@ class Compiler {
     return exponent % 2 == 1 ? arithmetic(Op::kMultiply, even, base) : even;
   }
 
+  // One that `where()` chooses is held as an integer.
+  bool is_bool(const Node& node) const {
+    return node.op == Op::kWhere ? is_bool(*node.operands[1]) && is_bool(*node.operands[2])
+                                 : values_.at(&node).rep == Rep::kBool;
+  }
+
   // As on Python's integers: a negative number has endless ones to its left.
   Operand bits(const Node& node, std::vector<Operand> operands) {
     for (size_t i = 0; i < operands.size(); ++i) {
@@ -400,7 +406,7 @@ class Compiler {
                                 operands[i].input ? " in " + layout_.origin : ""));
     }
     if (node.op == Op::kShiftLeft || node.op == Op::kShiftRight) return shift(node, operands[0], operands[1]);
-    if (std::ranges::all_of(operands, [](const Operand& operand) { return operand.rep == Rep::kBool; })) {
+    if (std::ranges::all_of(node.operands, [&](const NodePtr& operand) { return is_bool(*operand); })) {
       for (Operand& flag : operands) {
         if (flag.valid) RevisedRules::note();
         flag = false_if_null(flag);

@@ -117,6 +117,7 @@ class Sample:
         if name != "where":
             return applied(name, first) if name in UNARY else applied(name, first, second)
         test, kind = self.condition(leaves, 0), float if float in (first.kind, second.kind) else int
+        kind = bool if first.kind is second.kind is bool else kind
         chosen = [
             a if holds else b for holds, a, b in zip(test.truths(), first.values, second.values, strict=True)
         ]
@@ -215,6 +216,24 @@ def test_a_null_hides_no_bits_beside_it(cluster, dataset, sides):
         for keys, skims in product(uses_of(cut), (True, False)):
             found = sample.snapshot.search(**sample.search | keys, columns=["prompt_event"], skims=skims)
             assert found.table["prompt_event"].to_pylist() == kept, keys
+
+
+def test_a_bool_that_where_chooses_is_a_bool(cluster, dataset):
+    sample = Sample(cluster, dataset, Random(0))
+    truths = {leaf.text: np.array(leaf.truths()) for leaf in sample.leaves()}
+    chosen, holds = (
+        "where(mark, my_flag, my_mark)",
+        np.where(truths["mark"], truths["my_flag"], truths["my_mark"]),
+    )
+    cuts = {
+        f"(~{chosen})": ~holds,
+        f"(~{chosen} & flag)": ~holds & truths["flag"],
+        f"(({chosen} | flag) & mark)": (holds | truths["flag"]) & truths["mark"],
+    }
+    for cut, kept in cuts.items():
+        for keys, skims in product(uses_of(cut), (True, False)):
+            found = sample.snapshot.search(**sample.search | keys, columns=["prompt_event"], skims=skims)
+            assert found.table["prompt_event"].to_pylist() == np.flatnonzero(kept).tolist(), keys
 
 
 def is_same(found, expected, tolerance):
