@@ -23,8 +23,10 @@ RunEnds::RunEnds(const Timeline& timeline, const LiveCells& cells) {
     const Interval seen{
         timeline.segments[timeline.segment_of(run.first_row)].stored.first_time,
         timeline.segments[timeline.segment_of(run.first_row + run.rows - 1)].stored.last_time + 1};
-    if (run.recorded != TimeSet{seen}) continue;
-    for (const Nanos end : {seen.start, seen.end - 1}) {
+    if (run.recorded.size() != 1 || run.recorded[0].start != seen.start) continue;
+    std::vector unknown{seen.start};
+    if (run.recorded[0].end == seen.end) unknown.push_back(seen.end - 1);  // Else a trim has set it.
+    for (const Nanos end : unknown) {
       ends[end].first = run.number;
       ends[end].second += static_cast<double>(seen.end - seen.start) /
                           static_cast<double>(std::max<uint64_t>(run.rows - 1, 1));

@@ -187,6 +187,13 @@ def test_sparse_runs_give_the_true_rate_or_need_their_time_declared(db, per_run)
     assert sum(snapshot.rates()["live"].to_pylist()) == pytest.approx(100 * RUN, rel=0.01)
 
 
+def test_a_trim_does_not_declare_when_a_sparse_run_began(db):
+    event = np.arange(9)
+    db.load({"time": EPOCH + event * SECOND, "run": [1] * 9, "event": event})
+    with pytest.raises(InputError, match="so few events"):
+        db.trim(1, EPOCH + 4 * SECOND + 2).rates()
+
+
 def test_one_short_run_is_refused_only_where_it_has_a_rate_of_its_own(db):
     event = np.arange(1001)
     snapshot = db.load(
