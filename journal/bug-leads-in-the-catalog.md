@@ -22,3 +22,15 @@ Testers of 0.8 had left these, most from reading. A fixer tried each.
   Dropping the tag would only lose more. `test_a_friends_late_tag_gives_no_wrong_answer_once_its_events_have_expired` passed without any change.
 - **X8, a restart moves a seat to a small machine.** It repeats on six nodes: `test_a_restart_moves_no_seat_to_a_smaller_machine` is expected to fail. A seat must move after 5 s, and nothing ranks machines by their cores to move it back. It costs only speed.
 - **X7, a search that had not ended after 50 s** at 95 billion entries. Its logs are lost, it ran on a patch that never landed, and nobody knows which search it was. One machine can't repeat it, so it has no test.
+- **A retried `open_run` that is fenced has fenced its predecessor.** Its first try did get in, and the later writer would have fenced that one anyway. Only read, not run. The protocol's page now says when a repeat is a conflict.
+- **In a flood, starved voters lose their seats.** One that answers no survey for 5 s looks paused, and is then promised to lose it. Only read, not run.
+
+## Found late, and open
+
+0.7.0 has them all, and none loses data.
+
+| Found by | Showed as | Cause |
+|---|---|---|
+| A tester of the operator's tools | `declare-lost` of a running node ends well beside a leader, and does nothing | `Starter::declare_lost` returns before that check. `test_a_running_node_is_not_declared_lost_beside_a_leader` is expected to fail |
+| The same | An emptied node with this cluster's keys and another cluster id gets a vote | `Steward::hear_from` compares no id. It has no test |
+| A tester of the core | A load of one row waits 12 s or more for each of two slow disks | A load starts with the patience of a fourth try, which [cut the stored bytes from 1.78 to 1.47 times](raw-limits.md#stored-bytes). It has no test |

@@ -229,6 +229,11 @@ def test_two_machines_that_never_return_must_be_declared_lost(make_cluster):
     assert probes.committed(cluster) == {"before", "after"}
 
 
+@pytest.mark.xfail(reason="beside a leader it does nothing, and says that it has", strict=False)
+def test_a_running_node_is_not_declared_lost_beside_a_leader(make_cluster):
+    assert "node 4 answers" in probes.command(make_cluster(5), "declare-lost", 4, status=1)
+
+
 def test_a_member_whose_database_has_rotted_is_replaced(make_cluster):
     cluster = make_cluster(5)
     probes.commit(cluster, "spelt-right")

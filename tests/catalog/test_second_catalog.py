@@ -75,6 +75,24 @@ def test_a_restore_waits_for_a_founder_that_is_not_retired(cluster_without_found
     assert probes.committed(cluster) == {"after"}
 
 
+@pytest.mark.xfail(reason="one refusal of the founders' keys stops it", strict=False)
+def test_an_old_disk_holds_up_no_restore_on_founders_that_were_taken_back(cluster_without_founders):
+    cluster = cluster_without_founders
+    stale = cluster.nodes[9]
+    probes.keep_disk(stale)
+    for node in range(5):
+        assert operate(cluster, "drain", node, "--undo") == 0
+    cluster.start()
+    probes.kill(cluster)
+    probes.put_back_disk(stale)
+    for node in cluster.nodes[:5]:
+        (node.data / "etcd/restore.db").write_bytes(b"no backup\n")
+    stale.start()
+    probes.wait_for_obstacle(cluster, "do not answer")
+    probes.start(cluster, range(9))
+    assert outcome_at(cluster, 0)["quorum"]
+
+
 def test_voters_that_all_hung_through_a_restore_come_over_when_they_wake(make_cluster, tmp_path):
     cluster = make_cluster(down_after_seconds=3, cores=1, cache_bytes=32 << 20)
     probes.command(cluster, "backup", tmp_path / "backup")
