@@ -303,10 +303,13 @@ TEST(Removal, ARestoreNeitherFindsWhatWasFreedNorMissesIt) {
 
 TEST(Removal, LoadsLeaveRoomForTheLiveRunAndForRepair) {
   constexpr NodeId kNodes = 5;
-  Site site({.segment_rows = 50, .upkeep_period = 5ms}, kNodes, 200ms);
+  Site site({.segment_rows = 50, .upkeep_period = 5ms}, kNodes);
   Events heavy = make_run(1, 2000);
   for (Event& event : heavy) event.raw = std::string(4000, 'r');
   const Json first = site[0].load(heavy, {{"request", "first"}});
+  site.stop();
+  site.set_sweep_grace(200ms);  // Only now, since so large a load can outlast it.
+  site.start();
   // Each disk is 70% full. Three of them could not take over from the other two.
   for (NodeId node = 0; node < kNodes; ++node)
     site.disks[node].set_capacity(std::ranges::fold_left(site.disks[node].files() | std::views::values,

@@ -13,6 +13,10 @@ constexpr uint32_t kRuns = 10'000;
 constexpr uint32_t kSegmentsInRun = 7;
 constexpr uint32_t kRowsInSegment = 1 << 22;
 
+// Without upkeep. It goes through all runs, and no commit reaches a node's copy meanwhile. On a busy machine
+// that can take longer than a request waits.
+const DatasetOptions kLargeSite{.segment_rows = 50, .sort_rows = 200, .upkeep_period = 1h};
+
 // The records that loading one run leaves. Its segments lead nowhere.
 std::vector<Kv::Change> loaded_run(uint32_t run) {
   const VersionId id{random_id(), run};
@@ -61,7 +65,7 @@ void catch_up(Site& site) {
 
 // Prints the times that journal/snapshots.md quotes, and asserts none of them.
 TEST(Scale, TenYearsOfRunsStaySmallInTheCatalogAndResolve) {
-  Site site;
+  Site site(kLargeSite);
   for (uint32_t run = 1; run <= kRuns; ++run) site.kv.commit({}, loaded_run(run));
   size_t bytes = 0;
   for (const Kv::Entry& entry : site.kv.list().entries) bytes += entry.key.size() + entry.value.size();
@@ -93,7 +97,7 @@ TEST(Scale, TenYearsOfRunsStaySmallInTheCatalogAndResolve) {
 // Prints the times that journal/snapshots.md quotes.
 TEST(Scale, ManyPinnedSnapshotsResolveInTurn) {
   constexpr uint32_t kApart = 60;
-  Site site;
+  Site site(kLargeSite);
   std::vector<std::string> pinned;
   for (uint32_t run = 1; run <= kRuns; ++run) {
     site.kv.commit({}, loaded_run(run));

@@ -136,12 +136,13 @@ TEST_F(KvTest, TheLevelIsStoredWithAChecksumThatReleasesWithoutLevelsRefuse) {
 }
 
 TEST_F(KvTest, SpaceIsGivenBackAfterCompaction) {
-  for (int i = 0; i < 24; ++i) kv.commit({}, {{"big", Bytes(3 << 20, 'x')}});
-  const auto last = kv.commit({}, {{"big", "small"}});
+  for (int i = 0; i < 24; ++i) persist([&] { kv.commit({}, {{"big", Bytes(3 << 20, 'x')}}); });
+  std::optional<Kv::Revision> last;
+  persist([&] { last = kv.commit({}, {{"big", "small"}}); });
   EXPECT_TRUE(eventually([&] { return members[1].status()["bytes"] > 64 << 20; }));
   ASSERT_TRUE(members.compact(*last));
   EXPECT_TRUE(eventually([&] {
-    kv.commit({}, {{"small", "1"}});  // etcd frees pages only as it goes on writing.
+    persist([&] { kv.commit({}, {{"small", "1"}}); });  // etcd frees pages only as it goes on writing.
     const Json status = members[1].status();
     return status["quorum"] == true && status["bytes"] < 8 << 20;
   }));
@@ -210,16 +211,26 @@ TEST(Members, ServeAsWitnessesThoughANodesListLacksThem) {
   EXPECT_TRUE(eventually([&] { return !fault_of([&] { kv.list(); }); }));
 }
 
+// A full member is defragmented, and meanwhile gives no answer at all.
+testing::AssertionResult is_refused_as_full(const std::function<void()>& fill) {
+  std::optional<Error> error;
+  const auto says = [&](std::string_view text) {
+    return error && std::string_view(error->what()).contains(text);
+  };
+  eventually([&] { return error = error_of(fill), !says("no quorum"); });
+  return testing::AssertionResult(says("the catalog is full")) << (error ? error->what() : "all was taken");
+}
+
 TEST(Members, AFullCatalogTakesCommitsAgainOnceItHasRoom) {
   TestMembers members(1, 1, {.quota_bytes = 16 << 20});
   ASSERT_TRUE(members.settles_on(0, {0}));
   Kv& kv = members[0].kv();
-  EXPECT_THAT(
-      [&] {
-        while (true) kv.commit({}, {{"big", Bytes(1 << 20, 'x')}});
-      },
-      testing::ThrowsMessage<Error>(testing::HasSubstr("the catalog is full")));
-  ASSERT_TRUE(members.compact(kv.revision()));
+  EXPECT_TRUE(is_refused_as_full([&] {
+    while (true) kv.commit({}, {{"big", Bytes(1 << 20, 'x')}});
+  }));
+  Kv::Revision last = 0;
+  persist([&] { last = kv.revision(); });
+  ASSERT_TRUE(members.compact(last));
   EXPECT_TRUE(eventually([&] { return !fault_of([&] { kv.commit({}, {{"big", "small"}}); }); }));
 }
 
@@ -228,13 +239,12 @@ TEST(Members, AFullCatalogRefusesCommitsThatComeTogether) {
   ASSERT_TRUE(members.settles_on(0, {0}));
   const std::vector<Kv::Change> first{{"a", Bytes(1 << 18, 'x')}}, second{{"b", Bytes(1 << 18, 'x')}};
   const std::vector<relay::Store::Commit> commits{{{}, first}, {{}, second}};
-  EXPECT_THAT(
-      [&] {
-        while (members[0].status()["bytes"] <= members.options.quota_bytes)
-          members[0].kv().commit_each(commits);
-        members[0].kv().commit_each(commits);
-      },
-      testing::ThrowsMessage<Error>(testing::HasSubstr("the catalog is full")));
+  EXPECT_TRUE(is_refused_as_full([&] {
+    // Just past the quota, defragmenting may still make room.
+    while (members[0].status()["bytes"] <= 2 * members.options.quota_bytes)
+      members[0].kv().commit_each(commits);
+    members[0].kv().commit_each(commits);
+  }));
 }
 
 TEST(Members, AFullCatalogCanBeReadAfterAPowerCut) {

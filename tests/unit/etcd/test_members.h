@@ -3,11 +3,20 @@
 #include "etcd/client.h"
 #include "etcd/etcd.h"
 #include "etcd/process.h"
+#include "support/errors.h"
 #include "support/eventually.h"
 #include "support/loopback.h"
 #include "support/lossy_network.h"
 
 namespace corrow::etcd {
+
+// Repeats `call` while it is told to try again, as it is if a large commit outlasts its deadline on a busy
+// machine, or the only member is being defragmented.
+inline void persist(const std::function<void()>& call) {
+  std::optional<Error> error;
+  eventually([&] { return !(error = error_of(call)) || error->fault() != Fault::kRetry; });
+  if (error) throw Error(*error);
+}
 
 // Supervisors in this process, with real members of etcd on loopback.
 class TestMembers : public Loopback {

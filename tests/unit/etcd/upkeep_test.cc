@@ -31,11 +31,8 @@ class Upkeep : public testing::Test {
     std::ignore = client->link(node).maintenance.Status(&context, {}, &status);
     return status.header().member_id();
   }
-  // A large commit may outlast its deadline on a busy machine, and its caller is then told to try again.
   void put(const std::vector<Kv::Change>& changes) {
-    std::optional<Fault> fault;
-    eventually([&] { return (fault = fault_of([&] { kv().commit({}, changes); })) != Fault::kRetry; });
-    EXPECT_EQ(fault, std::nullopt);
+    persist([&] { kv().commit({}, changes); });
   }
   // The values are all alive at once, or a compaction meanwhile would let them share pages.
   void bloat() {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/plain.h"
+#include "support/errors.h"
 #include "support/lossy_network.h"
 #include "worker/slice_job.h"
 
@@ -466,19 +467,39 @@ class BudgetTest : public ScatterTest, public testing::WithParamInterface<size_t
 
   BudgetTest() { most_direct = GetParam(); }
 
+  // As a client does, it starts again if the gateway takes itself to be cut off.
+  void search_until_answered() {
+    while (const auto error = error_of([this] { expect_each_pair_once(); })) {
+      ASSERT_THAT(error->what(), testing::HasSubstr("hears from none"));
+      ASSERT_LT(++refusals, kSearches);
+    }
+  }
+
   // Each search may be in the middle of a hedge as the allowance runs out. A machine that holds a node up
-  // for long makes it lost, and its slices rightly move.
+  // for long makes it lost, and its slices rightly move. One that holds up all pings rightly gets a refusal.
   void expect_calls_within_the_budget() {
+    Duration slowest_ping{};
+    std::jthread pings =
+        run_periodically("pings", 10ms, [&, last = Clock::now()](const std::stop_token&) mutable {
+          transports.front()->start_call(1, Peers::kPingMethod, {}, 1min).wait();
+          const auto before = std::exchange(last, Clock::now());
+          slowest_ping = std::max(slowest_ping, last - before);
+        });
     std::vector<std::jthread> analysts;
     for (int analyst = 0; analyst < kAtOnce; ++analyst) {
       analysts.emplace_back([this] {
-        for (int search = 0; search < kSearches / kAtOnce; ++search) expect_each_pair_once();
+        for (int search = 0; search < kSearches / kAtOnce; ++search) search_until_answered();
       });
     }
     analysts.clear();
-    EXPECT_LE(slice_calls - kNodes * counts.lost, kFirstCalls * (1 + Allowance::kShare) + Allowance::kBurst +
-                                                      4 * kAtOnce + (Clock::now() - started) / 1s);
+    pings = {};
+    EXPECT_TRUE(refusals == 0 || slowest_ping > 100ms) << refusals;
+    EXPECT_LE(slice_calls - kNodes * (counts.lost + refusals), kFirstCalls * (1 + Allowance::kShare) +
+                                                                   Allowance::kBurst + 4 * kAtOnce +
+                                                                   (Clock::now() - started) / 1s);
   }
+
+  std::atomic<int> refusals = 0;
 };
 
 TEST_P(BudgetTest, NodesThatAreSlowByTurnsAddAtMostTheBudget) {
