@@ -56,13 +56,40 @@ With the whole run compared, another event at an old time is no reason to refuse
 **Cost.** `events=` reads 32 bytes for each event of a shifted run in which it picks some without records. In any run that may have been renumbered, it searches once more for their ties.
 A search that is given up still finishes its comparisons.
 
+## Two of those fixes refused ordinary work
+
+A tester who read them found three regressions in `events=result`.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Refused after a calibration or a new fit, if one tied event's flag or `nhit` changed | One chance match with a neighbour was taken for proof | A value has moved if the pick lost it, and as many events of its time have it as before (any, if their count changed). That counts only in a column where at least half of the picks' changes are moves. A whole row that has moved always counts |
+| Refused after a shift beside one corrected time | All times had to move alike | Most must, and the pick. The first half of the gaps in their longest stretch must occur just once in each version, and no tie may have parted |
+| 44 s of CPU for 200,000 picks with a clock of whole seconds | Each pick was compared with each event of its time | Moves are found by sorting, and only those picks are compared |
+
+Drawn runs of 10 to 2,000 events, with two floats, a flag and `nhit`, gave these refusals:
+
+| Reprocessing | No trade: cases, refused before, now | One trade: cases, refused before, now |
+|---|---|---|
+| No value changes | 143, 0, 0 | 178, 178, 178 |
+| One float is kept | 145, 14, 3 | 176, 173, 173 |
+| A new fit, beside a channel that is kept | 146, 38, 0 | 179, 173, 172 |
+| A new fit of a fifth of the events | 147, 41, 0 | 171, 166, 160 |
+| A new fit of everything | 140, 72, 5 | 176, 148, 79 |
+
+The last row is the cost: there a lone trade looks like chance, and the first rule caught more only by refusing half of all honest fits too.
+Of 10,575 pulsers that had slipped and kept their length, 15 pass that were refused before. Each had five events, and had lost three.
+
+Rejected on paper: to ask only that the neighbour has gained the value, since `nhit` of 50 and 49 often become 51 and 50.
+And to ask only that most times moved alike, which a slipped pulser with one missed pulse passes.
+
 ## Still open
 
 - A drift that is curved, has kinks, or is rounded to a coarser tick needs `saved_time`. One event that is 3 ms off may as well be another.
 - Friends stay refused if 0.7.0 changed the count with a sparse `raw`, or lost and then gained events.
 - A friend still follows a slip of 0.7.0 that left no proof: one of under five events, one beside a drift, one in a pulser's run beside a calibration, or one in a stretch without records that the sample of its segment misses.
 - If 0.7.0 freed the version that the friend was added to, only digests are left of it, and a friend stores no times. That has no fix.
-- `events=result` picks the other event if two of one time, without records, have traded numbers, and either the result's snapshot has expired or all their values have changed. Refusing all such ties would refuse a plain calibration too.
+- `events=result` picks the other event if two of one time, without records, have traded numbers, and either the result's snapshot has expired or each column that tells them apart was computed anew. Refusing all such ties would refuse a plain calibration too.
+- It can still be refused by a chance match, if few of the tied picks have changed. A shift is not recognised beside a corrected first or last time of its run.
 - A restore loses the verdicts that its backup lacks, and those whose versions are gone can't be made again. Tags, watches and `events=` use a verdict, but make none.
 
 **Cost.** For each step of 0.7.0 with its own records, eight samples of each segment, and if records are missing, one reading of both indexes. It was not timed. The search or `expire` fails, retryably, while such a version is out of reach. Verdicts are never deleted.

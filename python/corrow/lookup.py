@@ -74,7 +74,7 @@ class Lookup:
     def refuse_renumbered_picks(self, events: pa.Table, versions: RunVersions | None) -> None:
         """As `verified`, for a search's `events`, which skips those that the snapshot lacks.
 
-        One without a record is the one meant if its run was only shifted, unless another has its time.
+        One without a record is the one meant if it moved with its shifted run, unless another has its time.
         With `versions`, the events must have their `address`.
         """
         shifts = versions.shifts if versions else {}
@@ -91,7 +91,7 @@ class Lookup:
             tied = bare & np.isin(found["time"], times[counts > 1])
             self._refuse_traded(found.filter(tied), versions)
             moved &= bare & ~tied
-            moved &= np.isin(runs, [*filter(versions.is_only_shifted, np.unique(runs[moved]).tolist())])
+            moved &= np.isin(runs, [*filter(versions.is_shifted, np.unique(runs[moved]).tolist())])
         named = named.drop_columns("time").append_column("time", [np.where(moved, expected, given)])
         self._refuse_renumbered(named, found, _PICK)
         stored = self._at(np.union1d(missing["time"].to_numpy(), _shifted_times(missing, shifts)))

@@ -232,3 +232,69 @@ def test_tied_events_without_records_are_picked_after_a_calibration(db):
     result = db.load(run, set=["event = row", "energy = row"]).search(prompt="energy >= 20")
     later = db.reprocess(run, set=["event = row", "energy = row * 1.01"], trust_numbers=True)
     assert later.search(events=result).table["prompt_event"] == result.table["prompt_event"]
+
+
+def bare_run(times, **columns):
+    return {"time": T0 + np.array(times), "run": [1] * len(times), "event": np.arange(len(times))} | columns
+
+
+def test_a_calibration_may_flip_the_flag_of_a_tied_event(db):
+    def version(energy):
+        return bare_run([0, 3, 3, 7, 12], energy=energy, high=energy > 5)
+
+    energy = np.array([1, 4.99, 2, 8, 3])
+    result = db.load(version(energy)).search(prompt="energy > 4")
+    assert db.reprocess(version(energy * 1.01), trust_numbers=True).count(events=result) == 2
+
+
+@pytest.mark.parametrize("ticks", [200_000, 2000, 20])
+def test_chance_matches_after_a_new_fit_are_no_trade(db, ticks):
+    draw, n = np.random.default_rng(1), 20_000
+    times, true = np.sort(draw.integers(0, ticks, n)) * MS, draw.uniform(0, 10, (2, n))
+
+    def fit():
+        energy, x = draw.normal(true, 0.1).astype("f4")
+        return bare_run(times, energy=energy, x=x, high=energy > 5.5, nhit=(energy * 10).astype(int))
+
+    result = db.load(fit()).search(prompt="energy > 5")
+    assert db.reprocess(fit()).count(events=result) == len(result)
+
+
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [
+        ({"energy": [1.0, 2, 3, 4, 5, 6]}, {"energy": [2, 1, 3.1, 4.1, 5.1, 6.1]}),
+        ({"x": np.arange(6.0), "nhit": np.arange(6)}, {"x": np.arange(6) + 0.5, "nhit": [1, 0, 2, 3, 4, 9]}),
+        ({"x": [1.5, None] * 3}, {"x": [None, 1.5] * 3}),
+        pytest.param(
+            {"x": np.arange(6.0), "nhit": [10, 20, 30, 40, 50, 60]},
+            {"x": [1.1, 0.1, 2.1, 3.1, 4.1, 5.1], "nhit": [20, 10, 31, 41, 51, 60]},
+            marks=pytest.mark.xfail(reason="it looks like chance", raises=pytest.fail.Exception, strict=True),
+        ),
+    ],
+    ids=["beside others' calibration", "beside a new fit", "with a null", "beside a new fit of all columns"],
+)
+def test_a_trade_is_noticed(db, old, new):
+    times = [0, 0, 3, 3, 7, 7]
+    result = db.load(bare_run(times, **old)).search()
+    with pytest.raises(corrow.InputError, match=r"event [01] fit event [01] better"):
+        db.reprocess(bare_run(times, **new), trust_numbers=True).count(events=result)
+
+
+NO_SHIFT = pytest.mark.xfail(reason="the run's length has changed", raises=corrow.InputError, strict=True)
+
+
+@pytest.mark.parametrize("corrected", [[500], [20, 400, 700], pytest.param([999], marks=NO_SHIFT)])
+def test_a_shift_vouches_for_picks_beside_corrected_times(db, corrected):
+    times, number = np.cumsum(np.random.default_rng(1).integers(1000, 10 * MS, 1000)), np.arange(1000)
+    result = db.load(bare_run(times, energy=number)).search(prompt="energy < 10")
+    later = bare_run(times + 18_000 * MS + np.isin(number, corrected), energy=number)
+    assert db.reprocess(later, trust_numbers=True).count(events=result) == 10
+
+
+def test_a_shift_does_not_vouch_for_a_tie_that_has_parted(db):
+    times, number = np.array([0, 10, 30, 70, 120, 180, 180, 250]), np.arange(8)
+    result = db.load(bare_run(times, energy=number)).search(prompt="energy == 5")
+    later = bare_run(times + 18_000 * MS + (number == 6), energy=[0, 1, 2, 3, 4, 6, 5, 7])
+    with pytest.raises(corrow.InputError, match="Name the snapshot that the table came from"):
+        db.reprocess(later, trust_numbers=True).count(events=result)
