@@ -42,3 +42,6 @@ Where the unit can't be read, the user's step gives its size. A scale after `not
 **Cost.** Unix times from before 2017 in the further units need `0 s` too.
 
 **Left.** A group's or table's `time_unit = "GPS seconds"` is not read. Taking it as every column's scale would also reach the corrections beside the time. It has an expected failure.
+
+**A false refusal.** A tester of that fix found `t * 1 s + off * 1 s` refused under `timesys = "GPS"`, though the column `off` held the epoch: only constants counted as dates. For a column without a readable unit, the other columns' first values now count too.
+They are summed, so that `stop - start` is no date. With a unit like `GPS seconds`, such a step still needs `0 s`. The test is `test_a_column_may_add_the_epoch_but_a_correction_does_not`.

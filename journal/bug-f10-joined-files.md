@@ -19,3 +19,5 @@ a joint would read it twice, so the footer's list of batches is read. Joined HDF
 **Test.** tests/client/test_csv_layouts.py: `test_numpy_appends_another_table`, `test_a_first_table_is_no_title`,
 `test_a_row_of_dates_is_no_comment`. tests/client/test_whole_files.py: `test_files_that_were_joined_are_refused`,
 `test_so_are_hdf5_files_though_a_record_may_be_one`, `test_a_stream_needs_its_end`.
+
+**Links.** A later tester found that an external link into joined HDF5 files still loaded only the first, since only the named file was checked. A link's target is now checked too (`test_so_is_a_link_into_joined_files`). The sources of a virtual dataset are not.

@@ -33,3 +33,21 @@ Refusing every spaced range before a remark would refuse `4100 - 4102 AmBe`. Let
 **Cost.** `4100 # bad weather` is refused, though its author may have meant to keep the run.
 
 **Left.** `4100 - 5000 Myonen` in a last row is still a range, with an expected failure. Ragged columns headed `Good runs, calibration`, with no empty cell, are one list, as in 0.7.0: nothing tells them from a title.
+
+## Two of those mends were undone
+
+**Found by** a tester of the mends, who compared 102 lists with 0.7.0.
+
+| Seen | Cause | Now |
+|---|---|---|
+| Columns headed `GoodRuns, BadRuns` or `good_runs, calib_runs` were one list. 0.7.0 refuses them | A second heading that was on no list of words passed for prose | Undone: a title with the form of columns is refused, whatever its words |
+| The runs between `# Bad runs (removed)` and `# List of good runs` were kept | A second part was known by a list of headings | Undone: any later comment may start one |
+| `4100 # bad ADC 3` was refused | The list of parts lacked electronics | Common abbreviations count, if only numbers follow |
+
+**Wrong guess.** That the headings of columns and parts can be listed. Each missing word was a silent wrong answer. A missing part is only a refusal, so that list stays.
+
+**Options.** Asking 0.7.0's rule first would still have read `Good run list, Bad run list` as one list.
+
+**Cost.** `Good runs, phase II` above rows of up to two runs is refused again, and so is `# Bad runs (removed)` before a harmless comment. Both have expected failures, as `# bad digitizer 3` has. Columns headed `Good runs, calibration` are refused again too.
+
+**Tests.** The last five in `tests/client/test_run_lists.py`.

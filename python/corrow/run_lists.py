@@ -39,18 +39,6 @@ _LEFT_OUT = re.compile(
     r"|\b(?:were|been) (?:taken off|deleted)\b"
 )
 _ARE_GONE = re.compile(r"(?i)\s*#.*\((?:all |already )?(?:removed|deleted|omitted)\)\.?\s*")
-# As `# OK` and `# Physics runs` do, and `# after the repair` doesn't.
-_HEADS_KEPT_RUNS = re.compile(
-    r"(?i)\W*(?:(?:the|all|to|for|runs|these|are) )*(?:good|golden|ok(?:ay)?|fine|keep|kept|used?|usable"
-    r"|valid|accepted|approved|selected|included?|passed|physics|analysis|rest|remaining|others?)\b"
-    r"|\W*(?:[\w-]+ ){1,2}runs\s*(?:$|\W\W|[:(]|(?:of|in|for|from)\b)"
-)
-# What the second column of a table may hold.
-_OF_A_COLUMN = re.compile(
-    rf"(?i)(?:^(?:\w+[ -])?runs?(?: to \w+)?|^n|(?:^|[\W_])(?:(?:{_BAD}|good)(?: ones|.runs?)?|do not use"
-    r"|black ?list|from|to|until|through|first|last|begin|start|end|stop|min|max"
-    r"|\w*time|duration|count|number|flag|status|n?events|entries|triggers|seconds|hours))(?: *[(\[].*)?\W*$"
-)
 _SPACED_RANGE = re.compile(r"\s*([0-9]+)(?=.?[ \t])[ \t]*[-\N{EN DASH}][ \t]*([0-9]+) +(.*)")
 # What a number before it may count or measure: a plural, as in `good events`, or a unit.
 _COUNTED = re.compile(
@@ -71,7 +59,7 @@ _ON_A_PART = re.compile(
     r"(?i)\W*(?:bad|junk|unusable|failed|do not use|don't use) "
     r"(?:(?:run )?[0-9]|(?:(?!run |in |for )\w+ )?(?:runs|ones"
     r"|(?:pmt|sipm|tube|ch|chan|channel|pixel|cell|wire|strip|string|dom|module|sensor|board|card|crate"
-    r"|cable|fib(?:er|re)|fan|disk)s?)(?![a-z]))"
+    r"|cable|fib(?:er|re)|fan|disk)s?)(?![a-z])|(?:f?adc|[tq]dc|fe[bem]|om|asic|fpga)s?[\W\d]*$)"
 )
 _IS_MENDED = re.compile(
     r"(?i)(?<!not )(?<!no )(?<!be )(?<!yet )(?<!never )(?<!until )(?<!n't )(?<![0-9] is )"
@@ -143,10 +131,11 @@ def _refuse_bad_runs(lines: list[str], path: PathLike) -> None:
     """By its titles and later headings. One that names the bad runs itself only says what is left out."""
     titles = [*takewhile(lambda line: not _holds_only_runs(line) and not _headings(line), lines)]
     is_good = any(_OF_GOOD_RUNS.search(title) and not _heads_bad_runs(title) for title in titles)
+    # Above another heading, `# Bad runs (removed)` heads them.
+    comments = (line for line in lines[len(titles) :] if re.search(r"\w", line) and not _cells(line))
+    has_parts = any(not re.match(rf"\W*(?!{_YEAR})[0-9]", line) for line in comments)
     for title in () if is_good else titles:
-        if _heads_bad_runs(title) and (
-            not _ARE_GONE.fullmatch(title) or _has_second_part(title, titles, lines)
-        ):
+        if _heads_bad_runs(title) and (has_parts or not _ARE_GONE.fullmatch(title)):
             raise InputError(
                 f"{path} is titled {title.strip()!r}, but a good-run list names the runs to keep: "
                 "list those, or if it does, change the title"
@@ -164,16 +153,6 @@ def _refuse_bad_runs(lines: list[str], path: PathLike) -> None:
                 f"{path} has {line.strip()!r} below {heading.strip()!r}, but a good-run list names the runs "
                 "to keep: delete the bad ones, or if these are good, that heading"
             )
-
-
-def _has_second_part(title: str, titles: list[str], lines: list[str]) -> bool:
-    """Runs follow a heading of good ones, or one that is set off as `title` is. So that heads its own."""
-    last = next((at for at in reversed(range(len(lines))) if _cells(lines[at])), 0)
-    return any(
-        _HEADS_KEPT_RUNS.match(line) or (title == titles[-1] and not re.search(r"\w", before))
-        for before, line in pairwise(lines[len(titles) : last])
-        if re.match(rf"\W*(?:{_YEAR}|[^\W\d])", line) and not _cells(line)
-    )
 
 
 def _is_verdict_on_its_run(comment: str) -> bool:
@@ -245,8 +224,6 @@ def _below_headings(lines: list[str], path: PathLike) -> list[str]:
 
 def _heads_columns(title: str, rows: list[str]) -> bool:
     """It has a word for each number of the first row, or a cell for each column, of which some are empty."""
-    if _is_prose(title, rows):
-        return False
     if len(_cells(title)) == len(_cells(rows[0])) > 1:
         return True
     for separator in ",;\t|":
@@ -256,20 +233,6 @@ def _heads_columns(title: str, rows: list[str]) -> bool:
         if own == max(below) and sum(bool(_cells(cell)) for cell in title.split(separator)) > 1:
             return True
     return False
-
-
-def _is_prose(title: str, rows: list[str]) -> bool:
-    """As `Good runs, phase II` is: one part names the list, no other a column, and no cell is empty."""
-    parts = re.split("[,;] ", _COMMENT.sub("", title).strip(' ,;"'))
-    names = [part for part in parts if re.search(r"(?i)(?:runs|list|selection|GRL)\b", part)]
-    others = [part for part in parts if part not in names[:1]]
-    cells = (re.split("[,;]", _COMMENT.sub("", row))[: len(parts)] for row in rows)
-    return (
-        bool(names and others)
-        and not any(re.search(r"[,;|\t]", part) for part in parts)
-        and not any(_OF_A_COLUMN.search(part) for part in others)
-        and all(cell.strip() for row in cells for cell in row)
-    )
 
 
 def _without_remarks(

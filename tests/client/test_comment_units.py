@@ -171,3 +171,24 @@ def test_a_list_of_units_may_leave_out_columns_without_a_heading(tmp_path, rows)
     assert read(path, "energy = edep * 1 keV")["edep"].to_pylist() == [700]
     with pytest.raises(corrow.InputError, match="keV"):
         read(path, "energy = edep * 1 MeV")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        *(
+            f"{units}\n,sec,sub,nhits\n0,100,500,7"
+            for units in ["#,s,ns", "# units: -,s,ns", "# units: index,s,ns"]
+        ),
+        "# s,,ns\nsec,,sub,nhits\n100,,500,7",
+    ],
+)
+def test_a_short_list_of_units_does_not_move_to_other_columns(tmp_path, text):
+    (path := tmp_path / "a.csv").write_text(f"{text}\n")
+    assert read(path, "time = sec * 1 s + sub * 1 ns + nhits * 1 us")["sub"].to_pylist() == [500]
+
+
+@pytest.mark.parametrize("title", ["# Energy, keV", "# time, ns\n# edep, keV"])
+def test_a_title_beside_row_numbers_is_no_list_of_units(tmp_path, title):
+    (path := tmp_path / "a.csv").write_text(f"{title}\n,time,edep\n0,1767225600000000000,700\n")
+    assert read(path, "energy = edep * 1 keV")["edep"].to_pylist() == [700]

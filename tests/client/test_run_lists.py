@@ -220,16 +220,46 @@ def test_ragged_columns_are_refused_with_spaces_too(tmp_path, text):
         runs_in(tmp_path, text)
 
 
+@pytest.mark.parametrize("rows", ["4100, 4101\n4102, 4103\n4104", "4100\n4101, 4102", "4100-4102, 4103"])
 @pytest.mark.parametrize(
-    "rows", ["4100\n4101,4102\n4103", "4100, 4101\n4102\n4103", "4100, 4101, 4102, 4103"]
+    "title",
+    [
+        *["GoodRuns, BadRuns", "good_runs, calib_runs", "good_list, bad_list", "Runs, Discarded"],
+        *["Good run list, Bad run list", "Runs used, Runs not used", "Good runs, calibration"],
+    ],
 )
+def test_two_columns_are_refused_whatever_heads_them(tmp_path, title, rows):
+    with pytest.raises(corrow.InputError, match=r"table with other columns|two columns"):
+        runs_in(tmp_path, f"{title}\n{rows}\n")
+
+
+def still_refused(text, reason):
+    return pytest.param(text, marks=pytest.mark.xfail(strict=True, raises=corrow.InputError, reason=reason))
+
+
 @pytest.mark.parametrize(
-    "title", ["Good runs, reactor on", "Good runs, phase II", "Far hall, physics runs", "Run list, final"]
+    "rows",
+    [
+        "4100\n4101\n4102\n4103",
+        "4100, 4101, 4102\n4103",
+        still_refused("4100\n4101,4102\n4103", "it looks like two ragged columns"),
+        still_refused("4100, 4101\n4102\n4103", "it looks like two ragged columns"),
+        still_refused("4100, 4101, 4102, 4103", "it has a word for each number"),
+    ],
 )
+@pytest.mark.parametrize("title", ["Good runs, reactor on", "Good runs, phase II", "Far hall, physics runs"])
 def test_a_title_with_a_comma_heads_no_columns(tmp_path, title, rows):
     assert runs_in(tmp_path, f"{title}\n{rows}\n") == [4100, 4101, 4102, 4103]
 
 
+@pytest.mark.parametrize("below", ["\n", "\n\n", "\n# -----\n"])
+@pytest.mark.parametrize("heading", ["List of good runs", "Phase II", "Gute Runs"])
+def test_a_first_part_of_bad_runs_is_refused_whatever_heads_the_next(tmp_path, heading, below):
+    with pytest.raises(corrow.InputError, match="is titled '# Bad runs"):
+        runs_in(tmp_path, f"# Bad runs (removed){below}4101\n# {heading}{below}4100\n")
+
+
+@pytest.mark.xfail(strict=True, raises=corrow.InputError, reason="the comment may head a second part")
 @pytest.mark.parametrize(
     "rest",
     [
@@ -240,3 +270,10 @@ def test_a_title_with_a_comma_heads_no_columns(tmp_path, title, rows):
 )
 def test_a_comment_may_follow_a_note_that_bad_runs_are_gone(tmp_path, rest):
     assert runs_in(tmp_path, f"# Bad runs (removed)\n{rest}\n") == [4100, 4102]
+
+
+@pytest.mark.parametrize(
+    "part", ["PMT 3", "ADC 3", "FEB 12", "OM", still_refused("digitizer 3", "only some parts are known")]
+)
+def test_a_comment_on_bad_electronics_keeps_its_run(tmp_path, part):
+    assert runs_in(tmp_path, f"4100 # bad {part}\n") == [4100]

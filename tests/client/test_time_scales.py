@@ -163,3 +163,13 @@ def test_a_group_may_say_that_its_times_are_gps_seconds(db, tmp_path):
     with h5py.File(path := write(tmp_path / "a.h5", [GPS]), "a") as file:
         file.attrs["time_unit"] = "GPS seconds"
     assert "GPS epoch" in refusal(db, path, "time = t * 1 s")[0]
+
+
+@pytest.mark.parametrize("value", ["t * 1 s + off * 1 s", "start * 1 s + (t - t0) * 1 s"])
+def test_a_column_may_add_the_epoch_but_a_correction_does_not(db, tmp_path, value):
+    with h5py.File(path := write(tmp_path / "a.h5", [GPS], timesys="GPS"), "a") as file:
+        file.update(t0=[GPS], off=[UNIX - GPS], start=[UNIX], stop=[UNIX + 5], sub=[999_999_999], drift=[1])
+        file["t0"].attrs["timesys"] = "GPS"
+    for undated in ["t * 1 s + sub * 1 ns", "t * 1 s + (stop - start) * 1 s", "t * drift * 1 s"]:
+        assert "GPS epoch" in refusal(db, path, f"time = {undated}")[0]
+    assert loaded(db, path, f"time = {value}") == [UNIX * SECOND]

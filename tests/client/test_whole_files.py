@@ -83,6 +83,17 @@ def test_so_are_hdf5_files_though_a_record_may_be_one(tmp_path, version, user_bl
         read(path)
 
 
+def test_so_is_a_link_into_joined_files(tmp_path):
+    with h5py.File(joined := tmp_path / "all.h5", "w") as file:
+        file["time"] = [T0]
+    with h5py.File(path := tmp_path / "a.h5", "w") as file:
+        file["time"] = h5py.ExternalLink("all.h5", "time")
+    assert read(path)["time"].to_pylist() == [T0]
+    joined.write_bytes(joined.read_bytes() * 2)
+    with pytest.raises(corrow.InputError, match="joined end to end"):
+        read(path)
+
+
 def test_raw_records_may_be_files_themselves(tmp_path):
     table = pa.table({"raw": [b"PAR1PAR1", b"ARROW1ARROW1"]})
     pq.write_table(table, tmp_path / "a.parquet", compression="none")

@@ -11,7 +11,7 @@ from itertools import pairwise, takewhile
 from corrow.errors import InputError
 from corrow.sources.columns import STANDARD
 from corrow.sources.source import identifier
-from corrow.sources.units import go_by_place, known_unit, name_and_unit
+from corrow.sources.units import go_by_place, known_unit, measure_of, name_and_unit
 
 _SEPARATORS = "\t;,| "
 _NUMERIC = re.compile(r"\s*[-+]?([.,]?[0-9]|nan\s*$|inf\s*$)", re.IGNORECASE)
@@ -107,15 +107,15 @@ def _layout_of(lines: list[str], whole: list[str], inputs: set[str]) -> Layout:
 
 def _units(layout: Layout, comments: list[str]) -> dict[str, str]:
     """From a title or comment with a cell for each column, most of which are units, or no words."""
-    headed = [
-        name for name, heading in zip(layout.names, layout.headings, strict=True) if heading.strip("# ")
-    ]
+    places = [at for at, heading in enumerate(layout.headings) if heading.strip("# ")]
+    headed = layout.names[places[0] : places[-1] + 1] if places else layout.names
     for line in comments:
         row = [
             cell.strip(" ()[]") for cell in _cells([re.sub(r"(?i)^[# ]*(units?: *)?", "", line)], layout)[0]
         ]
         others = [cell for cell in row if re.search(r"\w", cell) and not known_unit(cell)]
-        names = headed if len(row) == len(headed) else layout.names
+        # A first cell that is no unit may be that of the row numbers, or start a title.
+        names = headed if len(row) == len(headed) and measure_of(row[0]) else layout.names
         is_named = bool(set(others) & set(names[1:]) & set(row[:1]))  # As `k [cm]` above `run k`.
         if (
             go_by_place(row, names)

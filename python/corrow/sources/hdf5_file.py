@@ -54,12 +54,15 @@ class Node:
     def child(self, name: str) -> "Node":
         """Follows links. Raises if it can't be opened."""
         try:
-            return Node(self._node[name])
+            child = Node(self._node[name])
         except (KeyError, RuntimeError):
             if not hasattr(link := self._node.get(name, getlink=True), "path"):
                 raise
             file = f"{link.filename}:" if hasattr(link, "filename") else ""
             raise InputError(f"it is a link to {file}{link.path}, which leads nowhere") from None
+        if (path := child.identity[0]) != self.identity[0]:
+            refuse_joined_hdf5(path, child._node.file.userblock_size)
+        return child
 
     def attribute(self, name: str) -> Any:
         """In any case. None if there is none."""

@@ -3,6 +3,7 @@
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from dataclasses import replace
+from fractions import Fraction
 
 import numpy as np
 import pyarrow as pa
@@ -180,10 +181,27 @@ def _with_implied_origin(stated: Stated, name: str, source: Source, options: Rea
         scales = [term.scale for terms in sums for term in terms if dict(term.columns) == {name: 1}]
         is_dated = any(origins.is_origin(sum(origins.offsets(terms))) for terms in sums)
         sizes = {} if is_dated else _first_sizes(source, {name})
-        for unit in (sizes_of_unit(stated) or scales) if sizes else ():
+        if not sizes or (not sizes_of_unit(stated) and _others_add_a_date(name, source, options)):
+            return stated
+        for unit in sizes_of_unit(stated) or scales:
             if is_gps_count(nanos := round(float(np.median(sizes[name])) * unit)):
                 return replace(stated, origin="the GPS epoch", origin_is_inherited=False, undated=nanos)
     return stated
+
+
+def _others_add_a_date(name: str, source: Source, options: ReadOptions) -> bool:
+    """By the first values of the time's other columns."""
+    sizes = _first_sizes(source, options.time_inputs() - {name})
+    added = (
+        sum(
+            term.scale * Fraction(np.median(values))
+            for term in terms
+            for column, values in sizes.items()
+            if dict(term.columns) == {column: 1} and not (term.varies or term.inner)
+        )
+        for terms in follow(sizes, options.assignments(), None).get("time", [()])
+    )
+    return all(map(origins.is_origin, added))
 
 
 def _parts(name: str, kind: pa.DataType, stated: Stated, needed: set[str]) -> Iterator[tuple[str, Stated]]:
