@@ -192,3 +192,10 @@ def test_a_short_list_of_units_does_not_move_to_other_columns(tmp_path, text):
 def test_a_title_beside_row_numbers_is_no_list_of_units(tmp_path, title):
     (path := tmp_path / "a.csv").write_text(f"{title}\n,time,edep\n0,1767225600000000000,700\n")
     assert read(path, "energy = edep * 1 keV")["edep"].to_pylist() == [700]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the dash may be for the row numbers")
+def test_a_list_of_units_beside_row_numbers_may_start_with_none(tmp_path):
+    (path := tmp_path / "a.csv").write_text("# units: -,ns,keV\n,channel,time,edep\n0,3,100,700\n")
+    with pytest.raises(corrow.InputError, match="keV"):
+        read(path, "energy = edep * 1 MeV")

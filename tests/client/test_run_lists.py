@@ -237,6 +237,18 @@ def still_refused(text, reason):
     return pytest.param(text, marks=pytest.mark.xfail(strict=True, raises=corrow.InputError, reason=reason))
 
 
+@pytest.mark.xfail(strict=True, raises=corrow.InputError, reason="only the usual parts are known")
+def test_any_bad_part_keeps_its_run(tmp_path):
+    assert runs_in(tmp_path, "4100\n4101 # bad digitizer 3\n") == [4100, 4101]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it seems to be of a part, or mended")
+@pytest.mark.parametrize("remark", ["failed disk all data lost", "bad HV, replaced by 4102"])
+def test_a_bad_part_may_spoil_its_run(tmp_path, remark):
+    with pytest.raises(corrow.InputError, match="marks its run as bad"):
+        runs_in(tmp_path, f"4100\n4101 # {remark}\n")
+
+
 @pytest.mark.parametrize(
     "rows",
     [
