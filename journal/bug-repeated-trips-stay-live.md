@@ -1,6 +1,6 @@
 # Trips that followed each other closely stayed live
 
-The rest of E10 of the list for 0.8, found by a test of the clients. The first fix was undone. The second refuses where the events can't tell, and leaves a part **open**.
+The rest of E10 of the list for 0.8, found by a test of the clients. The first fix was undone. The second and third refuse where the events can't tell, and leave a part **open**.
 
 **How it showed.** A module of 30 Hz was on for 0.5 s and off for 10 s, again and again. With `max_silence="30 s"` it had 1.07 Hz of pairs for 2.5.
 
@@ -63,3 +63,36 @@ A shorter `max_silence` is advised only once it has been tried on those silences
 - Trips that are a run's usual gap are no silences. The refusal of a short `max_silence` now says that the longer one leaves them live, and to shut them out by a gate.
 
 **Tests.** Those with `bunches` or `trips` in `tests/search/test_advised_rates.py`. Two are expected to fail, for the first two open cases.
+
+## The third fix
+
+A tester of rates found three more wrong answers. 0.7.0 has the first two right.
+
+| How it showed | Cause | Now |
+|---|---|---|
+| A minute of 0.5 Hz between two sources: 98.7 Hz for 40.3, even under `"1 h"` | A lull of up to 40 events was taken out whole. So was one whose mean gap is over a tenth of `max_silence` | Both are refused with the two readings, if most of their silences are under `max_silence` |
+| A strong source, a weak one, then the background, whose row was 43 to 55% high | The two lower levels made one lull, and the lowest one's long gaps were its outages | A lull's outages are judged as a run's silences are, with its own rate for the full one |
+| Two trips right after a quiet stretch: 60 Hz for 100 | The second fix joined them to the lull | A silence with the full rate on both sides is a trip if it lasts ten of the lull's usual gaps |
+
+The tester's 1,464 drawn rates, asked by someone who follows the advice:
+
+| | 0.7.0 | Second fix | Third |
+|---|---|---|---|
+| Wrong at once | 197 | 56 | 17 |
+| Wrong after a refusal | 29 | 31 | 47 |
+| Refused at first | 292 | 334 | 392 |
+
+Of those 47, 34 have a quiet stretch and trips in one part, and the script answers "off" for both. Five have true gaps longer than the `max_silence` that was given. Eight have trips through most of the run.
+
+| Considered | Why not |
+|---|---|
+| Keeping a lull of few events live | An outage with strays gives the same events |
+| Refusing every lull of few events | Two trips half a second apart were answered rightly. They still are, since their events come at the full rate |
+| Refusing few or regular long bunches | Ordinary repeated trips are the same events, and would all be refused |
+
+**Cost.** Four of the 1,464 were right and now take a refusal.
+
+**Open.** The three cases above. The third now has its expected failure too, `test_trips_that_fill_a_run_are_not_live`. Of the 17, six are repeated trips within a quiet stretch, which stay live.
+The short `max_silence` that is advised for a part's trips still takes out its quiet stretch as well.
+
+**Tests.** From `test_a_short_or_slow_quiet_stretch_is_not_taken_out_unasked` to that expected failure, in `tests/search/test_advised_rates.py`.

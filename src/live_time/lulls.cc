@@ -1,6 +1,6 @@
 // Silences between which the rate stays low make one lull. To take out its long gaps and keep the short ones
 // would raise its rate. So it is live as a whole, if it has a rate of its own that `max_silence` suits, or
-// else not at all.
+// else not at all. But it is not taken out unasked if `max_silence` allows most of its silences.
 //
 // Bunches at the full rate give the very events that close trips do. Stretches that each prove that rate
 // speak for trips, and silences as long and as short as chance makes them for bunches. With both signs, or
@@ -71,16 +71,39 @@ struct Lull {
       within_bunches.events += std::max(each.events - 1, 0.0), within_bunches.due += each.due;
       if (each.events >= 2) add_gaps(each.events - 1, each.time);
     }
-    for (const Lapse& each : lapses) gaps.push_back(&each), add_gaps(1, length_of(&each));
+    for (const Lapse& each : lapses) add_gaps(1, length_of(&each));
     presence.count = std::llround(events);
     if (events > kMostGaps) usual = usual_gap(presence, time);
 
+    for (const Lapses piece : split_at_full_rate(lapses)) {
+      if (piece.size() == 1 && length_of(piece.data()) > kSeldomGaps * usual)
+        trips.append_range(piece[0].silence), time -= length_of(piece.data());
+      else
+        for (const Lapse& each : piece) gaps.push_back(&each);
+    }
     // Its own outages must not lengthen its mean gap.
     for (std::ranges::sort(gaps, {}, length_of); !gaps.empty(); gaps.pop_back()) {
       const double length = length_of(gaps.back());
       if (length <= longest && (length <= kMostGaps * usual || !is_beyond_chance(length))) break;
-      outages.append_range(gaps.back()->silence), time -= length;
+      outages.push_back(gaps.back()), time -= length;
     }
+    std::ranges::sort(outages);
+  }
+
+  // Its outages, with its own rate for the full one.
+  std::vector<Lapse> own_lapses() const {
+    std::vector<Lapse> own;
+    own.reserve(outages.size());
+    for (const Lapse* each : outages) own.push_back({each->silence, length_of(each) / usual, {}});
+    for (auto [lapse, from, to] : std::views::zip(own, outages, outages | std::views::drop(1))) {
+      Lapse::Stretch& sum = lapse.after;
+      for (const Lapse& each : Lapses(from, to)) {
+        sum.time += each.after.time + (&each == from ? 0 : length_of(&each));
+        sum.count += each.after.count, sum.events += each.after.events;
+      }
+      sum.due = sum.time / usual;
+    }
+    return own;
   }
 
   // For events that come singly.
@@ -90,6 +113,9 @@ struct Lull {
     return proves_full_rate(within_bunches) || (!gaps.empty() && is_beyond_chance(length_of(gaps.back())));
   }
 
+  // Whether most events follow another, at over half the full rate. That may be chance.
+  bool comes_in_bunches() const { return 2 * within_bunches.events > std::max(events, within_bunches.due); }
+
   // Whether the quartiles of the gaps' excess over the shortest silence are over half as far apart as
   // chance puts them.
   bool comes_at_random() const {
@@ -98,10 +124,12 @@ struct Lull {
     return 2 * quartile(3) > quartile(1) * std::log(0.25) / std::log(0.75);
   }
 
-  TimeSet whole, outages;
-  std::vector<const Lapse*> gaps;  // The other silences, the shortest first.
-  double time = 0;                 // Without the outages.
-  double usual = 0;                // Its usual_gap(), if it has events enough.
+  TimeSet whole;
+  TimeSet trips;                      // The silences that it seldom gives, with the full rate on both sides.
+  std::vector<const Lapse*> outages;  // Those beyond its chance or `max_silence`, in order.
+  std::vector<const Lapse*> gaps;     // The other silences, the shortest first.
+  double time = 0;                    // Without the trips and outages.
+  double usual = 0;                   // Its usual_gap(), if it has events enough.
   double events = 0, count = 0;
   double proven = 0;              // Of that count, those in long stretches at the full rate.
   Lapse::Stretch within_bunches;  // All stretches together, each without the event that starts it.
@@ -128,13 +156,35 @@ void judge(Lapses lapses, const TimeSet& recorded, double longest, Verdict& verd
   }
 
   std::vector<const Lapse*> shorter;  // Than `max_silence`, so that it does not call them outages.
-  for (const Lapse& each : lapses)
-    if (length_of(&each) <= longest) shorter.push_back(&each);
-  verdict.off.append_range(lull.outages);
-  if (lull.events > kMostGaps ? kSeldomGaps * lull.time > lull.events * longest : !shorter.empty())
-    return verdict.off.append_range(lull.whole);
+  for (const Lapse& each : lapses) {
+    if (length_of(&each) <= longest)
+      shorter.push_back(&each);
+    else
+      verdict.off.append_range(each.silence);
+  }
+  const bool most_are_shorter = 2 * shorter.size() > lapses.size();
+  verdict.off.append_range(lull.trips);
+  if (lull.events <= kMostGaps) {
+    if (most_are_shorter && !lull.comes_in_bunches()) return doubt(shorter, INFINITY);
+    if (!shorter.empty()) verdict.off.append_range(lull.whole);
+    return;
+  }
+
+  // What are outages at its rate may be the gaps of a yet lower one.
+  if (std::ranges::any_of(lull.outages, [&](const Lapse* each) { return length_of(each) <= longest; })) {
+    const std::vector<Lapse> own = lull.own_lapses();
+    if (own.size() == lapses.size())
+      for (const Lapse& each : own) verdict.off.append_range(each.silence);
+    else
+      for (const Lapses each : possible_lulls(own)) judge(each, recorded, longest, verdict);
+  }
+  if (const double suited_from = kSeldomGaps * lull.time / lull.events; longest < suited_from) {
+    if (!most_are_shorter) return verdict.off.append_range(lull.whole);
+    return doubt(shorter,
+                 std::max(suited_from, lull.looks_like_trips() ? live_from : kSeldomGaps * lull.usual));
+  }
   if (longest >= live_from || !lull.looks_like_trips()) return;
-  if (2 * shorter.size() > lapses.size()) return doubt(shorter, live_from);
+  if (most_are_shorter) return doubt(shorter, live_from);
   for (const Lapse* each : shorter) verdict.off.append_range(each->silence);
 }
 

@@ -509,7 +509,7 @@ void Outages::require_no_doubt(const Label& part, const std::vector<Silence>& si
   }
   fail(Fault::kInput,
        "live time: {}. That is one of {} silences under `max_silence` that may be trips, or the gaps between "
-       "bunches of events. If it was off, {}. If it was on, {}.",
+       "sparse events or bunches. If it was off, {}. If it was on, {}.",
        described(column, part, *doubted), verdict.doubted.size(),
        settles ? "give " + max_silence_option(shortest) : leaving_out(plan_.search(), times_, verdict.lulls),
        if_on);

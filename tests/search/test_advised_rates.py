@@ -520,6 +520,63 @@ def test_close_trips_of_random_lengths_are_not_live(db):
     assert rates == pytest.approx([1000], rel=0.05)
 
 
+def in_stretches(*stretches, beside=0):
+    """Module 0 has events at random in each (start, end, rate). Module 1 has the steady rate `beside`."""
+    rng = np.random.default_rng(1)
+    own = np.concatenate(
+        [rng.uniform(start, end, int(rate * (end - start))) for start, end, rate in stretches]
+    )
+    t = np.r_[own, rng.uniform(0, own.max(), int(beside * own.max()))]
+    return steady(t, [1] * len(t), module=1 * (np.arange(len(t)) >= len(own)))
+
+
+def count_between(events, start, end):
+    return within(events["time"][events["module"] == 0], nanoseconds([[start, end]])).sum()
+
+
+def told_between(db, events, was, start, end, longest):
+    per = nanoseconds([[start, end]]).tolist()
+    return as_told(db, events, was, prompt="module == 0", per=per, max_silence=longest)[0]
+
+
+@pytest.mark.parametrize("beside", [0, 30])
+@pytest.mark.parametrize(("end", "longest"), [(460, "1 h"), (460, "10 s"), (700, "10 s")])
+def test_a_short_or_slow_quiet_stretch_is_not_taken_out_unasked(db, end, longest, beside):
+    events = in_stretches((0, 400, 100), (400, end, 0.5), (end, 1000, 100), beside=beside)
+    rate = told_between(db, events, "on", 400, end + 40, longest)
+    assert rate == pytest.approx(count_between(events, 400, end + 40) / (end + 40 - 400), rel=0.01)
+
+
+@pytest.mark.parametrize("beside", [0, 30])
+def test_the_advice_takes_out_an_outage_with_strays(db, beside):
+    events = in_stretches((0, 400, 100), (400, 460, 0.2), (460, 1000, 100), beside=beside)
+    rate = told_between(db, events, "off", 400, 500, "1 h")
+    assert rate == pytest.approx(count_between(events, 460, 500) / 40, rel=0.01)
+
+
+def test_two_close_trips_are_taken_out_unasked(db):
+    rates = db.load(tripping(0.5, 10, [], until=120)).rates(max_silence="30 s")
+    assert rates["live"].to_pylist() == pytest.approx([980e9], abs=1e9)
+
+
+@pytest.mark.parametrize("background", [0.2, 0.5])
+def test_a_background_after_a_strong_and_a_weak_source_keeps_its_long_gaps(db, background):
+    events = in_stretches((0, 400, 300), (400, 800, 5), (800, 900, background), (900, 1100, 300))
+    assert told_between(db, events, "on", 800, 900, "1 h") == pytest.approx(background, rel=0.01)
+
+
+def test_trips_right_after_a_quiet_stretch_are_not_live(db):
+    events = in_stretches((0, 300, 100), (300, 600, 1), (600, 601, 100), (621, 622, 100), (642, 1000, 100))
+    rates = db.load(events).rates(per=nanoseconds([[300, 600], [600, 700]]).tolist(), max_silence="60 s")
+    assert rates["rate"].to_pylist() == pytest.approx([1, 100], rel=0.01)
+
+
+@pytest.mark.xfail(reason="they are the run's usual gap", strict=True, raises=AssertionError)
+def test_trips_that_fill_a_run_are_not_live(db):
+    events = in_stretches(*[(start, start + 0.5, 30) for start in np.arange(0, 1000, 10.5)])
+    assert as_told(db, events, "off", max_silence="5 min") == pytest.approx([30], rel=0.1)
+
+
 def test_the_advice_for_a_source_hides_no_modules_tagger(db):
     detector = Detector([3] * 4, source=[(0, RUN)], untagged={1: [(205, 395)]})
     detector.assert_true(advised(detector.load(db), detector.search(by="module")))
