@@ -11,3 +11,6 @@ Found by a tester who read the code behind the promises.
 **Cost.** Such a run now needs `live`, as it did before the trim.
 
 **Test.** `test_a_trim_does_not_declare_when_a_sparse_run_began` in `tests/search/test_true_rates.py`.
+
+**Open.** A tester of the fix found a false refusal: a closed live run of few events whose `since` is its first event's very nanosecond. The timeline does not say whether that start was declared, so the run looks like a trimmed one. The fix stays, since a wrong rate is worse.
+`test_a_sparse_live_run_may_begin_at_its_first_event` is expected to fail.

@@ -194,6 +194,15 @@ def test_a_trim_does_not_declare_when_a_sparse_run_began(db):
         db.trim(1, EPOCH + 4 * SECOND + 2).rates()
 
 
+@pytest.mark.xfail(reason="it looks like a trimmed run", strict=True, raises=InputError)
+def test_a_sparse_live_run_may_begin_at_its_first_event(db):
+    event, writer = np.arange(9), db.open_run(1)
+    events = {"time": EPOCH + event * SECOND, "run": [1] * 9, "event": event}
+    writer.append(events, since=EPOCH, until=EPOCH + 9 * SECOND)
+    writer.close()
+    assert db.snapshot().rates()["rate"].to_pylist() == [1]
+
+
 def test_one_short_run_is_refused_only_where_it_has_a_rate_of_its_own(db):
     event = np.arange(1001)
     snapshot = db.load(
