@@ -1,6 +1,6 @@
 if(CORROW_CORE_ONLY)
   corrow_library(net LINKS corrow_base OpenSSL::SSL Arrow::arrow_shared
-                 WITHOUT batch_reader flight_call flight_server grpc_threads key_changes timed_read)
+                 WITHOUT batch_reader flight_call flight_server grpc_threads key_changes)
   # Asio's fences order what its locks order too.
   target_compile_options(corrow_net PUBLIC -Wno-tsan)
 else()

@@ -98,7 +98,7 @@ bool FlightCall::receive(const std::function<void(grpc::ByteBuffer&)>& take) {
   });
   grpc::ByteBuffer bytes;
   ++waiting_;
-  const bool received = read_timeout_ ? timed_.read(bytes, *read_timeout_) : stream_.Read(&bytes);
+  const bool received = stream_.Read(&bytes);
   --waiting_;
   if (!received) return false;
   arrival.is_whole(bytes.Length());

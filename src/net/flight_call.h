@@ -8,7 +8,6 @@
 #include "base/json.h"
 #include "net/arrivals.h"
 #include "net/port_memory.h"
-#include "net/timed_read.h"
 
 namespace google::protobuf {
 class MessageLite;
@@ -28,8 +27,8 @@ class FlightCall {
  public:
   using Stream = grpc::ServerReaderWriter<grpc::ByteBuffer, grpc::ByteBuffer>;
 
-  FlightCall(grpc::ServerContext& context, Stream& stream, TimedRead& timed, Arrivals& arrivals)
-      : context_(context), stream_(stream), timed_(timed), arrivals_(arrivals), peer_(context.peer()) {}
+  FlightCall(grpc::ServerContext& context, Stream& stream, Arrivals& arrivals)
+      : context_(context), stream_(stream), arrivals_(arrivals), peer_(context.peer()) {}
 
   // Throws kDenied if there is none.
   std::string bearer_token() const;
@@ -40,8 +39,6 @@ class FlightCall {
   // False at the stream's end. read_request() throws there, and takes only as much as a request may have.
   bool read(flight::Data& message, PortMemory::Share& memory);
   void read_request(google::protobuf::MessageLite& message, PortMemory::Share& memory);
-  // From now on the stream counts as ended if a message takes longer.
-  void limit_reads(Duration timeout) { read_timeout_ = timeout; }
 
   // These return false if the client has gone. `text` is an action's result, or an upload's metadata.
   bool write(std::string text);
@@ -57,8 +54,6 @@ class FlightCall {
 
   grpc::ServerContext& context_;
   Stream& stream_;
-  TimedRead& timed_;
-  std::optional<Duration> read_timeout_;
   Arrivals& arrivals_;
   const std::string peer_;
   std::mutex asking_;

@@ -25,7 +25,6 @@ namespace {
 constexpr unsigned kMostCompressingThreads = 4;
 constexpr unsigned kMostLanes = 4;
 constexpr unsigned kLeastCoresForLanes = 4;
-constexpr Duration kLongestWaitForClose = 5s;
 constexpr int kBytesAhead = 4 << 20;  // Of each call. Linux lets TCP have about as much under way.
 
 void expect_ok(const arrow::Status& status) {
@@ -156,19 +155,6 @@ class UploadStream {
     return batch;
   }
 
-  // A client may keep its side open until the call ends, so this can't wait for ever.
-  void refuse_rest(FlightCall& call, Duration patience) {
-    if (!ended_) return;
-    call.limit_reads(patience);
-    while (const auto message = reader_.next()) {
-      if (message->rows && message->rows->num_rows() > 0)
-        fail(Fault::kInput,
-             R"(rows came after {{"end": true}}. Only the {} before it were taken, as a whole upload. )"
-             "Send the marker once, after the last batch",
-             rows_);
-    }
-  }
-
  private:
   // Returns the batch that the message stands for, if any.
   Lanes::Rows obey(const Json& message) {
@@ -213,26 +199,6 @@ void serve_lane(const Session& session, const Json& request, OpenLanes& open_lan
   lanes->carry(request.at("lane").get<size_t>(), next, session.caller().gone);
 }
 
-// As a stream both ways, which on the wire is no different. gRPC then reads no message unasked.
-class Handler : public grpc::internal::MethodHandler {
- public:
-  Handler(Arrivals& arrivals, std::function<grpc::Status(FlightCall&)> handle)
-      : arrivals_(arrivals), handle_(std::move(handle)) {}
-
-  void RunHandler(const HandlerParameter& parameter) override {
-    TimedRead timed(*parameter.call);
-    const auto serve = [&](grpc::ServerContext* context, FlightCall::Stream* stream) {
-      FlightCall call(*context, *stream, timed, arrivals_);
-      return handle_(call);
-    };
-    grpc::internal::TemplatedBidiStreamingHandler<FlightCall::Stream, false>(serve).RunHandler(parameter);
-  }
-
- private:
-  Arrivals& arrivals_;
-  const std::function<grpc::Status(FlightCall&)> handle_;
-};
-
 }  // namespace
 
 class FlightServer::Server : public grpc::Service {
@@ -252,8 +218,10 @@ class FlightServer::Server : public grpc::Service {
   std::unique_ptr<grpc::Server> listener;
 
  private:
+  // As a stream both ways, which on the wire is no different. gRPC then reads no message unasked.
   void route(const char* path, void (Server::*serve)(FlightCall&, Session&)) {
-    const auto handle = [this, serve](FlightCall& call) {
+    const auto handle = [this, serve](Server*, grpc::ServerContext* context, FlightCall::Stream* stream) {
+      FlightCall call(*context, *stream, arrivals_);
       try {
         Session session(service, call);
         (this->*serve)(call, session);
@@ -266,8 +234,9 @@ class FlightServer::Server : public grpc::Service {
         return call.refuse(current_error());
       }
     };
-    AddMethod(new grpc::internal::RpcServiceMethod(path, grpc::internal::RpcMethod::BIDI_STREAMING,
-                                                   new Handler(arrivals_, handle)));
+    AddMethod(new grpc::internal::RpcServiceMethod(
+        path, grpc::internal::RpcMethod::BIDI_STREAMING,
+        new grpc::internal::BidiStreamingHandler<Server, grpc::ByteBuffer, grpc::ByteBuffer>(handle, this)));
   }
 
   void act(FlightCall& call, Session& session) {
@@ -292,7 +261,6 @@ class FlightServer::Server : public grpc::Service {
   }
 
   void upload(FlightCall& call, Session& session) {
-    const auto began = Clock::now();
     const auto watch = watched_.watch(session.token(), [&call] { call.interrupt(); });
     session.count_removal_as_gone();
     BatchReader reader(call, memory_);
@@ -303,11 +271,7 @@ class FlightServer::Server : public grpc::Service {
     if (request.value("progress", false)) session.on_working([&signs] { signs.send(); });
     UploadStream stream(session, reader, signs, lanes_, request.value("lane_timeout", double{INFINITY}),
                         /*keeps_nulls=*/request.value("op", "") == "add_columns");
-    const Json answer = session.run(session.api().uploads, operation, request, Upload(std::ref(stream)));
-    stream.refuse_rest(call, 0s);
-    signs.say(to_text(answer));
-    // A further batch would take about as long as those before.
-    stream.refuse_rest(call, std::min<Duration>(Clock::now() - began, kLongestWaitForClose));
+    signs.say(to_text(session.run(session.api().uploads, operation, request, Upload(std::ref(stream)))));
   }
 
   void download(FlightCall& call, Session& session) {
