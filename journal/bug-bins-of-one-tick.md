@@ -21,6 +21,7 @@ The refusal stays only for a run that is known to be rounded and shows no tick, 
 | Trying the usual clocks on every run | A clock of 5 ns with one cable of 3 ns looks like 400 MHz, and its exact times would be moved |
 
 **What is left.** An axis that reads more than `dt`, a weight, and a table by `dt` see the rounded times. So do bins that name no tick, on a run that is not known to be rounded or has an unusual clock. So does a run too short to show its ticks: at 640 MHz that takes 63 events.
+`test_a_cut_sees_the_times_of_a_fractional_clock_as_they_were` is expected to fail: `dt < 8 ns` passes 148 pairs for 176.
 
 **Cost.** For such an axis, each node reads the first times of each run in which it finds pairs. During an upgrade it runs on nodes of its gateway's release.
 

@@ -32,5 +32,5 @@ Testers of 0.8 had left these, most from reading. A fixer tried each.
 | Found by | Showed as | Cause |
 |---|---|---|
 | A tester of the operator's tools | `declare-lost` of a running node ends well beside a leader, and does nothing | `Starter::declare_lost` returns before that check. `test_a_running_node_is_not_declared_lost_beside_a_leader` is expected to fail |
-| The same | An emptied node with this cluster's keys and another cluster id gets a vote | `Steward::hear_from` compares no id. It has no test |
-| A tester of the core | A load of one row waits 12 s or more for each of two slow disks | A load starts with the patience of a fourth try, which [cut the stored bytes from 1.78 to 1.47 times](raw-limits.md#stored-bytes). It has no test |
+| The same | An emptied node with this cluster's keys and another cluster id gets a vote | `Steward::hear_from` compares no id. `test_an_emptied_node_with_another_cluster_id_gets_no_vote` is expected to fail |
+| A tester of the core | A load of one row waits 12 s or more for each of two slow disks | A load starts with the patience of a fourth try, which [cut the stored bytes from 1.78 to 1.47 times](raw-limits.md#stored-bytes). `test_loads_go_round_two_slow_disks` is expected to fail |

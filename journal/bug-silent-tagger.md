@@ -30,3 +30,6 @@ A detector of one part, or one whose parts all fail together, still gives the ev
 A veto whose events truly come and go is now refused until that is declared, as it was for a flag.
 
 **Tests.** Those of `tests/search/test_advised_rates.py` with `tagger`, `noise` or `come_and_go` in their names, and the drawn one.
+
+**Open.** `tests/search/test_blind_spots.py` has two expected failures. A tagger that is dead everywhere and throughout gives 28 Hz for 20.
+A right rate is refused if a source adds as many pairs as a veto took before its events ceased.

@@ -4,6 +4,7 @@ import itertools
 import os
 import signal
 import threading
+import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -135,3 +136,19 @@ def test_nodes_that_cannot_join_do_not_keep_a_restarted_voter_out(make_cluster, 
     probes.start(cluster, [restarted])
     eventually(lambda: log.read_text().count("ordered to JOIN") > joins, 150)  # Each of them gets 30 s.
     probes.wait_for(cluster, lambda now: restarted in now["following"])
+
+
+@pytest.mark.xfail(reason="the leader compares no cluster id", strict=False)
+def test_an_emptied_node_with_another_cluster_id_gets_no_vote(make_cluster):
+    cluster = make_cluster(6, cores=1, cache_bytes=32 << 20)
+    probes.wait_for_voters(cluster, range(6))
+    cluster.nodes[5].wipe()
+    probes.wait_for_voters(cluster, range(5))
+    settings = cluster.nodes[5].folder / "node.toml"
+    write_toml(settings, tomllib.loads(settings.read_text()) | {"cluster": "0123456789abcdef"})
+    cluster.nodes[5].start()
+    deadline = time.monotonic() + 20
+    with cluster.connect() as db, db.through(0) as first:
+        while time.monotonic() < deadline:
+            assert 5 not in first.status(counters=False)["catalog"]["voters"]
+            time.sleep(0.1)

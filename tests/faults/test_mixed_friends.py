@@ -1,6 +1,9 @@
 """Friends keep to their events across an upgrade from 0.7.0, and on the way back."""
 
+import os
 import shutil
+import sys
+from subprocess import PIPE, Popen
 
 import numpy as np
 import pyarrow as pa
@@ -69,6 +72,40 @@ def test_rows_resume_only_under_the_rule_for_nulls_that_they_began_with(machines
         numbers = np.concatenate([begun, *(batch["prompt_event"].to_numpy().copy() for batch in batches)])
         by_each_rule = (np.repeat(np.arange(0, count, step), np.arange(count)[::-step]) for step in (1, 2))
         assert any(np.array_equal(numbers, expected) for expected in by_each_rule)
+
+
+# It counts a first batch from node 0, and the other rows once its input ends.
+INTERRUPTED_STREAM = """
+import sys
+import corrow
+
+db = corrow.connect(sys.argv[1])
+address = db.through(0).gateways.pick([]).address
+snapshot = db.snapshot()
+db.gateways._nodes.sort(key=lambda node: node.address != address)
+batches = snapshot.stream(prompt="label", window=["0 ns", "1 h"], friends=["mine"])
+print(next(batches).num_rows, flush=True)
+sys.stdin.read()
+print(sum(batch.num_rows for batch in batches))
+"""
+
+
+@pytest.mark.xfail(reason="it takes its cursor to any gateway", strict=False)
+def test_so_they_do_for_the_old_client(machines):
+    count = 2000
+    swap(machines, [0], shutil.which("corrowd"))
+    with machines.cluster.connect() as db, machines.cluster.connect("mine") as mine:
+        mine.add_columns(scores(1, range(0, count, 2), label=True), of=db.load(events(1, count)))
+    command = [sys.executable, "-B", "-c", INTERRUPTED_STREAM, machines.cluster.config]
+    environment = os.environ | {"PYTHONPATH": str(checkout(SAME_LEVEL) / "python")}
+    with Popen(command, env=environment, stdin=PIPE, stdout=PIPE) as client:
+        try:
+            begun = int(client.stdout.readline())
+            machines[0].node.kill()
+            rows = begun + int(client.communicate(timeout=60)[0])
+        finally:
+            client.kill()
+    assert rows in [sum(range(count)[::-step]) for step in (1, 2)]
 
 
 @pytest.mark.filterwarnings("ignore:Run 1 may have been renumbered")

@@ -90,3 +90,16 @@ def test_coded_appends_go_round_two_slow_disks_after_a_third_was_slow(tmp_path):
         appends_that_waited(10, slow=[9])
         # A pack needs ten nodes, so each would be on a slow disk unless node 9 is taken back.
         assert appends_that_waited(30, slow=[10, 11]) < 10
+
+
+@pytest.mark.xfail(reason="only its part's time-out makes a load leave a node", strict=False)
+def test_loads_go_round_two_slow_disks(tmp_path):
+    settings = {"cores": 1, "cache_bytes": 50 << 20, "down_after_seconds": 10}
+    with faulty_cluster(tmp_path / "cluster", 7, **settings) as machines:
+        for node in 0, 1:
+            machines[node].control("sync_delay_ms", 8000)
+        for gateway in range(2, 7):
+            with machines.cluster.connect(f"through-{gateway}", timeout=10) as db, db.through(gateway) as one:
+                start = time.monotonic()
+                one.load({"run": [1], "event": [0], "time": [0], "raw": [b"x" * 100]}, set=IN_NS)
+                assert time.monotonic() - start < 10

@@ -171,3 +171,10 @@ def test_a_later_batch_that_is_rounded_changes_no_snapshots_histogram(cluster, d
     eventually(lambda: segments(db) == 1)  # Until then, nodes remember its layout.
     axis, window = {"of": "dt", "bins": 40, "range": ["0 ns", "100 ns"]}, ["0 ns", "100 ns"]
     assert earlier.histogram(axis, window=window) == alone.histogram(axis, window=window)
+
+
+@pytest.mark.xfail(reason="a cut sees the rounded dt", raises=AssertionError, strict=True)
+def test_a_cut_sees_the_times_of_a_fractional_clock_as_they_were(db):
+    ticks, apart = drawn_ticks()
+    snapshot = db.load({"tick": ticks}, set=["run = 1", "event = row", f"time = {EPOCH} ns + tick / 640 MHz"])
+    assert snapshot.count(window=[0, "1 us"], where="dt < 8 ns") == sum(apart <= 5)  # 5 ticks are 7.8 ns.
