@@ -407,3 +407,82 @@ Live time and a first search with a friend's position were worse in every run. S
 - `4101 # bad data` keeps its run, and `# Bad runs (removed)` is refused before a later comment. `GPS seconds (not UTC)` loads ten years early.
 - One addition to 299 watched runs made a look take 5.7 s.
 - Untested: a full catalog on real nodes, the reserve, changes of keys, renewed certificates, recoding beside freeing, and rates over trimmed runs.
+
+## Part 4 of 4, 2027-01-09
+
+The project's CI refused part 3 for [a test that failed by chance](bug-rebalancing-test-by-chance.md) in 1.8% of its runs (T9). [A hunt](bug-tests-that-race.md) then mended seven more that failed under load.
+
+| | Bugs |
+|---|---|
+| Fixed | T9; [Z4's rest](bug-refused-trim-closes-run.md); [Q3's heartbeat and the pulser's wrong picks](bug-friends-refused-or-misled-by-old-steps.md); [the advice for GPS units](bug-advice-without-leap-seconds.md); [remembered fast clocks](bug-remembered-fast-clocks.md) |
+| Fixed in part | [Z8 and Z17](bug-repeated-trips-stay-live.md), with one more heuristic; [Q3's watch](bug-watch-misses-changes.md); traded ties; remarks in run lists |
+| Fixed and undone | [Titles with commas](bug-run-list-titles.md). [Rows after the end marker](bug-rows-after-the-end-marker.md), though its tester would have kept that fix |
+| Only read | Z5 again had no attempt on running nodes. There is still no etcd 3.5 for M11 |
+| Not tried again | The rest of L2, G3, M1 to M3, M5, M6, M8 to M10, O8, V1, V13 and E18; X7, X8 |
+
+### The last testers
+
+Three tested the core, the clients and the operator's tools (H1 to H9), and six the fixes.
+
+| Id | Bug | State |
+|---|---|---|
+| H1, H3, H4 | [Loads wait for slow disks; another cluster's id gets a vote; `declare-lost` of a running node](bug-leads-in-the-catalog.md) | Open |
+| H2 | [An old disk holds up a restore](bug-old-disk-holds-up-restore.md), since this round | Open |
+| H5 | [`where()` of bools spread a null](bug-where-of-bools-spreads-null.md) | Fixed |
+| H6 | [Joined HDF5 files](bug-f10-joined-files.md) | Fixed, but for a virtual dataset's sources |
+| H7, H9 | [Units beside row numbers, and slips of loads](bug-small-slips-of-loads.md) | Fixed, but for a corner. `recorded` under a gate is only documented |
+| H8 | [A trim hid few events](bug-trim-hides-few-events.md) | Fixed, with one new false refusal |
+| H10 | The fix of `events=` refused ordinary work, and was slow | In part. Both remain with a coarse clock and dropped events, through `regrouped` in `_moved` |
+| H11 | The fixes of files kept bad runs, and shifted units | Undone or mended. The mean of two GPS clocks passes again, through `_others_add_a_date` |
+| H12 | [Quiet stretches under `max_silence`](bug-repeated-trips-stay-live.md), since this round | In part |
+
+The tester of H12's fix had three minutes. Of 864 rates, 0.7.0 refuses 160 and gets 93 wrong at once; this release refuses 220 and gets 4 wrong at once, and 5 more after its advice.
+**36 that 0.7.0 answered rightly are now refused**, which misses the target. Their advice gives the truth.
+
+The rests of H10 and H11 have no expected failure. Nor do the README's lines on costs, floods and stalls, a cancelled comparison, short outages, unproved slips by 0.7.0, and some corners of restores, watches and rates.
+
+### The promises after the last fixes
+
+On `6280d5c3`, by one who wrote no fix: 9,241 recorded calls under 46 faults of 18 kinds showed no violation, and the checker caught 20 of 20 planted errors. etcd's own unsynced writes were not dropped.
+With 328 probes, 166 of the 274 promises held, and 86 held in part: a clause was not tried, or a known issue bears on it. P11, P182, P202, P209 and P251 were not checked.
+**Known issues break 17:** P25, P46, P68, P87, P92, P93, P95, P120, P125, P150, P187, P224, P225, P232, P243, P267 and P274. The catalog's and nodes' expected failures were not run, and would add to those.
+
+### Tests that are less strict
+
+The two tests of 10,000 runs go without upkeep. A full catalog must refuse by twice its quota, not once. `BudgetTest` allows a refusal if its own pings stalled.
+The trusted shift's run is no longer periodic, since that is now refused. The audit of drawn searches has a seed, and four times the searches at half the rate.
+
+### Runs of the fourth part
+
+The Python tests but the timed ones ran on `097e24dd`, at a load of 300 and more. Two cases of `test_disks.py` failed among 4,701: appends went on, but too slowly for the first 100 batches in 120 s, before any fault.
+
+`.ci/run` on `eb3b170c`, beside the check of promises, failed in `Simulation.KeepsThePromisesWhileAnotherDatasetIsExpired/12` under ASan: a client gave up after calls that timed out. That looks like T4's starvation, but was not traced. All three tests are unchanged.
+
+The last run began on `872980a3`, after which only text changed, with too little time left to be sure of its end.
+
+### Speed at the end
+
+`9a86685f` against `b8e66f87`, as [before](#speed-once-more). That still had the wait after the end marker, and lacks H12's fix.
+
+| Figure | Start 1 | Start 2 | Start 3 | Cand. 1 | Cand. 2 | Cand. 3 | Cand. / start, medians |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Standard search, CPU ms | 5.52 | 7.07 | 7.11 | 8.86 | 6.5 | 6.95 | 0.98 |
+| Live time, CPU ms | 302 | 222 | 242 | 517 | 461 | 480 | **1.98** |
+| Friends' pairs, dense, CPU ms | 9.94 | 14.67 | 10.40 | 10.89 | 9.02 | 9.86 | 0.95 |
+| Friends' pairs, sparse, CPU ms | 4.91 | 4.74 | 4.44 | 6.50 | 3.38 | 3.95 | 0.83 |
+| Friends' pairs, position, CPU ms | 2.36 | 2.41 | 2.93 | 3.04 | 2.14 | 3.86 | 1.26 |
+| Friends' pairs, position, first search, CPU ms | 453 | 518 | 481 | 944 | 526 | 658 | **1.37** |
+| Stored column's pairs, dense, CPU ms | 2.34 | 2.14 | 2.34 | 5.71 | 1.94 | 2.93 | 1.25 |
+| Stored column's pairs, sparse, CPU ms | 2.27 | 2.01 | 3.48 | 2.23 | 2.42 | 1.93 | 0.98 |
+| Stored column's pairs, position, CPU ms | 2.23 | 2.08 | 2.11 | 3.64 | 2.11 | 3.91 | 1.73 |
+| Stored column's singles, dense, CPU ms | 12.59 | 12.95 | 13.45 | 16.29 | 14.54 | 16.38 | **1.26** |
+| Append, steady, median, ms | 55.5 | 56.6 | 59.9 | 60.2 | 56.8 | 63.5 | 1.06 |
+| Append, steady, p99 (worst of 80), ms | 115 | 108 | 98.7 | 110 | 131 | 206 | 1.21 |
+| Append, burst, median, ms | 73.5 | 73.2 | 72.2 | 73.6 | 71.5 | 74.6 | 1.01 |
+| Append, burst, p99 (of 140), ms | 123 | 102 | 104 | 115 | 110 | 116 | 1.11 |
+| Whole detectors command, wall s | 27 | 31 | 13 | 46 | 10 | 26 | 0.96 |
+| Whole friends command, wall s | 13 | 12 | 12 | 13 | 12 | 12 | 1.00 |
+| Whole ingest command, wall s | 26 | 27 | 27 | 27 | 28 | 28 | 1.04 |
+| Whole run, wall s | 65.7 | 70.1 | 52.2 | 86.6 | 50.3 | 66.6 | 1.01 |
+| Whole run, host CPU s | 195.3 | 138.3 | 130.0 | 226.0 | 138.1 | 154.9 | 1.12 |
+| Whole run, wait for the host's CPUs, s | 0.58 | 0.28 | 0.66 | 1.34 | 0.30 | 22.7 | 2.31 |
