@@ -4,7 +4,7 @@ namespace corrow {
 
 const Release& this_release() {
   static constexpr Release kRelease{
-      .name = CORROW_VERSION, .oldest = kLevel6, .level = kLevel7, .oldest_name = "0.6.2"};
+      .name = CORROW_VERSION, .oldest = kLevel7, .level = kLevel8, .oldest_name = "0.8.0"};
   return kRelease;
 }
 

@@ -13,8 +13,10 @@ using Level = uint8_t;
 inline constexpr Level kLevel5 = 5;
 // Of release 0.6.0.
 inline constexpr Level kLevel6 = 6;
-// Of release 0.7.0, and stored format 6.
+// Of releases 0.7.0 and 0.8.0, and stored format 6.
 inline constexpr Level kLevel7 = 7;
+// Of release 0.9.0, and stored format 7.
+inline constexpr Level kLevel8 = 8;
 
 struct Release {
   std::string_view name;
