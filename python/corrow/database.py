@@ -122,7 +122,7 @@ class Database(Connection):
         `set` derives columns ("time = sec * 1 s + nsec * 1 ns"); `live` lists the `[start, end]` when the
         detector was on; `columns` and `skip` choose what to read; `decimal` is a CSV's decimal mark.
         `time_step` ("239 ns") accepts times from floats that step by that much. `standard_units` says that a
-        CSV's bare numbers are in ns, MeV and mm, whatever units its comments name.
+        file's bare numbers are in ns, MeV and mm, whatever units its comments and attributes name.
         `future` allows times that are still to come, which shut out any live run until then.
         A `dry_run` saves nothing, and returns the `runs` and `columns` that it found.
         """

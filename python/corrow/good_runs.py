@@ -14,7 +14,7 @@ from typing import Any
 from corrow import times
 from corrow.atomic import PathLike
 from corrow.copies import copied
-from corrow.errors import InputError
+from corrow.errors import InputError, consent
 from corrow.run_lists import entries_of, run_spans, without_point
 from corrow.spans import Span, common_times, intersection, united
 from corrow.text_files import CUT_SHORT, parse_json, read_text
@@ -26,11 +26,15 @@ class GoodRunLists:
 
     def __init__(self, describe_runs: Callable[[], list[Json]]) -> None:
         self._describe_runs = describe_runs
-        self._last: dict[str, _List] = {}  # By their text, since a sweep names them in every search.
+        self._last: dict[
+            tuple[str, bool], _List
+        ] = {}  # By their text, since a sweep names them in every search.
 
     def restrict(self, search: Json) -> Json:
         """`search` without its key `good_runs`, and within both the lists and its own scope."""
-        restricted = {key: value for key, value in search.items() if key != "good_runs"}
+        restricted = {
+            key: value for key, value in search.items() if key not in ("good_runs", "ignore_remarks")
+        }
         for each in self._lists(search):
             if restricted.get("runs") is not None:  # The cluster will see only what both have.
                 own = restricted["runs"] = _entries(restricted["runs"])
@@ -61,9 +65,10 @@ class GoodRunLists:
 
     def _lists(self, search: Json) -> Iterable["_List"]:
         texts = dict(map(_text_and_name, _each_list(search.get("good_runs"))))
-        last = self._last
+        last, ignores = self._last, consent(search.get("ignore_remarks", False), "ignore_remarks")
         lists = {
-            text: last.get(text) or _List(text, name, self._describe_runs) for text, name in texts.items()
+            (text, ignores): last.get((text, ignores)) or _List(text, name, self._describe_runs, ignores)
+            for text, name in texts.items()
         }
         self._last = lists or last
         return lists.values()
@@ -72,13 +77,18 @@ class GoodRunLists:
 class _List:
     """A list, as it applies to one snapshot. It may name every run of ten years, so no step is quadratic."""
 
-    def __init__(self, text: str, path: PathLike, describe_runs: Callable[[], list[Json]]) -> None:
+    def __init__(
+        self, text: str, path: PathLike, describe_runs: Callable[[], list[Json]], ignore_remarks: bool
+    ) -> None:
         if text.lstrip().startswith("<"):
             raise InputError(
                 f"{path} is XML, and a good-run list is text or JSON: write its runs one a line, "
                 'or as {"RUN": [[START, END]]} with times in place of luminosity blocks'
             )
-        content = parse_json(text, path) if text.lstrip().startswith(("{", "[")) else entries_of(text, path)
+        if text.lstrip().startswith(("{", "[")):
+            content = parse_json(text, path)
+        else:
+            content = entries_of(text, path, ignore_remarks, lambda: [run["run"] for run in describe_runs()])
         if not content:
             raise InputError(f"{path} lists no runs")
         if text[-1].isdecimal():

@@ -21,7 +21,7 @@ from corrow.loading import accepting
 from corrow.snapshot import Snapshot
 from corrow.sources import ReadOptions, Steps, WidenedError, common_schema, fit, open_events
 from corrow.sources.narrow_floats import with_widths
-from corrow.sources.survey import warn_of_remarks
+from corrow.sources.survey import give_warnings
 from corrow.spent import read_once
 from corrow.transfer import Share, Transfer
 from corrow.wire import Call, Json, encode
@@ -161,7 +161,7 @@ class LiveRun:
             with suppress(WidenedError):
                 sources = [] if events is None else open_events(events, options)
                 pieces = [_copied(piece) for source in sources for piece in source.batches()]
-        warn_of_remarks(sources, stacklevel=4)
+        give_warnings(sources, stacklevel=4)
         if not pieces:
             return _Batch(request, _NO_EVENTS, [])
         request |= {"set": options.steps} | accepting(time_step)

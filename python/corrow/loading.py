@@ -28,7 +28,7 @@ from corrow.sources.faults import ColumnsError
 from corrow.sources.narrow_floats import with_widths
 from corrow.sources.null_columns import with_null_inputs_narrowed, with_nulls_retyped
 from corrow.sources.row_numbers import steps_of_groups
-from corrow.sources.survey import open_loadable, warn_of_remarks, with_other_columns
+from corrow.sources.survey import give_warnings, open_loadable, with_other_columns
 from corrow.spent import read_once
 from corrow.wire import Call, Json, encode
 
@@ -97,7 +97,7 @@ def add_columns(db: Connection, events: Any, of: str, replace: bool, set: Steps 
         with suppress(WidenedError):
             if not (sources := open_events(events, options)):
                 raise InputError("there is nothing to add: the list of files is empty")
-            warn_of_remarks(sources, stacklevel=4)
+            give_warnings(sources, stacklevel=4)
             sources = with_null_inputs_narrowed(with_nulls_retyped(sources), options)
             return _with_notes_told(_send(db, request, common_schema(sources), sources))
 

@@ -27,7 +27,7 @@ _TOO_MUCH = "Split the sweep."
 _LOOKED_UP = ("good_runs", "tables", "friends")  # The keys that may name a file or a snapshot.
 _DECIMAL = re.compile(r"-?[0-9]+(\.[0-9]+)?")
 _OF_A_REQUEST = ("skims", "friends", "position")  # All its searches share them.
-_SCOPE = ("good_runs", "runs", "times")
+_SCOPE = ("good_runs", "ignore_remarks", "runs", "times")
 
 
 def listed(searches: Any, shared: Json) -> list[Json]:

@@ -21,23 +21,16 @@ from corrow.digits import float_loses
 from corrow.errors import InputError
 from corrow.sources import ReadOptions, WidenedError, open_events
 from corrow.sources.columns import STANDARD
-from corrow.sources.csv_comments import Mentions
 from corrow.sources.faults import ColumnsError, try_each
 from corrow.sources.origins import date_of, is_date
+from corrow.sources.remarks import Remarks
 from corrow.sources.source import identifier, refuse_repeats
-from corrow.sources.units import Stated, is_of_the_index, kind_of, known_unit, name_and_unit
+from corrow.sources.units import Stated, known_unit, measure_of
 from corrow.table_rows import Ends, from_rows
 from corrow.wire import Json
 
 _AXES = {"time": "time", "energy": "energy", **dict.fromkeys(["x", "y", "z", "r", "rho"], "length")}
 _END = re.compile(r"(\w+?)_(low|high|first|last)(?:_([^\W_]+))?", re.IGNORECASE)
-# Without brackets, others are more likely a part of the name, as in `e_min` or `counts/s`.
-_UNIT_IN_HEADING = re.compile(
-    r"(?:[(\[]([^()\[\]]+)[)\]]|[_/ ](eV|(?i:[kMGT]eV|[umck]m|[pnum]s)|[µμ][sm])| in (\w+))\s*$"
-)
-_CENTRE_OF_MASS = re.compile(r"(?i:e|energy)[_ ]CM")
-# These count only against a `unit` of their own kind, as `zmax_m` and `zmaxCm` do against mm.
-_HINT_IN_HEADING = re.compile(r"(?:[_/ ](?!(?i:min|d|h)$)|(?<=[a-z])(?=[A-Z]))([^\W\d_]+)$")
 
 
 def read_table(name: str, table: Json, event_columns: Callable[[], Collection[str]]) -> Json:
@@ -55,8 +48,8 @@ def read_table(name: str, table: Json, event_columns: Callable[[], Collection[st
         _check_units(file, layout, rest.get("unit"))
         if not rest.get("standard_units"):
             _refuse_unstated(file, layout, rest.get("unit"))
-        if file.remark:
-            warnings.warn(f"{path}: {file.remark}", stacklevel=2)
+        if file.warning:
+            warnings.warn(f"{path}: {file.warning}", stacklevel=2)
         return rest | content
     except InputError as error:
         cause = str(error).removeprefix(f"{path}: ")
@@ -82,10 +75,6 @@ class _Chosen(ReadOptions):
             if self.found
             else set(self.spelt)
         )
-
-    def assignments(self) -> list[tuple[str, str]]:
-        """No column becomes one of the index, so none is held to its units."""
-        return [(name, "0") for name in STANDARD]
 
     def filled(self) -> Collection[str]:
         return self.values
@@ -128,7 +117,7 @@ class _File:
     def __init__(self, path: str, decimal: str | None, spelt: Sequence[str]) -> None:
         self._path, self._decimal, self._spelt = path, decimal, spelt
         self.stated: dict[str, Stated] = defaultdict(Stated)  # Of the columns that were read.
-        self.remark, self.mentions = "", Mentions()  # Once a column was read.
+        self.warning, self.remarks = "", Remarks()  # Once a column was read.
         self.headings, self.read = cache(self._headings), cache(self._read)
 
     def _headings(self) -> dict[str, str]:
@@ -152,7 +141,6 @@ class _File:
             None,
             (),
             self._decimal,
-            stated=self.stated,
             wanted=wanted,
             spelt=self._spelt,
             timed=timed,
@@ -163,7 +151,8 @@ class _File:
             try:
                 sources = open_events(self._path, options)
                 parts = [pa.Table.from_batches(each.batches(), each.schema) for each in sources]
-                self.remark, self.mentions = sources[0].remark, sources[0].mentions
+                self.warning, self.remarks = sources[0].warning, sources[0].remarks
+                self.stated |= sources[0].stated
                 return pa.concat_tables(parts), unread
             except WidenedError:
                 continue
@@ -344,17 +333,24 @@ def _edge(number: int | float | Decimal, unit: str | None) -> Any:
 
 
 def _check_units(file: _File, layout: _Layout, given: Any) -> None:
-    """The values' unit is not applied unasked, since the search may be converting them already."""
-    heading = file.headings()[layout.values]
-    if headed := _unit_in(heading, given):
-        _check_unit(headed, f"its values are headed `{heading}`", given)
-    if (stated := file.stated[layout.values].unit) and stated != name_and_unit(heading)[1]:
-        _check_unit(stated, f"it gives the unit of `{heading}` as {stated!r}", given)
-    for edge in (each for own in layout.bins.values() for each in own):
-        stated = file.stated[edge].unit
-        if _contradicts(stated, _unit(edge)) and not file.holds(edge, pa.types.is_timestamp):
+    """Against each column's own. The values' is not applied unasked, since the search may convert them."""
+    stated = file.stated[layout.values]
+    if (own := measure_of(stated.unit)) and (given is not None or not stated.may_be_a_label):
+        says = f"it gives the unit of `{file.headings()[layout.values]}` as {stated.unit!r}"
+        if given is None and own.size != 1:
             raise InputError(
-                f"it gives the unit of `{edge}` as {stated!r}: "
+                f'{says}: give the table `unit = "{own.quantity.removeprefix("1 ")}"` if its values are in '
+                "that unit, and the search does not convert them. Otherwise take the unit out of the file"
+            )
+        other = measure_of(str(given))
+        if other and other[:2] != own[:2] and (other.kind == own.kind or not stated.may_be_a_label):
+            raise InputError(f"{says}, but the table's `unit` is {given!r}")
+    for edge in (each for own in layout.bins.values() for each in own):
+        stated, headed = file.stated[edge], measure_of(_unit(edge) or "")
+        own = None if stated.is_typed else measure_of(stated.unit)
+        if own and (own[:2] != headed[:2] if headed else own.size != 1):
+            raise InputError(
+                f"it gives the unit of `{edge}` as {stated.unit!r}: "
                 "if that is right, give the edges that unit in their headings, in brackets"
             )
 
@@ -362,66 +358,35 @@ def _check_units(file: _File, layout: _Layout, given: Any) -> None:
 def _refuse_origins(file: _File, edges: Sequence[str], columns: Mapping[str, list[Any]]) -> None:
     """Of time. The start of a whole file says nothing against edges that are dates themselves."""
     for edge in edges:
-        stated = file.stated[edge]
-        are_dates = stated.origin_is_inherited and is_date(
-            Fraction(max(columns[edges[-1]])) * (times.size_of(_unit(edge)) or 1)
-        )
-        if stated.origin and date_of(stated.origin) != 0 and not are_dates:
-            raise InputError(
-                f"it counts `{edge}` from {stated.origin!r}: save the edges as Unix times or dates"
-            )
+        are_dates = is_date(Fraction(max(columns[edges[-1]])) * (times.size_of(_unit(edge)) or 1))
+        origin = file.stated[edge].origin or ("" if are_dates else file.remarks.origin)
+        if origin and date_of(origin) != 0:
+            raise InputError(f"it counts `{edge}` from {origin!r}: save the edges as Unix times or dates")
 
 
 def _refuse_unstated(file: _File, layout: _Layout, given: Any) -> None:
     """The values may be of any kind, and so may the edges of an axis that is no standard one."""
-    ways = {
-        f"the unit of `{low}` and `{high}` in their headings, in brackets": doubt
-        for axis, (low, high) in layout.bins.items()
-        if axis not in ("run", "event")
-        and (doubt := file.mentions.doubt(_AXES.get(axis)))
-        and not _unit(low)
-        and not file.holds(low, pa.types.is_timestamp)
-    }
-    is_headed = known_unit((_unit_in(file.headings()[layout.values], given) or "").strip())
-    if given is None and not is_headed and (doubt := file.mentions.doubt(None)):
-        ways[f"the unit of `{layout.values}` as the table's `unit`"] = doubt
+    ways: dict[str, object] = {}
+    for axis, (low, high) in layout.bins.items():
+        stated, own = file.stated[low], Remarks(file.stated[low].unit)
+        is_bare = axis not in ("run", "event") and not _unit(low) and not measure_of(stated.unit)
+        if is_bare and (doubt := own.alarm(_AXES.get(axis)) or file.remarks.alarm(_AXES.get(axis))):
+            ways[f"state the unit of `{low}` and `{high}` in their headings, in brackets"] = doubt
+        if axis == "time" and (clock := own.clock or file.remarks.clock):
+            ways[f"save `{low}` and `{high}` in Unix time"] = f"it has {clock[:200]!r}"
+    stated, unit = file.stated[layout.values], measure_of(str(given))
+    if stated.may_be_a_label or not measure_of(stated.unit):
+        own = Remarks(re.sub("(?i)_min$", "", file.headings()[layout.values]), stated.unit)
+        if given is None and (doubt := own.alarm() or file.remarks.alarm()):
+            name = doubt.measure.quantity.removeprefix("1 ") if doubt.measure else "UNIT"
+            ways[f'state the unit of `{layout.values}`, as in the table\'s `unit = "{name}"`'] = doubt
+        elif unit and (named := own.units(unit.kind)) and unit not in [each.measure for each in named]:
+            ways[f"mend that, or the table's `unit`, which is {given!r}"] = named[0]
     if ways:
         raise InputError(
-            f"{next(iter(ways.values()))}, so state {', and '.join(ways)}. If those numbers have no unit, "
-            "or are in ns, MeV and mm already, give the table `standard_units = true`"
+            f"{next(iter(ways.values()))}, so {', and '.join(ways)}. If that is about something else, "
+            "and bare numbers have no unit or are in ns, MeV and mm, give the table `standard_units = true`"
         )
-
-
-def _unit_in(heading: str, given: Any) -> str | None:
-    """Without brackets it is none if the table's is of another kind, as for `P_CM` in GeV."""
-    if _CENTRE_OF_MASS.fullmatch(heading):
-        return None
-    if (found := _UNIT_IN_HEADING.search(heading)) and (not found[2] or given is None):
-        return found[1] or found[2] or found[3]
-    hint = found[2] if found else "".join(_HINT_IN_HEADING.findall(heading))
-    return hint if _are_of_a_kind(hint, given) else None
-
-
-def _are_of_a_kind(stated: str, given: Any) -> bool:
-    one, other = known_unit(stated), known_unit(str(given).strip())
-    return bool(one and other and kind_of(one) == kind_of(other))
-
-
-def _contradicts(stated: str, unit: str | None) -> bool:
-    """Whether a file's statement rules out that unit, or without one, leaves more than the index's own."""
-    known = known_unit(stated.strip())
-    return known is not None and (unit != known if unit else not is_of_the_index(known))
-
-
-def _check_unit(stated: str, says: str, given: Any) -> None:
-    if given is None and _contradicts(stated, None):
-        way = f'`unit = "{known_unit(stated.strip())}"`'
-        raise InputError(
-            f"{says}: give the table {way} if its values are in that unit, "
-            "and the search does not convert them. Otherwise take the unit out of the file"
-        )
-    if (unit := known_unit(str(given).strip())) and _contradicts(stated, unit):
-        raise InputError(f"{says}, but the table's `unit` is {given!r}")
 
 
 def _suffix(heading: str) -> str | None:

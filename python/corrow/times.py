@@ -171,7 +171,13 @@ def parse_iso(texts: pa.Array) -> pa.Array:
     """Timestamps in nanoseconds. Raises ArrowInvalid, naming the text that is none."""
     import pyarrow.compute as pc
 
-    dated = pc.replace_substring_regex(pc.utf8_trim_whitespace(texts), r"^([0-9-]{10})$", r"\1T00:00")
+    texts = pc.utf8_trim_whitespace(texts)
+    if pc.any(pc.match_substring(texts, "/")).as_py():  # Only with the year first is their order certain.
+        padded = pc.replace_substring_regex(texts, r"^([0-9]{4})/([0-9]+)/", r"\1/0\2/0")
+        texts = pc.replace_substring_regex(
+            padded, r"^([0-9]{4})/0?([0-9]{2})/0?([0-9]{2})([T ]|$)", r"\1-\2-\3\4"
+        )
+    dated = pc.replace_substring_regex(texts, r"^([0-9-]{10})$", r"\1T00:00")
     zoned = pc.replace_substring_regex(dated, r"([T ][0-9:.]+)( UTC)?$", r"\1Z")
     return zoned.cast(pa.timestamp("ns", "UTC"))
 

@@ -1,33 +1,44 @@
-"""If a CSV file's comment names a foreign unit, the columns of that kind need theirs stated."""
+"""If a title, comment or attribute names a foreign unit, the columns of that kind need theirs stated."""
 
+import random
 import re
+import string
 
 import corrow
+import h5py
+import numpy as np
+import pyarrow as pa
 import pytest
+import uproot
 
 from tests.client.samples import T0
 from tests.client.test_sources import read
 from tests.client.test_table_headings import table_in
 
+COLUMNS = {"time": [100], "run": [1], "energy": [1.5], "x": [1.0], "y": [2.0], "z": [3.0], "drift": [4]}
 ROWS = "time,run,energy,x,y,z,drift\n100,1,1.5,1,2,3,4\n"
-COMMENTS = {
-    "# energy [keV]": ["energy"],
-    "Deposited energy (KEV)": ["energy"],
-    "# pulse heights in keV": ["energy"],
-    "# energy: 1 [keV] per count": ["energy"],
-    "# Energy (in keV) of the source: 662": ["energy"],
-    "# - {name: energy, unit: 'keV'}": ["energy"],
-    "# edep_keV above 20keV": ["energy"],
-    "# in kilo-electron-volts": ["energy"],
-    "# charge in ADC counts": ["energy"],
-    "# ns,-,a.u.,mm,mm,mm,-": ["energy"],
-    "# drift time in µs": ["time"],
-    "# Milliseconds since the start": ["time"],
-    "# source position (cm): (0, 0, 100)": ["x", "y", "z"],
-    "# UNITS: TIME NS, LENGTH M": ["x", "y", "z"],
-    "# XYZ M": ["x", "y", "z"],
-    "# units: s, GeV": ["time", "energy"],
+REMARKS = {
+    "energy [keV]": "energy",
+    "Deposited energy (KEV)": "energy",
+    "edep_keV above 20keV": "energy",
+    "EdepKeV": "energy",
+    "in kilo-electron-volts": "energy",
+    "charge in ADC counts": "energy",
+    "12 p.e. and more": "energy",
+    "drift time in µs": "time",
+    "Milliseconds since the start": "time",
+    "source position (cm): (0, 0, 100)": "x y z",
+    "UNITS: TIME NS, LENGTH M": "x y z",
+    "lengths are m": "x y z",
+    "units: ps, GeV": "time energy",
 }
+ORDINARY = [
+    "Alice's run, in ns, MeV and mm",
+    "Hall D, second pass, day 3: contact us",
+    "24 hours of min bias, taken at 3 p.m. by M. Curie",
+    "I'm a title with dates as %Y-%m-%d",
+    "Export of the GPSD log from Taiwan",
+]
 
 
 @pytest.fixture
@@ -35,66 +46,115 @@ def path(tmp_path):
     return tmp_path / "a.csv"
 
 
-@pytest.mark.parametrize("comment", COMMENTS)
-def test_either_option_that_the_message_names_settles_it(path, comment):
-    path.write_text(f"{comment}\n{ROWS}")
-    with pytest.raises(corrow.InputError) as refusal:
-        read(path)
-    steps = re.findall(r"--set '([^']+)'", str(refusal.value))
-    assert [step.split()[0] for step in steps] == COMMENTS[comment]
-    assert len(read(path, steps)) == len(read(path, standard_units=True)) == 1
-    with pytest.raises(corrow.InputError):
-        read(path, steps[1:])
+@pytest.fixture(params=["title", "comment", "metadata", "field", "root", "group", "array", "table", "tree"])
+def remarked(request, tmp_path):
+    """Events with this text in one of the places that formats have for it."""
+
+    def write(text):
+        match request.param:
+            case "title" | "comment":
+                content = f"{text}\n{ROWS}" if request.param == "title" else f"{ROWS}# {text}\n"
+                (path := tmp_path / "a.csv").write_text(content)
+            case "metadata":
+                return pa.table(COLUMNS, metadata={"about": text})
+            case "field":
+                table = pa.table(COLUMNS)
+                return table.cast(table.schema.set(6, table.field(6).with_metadata({"doc": text})))
+            case "tree":
+                with uproot.recreate(path := tmp_path / "a.root") as file:
+                    file.mktree("events", {name: np.array(each) for name, each in COLUMNS.items()}, text)
+            case holder:
+                with h5py.File(path := tmp_path / "a.h5", "w") as file:
+                    if holder == "table":
+                        file["events"] = np.rec.fromarrays([*COLUMNS.values()], names=[*COLUMNS])
+                    else:
+                        file.create_group("events").update(COLUMNS)
+                    file[{"root": "/", "array": "events/drift"}.get(holder, "events")].attrs["note"] = text
+        return path
+
+    return write
+
+
+def test_either_option_that_the_message_names_settles_it(remarked):
+    for text, names in REMARKS.items():
+        with pytest.raises(corrow.InputError) as refusal:
+            read(events := remarked(text))
+        steps = [step.replace("UNIT", "keV") for step in re.findall(r"--set '([^']+)'", str(refusal.value))]
+        assert [step.split()[0] for step in steps] == names.split()
+        assert len(read(events, steps)) == len(read(events, standard_units=True)) == 1
+        with pytest.raises(corrow.InputError):
+            read(events, steps[1:])
+
+
+def test_ordinary_words_ask_for_nothing(remarked):
+    for text in ORDINARY:
+        assert read(remarked(text)).to_pydict() == COLUMNS
+
+
+@pytest.mark.parametrize(
+    ("unit", "size"), [("s", 10**9), ("us", 1000), ("min", 60 * 10**9), ("days", 864 * 10**11)]
+)
+def test_an_everyday_word_for_a_time_is_left_to_the_cluster(db, path, unit, size):
+    path.write_text(f"# time in {unit}\ntime,run,event,delay\n{T0 // size},1,0,5\n")
+    for steps in (), "time = time", f"time = {T0} ns + delay", f"time = {T0} + delay":
+        with pytest.raises(corrow.InputError, match=r"unit|bare number"):
+            db.load(path, set=steps)
 
 
 def test_of_two_units_neither_is_advised(path):
     path.write_text(f"# x in mm\n# x in metres\n{ROWS}")
-    steps = [f"{name} = {name} * 1 m" for name in "xyz"]
-    for given in range(3):
-        with pytest.raises(corrow.InputError, match=f"the unit of `{'xyz'[given]}`.*: multiply by it"):
-            read(path, steps[:given])
-    assert len(read(path, steps)) == len(read(path, standard_units=True)) == 1
+    with pytest.raises(corrow.InputError, match=re.escape("'x = x * 1 UNIT'")):
+        read(path)
 
 
+@pytest.mark.parametrize("comment", ["all in keV", "from here on GPS"])
 @pytest.mark.parametrize("rows_before", [0, 1, 400_000])
-def test_a_comment_counts_wherever_it_stands(path, rows_before):
-    path.write_text("time,energy\n" + "1000000,1500.25\n" * rows_before + "# all in keV\n2,3\n")
-    with pytest.raises(corrow.InputError, match="'# all in keV' names the unit keV"):
+def test_a_comment_counts_wherever_it_stands(path, rows_before, comment):
+    path.write_text("time,energy\n" + "1000000,1500.25\n" * rows_before + f"# {comment}\n2,3\n")
+    with pytest.raises(corrow.InputError, match=f"'# {comment}'"):
         read(path)
 
 
 @pytest.mark.parametrize(
-    ("step", "is_stated"),
+    ("value", "is_stated"),
     [
-        ("energy = drift * 1 MeV", True),
-        ("energy = energy / 1000", True),
-        ("energy = energy * 1.02", False),
-        ("energy = drift", False),
-        ("energy = energy * 1 keV + drift", False),
+        ("drift * 1 MeV", True),
+        ("(energy - 3) * drift * 0.5 keV", True),
+        ("where(drift > 0, energy * 1 keV, 0)", True),
+        ("energy / 1000", False),
+        ("energy * 2.223 MeV / 2.2 MeV", False),
+        ("drift", False),
+        ("energy * 1 keV + drift", False),
     ],
 )
-def test_a_unit_is_stated_by_its_name_or_its_exact_factor(path, step, is_stated):
+def test_a_unit_is_stated_by_its_name(path, value, is_stated):
     path.write_text(f"# keV, from the ADC\n{ROWS}")
     if is_stated:
-        assert len(read(path, step)) == 1
+        assert len(read(path, f"energy = {value}")) == 1
     else:
         with pytest.raises(corrow.InputError, match="state the unit"):
-            read(path, step)
+            read(path, f"energy = {value}")
 
 
 @pytest.mark.parametrize(
     "text",
     [
-        f"# Alice's run, in ns, MeV and mm\n{ROWS}",
-        f"# Hall D run\n{ROWS}",
         "# lengths in cm\ntime,energy\n1,2\n",
-        "# time in s\ntime,energy\n2026-01-01T00:00:00,2\n",
+        "# time in ms\ntime,energy\n2026-01-01T00:00:00,2\n",
         "# time energy adc\n1 2 3\n# time energy adc\n",
     ],
 )
 def test_nothing_is_asked_if_no_bare_number_is_of_a_foreign_units_kind(path, text):
     path.write_text(text)
     assert len(read(path)) == 1
+
+
+def test_a_list_of_units_counts_whatever_its_places(path):
+    path.write_text("# units: -,ns,keV\n,channel,time,edep\n0,3,100,700\n")
+    with pytest.raises(corrow.InputError, match=re.escape("'energy = edep * 1 keV'")):
+        read(path, "energy = edep")
+    with pytest.warns(match="names the unit keV, but `energy` is made by your step"):
+        read(path, "energy = edep * 1 MeV")
 
 
 def test_every_write_takes_the_option(db, cli, path):
@@ -110,12 +170,13 @@ def test_every_write_takes_the_option(db, cli, path):
 
 
 @pytest.mark.parametrize("rows", ["run,k\n1,70", "run z\n1 70", "r_low (cm),r_high (cm),k\n0,20,70"])
-@pytest.mark.parametrize("form", ["# values in cm\n{}", "Heights [cm] of the fill\n{}", "{}\n# (cm)"])
-def test_a_tables_values_may_be_of_any_kind(path, form, rows):
-    with pytest.raises(corrow.InputError, match=r"names the unit cm.*`unit`.*`standard_units = true`"):
-        table_in(path, form.format(rows))
-    for option in ({"unit": "cm"}, {"standard_units": True}):
-        assert table_in(path, form.format(rows), **option)["values"] in ({1: 70}, [70])
+@pytest.mark.parametrize("form", ["# values in {1}\n{0}", "Heights [{1}] of the fill\n{0}", "{0}\n# ({1})"])
+@pytest.mark.parametrize("unit", ["cm", "us", "s"])
+def test_a_tables_values_may_be_of_any_kind(path, form, rows, unit):
+    with pytest.raises(corrow.InputError, match=f'`unit = "{unit}"`.*`standard_units = true`'):
+        table_in(path, form.format(rows, unit))
+    for option in ({"unit": unit}, {"standard_units": True}):
+        assert table_in(path, form.format(rows, unit), **option)["values"] in ({1: 70}, [70])
 
 
 def test_a_tables_edges_need_their_unit_if_it_is_of_their_kind(path):
@@ -126,17 +187,13 @@ def test_a_tables_edges_need_their_unit_if_it_is_of_their_kind(path):
     assert table_in(path, f"# in cm\n{bare}", unit="cm")["edges"] == [[0, 3000]]
     headed = table_in(path, "# in keV\nenergy_low (keV),energy_high (keV),k (mm)\n0,3000,2")
     assert headed["edges"] == [["0 keV", "3000 keV"]]
+    with pytest.raises(corrow.InputError, match="in Unix time"):
+        table_in(path, "# GPS\ntime_low (s),time_high (s),k\n1451260818,1451260900,2")
 
 
 @pytest.mark.parametrize(
     ("words", "factor"),
-    [
-        ("EdepKeV", "1 keV"),
-        ("kilo-eV", "1 keV"),
-        ("kiloelectron volts", "1 keV"),
-        ("millielectronvolts", "1e-3 eV"),
-        ("micro-seconds", "1 us"),
-    ],
+    [("kiloelectron volts", "1 keV"), ("millielectronvolts", "0.001 eV"), ("micro-seconds", "1 us")],
 )
 def test_the_advice_has_the_unit_however_it_is_spelt(path, words, factor):
     path.write_text(f"# {words}\n{ROWS}")
@@ -144,58 +201,49 @@ def test_the_advice_has_the_unit_however_it_is_spelt(path, words, factor):
         read(path)
 
 
-@pytest.mark.parametrize(
-    "comment", ["keV", "units: ns, keV", "energy: keV", "The energies are in keV.", "all in keV"]
-)
-def test_a_unit_that_is_plainly_given_takes_no_other(path, comment):
-    path.write_text(f"# {comment}\n{ROWS}")
-    with pytest.raises(corrow.InputError, match=re.escape("'energy = energy * 1 keV'")):
-        read(path, "energy = energy * 1 GeV")
-
-
-def test_a_quantity_in_a_comment_is_no_unit(path):
-    path.write_text(f"# AmBe, energy (4.4 MeV)\n{ROWS}")
-    assert read(path)["energy"].to_pylist() == [1.5]
-
-
-def test_one_stated_unit_serves_files_whose_remarks_differ(tmp_path):
+def test_files_whose_remarks_differ_are_each_advised_their_own(tmp_path):
     paths = [tmp_path / "a.csv", tmp_path / "b.csv"]
     for path, remark in zip(paths, ["Co-60, 1.3 MeV", "Cs-137, 662 keV"], strict=True):
         path.write_text(f"# {remark}\n{ROWS}")
-    assert len(read(paths, "energy = energy * 1 MeV")) == 2
+    with pytest.raises(corrow.InputError, match=re.escape("energy * where(source < 1, 1 MeV, 1 keV)")):
+        read(paths)
+    assert len(read(paths, standard_units=True)) == 2
 
 
-@pytest.mark.parametrize("rows", [",time,edep\n0,100,700\n", "time,edep,\n100,700,\n"])
-def test_a_list_of_units_may_leave_out_columns_without_a_heading(tmp_path, rows):
-    (path := tmp_path / "a.csv").write_text(f"# units: ns,keV\n{rows}")
-    assert read(path, "energy = edep * 1 keV")["edep"].to_pylist() == [700]
-    with pytest.raises(corrow.InputError, match="keV"):
-        read(path, "energy = edep * 1 MeV")
+SIZES = {"energy": {"eV": 1e-6, "keV": 1e-3, "MeV": 1, "GeV": 1e3}, "z": {"mm": 1, "cm": 10, "m": 1000}}
+WORDS = "not all no in is are bad energy z time unit units source of a the ignore Zeit énergie 能量 1 662 (a)"
 
 
-@pytest.mark.parametrize(
-    "text",
-    [
-        *(
-            f"{units}\n,sec,sub,nhits\n0,100,500,7"
-            for units in ["#,s,ns", "# units: -,s,ns", "# units: index,s,ns"]
-        ),
-        "# s,,ns\nsec,,sub,nhits\n100,,500,7",
-    ],
-)
-def test_a_short_list_of_units_does_not_move_to_other_columns(tmp_path, text):
-    (path := tmp_path / "a.csv").write_text(f"{text}\n")
-    assert read(path, "time = sec * 1 s + sub * 1 ns + nhits * 1 us")["sub"].to_pylist() == [500]
+@pytest.mark.parametrize("seed", range(30))
+def test_other_words_change_nothing_and_the_advice_gives_the_models_numbers(db, path, seed):
+    draw = random.Random(seed)
+    units = {name: draw.choice([*sizes]) for name, sizes in SIZES.items()}
+    named = [unit for name, unit in units.items() if SIZES[name][unit] != 1 or draw.random() < 0.5]
+    is_gps, cells = draw.random() < 0.3, {name: draw.randrange(1, 9000) for name in SIZES}
+    time = T0 - (315_964_800 - 18) * 10**9 * is_gps
+    rows = f"time,event,energy,z\n{time},0,{cells['energy']},{cells['z']}\n"
 
+    def other_word():
+        made_up = "q" + "".join(draw.choices(string.ascii_lowercase, k=draw.randrange(3, 9)))
+        return draw.choice([made_up, *WORDS.split()])
 
-@pytest.mark.parametrize("title", ["# Energy, keV", "# time, ns\n# edep, keV"])
-def test_a_title_beside_row_numbers_is_no_list_of_units(tmp_path, title):
-    (path := tmp_path / "a.csv").write_text(f"{title}\n,time,edep\n0,1767225600000000000,700\n")
-    assert read(path, "energy = edep * 1 keV")["edep"].to_pylist() == [700]
+    def outcome():
+        """The steps that the refusals lead to, with the first of each choice."""
+        words = [*named, *["GPS"] * is_gps, *(other_word() for _ in range(draw.randrange(5, 12)))]
+        remark = "# " + " ".join(draw.sample(words, len(words))) + "\n"
+        path.write_text(draw.choice([remark + rows, rows + remark, "About " + remark[2:] + rows]))
+        steps = {}
+        for _ in range(3):
+            try:
+                read(path, steps)
+                return steps
+            except corrow.InputError as error:
+                steps |= dict(re.findall(r"--set '(\w+) = ([^']+)'", str(error))[::-1])
+        pytest.fail(f"the advice leads nowhere: {remark}")
 
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the dash may be for the row numbers")
-def test_a_list_of_units_beside_row_numbers_may_start_with_none(tmp_path):
-    (path := tmp_path / "a.csv").write_text("# units: -,ns,keV\n,channel,time,edep\n0,3,100,700\n")
-    with pytest.raises(corrow.InputError, match="keV"):
-        read(path, "energy = edep * 1 MeV")
+    steps = outcome()
+    assert all(outcome() == steps for _ in range(20))
+    [found] = db.load(path, set=steps | {"run": 1}).search().table.to_pylist()
+    assert found["prompt_time"] == T0
+    for name, sizes in SIZES.items():
+        assert found[f"prompt_{name}"] == pytest.approx(cells[name] * sizes[units[name]], rel=1e-12)

@@ -79,3 +79,12 @@ def test_a_label_in_a_heading_is_a_unit_only_for_its_own_kind(path, label):
     assert len(read(path, f"z = {name}")) == 1
     with pytest.raises(corrow.InputError, match=f"its unit as '{label}'"):
         read(path, f"time = {name}")
+
+
+@pytest.mark.parametrize("date", ["2026/01/01 00:00:00", "2026/1/1T00:00:00", "2026/1/01 09:00:00"])
+def test_a_date_may_have_slashes_if_its_year_comes_first(path, date):
+    path.write_text(f"time,run\n{date}.000000123{'+09:00' * ('09:' in date)},1\n2026/12/31,1\n")
+    assert [each.value for each in read(path)["time"]] == [T0, T0 - 123 + 364 * 86400 * 10**9]
+    path.write_text("time,run\n01/02/2026 00:00,1\n")
+    with pytest.raises(corrow.InputError, match="'01/02/2026 00:00'"):
+        read(path)

@@ -124,8 +124,6 @@ def test_units_beside_the_header_must_be_converted(path, form):
     with pytest.raises(corrow.InputError, match="names the unit keV"):
         read(path)
     assert len(read(path, "energy = energy * 1 keV")) == 3
-    with pytest.raises(corrow.InputError, match="its unit as 'counts'"):
-        read(write(path, form.format("t,channel,energy", "ns,-,counts"), "{},{},{}"))
     assert read(write(path, form.format("t,channel,energy", "ns,-,MeV"), "{},{},{}")).to_pydict() == COLUMNS
 
 

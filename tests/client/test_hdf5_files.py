@@ -211,3 +211,13 @@ def test_a_unit_that_the_file_states_is_not_passed_over(path):
             file.create_dataset(name, data=[1, 2]).attrs["units"] = unit
     assert refused_columns(path) == ["energy", "x"]
     assert read(path, ["energy = energy * 1 keV", "x = x * 1 cm"]).num_columns == 5
+
+
+def test_a_time_that_pandas_saved_without_its_unit_needs_one(db, path):
+    frame = pd.DataFrame({"time": pd.to_datetime(["2026-01-01"]).as_unit("s"), "run": 1, "event": 0})
+    frame.to_hdf(path, key="events", format="table", data_columns=True)
+    with h5py.File(path, "a") as file:  # As pandas 2.0 does.
+        file["events/table"].attrs["time_dtype"] = np.bytes_("datetime64")
+    with pytest.raises(corrow.InputError, match="may count clock ticks"):
+        db.load(path)
+    assert db.load(path, set="time = time * 1 s").watermark == T0 - 123 + 1

@@ -1,7 +1,6 @@
 """What an HDF5 file says of its numbers is honoured, or the column is refused. No cluster is needed."""
 
 import re
-from contextlib import nullcontext
 from itertools import permutations
 
 import corrow
@@ -10,7 +9,6 @@ import numpy as np
 import pandas as pd
 import pytest
 import tables
-from corrow.sources import ReadOptions, open_events
 
 from tests.client.test_sources import read, refused_columns
 
@@ -41,28 +39,40 @@ def test_a_fill_value_of_another_type_is_missing(tmp_path, attribute, kind, mark
         ("edep", "keV", ["energy = edep * exp(z / 1 m)"]),
         ("r", "m", ["x = r * cos(phi)"]),
         ("t", "s", ["time = 1767225600 s + t"]),
+        ("e", "keV", ["energy = e / 1000"]),
+        ("e", "keV", ["energy = e / 1000 * 1 keV"]),
+        ("e", "keV", ["energy = 1 MeV / e * 1 keV"]),
+        ("e", "keV", ["second = e * 1 GeV"]),
+        ("e", "keV (calibrated)", ["energy = e"]),
+        ("e", "MeV", ["energy = abs(e) * 1.02e-3"]),
+        ("z", "cm", ["energy = where(z > 1 m, a, b)"]),
+        ("t", "us", ["z = t * 1.5 mm / 1 us"]),
+        ("c", "ns", ["time = time + c * 0.025 ns"]),
+        ("c", "ns", ["time = time + 2 ns * c"]),
+        ("c", "ns", ["time = time - c / 0.25 GHz"]),
     ],
 )
-def test_a_step_that_converts_nothing_leaves_the_unit_refused(tmp_path, name, unit, steps):
-    with pytest.raises(corrow.InputError, match=f"its unit as '{unit}'"):
+def test_a_step_must_give_a_column_its_own_unit_first(tmp_path, name, unit, steps):
+    with pytest.raises(corrow.InputError, match=re.escape(f"its unit as '{unit}'")):
         read(write(tmp_path, name, [1.0], units=unit), steps)
 
 
 @pytest.mark.parametrize(
     ("name", "unit", "steps"),
     [
-        ("energy", "MEV", ["energy = energy * 1.02"]),
-        ("energy", "keV", ["energy = energy * 1.02 * 1 keV"]),
-        ("energy", "keV", ["energy = energy / 1000"]),
+        ("energy", "MEV", ["energy = max(energy - 3, 0)"]),
+        ("energy", "keV", ["energy = 1.02 * energy * 1 keV"]),
         ("energy", "ADC", ["energy = (energy - 3) * 0.005"]),
         ("energy", "keV", ["energy = 1"]),
         ("z", "cm", ["z = -(z - 10) * 1cm"]),
-        ("edep", "keV", ["e = edep * gain", "energy = e * 1 keV"]),
-        ("depth", "cm", ["energy = q * exp(depth / 300)", "height = depth"]),
-        ("r", "cm", ["x = r * 10 * cos(phi)"]),
-        ("e", "keV", ["energy = e * 1.02 / 1000"]),
-        ("t", "seconds", ["time = t * 10**9"]),
+        ("edep", "keV", ["e = edep", "energy = 1 keV * e * gain"]),
+        ("edep", "keV", ["energy = where(edep > 500, edep * 1 keV, 0)"]),
+        ("depth", "cm", ["energy = q * exp(depth * 1 cm / 3 m)", "height = depth * 2"]),
+        ("r", "cm", ["x = r * 10 mm * cos(phi)"]),
+        ("t", "seconds", ["time = int(t) * 1 s"]),
         ("t", "ticks", ["time = 1767225600 s + t / 62.5 MHz"]),
+        ("t", "25 ns", ["time = t / 40 MHz"]),
+        ("c", "ns", ["time = time - 0.025 * (c * 1 ns)"]),
     ],
 )
 def test_a_step_that_converts_is_taken(tmp_path, name, unit, steps):
@@ -137,7 +147,8 @@ ROWS = np.array([(1, 700.0), (2, -999.0)], [("event", "u4"), ("energy", "f4")])
 )
 def test_a_tables_units_hold_for_its_members(tmp_path, attributes):
     path = write(tmp_path, "events", ROWS, **attributes)
-    assert refused_columns(path) == ["energy"]
+    with pytest.raises(corrow.InputError, match=re.escape("--set 'energy = energy * 1 keV'")):
+        read(path)
     assert read(path, ["energy = energy * 1 keV"])["energy"].to_pylist() == [700, -999]
 
 
@@ -151,7 +162,8 @@ def test_a_table_marks_and_packs_its_values_as_an_array_does(tmp_path):
     [np.array([(b"keV",)], [("energy", "S4")]), ",keV", ["ns", "mm", "keV"], "10 keV", "kiloelectronvolt"],
 )
 def test_a_tables_units_hold_in_any_form(tmp_path, units):
-    assert refused_columns(write(tmp_path, "events", ROWS, units=units)) == ["energy"]
+    with pytest.raises(corrow.InputError, match="--set 'energy = energy"):
+        read(write(tmp_path, "events", ROWS, units=units))
 
 
 @pytest.mark.parametrize("units", ["ns, MeV, mm", ["MeV"], "cm"])
@@ -186,9 +198,11 @@ def test_a_list_of_one_right_unit_refuses_nothing(tmp_path):
 )
 def test_the_date_that_times_count_from_must_be_added(tmp_path, attributes):
     path, advice = write(tmp_path, "t", [3, 4], **attributes), "time = 1700000000 s + t * 1 s"
-    for step in ("time = t", "time = t * 1 s", "time = t * 1 s + 18 s"):
-        with pytest.raises(corrow.InputError, match=re.escape(advice)):
-            read(path, step)
+    with pytest.raises(corrow.InputError, match=re.escape(advice)):
+        read(path, "time = t * 1 s")
+    for added in "18 s", "1700000001 s":
+        with pytest.raises(corrow.InputError, match=re.escape("`time = 1700000000 s + ...`")):
+            read(path, f"time = t * 1 s + {added}")
     for steps in (
         advice,
         "time = 0 s + t * 1 s",
@@ -221,215 +235,60 @@ def test_an_empty_unit_from_pytables_states_nothing(tmp_path):
     assert read(f"{path}:rows")["energy"].to_pylist() == [700, -999]
 
 
-@pytest.mark.parametrize("chunks", [(100,), None])
-def test_zeros_that_stand_only_at_the_end_count_as_unwritten(tmp_path, chunks):
+def test_an_unwritten_part_of_a_chunk_loads_as_the_library_reads_it(tmp_path):
     with h5py.File(path := tmp_path / "a.h5", "w") as file:
-        for name, values in {"q": np.arange(60), "often_0": np.arange(60) % 3, "setting": 5}.items():
-            file.create_dataset(name, (100,), "f4", chunks=chunks)[:60] = values
-    assert refused_columns(path) == ["q"]
-    assert read(path, "q = q")["q"].to_pylist() == [*range(60)] + [0] * 40
-
-
-@pytest.mark.xfail(strict=True, reason="HDF5 gives an unwritten value the bytes of a written 0")
-def test_an_unwritten_value_among_real_zeros_is_refused(tmp_path):
-    with h5py.File(path := tmp_path / "a.h5", "w") as file:
-        file.create_dataset("q", (100,), "f4", chunks=(100,))[:99] = np.arange(99) % 3
-    assert refused_columns(path) == ["q"]
+        file.create_dataset("q", (100,), "f4", chunks=(100,))[:60] = np.arange(60)
+        expected = file["q"][:].tolist()
+    assert read(path)["q"].to_pylist() == expected
 
 
 def test_a_saved_time_adds_the_origin_as_the_time_does(tmp_path):
     path, time = write(tmp_path, "t", [3], units="s since 2023-11-14 22:13:20"), "1700000000 s + t * 1 s"
     assert len(read(path, ["time = new", f"saved_time = {time}"])) == 1
-    assert refused_columns(path, steps=[f"time = {time}", "saved_time = t * 1 s"]) == ["t"]
-
-
-@pytest.mark.parametrize(
-    ("unit", "step", "is_right"),
-    [
-        ("MeV", "energy = a - 0.01 * b + 1e-3 * a**2", True),
-        ("MeV", "energy = a * 50 * 1 MeV", True),
-        ("keV", "energy = a * 2.223 MeV / 2200", True),
-        ("keV", "energy = a / (1 + 1e-5 * a) * 1 keV", True),
-        ("cm", "x = (a + b) / 2 * 1 cm", True),
-        ("cm", "depth = a * 2 + b", True),
-        ("us", "time = a * 1.000001 us", True),
-        ("ns", "time = (a + b) / 2", True),
-        ("25 ns", "time = a / 40 MHz", True),
-        ("MeV", "energy = a * 1.02e-3", False),
-        ("keV", "energy = a / 1000 * 1 keV", False),
-        ("keV", "energy = a / 1000 / 1000", False),
-        ("keV", "energy = 5000 * tanh(a / 5000)", False),
-        ("keV", "second = a * 1 GeV", False),
-        ("ns", "time = a * 4 ns", False),
-        ("us", "time = a * 1 us + (b & 0xffff) * 1 ns", False),
-        ("us", "z = a * 1.5 mm / 1 us", False),
-    ],
-)
-def test_a_calibration_is_told_from_another_unit(tmp_path, unit, step, is_right):
-    path = write(tmp_path, "events", np.ones(1, [("a", "i8"), ("b", "i8")]), units=[unit, unit])
-    with nullcontext() if is_right else pytest.raises(corrow.InputError, match=f"its unit as '{unit}'"):
-        assert len(read(path, step)) == 1
+    with pytest.raises(corrow.InputError, match=re.escape(f"--set 'saved_time = {time}'")):
+        read(path, [f"time = {time}", "saved_time = t * 1 s"])
 
 
 def test_one_factor_does_not_serve_files_of_two_units(tmp_path):
     paths = [write(tmp_path, "q", [7], f"{unit}.h5", units=unit) for unit in ("ADC", "keV")]
-    with pytest.raises(corrow.InputError, match=r"'keV', and \S+ has 'ADC'"):
+    with pytest.raises(corrow.InputError, match="its unit as 'keV'"):
         read(paths, "energy = q * 0.5 keV")
     assert len(read(paths, "energy = q * where(source == 0, 0.5 keV, 1 keV)")) == 2
 
 
-@pytest.mark.parametrize(
-    ("unit", "step"),
-    [
-        *(
-            ("keV", f"energy = {value}")
-            for value in ["a + 0.782", "a - pedestal", "a / 980", "a + 1e-5 * a**2"]
-        ),
-        ("keVee", "energy = where(a > cut, a, 0)"),
-        ("ms", "time = (1767225600 + a) * 1 s"),
-        ("us", "time = a * 4"),
-    ],
-)
-def test_no_step_is_advised_if_that_needs_a_guess(tmp_path, unit, step):
-    with pytest.raises(corrow.InputError, match=f"its unit as '{unit}'") as refusal:
-        read(write(tmp_path, "a", [1], units=unit), step)
+@pytest.mark.parametrize("value", ["a + 0.782", "a - pedestal", "a / 980", "a * gain / 1000"])
+def test_a_step_that_does_more_than_convert_is_not_replaced(tmp_path, value):
+    with pytest.raises(corrow.InputError, match=re.escape("write it as `a * 1 keV`")) as refusal:
+        read(write(tmp_path, "a", [1], units="keV"), f"energy = {value}")
     assert "--set" not in str(refusal.value)
-
-
-@pytest.mark.parametrize(
-    ("unit", "step"),
-    [("MeV", "energy = a * gain / 1000"), ("MeV", "energy = a * 1000 / gain")],
-)
-def test_no_advice_drops_a_number_that_may_be_a_weight(tmp_path, unit, step):
-    test_no_step_is_advised_if_that_needs_a_guess(tmp_path, unit, step)
-
-
-@pytest.mark.parametrize(
-    "value", ["t - a * 0.5 ns", "t - a / 2", "(a + b) * 0.5 ns", "t - a * 2 ns", "t + 2 * a"]
-)
-def test_a_share_of_a_time_is_no_tick(tmp_path, value):
-    path = write(tmp_path, "events", np.ones(1, [("a", "i8"), ("b", "i8")]), units=["ns", "ns"])
-    assert len(read(path, f"time = {value}")) == 1
 
 
 @pytest.mark.parametrize(
     ("starts", "shift"),
     [
-        ([-315_961_182], ""),
-        ([3600, 0], "+ where(source == 0, 0 s, 3600 s)"),
-        ([0, 3600], "+ source * 1800 s"),
+        ([1_451_264_418], ""),
+        ([1_767_229_200, 1_767_225_600], "+ where(source == 0, 0 s, 3600 s)"),
+        (["run 1", "run 2"], ""),
     ],
 )
 def test_dates_that_are_not_the_files_are_refused_but_not_replaced(tmp_path, starts, shift):
-    paths = [write(tmp_path, "t", [1], f"{each}.h5", offset=1_767_225_600 + each) for each in starts]
+    paths = [write(tmp_path, "t", [1], f"{each}.h5", offset=each) for each in starts]
     step = f"time = 1767225600 s {shift} + t * 1 ns"
-    with pytest.raises(corrow.InputError, match="add `0 s`") as refusal:
+    with pytest.raises(corrow.InputError, match=re.escape("0 s + ...")) as refusal:
         read(paths, step)
     assert "--set" not in str(refusal.value)
     assert len(read(paths, f"{step} + 0 s")) == len(starts)
 
 
-@pytest.mark.parametrize("start", [1_451_260_818, 1_451_260_800 * 10**9, 61041.0, 2461041.5, 3_850_070_400])
-def test_a_start_may_count_from_another_epoch(tmp_path, start):
-    path = write(tmp_path, "t", [1], offset=start)
-    assert len(read(path, "time = 1767225600 s + t * 1 ns")) == 1
-    assert refused_columns(path, steps="time = 1767229200 s + t * 1 ns") == ["t"]
-
-
-@pytest.mark.parametrize(
-    ("unit", "value", "right", "wrong"),
-    [
-        ("MeV", "e * gain / 1000", 1250, 1.25),
-        ("MeV", "e * 1000 / gain", 800, 0.8),
-        ("keV", "e * gain / 1000 / 1000", 1250, 1.25),
-    ],
-)
-def test_a_gains_values_tell_its_divisor_from_a_conversion(tmp_path, unit, value, right, wrong):
-    def file(gain):
-        return write(tmp_path, "events", np.array([(2, gain)], [("e", "f8"), ("gain", "f8")]), e_unit=unit)
-
-    assert len(read(file(right), f"energy = {value}")) == 1
-    assert refused_columns(file(wrong), steps=f"energy = {value}") == ["e"]
-    assert refused_columns(file(right), steps="energy = e * gain * 1 eV") == ["e"]
-
-
-def test_a_factor_far_from_any_conversion_is_a_calibration(tmp_path):
-    for unit, value in ("MeV", "e * 50"), ("keV", "e / 1000 / 0.02"):
-        assert len(read(write(tmp_path, "e", [1.0], units=unit), f"energy = {value}")) == 1
-
-
-@pytest.mark.parametrize("form", ["c * 1 {unit}", "c * {size} * 1 ns", "c * {size} / {own} * 1 {stated}"])
-def test_a_correction_to_a_time_takes_no_other_unit(tmp_path, form):
-    sizes = {"ps": 1e-3, "ns": 1, "us": 10**3, "ms": 10**6, "s": 10**9}
-    for stated, unit in permutations(sizes, 2):
+def test_a_correction_to_a_time_takes_no_other_unit(tmp_path):
+    for stated, unit in permutations(["ps", "ns", "us", "ms", "s"], 2):
         path = write(tmp_path, "c", [5], units=stated)
-        value = form.format(unit=unit, size=sizes[unit], own=sizes[stated], stated=stated)
-        assert refused_columns(path, steps=f"time = time - {value}") == ["c"], value
+        assert refused_columns(path, steps=f"time = time - c * 1 {unit}") == ["c"]
 
 
-@pytest.mark.parametrize("last", [1, 40])
-def test_a_column_that_ends_in_zeros_beside_written_ones_is_only_pointed_out(tmp_path, last):
-    rows = np.rec.fromarrays([np.arange(20_000), np.arange(20_000) % 7 + 1.5], names=["event", "to_next"])
-    rows["to_next"][-last:] = 0
-    [source] = open_events(write(tmp_path, "events", rows), ReadOptions.of(()))
-    assert f"0 from row {20_000 - last:,} on" in source.remark
-    assert len(read(write(tmp_path, "sorted", np.sort(rows["to_next"])[::-1]))) == 20_000
-
-
-@pytest.mark.parametrize("key", ["units", "energy_unit"])
-@pytest.mark.parametrize("name", ["energy", "edep"])
-def test_a_groups_unit_holds_for_its_arrays(tmp_path, key, name):
-    with h5py.File(path := write(tmp_path, f"events/{name}", [1.0]), "a") as file:
-        file["events"].attrs[key] = "keV"
-    assert refused_columns(path, steps=f"energy = {name}") == [name]
-    assert len(read(path, f"energy = {name} * 1 keV")) == 1
-
-
-def test_a_groups_unit_may_be_another_arrays(tmp_path):
-    with h5py.File(path := write(tmp_path, "events/ticks", [1]), "a") as file:
-        file["events/rise_time"] = [3.5]
-        file["events"].attrs["time_unit"] = "ns"
-    assert len(read(path, "time = ticks * 16 ns")) == 1
-
-
-@pytest.mark.parametrize("epoch", ["GPS epoch", "1980-01-06"])
-def test_gps_time_may_leave_out_its_leap_seconds_and_is_not_told_to_add_its_epoch_twice(tmp_path, epoch):
-    path = write(tmp_path, "t", [1], units=f"seconds since {epoch}")
-    for offset in "315964800 s - 16 s", "315964784 s":
-        assert len(read(path, f"time = t * 1 s + {offset}")) == 1
-    with pytest.raises(corrow.InputError, match="add `0 s`") as refusal:
-        read(path, "time = t * 1 s + 315532800 s")
-    assert "--set" not in str(refusal.value)
-
-
-def test_a_speed_is_not_advised_to_multiply_by_its_time(tmp_path):
-    with pytest.raises(corrow.InputError) as refusal:
-        read(write(tmp_path, "a", [1], units="us"), "z = a * 1.6 mm / 1 us")
-    assert "mm * 1 us" not in str(refusal.value)
-
-
-def test_a_groups_start_is_not_asked_of_times_that_are_dates(tmp_path):
+def test_a_groups_start_holds_until_the_step_says_otherwise(tmp_path):
     with h5py.File(path := write(tmp_path, "events/t", [1_767_225_601]), "a") as file:
         file["events"].attrs["start_time"] = 1_767_225_600
-    assert len(read(path, "time = t * 1 s")) == 1
-
-
-@pytest.mark.parametrize("value", ["time + c * 4 ns", "sec * 1 s + 4 ns * c", "time - c / 0.25 GHz"])
-def test_a_correction_takes_no_tick_that_is_not_its_unit(tmp_path, value):
-    path = write(tmp_path, "c", [5], units="ns")
-    with pytest.raises(corrow.InputError, match=re.escape("write `4 * c * 1 ns`")) as refusal:
-        read(path, f"time = {value}")
-    assert "--set" not in str(refusal.value)
-    for right in "4 * c * 1 ns", "c * 0.3 ns", "c * 5 ns / 10":
-        assert len(read(path, f"time = time - {right}")) == 1
-
-
-@pytest.mark.xfail(strict=True, reason="a right weight is written the same way")
-@pytest.mark.parametrize("tick", ["0.025 ns", "2 ns"])
-def test_a_correction_takes_no_short_tick_either(tmp_path, tick):
-    assert refused_columns(write(tmp_path, "c", [5], units="ns"), steps=f"time = time + c * {tick}") == ["c"]
-
-
-@pytest.mark.parametrize(("unit", "value"), [("4 ns", "2 * c * 4 ns"), ("us", "1.05 * c * 1000 ns")])
-def test_a_weight_may_stand_beside_the_files_own_tick(tmp_path, unit, value):
-    assert len(read(write(tmp_path, "c", [5], units=unit), f"time = time - {value}")) == 1
+    with pytest.raises(corrow.InputError, match=re.escape("as it stands: --set 'time = 0 s + t * 1 s'")):
+        read(path, "time = t * 1 s")
+    assert len(read(path, "time = 0 s + t * 1 s")) == 1

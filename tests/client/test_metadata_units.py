@@ -51,9 +51,8 @@ def test_a_unit_of_length_holds_for_positions(key):
 @pytest.mark.parametrize(
     ("names", "notes", "step"),
     [
-        ("x length", {"length_unit": "cm"}, ()),
         ("energy charge", {"units": "MeV"}, "energy = charge * 0.002"),
-        ("edep gain", {"units": "keV"}, "energy = edep * gain / 1000"),
+        ("edep gain", {"units": "keV"}, "energy = edep * gain * 1 keV"),
         ("edep ticks", {"units": "keV"}, "time = ticks * 16 ns"),
         ("ticks rise_time", {"time_unit": "us"}, "time = ticks * 16 ns"),
         ("npe e_true", {"energy_unit": "MeV"}, "energy = npe / 1000"),
@@ -75,12 +74,6 @@ def test_attrs_hold_in_arrows_form_of_a_frame():
 def test_units_need_not_be_json(units):
     with pytest.raises(corrow.InputError, match="keV"):
         read(pa.table(ROW, metadata={"units": units}), "energy = energy * 1.02")
-
-
-def test_a_comment_may_part_its_units_by_spaces(tmp_path):
-    (path := tmp_path / "a.csv").write_text("# energy [keV] time [ns]\nenergy,time,x\n2200,1,1\n")
-    with pytest.raises(corrow.InputError, match="keV"):
-        read(path, "energy = energy * 1 GeV")
 
 
 @pytest.mark.parametrize("unit", ["ns (gps)", "ns (since gps epoch)"])

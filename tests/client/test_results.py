@@ -191,34 +191,34 @@ def test_good_run_lists(db, tmp_path):
         path.write_text(text if isinstance(text, str) else json.dumps(text))
         return snapshot.count(**SEARCH, good_runs=path, **scope)
 
-    assert count("Run\n1  # fine\n\n3 - 4,5\n") == 40
+    assert count("Run\n1\n\n3 - 4,5\n") == 40
     assert count("1 2 3\n4-5\n") == count("5, 1-4") == count("3\n1\n2\n1-5\n") == 50
     assert count([1, 3, 4], runs=["2-3"]) == 10
     assert count([1], runs=[2]) == 0
-    assert count('"run"\n"2"\n#3\n', runs=2) == count("1-5", runs="4-12") - 10 == 10
+    assert count('"run"\n"2"\n', runs=2) == count("1-5", runs="4-12") - 10 == 10
     assert count({"1": [[T0 + 70 * MS, "2027-01-01"]], "2": [], "3": None}) == 13
     assert count({"1": [[T0 + 70 * MS, "2027-01-01"]]}, times=[[0, T0 + 80 * MS]]) == 1
     for text, cause in [
-        ("1\nx\n", "'x'"),
+        ("1\nx\n", "line 2: 'x'"),
         ({"1": [[1, 50]]}, "outside run 1"),
         ("9", "9"),
         ("1\n#N/A\n", "#N/A"),
         ('{"1": null, "1": []}', "twice"),
         ("# none", "no runs"),
         ("# run inner outer\n1 1 1\n2 0 0\n3 1 1\n", "other columns"),
-        ("# run good\n2 1\n", "two columns"),
+        ("# run good\n2 1\n", "other columns"),
         ("2,1,1", "other columns"),
-        ("1 2", "two columns"),
+        ("1 2", "other columns"),
         ("4 1 5", "other columns"),
         ("3-5 1", "other columns"),
         ('<?xml version="1.0"?>\n<LumiRangeCollection/>', "is XML"),
-        ("1 3 5\n2 4 5\n", "2 after 5.*other columns"),
+        ("1 3 5\n2 4 5\n", "other columns"),
         ("1-2 1\n3-5 0\n", "other columns"),
         ("1 1\n2\n3 1\n", "other columns"),
-        ("run,quality\n1,good\n", "'quality'.*other columns"),
+        ("run,quality\n1,good\n", "further column"),
         ({"1": [[1, 2]]}, "luminosity blocks"),
         ({"1": ""}, "null or a list"),
-        ("# first last\n1 2\n3 3\n", "two columns.* 1-2"),
+        ("# first last\n1 2\n3 3\n", "other columns"),
     ]:
         with pytest.raises(corrow.InputError, match=cause):
             count(text)

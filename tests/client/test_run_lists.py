@@ -1,126 +1,120 @@
-"""A good-run list gives its runs however it was saved, or is refused. No cluster is needed."""
+"""A good-run list means the runs that it lists, however it was saved. Few of these need a cluster."""
+
+import random
+import string
 
 import corrow
 import pytest
 from corrow.good_runs import GoodRunLists
 
+from tests.client.samples import SEARCH, SEARCH_TOML, events
 
-def runs_in(folder, text):
+
+def runs_in(folder, text, **keys):
     (folder / "good.txt").write_text(text)
-    return GoodRunLists(list).restrict({"good_runs": folder / "good.txt"})["runs"]
+    stored = [{"run": run} for run in range(4099, 4105)]
+    return GoodRunLists(lambda: stored).restrict({"good_runs": folder / "good.txt", **keys})["runs"]
 
 
 @pytest.mark.parametrize(
     "text",
     [
         "sep=;\n4100\n4102",
-        "Good runs\n\n4100\n4102",
+        "Good runs 2026\n\n4100\n4102",
         "Physics list v3, of 2026-01-05 12:30\n4100\n4102",
         "Good runs of 2026,,\n,,\nRun number,,\n4100,,\n4102,,",
-        'run,remark\n4100,"after 4099, see #12"\n4102,',
-        "sep=;\nNotes;Run\nHV at 1500, stable;4100\n;4102",
-        'run  comment\n4100 "like 4101"\n4102 - since 2026-01-05  # or 4103',
         "2026 good runs\nrun\n4100\n4102",
-        "2026-01-05 good runs\n4100\n4102",
-        "=== Good runs ===\nrun\n4100\n4102",
-        "Run #,Comment\n4100,#3 is off\n#4101,bad\n4102,bad PMT masked",
-        'comment,run\nok,4100\n# from here on with Bob\n"#3 is off",4102',
+        "2026/01/05 good runs\n4100\n4102",
+        "=== Good runs ===\nrun\n4100\n# ----\n4102",
+        "run,remark\n4100,\n4102,",
         "Run #4100\n4102",
-        "4100 # excluded: 4101\n4102 # bad PMT, masked",
-        "4100 # bad PMT\n# Calibration runs (do not use)\n# 4101\n4102",
-        "run;remark\n4100;not bad\n4102;noisy channel, excluded",
         "Good runs, reactor on\n4100,\n4102,",
         "\tGood runs\n\t4100\n\t4102",
         ",Good runs\n,4100\n,4102",
-        "# bad runs removed\n4100\n4102",
-        "# Bad runs (removed)\n4100\n4102",
-        "4100\n# bad runs in May were taken off\n4102",
-        "Runs #4100,\n #4102",
-        'run remark\n4100 "- 5000 events"\n4102 "6000 events"',
-        "# bad runs: 4101\n4100\n4102",
-        "# 4101 bad run\n4100\n4102",
-        "# removed bad run 4101\n4100\n4102",
-        "# blacklist applied\n4100\n4102",
-        "# made by filter_bad_runs.py\n4100\n4102",
-        "# Physics runs, bad runs filtered out\n4100\n4102",
-        "# Bad runs:\n# 4101\n4100\n4102",
-        "run,comment\n4100,ok\n4102,bad-channel map v2",
-        "2026 good runs\nrun comment\n4100 ok\n4102 ok",
-        "4100\n# bad runs\n# 4101\n4102",
-        "4100\n# bad runs: 4101\n4102\n# bad runs",
-        "4100\n# bad runs\n# none\n# good runs\n4102",
-        "# Excluded runs:\n#  - 4101 HV trip\n4100\n# bad weather\n4102",
+        "# Bad runs (removed)\n# 4101\n4100\n4102",
+        '"4100"\r\n\r\n"4102"',
         "4100.0\n4102.0",
         "4.100E+03\n4.102E+03",
         "4.100000000000000000e+03\n4.102000000000000000e+03",
         "[4100.0, 4102.0]",
     ],
 )
-def test_titles_remarks_and_whole_floats_change_no_run(tmp_path, text):
+def test_titles_and_forms_change_no_run(tmp_path, text):
     assert runs_in(tmp_path, text + "\n") == [4100, 4102]
+
+
+@pytest.mark.filterwarnings("ignore:.* is taken for a title")
+@pytest.mark.parametrize(
+    "rows",
+    ["4100\n4101\n4102\n4103", "4100\n4101,4102\n4103", "4100, 4101\n4102\n4103", "4100, 4101, 4102, 4103"],
+)
+@pytest.mark.parametrize("title", ["Good runs, reactor on", "Good runs, phase II", "Far hall, physics runs"])
+def test_a_title_may_have_a_comma(tmp_path, title, rows):
+    assert runs_in(tmp_path, f"{title}\n{rows}\n") == [4100, 4101, 4102, 4103]
+
+
+def test_a_title_that_could_head_ragged_columns_is_pointed_out(tmp_path):
+    with pytest.warns(match="every number for a run"):
+        runs_in(tmp_path, "Good runs, Bad runs\n4100, 4101\n4102\n")
+
+
+@pytest.mark.parametrize(
+    ("text", "line"),
+    [
+        ("4100\n4102 # failed disk all data lost", 2),
+        ("4100 ok\n4102", 1),
+        ("4100\n# after the repair\n#4101\n4102", 2),
+        ("4100\nPhase II\n4102", 2),
+        ("4100,good\n4102,good", 1),
+        ("4100,1\n4102,1", 1),
+        ("Good runs,Bad runs\n4100,4101\n4102,", 2),
+        ("run events pairs\n4100 5000 7000\n4102 8000 9000", 2),
+        ('run,remark\n4100,\n4102,"after 4099, see #12"', 3),
+        ("Run #,events\n4100,5000\n#4101,0\n4102,6000", 2),
+        ("sep=;\nNotes;Run\nHV at 1500, stable;4100\n;4102", 3),
+        ('run remark\n4100 "- 5000 events"\n4102 - since 2026-01-05  # or 4103', 2),
+    ],
+)
+def test_a_later_remark_or_a_further_column_needs_consent(tmp_path, text, line):
+    with pytest.raises(corrow.InputError, match=f"line {line}: .*--ignore-remarks"):
+        runs_in(tmp_path, text + "\n")
+    assert runs_in(tmp_path, text + "\n", ignore_remarks=True) == [4100, 4102]
 
 
 @pytest.mark.parametrize(
     ("text", "cause"),
     [
-        ("4100,good\n4101,bad", "other columns"),
-        ("run,status\n4100,good\n4101,bad", "other columns"),
+        ("run remark\n4100 - 5000 Myonen", "may be a run or part of the remark"),
+        ("4099\n4100   -4500 V on the cathode", "may be a run or part of the remark"),
+        ("4100, 4102 fine", "may be a run or part of the remark"),
         ("id,events,pairs\n1,5,7", "other columns"),
-        ("Good runs: 4099\n4100", "Start a title or a remark with #"),
-        ("r4099\n4100", "'r4099'"),
-        ("#N/A\n4100", "#N/A"),
-        ("comment,run\nok,4100\n#3 is off,4102", "remark in quotes"),
-        ("ok,4099\nremark,run\nok,4100", "above its heading"),
-        ("4099\nrun\n4100", "'run'"),
-        ("Bad runs\n4100", "the runs to keep"),
-        ("4100\n# bad runs: HV trips\n4101", "the runs to keep"),
-        ("4100\n# bad runs below\n# (not good for physics)\n4101", "the runs to keep"),
-        ("# Runs to skip in 2026\nrun\n4100", "the runs to keep"),
-        ("run,remark\n4100,ok\n4101,BAD: HV trip", "marks its run as bad"),
-        ("# good runs\n4100\n\n# bad runs\n4101", "the runs to keep"),
-        ("run,remark\n4100,ok\n# BAD:\n4101,no good", "the runs to keep"),
-        ("Bad runs (not good for physics)\n4101", "the runs to keep"),
-        ("# Bad runs, excluded from the analysis\n4101", "the runs to keep"),
-        ("bad_run\n4101", "the runs to keep"),
-        ("Bad run numbers\n4101", "the runs to keep"),
-        ("run,remark\n4100,ok\n4101,bad HV", "marks its run as bad"),
-        ("Bad runs (no HV)\n4100", "the runs to keep"),
-        ("Bad runs after the repair\n4100", "the runs to keep"),
-        ("2001 ok\nrun comment\n4102 ok", "above its heading"),
-        ("# Bad runs (removed)\n4101\n# Good runs\n4100", "the runs to keep"),
-        ("# Bad runs (removed)\n4101\n# Physics runs\n4100", "the runs to keep"),
-        ("4100\n4102\n# Bad runs (removed)\n4101", "the runs to keep"),
-        ("# Bad runs (removed from the analysis)\n4101", "the runs to keep"),
-        ("run remark\n4100 - 5000 events", "range as 4100-5000"),
-        ("run comment\n4099 ok\n4100   -4500 V on the cathode", "range as 4100-4500"),
         ("From;To\n1;\n3;6", "other columns"),
-        ("Good runs,Bad runs\n1,2\n3,\n4,", "other columns"),
+        ("Good,Bad\n1,2\n3,\n4,", "other columns"),
         ("good\tbad\n1\t\n\t2\n3", "other columns"),
-        ("run,remark\n1,ok\n2,do not use for physics", "marks its run as bad"),
-        ("run,remark\n1,ok\n2,rejected by the shifter", "marks its run as bad"),
-        ("run,remark\n1,ok\n2,BAD HV trip", "marks its run as bad"),
-        ("run,remark\n1,ok\n2,HV trip - bad", "marks its run as bad"),
-        ("4100\n4101 # bad", "marks its run as bad"),
-        ("4100\n# Calibration runs (do not use)\n4101", "the runs to keep"),
-        ("# Calibration runs (do not use)\n4101\n# Good runs\n4100", "the runs to keep"),
-        *(
-            (f"4100\n4101 # {words}", "marks its run")
-            for words in ["bad: HV trip", "BAD HV trip", "HV - bad"]
-        ),
-        ("# Bad runs (removed)\n4101\n# OK\n4100", "the runs to keep"),
-        ("# Bad runs (removed)\n4101\n\n# Phase II\n4100", "the runs to keep"),
+        ("4100 4102", "other columns"),
+        ("Good runs: 4099\n4100", "may list run 4099"),
+        ("r4099\n4100", "may list run 4099"),
+        ("ok,4099\nremark,run\nok,4100", "may list run 4099"),
+        ("4099 ok\nrun\n4100", "may list run 4099"),
+        ("4100\nand 4101-4200", "may list run 4101"),
+        ("run,remark\n4100,ok\n,4101", "may list run 4101"),
+        ("#N/A\n4100", "#N/A"),
+        ("comment,run\nok,4100\n#3 is off,4102", "may or may not be a row"),
+        ('run,remark\n4100,"8 inch\n4101,ok\n4102,5"', "may or may not be a row"),
         ("4.000", "'4.000'"),
         ("4100.5", "'4100.5'"),
-        ('run,remark\n4100,"8 inch\n4101,ok\n4102,5"', "stray quote"),
-        ("run,remark\n4100,ok\n,4101", "lacks its run"),
-        ("run remark\n4100 to 4102", "in quotes"),
-        ("run remark\n4100, 4102 fine", "in quotes"),
-        ("run,remark\n4100,4101,fine", "in quotes"),
     ],
 )
-def test_what_may_be_a_run_or_a_verdict_is_not_passed_over(tmp_path, text, cause):
+def test_no_consent_passes_over_what_may_be_a_run(tmp_path, text, cause):
     with pytest.raises(corrow.InputError, match=cause):
+        runs_in(tmp_path, text + "\n", ignore_remarks=True)
+    with pytest.raises(corrow.InputError):
         runs_in(tmp_path, text + "\n")
+
+
+@pytest.mark.parametrize("text", ["4100-4102 events of May", "4100 - 4102 # fine", "4100\N{EN DASH}4102,ok"])
+def test_a_range_may_have_a_remark(tmp_path, text):
+    assert runs_in(tmp_path, text + "\n", ignore_remarks=True) == ["4100-4102"]
 
 
 def test_a_list_that_may_end_inside_a_number_is_pointed_out(tmp_path):
@@ -128,164 +122,48 @@ def test_a_list_that_may_end_inside_a_number_is_pointed_out(tmp_path):
         assert runs_in(tmp_path, "10\n1") == [10, 1]
 
 
-def test_a_range_beside_a_remark_keeps_its_end(tmp_path):
-    assert runs_in(tmp_path, "run remark\n4100 - 4102 all fine\n") == ["4100-4102"]
-
-
 def test_each_run_may_have_a_number_sign(tmp_path):
     assert runs_in(tmp_path, "Runs #4100, #4101, #4102\n") == [4100, 4101, 4102]
 
 
-def test_a_range_without_spaces_may_have_any_remark(tmp_path):
-    assert runs_in(tmp_path, "run remark\n4100-4102 events of May\n4104 - 4106\n") == [
-        "4100-4102",
-        "4104-4106",
+WORDS = "bad good not runs excluded do use PMT fixed kaputt"
+
+
+@pytest.mark.parametrize("seed", range(50))
+def test_the_words_of_a_remark_change_nothing(tmp_path, seed):
+    draw = random.Random(seed)
+    runs = sorted(draw.sample(range(4000, 4200), 5))
+    forms = [
+        draw.choice(["{0}", "{0}", "{0}", "{0}", "{0} # {1}", "{0} {1}", "{0};{1}", "# {1}\n{0}"])
+        for _ in runs
     ]
 
+    def words():
+        made_up = "".join(draw.choices(string.ascii_letters, k=7))
+        return " ".join(draw.choices([made_up, *WORDS.split()], k=4))
 
-@pytest.mark.parametrize(
-    "remark", ["calibration source", "HV stable", "physics runs", "after the repairs", "AmBe"]
-)
-def test_a_remark_that_no_number_counts_leaves_a_range(tmp_path, remark):
-    assert runs_in(tmp_path, f"run remark\n4100 - 4102 {remark}\n") == ["4100-4102"]
-
-
-@pytest.mark.parametrize(
-    "remark",
-    [
-        *["good muon events", "evts", "s live", "keV line", "Hz", "triggers lost"],
-        "Ereignisse",
-        pytest.param("Myonen", marks=pytest.mark.xfail(strict=True, reason="only English plurals are known")),
-    ],
-)
-def test_a_number_that_may_count_its_remark_ends_no_range(tmp_path, remark):
-    with pytest.raises(corrow.InputError, match="may end a range"):
-        runs_in(tmp_path, f"run remark\n4100 - 5000 {remark}\n")
+    for _ in range(10):
+        text = "\n".join(
+            [words(), *(form.format(run, words()) for form, run in zip(forms, runs, strict=True)), ""]
+        )
+        assert runs_in(tmp_path, text, ignore_remarks=True) == runs
+        if forms[0].endswith("{0}") and set(forms[1:]) == {"{0}"}:
+            assert runs_in(tmp_path, text) == runs
+        else:
+            with pytest.raises(corrow.InputError, match="--ignore-remarks"):
+                runs_in(tmp_path, text)
 
 
-def test_a_range_that_holds_the_next_row_may_be_a_count_in_any_language(tmp_path):
-    with pytest.raises(corrow.InputError, match="may end a range"):
-        runs_in(tmp_path, "run remark\n4100 - 5000 Myonen\n4101 - 300 Myonen\n")
-
-
-REMARKED = ["4100\n4101 # {}\n", 'run,remark\n4100,ok\n4101,"{}"\n', "run remark\n4100 ok\n4101 {}\n"]
-
-
-@pytest.mark.parametrize("form", REMARKED)
-@pytest.mark.parametrize(
-    "remark",
-    [
-        *[
-            "bad data",
-            "bad HV trip",
-            "Bad data quality",
-            "junk data",
-            "failed DQ checks",
-            "HV trip, bad data",
-        ],
-        *["bad timing, not fixed", "bad PMT, do not use", "bad data in all channels", "bad data, removed"],
-    ],
-)
-def test_a_longer_remark_may_mark_its_run_as_bad(tmp_path, form, remark):
-    with pytest.raises(corrow.InputError, match="marks its run as bad"):
-        runs_in(tmp_path, form.format(remark))
-
-
-@pytest.mark.parametrize("form", REMARKED)
-@pytest.mark.parametrize(
-    "remark",
-    [
-        *["bad channel map updated", "bad veto PMT", "failed fan", "bad timing corrected offline"],
-        *["bad spills removed", "bad weather but data fine", "not bad", "do not use outer PMTs"],
-    ],
-)
-def test_a_bad_part_or_a_mended_fault_keeps_its_run(tmp_path, form, remark):
-    assert runs_in(tmp_path, form.format(remark)) == [4100, 4101]
-
-
-@pytest.mark.parametrize(
-    "text",
-    [
-        "Good runs, Bad runs\n1, 2\n3,\n4,",
-        "First run, Last run\n1, 5\n7,\n8, 12",
-        "Good runs, Bad runs\n1, 2\n3\n4",
-        "Good runs, calibration\n1, 2\n3,\n4,",
-        "Good runs from, to\n1, 5\n7",
-        "Von, Bis\n1\n3, 6",
-        "Good runs, events\n1\n2, 5000",
-    ],
-)
-def test_ragged_columns_are_refused_with_spaces_too(tmp_path, text):
-    with pytest.raises(corrow.InputError):
-        runs_in(tmp_path, text)
-
-
-@pytest.mark.parametrize("rows", ["4100, 4101\n4102, 4103\n4104", "4100\n4101, 4102", "4100-4102, 4103"])
-@pytest.mark.parametrize(
-    "title",
-    [
-        *["GoodRuns, BadRuns", "good_runs, calib_runs", "good_list, bad_list", "Runs, Discarded"],
-        *["Good run list, Bad run list", "Runs used, Runs not used", "Good runs, calibration"],
-    ],
-)
-def test_two_columns_are_refused_whatever_heads_them(tmp_path, title, rows):
-    with pytest.raises(corrow.InputError, match=r"table with other columns|two columns"):
-        runs_in(tmp_path, f"{title}\n{rows}\n")
-
-
-def still_refused(text, reason):
-    return pytest.param(text, marks=pytest.mark.xfail(strict=True, raises=corrow.InputError, reason=reason))
-
-
-@pytest.mark.xfail(strict=True, raises=corrow.InputError, reason="only the usual parts are known")
-def test_any_bad_part_keeps_its_run(tmp_path):
-    assert runs_in(tmp_path, "4100\n4101 # bad digitizer 3\n") == [4100, 4101]
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it seems to be of a part, or mended")
-@pytest.mark.parametrize("remark", ["failed disk all data lost", "bad HV, replaced by 4102"])
-def test_a_bad_part_may_spoil_its_run(tmp_path, remark):
-    with pytest.raises(corrow.InputError, match="marks its run as bad"):
-        runs_in(tmp_path, f"4100\n4101 # {remark}\n")
-
-
-@pytest.mark.parametrize(
-    "rows",
-    [
-        "4100\n4101\n4102\n4103",
-        "4100, 4101, 4102\n4103",
-        still_refused("4100\n4101,4102\n4103", "it looks like two ragged columns"),
-        still_refused("4100, 4101\n4102\n4103", "it looks like two ragged columns"),
-        still_refused("4100, 4101, 4102, 4103", "it has a word for each number"),
-    ],
-)
-@pytest.mark.parametrize("title", ["Good runs, reactor on", "Good runs, phase II", "Far hall, physics runs"])
-def test_a_title_with_a_comma_heads_no_columns(tmp_path, title, rows):
-    assert runs_in(tmp_path, f"{title}\n{rows}\n") == [4100, 4101, 4102, 4103]
-
-
-@pytest.mark.parametrize("below", ["\n", "\n\n", "\n# -----\n"])
-@pytest.mark.parametrize("heading", ["List of good runs", "Phase II", "Gute Runs"])
-def test_a_first_part_of_bad_runs_is_refused_whatever_heads_the_next(tmp_path, heading, below):
-    with pytest.raises(corrow.InputError, match="is titled '# Bad runs"):
-        runs_in(tmp_path, f"# Bad runs (removed){below}4101\n# {heading}{below}4100\n")
-
-
-@pytest.mark.xfail(strict=True, raises=corrow.InputError, reason="the comment may head a second part")
-@pytest.mark.parametrize(
-    "rest",
-    [
-        "4100\n# after the repair\n4102",
-        "4100\n4102\n\n# all good, checked in May",
-        "# April\n4100\n\n# May\n4102",
-    ],
-)
-def test_a_comment_may_follow_a_note_that_bad_runs_are_gone(tmp_path, rest):
-    assert runs_in(tmp_path, f"# Bad runs (removed)\n{rest}\n") == [4100, 4102]
-
-
-@pytest.mark.parametrize(
-    "part", ["PMT 3", "ADC 3", "FEB 12", "OM", still_refused("digitizer 3", "only some parts are known")]
-)
-def test_a_comment_on_bad_electronics_keeps_its_run(tmp_path, part):
-    assert runs_in(tmp_path, f"4100 # bad {part}\n") == [4100]
+def test_a_command_a_search_file_and_python_take_the_consent(db, cli, tmp_path):
+    snapshot = db.load([events(run) for run in (1, 2, 3)])
+    (path := tmp_path / "good.txt").write_text("1\n3 # bad PMT masked\n")
+    (tmp_path / "a.toml").write_text(SEARCH_TOML)
+    (tmp_path / "b.toml").write_text(SEARCH_TOML + 'good_runs = "good.txt"\nignore_remarks = true\n')
+    assert "--ignore-remarks" in cli("search", "a.toml", "--count", "--good-runs", path, status=2).stderr
+    for words in ["a.toml", "--good-runs", path, "--ignore-remarks"], ["b.toml"]:
+        assert cli("search", *words, "--count").stdout.split() == ["20"]
+    keys = SEARCH | {"good_runs": path, "ignore_remarks": True}
+    assert snapshot.count(**keys) == len(snapshot.search(**keys).table) == 20
+    assert snapshot.sweep([keys, keys | {"runs": [3]}]) == [20, 10]
+    with pytest.raises(corrow.InputError, match="ignore_remarks"):
+        snapshot.count(**SEARCH, good_runs=path)

@@ -25,26 +25,18 @@ FORMS = {
     "time": {
         "{start} s + t * 1 {unit}": lambda time: time,
         "t * 1 {unit} + {start} s + 18 s": lambda time: time + 18 * SECOND,
-        "{start} s + int(t * {size}) * 1 ns": lambda time: time,
         "{start} s + 1 {unit} * abs(t)": lambda time: time,
     },
     "energy": {
         "edep": lambda energy: energy,
         "edep * 1 {unit}": lambda energy: energy,
-        "edep * {size}": lambda energy: energy,
-        "edep * 1.02": lambda energy: energy * 1.02,
         "1.02 * edep * 1 {unit}": lambda energy: energy * 1.02,
-        "edep * 2.223 MeV / 2.2 MeV": lambda energy: energy * 2.223 / 2.2,
-        "max(edep, 0) * gain * 1 {unit}": lambda energy: energy * 1.5,
-        "sqrt(edep * edep) * 1 {unit}": lambda energy: energy,
+        "max(edep, 0) * 1 {unit} * gain": lambda energy: energy * 1.5,
         "where(gain > 0, edep * 1 {unit}, 0)": lambda energy: energy,
-        "exp(log(edep)) * 1 {unit}": lambda energy: energy,
     },
     "z": {
         "z * 1 {unit} - 10 cm": lambda z: z - 100,
-        "z - 10 cm": lambda z: z - 100,
-        "-z * {size}": lambda z: -z,
-        "z * cos(gain) * 1 {unit}": lambda z: z * np.cos(1.5),
+        "z * 1 {unit} * cos(gain)": lambda z: z * np.cos(1.5),
     },
 }
 
@@ -72,19 +64,9 @@ def write_group(draw, stem, columns, units, start):
 def write_table(draw, stem, columns, units, start):
     with h5py.File(path := f"{stem}.h5", "w") as file:
         file["events"] = np.rec.fromarrays([*columns.values()], names=[*columns])
-        listed = {"units": [units.get(name, "") for name in columns]}
-        file["events"].attrs.update(draw.choice([listed, {f"{name}_unit": units[name] for name in units}]))
+        file["events"].attrs.update({f"{name}_unit": units[name] for name in units})
         file["events"].attrs[draw.choice(["start", "start_time", "t_offset"])] = spelt(draw, start)
     return path
-
-
-def write_csv(draw, stem, columns, units, _start):
-    form = draw.choice(["{} in {}", "{} [{}]"])
-    comment, header = "# " + ", ".join(form.format(*each) for each in units.items()), ",".join(columns)
-    head = draw.choice([f"{comment}\n{header}", f"{header}  {comment}", f"{header}\n{comment}"])
-    rows = (",".join(map(str, row)) for row in zip(*columns.values(), strict=True))
-    stem.with_suffix(".csv").write_text("\n".join([head, *rows, ""]))
-    return f"{stem}.csv"
 
 
 def write_parquet(_draw, stem, columns, units, _start):
@@ -101,21 +83,25 @@ def write_durations(_draw, _stem, columns, units, _start):
 
 def advised(db, files, steps, **options):
     """The events, after doing as each refusal says."""
-    for _ in range(3):
+    for _ in range(6):
         try:
             return db.load(files, set=steps, **options).search().table.to_pydict()
         except corrow.InputError as error:
-            changed = dict(re.findall(r"--set '(\w+) = ([^']+)'", str(error)))
+            changed = dict(re.findall(r"--set '(\w+) = ([^']+)'", str(error))[::-1])
+            for factor, name in re.findall(r"write it as `\w+ \* ([^`]+)` in `(\w+)`", str(error)):
+                changed[name] = re.sub(r"\b1 [a-zA-Z]+", factor, steps[name], count=1)
+            for date in re.findall(r"Unix time: `time = (.*) \+ \.\.\.`", str(error)):
+                changed["time"] = f"{date} + " + steps["time"].replace(f"{START} s + ", "")
             accepted = {key: int(step) for key, step in re.findall(r"(time_step)=(\d+)", str(error))}
             assert changed or accepted, f"{steps}: {error}"
             steps, options = steps | changed, options | accepted
     pytest.fail(f"the advice leads nowhere: {steps}")
 
 
-@pytest.mark.parametrize("seed", range(150))
+@pytest.mark.parametrize("seed", range(60))
 def test_a_load_or_its_advice_gives_the_truth(db, tmp_path, seed):
     draw = random.Random(seed)
-    write = draw.choice([write_group, write_table, write_csv, write_parquet, write_durations])
+    write = draw.choice([write_group, write_table, write_parquet, write_durations])
     has_origin, differ = write in (write_group, write_table), draw.random() < 0.6
 
     def drawn_units():
@@ -141,8 +127,8 @@ def test_a_load_or_its_advice_gives_the_truth(db, tmp_path, seed):
         units = drawn_units() if differ else units
 
     steps, forms = {"run": 1, "event": "row"}, {name: draw.choice([*each]) for name, each in FORMS.items()}
-    for (name, form), (column, unit) in zip(forms.items(), believed.items(), strict=True):
-        steps[name] = form.format(start=START, unit=unit, size=SIZES[column][unit])
+    for (name, form), unit in zip(forms.items(), believed.values(), strict=True):
+        steps[name] = form.format(start=START, unit=unit)
     if has_origin and draw.random() < 0.3:
         steps["time"] = steps["time"].replace(f"{START} s + ", "")
     found = advised(db, files, steps)

@@ -80,7 +80,7 @@ def _add_reading(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--standard-units",
         action="store_true",
-        help="bare numbers are in ns, MeV and mm, whatever a comment says",
+        help="bare numbers are in ns, MeV and mm, whatever a comment or attribute says",
     )
 
 

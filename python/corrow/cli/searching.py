@@ -367,6 +367,12 @@ def _add_search(parser: argparse.ArgumentParser) -> None:
         help="keep to the runs and times in this file; repeatable",
     )
     parser.add_argument(
+        "--ignore-remarks",
+        action="store_true",
+        default=None,
+        help="all runs in the good-run lists are good, whatever stands beside them",
+    )
+    parser.add_argument(
         "--max-rows", type=int, metavar="N", help="fail beyond this many (default: 100 million)"
     )
     parser.add_argument(
@@ -505,7 +511,7 @@ def _with_options(search: dict[str, Any], options: Options, more: Mapping[str, A
     """They hold for each search of a sweep too, whose own keys replace those that all share."""
     from corrow.good_runs import narrowed
 
-    keys = ("columns", "max_rows", "skims", "friends", "position")
+    keys = ("columns", "max_rows", "skims", "friends", "position", "ignore_remarks")
     given = {key: value for key in keys if (value := getattr(options, key)) is not None} | dict(more)
     if options.shifts:
         first, step, count = options.shifts

@@ -16,7 +16,7 @@ from corrow.errors import Error, InputError
 from corrow.sources import memory
 from corrow.sources.columns import to_events, with_small_offsets
 from corrow.sources.faults import cause_of, reading_column
-from corrow.sources.meanings import objection
+from corrow.sources.meanings import objection, stated_of
 from corrow.sources.narrow_floats import BITS_OF
 from corrow.sources.source import (
     BATCH_BYTES,
@@ -186,7 +186,7 @@ def _split(name: str) -> tuple[Path, str]:
 
 def _prepared(sources: Sequence[Source], index: int, options: ReadOptions) -> Source:
     source = sources[index]
-    at_first = source.mentions.by_kind(), dict(source.mentions.of_column)
+    at_first = source.remarks.units(), source.remarks.clock
 
     def batches() -> Iterator[pa.RecordBatch]:
         with _reading(source.name):
@@ -194,7 +194,7 @@ def _prepared(sources: Sequence[Source], index: int, options: ReadOptions) -> So
                 for first in range(0, batch.num_rows, _MOST_ROWS):
                     events = to_events(batch.slice(first, _MOST_ROWS), index, options, {})
                     yield from map(with_small_offsets, _pieces(events))
-        if at_first != (source.mentions.by_kind(), source.mentions.of_column):
+        if at_first != (source.remarks.units(), source.remarks.clock):
             _check_meanings(sources, options)  # A comment may stand anywhere.
 
     with _reading(source.name):
@@ -202,11 +202,12 @@ def _prepared(sources: Sequence[Source], index: int, options: ReadOptions) -> So
             [pa.nulls(0, kind) for kind in source.schema.types], schema=source.schema
         )
         schema = with_small_offsets(to_events(nothing, index, options, source.unreadable)).schema
-    return replace(source, schema=schema, batches=batches, unreadable={})
+    stated = {name: own for name, _, own in stated_of(source)}
+    return replace(source, schema=schema, batches=batches, unreadable={}, stated=stated)
 
 
 def _check_meanings(sources: Sequence[Source], options: ReadOptions) -> None:
-    if found := objection(sources, options):
+    if options.are_events and (found := objection(sources, options)):
         with _reading(sources[found[0]].name):
             raise found[1]
 

@@ -12,6 +12,7 @@ import pyarrow.parquet as pq
 
 from corrow import workers
 from corrow.errors import InputError
+from corrow.sources.arrow_units import with_metadata
 from corrow.sources.faults import reading_column, reading_together
 from corrow.sources.joined import IPC_MAGIC, refuse_joined_ipc, refuse_joined_parquet
 from corrow.sources.source import ReadOptions, Source, rows_per_batch
@@ -25,7 +26,8 @@ _SHORTEST_END_MARK = 4
 
 
 def open_file(path: Path, _part: str, options: ReadOptions) -> list[Source]:
-    return [_parquet(path, options) if path.suffix.lower() in (".parquet", ".pq") else _ipc(path, options)]
+    read = _parquet if path.suffix.lower() in (".parquet", ".pq") else _ipc
+    return [with_metadata(read(path, options))]
 
 
 def _parquet(path: Path, options: ReadOptions) -> Source:
@@ -77,7 +79,7 @@ def _parquet(path: Path, options: ReadOptions) -> Source:
         spans = (partial(read_whole, every[first : first + count]) for first in every[::count])
         return chain.from_iterable(workers.in_order(spans, at_once, at_first=at_once))
 
-    source = Source(str(path), schema, metadata.num_rows, batches, all_names=whole.names)
+    source = Source(str(path), schema, metadata.num_rows, batches)
     for name in chosen[len(names) :]:
         source = _with_range(source, name, ranges[name])
     return source
@@ -116,9 +118,7 @@ def _ipc(path: Path, options: ReadOptions) -> Source:
     chosen = options.choose([*whole.names, *ranges])
     names = [name for name in chosen if name not in ranges]
     schema = pa.schema((field for field in whole if field.name in names), whole.metadata)
-    source = Source(
-        str(path), schema, None, lambda: (batch.select(names) for batch in read()), all_names=whole.names
-    )
+    source = Source(str(path), schema, None, lambda: (batch.select(names) for batch in read()))
     for name in chosen[len(names) :]:
         source = _with_range(source, name, ranges[name])
     return source

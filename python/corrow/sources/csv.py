@@ -22,12 +22,12 @@ import pyarrow.csv
 
 from corrow import workers
 from corrow.errors import InputError
-from corrow.sources.csv_comments import Mentions
 from corrow.sources.csv_layout import Layout, find_layout
 from corrow.sources.csv_lines import MISSING, Lines, finds, may_have_joined_lines, open_bytes
 from corrow.sources.faults import refusal, try_each
+from corrow.sources.remarks import Remarks
 from corrow.sources.source import COMPRESSIONS, ReadOptions, Source, WidenedError
-from corrow.sources.units import KINDS, stated_by
+from corrow.sources.units import Stated
 from corrow.text_files import CUT_SHORT
 
 _TYPES = (pa.int64(), pa.uint64(), pa.float64(), pa.bool_())
@@ -59,16 +59,15 @@ def open_file(path: Path, _part: str, options: ReadOptions) -> list[Source]:
     blank = [name for name in layout.blank if not options.columns and not options.skips(name)]
     layout = replace(layout, blank=blank)
     *titles, header = texts[: layout.lines_before_data]
-    mentions = Mentions()
+    remarks = Remarks()
 
     def note(comment: str) -> None:
         if comment != header:  # NumPy repeats it when it appends.
-            mentions.add(comment, [name for name in names if options.are_events or name not in KINDS])
+            remarks.add(comment)
 
     asides = (re.sub("^.*?(#|//|$)", "", heading) for heading in layout.headings[1:][-1:])
     for title in (*titles, layout.comment, *asides):
         note(title)
-    mentions.of_column |= layout.units
     body = Lines(path, sum(map(len, lines[: layout.lines_before_data])), layout, note)
 
     def split(block: pa.Buffer, schema: pa.Schema) -> pa.RecordBatch:
@@ -84,9 +83,7 @@ def open_file(path: Path, _part: str, options: ReadOptions) -> list[Source]:
     _refuse_units(sample)
     cells = _Cells(str(path), options, options.decimal or _decimal_mark(sample))
     schema = pa.schema((name, cells.first_type(name, sample[name])) for name in names)
-    stated = {
-        field.name: stated_by(spellings[field.name][0]) for field in schema if field.type != pa.string()
-    }
+    stated = {name: Stated.by_heading(spellings[name][0]) for name in names}
     # Arrow's CSV reader has no decimals of this width. A column of huge floats would be split twice.
     direct = pa.schema(
         as_text.field(field.name)
@@ -110,7 +107,7 @@ def open_file(path: Path, _part: str, options: ReadOptions) -> list[Source]:
         at_once = min(pa.cpu_count() + 2, _MOST_BLOCKS_AT_ONCE)
         yield from workers.in_order(tasks, at_once, at_first=at_once)
 
-    return [Source(str(path), schema, None, batches, remark=_remark(path), mentions=mentions, stated=stated)]
+    return [Source(str(path), schema, None, batches, warning=_warning(path), remarks=remarks, stated=stated)]
 
 
 def _refuse_empty_cells(block: pa.Buffer, body: Lines, layout: Layout, names: list[str]) -> None:
@@ -123,7 +120,7 @@ def _refuse_empty_cells(block: pa.Buffer, body: Lines, layout: Layout, names: li
             raise refusal({name: "it has an empty cell, or #N/A: fill it in, or write NaN for no value"})
 
 
-def _remark(path: Path) -> str:
+def _warning(path: Path) -> str:
     """Many finished files end so too, and nothing tells them apart. A compressed one has a checksum."""
     with path.open("rb") as file:
         file.seek(-1, os.SEEK_END)

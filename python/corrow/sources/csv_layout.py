@@ -3,15 +3,15 @@
 import csv
 import re
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, replace
 from itertools import pairwise, takewhile
 
 from corrow.errors import InputError
 from corrow.sources.columns import STANDARD
 from corrow.sources.source import identifier
-from corrow.sources.units import go_by_place, known_unit, measure_of, name_and_unit
+from corrow.sources.units import known_unit, name_and_unit
 
 _SEPARATORS = "\t;,| "
 _NUMERIC = re.compile(r"\s*[-+]?([.,]?[0-9]|nan\s*$|inf\s*$)", re.IGNORECASE)
@@ -34,7 +34,6 @@ class Layout:
     names: Sequence[str] = ()  # A column without a heading is `column_N`, or "" if it is pandas' index.
     blank: Sequence[str] = ()  # Those without a heading that start with no values either.
     remarks: Sequence[str] = ()  # The comments between the header and the first row.
-    units: Mapping[str, str] = field(default_factory=dict)  # Those that a row of units gives, by column.
     aligned: bool = False  # Any number of spaces lies between cells, and may lie before the first.
 
 
@@ -102,30 +101,7 @@ def _layout_of(lines: list[str], whole: list[str], inputs: set[str]) -> Layout:
     )
     *titles, header = whole[: layout.lines_before_data]
     comment = header.removeprefix(lines[len(titles)]).lstrip(_SEPARATORS)
-    return replace(layout, comment=comment, units=_units(layout, [comment, *layout.remarks, *titles]))
-
-
-def _units(layout: Layout, comments: list[str]) -> dict[str, str]:
-    """From a title or comment with a cell for each column, most of which are units, or no words."""
-    places = [at for at, heading in enumerate(layout.headings) if heading.strip("# ")]
-    headed = layout.names[places[0] : places[-1] + 1] if places else layout.names
-    for line in comments:
-        row = [
-            cell.strip(" ()[]") for cell in _cells([re.sub(r"(?i)^[# ]*(units?: *)?", "", line)], layout)[0]
-        ]
-        others = [cell for cell in row if re.search(r"\w", cell) and not known_unit(cell)]
-        # A first cell that is no unit may be that of the row numbers, or start a title.
-        names = headed if len(row) == len(headed) and measure_of(row[0]) else layout.names
-        is_named = bool(set(others) & set(names[1:]) & set(row[:1]))  # As `k [cm]` above `run k`.
-        if (
-            go_by_place(row, names)
-            and any(map(known_unit, row))
-            and 2 * len(others) <= len(row)
-            and not is_named
-        ):
-            cells = zip(names, row, strict=True)
-            return {name: unit for name, unit in cells if re.search(r"[^\W\d]", unit)}
-    return {}
+    return replace(layout, comment=comment)
 
 
 def may_head_another_table(comment: str, layout: Layout) -> bool:
@@ -262,7 +238,9 @@ def _with_separator(lines: list[str], separator: str, inputs: set[str]) -> Layou
     whole = [row for row, line in zip(rows, lines, strict=True) if line.count('"') % 2 == 0]
     if len(whole) < len(rows):
         whole += csv.reader(lines, delimiter=separator)
-    widths = Counter(len(row) for row in whole if _is_data(row)) or Counter(map(len, filter(any, rows[::-1])))
+    widths = Counter(len(row) for row in whole[::-1] if _is_data(row)) or Counter(
+        map(len, filter(any, rows[::-1]))
+    )
     if not widths or (width := widths.most_common(1)[0][0]) < 2:
         return None
     first_data = next(

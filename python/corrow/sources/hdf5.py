@@ -3,7 +3,6 @@
 import re
 from collections import Counter
 from collections.abc import Callable, Iterator
-from dataclasses import replace
 from functools import cache, reduce
 from pathlib import Path
 
@@ -13,15 +12,18 @@ from corrow.errors import InputError
 from corrow.sources import hdf5_pandas
 from corrow.sources.faults import reading_column, try_each
 from corrow.sources.hdf5_file import Node, open_root_group, texts_in
-from corrow.sources.hdf5_tails import doubt_of_end, is_blank
+from corrow.sources.remarks import Remarks
 from corrow.sources.source import ReadOptions, Source, choose_parts, identifier, rows_per_batch, schema_of
-from corrow.sources.units import KINDS, OF_A_KIND, Stated, go_by_place, measure_of
+from corrow.sources.units import Stated
 
 _MOST_RAGGED_ROWS = 1024  # The first row says little about the size of the others.
 # Attributes for what times count from. NeXus has `offset` and `start`.
 _ORIGIN = "(?:time_?)?(?:offset|start|origin|epoch)(?:_?time)?|reference_time|t0"
 _ORIGIN_OF_ALL = "time_(?:offset|origin|epoch)|offset|epoch"  # A table's `start` may be that of its run.
-_TIME_SCALE = "time_?(?:scale|sys(?:tem)?|standard)|calendar"
+# PyTables, pandas and netCDF describe the columns' names and types there.
+_BOOKKEEPING = re.compile(
+    r"FIELD_\d+_(NAME|FILL)|.*_(kind|dtype|meta|cols)|non_index_axes|data_columns|DIMENSION_LIST|REFERENCE_LIST"
+)
 # As netCDF and NeXus name them, each with the value that changes nothing.
 _PACKING = {"scale_factor": "1", "scaling_factor": "1", "add_offset": "0"}
 Contents = dict[str, Node | None]  # By path. None for what can't be opened.
@@ -114,22 +116,7 @@ def _source(path: Path, root: Node, where: str, options: ReadOptions) -> Source:
         rows_per_batch(sum(sample.nbytes for sample in samples.values()), 1), max(columns.most_rows, 1)
     )
 
-    meant, counts = _fill_is_meant(options), {"run", "event", "energy", *options.time_inputs()}
-
-    remarks: list[str] = []
-
-    def examined(name: str) -> Stated:
-        kind, own = samples[name].type, identifier(name)
-        is_seldom_zero = pa.types.is_floating(kind) or (pa.types.is_integer(kind) and own in counts)
-        if is_seldom_zero and options.are_events and own not in meant and last(name).to_pylist() == [0]:
-            doubt = doubt_of_end(lambda start, stop: columns.reader(start, stop)(name), rows, step)
-            if doubt and is_blank([cell.to_pylist() for cell in try_each(samples, last)[0].values()]):
-                raise InputError(doubt)
-            remarks.extend([f"column {name!r}: {doubt}"] if doubt else [])
-        return columns.stated(name)
-
-    last = columns.reader(max(rows - 1, 0), rows)
-    stated, unread = try_each(samples, examined)
+    stated, unread = try_each(samples, columns.stated)
     samples = {name: samples[name] for name in stated}
 
     def batches() -> Iterator[pa.RecordBatch]:
@@ -145,15 +132,27 @@ def _source(path: Path, root: Node, where: str, options: ReadOptions) -> Source:
                 yield pa.record_batch(arrays)
 
     stated = {identifier(name): own for name, own in stated.items()}
+    remarks = _remarks(root, where, [*samples] if layout is _Group else [])
     return Source(
-        f"{path}:/{where}",
-        schema_of(samples),
-        rows,
-        batches,
-        unreadable | unread,
-        "\n".join(remarks),
-        stated=stated,
+        f"{path}:/{where}", schema_of(samples), rows, batches, unreadable | unread, "", remarks, stated
     )
+
+
+def _remarks(root: Node, where: str, arrays: list[str]) -> Remarks:
+    """All attributes of these arrays, their table and the groups above, but an array's own unit."""
+    remarks, own = Remarks(), {_joined(where, name) for name in arrays}
+    holders = ["", *_above(where), where, *(each for name in own for each in _above(name))]
+    for path in reversed([*dict.fromkeys(holders), *sorted(own)]):
+        node = _find(root, path)
+        for name, text in node.attributes():
+            is_own = path in own and name.lower() in ("unit", "units")
+            if not (
+                is_own or _BOOKKEEPING.fullmatch(name) or (name == "info" and hdf5_pandas.is_frame(node))
+            ):
+                remarks.add_attribute(name, text)
+        if path not in own:
+            remarks.origin = remarks.origin or ", ".join(node.texts(_ORIGIN, ""))
+    return remarks
 
 
 class _Table:
@@ -164,7 +163,6 @@ class _Table:
         self.names = options.choose(self._table.members)
         self.rows = self._table.rows or 0
         self.most_rows = _MOST_RAGGED_ROWS if self._table.is_ragged else self.rows
-        self._start: Callable[[str], str] = lambda name: _start_at(root, where, name)
 
     def reader(self, start: int, stop: int) -> Read:
         read = self._table.read_table(self.names, start, stop)
@@ -178,18 +176,10 @@ class _Table:
         return column
 
     def stated(self, name: str) -> Stated:
-        """Its unit is its own, or has its place in a list. Those that can't be placed are shared."""
         table, own, place = self._table, re.escape(name), self._table.members.index(name)
         origin = table.texts(rf"{own}_(?:{_ORIGIN})", name) or table.texts(_ORIGIN_OF_ALL, name)
         units = table.texts(rf"(?:{own}|FIELD_{place})_units?", name)
-        shared = table.texts("units?", name)
-        if not units and go_by_place(shared, table.members):
-            units = [shared[place]]
-        elif len(shared) == len(table.members):
-            shared = [*filter(measure_of, shared)]
-        stated = _stated(units or shared, origin, self._start(name), is_own=len(units) == 1)
-        stated = replace(stated, time_scale=" ".join(table.texts(_TIME_SCALE, name)))
-        return stated if units or shared else _with_units_of_kinds(stated, table, table.members, name)
+        return Stated.by_unit(", ".join(units), ", ".join(origin))
 
 
 class _Group:
@@ -204,10 +194,8 @@ class _Group:
             for name, node in _walk(group, "", [])
             if node is None or node.rows is not None or hdf5_pandas.is_frame(node)
         }
-        self._all = list(contents)
         self._timed, self._fill_is_meant = options.time_inputs(), _fill_is_meant(options)
         self.names = options.choose(contents, {name: _above(name) for name in contents})
-        self._start: Callable[[str], str] = lambda name: _start_at(root, _joined(where, name), name)
         opened = {name: node for name in self.names if (node := contents[name]) and not node.is_group}
         depth = min((name.count("/") for name in opened), default=0)
         lengths = Counter(node.rows for name, node in opened.items() if name.count("/") == depth)
@@ -235,40 +223,11 @@ class _Group:
         is_timed = any(f"{each}_".startswith(f"{identifier(name)}_") for each in self._timed)
         origin = (node.texts(_ORIGIN, name) or [*viewed]) if is_timed else []
         units = units or self._group.texts(rf"{re.escape(name)}_units?", name)
-        stated = _stated(units, origin, self._start(name) if is_timed else "", is_own=len(set(units)) == 1)
-        if is_timed:
-            scales = node.texts(_TIME_SCALE, name) or self._group.texts(_TIME_SCALE, name)
-            stated = replace(stated, time_scale=" ".join(scales))
-        return stated if units else _with_units_of_kinds(stated, self._group, self._all, name)
-
-
-def _with_units_of_kinds(stated: Stated, holder: Node, names: list[str], name: str) -> Stated:
-    """Those of a `units` or `length_unit`. They are spare if another standard column is meant."""
-    columns = "|".join(each for each in names if re.fullmatch(OF_A_KIND, each, re.IGNORECASE))
-    units = holder.all_texts(rf"(?!(?:{columns})_)(?:{OF_A_KIND}_)?units?", name)
-    others = {KINDS.get(each) for each in names} - {KINDS.get(name)}
-    shared = tuple(unit for unit in units if (measure := measure_of(unit)) and measure[0] not in others)
-    spare = tuple(unit for unit in units if unit not in shared)
-    return replace(stated, shared=shared, spare=spare, may_be_others=bool(shared) and name not in KINDS)
+        return Stated.by_unit(", ".join(dict.fromkeys(units)), ", ".join(origin))
 
 
 def _fill_is_meant(options: ReadOptions) -> set[str]:
     return {options.raw, *(name for name, value in options.assignments() if value == name)}
-
-
-def _stated(units: list[str], origin: list[str], start: str, is_own: bool) -> Stated:
-    stated = Stated(origin=", ".join(origin) or start, origin_is_inherited=bool(start and not origin))
-    each = [stated.in_unit(unit) for unit in units]
-    if is_own:
-        return each[0]
-    dated = next((own for own in each if own.origin != stated.origin), stated)
-    return replace(dated, unit="", shared=tuple(own.unit for own in each))
-
-
-def _start_at(root: Node, path: str, member: str) -> str:
-    """That of the table or the nearest group."""
-    starts = (_find(root, each).texts(_ORIGIN, member) for each in reversed(["", *_above(path), path]))
-    return ", ".join(next(filter(None, starts), []))
 
 
 def _refuse_packing(node: Node) -> None:

@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -76,10 +76,13 @@ class Node:
         name = next((name for name in self._node.attrs if re.fullmatch(pattern, name, re.I)), None)
         return texts_in(self._node.attrs[name], member) if name else []
 
-    def all_texts(self, pattern: str, member: str) -> list[str]:
-        """The same, of every such attribute."""
-        names = (name for name in self._node.attrs if re.fullmatch(pattern, name, re.I))
-        return [text for name in names for text in texts_in(self._node.attrs[name], member)]
+    def attributes(self) -> Iterator[tuple[str, str]]:
+        """Each one's name and any text in it. A record has that of all its members."""
+        for name in self._node.attrs:
+            with suppress(OSError, TypeError):  # h5py has no type for some.
+                values = np.ravel(self._node.attrs[name])
+                members = values.dtype.names or [""] * (values.dtype.kind in "OSU")
+                yield name, ", ".join(text for member in members for text in texts_in(values, member))
 
     def of_values(self, name: str) -> Any:
         """An attribute that says what the values mean. A view that has none goes by its sources'."""

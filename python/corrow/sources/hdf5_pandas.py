@@ -38,7 +38,8 @@ def decoded(frame: Node, table: Node, name: str, stored: pa.Array) -> pa.Array:
         return decoded(categories, listed, "values", values).take(pa.array(codes, mask=codes < 0))
     kind = str(table.attribute(f"{name}_dtype") or table.attribute(f"{name}_kind"))
     if match := re.match(r"(datetime64|timedelta64)(?:\[(\w+))?", kind):
-        return pa.array(stored.to_numpy().view(np.dtype(f"{match[1]}[{match[2] or 'ns'}]")))
+        times = pa.array(stored.to_numpy().view(np.dtype(f"{match[1]}[{match[2] or 'ns'}]")))
+        return times if match[2] else times.cast(pa.int64())  # pandas 2.0 names no unit, whichever it is.
     if kind == "date" or (kind == "integer" and "Vfreq\n" in str(frame.attribute("info"))):
         raise InputError("pandas stored its dates or periods as codes: load the DataFrame in Python")
     return stored

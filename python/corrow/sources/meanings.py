@@ -1,219 +1,245 @@
-"""Refuses a load whose steps disagree with what its inputs say that their numbers mean."""
+"""Refuses a load whose steps leave out a unit or an origin that its inputs name, in whatever words."""
 
+import re
+import warnings
 from collections.abc import Iterator, Sequence
-from contextlib import suppress
-from dataclasses import replace
 from fractions import Fraction
 
-import numpy as np
 import pyarrow as pa
-from numpy.typing import NDArray
 
 from corrow.errors import InputError
 from corrow.sources import origins
-from corrow.sources.arrow_units import stated_of_all, units_in
+from corrow.sources.clocks import CLOCKS, MOST_LEAD
 from corrow.sources.faults import refusal
-from corrow.sources.mending import advice, advice_by_epoch
-from corrow.sources.scales import doubted_weights
+from corrow.sources.remarks import Mention, Remarks
 from corrow.sources.source import ReadOptions, Source, identifier
-from corrow.sources.statements import Assignments, Fault, Input, faults_of
-from corrow.sources.terms import follow
-from corrow.sources.time_scales import clock_of, is_gps_count, may_imply_gps_epoch, sizes_of_unit
-from corrow.sources.units import KINDS, Stated, measure_of, one_of
-from corrow.times import SECOND, iso
+from corrow.sources.terms import Use, by_ranges, follow, value_of
+from corrow.sources.units import KINDS, STANDARD_UNITS, Measure, Stated, measure_of
+from corrow.times import SECOND
 
-_TEMPORAL = Stated("ns", is_typed=True)  # As they are after `to_events`.
+_YEAR = 366 * 86400 * SECOND  # A constant above this is an origin, and no correction.
+_CLOCKS = {
+    "gps": "GPS time since 1980",
+    "tai1970": "TAI since 1970, as PTP's is",
+    "tai1958": "TAI since 1958",
+}
 
 
 def objection(sources: Sequence[Source], options: ReadOptions) -> tuple[int, InputError] | None:
-    """The first source that would load as wrong numbers, and why."""
-    inputs = [_input(source, index, options) for index, source in enumerate(sources)]
-    if not faults_of(inputs, options.assignments()):
-        return None
-    inputs = [_with_values(own, source, options) for own, source in zip(inputs, sources, strict=True)]
-    if not (faults := faults_of(inputs, options.assignments())):
-        return None
-    place = faults[0].place
-    faults = [fault for fault in faults if fault.place == place]
-    for fault in faults:
-        if fault.about == "origin" and (undated := inputs[place].columns[fault.column].undated):
-            return place, refusal(
-                {_whole(fault, inputs): _both_epochs(undated, fault, inputs, options.assignments())}
-            )
-    way = f", as in {steps}" if (steps := advice(inputs, options.assignments())) else ""
-    if doubted := [fault for fault in faults if fault.about == "mention"]:
-        doubts = (
-            sources[at].mentions.doubt(KINDS[fault.target]) + f" in {sources[at].name}" * (at != place)
-            for fault in doubted
-            for at in (place, fault.rival)
-            if at >= 0 and sources[at].mentions.doubt(KINDS[fault.target])
-        )
-        names = ", ".join(dict.fromkeys(f"`{fault.column}`" for fault in doubted))
-        each = " for each file" * any(fault.rival >= 0 for fault in doubted)
-        return place, InputError(
-            f"{', and '.join(dict.fromkeys(doubts))}, so state the unit of {names}{each}"
-            f"{way or ': multiply by it in a --set'}.\nIf the numbers are in ns, MeV and mm already, "
-            "give --standard-units (in Python, standard_units=True)"
-        )
-    causes: dict[str, dict[str, None]] = {}
-    for fault in faults:
-        causes.setdefault(_whole(fault, inputs), {})[_cause(fault, inputs)] = None
-    hints = "".join(
-        f". {hint}" for hint in dict.fromkeys(_hints(faults, inputs[place], options.assignments()))
-    )
-    *others, last = causes
-    return place, refusal(
-        {name: "; and ".join(causes[name]) for name in others}
-        | {last: "; and ".join(causes[last]) + way + hints}
-    )
+    """The first source that could load as wrong numbers, and why."""
+    files = [_File(source, index, options) for index, source in enumerate(sources)]
+    for check in _against_own_units, _against_remarks, _against_origins:
+        for index, file in enumerate(files):
+            if error := check(file, files):
+                return index, error
+    return None
 
 
-def _whole(fault: Fault, inputs: Sequence[Input]) -> str:
-    return inputs[fault.place].columns[fault.column].part_of or fault.column
+def stated_of(source: Source) -> Iterator[tuple[str, str, Stated]]:
+    """Each name that a step can read, the file's column that it is part of, and what is stated of it."""
 
+    def parts(name: str, kind: pa.DataType, outer: Stated) -> Iterator[tuple[str, Stated]]:
+        kind = getattr(kind, "storage_type", kind)
+        kind = kind.value_type if pa.types.is_dictionary(kind) else kind
+        stated = source.stated.get(name, outer)
+        if pa.types.is_struct(kind):
+            for member in kind:
+                yield from parts(f"{name}_{identifier(member.name)}", member.type, stated)
+        elif pa.types.is_fixed_size_list(kind) and kind.list_size <= 64:
+            for index in range(kind.list_size):
+                yield from parts(f"{name}_{index}", kind.value_type, stated)
+        elif pa.types.is_temporal(kind) or re.search("string|binary", str(kind)):  # Text can only be dates.
+            yield name, Stated("ns", remark=f"{stated.unit} {stated.remark}".strip(), is_typed=True)
+        else:
+            yield name, stated
 
-def _both_epochs(nanos: int, fault: Fault, inputs: Sequence[Input], steps: Assignments) -> str:
-    stated = inputs[fault.place].columns[fault.column]
-    said = ", ".join(filter(None, [*stated.units_of("time"), stated.time_scale]))
-    gps, unix = (each and f", as in {each}" for each in advice_by_epoch(inputs, steps))
-    hint = f" {clock.hint()}." if (clock := clock_of(stated)) else ""
-    apart = ". Files that differ in this need a load each" if len(inputs) > 1 else ""
-    return (
-        f"the file gives it as {said!r}, but doesn't say what it counts from. "
-        f"If that is the GPS epoch, so that it starts in {iso(origins.GPS_EPOCH * SECOND + nanos)[:4]}, "
-        f"add {origins.GPS_EPOCH} s{gps}.{hint} "
-        f"If it is Unix time, and starts in {iso(nanos)[:4]}, or no offset is meant, add `0 s`{unix}{apart}"
-    )
-
-
-def _with_values(own: Input, source: Source, options: ReadOptions) -> Input:
-    read, timed = options.inputs(), options.time_inputs()
-    sizes = _first_sizes(source, read | timed)
-    return replace(
-        own,
-        typical={name: float(np.median(each)) for name, each in sizes.items() if name in read},
-        least={name: float(each.min()) for name, each in sizes.items() if name in timed},
-    )
-
-
-def _first_sizes(source: Source, wanted: set[str]) -> dict[str, NDArray[np.float64]]:
-    """Of the numbers in the first rows of these columns, but for 0."""
-    names = [
-        field.name
-        for field in source.schema
-        if identifier(field.name) in wanted
-        and (
-            pa.types.is_integer(field.type)
-            or pa.types.is_floating(field.type)
-            or pa.types.is_decimal(field.type)
-        )
-    ]
-    found = {}
-    with suppress(InputError, OSError, ValueError, StopIteration):  # Its load says what is wrong with it.
-        batch = next(source.batches() if names else iter(()))
-        for name in names:
-            sizes = np.abs(batch[name].cast(pa.float64(), safe=False).to_numpy(zero_copy_only=False))
-            if len(sizes := sizes[np.isfinite(sizes) & (sizes > 0)]):
-                found[identifier(name)] = sizes
-    return found
-
-
-def _hints(faults: Sequence[Fault], own: Input, steps: Assignments) -> Iterator[str]:
-    for fault in (each for each in faults if KINDS.get(each.target) == "time"):
-        if clock := clock_of(own.columns[fault.column]):
-            yield clock.hint()
-        elif fault.about == "unit" and (measure := measure_of(unit := own.columns[fault.column].unit)):
-            for terms in follow(own.columns, steps, own.source)[fault.target]:
-                for weight in doubted_weights(terms, fault.column, measure[1]):
-                    spelt = f"{float(weight):.15g} * {fault.column} * {one_of(unit, 'time')}"
-                    yield f"If its factor is a weight, and not the length of a tick, write `{spelt}`"
-    if any(fault.about == "origin" for fault in faults):
-        yield "If that offset is not meant, add `0 s`"
-
-
-def _cause(fault: Fault, inputs: Sequence[Input]) -> str:
-    def said(place: int) -> str:
-        own = inputs[place].columns[fault.column]
-        units = [own.unit] if own.unit else own.units_of(KINDS.get(fault.target, ""))
-        return own.origin if fault.about == "origin" else ", ".join(units)
-
-    own = said(fault.place)
-    rival = f", and {inputs[fault.rival].name} has {said(fault.rival)!r}" if fault.rival >= 0 else ""
-    if fault.about == "origin":
-        return f"the file counts it from the offset {own!r}{rival}: add that"
-    if inputs[fault.place].columns[fault.column].is_typed:
-        return f"a step sees dates and durations in ns, whatever unit their type has{rival}: give it no other"
-    factor = "that, and by no other unit" if measure_of(own) else "the size that you know it to have"
-    return f"the file gives its unit as {own!r}{rival}: multiply it by {factor}"
-
-
-def _input(source: Source, index: int, options: ReadOptions) -> Input:
-    mentions = None if options.standard_units else source.mentions
-    mentioned = mentions.by_kind() if mentions else {}
-    needed, typed = {*KINDS, *options.inputs()}, units_in(source.schema, source.all_names)
-    timed = options.time_inputs() if options.are_events else set()
-    columns, of_all = {}, stated_of_all(source.schema, source.all_names)
     for field in source.schema:
-        if not (source.stated or typed or of_all.shared or of_all.spare) and (
-            pa.types.is_integer(field.type) or pa.types.is_floating(field.type)
-        ):
-            continue
-        whole = identifier(field.name)
-        stated = source.stated.get(whole, replace(of_all, may_be_others=False) if whole in KINDS else of_all)
-        stated = stated.in_unit(typed.get(whole, ""))
-        if mentions and field.type != pa.string():  # Dates have no unit.
-            stated = stated if stated.unit else stated.in_unit(mentions.of_column.get(whole, ""))
-            stated = replace(stated, mentioned=mentioned) if mentioned else stated
-        for name, own in _parts(whole, field.type, stated, needed):
-            own = own if own.is_typed else own.in_unit(typed.get(name, ""))
-            own = _with_implied_origin(own, name, source, options) if name in timed else own
-            options.stated[name] = own
-            if name in needed and own != Stated():
-                columns[name] = replace(own, part_of=whole)
-    is_free = "source" not in map(identifier, source.schema.names)
-    return Input(source.name, index if is_free else None, columns)
+        for name, stated in parts(identifier(field.name), field.type, Stated()):
+            yield name, identifier(field.name), stated
 
 
-def _with_implied_origin(stated: Stated, name: str, source: Source, options: ReadOptions) -> Stated:
-    """A unit like `GPS seconds` implies that epoch, unless the steps add a date, or the values don't fit."""
-    if may_imply_gps_epoch(stated):
-        sums = follow([name], options.assignments(), None).get("time", ())
-        scales = [term.scale for terms in sums for term in terms if dict(term.columns) == {name: 1}]
-        is_dated = any(origins.is_origin(sum(origins.offsets(terms))) for terms in sums)
-        sizes = {} if is_dated else _first_sizes(source, {name})
-        if not sizes or (not sizes_of_unit(stated) and _others_add_a_date(name, source, options)):
-            return stated
-        for unit in sizes_of_unit(stated) or scales:
-            if is_gps_count(nanos := round(float(np.median(sizes[name])) * unit)):
-                return replace(stated, origin="the GPS epoch", origin_is_inherited=False, undated=nanos)
-    return stated
+class _File:
+    """One source under the load's steps."""
+
+    def __init__(self, source: Source, index: int, options: ReadOptions) -> None:
+        self.name, self.remarks, self.options = source.name, source.remarks, options
+        columns = [*stated_of(source)]
+        self.stated = {name: stated for name, _, stated in columns}
+        self.whole = {name: whole for name, whole, _ in columns}
+        self.steps = options.assignments()
+        self.index = None if "source" in self.stated else index
+        made = follow(self.steps, self.index)
+        self.values = {
+            name: value_of(name, made) for name in [*KINDS, *made] if name in made or name in self.stated
+        }
+
+    def uses(self, target: str) -> list[Use]:
+        return sorted((use for use in self.values[target].uses if use.column in self.stated), key=repr)
+
+    def unit(self, column: str, target: str) -> str:
+        stated = self.stated.get(column, Stated())
+        measure = measure_of(stated.unit)
+        return "" if stated.may_be_a_label and measure and measure.kind != KINDS.get(target) else stated.unit
+
+    def mentions(self, column: str, kind: str) -> list[Mention]:
+        """Everyday words for long times need no alarm: the cluster refuses a bare time that is no date."""
+        stated = self.stated.get(column, Stated())
+        own = Remarks(stated.remark, stated.unit).units(kind, everyday=False)
+        own = [each for each in own if each.measure or each.word != stated.unit]  # Any factor converts `ADC`.
+        return [*own, *self.remarks.units(kind, everyday=False)]
+
+    def step(self, target: str) -> str:
+        """Its value, if one step or none makes it."""
+        values = [value for name, value in self.steps if name == target] or [target]
+        return values[0] if len(values) == 1 else ""
 
 
-def _others_add_a_date(name: str, source: Source, options: ReadOptions) -> bool:
-    """By the first values of the time's other columns."""
-    sizes = _first_sizes(source, options.time_inputs() - {name})
-    added = (
-        sum(
-            term.scale * Fraction(np.median(values))
-            for term in terms
-            for column, values in sizes.items()
-            if dict(term.columns) == {column: 1} and not (term.varies or term.inner)
-        )
-        for terms in follow(sizes, options.assignments(), None).get("time", [()])
+def _against_own_units(file: _File, files: Sequence[_File]) -> InputError | None:
+    causes: dict[str, str] = {}
+    for target in file.values:
+        for use in file.uses(target):
+            unit, kind = file.unit(use.column, target), KINDS.get(target)
+            if not unit or _suits(use, measure := measure_of(unit), kind):
+                continue
+            said = f"the file gives its unit as {unit!r}"
+            if file.stated[use.column].is_typed:
+                said = "a step sees dates and durations in ns, whatever unit their type has"
+            if not measure:
+                way = f"multiply it by its size, as in `{use.column} * SIZE * 1 {STANDARD_UNITS[kind or '']}`"
+            elif kind in (None, measure.kind) and (step := _whole_step(use.column, target, files)):
+                way = f"give {step}"
+            else:
+                own = f"{use.column} * {_quantity(use.column, target, measure.kind, files)}"
+                way = f"write it as `{own}` in `{target}`, in place of any other conversion. "
+                way += f"Other factors stand outside, as in `0.5 * ({own})`"
+            causes.setdefault(file.whole[use.column], f"{said}: {way}")
+    return refusal(causes) if causes else None
+
+
+def _suits(use: Use, measure: Measure | None, kind: str | None) -> bool:
+    """`kind` is that of the column that it makes. One of the user's own may stay in the file's unit."""
+    if not measure:
+        return not (kind and use.is_plain) or use.is_tested
+    if use.unit == measure[:2]:
+        return True
+    if not kind:
+        return not use.unit or use.unit[0] != measure.kind
+    return use.is_plain and measure.size == 1 and (measure.kind == kind or use.is_tested)
+
+
+def _against_remarks(file: _File, files: Sequence[_File]) -> InputError | None:
+    """The one alarm for units in titles, comments and attributes."""
+    doubts: dict[tuple[str, str], Mention] = {}
+    for target, kind in () if file.options.standard_units else KINDS.items():
+        uses = [use for use in file.uses(target) if not use.is_tested] if target in file.values else []
+        for use in (use for use in uses if not measure_of(file.unit(use.column, target))):
+            named = file.mentions(use.column, kind)
+            foreign = [each for each in named if each.is_foreign]
+            if foreign and kind not in use.kinds:
+                doubts[use.column, target] = foreign[0]
+            elif foreign and use.unit and all(_is_another(each, uses) for each in named):
+                warnings.warn(f"{file.name}: {foreign[0]}, but `{target}` is made by your step", stacklevel=7)
+    if not doubts:
+        return None
+    ways = (
+        _whole_step(column, target, files)
+        or f"`{column} * {_quantity(column, target, KINDS[target], files)}`"
+        for column, target in doubts
     )
-    return all(map(origins.is_origin, added))
+    return InputError(
+        f"{', and '.join(dict.fromkeys(map(str, doubts.values())))}, so state the unit of "
+        f"{', '.join(dict.fromkeys(f'`{column}`' for column, _ in doubts))} in a step, in place of any other "
+        f"conversion, as in {' '.join(ways)}.\nIf the numbers are in ns, MeV and mm already, "
+        "give --standard-units (in Python, standard_units=True)"
+    )
 
 
-def _parts(name: str, kind: pa.DataType, stated: Stated, needed: set[str]) -> Iterator[tuple[str, Stated]]:
-    """What holds for an array or a record does so for its elements, unless it lists a unit for each."""
-    kind = getattr(kind, "storage_type", kind)
-    kind = kind.value_type if pa.types.is_dictionary(kind) else kind
-    if not pa.types.is_nested(kind):
-        yield name, _TEMPORAL if pa.types.is_temporal(kind) else stated
-    elif any(each.startswith(f"{name}_") for each in needed):
-        members = [(identifier(each.name), each.type) for each in kind] if pa.types.is_struct(kind) else []
-        members += [(str(index), kind.value_type) for index in range(getattr(kind, "list_size", 0))]
-        for index, (member, own) in enumerate(members):
-            is_listed = len(stated.shared) == len(members) and not stated.may_be_others
-            part = replace(stated, shared=()).in_unit(stated.shared[index]) if is_listed else stated
-            yield from _parts(f"{name}_{member}", own, part, needed)
+def _is_another(mention: Mention, uses: Sequence[Use]) -> bool:
+    return mention.measure is not None and all(use.unit != mention.measure[:2] for use in uses)
+
+
+def _whole_step(column: str, target: str, files: Sequence[_File]) -> str:
+    """Empty if the user's own does more than give the column a unit, since only they know what for."""
+    kind = KINDS.get(target)
+    if not kind or not re.fullmatch(
+        rf"`?{re.escape(column)}`?(\s*\*\s*1\s*[^\W\d]+)?", files[0].step(target)
+    ):
+        return ""
+    return f"--set '{target} = {column} * {_quantity(column, target, kind, files)}'"
+
+
+def _quantity(column: str, target: str, kind: str, files: Sequence[_File]) -> str:
+    """The unit that each file names for it. A blank where one names several."""
+
+    def of(file: _File) -> str:
+        own = measure_of(file.unit(column, target))
+        measures = [own] if own else [each.measure for each in file.mentions(column, kind)]
+        if not measures and not file.unit(column, target):
+            return f"1 {STANDARD_UNITS[kind]}"
+        return measures[0].quantity if len({*measures}) == 1 and measures[0] else "1 UNIT"
+
+    return _by_source([*map(of, files)], files) or "1 UNIT"
+
+
+def _by_source(values: list[str], files: Sequence[_File]) -> str:
+    """An expression that has each file's own value. Empty if nothing tells them apart."""
+    is_hidden = any(each.index is None for each in files)
+    return "" if is_hidden and len(set(values)) > 1 else by_ranges("source", [*enumerate(values)])
+
+
+def _origin(file: _File, target: str) -> tuple[str, str]:
+    """What its times count from, and the text that names a clock with leap seconds. Either may be empty."""
+    used = [file.stated[use.column] for use in file.uses(target) if not use.is_tested]
+    may_inherit = target in dict(file.steps) and not any(each.is_typed for each in used)
+    said = [each.origin for each in used if each.origin] or [file.remarks.origin] * may_inherit
+    origin = next((each for each in said if origins.date_of(each) != 0), "")
+    clock = Remarks(*(text for each in used for text in (each.unit, each.origin, each.remark))).clock
+    is_a_clocks = origins.date_of(origin) in {epoch * SECOND for epoch, _ in CLOCKS.values()}
+    return origin, (clock or file.remarks.clock or origin * is_a_clocks) if used else ""
+
+
+def _against_origins(file: _File, files: Sequence[_File]) -> InputError | None:
+    for target in (each for each in ("time", "saved_time") if each in file.values):
+        added, (origin, clock) = file.values[target].added, _origin(file, target)
+        if 0 in added or not (origin or clock):
+            continue
+        if (date := origins.date_of(origin)) is not None:
+            is_named = any(0 <= date - each <= MOST_LEAD * SECOND * bool(clock) for each in added)
+        else:  # Files that count from different things can't share one date.
+            rivals = (each for each in files if target in each.values and each.values[target].added == added)
+            is_named = _has_origin(added) and all(_origin(each, target)[0] == origin for each in rivals)
+        if not is_named:
+            return _origin_refusal(file, files, target)
+    return None
+
+
+def _has_origin(added: frozenset[Fraction]) -> bool:
+    return any(abs(each) > _YEAR for each in added)
+
+
+def _origin_refusal(file: _File, files: Sequence[_File], target: str) -> InputError:
+    (origin, clock), value = _origin(file, target), file.step(target)
+    # A constant of the user's own may be meant as the origin or the lead, so it is not added to.
+    is_whole = value and not file.values[target].added and not re.search("[|&]|<<|>>", value)
+    value += " * 1 ns" * all(use.is_plain for use in file.uses(target)) * value.isidentifier()
+
+    def step(form: str) -> str:
+        return (
+            f"--set '{target} = {form.format(value)}'" if is_whole else f"`{target} = {form.format('...')}`"
+        )
+
+    dates = [origins.date_of(_origin(each, target)[0] or "0") for each in files if target in each.values]
+    date = _by_source(
+        ["UNIX_SECONDS * 1 s" if each is None else origins.quantity(each) for each in dates], files
+    )
+    ways = [f"If it is {what}: {step(name + '({})')}" for name, what in _CLOCKS.items() if clock]
+    if origin and origins.date_of(origin) not in {epoch * SECOND for epoch, _ in CLOCKS.values()}:
+        ways.insert(
+            0, f"If it counts from that, given in UTC or Unix time: {step((date or 'DATE') + ' + {}')}"
+        )
+    ways.append(f"If it is Unix time as it stands: {step('0 s + {}')}")
+    said = [f"counts from {origin!r}"] * bool(origin) + [f"has {clock[:200]!r}"] * (clock not in ("", origin))
+    return InputError(
+        f"it {', and '.join(said)}, so the step that makes `{target}` must name its origin.\n  "
+        + "\n  ".join(ways)
+    )

@@ -10,7 +10,7 @@ import pyarrow as pa
 
 from corrow.errors import InputError
 from corrow.extras import require
-from corrow.sources.arrow_units import notes_of
+from corrow.sources.arrow_units import notes_of, with_metadata
 from corrow.sources.faults import try_each
 from corrow.sources.source import ReadOptions, Source
 from corrow.sources.values import library_of, to_arrow
@@ -35,13 +35,9 @@ def open_table(events: Any, options: ReadOptions) -> Source:
         _refuse_other_labels({name: columns[name] for name in chosen})
         arrays, unreadable = try_each(chosen, lambda name: to_arrow(columns[name]))
         table = pa.table(arrays, metadata=_notes(events) or None)
-    return Source(
-        f"the {type(events).__name__}",
-        table.schema,
-        table.num_rows,
-        lambda: iter(table.to_batches()),
-        unreadable,
-        all_names=names,
+    name = f"the {type(events).__name__}"
+    return with_metadata(
+        Source(name, table.schema, table.num_rows, lambda: iter(table.to_batches()), unreadable)
     )
 
 

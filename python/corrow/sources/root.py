@@ -14,12 +14,14 @@ from corrow.errors import InputError
 from corrow.extras import require
 from corrow.sources.faults import reading_column, reading_together, try_each
 from corrow.sources.joined import refuse_joined_root
+from corrow.sources.remarks import Remarks
 from corrow.sources.rntuple_pages import refuse_late_array, verify_pages
 from corrow.sources.source import ReadOptions, Source, choose_parts, rows_per_batch, schema_of
 from corrow.sources.values import from_awkward
 
 _CLASSES = ["TTree", "TNtuple", "TNtupleD", "ROOT::RNTuple"]
 _FRIENDS = "friend_trees"  # They count as one column, which can only be skipped.
+_LEAF_LIST = re.compile(r"([\w.]+(\[\w*\])*(/\w(\[.*\])?)?:?)*+")  # A branch's usual title, such as `n/s`.
 _THREADS = 4  # Reading is mostly decompressing, which needs no lock of Python's.
 _MOST_BYTES_AHEAD = 256 << 20
 
@@ -64,7 +66,9 @@ def _tree(path: Path, tree_name: str, opened: Any, options: ReadOptions) -> Sour
             for _ in range(0, rows, step):
                 yield from pa.table(list(threads.map(next, columns)), list(chosen)).to_batches()
 
-    return Source(f"{path}:{tree_name}", schema_of(samples), rows, batches, unreadable)
+    titles = (branch.title for branch in branches.values() if not _LEAF_LIST.fullmatch(branch.title))
+    remarks = Remarks(tree.title, *titles)
+    return Source(f"{path}:{tree_name}", schema_of(samples), rows, batches, unreadable, remarks=remarks)
 
 
 def _has_friends(file: Any, tree_name: str) -> bool:
@@ -133,7 +137,8 @@ def _ntuple(path: Path, ntuple_name: str, ntuple: Any, options: ReadOptions) -> 
         for cluster in _clusters(path, ntuple_name, schema):
             yield from cluster.to_batches()
 
-    return Source(f"{path}:{ntuple_name}", schema, rows, batches, unreadable)
+    remarks = Remarks(ntuple.header.ntuple_description, *(each.field_desc for each in ntuple.field_records))
+    return Source(f"{path}:{ntuple_name}", schema, rows, batches, unreadable, remarks=remarks)
 
 
 def _fields(ntuple: Any, names: list[str], start: int, stop: int) -> pa.Table:

@@ -13,7 +13,8 @@ import pyarrow as pa
 
 from corrow import times
 from corrow.errors import Error, InputError, consent
-from corrow.sources.csv_comments import Mentions
+from corrow.sources.clocks import in_unix_time
+from corrow.sources.remarks import Remarks
 from corrow.sources.terms import names_in
 from corrow.sources.units import Stated
 
@@ -36,10 +37,9 @@ class Source:
     unreadable: Mapping[str, str] = field(
         default_factory=dict
     )  # Chosen columns that `schema` lacks, and why.
-    remark: str = ""  # For whoever loads it.
-    mentions: Mentions = field(default_factory=Mentions)  # Complete once all batches are read.
+    warning: str = ""  # For whoever loads it.
+    remarks: Remarks = field(default_factory=Remarks)  # Complete once all batches are read.
     stated: Mapping[str, Stated] = field(default_factory=dict)  # By identifier, beyond what `schema` says.
-    all_names: Sequence[str] = ()  # With the skipped columns, which have a place in a list of units too.
 
 
 class WidenedError(Error):
@@ -53,12 +53,11 @@ class ReadOptions:
     columns: Sequence[str] | None
     skip: Sequence[str]
     decimal: str | None
-    standard_units: bool = False  # Bare numbers are in ns, MeV and mm, whatever units a comment names.
+    standard_units: bool = False  # Bare numbers are in ns, MeV and mm, whatever units a remark names.
     widened: dict[tuple[str, str], pa.DataType] = field(default_factory=dict)  # By file and column.
     exact: set[str] = field(
         default_factory=set
     )  # Names that a file has, like `q[1]`, and so are no patterns.
-    stated: dict[str, Stated] = field(default_factory=dict)  # By column, once its file is open.
     are_events: ClassVar[bool] = True  # And not a table's rows, or a result's.
 
     @staticmethod
@@ -85,7 +84,12 @@ class ReadOptions:
             raise InputError(
                 f"an event has one raw record, so `raw` can't be both {records[0]} and {records[1]}"
             )
-        others = [step for step in steps if _target(step) != "raw"]
+        others = [
+            each
+            for step in steps
+            if _target(step) != "raw"
+            for each in in_unix_time(_target(step), _value(step)) or [step]
+        ]
         return ReadOptions(
             others,
             (*records, "raw")[0],

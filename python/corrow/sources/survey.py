@@ -37,14 +37,14 @@ def open_loadable(events: list[Any], options: ReadOptions) -> list[Source]:
             yield batch
 
     sources = open_events(events, options)
-    warn_of_remarks(sources, stacklevel=5)
+    give_warnings(sources, stacklevel=5)
     return [replace(source, batches=partial(batches, source)) for source in sources]
 
 
-def warn_of_remarks(sources: list[Source], stacklevel: int) -> None:
+def give_warnings(sources: list[Source], stacklevel: int) -> None:
     for source in sources:
-        if source.remark:
-            warnings.warn(f"{source.name}: {source.remark}", stacklevel=stacklevel)
+        if source.warning:
+            warnings.warn(f"{source.name}: {source.warning}", stacklevel=stacklevel)
 
 
 def with_other_columns(first: ColumnsError, events: list[Any], options: ReadOptions) -> InputError:

@@ -1,20 +1,21 @@
-"""What a load's steps do to a file's columns: each value as a sum of terms, with their factors and units."""
+"""How a load's steps use a file's columns: with which unit beside each, and which times added."""
 
 import ast
 import operator
 import re
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
-from dataclasses import dataclass, field, replace
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, replace
 from fractions import Fraction
-from functools import lru_cache, reduce
-from itertools import pairwise, product
-from math import floor, log, prod, trunc
+from functools import lru_cache
+from itertools import pairwise
+from math import prod
 from typing import Any
 
-from corrow.sources.units import NUMBER, unit_of_expression
+from corrow.sources.units import STANDARD_UNITS, unit_of_expression
 
+_NUMBER = r"(?:[0-9][0-9_]*\.?[0-9_]*|\.[0-9]+)(?:[eE][-+]?[0-9]+)?+"
 TOKEN = re.compile(
-    rf"(?P<number>0[xXbB]\w+|{NUMBER})(?:\s*(?!(?:and|or|not|in)\b)(?P<unit>[^\W\d]\w*))?"
+    rf"(?P<number>0[xXbB]\w+|{_NUMBER})(?:\s*(?!(?:and|or|not|in)\b)(?P<unit>[^\W\d]\w*))?"
     r"|(?P<word>(?:and|or|not|[tT]rue|[fF]alse)\b|[^\W\d]\w*(?=\s*[(\[]))"
     r"|(?P<name>`[^`]*`|[^\W\d][\w.]*)|&&|\|\||!(?!=)|[^\x21-\x7e]"
 )
@@ -23,66 +24,63 @@ _SYNONYMS |= {"\u2264": "<=", "\u2265": ">=", "\u2212": "-"}
 _ON_CONSTANTS: dict[Any, Callable[..., Any]] = {
     **{ast.Lt: operator.lt, ast.LtE: operator.le, ast.Gt: operator.gt, ast.GtE: operator.ge},
     **{ast.Eq: operator.eq, ast.NotEq: operator.ne, ast.Mod: operator.mod, ast.FloorDiv: operator.floordiv},
-    **{"abs": abs, "min": min, "max": max, "int": trunc, "floor": floor},
+    **{ast.And: lambda *each: all(each), ast.Or: lambda *each: any(each), ast.Not: operator.not_},
+    **{ast.Add: lambda *each: sum(each), ast.USub: operator.neg, ast.UAdd: operator.pos},
 }
-_MOST_TERMS = 256  # A product of more is not multiplied out.
-_LARGEST_POWER = 64
+_KEEP_THE_UNIT = (
+    ast.Add,
+    ast.USub,
+    ast.UAdd,
+    ast.Mod,
+    ast.BitAnd,
+    "where",
+    "min",
+    "max",
+    "abs",
+    "int",
+    "floor",
+)
+Powers = tuple[int, ...]  # Of each kind of unit.
+_BARE = (0,) * len(STANDARD_UNITS)
+_KIND_OF = {tuple(int(each == kind) for each in STANDARD_UNITS): kind for kind in STANDARD_UNITS}
 
 
 @dataclass(frozen=True)
-class Factor:
-    """A number as a step writes it, with its unit if it has one."""
+class Use:
+    """One place where a column stands."""
 
-    number: Fraction
-    kind: str = ""
-    unit: Fraction = Fraction(1)  # Its size, raised to `power`.
-    power: Fraction = Fraction(0)
+    column: str
+    unit: tuple[str, Fraction] | None = None  # The kind and size of the quantity beside it, as in `* 1 keV`.
+    is_scaled: bool = False  # Something else changed its size first.
+    kinds: frozenset[str] = frozenset()  # Those of the units in the products around it.
+    is_tested: bool = False  # It stands in a condition, and gives the value nothing.
+
+    @property
+    def is_plain(self) -> bool:
+        return not (self.unit or self.is_scaled)
 
 
 @dataclass(frozen=True)
-class Term:
-    factors: tuple[Factor, ...] = ()  # In the order in which they met its columns.
-    columns: tuple[tuple[str, Fraction], ...] = ()  # Those that are followed, each with its power.
-    varies: bool = False  # It has a further factor, which is no constant.
-    inner: bool = False  # It went into an operation that is not followed, which may give it back.
-    # The columns without a unit that scale it, each with the logarithm of its typical factor.
-    gains: tuple[tuple[str, float], ...] = field(default=(), compare=False)
-
-    @property
-    def scale(self) -> Fraction:
-        return prod((each.number * each.unit for each in self.factors), start=Fraction(1))
-
-    @property
-    def is_constant(self) -> bool:
-        return not (self.columns or self.varies)
-
-    def power_of(self, kind: str) -> Fraction:
-        return sum((each.power for each in self.factors if each.kind == kind), Fraction(0))
+class Value:
+    uses: frozenset[Use] = frozenset()
+    powers: Powers = _BARE
+    constant: Fraction | None = None
+    added: frozenset[Fraction] = frozenset()  # The constants of its sum, in ns. Only `0 s` puts a 0 there.
 
 
-Sum = tuple[Term, ...]
-Value = tuple[Sum, ...]  # In each row it is one of these, as after `where` or `min`.
-_UNKNOWN: Value = ((Term(varies=True),),)
-
-
-def follow(
-    names: Collection[str],
-    steps: Sequence[tuple[str, str]],
-    source: int | None,
-    typical: Mapping[str, float] = {},
-) -> dict[str, Value]:
-    """Each of these columns, and each that the steps make, after all steps. `source` is that name's value."""
-    made: dict[str, Value] = {name: ((Term(columns=((name, Fraction(1)),)),),) for name in names}
-    for name, size in typical.items():
-        made[name] = ((replace(made.get(name, _UNKNOWN)[0][0], gains=((name, log(size)),)),),)
-    if source is not None:
-        made["source"] = _number(source)
+def follow(steps: Sequence[tuple[str, str]], source: int | None) -> dict[str, Value]:
+    """What each name is after all steps. `source` is that name's value, unless the file has such a column."""
+    made = {} if source is None else {"source": _constant(source)}
     for name, text in steps:
         try:
             made[name] = _value(_parsed(text), made)
         except (SyntaxError, ValueError, TypeError, KeyError, ArithmeticError, RecursionError):
-            made[name] = _opaque(made.get(word, ()) for word in names_in(text))
+            made[name] = _applied(None, [value_of(each, made) for each in names_in(text)])
     return made
+
+
+def value_of(name: str, made: Mapping[str, Value]) -> Value:
+    return made.get(name) or Value(frozenset({Use(name)}))
 
 
 def names_in(text: str) -> set[str]:
@@ -90,7 +88,7 @@ def names_in(text: str) -> set[str]:
     return {found["name"].strip("`") for found in TOKEN.finditer(text) if found["name"]}
 
 
-def by_ranges(name: str, values: Sequence[tuple[int, str]]) -> str:
+def by_ranges(name: str, values: Sequence[tuple[object, str]]) -> str:
     """An expression that has each value from where `name` reaches the number beside it. Those ascend."""
     if not (changes := [at for at in range(1, len(values)) if values[at][1] != values[at - 1][1]]):
         return values[0][1]
@@ -119,161 +117,107 @@ def _value(node: ast.expr, made: Mapping[str, Value]) -> Value:
 
     match node:
         case ast.Constant(str(name)):
-            return made.get(name, _UNKNOWN)
+            return value_of(name, made)
+        case ast.Constant(bool(holds)):
+            return _constant(holds)
         case ast.Call(ast.Name("number"), [ast.Constant(str(digits)), ast.Constant(str() | None as unit)]):
-            return ((Term((factor_of(digits, unit),)),),)
+            return _number(digits.replace("_", ""), unit)
         case ast.Call(ast.Name("where"), [test, yes, no]):
-            holds = _truth(test, made)
-            return _either(of(yes, no) if holds is None else of(yes if holds else no))
+            return _where(*of(test, yes, no))
         case ast.Call(ast.Name(function), arguments):
             return _applied(function, of(*arguments))
+        case ast.BinOp(_, ast.Mult() | ast.Div(), _):
+            factors: list[tuple[Value, int]] = []
+            while isinstance(node, ast.BinOp) and isinstance(node.op, ast.Mult | ast.Div):
+                factors.insert(0, (_value(node.right, made), 1 if isinstance(node.op, ast.Mult) else -1))
+                node = node.left
+            return _product([(_value(node, made), 1), *factors])
+        case ast.BinOp(left, ast.Sub(), right):
+            return _applied(ast.Add, [*of(left), _applied(ast.USub, of(right))])
         case ast.BinOp(left, sign, right):
             return _applied(type(sign), of(left, right))
-        case ast.UnaryOp(ast.UAdd() | ast.USub() | ast.Invert() as sign, operand):
-            return _applied(type(sign), of(operand))
-        case ast.Constant() | ast.Compare() | ast.BoolOp() | ast.UnaryOp():
-            holds = _truth(node, made)
-            return _UNKNOWN if holds is None else _number(holds)
+        case ast.UnaryOp(word, operand):
+            return _applied(type(word), of(operand))
+        case ast.BoolOp(joint, operands):
+            return _applied(type(joint), of(*operands))
+        case ast.Compare(left, signs, others):
+            return _compared(
+                signs, of(left, *(each for own in others for each in getattr(own, "elts", [own])))
+            )
     raise SyntaxError
 
 
-def _truth(node: ast.expr, made: Mapping[str, Value]) -> bool | None:
-    """None unless it is the same in all rows."""
-    match node:
-        case ast.Constant(bool(holds)):
-            return holds
-        case ast.UnaryOp(ast.Not(), operand):
-            return None if (own := _truth(operand, made)) is None else not own
-        case ast.BoolOp(word, operands):
-            truths, decides = {_truth(each, made) for each in operands}, isinstance(word, ast.Or)
-            return decides if decides in truths else None if None in truths else not decides
-        case ast.Compare(left, [ast.In() | ast.NotIn() as word], [right]):
-            sides = [_constant(_value(each, made)) for each in (left, *getattr(right, "elts", [right]))]
-            return None if None in sides else (sides[0] in sides[1:]) == isinstance(word, ast.In)
-        case ast.Compare(left, signs, others):
-            if None in (sides := [_constant(_value(each, made)) for each in (left, *others)]):
-                return None
-            links = zip(signs, pairwise(sides), strict=True)
-            return all(_ON_CONSTANTS[type(sign)](*pair) for sign, pair in links)
-    return None if (number := _constant(_value(node, made))) is None else number != 0
+def _constant(number: Fraction | int, powers: Powers = _BARE) -> Value:
+    is_added = _KIND_OF.get(powers) == "time" or (powers == _BARE and number)
+    return Value(frozenset(), powers, Fraction(number), frozenset([Fraction(number)] if is_added else []))
 
 
-def _applied(operation: Any, operands: list[Value]) -> Value:
-    constants = [*map(_constant, operands)]
-    if operation in _ON_CONSTANTS and None not in constants:
-        return _number(_ON_CONSTANTS[operation](*constants))
-    match operation, operands:
-        case ast.Add | ast.BitOr, [left, right]:
-            return _combined(left, right, operator.add)
-        case ast.Sub, [left, right]:
-            return _combined(left, _applied(ast.USub, [right]), operator.add)
-        case ast.USub, [operand]:
-            return _combined(operand, _number(-1), _product)
-        case ast.Mult, [left, right]:
-            return _combined(left, right, _product)
-        case ast.Div | ast.FloorDiv, [left, right]:
-            return _combined(left, _raised(right, Fraction(-1)), _product)
-        case ast.Pow | "pow", [base, _] if constants[1] is not None:
-            return _raised(base, constants[1])
-        case "sqrt", [base]:
-            return _raised(base, Fraction(1, 2))
-        case ast.BitAnd | ast.LShift | ast.RShift, [left, right]:
-            return _combined(_combined(left, right, operator.add), _UNKNOWN, _product)
-        case "min" | "max", _:
-            return _either(operands)
-        case ast.UAdd | "abs" | "int" | "floor" | ast.Mod, [operand, *_]:
-            return operand
-    return _opaque(operands)
-
-
-def factor_of(digits: str, unit: str | None) -> Factor:
-    digits = digits.replace("_", "")
+def _number(digits: str, unit: str | None) -> Value:
     if re.search(r"^[^xX]*[eE][-+]?[0-9]{4}", digits):
         raise OverflowError
     number = Fraction(int(digits, 0) if re.match("0[xXbB]", digits) else digits)
-    if unit is None:
-        return Factor(number)
-    kind, size, power = unit_of_expression(unit)
-    return Factor(number, kind, size, Fraction(power))
+    kind, size, power = unit_of_expression(unit) if unit else ("", Fraction(1), 0)
+    return _constant(number * size, tuple(power * (each == kind) for each in STANDARD_UNITS))
 
 
-def _number(value: Fraction | int) -> Value:
-    return ((Term((Factor(Fraction(value)),)),),)
+def _where(test: Value, *branches: Value) -> Value:
+    """A `0 s` that is only one of several shifts says nothing of an origin."""
+    own = [each if each.constant is None else replace(each, added=each.added - {0}) for each in branches]
+    if test.constant is not None:
+        return own[not test.constant]
+    either = _applied("where", own)
+    return replace(either, uses=either.uses | {use for use in test.uses if use.is_tested})
 
 
-def _constant(value: Value) -> Fraction | None:
-    """If it is one bare number."""
-    is_one = len(value) == 1 and all(
-        term.is_constant and not any(each.kind for each in term.factors) for term in value[0]
-    )
-    return sum((term.scale for term in value[0]), Fraction(0)) if is_one else None
+def _compared(signs: Sequence[ast.cmpop], sides: Sequence[Value]) -> Value:
+    """Against a bare number, a column may stay in the file's unit."""
+    constants = [each.constant for each in sides]
+    if None not in constants:
+        if isinstance(signs[0], ast.In | ast.NotIn):
+            return _constant((constants[0] in constants[1:]) == isinstance(signs[0], ast.In))
+        links = zip(signs, pairwise(constants), strict=True)
+        return _constant(all(_ON_CONSTANTS[type(sign)](*pair) for sign, pair in links))
+    uses = [use for each in sides for use in each.uses if any(side.powers != _BARE for side in sides)]
+    return Value(frozenset(replace(use, is_tested=True) for use in uses))
 
 
-def _either(values: Iterable[Value]) -> Value:
-    return tuple(dict.fromkeys(terms for value in values for terms in value))
-
-
-def _opaque(values: Iterable[Value]) -> Value:
-    """Anything could come of these. One term of each column is enough to hold it to its unit."""
-    terms = {term.columns: term for value in values for each in value for term in each if term.columns}
-    kept = sorted(terms.values(), key=lambda term: len(term.columns))[:_MOST_TERMS]
-    return ((Term(varies=True), *(replace(term, varies=True, inner=True) for term in kept)),)
-
-
-def _combined(left: Value, right: Value, join: Callable[[Sum, Sum], Sum]) -> Value:
-    sizes = [len(side) if join is operator.add else sum(map(len, side)) for side in (left, right)]
-    if min(sizes) > 1 and prod(sizes) > _MOST_TERMS:
-        return _opaque([left, right])
-    sums = tuple(dict.fromkeys(join(*pair) for pair in product(left, right)))
-    lengths = (
-        max(len(terms) // 4, len(term.factors), len(term.columns), len(term.gains))
-        for terms in sums
-        for term in terms
-    )
-    return _opaque([left, right]) if max(lengths) > _MOST_TERMS else sums
-
-
-def _product(left: Sum, right: Sum) -> Sum:
-    return tuple(
-        Term(
-            one.factors + other.factors if one.columns else other.factors + one.factors,
-            one.columns + other.columns,
-            one.varies or other.varies,
-            one.inner or other.inner,
-            one.gains + other.gains,
+def _applied(operation: Any, operands: Sequence[Value]) -> Value:
+    uses = frozenset(use for each in operands for use in each.uses)
+    powers = next((each.powers for each in operands if each.powers != _BARE), _BARE)
+    constants = [each.constant for each in operands]
+    is_constant = operation in _ON_CONSTANTS and None not in constants
+    constant = Fraction(_ON_CONSTANTS[operation](*constants)) if is_constant else None
+    if operation not in _KEEP_THE_UNIT:
+        return Value(
+            frozenset(map(_scaled, uses)), powers if operation in ("sqrt", ast.Pow) else _BARE, constant
         )
-        for one, other in product(left, right)
+    added = {-each if operation is ast.USub else each for own in operands for each in own.added}
+    return Value(uses, powers, constant, frozenset(added | ({constant} if constant else set())))
+
+
+def _scaled(use: Use) -> Use:
+    return replace(use, is_scaled=True) if use.is_plain and not use.is_tested else use
+
+
+def _product(factors: Sequence[tuple[Value, int]]) -> Value:
+    """A column takes its unit from the quantity right after it, or else from the one right before."""
+    powers = tuple(
+        map(sum, zip(*([sign * each for each in own.powers] for own, sign in factors), strict=True))
     )
+    constants = [own.constant**sign for own, sign in factors if own.constant is not None]
+    if len(constants) == len(factors):
+        return _constant(prod(constants), powers)
 
+    def unit_at(place: int) -> tuple[str, Fraction] | None:
+        own, sign = factors[place] if 0 <= place < len(factors) else (Value(), 1)
+        kind = _KIND_OF.get(tuple(sign * each for each in own.powers))
+        return (kind, own.constant**sign) if kind and own.constant is not None else None
 
-def _raised(base: Value, power: Fraction) -> Value:
-    """A sum is about as large as one of its terms, which is all that a root or a quotient keeps of it."""
-
-    def raised(number: Fraction) -> Fraction:
-        if max(number.numerator.bit_length(), number.denominator.bit_length()) * abs(power) > 1 << 12:
-            raise OverflowError
-        return number ** int(power) if power.denominator == 1 else Fraction(f"{abs(number) ** power:.15g}")
-
-    if abs(power) > _LARGEST_POWER:
-        return _opaque([base])
-    if power.denominator == 1 and power > 0 and any(len(terms) > 1 for terms in base):
-        return reduce(lambda left, right: _combined(left, right, _product), [base] * int(power))
-    if (number := _constant(base)) is not None:
-        return _number(raised(number))
-    return tuple(
-        tuple(
-            Term(
-                tuple(
-                    Factor(raised(f.number), f.kind, raised(f.unit), f.power * power) for f in term.factors
-                ),
-                tuple((name, own * power) for name, own in term.columns),
-                term.varies or sum(each.scale != 0 for each in terms) > 1,
-                term.inner,
-                tuple((name, own * power) for name, own in term.gains if len(terms) == 1),
-            )
-            for term in terms
-            if term.scale
-        )
-        or _UNKNOWN[0]
-        for terms in base
-    )
+    kinds = {kind for kind, power in zip(STANDARD_UNITS, powers, strict=True) if power > 0}
+    uses = set()
+    for place, (own, sign) in enumerate(factors):
+        unit = (unit_at(place + 1) or unit_at(place - 1)) if sign > 0 else None
+        for use in own.uses:
+            given = replace(use, unit=unit) if unit and use.is_plain and not use.is_tested else _scaled(use)
+            uses.add(replace(given, kinds=use.kinds | kinds))
+    return Value(frozenset(uses), powers)

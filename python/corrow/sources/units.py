@@ -1,11 +1,10 @@
-"""Units as files spell them, and what a file states of a column."""
+"""The one grammar of units, and what a file states of a column by it."""
 
 import re
-from collections import Counter
-from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass
 from fractions import Fraction
 from functools import lru_cache
+from typing import NamedTuple
 
 from corrow.times import UNITS as _TIMES
 
@@ -17,59 +16,51 @@ for _kind, _powers in {
     "energy": {"meV": -9, "eV": -6, "keV": -3, "MeV": 0, "GeV": 3, "TeV": 6},
 }.items():
     _UNITS |= {name: (_kind, Fraction(10) ** power) for name, power in _powers.items()}
-_WORDS = {"pico": "p", "nano": "n", "micro": "u", "milli": "m", "centi": "c", "kilo": "k", "[µμ]": "u"}
+_WORDS = {"pico": "p", "nano": "n", "micro": "u", "milli": "m", "centi": "c", "kilo": "k", "[µμ]|^mu": "u"}
 _WORDS |= {"met(er|re)s?$": "m", "sec(ond)?s?$": "s", "minutes?$": "min", "hours?$": "h", "days?$": "d"}
-_WORDS |= {"^mega": "m", "^giga": "g", "^tera": "t", "electronvolts?$": "ev"}
-KINDS = {"time": "time", "saved_time": "time", "energy": "energy", **dict.fromkeys("xyz", "length")}
-# As in a table's `length_unit`.
-OF_A_KIND = "(?:time|energy|length|distance|pos(?:ition)?|coord(?:inate)?|spatial|vertex|xyz)s?"
-NUMBER = r"(?:[0-9][0-9_]*\.?[0-9_]*|\.[0-9]+)(?:[eE][-+]?[0-9]+)?+"
-_RATES = {"Hz": "s", "kHz": "ms", "MHz": "us", "GHz": "ns"}
+_WORDS |= {"^mega": "m", "^giga": "g", "^tera": "t", "electronvolts?$": "ev", "(?<=ev)_?(ee|nr)$": ""}
 # Those that an expression lacks.
-_OTHERS = {"inch(es)?": "25.4 mm", "ft|feet": "304.8 mm", "dm": "10 cm", "microns?": "1 um", "nm": "1e-3 um"}
-_OTHERS |= {"fs|femtoseconds?": "1e-3 ps", "mins": "1 min", "hrs?": "1 h", "weeks?": "7 d", "PeV": "1e3 TeV"}
-# Any other may change what a value means, as `(gps)` and `(log)` do.
-_REMARK = r"(?i) \((?:calibrated|corrected|reco(?:nstructed)?|fitted|true|visible|deposited)\)$"
+_OTHERS = {"inch(es)?": "25.4 mm", "ft|feet": "304.8 mm", "microns?": "1 um", "PeV": "1e3 TeV"}
+_OTHERS |= {"dm|decimet(er|re)s?": "10 cm", "nm|nanomet(er|re)s?": "1e-3 um", "fs|femtoseconds?": "1e-3 ps"}
+_OTHERS |= {"mins": "1 min", "hrs?": "1 h", "weeks?": "7 d"}
+KINDS = {"time": "time", "saved_time": "time", "energy": "energy", **dict.fromkeys("xyz", "length")}
+STANDARD_UNITS = {"time": "ns", "energy": "MeV", "length": "mm"}
+CLOCK = r"(?i:gpst?|tai|ptp)"
+_RATES = {"Hz": "s", "kHz": "ms", "MHz": "us", "GHz": "ns"}
 _SINCE = re.compile(r"(?i)\s+(?:since|after|from|ref)\s+|\s*@\s*")  # As UDUNITS spells it.
 _IN_HEADING = re.compile(r"(.*\S)(?:\s*[(\[](?:in )?([^()\[\]]+)[)\]]|(?:\s*/\s*| in )([^/()\[\]]+))\s*")
 
 
+class Measure(NamedTuple):
+    kind: str
+    size: Fraction
+    quantity: str  # As a step writes it.
+
+
 @dataclass(frozen=True)
 class Stated:
+    """What a file says of one column."""
+
     unit: str = ""
-    shared: tuple[str, ...] = ()  # If it has none: those of its table, which doesn't say whose they are.
-    may_be_others: bool = False  # Those may all be meant for other columns.
-    spare: tuple[str, ...] = ()  # Its table's, but those of other columns. They hold where it isn't scaled.
-    mentioned: Mapping[str, tuple[str, ...]] = field(default_factory=dict)  # In comments, by kind.
     origin: str = ""  # What it counts from.
-    origin_is_inherited: bool = False  # From a group or a table, so it may only note when a run began.
-    undated: int | None = None  # Its first values in ns, if its origin is only implied by its scale.
-    time_scale: str = ""  # As an attribute names it.
-    is_typed: bool = False  # Its unit comes from its type.
-    part_of: str = ""  # The file's column.
+    remark: str = ""  # A heading that is more than a name.
+    may_be_a_label: bool = False  # As in `z (min)`. Then it is a unit only towards a column of its kind.
+    is_typed: bool = False  # A date or a duration, which a step sees in ns.
 
-    def in_unit(self, text: str) -> "Stated":
-        """Which may be like "seconds since 2026-01-01", or empty for no change."""
-        if not text:
-            return self
+    @staticmethod
+    def by_unit(text: str, origin: str = "") -> "Stated":
+        """Such as `keV`, `25 ns` or `seconds since 2026-01-01`. A dash or a 1 stands for no unit."""
         unit, *since = _SINCE.split(text.strip(), maxsplit=1)
-        dated = replace(self, origin=since[0], origin_is_inherited=False) if since else self
-        return replace(dated, unit=unit, shared=())
+        return Stated("" if unit in ("-", "1") else unit, (*since, origin)[0])
 
-    def shared_of(self, kind: str) -> tuple[str, ...]:
-        return tuple(unit for unit in self.shared if unit and (measure_of(unit) or (kind,))[0] == kind)
-
-    def units_of(self, kind: str) -> tuple[str, ...]:
-        """Those that it may be in if it is of that kind, by its firmest statement."""
-        if self.unit:
-            return (self.unit,)
-        return self.shared_of(kind) or self.mentioned.get(kind, ()) or self.spare_of(kind)
-
-    def spare_of(self, kind: str) -> tuple[str, ...]:
-        """Unless the index's is one of several. None of time, whose size tells its unit."""
-        units = tuple(unit for unit in self.spare if kind != "time" and _kind_in(unit) == kind)
-        measures = {*map(measure_of, units)}
-        return () if len(measures) > 1 and (kind, Fraction(1)) in measures else units
+    @staticmethod
+    def by_heading(heading: str) -> "Stated":
+        stated = Stated.by_unit(name_and_unit(heading)[1])
+        measure, has_number = measure_of(stated.unit), not stated.unit[:1].isalpha()
+        if not measure or (has_number and measure.kind != "time"):  # `E (4.4 MeV)` names a line.
+            return Stated(remark="" if heading.isidentifier() else heading)
+        may_be_a_label = has_number or bool(re.fullmatch("(?i).|min", stated.unit))
+        return Stated(stated.unit, stated.origin, heading, may_be_a_label)
 
 
 @lru_cache(maxsize=4096)
@@ -85,83 +76,30 @@ def known_unit(stated: str) -> str | None:
     return next((name for name in _UNITS if name.lower() == short and name != "meV"), None)
 
 
-def is_of_the_index(unit: str) -> bool:
-    return _UNITS[unit][1] == 1
-
-
-def kind_of(unit: str) -> str:
-    return _UNITS[unit][0]
-
-
-def sizes_of(kind: str) -> set[Fraction]:
-    return {size for own, size in _UNITS.values() if own == kind}
-
-
-def measure_of(stated: str) -> tuple[str, Fraction] | None:
-    """The kind and size of a unit such as `keV` or `25 ns`."""
-    number, unit = _parted(stated)
-    return (kind_of(unit), Fraction(number) * _UNITS[unit][1]) if unit and Fraction(number) else None
-
-
-def _kind_in(stated: str) -> str | None:
-    return measure[0] if (measure := measure_of(stated)) else None
-
-
-def go_by_place(units: Sequence[str], names: Sequence[str]) -> bool:
-    """Unless that gives standard columns other kinds of unit, and in some other order all have theirs."""
-    if len(units) != len(names):
-        return False
-    kinds = [*map(_kind_in, units)]
-    standard = {"run": None, "event": None, **KINDS}
-    misfits = [
-        kind
-        for name, kind, unit in zip(names, kinds, units, strict=True)
-        if standard.get(name, kind) != kind and (kind or not unit)  # An unknown one may be of any kind.
-    ]
-    if len(misfits) < 2 or not any(misfits):  # One alone may be a `z` that is still a drift time.
-        return True
-    given, needed = Counter(filter(None, kinds)), Counter(KINDS[name] for name in names if name in KINDS)
-    is_one_of_each = len(given) == given.total() and needed.keys() <= given.keys()
-    return not (needed <= given or is_one_of_each)
+@lru_cache(maxsize=4096)
+def measure_of(stated: str) -> Measure | None:
+    """Of a unit, or of a tick such as `25 ns`. A clock's name may stand beside it."""
+    text = re.sub(rf"\b{CLOCK}\b", "", stated).strip("[]() ")
+    text = next((size for name, size in _OTHERS.items() if re.fullmatch(name, text, re.I)), text)
+    found = re.fullmatch(r"([0-9]*\.?[0-9]+(?:[eE][-+]?[0-9]{1,2})?)[ *]*(\D+)", text)
+    number, unit = (found[1], known_unit(found[2])) if found else ("1", known_unit(text))
+    if not unit or not Fraction(number):
+        return None
+    kind, size = _UNITS[unit]
+    quantity = f"{float(number) / 1000:g} eV" if unit == "meV" else f"{number} {unit}"
+    return Measure(kind, Fraction(number) * size, quantity)
 
 
 def unit_of_expression(name: str) -> tuple[str, Fraction, int]:
-    """Its kind, its size and its power. Raises ValueError if there is none."""
-    if (unit := _RATES.get(name, name.replace("\N{GREEK SMALL LETTER MU}", "u"))) not in _UNITS:
-        raise ValueError(name)
+    """Its kind, its size and its power. Raises KeyError if there is none."""
+    kind, size = _UNITS[_RATES.get(name, name.replace("\N{GREEK SMALL LETTER MU}", "u"))]
     power = -1 if name in _RATES else 1
-    return kind_of(unit), _UNITS[unit][1] ** power, power
-
-
-def one_of(stated: str, kind: str) -> str:
-    """The quantity that converts from that unit, or a blank to fill if it is none of that kind."""
-    number, unit = _parted(stated)
-    if unit and kind_of(unit) == kind:
-        return f"{float(number):g}e-3 eV" if unit == "meV" else f"{number} {unit}"
-    return {"time": "ITS_SIZE * 1 ns", "energy": "ITS_SIZE * 1 keV", "length": "ITS_SIZE * 1 mm"}[kind]
+    return kind, size**power, power
 
 
 def name_and_unit(heading: str) -> tuple[str, str]:
     """Of `k (us)`, `k [us]`, `k/us` or `k in us`. The unit is empty unless it is a known one."""
     found = _IN_HEADING.fullmatch(heading)
-    if not found or not measure_of(Stated().in_unit(unit := (found[2] or found[3]).strip()).unit):
+    if not found or not measure_of(Stated.by_unit(unit := (found[2] or found[3]).strip()).unit):
         return heading, ""
     return found[1], unit
-
-
-def stated_by(heading: str) -> Stated:
-    """What may be a label, as in `z (min)`, `E (D)` or `charge (100 ns)`, is a unit only for its own kind."""
-    stated = Stated().in_unit(name_and_unit(heading)[1])
-    if stated.origin or not (measure := measure_of(stated.unit)):
-        return stated
-    if re.match(NUMBER, stated.unit):  # Only a clock has ticks: `E (4.4 MeV)` names a line.
-        return Stated(shared=(stated.unit,)) if measure[0] == "time" else Stated()
-    return Stated(shared=(stated.unit,)) if re.fullmatch("(?i).|min", stated.unit) else stated
-
-
-def _parted(stated: str) -> tuple[str, str | None]:
-    stated = re.sub(_REMARK, "", stated)
-    stated = re.sub(r"(?i)(?<=eV)_?(ee|nr|/c(\^?2)?)$", "", stated.strip("[]() "))
-    stated = next((size for name, size in _OTHERS.items() if re.fullmatch(name, stated, re.I)), stated)
-    found = re.fullmatch(r"([0-9]*\.?[0-9]+(?:[eE][-+]?[0-9]{1,2})?)[ *]*(\D+)", stated)
-    return (found[1], known_unit(found[2])) if found else ("1", known_unit(stated))

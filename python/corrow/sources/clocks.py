@@ -1,0 +1,43 @@
+"""Clocks that count leap seconds, as Unix time doesn't, and the steps that convert from them."""
+
+import re
+from datetime import UTC, datetime
+
+from corrow.errors import InputError
+from corrow.sources.terms import by_ranges
+
+# Each clock's epoch in Unix seconds, as if it showed UTC; and how many seconds it is behind TAI.
+CLOCKS = {"gps": (315964800, 19), "tai1958": (-378691200, 0), "tai1970": (0, 0)}
+# From IERS Bulletin C. TAI was 10 s ahead of UTC in 1972, and gained a second before each of these months.
+_LEAPS = re.findall(
+    r"\S+",
+    "1972-07 1973-01 1974-01 1975-01 1976-01 1977-01 1978-01 1979-01 1980-01 1981-07 1982-07 1983-07 1985-07 "
+    "1988-01 1990-01 1991-01 1992-07 1993-07 1994-07 1996-01 1997-07 1999-01 2006-01 2009-01 2012-07 2015-07 "
+    "2017-01",
+)
+MOST_LEAD = 10 + len(_LEAPS)
+_CALL = rf"(?<![\w`])({'|'.join(CLOCKS)})\s*\("
+
+
+def in_unix_time(target: str, value: str) -> list[str] | None:
+    """The steps that `time = gps(...)` stands for: one adds the epoch, and one takes the lead off."""
+    if not re.search(_CALL, value):
+        return None
+    found = re.fullmatch(rf"\s*{_CALL}(.*)\)\s*", value, re.S)
+    if target not in ("time", "saved_time") or not found or not _is_one_argument(found[2]):
+        raise InputError(
+            f"set `{target}`: a clock must enclose the whole of `time`, as in 'time = gps(t * 1 s - 40 ns)'"
+        )
+    epoch, behind = CLOCKS[found[1]]
+    starts = (datetime.strptime(month, "%Y-%m").replace(tzinfo=UTC) for month in ("1972-01", *_LEAPS))
+    leads = [
+        (int(start.timestamp()), lead - behind) for lead, start in enumerate(starts, 10) if lead >= behind
+    ]
+    lead = by_ranges(target, [(f"{start + lead} s", f"{lead} s") for start, lead in leads])
+    return [f"{target} = {epoch} s + ({found[2]})", f"{target} = {target} - {lead}"]
+
+
+def _is_one_argument(text: str) -> bool:
+    while (shorter := re.sub(r"\([^()]*\)", "", text)) != text:
+        text = shorter
+    return not re.search("[(),]", text)

@@ -1,0 +1,75 @@
+"""The units and clocks that a file's titles, comments and attributes name, whatever they say of them."""
+
+import re
+import threading
+from typing import NamedTuple
+
+from corrow.sources.units import CLOCK, Measure, Stated, measure_of
+
+# Letters, with what binds them into one word: `Alice's`, `p.m.`, the `%m` of a date, the initial of a name.
+_WORD = re.compile(r"\b[A-Z]\. ?(?=[A-Z][a-z]{2})|\b[ap]\.[emM]\b|%?[^\W\d_]+(?:['\u2019][^\W\d_]+)?")
+_PARTED = re.compile(
+    r"(?i)(pico|nano|micro|milli|centi|kilo|mega|giga|electron)[- ](?=ev\b|electron|volt|sec|met)"
+)
+# As in `EdepKeV`, `zmaxCm` and `GPSTime`.
+_GLUED = re.compile(r"(?=[kKGT]eV)|(?<=[a-z]{2})(?=[A-Z][A-Za-z])|(?<=GPS)(?=[A-Z]?[a-z])")
+_OF_NO_SIZE = {"time": r"ticks?|mjd|years?", "energy": r"ad[cu]s?|n?pe|p\.e|photoelectrons?|joules?|ergs?"}
+# Units that are everyday words too. All are far longer than a nanosecond.
+_EVERYDAY = re.compile(r"(?i)[shd]|us|mins?|hrs?|second|(minute|hour|day|week|year)s?")
+_CLOCK = re.compile(
+    rf"(?<![A-Za-z])({CLOCK})(?![A-Za-z])|(?i:time[ _]?(?:sys|scale|standard)\w*) = (TT|TDB)\b"
+)
+
+
+class Mention(NamedTuple):
+    kind: str
+    word: str
+    measure: Measure | None
+    text: str
+
+    @property
+    def is_foreign(self) -> bool:
+        return not self.measure or self.measure.size != 1
+
+    def __str__(self) -> str:
+        return f"{self.text[:200]!r} names the unit {self.word}"
+
+
+class Remarks:
+    """A comment may stand anywhere, so several threads add to it as they read."""
+
+    def __init__(self, *texts: str) -> None:
+        self._mentions: dict[str, Mention] = {}
+        self._lock = threading.Lock()
+        self.clock = ""  # The first text that names one which counts leap seconds.
+        self.origin = ""  # From an attribute. It may only note when the run began.
+        for text in texts:
+            self.add(text)
+
+    def add(self, text: str) -> None:
+        with self._lock:
+            for word in _WORD.findall(_GLUED.sub(" ", _PARTED.sub(r"\1", text))):
+                if word in self._mentions or word in ("D", "H"):  # As in `Hall D`.
+                    continue
+                if measure := measure_of(word):
+                    self._mentions[word] = Mention(measure.kind, word, measure, text)
+                for kind, words in _OF_NO_SIZE.items():
+                    if re.fullmatch(words, word.lower()):
+                        self._mentions[word] = Mention(kind, word, None, text)
+            if not self.clock and _CLOCK.search(_GLUED.sub(" ", text)):
+                self.clock = text
+
+    def add_attribute(self, name: str, value: str) -> None:
+        self.add(f"{name} = {value}")
+        if re.search("(?i)units?$", name):
+            self.origin = self.origin or Stated.by_unit(value).origin
+
+    def units(self, kind: str | None = None, *, everyday: bool = True) -> list[Mention]:
+        """Of that kind, or of any."""
+        with self._lock:
+            found = [each for each in self._mentions.values() if kind in (None, each.kind)]
+        return [each for each in found if everyday or not _EVERYDAY.fullmatch(each.word)]
+
+    def alarm(self, kind: str | None = None, *, everyday: bool = True) -> Mention | None:
+        """What leaves the unit of a bare number of that kind, or of any, in doubt."""
+        return next((each for each in self.units(kind, everyday=everyday) if each.is_foreign), None)
