@@ -97,7 +97,7 @@ def test_ordinary_words_ask_for_nothing(remarked):
 def test_an_everyday_word_for_a_time_is_left_to_the_cluster(db, path, unit, size):
     path.write_text(f"# time in {unit}\ntime,run,event,delay\n{T0 // size},1,0,5\n")
     for steps in (), "time = time", f"time = {T0} ns + delay", f"time = {T0} + delay":
-        with pytest.raises(corrow.InputError, match=r"unit|bare number"):
+        with pytest.raises(corrow.InputError, match=r"unit|bare number|must be in nanoseconds"):
             db.load(path, set=steps)
 
 

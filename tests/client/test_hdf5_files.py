@@ -218,6 +218,6 @@ def test_a_time_that_pandas_saved_without_its_unit_needs_one(db, path):
     frame.to_hdf(path, key="events", format="table", data_columns=True)
     with h5py.File(path, "a") as file:  # As pandas 2.0 does.
         file["events/table"].attrs["time_dtype"] = np.bytes_("datetime64")
-    with pytest.raises(corrow.InputError, match="may count clock ticks"):
+    with pytest.raises(corrow.InputError, match="looks like Unix seconds"):
         db.load(path)
     assert db.load(path, set="time = time * 1 s").watermark == T0 - 123 + 1
