@@ -56,3 +56,6 @@ but the fault is in the file, whoever reads it. Such columns are now bare intege
 ## What went wrong on the way
 
 The test of ordinary titles found an older fault: `24 hours of data, ...` above a file of one row counted as its first row, since a tie between widths went to the earlier line.
+
+Resaved forms of a list (58 of them) found a hole in the first version: under `--ignore-remarks`, a row whose run was `n/a` or in full-width digits passed for a remark, and `4,100` for two runs.
+A row below the heading `run` must now have exactly one entry there.

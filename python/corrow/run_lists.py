@@ -4,6 +4,7 @@ import csv
 import re
 import warnings
 from collections.abc import Callable, Collection, Iterable
+from functools import cache
 from itertools import pairwise
 from typing import Any, NamedTuple
 
@@ -30,14 +31,15 @@ class _Row(NamedTuple):
     number: int  # Of its line, from 1.
     line: str
     entries: list[str]
-    remark: str
+    has_remark: bool
+    rest: str  # What follows its runs, outside any comment or further column.
 
 
 def entries_of(
     text: str, path: PathLike, ignore_remarks: bool, runs: Callable[[], Collection[int]]
 ) -> list[str]:
     """Its runs and ranges, as text. `runs` gives those that exist, which no passed-over line may name."""
-    lines = [*map(_without_signs, text.splitlines())]
+    lines, runs = [*map(_without_signs, text.splitlines())], cache(runs)
     first, heading = _start(lines)
     numbered = [(number, line) for number, line in enumerate(lines, 1) if re.search(r"\w", line)]
     titles = [(number, line) for number, line in numbered if number <= first]
@@ -54,13 +56,12 @@ def entries_of(
         ignore_remarks,
     )
     for row in rows:
-        if row.remark and not ignore_remarks:
+        if row.has_remark and not ignore_remarks:
             raise InputError(
                 f"{path}, line {row.number}: {row.line[:200]!r} has a remark or a further column, which may "
                 f"mark a run as bad. Delete it, or if all the listed runs are good, {_IGNORE}"
             )
-        if not row.entries:
-            _refuse_named_run(row.number, row.line, path, runs)
+        _refuse_named_run(row.number, row.rest, path, runs)
     return [entry for row in listed for entry in row.entries[: 1 if is_table else None]]
 
 
@@ -130,7 +131,9 @@ def _row(number: int, line: str, heading: tuple[str, int] | None, path: PathLike
         if line.count('"') % 2 or line.lstrip().startswith("#"):
             raise InputError(f"{where}: {line[:200]!r} may or may not be a row: mend its quotes, or its #")
     entries, others = _leading(own)
-    if others and not entries and re.match("[0-9#]", _DATE.sub("_", others[0])):
+    if beside and len(entries) != 1:
+        raise InputError(f"{where}: {line[:200]!r} must have one run or range under the heading `run`")
+    if others and not entries and re.match(r"[\d#]", _DATE.sub("_", others[0])):
         run_spans(others, where)
     if others and entries and (len(entries) > 1 or _SPACED_RANGE.match(own)):
         raise InputError(
@@ -138,7 +141,7 @@ def _row(number: int, line: str, heading: tuple[str, int] | None, path: PathLike
             f"remark: put # where the remark starts, and if all the listed runs are good, {_IGNORE}"
         )
     comment = re.search(r"\w", "".join(_COMMENT.findall(own)))
-    return _Row(number, line, entries, beside or "".join(others) or ("#" if comment else ""))
+    return _Row(number, line, entries, bool(beside or others or comment), " ".join(others))
 
 
 def _refuse_named_run(number: int, line: str, path: PathLike, runs: Callable[[], Collection[int]]) -> None:

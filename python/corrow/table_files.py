@@ -376,8 +376,9 @@ def _refuse_unstated(file: _File, layout: _Layout, given: Any) -> None:
             ways[f"save `{low}` and `{high}` in Unix time"] = f"it has {clock[:200]!r}"
     stated, unit = file.stated[layout.values], measure_of(str(given))
     if stated.may_be_a_label or not measure_of(stated.unit):
-        own = Remarks(re.sub("(?i)_min$", "", file.headings()[layout.values]), stated.unit)
-        if given is None and (doubt := own.alarm() or file.remarks.alarm()):
+        own = Remarks(re.sub("(?i)^.$|_min$", "", file.headings()[layout.values]), stated.unit)
+        in_name = next((each for each in own.units() if each.measure and each.is_foreign), None)
+        if given is None and (doubt := in_name or file.remarks.alarm()):
             name = doubt.measure.quantity.removeprefix("1 ") if doubt.measure else "UNIT"
             ways[f'state the unit of `{layout.values}`, as in the table\'s `unit = "{name}"`'] = doubt
         elif unit and (named := own.units(unit.kind)) and unit not in [each.measure for each in named]:

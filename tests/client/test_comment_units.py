@@ -153,7 +153,7 @@ def test_a_list_of_units_counts_whatever_its_places(path):
     path.write_text("# units: -,ns,keV\n,channel,time,edep\n0,3,100,700\n")
     with pytest.raises(corrow.InputError, match=re.escape("'energy = edep * 1 keV'")):
         read(path, "energy = edep")
-    with pytest.warns(match="names the unit keV, but `energy` is made by your step"):
+    with pytest.warns(match="names the unit keV, but `energy` is made with another"):
         read(path, "energy = edep * 1 MeV")
 
 

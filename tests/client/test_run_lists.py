@@ -97,7 +97,11 @@ def test_a_later_remark_or_a_further_column_needs_consent(tmp_path, text, line):
         ("ok,4099\nremark,run\nok,4100", "may list run 4099"),
         ("4099 ok\nrun\n4100", "may list run 4099"),
         ("4100\nand 4101-4200", "may list run 4101"),
-        ("run,remark\n4100,ok\n,4101", "may list run 4101"),
+        ("4100 to 4102", "may list run 4102"),
+        *(
+            (f"run,remark\n4100,ok\n{cell},ok", "one run or range")
+            for cell in ["", "n/a", '"4,101"', "\uff14"]
+        ),
         ("#N/A\n4100", "#N/A"),
         ("comment,run\nok,4100\n#3 is off,4102", "may or may not be a row"),
         ('run,remark\n4100,"8 inch\n4101,ok\n4102,5"', "may or may not be a row"),

@@ -23,7 +23,7 @@ def test_a_unit_in_the_heading_of_the_values_is_not_ignored(db, tmp_path, headin
     assert snapshot.count(prompt="energy > limit", tables={"limit": {"file": path, "unit": "keV"}}) == 20
 
 
-@pytest.mark.parametrize("heading", ["limit (MeV)", "e_min", "n_events", "limit (fitted)"])
+@pytest.mark.parametrize("heading", ["limit (MeV)", "e_min", "n_events", "m", "pe_per_MeV", "limit (fitted)"])
 def test_other_headings_need_no_unit(db, tmp_path, heading):
     (path := tmp_path / "a.csv").write_text(f"run,{heading}\n1,0.7\n")
     assert db.load(events()).count(prompt="energy > limit", tables={"limit": path}) == 20

@@ -138,7 +138,8 @@ def _against_remarks(file: _File, files: Sequence[_File]) -> InputError | None:
             if foreign and kind not in use.kinds:
                 doubts[use.column, target] = foreign[0]
             elif foreign and use.unit and all(_is_another(each, uses) for each in named):
-                warnings.warn(f"{file.name}: {foreign[0]}, but `{target}` is made by your step", stacklevel=7)
+                doubt = f"{file.name}: {foreign[0]}, but `{target}` is made with another"
+                warnings.warn(f"{doubt}. If that is right, give --standard-units", stacklevel=7)
     if not doubts:
         return None
     ways = (
