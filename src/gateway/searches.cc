@@ -58,13 +58,22 @@ void refuse_idle_options(const Json& request) {
   if (output != "rates" && output != "histogram") refuse({"by"}, "rates or a histogram");
 }
 
+// Whether the search, or one of its sweep, has this key.
+bool gives(const Json& request, const char* key) {
+  const SpecEntry entry(request, "");
+  const auto has_it = [&](const Json& search) { return SpecEntry(search, "")[key].given(); };
+  const SpecEntry sweep = entry["sweep"];
+  return has_it(entry["search"].json()) ||
+         (sweep.json().is_array() && std::ranges::any_of(sweep.json(), has_it));
+}
+
 // It leaves out what differs between two tries at one search.
 uint64_t shape_of(const Json& request) {
   std::string text;
   for (const char* key : {"output", "skims", "search", "sweep"}) {
     if (!request.contains(key)) continue;
     for (const auto& [name, part] : request[key].items())
-      text += name + (name == "tables" ? "" : part.dump());
+      text += name + (name == "tables" || name == "quality" ? "" : part.dump());
   }
   return shape_of_text(text);
 }
@@ -162,7 +171,7 @@ class Searches::Result : public Download {
   void set_request(Json request) {
     const Search::PutTables put_tables = search_.take_tables(request, kShortTable);
     if (search_.has_long_scope()) {
-      for (const char* key : {"runs", "times", "events"}) request["search"].erase(key);
+      search_.take_scope(request);
       query_.request_for = [this, put_tables, rest = std::make_shared<Json>(std::move(request))](
                                std::span<const Slice> slices) {
         Json narrowed = *rest;
@@ -279,6 +288,9 @@ void Searches::add_operations(Api& api) {
 
 std::unique_ptr<Download> Searches::start(const Caller& caller, Json request) {
   refuse_idle_options(request);
+  if (gives(request, "quality")) require_level(catalog_.view(), kLevel8, "a search with `quality`");
+  if (gives(request, "delayed_scope"))
+    require_level(catalog_.view(), kLevel8, "a search for pairs with `good_runs`");
   const uint64_t shape = level_in_force(catalog_.view()) >= kLevel7 ? shape_of(request) : 0;
   // A resumed search has work to lose, so only new ones are turned away.
   Admission::Ticket unanswered = request.contains("cursor") ? nullptr : door_.let_in(caller.user, shape);

@@ -86,6 +86,10 @@ Json Search::scope_of(std::span<const Slice> slices) const {
   return corrow::scope_of(state_->plan, *state_->output, slices);
 }
 
+void Search::take_scope(Json& request) const {
+  for (const char* key : narrowed_keys(state_->plan)) request["search"].erase(key);
+}
+
 Search::PutTables Search::take_tables(Json& request, size_t most_rows) const {
   if (!state_->may_narrow) return {};
   RunTables tables(state_->plan, request, most_rows);

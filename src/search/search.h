@@ -103,6 +103,8 @@ class Search {
   // scope, once this much shorter one is merged into it.
   bool has_long_scope() const;
   Json scope_of(std::span<const Slice> slices) const;
+  // Takes out of `request` what that replaces.
+  void take_scope(Json& request) const;
   // Takes the tables that have over `most_rows` runs out of its `request`. Given the text of that, the
   // function puts in what some slices need of them. It is empty if there are none.
   using PutTables = std::function<std::string(std::string_view, std::span<const Slice>)>;

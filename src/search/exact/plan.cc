@@ -301,15 +301,13 @@ Plan::Plan(SearchRequest parsed, std::shared_ptr<const Timeline> snapshot, const
                                : common_schema(*timeline, variants.get<std::vector<uint32_t>>());
   position_columns = find_position(schema());
   if (variants.is_null()) check_names(*this);
-  if (search().window && search().scope_of == SearchSpec::ScopeOf::kBoth &&
-      request.output != SearchOutput::kLiveTime)
-    request.search.delayed =
-        Expression::all_of({search().delayed, time_lies_in(delayed_scope(search(), *timeline))});
-  for (auto [cut, off] :
+  if (search().quality) off = search().quality->times_of(search().quality->off, *timeline);
+  if (request.output != SearchOutput::kLiveTime) keep_members_in_scope(request.search, off, *timeline);
+  for (auto [cut, times] :
        std::views::zip(std::array{&request.search.prompt, &request.search.delayed}, request.probes.off))
-    if (request.output == SearchOutput::kRates && !off.empty() &&
+    if (request.output == SearchOutput::kRates && !times.empty() &&
         (search().window || cut == &search().prompt))
-      *cut = Expression::all_of({*cut, time_lies_in(off).negated()});
+      *cut = Expression::all_of({*cut, time_lies_in(times).negated()});
   spell_out_equalities(request.search, schema());
   using enum SearchOutput;
   if (request.skims && !request.stands_for_several &&

@@ -11,6 +11,7 @@
 #include "search/exact/role.h"
 #include "search/exact/tube.h"
 #include "search/spec/picks.h"
+#include "search/spec/quality.h"
 #include "search/spec/spec.h"
 #include "search/veto_yield.h"
 
@@ -137,6 +138,7 @@ struct Plan {
   std::shared_ptr<const Timeline> timeline;
   SearchRequest request;
   PromptScope scope;
+  PartTimes off;  // By the search's quality, without margins.
   Picks picks;
   Needs needs;
   CommonSchema columns;

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "search/spec/cut_parts.h"
+#include "search/spec/scope.h"
 
 namespace corrow {
 namespace {
@@ -27,10 +28,20 @@ bool has_moving_places(const SearchSpec& search) {
 bool narrowing_pays(const Plan& plan) {
   const SearchSpec& search = plan.search();
   auto size = [](const auto& list) { return list ? list->size() : 0; };
+  size_t listed = size(search.runs) + size(search.times) + size(search.events);
+  if (plan.request.output != SearchOutput::kLiveTime) {
+    if (search.quality) listed += search.quality->size();
+    if (search.delayed_scope)
+      listed += search.delayed_scope->runs.size() + search.delayed_scope->times.size();
+  }
   // The cells of `per` are numbered through the whole scope, and a delayed event may lie anywhere in it.
-  return !plan.request.per && search.scope_of != SearchSpec::ScopeOf::kBoth &&
-         size(search.runs) + size(search.times) + size(search.events) > kShortScope &&
+  return !plan.request.per && search.scope_of != SearchSpec::ScopeOf::kBoth && listed > kShortScope &&
          !(plan.request.output == SearchOutput::kLiveTime && has_moving_places(search));
+}
+
+std::vector<const char*> narrowed_keys(const Plan& plan) {
+  if (plan.request.output == SearchOutput::kLiveTime) return {"runs", "times", "events"};
+  return {"runs", "times", "events", "quality", "delayed_scope"};
 }
 
 Json scope_of(const Plan& plan, const Output& output, std::span<const Slice> slices) {
@@ -54,6 +65,18 @@ Json scope_of(const Plan& plan, const Output& output, std::span<const Slice> sli
   Json scope = Json::object();
   if (search.runs) {
     for (const auto& [run, indices] : picked) scope["runs"].push_back(run);
+  }
+  if (plan.request.output != SearchOutput::kLiveTime) {
+    TimeSet reached = spans;
+    for (auto& [start, end] : reached)
+      start = shifted(start, -search.gap_margin), end = shifted(end, plan.needs.reach.high);
+    reached = united(std::move(reached));
+    if (search.quality) scope["quality"] = search.quality->as_off(plan.off, reached);
+    if (const auto& listed = search.delayed_scope) {
+      const TimeSet times =
+          PromptScope{listed->runs, common_times(listed->times, reached)}.all_times(timeline);
+      scope["delayed_scope"]["times"] = packed_times(times);
+    }
   }
   if (search.times) {
     Json& times = scope["times"] = Json::array();

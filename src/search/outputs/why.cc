@@ -109,7 +109,8 @@ std::vector<Test> tests_of_scope(const SearchSpec& search, const Timeline& timel
     tests.push_back({"prompt", "events", {}, [picks = *search.events](EventId id, Nanos) {
                        return std::ranges::binary_search(picks, id);
                      }});
-  if (search.gap_margin > 0) add("gap_margin", {.gap_margin = search.gap_margin});
+  if (search.quality) add("quality", {.quality = search.quality});
+  if (search.gap_margin > 0) add("gap_margin", {.gap_margin = search.gap_margin, .quality = search.quality});
   return tests;
 }
 
@@ -128,17 +129,23 @@ Expression delayed_among(const Asked& asked) {
       .negated();
 }
 
-Steps steps_of(const SearchSpec& search, const Timeline& timeline, const Json& written, const Asked& asked) {
+Steps steps_of(const SearchSpec& search, const Plan& whole, const Json& written, const Asked& asked) {
+  const Timeline& timeline = *whole.timeline;
   Steps steps{tests_of_scope(search, timeline)};
   std::vector<Test>& tests = steps.tests;
   steps.of_scope.end = tests.size();
 
   SearchSpec loose{.classes = search.classes, .tables = search.tables};
+  const auto [prompt_part, delayed_part] = part_cuts(search, whole.off);
+  const Expression part_is_on = part_cuts({.quality = search.quality}, whole.off)[0];
+  for (const auto& [key, cut] : {std::pair{"quality", part_is_on}, {"gap_margin", prompt_part}})
+    if (!cut.passes_everything())
+      tests.push_back({"prompt", key, cut.with_subject(Subject::kEvent, Subject::kPrompt)});
   for (const Expression& clause : written_clauses(search.prompt))
     tests.push_back(
         {"prompt", std::string(clause.text()), clause.with_subject(Subject::kEvent, Subject::kPrompt)});
   steps.of_prompts = {loose, steps.of_scope.end, tests.size()};
-  loose.prompt = search.prompt;
+  loose.prompt = Expression::all_of({search.prompt, prompt_part});
 
   // What only the stage before finds must fail the last test so far, so it need not be put to that.
   auto begin_stage = [&] {
@@ -163,10 +170,15 @@ Steps steps_of(const SearchSpec& search, const Timeline& timeline, const Json& w
     loose.delayed = delayed_among(asked);
     tests.push_back({"window", written["window"].dump()});
     add("delayed", search.delayed, loose.delayed);
-    if (search.scope_of == SearchSpec::ScopeOf::kBoth) {
-      add("delayed", time_lies_in(delayed_scope(search, timeline)), loose.delayed);
-      tests.back().clause = "scope_of";
-    }
+    const auto add_scope = [&](const char* key, const SearchSpec& alone, const Expression& of_part) {
+      const size_t first = tests.size();
+      add("delayed", time_lies_in(delayed_scope(alone, timeline)), loose.delayed);
+      add("delayed", of_part, loose.delayed);
+      for (Test& test : tests | std::views::drop(first)) test.clause = key;
+    };
+    add_scope("quality", {.quality = search.quality}, part_is_on);
+    add_scope("good_runs", {.delayed_scope = search.delayed_scope}, {});
+    if (search.scope_of == SearchSpec::ScopeOf::kBoth) add_scope("scope_of", search, delayed_part);
   }
   // A pair without a third event has no row.
   if (search.every_third) {
@@ -430,7 +442,7 @@ Search why_search(Json request, std::shared_ptr<const Timeline> timeline) {
   entry.allow({"events"});
   Asked asked = read_asked(entry["events"], parsed.search);
   auto whole = std::make_unique<const Plan>(parsed, std::move(timeline));
-  Steps steps = steps_of(parsed.search, *whole->timeline, request["search"], asked);
+  Steps steps = steps_of(parsed.search, *whole, request["search"], asked);
   SearchRequest prompts{.search = {.events = prompts_in(asked, *whole->timeline)},
                         .output = SearchOutput::kCount,
                         .skims = false};

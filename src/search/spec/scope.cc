@@ -1,5 +1,7 @@
 #include "search/spec/scope.h"
 
+#include <absl/strings/escaping.h>
+
 #include <algorithm>
 #include <charconv>
 #include <ranges>
@@ -8,6 +10,7 @@
 #include "base/error.h"
 #include "base/revised_rules.h"
 #include "base/time_set.h"
+#include "search/spec/quality.h"
 #include "search/spec/reach.h"
 
 namespace corrow {
@@ -32,6 +35,11 @@ RunRange read_run_range(const SpecEntry& entry) {
   return {*first, *last, dash == std::string::npos};
 }
 
+std::vector<RunRange> read_run_ranges(const SpecEntry& entry) {
+  const std::vector<SpecEntry> items = entry.json().is_array() ? entry.items(kMaxRanges) : std::vector{entry};
+  return {std::from_range, items | std::views::transform(read_run_range)};
+}
+
 std::optional<Nanos> iso_time(const std::string& text) {
   using namespace std::chrono;
   static const std::regex kIso(
@@ -48,6 +56,19 @@ std::optional<Nanos> iso_time(const std::string& text) {
       .count();
 }
 
+Interval read_interval(const SpecEntry& entry) {
+  auto [start, end] = entry.two(R"(the inner one of [["2026-01-01", "2026-02-01"]])");
+  for (const SpecEntry& time : {start, end}) {
+    if (as_time(time.json())) continue;
+    time.refuse_sort(
+        "an ISO 8601 time in UTC from 1678 to 2261, such as \"2026-01-31T12:00:00\", or an integer of "
+        "nanoseconds");
+  }
+  const Interval interval{*as_time(start.json()), *as_time(end.json())};
+  if (interval.start > interval.end) entry.refuse("this ends before it starts. Swap the two.");
+  return interval;
+}
+
 // A list may be long, so a place is named only where it may be needed.
 std::vector<Interval> read_intervals(const SpecEntry& entry, size_t most) {
   std::vector<Interval> times;
@@ -59,15 +80,7 @@ std::vector<Interval> read_intervals(const SpecEntry& entry, size_t most) {
       times.push_back({*start, *end});
       continue;
     }
-    const SpecEntry bad = entry.item(times.size());
-    auto [start, end] = bad.two(R"(the inner one of [["2026-01-01", "2026-02-01"]])");
-    for (const SpecEntry& time : {start, end}) {
-      if (as_time(time.json())) continue;
-      time.refuse_sort(
-          "an ISO 8601 time in UTC from 1678 to 2261, such as \"2026-01-31T12:00:00\", or an integer of "
-          "nanoseconds");
-    }
-    bad.refuse("this ends before it starts. Swap the two.");
+    times.push_back(read_interval(entry.item(times.size())));
   }
   return times;
 }
@@ -162,7 +175,12 @@ TimeSet after_gaps(const Timeline& timeline, Nanos margin) {
   return united(std::move(margins));
 }
 
-// For each run, an interval that holds its events and its recorded time.
+TimeSet all_off(const SearchSpec& search, const Timeline& timeline) {
+  return search.quality->times_of(search.quality->off, timeline).all;
+}
+
+}  // namespace
+
 std::vector<Interval> run_spans(const Timeline& timeline) {
   std::vector<Interval> spans = event_spans(timeline);
   for (auto&& [run, span] : std::views::zip(timeline.runs, spans))
@@ -170,8 +188,6 @@ std::vector<Interval> run_spans(const Timeline& timeline) {
       span = {std::min(span.start, run.recorded.front().start), std::max(span.end, run.recorded.back().end)};
   return spans;
 }
-
-}  // namespace
 
 std::vector<Interval> event_spans(const Timeline& timeline) {
   std::vector<Interval> spans(timeline.runs.size(), {kAllTime.end, kAllTime.start});
@@ -209,11 +225,7 @@ std::optional<Nanos> as_time(const Json& json) {
 }
 
 void read_scope(const SpecEntry& search, SearchSpec& spec) {
-  if (SpecEntry runs = search["runs"]; runs.given()) {
-    spec.runs.emplace();
-    for (const SpecEntry& item : runs.json().is_array() ? runs.items(kMaxRanges) : std::vector{runs})
-      spec.runs->push_back(read_run_range(item));
-  }
+  if (search["runs"].given()) spec.runs = read_run_ranges(search["runs"]);
   if (search["times"].given()) spec.times = united(read_intervals(search["times"], kMaxRanges));
   if (const SpecEntry own = search["prompt_times"]; own.given()) {
     RevisedRules::note();
@@ -230,23 +242,67 @@ void read_scope(const SpecEntry& search, SearchSpec& spec) {
     spec.scope_of = static_cast<SearchSpec::ScopeOf>(search["scope_of"].choice({"prompt", "both"}));
   if (spec.scope_of == SearchSpec::ScopeOf::kBoth && spec.events)
     search["scope_of"].refuse("`events` picks prompts only. Leave one of the two out.");
+  if (const SpecEntry listed = search["delayed_scope"]; listed.given()) {
+    listed.allow({"runs", "times"});
+    auto scope = std::make_shared<SearchSpec::DelayedScope>();
+    if (listed["runs"].given()) scope->runs = read_run_set(listed["runs"]);
+    if (listed["times"].given()) scope->times = read_time_set(listed["times"]);
+    spec.delayed_scope = std::move(scope);
+  }
+  if (search["quality"].given()) spec.quality = read_quality(search["quality"]);
 }
 
-expr::Expression time_lies_in(const TimeSet& times) {
+TimeSet read_run_set(const SpecEntry& entry) {
+  std::vector<Interval> runs;
+  for (const RunRange& range : read_run_ranges(entry)) runs.push_back({range.first, Nanos{range.last} + 1});
+  return united(std::move(runs));
+}
+
+TimeSet read_time_set(const SpecEntry& entry) {
+  const Json& json = entry.json();
+  if (json.is_array() && !json.empty() && !json.front().is_array()) return united({read_interval(entry)});
+  if (!json.is_string()) return united(read_intervals(entry, kMaxRanges));
+  std::string bytes;
+  if (!absl::Base64Unescape(json.get_ref<const std::string&>(), &bytes) ||
+      bytes.size() % sizeof(Interval) != 0)
+    entry.refuse_sort("[start, end], or a list of those");
+  std::vector<Interval> times(bytes.size() / sizeof(Interval));
+  std::ranges::copy(bytes, reinterpret_cast<char*>(times.data()));
+  if (std::ranges::any_of(times, [](Interval each) { return each.start > each.end; }))
+    entry.refuse("an interval ends before it starts.");
+  return united(std::move(times));
+}
+
+std::string packed_times(const TimeSet& times) {
+  return absl::Base64Escape({reinterpret_cast<const char*>(times.data()), times.size() * sizeof(Interval)});
+}
+
+expr::Edges edges_of(std::span<const int64_t> edges) {
+  std::vector<expr::Number> numbers;
+  numbers.reserve(edges.size());
+  for (const int64_t edge : edges) numbers.push_back(expr::Number::of(expr::Wide{edge}));
+  return expr::Edges::of(numbers);
+}
+
+expr::Expression lies_in(const expr::Expression& value, const TimeSet& set) {
   using expr::Expression;
-  if (times.empty()) return Expression::any_of({});
-  std::vector<expr::Number> edges;
+  if (set.empty()) return Expression::any_of({});
+  std::vector<int64_t> edges;
   std::vector<double> inside;
-  for (const auto& [start, end] : times) {
-    edges.insert(edges.end(), {expr::Number::of(expr::Wide{start}), expr::Number::of(expr::Wide{end})});
+  for (const auto& [start, end] : set) {
+    edges.insert(edges.end(), {start, end});
     inside.insert(inside.end(), {1, 0});
   }
   inside.pop_back();
-  auto table =
-      std::make_shared<expr::Lookup>("scope", std::vector<expr::Keys>(), std::vector{expr::Edges::of(edges)},
-                                     expr::Cells{std::move(inside)});
-  const Expression value = look_up(std::move(table), {expr::parse_value({"scope", "time"}, {})}, {});
-  return Expression::of(expr::Op::kLess, {Expression::of(expr::Number::of(0.0)), value});
+  auto table = std::make_shared<expr::Lookup>("scope", std::vector<expr::Keys>(),
+                                              std::vector{edges_of(edges)}, expr::Cells{std::move(inside)});
+  return Expression::of(expr::Op::kLess,
+                        {Expression::of(expr::Number::of(0.0)), look_up(std::move(table), {value}, {})});
+}
+
+expr::Expression time_lies_in(const TimeSet& times) {
+  if (times == TimeSet{kAllTime}) return {};
+  return lies_in(expr::parse_value({"scope", "time"}, {}), times);
 }
 
 PerSpec read_per(const SpecEntry& entry) {
@@ -275,14 +331,25 @@ PromptScope prompt_scope(const SearchSpec& search, const Timeline& timeline) {
   PromptScope scope{runs_in_scope(search, timeline), search.times.value_or(TimeSet{kAllTime})};
   if (search.gap_margin > 0)
     scope.times = times_without(scope.times, after_gaps(timeline, search.gap_margin));
+  if (search.quality)
+    scope.times = times_without(scope.times, prolonged(all_off(search, timeline), search.gap_margin));
   return scope;
 }
 
 TimeSet delayed_scope(const SearchSpec& search, const Timeline& timeline) {
-  const SearchSpec own{.runs = search.runs,
-                       .times = search.delayed_times ? search.delayed_times : search.times,
-                       .gap_margin = search.gap_margin};
-  return prompt_scope(own, timeline).all_times(timeline);
+  TimeSet times{kAllTime};
+  if (search.scope_of == SearchSpec::ScopeOf::kBoth) {
+    const SearchSpec own{.runs = search.runs,
+                         .times = search.delayed_times ? search.delayed_times : search.times,
+                         .gap_margin = search.gap_margin,
+                         .quality = search.quality};
+    times = prompt_scope(own, timeline).all_times(timeline);
+  } else if (search.quality) {
+    times = times_without(times, all_off(search, timeline));
+  }
+  if (const auto& listed = search.delayed_scope)
+    times = common_times(times, PromptScope{listed->runs, listed->times}.all_times(timeline));
+  return times;
 }
 
 std::vector<TimeSet> PromptScope::by_run(const Timeline& timeline) const {

@@ -4,15 +4,27 @@
 
 namespace corrow {
 
-// Reads the keys of `search` that restrict the prompt: runs, times, prompt_times, events, gap_margin and
-// scope_of. Throws kInput.
+// Reads the keys of `search` that say where members may lie: runs, times, prompt_times, events, gap_margin,
+// scope_of, delayed_scope and quality. Throws kInput.
 void read_scope(const SpecEntry& search, SearchSpec& spec);
 
-// When the delayed event may lie, if the scope is of both members.
+// Runs, as the key `runs` gives them, though none need exist. Throws kInput.
+TimeSet read_run_set(const SpecEntry& entry);
+// One [start, end], a list of those, or what packed_times() gives. Throws kInput.
+TimeSet read_time_set(const SpecEntry& entry);
+// Base64 of each start and end, as little-endian int64.
+std::string packed_times(const TimeSet& times);
+
+// When the delayed event may lie, by scope_of, delayed_scope and the time in which the whole detector is off.
+// It is kAllTime if nothing restricts that.
 TimeSet delayed_scope(const SearchSpec& search, const Timeline& timeline);
 
 // The cut on one event that passes just those in `times`.
 expr::Expression time_lies_in(const TimeSet& times);
+
+// The same for any integer.
+expr::Expression lies_in(const expr::Expression& value, const TimeSet& set);
+expr::Edges edges_of(std::span<const int64_t> edges);
 
 // Reads live time's option `per`. Throws kInput.
 PerSpec read_per(const SpecEntry& entry);
@@ -27,7 +39,9 @@ std::optional<Nanos> as_time(const Json& json);
 // For each run, an interval that holds its events. Compaction doesn't change it, so a live run's goes on to
 // the watermark.
 std::vector<Interval> event_spans(const Timeline& timeline);
-// The end of that interval, given the run's `last` segment.
+// The same, widened to hold its recorded time.
+std::vector<Interval> run_spans(const Timeline& timeline);
+// The end of the first interval, given the run's `last` segment.
 Nanos end_of_events(const Timeline& timeline, const Timeline::Segment& last);
 
 // No append can bring an earlier event. It is the watermark, unless time has been taken back; 0 without runs.

@@ -229,9 +229,9 @@ class SearchReader {
 
  private:
   static SpecEntry checked(const SpecEntry& search) {
-    search.allow({"prompt", "delayed", "window", "where", "classes", "vetoes", "near", "runs", "times",
-                  "events", "gap_margin", "columns", "define", "tables", "shifts", "scope_of", "friends",
-                  "position", "prompt_times"});
+    search.allow({"prompt", "delayed",  "window",  "where",      "classes",      "vetoes",  "near",
+                  "runs",   "times",    "events",  "gap_margin", "columns",      "define",  "tables",
+                  "shifts", "scope_of", "friends", "position",   "prompt_times", "quality", "delayed_scope"});
     return search;
   }
 
@@ -484,6 +484,8 @@ SearchRequest VariantReader::request_for(const Variant& variant) const {
   request.search.gap_margin = scope.gap_margin;
   request.search.scope_of = scope.scope_of;
   request.search.delayed_times = std::move(scope.delayed_times);
+  request.search.delayed_scope = std::move(scope.delayed_scope);
+  request.search.quality = std::move(scope.quality);
   request.probes.dt = variant.dt;
   return request;
 }

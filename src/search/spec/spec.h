@@ -130,6 +130,7 @@ struct ShuttingTable {
 };
 
 class Shifts;
+struct Quality;
 
 struct SearchSpec {
   expr::Expression prompt;
@@ -154,6 +155,13 @@ struct SearchSpec {
   enum class ScopeOf : uint8_t { kPrompt, kBoth };
   std::optional<ScopeOf> scope_of;
   std::optional<TimeSet> delayed_times;  // What `times` was, if `prompt_times` has narrowed it.
+  // The key `delayed_scope`, by which a good-run list holds for the delayed event too.
+  struct DelayedScope {
+    TimeSet runs{kAllTime};
+    TimeSet times{kAllTime};
+  };
+  std::shared_ptr<const DelayedScope> delayed_scope;
+  std::shared_ptr<const Quality> quality;  // Null if it has none. No member lies in its `off` time.
 
   std::vector<std::string> columns;         // Of the rows: distinct, or empty for all.
   std::vector<NamedValue> defined;          // On kEvent. The rows have each for each member.
@@ -260,7 +268,8 @@ struct PromptScope {
   TimeSet all_times(const Timeline& timeline) const;
 };
 
-// Throws kInput if a run named by a single number is not in the snapshot.
+// It leaves out the time in which the whole detector is off, and the gap_margin after that. Throws kInput if
+// a run named by a single number is not in the snapshot.
 PromptScope prompt_scope(const SearchSpec& search, const Timeline& timeline);
 
 }  // namespace corrow

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "search/exact/common_schema.h"
+#include "search/spec/quality.h"
 #include "search/spec/reach.h"
 #include "search/spec/shifts.h"
 #include "search/sweep/hulls.h"
@@ -22,6 +23,8 @@ size_t numbers_in(const SearchRequest& request) {
   const SearchSpec& search = request.search;
   auto size = [](const auto& list) { return list ? list->size() : 0; };
   size_t numbers = size(search.runs) + size(search.times) + size(search.events);
+  if (search.quality) numbers += search.quality->size();
+  if (const auto& listed = search.delayed_scope) numbers += listed->runs.size() + listed->times.size();
   if (search.shifts) numbers += search.shifts->all().size();
   if (request.per) numbers += request.per->intervals.size();
   for (const AxisSpec& axis : request.axes) numbers += axis.edges.bins();
