@@ -5,7 +5,7 @@ import warnings
 from bisect import bisect_left
 from collections.abc import Callable, Iterable, Sequence
 from functools import cached_property
-from itertools import pairwise
+from itertools import chain, pairwise
 from numbers import Number
 from operator import itemgetter
 from pathlib import Path
@@ -16,9 +16,11 @@ from corrow.atomic import PathLike
 from corrow.copies import copied
 from corrow.errors import InputError, consent
 from corrow.run_lists import entries_of, run_spans, without_point
-from corrow.spans import Span, common_times, intersection, united
+from corrow.spans import Span, common_times, intersection, packed, united
 from corrow.text_files import CUT_SHORT, parse_json, read_text
 from corrow.wire import Json, encode
+
+_KEYS = ("good_runs", "prompt_good_runs")  # The first holds for both members.
 
 
 class GoodRunLists:
@@ -26,31 +28,39 @@ class GoodRunLists:
 
     def __init__(self, describe_runs: Callable[[], list[Json]]) -> None:
         self._describe_runs = describe_runs
-        self._last: dict[
-            tuple[str, bool], _List
-        ] = {}  # By their text, since a sweep names them in every search.
+        # By their text, since a sweep names them in every search.
+        self._last: dict[tuple[str, bool], _List] = {}
 
     def restrict(self, search: Json) -> Json:
-        """`search` without its key `good_runs`, and within both the lists and its own scope."""
-        restricted = {
-            key: value for key, value in search.items() if key not in ("good_runs", "ignore_remarks")
-        }
-        for each in self._lists(search):
+        """`search` without its lists, and within both those and its own scope."""
+        restricted = {key: value for key, value in search.items() if key not in (*_KEYS, "ignore_remarks")}
+        lists = self._lists(search)
+        for each in chain(*lists.values()):
             if restricted.get("runs") is not None:  # The cluster will see only what both have.
                 own = restricted["runs"] = _entries(restricted["runs"])
                 self._require(_singles(_names(run_spans(own, "runs"), own)), "runs")
                 self._require(each.singles, each.path)
             restricted = _within(restricted, each.runs, each.run_names, each.times)
+        if search.get("window") is not None and lists["good_runs"]:
+            both: Json = {}
+            for each in lists["good_runs"]:
+                both = _within(both, each.runs, each.run_names, each.times)
+            restricted["delayed_scope"] = both | ({"times": packed(both["times"])} if "times" in both else {})
         return restricted
 
     def kept(self, search: Json, restricted: Json) -> Json:
-        """For a result. A list's times hold only for this snapshot, so it keeps the list itself."""
-        timed = [copied(each.content) for each in self._lists(search) if each.times is not None]
-        if not timed:
+        """For a result: the lists themselves, whose times hold only for this snapshot."""
+        lists = self._lists(search)
+        lists["prompt_good_runs"] = [each for each in lists["prompt_good_runs"] if each.times is not None]
+        if not any(lists.values()):
             return restricted
-        own = {} if search.get("times") is None else {"times": copied(search["times"])}
-        rest = {key: value for key, value in restricted.items() if key != "times"}
-        return rest | own | {"good_runs": timed[0] if len(timed) == 1 else timed}
+        kept = {key: value for key, value in restricted.items() if key not in ("times", "delayed_scope")}
+        if search.get("times") is not None:
+            kept["times"] = copied(search["times"])
+        for key, some in lists.items():
+            if contents := [each.as_dict() for each in some]:
+                kept[key] = contents[0] if len(contents) == 1 else contents
+        return kept
 
     @cached_property
     def _numbers(self) -> set[int]:
@@ -63,15 +73,16 @@ class GoodRunLists:
                 "Remove it, or give a range, which skips missing runs."
             )
 
-    def _lists(self, search: Json) -> Iterable["_List"]:
-        texts = dict(map(_text_and_name, _each_list(search.get("good_runs"))))
+    def _lists(self, search: Json) -> dict[str, list["_List"]]:
+        texts = {key: dict(map(_text_and_name, _each_list(search.get(key)))) for key in _KEYS}
         last, ignores = self._last, consent(search.get("ignore_remarks", False), "ignore_remarks")
         lists = {
             (text, ignores): last.get((text, ignores)) or _List(text, name, self._describe_runs, ignores)
-            for text, name in texts.items()
+            for some in texts.values()
+            for text, name in some.items()
         }
         self._last = lists or last
-        return lists.values()
+        return {key: [lists[text, ignores] for text in some] for key, some in texts.items()}
 
 
 class _List:
@@ -101,17 +112,21 @@ class _List:
         if isinstance(content, dict) and any(ranges is not None for ranges in content.values()):
             self.times = _time_spans(content, self.runs, path, describe_runs())
 
+    def as_dict(self) -> Json:
+        content = self.content if isinstance(self.content, dict) else dict.fromkeys(map(str, self.run_names))
+        return dict(copied(content))
+
 
 def narrowed(
     search: Json, runs: Sequence[str] | None, intervals: Any, good_runs: Sequence[str] | None
 ) -> Json:
     """`search` within these runs, times and lists, where given, as well as within its own scope."""
     within = intervals and times.intervals(intervals, "times")
-    lists: list[Any] = [*map(Path, good_runs or ())]
     if runs:
-        lists.append(dict.fromkeys(map(str, _names(run_spans(runs, "runs"), runs))))
-    if lists:
-        search = search | {"good_runs": [*_each_list(search.get("good_runs")), *lists]}
+        listed = dict.fromkeys(map(str, _names(run_spans(runs, "runs"), runs)))
+        search = search | {"prompt_good_runs": [*_each_list(search.get("prompt_good_runs")), listed]}
+    if good_runs:
+        search = search | {"good_runs": [*_each_list(search.get("good_runs")), *map(Path, good_runs)]}
     return _within(search, [], None, within and united(within, touching=True))
 
 

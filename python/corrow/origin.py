@@ -8,7 +8,9 @@ from corrow.errors import InputError
 from corrow.wire import Json, encode
 
 ORIGIN_KEY = "corrow"
-_ORIGIN_FORMAT = 1
+_ORIGIN_FORMAT = 2
+# Only a search with one of these is saved in format 2. In format 1, `good_runs` held for the prompt alone.
+_OF_FORMAT_2 = frozenset({"good_runs", "prompt_good_runs", "quality"})
 
 
 @dataclass(frozen=True)
@@ -55,11 +57,19 @@ class Origin:
             for field in fields(self)
             if (value := getattr(self, field.name)) != field.default
         }
-        return encode({"format": _ORIGIN_FORMAT, **said}).decode()
+        is_new = any(keys.keys() & _OF_FORMAT_2 for keys in _with_its_sweep(self.search))
+        return encode({"format": 2 if is_new else 1, **said}).decode()
 
     @staticmethod
     def from_json(text: str | bytes) -> "Origin":
         said = json.loads(text)
         if said["format"] > _ORIGIN_FORMAT:
             raise InputError("a later version of Corrow saved this result: upgrade the client")
+        for keys in _with_its_sweep(said["search"]) if said["format"] == 1 else ():
+            if "good_runs" in keys:
+                keys["prompt_good_runs"] = keys.pop("good_runs")
         return Origin(**{field.name: said[field.name] for field in fields(Origin) if field.name in said})
+
+
+def _with_its_sweep(search: Json) -> list[Json]:
+    return [search, *(search["sweep"] if isinstance(search.get("sweep"), list) else ())]

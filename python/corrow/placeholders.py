@@ -9,7 +9,18 @@ from corrow.digits import read_number
 from corrow.wire import Json
 
 # Keys whose text is no expression. Inside a table, only `by` is one.
-_PLAIN_KEYS = ("good_runs", "runs", "times", "per", "columns", "tables", "friends", "events", "position")
+_PLAIN_KEYS = (
+    "good_runs",
+    "runs",
+    "times",
+    "per",
+    "columns",
+    "tables",
+    "friends",
+    "events",
+    "position",
+    "quality",
+)
 _MARK = "0value0"
 _PLACEHOLDER = re.compile(r"\{(\w+)\}")
 _NUMBER = re.compile(r"[-+]?(?:[0-9][\w.]*|\.[0-9]\w*)(?:(?<=[eE])[-+][0-9]+)?(?:\s+[^\W\d]+)?")
@@ -31,6 +42,8 @@ def is_in_a_name(name: str, search: Json) -> bool:
     """Whether its values name a file, a tag or a column, or are otherwise part of a word."""
     marked = filled({key: value for key, value in search.items() if key != "sweep"}, {name: _MARK})
     named = repr([marked.get(key) for key in ("good_runs", "friends", "events")])
+    if not isinstance(marked.get("quality"), dict):
+        named += repr(marked.get("quality"))
     is_in_a_path = re.search(rf"{_MARK}[^']*\.[^\W\d]", repr(marked.get("tables")))
     return _MARK in named or bool(is_in_a_path or re.search(rf"(?<!\\)[\w.]{_MARK}", repr(marked)))
 

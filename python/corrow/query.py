@@ -6,7 +6,7 @@ from contextlib import closing
 
 import pyarrow as pa
 
-from corrow import friends, memory, parts, tables
+from corrow import friends, memory, parts, quality, tables
 from corrow.connection import Connection
 from corrow.copies import copied
 from corrow.errors import InputError
@@ -28,7 +28,9 @@ class Query:
         self, db: Connection, snapshot_id: str, search: Json, output: str = "rows", **options: object
     ) -> None:
         search = friends.pinned(db, search)
-        self.search = {key: copied(value) for key, value in search.items() if value is not None}
+        self.search = {
+            key: copied(value) for key, value in search.items() if key != "quality" and value is not None
+        }
         if "sweep" in self.search:
             raise InputError(
                 "this search has `sweep`, so it is many: use `corrow sweep`, or snapshot.sweep()"
@@ -48,18 +50,13 @@ class Query:
         }
         self._request |= {"skims": self.search.pop("skims", True), "search": self.search}
         self._request["options"] = copied(options)
-        if "tables" in self.search:
-            self.search["tables"], packed = tables.prepared(self.search["tables"], self._event_columns)
-            self._request["search"] = self.search | {"tables": packed}
+        kept, packed = self._prepared(self.search | {"quality": search.get("quality")})
+        self._request["search"] = self.search | packed
+        self.search |= kept
 
     def vary(self, changes: list[Json]) -> None:
         """Makes it a sweep: the report's `sweep` then has one for the search with each of these changes."""
-        self._request["sweep"] = [
-            own | {"tables": tables.prepared(own["tables"], self._event_columns)[1]}
-            if "tables" in own
-            else own
-            for own in changes
-        ]
+        self._request["sweep"] = [own | self._prepared(own)[1] for own in changes]
 
     def batches(self, *, limited: bool, hints: bool = True) -> Generator[pa.RecordBatch, None, None]:
         """Yields the batches that have rows. If `limited`, fails rather than go past `max_rows`."""
@@ -94,6 +91,16 @@ class Query:
         for _ in self.batches(limited=False, hints=hints):
             pass
         return self.report
+
+    def _prepared(self, search: Json) -> tuple[Json, Json]:
+        """The keys that may name files: as a result keeps them, and as a request has them."""
+        kept: Json = {}
+        packed: Json = {}
+        if search.get("tables") is not None:
+            kept["tables"], packed["tables"] = tables.prepared(search["tables"], self._event_columns)
+        if search.get("quality") is not None:
+            kept["quality"], packed["quality"] = quality.prepared(search["quality"])
+        return kept, packed
 
     def _event_columns(self) -> list[str]:
         nothing = Query(

@@ -28,7 +28,7 @@ def read_search(path: PathLike) -> dict[str, Any]:
         raise InputError(f'{path} holds no search; to list every event, write prompt = "true"')
     changes = search["sweep"] if isinstance(search.get("sweep"), list) else []
     for keys in (search, *(each for each in changes if isinstance(each, dict))):
-        for key in "good_runs", "events":
+        for key in "good_runs", "events", "quality":
             if isinstance(keys.get(key), str):
                 keys[key] = Path(path).parent / keys[key]
         if isinstance(tables := keys.get("tables"), dict):
@@ -75,7 +75,9 @@ def _check_headings(search: dict[str, Any], path: PathLike) -> None:
     for heading, sort in [("classes", "class"), ("define", "quantity"), ("tables", "table")]:
         named = search.get(heading)
         for name, value in named.items() if isinstance(named, dict) else ():
-            if name.lower() not in search and (name.lower() in _TEXT_KEYS or isinstance(value, list)):
+            is_file = str(value).lower().endswith((".toml", ".json"))
+            is_key = name.lower() in _TEXT_KEYS or (name.lower() == "quality" and is_file)
+            if name.lower() not in search and (is_key or isinstance(value, list)):
                 raise InputError(
                     f"{path}: `{name}` stands below [{heading}], which makes it a {sort}: "
                     f"move it above the first [heading]. If it is a {sort}, rename it"
@@ -94,7 +96,9 @@ def _tidied(value: Any, path: PathLike, *, named: bool = False) -> Any:
     if not isinstance(value, dict):
         return value
     lowered = {
-        key if named else key.lower(): _tidied(item, path, named=not named and key.lower() in _NAMED)
+        key if named else key.lower(): item
+        if not named and key.lower() == "quality"  # It names columns, and has its own reader.
+        else _tidied(item, path, named=not named and key.lower() in _NAMED)
         for key, item in value.items()
     }
     if len(lowered) < len(value):

@@ -220,9 +220,8 @@ class Snapshot:
 
         With `per`, a length of time or a list of [start, end], each row has `start` and `end` for `run`.
         Vetoes by distance are measured with probe pairs, which `probes`, `seed`, `dt` and `volume` describe.
-        Given `max_silence`, no part is live for a longer stretch without events, nor for one beyond chance.
-        `parts` is the column, or a list of those, that names the parts. Clauses that read a name in
-        `efficiency` cost no time. The schema's metadata `clauses` says how each was taken.
+        It needs a `quality` with a `longest_gap`. Clauses that read a name in `efficiency` cost no time.
+        The schema's metadata `clauses` says how each was taken.
         """
         return self._summary(search, "live_time")[1]
 
@@ -234,6 +233,18 @@ class Snapshot:
         the prompts have gets rows of its own. The rate is NaN where nothing was live.
         """
         return self._summary(search, "rates")[1]
+
+    def silences(self, /, **search: Any) -> pa.Table:
+        """Each gap over `longest_gap` that `quality` leaves open: the parts' columns, `start` and `end`.
+
+        It takes `quality`, `runs` and `times`. A gap includes the events at its two ends.
+        """
+        return summaries.intervals(self._query(search, "silences").finish(hints=False)["silences"])
+
+    def live_intervals(self, /, **search: Any) -> pa.Table:
+        """The time in scope that is recorded and not off: the parts' columns, `start` and `end`."""
+        search = summaries.split_options(search, "rates")[0]
+        return summaries.intervals(self._query(search, "live_intervals").finish()["live_intervals"])
 
     def sweep(self, searches: Iterable[Json] | Json, /, output: str = "count", **shared: Any) -> list[Any]:
         """For each search in order, what the method that `output` names would give.

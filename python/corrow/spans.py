@@ -1,7 +1,10 @@
 """Sets of runs or of times, as lists of spans."""
 
+from array import array
+from base64 import b64encode
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable
+from itertools import chain
 from operator import itemgetter
 
 from corrow.errors import InputError
@@ -44,6 +47,11 @@ def common_times(these: list[Span], disjoint: list[Span]) -> list[Span]:
                 "or another unit. Give nanoseconds or a date. For an open start, give 0"
             )
     return intersection(these, disjoint)
+
+
+def packed(spans: Iterable[Span]) -> str:
+    """As a request may have them, in half the room. Raises OverflowError."""
+    return b64encode(array("q", chain.from_iterable(spans))).decode()
 
 
 def without(these: list[Span], disjoint: list[Span]) -> list[Span]:

@@ -6,10 +6,15 @@ from math import nan
 import pyarrow as pa
 
 from corrow import histograms
+from corrow.errors import InputError
 from corrow.wire import Json
 
 OUTPUTS = ("cut_flow", "live_time", "histogram", "rates")
-_OF_LIVE_TIME = ("probes", "seed", "dt", "volume", "per", "max_silence", "parts", "efficiency")
+_OF_LIVE_TIME = ("probes", "seed", "dt", "volume", "per", "efficiency")
+_REMOVED = {
+    "max_silence": "`corrow quality scan --longest-gap TIME --off -o dq.toml` lists the longer gaps as off",
+    "parts": "list the parts in it, as in parts = { module = [1, 2, 3, 4] }",
+}
 _IN_HERTZ = ("rate", "error", "low", "high")
 _OPTIONS = {
     "rates": (*_OF_LIVE_TIME, "by"),
@@ -21,6 +26,9 @@ _OPTIONS = {
 def split_options(arguments: Json, output: str) -> tuple[Json, Json]:
     """The keys of the search, and the options of this output."""
     names = _OPTIONS.get(output, ())
+    for key, step in _REMOVED.items():
+        if arguments.get(key) is not None:
+            raise InputError(f"`{key}` is gone: give a `quality` (--quality FILE) instead; {step}")
     options = {key: arguments[key] for key in names if arguments.get(key) is not None}
     if isinstance(options.get("axes"), dict):
         options["axes"] = [options["axes"]]
@@ -28,7 +36,7 @@ def split_options(arguments: Json, output: str) -> tuple[Json, Json]:
         options["efficiency"] = [options["efficiency"]]
     if output != "histogram" and isinstance(options.get("per"), str) and options["per"] == "run":
         del options["per"]
-    return {key: value for key, value in arguments.items() if key not in names}, options
+    return {key: value for key, value in arguments.items() if key not in (*names, *_REMOVED)}, options
 
 
 def options_for(output: str, options: Json) -> Json:
@@ -59,6 +67,11 @@ def table(report: Json, output: str, arguments: Json) -> pa.Table:
     else:
         types |= {"recorded": time, "live": time, "error": pa.float64()}
     return pa.Table.from_pylist(rows, pa.schema(types, {"clauses": json.dumps(report.get("clauses", []))}))
+
+
+def intervals(columns: Json) -> pa.Table:
+    names = [*sorted(columns.keys() - {"start", "end"}), "start", "end"]
+    return pa.table({name: pa.array(columns[name], pa.int64()) for name in names})
 
 
 def clause_lines(table: pa.Table) -> list[str]:

@@ -24,10 +24,10 @@ OUTPUTS = ("count", "cut_flow", "live_time", "rates", "histogram")
 _MOST_AT_ONCE = 1000  # The cluster's limit.
 _MOST_SEARCHES = 1_000_000  # That a search's `sweep` may stand for.
 _TOO_MUCH = "Split the sweep."
-_LOOKED_UP = ("good_runs", "tables", "friends")  # The keys that may name a file or a snapshot.
+_LOOKED_UP = ("good_runs", "tables", "friends", "quality")  # The keys that may name a file or a snapshot.
 _DECIMAL = re.compile(r"-?[0-9]+(\.[0-9]+)?")
 _OF_A_REQUEST = ("skims", "friends", "position")  # All its searches share them.
-_SCOPE = ("good_runs", "ignore_remarks", "runs", "times")
+_SCOPE = ("good_runs", "prompt_good_runs", "ignore_remarks", "runs", "times")
 
 
 def listed(searches: Any, shared: Json) -> list[Json]:
@@ -171,6 +171,11 @@ def _ask_for(
     shared, changes = _factored(list(searches.values()))
     if any(key in own for own in changes for key in _SCOPE):
         shared, changes = _factored(list(map(restrict, searches.values())))
+    elif windows := [own["window"] for own in changes if own.get("window") is not None]:
+        # A good-run list holds for the delayed events of those.
+        shared = {
+            key: each for key, each in restrict(shared | {"window": windows[0]}).items() if key != "window"
+        }
     query = query_for(shared)
     query.vary(changes)
     try:

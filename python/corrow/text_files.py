@@ -23,8 +23,12 @@ def read_text(path: PathLike) -> str:
 
 
 def read_toml(path: PathLike, number: Callable[[str], Any] = float) -> dict[str, Any]:
+    return parse_toml(read_text(path), path, number)
+
+
+def parse_toml(text: str, path: PathLike, number: Callable[[str], Any] = float) -> dict[str, Any]:
     try:
-        return tomllib.loads(read_text(path), parse_float=number)
+        return tomllib.loads(text, parse_float=number)
     except tomllib.TOMLDecodeError as error:
         raise InputError(f"{path} is not valid TOML: {error}") from None
 

@@ -9,11 +9,11 @@ from collections.abc import Sequence
 from typing import NoReturn
 
 from corrow import __version__
-from corrow.cli import catalog, cluster, data, operating, removing, searching
+from corrow.cli import catalog, cluster, data, operating, quality, removing, searching
 from corrow.cli.commands import Commands
 from corrow.errors import Error
 
-GROUPS = (cluster, data, removing, searching, operating, catalog)
+GROUPS = (cluster, data, removing, searching, quality, operating, catalog)
 
 
 def run(arguments: Sequence[str]) -> int:

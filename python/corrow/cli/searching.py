@@ -373,6 +373,9 @@ def _add_search(parser: argparse.ArgumentParser) -> None:
         help="all runs in the good-run lists are good, whatever stands beside them",
     )
     parser.add_argument(
+        "--quality", action=_Once, metavar="FILE", help="when the detector was off or quiet, in TOML or JSON"
+    )
+    parser.add_argument(
         "--max-rows", type=int, metavar="N", help="fail beyond this many (default: 100 million)"
     )
     parser.add_argument(
@@ -422,18 +425,8 @@ def _add_answers(parser: argparse.ArgumentParser) -> "argparse._MutuallyExclusiv
         metavar="TIME",
         help="for --live-time and --rates: the pairs' mean dt, if a veto depends on it",
     )
-    parser.add_argument(
-        "--max-silence",
-        metavar="TIME",
-        help="for --live-time and --rates: no part is live for a longer stretch without events",
-    )
-    parser.add_argument(
-        "--parts",
-        action=_Once,
-        type=lambda names: [name.strip() for name in names.split(",") if name.strip()],
-        metavar="COLUMNS",
-        help="for --live-time and --rates: the columns that name the detector's parts, as A,B; '' for none",
-    )
+    for removed in "--max-silence", "--parts":  # They are refused with what replaces them.
+        parser.add_argument(removed, help=argparse.SUPPRESS)
     parser.add_argument(
         "--efficiency",
         action="extend",
@@ -511,7 +504,7 @@ def _with_options(search: dict[str, Any], options: Options, more: Mapping[str, A
     """They hold for each search of a sweep too, whose own keys replace those that all share."""
     from corrow.good_runs import narrowed
 
-    keys = ("columns", "max_rows", "skims", "friends", "position", "ignore_remarks")
+    keys = ("columns", "max_rows", "skims", "friends", "position", "ignore_remarks", "quality")
     given = {key: value for key in keys if (value := getattr(options, key)) is not None} | dict(more)
     if options.shifts:
         first, step, count = options.shifts

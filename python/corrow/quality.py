@@ -1,0 +1,126 @@
+"""A search's `quality`, from a dict or a file to what a result keeps and what a request holds."""
+
+import os
+import re
+from collections.abc import Mapping
+from datetime import datetime
+from functools import lru_cache
+from itertools import chain
+from pathlib import Path
+from typing import Any
+
+from corrow import times
+from corrow.atomic import PathLike
+from corrow.copies import copied
+from corrow.errors import InputError
+from corrow.spans import packed
+from corrow.text_files import parse_json, parse_toml, read_text
+from corrow.wire import Json
+
+LISTS = ("off", "quiet", "undecided")
+_KEYS = ("longest_gap", "parts", *LISTS)
+_ENTRY_KEYS = ("times", "runs", "why")
+# The cluster names a bad entry by its place, so these first ones keep theirs. Later ones are joined.
+_KEPT_APART = 1000
+_BEYOND_MICROSECONDS = re.compile(r":[0-9]{2}\.[0-9]{6}0*[1-9]")
+
+
+def prepared(quality: Any) -> tuple[Json, Json]:
+    """Its content, which must not be changed, and the same packed for a request."""
+    if isinstance(quality, str | os.PathLike):
+        return _of_file(read_text(quality), os.fspath(quality))
+    if not isinstance(quality, Mapping):
+        raise InputError(f"quality must be a dict, or the path of a TOML or JSON file; not {quality!r:.80}")
+    content = _content(copied(dict(quality)), "quality")
+    return content, _packed(content, "quality")
+
+
+def is_json(path: PathLike, text: str = "") -> bool:
+    return Path(path).suffix.lower() == ".json" or text.lstrip().startswith("{")
+
+
+@lru_cache(maxsize=2)  # A watch asks twice a second.
+def _of_file(text: str, path: str) -> tuple[Json, Json]:
+    said = parse_json(text, path) if is_json(path, text) else parse_toml(text, path)
+    if not isinstance(said, dict) or not said:
+        raise InputError(f'{path} holds no quality, which has keys such as longest_gap = "2 s" and [[off]]')
+    content = _content(said, path)
+    if _BEYOND_MICROSECONDS.search(text):
+        entries = chain.from_iterable(content.get(name, ()) for name in LISTS)
+        for end in chain.from_iterable(pair for entry in entries for pair in _pairs(entry.get("times", ()))):
+            if isinstance(end, datetime):
+                raise InputError(f"{path}: put {end.isoformat()} in quotes, or TOML drops its nanoseconds")
+    return content, _packed(content, path)
+
+
+def _content(said: Json, place: str) -> Json:
+    content = _lowered({key: value for key, value in said.items() if value is not None}, _KEYS, place)
+    if unknown := [key for key in content if key not in _KEYS]:
+        raise InputError(f"{place}: unknown key {unknown[0]!r}. The keys are {', '.join(_KEYS)}")
+    for name in content.keys() & LISTS:
+        entries = [content[name]] if isinstance(content[name], Mapping) else content[name]
+        if not isinstance(entries, list | tuple) or not all(isinstance(each, Mapping) for each in entries):
+            raise InputError(
+                f'{place}: `{name}` must be a list of entries, each as {{"times": [START, END]}}. '
+                f"In TOML, head each with [[{name}]]"
+            )
+        content[name] = [_lowered(each, _ENTRY_KEYS, place) for each in entries]
+        for entry in content[name]:
+            if hasattr(entry.get("times"), "to_numpy"):  # A result must be able to save it.
+                entry["times"] = entry["times"].to_numpy()
+    return content
+
+
+def _lowered(keys: Mapping[str, Any], known: tuple[str, ...], place: str) -> Json:
+    """A column's name keeps its letter case."""
+    lowered = {low if (low := str(key).lower()) in known else key: value for key, value in keys.items()}
+    if len(lowered) < len(keys):
+        raise InputError(f"{place} gives a key twice, in different letter case: {', '.join(keys)}")
+    return lowered
+
+
+def _packed(content: Json, place: str) -> Json:
+    return content | {
+        name: _packed_list(content[name], f"{place}: {name}") for name in content.keys() & LISTS
+    }
+
+
+def _packed_list(entries: list[Json], place: str) -> list[Json]:
+    known = times.read_at_once(_pairs(entry.get("times", ())) for entry in entries)
+    joined: dict[object, Json] = {}
+    for index, entry in enumerate(entries):
+        if misplaced := entry.keys() & _KEYS:
+            raise InputError(f"{place}[{index}] has `{min(misplaced)}`: move it above the first [[heading]]")
+        added = "times" if "times" in entry else "runs"
+        rest = {key: value for key, value in entry.items() if key not in (added, "why")}
+        if added == "times":
+            spans = times.intervals(_pairs(entry[added]), f"{place}[{index}].times", known)
+            joined.setdefault(_key(index, added, rest), rest | {added: []})[added].extend(spans)
+        elif isinstance(entry.get(added), list):
+            joined.setdefault(_key(index, added, rest), rest | {added: []})[added].extend(entry[added])
+        else:
+            joined[index] = {key: value for key, value in entry.items() if key != "why"}
+    try:
+        return [
+            each | {"times": packed(each["times"])} if "times" in each else each for each in joined.values()
+        ]
+    except OverflowError:
+        raise InputError(f"{place}: a time must lie between the years 1678 and 2261") from None
+
+
+def _key(index: int, added: str, rest: Json) -> object:
+    is_plain = all(
+        type(value) in (int, str, list) for value in rest.values()
+    )  # An array's text is cut short.
+    return (added, repr(rest)) if is_plain and index >= _KEPT_APART else index
+
+
+def _pairs(given: Any) -> Any:
+    """One [start, end], or a list of those."""
+    if times.numpy_kind(given) in ("i", "u"):
+        given = given.tolist()
+    try:
+        is_one = isinstance(given[0], str) or not hasattr(given[0], "__len__")
+    except (TypeError, LookupError):
+        return given
+    return [given] if is_one else given
