@@ -25,6 +25,7 @@ SELECTION: dict[str, Any] = {
     "prompt": "0.7 <= energy <= 12 and r < 17.2 m and not muon",
     "delayed": "1.9 <= energy <= 2.5 and not muon",
     "where": "distance <= 1.5 m",
+    "quality": {"longest_gap": "20 s"},  # Real data has outages too: see `corrow quality scan`.
     "classes": {"muon": {"events": "(flags & 1) != 0"}},
     "vetoes": [
         {"name": "after a muon", "events": "muon", "around": "either", "window": ["-3 ms", "0 ns"]},

@@ -206,7 +206,7 @@ def _histogram(snapshot: Snapshot, axes: list[Search], **search: Any) -> Any:
 def _live_time(snapshot: Snapshot, **search: Any) -> Any:
     """A refusal misses the target, but does not end the run."""
     try:
-        return snapshot.live_time(**search, dt=search["window"][0])
+        return snapshot.live_time(**search, dt=search["window"][0], quality={"longest_gap": "10 s"})
     except InputError as error:
         print(f"  Refused: {error}")
         return None

@@ -12,6 +12,9 @@ from corrow import fetch, lookup, members
 
 from tests import reference
 from tests.client.samples import MS, SEARCH, SEARCH_TOML, T0, events, load_declared, record, with_column
+from tests.declarations import (
+    STEADY_TOML,
+)
 from tests.search import random_events
 
 RECORDS = ["run", "event", "time", "raw"]
@@ -398,7 +401,7 @@ def test_cut_flows_and_live_time_are_saved_with_their_search(db, cli, tmp_path, 
 
     snapshot = load_declared(db, events(1), events(2))
     veto = '[[vetoes]]\nname = \'low, "late"\'\nevents = "event == 2"\nwindow = ["prompt", "prompt + 3 ms"]'
-    (tmp_path / "search.toml").write_text(SEARCH_TOML + veto)
+    (tmp_path / "search.toml").write_text(STEADY_TOML + SEARCH_TOML + veto)
     search = corrow.read_search(tmp_path / "search.toml")
     cli("search", "search.toml", "--cut-flow", "-o", f"cut_flow{suffix}")
     cli("search", "search.toml", "--live-time", "--volume", "r < 1 m", "-o", f"live_time{suffix}")

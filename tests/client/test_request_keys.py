@@ -4,6 +4,9 @@ import corrow
 import pytest
 from corrow.wire import Call, encode
 
+from tests.declarations import (
+    STEADY,
+)
 from tests.ingest.events import make_run, time_at
 
 EVENTS = make_run(1, 100)
@@ -60,7 +63,7 @@ def test_a_later_client_can_name_the_keys_that_may_be_ignored(db):
 
 @pytest.mark.parametrize("output", ["count", "cut_flow", "live_time", "rates"])
 def test_only_rows_can_be_split_and_other_outputs_start_over(db, output):
-    whole = {"snapshot": db.load(make_run(1, 200)).id, "output": output}
+    whole = {"snapshot": db.load(make_run(1, 200)).id, "output": output, "search": {"quality": STEADY}}
     for key, value in {"until": 50, "cursor": "50.0"}.items():
         with pytest.raises(corrow.InputError, match=f"{key}: only rows can be split"):
             search(db, **whole, **{key: value})
@@ -71,7 +74,7 @@ def test_only_rows_can_be_split_and_other_outputs_start_over(db, output):
 
 @pytest.mark.parametrize(
     ("output", "key", "value"),
-    [("count", "weight", "2"), ("rates", "weight", "2"), ("count", "max_silence", "1 s"), ("rows", "dt", 0)],
+    [("count", "weight", "2"), ("rates", "weight", "2"), ("count", "volume", "r < 1 m"), ("rows", "dt", 0)],
 )
 def test_the_option_of_another_output_is_refused(db, output, key, value):
     db.load(EVENTS)

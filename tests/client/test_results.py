@@ -24,6 +24,10 @@ from tests.client.samples import (
     pairs_of,
     record,
 )
+from tests.declarations import (
+    STEADY,
+    Declared,
+)
 
 NEAR = {"last": {"events": "energy < 1", "window": ["prompt - 10 ms", "prompt"], "pick": "last"}}
 NEAR["last"]["columns"] = {"gap": "dt(prompt)"}
@@ -169,18 +173,19 @@ def test_events_are_picked_by_run_and_number(snapshot):
     assert snapshot.search(events=[(1, 7), (1, 2)]).table["prompt_event"].to_pylist() == [2, 7]
 
 
-def test_summaries(snapshot, cli):
+def test_summaries(snapshot, cli, tmp_path):
     veto = {"name": "first", "events": "event == 2", "window": ["prompt", "prompt + 3 ms"]}
     assert snapshot.cut_flow(**SEARCH, vetoes=[veto])["first"] == 9
     axes = [{"of": "dt", "bins": 4, "range": ["0 ns", "1 ms"]}, {"of": "prompt.energy", "edges": [0, 1, 4]}]
     histogram = snapshot.histogram(axes, **SEARCH)
     assert (histogram.view(flow=True)[1, 3], histogram.sum(flow=True)) == (10, 10)
     assert histogram.axes[0].label == "dt [ns]"
-    (run,) = snapshot.live_time(**SEARCH).to_pylist()
+    (run,) = snapshot.live_time(**SEARCH, quality=STEADY).to_pylist()
     assert run["live"] == run["recorded"] == 92_200_001
     assert snapshot.explain(**SEARCH)["roles"]
+    (tmp_path / "dq.toml").write_text('longest_gap = "1 s"')
     for option, heading in [("--cut-flow", "step"), ("--live-time", "run"), ("--explain", "role")]:
-        assert cli("search", "search.toml", option).stdout.split()[0] == heading
+        assert cli("search", "search.toml", "--quality", "dq.toml", option).stdout.split()[0] == heading
 
 
 def test_good_run_lists(db, tmp_path):
@@ -309,7 +314,7 @@ def test_a_range_without_any_run_is_pointed_out(snapshot):
 
 
 def test_times_in_seconds_are_pointed_out(snapshot):
-    for call in snapshot.count, snapshot.live_time:
+    for call in snapshot.count, Declared(snapshot).live_time:
         with pytest.raises(corrow.InputError, match="Unix seconds"):
             call(times=[[T0 // 10**9, T0 // 10**9 + 60]])
         with pytest.warns(UserWarning, match="nanoseconds since 1970"):
@@ -318,7 +323,7 @@ def test_times_in_seconds_are_pointed_out(snapshot):
 
 @pytest.mark.filterwarnings("error:no event is in scope")
 def test_live_time_within_good_times_draws_no_warning(snapshot):
-    assert snapshot.live_time(times=[[T0, T0 + 60 * 10**9]])["recorded"][0].as_py() > 0
+    assert Declared(snapshot).live_time(times=[[T0, T0 + 60 * 10**9]])["recorded"][0].as_py() > 0
 
 
 def test_saving_records_points_out_events_without_one(db, tmp_path):

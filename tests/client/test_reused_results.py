@@ -8,6 +8,9 @@ import pyarrow.parquet as pq
 import pytest
 
 from tests.client.samples import MS, SEARCH, T0, events, load_declared, record, with_column
+from tests.declarations import (
+    Declared,
+)
 
 NUMBERS = ["prompt_run", "prompt_event", "delayed_run", "delayed_event"]
 AXIS = {"of": "prompt.energy", "edges": [0, 10]}
@@ -94,7 +97,7 @@ def test_a_histogram_without_rows_is_saved(snapshot, tmp_path):
 
 
 def test_rates_on_time_and_shifted_make_one_table(snapshot):
-    changes = [{}, {"shifts": ["10 ms"]}]
+    snapshot, changes = Declared(snapshot), [{}, {"shifts": ["10 ms"]}]
     table = snapshot.sweep_table(SEARCH | {"sweep": changes}, "rates")
     alone = [live for own in changes for live in snapshot.rates(**SEARCH, **own)["live"].to_pylist()]
     assert table["live"].to_pylist() == alone

@@ -9,6 +9,9 @@ import pyarrow.parquet as pq
 import pytest
 
 from tests.client.samples import MS, T0, events, load_declared, with_column
+from tests.declarations import (
+    STEADY_TOML,
+)
 
 HOUR = 3600 * 10**9
 
@@ -81,7 +84,7 @@ def test_a_whole_run_stays_whole_on_a_later_snapshot(db, snapshot, cli, tmp_path
     ],
 )
 def test_a_saved_summary_keeps_its_options(snapshot, cli, tmp_path, first, own, second, column):
-    (tmp_path / "a.toml").write_text('prompt = "true"')
+    (tmp_path / "a.toml").write_text(STEADY_TOML)
     cli("search", "a.toml", "-o", "a.parquet", *first.split(), *own)
     cli("search", "a.parquet", "-o", "b.parquet", *second.split())
     assert pq.read_table(tmp_path / "b.parquet")[column] == pq.read_table(tmp_path / "a.parquet")[column]

@@ -5,6 +5,10 @@ import pyarrow.parquet as pq
 import pytest
 
 from tests.client.samples import SEARCH, SEARCH_TOML, events, load_declared
+from tests.declarations import (
+    STEADY,
+    STEADY_TOML,
+)
 
 SWEEP_TOML = """
 prompt = "event < {Last}"
@@ -49,7 +53,7 @@ def test_names_in_a_file_make_a_grid(snapshot, cli, tmp_path):
 def test_a_list_of_changes_gives_every_output(snapshot, cli, tmp_path):
     (tmp_path / "good").write_text("1\n")
     changes = '\n[[sweep]]\nwhere = "dt < 0"\n[[sweep]]\ngood_runs = "good"\n'
-    (tmp_path / "list.toml").write_text(SEARCH_TOML + changes)
+    (tmp_path / "list.toml").write_text(STEADY_TOML + SEARCH_TOML + changes)
     assert words(cli("sweep", "list.toml")) == [["search", "count"], ["0", "0"], ["1", "10"]]
     assert words(cli("sweep", "list.toml", "--cut-flow"))[2] == ["0", "where", "0"]
     assert words(cli("sweep", "list.toml", "--histogram", "dt", 1, "0 ns", "1 ms"))[5][-1] == "10"
@@ -57,7 +61,11 @@ def test_a_list_of_changes_gives_every_output(snapshot, cli, tmp_path):
     (tmp_path / "good").unlink()
     saved = pq.read_table(tmp_path / "live.parquet")
     assert saved["search"].to_pylist() == [0, 0, 1, 1]
-    assert saved.slice(2).drop_columns("search").equals(snapshot.live_time(**SEARCH, per="50 ms"))
+    assert (
+        saved.slice(2)
+        .drop_columns("search")
+        .equals(snapshot.live_time(**SEARCH, quality=STEADY, per="50 ms"))
+    )
     assert len(words(cli("sweep", "live.parquet", "--live-time"))) == 5
 
 
@@ -68,7 +76,8 @@ def test_shifts_and_intervals(snapshot, cli, tmp_path):
     assert set(saved.table["shift"].to_pylist()) == {10**7, 2 * 10**7}
     overlapping = SEARCH | {"shifts": ["10 ms", "10.01 ms"]}
     assert snapshot.compare(snapshot, **overlapping).unchanged == snapshot.count(**overlapping) > 0
-    shown = words(cli("search", "search.toml", "--live-time", "--per", "1 h"))
+    (tmp_path / "dq.toml").write_text('longest_gap = "1 s"')
+    shown = words(cli("search", "search.toml", "--live-time", "--quality", "dq.toml", "--per", "1 h"))
     assert shown[1][:3] == ["2026-01-01T00:00:00.000000000Z", "2026-01-01T01:00:00.000000000Z", "0.092"]
 
 

@@ -11,6 +11,9 @@ from bench.harness.event_loop import EventLoop, columns_of
 from bench.harness.peers import DuckDb, Polars, PolarsByHand, frame_of
 from bench.harness.searches import CHECKOUT, EXAMPLES, LOOSE, OFF_TIME, STANDARD, VETOED
 from tests import reference
+from tests.declarations import (
+    STEADY,
+)
 
 # Bright reactors and dirt give every selection pairs to find and to veto. A faint shower gives Daya Bay its
 # 6 MeV captures and a showering muon.
@@ -59,9 +62,10 @@ def test_agrees_with_the_reference_and_the_peers(name, snapshot, events, peers):
 @pytest.mark.parametrize("name", EXAMPLES)
 def test_gives_the_live_time_of_its_vetoes(name, snapshot):
     search = corrow.read_search(CHECKOUT / "examples" / f"{name}.toml")
+    search["quality"] = STEADY
     if dt := {"accidentals": "3 s", "juno-isolated": "200 us"}.get(name):
-        with pytest.raises(corrow.InputError, match="--dt"):
-            snapshot.live_time(**search)
+        loose, exact = (snapshot.live_time(**search, dt=each).to_pandas() for each in (None, dt))
+        assert (abs(loose.live - exact.live) <= loose.error + exact.error).all()
         search["dt"] = dt
     runs = snapshot.live_time(**search).to_pydict()
     assert 0 < sum(runs["live"]) < sum(runs["recorded"])

@@ -6,6 +6,11 @@ from itertools import islice
 import corrow
 import numpy as np
 
+from tests.declarations import (
+    STEADY,
+    settled,
+)
+
 from . import long_scopes, traffic
 from .traffic import MUON
 
@@ -131,14 +136,8 @@ def columns(rng, spec):
 
 
 def live_time(snapshot, spec, skims):
-    """A gain by place can leave one half without pairs. That is rightly refused, with sketches as without."""
-    options = {"skims": skims, "probes": 2000, "volume": "r < 17 m", "scope_of": "prompt"}
-    try:
-        return snapshot.live_time(**spec, **options, dt=spec.get("window", [0])[0]).to_pylist()
-    except corrow.InputError as error:
-        if "tables" not in spec or "too few to take it for a calibration" not in str(error):
-            raise
-        return [{"refused": str(error)}]
+    options = {"skims": skims, "probes": 2000, "volume": "r < 17 m", "scope_of": "prompt", "quality": STEADY}
+    return settled(snapshot.live_time, spec | options | {"dt": spec.get("window", [0])[0]})[0].to_pylist()
 
 
 def ask(workload, rng, snapshot, spec):

@@ -4,6 +4,10 @@ from contextlib import suppress
 
 import corrow
 
+from tests.declarations import (
+    STEADY,
+)
+
 from . import long_scopes, traffic
 from .long_scopes import RUNS, WHOLE
 
@@ -22,4 +26,5 @@ def read(workload, rng):
             times = long_scopes.intervals(rng, *WHOLE, 100) if rng.random() < 0.5 else [WHOLE]
             request = {"snapshot": snapshot.id, "runs": runs, "times": times, "dead_time": DEAD_TIME}
             with workload.record.call("live_time", **request) as answer:
-                answer["runs"] = snapshot.live_time(vetoes=[VETO], runs=runs, times=times).to_pylist()
+                live = snapshot.live_time(vetoes=[VETO], runs=runs, times=times, quality=STEADY)
+                answer["runs"] = live.to_pylist()

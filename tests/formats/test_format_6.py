@@ -10,6 +10,9 @@ import pytest
 
 from tests import reference
 from tests.counters import total
+from tests.declarations import (
+    scanned,
+)
 from tests.extents import fragments
 from tests.formats.stored import Stored, check_rows_and_records
 from tests.waiting import eventually
@@ -120,7 +123,8 @@ def test_stored_presences_show_a_silent_module(detectors):
     snapshot, events = latest(detectors, "modules")
     times = events["time"].to_numpy()[events["module"].to_numpy() == 3]
     silence = max(times[1:] - times[:-1])
-    with pytest.raises(corrow.InputError, match="max_silence"):
-        snapshot.live_time(prompt="module == 3")
-    (row,) = snapshot.live_time(prompt="module == 3", max_silence="0.5 s").to_pylist()
+    quality = {"longest_gap": "0.5 s", "parts": {"module": [3]}}
+    with pytest.raises(corrow.InputError, match="has no event for"):
+        snapshot.live_time(prompt="module == 3", quality=quality)
+    (row,) = snapshot.live_time(prompt="module == 3", quality=scanned(snapshot, quality)).to_pylist()
     assert row["recorded"] - row["live"] == pytest.approx(silence, abs=1)

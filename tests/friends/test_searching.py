@@ -7,6 +7,10 @@ import pyarrow.parquet as pq
 import pytest
 from corrow import InputError, parts
 
+from tests.declarations import (
+    Declared,
+)
+
 from .events import MS, PAIRS, START, events, scores, values
 
 
@@ -134,6 +138,7 @@ def test_rates_are_refused_if_a_run_with_pairs_lacks_the_column(db, mine):
         live=[[start, start + 10_000 * MS] for start in START + np.arange(1, 4) * 10**6 * MS],
     )
     added = mine.add_columns(scores(1, range(0, 100, 10), psd=[0.9, 0.1] * 5, label=[1, 2] * 5), of=snapshot)
+    snapshot = Declared(snapshot)
     unlike = {"events": "psd < 0.5", "window": ["prompt - 1 ms", "prompt"]}
     for cuts in [
         {"prompt": "energy > 3 and psd > 0.5"},

@@ -317,18 +317,17 @@ ask(
 )
 
 ask = asker("tripped", SAME)
-ask("each, unaware of the trip", by="module")
-ask("each", by="module", max_silence="10 s", command=True)
-ask("the sum", max_silence="10 s")
-ask("each every five minutes", by="module", per="5 min", max_silence="10 s")
-ask("the sum every half hour", per="30 min", max_silence="10 s")
-ask("the one that tripped", only=(2,), prompt=f"{PROMPT} and module == 2", max_silence="30 s")
+ask("each", by="module", command=True)
+ask("the sum")
+ask("each every five minutes", by="module", per="5 min")
+ask("the sum every half hour", per="30 min")
+ask("the one that tripped", only=(2,), prompt=f"{PROMPT} and module == 2")
 ask("a sound one", only=(1,), prompt=f"{PROMPT} and module == 1")
 ask("the late one", only=(4,), prompt=f"{PROMPT} and module == 4")
 ask("each in the runs without a trip", gate=during((0, 1200), (2460, 3600)), by="module", runs=[1, 3])
 ask("the sum in the last run", gate=during((2460, 3600)), runs=[3])
-ask("each with its own muons", gate=after(OWN_MUON, 0.3), by="module", vetoes=[OWN_VETO], max_silence="10 s")
-ask("singles", HALF_SINGLES, base=SINGLE, by="module", max_silence="1 min")
+ask("each with its own muons", gate=after(OWN_MUON, 0.3), by="module", vetoes=[OWN_VETO])
+ask("singles", HALF_SINGLES, base=SINGLE, by="module")
 ask(
     "times around the trip",
     gate=during((1260, 1490), (2010, 3600)),
@@ -339,17 +338,15 @@ ask(
 ask = asker("stations", PAIRS | {"where": "prompt.station == delayed.station"})
 ask("each before the trip", gate=during((0, 2400)), by="station", runs=["1-2"])
 ask("the sum before the trip", gate=during((0, 2400)), runs=["1-2"])
-ask("each", by="station", max_silence="10 s")
-ask("the sum", parts="station", max_silence="10 s", command=True)
+ask("each", by="station")
+ask("the sum", command=True)
 ask("a sound one", only=(11,), prompt=f"{PROMPT} and station == 11")
 ask(
     "the sum with their own muons",
     gate=after(OWN_MUON, 0.3),
     vetoes=[veto("muon", "300 ms", where="station == prompt.station")],
-    parts="station",
-    max_silence="10 s",
 )
-ask("muons", MUONS, base=SINGLE, prompt="muon", by="station", max_silence="10 s")
+ask("muons", MUONS, base=SINGLE, prompt="muon", by="station")
 
 ask = asker("days", CLOSE)
 ask("daily", per="1 d")

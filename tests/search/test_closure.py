@@ -24,6 +24,7 @@ SINGLES, PAIRS, MUONS = 200, 100, 2  # A second. The first two are for each of t
 LATEST = 2 * MS  # A pair's dt is spread evenly up to this.
 SINGLE, PROMPT, DELAYED, MUON = (f"energy == {kind}" for kind in (1, 2, 3, 4))
 BAD = 2  # The run that has the flaw.
+QUALITY = {"longest_gap": "1 s", "parts": {"module": [1, 2]}}
 
 
 def start(run):
@@ -73,10 +74,9 @@ def store(db, rng, flaw):
     since = max(since, until - 40 * SECOND)
     kept = (events["time"] < since) | (events["time"] >= until)
     around = {"times": [[start(1), since], [until, start(4)]], "scope_of": "both"}
-    silent = Part(
-        refusal="no event for", way_on=Part(around if rng.random() < 0.5 else {"max_silence": "1 s"})
-    )
-    without_run = Part(refusal="no event of run 2", way_on=Part({"runs": [1, 3], "scope_of": "both"}))
+    off = {"quality": QUALITY | {"off": [{"times": [since, until]}]}}
+    silent = Part(refusal="no event for", way_on=Part(around if rng.random() < 0.5 else off))
+    without_run = Part(refusal="fall silent", way_on=Part({"runs": [1, 3], "scope_of": "both"}))
     part = Part()
     if flaw in ["none", "stray time"]:
         db.load(pa.table(events))
@@ -103,7 +103,7 @@ def store(db, rng, flaw):
         part = without_run
     elif flaw == "module off":
         db.load(pa.table(rows(events, events["module"] == 1)))
-        part = Part(refusal="module 2 has no event for .* of run 2", way_on=without_run.way_on)
+        part = Part(refusal="(?s)has no event for.*module = 2", way_on=without_run.way_on)
     if flaw == "stray time":
         last["time"][-1] += 1000 * SECOND
         part = Part(
@@ -118,13 +118,12 @@ FLAWS += ["events outside", "NaN column", "module off", "stray time"]
 
 def by_run_and_module(bad, good=1.0):
     edges = [[1, 2, 3, 4], [1, 2, 3]]
-    return {
-        "tables": {"k": {"by": ["run", "module"], "edges": edges, "values": [[good, bad], *[[good] * 2] * 2]}}
-    }
+    table = {"by": ["run", "module"], "edges": edges, "values": [[good, bad], *[[good] * 2] * 2]}
+    return {"tables": {"k": table}, "efficiency": ["k"]}
 
 
 def by_run(bad):
-    return {"tables": {"k": {"by": "run", "values": {1: bad, 2: 1.0, 3: 1.0}}}}
+    return {"tables": {"k": {"by": "run", "values": {1: bad, 2: 1.0, 3: 1.0}}}, "efficiency": ["k"]}
 
 
 # Each shuts run 1 out for module 2, and so must give what the others give.
@@ -134,7 +133,7 @@ WITHOUT_RUN_1 = [
     Part(cuts=("module != 2 or run > 1",)),
     Part(cuts=("run * 10 + module != 12",)),
     Part(cuts=(f"module == 1 or time >= {start(2)} ns",)),
-    Part(by_run_and_module(0), ("k > 0",)),
+    Part(by_run_and_module(0) | {"efficiency": []}, ("k > 0",)),
     Part(by_run_and_module(0), ("energy * k > 0.5",)),
     Part(by_run_and_module(None), ("energy * k > 0.5",)),
     Part(by_run(0), ("energy * k > 0.5",)),
@@ -154,29 +153,10 @@ VETOES = [
     Part(AS_NEAR),
     Part(NEAR_MUON, (INSIDE,)),
     Part(NEAR_MUON, ("r < 2.5 m",), (2.5 / 3) ** 3),
-    *(
-        Part(
-            NEAR_MUON,
-            (cut,),
-            refusal="beyond the detector",
-            way_on=Part(NEAR_MUON | {"volume": INSIDE}, (cut,)),
-        )
-        for cut in ["r < 17.2 m", "r < 3.3 m", "rho < 3 m and abs(z) < 3 m"]
-    ),
-    Part(
-        NEAR_MUON,
-        (INSIDE, "rfit < 2.5 m"),
-        refusal="stands for a place",
-        way_on=Part(NEAR_MUON | {"volume": "r < 2.5 m"}, (INSIDE, "rfit < 2.5 m"), (2.5 / 3) ** 3),
-    ),
-    Part(
-        NEAR_MUON,
-        ("r < 2 m or (run > 1 and r < 3 m)",),
-        refusal="changes with the run",
-        way_on=Part(NEAR_MUON, (INSIDE, "run > 1")),
-    ),
+    Part(NEAR_MUON, refusal="`volume`", way_on=Part(NEAR_MUON | {"volume": INSIDE})),
+    Part(NEAR_MUON | {"volume": INSIDE}, ("rho < 3 m and abs(z) < 3 m",)),
+    Part(NEAR_MUON | {"volume": "r < 2.5 m"}, (INSIDE, "rfit < 2.5 m"), (2.5 / 3) ** 3),
 ]
-GROWING = VETOES[-1]  # It does not change once run 1 is shut out.
 
 
 def search_of(members, *parts):
@@ -184,6 +164,8 @@ def search_of(members, *parts):
     search = {"where": " and ".join(part.keys["where"] for part in parts if "where" in part.keys)}
     for part in parts:
         search = part.keys | search
+    search = {"quality": QUALITY} | search
+    search["efficiency"] = [name for part in parts for name in part.keys.get("efficiency", [])]
     cuts = [f"({cut})" for part in parts for cut in part.cuts]
     return search | {member: " and ".join([kind, *cuts]) for member, kind in members.items()}
 
@@ -200,8 +182,8 @@ def assert_closes(snapshot, members, rate, *parts):
         return assert_closes(
             snapshot, members, rate, *(part.way_on if part is blamed[0] else part for part in parts)
         )
-    assert not any(part.refusal for part in parts if part is not GROWING or runs["run"][0] == 1), context
-    count = snapshot.count(**{key: search[key] for key in search.keys() - {"volume", "dt", "max_silence"}})
+    assert not any(part.refusal for part in parts), context
+    count = snapshot.count(**{key: search[key] for key in search.keys() - {"volume", "dt", "efficiency"}})
     expected = rate * np.prod(
         [part.share ** len(members) if "shifts" in search else part.share for part in parts]
     )
@@ -241,23 +223,35 @@ def by_radius(inner, outer):
 
 CORE = (2 / 3) ** 3
 MIDPOINT = " + ".join(f"(prompt.{axis} + delayed.{axis})**2" for axis in "xyz")
-SHUTTING_LIMIT = Part(by_radius(0, 9), ("energy > m", "r < 2 m"), CORE)
+
+
+def in_core(table, cut):
+    """A cut that mixes the position with a measured value does not place the probes."""
+    return Part(table, (cut,), refusal="`volume`", way_on=Part(table | {"volume": "r < 2 m"}, (cut,), CORE))
+
+
 PLACES = [
     Part(),
     Part({"where": "max(prompt.r, delayed.r) < 2 m"}, share=CORE),
     Part({"where": f"sqrt({MIDPOINT}) / 2 < 2 m"}, share=CORE),
     Part({"where": "prompt.r + delayed.r < 4 m"}, share=CORE),
-    Part(by_radius(1, 0), ("energy * m > 0.5",), CORE),
-    Part(by_radius(1, None), ("0.5 < energy / m < 9",), CORE),
-    Part(by_radius(1, -1), ("not energy * m < 0.5",), CORE),
-    Part(SHUTTING_LIMIT.keys, ("energy > m",), refusal="changes with the run", way_on=SHUTTING_LIMIT),
+    in_core(by_radius(1, 0), "energy * m > 0.5"),
+    in_core(by_radius(1, None), "0.5 < energy / m < 9"),
+    in_core(by_radius(1, -1), "not energy * m < 0.5"),
+    in_core(by_radius(0, 9), "energy > m"),
 ]
 SELECTIONS = [Part(), Part(cuts=("psd < 0.8",), share=0.8), Part(cuts=("psd < 0.1",), share=0.1)]
 MOMENTS = [start(1) + second * SECOND for second in range(0, 301, 20)]
 TIMES = [
     Part(),
-    Part({"tables": {"t": {"by": "run", "values": {1: 0, "2-3": 1.01}}}}, ("energy * t > 0.5",)),
-    Part({"tables": {"t": {"by": "time", "edges": MOMENTS, "values": [1, 0, 1] * 5}}}, ("energy * t > 0.5",)),
+    Part(
+        {"tables": {"t": {"by": "run", "values": {1: 0, "2-3": 1.01}}}, "efficiency": ["t"]},
+        ("energy * t > 0.5",),
+    ),
+    Part(
+        {"tables": {"t": {"by": "time", "edges": MOMENTS, "values": [1, None, 1] * 5}}, "efficiency": ["t"]},
+        ("energy * t > 0.5",),
+    ),
 ]
 INTERVALS = [None, "500 ms", "7 s", [MOMENTS[k : k + 3 : 2] for k in range(14)]]
 
@@ -319,7 +313,7 @@ def test_every_way_to_shut_a_modules_run_out_gives_the_same(sound):
 
 
 def test_modules_with_different_runs_give_the_sum_of_their_rates(sound):
-    vast = Part(by_run_and_module(9999, 0.5), ("energy > k",))
+    vast = Part(by_run_and_module(9999, 0.5) | {"efficiency": []}, ("energy > k",))
     for parts in [[vast], [SELECTED, vast]]:
         with pytest.raises(InputError, match=r'efficiency=\["k"\]'):
             sound.live_time(**search_of(SINGLES_ONLY, *parts))
@@ -348,10 +342,10 @@ def test_the_probes_dt_is_the_pairs(sound):
         }
     assert len(found) == 1
     wide = between | {"window": [0, 100 * MS]}
-    spanned = Part(wide, refusal="--dt", way_on=Part(wide | {"dt": "50 ms"}))
+    spanned = Part(wide | {"dt": "50 ms"})
     assert_closes(sound, members, (2 * SINGLES) ** 2 * 0.1 / 10**2, spanned, Part(cuts=("psd < 0.1",)))
     with pytest.raises(InputError, match="pass its cuts"):
-        sound.live_time(**late[0], dt="1 ms")
+        sound.live_time(**late[0], dt="1 ms", quality=QUALITY)
 
 
 def test_shifts_give_the_rate_of_accidentals(db):
@@ -375,14 +369,7 @@ def test_shifts_give_the_rate_of_accidentals(db):
     for scope, veto in itertools.product([*scopes, Part(cuts=("run != 2",))], vetoes):
         assert_closes(snapshot, members, (2 * SINGLES) ** 2 / 1000, shifted, scope, veto)
     with pytest.raises(InputError, match="one member only"):
-        snapshot.live_time(**shifted.keys, **VETOES[3].keys, prompt="not after")
-
-
-def test_too_few_events_do_not_show_the_volume(sound):
-    alert = {"times": [[start(1), start(1) + 20 * MS]], "prompt": INSIDE} | NEAR_MUON
-    with pytest.raises(InputError, match="too few"):
-        sound.live_time(**alert)
-    assert len(sound.live_time(**alert, volume=INSIDE)) == 1
+        snapshot.live_time(**shifted.keys, **VETOES[3].keys, prompt="not after", quality=QUALITY)
 
 
 def test_a_burst_makes_no_silences_of_the_usual_gaps(db):
@@ -391,19 +378,4 @@ def test_a_burst_makes_no_silences_of_the_usual_gaps(db):
         rng.integers(1000 * SECOND, size=1000), 500 * SECOND + rng.integers(SECOND, size=100_000)
     )
     snapshot = db.load({"time": EPOCH + time, "run": [1] * len(time), "event": range(len(time))})
-    assert snapshot.live_time()["live"].to_pylist() == [np.ptp(time) + 1]
-
-
-def test_a_silence_is_live_once_it_is_declared_with_the_events(db):
-    time = EPOCH + np.append(np.arange(500), np.arange(1500, 2000)) * MS
-    events = {"time": time, "run": [1] * 1000, "event": range(1000)}
-    whole = [[int(time[0]), int(time[-1]) + 1]]
-    db.load(events)
-    with pytest.raises(InputError, match=f"from {time[499] + 1} to {time[500]}"):
-        db.trim(1, whole[0][1] - MS).live_time()
-    assert db.revert(1, version=1).live_time(max_silence="2 s")["live"].to_pylist() == [998 * MS + 2]
-    assert db.snapshot().live_time(max_silence="1 s")["live"].to_pylist() == [998 * MS + 2]
-    assert db.reprocess(events, live=whole).live_time()["live"].to_pylist() == [1999 * MS + 1]
-    assert db.snapshot().live_time(max_silence="2 s")["live"].to_pylist() == [1999 * MS + 1]
-    assert len(db.reprocess(events | {"energy": [1.0] * 1000}).live_time()) == 1
-    assert len(db.trim(1, whole[0][1] - MS).live_time()) == 1
+    assert snapshot.live_time(quality={"longest_gap": "20 s"})["live"].to_pylist() == [np.ptp(time) + 1]

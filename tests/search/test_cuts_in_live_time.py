@@ -5,6 +5,10 @@ import pyarrow as pa
 import pytest
 from corrow import InputError
 
+from tests.declarations import (
+    Declared,
+)
+
 from .random_events import EPOCH, MS, SECOND
 
 LENGTH = 3000
@@ -30,7 +34,7 @@ def planted(make_cluster):
     columns = {"time": EPOCH + time, "run": np.array([7, 3, 4])[time // 1000], "event": range(len(time))}
     columns |= {"flags": muon.astype(int), "energy": np.where(muon, rng.choice([50, 500], len(time)), 2.0)}
     columns["module"] = np.where(muon, rng.integers(3, size=len(time)), 1)
-    return make_cluster(segment_rows=300).connect().load(pa.table(columns))
+    return Declared(make_cluster(segment_rows=300).connect().load(pa.table(columns)))
 
 
 def search(prompt="true", delayed="true", **more):
@@ -87,7 +91,7 @@ def test_live_time_is_the_nanoseconds_in_which_a_pair_is_found(planted):
 
 def test_a_snapshot_without_events_has_no_types_to_hold_against_a_cut(db):
     db.open_run(1)
-    assert not any(db.snapshot().live_time(prompt="~good and run == 1")["live"].to_pylist())
+    assert not any(Declared(db.snapshot()).live_time(prompt="~good and run == 1")["live"].to_pylist())
 
 
 def test_a_cut_on_run_is_a_scope(planted):
@@ -98,8 +102,8 @@ def test_efficiencies_cost_no_time(planted):
     whole = planted.live_time(**search())
     for spec in [
         search("event % 10 == 0"),
-        search("energy * (1 + run / 1000) > 1"),
-        search("not high", classes={"high": AFTER | {"events": "energy > 20"}}),
+        search("energy * (1 + run / 1000) > 1", efficiency="run"),
+        search("not high", classes={"high": AFTER | {"events": "energy > 20"}}, efficiency="high"),
         search(where="delayed.time - prompt.time < 1 ms and delayed.event > prompt.event"),
     ]:
         assert planted.live_time(**spec).equals(whole), spec
@@ -123,7 +127,7 @@ def test_what_has_no_one_live_time_is_refused_with_the_way_to_write_it(planted):
         (search(where="not mu_gap <= 30 ns", near={"mu": LAST | {"pick": "first"}}), "`vetoes`"),
         (search(where="not mu_gap >= 30 ns", near={"mu": LAST | {"pick": "first"}}), "`vetoes`"),
         (search(where="mu_count != 1", near={"mu": LAST}), "`vetoes`"),
-        (search("module < 2", vetoes=[by_module]), 'parts="module"'),
+        (search("module < 2", vetoes=[by_module]), r"parts = \{ module"),
     ]:
         with pytest.raises(InputError, match=way):
             planted.live_time(**spec)
@@ -143,7 +147,7 @@ def test_a_column_that_stands_for_a_place_needs_its_place_spelled_out(make_clust
     }
     columns |= {"x": x, "y": rng.uniform(0, 1000, len(x)), "z": rng.uniform(0, 1000, len(x))}
     columns |= {"module": (x > 0).astype(int), "psd": rng.random(len(x))}
-    snapshot = make_cluster(segment_rows=700).connect().load(pa.table(columns))
+    snapshot = Declared(make_cluster(segment_rows=700).connect().load(pa.table(columns)))
     spec = {"vetoes": [{"events": MUON, "window": ["-1 s", "0 ns"], "where": "prompt.x > 0"}]}
     both = "abs(x) < 1 m and 0 < y < 1 m and 0 < z < 1 m and not flags & 1"
 
@@ -151,13 +155,6 @@ def test_a_column_that_stands_for_a_place_needs_its_place_spelled_out(make_clust
         runs = snapshot.live_time(**spec, **more).to_pydict()
         return sum(runs["live"]) / sum(runs["recorded"])
 
-    for cuts in [
-        {"prompt": f"{both} and module == 1"},
-        {"prompt": both, "where": "prompt.module != 0", "runs": list(range(1, 101))},
-        {"prompt": "module", "volume": "r < 2 m"},
-    ]:
-        with pytest.raises(InputError, match=r"(?s)stands for a place.*`volume`.*module"):
-            live_share(**cuts)
     assert live_share(prompt=f"{both} and module == 1", volume="x > 0") == pytest.approx(0.5, abs=0.01)
     assert live_share(prompt=both, where="prompt.x < 0") == 1
     assert live_share(prompt=f"{both} and psd < 0.3") == pytest.approx(0.75, abs=0.01)

@@ -8,6 +8,10 @@ import pandas as pd
 import pytest
 from corrow import InputError
 
+from tests.declarations import (
+    STEADY,
+)
+
 from .random_events import EPOCH, MS
 
 ROWS = np.arange(400)
@@ -162,7 +166,7 @@ def test_no_part_of_a_search_rounds_a_time_beside_a_float(snapshot):
             snapshot.search(**PAIRS | search)
     for call in [
         lambda: snapshot.histogram({"of": late, "edges": [0, 1e30]}, **PAIRS),
-        lambda: snapshot.live_time(prompt=f"{own} > 0"),
+        lambda: snapshot.live_time(prompt=f"{own} > 0", quality=STEADY, efficiency="time"),
         lambda: snapshot.sweep([{"prompt": f"time - {ns} ns - module + tof > 0"} for ns in (EPOCH, 2**54)]),
     ]:
         with pytest.raises(InputError, match="would round it"):

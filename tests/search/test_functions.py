@@ -5,6 +5,10 @@ import math
 import corrow
 import pytest
 
+from tests.declarations import (
+    Declared,
+)
+
 from .random_events import EPOCH, SECOND
 
 SIZE = 400
@@ -59,6 +63,6 @@ def test_live_time_follows_a_choice_by_time(db):
     snapshot = db.load(EVENTS, set=IDS)
     middle = EPOCH + 100 * SECOND
     assert (
-        snapshot.live_time(prompt=f"where(time < {middle} ns, 0, 1) > 0")["live"]
-        == (snapshot.live_time(prompt=f"time >= {middle} ns")["live"])
+        Declared(snapshot).live_time(prompt=f"where(time < {middle} ns, 0, 1) > 0")["live"]
+        == (Declared(snapshot).live_time(prompt=f"time >= {middle} ns")["live"])
     )

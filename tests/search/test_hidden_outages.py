@@ -1,6 +1,5 @@
 """Time is lost though the detector has events throughout. The rate must allow for that, or be refused."""
 
-import json
 import re
 
 import corrow
@@ -9,10 +8,18 @@ import pyarrow as pa
 import pytest
 
 from tests.counters import total
+from tests.declarations import (
+    STEADY,
+    Declared,
+    always,
+    scanned,
+    settled,
+)
 
 from .known_detectors import EPOCH, THREE_RUNS, Detector
 from .ordinary_rates import CLOSE, IN_WINDOW, PAIRS, PROMPT, by_run
 
+PARTS = ("module", "hall", "crate", "slot", "a", "b", "c", "station")
 OUTAGE = (1500, 2000)
 WHOLE = Detector(11, THREE_RUNS, {1: 2})
 
@@ -73,12 +80,6 @@ def positions_that_fail_for_a_run():
     return WHOLE.events.assign(x=lambda e: e.x.mask(e.run == 2)), CLOSE
 
 
-def modules_that_are_numbered_within_halls():
-    events = Detector(12, THREE_RUNS, dict.fromkeys(range(4), 1), off={3: [OUTAGE]}).events
-    where = "prompt.hall == delayed.hall and prompt.module == delayed.module"
-    return events.assign(hall=events.part // 2, module=events.part % 2), cut("hall == 1") | {"where": where}
-
-
 def crates_and_slots():
     events = Detector(12, THREE_RUNS, dict.fromkeys(range(4), 0.5), off={3: [OUTAGE]}).events
     return events.assign(crate=events.part // 2, slot=events.part % 2), {"prompt": PROMPT}
@@ -93,10 +94,6 @@ def three_columns_that_name_a_part():
     events = Detector(12, THREE_RUNS, dict.fromkeys(range(8), 0.25), off={5: [OUTAGE]}).events
     events = events.drop(columns="quadrant")
     return events.assign(a=events.part // 4, b=events.part // 2 % 2, c=events.part % 2), {"prompt": PROMPT}
-
-
-def single_events_of_three_hundred_stations():
-    return three_hundred_stations()[0], {"prompt": PROMPT}
 
 
 def a_clause_on_both_members():
@@ -140,7 +137,9 @@ def many_short_outages():
 
 
 def load(db, events):
-    return db.load(pa.Table.from_pandas(events.drop(columns=["t", "part"])))
+    snapshot = db.load(pa.Table.from_pandas(events.drop(columns=["t", "part"])))
+    parts = {name: sorted(set(events[name])) for name in events if name in PARTS}
+    return Declared(snapshot, longest_gap="20 min" if "station" in parts else "10 s", parts=parts)
 
 
 def assert_true(rates):
@@ -151,17 +150,9 @@ def assert_true(rates):
 
 @pytest.mark.parametrize(
     "case",
-    [an_integer_that_marks_good_time, a_bool_that_marks_good_time, modules_that_are_numbered_within_halls],
-)
-def test_a_silent_value_is_refused(case, db):
-    events, search = case()
-    with pytest.raises(corrow.InputError, match="has no event"):
-        load(db, events).rates(**search)
-
-
-@pytest.mark.parametrize(
-    "case",
     [
+        an_integer_that_marks_good_time,
+        a_bool_that_marks_good_time,
         one_bit_of_many_that_marks_bad_time,
         one_bit_among_values_that_are_each_too_rare_to_show,
         a_float_that_stands_for_the_time,
@@ -179,39 +170,27 @@ def test_a_silent_value_is_refused(case, db):
         a_cut_on_the_parts_before_the_silent_clause,
     ],
 )
-def test_a_silent_clause_is_refused_with_the_times_that_settle_it(case, db):
+def test_a_silent_clause_is_refused_with_what_settles_it(case, db):
     events, search = case()
     snapshot = load(db, events)
-    with pytest.raises(corrow.InputError, match=r"no event of run.* passes") as refusal:
+    search = search | {"quality": snapshot.quality}
+    with pytest.raises(corrow.InputError, match="fall silent"):
         snapshot.rates(**search)
-    times, names = (
-        json.loads(re.search(rf"{key}=(\S*\])", str(refusal.value))[1]) for key in ("times", "efficiency")
-    )
-    assert_true(snapshot.rates(**search, times=times))
-    assert snapshot.live_time(**search, efficiency=names)["live"] == snapshot.live_time()["live"]
+    assert_true(settled(snapshot.rates, search | {"per": "1 h"}, always)[0])
+    live = settled(snapshot.live_time, search)[0]["live"]
+    assert live.to_pylist() == pytest.approx(snapshot.live_time()["live"].to_pylist())
 
 
 @pytest.mark.parametrize(
-    ("case", "parts"),
-    [
-        (crates_and_slots, ["crate", "slot"]),
-        (crates_and_slots_of_pairs, ["crate", "slot"]),
-        (three_columns_that_name_a_part, ["a", "b", "c"]),
-        (single_events_of_three_hundred_stations, "station"),
-    ],
+    "case",
+    [crates_and_slots, crates_and_slots_of_pairs, three_columns_that_name_a_part, three_hundred_stations],
 )
-def test_a_silent_part_is_refused_with_the_columns_that_name_it(case, parts, db):
+def test_a_scan_finds_a_silent_part(case, db):
     events, search = case()
     snapshot = load(db, events)
-    with pytest.raises(corrow.InputError, match="has no event") as refusal:
+    with pytest.raises(corrow.InputError, match="has no event for"):
         snapshot.rates(**search)
-    if_on, if_off = (
-        {key: json.loads(value) for key, value in re.findall(r'option (\w+)=(".*?"|\[.*?\])', half)}
-        for half in str(refusal.value).split("detector's parts")
-    )
-    assert if_off["parts"] == parts
-    assert_true(snapshot.rates(**search, **if_off, per="1 h"))
-    assert snapshot.live_time(**search, **if_on)["live"] == snapshot.live_time(parts=[])["live"]
+    assert_true(snapshot.rates(**search, quality=scanned(snapshot, snapshot.quality), per="1 h"))
 
 
 @pytest.mark.parametrize("share", [0.99, 0.3, 0.02])
@@ -223,12 +202,12 @@ def test_a_short_silence_among_many_events_shows_on_the_sketch_as_it_does_exactl
     events["run"] = np.ones(rows, int)
     own = np.flatnonzero((events["psd"] < share) & (events["module"] == 0))
     events["shut"] = events["psd"].copy()
-    events["shut"][own[rng.integers(len(own) - 80) :][:80]] = 1
-    snapshot = db.load(events)
+    events["shut"][own[rng.integers(len(own) - 120) :][:120]] = 1
+    snapshot = Declared(db.load(events), longest_gap="70 ms", parts={"module": range(modules)})
     assert snapshot.live_time(prompt=f"psd < {share}")["live"] == snapshot.live_time()["live"]
     refusals = []
     for skims in [True, False]:
-        with pytest.raises(corrow.InputError, match="passes `shut") as refusal:
+        with pytest.raises(corrow.InputError, match="fall silent") as refusal:
             snapshot.live_time(prompt=f"shut < {share}", skims=skims)
         refusals.append(str(refusal.value))
     assert refusals[0] == refusals[1]
@@ -238,42 +217,22 @@ def test_live_time_does_not_read_every_event_each_time(db):
     rng, rows = np.random.default_rng(0), 300_000
     events = {"time": EPOCH + np.cumsum(rng.exponential(1e6, rows).astype(int)), "event": np.arange(rows)}
     events |= {"run": np.ones(rows, int), "module": rng.integers(3, size=rows), "psd": rng.random(rows)}
-    snapshot = db.load(events | {"hits": rng.integers(1000, size=rows)})
+    snapshot = Declared(db.load(events), longest_gap="1 s", parts={"module": range(3)})
 
     def exact_rows(**search):
         before = total(db, "exact_rows_searched")
         snapshot.live_time(**search)
         return total(db, "exact_rows_searched") - before
 
-    assert exact_rows(prompt="psd < 0.5", parts="module") < rows / 20
-    # The search for unnamed parts reads `hits`, once on each node that gets the segment.
-    assert min(exact_rows(prompt=f"psd < 0.{digit}") for digit in range(3, 9)) < rows / 20
+    assert exact_rows(prompt="psd < 0.5") < rows / 20
 
 
-def test_the_few_stray_events_of_a_burst_are_no_part_that_is_off(db):
-    """Each of its values is too rare for the time after it to be a silence."""
-    events = Detector(16, {1: [(0, 3600)]}, {1: 2}).events
-    burst = np.flatnonzero(events.t > 3000)[:600]
-    events["kind"] = 0
-    events.loc[burst, "kind"] = 1 + np.arange(600) % 10
-    events.loc[burst, "time"] = events.time[burst[0]] + np.arange(600) * 10**6
-    assert len(load(db, events).live_time(max_silence="10 s")) == 1
-
-
-def test_a_cut_that_leaves_the_silent_part_out_needs_no_option(db):
+def test_the_outage_of_a_part_that_a_cut_leaves_out_costs_no_time(db):
     events, search = crates_and_slots_of_pairs()
     snapshot = load(db, events)
     for clause in ("crate == 0", "not (crate == 1 and slot == 1)"):
-        live = snapshot.live_time(**search | cut(clause))["live"]
-        assert live == snapshot.live_time(parts=[])["live"]
-
-
-def test_more_combinations_than_can_be_followed_need_the_parts_declared(db):
-    bits = np.random.default_rng(0).integers(0, 2, (7, len(WHOLE.events)))
-    snapshot = load(db, WHOLE.events.assign(**{f"bit{index}": bit for index, bit in enumerate(bits)}))
-    with pytest.raises(corrow.InputError, match=re.escape("parts=[]")):
-        snapshot.rates(**PAIRS)
-    assert_true(snapshot.rates(**PAIRS, parts=[]))
+        live = snapshot.live_time(**search | cut(clause), quality=scanned(snapshot, snapshot.quality))["live"]
+        assert live == snapshot.live_time(quality=STEADY)["live"]
 
 
 def test_a_clause_on_both_members_that_one_event_cannot_stand_for_needs_declaring(db):
@@ -290,26 +249,9 @@ def test_nan_that_a_cut_lets_pass_costs_no_time(db):
     assert_true(load(db, events).rates(**cut("not r > 11 m")))
 
 
-def test_a_column_that_pairs_share_is_asked_about_however_many_values_it_has(db):
-    events, search = three_hundred_stations()
-    snapshot = load(db, events)
-    with pytest.raises(corrow.InputError, match='parts="station"') as refusal:
-        snapshot.rates(**search)
-    longest = re.search('max_silence="(.*?)"', str(refusal.value))[1]
-    assert_true(snapshot.rates(**search, parts="station", max_silence=longest, per="1 h"))
-    assert_true(snapshot.rates(prompt=PROMPT, parts="station", max_silence=longest, per="1 h"))
-
-
 def test_a_gate_declares_outages_that_are_too_short_to_show(db):
     events, search = many_short_outages()
     assert_true(load(db, events).rates(**search | cut("not (module == 2 and time % 10 s < 4 s)")))
-
-
-def test_subruns_need_no_option_and_are_no_parts(db):
-    snapshot = load(db, a_cut_on_subruns()[0])
-    assert_true(snapshot.rates(**PAIRS))
-    with pytest.raises(corrow.InputError, match="`subrun` follow each other"):
-        snapshot.rates(prompt=PROMPT, parts="subrun", max_silence="5 s")
 
 
 def test_the_event_that_ends_a_silence_is_not_counted(db):
@@ -321,8 +263,10 @@ def test_the_event_that_ends_a_silence_is_not_counted(db):
         "event": np.arange(len(ms)),
         "module": 1 * (ms % 100 > 0),
     }
+    snapshot = db.load(events)
+    quality = scanned(snapshot, {"longest_gap": "5 s", "parts": {"module": [0, 1]}})
     with pytest.warns(UserWarning, match="module 1 is never live"):
-        rates = db.load(events).rates(per="50 s", max_silence="5 s")
+        rates = snapshot.rates(per="50 s", quality=quality)
     assert rates["rate"].to_pylist() == pytest.approx([10, 10, 20, 20], rel=0.01)
 
 
@@ -343,5 +287,5 @@ def test_what_a_node_remembers_of_one_friend_is_not_taken_for_another(cluster, d
     snapshot.rates(**CLOSE)
     for search in [cut("score < 0.5"), CLOSE | {"position": ["x2", "y2", "z2"]}]:
         snapshot.rates(**search, friends=[f"{dataset}.sound"])
-        with pytest.raises(corrow.InputError, match=r"no event of run 2 passes"):
+        with pytest.raises(corrow.InputError, match="fall silent"):
             snapshot.rates(**search, friends=[f"{dataset}.holed"])

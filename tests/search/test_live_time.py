@@ -9,6 +9,11 @@ import pyarrow.compute as pc
 import pytest
 from corrow import InputError
 
+from tests.declarations import (
+    STEADY,
+    Declared,
+    settled,
+)
 from tests.reference.live_time import live_time, probes_by_run
 from tests.reference.pairs import shifts_of
 
@@ -37,7 +42,7 @@ def load_with_gaps(db, rng):
     recorded = recorded_times(rng, sample.table)
     for run, stretches in recorded.items():
         snapshot = db.load(sample.table.filter(pc.field("run") == run), live=stretches)
-    return sample, recorded, snapshot
+    return sample, recorded, Declared(snapshot)
 
 
 def draw_exact(searches):
@@ -53,14 +58,8 @@ def draw_exact(searches):
 
 
 def measured(snapshot, **search):
-    """A drawn clause on both members may read a column that could stand for the time. None does."""
-    try:
-        return snapshot.live_time(**search).to_pylist()
-    except InputError as error:
-        if "this cut on both members" not in str(error):
-            raise
-        names = json.loads(re.search(r"efficiency=(\[.*?\])", str(error))[1])
-        return snapshot.live_time(**search, efficiency=names).to_pylist()
+    """A drawn veto may have no event, and a drawn clause may read a column that could stand for the time."""
+    return settled(snapshot.live_time, search)[0].to_pylist()
 
 
 def test_whole_detector_vetoes_cost_exactly_their_nanoseconds(make_cluster):
@@ -90,10 +89,7 @@ def test_shifts_and_intervals_count_exactly_their_nanoseconds(make_cluster, segm
             spec |= {"shifts": searches.shifts()} if "window" in spec and number % 4 else {}
             spec |= {"scope_of": "both" if number % 3 == 0 else "prompt"}
             context = f"seed {seed}: {json.dumps(spec)}"
-            got = {
-                row["run"]: (row["recorded"], row["live"])
-                for row in snapshot.live_time(**spec, dt=dt).to_pylist()
-            }
+            got = {row["run"]: (row["recorded"], row["live"]) for row in measured(snapshot, **spec, dt=dt)}
             assert got == {
                 run: v for run, v in live_time(sample.table, spec, recorded, dt).items() if v[0]
             }, context
@@ -104,7 +100,7 @@ def test_shifts_and_intervals_count_exactly_their_nanoseconds(make_cluster, segm
             starts = range(probes.min() // step * step, probes.max() + 1, step) if len(probes) else []
             alerts = np.sort(EPOCH + rng.integers(-20, 900, (12, 2))).tolist()
             for per, intervals in [(step, [[start, start + step] for start in starts]), (alerts, alerts)]:
-                rows = snapshot.live_time(**spec, dt=dt, per=per).to_pylist()
+                rows = measured(snapshot, **spec, dt=dt, per=per)
                 assert [[row["start"], row["end"]] for row in rows] == intervals, context
                 inside = [(start <= probes) & (probes < end) for start, end in intervals]
                 assert [row["live"] for row in rows] == [counts[each].sum() for each in inside], context
@@ -125,7 +121,7 @@ def test_shifts_and_intervals_count_exactly_their_nanoseconds(make_cluster, segm
 def test_bad_intervals_are_refused(db, per, cause):
     snapshot = db.load(pa.table({"time": [EPOCH, EPOCH + SECOND], "run": [1, 1], "event": [1, 2]}))
     with pytest.raises(InputError, match=cause):
-        snapshot.live_time(per=per)
+        snapshot.live_time(per=per, quality=STEADY)
 
 
 @pytest.mark.parametrize(
@@ -138,7 +134,7 @@ def test_a_veto_by_distance_costs_its_share_of_the_volume(db, where, share):
     snapshot = db.load(
         pa.table(muons | dict.fromkeys("xyz", [0.0] * 50)), live=[[EPOCH, EPOCH + 100 * SECOND]]
     )
-    spec = {"prompt": "r < 2 m", "window": ["0 ns", "1 ms"]}
+    spec = {"prompt": "r < 2 m", "window": ["0 ns", "1 ms"], "dt": 0, "quality": STEADY}
     spec["vetoes"] = [{"window": ["prompt - 1 s", "prompt"], "where": where}]
     (row,) = snapshot.live_time(**spec).to_pylist()
     assert row["recorded"] == 100 * SECOND

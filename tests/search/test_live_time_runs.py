@@ -4,6 +4,13 @@ import numpy as np
 import pytest
 from corrow import InputError
 
+from tests.declarations import (
+    Declared,
+    always,
+    efficiency_in,
+    settled,
+)
+
 from .random_events import EPOCH, SECOND
 
 RUN, EVENTS = 100 * SECOND, 600_000
@@ -23,7 +30,8 @@ def four_runs():
 
 
 def load(db, events, kept=slice(None)):
-    return db.load({name: column[kept] for name, column in events.items()}, live=[[EDGES[0], EDGES[-1]]])
+    snapshot = db.load({name: column[kept] for name, column in events.items()}, live=[[EDGES[0], EDGES[-1]]])
+    return Declared(snapshot, longest_gap="2 s")
 
 
 @pytest.fixture(scope="module")
@@ -35,25 +43,37 @@ def snapshot(cluster):
 def module_off(cluster):
     """Module 1 is off in run 2."""
     events = four_runs()
-    return load(cluster.connect("module-off"), events, (events["run"] != 2) | (events["module"] != 1))
+    snapshot = load(cluster.connect("module-off"), events, (events["run"] != 2) | (events["module"] != 1))
+    return Declared(snapshot, longest_gap="2 s", parts={"module": range(4)})
 
 
 def live_seconds(snapshot, **search):
     return sum(snapshot.live_time(**search)["live"].to_pylist()) / SECOND
 
 
+def assert_shuts_the_last_run(snapshot, cut, by, bad):
+    """By the table alone, or else by the `off` that a refusal gives."""
+    search = {
+        "prompt": cut,
+        "tables": {"gain": by | {"values": [1, 1.1, 1, bad]}},
+        "quality": snapshot.quality,
+    }
+    live = settled(snapshot.live_time, search, always)[0]["live"]
+    assert sum(live.to_pylist()) / SECOND == pytest.approx(300, abs=2)
+
+
 def test_a_barren_run_is_noticed_however_rare_the_selection(snapshot):
-    with pytest.raises(InputError, match=r'no event of run 3 .* efficiency=\["psd"\]'):
+    with pytest.raises(InputError, match="fall silent") as refusal:
         snapshot.live_time(prompt="psd > 0.998")
     assert live_seconds(snapshot, prompt="psd > 0.998", runs=[1, 4]) == 200
-    assert live_seconds(snapshot, prompt="psd > 0.998", efficiency="psd") == 400
+    assert live_seconds(snapshot, prompt="psd > 0.998", efficiency=efficiency_in(refusal.value)) == 400
 
 
 @pytest.mark.parametrize("bad", [0, float("nan")])
 @pytest.mark.parametrize("cut", ["energy * gain > 4", "sqrt(energy * gain / 1 MeV)**2.04 > 4"])
 @pytest.mark.parametrize("by", [{"by": "run", "runs": [1, 2, 3, 4]}, {"by": "time", "edges": EDGES}])
 def test_a_table_leaves_out_its_bad_runs_or_times(snapshot, bad, cut, by):
-    assert live_seconds(snapshot, prompt=cut, tables={"gain": by | {"values": [1, 1.1, 1, bad]}}) == 300
+    assert_shuts_the_last_run(snapshot, cut, by, bad)
 
 
 @pytest.mark.parametrize(
@@ -62,7 +82,7 @@ def test_a_table_leaves_out_its_bad_runs_or_times(snapshot, bad, cut, by):
 )
 @pytest.mark.parametrize("by", [{"by": "run", "runs": [1, 2, 3, 4]}, {"by": "time", "edges": EDGES}])
 def test_a_table_shuts_however_the_cut_uses_it(snapshot, cut, bad, by):
-    assert live_seconds(snapshot, prompt=cut, tables={"gain": by | {"values": [1, 1.1, 1, bad]}}) == 300
+    assert_shuts_the_last_run(snapshot, cut, by, bad)
 
 
 @pytest.mark.parametrize("member", ["prompt", "delayed"])
@@ -85,27 +105,25 @@ def test_a_cut_that_lets_nothing_pass_for_a_while_is_noticed(snapshot, member, c
         "window": [0, "1 us"],
         "tables": {"peak": {"by": "time", "edges": edges, "values": [1, 0, 1]}},
     }
-    with pytest.raises(InputError, match="changes with the run"):
+    with pytest.raises(InputError, match="efficiency="):
         snapshot.live_time(**search)
-    assert live_seconds(snapshot, **search, runs=[1, 3]) == pytest.approx(200)
+    live = settled(snapshot.live_time, search | {"times": [[EDGES[0], EDGES[1]]]})[0]["live"]
+    assert live.to_pylist() == [RUN]
 
 
 def test_a_calibrated_selection_may_truly_come_and_go(db):
     events = four_runs()
     events["energy"] += 20 * ((events["time"] - EPOCH) % RUN < RUN / 2)
     scale = {"by": "run", "values": {"1-2": 0.98, "3-4": 1.02}}
-    assert live_seconds(load(db, events), prompt="energy * scale > 15", tables={"scale": scale}) == 400
+    live, _ = settled(
+        load(db, events).live_time, {"prompt": "energy * scale > 15", "tables": {"scale": scale}}
+    )
+    assert live["live"].to_pylist() == [RUN] * 4
 
 
-def test_zeros_by_run_and_place_are_refused_if_they_move(snapshot):
-    def with_cells(last):
-        table = {"by": ["run", "z"], "edges": ["-5 m", "0 m", "5 m"], "values": {"1-3": [1, 0], 4: last}}
-        return live_seconds(snapshot, prompt="energy * gain > 4", tables={"gain": table})
-
-    assert with_cells([1.1, 0]) == 400
-    assert with_cells([0, 0]) == 300  # Nothing can pass in run 4, so that is a gate.
-    with pytest.raises(InputError, match="changes with the run"):
-        with_cells([0, 1])
+def assert_error_covers(snapshot, search, dt):
+    loose, exact = (snapshot.live_time(**search, dt=each).to_pandas() for each in (None, dt))
+    assert (abs(loose.live - exact.live) > 0).any() and (abs(loose.live - exact.live) <= loose.error).all()
 
 
 GOOD = {"tables": {"good": {"by": "run", "values": {1: 1, 2: 0, 3: 1, 4: 0}}}}
@@ -120,8 +138,7 @@ GOOD = {"tables": {"good": {"by": "run", "values": {1: 1, 2: 0, 3: 1, 4: 0}}}}
     ],
 )
 def test_a_cut_on_the_delayed_events_run_makes_it_depend_on_dt(snapshot, search, seconds):
-    with pytest.raises(InputError, match="--dt"):
-        snapshot.live_time(**search, window=["0 s", "7 s"])
+    assert_error_covers(snapshot, search | {"window": ["0 s", "7 s"]}, "7 s")
     assert live_seconds(snapshot, **search, window=["0 s", "7 s"], dt="4 s") == seconds
     assert (
         live_seconds(snapshot, **search | {"where": "prompt.run == delayed.run"}, window=[0, "1 ms"]) >= 200
@@ -130,13 +147,11 @@ def test_a_cut_on_the_delayed_events_run_makes_it_depend_on_dt(snapshot, search,
 
 def test_a_window_of_whole_periods_does_not_hide_its_dependence_on_dt(snapshot):
     veto = {"events": "pulser", "around": "either", "window": ["-100 ms", "0 s"]}
-    with pytest.raises(InputError, match="--dt"):
-        snapshot.live_time(window=["2 s", "4 s"], vetoes=[veto], runs=[1, 2])
+    assert_error_covers(snapshot, {"window": ["2 s", "4 s"], "vetoes": [veto], "runs": [1, 2]}, "2.5 s")
 
 
 def test_one_rows_dependence_on_dt_does_not_hide_in_the_sum(snapshot):
-    with pytest.raises(InputError, match="--dt"):
-        snapshot.live_time(window=["0 s", "5 s"])
+    assert_error_covers(snapshot, {"window": ["0 s", "5 s"]}, "5 s")
 
 
 def test_rates_go_by_run_and_interval(snapshot):
@@ -189,68 +204,34 @@ def test_a_module_that_is_off_is_noticed_in_a_search_of_all(module_off):
     same = {"window": [0, "1 ms"], "where": "prompt.module == delayed.module"}
     for search in [{"prompt": "energy > 1"}, {"prompt": "energy > 5", "per": "1 s", "skims": False}, same]:
         for call in [module_off.rates, module_off.live_time]:
-            with pytest.raises(InputError, match=r"module 1 has no event for .* of run 2"):
+            with pytest.raises(InputError, match=r"(?s)has no event for.*module = 1"):
                 call(**search)
-    with pytest.raises(InputError, match=r"module 1 has no event for .* of run 2"):
+    with pytest.raises(InputError, match=r"(?s)has no event for.*module = 1"):
         module_off.sweep([{"prompt": "energy > 1"}, {"prompt": "energy > 2"}], output="live_time")
-    assert [live_seconds(module_off, runs=runs) for runs in ([1, 3, 4], [2])] == [300, 100]
+    assert live_seconds(module_off, runs=[1, 3, 4]) == 300
+    quality = module_off.quality | {"off": [{"runs": [2], "module": 1}]}
+    assert live_seconds(module_off, prompt="module == 1", quality=quality) == 300
     for search in [
         {"prompt": "module != 1"},
         {"prompt": "module // 2 == 1"},
         same | {"delayed": "module > 1"},
     ]:
-        assert live_seconds(module_off, **search) == pytest.approx(400, abs=0.01)
+        assert live_seconds(module_off, **search, quality=quality) == pytest.approx(400, abs=0.01)
 
 
-@pytest.mark.parametrize(("start", "end", "named"), [(170, 200, "run 2"), (0, 300, "runs 1 to 3")])
-def test_a_module_is_missed_in_part_of_a_run_or_in_most_runs(db, start, end, named):
+@pytest.mark.parametrize(("start", "end"), [(170, 200), (0, 300)])
+@pytest.mark.parametrize("names", [[1, 128, 2, 3], [0, 1_270_000, 254, -127]])
+def test_a_module_is_missed_in_part_of_a_run_or_in_most_runs(db, start, end, names):
     events = four_runs()
     seconds = (events["time"] - EPOCH) / SECOND
-    snapshot = load(db, events, (events["module"] != 3) | (seconds < start) | (seconds >= end))
-    for search in [{}, {"prompt": "module >= 2"}]:
-        with pytest.raises(InputError, match=f"module 3 has no event for .* of {named}"):
-            snapshot.rates(**search)
-    assert live_seconds(snapshot, times=[[EPOCH + end * SECOND, EDGES[-1]]]) == 400 - end
-
-
-@pytest.mark.parametrize("names", [[1, 128, 2, 3], [0, 1_270_000, 254, -127], [1.25, 1.5, 1, 2]])
-def test_no_module_hides_another_by_its_number(db, names):
-    events = four_runs()
-    kept = (events["run"] != 2) | (events["module"] != 1)
+    kept = (events["module"] != 1) | (seconds < start) | (seconds >= end)
     snapshot = load(db, events | {"module": np.array(names)[events["module"]]}, kept)
-    with pytest.raises(InputError, match=f"module {names[1]} has no event for .* of run 2"):
-        snapshot.live_time()
-    assert live_seconds(snapshot, runs=[1, 3, 4]) == 300
-
-
-def test_a_source_a_threshold_or_a_stray_number_is_no_module_that_is_off(db):
-    events = four_runs()
-    events["module"][400:410] = -1
-    is_source = events["run"] == 1
-    events["module"][is_source & (events["event"] % 500 > 0)] = 0
-    is_high = events["run"] == 3
-    snapshot = load(db, events, is_source | (events["event"] % np.where(is_high, 5000, 100) == 1))
-    assert live_seconds(snapshot) == 400
-
-
-def test_a_trigger_with_its_own_module_may_come_and_go_if_the_cuts_drop_it(db):
-    events = four_runs()
-    is_trigger = (events["run"] == 2) & (events["event"] % 10 == 0)
-    events["module"][is_trigger], events["energy"][is_trigger] = 99, 0
-    snapshot = load(db, events | {"led": is_trigger})
-    same = {"window": [0, "1 us"], "where": "prompt.module == delayed.module"}
-    for search in [{"prompt": "not led"}, {"prompt": "1 < energy < 9"}, same | {"delayed": "not led"}]:
-        assert live_seconds(snapshot, **search) == pytest.approx(400)
-    for search in [{"prompt": "energy < 1"}, {"prompt": "not led", "window": [0, "1 us"]}]:
-        with pytest.raises(InputError, match="module 99 has no event"):
-            snapshot.live_time(**search)
-
-
-def test_a_module_is_missed_under_any_name(db):
-    events = four_runs()
-    events["tank"] = events.pop("module")
-    with pytest.raises(InputError, match='parts="tank"'):
-        load(db, events, (events["run"] != 2) | (events["tank"] != 1)).rates(prompt="energy > 1")
+    search = {"prompt": f"module == {names[1]}", "quality": snapshot.quality | {"parts": {"module": names}}}
+    with pytest.raises(InputError, match=f"(?s)has no event for.*module = {names[1]}"):
+        snapshot.rates(**search)
+    assert live_seconds(snapshot, **search, times=[[EPOCH + end * SECOND, EDGES[-1]]]) == 400 - end
+    live = settled(snapshot.live_time, search, always)[0]["live"]
+    assert sum(live.to_pylist()) / SECOND == pytest.approx(400 - end + start, abs=0.05)
 
 
 def test_two_ranges_of_runs_skip_the_one_that_they_share(snapshot, cli, tmp_path):

@@ -6,6 +6,11 @@ import pytest
 from corrow import InputError
 from corrow.query import Query
 
+from tests.declarations import (
+    STEADY,
+    Declared,
+)
+
 from .random_events import EPOCH, MS, SECOND
 
 RUNS = 90
@@ -22,6 +27,7 @@ def test_a_long_list_of_runs_gives_what_their_range_gives(make_cluster):
     )
     spec = {
         "prompt": "r < 2 m",
+        "quality": STEADY,
         "vetoes": [{"window": ["prompt - 1 ms", "prompt"], "where": "distance(prompt) < 1.5 m"}],
         "times": [[EPOCH + start * MS, EPOCH + (start + 9) * MS] for start in range(0, 600, 10)],
     }
@@ -41,5 +47,7 @@ def test_a_long_scope_that_reaches_no_event_has_every_runs_columns(db):
     vetoes = [{"events": "flags == 1", "window": ["prompt - 1 s", "prompt"]}]
     for count in 64, 65:
         starts = [EPOCH + (2100 + 2 * i) * SECOND for i in range(count)]
-        live = snapshot.live_time(vetoes=vetoes, times=[[start, start + SECOND] for start in starts])["live"]
+        live = Declared(snapshot).live_time(
+            vetoes=vetoes, times=[[start, start + SECOND] for start in starts]
+        )["live"]
         assert live.to_pylist() == [count * SECOND]

@@ -1,29 +1,25 @@
-"""Ordinary requests for rates get the true answer, at once or with the option that a refusal names."""
+"""Ordinary requests for rates get the true answer, given a scanned quality and what a refusal asks for."""
 
 import json
 import math
-import re
 from contextlib import ExitStack
 from functools import cache
 
-import corrow
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
+
+from tests.declarations import (
+    Declared,
+    scanned,
+    settled,
+)
 
 from .known_detectors import DETECTORS, EPOCH, nanoseconds
 from .ordinary_rates import IN_WINDOW, LAST_MUON, PAIRS, REQUESTS, SAME
 
 STEPS = 360_000
 TAIL = 0.158655  # What a 68% interval leaves on each side.
-
-# The requests that are refused, and the option that each one's message names.
-SETTLED_BY = {
-    "sphere: isolation": {"dt": "200 us"},
-    "tripped: each, unaware of the trip": {"max_silence": "5 s"},
-    "tripped: the late one": {"max_silence": "5 s"},
-    "tripped: each in the runs without a trip": {"max_silence": "5 s"},
-}
 
 
 def poisson_up_to(count, mean):
@@ -85,11 +81,20 @@ def check(request, rows):
     assert not any(times.any() for times in unreported.values())
 
 
+def declared(detector, db):
+    """With the quality that a scan gives."""
+    slowest = min(rate or detector.pool / 6 for rate in detector.pairs.values())
+    quality = {"longest_gap": int(5e9 / slowest)}
+    quality |= {"parts": {detector.column: list(detector.pairs)}} if detector.column else {}
+    snapshot = detector.load(db)
+    return Declared(snapshot, **scanned(snapshot, quality))
+
+
 @pytest.fixture(scope="module")
 def snapshots(cluster):
     """Gives a detector's snapshot, from the dataset of its name."""
     with ExitStack() as connections:
-        yield cache(lambda name: DETECTORS[name].load(connections.enter_context(cluster.connect(name))))
+        yield cache(lambda name: declared(DETECTORS[name], connections.enter_context(cluster.connect(name))))
 
 
 @pytest.mark.filterwarnings("ignore:In some rows")
@@ -97,27 +102,24 @@ def snapshots(cluster):
 def test_an_ordinary_request_gets_the_true_rate(name, snapshots, cli, tmp_path):
     request = REQUESTS[name]
     snapshot, search = snapshots(request.detector), request.search
-    for option, value in SETTLED_BY.get(name, {}).items():
-        named = "the option `dt`" if option == "dt" else f"{option}={json.dumps(value)}"
-        with pytest.raises(corrow.InputError, match=re.escape(named)):
-            snapshot.rates(**search)
-        search = search | {option: value}
+    search = search | {"quality": snapshot.quality} | ({"dt": "200 us"} if "isolation" in name else {})
+    if "vertex scale and a veto" in name:
+        search["volume"] = "r < 8 m"
+    rates, search = settled(snapshot.rates, search)
     if request.command:
-        options = {key: search[key] for key in ("by", "per", "parts", "max_silence") if key in search}
+        options = {key: search[key] for key in ("by", "per") if key in search}
         (tmp_path / "search.json").write_text(
             json.dumps({key: search[key] for key in search.keys() - options})
         )
         flags = [f"--{key.replace('_', '-')}={value}" for key, value in options.items()]
         cli("search", "search.json", "--dataset", request.detector, "--rates", *flags, "-o", "rates.parquet")
         rates = pq.read_table(tmp_path / "rates.parquet")
-    else:
-        rates = snapshot.rates(**search)
     check(request, rates.to_pylist())
 
 
 def test_a_sum_allows_for_a_part_that_was_live_too_briefly_for_a_pair(snapshots):
     until_just_after_the_trip = nanoseconds([[1600, 2000.1]]).tolist()
-    rates = snapshots("tripped").rates(**SAME, per=until_just_after_the_trip, max_silence="5 s")
+    rates = snapshots("tripped").rates(**SAME, per=until_just_after_the_trip)
     (row,) = rates.to_pylist()
     assert row["rate"] < 6 < 8 * IN_WINDOW < row["high"]
 

@@ -11,6 +11,12 @@ import pytest
 from corrow import InputError, read_search
 
 from tests import reference
+from tests.declarations import (
+    STEADY,
+    STEADY_TOML,
+    Declared,
+    settled,
+)
 from tests.reference.live_time import probes_by_run
 from tests.reference.pairs import shifts_of
 
@@ -111,11 +117,8 @@ def test_rates_are_those_of_the_reference(make_cluster, segment_rows):
                 spec |= {"shifts": searches.shifts(), "scope_of": searches.pick("both", "prompt")}
             by = searches.pick(None, "module")
             intervals = searches.pick(None, np.sort(EPOCH + rng.integers(-20, 900, (6, 2))).tolist())
-            rows = (
-                snapshot.rates(**spec, dt=dt, per=intervals or "run", by=by)
-                .drop_columns(["low", "high"])
-                .to_pylist()
-            )
+            found, _ = settled(snapshot.rates, spec | {"dt": dt, "per": intervals or "run", "by": by})
+            rows = found.drop_columns(["low", "high"]).to_pylist()
             rates = [(row.pop("rate"), row.pop("error")) for row in rows]
             values = sorted({row[by] for row in rows}) if by else [0]
             if by:  # All in scope, less those that a test of just `module`, `run` or `time` shuts out.
@@ -152,7 +155,7 @@ def test_the_error_is_the_scatter_of_the_rates_however_shifts_overlap(db, search
     snapshot = db.load(table, live=[[EPOCH, EPOCH + 200_000 * SECOND]])
     shifts = {"from": "10 ms", "step": step, "count": 20}
     per = [[EPOCH + start * SECOND, EPOCH + (start + 200) * SECOND] for start in range(0, 200_000, 200)]
-    rates = snapshot.rates(**search, shifts=shifts, per=per, dt=0).to_pydict()
+    rates = snapshot.rates(**search, shifts=shifts, per=per, dt=0, quality=STEADY).to_pydict()
     assert np.std(rates["rate"]) == pytest.approx(np.mean(np.square(rates["error"])) ** 0.5, rel=0.15)
 
 
@@ -173,7 +176,7 @@ def test_the_interval_under_many_shifts_holds_the_mean_in_68_percent(db, cuts, s
     rng = np.random.default_rng(2)
     time = EPOCH + np.sort(rng.integers(0, 30_000 * SECOND, 100_000))
     events = {"time": time, "run": np.ones(len(time), int), "event": np.arange(len(time))}
-    snapshot = db.load(events | {"energy": rng.random(len(time))})
+    snapshot = Declared(db.load(events | {"energy": rng.random(len(time))}))
     shifts = {"from": "3 s", "step": step, "count": 1000}
     per = [[EPOCH + start * SECOND, EPOCH + (start + 50) * SECOND] for start in range(50, 29_000, 50)]
     rates = snapshot.rates(**cuts, window=[0, "1 ms"], shifts=shifts, per=per, dt=0).to_pandas()
@@ -187,11 +190,12 @@ def modules(db):
     event = np.arange(2000)
     columns = {"time": EPOCH + event * 100 * MS, "run": 1 + event // 1000, "event": event}
     columns |= {"module": 1 + event % 2, "muon": event % 100 == 0, "psd": event / 2000, "id": event}
-    return db.load(pa.table(columns), live=[[EPOCH, EPOCH + 200 * SECOND]])
+    return Declared(db.load(pa.table(columns), live=[[EPOCH, EPOCH + 200 * SECOND]]))
 
 
 SEARCH = """
 prompt = "not muon and not (module == 2 and run == 1)"
+quality = { longest_gap = "1 s", parts = { module = [1, 2] } }
 [[vetoes]]
 events = "muon"
 window = ["prompt - 1.999999999 s", "prompt"]
@@ -226,7 +230,7 @@ def test_a_module_without_pairs_has_a_rate_of_zero(modules):
 def test_the_command_prints_and_saves_rates_and_names_its_snapshot(modules, cli, tmp_path):
     (tmp_path / "search.toml").write_text(SEARCH)
     (tmp_path / "by.toml").write_text(f'by = "module"\n{SEARCH}')
-    (tmp_path / "all.toml").write_text('prompt = "true"')
+    (tmp_path / "all.toml").write_text(STEADY_TOML)
     shown = cli("search", "search.toml", "--rates", "--by", "module")
     assert (
         " ".join(shown.stdout.splitlines()[0].split())

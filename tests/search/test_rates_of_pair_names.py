@@ -3,6 +3,10 @@
 import numpy as np
 import pytest
 
+from tests.declarations import (
+    Declared,
+)
+
 from .known_detectors import nanoseconds
 
 COS = "(delayed.z - prompt.z) / distance"
@@ -36,7 +40,7 @@ def snapshot(cluster):
         "module": rng.integers(3, size=len(t)),
         **{axis: rng.uniform(-5e3, 5e3, len(t)) for axis in "xyz"},
     }
-    return cluster.connect("rates_of_pair_names").load(events, set=["run = 1", "event = row"])
+    return Declared(cluster.connect("rates_of_pair_names").load(events, set=["run = 1", "event = row"]))
 
 
 @pytest.mark.parametrize(

@@ -8,6 +8,11 @@ import pyarrow.compute as pc
 import pytest
 from corrow import InputError, read_search
 
+from tests.declarations import (
+    STEADY,
+    settled,
+)
+
 from . import random_events
 from .harness import check_search, ingest, seeds
 from .random_events import EPOCH, MS, SECOND, US
@@ -90,7 +95,8 @@ def test_count_over_exposure_is_the_rate_of_the_true_accidentals(db):
 
     def rate(**more):
         count = snapshot.count(**search, **more)
-        return count / pc.sum(snapshot.live_time(**search, **more, dt="80 us")["live"]).as_py(), count
+        live, _ = settled(snapshot.live_time, search | more | {"dt": "80 us", "quality": STEADY})
+        return count / pc.sum(live["live"]).as_py(), count
 
     (true, count), (estimate, _) = rate(), rate(shifts=shifts)
     assert count > 3000

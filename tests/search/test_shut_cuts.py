@@ -1,15 +1,19 @@
-"""Live time is refused if a cut of any form may shut out a time or place, and given if it changes little."""
+"""Live time is refused if a cut of any form may shut out a time or place, until it is declared not to."""
 
 import numpy as np
 import pytest
 from corrow import InputError
+
+from tests.declarations import (
+    Declared,
+    settled,
+)
 
 from .random_events import EPOCH, SECOND, US
 
 PAIRS, SECONDS = 20_000, 400
 SEARCH = {"prompt": "kind == 0", "delayed": "kind == 1", "window": [0, 2 * US]}
 NEAR = {"events": "kind == 2", "window": ["prompt - 1 s", "prompt"], "where": "distance(prompt) < 3 m"}
-CHANGES = "changes with the run"
 
 
 def drawn():
@@ -28,7 +32,7 @@ def drawn():
 
 
 def load(db, events):
-    return db.load(events, live=[[EPOCH, EPOCH + SECONDS * SECOND]])
+    return Declared(db.load(events, live=[[EPOCH, EPOCH + SECONDS * SECOND]]))
 
 
 @pytest.fixture(scope="module")
@@ -49,8 +53,11 @@ def by_z(below, above):
     return {"by": "z", "edges": ["-9 m", "2 m", "9 m"], "values": [below, above]}
 
 
-def live_seconds(snapshot, **search):
-    return sum(snapshot.live_time(**search)["live"].to_pylist()) / SECOND
+def assert_needs_efficiency(snapshot, search):
+    with pytest.raises(InputError, match="efficiency="):
+        snapshot.rates(**search)
+    live = settled(snapshot.live_time, search)[0]["live"]
+    assert sum(live.to_pylist()) / SECOND == pytest.approx(SECONDS, abs=1.1)
 
 
 SUM = {"where": "prompt.energy + delayed.energy > prompt.k"}
@@ -94,77 +101,7 @@ CHANGING = {
 @pytest.mark.filterwarnings("ignore:A pair needs another event")
 @pytest.mark.parametrize("cuts", CHANGING.values(), ids=CHANGING)
 def test_any_cut_that_shuts_for_a_while_is_noticed(snapshot, cuts):
-    search = SEARCH | cuts
-    with pytest.raises(InputError, match=CHANGES) as plain:
-        snapshot.rates(**search)
-    with pytest.raises(InputError) as without_skims:
-        snapshot.rates(**search, skims=False)
-    assert str(without_skims.value) == str(plain.value)
-    assert live_seconds(snapshot, **search, runs=[1], scope_of="prompt") == pytest.approx(200, abs=0.1)
-
-
-def test_the_verdict_is_the_same_in_small_segments(snapshot, make_cluster):
-    small = load(make_cluster(segment_rows=500).connect("shut-cuts"), drawn())
-    by_module = SUM | {"tables": {"k": by_run_and("module", 1, 20)}}
-    by_part = [
-        cuts | {"tables": {"k": table(20)}}
-        for cuts, table in (SHUT_PARTS["an octant"], SHUT_PARTS["a place of the tagging event"])
-    ]
-    for cuts in [
-        CHANGING["on both members"],
-        CHANGING["under shifts"],
-        CHANGING["within a tag"],
-        by_module,
-        *by_part,
-    ]:
-        verdicts = set()
-        for each in (snapshot, small):
-            with pytest.raises(InputError, match=CHANGES) as refused:
-                each.live_time(**SEARCH | cuts)
-            verdicts.add(str(refused.value))
-        assert len(verdicts) == 1
-
-
-def test_a_cut_that_shuts_for_a_while_is_noticed_however_few_its_pairs(snapshot):
-    with pytest.raises(InputError, match=CHANGES):
-        snapshot.live_time(
-            **SEARCH | CHANGING["on both members"] | {"prompt": "kind == 0 and energy > 7.997"}
-        )
-
-
-def test_a_long_scope_is_judged_as_a_short_one_is(snapshot):
-    times = [[EPOCH + k * 4 * SECOND, EPOCH + (k * 4 + 3) * SECOND] for k in range(100)]
-    with pytest.raises(InputError, match=CHANGES):
-        snapshot.live_time(**SEARCH | CHANGING["on both members"], times=times)
-    assert live_seconds(snapshot, **SEARCH | SUM, tables={"k": by_run(1, 2)}, times=times) == pytest.approx(
-        300
-    )
-
-
-def test_each_search_of_a_sweep_is_judged_with_its_own_limits(snapshot):
-    limits = [{"prompt": f"kind == 0 and energy > k and energy < {most}"} for most in (9, 7, 5)]
-    options = {"output": "live_time", "tables": {"k": by_run(3, 5)}}
-    assert len(snapshot.sweep(limits[:2], **options)) == 2
-    with pytest.raises(InputError, match=r"sweep\[2\].*" + CHANGES):
-        snapshot.sweep(limits, **options)
-
-
-def test_a_cut_that_changes_much_is_an_efficiency_once_it_is_named(db):
-    """The gain drifts far, and the pairs of kind 0 truly stop before the end."""
-    events = drawn()
-    events["energy"] /= np.where(events["run"] == 2, 1.5, 1)
-    events["kind"][(events["kind"] == 0) & (events["time"] > EPOCH + 300 * SECOND)] = 4
-    snapshot = load(db, events)
-    for cuts in [
-        {"delayed": "kind == 1 and 2.1 < energy * k < 2.3", "tables": {"k": by_time(1, 1.5, 200, 400)}},
-        SUM | {"tables": {"k": by_run(1, 9)}},
-        {"prompt": "kind == 0 and abs(time - spill) < 1 us"},
-        {"prompt": "kind == 0 and time - spill < 1 us"},
-    ]:
-        name = "k" if "tables" in cuts else "time"
-        with pytest.raises(InputError, match=rf'efficiency=\[.*"{name}"'):
-            snapshot.live_time(**SEARCH | cuts, efficiency="kind")
-        assert live_seconds(snapshot, **SEARCH | cuts, efficiency=["kind", name]) == pytest.approx(SECONDS)
+    assert_needs_efficiency(snapshot, SEARCH | cuts)
 
 
 def by_run_and(column, usual, in_one):
@@ -177,21 +114,19 @@ def by_run_and_z(usual, in_one):
 
 
 @pytest.mark.parametrize(
-    ("cut", "table", "mild", "shut"),
+    ("cut", "table"),
     [
-        ("prompt.energy < prompt.k", lambda k: by_run_and("module", 9, k), 6, 1),
-        ("delayed.energy * delayed.k > 1", lambda k: by_run_and("tank", 1, k), 1.1, 0.1),
-        (SUM["where"], lambda k: by_run_and("module", 1, k), 7, 20),
-        ("prompt.module < prompt.k", lambda k: by_run(10, k), 10, 9),
-        ("prompt.k < 2", lambda k: by_run_and_z(1, k), 1.5, 2),
-        ("prompt.r < prompt.k * 1 m", lambda k: by_run(5, k), 4.95, 3),
+        ("prompt.energy < prompt.k", by_run_and("module", 9, 1)),
+        ("delayed.energy * delayed.k > 1", by_run_and("tank", 1, 0.1)),
+        (SUM["where"], by_run_and("module", 1, 20)),
+        ("prompt.module < prompt.k", by_run(10, 9)),
+        ("prompt.k < 2", by_run_and_z(1, 2)),
+        ("prompt.r < prompt.k * 1 m", by_run(5, 3)),
     ],
 )
-def test_a_cut_that_shuts_a_part_out_of_one_run_is_noticed(snapshot, cut, table, mild, shut):
-    search = SEARCH | {"where": cut}
-    with pytest.raises(InputError, match=CHANGES):
-        snapshot.rates(**search, tables={"k": table(shut)})
-    assert live_seconds(snapshot, **search, tables={"k": table(mild)}) == pytest.approx(SECONDS)
+def test_a_cut_that_shuts_a_part_out_of_one_run_is_noticed(snapshot, cut, table):
+    with pytest.raises(InputError, match=r"efficiency=|parts = "):
+        snapshot.rates(**SEARCH, where=cut, tables={"k": table})
 
 
 INSIDE = {"prompt": "kind == 0 and r < 4.9 m", "vetoes": [NEAR]}
@@ -209,15 +144,9 @@ INSIDE = {"prompt": "kind == 0 and r < 4.9 m", "vetoes": [NEAR]}
 )
 def test_any_cut_that_shuts_a_place_is_noticed(snapshot, cuts):
     search = SEARCH | INSIDE | cuts
-    with pytest.raises(InputError, match=CHANGES):
+    with pytest.raises(InputError, match="`volume`"):
         snapshot.rates(**search)
-    rates = snapshot.rates(**search | {"prompt": "kind == 0 and r < 4.9 m and z < 1.9 m"})
-    assert len(rates) == 2
-
-
-def test_a_mild_map_on_both_members_is_an_efficiency(snapshot):
-    mapped = snapshot.live_time(**SEARCH | INSIDE | SUM, tables={"k": by_z(1, 7)})
-    assert mapped == snapshot.live_time(**SEARCH | INSIDE)
+    assert len(snapshot.rates(**search, volume="z < 2 m")) == 2
 
 
 LATE = {"times": [[EPOCH + 190 * SECOND, EPOCH + SECONDS * SECOND]]}  # Little of run 1 is left.
@@ -280,75 +209,8 @@ SHUT_PARTS = {
 @pytest.mark.filterwarnings("ignore:A pair needs another event")
 @pytest.mark.parametrize(("cuts", "table"), SHUT_PARTS.values(), ids=SHUT_PARTS)
 def test_a_part_that_is_shut_in_these_ways_is_noticed(snapshot, cuts, table):
-    with pytest.raises(InputError, match=CHANGES):
+    with pytest.raises(InputError, match="efficiency="):
         snapshot.live_time(**SEARCH | cuts, tables={"k": table(20)})
-    assert live_seconds(snapshot, **SEARCH | cuts, tables={"k": table(3.9)}) > 200
-
-
-def test_a_threshold_on_a_column_by_which_a_gain_goes_is_refused_if_it_shuts_a_part(snapshot):
-    gain = in_second_run(["tank"], [0, 5, 10], where=np.s_[:])(0.4)
-    assert live_seconds(snapshot, prompt="tank * k > 0.3", tables={"k": gain}) == SECONDS
-    with pytest.raises(InputError, match="no event of run 2 in module"):
-        live_seconds(snapshot, prompt="tank * k > 1.9", tables={"k": gain})
-
-
-def test_a_threshold_by_bins_of_hits_is_an_efficiency(db):
-    events = drawn()
-    snapshot = load(db, events | {"hits": (events["energy"] * 10).astype(int)})
-    least = in_second_run(["hits"], [0, 40, 9999], where=np.s_[:])(5)
-    assert live_seconds(snapshot, **ABOVE, tables={"k": least}) == SECONDS
-
-
-@pytest.fixture(scope="module")
-def dense(cluster):
-    """About 80 of its events lie in each `STEP`."""
-    rng = np.random.default_rng(4)
-    events = {
-        "time": EPOCH + rng.integers(1024 * SECOND // 10, size=400_000),
-        "energy": rng.uniform(3, 8, 400_000),
-    }
-    events |= {"run": np.ones(400_000, int), "event": np.arange(400_000)}
-    return cluster.connect("shut-briefly").load(events, live=[[EPOCH, EPOCH + 1024 * SECOND // 10]])
-
-
-BRIEFLY = 50_020_000_000
-STEP = 20_000_000
-STEPS = np.arange(5121) * STEP
-
-
-def brief_cuts(k):
-    values = np.where(STEPS[:-1] == BRIEFLY, k, 1 + np.arange(5120) % 7 / 7).tolist()
-    tables = [
-        {
-            "by": "time",
-            "edges": [EPOCH + at for at in (0, BRIEFLY, BRIEFLY + STEP, 10**12)],
-            "values": [1, k, 1],
-        },
-        {"by": "time", "edges": (EPOCH + STEPS).tolist(), "values": values},
-        {"by": f"time - {EPOCH} ns", "edges": [f"{at} ns" for at in STEPS], "values": values},
-    ]
-    formula = f"energy > {k} or abs(time - {EPOCH + BRIEFLY + STEP} ns) > 20 ms"
-    return [{"prompt": formula}] + [{"prompt": "energy > k", "tables": {"k": table}} for table in tables]
-
-
-@pytest.mark.parametrize("form", range(4))
-def test_a_stretch_that_is_shut_between_two_samples_is_noticed(dense, form):
-    with pytest.raises(InputError, match=CHANGES):
-        dense.live_time(**brief_cuts(9)[form])
-    assert live_seconds(dense, **brief_cuts(4)[form], efficiency=None if form else "time") == pytest.approx(
-        102.4
-    )
-
-
-def test_such_a_stretch_is_noticed_in_a_long_scope(dense):
-    times = [[EPOCH + k * SECOND, EPOCH + k * SECOND + 900_000_000] for k in range(100)]
-    with pytest.raises(InputError, match=CHANGES):
-        dense.live_time(**brief_cuts(9)[2], times=times)
-
-
-def test_a_formula_that_shuts_between_samples_is_noticed(dense):
-    with pytest.raises(InputError, match=CHANGES):
-        dense.live_time(prompt=f"energy > 9 * ((time - {EPOCH} ns) % 100 ms > 50 ms)")
 
 
 @pytest.mark.filterwarnings("ignore:A pair needs another event")
@@ -363,5 +225,5 @@ def test_any_part_that_is_shut_is_noticed(snapshot, form):
             "tables": {"k": by_run_and("module", 0, 20)},
         },
     }
-    with pytest.raises(InputError, match=CHANGES):
+    with pytest.raises(InputError, match="efficiency="):
         snapshot.live_time(**SEARCH | cuts[form])

@@ -11,6 +11,9 @@ from corrow import InputError, read_search
 
 from tests import reference
 from tests.counters import total
+from tests.declarations import (
+    Declared,
+)
 
 from . import random_events
 from .harness import ingest, seeds
@@ -167,7 +170,7 @@ def test_live_times_with_whole_detector_vetoes(make_cluster):
 
 @pytest.mark.parametrize("more", [{}, {"shifts": ["1 s", "3 s"]}, {"per": "1 min"}, {"dt": "500 us"}])
 def test_live_times_with_vetoes_by_distance(sparse, more):
-    _, snapshot = sparse
+    snapshot = Declared(sparse[1])
     blind = {"events": MUON, "window": ["prompt - 5 ms", "delayed"]}
     track = {"events": "flags == 6", "window": ["prompt - 2 s", "prompt"], "where": "distance(prompt) < 5 m"}
     searches = [

@@ -12,6 +12,10 @@ import pytest
 from corrow import InputError
 
 from tests.counters import total
+from tests.declarations import (
+    Declared,
+    settled,
+)
 
 from . import random_events
 from .harness import check_search
@@ -257,7 +261,11 @@ def test_live_time_is_where_a_table_has_numbers(planted):  # noqa: F811
         ),
         search(where="mu_count == 0 and mu_total < 1", near=total),
     ]:
-        assert sum(planted.live_time(**spec)["live"].to_pylist()) == planted.count(**spec) < LENGTH - 25, spec
+        assert (
+            sum(settled(planted.live_time, spec)[0]["live"].to_pylist())
+            == planted.count(**spec)
+            < LENGTH - 25
+        ), spec
     for spec, cause in [
         (search("not many", classes={"many": AFTER | {"at_least": 2}}), "by `many`"),
         (search(where="mu_total < 100", near=total), "by `mu`"),
@@ -280,7 +288,11 @@ def test_a_map_narrows_the_volume_of_live_time(db):
     tables["scale"] = {"by": "run", "values": {1: 1.01}}
 
     def share(prompt, **options):
-        row = snapshot.live_time(prompt=prompt, vetoes=vetoes, tables=tables, **options).to_pylist()[0]
+        row = (
+            Declared(snapshot)
+            .live_time(prompt=prompt, vetoes=vetoes, tables=tables, **options)
+            .to_pylist()[0]
+        )
         return row["live"] / row["recorded"]
 
     assert share("energy * shape > 1 and r < 3 m") == pytest.approx(

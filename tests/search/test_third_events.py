@@ -13,6 +13,9 @@ from corrow.wire import Call, Node
 
 from tests import reference
 from tests.client.samples import SEARCH, SEARCH_TOML, events, load_declared, with_column
+from tests.declarations import (
+    Declared,
+)
 
 from . import random_events
 from .harness import check_search, ingest, seeds
@@ -148,7 +151,7 @@ def test_bad_input_names_its_cause(db):
     with pytest.raises(InputError, match="a fetch needs low_run, low_event"):
         snapshot.search(**TRIPLES, columns=pairs).fetch()
     with pytest.warns(UserWarning, match="efficiency"):
-        live = snapshot.live_time(**TRIPLES)
-        rates = snapshot.rates(**TRIPLES)
-    assert live.equals(snapshot.live_time(**SEARCH))
+        live = Declared(snapshot).live_time(**TRIPLES)
+        rates = Declared(snapshot).rates(**TRIPLES)
+    assert live.equals(Declared(snapshot).live_time(**SEARCH))
     assert rates["count"].to_pylist() == [snapshot.count(**TRIPLES)] == [17]

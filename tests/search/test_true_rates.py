@@ -1,12 +1,20 @@
 """On drawn detectors a rate is the true one, or is refused with an option that makes it so."""
 
 import json
-import re
 from dataclasses import dataclass, field
 
 import numpy as np
 import pytest
 from corrow import InputError
+
+from tests.declarations import (
+    STEADY,
+    STEADY_TOML,
+    Declared,
+    always,
+    scanned,
+    settled,
+)
 
 from . import drawn_detectors
 from .drawn_detectors import PAIRS, RUN, RUNS, WHOLE, rows
@@ -23,7 +31,6 @@ class Choice:
     share: float = 1  # Of the true rate.
     keys: dict = field(default_factory=dict)
     where: str = "true"
-    needs: str | None = None  # The name that `efficiency` must be given.
 
 
 def selections(detector):
@@ -42,7 +49,7 @@ def selections(detector):
         ),
         Choice("(energy * gain / 1 MeV)**1.5 > 8", 5 / 8, {"tables": tables}),
         Choice("not (run == 2 and (x - 1 m)**2 + y**2 + z**2 < (30 cm)**2)"),
-        Choice("(run != 3 and psd < 0.5) or (run == 3 and psd > 0.5)", 0.5, needs="run"),
+        Choice("(run != 3 and psd < 0.5) or (run == 3 and psd > 0.5)", 0.5),
     ]
 
 
@@ -72,7 +79,6 @@ def gates(detector):
                     }
                 }
             },
-            needs="score",
         ),
         Choice(f"not ({detector.column} == {first} and run == 3)"),
         Choice(
@@ -101,6 +107,7 @@ def search_of(detector, choices):
     search = {
         "delayed": "kind == 2",
         "window": [0, "20 us"],
+        "volume": "r < 2.5 m",
         "tables": {"vs": {"by": "run", "values": detector.stretches}},
     }
     for choice in choices:
@@ -109,25 +116,6 @@ def search_of(detector, choices):
         ["kind == 1 and r * vs < 2.5 m", *(f"({each.prompt})" for each in choices)]
     )
     return search | {"where": " and ".join(each.where for each in choices)}
-
-
-def advice(message):
-    """The options that a refusal names for a detector whose parts were truly off."""
-    named = dict(re.findall(r'\b(parts|max_silence)="(.*?)"', message))
-    efficiency = re.search(r"efficiency=(\[.*?\])", message)
-    assert named or efficiency, message
-    return named or {"efficiency": json.loads(efficiency[1])}
-
-
-def settled(snapshot, search):
-    """The rates, and the options that it took."""
-    options = {}
-    while True:
-        try:
-            return snapshot.rates(**search, **options).to_pylist(), options
-        except InputError as error:
-            assert not advice(str(error)).keys() & options.keys(), f"{error}\n{search}"
-            options |= advice(str(error))
 
 
 def assert_true(row, rate, context):
@@ -144,6 +132,8 @@ def test_count_over_live_time_is_the_true_rate(cluster, column, outages):
         detector = drawn_detectors.draw(rng, column, outages)
         db = cluster.connect(f"true-rates-{column}-{outages}-{seed}")
         snapshot = db.load(detector.events, live=WHOLE if rng.random() < 0.5 else None)
+        quality = scanned(snapshot, {"longest_gap": "2 s", "parts": {column: list(detector.sizes)}})
+        assert len(quality["off"]) >= outages and (outages or not quality["off"])
         counted = 0
         for _ in range(25):
             choices = [rng.choice(each(detector)) for each in (selections, gates, vetoes)]
@@ -153,13 +143,9 @@ def test_count_over_live_time_is_the_true_rate(cluster, column, outages):
             )
             search = search_of(detector, choices) | {"by": rng.choice([None, column])}
             search["per"] = [WHOLE, "run", "70 s"][rng.integers(3)]
-            found, options = settled(snapshot, search)
-            assert set(options.get("efficiency", [])) <= {each.needs for each in choices}, search
-            assert outages or "max_silence" not in options, search
-            assert column != "module" or "parts" not in options, search
-            parts = (
-                found if search["by"] else snapshot.rates(**search | {"by": column}, **options).to_pylist()
-            )
+            found, search = settled(snapshot.rates, search | {"quality": quality}, always)
+            found = found.to_pylist()
+            parts = found if search["by"] else snapshot.rates(**search | {"by": column}).to_pylist()
             for row in found:
                 same = [
                     each
@@ -167,9 +153,7 @@ def test_count_over_live_time_is_the_true_rate(cluster, column, outages):
                     if all(each[key] == row[key] for key in row.keys() & {"run", "start", column})
                 ]
                 size = sum(detector.sizes[each[column]] for each in same if each["live"])
-                assert_true(
-                    row, PAIRS * CORE * size * np.prod([each.share for each in choices]), search | options
-                )
+                assert_true(row, PAIRS * CORE * size * np.prod([each.share for each in choices]), search)
                 counted += row["count"]
         assert counted > 50_000
 
@@ -178,12 +162,12 @@ def test_count_over_live_time_is_the_true_rate(cluster, column, outages):
 def test_sparse_runs_give_the_true_rate_or_need_their_time_declared(db, per_run):
     time = np.sort(np.random.default_rng(per_run).integers(100 * RUN, size=100 * per_run))
     events = {"time": EPOCH + time, "run": 1 + time // RUN, "event": np.arange(len(time))}
-    snapshot = db.load(events)
+    snapshot = Declared(db.load(events))
     if per_run < 200:
         for call in (snapshot.rates, snapshot.live_time):
             with pytest.raises(InputError, match=r"so few events.*`live`"):
                 call()
-        snapshot = db.reprocess(events, live=[[EPOCH, EPOCH + 100 * RUN]])
+        snapshot = Declared(db.reprocess(events, live=[[EPOCH, EPOCH + 100 * RUN]]))
     assert sum(snapshot.rates()["live"].to_pylist()) == pytest.approx(100 * RUN, rel=0.01)
 
 
@@ -191,7 +175,7 @@ def test_a_trim_does_not_declare_when_a_sparse_run_began(db):
     event = np.arange(9)
     db.load({"time": EPOCH + event * SECOND, "run": [1] * 9, "event": event})
     with pytest.raises(InputError, match="so few events"):
-        db.trim(1, EPOCH + 4 * SECOND + 2).rates()
+        db.trim(1, EPOCH + 4 * SECOND + 2).rates(quality=STEADY)
 
 
 @pytest.mark.xfail(reason="it looks like a trimmed run", strict=True, raises=InputError)
@@ -200,7 +184,7 @@ def test_a_sparse_live_run_may_begin_at_its_first_event(db):
     events = {"time": EPOCH + event * SECOND, "run": [1] * 9, "event": event}
     writer.append(events, since=EPOCH, until=EPOCH + 9 * SECOND)
     writer.close()
-    assert db.snapshot().rates()["rate"].to_pylist() == [1]
+    assert db.snapshot().rates(quality=STEADY)["rate"].to_pylist() == [1]
 
 
 def test_one_short_run_is_refused_only_where_it_has_a_rate_of_its_own(db):
@@ -208,9 +192,14 @@ def test_one_short_run_is_refused_only_where_it_has_a_rate_of_its_own(db):
     snapshot = db.load(
         {"time": EPOCH + event * SECOND, "run": 1 + event // 1000, "event": event, "energy": event / 1}
     )
+    snapshot = Declared(snapshot)
     with pytest.raises(InputError, match="how long run 2 recorded"):
         snapshot.rates()
     assert len(snapshot.rates(prompt="energy < 500")) == len(snapshot.live_time()) == 2
+
+
+QUALITY = {"longest_gap": "1 s", "parts": {"station": [0, 1, 2]}}
+QUALITY["off"] = [{"times": [EPOCH + 250 * SECOND, EPOCH + 330 * SECOND], "station": 1}]
 
 
 @pytest.fixture(scope="module")
@@ -221,46 +210,27 @@ def tripped(cluster):
     events = {"time": EPOCH + time, "run": 1 + time // RUN, "event": np.arange(len(time))}
     events |= {"station": rng.integers(3, size=len(time)), "energy": rng.uniform(0, 10, len(time))}
     on = (events["station"] != 1) | (time < 250 * SECOND) | (time >= 330 * SECOND)
-    return cluster.connect("tripped-station").load(rows(events, on), live=WHOLE)
-
-
-PARTS = {"parts": "station", "max_silence": "1 s"}
+    return Declared(cluster.connect("tripped-station").load(rows(events, on), live=WHOLE), **QUALITY)
 
 
 def test_the_rate_of_all_parts_is_the_sum_of_theirs(tripped):
-    each = tripped.rates(by="station", max_silence="1 s").to_pandas()
+    each = tripped.rates(by="station").to_pandas()
     assert list(each["live"] / SECOND) == pytest.approx([200] * 4 + [120] + [200] * 7, abs=0.2)
-    whole = tripped.rates(**PARTS)
+    whole = tripped.rates()
     assert whole["rate"].to_pylist() == pytest.approx(list(each.groupby("run")["rate"].sum()))
     assert whole["error"][1].as_py() == pytest.approx(np.hypot.reduce(each["error"][3:6].to_numpy()))
-    assert tripped.live_time(**PARTS)["live"] == whole["live"]
+    assert tripped.live_time()["live"] == whole["live"]
 
 
 def test_pairs_across_parts_are_counted_only_while_all_are_on(tripped):
-    row = tripped.rates(window=[0, "10 ms"], **PARTS).to_pylist()[1]
+    row = tripped.rates(window=[0, "10 ms"]).to_pylist()[1]
     assert (row["live"] / SECOND, row["rate"]) == pytest.approx((120, 225), rel=0.03)
-
-
-def test_a_refusal_names_the_edges_that_leave_an_outage_out(tripped):
-    with pytest.raises(InputError, match="station 1 has no event for 80") as refused:
-        tripped.rates(parts="station")
-    start, end = map(int, re.search(r"from (\d+) to (\d+)", str(refused.value)).groups())
-    rates = tripped.rates(times=[[EPOCH, start], [end, WHOLE[0][1]]])["rate"].to_pylist()
-    assert rates == pytest.approx([150] * 4, rel=0.03)
-    for search in [
-        {"efficiency": ["station"]},
-        {"prompt": "station != 1"},
-        {"by": "station", "efficiency": "station"},
-    ]:
-        assert min(tripped.rates(**search)["live"].to_pylist()) > 0.999 * RUN
 
 
 @pytest.mark.parametrize(
     ("options", "cause"),
     [
-        (PARTS | {"max_silence": "100 ms"}, 'chance alone gives station . silences.*max_silence="0.5 s"'),
-        ({"parts": "statoin"}, "options.parts.*`station`"),
-        ({"parts": 3}, "options.parts"),
+        ({"quality": STEADY | {"parts": {"statoin": [1]}}}, "(?s)parts.*`station`"),
         ({"efficiency": ["enrgy"]}, "options.efficiency.*`energy`"),
         ({"per": [[1_700_000_000, 1_700_000_100]]}, "options.per"),
         ({"efficiency": [3]}, "options.efficiency"),
@@ -269,39 +239,6 @@ def test_a_refusal_names_the_edges_that_leave_an_outage_out(tripped):
 def test_bad_options_name_their_cause(tripped, options, cause):
     with pytest.raises(InputError, match=cause):
         tripped.rates(**options)
-
-
-def test_a_flagged_burst_or_a_source_that_is_cut_away_is_no_part(db):
-    rng = np.random.default_rng(0)
-    time = np.r_[
-        rng.integers(RUN, size=20_000), rng.integers(SECOND, size=20_000), rng.integers(RUN // 4, size=5000)
-    ]
-    flags = np.repeat([0, 1, 2], [20_000, 20_000, 5000])
-    snapshot = db.load(
-        {"time": EPOCH + time, "run": 0 * flags + 1, "event": np.arange(len(time)), "flags": flags}
-    )
-    search = {"prompt": "not flags & 2", "vetoes": [{"window": ["-1 us", 0]}]}
-    assert snapshot.rates(**search)["rate"].to_pylist() == pytest.approx([200], rel=0.02)
-    for change in [{"prompt": "true"}, {"vetoes": [{"events": "flags & 2", "window": ["-1 us", 0]}]}]:
-        with pytest.raises(InputError, match="flags 2 has no event"):
-            snapshot.rates(**search | change)
-
-
-def test_a_column_that_labels_runs_is_no_part(db):
-    event = np.arange(1000)
-    snapshot = db.load(
-        {"time": EPOCH + event * SECOND, "run": event // 500, "event": event, "period": event // 500}
-    )
-    assert snapshot.rates()["count"].to_pylist() == [500, 500]
-
-
-def test_a_cut_that_one_run_switches_on_may_touch_only_a_few_events(tripped):
-    assert len(tripped.rates(prompt="not (run == 3 and 5 < energy < 5.05)", **PARTS)) == RUNS
-    with pytest.raises(InputError, match=r'efficiency=\["run"\]'):
-        tripped.rates(prompt="not (run == 3 and 5 < energy < 5.2)", **PARTS)
-    with pytest.raises(InputError, match='parts="station"'):
-        tripped.rates(prompt="not (run == 2 and station == 1)")
-    assert len(tripped.rates(prompt="not (run == 2 and station == 1)", parts="station")) == RUNS
 
 
 def with_columns(db, tripped, **columns):
@@ -315,61 +252,10 @@ def with_columns(db, tripped, **columns):
     )
 
 
-def test_a_bool_that_falls_silent_is_asked_about(db, tripped):
-    with pytest.raises(InputError, match="far 1 has no event"):
-        with_columns(db, tripped, far=lambda table: table.station == 1).rates(prompt="far")
-
-
-def test_modules_may_be_numbered_within_each_hall(db, tripped):
-    snapshot = with_columns(
-        db, tripped, hall=lambda table: 1 * (table.station < 2), module=lambda table: 1 * (table.station > 0)
-    )
-    search = {
-        "window": [0, "10 ms"],
-        "max_silence": "1 s",
-        "where": "prompt.module == delayed.module and prompt.hall == delayed.hall",
-    }
-    with pytest.raises(InputError, match="module 1, hall 1 has no event"):
-        snapshot.rates(**search)
-    rates = snapshot.rates(**search, prompt="hall == 1", parts=["hall", "module"])
-    assert rates["rate"].to_pylist() == pytest.approx([50] * RUNS, rel=0.1)
-
-
-def test_pairs_within_a_sound_station_need_no_option(tripped):
-    assert (
-        len(
-            tripped.rates(
-                prompt="station == 0", window=[0, "1 ms"], where="prompt.station == delayed.station"
-            )
-        )
-        == RUNS
-    )
-
-
 def test_a_run_without_positions_is_noticed_by_a_cut_on_distance(db, tripped):
     snapshot = with_columns(db, tripped, x=lambda table: np.where(table.run == 3, np.nan, 0), y=0.0, z=0.0)
-    with pytest.raises(InputError, match="no event of run 3"):
-        snapshot.rates(window=[0, "1 ms"], where="distance < 1 m")
-
-
-def test_a_gain_by_run_may_move_a_narrow_window_if_every_run_keeps_its_share(tripped):
-    search = PARTS | {"prompt": "5 < energy * gain < 5.1"}
-    assert len(tripped.rates(**search, tables={"gain": {"by": "run", "values": {"1-3": 1, 4: 0.9}}})) == RUNS
-    with pytest.raises(InputError, match="calibration"):
-        tripped.rates(**search, tables={"gain": {"by": "run", "values": {"1-3": 1, 4: 0.4}}})
-
-
-def test_a_class_that_drops_some_pairs_must_be_slight_in_every_run(db):
-    event = np.arange(50_000)
-    snapshot = db.load(
-        {"time": EPOCH + event * SECOND, "run": event // 5000, "event": event, "energy": 1.0 * (event < 300)}
-    )
-    search = {
-        "prompt": "not noisy",
-        "classes": {"noisy": {"with": "energy > 0", "window": ["-2 s", 0], "at_least": 2}},
-    }
-    with pytest.raises(InputError, match=r'efficiency=\["noisy"\]'):
-        snapshot.rates(**search)
+    with pytest.raises(InputError, match="fall silent"):
+        snapshot.rates(window=[0, "1 ms"], where="distance < 1 m", quality={"longest_gap": "1 s"})
 
 
 def test_the_report_says_how_each_clause_was_taken(tripped, cli, tmp_path):
@@ -382,31 +268,22 @@ def test_the_report_says_how_each_clause_was_taken(tripped, cli, tmp_path):
         classes.busy = { with = "energy > 9.9", window = ["-1 ms", 0] }
         classes.low = "energy < run"
     """)
-    options = [
-        "--parts",
-        "station",
-        "--max-silence",
-        "1 s",
-        "--efficiency",
-        "low",
-        "--dataset",
-        "tripped-station",
-    ]
-    assert cli("search", "a.toml", "--rates", *options).stderr.splitlines()[:4] == [
+    (tmp_path / "dq.json").write_text(json.dumps(QUALITY))
+    options = ["--quality", "dq.json", "--efficiency", "low,gain", "--dataset", "tripped-station"]
+    assert cli("search", "a.toml", "--rates", *options).stderr.splitlines()[:3] == [
         "taken as gate: run != 4; not busy; not (station == 2)",
-        "taken as calibration: e > 1",
-        "taken as efficiency: energy < 9; not (low)",
+        "taken as efficiency: e > 1; energy < 9; not (low)",
         "taken as probe: dt > 1 us",
     ]
 
 
 def test_a_sweep_gives_the_rates_of_single_calls(tripped, cli, tmp_path):
     searches = [{"prompt": f"energy > {limit}"} for limit in (1, 5, 99)]
-    for options in [PARTS, PARTS | {"by": "station"}, {"efficiency": "station", "per": "5 min"}]:
+    for options in [{}, {"by": "station"}, {"per": "5 min"}]:
         assert tripped.sweep(searches, output="rates", **options) == [
             tripped.rates(**search, **options) for search in searches
         ]
-    (tmp_path / "a.toml").write_text('prompt = "energy > {e}"\nruns = [1]')
+    (tmp_path / "a.toml").write_text(STEADY_TOML + 'prompt = "energy > {e}"\nruns = [1]')
     shown = cli(
         "sweep", "a.toml", "--vary", "e=1,5", "--rates", "--by", "station", "--dataset", "tripped-station"
     )
@@ -423,6 +300,6 @@ def test_low_and_high_are_the_central_poisson_interval(db):
     snapshot = db.load(
         {"time": time, "run": [1] * len(time), "event": range(len(time))}, live=[[EPOCH, per[-1][1]]]
     )
-    found = snapshot.rates(per=per).to_pandas()
+    found = snapshot.rates(per=per, quality=STEADY).to_pandas()
     assert found[["low", "high"]].to_numpy() == pytest.approx(np.array(list(limits.values())), rel=2e-3)
     assert found["error"][0] == 1

@@ -16,6 +16,9 @@ import pytest
 
 from tests import reference
 from tests.client.samples import MS, SEARCH, T0, events
+from tests.declarations import (
+    STEADY,
+)
 from tests.waiting import eventually
 
 from . import random_events
@@ -145,7 +148,7 @@ def test_pieces_by_prompt_times_add_up_in_every_output(db):
         search | {"prompt_times": [each]} for each in ([0, within_a_pair], [within_a_pair, T0 + HOUR])
     ]
     assert snapshot.sweep(searches) == [snapshot.count(**each) for each in searches] == [51, 149]
-    whole, *pieces = (snapshot.rates(**each).to_pylist()[0] for each in [search, *searches])
+    whole, *pieces = (snapshot.rates(**each, quality=STEADY).to_pylist()[0] for each in [search, *searches])
     for name in ("count", "live"):
         assert sum(piece[name] for piece in pieces) == whole[name]
 
