@@ -28,8 +28,8 @@ _STREAM_BYTES_A_SECOND = 10e6
 
 def messages(gateways: Gateways, request: Json) -> Generator[Message, None, None]:
     """Yields each batch with its metadata, in order. The last has the report. Closing it cancels all."""
-    request, place, rules = dict(request), _Place(), _Rules()
-    with closing(_stream(gateways, request, rules)) as stream:
+    request, place = dict(request), _Place()
+    with closing(_stream(gateways, request)) as stream:
         for batch, metadata in stream:
             yield batch, metadata
             if "end" not in metadata or metadata.get("done") or len(gateways) == 1:
@@ -40,30 +40,15 @@ def messages(gateways: Gateways, request: Json) -> Generator[Message, None, None
                 break
         else:
             return
-    yield from _in_parts(gateways, request, rules, place, metadata["end"])
+    yield from _in_parts(gateways, request, place, metadata["end"])
 
 
 def _shows_work(message: Message) -> bool:
     return not message[1].get("stalled")
 
 
-class _Rules:
-    """During an upgrade, gateways answer a few searches differently. One result's rows must not."""
-
-    def __init__(self) -> None:
-        self._revised: bool | None = None
-
-    def note(self, metadata: Json) -> None:
-        if metadata["cursor"] != "0.0":
-            self._revised = "revised" in metadata
-
-    def check(self, metadata: Json, node: Node) -> None:
-        if self._revised not in (None, "revised" in metadata):
-            raise RetryableError(f"the search began on another release than {node.address} runs: repeat it")
-
-
 def _stream(
-    gateways: Gateways, request: Json, rules: _Rules, first: Node | None = None
+    gateways: Gateways, request: Json, first: Node | None = None
 ) -> Generator[Message, None, None]:
     """One request, kept up to date so that another gateway can go on with it. A part names its `first`."""
 
@@ -76,7 +61,6 @@ def _stream(
 
         def work(call: Call) -> Generator[Message, None, None]:
             for batch, metadata in call.download(ticket, threads=first is None):
-                rules.check(metadata, call.node)
                 yield batch, metadata
                 if metadata.get("done"):
                     return
@@ -91,7 +75,6 @@ def _stream(
             request["snapshot"] = metadata["snapshot"]
             if request["output"] == "rows" and "cursor" in metadata:
                 request["cursor"] = metadata["cursor"]
-                rules.note(metadata)
             yield batch, metadata
 
 
@@ -124,13 +107,13 @@ class _Place:
 class _Part:
     """A request that runs ahead of its reader, by a bounded number of bytes."""
 
-    def __init__(self, gateways: Gateways, request: Json, rules: _Rules, lane: int) -> None:
+    def __init__(self, gateways: Gateways, request: Json, lane: int) -> None:
         self.until: int = request["until"]
         self._changed = threading.Condition()
         self._waiting: deque[Message | BaseException] = deque()
         self._bytes = 0
         self._cancelled = False
-        stream = _stream(gateways, request, rules, gateways.pick([], lane))
+        stream = _stream(gateways, request, gateways.pick([], lane))
         workers.spawn(lambda: self._fill(stream), self.cancel)
 
     def __iter__(self) -> Iterator[Message]:
@@ -171,7 +154,7 @@ class _Part:
 
 
 def _in_parts(
-    gateways: Gateways, request: Json, rules: _Rules, place: _Place, end: int
+    gateways: Gateways, request: Json, place: _Place, end: int
 ) -> Generator[Message, None, None]:
     """The rest, from `place` to the row `end`. Each part starts where the one before it ends."""
     parts: deque[_Part] = deque()
@@ -183,7 +166,7 @@ def _in_parts(
             row, cursor = (parts[-1].until, f"{parts[-1].until}.0") if parts else (place.row, place.cursor)
             until = min(row + max(int(_PART_BYTES / place.density()), 1), end)
             bounds = {"cursor": cursor, "until": until, "density": place.density()}
-            parts.append(_Part(gateways, request | bounds, rules, (lane := lane + 1) % LANES))
+            parts.append(_Part(gateways, request | bounds, (lane := lane + 1) % LANES))
 
     def cancel_all() -> None:
         while parts:
@@ -191,7 +174,7 @@ def _in_parts(
 
     # A stream that is left takes its count of entries with it.
     explained = workers.submit(
-        lambda: list(_stream(gateways, request | {"output": "explain"}, _Rules()))[-1][1]["report"]
+        lambda: list(_stream(gateways, request | {"output": "explain"}))[-1][1]["report"]
     )
     try:
         while True:

@@ -11,7 +11,6 @@
 #include "base/rights.h"
 #include "base/threads.h"
 #include "catalog/restore.h"
-#include "membership/upgrade.h"
 
 namespace corrow {
 namespace {
@@ -156,7 +155,6 @@ void Users::add(const Json& request) {
   user.set_token_sha256(sha256(token));
   set_rights(user, request);
   catalog_.transact([&](Transaction& transaction) {
-    if (!user.datasets().empty()) require_level(transaction.unguarded(), kLevel7, "owning datasets");
     auto old = transaction.get<proto::User>("user/" + name);
     if (old && old->SerializeAsString() == user.SerializeAsString()) return;
     if (old || name == kAdmin) fail(Fault::kConflict, "user '{}' exists already", name);

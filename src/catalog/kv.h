@@ -69,11 +69,6 @@ class Kv {
   // members by itself. Throws kMissing if that history is gone, and then the caller must list() again.
   virtual void watch(Revision after, const std::stop_token& stop,
                      const std::function<void(Revision, std::vector<Change>)>& apply) = 0;
-
-  // Makes `key` hold `value` until `lifetime` passes without another call. Renewing seldom makes a revision.
-  // Throws kRetry if the key must be written and `guard` does not hold.
-  virtual void keep_alive(const std::string& key, const Bytes& value, Duration lifetime,
-                          const Guard& guard) = 0;
 };
 
 }  // namespace corrow

@@ -6,7 +6,7 @@
 #include "catalog/urgent.h"
 #include "cluster/address_check.h"
 #include "membership/calls.h"
-#include "membership/upgrade.h"
+#include "membership/node_state.h"
 
 namespace corrow::cluster {
 namespace {
@@ -30,13 +30,8 @@ Liveness::Liveness(Context context)
 }
 
 void Liveness::come_up() {
-  if (is_in_force()) mark_up();
+  mark_up();
   judge_ = run_periodically("liveness", round_ / 2, std::bind_front(&Liveness::judge, this));
-}
-
-bool Liveness::is_in_force() const {
-  const CatalogView view = context_.catalog.view();
-  return view.find(Kv::kLevelKey) && may_use(view, kLevel7);
 }
 
 std::shared_ptr<const Ring> Liveness::ring() {
@@ -47,7 +42,6 @@ std::shared_ptr<const Ring> Liveness::ring() {
 }
 
 void Liveness::ping(const std::stop_token& stop) {
-  if (!is_in_force()) return;
   for (const auto& [node, ping] : vigil_->round(*ring(), voters_of(context_))) {
     context_.peers.unjudged().call(node, kMethod, ping.SerializeAsString(), Vigil::kFewestRounds * round_,
                                    stop, [vigil = vigil_, node](const Reply& reply) {
@@ -58,7 +52,6 @@ void Liveness::ping(const std::stop_token& stop) {
 }
 
 void Liveness::judge(const std::stop_token& stop) {
-  if (!is_in_force()) return;
   const Kv::Revision before = context_.catalog.view().revision();
   const Ping motion = vigil_->motion(*ring());
   if (motion.doubted().empty()) return;

@@ -7,7 +7,7 @@
 
 namespace corrow::cluster {
 
-// This node's part in telling which nodes are up, from level 7: it makes a Vigil's calls, and commits the
+// This node's part in telling which nodes are up: it makes a Vigil's calls, and commits the
 // voters' verdicts.
 class Liveness {
  public:
@@ -18,7 +18,6 @@ class Liveness {
   void come_up();
 
  private:
-  bool is_in_force() const;
   std::shared_ptr<const Ring> ring();
   void ping(const std::stop_token& stop);
   void judge(const std::stop_token& stop);

@@ -50,12 +50,11 @@ struct DiskNews {
 
 }  // namespace
 
-Membership::Membership(Context context, Kv& kv) : context_(context), kv_(kv), liveness_(context) {
+Membership::Membership(Context context) : context_(context), liveness_(context) {
   answer_as_incarnation(context_);
   notice_power_cut(context_);
   require_vacancy(context_);
-  is_reached_ = address_leads_here(context_, kPatienceAtStart);
-  if (is_reached_ == false) fail(Fault::kRetry, "{}", unreached(context_.options.self));
+  if (address_leads_here(context_, kPatienceAtStart) == false) fail(Fault::kRetry, "{}", unreached(context_.options.self));
   context_.catalog.set_precondition(nullptr);  // That of an earlier try to start.
   enrol();
   context_.catalog.set_precondition(
@@ -100,11 +99,10 @@ void Membership::enrol() {
 }
 
 void Membership::come_up() {
-  if (!may_use(context_.catalog.view(), kLevel7)) lease_.emplace(context_, kv_, is_reached_);
   liveness_.come_up();
   const Duration tick = std::min(context_.options.down_after / 8, kLongestTick);
   upkeep_ = run_periodically("membership", tick, [this](const std::stop_token&) {
-    if (!tenure(context_.catalog.view(), context_.self, context_.incarnation))
+    if (!holds_node(context_.catalog.view(), context_.self, context_.incarnation))
       return context_.options.replaced();
     context_.options.note_draining((*context_.map.roster())[context_.self].draining);
     report_disks();

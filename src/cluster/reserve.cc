@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "base/text.h"
-#include "membership/upgrade.h"
 #include "volumes/pack.h"
 
 namespace corrow::cluster {
@@ -41,9 +40,7 @@ void report_reserve(Context context) {
   const bool is = is_short(disks, &Disks::Report::for_index, machines) ||
                   is_short(disks, &Disks::Report::for_raw, machines);
   const std::string key = std::format("{}{}", kShortOfRoom, context.self);
-  if (const CatalogView view = context.catalog.view();
-      is == (view.find(key) != nullptr) || !may_use(view, kLevel7))
-    return;
+  if (is == (context.catalog.view().find(key) != nullptr)) return;
   context.catalog.transact(
       [&](Transaction& transaction) { is ? transaction.put(key, Mark()) : transaction.erase(key); });
 }

@@ -58,7 +58,6 @@ FragmentStore::OnResize count_in(Counters& counters) {
 struct Storage::State {
   const StorageOptions options;
   FileSystem& files;
-  Kv& kv;
   Catalog& catalog;
   Peers& peers;
   Directory& directory;
@@ -71,7 +70,7 @@ struct Storage::State {
                                         [this](const std::stop_token&) { store.tick(); });
   cluster::ClusterMap map{options.self.id, catalog, directory};
   cluster::Context context{options.self.id, random_id(), options, catalog, map, peers, store, counters};
-  cluster::Membership membership{context, kv};
+  cluster::Membership membership{context};
   cluster::Inspector inspector{context};
   cluster::Holder holder{context, std::bind_front(&cluster::Inspector::suspect, &inspector)};
   cluster::Reader reader{context, holder};
@@ -89,11 +88,11 @@ struct Storage::State {
   std::jthread losses;  // Apart from the upkeep, which may be waiting for the very disk.
 };
 
-Storage::Storage(StorageOptions options, FileSystem& files, Kv& kv, Catalog& catalog, Peers& peers,
+Storage::Storage(StorageOptions options, FileSystem& files, Catalog& catalog, Peers& peers,
                  Directory& directory, Counters& counters) {
   // An earlier try may have counted them.
   counters["index_bytes_stored"] = counters["raw_bytes_stored"] = 0;
-  state_.reset(new State{checked(std::move(options)), files, kv, catalog, peers, directory, counters});
+  state_.reset(new State{checked(std::move(options)), files, catalog, peers, directory, counters});
   state_->salvage.recall_removals(state_->memos.kept());  // Before a new memo can replace it.
   cluster::seal_volumes_without_fence(state_->context);
   state_->inspector.take_inventory();

@@ -24,7 +24,7 @@ class Storage {
  public:
   // Returns once the node may serve. Throws kRetry if the catalog is out of reach, and may then be tried
   // again.
-  Storage(StorageOptions options, FileSystem& files, Kv& kv, Catalog& catalog, Peers& peers,
+  Storage(StorageOptions options, FileSystem& files, Catalog& catalog, Peers& peers,
           Directory& directory, Counters& counters);
   ~Storage();
 

@@ -53,11 +53,6 @@ void count_as_lost(Json& status, const Node& node, const std::set<NodeId>& silen
   drop_voters(status["catalog"], silent);
 }
 
-bool is_unfinalised(const Catalog& catalog) {
-  const CatalogView view = catalog.view();
-  return view.find(Kv::kLevelKey) != nullptr && !may_use(view, kLevel7);
-}
-
 }  // namespace
 
 Daemon::Daemon(Config config)
@@ -112,9 +107,6 @@ void Daemon::join(std::function<void()> replaced) {
     require_admitted();
     throw;
   }
-  // The last voter to move would end the way back to the release before, which comes with etcd 3.4.
-  if (is_unfinalised(*catalog_) && etcd_.is_ahead_of_voters())
-    fail(Fault::kInput, "keep etcd 3.4 until `corrow finalise {}` has run", this_release().name);
   options.storage.replaced = replaced;
   options.keys = key_options();
   const auto stay_out = [this] {
@@ -123,7 +115,8 @@ void Daemon::join(std::function<void()> replaced) {
     etcd_.set_leaving(true);
   };
   try {
-    node_ = std::make_unique<Node>(options, files_, kv_, *catalog_, peers_, directory_, counters_);
+    require_no_outgrown_node(catalog_->view(), *transport_);
+    node_ = std::make_unique<Node>(options, files_, *catalog_, peers_, directory_, counters_);
   } catch (const KeptOut& refusal) {
     kept_out_ = refusal.what();
     stay_out();

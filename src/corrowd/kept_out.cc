@@ -1,6 +1,8 @@
 #include "corrowd/kept_out.h"
 
-#include "base/release.h"
+#include "base/text.h"
+#include "membership/node_state.h"
+#include "membership/upgrade.h"
 
 namespace corrow {
 namespace {
@@ -14,6 +16,28 @@ void serve_release(Transport& transport) {
     const Release& own = this_release();
     return Json{{"name", own.name}, {"oldest", own.oldest}, {"level", own.level}}.dump();
   });
+}
+
+void require_no_outgrown_node(const CatalogView& view, Transport& transport) {
+  const Release& own = this_release();
+  const auto levels = view.get<cluster::Levels>(std::string(Kv::kLevelKey));
+  if (!levels || levels->highest() >= own.level) return;
+  std::map<NodeId, std::future<Reply>> asked;
+  view.scan<cluster::Member>(cluster::kMemberPrefix, [&](std::string_view key, const auto& member) {
+    const auto node = leading_number<NodeId>(key.substr(cluster::kMemberPrefix.size()));
+    if (!member->removed() && own.has_outgrown(member->release()))
+      asked[node] = transport.start_call(node, kReleaseMethod, {}, kTimeout);
+  });
+  for (auto& [node, call] : asked) {
+    const Reply reply = call.get();
+    if (!reply) continue;
+    if (const std::string name = Json::parse(*reply)["name"]; own.has_outgrown(name)) {
+      throw KeptOut(std::format(
+          "this node runs release {}, which can't serve beside node {} of release {}; go by way of {}, or stop "
+          "all nodes to upgrade them",
+          own.name, node, name, own.oldest_name));
+    }
+  }
 }
 
 ReleaseSurvey::ReleaseSurvey(Transport& transport, const Directory& directory) {
@@ -31,7 +55,7 @@ void ReleaseSurvey::add_to(Json& status) {
       // A node that has not joined knows no level but its own.
       const bool fits = status.contains("upgrade") ? theirs.works_at(status["upgrade"]["level"])
                                                    : this_release().hears(theirs.level);
-      if (!fits) kept_out.push_back({{"node", node}, {"release", told["name"]}});
+      if (!fits || this_release().has_outgrown(told["name"].get<std::string>())) kept_out.push_back({{"node", node}, {"release", told["name"]}});
     }
   }
 }

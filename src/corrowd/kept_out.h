@@ -5,11 +5,17 @@
 #include "base/directory.h"
 #include "base/json.h"
 #include "base/transport.h"
+#include "catalog/catalog.h"
 
 namespace corrow {
 
 // Starts telling any node which release this one runs.
 void serve_release(Transport& transport);
+
+// Throws KeptOut if this node would be the first of its release, and a member still runs one that it has
+// outgrown. The level can't tell, since releases may share one. Nor can the catalog, in which the nodes of a
+// cluster that has stopped stay up.
+void require_no_outgrown_node(const CatalogView& view, Transport& transport);
 
 // Asks every node for its release. One that is kept out can't say so in the catalog.
 class ReleaseSurvey {

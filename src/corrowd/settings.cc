@@ -17,9 +17,7 @@ Setting seconds(Duration& target) { return {&target, 0.001, 1e9}; }
 std::map<std::string_view, Setting> settings_of(Config& config) {
   NodeOptions& node = config.node;
   StorageOptions& storage = node.storage;
-  static uint32_t unused = 0;  // For a setting of earlier releases, which their files may still have.
   return {
-      {"skim_after", {&unused, 0, 1e9}},
       {"cores", {&node.cores, 1, 1024}},
       {"cache_bytes", {&node.cache_bytes, 0}},
       {"segment_rows", {&node.datasets.segment_rows, 1, 1 << 24}},

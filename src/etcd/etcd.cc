@@ -313,13 +313,6 @@ bool Etcd::settled() const { return state_->settled; }
 
 bool Etcd::runs_member() const { return state_->member.runs(); }
 
-bool Etcd::is_ahead_of_voters() {
-  const auto is_behind = [&](const auto& voter) { return series_of(voter.second) < state_->options.series; };
-  return state_->options.series > kBundledSeries &&
-         std::ranges::any_of(survey(state_->transport, {std::from_range, state_->client.voters()}),
-                             is_behind);
-}
-
 std::vector<NodeId> Etcd::voters() const { return state_->client.voters(); }
 
 void Etcd::set_leaving(bool leaving) { state_->member.set_leaving(leaving); }

@@ -37,8 +37,6 @@ class Etcd : public relay::Guide {
   // other nodes risks the quorum, so the node should not call itself ready.
   bool settled() const;
   bool runs_member() const;
-  // Whether this node's etcd is of a later series than some voter's.
-  bool is_ahead_of_voters();
   // As last known. It asks no one.
   std::vector<NodeId> voters() const;
   // A node that is leaving passes its seat on, and takes one only if the catalog is short of voters.

@@ -16,19 +16,10 @@ class EtcdKv : public relay::Store {
   std::vector<std::optional<Revision>> commit_each(std::span<const Commit> commits) override;
   void watch(Revision after, const std::stop_token& stop,
              const std::function<void(Revision, std::vector<Change>)>& apply) override;
-  void keep_alive(const std::string& key, const Bytes& value, Duration lifetime, const Guard& guard) override;
 
  private:
   class Stream;
   class Watch;
-  // What keep_alive() last wrote to a key.
-  struct Kept {
-    uint64_t lease = 0;
-    uint64_t term = 0;  // In which the lease was granted.
-    Duration lifetime{};
-    Bytes value;
-    Revision written = 0;
-  };
 
   // Throws kRetry if the member's copy is damaged.
   static Bytes checked_value(const api::KeyValue& stored);
@@ -42,17 +33,12 @@ class EtcdKv : public relay::Store {
   bool comes_to_follow(Revision revision);
 
   api::TxnResponse write(const api::TxnRequest& request);
-  Kept grant(Duration lifetime);
-  // False if the key needs a new lease.
-  bool renew(const Kept& kept);
-  bool still_holds(const std::string& key, const Kept& kept);
 
   Client& client_;
   std::atomic<Revision> latest_ = 0;  // The highest that any member has shown, unless the witnesses deny it.
   std::atomic<Revision> followed_ = 0;  // The highest that a listing or a watch has passed on.
   std::mutex mutex_;
   std::condition_variable has_followed_;
-  std::map<std::string, Kept> kept_;
 
   std::mutex roll_mutex_;
   std::unique_ptr<Roll> roll_;  // Only on a voter's node, while it watches.

@@ -5,7 +5,6 @@
 #include <ranges>
 
 #include "base/error.h"
-#include "base/revised_rules.h"
 #include "expr/emitter.h"
 #include "expr/lookup.h"
 #include "expr/mistakes.h"
@@ -286,7 +285,6 @@ class Compiler {
     Rep rep = left.real() || right.real() ? Rep::kReal : flags ? Rep::kBool : both.rep();
     Operand result = emitter_.emit(kernels_.apply(op, rep), {left, right}, rep, Rep::kBool);
     if (!result.valid) return result;
-    if (op == Op::kLessOrGreater) RevisedRules::note();
     return op == Op::kNotEqual ? logic(Op::kNot, {false_if_null(logic(Op::kNot, {result}))})
                                : false_if_null(result);
   }
@@ -300,7 +298,6 @@ class Compiler {
   Operand nan_if_null(Operand value) {
     const Operand valid = Emitter::validity(value);
     if (!std::exchange(value.valid, std::nullopt)) return value;
-    RevisedRules::note();
     return chosen(valid, value, Operand::of(Number::of(double{NAN})));
   }
 
@@ -336,7 +333,6 @@ class Compiler {
 
   Operand divide_down(Op op, const Operand& left, const Operand& right) {
     Operand result = arithmetic(op, left, right);
-    if (result.real()) RevisedRules::note();
     if (result.real() || !right.bounds.holds(0)) return result;
     return emitter_.restricted(result, compare(Op::kNotEqual, right, Operand::of(0)));
   }
@@ -357,7 +353,6 @@ class Compiler {
 
   Operand floored(const Operand& value) {
     if (!value.real()) return truncated(value);
-    RevisedRules::note();
     return on_reals(Op::kFloor, {value});
   }
 
@@ -407,10 +402,7 @@ class Compiler {
     }
     if (node.op == Op::kShiftLeft || node.op == Op::kShiftRight) return shift(node, operands[0], operands[1]);
     if (std::ranges::all_of(node.operands, [&](const NodePtr& operand) { return is_bool(*operand); })) {
-      for (Operand& flag : operands) {
-        if (flag.valid) RevisedRules::note();
-        flag = false_if_null(flag);
-      }
+      for (Operand& flag : operands) flag = false_if_null(flag);
       return logic(node.op == Op::kBitAnd ? Op::kAnd : node.op == Op::kBitOr ? Op::kOr : Op::kNot, operands);
     }
     if (node.op == Op::kBitNot) return arithmetic(Op::kSubtract, Operand::of(-1), operands[0]);

@@ -12,7 +12,6 @@
 #include "friends/old_steps.h"
 #include "friends/renumbering.h"
 #include "load/publication.h"
-#include "membership/upgrade.h"
 #include "snapshots/expiry.h"
 #include "snapshots/request.h"
 #include "snapshots/usage.h"
@@ -47,8 +46,6 @@ class Addition {
         of_name_(SnapshotName::parse(request.value("of", Json()), "of")),
         of_(snapshots.resolve(of_name_.dataset, of_name_.snapshot)) {
     const CatalogView view = context.catalog.view();
-    if (!may_use(view, kLevel7))
-      fail(Fault::kInput, "adding columns needs the upgrade to be finalised: see `corrow finalise`");
     if (const auto addition = an_addition_in(view, *of_.table))
       fail(Fault::kInput, "of: '{}' is a friend itself; add to '{}'", of_name_.dataset,
            addition->of_dataset());

@@ -51,7 +51,6 @@ Friend::Friend(Context& context, const std::string& dataset, const Snapshot& sna
         join_types(types, {{field.name, find_type(run->parts, field.name, wanted, reads.cache, [] {})}});
     }
     field.type = types.at(field.name).settled();
-    mixes_types = true;
   }
 }
 

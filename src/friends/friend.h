@@ -40,7 +40,6 @@ struct Friend {
   SnapshotName name;
   std::string of_dataset;
   Schema columns;            // Of all runs together.
-  bool mixes_types = false;  // Some column was added in several.
   std::map<uint32_t, Run> runs;
 };
 

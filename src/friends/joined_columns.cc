@@ -97,10 +97,6 @@ class JoinedColumns : public Joined {
     trial.doubts.clear();
   }
 
-  bool needs_revised_rules() const override {
-    return follows_anew_ || std::ranges::any_of(friends_, &Friend::mixes_types);
-  }
-
   bool covers(const Timeline::Run& run, const std::string& column) const override {
     const std::string name = position_.outer(column);
     return std::ranges::any_of(parts_in(*owners_.at(name), run.number),
@@ -208,9 +204,6 @@ class JoinedColumns : public Joined {
         continue;
       }
       if (!doubts.empty()) trials_[run].doubts[each.get()] = std::move(doubts);
-      const uint64_t recorded = parts.back().numbered_by;
-      follows_anew_ |=
-          recorded != entry.id.write && recorded != numbering_of(entry.id, *version_of(view, entry.id));
     }
   }
 
@@ -222,7 +215,6 @@ class JoinedColumns : public Joined {
   std::set<std::string, std::less<>> nullable_;
   std::map<uint32_t, std::string> refusals_;
   mutable std::map<uint32_t, Trial> trials_;
-  bool follows_anew_ = false;  // A friend holds for a run for which release 0.7.0 refuses it.
 };
 
 }  // namespace

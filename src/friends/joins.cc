@@ -2,7 +2,6 @@
 
 #include "friends/joined_columns.h"
 #include "index/joined.h"
-#include "membership/upgrade.h"
 #include "snapshots/request.h"
 
 namespace corrow::dataset {
@@ -63,8 +62,6 @@ std::shared_ptr<const Timeline> Joins::joined(const std::string& dataset, const 
     pinned.push_back(own.name.text());
   }
   if (friends.empty() && position.is_usual()) return base.timeline;
-  if (!may_use(context_.catalog.view(), kLevel7))
-    fail(Fault::kInput, "`position` needs the upgrade to be finalised: see `corrow finalise`");
   search["friends"] = pinned;
   const std::pair key{base.timeline,
                       kJoinMark + Json{{"friends", pinned}, {"position", position.columns()}}.dump()};

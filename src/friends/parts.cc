@@ -75,7 +75,7 @@ void shape_for_load(Table& batch) {
   batch.columns.push_back({{"time", Type::kInt64}, Bytes(batch.rows * sizeof(Nanos), 0)});
 }
 
-EncodedSegment encode_part(const Table& rows, Level /*level*/, ThreadPool* /*helpers*/, Bytes room) {
+EncodedSegment encode_part(const Table& rows, ThreadPool* /*helpers*/, Bytes room) {
   const auto events = rows.columns[kEventColumn].values<uint64_t>();
   room.clear();
   Footer footer{.schema = rows.schema()};

@@ -44,6 +44,6 @@ std::vector<std::string> names_in(std::span<const Part> parts);
 void shape_for_load(Table& batch);
 
 // As encode_segment(), but without a sketch, which would double a friend's size.
-EncodedSegment encode_part(const Table& rows, Level level, ThreadPool* helpers, Bytes room);
+EncodedSegment encode_part(const Table& rows, ThreadPool* helpers, Bytes room);
 
 }  // namespace corrow::dataset

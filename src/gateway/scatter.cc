@@ -281,7 +281,7 @@ Bytes Scatter::own_part_of_request(uint32_t id) {
   callee.called = true;
   call.sent = Clock::now();
   SliceCall request{
-      .query = {.level = query_.level, .needs_revised_rules = query_.needs_revised_rules},
+      .query = {.level = query_.level},
       .id = first_id_ + id,
       .began = started_,
       .long_running = callee.work > kShortWork || callee.out_of_time,

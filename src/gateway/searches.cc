@@ -6,7 +6,6 @@
 #include <charconv>
 #include <future>
 
-#include "base/revised_rules.h"
 #include "gateway/grid.h"
 #include "gateway/inquiries.h"
 #include "gateway/scatter.h"
@@ -130,7 +129,6 @@ class Searches::Result : public Download {
         unanswered_(std::move(unanswered)),
         ticket_(std::move(ticket)),
         bins_ticket_(owner.bins_.admit(caller_.user, search_.bins())) {
-    query_.needs_revised_rules = revised_rules_.are_used();
     set_request(std::move(request));
   }
 
@@ -203,7 +201,7 @@ class Searches::Result : public Download {
     std::erase_if(slices, [&](const Slice& slice) { return slice.from.prompt >= stretch_.until; });
     if (!slices.empty()) end_ = slices.back().end = std::min(slices.back().end, stretch_.until);
     Scatter::Context context = owner_.context_;
-    if (level_in_force(owner_.catalog_.view()) >= kLevel7) context.most_direct = kMostDirectCalls;
+    context.most_direct = kMostDirectCalls;
     context.nodes = owner_.nodes_;
     if (context.nodes > 0) context.tolls = &owner_.tolls_;
     query_.tolls = owner_.tolls_.list();
@@ -216,7 +214,6 @@ class Searches::Result : public Download {
     Batch batch{.table = std::move(rows),
                 .note = {{"snapshot", timeline_->snapshot}, {"cursor", to_text(cursor)}}};
     if (timeline_->joined) batch.note["friends"] = timeline_->joined->friends();
-    if (query_.needs_revised_rules) batch.note["revised"] = true;
     return batch;
   }
 
@@ -228,7 +225,6 @@ class Searches::Result : public Download {
   const std::shared_ptr<const Timeline> timeline_;
   const Stretch stretch_;
   const bool gives_rows_;
-  const RevisedRules revised_rules_;
   const Search search_;
   Admission::Ticket unanswered_;
   const Admission::Ticket ticket_;
@@ -273,7 +269,7 @@ Searches::Searches(const Catalog& catalog, Datasets& datasets, ObjectReader& rea
 void Searches::greet_neighbours(const std::stop_token& stop) {
   const std::vector<NodeId> nodes = context_.homes.nodes();
   longest_queue_.set_nodes(nodes);
-  if (nodes.size() <= kMostDirectCalls || level_in_force(catalog_.view()) < kLevel7) return;
+  if (nodes.size() <= kMostDirectCalls) return;
   nodes_ = nodes.size();
   const std::vector<NodeId> neighbours = Grid(context_.peers.self(), nodes.size()).neighbours(nodes);
   for (const NodeId node : neighbours) {
@@ -291,7 +287,7 @@ std::unique_ptr<Download> Searches::start(const Caller& caller, Json request) {
   if (gives(request, "quality")) require_level(catalog_.view(), kLevel8, "a search with `quality`");
   if (gives(request, "delayed_scope"))
     require_level(catalog_.view(), kLevel8, "a search for pairs with `good_runs`");
-  const uint64_t shape = level_in_force(catalog_.view()) >= kLevel7 ? shape_of(request) : 0;
+  const uint64_t shape = shape_of(request);
   // A resumed search has work to lose, so only new ones are turned away.
   Admission::Ticket unanswered = request.contains("cursor") ? nullptr : door_.let_in(caller.user, shape);
   ++searches_;
@@ -307,8 +303,6 @@ std::unique_ptr<Download> Searches::start(const Caller& caller, Json request) {
               .level = level_in_force(catalog_.view())};
   const bool is_inquiry =
       request.value("output", "rows") == "live_time" || request.value("output", "rows") == "rates";
-  // Nodes of release 0.6.2 refuse this level, and their slices then go to other holders, or stay here.
-  if (is_inquiry || request.value("output", "rows") == "why") query.level = std::max(query.level, kLevel7);
   request[kLevelKey] = query.level;
   query.shape = shape;
   const Admission::Ticket ticket = admission_.admit(caller.user);

@@ -74,7 +74,7 @@ struct Footer {
   std::vector<SketchPlace>
       sketch;                // For the schema's columns, `r`, `rho` and the two lowest bytes of `time`.
   uint64_t longest_gap = 0;  // No two neighbouring rows lie further apart in time.
-  // These two have no length in a short segment, or in one from before kLevel7.
+  // These two have no length in a short segment, or in one from before 0.7.0.
   PiecePlace presences;  // See presence.h.
   PiecePlace skims;      // Their table.
 

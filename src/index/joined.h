@@ -31,8 +31,6 @@ class Joined {
   // Neither has anything to do.
   virtual bool admits_all() const = 0;
 
-  // Release 0.7.0 may refuse a friend, or give a column another type: see RevisedRules.
-  virtual bool needs_revised_rules() const = 0;
   // Whether a column of nullable() has been added to any event of the run.
   virtual bool covers(const Timeline::Run& run, const std::string& column) const = 0;
 

@@ -85,13 +85,13 @@ Bytes filled(size_t size, auto fill) {
   return bytes;
 }
 
-void write_sketch_and_units(const Table& table, Level level, Footer& footer, Bytes& object,
+void write_sketch_and_units(const Table& table, Footer& footer, Bytes& object,
                             ThreadPool* helpers) {
   const std::span<const Nanos> times = table.columns[kTimeColumn].values<Nanos>();
   std::vector<Part> parts;
   Bytes presences;
   parts.emplace_back(&footer.ticks, [&] {
-    if (level >= kLevel7 && table.rows > kBlockRows) presences = encode_presences(table);
+    if (table.rows > kBlockRows) presences = encode_presences(table);
     for (size_t row = 1; row < times.size(); ++row)
       footer.longest_gap = std::max(footer.longest_gap, time_between(times[row - 1], times[row]));
     return filled(Ticks::stored_bytes(table.rows),
@@ -101,7 +101,7 @@ void write_sketch_and_units(const Table& table, Level level, Footer& footer, Byt
   const Coder coder(table);
   footer.sketch.resize(footer.sketch_columns());
   std::vector<Bytes> books(footer.rho_column() + 1);
-  const bool has_skims = level >= kLevel7 && table.rows >= kLeastSkimmedRows;
+  const bool has_skims = table.rows >= kLeastSkimmedRows;
   std::vector<std::vector<uint8_t>> plain(footer.sketch_columns());
   for (size_t column = 0; column < books.size(); ++column) {
     if (!footer.has_codes(column)) continue;
@@ -147,7 +147,7 @@ void write_sketch_and_units(const Table& table, Level level, Footer& footer, Byt
 
 }  // namespace
 
-EncodedSegment encode_segment(const Table& rows, Level level, ThreadPool* helpers, Bytes room) {
+EncodedSegment encode_segment(const Table& rows, ThreadPool* helpers, Bytes room) {
   check(rows.rows > 0 && rows.columns.size() >= kFirstSelectionColumn,
         "a segment has rows, times and events");
   std::span<const Nanos> times = rows.columns[kTimeColumn].values<Nanos>();
@@ -162,7 +162,7 @@ EncodedSegment encode_segment(const Table& rows, Level level, ThreadPool* helper
     fresh.fetch(helpers);
   }
   Footer footer{.schema = rows.schema(), .blocks = bounds_of_blocks(rows)};
-  write_sketch_and_units(rows, level, footer, segment.bytes, helpers);
+  write_sketch_and_units(rows, footer, segment.bytes, helpers);
   segment.info = {.rows = static_cast<uint32_t>(rows.rows),
                   .first_time = times.front(),
                   .last_time = times.back(),
@@ -170,8 +170,7 @@ EncodedSegment encode_segment(const Table& rows, Level level, ThreadPool* helper
                   .max_event = std::ranges::max(footer.blocks, {}, &BlockBounds::max_event).max_event,
                   .footer = append_footer(footer, segment.bytes),
                   .sketched = true,
-                  .lacks_skims = rows.rows >= kLeastSkimmedRows && level < kLevel7,
-                  .event_hz = level < kLevel7 ? 0 : event_hz(times)};
+                  .event_hz = event_hz(times)};
   return segment;
 }
 

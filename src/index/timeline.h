@@ -22,8 +22,8 @@ struct SegmentInfo {
   uint64_t max_event = 0;
   Address footer;  // Every other piece of the segment lies in the same object, and the footer addresses it.
   bool sketched = false;     // It has stored format 4.
-  bool lacks_skims = false;  // It is long enough for them, and from before kLevel7.
-  float event_hz = 0;        // The rate around an event, as a mean over them. 0 if from before kLevel7.
+  bool lacks_skims = false;  // It is long enough for them, and from before 0.7.0.
+  float event_hz = 0;        // The rate around an event, as a mean over them. 0 if from before 0.7.0.
 };
 
 class Joined;

@@ -12,7 +12,7 @@ struct Rewrite {
   std::span<const SegmentInfo> inputs;
 };
 
-// Replaces them by one segment, in the format of the level in force, and releases them. Rows keep their
+// Replaces them by one segment, in today's format, and releases them. Rows keep their
 // numbers and addresses. That is one commit, which changes nothing if one of them has been replaced
 // meanwhile. Otherwise `also` may add to it, or return false to call it off. Throws kRetry.
 void rewrite_segments(

@@ -1,6 +1,5 @@
 #include "live_time/steps.h"
 
-#include "base/revised_rules.h"
 #include "index/joined.h"
 #include "live_time/census.h"
 #include "live_time/clauses.h"
@@ -18,8 +17,6 @@ namespace {
 std::unique_ptr<Output> any_output(const Plan& plan, std::span<const SearchSpec> variants) {
   const bool counts = plan.request.output == SearchOutput::kRates;
   if (!counts && plan.request.output != SearchOutput::kLiveTime) return make_output(plan, variants);
-  // A gateway of release 0.6.2 would miss the tallies of its checks. It then asks another node, or itself.
-  if (plan.request.level < kLevel7) fail(Fault::kRetry, "this node measures live time by later rules");
   return counts ? counts_by_cell_output(plan) : live_time_output(plan, variants);
 }
 
@@ -35,10 +32,7 @@ SearchRequest calibration_request(const Plan& plan, size_t index, bool is_strict
 }  // namespace
 
 Search plan_search(const Json& request, const std::shared_ptr<const Timeline>& timeline) {
-  if (timeline->joined && timeline->joined->needs_revised_rules()) RevisedRules::note();
   if (request.value("output", "") == "why") return why_search(request, timeline);
-  // These steps name cuts by their places in lists that each node makes, and the releases' lists differ.
-  if (request.value("output", "") == "live_time") RevisedRules::note();
   if (request.contains(kPlacesKey)) return weighed_pairs_search(request, timeline);
   if (const auto step = request.find(kCalibrationKey); step != request.end())
     return {calibration_request(Plan(request, timeline), step->at(0), step->at(1)), timeline, any_output};

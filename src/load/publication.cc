@@ -6,7 +6,6 @@
 #include "load/descent.h"
 #include "load/offers.h"
 #include "load/recorded.h"
-#include "membership/upgrade.h"
 #include "snapshots/added_types.h"
 #include "snapshots/bulk_read.h"
 #include "snapshots/expiry.h"
@@ -332,7 +331,7 @@ Json Publication::rehearse() {
 // the offer.
 bool Publication::offer(Transaction& transaction, uint64_t write) const {
   // A load within a quota is charged as it is published, which no other load can do for it.
-  if (!may_use(transaction.unguarded(), kLevel7) || caller_.quota > 0) return false;
+  if (caller_.quota > 0) return false;
   const auto table = context_.tables.latest(transaction.unguarded(), request_.dataset);
   Plan decided;
   try {

@@ -5,16 +5,6 @@
 #include "catalog/node_keys.h"
 
 namespace corrow::cluster {
-namespace {
-
-template <class Message>
-void write_again(Transaction& transaction, std::string_view prefix) {
-  transaction.unguarded().scan<Message>(prefix, [&](const std::string& key, const auto&) {
-    transaction.put(key, *transaction.get<Message>(key));
-  });
-}
-
-}  // namespace
 
 Member member_at(const NodeAddress& address) {
   Member member;
@@ -50,18 +40,9 @@ NodeState state_of(Transaction& transaction, NodeId node) {
                   transaction.get<Heartbeat>(alive_key(node)).get());
 }
 
-std::optional<Kv::Guard> tenure(const CatalogView& view, NodeId node, uint64_t incarnation) {
-  const std::string key = member_key(node);
-  const Record* record = view.find(key);
-  if (!record || record->as<Member>()->incarnation() != incarnation || is_retired(view, node))
-    return std::nullopt;
-  return Kv::Guard{key, record->changed()};
-}
-
-// A key that is written again loses its lease, and a beat is guarded by its member's record.
-void end_leases(Transaction& transaction) {
-  write_again<Heartbeat>(transaction, kAlivePrefix);
-  write_again<Member>(transaction, kMemberPrefix);
+bool holds_node(const CatalogView& view, NodeId node, uint64_t incarnation) {
+  const auto member = view.get<Member>(member_key(node));
+  return member && member->incarnation() == incarnation && !is_retired(view, node);
 }
 
 }  // namespace corrow::cluster

@@ -35,9 +35,7 @@ NodeState state_of(const Member* member, const Heartbeat* heartbeat);
 // Makes the transaction depend on the answer.
 NodeState state_of(Transaction& transaction, NodeId node);
 
-// Holds for as long as the member record stays as it is; nullopt if that is no longer this incarnation's.
-std::optional<Kv::Guard> tenure(const CatalogView& view, NodeId node, uint64_t incarnation);
-// For the commit that brings level 7. The nodes that are up stay so, and none can take another lease.
-void end_leases(Transaction& transaction);
+// False once another process has taken its place, or the node has been retired.
+bool holds_node(const CatalogView& view, NodeId node, uint64_t incarnation);
 
 }  // namespace corrow::cluster

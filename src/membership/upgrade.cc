@@ -34,15 +34,14 @@ std::vector<NodeId> behind(const CatalogView& view, uint32_t level) {
 // `level` is one of this release's two. `name` is of a release that has the higher.
 void bring_into_force(Transaction& transaction, Levels& levels, Level level,
                       std::string_view name = this_release().name) {
+  const Release& own = this_release();
   // Depends on every member, so that none goes back meanwhile.
   transaction.unguarded().scan<Member>(cluster::kMemberPrefix, [&](const std::string& key, const auto&) {
     Member member = *transaction.get<Member>(key);
-    if (member.level() >= level) return;
+    if (member.level() >= own.level) return;
     member.clear_incarnation();  // If its process still runs, or only hung, it stops.
     transaction.put(key, std::move(member));
   });
-  if (level == kLevel7) cluster::end_leases(transaction);
-  const Release& own = this_release();
   levels.set_in_force(level);
   levels.set_highest(std::max<uint32_t>(levels.highest(), level));
   levels.set_release(level == own.level ? name : own.oldest_name);

@@ -17,10 +17,7 @@ inline bool may_use(const CatalogView& view, Level level) { return level <= leve
 
 // The same gate for what a client asks. Throws kConflict.
 inline void require_level(const CatalogView& view, Level level, std::string_view feature) {
-  if (!may_use(view, level))
-    fail(Fault::kConflict,
-         "{} needs the upgrade to be finished; an administrator does that with `corrow finalise {}`", feature,
-         this_release().name);
+  require_level(level_in_force(view), level, feature);
 }
 
 // Thrown at the start of a node that can't work at the cluster's level, before it has changed anything.

@@ -37,14 +37,14 @@ void hurry_all_but_loads(Operations& operations) {
 
 }  // namespace
 
-Node::Node(const NodeOptions& options, FileSystem& files, Kv& kv, Catalog& catalog, Peers& peers,
+Node::Node(const NodeOptions& options, FileSystem& files, Catalog& catalog, Peers& peers,
            Directory& directory, Counters& counters)
     : peers_(peers),
       catalog_(catalog),
       restore_(catalog_, options.lineage),
       upgrade_(catalog_),
       keys_(options.keys, options.storage.self.id, catalog_, peers, directory),
-      storage_(wired(options.storage, catalog_), files, kv, catalog_, peers, directory, counters),
+      storage_(wired(options.storage, catalog_), files, catalog_, peers, directory, counters),
       datasets_(wired(options.datasets, storage_, &monitor_, peers, directory), catalog_, storage_.writer(),
                 storage_.reader(), storage_.salvage(), counters),
       cache_(index_source_, options.cache_bytes, counters,

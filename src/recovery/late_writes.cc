@@ -5,7 +5,6 @@
 
 #include "base/mix.h"
 #include "catalog/restore.h"
-#include "membership/upgrade.h"
 #include "recovery/late_additions.h"
 #include "recovery/late_history.h"
 #include "recovery/memo_writer.h"
@@ -301,9 +300,7 @@ void follow_in_turns(std::span<const LateHistory> histories) {
 std::vector<std::string> offer_leftovers(const LateHistory& history, const proto::Lineage::Restore& restore) {
   const Leftovers left(history);
   const bool is_agreed = std::ranges::contains(restore.doubts_agreed(), left.offer());
-  // Release 0.6.2 may take the agreement, and would not have it carried out.
-  const bool can_wait = may_use(history.reading.context.catalog.view(), kLevel7);
-  if (left.offer().empty() || (!is_agreed && can_wait)) return left.doubts();
+  if (left.offer().empty() || !is_agreed) return left.doubts();
   left.keep();
   std::vector<std::string> doubts = offer_leftovers(history, restore);
   doubts.push_back(left.offer());

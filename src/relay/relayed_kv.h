@@ -17,11 +17,6 @@ class RelayedKv : public Kv {
   std::optional<Revision> commit(const std::vector<Guard>& guards,
                                  const std::vector<Change>& changes) override;
   void watch(Revision after, const std::stop_token& stop, const Upstream::Apply& apply) override;
-  // Never relayed, since only level 6 has leases.
-  void keep_alive(const std::string& key, const Bytes& value, Duration lifetime,
-                  const Guard& guard) override {
-    store_.keep_alive(key, value, lifetime, guard);
-  }
 
   Upstream& upstream() { return upstream_; }
 

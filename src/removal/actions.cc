@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "catalog/restore.h"
-#include "membership/upgrade.h"
 #include "snapshots/expiry.h"
 #include "snapshots/request.h"
 #include "snapshots/tags.h"
@@ -195,7 +194,6 @@ Json carry_out(Context& context, const Json& request, std::string_view name, con
   Json answer;
   const auto decide = [&](Transaction& transaction) {
     answer = Json::object();
-    require_level(transaction.unguarded(), kLevel7, name);
     if (acts && is_done(transaction, receipt)) return;
     const auto table = context.tables.latest(transaction, dataset);
     const uint64_t seen = std::min(table->revision, dataset_revision_of(request).value_or(table->revision));
@@ -249,7 +247,6 @@ Json untag(Context& context, const Json& request) {
   const std::string dataset = dataset_of(request);
   const std::string name = text_of(request, "name");
   context.catalog.transact([&](Transaction& transaction) {
-    require_level(transaction.unguarded(), kLevel7, "untag");
     const auto table = context.tables.latest(transaction, dataset);
     if (transaction.get<pb::Tag>(key::untagged(dataset, name))) return;
     if (!transaction.get<pb::Tag>(key::tags(dataset) + name))

@@ -1,6 +1,5 @@
 #include "snapshots/old_segments.h"
 
-#include "membership/upgrade.h"
 
 namespace corrow::dataset {
 
@@ -35,10 +34,9 @@ uint64_t OldSegments::converted() {
 
 void OldSegments::visit(const CatalogView& view, std::string_view prefix,
                         const std::function<void(const Entry&)>& each) const {
-  const bool any_lost = has_write_offs(view), gets_skims = may_use(view, kLevel7);
+  const bool any_lost = has_write_offs(view);
   std::lock_guard lock(mutex_);
   for (auto at = entries_.lower_bound(prefix); at != entries_.end() && at->first.starts_with(prefix); ++at) {
-    if (at->second.stored.sketched && !gets_skims) continue;
     if (!any_lost || !is_written_off(view, object_of(at->second.stored))) each(at->second);
   }
 }

@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "catalog/restore.h"
-#include "membership/upgrade.h"
 
 namespace corrow::dataset {
 namespace {
@@ -25,7 +24,7 @@ void put_new_change(Transaction& transaction, const std::string& dataset, const 
                     const AgreedTime& time, pb::Change change, std::span<const pb::Change::Run> runs) {
   change.set_secret(random_id());
   change.mutable_runs()->Add(runs.begin(), runs.end());
-  if (const auto now = time.now(); now && may_use(transaction.unguarded(), kLevel7)) {
+  if (const auto now = time.now()) {
     change.set_time(*now);
     change.set_time_is_agreed(true);
   }

@@ -1,6 +1,5 @@
 #include "volumes/fence.h"
 
-#include "membership/upgrade.h"
 
 namespace corrow::cluster {
 namespace {
@@ -17,8 +16,7 @@ uint64_t sum_of_incarnations(const CatalogView& view, const Volume& volume) {
 }  // namespace
 
 void set_fence(const Transaction& transaction, Volume& volume) {
-  const CatalogView& view = transaction.unguarded();
-  if (may_use(view, kLevel7)) volume.set_fence(sum_of_incarnations(view, volume));
+  volume.set_fence(sum_of_incarnations(transaction.unguarded(), volume));
 }
 
 bool is_closed(const CatalogView& view, const Volume& volume) {

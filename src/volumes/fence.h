@@ -14,8 +14,7 @@
 // already on its way. No incarnation comes back, so the volume is closed for good. A restored catalog may
 // name an old one again, but has none of the writers from before.
 //
-// Below level 7 a writer may not keep rule 3, so a volume gets no fence, and a start seals it. That goes by
-// the volume and not by the level in force, so nothing depends on when a node learns of `finalise`.
+// A volume from before release 0.7.0 has no fence, so a start seals it.
 namespace corrow::cluster {
 
 // For a new volume. The transaction must depend on its holders' records.

@@ -99,8 +99,7 @@ std::vector<T> take(std::string_view& bytes, size_t count) {
 
 }  // namespace
 
-PackLayout lay_out_pack(std::span<const std::string_view> records, std::string_view label, Code code,
-                        Level level) {
+PackLayout lay_out_pack(std::span<const std::string_view> records, std::string_view label, Code code) {
   const std::vector<Entry> entries(std::from_range, records | std::views::transform([](auto record) {
                                                       return Entry{static_cast<uint32_t>(record.size()),
                                                                    checksum(record)};
@@ -109,7 +108,7 @@ PackLayout lay_out_pack(std::span<const std::string_view> records, std::string_v
   size_t counted = 0;
   if (!label.empty()) {
     const Bytes table = Bytes(bytes_of(std::span(entries))).append(label);
-    if (level >= kLevel7 && is_worth_spreading(table.size(), entries, code)) {
+    if (is_worth_spreading(table.size(), entries, code)) {
       pack.fragments = spread(table, entries.size(), code);
     } else {
       pack.fragments[0] = with_head(table, entries.size(), code);

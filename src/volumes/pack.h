@@ -23,8 +23,7 @@ struct PackLayout {
 };
 
 // With a label, the pack starts with a table of its contents, so its records can be found without addresses.
-PackLayout lay_out_pack(std::span<const std::string_view> records, std::string_view label, Code code,
-                        Level level);
+PackLayout lay_out_pack(std::span<const std::string_view> records, std::string_view label, Code code);
 
 // The first bytes of a labelled pack. They end in their own checksum.
 struct PackHead {

@@ -5,7 +5,6 @@
 #include <thread>
 
 #include "catalog/urgent.h"
-#include "membership/upgrade.h"
 #include "volumes/holder.h"
 #include "volumes/upload.h"
 
@@ -79,7 +78,7 @@ ObjectWriter::Pack Writer::write_pack(std::span<const std::string_view> records,
                                       const Persistence& persistence) {
   return persist(packs_, persistence, [&](int tries) {
     const Code code = raw_code();
-    PackLayout layout = lay_out_pack(records, label, code, level_in_force(context_.catalog.view()));
+    PackLayout layout = lay_out_pack(records, label, code);
     const std::vector<std::string_view> fragments(std::from_range, layout.fragments);
     const ObjectId object = write(packs_, code, fragments, tries, persistence);
     for (Address& address : layout.addresses) {

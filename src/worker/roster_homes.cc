@@ -25,7 +25,6 @@ RosterHomes::RosterHomes(NodeId self, Datasets& datasets, ObjectReader& objects,
 }
 
 AskHome RosterHomes::for_search(const Query& query) {
-  if (query.level < kLevel7) return {};
   return [this, &query](const SegmentInfo& segment, const RosterWanted& wanted,
                         const std::function<void()>& pause_point) -> std::optional<Bytes> {
     Bytes request;

@@ -16,7 +16,7 @@ constexpr size_t kMostRowsBytes = 1 << 30;
 // send only the work if they are not busy, and never a DiskWork.
 constexpr char kBusyMark = 'B';
 constexpr char kIdleMark = 'I';
-constexpr uint32_t kRevisedMark = 256;  // In a call's level.
+constexpr uint32_t kNotFor070 = 256;  // In a call's level: see worker.proto.
 
 proto::SliceCall to_message(const Query& query) {
   proto::SliceCall message;
@@ -24,8 +24,8 @@ proto::SliceCall to_message(const Query& query) {
   message.set_dataset(query.dataset);
   message.set_snapshot(query.snapshot);
   message.set_request(query.request);
-  message.set_level(query.level | (query.needs_revised_rules ? kRevisedMark : 0));
-  message.set_knows_revised_rules(query.knows_revised_rules);
+  message.set_level(query.level | kNotFor070);
+  message.set_is_after_070(true);
   message.set_shape(query.shape);
   message.set_tolls(query.tolls);
   return message;
@@ -97,11 +97,13 @@ Bytes encode(const SliceCall& call) {
 SliceCall decode_call(const Bytes& bytes) {
   proto::SliceCall message;
   check(message.ParseFromString(bytes) && message.slices_size() % 3 == 0, "a slice call parses");
-  if (!this_release().works_at(message.level() & ~kRevisedMark))
-    fail(Fault::kRetry, "release {} can't plan a search at level {}", this_release().name, message.level());
+  const uint32_t level = message.level() & ~kNotFor070;
+  if (!this_release().works_at(level))
+    fail(Fault::kRetry, "release {} can't plan a search at level {}", this_release().name, level);
+  if (!message.is_after_070())
+    fail(Fault::kRetry, "release {} shares no search with release 0.7.0; upgrade that node", this_release().name);
   SliceCall call{.query = {message.user(), message.dataset(), message.snapshot(), message.request(),
-                           static_cast<Level>(message.level()), message.shape(), message.tolls(),
-                           message.knows_revised_rules(), (message.level() & kRevisedMark) != 0},
+                           static_cast<Level>(level), message.shape(), message.tolls()},
                  .id = message.id(),
                  .began = Clock::now() - message.age_ns() * 1ns,
                  .long_running = message.long_running(),

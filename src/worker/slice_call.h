@@ -28,8 +28,6 @@ struct Query {
   Level level = this_release().level;
   uint64_t shape = 0;                // For the Forecast.
   Bytes tolls;                       // As Tolls::list().
-  bool knows_revised_rules = true;   // Its gateway does: see RevisedRules.
-  bool needs_revised_rules = false;  // Then a node that doesn't know them refuses its calls.
   // If set, it makes the request of each call instead, for just those slices. It does not travel.
   std::function<std::string(std::span<const Slice>)> request_for;
 };
@@ -54,7 +52,7 @@ struct Span {
   std::optional<uint64_t> rows;  // Unset if the span is still to do.
 };
 
-// As DiskPace gives them. A node of 0.6.0 tells neither.
+// As DiskPace gives them.
 struct DiskWork {
   Duration delivered{};  // Since the call came, for any search.
   float slowness = 1;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "membership/upgrade.h"
 #include "snapshots/events.h"
 #include "snapshots/write_limits.h"
 
@@ -73,12 +72,11 @@ size_t full_segment_rows(const Context& context, const Schema& schema) {
 
 std::vector<EncodedSegment> encode_segments(const Context& context, Table& events, size_t segment_rows,
                                             ThreadPool* helpers, Bytes room, Encoder* encoder) {
-  const Level level = level_in_force(context.catalog.view());
   std::vector<EncodedSegment> segments;
   const auto encode = [&](Table& rows) {
     if (rows.columns.back().field.name != kAddress) rows.columns.push_back({bare_schema().back()});
     segments.push_back((encoder ? encoder : context.options.encode)(
-        rows, level, rows.rows > kRowsWorthSharing ? helpers : nullptr, std::exchange(room, {})));
+        rows, rows.rows > kRowsWorthSharing ? helpers : nullptr, std::exchange(room, {})));
   };
   if (events.rows <= segment_rows) {
     encode(events);

@@ -7,13 +7,7 @@ from contextlib import contextmanager
 import pytest
 
 from tests.catalog import probes
-from tests.faults import previous_release
 from tests.waiting import eventually
-
-
-@pytest.fixture
-def old_programs():
-    return previous_release.server(previous_release.checkout()).parent
 
 
 @contextmanager
@@ -61,16 +55,3 @@ def test_a_node_that_goes_back_to_the_older_series_is_not_ready_while_its_vote_i
     with installed("3.5.30", tmp_path):
         cluster.start()
     probes.wait_for_voters(cluster, range(5))
-
-
-@pytest.mark.timeout(300, func_only=True)  # The build has no limit.
-def test_the_move_waits_for_finalise(make_cluster, tmp_path, old_programs):
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setenv("PATH", str(old_programs), prepend=os.pathsep)
-        node = make_cluster(5).nodes[0]
-    node.stop()
-    with installed("3.5.30", tmp_path):
-        node.start()
-    eventually(lambda: not node.running)
-    assert node.exit_status == 2
-    assert "keep etcd 3.4 until `corrow finalise" in node.log.read_text()

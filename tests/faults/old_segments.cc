@@ -6,7 +6,7 @@
 namespace corrow {
 
 // NOLINTNEXTLINE(performance-unnecessary-value-param): the signature is the server's.
-EncodedSegment encode_segment(const Table& rows, Level /*level*/, ThreadPool* /*helpers*/, Bytes /*room*/) {
+EncodedSegment encode_segment(const Table& rows, ThreadPool* /*helpers*/, Bytes /*room*/) {
   return banded::encode_segment(rows);
 }
 

@@ -351,15 +351,7 @@ BUGS |= {
     "checks_the_fence_without_a_guard": in_the_fence(
         "cluster_test", "Fence.*", "transaction.get<Member>", "transaction.unguarded().get<Member>"
     ),
-    "stops_sealing_at_finalise": in_the_fence(
-        "cluster_test",
-        "Fence.*",
-        "!volume->has_fence()",
-        "!may_use(context.catalog.view(), kLevel7)",
-    ),
-    "relies_on_the_fence_before_finalise": in_the_fence(
-        "cluster_test", "Fence.*", "if (may_use(view, kLevel7))", ""
-    ),
+    "leaves_old_volumes_open": in_the_fence("cluster_test", "Fence.*", "!volume->has_fence()", "false"),
     "shares_a_revision_with_a_commit_that_it_has_read": by_test(
         "relay_test",
         "WaitingCommits.*",

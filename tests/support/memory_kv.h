@@ -32,7 +32,6 @@ class MemoryKv : public Kv {
     check(guards.size() <= kMaxOperations && changes.size() <= kMaxOperations, "a commit is within limits");
     std::lock_guard lock(mutex_);
     if (!std::ranges::all_of(guards, std::bind_front(&MemoryKv::holds, this))) return std::nullopt;
-    for (const Change& change : changes) leases_.erase(change.key);
     return apply(changes);
   }
 
@@ -47,27 +46,6 @@ class MemoryKv : public Kv {
       deliver(after, std::move(changes));
     }
   }
-
-  // Leases run out only when some node renews one, which spares a timer.
-  void keep_alive(const std::string& key, const Bytes& value, Duration lifetime,
-                  const Guard& guard) override {
-    std::lock_guard lock(mutex_);
-    ++renewals_;
-    const auto now = Clock::now();
-    // As in etcd, only a write puts a key back on a lease.
-    if (auto found = entries_.find(key);
-        !leases_.contains(key) || found == entries_.end() || found->second.value != value) {
-      if (!holds(guard)) fail(Fault::kRetry, "{} has changed", guard.key);
-      apply({{key, value}});
-    }
-    leases_[key] = now + lifetime;
-    std::erase_if(leases_, [&](const auto& lease) {
-      if (lease.second < now) apply({{lease.first, std::nullopt}});
-      return lease.second < now;
-    });
-  }
-
-  size_t renewals() const { return renewals_; }
 
   // Forgets history, so that a watch which is behind must list again.
   void compact() {
@@ -97,8 +75,6 @@ class MemoryKv : public Kv {
   std::condition_variable_any changed_;
   std::map<std::string, Entry> entries_;
   std::vector<std::vector<Change>> history_;
-  std::map<std::string, Clock::time_point> leases_;
-  std::atomic<size_t> renewals_ = 0;
   Revision compacted_ = 0;
 };
 
@@ -146,11 +122,6 @@ class KvLink : public Kv {
       reach();
       deliver(revision, std::move(changes));
     });
-  }
-
-  void keep_alive(const std::string& key, const Bytes& value, Duration lifetime,
-                  const Guard& guard) override {
-    reach().keep_alive(key, value, lifetime, guard);
   }
 
  private:

@@ -3,16 +3,20 @@
 #include <functional>
 #include <vector>
 
-#include "base/error.h"
+#include "base/release.h"
 #include "support/banded_segment.h"
 
 namespace corrow {
+
+// Earlier levels, for the formats of their segments.
+inline constexpr Level kLevel5 = 5, kLevel6 = 6;
 
 // Segments held in memory. Reads are safe from many threads, once all are added.
 class MemorySegments : public ByteSource {
  public:
   static EncodedSegment encode(const Table& rows, Level level) {
-    return level < kLevel5 ? banded::encode_segment(rows) : encode_segment(rows, level);
+    if (level < kLevel5) return banded::encode_segment(rows);
+    return level < kLevel7 ? without_skims(encode_segment(rows)) : encode_segment(rows);
   }
 
   SegmentInfo add(const Table& rows, Level level = kLevel7) {
@@ -35,6 +39,22 @@ class MemorySegments : public ByteSource {
   std::vector<Bytes> objects;
   bool verify = true;
   std::function<void(const Address&)> before_read;  // It may throw.
+
+ private:
+  // The presences and the skims are the last pieces, after the books.
+  static EncodedSegment without_skims(EncodedSegment segment) {
+    MemorySegments store;
+    store.objects = {segment.bytes};
+    Footer footer = read_footer(store, segment.info);
+    segment.info.lacks_skims = footer.skims.length > 0;
+    segment.info.event_hz = 0;
+    footer.presences = footer.skims = {};
+    uint32_t end = 0;
+    for (const SketchPlace& place : footer.sketch) end = std::max(end, place.book.offset + place.book.length);
+    segment.bytes.resize(end);
+    segment.info.footer = append_footer(footer, segment.bytes);
+    return segment;
+  }
 };
 
 }  // namespace corrow

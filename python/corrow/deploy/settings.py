@@ -25,7 +25,6 @@ RANGES: dict[str, tuple[float, float]] = {
     "scrub_bytes_per_second": (1, _ANY),
     "scrub_pause_seconds": _SECONDS,
     "segment_rows": (1, 1 << 24),
-    "skim_after": (0, 1e9),
     "sort_rows": (1, 1 << 26),
     "sweep_grace_seconds": _SECONDS,
 }

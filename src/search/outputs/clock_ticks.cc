@@ -4,7 +4,6 @@
 #include <cmath>
 #include <numeric>
 
-#include "base/revised_rules.h"
 #include "expr/fine_times.h"
 #include "search/spec/cut_parts.h"
 
@@ -130,7 +129,6 @@ std::unique_ptr<UnroundedAxis> UnroundedAxis::of(const AxisSpec& axis, const Pla
   std::vector<TickingClock> of_bins =
       widths.empty() ? std::vector<TickingClock>() : clocks_dividing(widths[0]);
   if (of_bins.empty() && std::ranges::none_of(plan.timeline->runs, &Timeline::Run::rounded)) return nullptr;
-  RevisedRules::note();
   try {
     return std::make_unique<UnroundedAxis>(axis, plan, value, std::move(of_bins));
   } catch (const Error& error) {

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <set>
 
-#include "base/revised_rules.h"
 #include "search/spec/bins.h"
 #include "search/spec/scope.h"
 
@@ -31,7 +30,6 @@ PairGroups::PairGroups(const Plan& plan, uint64_t keys, size_t cells)
     first_step_ = floor_divide(timeline.segments.front().stored.first_time, request.per->step);
     // All nodes must make the same keys, though some may know of a merge that goes beyond the snapshot.
     const Timeline::Segment& last = timeline.segments.back();
-    if (request.by && timeline.runs[last.run].live) RevisedRules::note();
     slots = time_between(first_step_, floor_divide(end_of_events(timeline, last) - 1, request.per->step)) + 1;
   }
   const uint64_t room = INT64_MAX / keys / slots;

@@ -5,7 +5,6 @@
 #include <format>
 #include <ranges>
 
-#include "base/revised_rules.h"
 #include "expr/analysis.h"
 #include "expr/suggest.h"
 #include "search/spec/cut_parts.h"
@@ -270,7 +269,6 @@ void spell_out_vetoes(SearchSpec& search) {
   const std::vector<Clause> clauses = clauses_of(cut, search.efficiency);
   for (Clause clause : clauses) {
     if (clause.unnamed_looks.empty()) continue;
-    RevisedRules::note();
     // Under shifts such a veto would be refused, however little it costs.
     if (!search.shifts) clause.cut = given(clauses, clause.cut);
     reader.read(clause);
@@ -305,7 +303,6 @@ void mark_by_class(Json& request, const Timeline& timeline) {
 }
 
 void blind(SearchSpec& search, const std::string& name) {
-  RevisedRules::note();
   std::erase_if(search.vetoes, [&](const LookSpec& veto) { return veto.name == name; });
   for (NearSpec& near : search.near)
     if (near.look.name == name) near.look.events = Expression::any_of({});

@@ -8,7 +8,6 @@
 #include <regex>
 
 #include "base/error.h"
-#include "base/revised_rules.h"
 #include "base/time_set.h"
 #include "search/spec/quality.h"
 #include "search/spec/reach.h"
@@ -228,7 +227,6 @@ void read_scope(const SpecEntry& search, SearchSpec& spec) {
   if (search["runs"].given()) spec.runs = read_run_ranges(search["runs"]);
   if (search["times"].given()) spec.times = united(read_intervals(search["times"], kMaxRanges));
   if (const SpecEntry own = search["prompt_times"]; own.given()) {
-    RevisedRules::note();
     spec.delayed_times = spec.times.value_or(TimeSet{kAllTime});
     spec.times = common_times(*spec.delayed_times, united(read_intervals(own, kMaxRanges)));
   }

@@ -6,7 +6,6 @@
 #include <set>
 
 #include "base/error.h"
-#include "base/revised_rules.h"
 #include "expr/suggest.h"
 #include "search/spec/bins.h"
 #include "search/spec/cut_parts.h"
@@ -88,7 +87,6 @@ Offsets read_probe_dt(const SpecEntry& options, const SearchSpec& search, const 
 
 expr::Expression read_by(const SpecEntry& entry, const SpecEntry& search, const SearchRequest& request,
                          const expr::Scope& scope, bool is_class) {
-  if (is_class) RevisedRules::note();
   if (!entry.json().is_string() || entry.text().empty() || entry.text().contains('`'))
     entry.refuse_sort(R"(the name of one integer column, such as "module")");
   const std::string name = entry.text();

@@ -1,4 +1,3 @@
-#include "base/release.h"
 #include "test_cluster.h"
 
 namespace corrow::cluster {
@@ -6,15 +5,6 @@ namespace {
 
 class Fence : public testing::Test {
  protected:
-  void set_level(Level level) {
-    cluster.catalog.transact([&](Transaction& transaction) {
-      const std::string key(Kv::kLevelKey);
-      Levels levels;
-      levels.set_in_force(level);
-      transaction.put(key, std::move(levels));
-    });
-    cluster.sync();
-  }
   void replace_disk(NodeId node) {
     cluster.destroy(node);
     cluster.start(node);
@@ -76,16 +66,15 @@ TEST_F(Fence, SendsTheWriterToOtherVolumes) {
   for (const auto& [path, size] : before) EXPECT_EQ(cluster.extents(1).at(path), size);
 }
 
-TEST_F(Fence, IsASealForAVolumeFromBeforeFinalise) {
-  for (const Level at_start : {kLevel6, kLevel7}) {
-    set_level(kLevel6);
-    const ObjectId late = write_late();
-    set_level(at_start);
-    replace_disk(cluster.nodes_of(late.volume)[0]);
-    EXPECT_TRUE(cluster.volume(late.volume)->sealed());
-    set_level(kLevel7);
-    EXPECT_EQ(cluster.commit(late), Commit::kSealed);
-  }
+TEST_F(Fence, IsASealForAVolumeOfAnEarlierRelease) {
+  const ObjectId late = write_late();
+  edit_volumes(cluster.catalog, {&late.volume, 1}, [](uint64_t, Volume& volume) {
+    volume.clear_fence();
+    return true;
+  });
+  replace_disk(cluster.nodes_of(late.volume)[0]);
+  EXPECT_TRUE(cluster.volume(late.volume)->sealed());
+  EXPECT_EQ(cluster.commit(late), Commit::kSealed);
 }
 
 TEST_F(Fence, AnHeirThatHasStartedAgainGivesUpItsClaim) {

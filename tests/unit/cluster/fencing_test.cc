@@ -1,4 +1,3 @@
-#include "base/release.h"
 #include "test_cluster.h"
 
 namespace corrow::cluster {
@@ -38,7 +37,7 @@ TEST(Fencing, AReplacedProcessThatReturnsStopsAndChangesNothing) {
   EXPECT_EQ(fault_of([&] { cluster[1].catalog.transact(edit); }), Fault::kRetry);
 }
 
-TEST(Fencing, AProcessThatHasNotYetHeardOfItsSuccessorCannotBeatOrEdit) {
+TEST(Fencing, AProcessThatHasNotYetHeardOfItsSuccessorCannotEdit) {
   // Its commits arrive, but it hears nothing.
   struct DeafLink : KvLink {
     using KvLink::KvLink;
@@ -49,10 +48,6 @@ TEST(Fencing, AProcessThatHasNotYetHeardOfItsSuccessorCannotBeatOrEdit) {
         deliver(revision, std::move(changes));
       });
     }
-    void keep_alive(const std::string& key, const Bytes& value, Duration lifetime,
-                    const Guard& guard) override {
-      refused_beats += fault_of([&] { KvLink::keep_alive(key, value, lifetime, guard); }).has_value();
-    }
     std::optional<Revision> commit(const std::vector<Guard>& guards,
                                    const std::vector<Change>& changes) override {
       const std::optional<Revision> revision = KvLink::commit(guards, changes);
@@ -60,16 +55,13 @@ TEST(Fencing, AProcessThatHasNotYetHeardOfItsSuccessorCannotBeatOrEdit) {
       return revision;
     }
     std::atomic<bool> deaf = false;
-    std::atomic<int> refused_beats = 0;
   };
   TestCluster cluster(0);
-  cluster.hold_at(kLevel6);
   cluster.start(0);
   DeafLink link(cluster.kv);
   TestCluster::Process old(link, cluster.network, cluster.options_of(1), cluster.disks[1]);
   link.deaf = true;
   const Successor successor(cluster, 1);
-  EXPECT_TRUE(eventually([&] { return link.refused_beats > 0; }));
   const auto edit = [](Transaction& transaction) { transaction.put("any/key", Mark()); };
   EXPECT_EQ(fault_of([&] { old.catalog.transact(edit); }), Fault::kRetry);
   cluster.catalog.sync();
@@ -88,7 +80,7 @@ TEST(Fencing, AReplacedMachineThatBootsAgainLeavesItsSuccessorAlone) {
   Directory directory;
   Counters counters;
   const std::string why =
-      refusal([&] { Storage(cluster.options_of(1), disk, cluster.kv, catalog, peers, directory, counters); });
+      refusal([&] { Storage(cluster.options_of(1), disk, catalog, peers, directory, counters); });
   EXPECT_TRUE(why.contains("another process answers as node 1")) << why;
   cluster.fill(1, 1);
 }
@@ -98,7 +90,7 @@ struct OldMachine {
   explicit OldMachine(TestCluster& cluster) : cluster(cluster) {}
   ~OldMachine() { peers.close(); }
   void boot(NodeId node) {
-    storage.emplace(cluster.options_of(node), disk, cluster.kv, catalog, peers, directory, counters);
+    storage.emplace(cluster.options_of(node), disk, catalog, peers, directory, counters);
   }
 
   static constexpr NodeId kAddress = 99;

@@ -34,7 +34,6 @@ TEST_P(LivenessCosts, NothingAtRestOneCommitAFailureAndTwoAStart) {
   const size_t reads_before = reads();
   outlast_patience(cluster);
   EXPECT_EQ(reads(), reads_before);
-  EXPECT_EQ(cluster.kv.renewals(), 0);
   EXPECT_EQ(cluster.kv.revision(), before);
 
   cluster.crash(5);
@@ -63,35 +62,6 @@ TEST(Liveness, ANodeThatReachesOnlyTheCatalogIsDownUntilThatEnds) {
   cluster.network.isolate(1, false);
   EXPECT_TRUE(eventually([&] { return !cluster.is_down(1); }));
   EXPECT_EQ(downs.count, 1);
-}
-
-TEST(Liveness, FinalisingEndsTheLeasesAndMarksNobodyDown) {
-  TestCluster cluster(0);
-  cluster.hold_at(kLevel6);
-  for (NodeId node = 0; node < 6; ++node) cluster.start(node);
-  cluster.crash(5);
-  ASSERT_TRUE(eventually([&] { return cluster.is_down(5); }));
-  ASSERT_GT(cluster.kv.renewals(), 0);
-
-  cluster.catalog.sync();
-  const Downs downs(cluster.catalog);
-  const uint64_t incarnation = cluster.catalog.view().get<Member>(member_key(1))->incarnation();
-  const Kv::Guard old_tenure = tenure(cluster.catalog.view(), 1, incarnation).value();
-  cluster[2].kv.cut(true);  // It never hears of it.
-  Api api;
-  Upgrade upgrade(cluster.catalog);
-  upgrade.add_operations(api, [] {});
-  api.actions.at("finalise").run({}, {{"release", this_release().name}});
-  EXPECT_EQ(fault_of([&] { cluster.kv.keep_alive(alive_key(1), {}, 1ms, old_tenure); }), Fault::kRetry);
-  outlast_patience(cluster);
-  cluster.kv.keep_alive("any/key", {}, 1h, {"any/key", 0});  // Old leases run out now.
-  cluster.catalog.sync();
-  EXPECT_EQ(downs.count, 0);
-
-  const size_t renewals = cluster.kv.renewals();
-  cluster.crash(4);
-  EXPECT_TRUE(eventually([&] { return cluster.is_down(4); }));
-  EXPECT_EQ(cluster.kv.renewals(), renewals);
 }
 
 // Node 0 starts again as the only voter, and the others are long in going down.

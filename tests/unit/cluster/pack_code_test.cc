@@ -16,7 +16,7 @@ std::map<uint32_t, Bytes> starts_of(Code code, std::string_view label, uint32_t 
   std::vector<Bytes> records(40, Bytes(100, '\0'));
   for (Bytes& record : records) std::ranges::generate(record, random);
   PackLayout pack =
-      lay_out_pack(std::vector<std::string_view>(std::from_range, records), label, code, kLevel7);
+      lay_out_pack(std::vector<std::string_view>(std::from_range, records), label, code);
   std::map<uint32_t, Bytes> starts;
   for (uint32_t index = first; index < first + count; ++index)
     (starts[index] = pack.fragments[index]).resize(64);
@@ -43,7 +43,7 @@ TEST(PackCode, IsNeverWrongForAPackWithEmptyFragments) {
   for (const std::string_view label : {"", "label"}) {
     for (const std::vector<std::string_view>& records :
          {std::vector<std::string_view>{"one"}, {"one", "two"}}) {
-      const PackLayout pack = lay_out_pack(records, label, {7, 3}, kLevel7);
+      const PackLayout pack = lay_out_pack(records, label, {7, 3});
       for (uint32_t found = 0; found < 1 << 10; ++found) {
         std::map<uint32_t, Bytes> starts;
         for (uint32_t index = 0; index < 10; ++index) {

@@ -25,7 +25,7 @@ class Fragments : public ByteSource {
 };
 
 // Checks that the pack tells its own contents, and returns its bytes for each record.
-double stored_bytes(size_t count, size_t least, size_t most, Code code, Level level) {
+double stored_bytes(size_t count, size_t least, size_t most, Code code) {
   std::mt19937 random(count);
   std::vector<Bytes> records(count);
   for (Bytes& record : records) {
@@ -35,7 +35,7 @@ double stored_bytes(size_t count, size_t least, size_t most, Code code, Level le
   Bytes label(5 * count + 1, 0);  // As long as that of events a millisecond apart.
   std::ranges::generate(label, std::ref(random));
   const PackLayout pack =
-      lay_out_pack(std::vector<std::string_view>(std::from_range, records), label, code, level);
+      lay_out_pack(std::vector<std::string_view>(std::from_range, records), label, code);
   Fragments source(pack);
   const PackContents contents = read_pack_contents(source, {});
   EXPECT_EQ(contents.label, label);
@@ -46,15 +46,14 @@ double stored_bytes(size_t count, size_t least, size_t most, Code code, Level le
          static_cast<double>(count);
 }
 
-TEST(Pack, TinyRecordsPayForTheirTableOnlyAsForAnyBytesOnceTheClusterHasLevel7) {
-  EXPECT_LT(stored_bytes(20'000, 2, 6, {7, 3}, kLevel7), 25);
-  EXPECT_GT(stored_bytes(20'000, 2, 6, {7, 3}, kLevel6), 55);
+TEST(Pack, TinyRecordsPayForTheirTableOnlyAsForAnyBytes) {
+  EXPECT_LT(stored_bytes(20'000, 2, 6, {7, 3}), 25);
 }
 
 TEST(Pack, TellsItsContentsAtAnySizeAndCode) {
   for (const Code code : {Code{1, 2}, Code{2, 3}, Code{7, 3}, Code{12, 3}}) {
     for (const size_t count : {1, 2, 300, 400, 1000}) {
-      for (const size_t most : {0, 3, 200, 3000}) stored_bytes(count, 0, most, code, kLevel7);
+      for (const size_t most : {0, 3, 200, 3000}) stored_bytes(count, 0, most, code);
     }
   }
 }

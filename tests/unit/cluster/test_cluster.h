@@ -36,7 +36,7 @@ class TestCluster {
         : kv(store),
           transport(network.attach(options.self.id)),
           peers(options.self.id, *transport),
-          storage(options, disk, kv, catalog, peers, directory, counters) {}
+          storage(options, disk, catalog, peers, directory, counters) {}
     ~Process() { peers.close(); }
 
     KvLink kv;
@@ -79,12 +79,6 @@ class TestCluster {
       return folders ? *folders : std::vector<std::string>();
     };
     return own;
-  }
-  // Before the first node starts.
-  void hold_at(uint32_t level) {
-    Levels levels;
-    levels.set_in_force(level);
-    catalog.transact([&](Transaction& transaction) { transaction.put(std::string(Kv::kLevelKey), levels); });
   }
   MountedDisks& mounts(NodeId node) { return mounts_.try_emplace(node, disks[node]).first->second; }
   void start(NodeId node) {

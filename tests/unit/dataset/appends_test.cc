@@ -42,7 +42,7 @@ TEST(Appends, ARunThatWasSavedWithANameInLatin1CanBeReadAndClosed) {
   rows.columns[0].values<Nanos>()[0] = 15;
   rows.columns[1].values<uint32_t>()[0] = 1;
   // As release 0.5.0 committed such a batch.
-  const EncodedSegment encoded = encode_segment(rows, kLevel5);
+  const EncodedSegment encoded = encode_segment(rows);
   const ObjectId object = site[0].writer.write_segment(encoded.bytes, {});
   SegmentInfo segment = encoded.info;
   segment.footer.volume = object.volume;

@@ -1,6 +1,6 @@
 #include "recovering.h"
 #include "snapshots/records.h"
-#include "support/banded_segment.h"
+#include "support/memory_segments.h"
 #include "volumes/volume.h"
 
 namespace corrow::dataset {
@@ -15,8 +15,8 @@ class Conversion : public testing::Test {
 
   DatasetOptions options{.segment_rows = 50,
                          .encode =
-                             [this](const Table& rows, Level level, ThreadPool*, const Bytes&) {
-                               return is_old ? banded::encode_segment(rows) : encode_segment(rows, level);
+                             [this](const Table& rows, ThreadPool*, const Bytes&) {
+                               return is_old ? banded::encode_segment(rows) : encode_segment(rows);
                              },
                          .sort_rows = 200,
                          .upkeep_period = kUpkeepPeriod,
@@ -74,8 +74,8 @@ struct OldData {
 
 TEST_F(Conversion, GivesLongSegmentsTheirSkims) {
   options.segment_rows = options.sort_rows = kLeastSkimmedRows;
-  options.encode = [this](const Table& rows, Level level, ThreadPool*, const Bytes&) {
-    return encode_segment(rows, level - is_old);
+  options.encode = [this](const Table& rows, ThreadPool*, const Bytes&) {
+    return MemorySegments::encode(rows, is_old ? kLevel6 : kLevel7);
   };
   Site site(options, 5);
   is_old = true;

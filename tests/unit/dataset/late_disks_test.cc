@@ -511,18 +511,6 @@ TEST_F(TrueDisks, BatchesAreKeptApartThoughTheBackupHasMergedAwayTheOneBefore) {
   EXPECT_EQ(site[0].read(), first + live);
 }
 
-TEST_F(TrueDisks, UntilAnUpgradeIsFinalisedTheirWritesAreKeptAtOnce) {
-  old = images();
-  site[0].load(make_run(2, 20));
-  restore_on_old_images();
-  set_level(site, kLevel6);
-  write_elsewhere();
-  site[0].load(make_run(3, 20));
-
-  EXPECT_THAT(put_back(), ElementsAre(HasSubstr("kept apart")));
-  EXPECT_EQ(site[0].count_keys("dataset/main.late-"), 1);
-}
-
 TEST_F(TrueDisks, BatchesThatWereKeptApartDoNotDisplaceLaterOnesInTheNextRestore) {
   const Writer writer{site, 5};
   old = images();

@@ -179,24 +179,6 @@ TEST(Removal, AgeCountsFromWhenASnapshotWasSuperseded) {
   EXPECT_EQ(site[0].latest(), third);
 }
 
-TEST(Removal, WaitsForTheUpgradeAndThenStartsTheClockOfOldChanges) {
-  Site site;
-  set_level(site, kLevel6);
-  const std::string first = id_of(site[0].load(make_run(1, 10)));
-  site[0].load(make_run(2, 10));
-  site[0].act("tag", {{"name", "t"}});
-  const auto refused = Fails(Fault::kConflict, "corrow finalise");
-  EXPECT_THAT([&] { expire_all(site[0]); }, refused);
-  EXPECT_THAT([&] { delete_runs(site[0], {1}); }, refused);
-  EXPECT_THAT([&] { site[0].act("untag", {{"name", "t"}}); }, refused);
-  set_level(site, kLevel7);
-  const Json request = {{"older_than", 1}, {"yes", true}};
-  site[0].act("expire", request);
-  EXPECT_EQ(site[0].read(first).size(), 10);
-  site[0].act("expire", request);
-  EXPECT_THAT([&] { site[0].read(first); }, HasExpired());
-}
-
 // The second of two snapshots has no date that counts, so the first ages from the next expiry.
 void expect_no_date(Site& site, const std::string& first) {
   const Json request = {{"older_than", 1}, {"yes", true}};

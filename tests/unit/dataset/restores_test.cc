@@ -99,7 +99,7 @@ TEST(Restores, AClusterWithoutAWriteStaysFinalised) {
   Site site(kOptions, 4);
   ASSERT_TRUE(eventually([&] { return site[0].salvage().memos().kept().revision() != 0; }));
   recover(site, {});
-  EXPECT_EQ(level_in_force(site[0].catalog.view()), kLevel7);
+  EXPECT_EQ(level_in_force(site[0].catalog.view()), this_release().level);
 }
 
 class OldLists : public testing::TestWithParam<NodeId> {};

@@ -193,7 +193,7 @@ class Gateway {
                   .directory = "objects",
                   .disks = [this] { return mounts_.folders; },
                   .sweep_grace = sweep_grace},
-                 mounts_, link, catalog, peers_, directory_, counters) {
+                 mounts_, catalog, peers_, directory_, counters) {
     review.add_operations(api_);
     storage_.add_operations(api_);
     options_.self = id;

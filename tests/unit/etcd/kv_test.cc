@@ -99,20 +99,6 @@ TEST_F(KvTest, TakesTheLargestCommitsAndListsThemInPages) {
   }
 }
 
-TEST_F(KvTest, KeyLivesWhileItIsKeptAlive) {
-  Follower follower(kv, kv.revision());
-  kv.keep_alive("long", "1", 1h, {"absent", 0});
-  const Kv::Revision revision = kv.revision();
-  kv.keep_alive("long", "1", 1h, {"absent", 0});
-  EXPECT_EQ(kv.revision(), revision);
-  kv.keep_alive("long", "2", 1h, {"absent", 0});
-  kv.keep_alive("short", "1", 1s, {"absent", 0});
-  EXPECT_THAT(follower.once_it_has(4), ElementsAre("long=1", "long=2", "short=1", "short=(erased)"));
-  kv.keep_alive("short", "1", 1s, {"absent", 0});
-  EXPECT_EQ(follower.once_it_has(5).at(4), "short=1");
-  EXPECT_THROW(kv.keep_alive("long", "3", 1h, {"absent", 1}), Error);
-}
-
 TEST_F(KvTest, WatchOfCompactedHistoryFails) {
   kv.commit({}, {{"a", "1"}});
   kv.commit({}, {{"a", std::nullopt}, {"b", "1"}});

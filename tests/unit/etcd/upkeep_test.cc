@@ -159,33 +159,5 @@ TEST_F(Upkeep, ADefragmentingThatFailsCostsNothing) {
   EXPECT_EQ(read_file(tries, Fault::kMissing), "tried\n");
 }
 
-// A leader that was paused revokes, when it wakes, every lease that it knew.
-TEST_F(Upkeep, AKeptKeyLeavesTheLeaseThatAFormerLeaderKnew) {
-  found(3, {});
-  const auto read_key = [&] {
-    api::RangeRequest request;
-    request.set_key("alive");
-    api::RangeResponse response;
-    client->call(
-        [&](Link& member, Context& context) { expect_ok(member.kv.Range(&context, request, &response)); });
-    return response.kvs();
-  };
-  kv().keep_alive("alive", "1", 1h, {"unset", 0});
-  const uint64_t lease = read_key().at(0).lease();
-
-  const NodeId leader = (*members)[0].status()["leader"];
-  const NodeId heir = (leader + 1) % 3;
-  api::IdRequest request;
-  request.set_id(member_on(heir));
-  api::Nothing response;
-  Context context(10s);
-  expect_ok(client->link(leader).maintenance.MoveLeader(&context, request, &response));
-  kv().commit({}, {{"a", "1"}});  // So that the member which is asked knows of the election.
-
-  kv().keep_alive("alive", "1", 1h, {"unset", 0});
-  ASSERT_TRUE(members->etcdctl({"lease", "revoke", std::format("{:x}", lease)}));
-  EXPECT_EQ(read_key().size(), 1);
-}
-
 }  // namespace
 }  // namespace corrow::etcd

@@ -97,12 +97,12 @@ TEST(Segment, ThreadsThatShareTheEncodingGiveTheSameBytes) {
   Table rows = detector_rows(600'000, 1);
   ThreadPool helpers(8);
   const Bytes alone = encode_segment(rows).bytes;
-  for (int turn = 0; turn < 3; ++turn) EXPECT_TRUE(encode_segment(rows, kLevel7, &helpers).bytes == alone);
+  for (int turn = 0; turn < 3; ++turn) EXPECT_TRUE(encode_segment(rows, &helpers).bytes == alone);
 
   std::ranges::fill(rows.columns.back().data, 0);
   const Bytes without_records = encode_segment(rows).bytes;
   rows.columns.back().data.clear();
-  EXPECT_TRUE(encode_segment(rows, kLevel7, &helpers).bytes == without_records);
+  EXPECT_TRUE(encode_segment(rows, &helpers).bytes == without_records);
 }
 
 // The file is encode_segment(hostile_rows(250, 3)) as the first release wrote it. Never write it again.

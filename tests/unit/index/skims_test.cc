@@ -126,7 +126,7 @@ TEST(Skims, EachHasTheRowsThatItsKindPromises) {
 TEST(Skims, TakeAboutEightBytesForEachRowAtMost) {
   for (const uint64_t seed : seeds(6)) {
     const Table rows = DetectorEvents(seed, 200'000).table();
-    const size_t added = Segment(rows).stored_bytes() - encode_segment(rows, kLevel7 - 1).bytes.size();
+    const size_t added = Segment(rows).stored_bytes() - MemorySegments::encode(rows, kLevel6).bytes.size();
     EXPECT_GT(added, rows.rows);
     EXPECT_LT(added, 8.5 * rows.rows);
   }

@@ -60,7 +60,6 @@ class Tap : public Store {
       if (revision || changes.empty()) return {std::from_range, each | std::views::transform(outcome)};
     }
   }
-  void keep_alive(const std::string&, const Bytes&, Duration, const Guard&) override {}
   void watch(Revision after, const std::stop_token& stop, const Upstream::Apply& apply) override {
     ++others;
     link.watch(after, stop, [&](Revision revision, std::vector<Change> changes) {

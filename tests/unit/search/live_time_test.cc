@@ -210,16 +210,6 @@ TEST(LiveTime, ReadsNoEventWhereFootersShowNoSilence) {
   }
 }
 
-TEST(LiveTime, IsLeftToTheNodesOfAGatewayThatHasOtherRules) {
-  const TestSnapshot snapshot(steady_run(), [] { return 1000; });
-  for (const char* output : {"live_time", "rates"})
-    EXPECT_THAT(([&] {
-                  plan_search({{"search", Json::object()}, {"output", output}, {kLevelKey, kLevel6}},
-                              snapshot.timeline());
-                }),
-                testing::Throws<Error>(testing::Property(&Error::fault, Fault::kRetry)));
-}
-
 TEST(LiveTime, RefusesWhatProbesCannotAnswer) {
   TestSnapshot snapshot(steady_run(), [] { return 1000; });
   const char* unbounded =

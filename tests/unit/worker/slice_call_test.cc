@@ -53,6 +53,10 @@ TEST(SliceCall, OneThatWasPlannedAtAnotherLevelIsRefused) {
     EXPECT_EQ(fault_of([&] { decode_call(at(level)); }), Fault::kRetry);
 }
 
+TEST(SliceCall, OneFromRelease070IsRefused) {
+  EXPECT_TRUE(refusal([] { decode_call("\x48\x07"); }).contains("release 0.7.0"));  // Just `level = 7`.
+}
+
 TEST(SliceReply, RowsTravelPackedAndComeBackUnchanged) {
   for (const uint32_t rows : {1, 3, 20'000}) {
     const Table table = result_rows(rows);
