@@ -9,6 +9,8 @@
 namespace corrow {
 namespace {
 
+constexpr Duration kPatienceForClose = 10s;
+
 template <class T>
 T well_formed(arrow::Result<T> result) {
   if (!result.ok()) fail(Fault::kInput, "malformed Arrow batch: {}", result.status().message());
@@ -88,6 +90,12 @@ std::optional<BatchReader::Message> BatchReader::next() {
     if (data.header().empty() && !data.metadata().empty())
       return Message{.metadata = parse_request(data.metadata(), charged->memory)};
   }
+}
+
+void BatchReader::require_close() {
+  if (!call_.await_close(kPatienceForClose))
+    fail(Fault::kInput,
+         R"(nothing was saved: more came after {{"end": true}}. Send it once, after the last batch)");
 }
 
 std::shared_ptr<arrow::RecordBatch> BatchReader::decode(flight::Data& data, PortMemory::Share& memory) {

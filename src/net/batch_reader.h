@@ -25,6 +25,8 @@ class BatchReader {
   const Json& request() const { return request_; }
   // nullopt at the stream's end. Throws kInput for what is malformed or beyond a limit.
   std::optional<Message> next();
+  // After the end marker. Throws unless the client now closes its side.
+  void require_close();
 
  private:
   // Null for a schema.

@@ -6,6 +6,7 @@
 #include <grpcpp/support/proto_buffer_reader.h>
 #include <spdlog/spdlog.h>
 
+#include "base/threads.h"
 #include "flight.pb.h"
 #include "net/request.h"
 
@@ -129,6 +130,23 @@ void FlightCall::read_request(google::protobuf::MessageLite& message, PortMemory
     parse(bytes, message);
   });
   if (!received) fail(Fault::kRetry, "the call was cut off before its request");
+}
+
+// gRPC's blocking streams have no read that gives up, and a call that is cut off ends as one that is closed.
+bool FlightCall::await_close(Duration timeout) {
+  bool is_late = false;
+  std::jthread timer([&](const std::stop_token& stop) {
+    is_late = sleep_for(timeout, stop);
+    if (!is_late) return;
+    grpc_call_cancel_with_status(
+        context_.c_call(), GRPC_STATUS_DEADLINE_EXCEEDED,
+        "nothing was saved: after the end marker, close your side with DoneWriting, and then read the answer",
+        nullptr);
+  });
+  const bool has_more = receive([](grpc::ByteBuffer&) {});
+  timer = {};
+  if (is_late || is_cancelled()) fail(Fault::kRetry, "the upload was cut off before it was closed");
+  return !has_more;
 }
 
 // The text is not copied.

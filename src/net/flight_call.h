@@ -39,6 +39,9 @@ class FlightCall {
   // False at the stream's end. read_request() throws there, and takes only as much as a request may have.
   bool read(flight::Data& message, PortMemory::Share& memory);
   void read_request(google::protobuf::MessageLite& message, PortMemory::Share& memory);
+  // Returns whether the client has closed its side, or else has sent more. Throws kRetry if it has gone, or
+  // does neither in time.
+  bool await_close(Duration timeout);
 
   // These return false if the client has gone. `text` is an action's result, or an upload's metadata.
   bool write(std::string text);

@@ -159,8 +159,9 @@ class UploadStream {
   // Returns the batch that the message stands for, if any.
   Lanes::Rows obey(const Json& message) {
     if (message.value("end", false)) {
-      ended_ = true;
       claim_.reset();
+      reader_.require_close();
+      ended_ = true;
       signs_.upload_ended();
     } else if (claim_ && message.contains("lane")) {
       return claim_->lanes().take(message["lane"].get<size_t>(), session_.caller().gone, lane_timeout_);

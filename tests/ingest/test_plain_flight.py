@@ -1,10 +1,14 @@
 """What a node takes from clients other than Corrow's own, and how much memory that costs it."""
 
 import json
+import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from decimal import Decimal
+from itertools import accumulate
 from pathlib import Path
+from random import Random
 
 import corrow
 import numpy as np
@@ -188,27 +192,64 @@ def test_a_removed_users_upload_is_not_saved(cluster, db):
     assert db.load(events).written[0]["changed"]
 
 
-@pytest.mark.xfail(reason="the call may end before they arrive", strict=False)
-def test_rows_after_the_end_marker_fail_the_call(cluster, dataset):
-    rows = pa.table({"time": [1_700_000_000 * 10**9], "run": [1], "event": [0]})
-    writer, _ = begin_upload(Config.read(cluster.config), {"op": "load", "dataset": dataset}, rows.schema)
-    with (
-        pytest.raises(flight.FlightServerError, match="The answer is for the 1 before"),
-        writer,
-    ):
-        for _ in range(2):
-            writer.write_table(rows)
-            writer.write_metadata(pa.py_buffer(b'{"end": true}'))
+END = pa.py_buffer(b'{"end": true}')
+
+
+def one_row(event):
+    return pa.table({"time": [EPOCH + event], "run": [1], "event": [event]})
+
+
+def test_rows_after_the_end_marker_fail_the_call(cluster, db):
+    request = {"op": "load", "dataset": db.dataset}
+    writer, _ = begin_upload(Config.read(cluster.config), request, one_row(0).schema)
+    with pytest.raises(flight.FlightServerError, match="nothing was saved: more came after"), writer:
+        for event in range(2):
+            writer.write_table(one_row(event))
+            writer.write_metadata(END)
+    assert db.runs() == []
 
 
 @pytest.mark.timeout(60, func_only=True, method="thread")
-def test_an_upload_ends_before_the_client_closes_its_side(cluster, dataset):
-    rows = pa.table({"time": [1_700_000_000 * 10**9], "run": [1], "event": [0]})
-    writer, answers = begin_upload(
-        Config.read(cluster.config), {"op": "load", "dataset": dataset}, rows.schema
-    )
-    with writer:
-        writer.write_table(rows)
-        writer.write_metadata(pa.py_buffer(b'{"end": true}'))
-        assert b"snapshot" in answers.read().to_pybytes()
+def test_an_upload_that_stays_open_is_told_to_close_and_is_not_saved(cluster, db):
+    request = {"op": "load", "dataset": db.dataset}
+    writer, answers = begin_upload(Config.read(cluster.config), request, one_row(0).schema)
+    with pytest.raises(flight.FlightTimedOutError, match=r"nothing was saved: .* DoneWriting"), writer:
+        writer.write_table(one_row(0))
+        writer.write_metadata(END)
         assert answers.read() is None
+    assert db.load(one_row(0)).written[0]["changed"]
+
+
+@pytest.mark.parametrize("operation", ["load", "append"])
+def test_drawn_uploads_are_saved_whole_if_they_are_answered_and_else_not_at_all(cluster, dataset, operation):
+    """In the model, an upload counts if its one marker comes last. `R` is a batch, and `E` a marker."""
+    rng, config, outcomes = Random(operation), Config.read(cluster.config), Counter()
+    for trial in range(40):
+        script = "R" * rng.randint(1, 3) + rng.choice(["", "E", "E", "E", "ER", "EE", "ERE", "ERRE"])
+        sizes = [rng.choice([1, 100, 300_000]) * (step == "R") for step in script]
+        ends = list(accumulate(sizes))
+        with cluster.connect(f"{dataset}.{trial}") as db:
+            request = {"op": operation, "dataset": db.dataset}
+            if operation == "append":
+                db.action("open_run", run=1, writer="plain")
+                request |= {"run": 1, "writer": "plain", "until": EPOCH + ends[-1]}
+            writer, answers = begin_upload(config, request, one_row(0).schema, rng.randrange(5))
+            try:
+                with writer:
+                    for step, size, end in zip(script, sizes, ends, strict=True):
+                        rows = np.arange(end - size, end)
+                        table = pa.table({"time": EPOCH + rows, "run": rows * 0 + 1, "event": rows})
+                        writer.write_table(table) if step == "R" else writer.write_metadata(END)
+                        time.sleep(rng.choice([0, 0, 0.03]))  # Long enough for a commit to get ahead.
+                    writer.done_writing()
+                    answer = answers.read()
+            except (flight.FlightError, pa.ArrowException):
+                answer = None
+            counts = script.find("E") == len(script) - 1
+            outcomes[counts] += 1
+            assert (answer is not None) == counts, script
+            assert sum(run["rows"] for run in db.runs()) == ends[-1] * counts, script
+            if counts:
+                saved = db.snapshot(json.loads(answer.to_pybytes())["snapshot"]["id"])
+                assert saved.count(prompt=f"event < {ends[-1]}") == ends[-1]
+    assert min(outcomes[True], outcomes[False]) >= 10

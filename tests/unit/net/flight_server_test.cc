@@ -46,6 +46,7 @@ std::string count_in_upload(
     after_each();
   }
   EXPECT_TRUE(writer->WriteMetadata(arrow::Buffer::FromString(R"({"end": true})")).ok());
+  EXPECT_TRUE(writer->DoneWriting().ok());
   std::shared_ptr<arrow::Buffer> answer;
   EXPECT_TRUE(reader->ReadMetadata(&answer).ok());
   EXPECT_EQ(writer->Close().ToString(), "OK");
