@@ -74,7 +74,7 @@ class LiveRun:
 
         `until` is later than every time in it, and nothing earlier may follow. A `since` later than the last
         `until` declares that the detector was off in between. Without it, the first batch of a resumed run
-        starts at its first new event, unless that follows the watermark as closely as events do.
+        starts at its first new event.
         `set`, `time_step` and `standard_units` are as for `load`.
         """
         self.flush()

@@ -27,7 +27,7 @@ struct Appends::Saved {
   std::vector<SegmentInfo> segments;
   uint64_t opened = 0;             // The revision that made it the live run.
   uint64_t revision = 0;           // The latest.
-  std::vector<Interval> recorded;  // Only if the run is resumed, or the batch starts in it.
+  std::vector<Interval> recorded;  // Only if the batch starts in the run.
   EarlierStart earlier;            // Than the batch's `since`.
 
   std::optional<Nanos> watermark() const { return watermark_of(*version); }
@@ -171,9 +171,10 @@ Appends::Saved Appends::read_saved(const LiveBatch& batch) {
   const auto table = context_.tables.latest(view, who.dataset);
   auto [id, version] = own_live_run(view, *table, who);
   Saved saved{id, version, segments_of(view, id), table->live->changed, table->revision};
-  const bool starts_inside = batch.since && batch.since < saved.watermark();
-  if (version->live().resumed() || starts_inside) saved.recorded = recorded_of(view, id, *version);
-  if (starts_inside) saved.earlier = start_before(view, who.dataset, id, *batch.since);
+  if (batch.since && batch.since < saved.watermark()) {
+    saved.recorded = recorded_of(view, id, *version);
+    saved.earlier = start_before(view, who.dataset, id, *batch.since);
+  }
   return saved;
 }
 
@@ -226,7 +227,7 @@ std::optional<Appends::Stored> Appends::store_ahead(const LiveBatch& batch) {
   then.mutable_live()->clear_resumed();
   Interval step;
   try {
-    step = step_of(batch, then, {});
+    step = step_of(batch, then);
     batch.present.refuse_future_step(context_, batch.who.run, batch.until, after);
   } catch (const Error& error) {
     if (error.fault() != Fault::kInput) throw;
@@ -250,7 +251,7 @@ void Appends::wait_for_predecessor(const LiveBatch& batch) {
 
 bool Appends::extend(const Caller& caller, const LiveBatch& batch, const Saved& saved, size_t first_new_row,
                      std::optional<Stored> ahead) {
-  const Interval step = step_of(batch, *saved.version, saved.recorded);
+  const Interval step = step_of(batch, *saved.version);
   batch.present.refuse_future_step(context_, batch.who.run, batch.until, saved.watermark());
   if (ahead && (ahead->label.follows() != saved.watermark() || from_record(ahead->label.step()) != step))
     ahead.reset();

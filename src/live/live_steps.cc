@@ -8,20 +8,10 @@
 namespace corrow::dataset {
 namespace {
 
-// In mean gaps between events. A steady detector is silent for longer once in 22,000 times.
-constexpr double kLongestUsualSilence = 10;
 constexpr int kIntervalsInPage = 16;
 
 uint64_t length_of(Interval span) {
   return static_cast<uint64_t>(span.end) - static_cast<uint64_t>(span.start);
-}
-
-// Whether a silence of this length is no surprise at the run's rate so far.
-bool is_usual(Interval silence, uint64_t rows, std::span<const Interval> recorded) {
-  double total = 0;
-  for (const Interval& on : recorded) total += static_cast<double>(length_of(on));
-  return rows > 0 &&
-         static_cast<double>(length_of(silence)) * static_cast<double>(rows) <= kLongestUsualSilence * total;
 }
 
 Nanos end_of_runs(const RunTable& table) {
@@ -36,14 +26,13 @@ std::optional<Nanos> watermark_of(const pb::Version& version) {
   return version.live().has_span() ? std::optional(version.live().span().end()) : std::nullopt;
 }
 
-Interval step_of(const LiveBatch& batch, const pb::Version& version, std::span<const Interval> recorded) {
+Interval step_of(const LiveBatch& batch, const pb::Version& version) {
   const std::optional<Nanos> watermark = watermark_of(version);
   if (batch.since) return {std::max(*batch.since, watermark.value_or(*batch.since)), batch.until};
   const size_t saved_rows = watermark ? batch.rows_before(*watermark) : 0;
   Nanos start = saved_rows < batch.events.rows ? times_of(batch.events)[saved_rows] : batch.until;
   // A writer vouches for the time since its own last batch, but not for the time since another's.
-  if (watermark && (!version.live().resumed() || is_usual({*watermark, start}, version.rows(), recorded)))
-    start = *watermark;
+  if (watermark && !version.live().resumed()) start = *watermark;
   if (length_of({start, batch.until}) > kLongestImpliedStep) {
     fail(
         Fault::kInput,

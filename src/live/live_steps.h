@@ -8,9 +8,9 @@ namespace corrow::dataset {
 // nullopt before the run's first batch.
 std::optional<Nanos> watermark_of(const pb::Version& version);
 
-// What the batch adds to the run. It ends at the batch's `until`, and may be empty. `recorded` is the run's,
-// and is needed only if that was resumed. Throws kInput if the batch would imply too long a step.
-Interval step_of(const LiveBatch& batch, const pb::Version& version, std::span<const Interval> recorded);
+// What the batch adds to the run. It ends at the batch's `until`, and may be empty. Throws kInput if the
+// batch would imply too long a step.
+Interval step_of(const LiveBatch& batch, const pb::Version& version);
 
 // `process` is the gateway's. Throws kInput if the run would have too many gaps.
 void add_step(pb::Version& version, Interval step, uint64_t process);

@@ -139,7 +139,7 @@ def recorded_seconds(db):
     return [[(time - EPOCH) / SECOND for time in on] for on in db.runs()[0]["recorded"]]
 
 
-@pytest.mark.parametrize("back", [2, 3000, 50_000])
+@pytest.mark.parametrize("back", [1, 2, 3000, 50_000])
 def test_the_outage_before_a_resumed_writers_first_event_is_not_recorded(db, back):
     db.open_run(1).append(one_second(0), since=EPOCH, until=EPOCH + SECOND)
     run = db.open_run(1)
@@ -157,8 +157,9 @@ def test_a_resumed_writer_that_starts_with_an_empty_batch_records_from_its_end(d
     assert recorded_seconds(db) == [[0, 1], [100, 101]]
 
 
-def test_a_resumed_writer_that_missed_nothing_leaves_no_gap(db):
+def test_a_resumed_writer_that_says_it_missed_nothing_leaves_no_gap(db):
     db.open_run(1).append(one_second(0), since=EPOCH, until=EPOCH + SECOND)
-    db.open_run(1).append(one_second(1), until=EPOCH + 2 * SECOND)
+    run = db.open_run(1)
+    run.append(one_second(1), since=run.watermark, until=EPOCH + 2 * SECOND)
     db.open_run(1).append(one_second(60), since=EPOCH + 2 * SECOND, until=EPOCH + 61 * SECOND)
     assert recorded_seconds(db) == [[0, 61]]
