@@ -14,7 +14,6 @@
 #include "recovery/recovery.h"
 #include "removal/actions.h"
 #include "removal/collector.h"
-#include "removal/inferred_holds.h"
 #include "snapshots/request.h"
 #include "snapshots/snapshots.h"
 #include "writing/affirmed.h"
@@ -73,11 +72,6 @@ struct Datasets::State {
       run_periodically("freeing", context.options.upkeep_period, [this](const std::stop_token& stop) {
         ++freeings;
         if (salvage.is_first_node()) collector.upkeep(stop);
-      });
-  dataset::InferredHolds holds{context};
-  std::jthread holding =
-      run_periodically("holds", context.options.upkeep_period, [this](const std::stop_token&) {
-        if (salvage.is_first_node()) holds.upkeep();
       });
 };
 

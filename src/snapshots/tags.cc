@@ -42,26 +42,26 @@ std::vector<Call> calls_in(const CatalogView& view, const std::string& dataset, 
   return calls;
 }
 
-// Release 0.7.0 kept only the receipt of a call that changed no value, so it may have been made to any
-// snapshot that there was. By the revision of each snapshot that such a call returned, the catalog's at the
-// last one.
-std::map<uint64_t, Kv::Revision> unrecorded_calls(const CatalogView& view, const std::string& dataset) {
-  std::set<uint64_t> writes{0, 1};  // Those of abandoned requests, and of removals.
-  std::vector<uint64_t> shown{0};   // By revision.
-  for (uint64_t step = 1, latest = latest_revision(view, dataset); step <= latest; ++step) {
-    const auto change = change_at(view, dataset, step);
-    writes.insert(change->repeat().write());
-    writes.insert_range(change->runs() | std::views::transform(&pb::Change::Run::write));
-    shown.push_back(changes_table(*change) ? step : shown.back());
-  }
-  std::map<uint64_t, Kv::Revision> calls;
-  view.scan<pb::Receipt>(key::receipts(dataset), [&](const std::string& key, const auto& receipt) {
-    if (writes.contains(receipt->write())) return;
-    const Kv::Revision then = view.find(key)->changed();
-    Kv::Revision& last = calls[shown[revision_at(view, dataset, then)]];
-    last = std::max(last, then);
+// Release 0.7.0 kept no record of a call that changed no value. So a friend's snapshot that it made may have
+// been added to any snapshot of that time.
+bool is_friend_from_070(const CatalogView& view, const std::string& dataset, uint64_t revision,
+                        const std::string& of) {
+  const auto change = view.read<pb::Change>(key::change(dataset, revision));
+  if (!change || change->time_is_agreed()) return false;
+  return std::ranges::any_of(replay(view, dataset, {}, revision).closed, [&](const RunTable::Entry& entry) {
+    const auto version = version_of(view, entry.id);
+    return version->addition().of_dataset() == of && version->addition().of_write() == 0;
   });
-  return calls;
+}
+
+// The last snapshot that may be from before release 0.8.0, or 0.
+uint64_t last_before_080(const CatalogView& view, const std::string& dataset) {
+  for (uint64_t step = latest_revision(view, dataset); step > 0; --step) {
+    if (const auto change = change_at(view, dataset, step);
+        changes_table(*change) && !change->time_is_agreed())
+      return step;
+  }
+  return 0;
 }
 
 // The dataset that it was a friend of at that revision, or "".
@@ -97,14 +97,7 @@ class Repeats {
  public:
   explicit Repeats(const CatalogView& view) : view_(view) {}
 
-  // The last revision of `tag.of` that an unrecorded call may have been made to, or 0.
-  uint64_t unrecorded_until(const SavedTag& tag) {
-    if (!unrecorded_.contains(tag.owner)) unrecorded_[tag.owner] = unrecorded_calls(view_, tag.owner);
-    const auto& calls = unrecorded_[tag.owner];
-    return calls.contains(tag.revision) ? revision_at(view_, tag.of, calls.at(tag.revision)) : 0;
-  }
-
-  // Whether a recorded one that may count for the tag was made to such a revision.
+  // Whether one that may count for the tag was made to such a revision.
   bool any_made_to(const SavedTag& tag, const std::function<bool(uint64_t)>& is_it) {
     const auto [known, is_new] = steps_.try_emplace(tag.owner);
     for (uint64_t step = 1; is_new && step <= latest_revision(view_, tag.owner); ++step) {
@@ -126,8 +119,7 @@ class Repeats {
   };
 
   const CatalogView& view_;
-  std::map<std::string, std::map<uint64_t, Kv::Revision>> unrecorded_;  // By dataset.
-  std::map<std::string, std::vector<Step>> steps_;                      // The same.
+  std::map<std::string, std::vector<Step>> steps_;  // By dataset.
 };
 
 void write_head(Transaction& transaction, const std::string& dataset) {
@@ -196,17 +188,6 @@ void put_tag(Transaction& transaction, const std::string& dataset, const std::st
   transaction.put(key::tags(dataset) + name, std::move(tag));
 }
 
-std::vector<pb::Note::NamedTag> tags_with_unsaved_holds(const CatalogView& view) {
-  std::vector<pb::Note::NamedTag> tags;
-  Repeats repeats(view);
-  for (const SavedTag& tag : saved_tags(view)) {
-    const uint64_t until = tag.of.empty() ? 0 : repeats.unrecorded_until(tag);
-    if (until > tag.record->holds_until())
-      tags.emplace_back(named_tag(tag.owner, tag.name, *tag.record)).set_holds_until(until);
-  }
-  return tags;
-}
-
 void extend_hold(Transaction& transaction, const pb::Note::NamedTag& named) {
   const std::string key = key::tags(named.dataset()) + named.name();
   const auto saved = transaction.get<pb::Tag>(key);
@@ -232,13 +213,14 @@ std::map<uint64_t, std::string> held_revisions(const CatalogView& view, const st
     const std::string holder = std::format("the tag '{}' of its friend '{}'", tag.name, tag.owner);
     for (const pb::Tag::Hold& hold : tag.record->holds())
       if (hold.dataset() == dataset) held.try_emplace(hold.revision(), holder);
-    if (tag.of != dataset) continue;
-    if (repeats.any_made_to(tag, is_loose)) {
+    if (tag.of == dataset && repeats.any_made_to(tag, is_loose)) {
       for (const Call& call : calls_in(view, tag.owner, replay(view, tag.owner, {}, tag.revision)))
         if (is_loose(call.of_revision)) held[call.of_revision] = holder;
     }
-    for (uint64_t revision = std::max(tag.record->holds_until(), repeats.unrecorded_until(tag)); revision > 0;
-         --revision)
+    uint64_t until = tag.of == dataset ? tag.record->holds_until() : 0;
+    if (is_friend_from_070(view, tag.owner, tag.revision, dataset))
+      until = std::max(until, last_before_080(view, dataset));
+    for (uint64_t revision = until; revision > 0; --revision)
       if (is_loose(revision) && changes_table(*change_at(view, dataset, revision))) held[revision] = holder;
   }
   return held;

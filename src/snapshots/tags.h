@@ -15,8 +15,6 @@ void require_holdable(const CatalogView& view, const std::string& dataset, const
 void put_tag(Transaction& transaction, const std::string& dataset, const std::string& name,
              const SnapshotId& id, const RunTable& table);
 
-// Those whose `holds_until` is less than the receipts show, with the right one.
-std::vector<pb::Note::NamedTag> tags_with_unsaved_holds(const CatalogView& view);
 // Raises the `holds_until` of that tag, if the catalog has it.
 void extend_hold(Transaction& transaction, const pb::Note::NamedTag& named);
 

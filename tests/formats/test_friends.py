@@ -10,12 +10,9 @@ from corrow.config import Config
 from corrow.wire import Node
 from pyarrow import flight
 
-from tests.catalog import probes
-from tests.catalog.test_recovery import lose_the_catalog, restore
 from tests.formats.test_formats import Stored
-from tests.friends.events import START, scores, values
+from tests.friends.events import START, events, scores, values
 from tests.friends.test_following import TIMES, followed
-from tests.waiting import eventually
 
 ARCHIVE = Path(__file__).with_name("friends-7.tar.xz")
 UNTRACED = pytest.mark.xfail(reason="the catalog has no trace of it", strict=True, raises=AssertionError)
@@ -41,37 +38,15 @@ def test_values_come_back_and_more_can_be_added(stored):
     assert {name: list(values(snapshot, mended, name).values()) for name in expected} == expected
 
 
-@pytest.mark.parametrize(("name", "expired"), [("once", 2), ("twice", 1)])
-def test_a_tag_holds_what_an_unrecorded_call_may_have_been_made_to(stored, name, expired):
-    db = stored.cluster.connect(name)
-    assert db.expire(0, yes=True)["snapshots"] == expired
-    assert values(db.snapshot(stored.contents["papers"][name]), f"{name}.mine@paper") == {(1, 1): 0.5}
-
-
-def test_it_still_does_after_a_restore_without_the_receipts(tmp_path):
-    with Stored(ARCHIVE, tmp_path).running() as stored:
-        cluster = stored.cluster
-
-        def has_noted_the_tag():
-            """Its record is written again after the note."""
-            listing = probes.etcdctl(cluster, 0, "get", "tag/twice.mine/paper", "-wjson").stdout
-            return listing and json.loads(listing)["kvs"][0]["version"] > 1
-
-        eventually(has_noted_the_tag)
-        lose_the_catalog(cluster)
-        restore(cluster, has_backup=False)
+@pytest.mark.parametrize("has_backup", [True, False])
+def test_an_old_tag_holds_the_snapshots_from_before_the_upgrade_and_no_others(tmp_path, has_backup):
+    with Stored(ARCHIVE, tmp_path).running(has_backup=has_backup) as stored:
         for name, paper in stored.contents["papers"].items():
-            db = cluster.connect(name)
-            db.expire(0, yes=True)
+            db = stored.cluster.connect(name)
+            for run in 5, 6:
+                db.load(events(run))
+            assert db.expire(0, yes=True)["snapshots"] == 1
             assert values(db.snapshot(paper), f"{name}.mine@paper") == {(1, 1): 0.5}
-
-
-@pytest.mark.xfail(reason="only the lost receipts showed that call", strict=True, raises=InputError)
-def test_it_does_if_the_catalog_was_lost_before_the_upgrade(tmp_path):
-    with Stored(ARCHIVE, tmp_path).running(has_backup=False) as stored:
-        db = stored.cluster.connect("twice")
-        db.expire(0, yes=True)
-        assert values(db.snapshot(stored.contents["papers"]["twice"]), "twice.mine@paper") == {(1, 1): 0.5}
 
 
 @pytest.mark.parametrize(
