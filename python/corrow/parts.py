@@ -47,9 +47,7 @@ def _shows_work(message: Message) -> bool:
     return not message[1].get("stalled")
 
 
-def _stream(
-    gateways: Gateways, request: Json, first: Node | None = None
-) -> Generator[Message, None, None]:
+def _stream(gateways: Gateways, request: Json, first: Node | None = None) -> Generator[Message, None, None]:
     """One request, kept up to date so that another gateway can go on with it. A part names its `first`."""
 
     def is_progress(message: Message) -> bool:
@@ -153,9 +151,7 @@ class _Part:
             return not self._cancelled
 
 
-def _in_parts(
-    gateways: Gateways, request: Json, place: _Place, end: int
-) -> Generator[Message, None, None]:
+def _in_parts(gateways: Gateways, request: Json, place: _Place, end: int) -> Generator[Message, None, None]:
     """The rest, from `place` to the row `end`. Each part starts where the one before it ends."""
     parts: deque[_Part] = deque()
     lane = 0

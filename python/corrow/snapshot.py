@@ -10,6 +10,7 @@ import pyarrow as pa
 
 from corrow import friends, histograms, picks, summaries, sweeps
 from corrow.atomic import PathLike
+from corrow.changes import revision_of
 from corrow.connection import Connection
 from corrow.errors import InputError
 from corrow.good_runs import GoodRunLists, narrowed
@@ -97,6 +98,15 @@ class Snapshot:
     def describe_runs(self) -> list[Json]:
         """Each run's version, rows, times and columns."""
         return list(self.db.read("runs", snapshot=self.id)["runs"])
+
+    def taken_back(self) -> list[int]:
+        """The times before its watermark to which the runs have since been cut back, as by a trim.
+
+        Its searches' `final_until` holds for as long as there is none.
+        """
+        listed = self.db.read("runs", brief=True, taken_back=True)["taken_back"]
+        later = (back["start"] for back in listed if back["revision"] > revision_of(self.id))
+        return [start for start in later if start < self.watermark]
 
     def losses(self) -> Iterator[Json]:
         """Each `run` that a write-off hit, with its lost `events`, and other events' lost `records`."""

@@ -40,6 +40,11 @@ def instant(value: Any, what: str) -> int:
         raise InputError(f"{what} must be integer nanoseconds or an ISO 8601 time, not {value!r}") from None
 
 
+def is_date(value: Any) -> bool:
+    """Whether a value that `instant` takes is other than a number."""
+    return isinstance(value, str) or hasattr(value, "isoformat") or numpy_kind(value) == "M"
+
+
 def numpy_instants(values: Any) -> Any:
     """A datetime64, or an array of them, as integer nanoseconds in the same shape. Raises ArrowInvalid.
 

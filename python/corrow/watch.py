@@ -75,6 +75,12 @@ class Watch(Iterator[Result]):
             return Mark.at(since, since.given._replace(friends=names))
         latest = self._latest
         start = latest.end - self._reach if since is None else times.instant(since, "since")
+        if since is not None and search.get("friends") and not times.is_date(since):
+            raise InputError(
+                "since: a number does not tell which of a friend's values have come. To resume, give a "
+                "result's `final_until`, or its `to_text()`. To start anew, with only the prompts from there "
+                f"on, give since={times.iso(start)!r}"
+            )
         given = latest.given(search, start)
         watermark = start + self._reach  # At the last look, if `since` is from one.
         for back in latest.taken_back if since is not None else ():

@@ -7,6 +7,7 @@ from random import Random
 import numpy as np
 import pytest
 from corrow import ConflictError, InputError
+from corrow.times import iso
 
 from tests.reference.expression import instant
 from tests.search.harness import seeds
@@ -83,7 +84,7 @@ def test_a_watch_adds_up_to_the_final_search(db, mine, seed):
 
     load()
     score()
-    watch = db.watch(START, **search)
+    watch = db.watch(iso(START), **search)
     for step in rng.choices([load, score, renumber, expire, resume, look], [2, 5, 1, 1, 1, 5], k=45):
         step()
     for run in range(1, len(runs) + 1):

@@ -246,9 +246,11 @@ def test_late_pairs_come_after_a_search_whose_friend_has_expired(db, mine, searc
     assert look(db.watch(searched, **SCORED, friends=[mine.dataset])) == [(1, 10), (1, 30)]
 
 
-def test_a_bare_number_gives_all_pairs_from_there_on_however_late(db, mine):
+def test_a_bare_number_is_refused_and_its_date_gives_all_pairs_from_there_on_however_late(db, mine):
     mine.add_columns(scores(1, [30], psd=1.0), of=db.load(events(1, 50)))
-    watch = db.watch(events(1)["time"][10].as_py(), **SCORED, friends=[mine.dataset])
+    with pytest.raises(corrow.InputError, match="final_until") as refusal:
+        db.watch(events(1)["time"][10].as_py(), **SCORED, friends=[mine.dataset])
+    watch = db.watch(re.search(r"since='(.*)'", str(refusal.value))[1], **SCORED, friends=[mine.dataset])
     assert look(watch) == [(1, 30)]
     mine.add_columns(scores(1, [0, 10, 40], psd=1.0), of=db.dataset)
     assert look(watch) == [(1, 10), (1, 40)]

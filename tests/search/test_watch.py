@@ -139,6 +139,23 @@ def test_a_bare_time_from_before_a_trim_resumes_at_the_trim(db, is_overtaken):
             db.watch(since=since - MS, **SEARCH)
 
 
+@pytest.mark.parametrize("undo", ["trim", "delete"])
+def test_a_snapshot_lists_the_times_that_void_its_final_until(db, undo):
+    rows = events(pairs=9).drop_columns("run")
+    with db.open_run(1) as run:
+        early = run.append(rows[:9], until=T0 + 25 * MS)
+    with db.open_run(2) as run:
+        late = run.append(rows[9:12], since=T0 + 25 * MS, until=T0 + HOUR)
+    assert late.taken_back() == []
+    cut = T0 + (35 if undo == "trim" else 25) * MS
+    db.trim(2, cut) if undo == "trim" else db.delete(2, yes=True)
+    newest = db.open_run(3).append(rows[12:], since=cut, until=T0 + 2 * HOUR)
+    for snapshot, taken_back in (early, []), (late, [cut]), (newest, []):
+        final = SEARCH | {"prompt_times": [[T0, snapshot.final_until(**SEARCH)]]}
+        assert snapshot.taken_back() == taken_back
+        assert (snapshot.count(**final) == newest.count(**final)) == (not taken_back)
+
+
 def test_pieces_by_prompt_times_add_up_in_every_output(db):
     snapshot = db.load(events(pairs=300))
     assert snapshot.final_until(**SEARCH) == snapshot.watermark - MS
