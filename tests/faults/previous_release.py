@@ -1,4 +1,4 @@
-"""Earlier releases, built from the history: the server, and its own workload on its own client."""
+"""The release before, built from the history: the server, and its own workload on its own client."""
 
 import fcntl
 import os
@@ -9,8 +9,7 @@ from pathlib import Path
 
 from bench.harness.versions import built_checkout
 
-NAME, SAME_LEVEL = "0.6.2", "0.7.0"  # Only an upgrade from the first is finalised.
-COMMITS = {NAME: "4c1d886", SAME_LEVEL: "9a86685f"}
+NAME, COMMIT = "0.8.0", "d7885fde"
 
 # It works until its input ends, and then checks its record.
 WORKLOAD = """
@@ -28,10 +27,10 @@ sys.exit("\\n".join(map(str, checker.check(record)[:20])) or None)
 """
 
 
-def checkout(release=NAME):
+def checkout():
     with Path(__file__).open() as turn:  # Tests run side by side, and the first builds it.
         fcntl.flock(turn, fcntl.LOCK_EX)
-        return built_checkout(COMMITS[release])
+        return built_checkout(COMMIT)
 
 
 def server(checkout):
@@ -39,8 +38,8 @@ def server(checkout):
 
 
 @contextmanager
-def busy_clients(checkout, config, record, release=NAME):
-    command = [sys.executable, "-B", "-c", WORKLOAD, release, config, record]
+def busy_clients(checkout, config, record):
+    command = [sys.executable, "-B", "-c", WORKLOAD, NAME, config, record]
     environment = os.environ | {"PYTHONPATH": str(checkout / "python")}
     with subprocess.Popen(command, cwd=checkout, env=environment, stdin=subprocess.PIPE) as clients:
         try:
@@ -48,9 +47,8 @@ def busy_clients(checkout, config, record, release=NAME):
         except BaseException:
             clients.kill()
             raise
-    assert clients.returncode == 0, f"the clients of {release} have found the violations above"
+    assert clients.returncode == 0, f"the clients of {NAME} have found the violations above"
 
 
 if __name__ == "__main__":
-    for each in COMMITS:
-        checkout(each)
+    checkout()

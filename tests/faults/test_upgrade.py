@@ -161,6 +161,31 @@ def test_killed_nodes_go_forth_back_and_forth_under_load(old_checkout, programs,
     expect_no_failed_read(tmp_path / "old-clients")
 
 
+def test_nine_nodes_go_forth_back_and_forth_under_load(old_checkout, programs, tmp_path):
+    with (
+        faulty_cluster(tmp_path / "cluster", 9, program=programs[OLD]) as machines,
+        machines.cluster.connect(timeout=PATIENCE) as db,
+        previous_release.busy_clients(old_checkout, machines.cluster.config, tmp_path / "old-clients"),
+    ):
+        workload = Workload(machines.cluster.config, tmp_path / "new-clients", seed=0, readers=1)
+
+        def upgrade():
+            workload.await_batches(20)
+            leader = probes.catalog(machines.cluster)["leader"]
+            for release, numbers in [(NEW, [0, 1]), (OLD, [0, 1]), (NEW, range(9))]:
+                replace_in_turn(machines, workload, programs[release], numbers, killed={*numbers} - {leader})
+                releases = [node["release"] for node in db.status()["nodes"]]
+                assert releases == [release if number in numbers else OLD for number in range(9)]
+                workload.audit(np.random.default_rng(0))  # Each reads all that the other wrote.
+            probes.wait_for_voters(machines.cluster, range(9))
+
+        workload.run(upgrade)
+
+    expect_no_violation(tmp_path / "new-clients")
+    expect_no_failed_read(tmp_path / "new-clients")
+    expect_no_failed_read(tmp_path / "old-clients")
+
+
 @pytest.mark.parametrize(("finalised", "has_backup"), [(False, False), (False, True), (True, True)])
 def test_a_restore_neither_finalises_an_upgrade_nor_takes_that_back(
     programs, tmp_path, finalised, has_backup

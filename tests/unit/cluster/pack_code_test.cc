@@ -15,8 +15,7 @@ std::map<uint32_t, Bytes> starts_of(Code code, std::string_view label, uint32_t 
   std::mt19937 random(code.data);
   std::vector<Bytes> records(40, Bytes(100, '\0'));
   for (Bytes& record : records) std::ranges::generate(record, random);
-  PackLayout pack =
-      lay_out_pack(std::vector<std::string_view>(std::from_range, records), label, code);
+  PackLayout pack = lay_out_pack(std::vector<std::string_view>(std::from_range, records), label, code);
   std::map<uint32_t, Bytes> starts;
   for (uint32_t index = first; index < first + count; ++index)
     (starts[index] = pack.fragments[index]).resize(64);

@@ -34,8 +34,7 @@ double stored_bytes(size_t count, size_t least, size_t most, Code code) {
   }
   Bytes label(5 * count + 1, 0);  // As long as that of events a millisecond apart.
   std::ranges::generate(label, std::ref(random));
-  const PackLayout pack =
-      lay_out_pack(std::vector<std::string_view>(std::from_range, records), label, code);
+  const PackLayout pack = lay_out_pack(std::vector<std::string_view>(std::from_range, records), label, code);
   Fragments source(pack);
   const PackContents contents = read_pack_contents(source, {});
   EXPECT_EQ(contents.label, label);

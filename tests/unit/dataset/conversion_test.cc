@@ -13,14 +13,13 @@ class Conversion : public testing::Test {
   // Meanwhile the nodes write old segments, and convert none.
   std::atomic<bool> is_old = false;
 
-  DatasetOptions options{.segment_rows = 50,
-                         .encode =
-                             [this](const Table& rows, ThreadPool*, const Bytes&) {
-                               return is_old ? banded::encode_segment(rows) : encode_segment(rows);
-                             },
-                         .sort_rows = 200,
-                         .upkeep_period = kUpkeepPeriod,
-                         .has_spare_room = [this] { return !is_old; }};
+  DatasetOptions options{
+      .segment_rows = 50,
+      .encode = [this](const Table& rows, ThreadPool*,
+                       const Bytes&) { return is_old ? banded::encode_segment(rows) : encode_segment(rows); },
+      .sort_rows = 200,
+      .upkeep_period = kUpkeepPeriod,
+      .has_spare_room = [this] { return !is_old; }};
 };
 
 uint64_t rows_left(Site& site) {

@@ -1,0 +1,99 @@
+"""Searches while only some nodes have been upgraded, and the refusal of the release before the last."""
+
+import shutil
+
+import numpy as np
+import pytest
+from corrow.cli.status_report import report
+
+from tests.friends.events import events, scores
+from tests.waiting import eventually
+
+from . import previous_release
+from .machines import faulty_cluster
+from .test_upgrade import NEW, finalise, load_one_event, restart
+from .transitions import PATIENCE
+
+pytestmark = pytest.mark.timeout(900, func_only=True)  # The build has no limit.
+COUNT = 2000
+
+
+@pytest.fixture(scope="module")
+def old_program():
+    return previous_release.server(previous_release.checkout())
+
+
+@pytest.fixture
+def mixed(old_program, tmp_path):
+    """Nodes 0 and 1 run this release."""
+    with faulty_cluster(tmp_path / "cluster", 5, program=old_program, segment_rows=50) as machines:
+        for machine in machines[:2]:
+            restart(machine, shutil.which("corrowd"))
+            machines.recover()
+        yield machines
+
+
+def label_every_other(cluster):
+    with cluster.connect() as db, cluster.connect("mine") as mine:
+        mine.add_columns(scores(1, range(0, COUNT, 2), label=True), of=db.load(events(1, COUNT)))
+
+
+def test_both_releases_work_on_a_search_with_nulls_and_friends(mixed):
+    label_every_other(mixed.cluster)
+    with mixed.cluster.connect() as db:
+
+        def slices():
+            return np.array([node["counters"]["slice_calls"] for node in db.status()["nodes"]])
+
+        for gateway, others in (0, slice(2, 5)), (4, slice(0, 2)):
+            before = slices()
+            with db.through(gateway) as one:
+                cut = "not (label & (energy > -1))"
+                assert one.snapshot().count(prompt=cut, friends=["mine"]) == COUNT // 2
+            assert (slices() - before)[others].sum() > 0
+
+
+@pytest.mark.parametrize(("first", "then"), [(0, 4), (4, 0)], ids=["from this release", "to it"])
+def test_rows_resume_on_the_other_release(mixed, first, then):
+    label_every_other(mixed.cluster)
+    with mixed.cluster.connect() as db:
+        snapshot = db.snapshot()
+        order = [db.through(node).gateways.pick([]).address for node in (first, then)]
+        db.gateways._nodes.sort(key=lambda node: [node.address != address for address in order])
+        batches = snapshot.stream(prompt="label", window=["0 ns", "1 h"], friends=["mine"])
+        begun = next(batches)["prompt_event"].to_numpy()
+        mixed[first].node.kill()
+        numbers = np.concatenate([begun, *(batch["prompt_event"].to_numpy().copy() for batch in batches)])
+    assert np.array_equal(numbers, np.repeat(np.arange(0, COUNT, 2), np.arange(COUNT)[::-2]))
+
+
+@pytest.fixture
+def release_070(old_program, tmp_path):
+    """A stand-in: 0.8.0 has its level, so only the name need change."""
+    program = tmp_path / "corrowd"
+    program.write_bytes(old_program.read_bytes().replace(b"0.8.0\0", b"0.7.0\0"))
+    program.chmod(0o755)
+    return program
+
+
+def test_release_070_is_left_only_by_a_stop(release_070, tmp_path):
+    with (
+        faulty_cluster(tmp_path / "cluster", 5, program=release_070) as machines,
+        machines.cluster.connect(timeout=PATIENCE) as db,
+    ):
+        load_one_event(machines.cluster)
+        restart(machines[0], shutil.which("corrowd"))
+        eventually(lambda: "of release 0.7.0; go by way of 0.8.0" in machines[0].node.log.read_text())
+        with db.through(4) as old:
+            assert [node["release"] for node in old.status()["nodes"]] == ["0.7.0"] * 5
+
+        machines.cluster.down()
+        for machine in machines:
+            machine.program = shutil.which("corrowd")
+            machine.start()
+        machines.recover(PATIENCE)
+        finalise(machines.cluster)
+        assert f"Release: finalised at {NEW}\n" in report(db.status())
+        restart(machines[4], release_070)
+        eventually(lambda: db.status()["kept_out"] == [{"node": 4, "release": "0.7.0"}])
+        assert db.snapshot().count() == 1
