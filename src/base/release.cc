@@ -16,7 +16,8 @@ bool Release::has_outgrown(std::string_view other) const {
 
 NeedsUpgrade::NeedsUpgrade(std::string_view feature)
     : Error(Fault::kConflict,
-            std::format("{} needs the upgrade to be finished; an administrator does that with `corrow finalise {}`",
-                        feature, this_release().name)) {}
+            std::format(
+                "{} needs the upgrade to be finished; an administrator does that with `corrow finalise {}`",
+                feature, this_release().name)) {}
 
 }  // namespace corrow

@@ -54,7 +54,8 @@ Membership::Membership(Context context) : context_(context), liveness_(context) 
   answer_as_incarnation(context_);
   notice_power_cut(context_);
   require_vacancy(context_);
-  if (address_leads_here(context_, kPatienceAtStart) == false) fail(Fault::kRetry, "{}", unreached(context_.options.self));
+  if (address_leads_here(context_, kPatienceAtStart) == false)
+    fail(Fault::kRetry, "{}", unreached(context_.options.self));
   context_.catalog.set_precondition(nullptr);  // That of an earlier try to start.
   enrol();
   context_.catalog.set_precondition(

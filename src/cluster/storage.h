@@ -24,8 +24,8 @@ class Storage {
  public:
   // Returns once the node may serve. Throws kRetry if the catalog is out of reach, and may then be tried
   // again.
-  Storage(StorageOptions options, FileSystem& files, Catalog& catalog, Peers& peers,
-          Directory& directory, Counters& counters);
+  Storage(StorageOptions options, FileSystem& files, Catalog& catalog, Peers& peers, Directory& directory,
+          Counters& counters);
   ~Storage();
 
   ObjectWriter& writer();

@@ -32,10 +32,11 @@ void require_no_outgrown_node(const CatalogView& view, Transport& transport) {
     const Reply reply = call.get();
     if (!reply) continue;
     if (const std::string name = Json::parse(*reply)["name"]; own.has_outgrown(name)) {
-      throw KeptOut(std::format(
-          "this node runs release {}, which can't serve beside node {} of release {}; go by way of {}, or stop "
-          "all nodes to upgrade them",
-          own.name, node, name, own.oldest_name));
+      throw KeptOut(
+          std::format("this node runs release {}, which can't serve beside node {} of release {}; go by way "
+                      "of {}, or stop "
+                      "all nodes to upgrade them",
+                      own.name, node, name, own.oldest_name));
     }
   }
 }
@@ -55,7 +56,8 @@ void ReleaseSurvey::add_to(Json& status) {
       // A node that has not joined knows no level but its own.
       const bool fits = status.contains("upgrade") ? theirs.works_at(status["upgrade"]["level"])
                                                    : this_release().hears(theirs.level);
-      if (!fits || this_release().has_outgrown(told["name"].get<std::string>())) kept_out.push_back({{"node", node}, {"release", told["name"]}});
+      if (!fits || this_release().has_outgrown(told["name"].get<std::string>()))
+        kept_out.push_back({{"node", node}, {"release", told["name"]}});
     }
   }
 }

@@ -39,7 +39,7 @@ struct Friend {
   };
   SnapshotName name;
   std::string of_dataset;
-  Schema columns;            // Of all runs together.
+  Schema columns;  // Of all runs together.
   std::map<uint32_t, Run> runs;
 };
 

@@ -85,8 +85,7 @@ Bytes filled(size_t size, auto fill) {
   return bytes;
 }
 
-void write_sketch_and_units(const Table& table, Footer& footer, Bytes& object,
-                            ThreadPool* helpers) {
+void write_sketch_and_units(const Table& table, Footer& footer, Bytes& object, ThreadPool* helpers) {
   const std::span<const Nanos> times = table.columns[kTimeColumn].values<Nanos>();
   std::vector<Part> parts;
   Bytes presences;

@@ -30,8 +30,8 @@ class Node {
  public:
   // Returns once the node may serve. Throws kRetry if the catalog is out of reach, and may then be tried
   // again.
-  Node(const NodeOptions& options, FileSystem& files, Catalog& catalog, Peers& peers,
-       Directory& directory, Counters& counters);
+  Node(const NodeOptions& options, FileSystem& files, Catalog& catalog, Peers& peers, Directory& directory,
+       Counters& counters);
   // Closes `peers`.
   ~Node();
 

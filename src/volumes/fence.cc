@@ -1,6 +1,5 @@
 #include "volumes/fence.h"
 
-
 namespace corrow::cluster {
 namespace {
 

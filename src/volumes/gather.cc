@@ -232,8 +232,8 @@ void Gather::forget(size_t want, int slot) {
 }
 
 void Gather::enqueue(Ask ask) {
-  ask.unchecked = !is_direct(ask) && wants_[ask.want].range.purpose == Range::kRecord &&
-                  !progress_[ask.want].doubted;
+  ask.unchecked =
+      !is_direct(ask) && wants_[ask.want].range.purpose == Range::kRecord && !progress_[ask.want].doubted;
   progress_[ask.want].asked |= bit(ask.slot);
   progress_[ask.want].awaited |= bit(ask.slot);
   const NodeId node = source_of(wants_[ask.want].volume->slots(ask.slot), wants_[ask.want].range.id.object);

@@ -101,7 +101,8 @@ SliceCall decode_call(const Bytes& bytes) {
   if (!this_release().works_at(level))
     fail(Fault::kRetry, "release {} can't plan a search at level {}", this_release().name, level);
   if (!message.is_after_070())
-    fail(Fault::kRetry, "release {} shares no search with release 0.7.0; upgrade that node", this_release().name);
+    fail(Fault::kRetry, "release {} shares no search with release 0.7.0; upgrade that node",
+         this_release().name);
   SliceCall call{.query = {message.user(), message.dataset(), message.snapshot(), message.request(),
                            static_cast<Level>(level), message.shape(), message.tolls()},
                  .id = message.id(),

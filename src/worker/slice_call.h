@@ -26,8 +26,8 @@ struct Query {
   std::string request;   // The client's, in JSON.
   // The cluster's when the search began. Each node plans for itself, and all must plan as this level does.
   Level level = this_release().level;
-  uint64_t shape = 0;                // For the Forecast.
-  Bytes tolls;                       // As Tolls::list().
+  uint64_t shape = 0;  // For the Forecast.
+  Bytes tolls;         // As Tolls::list().
   // If set, it makes the request of each call instead, for just those slices. It does not travel.
   std::function<std::string(std::span<const Slice>)> request_for;
 };
