@@ -206,7 +206,7 @@ def test_rows_after_the_end_marker_fail_the_call(cluster, db):
         for event in range(2):
             writer.write_table(one_row(event))
             writer.write_metadata(END)
-    assert db.runs() == []
+    assert db.load(one_row(0)).written[0]["changed"]
 
 
 @pytest.mark.timeout(60, func_only=True, method="thread")
@@ -229,6 +229,7 @@ def test_drawn_uploads_are_saved_whole_if_they_are_answered_and_else_not_at_all(
         sizes = [rng.choice([1, 100, 300_000]) * (step == "R") for step in script]
         ends = list(accumulate(sizes))
         with cluster.connect(f"{dataset}.{trial}") as db:
+            db.load(one_row(-1).set_column(1, "run", [[0]]).set_column(2, "event", [[0]]))
             request = {"op": operation, "dataset": db.dataset}
             if operation == "append":
                 db.action("open_run", run=1, writer="plain")
@@ -248,8 +249,8 @@ def test_drawn_uploads_are_saved_whole_if_they_are_answered_and_else_not_at_all(
             counts = script.find("E") == len(script) - 1
             outcomes[counts] += 1
             assert (answer is not None) == counts, script
-            assert sum(run["rows"] for run in db.runs()) == ends[-1] * counts, script
+            assert sum(run["rows"] for run in db.runs()[1:]) == ends[-1] * counts, script
             if counts:
                 saved = db.snapshot(json.loads(answer.to_pybytes())["snapshot"]["id"])
-                assert saved.count(prompt=f"event < {ends[-1]}") == ends[-1]
+                assert saved.count(prompt=f"event < {ends[-1]}", runs=[1]) == ends[-1]
     assert min(outcomes[True], outcomes[False]) >= 10
