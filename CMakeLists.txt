@@ -9,6 +9,9 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 # Fused multiply-add would make nodes with different processors disagree at the edge of a cut.
 add_compile_options(-ffp-contract=off -Wall -Wextra -Wno-missing-field-initializers)
+add_compile_options($<$<STREQUAL:${CMAKE_SYSTEM_PROCESSOR},x86_64>:-mpopcnt>)
+# GCC collects no garbage below 1 GiB, which saves a quarter of its time.
+add_compile_options(--param=ggc-min-heapsize=1048576)
 add_compile_options("SHELL:-isystem ${CMAKE_PREFIX_PATH}/include")
 # conda-forge's libstdc++ is configured for an older C library, and would time waits by the wall clock.
 add_compile_definitions(_GLIBCXX_USE_PTHREAD_COND_CLOCKWAIT=1 _GLIBCXX_USE_PTHREAD_MUTEX_CLOCKLOCK=1)
@@ -31,6 +34,7 @@ if(NOT CORROW_CORE_ONLY)
 endif()
 
 enable_testing()
+include(cmake/precompiled.cmake)
 include(cmake/targets.cmake)
 
 # `./dev run` needs only the programs, and the sanitized builds only the tests.

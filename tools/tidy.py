@@ -3,6 +3,8 @@
 import hashlib
 import json
 import os
+import re
+import shlex
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -33,9 +35,11 @@ def stamp(command: str, inputs: list[str]) -> Path:
     return PASSED / hashlib.sha256(flags + b"".join(contents)).hexdigest()
 
 
-def passes(source: str, passed: Path) -> bool:
-    command = ["clang-tidy", "-quiet", "-p", str(BUILD), "-extra-arg=-Wno-unknown-warning-option", source]
-    done = subprocess.run(command, capture_output=True, text=True)
+def passes(entry: dict[str, str], passed: Path) -> bool:
+    """Without the precompiled header, so that a missing include is an error."""
+    flags = shlex.split(re.sub(r" (-include|-o|-c) \S+| --param=\S+", "", entry["command"]))[1:]
+    command = ["clang-tidy", "-quiet", entry["file"], "--", *flags, "-Wno-unknown-warning-option"]
+    done = subprocess.run(command, cwd=BUILD, capture_output=True, text=True)
     if done.returncode:
         print(done.stdout + done.stderr, flush=True)
     else:
@@ -47,14 +51,14 @@ def main(paths: list[str]) -> bool:
     PASSED.mkdir(parents=True, exist_ok=True)
     inputs = inputs_by_object()
     stamps = {
-        entry["file"]: stamp(entry["command"], inputs[str(BUILD / entry["output"])])
+        stamp(entry["command"], inputs[str(BUILD / entry["output"])]): entry
         for entry in json.loads((BUILD / "compile_commands.json").read_text())
         if any(Path(entry["file"]).is_relative_to(ROOT / path) for path in paths)
     }
-    due = {source: passed for source, passed in stamps.items() if not passed.exists()}
+    due = {passed: entry for passed, entry in stamps.items() if not passed.exists()}
     print(f"clang-tidy: {len(due)} of {len(stamps)} files are new or changed", flush=True)
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        return all([*pool.map(passes, due, due.values())])
+        return all([*pool.map(passes, due.values(), due)])
 
 
 if __name__ == "__main__":

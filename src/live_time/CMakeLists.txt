@@ -1,1 +1,1 @@
-corrow_library(live_time LINKS corrow_search)
+corrow_library(live_time PRECOMPILED plain LINKS corrow_search)

@@ -1,4 +1,4 @@
-corrow_library(search FOLDERS spec exact outputs sweep coarse WITHOUT coarse_pass SHARDS 11
+corrow_library(search FOLDERS spec exact outputs sweep coarse WITHOUT coarse_pass SHARDS 11 PRECOMPILED plain
                LINKS corrow_index corrow_expr hwy::hwy hwy::hwy_contrib absl::inlined_vector absl::strings
                      absl::hash absl::function_ref PkgConfig::xxhash
                TEST_LINKS corrow_live_time)

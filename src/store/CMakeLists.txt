@@ -1,1 +1,1 @@
-corrow_library(store LINKS corrow_base)
+corrow_library(store PRECOMPILED plain LINKS corrow_base)

@@ -1,0 +1,3 @@
+#include "protobuf.h"
+
+#include <gmock/gmock.h>
