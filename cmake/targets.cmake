@@ -1,10 +1,10 @@
 # corrow_library(NAME [FOLDERS folder...] [PROTOS a.proto...] [LINKS target...] [TEST_LINKS target...] [WITHOUT stem...]
-#                [SHARDS n] [PRECOMPILED plain|protobuf|OFF])
+#                [SHARDS n] [SERIAL] [PRECOMPILED plain|protobuf|OFF])
 #
 # Makes the library corrow_NAME from the sources of the calling folder and its FOLDERS, and the named files of
 # proto/, and the test program NAME_test from tests/unit/NAME/. It leaves out main.cc, and STEM.cc and STEM_test.cc.
 function(corrow_library name)
-  cmake_parse_arguments(arg "" "SHARDS;PRECOMPILED" "FOLDERS;PROTOS;LINKS;TEST_LINKS;WITHOUT" ${ARGN})
+  cmake_parse_arguments(arg "SERIAL" "SHARDS;PRECOMPILED" "FOLDERS;PROTOS;LINKS;TEST_LINKS;WITHOUT" ${ARGN})
   string(JOIN "|" stems main ${arg_WITHOUT})
   list(TRANSFORM arg_FOLDERS APPEND /*.cc)
   file(GLOB sources CONFIGURE_DEPENDS *.cc ${arg_FOLDERS})
@@ -27,32 +27,74 @@ function(corrow_library name)
   endif()
   file(GLOB tests CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/unit/${name}/*.cc)
   list(FILTER tests EXCLUDE REGEX "/(${stems})_test\\.cc$")
-  if(tests)
-    corrow_test(${name}_test SOURCES ${tests} LINKS corrow_${name} ${arg_TEST_LINKS} SHARDS ${arg_SHARDS})
+  if(arg_SERIAL)
+    set(serial SERIAL)
   endif()
+  corrow_test(${name}_test SOURCES ${tests} LINKS corrow_${name} ${arg_TEST_LINKS} SHARDS ${arg_SHARDS} ${serial})
 endfunction()
 
-add_library(test_support OBJECT tests/support/sanitizers.cc)
+add_library(test_support OBJECT tests/support/sanitizers.cc tests/support/serial.cc)
 target_include_directories(test_support PUBLIC tests)
 target_link_libraries(test_support PUBLIC spdlog::spdlog GTest::gmock GTest::gtest_main)
 
-# corrow_test(NAME SOURCES file... LINKS target... [SHARDS n]). ctest runs the shards side by side.
+cmake_path(GET PROJECT_BINARY_DIR FILENAME kind)
+
+# corrow_test(NAME SOURCES file... LINKS target... [SHARDS n] [SERIAL]). ctest runs the shards side by side.
+#
+# In a SERIAL program only the tests with "Threads" in their names may start one, and only those run under TSan.
 function(corrow_test name)
-  cmake_parse_arguments(arg "" "SHARDS" "SOURCES;LINKS" ${ARGN})
+  cmake_parse_arguments(arg "SERIAL" "SHARDS" "SOURCES;LINKS" ${ARGN})
+  if(arg_SERIAL AND kind STREQUAL tsan)
+    foreach(source ${arg_SOURCES})
+      file(STRINGS ${source} mentions REGEX Threads)
+      if(NOT mentions)
+        list(REMOVE_ITEM arg_SOURCES ${source})
+      endif()
+    endforeach()
+  endif()
+  if(NOT arg_SOURCES)
+    return()
+  endif()
   add_executable(${name} ${arg_SOURCES})
   target_link_libraries(${name} PRIVATE ${arg_LINKS} test_support)
   use_precompiled(${name} tests)
-  cmake_path(GET PROJECT_BINARY_DIR FILENAME kind)
-  if(arg_SHARDS)
-    math(EXPR last "${arg_SHARDS} - 1")
-    foreach(shard RANGE ${last})
-      add_test(NAME ${kind}/${name}/${shard}
-               COMMAND env GTEST_TOTAL_SHARDS=${arg_SHARDS} GTEST_SHARD_INDEX=${shard} $<TARGET_FILE:${name}>)
-    endforeach()
-  else()
-    add_test(NAME ${kind}/${name} COMMAND ${name})
+
+  cmake_path(GET CMAKE_CURRENT_SOURCE_DIR FILENAME folder)
+  if(NOT TARGET tests_of_${folder})
+    add_custom_target(tests_of_${folder})
   endif()
+  add_dependencies(tests_of_${folder} ${name})
   add_dependencies(test_programs ${name})
+
+  if(NOT arg_SHARDS)
+    set(arg_SHARDS 1)
+  endif()
+  # Linux shares the cores equally among sessions. Tests that wait for other threads get one each, as nodes do.
+  if(NOT arg_SERIAL)
+    add_shards(${name} threads ${arg_SHARDS} setsid --wait $<TARGET_FILE:${name}>)
+    return()
+  endif()
+  add_shards(${name}/threads threads 1 setsid --wait $<TARGET_FILE:${name}> --gtest_filter=*Threads*)
+  if(NOT kind STREQUAL tsan)
+    add_shards(${name} serial ${arg_SHARDS} CORROW_SERIAL=1 $<TARGET_FILE:${name}> --gtest_filter=-*Threads*)
+  endif()
+endfunction()
+
+# Programs with more shards start first, and so do the slower kinds of build.
+function(add_shards name label count)
+  set(cost ${count})
+  if(NOT kind STREQUAL release)
+    math(EXPR cost "100 * ${count}")
+  endif()
+  if(kind STREQUAL asan)
+    set(pool ARROW_DEFAULT_MEMORY_POOL=system)
+  endif()
+  math(EXPR last "${count} - 1")
+  foreach(shard RANGE ${last})
+    add_test(NAME ${kind}/${name}/${shard}
+             COMMAND env ${pool} GTEST_TOTAL_SHARDS=${count} GTEST_SHARD_INDEX=${shard} ${ARGN})
+    set_tests_properties(${kind}/${name}/${shard} PROPERTIES LABELS "${label};in_${folder}" COST ${cost} TIMEOUT 900)
+  endforeach()
 endfunction()
 
 function(corrow_program name)

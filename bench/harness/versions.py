@@ -1,6 +1,8 @@
 """Corrow as a contestant: this checkout, or an earlier commit built from the history."""
 
+import fcntl
 import json
+import os
 import re
 import subprocess
 from argparse import Namespace
@@ -29,17 +31,18 @@ def baseline_commit() -> str:
 
 
 def built_checkout(commit: str) -> Path:
-    """Kept in .cache/, so only the first use waits for the build."""
+    """Kept beside the compiler cache, so only the first use in any checkout waits for the build."""
     git = ["git", "-C", str(CHECKOUT)]
     commit = subprocess.check_output([*git, "rev-parse", "--short=12", commit], text=True).strip()
-    folder = CHECKOUT / ".cache" / commit
-    if not (folder / "build").exists():
-        print(f"building {commit}", flush=True)
-        folder.mkdir(parents=True, exist_ok=True)
-        subprocess.run(
-            ["tar", "-x", "-C", folder], input=subprocess.check_output([*git, "archive", commit]), check=True
-        )
-    subprocess.run([folder / "dev", "run", "true"], check=True)
+    folder = Path(os.environ["CCACHE_DIR"], "commits", commit)
+    folder.mkdir(parents=True, exist_ok=True)
+    with (folder / "lock").open("w") as turn:
+        fcntl.flock(turn, fcntl.LOCK_EX)
+        if not (folder / "build").exists():
+            print(f"building {commit}", flush=True)
+            archive = subprocess.check_output([*git, "archive", commit])
+            subprocess.run(["tar", "-x", "-C", folder], input=archive, check=True)
+        subprocess.run([folder / "dev", "run", "true"], check=True)
     return folder
 
 

@@ -1,1 +1,1 @@
-corrow_library(cluster LINKS corrow_repair SHARDS 5)
+corrow_library(cluster LINKS corrow_repair SHARDS 8)

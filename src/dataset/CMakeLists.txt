@@ -1,1 +1,1 @@
-corrow_library(dataset LINKS corrow_friends corrow_recovery TEST_LINKS corrow_cluster SHARDS 7)
+corrow_library(dataset LINKS corrow_friends corrow_recovery TEST_LINKS corrow_cluster SHARDS 12)

@@ -1,4 +1,4 @@
-corrow_library(sim PRECOMPILED plain LINKS corrow_base)
+corrow_library(sim SERIAL PRECOMPILED plain LINKS corrow_base)
 if(NOT CORROW_CORE_ONLY)
   file(GLOB program CONFIGURE_DEPENDS program/*.cc)
   corrow_program(corrow-sim SOURCES ${program} LINKS corrow_sim corrow_net Parquet::parquet_shared CLI11::CLI11)
