@@ -3,6 +3,7 @@ project(corrow VERSION 0.9.0 LANGUAGES CXX)
 
 option(CORROW_CORE_ONLY "Leave out everything that links gRPC, whose threads ThreadSanitizer can't see into" OFF)
 
+set(CMAKE_MESSAGE_LOG_LEVEL WARNING)
 set(CMAKE_CXX_STANDARD 23)
 set(CMAKE_CXX_SCAN_FOR_MODULES OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
@@ -35,6 +36,7 @@ endif()
 
 enable_testing()
 include(cmake/precompiled.cmake)
+include(cmake/units.cmake)
 include(cmake/targets.cmake)
 
 # `./dev run` needs only the programs, and the sanitized builds only the tests.

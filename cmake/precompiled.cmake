@@ -10,19 +10,21 @@ function(precompile name)
   set_target_properties(precompiled_${name} PROPERTIES CXX_COMPILER_LAUNCHER "" EXPORT_COMPILE_COMMANDS OFF)
   target_link_libraries(precompiled_${name} PRIVATE ${ARGN})
   file(CREATE_LINK ../CMakeFiles/precompiled_${name}.dir/${header}.o ${gch_folder}/${name}.h.gch SYMBOLIC)
+  add_custom_target(${name}_gch)  # Objects wait for this kind of target, and not for a library.
+  add_dependencies(${name}_gch precompiled_${name})
 endfunction()
 
 precompile(plain nlohmann_json::nlohmann_json)
 precompile(protobuf nlohmann_json::nlohmann_json spdlog::spdlog protobuf::libprotobuf)
 precompile(tests nlohmann_json::nlohmann_json spdlog::spdlog protobuf::libprotobuf GTest::gmock)
 
-# A file whose COMPILE_OPTIONS are set afterwards does without, as it must: the header was compiled with others.
 function(use_precompiled target name)
   get_target_property(links precompiled_${name} LINK_LIBRARIES)
   target_link_libraries(${target} PRIVATE ${links})
-  target_include_directories(${target} PRIVATE ${PROJECT_BINARY_DIR}/precompiled ${PROJECT_SOURCE_DIR}/cmake/precompiled)
-  get_target_property(sources ${target} SOURCES)
-  list(FILTER sources INCLUDE REGEX "\\.cc$")
-  set_source_files_properties(${sources} PROPERTIES COMPILE_OPTIONS "-include;${name}.h;-Winvalid-pch"
-                              OBJECT_DEPENDS ${PROJECT_BINARY_DIR}/CMakeFiles/precompiled_${name}.dir/cmake/precompiled/${name}.h.o)
+  target_include_directories(${target} PRIVATE ${gch_folder} ${PROJECT_SOURCE_DIR}/cmake/precompiled)
+  target_compile_options(${target} PRIVATE "SHELL:-include ${name}.h" -Winvalid-pch)
+  add_dependencies(${target} ${name}_gch)
 endfunction()
+
+# For a source that is optimised in another way than the headers were. GCC then finds their text first.
+set(without_precompiled -iquote${PROJECT_SOURCE_DIR}/cmake/precompiled)

@@ -3,4 +3,4 @@ corrow_library(expr SERIAL PRECOMPILED plain LINKS corrow_base hwy::hwy absl::in
 find_path(QUADMATH_INCLUDE quadmath.h HINTS ${CMAKE_CXX_IMPLICIT_INCLUDE_DIRECTORIES} REQUIRED)
 set_source_files_properties(elementary.cc PROPERTIES COMPILE_OPTIONS -idirafter${QUADMATH_INCLUDE})
 # The kernels are plain loops for the compiler to vectorise. Neither flag changes a result.
-set_source_files_properties(kernels.cc PROPERTIES COMPILE_OPTIONS "-fno-math-errno;-fno-trapping-math")
+set_source_files_properties(kernels.cc PROPERTIES COMPILE_OPTIONS "-fno-math-errno;-fno-trapping-math;${without_precompiled}")
