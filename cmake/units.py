@@ -55,7 +55,9 @@ def used(source: Path) -> set[str]:
 
 
 def clash(one: Path, other: Path) -> bool:
-    leaks = any(re.search(r"^(#define|using namespace)", code(each), re.M) for each in [one, other])
+    leaks = any(
+        re.search(r"^(#define|#include <linux|using namespace)", code(each), re.M) for each in [one, other]
+    )
     return leaks or bool(private(one) & used(other) or private(other) & used(one))
 
 
