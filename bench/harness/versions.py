@@ -34,7 +34,7 @@ def built_checkout(commit: str) -> Path:
     """Kept beside the compiler cache, so only the first use in any checkout waits for the build."""
     git = ["git", "-C", str(CHECKOUT)]
     commit = subprocess.check_output([*git, "rev-parse", "--short=12", commit], text=True).strip()
-    folder = Path(os.environ["CCACHE_DIR"], "commits", commit)
+    folder = Path(f"{Path(os.environ['CCACHE_DIR'])}-commits", commit)
     folder.mkdir(parents=True, exist_ok=True)
     with (folder / "lock").open("w") as turn:
         fcntl.flock(turn, fcntl.LOCK_EX)
