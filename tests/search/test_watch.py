@@ -13,6 +13,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pytest
+from corrow.times import iso
 
 from tests import reference
 from tests.client.samples import MS, SEARCH, T0, events
@@ -213,7 +214,7 @@ def test_the_command_resumes_with_values_that_came_after_its_stop(cluster, db, d
             return event, command.stderr.read().partition("--since")[2].split()[0]
 
     score(0, snapshot := append(run, rows, 0, 6))
-    event, since = first_pair(str(T0))
+    event, since = first_pair(iso(T0))
     score(3, snapshot)
     score(6, append(run, rows, 6, 9))
     assert (event, first_pair(since)[0]) == (0, 3)
