@@ -1,11 +1,9 @@
 """The release before, built from the history: the server, and its own workload on its own client."""
 
-import fcntl
 import os
 import subprocess
 import sys
 from contextlib import contextmanager
-from pathlib import Path
 
 from bench.harness.versions import built_checkout
 
@@ -28,9 +26,7 @@ sys.exit("\\n".join(map(str, checker.check(record)[:20])) or None)
 
 
 def checkout():
-    with Path(__file__).open() as turn:  # Tests run side by side, and the first builds it.
-        fcntl.flock(turn, fcntl.LOCK_EX)
-        return built_checkout(COMMIT)
+    return built_checkout(COMMIT)
 
 
 def server(checkout):

@@ -50,9 +50,8 @@ void Machines::start(NodeId id) {
   options.storage.self = addresses_[id];
   options.datasets.self = id;
   try {
-    fresh->node =
-        std::make_unique<Node>(options, fresh->files, fresh->link, fresh->catalog.emplace(fresh->link),
-                               fresh->peers, fresh->directory, fresh->counters);
+    fresh->node = std::make_unique<Node>(options, fresh->files, fresh->catalog.emplace(fresh->link),
+                                         fresh->peers, fresh->directory, fresh->counters);
   } catch (const Error& error) {
     if (error.fault() != Fault::kRetry) throw;
     return keep_disks(id, *fresh);
