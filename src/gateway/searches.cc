@@ -53,7 +53,7 @@ void refuse_idle_options(const Json& request) {
   };
   if (output != "histogram") refuse({"axes", "weight"}, "a histogram");
   if (output != "live_time" && output != "rates")
-    refuse({"probes", "seed", "dt", "volume", "max_silence", "parts", "efficiency"}, "live time or rates");
+    refuse({"probes", "seed", "dt", "volume", "efficiency"}, "live time or rates");
   if (output != "rates" && output != "histogram") refuse({"by"}, "rates or a histogram");
 }
 
@@ -301,12 +301,12 @@ std::unique_ptr<Download> Searches::start(const Caller& caller, Json request) {
               .dataset = dataset,
               .snapshot = timeline->snapshot + (timeline->joined ? timeline->joined->name() : ""),
               .level = level_in_force(catalog_.view())};
-  const bool is_inquiry =
-      request.value("output", "rows") == "live_time" || request.value("output", "rows") == "rates";
+  const std::string output = request.value("output", "rows");
+  if (is_inquiry(output)) require_level(query.level, kLevel8, std::format("`{}`", output));
   request[kLevelKey] = query.level;
   query.shape = shape;
   const Admission::Ticket ticket = admission_.admit(caller.user);
-  if (!is_inquiry)
+  if (!is_inquiry(output))
     return std::make_unique<Result>(*this, caller, std::move(query), std::move(timeline), std::move(request),
                                     stretch, std::move(unanswered), ticket);
   auto start_step = [=, this](Json step) {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <cmath>
 #include <ranges>
 #include <unordered_map>
 
@@ -13,22 +12,17 @@ namespace {
 
 constexpr uint32_t kTooMany = UINT32_MAX;
 
-// As a Label has it.
 template <class T>
 int64_t label_of(T value) {
-  if constexpr (std::is_floating_point_v<T>) return std::bit_cast<int64_t>(value + 0.0);
   if constexpr (std::is_integral_v<T>) return static_cast<int64_t>(+value);
   return 0;
 }
 
-// Nullopt if it has a NaN.
-std::optional<Label> label_at(std::span<const ColumnValues> columns, size_t row) {
+Label label_at(std::span<const ColumnValues> columns, size_t row) {
   Label label;
-  for (const auto& [type, values] : columns) {
+  for (const auto& [type, values] : columns)
     label.push_back(
         visit_type(type, [&]<class T>(T) { return label_of(static_cast<const T*>(values)[row]); }));
-    if (is_float(type) && std::isnan(std::bit_cast<double>(label.back()))) return std::nullopt;
-  }
   return label;
 }
 
@@ -87,10 +81,13 @@ void Presence::append(const Presence& later) {
 }
 
 void add_events(Presences& presences, std::span<const Nanos> times, std::span<const ColumnValues> columns,
-                size_t most_labels) {
+                size_t most_labels, uint64_t listed_over) {
   if (!presences || times.empty()) return;
+  auto of = [&](const Label& label) -> Presence& {
+    return presences->try_emplace(label, Presence{.listed_over = listed_over}).first->second;
+  };
   if (columns.empty()) {
-    add_all((*presences)[{}], times);
+    add_all(of({}), times);
     return;
   }
   std::unordered_map<uint64_t, Presence*> known;
@@ -102,10 +99,10 @@ void add_events(Presences& presences, std::span<const Nanos> times, std::span<co
       while (end < marks.size() && marks[end] == marks[row]) ++end;
       const auto [entry, is_new] = known.try_emplace(marks[row]);
       if (is_new) [[unlikely]] {
-        if (const auto label = label_at(columns, first + row)) entry->second = &(*presences)[*label];
+        entry->second = &of(label_at(columns, first + row));
         if (presences->size() > most_labels) return presences.reset();
       }
-      if (entry->second != nullptr) add_all(*entry->second, times.subspan(first + row, end - row));
+      add_all(*entry->second, times.subspan(first + row, end - row));
     }
   }
 }

@@ -29,9 +29,9 @@ struct Presence {
   void append(const Presence& later);
 };
 
-// A value of each of some columns. A float's is its bits as a float64.
+// A value of each of some integer columns.
 using Label = std::vector<int64_t>;
-// By label. Events with a NaN are left out. Nullopt if there are too many.
+// By label. Nullopt if there are too many.
 using Presences = std::optional<std::map<Label, Presence>>;
 
 struct ColumnValues {
@@ -40,7 +40,7 @@ struct ColumnValues {
 };
 // Adds later events. Without `columns`, each has the empty label.
 void add_events(Presences& presences, std::span<const Nanos> times, std::span<const ColumnValues> columns,
-                size_t most_labels);
+                size_t most_labels, uint64_t listed_over = UINT64_MAX);
 
 void put_presences(Bytes& out, const Presences& presences);
 Presences get_presences(WireReader& in, size_t columns);

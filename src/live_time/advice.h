@@ -1,20 +1,28 @@
 #pragma once
 
-#include "live_time/silences.h"
+#include "live_time/parts.h"
 
-// What refusals tell the user to do. Each option holds what the search has already, so it can replace that.
+// What refusals tell the user to add.
 namespace corrow {
 
-// The option `efficiency`, with these names too.
+// A longer message would be cut.
+inline constexpr size_t kMostListed = 10;
+
+struct Silence {
+  std::optional<size_t> part;  // Nullopt: the whole detector.
+  Interval times;
+};
+
+// The option `efficiency`, with these names too, so that it can replace the one given.
 std::string efficiency_with(const SearchSpec& search, std::set<std::string> names);
 
-// How to leave `silent` out of the search, whose scope is `times`.
-std::string leaving_out(const SearchSpec& search, const TimeSet& times, const TimeSet& silent);
+// Such as "for 12.5 s, from 2026-01-01T10:00:00.25 in run 7".
+std::string when(Interval times, const Timeline& timeline);
 
-// Throws kInput, since no event passes `cut` in `silences`. `part` is empty for the whole detector, and
-// `names` would settle it as an `efficiency`.
-[[noreturn]] void refuse_silent_cut(const Plan& plan, std::string_view cut, std::string_view part,
-                                    std::span<const Silences::Silence> silences, const TimeSet& times,
-                                    const std::set<std::string>& names);
+// The TOML that declares the first kMostListed of them off.
+std::string as_off(const Detector& detector, std::span<const Silence> silences);
+
+// The TOML that lists the values which these labels have in each of the columns.
+std::string as_parts(std::span<const std::string> columns, std::span<const Label> labels);
 
 }  // namespace corrow

@@ -2,36 +2,38 @@
 
 #include <absl/hash/hash.h>
 
+#include <cmath>
+
+#include "index/joined.h"
+#include "live_time/parts.h"
 #include "search/coarse/pass.h"
+#include "search/spec/friends.h"
 
 namespace corrow {
 namespace {
 
 const Schema kBytes{{"bytes", Type::kUInt8}};
 
-std::vector<Presences> nothing_yet(const CensusSpec& spec, uint32_t run) {
-  std::vector<Presences> columns(spec.columns.size(), Presences(std::in_place));
-  for (auto each = spec.listed_over.lower_bound({run, 0, {}}); each != spec.listed_over.end(); ++each) {
-    const auto& [its_run, column, value] = each->first;
-    if (its_run != run) break;
-    columns.at(column).value()[value].listed_over = each->second;
-  }
-  return columns;
-}
-
-Buffer those_that(std::span<const uint8_t> passed, const void* values, size_t width) {
-  Buffer kept(passed.size() * width);
-  for (size_t row = 0, count = 0; row < passed.size(); count += passed[row++] != 0)
-    std::memcpy(kept.as<char>().data() + count * width, static_cast<const char*>(values) + row * width,
-                width);
-  return kept;
+bool has_columns(const Schema& schema, const std::vector<std::string>& names) {
+  return std::ranges::all_of(
+      names, [&](const auto& name) { return std::ranges::contains(schema, name, &Field::name); });
 }
 
 // As a node remembers some presences.
 struct Encoded {
   Bytes presences;
+  uint64_t longest = 0;  // Of all their gaps.
   size_t bytes() const { return presences.size(); }
 };
+
+Encoded encoded(const Presences& presences) {
+  Encoded made;
+  put_presences(made.presences, presences);
+  if (presences)
+    for (const Presence& each : *presences | std::views::values)
+      made.longest = std::max(made.longest, each.longest);
+  return made;
+}
 
 // The same for equal cuts. Nullopt if it has a table, or a column that is not among the `stored`.
 std::optional<size_t> hash_of(const expr::Node& node, const Schema& stored) {
@@ -51,223 +53,175 @@ std::optional<size_t> hash_of(const expr::Node& node, const Schema& stored) {
                       node.number.integer, exact.numerator, exact.denominator);
 }
 
-// Each column of a page comes from the cheapest source that has it: the node's memory of an earlier census,
-// the segment's stored presences, the sketch, or a scan.
+// The values of a column of parts, as labels have them.
+std::vector<int64_t> labels_in(const Events& events, const Field& field, size_t column) {
+  const expr::Values bound = events.bind(column);
+  std::vector<int64_t> labels(events.size());
+  visit_type(field.type, [&]<class T>(T) {
+    const T* values = static_cast<const T*>(events.values(column));
+    for (size_t row = 0; row < labels.size(); ++row) {
+      labels[row] = kNoValue;
+      if (bound.valid && !bound.valid[row]) continue;
+      if constexpr (std::is_floating_point_v<T>) {
+        if (std::isnan(values[row])) continue;
+        if (values[row] != std::floor(values[row]) || std::abs(values[row]) >= expr::kExactInFloat)
+          fail(Fault::kInput, "quality.parts: an event's `{}` is {}, but parts have whole numbers.",
+               field.name, values[row]);
+      }
+      if constexpr (std::is_arithmetic_v<T>) labels[row] = static_cast<int64_t>(+values[row]);
+    }
+  });
+  return labels;
+}
+
+// One slice of a census. Each column comes from the cheapest source that has it: the node's memory of an
+// earlier census, the segment's stored summary, the sketch, or a scan.
+class Taking {
+ public:
+  struct Cut {
+    CodedCut coded;
+    expr::Program program;
+  };
+
+  Taking(const std::map<size_t, Cut>& cuts, RowRange rows, Reader& reader)
+      : cuts_(cuts), rows_(rows), reader_(reader), segment_(reader.segment_at(rows.first)) {}
+
+  // Gaps are looked for only where the summary has a long one.
+  std::shared_ptr<const Encoded> of(const CensusSpec::Column& column) {
+    const auto summary = remembered({column.need, column.parts});
+    return summary->longest > column.listed_over ? remembered(column) : summary;
+  }
+
+ private:
+  std::shared_ptr<const Encoded> remembered(const CensusSpec::Column& column) {
+    auto make = [&] { return encoded(take(column)); };
+    const std::optional<MemoryCache::Key> key = key_of(column);
+    return key ? reader_.cache().memory().get(*key, make, MemoryCache::Use::kInPassing)
+               : std::make_shared<const Encoded>(make());
+  }
+
+  // Those whose names mean in this search what they do in the segment. A friend or `position` may take some.
+  Schema own_columns(const Footer& footer) const {
+    Schema own = footer.schema;
+    if (const auto& joined = reader_.plan().timeline->joined)
+      std::erase_if(own, [&](const Field& field) {
+        return Position::is_axis(field.name) || joined->nullable().contains(field.name);
+      });
+    return own;
+  }
+
+  // Nullopt unless the segment alone decides the column's presences.
+  std::optional<MemoryCache::Key> key_of(const CensusSpec::Column& column) const {
+    const std::shared_ptr<const Footer> footer = reader_.footer(segment_);
+    const Schema own = own_columns(*footer);
+    const std::optional<size_t> cut = column.need ? hash_of(cuts_.at(*column.need).coded.cut.root(), own) : 0;
+    if (!cut || !has_columns(own, column.parts)) return std::nullopt;
+    return {{footer->address, SegmentCache::kPresences,
+             absl::HashOf(column.parts, *cut, column.listed_over, rows_.first - segment_.first_row,
+                          rows_.end - rows_.first)}};
+  }
+
+  Presences take(CensusSpec::Column column) {
+    if (coarse::Pass* pass = column.need ? reader_.coarse(segment_) : nullptr) {
+      CodedCensus census(reader_, *pass, rows_);
+      const Cut& cut = cuts_.at(*column.need);
+      const auto [passing, is_new] = passing_.try_emplace(*column.need);
+      if (is_new) passing->second = census.passing(cut.coded, cut.program);
+      if (!passing->second)
+        column.need.reset();
+      else if (census.can_label(column.parts))
+        return census.presences(*passing->second, column.parts, column.listed_over);
+    }
+    if (!column.need && column.listed_over == UINT64_MAX)
+      if (Presences presences = stored(column.parts)) return presences;
+    return scanned(column);
+  }
+
+  // Nullopt if the segment has no summary of these rows by those columns.
+  Presences stored(const std::vector<std::string>& parts) const {
+    const std::shared_ptr<const Footer> footer = reader_.footer(segment_);
+    if (footer->presences.length == 0 || rows_.end - rows_.first != segment_.stored.rows ||
+        !has_columns(own_columns(*footer), parts))
+      return std::nullopt;
+    const std::shared_ptr<const Buffer> piece = reader_.cache().piece(*footer, footer->presences);
+    WireReader in({piece->as<char>().data(), footer->presences.length});
+    for (const Field& field : footer->schema) {
+      const auto names = field.name == "time" ? std::vector<std::string>() : std::vector{field.name};
+      if (Presences presences = get_presences(in, names.size()); names == parts) return presences;
+    }
+    return std::nullopt;
+  }
+
+  Presences scanned(const CensusSpec::Column& column) const {
+    const Schema& schema = reader_.plan().schema();
+    Presences presences(std::in_place);
+    for (Scan scan(reader_, Plan::kPromptRole, {kAllTime}, rows_); presences && !scan.done();) {
+      const Reader::Scope scope(reader_);
+      Tuples chunk(expr::Subject::kEvent, scan.next(kWindowChunk));
+      if (column.need && chunk.size() > 0) chunk = chunk.take(chunk.select(cuts_.at(*column.need).program));
+      if (chunk.size() == 0) continue;
+      const Events& events = chunk[expr::Subject::kEvent];
+      std::vector<std::vector<int64_t>> labels;
+      std::vector<ColumnValues> values;
+      for (const std::string& name : column.parts) {
+        const size_t index = index_of(schema, name);
+        values.push_back({Type::kInt64, labels.emplace_back(labels_in(events, schema[index], index)).data()});
+      }
+      add_events(presences, events.times(), values, Quality::kMostParts, column.listed_over);
+    }
+    return presences;
+  }
+
+  const std::map<size_t, Cut>& cuts_;
+  const RowRange rows_;
+  Reader& reader_;
+  const Timeline::Segment& segment_;
+  std::map<size_t, std::optional<CodedCensus::Rows>> passing_;  // By need.
+};
+
 class Census : public Output {
  public:
-  Census(const Plan& plan, CensusSpec spec, std::map<size_t, CodedCut> cuts)
-      : plan_(plan), spec_(std::move(spec)), cuts_(std::move(cuts)) {
-    for (const auto& [index, each] : cuts_) programs_.emplace(index, plan.compile(each.cut));
+  Census(const Plan& plan, CensusSpec spec, const std::map<size_t, CodedCut>& cuts) : spec_(std::move(spec)) {
+    for (const auto& [need, cut] : cuts) cuts_.emplace(need, Taking::Cut{cut, plan.compile(cut.cut)});
   }
 
   const Schema& schema() const override { return kBytes; }
 
   Page run(const Slice& slice, const PageLimits& /*limits*/, Reader& reader) const override {
-    const Timeline::Segment& segment = reader.segment_at(slice.from.prompt);
-    const RowRange rows{slice.from.prompt, slice.end};
-    MemoryCache& memory = reader.cache().memory();
-    std::vector<std::optional<MemoryCache::Key>> keys;
-    std::vector<size_t> unknown;
-    for (size_t column = 0; column < spec_.columns.size(); ++column)
-      if (const auto& key = keys.emplace_back(key_of(column, rows, reader)); !key || !memory.has(*key))
-        unknown.push_back(column);
-    const std::vector<Presences> found = take(unknown, rows, reader);
-
     Page page{Table::zeros(kBytes)};
     Bytes& bytes = page.rows.columns[0].data;
-    put(bytes, segment.run);
-    for (size_t column = 0; column < keys.size(); ++column) {
-      auto encode = [&] {
-        Encoded encoded;
-        put_presences(encoded.presences, std::ranges::contains(unknown, column)
-                                             ? found[column]
-                                             : take({&column, 1}, rows, reader)[column]);
-        return encoded;
-      };
-      const auto& key = keys[column];
-      bytes += key ? memory.get(*key, encode, MemoryCache::Use::kInPassing)->presences : encode().presences;
-    }
+    put(bytes, reader.segment_at(slice.from.prompt).run);
+    Taking taking(cuts_, {slice.from.prompt, slice.end}, reader);
+    for (const CensusSpec::Column& column : spec_.columns) bytes += taking.of(column)->presences;
     page.rows.rows = bytes.size();
     return page;
   }
 
  private:
-  // Nullopt unless the segment alone decides the column's presences.
-  std::optional<MemoryCache::Key> key_of(size_t column, RowRange rows, Reader& reader) const {
-    const Timeline::Segment& segment = reader.segment_at(rows.first);
-    const coarse::Pass* pass = reader.coarse(segment);
-    if (pass == nullptr || !spec_.listed_over.empty() || expr::can_fail(plan_.search().prompt))
-      return std::nullopt;
-    const Footer& footer = pass->sketch().footer();
-    const std::optional<size_t> cut =
-        spec_.watched.contains(column) ? hash_of(cuts_.at(spec_.watched.at(column)).cut.root(), footer.schema)
-                                       : 0;
-    if (!cut || !has_columns(footer.schema, spec_.columns[column])) return std::nullopt;
-    return {{footer.address, SegmentCache::kPresences,
-             absl::HashOf(spec_.columns[column], *cut, spec_.is_rough, spec_.most_values(column),
-                          are_floats(column), rows.first - segment.first_row, rows.end - rows.first)}};
-  }
-
-  // Only those of the `wanted` columns are filled.
-  std::vector<Presences> take(std::span<const size_t> wanted, RowRange rows, Reader& reader) const {
-    const Timeline::Segment& segment = reader.segment_at(rows.first);
-    std::vector<Presences> found = nothing_yet(spec_, segment.run);
-    std::vector<size_t> of_all, of_some;  // The columns still wanted, by whether they are of all events.
-    const bool takes_all = !expr::can_fail(plan_.search().prompt);
-    for (const size_t column : wanted)
-      if (has_columns(*plan_.timeline->runs[segment.run].schema, spec_.columns[column]))
-        (takes_all && !spec_.watched.contains(column) ? of_all : of_some).push_back(column);
-    if (!cuts_.empty() && !of_some.empty()) take_coded(rows, reader, of_all, of_some, found);
-    if (rows.end - rows.first == segment.stored.rows && !of_all.empty())
-      take_stored(segment, reader, of_all, found);
-    of_some.append_range(of_all);
-    if (!of_some.empty()) scan(rows, reader, of_some, found);
-    return found;
-  }
-
-  bool are_floats(size_t column) const { return spec_.is_of_parts(column) && spec_.parts_are_floats; }
-
-  // Takes out of `of_some` the columns that the sketch gives, and moves those that it shows to be of all
-  // events.
-  void take_coded(RowRange rows, Reader& reader, std::vector<size_t>& of_all, std::vector<size_t>& of_some,
-                  std::vector<Presences>& found) const {
-    coarse::Pass* pass = reader.coarse(reader.segment_at(rows.first));
-    if (pass == nullptr) return;
-    CodedCensus census(reader, *pass, rows);
-    std::map<size_t, std::optional<CodedCensus::Rows>> passing;
-    std::vector<size_t> taken;
-    for (const size_t column : std::exchange(of_some, {})) {
-      const size_t index = spec_.watched.at(column);
-      if (!passing.contains(index)) passing[index] = census.passing(cuts_.at(index), programs_.at(index));
-      const CensusSpec::Names& names = spec_.columns[column];
-      if (!passing[index]) {
-        of_all.push_back(column);
-      } else if (!spec_.is_rough || are_floats(column) || !census.can_label(names)) {
-        of_some.push_back(column);
-      } else {
-        // A failed fit leaves NaN in each of x, y and z.
-        const auto same = std::ranges::find_if(taken, [&](size_t other) {
-          return spec_.columns[other] == names && passing[spec_.watched.at(other)] == passing[index];
-        });
-        found[column] =
-            same == taken.end() ? census.presences(*passing[index], names, found[column]) : found[*same];
-        taken.push_back(column);
-      }
-    }
-  }
-
-  // Takes out of `wanted` the columns that need no scan.
-  void take_stored(const Timeline::Segment& segment, Reader& reader, std::vector<size_t>& wanted,
-                   std::vector<Presences>& found) const {
-    const std::shared_ptr<const Footer> footer = reader.footer(segment);
-    if (footer->presences.length == 0) return;
-    const std::shared_ptr<const Buffer> piece = reader.cache().piece(*footer, footer->presences);
-    WireReader in({piece->as<char>().data(), footer->presences.length});
-    for (const Field& field : footer->schema) {
-      const auto names = field.name == "time" ? CensusSpec::Names() : CensusSpec::Names{field.name};
-      const Presences stored = get_presences(in, names.size());
-      auto has_gaps_to_list = [&](const auto& asked) {
-        return stored->contains(asked.first) && stored->at(asked.first).longest > asked.second.listed_over;
-      };
-      std::erase_if(wanted, [&](size_t column) {
-        if (spec_.columns[column] != names || are_floats(column)) return false;
-        if (stored ? std::ranges::any_of(found[column].value(), has_gaps_to_list)
-                   : spec_.most_values(column) > kFewValues)
-          return false;
-        found[column] = stored;
-        return true;
-      });
-    }
-  }
-
-  void scan(RowRange rows, Reader& reader, std::span<const size_t> wanted,
-            std::vector<Presences>& found) const {
-    for (Scan scan(reader, Plan::kPromptRole, {kAllTime}, rows); !scan.done();) {
-      const Reader::Scope scope(reader);
-      const Tuples chunk(expr::Subject::kEvent, scan.next(kWindowChunk));
-      const Events& events = chunk[expr::Subject::kEvent];
-      if (events.size() == 0) continue;
-      std::vector<size_t> read;
-      for (const size_t column : wanted)
-        for (const std::string& name : spec_.columns[column])
-          if (found[column]) read.push_back(index_of(plan_.schema(), name));
-      if (std::ranges::none_of(wanted, [&](size_t column) { return found[column].has_value(); })) return;
-      events.load(read);
-      for (const size_t column : wanted)
-        if (found[column]) add_column(chunk, column, found[column]);
-    }
-  }
-
-  void add_column(const Tuples& chunk, size_t column, Presences& presences) const {
-    const Events& events = chunk[expr::Subject::kEvent];
-    std::vector<uint8_t> passed;
-    if (spec_.watched.contains(column)) {
-      const expr::Program& cut = programs_.at(spec_.watched.at(column));
-      passed.resize(events.size());
-      cut.test(chunk.bind(cut), passed);
-    }
-    for (const std::string& name : spec_.columns[column]) {  // An event with null is of no part.
-      const uint8_t* valid = events.bind(index_of(plan_.schema(), name)).valid;
-      if (!valid) continue;
-      passed.resize(events.size(), 1);
-      std::transform(passed.begin(), passed.end(), valid, passed.begin(), std::logical_and());
-    }
-    std::vector<Buffer> held;
-    auto of_passed = [&](Type type, const void* values) -> ColumnValues {
-      if (passed.empty()) return {type, values};
-      return {type, held.emplace_back(those_that(passed, values, width(type))).data()};
-    };
-    std::vector<ColumnValues> values;
-    for (const std::string& name : spec_.columns[column]) {
-      const size_t index = index_of(plan_.schema(), name);
-      ColumnValues own{plan_.schema()[index].type, events.values(index)};
-      if (are_floats(column)) {
-        held.push_back(
-            convert_values(own.values, events.size(), own.type, Type::kFloat64, [](size_t, expr::Wide) {}));
-        own = {Type::kFloat64, held.back().data()};
-      }
-      values.push_back(of_passed(own.type, own.values));
-    }
-    const auto* times = static_cast<const Nanos*>(of_passed(Type::kInt64, events.times().data()).values);
-    add_events(presences, {times, events.size() - std::ranges::count(passed, 0)}, values,
-               spec_.most_values(column));
-  }
-
-  const Plan& plan_;
   const CensusSpec spec_;
-  const std::map<size_t, CodedCut> cuts_;
-  std::map<size_t, expr::Program> programs_;
+  std::map<size_t, Taking::Cut> cuts_;
 };
 
 }  // namespace
 
-bool has_columns(const Schema& schema, const CensusSpec::Names& names) {
-  return std::ranges::all_of(
-      names, [&](const auto& name) { return std::ranges::contains(schema, name, &Field::name); });
+Json CensusSpec::json() const {
+  Json all = Json::array();
+  for (const auto& [need, parts, listed_over] : columns)
+    all.push_back(Json::array({need ? Json(*need) : Json(), parts, listed_over}));
+  return all;
 }
 
-std::unique_ptr<Output> census_output(const Plan& plan, CensusSpec spec, std::map<size_t, CodedCut> cuts) {
-  return std::make_unique<Census>(plan, std::move(spec), std::move(cuts));
+CensusSpec CensusSpec::of(const Json& json) {
+  CensusSpec spec;
+  for (const Json& each : json)
+    spec.columns.push_back({each.at(0).is_null() ? std::nullopt : std::optional(each.at(0).get<size_t>()),
+                            each.at(1).get<std::vector<std::string>>(), each.at(2).get<uint64_t>()});
+  return spec;
 }
 
-void CensusReader::add(const Table& rows) {
-  if (rows.rows == 0) return;
-  for (WireReader in(rows.columns[0].data); !in.done();) {
-    const auto run = in.get<uint32_t>();
-    if (run != run_) end_run();
-    run_ = run;
-    if (columns_.empty()) columns_ = nothing_yet(spec_, run);
-    for (auto [column, all] : std::views::enumerate(columns_)) {
-      const Presences later = get_presences(in, spec_.columns[column].size());
-      if (all && later)
-        for (const auto& [value, presence] : *later) (*all)[value].append(presence);
-      if (!later || (all && all->size() > spec_.most_values(column))) all.reset();
-    }
-  }
-}
-
-void CensusReader::end_run() {
-  if (!columns_.empty()) on_run_(run_, std::exchange(columns_, {}));
+std::unique_ptr<Output> census_output(const Plan& plan, CensusSpec spec,
+                                      const std::map<size_t, CodedCut>& cuts) {
+  return std::make_unique<Census>(plan, std::move(spec), cuts);
 }
 
 }  // namespace corrow

@@ -103,16 +103,18 @@ bool CodedCensus::can_label(std::span<const std::string> columns) const {
 }
 
 Presences CodedCensus::presences(const Rows& rows, std::span<const std::string> columns,
-                                 Presences asked) const {
+                                 uint64_t listed_over) const {
   Label label;
-  add_labelled(rows, columns, label, asked.value());
-  return asked;
+  std::map<Label, Presence> found;
+  add_labelled(rows, columns, listed_over, label, found);
+  return found;
 }
 
-void CodedCensus::add_labelled(const Rows& rows, std::span<const std::string> columns, Label& label,
-                               std::map<Label, Presence>& found) const {
+void CodedCensus::add_labelled(const Rows& rows, std::span<const std::string> columns, uint64_t listed_over,
+                               Label& label, std::map<Label, Presence>& found) const {
   if (columns.empty()) {
-    if (const size_t count = bits_in(rows); count > 0) add(rows, count, found[label]);
+    if (const size_t count = bits_in(rows); count > 0)
+      add(rows, count, found[label] = {.listed_over = listed_over});
     return;
   }
   Sketch& sketch = pass_.sketch();
@@ -126,7 +128,7 @@ void CodedCensus::add_labelled(const Rows& rows, std::span<const std::string> co
     Rows kept = rows;
     coarse::Kernels::best().keep(sketch.layer().codes(column), first_word_, own, kept, true);
     label.push_back(static_cast<int64_t>(book[code].bits));
-    add_labelled(kept, columns.subspan(1), label, found);
+    add_labelled(kept, columns.subspan(1), listed_over, label, found);
     label.pop_back();
   }
 }

@@ -29,14 +29,13 @@ class CodedCensus {
 
   // Whether each code of these integer columns stands for one value, and they have few combinations.
   bool can_label(std::span<const std::string> columns) const;
-  // `asked` says which gaps to list.
-  Presences presences(const Rows& rows, std::span<const std::string> columns, Presences asked) const;
+  Presences presences(const Rows& rows, std::span<const std::string> columns, uint64_t listed_over) const;
 
  private:
   Rows may_pass(size_t veto);
   void settle(const Rows& doubted, const expr::Program& program, Rows& passed);
-  void add_labelled(const Rows& rows, std::span<const std::string> columns, Label& label,
-                    std::map<Label, Presence>& found) const;
+  void add_labelled(const Rows& rows, std::span<const std::string> columns, uint64_t listed_over,
+                    Label& label, std::map<Label, Presence>& found) const;
   void add(const Rows& rows, size_t count, Presence& presence) const;
   size_t coded(const std::string& column) const;
 

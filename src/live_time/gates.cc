@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numbers>
 #include <ranges>
 
+#include "live_time/probes.h"
 #include "live_time/times_where.h"
 #include "search/spec/implied_vetoes.h"
 
@@ -11,6 +13,11 @@ namespace corrow {
 namespace {
 
 using expr::Expression, expr::Input, expr::Node, expr::Op, expr::Subject;
+
+// Where `dt` is tried between its ends. A pulser's period may divide the window, but not these shares of it
+// too.
+constexpr std::array kInnerDts = {2 - std::numbers::phi, std::numbers::sqrt2 / 2};
+constexpr size_t kMostDts = 2 + kInnerDts.size();
 
 // NaN if it is not linear in the column.
 double slope_of(const Node& node, std::string_view column) {
@@ -84,7 +91,7 @@ TimeSet times_passing(const Plan& plan, const Expression& cut, Nanos dt) {
             "stretches that it selects in the search's `times`. Or if it is to cost no live time, give {}.",
             efficiency_option("time")));
     }
-    if (clause.is_named) continue;
+    if (clause.is_named && std::ranges::all_of(clause.cut.inputs(), is_run_or_time)) continue;
     times = times_without(times, runs_shut_out(*plan.timeline, clause.cut, Subject::kPrompt));
     times = times_without(times, moved(runs_shut_out(*plan.timeline, clause.cut, Subject::kDelayed), -dt));
   }
@@ -99,7 +106,7 @@ Expression cut_in(const Plan& plan, Subject place) {
     if (std::ranges::contains(clause.cut.inputs(), Input::column("run", Subject::kDelayed)) &&
         (std::ranges::any_of(tests_in(clause.cut),
                              [&](const Expression& test) { return is_gate(test, clause); }) ||
-         (!clause.is_named && !runs_shut_out(*plan.timeline, clause.cut, Subject::kDelayed).empty())))
+         !runs_shut_out(*plan.timeline, clause.cut, Subject::kDelayed).empty()))
       fail(Fault::kInput,
            "live time: with `shifts`, `where` can't use `delayed.run`. Put the cut on `run` in `delayed`.");
   return Expression::all_of({search.prompt.with_subject(Subject::kEvent, place), search.where});
@@ -127,6 +134,34 @@ Expression with_values(Expression cut, const Fixed& fixed) {
 
 TimeSet probe_times(const Plan& plan, Subject place, Nanos dt, const Fixed& fixed) {
   return times_passing(plan, with_values(with_fixed_columns(cut_in(plan, place), plan.search()), fixed), dt);
+}
+
+std::vector<Nanos> dts_tried(const Plan& plan) {
+  const auto [least, greatest] = plan.request.probes.dt;
+  if (least == greatest) return {least};
+  std::vector dts{least, greatest};
+  const bool vetoes_follow_dt = std::ranges::any_of(
+      plan.vetoes, [](const VetoPlan& veto) { return !std::ranges::all_of(veto.looks, ignores_dt); });
+  if (vetoes_follow_dt || gates_follow_dt(plan))
+    for (const double share : kInnerDts)
+      dts.push_back(least + static_cast<Nanos>(share * static_cast<double>(greatest - least)));
+  return dts;
+}
+
+bool gates_follow_dt(const Plan& plan) {
+  return std::ranges::any_of(tests_in(plan.search().pair_cut()), [](const Expression& test) {
+    return std::ranges::any_of(test.inputs(), [&](const Input& input) {
+      return input.subject == Subject::kDelayed && is_run_or_time(input) &&
+             (input.name == "run" || moves_with(test.root(), "time"));
+    });
+  });
+}
+
+TimeSet times_of_any_probe(const Plan& plan) {
+  TimeSet times;
+  for (const Nanos dt : dts_tried(plan) | std::views::take(gates_follow_dt(plan) ? kMostDts : 1))
+    times.append_range(probe_times(plan, Subject::kPrompt, dt));
+  return united(std::move(times));
 }
 
 TimeSet moved(TimeSet times, Nanos by) {

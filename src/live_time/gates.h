@@ -22,6 +22,13 @@ bool is_gate(const expr::Expression& test, const Clause& clause, std::span<const
 // probe. Throws kInput for a gate that marks out no stretches of time.
 TimeSet probe_times(const Plan& plan, expr::Subject place, Nanos dt, const Fixed& fixed = {});
 
+// The `dt` of the probes whose live time is the answer, and then those that show how far it varies with that.
+std::vector<Nanos> dts_tried(const Plan& plan);
+// Whether a gate reads the delayed event's run or time.
+bool gates_follow_dt(const Plan& plan);
+// The prompt times at which a probe of one of those passes the gates.
+TimeSet times_of_any_probe(const Plan& plan);
+
 TimeSet moved(TimeSet times, Nanos by);
 
 }  // namespace corrow

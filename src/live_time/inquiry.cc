@@ -1,18 +1,19 @@
 #include "live_time/inquiry.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "expr/suggest.h"
+#include "live_time/alarm.h"
 #include "live_time/clauses.h"
 #include "live_time/figures.h"
 #include "live_time/friend_gaps.h"
-#include "live_time/gates.h"
-#include "live_time/outages.h"
+#include "live_time/gaps.h"
+#include "live_time/listings.h"
 #include "live_time/outputs.h"
+#include "live_time/probe_volume.h"
 #include "live_time/questions.h"
+#include "live_time/recorded_check.h"
 #include "live_time/run_ends.h"
-#include "live_time/uneven_pairs.h"
 #include "search/spec/implied_vetoes.h"
 #include "search/spec/names.h"
 #include "search/spec/probe_dt.h"
@@ -27,37 +28,76 @@ using expr::Expression;
 using expr::Subject;
 using Question = Questions::Question;
 
+// The rows of a listing that take as much memory as one of rates.
+constexpr size_t kListedPerRow = 8;
+
 // A row's run, or its start and end.
 std::pair<int64_t, int64_t> key_of(const Json& row) {
   if (row.contains("start")) return {row["start"], row["end"]};
   return {row["run"], 0};
 }
 
+void refuse_former_options(const SpecEntry& options) {
+  if (options["max_silence"].given())
+    options["max_silence"].refuse(
+        "outages are now declared. Give a `quality` with longest_gap = \"2 s\" in its place, and `corrow "
+        "quality "
+        "scan --off` writes one that takes every longer gap out.");
+  if (options["parts"].given())
+    options["parts"].refuse(
+        "this now belongs in `quality`, with each value: parts = { module = [1, 2, 3, 4] }.");
+}
+
 void require_known_names(const Plan& plan, const SpecEntry& search) {
   if (plan.search().efficiency.empty() || plan.timeline->segments.empty()) return;
-  std::set<std::string> known{"r", "rho", "dt", "distance"};
+  std::set<std::string> known{"r", "rho", "dt", "distance", "prompt", "delayed"};
   for (const Timeline::Run& run : plan.timeline->runs)
     if (run.like_before == 0) known.insert_range(*run.schema | std::views::transform(&Field::name));
   for (const char* sort : {"define", "tables", "classes", "near"})
     known.insert_range(search[sort].members(SIZE_MAX) | std::views::keys);
   known.insert_range(plan.near_schema | std::views::transform(&Field::name));
+  for (const SpecEntry& veto : search["vetoes"].items(SIZE_MAX))
+    if (veto["name"].given()) known.insert(veto["name"].text());
   for (const std::string& name : plan.search().efficiency)
-    // A value or a cut that matches no silence settles nothing, so it needs no check.
-    if (!known.contains(name) && name.find_first_of(" <>=&|(") == std::string::npos)
+    // The text of a clause names it too.
+    if (!known.contains(name) && name.find_first_of(" <>=&|(") == std::string::npos &&
+        !name.ends_with(".events"))
       fail(Fault::kInput, "options.efficiency: {} is no column, quantity, table, class or near. {}",
            expr::quote(name), expr::suggest(name, std::vector(std::from_range, known), "names"));
 }
 
-// Whether each run has some of the counts in this report, at half the mean rate or more.
-bool fills_every_run(const Json& report, const LiveCells& cells) {
-  std::map<uint32_t, double> lacking;
-  const double least_rate =
-      std::max(report["count"].get<double>(), 1.0) / static_cast<double>(cells.scope_time()) / 2;
-  for (const LiveCells::Cell& cell : cells.all())
-    lacking[cell.run] += least_rate * static_cast<double>(cell.total);
-  for (size_t index = 0; const Json& row : report["rows"])
-    lacking[row["run"]] -= report["counts"][0]["counts"][index++].get<double>();
-  return std::ranges::all_of(lacking | std::views::values, [](double count) { return count <= 0; });
+// The recorded times at which a member may lie, given those of the prompts.
+TimeSet times_of_members(const Plan& plan, const TimeSet& prompts) {
+  if (!plan.search().window) return prompts;
+  TimeSet reached;
+  for (const auto& [start, end] : prompts)
+    extend(reached, {shifted(start, plan.span().low), shifted(end, plan.span().high)});
+  for (const TimeSet& allowed : {recorded_time(*plan.timeline), delayed_scope(plan.search(), *plan.timeline),
+                                 probe_times(plan, Subject::kDelayed, 0)})
+    reached = common_times(reached, allowed);
+  reached.append_range(prompts);
+  return united(std::move(reached));
+}
+
+// Each row's keys, with its `recorded` if that is wanted. Time that is off is recorded all the same.
+std::vector<Json> rows_of(Plan& plan, bool with_recorded) {
+  SearchSpec search = plan.search();
+  search.quality.reset();
+  const PromptScope scope = std::exchange(plan.scope, prompt_scope(search, *plan.timeline));
+  const LiveCells cells(plan, with_recorded ? times_of_any_probe(plan) : TimeSet{kAllTime});
+  std::vector<Json> rows;
+  if (with_recorded) {
+    const TimeSet gated = probe_times(plan, Subject::kPrompt, plan.request.probes.dt.low);
+    std::vector<LiveCells::Figures> figures;
+    for (const LiveCells::Cell& cell : cells.all())
+      figures.push_back({expr::Wide{total_time(common_times(cell.times, gated))} *
+                         (search.shifts ? std::ssize(search.shifts->all()) : 1)});
+    rows = cells.report({&figures, 1}).get<std::vector<Json>>();
+  } else {
+    for (size_t row = 0; row < cells.rows(); ++row) rows.push_back(cells.keys_of(row));
+  }
+  plan.scope = scope;
+  return rows;
 }
 
 // Whether the window lasts for over a mean gap between the events of some run in scope.
@@ -89,19 +129,15 @@ Json changes_between(const Json& search, Json other) {
   return other;
 }
 
-Json keys_for(const std::array<TimeSet, 2>& off) {
-  Json keys = Json::object();
-  for (const auto& [place, times] : std::views::enumerate(off))
-    for (const auto& [start, end] : times) keys[kOffKey][place].push_back({start, end});
-  return keys;
+Json keys_for(const PairParts::Needed& needed) {
+  return needed == PairParts::Needed() ? Json::object() : Json{{kNeededPartsKey, needed}};
 }
 
 // The pairs of one value of `by`, in one part or in all.
 struct Share {
-  Question* live_time = nullptr;  // Null if it was refused for a silence.
-  Question* counts = nullptr;     // Null if no count is needed.
-  std::string part;               // Such as "module 2".
-  std::string refusal;
+  Question* live_time = nullptr;
+  Question* counts = nullptr;  // Null if no count is needed.
+  std::string part;            // Such as "module 2".
   std::vector<Question*>
       members;  // If pairs share events: they count the prompts, the delayed events, and both.
   Question* accidentals = nullptr;  // And then under a `where`, the pairs of the next window.
@@ -109,7 +145,7 @@ struct Share {
 
 // One search of the request.
 struct Asked {
-  std::vector<Json> rows;                        // The keys of each.
+  std::vector<Json> rows;                        // See rows_of().
   std::map<int64_t, std::vector<Share>> shares;  // By the value of `by`, or 0.
   Json clauses;
   double variance_per_count = 1;
@@ -118,6 +154,15 @@ struct Asked {
   Nanos window = 0;  // Its length.
 };
 
+Json empty_report(const Timeline& timeline) {
+  return {{"count", 0},
+          {"entries", 0},
+          {"watermark", timeline.watermark},
+          {"runs_end", end_of_runs(timeline)},
+          {"final_until", timeline.watermark},
+          {"warnings", Json::array()}};
+}
+
 class Inquiry {
  public:
   Inquiry(const Json& request, std::shared_ptr<const Timeline> timeline, const Ask& ask)
@@ -125,6 +170,7 @@ class Inquiry {
         ask_(ask),
         base_(request),
         gives_rates_(request.at("output") == "rates") {
+    refuse_former_options(SpecEntry(request, "")["options"]);
     if (SpecEntry(request, "")["sweep"].given()) {
       read_families(request, *timeline_);
       sweep_ = request["sweep"];
@@ -157,10 +203,8 @@ class Inquiry {
     }
     counts_.ask_all(by_.is_null() ? kMostSweptSearches : 1, whole_);
     for (size_t place = 0; place < searches.size(); ++place)
-      in_place(place, [&] { judge_counts(searches[place]); });
+      in_place(place, [&] { require_known_ends(searches[place]); });
     live_times_.ask_all(kMostSweptSearches, whole_);
-    live_times_.for_each(
-        kPlacesKey, [&](const Json& request, Json& report) { mend_for_uneven_pairs(request, report, ask_); });
     Json unused = whole_;
     members_.ask_all(kMostSweptSearches, unused);
     accidentals_.ask_all(by_.is_null() ? kMostSweptSearches : 1, unused);
@@ -183,43 +227,50 @@ class Inquiry {
   Asked prepare(const Json& changes, const std::string& label) {
     Json request = base_;
     request["search"].update(changes);
-    const Plan plan(request, timeline_);
+    Plan plan(request, timeline_);
     const SpecEntry search(request["search"], "");
     if (plan.search().events)
       fail(Fault::kInput, "live time: picked `events` cover no time. Use `runs` or `times`.");
+    require_longest_gap(plan.search(), gives_rates_ ? "rates" : "live time");
+    require_decided(plan.search());
+    if (!detector_ || changes.contains("quality") || std::exchange(has_own_quality_, false)) {
+      gaps_.reset(), alarm_.reset();
+      detector_.emplace(plan);
+      has_own_quality_ = changes.contains("quality");
+    }
+    const Detector& detector = *detector_;
+    const PairParts pairs(detector, plan);
     require_known_names(plan, search);
     const LiveCells cells(plan, probe_times(plan, Subject::kPrompt, plan.request.probes.dt.low));
+    const SortedClauses sorted = sort_clauses(plan, detector, pairs, cells.times());
+    require_parts_of_vetoes(plan, pairs, request, cells.times());
+    if (needs_volume(plan.search())) const ProbeVolume checked(volume_of(plan.request));
     if (gives_rates_) require_friends_cover(plan, request, cells, ask_);
+    require_no_silence(plan, pairs, request, cells.times());
+
     const std::optional<Expression>& by = plan.request.by;
-    const std::vector<int64_t> values = by ? values_of(request) : std::vector<int64_t>(1);
+    std::vector<int64_t> values(by ? 0 : 1);
+    if (pairs.is_by_part())
+      for (const auto& [part, is_allowed] :
+           std::views::zip(detector.labels, detector.allows(pairs.needs()[0].cut, detector.labels))) {
+        if (is_allowed) values.push_back(part[0]);
+      }
+    else if (by)
+      values = values_of(request);
     auto cut_for = [&](int64_t value) {
       return std::format("{} == {}",
                          request.contains(kByClassKey) ? plan.request.by_name : as_written_in(search, by_),
                          value);
     };
-    std::vector<std::string> prompts;  // Of each row's events, if they differ.
-    if (by && !std::ranges::all_of(by->inputs(), is_run_or_time))
-      for (const int64_t value : values)
-        prompts.push_back(joined(search["prompt"], std::array{cut_for(value)}));
-
-    SortedClauses sorted = sort_clauses(plan, cells.times());
-    count_calibrations(request, cells, prompts, sorted);
-    sorted.unruled.require_none(plan.search());
-    const Parts named(plan), modules(plan, plan.request.probes.parts ? Naming() : modules_of(plan));
-    Outages outages = outages_of(plan, request, cells, prompts, named, modules);
-    const Parts& parts = outages.parts();
-
-    Asked asked{.clauses = sorted.report,
+    Asked asked{.rows = rows_of(plan, !gives_rates_),
+                .clauses = sorted.report,
                 .variance_per_count = variance_per_count(plan.search()),
                 .ends = RunEnds(*timeline_, cells),
                 .shifts = plan.search().shifts};
-    const LiveCells rows = gives_rates_ ? LiveCells(plan, {kAllTime}) : cells;
-    for (size_t row = 0; row < rows.rows(); ++row) asked.rows.push_back(rows.keys_of(row));
 
-    const bool is_by_part = by && parts.inputs(Subject::kPrompt) == std::vector{by->root().input};
     const bool sums_parts =
-        !is_by_part && parts.hold_pairs &&
-        (sorted.gates_by_part || vetoes_read(plan, request, parts) || outages.differ_by_part());
+        pairs.lie_in_one() && !pairs.is_by_part() &&
+        (sorted.gates_by_part || !detector.off.own.empty() || vetoes_read(plan, request, detector));
     if (plan.search().window) {
       const auto [low, high] = possible_dt(plan.search());
       asked.window = high - low;
@@ -233,7 +284,7 @@ class Inquiry {
       to_singles = changes_between(singles_["search"], std::move(singles));
     }
     auto ask_for_error = [&](Share& share, std::span<const std::string> cuts, bool is_shared) {
-      if (!shares_events || !share.live_time) return;
+      if (!shares_events) return;
       share.members = members_of(search, to_singles, cuts, is_shared);
       if (asked.shifts || !expr::can_fail(plan.search().where)) return;
       Json shifted = share.counts->changes;
@@ -251,50 +302,63 @@ class Inquiry {
         cuts.push_back(cut_for(value));
       }
       std::vector<Share>& shares = asked.shares[value];
-      for (const Label& part : sums_parts ? outages.parts_with_pairs(also) : std::vector<Label>()) {
-        cuts.push_back(parts.cut_for(part));
-        shares.push_back(
-            share_of(search, changes, label, cuts, true, [&] { return outages.off_for(part, also); }));
-        shares.back().part = parts.text_of(part);
-        ask_for_error(shares.back(), cuts, true);
+      auto add_share = [&](std::optional<size_t> part, bool is_summed) {
+        shares.push_back(share_of(search, changes, label, cuts, is_summed, pairs.needed(part, also, true),
+                                  pairs.needed(part, also, false)));
+        if (is_summed) shares.back().part = detector.text_of(detector.labels[part.value()]);
+        ask_for_error(shares.back(), cuts, part && pairs.lie_in_one());
+      };
+      if (!sums_parts) {
+        add_share(pairs.is_by_part() ? detector.quality->part_with({&value, 1}) : std::nullopt, false);
+        continue;
+      }
+      for (const size_t part : pairs.with_pairs(also)) {
+        cuts.push_back(detector.cut_for(part));
+        add_share(part, true);
         cuts.pop_back();
       }
-      if (sums_parts) continue;
-      shares.push_back(share_of(search, changes, label, cuts, false, [&] {
-        return outages.off_for(is_by_part ? std::optional(Label{value}) : std::nullopt, also);
-      }));
-      ask_for_error(shares.back(), cuts, is_by_part && parts.hold_pairs);
     }
     return asked;
   }
 
-  // The parts are those that the options have `named`, unless only the modules will do. Whichever they are,
-  // a cut that falls silent in one module is noticed.
-  Outages outages_of(const Plan& plan, const Json& request, const LiveCells& cells,
-                     std::span<const std::string> prompts, const Parts& named, const Parts& modules) {
-    auto under = [&](const Parts& parts) {
-      return Outages(plan, request, cells, parts, learnt_[parts.names()], ask_);
-    };
-    Outages first = under(modules.hold_pairs && vetoes_read(plan, request, modules) ? modules : named);
-    if (request.contains(kTrialKey)) return first;
-    const std::optional<std::string> refusal = first.unnamed_silence(prompts);
-    if (!refusal) first.require_no_silent_cut();
-    if (modules.exist() && first.parts().columns != modules.columns &&
-        !std::ranges::contains(plan.search().efficiency, modules.columns[0].name)) {
-      Outages second = under(modules);
-      if (!refusal) {
-        second.require_no_silent_cut(&first);
-      } else if (!second.unnamed_silence(prompts)) {
-        second.require_no_silent_cut();
-        return second;
+  // The searches of a sweep share what is learnt here, as long as their scopes are the same.
+  void require_no_silence(const Plan& plan, const PairParts& pairs, const Json& request,
+                          const TimeSet& prompts) {
+    if (TimeSet times = times_of_members(plan, prompts); !gaps_ || gaps_->times() != times)
+      gaps_.emplace(detector_.value(), *timeline_, std::move(times), request, ask_);
+    gaps_->require_none(pairs.needs());
+    if (!alarm_ || alarm_->prompts() != prompts) alarm_.emplace(detector_.value(), *timeline_, prompts, ask_);
+    alarm_->require_none(plan, pairs, request);
+  }
+
+  // A probe has the pair's columns only where those name its part. The refusal lists their values.
+  void require_parts_of_vetoes(const Plan& plan, const PairParts& pairs, const Json& request,
+                               const TimeSet& prompts) const {
+    for (const LookSpec& veto : plan.search().vetoes) {
+      for (const expr::Input& input : veto.where.inputs()) {
+        if (!probes_lack(input) || !is_users_column(input) ||
+            std::ranges::contains(pairs.fixed_inputs(), input) ||
+            (plan.search().window && !holds_equal(plan.search(), input.name)) ||
+            plan.compile(expression_of(input)).type() == Type::kFloat64)
+          continue;
+        CensusSpec spec{{{.parts = detector_.value().names}}};
+        std::vector<std::string>& columns = spec.columns[0].parts;
+        if (std::ranges::contains(columns, input.name)) continue;
+        columns.push_back(input.name);
+        const Hearing seen =
+            take_census(spec, runs_with(*timeline_, prompts), kMaxOffset, request, *timeline_, ask_)[0];
+        fail(Fault::kInput,
+             "live time: the veto `{0}` depends on `{1}` of the pair. If it is to cost no live time, give "
+             "{2}. If "
+             "`{1}` names the detector's parts, add this to `quality`:{3}",
+             veto.name, input.name, efficiency_with(plan.search(), {input.name}),
+             as_parts(columns, std::vector(std::from_range, seen | std::views::keys)));
       }
     }
-    if (refusal) throw Error(Fault::kInput, *refusal);
-    return first;
   }
 
   // Whether a veto depends on the pair's part. It has a cost in each, even if `efficiency` names the column.
-  static bool vetoes_read(const Plan& plan, const Json& request, const Parts& parts) {
+  static bool vetoes_read(const Plan& plan, const Json& request, const Detector& parts) {
     auto any_reads = [&](const SearchSpec& search) {
       return std::ranges::any_of(search.vetoes, [&](const LookSpec& veto) {
         return std::ranges::any_of(veto.where.inputs(), [&](const expr::Input& input) {
@@ -310,10 +374,11 @@ class Inquiry {
     return any_reads(parse_search_request(unnamed).search);
   }
 
-  // `cuts` narrow the prompt to the share. If it `is_a_part`, the last does so to that.
+  // `cuts` narrow the prompt to the share. If it `is_a_part`, the last does so to that. It needs some parts
+  // on `to_be_live`, and those but its own `to_count`.
   Share share_of(const SpecEntry& search, const Json& changes, std::string label,
-                 std::span<const std::string> cuts, bool is_a_part,
-                 const std::function<std::array<TimeSet, 2>()>& off_times) {
+                 std::span<const std::string> cuts, bool is_a_part, const PairParts::Needed& to_be_live,
+                 const PairParts::Needed& to_count) {
     auto narrowed = [&](std::span<const std::string> more) {
       Json own = changes;
       if (!more.empty()) own["prompt"] = joined(search["prompt"], more);
@@ -321,21 +386,10 @@ class Inquiry {
     };
     for (const std::string& each : cuts) label += std::format("for {}: ", each);
     std::erase(label, '`');
-    std::array<TimeSet, 2> off;
-    try {
-      off = off_times();
-    } catch (const Error& error) {
-      if (error.fault() != Fault::kInput || cuts.empty()) throw;
-      return {.counts = &counts_.add({{"output", "rates"}}, narrowed(cuts.last(is_a_part)), label),
-              .refusal = label + error.what()};
-    }
-    Share share{&live_times_.add(keys_for(off), narrowed(cuts), label)};
-    // The events at the ends of a silence stop and start the clock, so they came in no live time.
-    for (TimeSet& times : off) times = with_margin(moved(times, -1), 2);
-    Json keys = keys_for(off);
+    Share share{&live_times_.add(keys_for(to_be_live), narrowed(cuts), label)};
+    Json keys = keys_for(to_count);
     keys["output"] = "rates";
     if (gives_rates_ || is_a_part) share.counts = &counts_.add(keys, narrowed(cuts.last(is_a_part)), label);
-    share.live_time->may_fail = !cuts.empty();
     return share;
   }
 
@@ -350,41 +404,6 @@ class Inquiry {
       members.push_back(&members_.add(Json::object(), changes, "for the error: "));
     }
     return members;
-  }
-
-  void count_calibrations(Json request, const LiveCells& cells, std::span<const std::string> prompts,
-                          SortedClauses& sorted) {
-    // A wrong gain may fill a member's cut with events that never pair.
-    auto pairs_fill_every_run = [&, pairs = request, known = std::optional<bool>()] mutable {
-      if (pairs["search"]["window"].is_null()) return true;
-      for (const char* key : {"by", "per"}) pairs["options"].erase(key);
-      pairs["output"] = "rates";
-      if (!known) known = fills_every_run(ask_(pairs, nullptr), cells);
-      return *known;
-    };
-    for (const auto& [index, calibration] : std::views::enumerate(sorted.calibrations)) {
-      if (std::ranges::any_of(mild_, std::bind_front(are_alike, calibration))) continue;
-      auto report = [&](bool is_strictest) {
-        request[kCalibrationKey] = {index, is_strictest};
-        return ask_(request, nullptr);
-      };
-      const Json as_written = report(false);
-      if (!calibration.is_by_run_alone || !fills_every_run(as_written, cells) || !pairs_fill_every_run())
-        sorted.unruled.add_unless_mild(calibration, as_written["count"], report(true)["count"]);
-      if (!calibration.is_switch) continue;
-      for (Json row = request; const std::string& prompt : prompts) {
-        row["search"]["prompt"] = prompt;
-        auto count = [&](bool is_strictest) {
-          row[kCalibrationKey] = {index, is_strictest};
-          return ask_(row, nullptr)["count"].get<int64_t>();
-        };
-        // A row of few events may lose some by chance, but no more than its error.
-        if (const int64_t all = count(false), kept = count(true);
-            static_cast<double>(all - kept) > std::sqrt(all))
-          sorted.unruled.add_unless_mild(calibration, all, kept);
-      }
-    }
-    mild_.assign_range(sorted.calibrations);
   }
 
   // Those that the prompt's cut leaves open, whether or not they are in a pair.
@@ -411,15 +430,13 @@ class Inquiry {
     return has_pairs ? &*own : nullptr;
   }
 
-  // A value without any pair, such as that of a few broken events, does not spoil the rates of the others.
-  void judge_counts(const Asked& asked) const {
+  static void require_known_ends(const Asked& asked) {
     std::map<Json, int64_t> counted;  // The most of any value.
     for (const auto& [value, shares] : asked.shares) {
       std::map<Json, int64_t> sums;
       for (const Share& share : shares) {
         const Json* counts = counts_of(share.counts, value);
         if (counts == nullptr) continue;
-        if (share.live_time) share.live_time->may_fail = false;
         for (size_t index = 0; const Json& row : share.counts->report["rows"])
           if (const int64_t count = (*counts)["counts"][index++]; count != 0) sums[row] += count;
       }
@@ -429,16 +446,10 @@ class Inquiry {
   }
 
   // By the keys of their rows.
-  std::map<std::pair<int64_t, int64_t>, PartFigures> figures_of(const Share& share, int64_t value,
-                                                                const Asked& asked) {
+  static std::map<std::pair<int64_t, int64_t>, PartFigures> figures_of(const Share& share, int64_t value,
+                                                                       const Asked& asked) {
     std::map<std::pair<int64_t, int64_t>, PartFigures> figures;
     const Json* counts = counts_of(share.counts, value);
-    if (const std::string& refusal = share.live_time ? share.live_time->refusal : share.refusal;
-        !refusal.empty()) {
-      if (counts) throw Error(Fault::kInput, refusal);
-      warn(whole_, "There is no pair, and no live time, " + refusal);
-      return figures;
-    }
     for (const Json& row : share.live_time->report["live_time"]) figures[key_of(row)].live_time = &row;
     if (counts) {
       const Json& squares = (*counts)[counts->contains("squares") ? "squares" : "counts"];
@@ -486,6 +497,7 @@ class Inquiry {
         for (auto& figures : all) count += parts.emplace_back(figures[key_of(keys)]).count;
         if (!by_.is_null()) row[by_.get<std::string>()] = value;
         gives_rates_ ? add_rate(row, parts, asked.variance_per_count) : add_live_time(row, parts);
+        if (!gives_rates_) row["recorded"] = keys["recorded"];
         for (const auto& [share, part] : std::views::zip(shares, parts))
           if (row["live"] != 0 && !is_live(part)) lacking.insert(share.part);
       }
@@ -508,22 +520,29 @@ class Inquiry {
   Json singles_;  // That for the counts of the prompts, of the first search that needs those.
   const bool gives_rates_;
   Json sweep_, by_;
-  Json whole_{{"entries", 0},
-              {"watermark", timeline_->watermark},
-              {"runs_end", end_of_runs(*timeline_)},
-              {"final_until", timeline_->watermark},
-              {"warnings", Json::array()}};
-  std::map<std::vector<std::string>, Learnt> learnt_;  // By the columns of the parts.
-  std::vector<Calibration> mild_;                      // Those of the search before.
+  Json whole_ = empty_report(*timeline_);
+  std::optional<Detector> detector_;  // These three are of the search before.
+  std::optional<Gaps> gaps_;
+  std::optional<Alarm> alarm_;
+  bool has_own_quality_ = false;
   Questions counts_{base_, ask_}, live_times_{base_, ask_}, members_{singles_, ask_},
       accidentals_{base_, ask_};
 };
 
 }  // namespace
 
+bool is_inquiry(std::string_view output) {
+  return output == "live_time" || output == "rates" || is_listing(output);
+}
+
 Json inquire(const Json& request, const std::shared_ptr<const Timeline>& timeline, const Ask& ask,
              const std::function<void(size_t)>& make_room) {
-  return Inquiry(request, timeline, ask).answer(make_room);
+  if (!is_listing(request.value("output", ""))) return Inquiry(request, timeline, ask).answer(make_room);
+  Json report = empty_report(*timeline);
+  report.update(listing(request, timeline, ask));
+  const std::string output = request["output"];
+  make_room(std::min(report[output]["start"].size() / kListedPerRow, kMostRateRows));
+  return report;
 }
 
 }  // namespace corrow

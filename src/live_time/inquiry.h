@@ -7,13 +7,14 @@ namespace corrow {
 // Values of `by`, times runs or intervals. A gateway holds about a kilobyte for each.
 inline constexpr size_t kMostRateRows = 500'000;
 
-// Marks the request of a VetoTrial, in which only the silences of the detector and its parts count.
-inline constexpr const char* kTrialKey = "trial";
+// Whether `inquire` is what answers this output.
+bool is_inquiry(std::string_view output);
 
-// Answers a request for live time or rates, or a sweep of those, by several searches on one snapshot:
+// Answers a request for a listing (listings.h), or for live time or rates or a sweep of those, by several
+// searches on one snapshot:
 //
-// 1. Its clauses are sorted, and each calibration is counted.
-// 2. A census finds the silences, and so the times at which each part is off.
+// 1. Its clauses are sorted by their form.
+// 2. Censuses look for what `quality` should have declared. They can only refuse.
 // 3. The pairs are counted and the live time is measured: for each value of `by`, and for each part whose
 // time
 //    is its own.

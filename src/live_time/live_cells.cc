@@ -93,11 +93,6 @@ Json LiveCells::keys_of(size_t row) const {
   return {{"start", intervals_[row].start}, {"end", intervals_[row].end}};
 }
 
-Wide LiveCells::length_of(size_t row) const {
-  return plan_.request.per ? Wide{intervals_[row].end} - intervals_[row].start
-                           : total_time(plan_.timeline->runs[cells_[row].run_index].recorded);
-}
-
 std::pair<size_t, size_t> LiveCells::cells_of(size_t row) const {
   if (!plan_.request.per) return {row, row + 1};
   const std::span<const Cell> inside = within(intervals_[row]);
@@ -105,25 +100,33 @@ std::pair<size_t, size_t> LiveCells::cells_of(size_t row) const {
   return {first, first + inside.size()};
 }
 
-Json LiveCells::report(std::span<const Figures> figures) const {
+Json LiveCells::report(std::span<const std::vector<Figures>> trials) const {
   // The sum over many shifts can pass 64 bits.
   auto number = [&](Wide time) {
     return plan_.search().shifts ? Json(static_cast<double>(time)) : Json(static_cast<Nanos>(time));
   };
-  std::vector<Figures> before(1);
-  for (const auto& [recorded, live, variance] : figures)
-    before.push_back(
-        {before.back().recorded + recorded, before.back().live + live, before.back().variance + variance});
+  std::vector<std::vector<Figures>> sums;  // For each trial, of the cells before each.
+  for (const std::vector<Figures>& figures : trials) {
+    std::vector<Figures>& before = sums.emplace_back(1);
+    for (const auto& [recorded, live, variance] : figures)
+      before.push_back(
+          {before.back().recorded + recorded, before.back().live + live, before.back().variance + variance});
+  }
+  const std::vector<Figures>& before = sums.front();
   Json answer = Json::array();
   for (size_t index = 0; index < rows(); ++index) {
     const auto [first, end] = cells_of(index);
+    const Wide live = before[end].live - before[first].live;
     // A lone cell's is not rounded by its neighbours'.
     const long double variance =
-        end == first + 1 ? figures[first].variance : before[end].variance - before[first].variance;
+        end == first + 1 ? trials.front()[first].variance : before[end].variance - before[first].variance;
+    long double by_dt = 0;
+    for (const std::vector<Figures>& other : sums)
+      by_dt = std::max(by_dt, std::abs(static_cast<long double>(other[end].live - other[first].live - live)));
     Json& row = answer.emplace_back(keys_of(index));
     row["recorded"] = number(before[end].recorded - before[first].recorded);
-    row["live"] = number(before[end].live - before[first].live);
-    row["error"] = static_cast<double>(std::sqrt(variance));
+    row["live"] = number(live);
+    row["error"] = static_cast<double>(std::sqrt(variance + by_dt * by_dt));
   }
   return answer;
 }

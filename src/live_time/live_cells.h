@@ -39,12 +39,11 @@ class LiveCells {
   size_t rows() const { return plan_.request.per ? intervals_.size() : cells_.size(); }
   // A row's `run`, or its `start` and `end`.
   Json keys_of(size_t row) const;
-  // Of its interval, or else of its run's recorded time.
-  expr::Wide length_of(size_t row) const;
   // Those that it adds up: the first, and the one after the last, among all().
   std::pair<size_t, size_t> cells_of(size_t row) const;
-  // The answer, given each cell's figures.
-  Json report(std::span<const Figures> figures) const;
+  // The answer, given each cell's figures for each `dt` that was tried. It has those of the first, and an
+  // error that reaches all the others.
+  Json report(std::span<const std::vector<Figures>> trials) const;
 
  private:
   void choose_intervals(const PerSpec& per);

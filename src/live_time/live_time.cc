@@ -2,26 +2,19 @@
 //
 // Each row owns the time from its own to the next row's, and the first row also all before it. So slices tile
 // time as they tile rows, and the sums are the same however the rows are split.
-#include <absl/strings/str_join.h>
-
 #include <algorithm>
 #include <cmath>
-#include <numbers>
 #include <ranges>
 
-#include "live_time/advice.h"
 #include "live_time/dead_time.h"
 #include "live_time/exposure.h"
 #include "live_time/gates.h"
 #include "live_time/live_cells.h"
 #include "live_time/outputs.h"
-#include "live_time/place_check.h"
 #include "live_time/probes.h"
 #include "live_time/recorded_check.h"
-#include "live_time/uneven_pairs.h"
 #include "search/exact/event_checks.h"
 #include "search/exact/prompt_rows.h"
-#include "search/spec/cut_parts.h"
 #include "search/spec/reach.h"
 #include "search/spec/scope.h"
 #include "search/sweep/varied_vetoes.h"
@@ -39,27 +32,12 @@ constexpr size_t kProbesAtOnce = 1 << 15;
 // What is tallied for each cell.
 enum Sum : uint8_t { kExactlyLive, kProbesTried, kProbesVetoed, kSums };
 
-// Where the keys of the trial with the greatest `dt` start, those of the trials
-// between, and those of the trial with the doubts.
-constexpr uint64_t kFirstFarKey = 2 * kFirstOutputKey;
-constexpr uint64_t kFirstInnerKey = 4 * kFirstOutputKey;
-constexpr uint64_t kFirstDoubtKey = 8 * kFirstOutputKey;
-// And those of the first trial's probes in each cell of the volume: the tried, and then the vetoed.
-constexpr uint64_t kFirstPlaceKey = 9 * kFirstOutputKey;
-
-// By this share the live times of the least and the greatest `dt` may differ. Pairs that are spread evenly
-// between them then have their rate within half of it.
-constexpr double kMostDtDifference = 0.02;
-constexpr double kByChance = 5;  // Standard errors, by which one row of many may differ.
-// Where `dt` is tried between its ends. A pulser's period may divide the window, but not these shares of it
-// too.
-constexpr std::array kInnerDts = {2 - std::numbers::phi, std::numbers::sqrt2 / 2};
-
 // The live time for probes of one `dt`.
 struct Trial {
   Nanos dt;
   uint64_t first_key;
-  TimeSet delayed_times;  // At which a probe could pass in the delayed event's place, vetoes aside.
+  TimeSet prompt_times;   // At which a probe passes the gates, and no part that it needs is off.
+  TimeSet delayed_times;  // The same in the delayed event's place.
   size_t at_prompt = 0;   // Its questions to the DeadTime, in each place.
   size_t at_delayed = 0;
   std::vector<size_t> needs;  // And one for each look that must see an event.
@@ -76,6 +54,11 @@ struct PlacedLook {
 TimeSet live_in(const TimeSet& times, const TimeSet& dead) {
   if (times.empty()) return {};
   return times_without(times, reaching(dead, times.front().start, times.back().end - 1));
+}
+
+TimeSet within(const TimeSet& times, const TimeSet& allowed) {
+  if (times.empty()) return {};
+  return common_times(times, reaching(allowed, times.front().start, times.back().end - 1));
 }
 
 // Sums the time in which probes are live in both their places, given when they are in the delayed event's.
@@ -106,11 +89,11 @@ class LiveTime : public Output {
   LiveTime(const Plan& plan, std::span<const SearchSpec> variants)
       : plan_(plan),
         shifts_(plan.search().shifts.get()),
-        cells_(plan, probe_times(plan, Subject::kPrompt, plan.request.probes.dt.low)),
+        cells_(plan, times_of_any_probe(plan)),
         variants_(variants.size()),
         varied_(varied_vetoes(plan, variants)) {
     for (const Cell& cell : cells_.all())
-      if (recorded_in(cell) > std::numeric_limits<Nanos>::max())
+      if (cell.total * shift_count() > std::numeric_limits<Nanos>::max())
         fail(
             Fault::kInput,
             R"(live time: under all shifts, run {} comes to over 292 years. Ask for it in parts, with per = "1 d".)",
@@ -120,12 +103,7 @@ class LiveTime : public Output {
     require_probes_suffice(plan);
     plan_looks();
     std::ranges::stable_partition(probed_, std::logical_not(), &PlacedLook::varied);
-    if (needs_volume(plan.search())) {
-      const expr::Expression of_cuts = volume_of_cuts(plan.request, Changes(plan, cells_.times()));
-      volume_.emplace(expr::Expression::all_of({plan.request.probes.volume, of_cuts}));
-      place_check_.emplace(plan, of_cuts, *volume_, cells_);
-      maps_places_ = plan.request.probes.volume.passes_everything();
-    }
+    if (needs_volume(plan.search())) volume_.emplace(volume_of(plan.request));
   }
 
   size_t bins() const override { return cells_.all().size() * kSums * trials_.size() + cells_.rows(); }
@@ -142,16 +120,13 @@ class LiveTime : public Output {
   std::vector<ScopePart> scope_used(const Plan& plan, const Timeline::Segment& segment) const override {
     std::vector<ScopePart> parts;
     if (may_hold_prompts(plan, segment)) parts = Output::scope_used(plan, segment);
-    Interval used = owned_by(segment);
-    for (const Interval& stretch : stretches_from(used)) used.end = std::max(used.end, stretch.end);
-    for (const Cell& cell : cells_.within(used))
+    for (const Cell& cell : cells_.within(owned_by(segment)))
       parts.push_back({cell.run, {cell.times.front().start, cell.times.back().end}});
     return parts;
   }
 
   void complete_narrowed(Json& request) const override {
     request["options"] = {{kScopeTimeKey, cells_.scope_time()}};
-    if (place_check_) place_check_->complete_narrowed(request["options"]);
   }
 
   Page run(const Slice& slice, const PageLimits& limits, Reader& reader) const override {
@@ -168,13 +143,10 @@ class LiveTime : public Output {
   }
 
   void report(const Tally& total, Json& report) const override {
-    const std::vector<LiveCells::Figures> figures = figures_of(trials_.front(), total);
-    require_cuts_to_ignore_dt();
-    for (const Trial& trial : trials_ | std::views::drop(1))
-      require_alike(figures, trial, figures_of(trial, total));
-    require_slight_doubts(total);
+    std::vector<std::vector<LiveCells::Figures>> figures;
+    figures.reserve(trials_.size());
+    for (const Trial& trial : trials_) figures.push_back(figures_of(trial, total));
     report["live_time"] = cells_.report(figures);
-    if (maps_places_) report_places(total, report[kPlacesKey]);
   }
 
  private:
@@ -187,60 +159,27 @@ class LiveTime : public Output {
 
   bool needs_events() const { return !plan_.vetoes.empty(); }
 
-  void report_places(const Tally& total, Json& places) const {
-    for (const auto [low, high] : volume_.value().box()) places["box"].push_back({low, high});
-    for (uint64_t key = kFirstPlaceKey; key < kFirstPlaceKey + ProbeVolume::kCells; ++key) {
-      places["tried"].push_back(total.at(key));
-      places["passed"].push_back(total.at(key) - total.at(key + ProbeVolume::kCells));
-    }
-    std::vector<double> sums(1);
-    for (const Cell& cell : cells_.all())
-      sums.push_back(sums.back() + static_cast<double>(total.at(trials_.front().key(cell, kExactlyLive))));
-    for (size_t row = 0; row < cells_.rows(); ++row) {
-      const auto [first, end] = cells_.cells_of(row);
-      places["before"].push_back(sums[end] - sums[first]);
-      places["spans"].push_back(first == end ? Json()
-                                             : Json{cells_.all()[first].times.front().start,
-                                                    cells_.all()[end - 1].times.back().end});
-    }
-  }
-
   void plan_trials() {
-    TimeSet allowed = recorded_time(*plan_.timeline);
-    unrecorded_ = times_without({&kAllTime, 1}, allowed);
-    if (plan_.search().scope_of == SearchSpec::ScopeOf::kBoth) {
-      const TimeSet in_scope = delayed_scope(plan_.search(), *plan_.timeline);
-      allowed = common_times(allowed, in_scope);
-      unrecorded_ = common_times(unrecorded_, in_scope);
+    const auto& [prompt_off, delayed_off] = plan_.needed_off;
+    const TimeSet recorded = recorded_time(*plan_.timeline);
+    const TimeSet in_scope = times_without(delayed_scope(plan_.search(), *plan_.timeline), delayed_off);
+    const TimeSet allowed = common_times(in_scope, recorded);
+    unrecorded_ = times_without(in_scope, recorded);
+    TimeSet prompts, delayed;  // That pass the gates.
+    for (const Nanos dt : dts_tried(plan_)) {
+      if (trials_.empty() || gates_follow_dt(plan_)) {
+        prompts = probe_times(plan_, Subject::kPrompt, dt);
+        delayed = probe_times(plan_, Subject::kDelayed, dt);
+      }
+      if (trials_.empty()) gated_ = prompts;
+      trials_.push_back({dt, (trials_.size() + 1) * kFirstOutputKey, times_without(prompts, prompt_off),
+                         common_times(moved(allowed, -dt), delayed)});
     }
-    allowed = times_without(allowed, plan_.request.probes.off[1]);
-    const auto [least, greatest] = plan_.request.probes.dt;
-    const TimeSet passing = probe_times(plan_, Subject::kDelayed, least);
-    auto add = [&](Nanos dt, uint64_t key) {
-      trials_.push_back({dt, key, common_times(moved(allowed, -dt), passing)});
-    };
-    add(least, kFirstOutputKey);
-    if (greatest == least) return;
-    add(greatest, kFirstFarKey);
-    const bool vetoes_follow_dt = std::ranges::any_of(
-        plan_.vetoes, [](const VetoPlan& veto) { return !std::ranges::all_of(veto.looks, ignores_dt); });
-    if (!vetoes_follow_dt) return;
-    for (uint64_t key = kFirstInnerKey; const Nanos dt : inner_dts())
-      add(dt, std::exchange(key, key + kFirstOutputKey));
-  }
-
-  std::vector<Nanos> inner_dts() const {
-    const auto [least, greatest] = plan_.request.probes.dt;
-    std::vector<Nanos> dts;
-    dts.reserve(kInnerDts.size());
-    for (double share : kInnerDts)
-      dts.push_back(least + static_cast<Nanos>(share * static_cast<double>(greatest - least)));
-    return dts;
   }
 
   void plan_looks() {
     using enum LookSpec::Use;
-    std::map<Subject, std::vector<const Look*>> exact, doubted;  // By place.
+    std::map<Subject, std::vector<const Look*>> exact;  // By place.
     std::vector<std::vector<const Look*>> needed;
     for (const auto& [spec, veto, varied] : std::views::zip(plan_.search().vetoes, plan_.vetoes, varied_)) {
       const bool is_exact_need = spec.use == kNeed && std::ranges::none_of(veto.looks, depends_on_pair);
@@ -253,61 +192,17 @@ class LiveTime : public Output {
       for (size_t side = 0; const Look& look : veto.looks) {
         const VariedLook* own = varied.empty() ? nullptr : &varied[side++];
         check(!own || depends_on_pair(look), "variants differ only in vetoes that are probed");
-        if (depends_on_pair(look)) {
+        if (depends_on_pair(look))
           probed_.push_back({&look, veto.place, own});
-          continue;
-        }
-        doubted[veto.place].push_back(&look);
-        if (spec.use == kVeto) exact[veto.place].push_back(&look);
+        else
+          exact[veto.place].push_back(&look);
       }
     }
-    auto ask = [&](Trial& trial, auto looks) {
-      trial.at_prompt = dead_time_.ask(plan_, looks[Subject::kPrompt], trial.dt);
-      trial.at_delayed = dead_time_.ask(plan_, looks[Subject::kDelayed], trial.dt);
+    for (Trial& trial : trials_) {
+      trial.at_prompt = dead_time_.ask(plan_, exact[Subject::kPrompt], trial.dt);
+      trial.at_delayed = dead_time_.ask(plan_, exact[Subject::kDelayed], trial.dt);
       for (const auto& sides : needed) trial.needs.push_back(dead_time_.ask(plan_, sides, trial.dt));
-    };
-    if (doubted != exact) {
-      doubted_.emplace(trials_.front()).first_key = kFirstDoubtKey;
-      ask(*doubted_, doubted);
     }
-    for (Trial& trial : trials_) ask(trial, exact);
-  }
-
-  // A class or near that drops only some pairs has no one cost in time. It passes as an efficiency if it
-  // could not matter, even as a veto.
-  void require_slight_doubts(const Tally& total) const {
-    if (!doubted_) return;
-    std::map<uint32_t, std::pair<double, double>> by_run;
-    double window = 0;
-    for (const LookSpec& look : plan_.search().vetoes)
-      if (look.use == LookSpec::Use::kDoubt)
-        window = std::max(window, static_cast<double>(look.to.offset - look.from.offset + doubted_->dt));
-    for (const Cell& cell : cells_.all()) {
-      const auto live = static_cast<double>(total.at(trials_.front().key(cell, kExactlyLive))),
-                 sure = static_cast<double>(total.at(doubted_->key(cell, kExactlyLive)));
-      // A short row may hold a few windows by chance.
-      if (live > sure)
-        require_slight(live, sure, 2 * kSlightShare + kByChance * std::sqrt((live - sure) * window) / live);
-      by_run[cell.run].first += live, by_run[cell.run].second += sure;
-    }
-    double live = 0, sure = 0;
-    for (const auto& [own_live, own_sure] : by_run | std::views::values) {
-      require_slight(own_live, own_sure, 2 * kSlightShare);  // One run of many may have more by chance.
-      live += own_live, sure += own_sure;
-    }
-    require_slight(live, sure, kSlightShare);
-  }
-
-  void require_slight(double live, double sure, double share) const {
-    if (live - sure <= share * live) return;
-    std::set<std::string> names;
-    for (const LookSpec& look : plan_.search().vetoes)
-      if (look.use == LookSpec::Use::kDoubt) names.insert(look.name);
-    fail(Fault::kInput,
-         "live time: by `{}`, the cuts drop some pairs for the events around them and not others, in up to "
-         "{:.3g}% of the time. If that is to cost no live time, give {}. "
-         "Otherwise move it into `vetoes`, where it holds for every pair.",
-         absl::StrJoin(names, "` and `"), 100 * (1 - sure / live), efficiency_with(plan_.search(), names));
   }
 
   std::vector<LiveCells::Figures> figures_of(const Trial& trial, const Tally& total) const {
@@ -321,7 +216,8 @@ class LiveTime : public Output {
     }
     std::vector<LiveCells::Figures> figures;
     for (const Cell& cell : cells_.all()) {
-      Nanos live = unvetoed ? unvetoed->total(while_on(cell.times)) : total.at(trial.key(cell, kExactlyLive));
+      Nanos live = unvetoed ? unvetoed->total(within(cell.times, trial.prompt_times))
+                            : total.at(trial.key(cell, kExactlyLive));
       double error = 0;
       if (!probed_.empty()) {
         int64_t tried = total.at(probed.key(cell, kProbesTried));
@@ -333,7 +229,8 @@ class LiveTime : public Output {
         if (tried == 0) std::tie(tried, vetoed) = std::pair(all_tried, all_vetoed);
         if (tried > 0) live -= static_cast<Nanos>(Wide{live} * vetoed / tried);
       }
-      figures.push_back({recorded_in(cell), live, static_cast<long double>(error) * error});
+      figures.push_back({total_time(within(cell.times, gated_)) * shift_count(), live,
+                         static_cast<long double>(error) * error});
     }
     return figures;
   }
@@ -345,77 +242,7 @@ class LiveTime : public Output {
                : std::ranges::any_of(probed_, [](const PlacedLook& each) { return !ignores_dt(*each.look); });
   }
 
-  // In all, and in each row. A row that holds only a sliver of its interval or run is judged by the whole of
-  // that.
-  void require_alike(std::span<const LiveCells::Figures> near, const Trial& trial,
-                     std::span<const LiveCells::Figures> far) const {
-    struct Sums {
-      long double near = 0, far = 0, variance = 0;
-    };
-    std::vector<Sums> before(1);
-    for (const auto& [one, other] : std::views::zip(near, far))
-      before.push_back({before.back().near + static_cast<long double>(one.live),
-                        before.back().far + static_cast<long double>(other.live),
-                        before.back().variance + one.variance + other.variance});
-    const Sums& all = before.back();
-    refuse_difference(all.near, trial.dt, all.far, kMostDtDifference * std::max(all.near, all.far));
-    for (size_t row = 0; row < cells_.rows(); ++row) {
-      const auto [first, end] = cells_.cells_of(row);
-      refuse_difference(before[end].near - before[first].near, trial.dt, before[end].far - before[first].far,
-                        kMostDtDifference * static_cast<long double>(cells_.length_of(row) * shift_count()) +
-                            kByChance * std::sqrt(std::abs(before[end].variance - before[first].variance)));
-    }
-  }
-
-  // The cells and trials follow the cuts on run and time as they are for the least `dt`.
-  void require_cuts_to_ignore_dt() const {
-    const auto [least, greatest] = plan_.request.probes.dt;
-    if (least == greatest ||
-        std::ranges::none_of(plan_.search().pair_cut().inputs(), [](const expr::Input& input) {
-          return input.subject == Subject::kDelayed && is_run_or_time(input);
-        }))
-      return;
-    std::vector<TimeSet> runs;
-    for (const Timeline::Run& run : plan_.timeline->runs)
-      runs.push_back(common_times(run.recorded, plan_.scope.times_in(run)));
-    auto open_times = [&](Nanos dt) {
-      const TimeSet passing = probe_times(plan_, Subject::kPrompt, dt);
-      const BothPlaces places(shifts_, probe_times(plan_, Subject::kDelayed, dt));
-      std::vector<long double> open;
-      open.reserve(runs.size());
-      for (const TimeSet& times : runs) open.push_back(places.total(common_times(times, passing)));
-      return open;
-    };
-    const std::vector<long double> near = open_times(least);
-    std::vector<Nanos> others = inner_dts();
-    others.insert(others.begin(), greatest);
-    for (const Nanos dt : others) {
-      const std::vector<long double> far = open_times(dt);
-      const long double one = std::ranges::fold_left(near, 0.0L, std::plus()),
-                        other = std::ranges::fold_left(far, 0.0L, std::plus());
-      refuse_difference(one, dt, other, kMostDtDifference * std::max(one, other));
-      for (size_t run = 0; run < runs.size(); ++run)
-        refuse_difference(
-            near[run], dt, far[run],
-            kMostDtDifference *
-                static_cast<long double>(total_time(plan_.timeline->runs[run].recorded) * shift_count()));
-    }
-  }
-
-  void refuse_difference(long double near, Nanos dt, long double far, long double allowed) const {
-    if (std::abs(near - far) <= allowed) return;
-    fail(Fault::kInput,
-         "live time: it is {:.4g} s for a pair whose `dt` is {} ns, but {:.4g} s if that is {} ns, so the "
-         "rate "
-         "depends on how the pairs' `dt` is spread. Give their mean as the option `dt` (--dt): the capture "
-         "time "
-         "for true pairs, and the middle of the window for accidentals.",
-         near / 1e9, trials_.front().dt, far / 1e9, dt);
-  }
-
   Wide shift_count() const { return shifts_ ? std::ssize(shifts_->all()) : 1; }
-
-  Wide recorded_in(const Cell& cell) const { return cell.total * shift_count(); }
 
   Interval owned_by(const Timeline::Segment& segment) const {
     const auto& segments = plan_.timeline->segments;
@@ -440,19 +267,13 @@ class LiveTime : public Output {
     return times;
   }
 
-  std::span<const Interval> stretches_from(Interval owned) const {
-    return place_check_ ? place_check_->stretches_from(owned) : std::span<const Interval>();
-  }
-
   void step(RowRange rows, Interval owned, Reader& reader, Page& page) const {
     check_events_around(rows, reader);
     refuse_unrecorded_prompts(reader, rows);
-    const TimeSet times = in_scope(owned);
+    const TimeSet times = live_in(in_scope(owned), plan_.needed_off[0]);
     if (times.empty()) return;
     check_events_around(times, reader);
     refuse_unrecorded_delayed(reader, times, unrecorded_);
-    for (const Interval& stretch : stretches_from(owned))
-      place_check_->judge(stretch, while_on(in_scope(stretch)), reader);
     if (!needs_events()) return;
     const TimeSet reached = reached_from(times);
     std::vector<Interval> all = times;
@@ -460,14 +281,13 @@ class LiveTime : public Output {
       if (shifts_) all.append_range(common_times(reached, trial.delayed_times));
     const std::vector<TimeSet> dead = dead_time_.answers(reader, united(std::move(all)));
     for (const Trial& trial : trials_) measure(trial, owned, times, reached, dead, reader, page);
-    if (doubted_) measure(*doubted_, owned, times, reached, dead, reader, page);
   }
 
   // `reached` holds `times` under every shift, and `dead` has the answers for both.
   void measure(const Trial& trial, Interval owned, const TimeSet& times, const TimeSet& reached,
                std::span<const TimeSet> dead, Reader& reader, Page& page) const {
     const std::span<const Cell> cells = cells_.within(owned);
-    TimeSet heard = while_on(times);
+    TimeSet heard = within(times, trial.prompt_times);
     for (const size_t need : trial.needs) heard = common_times(heard, dead[need]);
     const BothPlaces places(shifts_,
                             live_in(common_times(reached, trial.delayed_times), dead[trial.at_delayed]));
@@ -480,7 +300,7 @@ class LiveTime : public Output {
     for (const Cell& cell : cells) {
       const TimeSet own = live_in(common_times(cell.times, heard), dead[trial.at_prompt]);
       page.count(trial.key(cell, kExactlyLive), places.total(own));
-      if (!is_probed(trial) || trial.first_key == kFirstDoubtKey) continue;
+      if (!is_probed(trial)) continue;
       const size_t before = placed.size();
       auto stretch = own.begin();
       for (const Placed& probe : place_probes(cell, owned)) {
@@ -501,8 +321,6 @@ class LiveTime : public Output {
       extend(reached, {shifted(times.front().start, stretch.low), shifted(times.back().end, stretch.high)});
     return reached;
   }
-
-  TimeSet while_on(const TimeSet& prompts) const { return live_in(prompts, plan_.request.probes.off[0]); }
 
   // The cell's time is cut into equal parts, with a probe somewhere in each. These are the ones in `owned`.
   std::vector<Placed> place_probes(const Cell& cell, Interval owned) const {
@@ -577,20 +395,6 @@ class LiveTime : public Output {
       for (size_t variant = 0; variant < variants_; ++variant)
         page.count(key_for(variant, key), sets.count(1 + variant, first, end));
     }
-    if (maps_places_ && &trial == &trials_.front()) count_places(points, sets, page);
-  }
-
-  void count_places(std::span<const ProbeVolume::Point> points, const RowSets& vetoed, Page& page) const {
-    auto count = [&](uint64_t first_key, const Indices& probes) {
-      std::array<int64_t, ProbeVolume::kCells> counts{};
-      for (const uint32_t probe : probes) ++counts[volume_.value().cell_of(points[probe])];
-      for (const auto [cell, own] : std::views::enumerate(counts))
-        if (own > 0) page.count(first_key + cell, own);
-    };
-    count(kFirstPlaceKey, all_below(points.size()));
-    count(kFirstPlaceKey + ProbeVolume::kCells, vetoed.rows(0));
-    for (size_t variant = 0; variant < variants_; ++variant)
-      count(key_for(variant, kFirstPlaceKey + ProbeVolume::kCells), vetoed.rows(1 + variant));
   }
 
   const Plan& plan_;
@@ -600,13 +404,11 @@ class LiveTime : public Output {
   const std::vector<std::vector<VariedLook>> varied_;
   std::vector<Trial> trials_;  // For the least `dt`, and for any others.
   TimeSet unrecorded_;  // Where no delayed event may lie, of the times that the search would take it from.
-  std::optional<Trial> doubted_;  // As the first, if each look of Use::kDoubt were a veto.
+  TimeSet gated_;       // The prompt times that pass the gates, for the first trial.
   DeadTime dead_time_;
   std::vector<PlacedLook> probed_;
   std::vector<const VetoPlan*> probed_needs_;  // Each comes with a veto in `probed_`.
   std::optional<ProbeVolume> volume_;
-  std::optional<PlaceCheck> place_check_;
-  bool maps_places_ = false;
 };
 
 }  // namespace

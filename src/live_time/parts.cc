@@ -1,10 +1,9 @@
 #include "live_time/parts.h"
 
-#include <absl/strings/str_split.h>
-
 #include <algorithm>
 #include <ranges>
 
+#include "expr/analysis.h"
 #include "expr/suggest.h"
 #include "search/spec/cut_parts.h"
 
@@ -16,123 +15,112 @@ using expr::Input;
 using expr::Source;
 using enum expr::Subject;
 
-constexpr const char* kModule = "module";
-
-std::vector<Field> columns_of_parts(const Plan& plan) {
-  const SearchRequest& request = plan.request;
-  std::vector<Field> known, columns;
+void require_columns(const Plan& plan, std::span<const std::string> names) {
+  std::vector<std::string> known;
   for (const Field& field : plan.schema())
-    if (field.type != Type::kAddress && is_users_column(Input::column(field.name))) known.push_back(field);
-  if (!request.probes.parts) {
-    const bool is_by_column = request.by && request.by->root().op == expr::Op::kInput &&
-                              is_users_column(request.by->root().input) &&
-                              !std::ranges::contains(plan.search().efficiency, request.by->root().input.name);
-    const std::string name = is_by_column ? request.by->root().input.name : kModule;
-    std::erase_if(known, [&](const Field& field) {
-      return field.name != name || std::ranges::contains(plan.search().efficiency, name);
-    });
-    return known;
+    if (field.type != Type::kAddress && is_users_column(Input::column(field.name)))
+      known.push_back(field.name);
+  for (const std::string& name : names) {
+    if (!plan.timeline->segments.empty() && !std::ranges::contains(known, name))
+      fail(Fault::kInput, "quality.parts: {} is no column that could name parts. {}", expr::quote(name),
+           expr::suggest(name, known, "columns"));
+    plan.compile(expr::parse_value({"quality.parts", std::format("`{}`", name)}, {}));
   }
-  if (plan.timeline->segments.empty()) return {};
-  for (const std::string& name : *request.probes.parts) {
-    const auto field = std::ranges::find(known, name, &Field::name);
-    if (field == known.end())
-      fail(Fault::kInput, "options.parts: {} is no column that could name parts. {}", expr::quote(name),
-           expr::suggest(name, Naming{known}.names(), "columns"));
-    if (is_float(field->type) && request.probes.parts->size() > 1)
-      fail(Fault::kInput, "options.parts: {} is a float, but columns that name parts together are integers.",
-           expr::quote(name));
-    if (!std::ranges::contains(columns, *field)) columns.push_back(*field);
-  }
-  return columns;
 }
 
-expr::Number number_of(int64_t value, Type type) {
-  if (is_float(type)) return expr::Number::of(std::bit_cast<double>(value));
-  return expr::Number::of(type == Type::kUInt64 ? expr::Wide{static_cast<uint64_t>(value)}
-                                                : expr::Wide{value});
+// What `cut` asks of these inputs alone.
+Expression cut_on(const Expression& cut, std::span<const Input> inputs) {
+  return cut.relaxed([&](const Expression& test) {
+    return std::ranges::all_of(test.inputs(),
+                               [&](const Input& input) { return std::ranges::contains(inputs, input); });
+  });
 }
 
-// `form` takes a column's name and its value.
-std::string listed(const Naming& naming, const Label& label, std::string_view form,
-                   std::string_view between) {
-  std::string text;
-  for (const auto& [field, each] : std::views::zip(naming.columns, label)) {
-    const expr::Number number = number_of(each, field.type);
-    const std::string value =
-        is_float(field.type) ? std::format("{}", number.real) : std::format("{}", number.whole());
-    if (!text.empty()) text += between;
-    text += std::vformat(form, std::make_format_args(field.name, value));
-  }
-  return text;
+bool fails_on_nan(const Expression& cut, const Input& input) {
+  expr::Assumptions known{{input, {.nan = true}}};
+  for (const Input& derived :
+       {Input{Source::kR, input.subject}, Input{Source::kRho, input.subject}, Input::distance()})
+    if (std::ranges::contains(derived.supplied(), input)) known[derived] = {.nan = true};
+  return !expr::can_pass(cut, known);
 }
 
-// The terms of `or`, `max` and `+` at the top of `whole`, each with what stands in its place if it is alone.
-std::vector<Need::Tagger> terms_of(const Expression& whole) {
-  using enum expr::Op;
-  const expr::Node& node = whole.root();
-  if (node.op == kBracketed) return terms_of(Expression(node.operands[0]));
-  std::vector<Need::Tagger> terms;
-  const bool joins = node.op == kOr || node.op == kMax || node.op == kAdd;
-  if (!joins && node.op != kAnd && node.op != kLess && node.op != kLessEqual) return terms;
-  for (const auto& [index, operand] : std::views::enumerate(node.operands)) {
-    const Expression part(operand);
-    std::vector<Need::Tagger> own = terms_of(part);
-    if (joins && own.empty() && !part.inputs().empty() && part.inputs() != whole.inputs())
-      own = {{part, part}};
-    for (Need::Tagger& term : own | std::views::take(joins ? 0 : own.size())) {
-      auto alone = std::make_shared<expr::Node>(node);
-      alone->operands[index] = term.cut.shared_root();
-      term.cut = Expression(alone);
-    }
-    terms.append_range(own);
+// A cut on the pair, such as one on `distance`, asks at least that the event's columns in it are numbers.
+Expression watched_of(const Expression& cut, expr::Subject subject, const SearchSpec& search) {
+  const Expression unnamed = without_named(cut, search.efficiency);
+  std::vector all{own_cut(unnamed, subject).relaxed([](const Expression& test) {
+    return std::ranges::none_of(test.inputs(), is_run_or_time);
+  })};
+  for (const Input& input : unnamed.inputs()) {
+    const Input own = Input::column(input.name);
+    if (input == Input::column(input.name, subject) && !is_run_or_time(input) &&
+        fails_on_nan(unnamed, input) && !fails_on_nan(all[0], own))
+      all.push_back(Expression::of(expr::Op::kIsNan, {expression_of(own)}).negated());
   }
-  return terms;
+  return Expression::all_of(all);
 }
 
 }  // namespace
 
-std::vector<std::string> Naming::names() const {
-  return {std::from_range, columns | std::views::transform(&Field::name)};
+Detector::Detector(const Plan& plan)
+    : quality(plan.search().quality ? plan.search().quality : std::make_shared<const Quality>()),
+      off(plan.off),
+      quiet(quality->times_of(quality->quiet, *plan.timeline)) {
+  for (const Quality::Column& column : quality->columns) names.push_back(column.name);
+  require_columns(plan, names);
+  for (size_t part = 0; part < quality->parts(); ++part) labels.push_back(quality->values_of(part));
 }
 
-std::vector<Input> Naming::inputs(expr::Subject subject) const {
+std::vector<Input> Detector::inputs(expr::Subject subject) const {
   std::vector<Input> all;
-  for (const Field& field : columns) all.push_back(Input::column(field.name, subject));
+  all.reserve(names.size());
+  for (const std::string& name : names) all.push_back(Input::column(name, subject));
   return all;
 }
 
-Fixed Naming::fixed(std::span<const Input> inputs, const Label& label) const {
+Fixed Detector::fixed(std::span<const Input> inputs, size_t part) const {
   Fixed all;
-  for (const auto& [field, value] : std::views::zip(columns, label))
+  for (const auto& [name, value] : std::views::zip(names, labels[part]))
     for (const Input& input : inputs)
-      if (input.name == field.name) all.emplace(input, number_of(value, field.type));
+      if (input.name == name) all.emplace(input, expr::Number::of(expr::Wide{value}));
   return all;
 }
 
-std::string Naming::text_of(const Label& label) const {
-  return columns.empty() ? "the detector" : listed(*this, label, "{} {}", ", ");
+std::vector<uint8_t> Detector::allows(const Expression& cut, std::span<const Label> some) const {
+  Schema schema;
+  for (const std::string& name : names) schema.push_back({name, Type::kInt64});
+  const expr::Program program(cut_on(cut, inputs(kEvent)), expr::Layout::of(schema));
+  std::vector<std::vector<int64_t>> columns(schema.size());
+  for (const Label& label : some)
+    for (auto [column, value] : std::views::zip(columns, label)) column.push_back(value);
+  std::vector<expr::Values> values;
+  for (const Input& input : program.inputs())
+    values.push_back({columns[std::ranges::find(names, input.name) - names.begin()].data()});
+  std::vector<uint8_t> allowed(some.size());
+  program.test(values, allowed);
+  return allowed;
 }
 
-std::string Naming::cut_for(const Label& label) const { return listed(*this, label, "`{}` == {}", " and "); }
-
-std::string Naming::declaration_of(const Label& label) const {
-  return listed(*this, label, "{} == {}", " and ");
+TimeSet Detector::undeclared(const TimeSet& times, std::optional<size_t> part) const {
+  TimeSet rest = times;
+  for (const PartTimes* declared : {&off, &quiet}) {
+    rest = times_without(rest, declared->all);
+    if (part && !declared->own.empty()) rest = times_without(rest, declared->own[*part]);
+  }
+  return rest;
 }
 
-bool Naming::is_declared(const Label& label, const SearchSpec& search) const {
-  auto tests_of = [](const std::string& text) -> std::set<std::string> {
-    return absl::StrSplit(text, " and ");
-  };
-  return std::ranges::any_of(search.efficiency, [&](const std::string& name) {
-    return std::ranges::includes(tests_of(declaration_of(label)), tests_of(name));
-  });
+std::string Detector::text_of(const Label& label) const {
+  std::string text;
+  for (const auto& [name, value] : std::views::zip(names, label))
+    text += std::format("{}{} {}", text.empty() ? "" : ", ", name, value);
+  return text.empty() ? "the detector" : text;
 }
 
-std::string Naming::option() const {
-  const std::vector<std::string> all = names();
-  return std::format("the option parts={} (--parts {})", (all.size() == 1 ? Json(all[0]) : Json(all)).dump(),
-                     all.empty() ? "''" : std::string(std::from_range, all | std::views::join_with(',')));
+std::string Detector::cut_for(size_t part) const {
+  std::string cut;
+  for (const auto& [name, value] : std::views::zip(names, labels[part]))
+    cut += std::format("{}`{}` == {}", cut.empty() ? "" : " and ", name, value);
+  return cut;
 }
 
 bool holds_equal(const SearchSpec& search, const std::string& column) {
@@ -144,93 +132,100 @@ bool holds_equal(const SearchSpec& search, const std::string& column) {
   });
 }
 
-Naming modules_of(const Plan& plan) {
-  const auto field = std::ranges::find(plan.schema(), kModule, &Field::name);
-  return field == plan.schema().end() ? Naming() : Naming{{*field}};
-}
-
-Parts::Parts(const Plan& plan) : Parts(plan, {columns_of_parts(plan)}) {}
-
-Parts::Parts(const Plan& plan, Naming naming) : Naming(std::move(naming)) {
-  if (!exist()) return;
-  hold_pairs = !plan.search().window || std::ranges::all_of(names(), [&](const std::string& name) {
-    return holds_equal(plan.search(), name);
-  });
-  if (hold_pairs || (plan.request.by && inputs(kPrompt) == std::vector{plan.request.by->root().input}))
-    apart = inputs(kPrompt);
-  if (hold_pairs) apart.append_range(inputs(kDelayed));
-}
-
-Expression Need::own_cut() const {
-  return corrow::own_cut(cut, kEvent).relaxed([](const Expression& test) {
-    return !std::ranges::all_of(test.inputs(), is_run_or_time);
-  });
-}
-
-std::vector<Need::Tagger> Need::taggers() const {
-  if (!is_of_veto) return {};
-  const Expression whole = own_cut();
-  std::vector<Tagger> all = terms_of(whole);
-  for (Tagger& each : all) each.cut = Expression::all_of({whole, each.cut});
-  return all;
-}
-
-std::vector<uint8_t> Need::allows(const Naming& naming, std::span<const Label> labels) const {
-  Schema schema;
-  for (const auto& [name, type] : naming.columns)
-    schema.push_back({name, is_float(type) ? Type::kFloat64 : type == Type::kUInt64 ? type : Type::kInt64});
-  const expr::Program program(cut_on(cut, naming.inputs(kEvent)), expr::Layout::of(schema));
-  std::vector<std::vector<int64_t>> columns(schema.size());
-  for (const Label& label : labels)
-    for (auto [column, value] : std::views::zip(columns, label)) column.push_back(value);
-  std::vector<expr::Values> values;
-  for (const Input& input : program.inputs())
-    values.push_back({columns[std::ranges::find(schema, input.name, &Field::name) - schema.begin()].data()});
-  std::vector<uint8_t> allowed(labels.size());
-  program.test(values, allowed);
-  return allowed;
-}
-
-Expression cut_on(const Expression& cut, std::span<const Input> inputs) {
-  return cut.relaxed([&](const Expression& test) {
-    const std::vector<Input> read = test.inputs();
-    return !read.empty() && std::ranges::all_of(read, [&](const Input& input) {
-      return std::ranges::contains(inputs, input);
-    });
-  });
-}
-
 std::vector<Need> events_needed(const SearchSpec& search) {
-  std::vector<Need> needs{{own_cut(search.pair_cut(), kPrompt), kPrompt}};
-  if (search.window) needs.push_back({own_cut(search.pair_cut(), kDelayed), kDelayed});
-  std::set read(std::from_range, without_named(search.pair_cut(), search.efficiency).inputs());
+  const Expression pair_cut = search.pair_cut();
+  std::vector<Need> needs;
+  for (const auto& [member, name] : {std::pair{kPrompt, "prompt"}, {kDelayed, "delayed"}})
+    if (member == kPrompt || search.window)
+      needs.push_back({own_cut(pair_cut, member), name, member, false, watched_of(pair_cut, member, search)});
+
+  std::set read(std::from_range, without_named(pair_cut, search.efficiency).inputs());
+  std::set<std::string> of_vetoes;  // Their names, and the classes that they read.
   auto add = [&](const std::string& name, const Expression& events, const Expression& where) {
-    needs.push_back({.cut = Expression::all_of({events, where}), .name = name});
-    read.insert_range(needs.back().cut.inputs());
-  };
-  std::set<std::string> of_vetoes;  // The classes that they read.
-  auto note_veto = [&] {
-    needs.back().is_of_veto = true;
-    for (const Input& input : needs.back().cut.inputs())
-      if (input.source == Source::kClass) of_vetoes.insert(input.name);
+    const Expression cut = Expression::all_of({events, where});
+    const bool is_of_veto = of_vetoes.contains(name);
+    needs.push_back({cut, name, std::nullopt, is_of_veto, watched_of(cut, kEvent, search)});
+    for (const Input& input : cut.inputs()) {
+      read.insert(input);
+      if (is_of_veto && input.source == Source::kClass) of_vetoes.insert(input.name);
+    }
   };
   for (const LookSpec& veto : search.vetoes) {
+    of_vetoes.insert(veto.name);
     add(veto.name, veto.events, veto.where);
-    if (veto.use == LookSpec::Use::kVeto) note_veto();
   }
   for (const NearSpec& near : search.near)
     if (std::ranges::any_of(read, [&](const Input& input) {
           return input.source == Source::kNear && input.name.starts_with(near.look.name + "_");
         }))
       add(near.look.name, near.look.events, near.look.where);
-  for (const ClassSpec& each : search.classes | std::views::reverse) {
+  for (const ClassSpec& each : search.classes | std::views::reverse)
     if (std::ranges::any_of(read, [&](const Input& input) {
           return input.source == Source::kClass && input.name == each.name;
         }))
       add(each.name, each.with, each.where.with_subject(kEvent, kPrompt).with_subject(kOther, kEvent));
-    if (of_vetoes.contains(each.name)) note_veto();
-  }
   return needs;
+}
+
+PairParts::PairParts(const Detector& detector, const Plan& plan)
+    : detector_(detector), search_(plan.search()), needs_(events_needed(search_)) {
+  auto is_shared = [&](const std::string& name) { return !search_.window || holds_equal(search_, name); };
+  lie_in_one_ = detector.has_parts() && std::ranges::all_of(detector.names, is_shared);
+  std::vector<std::string> split = lie_in_one_ ? detector.names : std::vector<std::string>();
+  if (const auto& by = plan.request.by;
+      by && is_users_column(by->root().input) && !by->root().input.name.empty()) {
+    split.push_back(by->root().input.name);
+    is_by_part_ = detector.names == std::vector{split.back()};
+  }
+  for (const std::string& name : split) {
+    fixed_inputs_.push_back(Input::column(name, kPrompt));
+    if (is_shared(name))
+      fixed_inputs_.append_range(std::array{Input::column(name, kDelayed), Input::column(name, kMember)});
+  }
+}
+
+std::vector<size_t> PairParts::with_pairs(const Expression& also) const {
+  std::vector cuts{needs_[0].cut, also};
+  if (lie_in_one_ && search_.window) cuts.push_back(needs_[1].cut);
+  std::vector<size_t> parts;
+  for (const auto [part, is_allowed] :
+       std::views::enumerate(detector_.allows(Expression::all_of(cuts), detector_.labels)))
+    if (is_allowed) parts.push_back(part);
+  return parts;
+}
+
+bool PairParts::goes_by_part(const Need& need) const {
+  return std::ranges::any_of(need.cut.inputs(), [&](const Input& input) {
+    return input.subject != kEvent && detector_.has(input.name);
+  });
+}
+
+std::vector<uint8_t> PairParts::looked_at(const Need& need, std::optional<size_t> part) const {
+  return detector_.allows(part ? with_values(need.cut, detector_.fixed(fixed_inputs_, *part)) : need.cut,
+                          detector_.labels);
+}
+
+PairParts::Needed PairParts::needed(std::optional<size_t> part, const Expression& also, bool with_own) const {
+  if (detector_.off.own.empty()) return {};
+  const std::vector<size_t> homes = part ? std::vector{*part} : with_pairs(also);
+  Needed needed;
+  for (const Need& need : needs_) {
+    std::vector<size_t> parts = homes;
+    if (need.member != kPrompt && !(need.member && lie_in_one_)) {
+      parts.clear();
+      for (const auto [other, is_looked_at] : std::views::enumerate(looked_at(need, part)))
+        if (is_looked_at) parts.push_back(other);
+    }
+    if (need.member != kDelayed) needed[0].insert_range(parts);
+    if (need.member != kPrompt) needed[1].insert_range(parts);
+  }
+  if (!with_own && homes.size() == 1) {
+    needed[0].erase(homes[0]);
+    if (lie_in_one_) needed[1].erase(homes[0]);
+  }
+  for (std::set<size_t>& parts : needed)
+    std::erase_if(parts, [&](size_t each) { return detector_.off.own[each].empty(); });
+  return needed;
 }
 
 }  // namespace corrow

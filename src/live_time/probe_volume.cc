@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <numeric>
 
-#include "live_time/gates.h"
 #include "search/spec/cut_parts.h"
 
 namespace corrow {
@@ -20,9 +19,17 @@ constexpr size_t kFewestInside = 16;  // Of the trial points; with fewer, drawin
 
 const Schema kPosition{{"x", Type::kFloat64}, {"y", Type::kFloat64}, {"z", Type::kFloat64}};
 
-bool is_edge_of_a_table(const Expression& test) {
-  return test.root().implicit &&
-         (test.root().op == expr::Op::kLess || test.root().op == expr::Op::kLessEqual);
+constexpr const char* kGiveVolume =
+    R"(Say where the pairs lie by the option `volume`, as in volume="r < 17 m" (--volume).)";
+
+bool is_about_position(const Expression& cut) { return std::ranges::all_of(cut.inputs(), is_position); }
+
+bool vetoes_read_place_of(const SearchSpec& search, expr::Subject member) {
+  return std::ranges::any_of(search.vetoes, [&](const LookSpec& veto) {
+    return std::ranges::any_of(veto.where.inputs(), [&](const Input& input) {
+      return is_position(input) && (input.subject == member || input.subject == expr::Subject::kMember);
+    });
+  });
 }
 
 // Vetoes around both members cost such pairs two places, and a probe only one. Shifts part those in time.
@@ -61,11 +68,8 @@ bool may_pass_beyond(const Expression& cut, const std::string& axis, double dire
 double edge(const Expression& cut, const std::string& axis, double direction) {
   auto passes_beyond = [&](double limit) { return may_pass_beyond(cut, axis, direction, limit); };
   if (passes_beyond(kEndless))
-    fail(Fault::kInput,
-         "live time: a veto depends on where a pair lies, and no cut limits its {}. Add a cut on position "
-         "that keeps "
-         "within the detector to `prompt`, or give it as the option `volume`.",
-         axis);
+    fail(Fault::kInput, "live time: a veto depends on where a pair lies, and no cut limits its {}. {}", axis,
+         kGiveVolume);
   double within = -kEndless, without = kEndless;
   while (without - within > 1e-3) {
     double middle = (within + without) / 2;
@@ -98,68 +102,32 @@ uint64_t seeded_random(uint64_t seed, uint64_t index) {
   return bits ^ (bits >> 31);
 }
 
-bool is_about_position(const Expression& cut) {
-  return std::ranges::all_of(cut.inputs(), [](const Input& input) {
-    return input.source == expr::Source::kColumn &&
-           std::ranges::contains(kPosition, input.name, &Field::name);
-  });
-}
-
-bool is_corrected_by_place(const Expression& test) {
-  auto is_place_or_when = [&](const Input& input) {
-    return is_position(input) || input.name == "run" ||
-           (input.name == "time" && moves_with(test.root(), "time"));
-  };
-  if (!reads_place(test) || std::ranges::all_of(test.inputs(), is_place_or_when)) return false;
-  const expr::Node& node = test.root().op == expr::Op::kBracketed ? *test.root().operands[0] : test.root();
-  if (std::ranges::contains(test.inputs(), "energy", &Input::name) &&
-      std::ranges::none_of(node.operands, [](const expr::NodePtr& side) { return side->kind.length != 0; }))
-    return true;
-  return !reads_place(with_parts_replaced(test, [](const Expression& part) {
-    return part.root().op == expr::Op::kLookup ? std::optional(Expression::of(expr::Number::of(1.0)))
-                                               : std::nullopt;
-  }));
-}
-
-bool vetoes_read_place_of(const SearchSpec& search, expr::Subject member) {
-  return std::ranges::any_of(search.vetoes, [&](const LookSpec& veto) {
-    return std::ranges::any_of(veto.where.inputs(), [&](const Input& input) {
-      return is_position(input) && (input.subject == member || input.subject == expr::Subject::kMember);
-    });
-  });
-}
-
 bool needs_volume(const SearchSpec& search) {
   return vetoes_read_place_of(search, expr::Subject::kPrompt) ||
          vetoes_read_place_of(search, expr::Subject::kDelayed);
 }
 
-Expression volume_of_cuts(const SearchRequest& request, const Changes& changes) {
-  if (!is_about_position(request.probes.volume))
+Expression volume_of(const SearchRequest& request) {
+  const Expression& volume = request.probes.volume;
+  if (!is_about_position(volume))
     fail(Fault::kInput, "options.volume: this may use only x, y, z, r and rho.");
-  auto places = [](const Expression& test) { return is_about_position(test) && reads_place(test); };
   const SearchSpec& search = request.search;
   std::vector<Expression> parts;
   for (const Clause& clause : clauses_of(search.pair_cut(), search.efficiency)) {
     if (std::ranges::none_of(clause.cut.inputs(), is_position)) continue;
-    const Expression cut = changes.at_middle(clause.cut);
-    parts.push_back(cut.relaxed(places));
-    if (clause.is_named) continue;
-    refuse_members_apart(clause.cut, search);
-    if (!request.probes.volume.passes_everything()) continue;
-    std::vector<Expression> tests = tests_in(cut);
-    std::erase_if(tests, [](const Expression& test) {
-      return is_edge_of_a_table(test) || std::ranges::all_of(test.inputs(), is_run_or_time);
-    });
-    const bool is_place_alone = std::ranges::all_of(tests, is_about_position);
-    for (const Expression& test : tests)
-      if (reads_place(test) && !is_place_alone && !is_corrected_by_place(test))
-        test.root().span.refuse(
-            "live time: a veto depends on where a pair lies, and the place that this cut allows is not one "
-            "that probes can follow. Say where the pairs lie by the option `volume` (--volume).");
+    if (!clause.is_named) refuse_members_apart(clause.cut, search);
+    if (!reads_place(clause.cut)) continue;
+    if (volume.passes_everything() && !is_about_position(clause.cut))
+      clause.written.refuse(std::format(
+          "live time: a veto depends on where a pair lies, and this cut mixes that with something else. {}",
+          kGiveVolume));
+    parts.push_back(clause.cut.relaxed(
+        [](const Expression& test) { return is_about_position(test) && reads_place(test); }));
   }
   using enum expr::Subject;
-  return at_one_point(Expression::all_of(parts)).with_subject(kPrompt, kEvent).with_subject(kDelayed, kEvent);
+  return Expression::all_of(
+      {volume,
+       at_one_point(Expression::all_of(parts)).with_subject(kPrompt, kEvent).with_subject(kDelayed, kEvent)});
 }
 
 ProbeVolume::ProbeVolume(const Expression& cut) : cut_(cut, expr::Layout::of(kPosition)) {
@@ -191,16 +159,6 @@ std::vector<ProbeVolume::Point> ProbeVolume::draw(std::span<const uint64_t> seed
     missing.resize(left);
   }
   return points;
-}
-
-size_t ProbeVolume::cell_in(const std::array<expr::Range, 3>& box, const Point& point) {
-  size_t cell = 0;
-  for (size_t axis = 0; axis < point.size(); ++axis) {
-    const double along = (point[axis] - box[axis].low) / (box[axis].high - box[axis].low) * kCellsAcross;
-    cell = cell * kCellsAcross +
-           (along > 0 ? static_cast<size_t>(std::min<double>(along, kCellsAcross - 1)) : 0);
-  }
-  return cell;
 }
 
 ProbeVolume::Point ProbeVolume::in_box(uint64_t seed) const {

@@ -46,18 +46,13 @@ void require_probes_suffice(const Plan& plan) {
   for (const LookSpec& veto : plan.search().vetoes) {
     for (const Input& input : veto.where.inputs()) {
       if (!probes_lack(input)) continue;
-      const auto field = std::ranges::find(plan.schema(), input.name, &Field::name);
-      const bool may_be_parts = field != plan.schema().end() && !is_float(field->type);
       fail(Fault::kInput,
            "live time: the veto `{0}` depends on `{1}` of the pair, so no one live time holds for all pairs. "
-           "{2}If the veto is to cost no live time, give {3}, and take its cost from the cut flow.",
-           veto.name, input.name,
-           may_be_parts
-               ? std::format("If `{0}` names the detector's parts, keep each pair within one, and give "
-                             "the option parts=\"{0}\" (--parts {0}). ",
-                             input.name)
-               : "",
-           efficiency_with(plan.search(), {input.name}));
+           "Fix "
+           "its value by a cut or by `by`. If the veto is to cost no live time, give {2}, and take its cost "
+           "from "
+           "the cut flow.",
+           veto.name, input.name, efficiency_with(plan.search(), {input.name}));
     }
   }
 }

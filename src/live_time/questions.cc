@@ -31,16 +31,6 @@ void Questions::ask_all(size_t most_at_once, Json& whole) {
     for (const auto some : questions | std::views::chunk(most_at_once)) ask(Json::parse(keys), some, whole);
 }
 
-void Questions::for_each(const char* key, const std::function<void(const Json&, Json&)>& visit) {
-  for (auto& [texts, question] : all_) {
-    if (!question.report.contains(key)) continue;
-    Json request = request_;
-    request.update(Json::parse(texts.first));
-    request["search"].update(question.changes);
-    visit(request, question.report);
-  }
-}
-
 // A sweep that is refused is asked for in halves, which ends either in answers or at the search that is to
 // blame.
 void Questions::ask(const Json& keys, std::span<Question* const> some, Json& whole) const {
@@ -58,8 +48,7 @@ void Questions::ask(const Json& keys, std::span<Question* const> some, Json& who
       ask(keys, some.first(some.size() / 2), whole);
       return ask(keys, some.subspan(some.size() / 2), whole);
     }
-    some[0]->refusal = some[0]->label + error.what();
-    if (!some[0]->may_fail) throw Error(Fault::kInput, some[0]->refusal);
+    if (!some[0]->may_fail) throw Error(Fault::kInput, some[0]->label + error.what());
     return;
   }
   for (const Json& warning : report["warnings"]) warn(whole, warning);

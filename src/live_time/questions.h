@@ -13,7 +13,6 @@ class Questions {
     std::string label;  // Goes before its errors.
     bool may_fail = false;
     Json report;  // Null if it failed.
-    std::string refusal;
   };
 
   // `request` has the search that each one changes. Keeps references to both.
@@ -24,8 +23,6 @@ class Questions {
   // Throws kInput if one is refused that may not fail. Adds to `whole` what the reports say beside their
   // figures.
   void ask_all(size_t most_at_once, Json& whole);
-  // Gives each one whose report has `key`, with its own request.
-  void for_each(const char* key, const std::function<void(const Json& request, Json& report)>& visit);
 
  private:
   void ask(const Json& keys, std::span<Question* const> some, Json& whole) const;

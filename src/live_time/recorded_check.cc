@@ -38,7 +38,9 @@ void refuse_unrecorded_prompts(Reader& reader, RowRange rows) {
   const Interval span{segment.stored.first_time, segment.stored.last_time + 1};
   const TimeSet recorded = common_times({&span, 1}, run.recorded);
   refuse_any(reader, Plan::kPromptRole,
-             times_without(common_times({&span, 1}, plan.scope.times_in(run)), recorded), rows);
+             times_without(times_without(common_times({&span, 1}, plan.scope.times_in(run)), recorded),
+                           plan.needed_off[0]),
+             rows);
 }
 
 void refuse_unrecorded_delayed(Reader& reader, const TimeSet& prompts, const TimeSet& unrecorded) {

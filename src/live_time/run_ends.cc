@@ -2,10 +2,11 @@
 
 #include <cmath>
 
-#include "live_time/changes.h"
-
 namespace corrow {
 namespace {
+
+// What can move a rate by no more than this is not worth a refusal.
+constexpr double kSlightShare = 0.01;
 
 std::string runs_in_words(std::span<const uint32_t> runs) {
   constexpr size_t kMostNamed = 20;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <format>
 
 #include "base/time_set.h"
 #include "index/timeline.h"
@@ -24,13 +23,6 @@ class RunStarts {
   uint32_t run_at(Nanos time) const {
     const auto next = std::ranges::upper_bound(starts_, time, {}, &Start::first);
     return next == starts_.begin() ? 0 : std::prev(next)->second;
-  }
-
-  // Those that have more of `times` than its very ends, for a message.
-  std::string runs_of(const TimeSet& times) const {
-    const Nanos margin = total_time(times) / 100;
-    const uint32_t first = run_at(times.front().start + margin), last = run_at(times.back().end - 1 - margin);
-    return first == last ? std::format("run {}", first) : std::format("runs {} to {}", first, last);
   }
 
  private:

@@ -2,16 +2,11 @@
 
 #include "search/search.h"
 
-// The searches into which an inquiry falls. Beside plain requests for live times and counts, there are those
-// that a node derives from a request which has one of these keys. Users can't give them.
+// The searches into which an inquiry falls: for live times, for counts, and censuses.
 namespace corrow {
 
-// A CensusSpec. It is of all events, or with kNeedKey of those that are this one of events_needed(). If it
-// watches a cut, that is then the need's, or from 1 on one of its taggers'.
+// The key of a request that holds a CensusSpec. Users can't give it.
 inline constexpr const char* kCensusKey = "census";
-inline constexpr const char* kNeedKey = "need";
-// The index of a Calibration, and whether to count its strictest search.
-inline constexpr const char* kCalibrationKey = "calibration";
 
 // For a request of any output. Throws kInput.
 Search plan_search(const Json& request, const std::shared_ptr<const Timeline>& timeline);

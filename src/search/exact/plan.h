@@ -138,14 +138,14 @@ struct Plan {
   std::shared_ptr<const Timeline> timeline;
   SearchRequest request;
   PromptScope scope;
-  PartTimes off;  // By the search's quality, without margins.
+  PartTimes off;                      // By the search's quality, without margins.
+  std::array<TimeSet, 2> needed_off;  // When one of ProbeSpec::needed_parts is, with the `gap_margin`.
   Picks picks;
   Needs needs;
   CommonSchema columns;
   std::optional<std::array<size_t, 3>> position_columns;
 
   std::vector<Role> roles;
-  size_t sample_role = 0;  // Of every event; only for live time.
   std::vector<ClassPlan> classes;
   std::vector<VetoPlan> vetoes;
   std::vector<NearPlan> near;

@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "search/spec/cut_parts.h"
 #include "search/spec/scope.h"
 
 namespace corrow {
@@ -14,13 +13,6 @@ std::span<const EventId> picks_within(const std::vector<EventId>& picks, uint32_
                                       uint64_t max_event) {
   auto first = std::ranges::lower_bound(picks, EventId{run, min_event});
   return {first, std::upper_bound(first, picks.end(), EventId{run, max_event})};
-}
-
-// Then the volume of its probes depends on the whole scope.
-bool has_moving_places(const SearchSpec& search) {
-  return std::ranges::any_of(clauses_of(search.pair_cut(), {}), [](const Clause& clause) {
-    return std::ranges::any_of(clause.cut.inputs(), is_run_or_time) && reads_place(clause.cut);
-  });
 }
 
 }  // namespace
@@ -35,8 +27,7 @@ bool narrowing_pays(const Plan& plan) {
       listed += search.delayed_scope->runs.size() + search.delayed_scope->times.size();
   }
   // The cells of `per` are numbered through the whole scope, and a delayed event may lie anywhere in it.
-  return !plan.request.per && search.scope_of != SearchSpec::ScopeOf::kBoth && listed > kShortScope &&
-         !(plan.request.output == SearchOutput::kLiveTime && has_moving_places(search));
+  return !plan.request.per && search.scope_of != SearchSpec::ScopeOf::kBoth && listed > kShortScope;
 }
 
 std::vector<const char*> narrowed_keys(const Plan& plan) {

@@ -92,10 +92,6 @@ bool is_run_or_time(const Input& input) {
   return input.source == Source::kColumn && (input.name == "run" || input.name == "time");
 }
 
-bool is_measured(const Input& input) {
-  return is_position(input) || (input.source == Source::kColumn && input.name == "energy");
-}
-
 bool is_users_column(const Input& input) {
   return input.source == Source::kColumn && expr::column_kind(input.name).unknown;
 }

@@ -9,7 +9,6 @@ namespace corrow {
 
 bool is_position(const expr::Input& input);
 bool is_run_or_time(const expr::Input& input);
-bool is_measured(const expr::Input& input);  // The energy, or a position.
 bool is_users_column(const expr::Input& input);
 
 expr::Expression expression_of(const expr::Input& input);

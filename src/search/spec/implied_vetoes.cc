@@ -145,7 +145,7 @@ class CutReader {
     for (const Sight* sight : open) {
       asks_ = false;
       if (!is_tag(cut, true, *sight))
-        add(sight->look, Use::kDoubt, clause);
+        search_.partial_vetoes.emplace_back(sight->look.name, clause.written);
       else if (asks_)
         tags_.insert(sight->look.name);
     }
@@ -284,12 +284,6 @@ void spell_out_vetoes(SearchSpec& search) {
       return probes_lack(input) && std::ranges::contains(search.efficiency, input.name);
     });
   });
-  for (LookSpec& look : search.vetoes)
-    if (look.use == LookSpec::Use::kDoubt)
-      look.where = look.where.relaxed([](const Expression& test) {
-        return std::ranges::all_of(test.inputs(),
-                                   [](const Input& input) { return input.subject == Subject::kEvent; });
-      });
 }
 
 void mark_by_class(Json& request, const Timeline& timeline) {
@@ -300,18 +294,6 @@ void mark_by_class(Json& request, const Timeline& timeline) {
         return std::ranges::contains(*run.schema, by.text(), &Field::name);
       }))
     request[kByClassKey] = true;
-}
-
-void blind(SearchSpec& search, const std::string& name) {
-  std::erase_if(search.vetoes, [&](const LookSpec& veto) { return veto.name == name; });
-  for (NearSpec& near : search.near)
-    if (near.look.name == name) near.look.events = Expression::any_of({});
-  for (ClassSpec& each : search.classes)
-    if (each.name == name) each.with = Expression::any_of({});
-}
-
-bool asks_for(const Expression& cut, const NearSpec& near) {
-  return !expr::can_pass(cut, sight_of(near).none);
 }
 
 bool passes_in_a_crowd(const Expression& cut, const NearSpec& near) {

@@ -8,13 +8,12 @@ namespace corrow {
 // writes into every veto the columns that the cuts fix, such as the pair's module.
 //
 // A cut that asks for another event is a tag, and costs no time. One that is neither a tag nor a veto of
-// every pair gives a look of Use::kDoubt. With shifts, throws kInput for a veto that would not hold in both
+// every pair is noted in `partial_vetoes`. With shifts, throws kInput for a veto that would not hold in both
 // places.
 void spell_out_vetoes(SearchSpec& search);
 
-// Whether no pair passes `cut` unless the near sees some event.
-bool asks_for(const expr::Expression& cut, const NearSpec& near);
-// Whether every pair does if the near sees countless events, at the very time and place. Then it is no veto.
+// Whether every pair passes `cut` if the near sees countless events, at the very time and place. Then it is
+// no veto.
 bool passes_in_a_crowd(const expr::Expression& cut, const NearSpec& near);
 
 // Whether it is something of a pair that a probe does not have: anything but a time, a run or a position.
@@ -26,9 +25,5 @@ expr::Expression with_fixed_columns(expr::Expression cut, const SearchSpec& sear
 // The key of a request whose `by` is a class. The gateway sets it, unless a column has that name too.
 inline constexpr const char* kByClassKey = "by_class";
 void mark_by_class(Json& request, const Timeline& timeline);
-
-// The key of a request that names vetoes, classes and nears which are to see no event. Users can't give it.
-inline constexpr const char* kBlindKey = "blind";
-void blind(SearchSpec& search, const std::string& name);
 
 }  // namespace corrow

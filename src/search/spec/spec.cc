@@ -201,22 +201,7 @@ class SearchReader {
     if (options["probes"].given()) probes.count = options["probes"].whole(1, kMaxProbes);
     if (options["seed"].given()) probes.seed = options["seed"].whole(0, std::numeric_limits<uint64_t>::max());
     probes.scope_time = as_unsigned(options[kScopeTimeKey].json());
-    for (const Json& stretch : options[kStretchesKey].list(kMaxProbes))
-      probes.stretches.push_back({stretch.at(0), stretch.at(1)});
     probes.dt = read_probe_dt(options, spec_, request);
-    if (const SpecEntry longest = options["max_silence"]; longest.given()) {
-      probes.max_silence = longest.offset();
-      if (*probes.max_silence <= 0) longest.refuse(R"(this must be above 0, such as "10 s".)");
-    }
-    if (const SpecEntry parts = options["parts"]; parts.given()) {
-      probes.parts.emplace();
-      if (parts.json().is_string())
-        probes.parts->emplace_back(parts.text());
-      else if (!parts.json().is_array())
-        parts.refuse_sort(R"(the name of an integer column, such as "station", or a list of those)");
-      else
-        for (const SpecEntry& name : parts.items(kMaxEfficiencies)) probes.parts->emplace_back(name.text());
-    }
     return probes;
   }
 
@@ -399,8 +384,7 @@ SearchRequest read_request(const Json& json, const SpecEntry& search, SearchRead
   SpecEntry options = entry["options"];
   // The gateway has checked the options of a request that it narrowed.
   if (options.given() && !json.contains(kVariantsKey))
-    options.allow({"axes", "weight", "probes", "seed", "dt", "volume", "per", "max_silence", "by", "parts",
-                   "efficiency"});
+    options.allow({"axes", "weight", "probes", "seed", "dt", "volume", "per", "by", "efficiency"});
   if (request.output == SearchOutput::kHistogram) reader.read_histogram(options, request);
   request.probes = reader.read_probes(options, request);
   const bool gives_rates = request.output == SearchOutput::kRates;
@@ -420,12 +404,10 @@ SearchRequest read_request(const Json& json, const SpecEntry& search, SearchRead
   for (const SpecEntry& name : options["efficiency"].items(kMaxEfficiencies))
     request.search.efficiency.push_back(Position(search["position"]).inner(name.text()));
   drop_cuts_on(entry[kWithoutKey], request.search);
-  for (auto [times, given] : std::views::zip(request.probes.off, entry[kOffKey].items(2)))
-    for (const Json& each : given.json()) times.push_back({each.at(0), each.at(1)});
+  if (entry[kNeededPartsKey].given()) entry[kNeededPartsKey].json().get_to(request.probes.needed_parts);
   if (request.by && entry[kEveryValueKey].given())
     request.search.prompt = tests_of_values(request.search.prompt, *request.by);
   complete(request.search, request);
-  for (const Json& name : entry[kBlindKey].json()) blind(request.search, name);
   return request;
 }
 
@@ -469,7 +451,6 @@ Variant VariantReader::vary(const std::function<const Json&(const std::string& k
   variant.terms = state_->reader.terms();
   drop_cuts_on(state_->request[kWithoutKey], variant.search);
   complete(variant.search, first_);
-  for (const Json& name : state_->request[kBlindKey].json()) blind(variant.search, name);
   return variant;
 }
 

@@ -62,8 +62,7 @@ struct LookSpec {
   // What it means to live time that one of SearchSpec::vetoes sees an event.
   enum class Use : uint8_t {
     kVeto,
-    kNeed,   // Only then is the time live.
-    kDoubt,  // Some pairs may be dropped, and not others.
+    kNeed,  // Only then is the time live.
   };
 
   std::string name;  // A veto without one is called "veto N", from 1. No two steps of a cut flow share one.
@@ -121,14 +120,6 @@ struct BareEdges {
   [[noreturn]] void refuse() const;
 };
 
-// A look-up in whose cells of 0 no event can pass a cut, and perhaps none in its negative ones.
-struct ShuttingTable {
-  expr::Expression lookup;
-  bool also_below = false;
-
-  bool shuts(double value) const { return also_below ? value <= 0 : value == 0; }
-};
-
 class Shifts;
 struct Quality;
 
@@ -169,8 +160,9 @@ struct SearchSpec {
   std::vector<expr::Expression> tables;     // Each is a kLookup, on kEvent.
   std::vector<BareEdges> bare_edges;        // Of the tables.
   std::vector<std::string> warnings;
-  std::vector<std::string> efficiency;         // The option: what reads these names costs no live time.
-  std::vector<ShuttingTable> shutting_tables;  // For live time.
+  std::vector<std::string> efficiency;  // The option: what reads these names costs no live time.
+  // For live time: the classes and nears by which a cut drops some pairs and not others, each with that cut.
+  std::vector<std::pair<std::string, expr::Span>> partial_vetoes;
 
   // `prompt`, `delayed` and `where` as one cut on kPrompt, kDelayed and near outputs.
   expr::Expression pair_cut() const;
@@ -192,14 +184,11 @@ struct ProbeSpec {
   uint64_t count = 100'000;  // Over the whole scope.
   uint64_t seed = 0;
   Offsets dt;  // What the search allows, or just what was asked for. The answer is that of the least.
-  std::optional<Nanos> max_silence;    // No longer stretch without events is live.
   expr::Expression volume;             // Where they may lie, within the cuts on position.
   std::optional<uint64_t> scope_time;  // Recorded in the whole scope, if the request has only a part of that.
-  std::vector<Interval> stretches;     // Likewise, those in which the whole scope's places are checked.
-  std::optional<std::vector<std::string>> parts;  // The columns whose values together name a part.
-  // When something that the prompt needs is off, and the same for the delayed event. That time is neither
-  // live nor counted in rates.
-  std::array<TimeSet, 2> off;
+  // The parts of `quality` that must be on at the prompt's time, and at the delayed event's. Other time is
+  // neither live nor counted in rates.
+  std::array<std::vector<uint32_t>, 2> needed_parts;
 };
 
 // The intervals for which live time is wanted, in place of runs.
@@ -240,11 +229,10 @@ struct SearchRequest {
 inline constexpr const char* kVariantsKey = "variants";
 // The key that holds SearchRequest::level. Each node sets it.
 inline constexpr const char* kLevelKey = "level";
-// The options, of a narrowed request only, that hold those fields of ProbeSpec.
+// The option, of a narrowed request only, that holds ProbeSpec::scope_time.
 inline constexpr const char* kScopeTimeKey = "scope_time";
-inline constexpr const char* kStretchesKey = "stretches";
-// The key that holds ProbeSpec::off, which the gateway sets.
-inline constexpr const char* kOffKey = "off";
+// The key that holds ProbeSpec::needed_parts, which the gateway sets.
+inline constexpr const char* kNeededPartsKey = "needed_parts";
 // The key by which rates ask for all values of `by` that the prompt's cut leaves open, whatever else it
 // tests.
 inline constexpr const char* kEveryValueKey = "every_value";

@@ -14,6 +14,12 @@ using expr::Node;
 using expr::NodePtr;
 using expr::Op;
 
+// A look-up in whose cells of 0 no event can pass a cut, and perhaps none in its negative ones.
+struct ShuttingTable {
+  Expression lookup;
+  bool also_below = false;
+};
+
 bool is_same_lookup(const Expression& part, const Expression& lookup) {
   return part.root().op == Op::kLookup && part.root().table == lookup.root().table &&
          part.inputs() == lookup.inputs();
@@ -128,8 +134,6 @@ Expression unwritten(const Expression& test) {
   return Expression(node);
 }
 
-}  // namespace
-
 Expression with_gaps_spelled_out(const Expression& cut) {
   const Node& node = cut.root();
   std::vector<Expression> parts;
@@ -147,6 +151,17 @@ Expression with_gaps_spelled_out(const Expression& cut) {
                         node.span);
 }
 
+// A named limit on a table alone may be on the scores of single events, so its cells of 0 shut no time out.
+Expression without_named_scores(const Expression& cut, const SearchSpec& search) {
+  std::vector<Expression> kept;
+  for (const Clause& clause : clauses_of(cut, search.efficiency))
+    if (!clause.is_named || !std::ranges::all_of(clause.cut.inputs(), is_run_or_time))
+      kept.push_back(clause.cut);
+  return Expression::all_of(kept);
+}
+
+}  // namespace
+
 void spell_out_tables(SearchSpec& search) {
   if (reads_unshifted(search.where, {expr::Subject::kDelayed}) ||
       std::ranges::any_of(search.vetoes, [](const LookSpec& veto) {
@@ -160,14 +175,13 @@ void spell_out_tables(SearchSpec& search) {
   if (search.tables.empty()) return;
   for (Expression* cut : {&search.prompt, &search.delayed, &search.where}) {
     std::vector parts{with_gaps_spelled_out(*cut)};
-    for (const ShuttingTable& table : tables_that_shut(without_named(*cut, search.efficiency))) {
+    for (const ShuttingTable& table : tables_that_shut(without_named_scores(*cut, search))) {
       // Written as a test for NaN, it is a gate wherever the table's own NaN is.
       const expr::Span& span = table.lookup.root().span;
       const Expression top = table.also_below ? Expression::of(Op::kSqrt, {table.lookup})
                                               : Expression::of(expr::Number::of(0.0));
       parts.push_back(
           Expression::of(Op::kIsNan, {Expression::of(Op::kDivide, {top, table.lookup})}, span).negated());
-      search.shutting_tables.push_back(table);
     }
     *cut = Expression::all_of(parts);
   }

@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <random>
+#include <regex>
 
 #include "base/error.h"
 #include "live_time/exposure.h"
@@ -178,24 +179,149 @@ Json inquired(TestSnapshot& snapshot, const Json& request, const Driving& drivin
   }
 }
 
-TEST(LiveTime, SilencesAreTheSameFromFootersAndFromScans) {
-  const Json unnamed = {{"search", Json::object()}, {"output", "rates"}};
-  const Json named = {{"search", Json::object()},
-                      {"output", "rates"},
-                      {"options", {{"parts", "flags"}, {"max_silence", "100 us"}}}};
-  TestSnapshot whole(with_outages(), [] { return 100'000; });
-  const Json refusal = inquired(whole, unnamed), answer = inquired(whole, named);
+Json with_quality(const char* output, const char* quality, const char* search = "{}") {
+  Json request{{"search", Json::parse(search)}, {"output", output}};
+  request["search"]["quality"] = Json::parse(quality);
+  return request;
+}
+
+// The entries that a refusal shows.
+Json advised(const Json& refusal) {
+  static const std::regex kEntry(R"(\[\[off\]\]\ntimes = (.*)\n(?:flags = (\d+))?)");
+  const std::string text = refusal.is_string() ? refusal.get<std::string>() : "";
+  Json entries = Json::array();
+  for (auto match = std::sregex_iterator(text.begin(), text.end(), kEntry); match != std::sregex_iterator();
+       ++match) {
+    entries.push_back({{"times", Json::parse(match->str(1))}});
+    if ((*match)[2].matched) entries.back()["flags"] = std::stoi(match->str(2));
+  }
+  return entries;
+}
+
+constexpr const char* kThreeParts = R"({"longest_gap": "100 us", "parts": {"flags": [0, 1, 2]}})";
+
+TEST(LiveTime, ARefusalShowsTheEntriesThatGiveTheTrueRate) {
+  TestSnapshot snapshot(with_outages(), [] { return 10'000; });
+  Json request = with_quality("rates", kThreeParts);
+  const Json refusal = inquired(snapshot, request);
   EXPECT_THAT(refusal.dump(), HasSubstr("flags 1 has no event for 0.004"));
-  EXPECT_NEAR(answer["rates"][0]["rate"].get<double>(), 1e6, 2e4);
-  for (const Level level : {Level{kLevel5 - 1}, kLevel6, kLevel7}) {
-    for (const size_t segment_rows : {700, 10'000}) {
-      TestSnapshot snapshot(
-          with_outages(), [&] { return segment_rows; }, kAllTime.end, 256 << 20, [&] { return level; });
-      for (const uint64_t slice_rows : {0, 333}) {
-        EXPECT_EQ(inquired(snapshot, unnamed, {.slice_rows = slice_rows}), refusal);
-        EXPECT_EQ(inquired(snapshot, named, {.slice_rows = slice_rows}), answer);
-      }
+  ASSERT_EQ((request["search"]["quality"]["off"] = advised(refusal)).size(), 2);
+  EXPECT_NEAR(inquired(snapshot, request)["rates"][0]["rate"].get<double>(), 1e6, 2e4);
+  request["search"]["quality"]["parts"]["flags"] = {1, 2};
+  EXPECT_THAT(inquired(snapshot, request).dump(), HasSubstr("parts = { flags = [0, 1, 2] }"));
+}
+
+TEST(LiveTime, SilencesAreExactFromFootersAndFromScans) {
+  const Table run = with_outages()[0];
+  const auto times = run.columns[0].values<Nanos>();
+  const auto parts = run.columns[7].values<uint32_t>();
+  for (const Nanos limit : {15'000, 30'000, 5'000'000}) {
+    Json expected{{"flags", Json::array()}, {"start", Json::array()}, {"end", Json::array()}};
+    for (uint32_t part = 0; part < 4; ++part) {
+      Nanos last = times.front();
+      auto reach = [&](Nanos time, Nanos end) {
+        if (time - last > limit)
+          expected["flags"].push_back(part), expected["start"].push_back(last),
+              expected["end"].push_back(end);
+        last = time;
+      };
+      for (size_t row = 0; row < run.rows; ++row)
+        if (parts[row] == part) reach(times[row], times[row] + 1);
+      reach(times.back() + 1, times.back() + 1);
     }
+    Json request = with_quality("silences", R"({"parts": {"flags": [0, 1, 2, 3]}})");
+    request["search"]["quality"]["longest_gap"] = limit;
+    for (const Level level : {kLevel6, kLevel7})
+      for (const size_t segment_rows : {700, 10'000}) {
+        TestSnapshot snapshot(
+            {run}, [&] { return segment_rows; }, kAllTime.end, 256 << 20, [&] { return level; });
+        for (const uint64_t slice_rows : {0, 333})
+          EXPECT_EQ(inquired(snapshot, request, {.slice_rows = slice_rows})["silences"], expected) << limit;
+      }
+  }
+}
+
+TEST(LiveTime, AnOutageIsSeenThroughShortRunsAndFromAShortScope) {
+  std::vector<TestEvent> events;
+  for (uint32_t run = 1; run <= 10; ++run)
+    for (Nanos time = 0; time < 1000; ++time)
+      events.push_back({.time = run * 2000 + time,
+                        .run = run,
+                        .event = events.size(),
+                        .flags = run > 5 ? 0U : static_cast<uint32_t>(time % 2)});
+  TestSnapshot snapshot(runs_of(events), [] { return 400; });
+  Json request = with_quality("silences", R"({"longest_gap": 1500, "parts": {"flags": [0, 1]}})");
+  EXPECT_EQ(inquired(snapshot, request)["silences"]["end"], Json({11000, 13000, 15000, 17000, 19000, 21000}));
+  request["search"]["quality"]["longest_gap"] = 500;
+  request["search"]["times"] = Json::parse("[[12100, 12200]]");
+  EXPECT_EQ(inquired(snapshot, request)["silences"]["start"], Json({12100}));
+}
+
+// Events each 1 us for 0.1 s, of which one in 50 has an energy. `change` may alter or add some.
+std::vector<Table> with_signal(const std::function<void(std::vector<TestEvent>&)>& change) {
+  std::mt19937 random(4);
+  std::vector<TestEvent> events;
+  for (Nanos time = 0; time < 100'000'000; time += 1000)
+    events.push_back({.time = time, .energy = random() % 50 == 0 ? 2.F : 0.F});
+  change(events);
+  std::ranges::sort(events, {}, &TestEvent::time);
+  for (uint64_t number = 0; TestEvent& event : events) event.event = number++;
+  return runs_of(events);
+}
+
+TEST(LiveTime, MembersThatFallSilentAreRefusedUntilDeclared) {
+  for (const Nanos end : {20'000'000, 98'000'000}) {
+    TestSnapshot snapshot(with_signal([&](std::vector<TestEvent>& events) {
+                            for (TestEvent& event : events)
+                              event.energy *= event.time < 10'000'000 || event.time >= end;
+                          }),
+                          [] { return 30'000; });
+    Json request = with_quality("rates", R"({"longest_gap": "10 us"})", R"({"prompt": "energy > 1"})");
+    const Json refusal = inquired(snapshot, request);
+    EXPECT_THAT(refusal.dump(), HasSubstr("fall silent"));
+    Json named = request;
+    named["options"]["efficiency"] = {"prompt"};
+    EXPECT_EQ(inquired(snapshot, named)["rates"][0]["live"], 99'999'001);
+    request["search"]["quality"]["off"] = advised(refusal);
+    const Json row = inquired(snapshot, request)["rates"][0];
+    EXPECT_NEAR(row["rate"].get<double>(), 2e4, 3 * row["error"].get<double>());
+  }
+}
+
+TEST(LiveTime, ABurstRaisesNoAlarm) {
+  TestSnapshot snapshot(with_signal([](std::vector<TestEvent>& events) {
+                          for (Nanos time = 0; time < 1'000'000; time += 10)
+                            events.push_back({.time = 50'000'001 + time, .energy = 2});
+                        }),
+                        [] { return 30'000; });
+  const Json request =
+      with_quality("live_time", R"({"longest_gap": "10 us"})", R"({"prompt": "energy > 1"})");
+  EXPECT_EQ(inquired(snapshot, request)["live_time"][0]["live"], 99'999'001);
+}
+
+TEST(LiveTime, AVetoWithoutEventsIsRefusedUntilDeclared) {
+  TestSnapshot snapshot(steady_run(), [] { return 1000; });
+  Json request = with_quality("live_time", R"({"longest_gap": "10 us"})",
+                              R"({"vetoes": [{"name": "muon", "events": "flags", "window": [-5, 0]}]})");
+  const Json refusal = inquired(snapshot, request);
+  EXPECT_THAT(refusal.dump(), HasSubstr("muon.events"));
+  request["search"]["quality"]["quiet"] = advised(refusal);
+  EXPECT_EQ(inquired(snapshot, request)["live_time"][0]["live"], 300'001);
+}
+
+TEST(LiveTime, WithoutDtTheErrorCoversTheWindow) {
+  TestSnapshot snapshot(steady_run(), [] { return 1000; });
+  for (const char* search :
+       {R"({"window": [0, 300], "vetoes": [{"window": ["prompt - 99 ns", "delayed"]}]})",
+        R"({"window": [0, 300], "prompt": "time % 1 us < 500 ns", "delayed": "time % 1 us >= 400 ns"})"}) {
+    Json request = live_time_request(search);
+    const Json open = snapshot.search(request).report["live_time"][0];
+    for (const Nanos dt : {0, 150, 300}) {
+      request["options"]["dt"] = dt;
+      EXPECT_NEAR(snapshot.search(request).report["live_time"][0]["live"].get<double>(),
+                  open["live"].get<double>(), open["error"].get<double>());
+    }
+    EXPECT_NEAR(open["error"].get<double>(), 90'000, 400);
   }
 }
 
@@ -204,10 +330,19 @@ TEST(LiveTime, ReadsNoEventWhereFootersShowNoSilence) {
     TestSnapshot snapshot(
         {with_outages()[0].slice(15'000, 30'000)}, [] { return 10'000; }, kAllTime.end, 256 << 20,
         [&] { return level; });
-    EXPECT_EQ(inquired(snapshot, {{"search", Json::object()}, {"output", "live_time"}})["live_time"].size(),
-              1);
+    EXPECT_EQ(inquired(snapshot, with_quality("live_time", kThreeParts))["live_time"].size(), 1);
     EXPECT_EQ(snapshot.counters["index_bytes_searched"] > 30'000, level < kLevel7);
   }
+}
+
+TEST(LiveTime, IsLeftToTheNodesOfAGatewayThatHasOtherRules) {
+  const TestSnapshot snapshot(steady_run(), [] { return 1000; });
+  for (const char* output : {"live_time", "rates"})
+    EXPECT_THAT(([&] {
+                  plan_search({{"search", Json::object()}, {"output", output}, {kLevelKey, kLevel7}},
+                              snapshot.timeline());
+                }),
+                testing::Throws<NeedsUpgrade>());
 }
 
 TEST(LiveTime, RefusesWhatProbesCannotAnswer) {

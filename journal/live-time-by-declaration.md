@@ -1,0 +1,47 @@
+# Live time by declaration
+
+## The problem
+
+Up to 0.8.0, live time inferred outages from the events. Each round found a case that the inference got wrong, and mended it with a finer one. `src/live_time` had 7,935 lines, and these were still open:
+
+| Bug | Gave | Because |
+|---|---|---|
+| K1 | 70 Hz for 100 | Outages under 40 mean gaps can't be told from chance |
+| K2 | 75 Hz for 100 | A part with no event does not exist, to the data |
+| K3, K4 | 35 for 50; 28 for 20 | Only noise for a while; a tagger dead throughout |
+| K5 to K8 | 30 for 21; 410 for 1,000; 1.4 for 30; no live time at all | Close trips and bunches give the same events, and `max_silence` chose between them |
+| K9 | 3% high | The volume was fitted to the pairs, on a grid |
+| K10 | A dead part stayed live | The search for parts had a threshold and a limit |
+| K46 | Off by 12 times its `error` | A change with `dt` of under 2% was passed over |
+
+No finer inference can end K1, K2 or K5: two different truths give the same events.
+
+## The decision
+
+Only declarations change a number, and events can only cause a refusal. A person gives `longest_gap`, the parts, and what was `off` or `quiet`. Clauses go by their form alone.
+
+## Choices within that
+
+**A gap includes the events at its ends.** The natural edges lie just inside them. But `quality scan --off` would then keep two events for each trip, and drop the time in which they were awaited.
+In a stretch of length T at rate r, the first and last event lie T - 2/r apart, with rT - 2 between them. So leaving both out has no bias, and keeping them is 11% high with 20 events to a stretch, which is K6 again.
+0.8.0 dropped such events in `rates` alone. With declared edges, that would drop an event that lay on a round time by chance, and `count` would disagree.
+
+**Pieces of one gap add up.** Judging each stretch of recorded time alone is simpler, but blind to a part that is dead through many runs, each shorter than `longest_gap`. Gaps are clipped to the scope first, or `times`
+that end at the true start of a trip would be refused for the last mean gap before it. A short scope that lies wholly inside a long gap is still refused.
+
+**The alarm has `longest_gap` as a floor.** Without it, every short outage at a high rate would be refused, against the contract that those are live.
+
+**Its mean gap is not the plain mean alone.** A source burst with ten times the run's events makes 40 mean gaps four true ones, which flags 2% of all gaps. For random events, the gaps below the mean fill 26% of the time, and
+a burst fills next to none. So the alarm takes the longer of the mean and the gap at a quarter of the time. The ten longest are left out of that, or one outage of over 75% would hide itself.
+A source that is on for over a quarter of the time still raises it, and `efficiency` settles that. A median by time would bear longer sources, but miss repeated outages of over half the time, and a miss is the worse fault.
+
+**It is settled by a name of its own.** Naming a column in `efficiency` also changes how other clauses are taken, and naming a class that acts as a veto makes it free. So the refusal advises `prompt`, `delayed` or `NAME.events`, which change no number.
+
+**A veto needs every part that its cuts allow.** 0.8.0 asked the events whether a part ever gave such muons. By form alone, more time may be lost, but the rate stays right, since pairs in that time are not counted either.
+
+**`error` takes the greatest change over four `dt`.** A strict bound stretches each veto over the whole window, which for accidentals at 2 to 4 s gives an error of 100%. The ends are exact where the cost grows with `dt`.
+Two inner points at irrational shares catch a pulser whose period divides the window. Gates are now followed for each `dt` too, since one on the delayed event can open time that the least `dt` has shut.
+
+**Kept:** the refusal of undeclared runs of under 200 events, which only refuses, and the census on the sketch's codes, without which the alarm would read every member's exact time.
+
+**Dropped without a successor:** the refusal of a clause on both members whose column might stand for the time, the trial of each tagger in an `or`, and the check that events fill the volume. They are in the contract.

@@ -1,0 +1,231 @@
+#include "live_time/alarm.h"
+
+#include <cmath>
+
+#include "expr/analysis.h"
+#include "expr/suggest.h"
+#include "search/spec/implication.h"
+
+namespace corrow {
+namespace {
+
+// Chance gives so long a gap once in 2e17.
+constexpr double kMeanGaps = 40;
+// The longest gaps may be the outages themselves, so this many say nothing of the usual one.
+constexpr uint64_t kOddGaps = 10;
+
+// Of events that come at random, the gaps below the mean fill a quarter of the time. A burst shortens the
+// mean but fills next to no time, so it is the longer of the two that counts.
+double mean_gap(const Presence& presence, double time) {
+  auto least = [](size_t bits) { return std::ldexp(0.5, static_cast<int>(bits)); };
+  std::array<double, 65> filled{};  // By the gaps that have each number of bits.
+  uint64_t odd = kOddGaps;
+  for (size_t bits = filled.size() - 1; bits > 0; --bits) {
+    const uint64_t skipped = std::min(odd, presence.gaps[bits]);
+    odd -= skipped;
+    filled[bits] = static_cast<double>(presence.gaps[bits] - skipped) * 1.5 * least(bits);
+  }
+  const double mean = time / static_cast<double>(presence.count);
+  double left = std::min(time, std::ranges::fold_left(filled, 0.0, std::plus())) / 4;
+  for (size_t bits = 1; bits < filled.size(); left -= filled[bits++])
+    if (filled[bits] > left) return std::max(mean, least(bits) * (1 + left / filled[bits]));
+  return mean;
+}
+
+// A refusal's lines must settle it at once, so if they are too many, each takes out a longer stretch.
+std::vector<Silence> few_that_cover(std::span<const Silence> silences) {
+  std::map<std::optional<size_t>, TimeSet> by_part;
+  for (const auto& [part, times] : silences) by_part[part].push_back(times);
+  std::vector<Silence> few;
+  for (const auto& [part, all] : by_part)
+    for (const Interval& times : united(all)) few.push_back({part, times});
+  if (few.size() <= kMostListed) return few;
+
+  const std::optional<size_t> part = by_part.size() == 1 ? few[0].part : std::nullopt;
+  const TimeSet all = united({std::from_range, few | std::views::transform(&Silence::times)});
+  const Interval hull{all.front().start, all.back().end};
+  TimeSet kept = times_without({&hull, 1}, all);
+  std::ranges::stable_sort(kept, std::greater(), [](Interval each) { return each.end - each.start; });
+  kept.resize(std::min(kept.size(), kMostListed - 1));
+  few.clear();
+  for (const Interval& times : times_without({&hull, 1}, united(std::move(kept))))
+    few.push_back({part, times});
+  return few;
+}
+
+// Those in the whole detector, or in a part in which some pair needs such events.
+std::vector<Silence> that_matter(std::vector<Silence> silences, const Need& need, const PairParts& pairs) {
+  if (silences.empty()) return {};
+  std::set<size_t> parts;
+  for (const size_t home : pairs.with_pairs({})) {
+    if (need.member == expr::Subject::kPrompt || (need.member && pairs.lie_in_one())) {
+      parts.insert(home);
+      continue;
+    }
+    for (const auto [part, is_looked_at] : std::views::enumerate(pairs.looked_at(need, home)))
+      if (is_looked_at) parts.insert(part);
+    if (!pairs.goes_by_part(need)) break;
+  }
+  std::erase_if(silences, [&](const Silence& each) { return each.part && !parts.contains(*each.part); });
+  return silences;
+}
+
+}  // namespace
+
+// To the events of one census column, in one part or in all.
+struct Alarm::Listening {
+  size_t column;
+  std::optional<size_t> part;
+  Label label;
+  Heard* heard;
+  Nanos limit;
+};
+
+std::string alarm_name(const Need& need) { return need.member ? need.name : need.name + ".events"; }
+
+Alarm::Alarm(const Detector& detector, const Timeline& timeline, TimeSet prompts, const Ask& ask)
+    : detector_(detector),
+      timeline_(timeline),
+      prompts_(std::move(prompts)),
+      ask_(ask),
+      runs_(runs_with(timeline, prompts_)),
+      recorded_(recorded_in(timeline, runs_)) {}
+
+const Alarm::Watched* Alarm::find(const expr::Expression& cut) const {
+  const auto found =
+      std::ranges::find_if(watched_, [&](const Watched& each) { return is_same(each.cut, cut); });
+  return found == watched_.end() ? nullptr : &*found;
+}
+
+// In a column's turn, the whole detector comes before the parts.
+std::vector<Alarm::Listening> Alarm::listen(const CensusSpec& spec, std::vector<Hearing>& hearings) const {
+  std::vector<Listening> all;
+  const TimeSet on = times_without(recorded_, detector_.off.all);
+  for (size_t column = 0; column < hearings.size(); ++column) {
+    for (auto& [label, heard] : hearings[column]) {
+      const bool is_whole = spec.columns[column].parts.empty();
+      const std::optional<size_t> part = is_whole ? std::nullopt : detector_.quality->part_with(label);
+      if (!is_whole && !part) continue;
+      const Nanos time =
+          total_time(part && !detector_.off.own.empty() ? times_without(on, detector_.off.own[*part]) : on);
+      const double limit =
+          std::min<double>(kMeanGaps * mean_gap(heard.all, static_cast<double>(time)), kMaxOffset);
+      all.push_back({column, part, label, &heard,
+                     std::max(static_cast<Nanos>(limit), detector_.quality->longest_gap.value())});
+    }
+  }
+  return all;
+}
+
+// One census gives the mean gaps. A second finds where the long ones lie, in the runs that have any.
+void Alarm::watch(std::span<const Need> needs, std::span<const size_t> which, const Json& request) {
+  const size_t first = watched_.size();
+  CensusSpec spec;
+  std::vector<size_t> owners;  // For each column, its index in `watched_`.
+  for (const size_t need : which) {
+    if (find(needs[need].watched) != nullptr) continue;
+    spec.columns.push_back({need});
+    if (detector_.has_parts()) spec.columns.push_back({need, detector_.names});
+    owners.resize(spec.columns.size(), watched_.size());
+    watched_.push_back({needs[need].watched, std::vector<uint8_t>(detector_.labels.size())});
+  }
+  const Nanos ignored = detector_.quality->longest_gap.value();
+  std::vector<Hearing> hearings = take_census(spec, runs_, ignored, request, timeline_, ask_);
+  const std::vector<Listening> all = listen(spec, hearings);
+
+  std::set<uint32_t> runs;
+  for (const Listening& each : all) {
+    for (const auto& [run, longest] : each.heard->longest) {
+      if (std::cmp_less_equal(longest, each.limit)) continue;
+      runs.insert(run);
+      uint64_t& listed_over = spec.columns[each.column].listed_over;
+      listed_over = std::min<uint64_t>(listed_over, each.limit);
+    }
+  }
+  std::vector<Hearing> listed =
+      take_census(spec, std::vector(std::from_range, runs), ignored, request, timeline_, ask_);
+  for (const Listening& each : all)
+    each.heard->within_runs = std::move(listed[each.column][each.label].within_runs);
+  for (size_t index = first; index < watched_.size(); ++index)
+    add_silences(watched_[index],
+                 std::vector(std::from_range, all | std::views::filter([&](const Listening& each) {
+                                                return owners[each.column] == index;
+                                              })));
+}
+
+void Alarm::add_silences(Watched& watched, std::span<const Listening> all) const {
+  // The whole detector is judged while nothing is declared of any part that has such events.
+  TimeSet of_whole = detector_.undeclared(recorded_, std::nullopt);
+  for (const Listening& each : all) {
+    watched.has_any = true;
+    if (!each.part) continue;
+    watched.has_events[*each.part] = 1;
+    of_whole = detector_.undeclared(of_whole, each.part);
+  }
+  TimeSet unexplained = recorded_;
+  for (const Listening& each : all) {
+    const TimeSet open = each.part ? detector_.undeclared(unexplained, each.part) : of_whole;
+    const std::vector<Interval> found =
+        silences_of(*each.heard, open, common_times(open, prompts_), each.limit);
+    for (const Interval& times : found) watched.silences.push_back({each.part, times});
+    if (!each.part) unexplained = times_without(recorded_, united(found));
+  }
+}
+
+// All the time of the pairs for which the veto has no event whatever.
+std::vector<Silence> Alarm::without_any(const Need& need, const PairParts& pairs) const {
+  const Watched& watched = *find(need.watched);
+  const bool by_part = pairs.goes_by_part(need);
+  if (watched.has_any && !by_part) return {};
+  std::vector<Silence> silences;
+  for (const size_t part : pairs.with_pairs({})) {
+    if (by_part &&
+        std::ranges::contains(
+            std::views::zip_transform(std::logical_and(), pairs.looked_at(need, part), watched.has_events),
+            true))
+      continue;
+    const TimeSet open = detector_.undeclared(prompts_, part);
+    if (open.empty()) continue;
+    silences.push_back({by_part ? std::optional(part) : std::nullopt, {open.front().start, open.back().end}});
+  }
+  return silences;
+}
+
+void Alarm::require_none(const Plan& plan, const PairParts& pairs, const Json& request) {
+  const std::vector<Need>& needs = pairs.needs();
+  const std::vector<std::string>& named = plan.search().efficiency;
+  std::vector<size_t> which;
+  for (const auto& [index, need] : std::views::enumerate(needs))
+    if (expr::can_fail(need.watched) && expr::can_pass(need.watched) &&
+        !std::ranges::contains(named, need.name) && !std::ranges::contains(named, alarm_name(need)))
+      which.push_back(index);
+  watch(needs, which, request);
+
+  std::string what;
+  std::set<std::string> names;
+  std::vector<Silence> all;
+  for (const size_t index : which) {
+    const Need& need = needs[index];
+    const std::vector<Silence> absent = need.is_of_veto ? without_any(need, pairs) : std::vector<Silence>();
+    const std::vector<Silence> own =
+        absent.empty() ? that_matter(find(need.watched)->silences, need, pairs) : absent;
+    if (own.empty()) continue;
+    names.insert(alarm_name(need));
+    all.append_range(own);
+    if (!what.empty()) continue;
+    const std::string place = detector_.text_of(own[0].part ? detector_.labels[*own[0].part] : Label());
+    what = absent.empty()
+               ? std::format("the events of {} fall silent in {} {}, which is over {} of their mean gaps",
+                             expr::quote(need.name), place, when(own[0].times, timeline_), kMeanGaps)
+               : std::format("the veto {} has no event in {} in the runs in scope", expr::quote(need.name),
+                             place);
+  }
+  if (all.empty()) return;
+  fail(
+      Fault::kInput,
+      "live time: {}. If such events truly come and go, give {}. If the detector could not see them, add the "
+      "lines below to `quality`. If it could, add them with [[quiet]] for [[off]].\n{}",
+      what, efficiency_with(plan.search(), names), as_off(detector_, few_that_cover(all)));
+}
+
+}  // namespace corrow

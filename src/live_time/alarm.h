@@ -1,0 +1,48 @@
+#pragma once
+
+#include "live_time/advice.h"
+#include "live_time/silences.h"
+
+namespace corrow {
+
+// By this name `efficiency` says that the need's events truly come and go.
+std::string alarm_name(const Need& need);
+
+// Refuses a search if the events that it needs fall silent while others go on, or a veto has none at all. It
+// changes no number. It remembers what it has learnt, for the next search of a sweep.
+class Alarm {
+ public:
+  // `prompts` are the recorded times in scope. Keeps references to the others.
+  Alarm(const Detector& detector, const Timeline& timeline, TimeSet prompts, const Ask& ask);
+
+  const TimeSet& prompts() const { return prompts_; }
+
+  // `plan` is that of `request`. Throws kInput.
+  void require_none(const Plan& plan, const PairParts& pairs, const Json& request);
+
+ private:
+  // What is known of the events that pass one cut.
+  struct Watched {
+    expr::Expression cut;
+    std::vector<uint8_t> has_events;  // For each part.
+    bool has_any = false;
+    std::vector<Silence> silences;
+  };
+  struct Listening;
+
+  const Watched* find(const expr::Expression& cut) const;
+  void watch(std::span<const Need> needs, std::span<const size_t> which, const Json& request);
+  std::vector<Listening> listen(const CensusSpec& spec, std::vector<Hearing>& hearings) const;
+  void add_silences(Watched& watched, std::span<const Listening> all) const;
+  std::vector<Silence> without_any(const Need& need, const PairParts& pairs) const;
+
+  const Detector& detector_;
+  const Timeline& timeline_;
+  const TimeSet prompts_;
+  const Ask& ask_;
+  const std::vector<uint32_t> runs_;
+  const TimeSet recorded_;  // In the whole of those runs.
+  std::vector<Watched> watched_;
+};
+
+}  // namespace corrow
