@@ -124,6 +124,7 @@ class Database(Connection):
         `time_step` ("239 ns") accepts times from floats that step by that much. `standard_units` says that a
         file's bare numbers are in ns, MeV and mm, whatever units its comments and attributes name.
         `future` allows times that are still to come, which shut out any live run until then.
+        `key` names the columns that tell events of one time apart. The dataset remembers it, for `reprocess`.
         A `dry_run` saves nothing, and returns the `runs` and `columns` that it found.
         """
         return self._upload("load", events, dry_run, options)
@@ -136,8 +137,8 @@ class Database(Connection):
         """As `load`, but swaps in a new version of each run. Without `raw`, events keep their records.
 
         A run loses no column unless `drop_columns` names it, nor over half of its events without
-        `drop_events`. An event keeps its record if its number and saved time match: that is `time`,
-        also before `set`, or a column `saved_time`. With `trust_numbers`, the number alone decides.
+        `drop_events`. An event keeps its record if its number, saved time and `key` match. The saved time is
+        `time`, also before `set`, or a column `saved_time`. With `trust_numbers`, the number alone decides.
         A `dry_run` gives each run's `changes`, and its `refusal` if it would drop more than it may.
         """
         return self._upload("reprocess", events, dry_run, options)
@@ -162,6 +163,19 @@ class Database(Connection):
         with self.new_request() as request:
             answer = self.action("revert", run=run, version=version, request=request, dataset_revision=began)
             return Snapshot.after(self, answer)
+
+    def vouch(
+        self, run: int, *, since: int | None = None, key: str | Iterable[str] | None = None
+    ) -> list[int]:
+        """Says that each number of a run has meant the same event from version `since` on.
+
+        With `key` instead, the versions are compared by those columns. Friends and results then hold for all
+        that agree. Returns the versions that are still numbered otherwise than the current one.
+        """
+        from corrow.loading import names
+
+        answer = self.action("vouch", run=run, since=since, key=None if key is None else names(key))
+        return list(answer["numbered_otherwise"])
 
     def trim(self, run: int, until: Any) -> Snapshot:
         """Makes a new version of a run that ends at `until`, without the events and recorded time after it.

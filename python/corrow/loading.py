@@ -51,6 +51,7 @@ def load_runs(
     drop_columns: str | Iterable[str] = (),
     drop_events: bool = False,
     trust_numbers: bool = False,
+    key: str | Iterable[str] | None = None,
     **reading: Any,
 ) -> Json:
     """Loads or reprocesses, and returns the cluster's answer."""
@@ -59,11 +60,13 @@ def load_runs(
     request |= {
         "future": consent(future, "future"),
         "clock": time.time_ns(),
-        "drop_columns": [drop_columns] if isinstance(drop_columns, str) else list(drop_columns),
+        "drop_columns": names(drop_columns),
         "drop_events": consent(drop_events, "drop_events"),
         "trust_numbers": consent(trust_numbers, "trust_numbers"),
     }
     request |= accepting(time_step)
+    if key is not None:
+        request["key"] = names(key)
     if live is not None:
         request["live"] = times.intervals(live, "live")
     events = read_once(events)
@@ -77,6 +80,10 @@ def load_runs(
         except ColumnsError as error:
             raise with_other_columns(error, events, options) from None
         return _with_notes_told(answer)
+
+
+def names(columns: str | Iterable[str]) -> list[str]:
+    return [columns] if isinstance(columns, str) else list(columns)
 
 
 def _with_notes_told(answer: Json) -> Json:

@@ -1,7 +1,6 @@
 """The times and addresses that a fetch needs, from the index."""
 
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import closing, suppress
+from collections.abc import Callable, Iterable, Iterator, Sequence
 
 import numpy as np
 import pyarrow as pa
@@ -9,11 +8,10 @@ from numpy.typing import NDArray
 
 from corrow import event_numbers, members
 from corrow.connection import Connection
-from corrow.errors import ConflictError, InputError
+from corrow.errors import InputError
 from corrow.fetch import ADDRESS, same_records
 from corrow.members import Members, Reach
 from corrow.query import Query
-from corrow.run_versions import RunVersions
 from corrow.saved import no_rows
 from corrow.wire import Json
 
@@ -21,10 +19,7 @@ EVENTS = event_numbers.SCHEMA.append(pa.field("time", pa.int64())).append(pa.fie
 _WINDOWS_PER_SEARCH = 20_000
 _EVENTS_PER_SEARCH = 200_000
 _MOST_NAMED = 3
-_FARTHEST = 2**59  # Nanoseconds between a table's time and the snapshot's, beyond which all are alike.
-_TRUST = "If the numbers are right, say trust_numbers=True (--trust-numbers)"
-_LIST = "If the numbers are right, give them as a list of [run, event]"
-_PICK = f"Or pick them by `times`. {_LIST}"
+TRUST = "If the numbers are right, say trust_numbers=True (--trust-numbers)"
 _IF_JOINED = (
     "If the table was joined from the results of several snapshots, fetch each by itself, "
     "or name one that has all its events with --snapshot or Snapshot.fetch"
@@ -57,51 +52,19 @@ class Lookup:
         nearest = members.neighbours(self._times(wanted.own), self._with_times(wanted.earlier))
         return nearest.select(["run", "event", "time"])
 
-    def verified(self, events: pa.Table) -> pa.Table:
-        """Each of them once, with its time and address here. Fails if a number may be another event's.
+    def stored(self, events: pa.Table) -> pa.Table:
+        """Each of them that the snapshot has, once, with its time and address here."""
+        return members.distinct(self._found(_picks(members.distinct(events))))
 
-        `events` say by their `time`, which may be null, and any `address`, which events they mean.
-        """
-        named, places = members.versions(events)
-        timed = named["time"].is_valid().to_numpy()
-        if not timed.all():
-            self.refuse_rounded(named.filter(~timed))
-        found = self._located(members.distinct(named.select(["run", "event"])))
-        if timed.any():
-            self._refuse_renumbered(named.filter(timed), members.take(found, places[timed]), _TRUST)
-        return found
+    def located(self, events: pa.Table, stored: pa.Table) -> pa.Table:
+        """Fails unless what is `stored` of the events is all of them."""
+        if len(missing := members.distinct(events, but_not=stored)):
+            raise self._lacking(missing, len(missing) + len(stored))
+        return stored
 
-    def refuse_renumbered_picks(self, events: pa.Table, versions: RunVersions | None) -> None:
-        """As `verified`, for a search's `events`, which skips those that the snapshot lacks.
-
-        One without a record is the one meant if it moved with its shifted run, unless another has its time.
-        With `versions`, the events must have their `address`.
-        """
-        shifts = versions.shifts if versions else {}
-        events = members.distinct(events.filter(events["time"].is_valid()))
-        found = members.distinct(self._found(_picks(events)))
-        missing = members.distinct(events, but_not=found)
-        named = members.distinct(events, but_not=missing)
-        given, expected = named["time"].to_numpy(), _shifted_times(named, shifts)
-        moved = (found["time"].to_numpy() == expected) & (expected != given)
-        if versions:
-            bare, runs = named["address"].is_null().to_numpy(), named["run"].to_numpy()
-            there = self._at(found.filter(bare)["time"].to_numpy())
-            times, counts = np.unique(there["time"].to_numpy(), return_counts=True)
-            tied = bare & np.isin(found["time"], times[counts > 1])
-            self._refuse_traded(found.filter(tied), versions)
-            moved &= bare & ~tied
-            moved &= np.isin(runs, [*filter(versions.is_shifted, np.unique(runs[moved]).tolist())])
-        named = named.drop_columns("time").append_column("time", [np.where(moved, expected, given)])
-        self._refuse_renumbered(named, found, _PICK)
-        stored = self._at(np.union1d(missing["time"].to_numpy(), _shifted_times(missing, shifts)))
-        if len(others := members.distinct(stored, but_not=found)):
-            other = others.slice(0, 1).to_pylist()[0]
-            raise InputError(
-                f"the table's events may have other numbers in snapshot {self._snapshot_id}: it lacks the "
-                f"one at {other['time']} ns, but has run {other['run']}, event {other['event']} there. "
-                f"Name the snapshot that the table came from. {_PICK}"
-            )
+    def at(self, times: NDArray[np.int64]) -> pa.Table:
+        """All events that have one of these times."""
+        return self._within(members.windows(times, times[:0], (0, 0)))
 
     def confirmed(self, parts: Sequence[pa.Table]) -> pa.Table:
         """Each of their events once, with its time and address here. Fails if a table gives it others."""
@@ -171,7 +134,7 @@ class Lookup:
             raise InputError(
                 f"the event numbers may have lost digits: the table has only numbers that {how} gives, "
                 f"and the snapshot has others between them. {event_numbers.ADVICE}. "
-                f"A column of the events' times would settle it. {_TRUST}"
+                f"A column of the events' times would settle it. {TRUST}"
             )
 
     def _require_still_bare(self, bare: pa.Table, expired: InputError) -> None:
@@ -216,55 +179,6 @@ class Lookup:
                 f"{self._snapshot_id}. {_IF_JOINED}"
             )
 
-    def _refuse_renumbered(self, named: pa.Table, found: pa.Table, advice: str) -> None:
-        """A reprocessing may correct times, or replace records. But it may number the events afresh too.
-
-        So an event is the one meant if it has the same record, or else if no other is nearer to the time.
-        Where the record is known to differ, none may be as near.
-        """
-        stored = found["time"].to_numpy()
-        given = np.clip(named["time"].to_numpy(), stored - _FARTHEST, stored + _FARTHEST)
-        differs = kept = np.zeros(len(named), bool)
-        if "address" in named.column_names:
-            had, same = named["address"].is_valid().to_numpy(), np.zeros(len(named), bool)
-            with suppress(ConflictError):  # Records that were written off vouch for nothing.
-                same = same_records(self._connect(), named["address"], found["address"])
-            differs, kept = had & ~same, had & same
-        reach = np.abs(stored - given) - ~differs
-        doubtful = np.flatnonzero(~kept & (reach >= 0))
-        for first in range(0, len(doubtful), _WINDOWS_PER_SEARCH):
-            rows = doubtful[first : first + _WINDOWS_PER_SEARCH]
-            windows = np.stack([given[rows] - reach[rows], given[rows] + reach[rows] + 1], axis=1)
-            rivals = -differs[rows].astype(np.int64)  # Such a window holds the event itself.
-            query = Query(self._connect(), self._snapshot_id, {"times": windows, "columns": ["prompt_time"]})
-            with closing(query.batches(limited=False, hints=False)) as batches:
-                for batch in batches:
-                    rivals += np.diff(np.searchsorted(batch[0].to_numpy(), windows))[:, 0]
-                    if (rivals > 0).any():
-                        raise self._renumbered(named, found, int(rows[np.argmax(rivals > 0)]), advice)
-
-    def _refuse_traded(self, picks: pa.Table, versions: RunVersions) -> None:
-        """Only their values tell events of one time apart."""
-        for run in np.unique(picks["run"]).tolist():
-            own = picks.filter(picks["run"].to_numpy() == run)
-            for some in own.combine_chunks().to_batches(_WINDOWS_PER_SEARCH):
-                if traded := versions.traded(run, some["event"].to_numpy()):
-                    raise InputError(
-                        f"the table's events may have other numbers in snapshot {self._snapshot_id}: there "
-                        f"the values of run {run}, event {traded[0]} fit event {traded[1]} better, which has "
-                        f"the same time. Name the snapshot that the table came from. {_LIST}"
-                    )
-
-    def _renumbered(self, named: pa.Table, found: pa.Table, row: int, advice: str) -> InputError:
-        meant, there = named.slice(row, 1).to_pylist()[0], found["time"][row].as_py()
-        how = "has another record" if there == meant["time"] else f"is at {there} ns"
-        return InputError(
-            f"the table's numbers may be those of other events in snapshot {self._snapshot_id}: run "
-            f"{meant['run']}, event {meant['event']} was at {meant['time']} ns, but there it {how}, "
-            "and another event fits that time as well or better. "
-            f"Name the snapshot that the table came from. {advice}"
-        )
-
     def _times(self, events: pa.Table) -> NDArray[np.int64]:
         timed = events if "time" in events.column_names else self._located(members.distinct(events))
         return np.asarray(timed["time"])
@@ -277,15 +191,9 @@ class Lookup:
 
     def _located(self, distinct: pa.Table) -> pa.Table:
         """In the same order. Fails if the snapshot lacks any."""
-        if "address" in distinct.column_names:
-            return distinct
-        found = members.distinct(self._found(_picks(distinct)))
-        if len(found) < len(distinct):
-            raise self._lacking(members.distinct(distinct, but_not=found), len(distinct))
-        return found
-
-    def _at(self, times: NDArray[np.int64]) -> pa.Table:
-        return self._within(members.windows(times, times[:0], (0, 0)))
+        return (
+            distinct if "address" in distinct.column_names else self.located(distinct, self.stored(distinct))
+        )
 
     def _within(self, windows: NDArray[np.int64]) -> pa.Table:
         starts = range(0, len(windows), _WINDOWS_PER_SEARCH)
@@ -311,12 +219,6 @@ class Lookup:
             "Name the dataset and the snapshot that the table came from."
             + event_numbers.rounding_hint(missing["event"].to_numpy())
         )
-
-
-def _shifted_times(events: pa.Table, shifts: Mapping[int, int]) -> NDArray[np.int64]:
-    runs, places = np.unique(events["run"].to_numpy(), return_inverse=True)
-    by_run = np.array([shifts.get(run, 0) for run in runs.tolist()], np.int64)
-    return np.asarray(events["time"].to_numpy() + by_run[places])
 
 
 def _picks(distinct: pa.Table) -> Iterator[Json]:

@@ -192,6 +192,7 @@ class Pairs:
 
     def _to_fetch(self, around: Around | None) -> "Members":
         from corrow.members import Members
+        from corrow.same_events import located_anew
 
         named = self._members()
         own = named.own
@@ -209,7 +210,7 @@ class Pairs:
         if "time" not in own.column_names:
             own = self._confirmed(own)
         try:
-            own = self._lookup().verified(own)
+            own = located_anew(self._db, self.origin.snapshot, own)
         except InputError as error:
             raise InputError(f"{error}. {_OF_TWO_SNAPSHOTS}") from None
         return Members(own, named.earlier.select(["run", "event"]))

@@ -2,14 +2,11 @@
 
 import os
 from collections.abc import Mapping
-from contextlib import suppress
 from typing import Any
 
 import pyarrow as pa
 
-from corrow.changes import changed_runs, revision_of
 from corrow.connection import Connection
-from corrow.errors import InputError
 from corrow.saved import origin_of
 from corrow.wire import Json
 
@@ -40,27 +37,12 @@ def all_with_numbers(db: Connection, snapshot_id: str, searches: list[Json]) -> 
 
 def members_of(db: Connection, snapshot_id: str, events: Any) -> list[pa.Table]:
     """As `event_numbers.read`. Fails if the table's numbers are other events' in this snapshot."""
-    import pyarrow.compute as pc
-
     from corrow import event_numbers
-    from corrow.lookup import Lookup
-    from corrow.run_versions import RunVersions
+    from corrow.same_events import require_same_events
 
-    members, origin = event_numbers.read(events), origin_of(events)
-    own_id = origin.snapshot if origin and origin.dataset == db.dataset else None
-    doubtful = pa.concat_tables(members)
-    with suppress(InputError):  # Its own snapshot is the later one, and has expired.
-        # From the very start, since a joined table has only its first part's origin.
-        changed = changed_runs(db, db.dataset, 0, max(own_id or "0", snapshot_id, key=revision_of))
-        runs = pa.array([run["run"] for run in changed if run["renumbered"]], pa.uint32())
-        doubtful = doubtful.filter(pc.is_in(doubtful["run"], runs))
-    if len(doubtful):
-        versions = None
-        with suppress(InputError):
-            if own_id:
-                doubtful = Lookup(lambda: db, own_id).verified(doubtful)
-                versions = RunVersions(db, own_id, snapshot_id) if own_id != snapshot_id else None
-        Lookup(lambda: db, snapshot_id).refuse_renumbered_picks(doubtful, versions)
+    members = event_numbers.read(events)
+    advice = "If the numbers are right, give them as a list of [run, event]"
+    require_same_events(db, snapshot_id, pa.concat_tables(members), origin_of(events), advice)
     return members
 
 

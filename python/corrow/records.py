@@ -2,7 +2,6 @@
 
 import warnings
 from collections.abc import Iterator, Sequence
-from contextlib import suppress
 from typing import Any
 
 import pyarrow as pa
@@ -10,10 +9,10 @@ import pyarrow as pa
 from corrow import event_numbers, fetch, saved, times
 from corrow.atomic import PathLike
 from corrow.connection import Connection
-from corrow.errors import InputError
-from corrow.lookup import EVENTS, Lookup
+from corrow.lookup import EVENTS, TRUST, Lookup
 from corrow.members import Members
 from corrow.origin import Origin
+from corrow.same_events import require_same_events
 from corrow.saved import no_rows, save_records_file
 
 SCHEMA = EVENTS.set(3, pa.field("raw", pa.binary()))
@@ -22,16 +21,16 @@ SCHEMA = EVENTS.set(3, pa.field("raw", pa.binary()))
 def named_in(
     db: Connection, snapshot_id: str, events: Any, part: Sequence[int] | None, trust_numbers: bool
 ) -> Members:
-    """Of any table or file. A result's own snapshot, while it lasts, knows which records it means."""
+    """Of any table or file."""
     origin = saved.origin_of(events)
     named = Members.of(event_numbers.read(events, origin.named if origin else ()), part)
     own = named.own
     if trust_numbers:
         return Members(own.drop_columns("time"), named.earlier.drop_columns("time"))
-    if origin and origin.dataset == db.dataset and origin.snapshot != snapshot_id:
-        with suppress(InputError):
-            own = Lookup(lambda: db, origin.snapshot).verified(own)
-    return Members(Lookup(lambda: db, snapshot_id).verified(own), named.earlier.drop_columns("time"))
+    lookup = Lookup(lambda: db, snapshot_id)
+    lookup.refuse_rounded(own.filter(own["time"].is_null()))
+    found = require_same_events(db, snapshot_id, own, origin, TRUST)
+    return Members(lookup.located(own, found), named.earlier.drop_columns("time"))
 
 
 def fetch_records(

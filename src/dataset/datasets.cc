@@ -3,10 +3,10 @@
 #include "catalog/restore.h"
 #include "friends/additions.h"
 #include "friends/joins.h"
-#include "friends/old_steps.h"
 #include "live/appends.h"
 #include "live/compaction.h"
 #include "live/conversion.h"
+#include "load/late_checks.h"
 #include "load/loads.h"
 #include "load/publication.h"
 #include "membership/order.h"
@@ -93,6 +93,8 @@ void Datasets::add_operations(Api& api) {
   api.actions["runs"] = {Role::kRead, std::bind_front(&dataset::Snapshots::runs, &state.snapshots)};
   read("losses", &dataset::Snapshots::losses);
   read("tags", &dataset::Snapshots::tags);
+  api.actions["renumbered"] = {
+      Role::kRead, std::bind_front(&dataset::renumbered_runs, std::ref(context), std::ref(state.snapshots))};
   // Takes the place of the cluster's. A restore numbers the catalog's records anew, but not a dataset's
   // changes.
   api.actions["revision"] = {Role::kRead, [&context](const Caller&, const Json& request) {
@@ -132,6 +134,7 @@ void Datasets::add_operations(Api& api) {
     });
   };
   change("revert", &dataset::revert);
+  write(api.actions, "vouch", std::bind_front(&dataset::vouch, std::ref(context)));
   for (const auto& [name, run] :
        {std::pair("open_run", &dataset::open_run), std::pair("close_run", &dataset::close_run)}) {
     change(name, [run](dataset::Context& shared, const Json& request) {
@@ -155,7 +158,7 @@ void Datasets::add_operations(Api& api) {
   write(api.actions, "expire", [noted, &context](const Caller& caller, const Json& request) {
     return noted(request, [&] {
       if (dataset::flag_of(request, "yes"))
-        settle_old_steps(context, dataset::dataset_of(request), caller.working);
+        check_runs_with_friends(context, dataset::dataset_of(request), caller.working);
       return expire(context, request);
     });
   });

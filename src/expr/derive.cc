@@ -150,12 +150,20 @@ void Derivation::apply(Table& batch, Decimals decimals, const std::vector<std::s
   take_float_bits(batch);
   powers_of_time_.clear();
   timestamps_ = timestamps;
+  from_row_.clear();
   for (const std::string& name : timestamps) powers_of_time_[name] = 1;
   UnroundedColumns unrounded;
   for (auto& [name, values] : decimals)
     unrounded[name] = {std::move(values), std::vector<double>(batch.rows)};
   for (Step& step : steps_) {
     if (step.leads_to_time) refuse_second_unit(step.value.root());
+    const auto is_from_row = [&](const Input& input) {
+      return from_row_.contains(input.name) || (input.name == "row" && batch.find("row") == nullptr);
+    };
+    if (step.numbers_rows() || std::ranges::any_of(step.value.inputs(), is_from_row))
+      from_row_.insert(step.name);
+    else
+      from_row_.erase(step.name);
     ignored_row_column_ |= step.numbers_rows() && batch.find("row") != nullptr;
     Column column = step.numbers_rows() ? compute(step, Table{batch.rows}, unrounded)
                     : keeps_nulls_ && !fixed_type(step.name, Type::kFloat64)

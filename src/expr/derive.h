@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -37,6 +38,9 @@ class Derivation {
 
   // After a batch: a step or a column's type gave `time` its unit, so it is no bare number.
   bool knows_time_unit() const { return power_of_time("time") >= 1; }
+
+  // After a batch: the steps made that column from `row`.
+  bool comes_from_row(const std::string& column) const { return from_row_.contains(column); }
 
   // After the last batch: throws kInput if `time` came from floats that step by over 1 ns and `accepted`.
   void refuse_coarse_floats(std::optional<Nanos> accepted) const;
@@ -76,6 +80,7 @@ class Derivation {
   FloatBits float_bits_;                          // Of the columns so far.
   std::map<std::string, double> powers_of_time_;  // Of the columns so far.
   std::vector<std::string> timestamps_;           // Those of the batch that no step has replaced so far.
+  std::set<std::string> from_row_;
   uint64_t rows_seen_ = 0;
   bool ignored_row_column_ = false;
   bool keeps_nulls_ = false;

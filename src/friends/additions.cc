@@ -9,8 +9,7 @@
 #include "friends/following.h"
 #include "friends/friend.h"
 #include "friends/merge_check.h"
-#include "friends/old_steps.h"
-#include "friends/renumbering.h"
+#include "load/late_checks.h"
 #include "load/publication.h"
 #include "snapshots/expiry.h"
 #include "snapshots/request.h"
@@ -38,7 +37,6 @@ class Addition {
  public:
   Addition(Context& context, Snapshots& snapshots, const Caller& caller, const Json& request)
       : context_(context),
-        snapshots_(snapshots),
         caller_(caller),
         dataset_(dataset_of(request)),
         receipt_(receipt_key_of(request)),
@@ -103,7 +101,7 @@ class Addition {
     std::optional<uint64_t> follows;
     bool changes_nothing = false;
     std::optional<uint64_t> awaits;  // An event whose values must still be given again.
-    uint64_t renumbered = 0;         // The numbers whose values it drops, since other events have them now.
+    bool awaits_all = false;         // The run has no such number now, so any event may be that one.
     bool is_recorded = false;        // The catalog has `version` as it is now.
   };
 
@@ -151,7 +149,7 @@ class Addition {
     set_schema(version, schema);
     version.set_fields_digest(run.fields_digest);
     version.set_inherits_from(0);
-    version.set_numbered_by(numbering_of(entry.id, *version_of(context_.catalog.view(), entry.id)));
+    version.set_numbered_by(numbered_by(entry.id, *version_of(context_.catalog.view(), entry.id)));
     version.mutable_addition()->set_of_dataset(of_name_.dataset);
     version.mutable_addition()->set_of_snapshot(of_.id.text());
     version.mutable_addition()->set_of_write(entry.id.write);
@@ -224,7 +222,7 @@ class Addition {
     if (run.follows == saved.write) return;
     Values earlier = saved.write == 0 ? Values() : values_of(saved);
     run.awaits.reset();
-    run.renumbered = 0;
+    run.awaits_all = false;
     if (earlier.parts.empty() || can_merge(run, earlier)) {
       record_values(run, merged(run, std::move(earlier)));
     } else {
@@ -313,13 +311,18 @@ class Addition {
     }
   }
 
-  bool still_hold(const Run& run, uint64_t numbered_by, std::span<const Part> parts) {
-    Pedigree::Doubts doubts;
-    std::unique_lock lock(mutex_);
-    const bool follows = following_.follows(context_.catalog.view(), numbered_by, parts,
-                                            {run.part.of_write, run.number}, doubts);
-    lock.unlock();
-    return follows && !any_has_slipped(context_, run.number, doubts, [this] { step(); });
+  // Whether the parts' numbers mean the call's events.
+  bool still_hold(const Run& run, std::span<const Part> parts) {
+    std::set<uint64_t> writes;
+    for (const Part& part : parts)
+      writes.insert(following_.added_to(context_.catalog.view(), part, run.number));
+    writes.erase(run.part.of_write);
+    const auto agree = [&](const Numberings& numberings) {
+      return std::ranges::all_of(writes,
+                                 [&](uint64_t write) { return numberings.agree(write, run.part.of_write); });
+    };
+    if (writes.empty() || agree(following_.numberings(context_.catalog.view(), run.number))) return true;
+    return agree(checked_numberings(context_, of_name_.dataset, run.number, [this] { step(); }));
   }
 
   std::vector<Part> lost_among(std::vector<Part> parts) const {
@@ -332,10 +335,21 @@ class Addition {
     return parts;
   }
 
-  std::vector<uint64_t> not_given(const Run& run, const std::vector<Part>& earlier,
-                                  std::span<const Part> later, size_t enough) {
-    return left_out(readable_among(earlier), later, enough, *of_.timeline, *of_runs_.at(run.number),
-                    reads_.cache, [this] { step(); });
+  std::optional<uint64_t> not_given(const Run& run, const std::vector<Part>& earlier,
+                                    std::span<const Part> later) {
+    return left_out(readable_among(earlier), later, *of_.timeline, *of_runs_.at(run.number), reads_.cache,
+                    [this] { step(); });
+  }
+
+  // A number in parts of another numbering that the run does not have now.
+  std::optional<uint64_t> gone_number(const Run& run, const std::vector<Part>& parts) {
+    for (const Part& part : readable_among(parts)) {
+      if (still_hold(run, {&part, 1})) continue;
+      if (const auto gone =
+              stray_event(part, *of_.timeline, *of_runs_.at(run.number), reads_.cache, [this] { step(); }))
+        return gone;
+    }
+    return std::nullopt;
   }
 
   // That a call needs to take the place of these. Of a lost part's events only the count and range are known.
@@ -352,8 +366,7 @@ class Addition {
 
   // Whether the `saved` values hold for the call's events, and it does not make up for any that are lost.
   bool can_merge(const Run& run, const Values& saved) {
-    const Part& last = saved.parts.back();
-    if (last.is_pending() || !still_hold(run, last.numbered_by, saved.parts)) return false;
+    if (saved.parts.back().is_pending() || !still_hold(run, saved.parts)) return false;
     const auto is_spanned = [&](const Part& part) {
       return run.part.rows == of_runs_.at(run.number)->rows ||
              (run.part.segments.front().min_event <= part.segments.front().min_event &&
@@ -361,7 +374,7 @@ class Addition {
     };
     const std::vector<Part> lost = lost_among(saved.parts);
     return lost.empty() || !may_replace(run, saved) || !std::ranges::all_of(lost, is_spanned) ||
-           !not_given(run, saved.parts, {&run.part, 1}, 1).empty();
+           not_given(run, saved.parts, {&run.part, 1}).has_value();
   }
 
   // The `saved` values go once this call and those that it continues have given them all again. Until then
@@ -369,26 +382,25 @@ class Addition {
   Values given_again(Run& run, Values saved) {
     auto begun = saved.parts.end();
     const auto is_continued = [&](const Part& part) {
-      return part.is_pending() && still_hold(run, part.of_write, {&part, 1});
+      return part.is_pending() && still_hold(run, {&part, 1});
     };
     while (begun != saved.parts.begin() && is_continued(begun[-1])) --begun;
     if (begun == saved.parts.end() && !may_replace(run, saved)) fail_partial(run, least_rows(run, saved));
     const uint64_t shared =
         shared_events(run.part, readable_among(saved.parts), reads_.cache, [this] { step(); });
-    const bool may_be_new_events = shared == 0 && !saved.parts.back().is_pending();
     const std::vector continued(begun, saved.parts.end());
     saved.parts.erase(begun, saved.parts.end());
 
     Values fresh = merged(run, {continued});
     run.changes_nothing = run.changes_nothing && has_cells_of(run.part, continued);
-    const std::vector left = not_given(run, saved.parts, fresh.parts, may_be_new_events ? SIZE_MAX : 1);
-    if (left.empty() || (may_be_new_events && are_renumbered(run, saved.parts.back(), left))) {
-      run.renumbered = left.size();
+    fresh.events = events_in(fresh.parts);
+    if (fresh.events < of_runs_.at(run.number)->rows) run.awaits = gone_number(run, saved.parts);
+    run.awaits_all = run.awaits.has_value();
+    if (!run.awaits) run.awaits = not_given(run, saved.parts, fresh.parts);
+    if (!run.awaits) {
       run.changes_nothing = false;
-      fresh.events = events_in(fresh.parts);
       return fresh;
     }
-    run.awaits = left.front();
     if (saved.types.empty()) saved.types = find_types(saved.parts);
     join_types(saved.types, fresh.types);
     saved.parts.append_range(fresh.parts);
@@ -412,19 +424,6 @@ class Addition {
     return events;
   }
 
-  // Whether other events are shown to have all these numbers than when `part` was added.
-  bool are_renumbered(const Run& run, const Part& part, std::span<const uint64_t> numbers) {
-    const auto version = version_of(context_.catalog.view(), {part.write, run.number});
-    try {
-      const Snapshot then = snapshots_.resolve(of_name_.dataset, version->addition().of_snapshot());
-      return are_all_renumbered(numbers, run.number, *then.timeline, *of_.timeline, reads_.cache,
-                                [this] { step(); });
-    } catch (const Error& error) {
-      if (error.fault() != Fault::kInput && error.fault() != Fault::kConflict) throw;
-      return false;  // That snapshot has expired, or is lost.
-    }
-  }
-
   [[noreturn]] void fail_partial(const Run& run, uint64_t rows) const {
     fail(Fault::kInput,
          "'{0}' has values for another version of run {1}, and its events may have been renumbered since, so "
@@ -436,28 +435,17 @@ class Addition {
   }
 
   std::vector<std::string> notes() const {
-    std::vector<std::string> notes;
-    const auto name = [](auto& runs) {
-      const auto others = std::ranges::distance(runs) - 1;
-      return std::format("Run {}{}", runs.front().number,
-                         others > 0 ? std::format(" and {} more", others) : "");
-    };
-    if (auto runs = runs_ | std::views::filter([](const Run& run) { return run.awaits.has_value(); })) {
-      notes.push_back(std::format(
-          "{} may have been renumbered, and '{}' has older values there, as for event {}. Both are kept, but "
-          "the new ones can't be searched until each older one is given again, if only as a null. To drop "
-          "those instead, delete the friend's run, and repeat this call.",
-          name(runs), dataset_, *runs.front().awaits));
-    }
-    if (auto runs = runs_ | std::views::filter([](const Run& run) { return run.renumbered > 0; })) {
-      notes.push_back(std::format(
-          "{} had other numbers before, so '{}' now has only this call's values there. Those of {} numbers "
-          "that "
-          "mean other events now were dropped. `revert` brings them back.",
-          name(runs), dataset_,
-          std::ranges::fold_left(runs | std::views::transform(&Run::renumbered), uint64_t{0}, std::plus())));
-    }
-    return notes;
+    auto runs = runs_ | std::views::filter([](const Run& run) { return run.awaits.has_value(); });
+    if (runs.empty()) return {};
+    const auto others = std::ranges::distance(runs) - 1;
+    return {std::format(
+        "Run {}{} may have been renumbered, and '{}' has older values there, as for event {}. Both are kept, "
+        "but the new ones can't be searched until {}, if only as a null. To drop the older ones instead, "
+        "delete the friend's run, and repeat this call.",
+        runs.front().number, others > 0 ? std::format(" and {} more", others) : "", dataset_,
+        *runs.front().awaits,
+        runs.front().awaits_all ? "every event of the run is given, since none has that number now"
+                                : "each older one is given again")};
   }
 
   void record(Staging& staging) {
@@ -521,7 +509,6 @@ class Addition {
   }
 
   Context& context_;
-  Snapshots& snapshots_;
   const Caller& caller_;
   const std::string dataset_;
   const std::string receipt_;
@@ -532,7 +519,6 @@ class Addition {
   std::set<std::string> taken_names_{"time"};
   OwnCache reads_{context_};
   std::map<VersionId, AddedTypes> found_types_;  // Of versions that record none.
-  std::mutex mutex_;                             // For the next.
   Following following_{of_name_.dataset};
   std::vector<Run> runs_;
 };

@@ -1,19 +1,22 @@
 #pragma once
 
+#include <mutex>
+
 #include "friends/parts.h"
-#include "snapshots/pedigree.h"
+#include "snapshots/context.h"
+#include "snapshots/numberings.h"
 
 namespace corrow::dataset {
 
-// Tells whether a friend's values hold for a version of their run in the dataset `of`. For one thread.
+// Finds what a friend's values were added to in the dataset `of`. Safe to use from many threads.
 class Following {
  public:
   explicit Following(std::string of) : of_(std::move(of)) {}
 
-  // `parts` are those of a friend's version that has `numbered_by`. A yes holds unless any_has_slipped() of
-  // the `doubts` that it adds.
-  bool follows(const CatalogView& view, uint64_t numbered_by, std::span<const Part> parts, VersionId version,
-               Pedigree::Doubts& doubts);
+  // The write of the run's version that the part was added to. 0 if a restore may have lost those events.
+  uint64_t added_to(const CatalogView& view, const Part& part, uint32_t run);
+  // The run's, as far as they are known without reading.
+  Numberings numberings(const CatalogView& view, uint32_t run);
 
  private:
   struct Past {
@@ -23,6 +26,7 @@ class Following {
   const Past& past_of(const CatalogView& view, uint32_t run);
 
   const std::string of_;
+  std::mutex mutex_;
   uint64_t revision_ = 0;  // Up to which `runs_` go.
   std::map<uint32_t, Past> runs_;
 };

@@ -7,8 +7,8 @@
 #include "expr/suggest.h"
 #include "friends/following.h"
 #include "friends/friend_sketch.h"
-#include "friends/old_steps.h"
 #include "index/joined.h"
+#include "load/late_checks.h"
 
 namespace corrow::dataset {
 namespace {
@@ -17,12 +17,32 @@ bool has_column(const Schema& schema, std::string_view name) {
   return std::ranges::contains(schema, name, &Field::name);
 }
 
-std::string renumbered(const Friend& owner, uint32_t run) {
-  return std::format(
-      "friends: '{}' was added to another version of run {}, and its events may have been renumbered since. "
-      "Search the snapshot that it was added to, leave the run out, or add the columns to this version.",
-      owner.name.dataset, run);
-}
+// What the parts of a friend's run were added to.
+struct AddedTo {
+  const Friend* owner;
+  std::set<uint64_t> shown;    // The writes of those versions.
+  std::set<uint64_t> pending;  // Likewise.
+
+  // Throws kInput unless the values hold for that version.
+  void require(const Numberings& numberings, VersionId version) const {
+    const auto agrees = [&](uint64_t write) { return numberings.agree(write, version.write); };
+    if (std::ranges::any_of(pending, agrees)) {
+      fail(Fault::kInput,
+           "friends: run {1} may have been renumbered, and only some of the values that '{0}' had there have "
+           "been added again. Add the others too, if only as nulls. Or drop them all, with `corrow delete "
+           "{1} --dataset {0} --yes`, and then add those that you want.",
+           owner->name.dataset, version.run);
+    }
+    if (const auto other = std::ranges::find_if_not(shown, agrees); other != shown.end()) {
+      fail(Fault::kInput,
+           "friends: '{}' was added to another version of run {}, and its events may have been renumbered "
+           "since. Search the snapshot that it was added to, leave the run out, or add the columns to this "
+           "version.{}",
+           owner->name.dataset, version.run,
+           numberings.how_to_vouch(owner->of_dataset, *other, version.write));
+    }
+  }
+};
 
 class JoinedColumns : public Joined {
  public:
@@ -92,9 +112,11 @@ class JoinedColumns : public Joined {
     if (!trials_.contains(run)) return;
     Trial& trial = trials_.at(run);
     const std::lock_guard lock(trial.mutex);
-    for (const auto& [owner, doubts] : trial.doubts)
-      if (any_has_slipped(context_, run, doubts, [] {})) throw Error(Fault::kInput, renumbered(*owner, run));
-    trial.doubts.clear();
+    if (trial.friends.empty()) return;
+    const Numberings numberings =
+        checked_numberings(context_, trial.friends[0].owner->of_dataset, run, [] {});
+    for (const AddedTo& each : trial.friends) each.require(numberings, {trial.write, run});
+    trial.friends.clear();
   }
 
   bool covers(const Timeline::Run& run, const std::string& column) const override {
@@ -124,10 +146,11 @@ class JoinedColumns : public Joined {
   }
 
  private:
-  // What is yet to be settled when a search reaches a run.
+  // What is yet to be settled when a search reaches a run. A refusal is not kept, since the owner may vouch.
   struct Trial {
     std::mutex mutex;
-    std::map<const Friend*, Pedigree::Doubts> doubts;
+    uint64_t write = 0;
+    std::vector<AddedTo> friends;
   };
 
   bool moves_position() const {
@@ -183,27 +206,20 @@ class JoinedColumns : public Joined {
       const auto own = each->runs.find(run);
       if (own == each->runs.end()) continue;
       if (!following) following.emplace(each->of_dataset);
-      const std::span parts = own->second.parts, shown = before_pending(parts);
-      Pedigree::Doubts doubts;
-      const auto is_for_it = [&](const Part& part) {
-        return following->follows(view, part.of_write, {&part, 1}, entry.id, doubts);
-      };
-      if (std::ranges::any_of(parts.subspan(shown.size()), is_for_it)) {
-        refusals_[run] = std::format(
-            "friends: run {1} may have been renumbered, and only some of the values that '{0}' had there "
-            "have "
-            "been added again. Add the others too, if only as nulls. Or drop them all, with `corrow delete "
-            "{1} "
-            "--dataset {0} --yes`, and then add those that you want.",
-            each->name.dataset, run);
-        continue;
+      const std::span parts = own->second.parts;
+      const size_t shown = before_pending(parts).size();
+      AddedTo added{each.get()};
+      for (size_t index = 0; index < parts.size(); ++index)
+        (index < shown ? added.shown : added.pending).insert(following->added_to(view, parts[index], run));
+      if (shown == 0) added.shown.insert(0);
+      added.shown.erase(entry.id.write);
+      if (!added.shown.empty()) {
+        const Numberings known = following->numberings(view, run);
+        std::erase_if(added.shown, [&](uint64_t write) { return known.agree(write, entry.id.write); });
       }
-      doubts.clear();
-      if (shown.empty() || !following->follows(view, shown.back().numbered_by, shown, entry.id, doubts)) {
-        refusals_[run] = renumbered(*each, run);
-        continue;
-      }
-      if (!doubts.empty()) trials_[run].doubts[each.get()] = std::move(doubts);
+      if (added.shown.empty() && added.pending.empty()) continue;
+      trials_[run].write = entry.id.write;
+      trials_[run].friends.push_back(std::move(added));
     }
   }
 

@@ -76,17 +76,16 @@ std::optional<uint64_t> stray_event(const Part& part, const Timeline& timeline, 
   return std::nullopt;
 }
 
-std::vector<uint64_t> left_out(std::span<const Part> earlier, std::span<const Part> later, size_t enough,
-                               const Timeline& timeline, const Timeline::Run& run, SegmentCache& cache,
-                               const std::function<void()>& step) {
-  std::vector<uint64_t> left;
+std::optional<uint64_t> left_out(std::span<const Part> earlier, std::span<const Part> later,
+                                 const Timeline& timeline, const Timeline::Run& run, SegmentCache& cache,
+                                 const std::function<void()>& step) {
+  std::optional<uint64_t> left;
   const std::vector<std::string> names = names_in(earlier);
   PartReader old(earlier, cache, PartReader::Reads::kAhead), given(later, cache, PartReader::Reads::kAhead);
   each_block(timeline, run, earlier, old, cache, step, [&](std::span<const uint64_t> events) {
-    if (left.size() >= enough) return;
+    if (left) return;
     step();
     const std::vector found = given.find(events);
-    std::set<uint64_t> own;
     for (const std::string& name : names) {
       const auto has_column = [&](const PartReader::Hits& hits) { return hits.part->find(name) != nullptr; };
       const std::vector<bool> is_given = which_of(found | std::views::filter(has_column), events.size());
@@ -95,11 +94,9 @@ std::vector<uint64_t> left_out(std::span<const Part> earlier, std::span<const Pa
         if (!is_given[index]) rest.push_back(events[index]);
       const PartReader::Cells cells = old.read_exactly(old.find(rest), rest.size(), name);
       for (size_t index = 0; index < rest.size(); ++index)
-        if (cells.valid[index]) own.insert(rest[index]);
+        if (cells.valid[index]) left = std::min(left.value_or(UINT64_MAX), rest[index]);
     }
-    left.append_range(own);
   });
-  std::ranges::sort(left);
   return left;
 }
 

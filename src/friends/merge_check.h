@@ -10,11 +10,10 @@ namespace corrow::dataset {
 std::optional<uint64_t> stray_event(const Part& part, const Timeline& timeline, const Timeline::Run& run,
                                     SegmentCache& cache, const std::function<void()>& step);
 
-// The events of that run that have a value in `earlier`, for which `later` have neither a value nor a null.
-// Ascending. It stops once it has `enough`.
-std::vector<uint64_t> left_out(std::span<const Part> earlier, std::span<const Part> later, size_t enough,
-                               const Timeline& timeline, const Timeline::Run& run, SegmentCache& cache,
-                               const std::function<void()>& step);
+// An event of that run that has a value in `earlier`, for which `later` have neither a value nor a null.
+std::optional<uint64_t> left_out(std::span<const Part> earlier, std::span<const Part> later,
+                                 const Timeline& timeline, const Timeline::Run& run, SegmentCache& cache,
+                                 const std::function<void()>& step);
 
 // How many of the part's events have a row in `others` too.
 uint64_t shared_events(const Part& part, std::span<const Part> others, SegmentCache& cache,

@@ -20,7 +20,7 @@ constexpr const char* kIgnorable = "ignorable";
 Keys own_keys(const std::string& operation) {
   static const Keys kOfLoads{"set",       "live",         "dry_run",     "expect_dates",  "survey",
                              "beside",    "drop_columns", "drop_events", "trust_numbers", "dataset_revision",
-                             "time_step", "widened"};
+                             "time_step", "widened",      "key"};
   static const std::map<std::string, Keys> kKeys{
       {"snapshot", {"snapshot", "brief", "after"}},
       {"runs", {"snapshot", "brief", "taken_back", "changed_since"}},
@@ -34,6 +34,8 @@ Keys own_keys(const std::string& operation) {
       {"add_columns", {"of", "replace", "set"}},
       {"trim", {"run", "until", "dataset_revision", "progress"}},
       {"revert", {"run", "version", "dataset_revision"}},
+      {"vouch", {"run", "since", "key"}},
+      {"renumbered", {"snapshot", "of", "runs"}},
       {"open_run", {"run", "writer"}},
       {"append", {"run", "writer", "until", "since", "after", "set", "time_step", "widened", "confirm"}},
       {"close_run", {"run", "writer"}},

@@ -32,104 +32,88 @@ uint64_t prints_of(const Table& events) {
   return sum;
 }
 
+uint64_t rows_in(const Ancestor& version) {
+  return std::ranges::fold_left(version.segments | std::views::transform(&SegmentInfo::rows), uint64_t{0},
+                                std::plus());
+}
+
 }  // namespace
+
+pb::Numbering Inherited::numbering() const {
+  pb::Numbering numbering;
+  if (is_whole && !mismatch && !tie && !(gains && loses)) numbering.set_same_as(write);
+  numbering.set_gains(gains);
+  numbering.set_times_mislead(times_mislead || !is_whole);
+  return numbering;
+}
 
 // What the versions have of some uploaded rows.
 struct Inheritance::Found {
-  explicit Found(size_t rows)
-      : stored(rows, kNoWatermark), version(rows), verdicts(rows), doubted(rows), lacks_record(rows) {}
+  struct Row {
+    Nanos stored = kNoWatermark;  // Its time, once it has been found.
+    std::string_view other_key;   // A column that it had another value in.
+    uint32_t version = 0;         // In which it was found.
+    bool has_same_record = false;
+    bool lacks_record = false;  // Which the current version has under its number.
+    bool is_doubted = false;    // A later version may have had it, without a record.
 
-  // The time at which the row was saved, if the upload says `time` and its record has its say.
-  Nanos claim(size_t row, Nanos time) const {
-    using enum OwnRecords::Verdict;
-    return verdicts[row] == kSame || verdicts[row] == kMovedAlike ? stored[row] : time;
-  }
-
-  bool fits(size_t row, Nanos time) const {
-    return verdicts[row] != OwnRecords::Verdict::kOther && claim(row, time) == stored[row];
-  }
-
-  // Those of the rows that no version before `index` has, by either of two times.
-  std::vector<Ties::Claim> claims(size_t index, std::span<const Nanos> first,
-                                  std::span<const Nanos> second) const {
-    std::vector<Ties::Claim> all;
-    for (uint32_t row = 0; row < stored.size(); ++row) {
-      if ((stored[row] != kNoWatermark && version[row] < index) ||
-          verdicts[row] == OwnRecords::Verdict::kSame)
-        continue;
-      const Nanos one = claim(row, first[row]), other = claim(row, second[row]);
-      all.push_back({one, row});
-      if (other != one) all.push_back({other, row});
-    }
-    return all;
-  }
+    bool is_found() const { return stored != kNoWatermark; }
+  };
 
   void tally(Inherited& all, const Table& events, std::span<const Nanos> claimed) const {
-    for (size_t row = 0; row < events.rows; ++row) {
-      const Nanos time = claimed[row];
-      const bool is_same = stored[row] != kNoWatermark && fits(row, time);
-      (is_same ? *all.dropped_records : all.emptied_numbers) += lacks_record[row];
-      if (stored[row] != kNoWatermark) {
-        Inherited::Match& match = all.matches[version[row]];
-        ++match.events;
-        all.moved_events += stored[row] != times_of(events)[row];
-        if (is_same) continue;
-        match.is_sure = false;
-        if (!all.mismatch) all.mismatch = {numbers_of(events)[row], stored[row], time};
+    for (const auto [row, number, now, time] :
+         std::views::zip(rows, numbers_of(events), times_of(events), claimed)) {
+      if (!row.is_found()) {
+        ++all.unknown_events;
+        const Nanos place = std::min(time, INT64_MAX - 1);
+        all.unknown = {std::min(all.unknown.start, place), std::max(all.unknown.end, place + 1)};
         continue;
       }
-      ++all.unknown_events;
-      all.least_unknown = std::min(all.least_unknown, numbers_of(events)[row]);
-      const Nanos place = std::min(time, INT64_MAX - 1);
-      all.unknown = {std::min(all.unknown.start, place), std::max(all.unknown.end, place + 1)};
+      *all.dropped_records += row.lacks_record;
+      all.moved_events += row.stored != now;
+      if (Nanos move = 0; row.version == 0 && all.moves.size() < 2)
+        all.moves.insert(__builtin_sub_overflow(now, row.stored, &move) ? INT64_MAX : move);
+      if (row.stored == time && row.other_key.empty()) continue;
+      all.times_mislead |= row.stored == now;
+      if (!all.mismatch) all.mismatch = {number, row.stored, time, std::string(row.other_key)};
     }
   }
 
-  std::vector<Nanos> stored;      // The time of each that has been found, or else kNoWatermark.
-  std::vector<uint32_t> version;  // In which.
-  std::vector<OwnRecords::Verdict> verdicts;
-  std::vector<bool> doubted;       // A later version may have had it, without a record.
-  std::vector<bool> lacks_record;  // Which the current version has under its number.
+  std::vector<Row> rows;
 };
 
-Inheritance::Inheritance(ObjectReader& reader, std::span<const Ancestor> versions, Records records,
-                         bool trusts_numbers)
-    : reader_(reader), versions_(versions), records_(records) {
-  for (const Ancestor& version : versions) {
-    stated_.matches.push_back({version.write, version.is_whole});
-    if (records == Records::kOwn) own_records_.emplace_back();
-    if (records == Records::kOwn || !trusts_numbers) ties_.emplace_back(reader, version.segments);
-  }
-  drifts_.resize(own_records_.size());
-}
+Inheritance::Inheritance(ObjectReader& reader, std::span<const Ancestor> versions, Rule rule)
+    : reader_(reader), versions_(versions), rule_(std::move(rule)) {}
 
 void Inheritance::fill_addresses(Table& events, const Table& saved) {
   using enum Inherited::From;
   rows_ += events.rows;
-  if (records_ == Records::kOwn) {
+  if (rule_.records == Records::kOwn) {
     nulls_ += nulls_in(events);
     prints_ += prints_of(events);
   }
   addresses_of(events);  // Adding that column may move the others' values.
   const std::span<const Nanos> times = times_of(events);
-  const std::span<const Nanos> stated = saved.columns.empty() ? times : saved.columns[0].values<Nanos>();
+  std::vector stated(std::from_range, saved.columns.empty() ? times : saved.columns[0].values<Nanos>());
   if (!saved.columns.empty()) stated_.from = saved.find(kSavedTime) != nullptr ? kColumn : kBeforeSet;
   if (stated_.from == kBeforeSet && !after_set_) after_set_.emplace(stated_).from = kAfterSet;
 
   EventNumbers numbers(events);
-  Found found(events.rows);
-  for (size_t index = 0; index < versions_.size() && std::ranges::contains(found.stored, kNoWatermark);
+  Found found{std::vector<Found::Row>(events.rows)};
+  for (size_t index = 0; index < versions_.size() && !is_out_of_reach_ &&
+                         !std::ranges::all_of(found.rows, &Found::Row::is_found);
        ++index) {
-    if (stated_.matches[index].is_out_of_reach) continue;
     try {
-      look_in(index, events, stated, numbers, found);
+      look_in(index, events, numbers, found);
+      for (auto&& [time, row] : std::views::zip(stated, found.rows))
+        if (rule_.knows_times && row.is_found()) time = row.stored;
+      look_for_rivals(index, events, stated, found);
     } catch (const Error& error) {
-      // An upload with its own records must be able to replace a version that can't be read.
-      const bool is_needed = records_ == Records::kInherited || (records_ == Records::kNone && index == 0);
-      if (error.fault() != Fault::kRetry || is_needed) throw;
-      give_up(index);
+      if (error.fault() != Fault::kRetry || !rule_.may_give_up) throw;
+      is_out_of_reach_ = true;
     }
   }
+  rivals_.shares_a_time |= std::exchange(last_claim_, stated.back()) == stated.front();
   run_ = runs_of(events)[0];
   if (std::ranges::any_of(versions_, [](const Ancestor& each) { return each.proof.has_value(); }))
     raw_digest_ += raw_digest(events);
@@ -137,79 +121,66 @@ void Inheritance::fill_addresses(Table& events, const Table& saved) {
   if (after_set_) found.tally(*after_set_, events, times);
 }
 
-void Inheritance::give_up(size_t index) {
-  stated_.matches[index] = {
-      .write = versions_[index].write, .is_whole = false, .is_out_of_reach = true, .is_sure = false};
-  if (after_set_) after_set_->matches[index] = stated_.matches[index];
-}
-
-void Inheritance::look_in(size_t index, Table& events, std::span<const Nanos> stated, EventNumbers& numbers,
-                          Found& found) {
+void Inheritance::look_in(size_t index, Table& events, EventNumbers& numbers, Found& found) {
   const Ancestor& version = versions_[index];
   const std::span<Address> addresses = addresses_of(events);
-  const std::span<const Nanos> times = times_of(events);
-  const bool may_fit_after_set = after_set_ && after_set_->matches[index].is_sure;
-  Ties* const ties =
-      !ties_.empty() && (stated_.matches[index].is_sure || may_fit_after_set) ? &ties_[index] : nullptr;
-  if (ties != nullptr) ties->begin(events);
   numbers.take_each(reader_, version.segments, events.rows, [&](const Table& old, const SameEvents& same) {
     for (const auto [row, at] : std::views::zip(same.rows, same.stored_rows)) {
-      const Address& address = old.columns.back().values<Address>()[at];
-      if (records_ == Records::kInherited) addresses[row] = address;
-      found.stored[row] = times_of(old)[at];
-      found.version[row] = index;
-      if (address.volume == 0) continue;
-      if (found.doubted[row]) fail_lost(events, row);
-      if (index == 0 && addresses[row].volume == 0) found.lacks_record[row] = true;
+      if (rule_.records == Records::kInherited) addresses[row] = old.columns.back().values<Address>()[at];
+      Found::Row& own = found.rows[row];
+      own.stored = times_of(old)[at];
+      own.version = index;
+      const uint64_t before = print_of(old, at), now = print_of(events, row);
+      if (before == 0) continue;
+      if (own.is_doubted) fail_lost(events, row);
+      if (rule_.records != Records::kOwn) continue;
+      own.has_same_record = now == before;
+      own.lacks_record = now == 0;
+      if (now != 0 && now != before) own.other_key = "raw";
     }
-    if (records_ == Records::kOwn) {
-      drifts_[index].look_at(times_of(old));
-      const std::vector verdicts = own_records_[index].judge(events, old, same);
-      for (const auto [row, verdict] : std::views::zip(same.rows, verdicts)) found.verdicts[row] = verdict;
-    }
+    find_other_keys(rule_.key, events, old, same,
+                    [&](uint32_t row, std::string_view column) { found.rows[row].other_key = column; });
+    if (index == 0) shared_ += same.rows.size();
     if (version.proof) proofs_.insert(*version.proof);
-    if (ties != nullptr) ties->compare(old, same);
   });
-  if (records_ == Records::kOwn && stated_.from != Inherited::From::kColumn)
-    allow_for_drift(index, times, stated, found);
-  for (size_t row = 0; row < events.rows && records_ == Records::kInherited && !version.lost.empty(); ++row) {
-    if (found.stored[row] != kNoWatermark || !version.may_have_lost(numbers_of(events)[row])) continue;
+  if (rule_.records != Records::kInherited || version.lost.empty()) return;
+  for (size_t row = 0; row < events.rows; ++row) {
+    if (found.rows[row].is_found() || !version.may_have_lost(numbers_of(events)[row])) continue;
     if (version.proof) proofs_.insert(*version.proof);
     if (!version.has_all_records) fail_lost(events, row);
-    found.doubted[row] = true;
+    found.rows[row].is_doubted = true;
   }
-  if (ties == nullptr) return;
-  const bool fits_after_set = may_fit_after_set && after_set_->matches[0].is_sure &&
-                              std::ranges::all_of(std::views::iota(size_t{0}, events.rows), [&](size_t row) {
-                                return found.stored[row] == kNoWatermark || found.fits(row, times[row]);
-                              });
-  if (after_set_ && !fits_after_set) after_set_->matches[index].is_sure = false;
-  // The stated times claim even if they don't fit: a step may have shifted slipped events onto saved times.
-  ties->end(found.claims(index, stated, fits_after_set ? times : stated));
 }
 
-// Whether there is one is known only at the run's end.
-void Inheritance::allow_for_drift(size_t index, std::span<const Nanos> times, std::span<const Nanos> stated,
-                                  Found& found) {
-  using enum OwnRecords::Verdict;
-  for (size_t row = 0; row < times.size(); ++row) {
-    const Nanos saved = found.stored[row];
-    if (saved == kNoWatermark || found.version[row] != index) continue;
-    drifts_[index].add(saved, times[row], found.verdicts[row] == kSame);
-    if (found.verdicts[row] != kNone || saved == stated[row] || saved == times[row]) continue;
-    found.verdicts[row] = kMovedAlike;
-    adrift_.insert(index);
+// The stated times claim even if only those after the steps fit: a step may have shifted events that have
+// slipped onto saved times.
+void Inheritance::look_for_rivals(size_t index, const Table& events, std::span<const Nanos> stated,
+                                  const Found& found) {
+  using enum Claim::Record;
+  const std::span<const Nanos> times = times_of(events);
+  const bool fits_after_set =
+      after_set_ && !after_set_->mismatch && std::ranges::equal(found.rows, times, [](auto& row, Nanos time) {
+        return !row.is_found() || row.stored == time;
+      });
+  std::vector<Claim> claims;
+  for (uint32_t row = 0; row < events.rows; ++row) {
+    const Found::Row& own = found.rows[row];
+    if (own.is_found() && own.version < index) continue;
+    const bool is_new = rule_.records == Records::kOwn && !own.is_found() && print_of(events, row) != 0;
+    const Claim::Record record = own.has_same_record ? kAsSaved : is_new ? kOfNewEvent : kSaysNothing;
+    claims.push_back({stated[row], row, record, own.stored == stated[row]});
+    if (fits_after_set && times[row] != stated[row])
+      claims.push_back({times[row], row, record, own.is_found()});
   }
+  find_rivals(reader_, versions_[index].segments, rule_.key, events, std::move(claims), rivals_);
 }
 
 // Where events may have changed their numbers, the records must at least all be there.
 std::optional<uint64_t> Inheritance::dropped_records(const Inherited& found) const {
-  if (nulls_ > 0 && found.matches[0].is_out_of_reach) return std::nullopt;
-  const uint64_t by_number = *found.dropped_records + found.emptied_numbers;
-  if (nulls_ == 0 || (found.matches[0].is_sure && 2 * found.matches[0].events >= rows_)) return by_number;
-  uint64_t rows = 0, records = 0, prints = 0;
+  if (nulls_ > 0 && is_out_of_reach_) return std::nullopt;
+  if (nulls_ == 0 || (!found.mismatch && !found.tie && 2 * shared_ >= rows_)) return found.dropped_records;
+  uint64_t records = 0, prints = 0;
   for (const SegmentInfo& segment : versions_[0].segments) {
-    rows += segment.rows;
     const uint32_t step = rows_to_read(reader_, segment);
     for (uint32_t first = 0; first < segment.rows; first += step) {
       const Table old = read_rows_in_bulk(reader_, segment, first, std::min(step, segment.rows - first));
@@ -218,8 +189,8 @@ std::optional<uint64_t> Inheritance::dropped_records(const Inherited& found) con
     }
   }
   if (prints == prints_) return 0;
-  const uint64_t explained = (rows_ - nulls_) + (rows - std::min(rows, rows_));
-  return std::max(by_number, records - std::min(records, explained));
+  const uint64_t rows = rows_in(versions_[0]), explained = (rows_ - nulls_) + (rows - std::min(rows, rows_));
+  return std::max(*found.dropped_records, records - std::min(records, explained));
 }
 
 Inherited Inheritance::result() const {
@@ -232,21 +203,18 @@ Inherited Inheritance::result() const {
   }
   // If neither fits, the one that misses by less is the one to report.
   const auto miss = [](const Inherited& found) {
-    return std::pair(
-        !found.matches[0].is_sure,
-        found.mismatch ? std::abs(static_cast<long double>(found.mismatch->claimed) - found.mismatch->stored)
-                       : 0);
+    return found.mismatch
+               ? std::abs(static_cast<long double>(found.mismatch->claimed) - found.mismatch->stored)
+               : -1;
   };
   Inherited result = after_set_ && miss(*after_set_) < miss(stated_) ? *after_set_ : stated_;
-  for (const auto& [index, match] : std::views::enumerate(result.matches)) {
-    const std::optional<Tie> tie = ties_.empty() ? std::nullopt : ties_[index].unsettled();
-    if (tie || ties_.empty()) match.is_sure = false;
-    uint64_t rows = 0;
-    for (const SegmentInfo& segment : versions_[index].segments) rows += segment.rows;
-    if (adrift_.contains(index) && !drifts_[index].is_steady(rows)) match.is_sure = false;
-    if (!result.tie) result.tie = tie;
-  }
-  if (records_ == Records::kOwn) result.dropped_records = dropped_records(result);
+  result.write = versions_[0].write;
+  result.is_whole = versions_[0].is_whole && !is_out_of_reach_;
+  result.gains = shared_ < rows_;
+  result.loses = shared_ < rows_in(versions_[0]);
+  result.tie = rivals_.first;
+  result.times_mislead |= rivals_.shares_a_time;
+  if (rule_.records == Records::kOwn) result.dropped_records = dropped_records(result);
   return result;
 }
 

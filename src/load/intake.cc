@@ -53,7 +53,7 @@ UploadedRun summary_of(const Table& events) {
 }  // namespace
 
 Intake::Intake(Context& context, ThreadPool& pool, LoadMemory& memory, Staging& staging, bool dry_run,
-               History replaced, bool trusts_numbers, Encoder* encoder)
+               Replaced replaced, Encoder* encoder)
     : context_(context),
       pool_(pool),
       memory_(memory),
@@ -61,7 +61,6 @@ Intake::Intake(Context& context, ThreadPool& pool, LoadMemory& memory, Staging& 
       staging_(dry_run ? nullptr : &staging),
       numbers_(context, staging),
       replaced_(std::move(replaced)),
-      trusts_numbers_(trusts_numbers),
       encoder_(encoder),
       segments_(pool, kSegmentTasks),
       batches_(pool, kBatchTasks, kBatchBytes) {}
@@ -159,20 +158,6 @@ Intake::Prepared Intake::prepare(Table table, const std::optional<RawColumn>& ra
   return batch;
 }
 
-std::vector<Ancestor> Intake::inherited_by(uint32_t run) const {
-  const auto history = replaced_.find(run);
-  if (uploaded_.has_raw || history == replaced_.end()) return {};
-  return ancestors_of(context_, scratch_, history->second);
-}
-
-// A run that has its own records, or none, inherits nothing. But friends need to know which event is which.
-std::vector<Ancestor> Intake::compared_with(uint32_t run) const {
-  const auto history = replaced_.find(run);
-  if (history == replaced_.end() || (!uploaded_.has_raw && (trusts_numbers_ || staging_ == nullptr)))
-    return {};
-  return versions_to_compare(context_.catalog.view(), history->second);
-}
-
 Intake::Run& Intake::run_for(uint32_t number) {
   if (const auto found = runs_.find(number); found != runs_.end()) return found->second;
   if (runs_.size() == kMaxRunsInLoad) {
@@ -183,15 +168,21 @@ Intake::Run& Intake::run_for(uint32_t number) {
          "the upload has over {} runs, the limit for {} columns; split it, or check its column 'run'",
          runs_.size(), given_.size());
   }
-  std::vector<Ancestor> ancestors = inherited_by(number);
-  const bool inherits = !ancestors.empty();
   using enum Inheritance::Records;
-  RunWriter writer({context_, scratch_, staging_ == nullptr, numbers_, pool_, segments_, memory_,
-                    trusts_numbers_, encoder_},
-                   inherits ? std::move(ancestors) : compared_with(number),
-                   inherits            ? kInherited
-                   : uploaded_.has_raw ? kOwn
-                                       : kNone);
+  const std::span<const pb::Change::Run> history = replaced_.history[number];
+  std::vector<Ancestor> ancestors;
+  if (!uploaded_.has_raw) ancestors = ancestors_of(context_, scratch_, history);
+  const bool inherits = !ancestors.empty();
+  // A run that has its own records, or none, is compared all the same, for its numbering.
+  if (!inherits && !history.empty())
+    ancestors.push_back(as_left(context_.catalog.view(), {history.back().write(), number}));
+  RunWriter writer({context_, scratch_, staging_ == nullptr, numbers_, pool_, segments_, memory_, encoder_},
+                   std::move(ancestors),
+                   {.key = replaced_.key,
+                    .records = inherits            ? kInherited
+                               : uploaded_.has_raw ? kOwn
+                                                   : kNone,
+                    .may_give_up = !inherits && (uploaded_.has_raw || replaced_.trusts_numbers)});
   return runs_.emplace(number, Run{{.number = number}, std::move(writer), inherits}).first->second;
 }
 

@@ -28,6 +28,13 @@ struct Uploaded {
   bool rounded = false;           // Some times were.
 };
 
+// What the runs of a reprocessing are compared with.
+struct Replaced {
+  History history;
+  Key key;
+  bool trusts_numbers = false;
+};
+
 // Takes the batches of one load through a pipeline. Workers check each batch and store its raw records; the
 // calling thread gathers the rows by run; and workers encode and store the segments. Not thread-safe.
 class Intake {
@@ -35,7 +42,7 @@ class Intake {
   // A dry run uses `staging` only for scratch. If the upload has no raw records, the runs in `replaced` keep
   // theirs.
   Intake(Context& context, ThreadPool& pool, LoadMemory& memory, Staging& staging, bool dry_run,
-         History replaced, bool trusts_numbers, Encoder* encoder = nullptr);
+         Replaced replaced, Encoder* encoder = nullptr);
 
   // This and finish() throw kInput if the events break a rule, perhaps those of an earlier batch.
   // `saved` is from derive_with_saved_times().
@@ -66,8 +73,6 @@ class Intake {
   Prepared prepare(Table table, const std::optional<RawColumn>& raw, Table saved, uint64_t first_row) const;
   void gather(Table events, Table saved, const UploadedRun& part, const HeldRecords& records);
   Run& run_for(uint32_t number);
-  std::vector<Ancestor> inherited_by(uint32_t run) const;
-  std::vector<Ancestor> compared_with(uint32_t run) const;
 
   Context& context_;
   ThreadPool& pool_;
@@ -75,8 +80,7 @@ class Intake {
   Staging& scratch_;
   Staging* staging_;  // Null for a dry run.
   UniqueNumbers numbers_;
-  History replaced_;
-  bool trusts_numbers_;
+  Replaced replaced_;
   Encoder* encoder_;
   uint64_t rows_ = 0;
   Schema given_;  // Of the batches as they arrive.

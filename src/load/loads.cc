@@ -70,6 +70,17 @@ std::vector<UploadedRun> runs_beside(const Json& request) {
   return runs;
 }
 
+// Such a column stays as it is when two events of one time change places.
+void refuse_keys_from_rows(const Key& key, const expr::Derivation& derivation) {
+  for (const std::string& name : key) {
+    if (!derivation.comes_from_row(name)) continue;
+    fail(Fault::kInput,
+         "the dataset's key has '{}', which here comes from `row` and so tells no events apart. Give a 'key' "
+         "(--key) of columns that the detector wrote, such as 'module', or an empty one",
+         name);
+  }
+}
+
 }  // namespace
 
 Loads::Loads(Context& context, Stagings& stagings)
@@ -120,7 +131,7 @@ Json Loads::store(const Caller& caller, const Json& request, const Upload& uploa
                   const std::function<Json(Staging&, const Uploaded&, ThreadPool&)>& publish) {
   const auto slot = take_slot();
   Staging staging(stagings_, caller, dataset_of(request), receipt_key_of(request));
-  Intake intake(context_, pool_, memory_, staging, /*dry_run=*/false, {}, /*trusts_numbers=*/false, encoder);
+  Intake intake(context_, pool_, memory_, staging, /*dry_run=*/false, {}, encoder);
   receive(upload, [&](Batch batch) {
     prepare(batch);
     intake.add(std::move(batch));
@@ -143,7 +154,8 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
                          base != nullptr,
                          revision_of(request),
                          dataset_revision_of(request),
-                         runs_beside(request)};
+                         runs_beside(request),
+                         has(request, "key") ? std::optional(texts_of(request, "key")) : std::nullopt};
   const std::optional<Nanos> time_step = optional_time_of(request, "time_step");
   const bool survey = flag_of(request, "survey");
   const bool dry_run = survey || flag_of(request, "dry_run");
@@ -154,12 +166,14 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
   refuse_friend(context_.catalog.view(), *base);
   Staging staging(stagings_, caller, dataset, load.receipt);
   if (load.trims) staging.allow_the_reserve();
-  History replaced =
-      reprocess && !survey ? kept_history(context_.catalog.view(), dataset, base->revision) : History();
+  // A trim's events are the run's own, so their numbers are right.
+  const Key key = load.trims ? Key{"event"} : load.key.value_or(base->key);
+  Replaced replaced{
+      reprocess && !survey ? kept_history(context_.catalog.view(), dataset, base->revision) : History(), key,
+      load.consent.trust_numbers};
   // A try that follows a saved one is only compared with that, and needs no room.
   const bool is_repeat = context_.catalog.view().find(load.receipt) != nullptr;
-  Intake intake(context_, pool_, memory_, staging, dry_run || is_repeat, std::move(replaced),
-                load.consent.trust_numbers);
+  Intake intake(context_, pool_, memory_, staging, dry_run || is_repeat, std::move(replaced));
   receive(upload, [&](Batch batch) {
     Table saved;
     if (reprocess && !load.trims) {
@@ -167,12 +181,14 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
     } else {
       derivation.apply(batch.table, std::move(batch.decimals), batch.timestamps);
     }
+    refuse_keys_from_rows(key, derivation);
     intake.add(std::move(batch), std::move(saved));
     caller.working();
   });
   Uploaded uploaded = intake.finish();
   uploaded.rounded = derivation.rounded_times();
   if (caller.gone()) fail(Fault::kRetry, "the load was cancelled");
+  if (load.key) check_key(*load.key, uploaded.schema);
   derivation.refuse_coarse_floats(time_step);
   if (!load.trims && !derivation.knows_time_unit()) {
     for (const UploadedRun& run : uploaded.runs)

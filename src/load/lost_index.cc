@@ -155,9 +155,4 @@ std::vector<Ancestor> ancestors_of(Context& context, Staging& scratch,
   return ancestors;
 }
 
-std::vector<Ancestor> versions_to_compare(const CatalogView& view, std::span<const pb::Change::Run> history) {
-  return {std::from_range,
-          latest_first(history) | std::views::transform([&](VersionId id) { return as_left(view, id); })};
-}
-
 }  // namespace corrow::dataset

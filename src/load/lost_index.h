@@ -30,7 +30,4 @@ Ancestor as_left(const CatalogView& view, VersionId id);
 std::vector<Ancestor> ancestors_of(Context& context, Staging& scratch,
                                    std::span<const pb::Change::Run> history);
 
-// The same versions, only to be compared with: what is left of their own segments.
-std::vector<Ancestor> versions_to_compare(const CatalogView& view, std::span<const pb::Change::Run> history);
-
 }  // namespace corrow::dataset

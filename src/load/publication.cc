@@ -3,13 +3,13 @@
 #include <algorithm>
 #include <ranges>
 
-#include "load/descent.h"
 #include "load/offers.h"
 #include "load/recorded.h"
+#include "membership/upgrade.h"
 #include "snapshots/added_types.h"
 #include "snapshots/bulk_read.h"
 #include "snapshots/expiry.h"
-#include "snapshots/pedigree.h"
+#include "snapshots/numberings.h"
 #include "snapshots/request.h"
 #include "snapshots/snapshots.h"
 #include "snapshots/usage.h"
@@ -41,24 +41,27 @@ std::vector<UploadedRun> all_runs(const Uploaded& uploaded, const LoadRequest& r
   return all;
 }
 
-// The time around the events of `all[index]` that is no other run's, new or saved. Saved ones that the
-// upload's `runs` replace don't count.
-Interval room_for(const CatalogView& view, const RunTable& table, std::span<const UploadedRun> runs,
-                  std::span<const UploadedRun> all, size_t index) {
-  const Interval events = all[index].events;
-  Interval room{index > 0 ? all[index - 1].events.end : INT64_MIN,
-                index + 1 < all.size() ? all[index + 1].events.start : INT64_MAX};
-  const auto avoid = [&](uint32_t run, Interval span) {
-    const bool before = span.end <= events.start && span.end > room.start;
-    const bool after = span.start >= events.end && span.start < room.end;
-    if ((before || after) && !std::ranges::contains(runs, run, &UploadedRun::number))
-      room = before ? Interval{span.end, room.end} : Interval{room.start, span.start};
-  };
-  for (const RunTable::Entry& saved : table.closed) avoid(saved.id.run, saved.span);
-  if (const auto live = table.live ? version_of(view, table.live->id) : nullptr;
-      live && live->live().has_span())
-    avoid(table.live->id.run, from_record(live->live().span()));
-  return room;
+// Records in the new `version` of a run what its upload has shown of its events. Returns whether it starts a
+// numbering. `history` is the run's whole one.
+bool set_numbering(const CatalogView& view, std::span<const pb::Change::Run> history, const UploadedRun& run,
+                   VersionId replaced, bool is_trim, pb::Version& version) {
+  pb::Numbering& numbering = *version.mutable_numbering();
+  if (is_trim || has_same_events(version, *version_of(view, replaced))) {
+    numbering = kept_numbering(replaced.write);
+  } else {
+    numbering = run.compared.value_or(Inherited()).numbering();
+  }
+  const VersionId same{numbering.same_as(), run.number};
+  if (same.write == 0 || (numbering.gains() && !Numberings(view, history).is_complete(same.write)))
+    return true;
+  if (may_use(view, kLevel8)) return false;
+  // Nodes of release 0.8.0 go by these.
+  const auto earlier = version_of(view, same);
+  version.set_numbered_by(numbered_by(same, *earlier));
+  version.mutable_descent()->set_from(same.write);
+  version.mutable_descent()->set_gained(static_cast<int64_t>(run.rows) - rows_of(*earlier).value_or(0));
+  version.mutable_descent()->set_greatest_event(UINT64_MAX);
+  return false;
 }
 
 // The first table from the revision `seen` on in which the run has that version, or null.
@@ -94,8 +97,7 @@ Publication::Publication(Context& context, const Caller& caller, const LoadReque
   check_disjoint(all, &UploadedRun::events, &UploadedRun::number);
   std::vector<std::vector<Interval>> shares;
   if (request.live) shares = share_recorded(*request.live, all);
-  const History history =
-      request.reprocess ? read_history(context.catalog.view(), request.dataset, base.revision) : History();
+  History history = request.reprocess ? whole_history(context.catalog.view(), request.dataset) : History();
   for (const UploadedRun& run : uploaded.runs) {
     const size_t index = std::ranges::lower_bound(all, run.events, {}, &UploadedRun::events) - all.begin();
     std::optional<std::vector<Interval>> declared;
@@ -105,18 +107,10 @@ Publication::Publication(Context& context, const Caller& caller, const LoadReque
     const auto replaced = old != nullptr ? version_of(view, old->id) : nullptr;
     if (request.live) {
       declared = std::move(shares[index]);
-    } else if (replaced && replaced->declared()) {
-      const std::vector<SegmentInfo> segments = segments_of(view, old->id);
-      const Interval old_events =
-          segments.empty() ? old->span : Interval{segments.front().first_time, segments.back().last_time + 1};
-      Interval room =
-          room_for(view, *context.tables.latest(view, request.dataset), uploaded.runs, all, index);
-      if (!candidates_.empty()) room.start = std::max(room.start, candidates_.back().span.end);
-      if (auto kept = inherit_recorded(recorded_of(view, old->id, *replaced), old_events, run.events,
-                                       run.rows, room)) {
-        declared = std::move(kept->recorded);
-        fits = kept->fits && run.rows == replaced->rows();
-      }
+    } else if (replaced && replaced->declared() && request.reprocess) {
+      InheritedTime kept = inherit_recorded(recorded_of(view, old->id, *replaced), old->span, run);
+      declared = std::move(kept.recorded);
+      fits = kept.fits;
     }
     const std::vector<Interval> recorded = declared.value_or(std::vector{run.events});
     pb::Version version;
@@ -124,20 +118,18 @@ Publication::Publication(Context& context, const Caller& caller, const LoadReque
     version.set_rounded(uploaded.rounded || (replaced && replaced->rounded()));
     set_schema(version, uploaded.schema);
     for (const Interval& on : recorded) *version.add_recorded() = to_record(on);
-    version.set_declared(declared.has_value());
+    version.set_declared(request.trims ? replaced->declared() : declared.has_value());
     if (declared && replaced && (!request.live || request.trims))
       version.set_carried_over(!is_vouched(*replaced) || !fits);
     version.set_fields_digest(run.fields_digest);
     version.set_raw_digest(run.raw_digest);
     version.set_raw_bytes(run.raw_bytes);
     version.set_inherits_from(old != nullptr && !has_raw_ ? old->id.write : 0);
-    if (replaced && request.reprocess) {
-      set_descent(view, request.dataset, history.at(run.number), run,
-                  request.trims || run.fields_digest == replaced->fields_digest(), version);
-    }
+    const bool is_renumbered = replaced && request.reprocess &&
+                               set_numbering(view, history[run.number], run, old->id, request.trims, version);
     const Interval span{std::min(run.events.start, recorded.front().start),
                         std::max(run.events.end, recorded.back().end)};
-    candidates_.push_back({run, std::move(version), recorded, span});
+    candidates_.push_back({run, std::move(version), recorded, span, is_renumbered});
   }
   check_disjoint(candidates_, &Candidate::span,
                  [](const Candidate& candidate) { return candidate.run.number; });
@@ -294,6 +286,7 @@ Publication::Plan Publication::plan(Transaction& transaction, const RunTable& ta
     const std::optional<std::string> objection = replacement.objection(request_.consent);
     if (write && objection) fail(Fault::kInput, "{}", *objection);
     if (!write) plan.report.back()["changes"] = replacement.report();
+    if (!write) plan.report.back()["changes"]["renumbered"] = candidate.is_renumbered;
     if (objection) plan.report.back()["refusal"] = *objection;
   }
   if (!plan.changes.empty()) check_ancestors(transaction.unguarded(), table);
@@ -339,7 +332,7 @@ bool Publication::offer(Transaction& transaction, uint64_t write) const {
   } catch (const Error&) {
     return false;
   }
-  if (!decided.unchanged.empty()) return false;
+  if (!decided.unchanged.empty() || declares_key(*table)) return false;
   pb::Offer offer;
   offer.set_dataset(request_.dataset);
   offer.set_receipt(request_.receipt);
@@ -395,7 +388,11 @@ void Publication::publish_alone(Staging& staging, const AgreedTime& time) {
     if (is_done(transaction, request_.receipt)) return;
     const Plan decided = plan(transaction, *table, staging.write());
     staging.publish(transaction, decided.changes);
-    if (!decided.changes.empty()) put_change(transaction, request_.dataset, *table, time, decided.changes);
+    if (declares_key(*table)) {
+      put_key(transaction, request_.dataset, *table, time, *request_.key, decided.changes);
+    } else if (!decided.changes.empty()) {
+      put_change(transaction, request_.dataset, *table, time, decided.changes);
+    }
     affirm(transaction, request_.dataset, decided.unchanged);
     put_receipt(transaction, request_.receipt, staging.write());
   });

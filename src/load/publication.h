@@ -18,6 +18,7 @@ struct LoadRequest {
   Kv::Revision ordered = 0;         // The catalog's, before the first try.
   std::optional<uint64_t> seen;     // The dataset's revision then, which counts instead.
   std::vector<UploadedRun> beside;  // Runs that other uploads bring along with these: only their times.
+  std::optional<Key> key;           // If it declares the dataset's.
 };
 
 // Decides what an upload does to the run table, and makes that one change.
@@ -39,6 +40,7 @@ class Publication {
     pb::Version version;
     std::vector<Interval> recorded;
     Interval span;
+    bool is_renumbered = false;
   };
   struct Plan {
     std::vector<pb::Change::Run> changes;
@@ -48,6 +50,7 @@ class Publication {
 
   // `write` is nullopt for a dry run.
   Plan plan(Transaction& transaction, const RunTable& table, std::optional<uint64_t> write) const;
+  bool declares_key(const RunTable& table) const { return request_.key && *request_.key != table.key; }
   bool offer(Transaction& transaction, uint64_t write) const;
   void publish_alone(Staging& staging, const AgreedTime& time);
   void transact(const std::function<void(Transaction&)>& body);

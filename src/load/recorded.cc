@@ -1,7 +1,6 @@
 #include "load/recorded.h"
 
 #include <algorithm>
-#include <cmath>
 #include <ranges>
 #include <set>
 
@@ -11,6 +10,10 @@ namespace corrow::dataset {
 namespace {
 
 bool overlap(Interval a, Interval b) { return a.start < b.end && b.start < a.end; }
+
+Nanos later_by(Nanos time, Nanos shift) {
+  return __builtin_add_overflow(time, shift, &time) ? (shift > 0 ? INT64_MAX : INT64_MIN) : time;
+}
 
 }  // namespace
 
@@ -55,34 +58,24 @@ std::vector<std::vector<Interval>> share_recorded(std::span<const Interval> decl
   return shares;
 }
 
-std::optional<InheritedTime> inherit_recorded(std::vector<Interval> declared, Interval old_events,
-                                              Interval events, uint64_t rows, Interval room) {
-  if (declared.empty()) return std::nullopt;
-  using Wide = long double;  // It holds every time exactly.
-  constexpr Wide kChanceGaps = 10;
-  const Wide chance = kChanceGaps * (static_cast<Wide>(events.end) - static_cast<Wide>(events.start)) / rows;
-  const Wide first = static_cast<Wide>(events.start) - static_cast<Wide>(old_events.start);
-  const Wide last = static_cast<Wide>(events.end) - static_cast<Wide>(old_events.end);
-  const Interval before{declared.front().start, declared.back().end};
-  const bool have_left = events.start < before.start || before.end < events.end;
-  const bool follows = have_left && std::abs(first) > chance && last / first >= 0.5 && last / first <= 2;
-  const Wide shift = !follows ? 0 : last / first < 1 ? last : first;
-  const auto moved = [&](Nanos time) {
-    return static_cast<Nanos>(std::clamp<Wide>(static_cast<Wide>(time) + shift, INT64_MIN, INT64_MAX));
+InheritedTime inherit_recorded(std::vector<Interval> declared, Interval span, const UploadedRun& run) {
+  const Inherited found = run.compared.value_or(Inherited());
+  const bool has_same_numbers = found.is_whole && !found.gains && !found.loses;
+  const bool moved_alike = found.moves.size() == 1 && (has_same_numbers || !found.mismatch);
+  const auto moved = [shift = moved_alike ? *found.moves.begin() : 0](Interval on) {
+    return Interval{later_by(on.start, shift), later_by(on.end, shift)};
   };
-  for (Interval& on : declared)
-    on = {std::max(moved(on.start), room.start), std::min(moved(on.end), room.end)};
-  std::erase_if(declared, [](Interval on) { return on.start >= on.end; });
-  if (declared.empty() || !overlap({declared.front().start, declared.back().end}, events))
-    return std::nullopt;
-  // `by` is how far the old events lay beyond an end, and `move` how far the outermost has moved.
-  const auto were_left_out = [&](Wide by, Wide move) { return by > (move == shift ? 0 : chance); };
-  if (!were_left_out(static_cast<Wide>(before.start) - static_cast<Wide>(old_events.start), first))
-    declared.front().start = std::min(declared.front().start, events.start);
-  if (!were_left_out(static_cast<Wide>(old_events.end) - static_cast<Wide>(before.end), last))
-    declared.back().end = std::max(declared.back().end, events.end);
-  return InheritedTime{std::move(declared),
-                       std::abs(first - shift) <= chance && std::abs(last - shift) <= chance};
+  const Interval room = moved(span);
+  if (run.events.start < room.start || room.end < run.events.end) {
+    fail(
+        Fault::kInput,
+        "run {} would have events from {} to {} ns, beyond the time that it has recorded, from {} to {}. Say "
+        "when the detector was on, with 'live' (--live START END); `corrow runs --json` lists the saved "
+        "intervals",
+        run.number, run.events.start, run.events.end - 1, declared.front().start, declared.back().end);
+  }
+  std::ranges::transform(declared, declared.begin(), moved);
+  return {std::move(declared), moved_alike && has_same_numbers};
 }
 
 }  // namespace corrow::dataset

@@ -16,15 +16,12 @@ std::vector<std::vector<Interval>> share_recorded(std::span<const Interval> decl
 
 struct InheritedTime {
   std::vector<Interval> recorded;
-  bool fits = false;  // Its ends lie to the events as they did before, but for chance.
+  bool fits = false;  // The events lie in it just as they did.
 };
 
-// What an earlier version `declared`, for the `rows` events of a new one. Each range of events is from the
-// first to just after the last. nullopt if the events have moved away from it altogether.
-//  - It moves along with the events if those have left it, and their first and last have moved about alike.
-//  - An end is stretched to hold the new events, unless old ones were left out beyond it.
-//  - It is cut back to the `room` between the run's neighbours.
-std::optional<InheritedTime> inherit_recorded(std::vector<Interval> declared, Interval old_events,
-                                              Interval events, uint64_t rows, Interval room);
+// What the replaced version `declared`, for the uploaded `run`. It stays as it is, or moves with the events
+// if all have moved by one amount. Throws kInput if events then lie beyond the version's `span`, which holds
+// its events and its recorded time.
+InheritedTime inherit_recorded(std::vector<Interval> declared, Interval span, const UploadedRun& run);
 
 }  // namespace corrow::dataset

@@ -25,6 +25,12 @@ std::string joined(const std::vector<std::string>& texts, std::string_view betwe
 }
 
 std::string explain(const Mismatch& found, Inherited::From from) {
+  if (found.stored == found.claimed) {
+    return std::format(
+        "event {} is saved with another '{}', which is in the dataset's key. If that column "
+        "was changed on purpose, give a 'key' (--key) without it",
+        found.event, found.column);
+  }
   if (from == Inherited::From::kColumn) {
     return std::format(
         "event {} is saved at {}, but its 'saved_time' is {}. If that is from before an earlier correction, "
@@ -39,15 +45,11 @@ std::string explain(const Mismatch& found, Inherited::From from) {
 }
 
 std::string explain(const Tie& tie, Inherited::From from) {
-  if (!tie.moved.empty()) {
-    return std::format(
-        "event {} has the '{}' of event {}, which is saved at the same time, {}, so they seem to have "
-        "changed places. If so, put them in their saved order",
-        tie.event, tie.moved, tie.other, tie.time);
-  }
   return std::format(
-      "event {} has the same time as the saved event {}, {}, and no unchanged column tells them apart. Keep "
-      "one that does, such as 'module'{}",
+      "event {} has the same time as the saved event {}, {}, and the dataset's key does not tell them apart. "
+      "Name the measured columns that do, as in key=[\"module\"] (--key module), or say key=[\"event\"] if "
+      "the "
+      "detector gave the numbers{}",
       tie.event, tie.other, tie.time,
       from == Inherited::From::kAfterSet
           ? "; or if that is only its time before --set, add --set 'saved_time = time'"

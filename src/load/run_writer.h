@@ -25,15 +25,13 @@ class RunWriter {
     ThreadPool& pool;
     TaskWindow& window;  // Its results must be drained or dropped while the writer lives.
     LoadMemory& memory;
-    bool trusts_numbers;
     Encoder* encoder = nullptr;
   };
 
   // Each event is compared with the first of the versions `inherited` that has it.
-  RunWriter(Sink sink, std::vector<Ancestor> inherited, Inheritance::Records records)
+  RunWriter(Sink sink, std::vector<Ancestor> inherited, Inheritance::Rule rule)
       : sink_(sink), inherited_(std::move(inherited)) {
-    if (!inherited_.empty())
-      inheritance_.emplace(sink.context.reader, inherited_, records, sink.trusts_numbers);
+    if (!inherited_.empty()) inheritance_.emplace(sink.context.reader, inherited_, std::move(rule));
   }
 
   // `events` has rows, in event order. This and the next throw kInput for an event that comes twice in one

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "snapshots/pedigree.h"
+#include "snapshots/numberings.h"
 
 namespace corrow::dataset {
 namespace {
@@ -69,7 +69,7 @@ std::map<uint32_t, ChangedRun> changed_runs(const CatalogView& view, const std::
   std::map<uint32_t, ChangedRun> changed;
   if (since >= revision) return changed;
   History history = read_history(view, dataset, revision);
-  std::optional<History> earlier;
+  std::optional<History> earlier, whole;
   for (const auto& [number, versions] : versions_since(view, dataset, since, revision)) {
     const pb::Change::Run& last = versions.back();
     ChangedRun& run = changed[number] = {{last.span().start(), last.span().end()}};
@@ -78,11 +78,12 @@ std::map<uint32_t, ChangedRun> changed_runs(const CatalogView& view, const std::
       run.added_to = added_between(view, (*earlier)[number], history[number]);
     }
     if (versions.size() == 1) continue;
-    const Pedigree pedigree(view, dataset, history[number]);
+    if (!whole) whole = whole_history(view, dataset);
+    const Numberings numberings(view, (*whole)[number]);
     for (const pb::Change::Run& version : versions) {
       run.time = {std::min(run.time.start, version.span().start()),
                   std::max(run.time.end, version.span().end())};
-      run.may_be_renumbered = run.may_be_renumbered || !pedigree.agree(version.write(), last.write());
+      run.may_be_renumbered = run.may_be_renumbered || !numberings.agree(version.write(), last.write());
     }
   }
   // One that was deleted may be live again.

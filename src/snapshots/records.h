@@ -52,6 +52,7 @@ std::string lead_in_page(std::string_view dataset, uint64_t page);
 std::string segments(uint64_t write);
 std::string segments(VersionId version);
 std::string segment(VersionId version, uint64_t first_row);
+std::string numbering(VersionId version);
 std::string unread(VersionId version);
 std::string untidy(VersionId version);
 std::string staging(uint64_t write);
@@ -80,8 +81,8 @@ inline bool is_vouched(const pb::Version& version) {
   return version.declared() && !version.carried_over() && !version.has_live();
 }
 
-// Only versions of a run for which this is the same may give each event the same number.
-inline uint64_t numbering_of(VersionId id, const pb::Version& version) {
+// What releases 0.7.0 and 0.8.0 take for its numbering.
+inline uint64_t numbered_by(VersionId id, const pb::Version& version) {
   return version.numbered_by() != 0 ? version.numbered_by() : id.write;
 }
 

@@ -67,12 +67,14 @@ RunTable replay(const CatalogView& view, const std::string& dataset, const RunTa
                  .shown_revision = from.shown_revision,
                  .shown_secret = from.shown_secret,
                  .last_removal = from.last_removal,
-                 .is_deleted = from.is_deleted};
+                 .is_deleted = from.is_deleted,
+                 .key = from.key};
   std::map<uint32_t, RunTable::Entry> changed;  // Those of version 0 have left.
   for (uint64_t step = from.revision + 1; step <= revision; ++step) {
     const auto change = change_at(view, dataset, step);
     table.secret = change->secret();
     if (change->has_removal()) table.last_removal = step;
+    if (change->has_key() || change->removal().all()) table.key.assign_range(change->key().columns());
     if (!changes_table(*change)) continue;
     table.shown_revision = step;
     table.shown_secret = change->secret();
@@ -256,6 +258,15 @@ void put_repeat(Transaction& transaction, const std::string& dataset, const RunT
   pb::Change change;
   *change.mutable_repeat() = std::move(repeat);
   if (runs.empty()) change.mutable_removal();  // Readers rely on a change having one or the other.
+  put_new_change(transaction, dataset, table, time, std::move(change), runs);
+}
+
+void put_key(Transaction& transaction, const std::string& dataset, const RunTable& table,
+             const AgreedTime& time, std::span<const std::string> key,
+             std::span<const pb::Change::Run> runs) {
+  pb::Change change;
+  change.mutable_key()->mutable_columns()->Assign(key.begin(), key.end());
+  if (runs.empty()) change.mutable_removal();
   put_new_change(transaction, dataset, table, time, std::move(change), runs);
 }
 

@@ -30,8 +30,9 @@ struct RunTable {
   // tag or old data.
   uint64_t shown_revision = 0;
   uint64_t shown_secret = 0;
-  uint64_t last_removal = 0;  // The last change that took anything away.
-  bool is_deleted = false;    // The whole dataset is, until its next run.
+  uint64_t last_removal = 0;     // The last change that took anything away.
+  bool is_deleted = false;       // The whole dataset is, until its next run.
+  std::vector<std::string> key;  // The columns that were last declared to tell events of one time apart.
 
   bool exists() const { return revision > 0 && !is_deleted; }
 
@@ -101,6 +102,9 @@ void put_removal(Transaction& transaction, const std::string& dataset, const Run
 // The same for an addition to a friend, which leaves the runs of `repeat` as they were.
 void put_repeat(Transaction& transaction, const std::string& dataset, const RunTable& table,
                 const AgreedTime& time, pb::Change::Repeat repeat, std::span<const pb::Change::Run> runs);
+// The same for a load that declares the dataset's key. It may have no runs.
+void put_key(Transaction& transaction, const std::string& dataset, const RunTable& table,
+             const AgreedTime& time, std::span<const std::string> key, std::span<const pb::Change::Run> runs);
 // The same for a change that has its secret. `revision` follows the latest.
 void put_change(Transaction& transaction, const std::string& dataset, uint64_t revision, pb::Change change);
 

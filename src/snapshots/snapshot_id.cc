@@ -31,21 +31,6 @@ bool has_digest(const SnapshotId& id, uint64_t secret, const pb::Version::Live& 
   return names_it(live) || std::ranges::any_of(live.originals(), names_it);
 }
 
-bool came_from_history(const CatalogView& view, const std::string& dataset, const SnapshotId& id) {
-  if (id.revision > latest_revision(view, dataset)) return false;
-  const uint64_t secret = change_at(view, dataset, id.revision)->secret();
-  if (has_digest(id, secret, live_of(nullptr))) return true;
-  for (uint64_t revision = id.revision; revision > 0; --revision) {
-    const auto change = change_at(view, dataset, revision);
-    for (const pb::Change::Run& run : change->runs()) {
-      if (!run.has_span() && run.version() != 0)
-        return has_digest(id, secret,
-                          live_of(view.get<pb::Version>(key::version({run.write(), run.run()})).get()));
-    }
-  }
-  return false;
-}
-
 bool was_closed_by(const CatalogView& view, const std::string& dataset, VersionId id, uint64_t revision) {
   const auto closes_it = [&](const pb::Change::Run& run) {
     return run.has_span() && VersionId{run.write(), run.run()} == id;
@@ -99,6 +84,21 @@ bool holds_snapshot(const CatalogView& view, const RunTable& table, const Snapsh
   }
   const auto live = table.live ? version_of(view, table.live->id) : nullptr;
   return has_digest(id, table.shown_secret, live_of(live.get()));
+}
+
+bool came_from_history(const CatalogView& view, const std::string& dataset, const SnapshotId& id) {
+  if (id.revision == 0 || id.revision > latest_revision(view, dataset)) return false;
+  const uint64_t secret = change_at(view, dataset, id.revision)->secret();
+  if (has_digest(id, secret, live_of(nullptr))) return true;
+  for (uint64_t revision = id.revision; revision > 0; --revision) {
+    const auto change = change_at(view, dataset, revision);
+    for (const pb::Change::Run& run : change->runs()) {
+      if (!run.has_span() && run.version() != 0)
+        return has_digest(id, secret,
+                          live_of(view.get<pb::Version>(key::version({run.write(), run.run()})).get()));
+    }
+  }
+  return false;
 }
 
 bool may_be_of_lost_batches(const CatalogView& view, const pb::Version& added, uint32_t run) {

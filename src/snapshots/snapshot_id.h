@@ -35,6 +35,9 @@ SnapshotId current_snapshot(const CatalogView& view, const RunTable& table);
 // `view` has all of the snapshot, and the id came from this history. `table` is at the id's revision.
 bool holds_snapshot(const CatalogView& view, const RunTable& table, const SnapshotId& id);
 
+// Whether the id came from this history of the dataset, even if it has expired.
+bool came_from_history(const CatalogView& view, const std::string& dataset, const SnapshotId& id);
+
 // Whether this version of a friend was added to batches of a live run that a restore may have lost.
 // The run may have gone on with other events under the same numbers.
 bool may_be_of_lost_batches(const CatalogView& view, const pb::Version& added, uint32_t run);

@@ -1,5 +1,7 @@
 """Which snapshots a comparison takes, and what it makes of data that only one of them has."""
 
+from contextlib import nullcontext
+
 import corrow
 import numpy as np
 import pyarrow.parquet as pq
@@ -79,14 +81,17 @@ def test_integers_that_were_rounded_to_floats_have_changed(db):
 
 @pytest.mark.parametrize("around", [None, "1 us"])
 def test_a_saved_comparison_fetches_its_lost_pairs_or_says_why_not(db, tmp_path, around):
-    def fetched(shift):
-        old.compare(db.reprocess(corrected(events(), shift, 0.5)), **SEARCH).save(tmp_path / "a.parquet")
+    def fetched(later):
+        old.compare(db.reprocess(later), **SEARCH).save(tmp_path / "a.parquet")
         batches = corrow.read_result(tmp_path / "a.parquet", db).fetch(around)
         return [raw for batch in batches for raw in batch["raw"].to_pylist()]
 
     old = db.load(events())
     lost = [record(1, event) for event in range(30) if event % 3 < 2]
-    assert fetched(2 * MS) == fetched(10 * MS) == lost
+    later = corrected(events(), 2 * MS, 0.5).append_column("saved_time", events()["time"])
+    assert fetched(later.drop_columns("raw")) == lost
+    with pytest.raises(corrow.InputError, match="pairs of two snapshots") if around else nullcontext():
+        assert fetched(corrected(events(), 10 * MS, 0.5)) == lost  # Its records are stored anew.
 
 
 @pytest.mark.parametrize("cut", ["energy > 3", "energy < 3", "energy > 1000"])

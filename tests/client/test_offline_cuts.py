@@ -243,7 +243,9 @@ def test_the_snapshot_named_gives_the_times_and_records(db, cli, tmp_path):
     result.save(tmp_path / "pairs.parquet")
     later = with_column(events(raw_bytes=30), "time", events()["time"].to_numpy() + 5)
     wanted = later.filter(pc.field("energy") > 1).select(RECORDS).to_pylist()
-    assert rows(db.reprocess(later).fetch(result.table)) == wanted
+    snapshot = db.reprocess(later)
+    db.vouch(1, since=1)  # Neither its times nor its records are the saved ones.
+    assert rows(snapshot.fetch(result.table)) == wanted
     cli("fetch", "pairs.parquet", "--snapshot", "latest", "-o", "raw.parquet")
     assert pq.read_table(tmp_path / "raw.parquet").to_pylist() == wanted
     assert "names no search" in cli("search", "raw.parquet", status=2).stderr

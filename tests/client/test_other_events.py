@@ -47,27 +47,29 @@ def forms(db, tmp_path):
 def test_a_snapshot_with_other_numbers_is_refused(db, forms, shift, edition):
     renumbered = db.reprocess(events(np.r_[T0, TIMES] + shift, np.r_[99, NAMES], edition), set=BY_ROW)
     for table in [*forms[0], *forms[1]]:
-        with pytest.raises(corrow.InputError, match=r"other events in snapshot .* event 10 was at"):
+        with pytest.raises(corrow.InputError, match="other events in snapshot"):
             renumbered.fetch(table)
         assert fetched(renumbered, table, trust_numbers=True) == [9, 10]
 
 
-def test_corrected_times_and_new_records_are_still_the_same_events(db, forms):
+def test_a_table_that_names_its_snapshot_outlasts_a_correction_of_times(db, forms):
     named, timed = forms
-    rewritten = db.reprocess(events(TIMES + 7, NAMES, edition=1), set=BY_ROW)
-    moved = db.reprocess(events(TIMES + 18_000 * MS, NAMES), set=BY_ROW)
-    for snapshot, tables in [(rewritten, named + timed), (moved, named)]:
-        for table in tables:
-            assert fetched(snapshot, table) == [10, 11]
+    moved = db.reprocess(events(TIMES, NAMES), set=[*BY_ROW, "time = time + 7 ns"])
+    for table in named:
+        assert fetched(moved, table) == [10, 11]
+    for table in timed:
+        with pytest.raises(corrow.InputError, match="has another time there"):
+            moved.fetch(table)
 
 
 def test_events_of_one_time_that_changed_places_are_refused(db, cli, tmp_path):
     times = np.repeat(TIMES[:20], 2)
     db.load(events(times, NAMES), set=BY_ROW).save(tmp_path / "pairs.parquet", prompt="name == 10")
-    assert fetched(db.reprocess(events(times + 1, NAMES), set=BY_ROW), tmp_path / "pairs.parquet") == [10]
+    later = db.reprocess(events(times, NAMES), set=[*BY_ROW, "time = time + 1 ns"])
+    assert fetched(later, tmp_path / "pairs.parquet") == [10]
     db.reprocess(events(times, NAMES ^ 1), set=BY_ROW)
     command = ["fetch", "pairs.parquet", "--snapshot", "latest", "-o", "raw.parquet"]
-    assert "has another record" in cli(*command, status=2).stderr
+    assert "renumbered" in cli(*command, status=2).stderr
     cli(*command, "--trust-numbers")
     assert pq.read_table(tmp_path / "raw.parquet")["raw"].to_pylist() == [b"11;0"]
 
@@ -157,8 +159,8 @@ def test_each_row_of_a_table_must_fit_the_snapshot(db, tmp_path):
 
 
 def test_an_event_whose_time_was_corrected_has_one_record_but_no_one_window(db, tmp_path):
-    joined = joined_result(db, tmp_path / "all.parquet", events(TIMES + 7, NAMES))
-    assert fetched(joined, None) == fetched(joined.snapshot, joined) == [10]
+    joined = joined_result(db, tmp_path / "all.parquet", events(TIMES + 7, NAMES) | {"saved_time": TIMES})
+    assert fetched(joined, None) == [10]
     with pytest.raises(corrow.InputError, match="another time or record"):
         joined.fetch(around="1 us")
 

@@ -7,7 +7,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from tests.client.samples import MS, SEARCH, T0, events, load_declared, record, with_column
+from tests.client.samples import SEARCH, T0, events, load_declared, record
 from tests.declarations import (
     Declared,
 )
@@ -127,7 +127,7 @@ def test_a_result_picks_no_other_events_after_a_renumbering(db, snapshot, tmp_pa
     result = snapshot.search(**SEARCH, columns=NUMBERS if form == "numbers" else None)
     result.save(tmp_path / "pairs.parquet")
     picks = {"file": tmp_path / "pairs.parquet", "frame": result.to_pandas()}.get(form, result)
-    assert db.reprocess(events(1), set=["time = time + 18 s"]).count(events=picks) == 40
+    assert db.reprocess(events(1), set=["energy = energy * 2"]).count(events=picks) == 40
     later = db.reprocess(events(2), set=[f"event = event + {first}"])
     for ask in (
         lambda: later.count(events=picks),
@@ -147,7 +147,10 @@ def test_a_result_picks_its_events_where_they_kept_their_numbers(db, raw_bytes):
     db.reprocess(runs[0], set=["time = time + 7 ms"])
     db.reprocess(events(2, raw_bytes=0)[3:], trust_numbers=True)
     db.delete(3, yes=True)
-    for picks in result, result.to_pandas():
+    frame = result.to_pandas()
+    with pytest.raises(corrow.InputError, match="has another time there"):
+        db.snapshot().count(events=frame)
+    for picks in result, frame[NUMBERS]:
         assert db.snapshot().count(events=picks) == 58
     assert db.snapshot().count(events=[[99, 0], [4, 0]]) == 1
 
@@ -168,136 +171,63 @@ def test_a_search_replaces_its_own_file_only_if_that_can_be_made_again(db, snaps
         assert "30 rows" in cli("search", name, "-o", name, "--snapshot", "latest").stderr
 
 
-@pytest.mark.parametrize("shift", ["7 ms", "10 ms", "18 s", "-18 s"])
-def test_a_result_picks_its_events_after_a_trusted_shift_of_their_run(db, shift):
-    run = events(raw_bytes=0)
-    run = with_column(run, "time", run["time"].to_numpy() + (np.arange(30) == 8))  # So no pulser's.
-    result = db.load(run).search(**SEARCH)
-    steps = [f"time = time + {shift}"]
-    assert db.reprocess(run, set=steps, trust_numbers=True).count(events=result) == 20
-    for numbers in "event + 1", "event + 1000", "29 - event":
-        with pytest.raises(corrow.InputError, match="Name the snapshot that the table came from"):
-            db.reprocess(run, set=[*steps, f"event = {numbers}"], trust_numbers=True).count(events=result)
-
-
-@pytest.mark.parametrize("shift", ["1 ms", "18 s"])
-def test_a_pulser_may_have_lost_its_first_event_and_gained_a_last(db, shift):
-    run = events(raw_bytes=0)
-    pulses = "time = 1700000000 s + event * 1 ms"
-    result = db.load(run, set=pulses).search(prompt="event < 5")
-    with pytest.raises(corrow.InputError, match="Name the snapshot that the table came from"):
-        db.reprocess(run, set=f"{pulses} + {shift}", trust_numbers=True).count(events=result)
-
-
-@pytest.mark.parametrize(
-    ("gaps", "lost", "declared"),
-    [([1, 2, 7] * 11, 3, False), ([1] * 30, 1, True), ([1] * 9 + [2] + [1] * 20, 1, False)],
-    ids=["in a pattern", "declared", "a missed pulse"],
-)
-def test_so_may_a_pulser_whose_length_does_not_give_it_away(db, gaps, lost, declared):
-    def version(ticks, start):
-        times = start + (ticks - ticks[0]) * MS
-        run = {"time": times, "run": np.ones_like(ticks), "event": np.arange(len(ticks)), "tick": ticks}
-        return {"events": run, "live": [[start - 5, start + 10**9]] if declared else None}
-
-    ticks = np.cumsum(gaps)
-    result = db.load(**version(ticks[:-lost], T0)).search(prompt="event < 5")
-    later = db.reprocess(**version(ticks[lost:], T0 + 18 * 10**9), trust_numbers=True)
-    with pytest.raises(corrow.InputError, match="Name the snapshot that the table came from"):
-        later.count(events=result)
-
-
-def test_a_shift_does_not_vouch_for_an_event_with_another_record(db):
-    result = db.load(events()).search(**SEARCH)
-    with pytest.raises(corrow.InputError, match="Name the snapshot that the table came from"):
-        db.reprocess(events(pairs=11)[3:], set=["event = row", "time = time + 18 s"]).count(events=result)
-
-
-NO_VALUES = pytest.mark.xfail(reason="only times are compared", raises=pytest.fail.Exception, strict=True)
-
-
-@pytest.mark.parametrize(
-    ("shift", "expires"), [("18 s", False), ("0 s", False), pytest.param("0 s", True, marks=NO_VALUES)]
-)
-def test_tied_events_without_records_may_have_traded_numbers(db, shift, expires):
-    run = pa.concat_tables([events(raw_bytes=0), events(raw_bytes=0)[-1:]])
-    result = db.load(run, set=["event = row", "energy = row"]).search(prompt="energy == 30")
-    steps = ["event = where(row < 29, row, 59 - row)", "energy = row", f"time = time + {shift}"]
-    later = db.reprocess(run, set=steps)
+@pytest.mark.parametrize("expires", [False, True])
+def test_a_result_picks_its_events_after_a_shift_of_their_run(db, expires):
+    result = db.load(run := events(raw_bytes=0)).search(**SEARCH)
+    later = db.reprocess(run, set=["time = time + 18 s"])
     if expires:
         db.expire("0 s", yes=True)
-    with pytest.raises(corrow.InputError, match="Name the snapshot that the table came from"):
-        later.count(events=result)
-
-
-def test_tied_events_without_records_are_picked_after_a_calibration(db):
-    run = pa.concat_tables([events(raw_bytes=0)] * 2)
-    result = db.load(run, set=["event = row", "energy = row"]).search(prompt="energy >= 20")
-    later = db.reprocess(run, set=["event = row", "energy = row * 1.01"], trust_numbers=True)
-    assert later.search(events=result).table["prompt_event"] == result.table["prompt_event"]
+    assert later.count(events=result) == 20
 
 
 def bare_run(times, **columns):
     return {"time": T0 + np.array(times), "run": [1] * len(times), "event": np.arange(len(times))} | columns
 
 
-def test_a_calibration_may_flip_the_flag_of_a_tied_event(db):
-    def version(energy):
-        return bare_run([0, 3, 3, 7, 12], energy=energy, high=energy > 5)
-
-    energy = np.array([1, 4.99, 2, 8, 3])
-    result = db.load(version(energy)).search(prompt="energy > 4")
-    assert db.reprocess(version(energy * 1.01), trust_numbers=True).count(events=result) == 2
+def check_refused(snapshot, table):
+    for ask in snapshot.why, snapshot.fetch, lambda events: snapshot.count(events=events):
+        with pytest.raises(corrow.InputError, match="Name the snapshot that the table came from"):
+            ask(table)
 
 
-@pytest.mark.parametrize("ticks", [200_000, 2000, 20])
-def test_chance_matches_after_a_new_fit_are_no_trade(db, ticks):
-    draw, n = np.random.default_rng(1), 20_000
-    times, true = np.sort(draw.integers(0, ticks, n)) * MS, draw.uniform(0, 10, (2, n))
-
-    def fit():
-        energy, x = draw.normal(true, 0.1).astype("f4")
-        return bare_run(times, energy=energy, x=x, high=energy > 5.5, nhit=(energy * 10).astype(int))
-
-    result = db.load(fit()).search(prompt="energy > 5")
-    assert db.reprocess(fit()).count(events=result) == len(result)
-
-
-@pytest.mark.parametrize(
-    ("old", "new"),
-    [
-        ({"energy": [1.0, 2, 3, 4, 5, 6]}, {"energy": [2, 1, 3.1, 4.1, 5.1, 6.1]}),
-        ({"x": np.arange(6.0), "nhit": np.arange(6)}, {"x": np.arange(6) + 0.5, "nhit": [1, 0, 2, 3, 4, 9]}),
-        ({"x": [1.5, None] * 3}, {"x": [None, 1.5] * 3}),
-        pytest.param(
-            {"x": np.arange(6.0), "nhit": [10, 20, 30, 40, 50, 60]},
-            {"x": [1.1, 0.1, 2.1, 3.1, 4.1, 5.1], "nhit": [20, 10, 31, 41, 51, 60]},
-            marks=pytest.mark.xfail(reason="it looks like chance", raises=pytest.fail.Exception, strict=True),
-        ),
-    ],
-    ids=["beside others' calibration", "beside a new fit", "with a null", "beside a new fit of all columns"],
-)
-def test_a_trade_is_noticed(db, old, new):
-    times = [0, 0, 3, 3, 7, 7]
-    result = db.load(bare_run(times, **old)).search()
-    with pytest.raises(corrow.InputError, match=r"event [01] fit event [01] better"):
-        db.reprocess(bare_run(times, **new), trust_numbers=True).count(events=result)
+@pytest.mark.parametrize("expires", [False, True])
+@pytest.mark.parametrize("modules", [[1, 2, 1, 1], [1, 2, 1]], ids=["traded", "dropped"])
+def test_tied_events_may_have_other_numbers_at_the_same_times(db, modules, expires):
+    result = db.load(bare_run([0, 3, 3, 7], module=[1, 1, 2, 1])).search(events=[[1, 1]])
+    later = db.reprocess(bare_run([0, 3, 3, 7] if len(modules) == 4 else [0, 3, 7], module=modules))
+    if expires:
+        db.expire("0 s", yes=True)
+    for table in result, result.to_pandas(), {"run": [1], "event": [1]}:
+        check_refused(later, table)
+    assert later.count(events=[[1, 1]]) == later.count(events=later.search(events=[[1, 1]])) == 1
 
 
-NO_SHIFT = pytest.mark.xfail(reason="the run's length has changed", raises=corrow.InputError, strict=True)
+def test_tied_events_with_a_key_are_picked_after_a_new_fit(db):
+    def version(fit):
+        return bare_run([0, 3, 3, 7], module=[1, 1, 2, 1], fit=fit)
+
+    result = db.load(version([1, 2, 3, 4]), key="module").search(prompt="module == 2")
+    later = db.reprocess(version([1, 3, 2, 4]))
+    for table in result, result.to_pandas(), {"run": [1], "event": [2]}:
+        assert later.search(events=table).table["prompt_module"].to_pylist() == [2]
 
 
-@pytest.mark.parametrize("corrected", [[500], [20, 400, 700], pytest.param([999], marks=NO_SHIFT)])
-def test_a_shift_vouches_for_picks_beside_corrected_times(db, corrected):
-    times, number = np.cumsum(np.random.default_rng(1).integers(1000, 10 * MS, 1000)), np.arange(1000)
-    result = db.load(bare_run(times, energy=number)).search(prompt="energy < 10")
-    later = bare_run(times + 18_000 * MS + np.isin(number, corrected), energy=number)
-    assert db.reprocess(later, trust_numbers=True).count(events=result) == 10
+def test_times_show_which_numbering_a_table_goes_by(db):
+    old = db.load(bare_run([0, 3, 5, 7])).search(events=[[1, 2]]).to_pandas()
+    later = db.reprocess(bare_run([3, 5, 7]))
+    new = later.search(events=[[1, 2]]).to_pandas()
+    assert later.count(events=new) == 1
+    for table in old, new[["prompt_run", "prompt_event"]]:
+        check_refused(later, table)
 
 
-def test_a_shift_does_not_vouch_for_a_tie_that_has_parted(db):
-    times, number = np.array([0, 10, 30, 70, 120, 180, 180, 250]), np.arange(8)
-    result = db.load(bare_run(times, energy=number)).search(prompt="energy == 5")
-    later = bare_run(times + 18_000 * MS + (number == 6), energy=[0, 1, 2, 3, 4, 6, 5, 7])
-    with pytest.raises(corrow.InputError, match="Name the snapshot that the table came from"):
-        db.reprocess(later, trust_numbers=True).count(events=result)
+def test_a_result_of_another_dataset_must_have_the_events_own_times(cluster, db):
+    times, search = [0, 3, 5, 7, 7], {"events": [[1, 1]]}
+    own = db.load(bare_run(times))
+    with cluster.connect(f"{db.dataset}.copy") as copy, cluster.connect(f"{db.dataset}.other") as other:
+        same = copy.load(bare_run(times))
+        assert same.count(events=own.search(**search)) == 1
+        check_refused(same, own.search(**search, columns=["prompt_run", "prompt_event"]))
+        check_refused(same, own.search(events=[[1, 3]]))
+        check_refused(other.load(bare_run(times[1:])), own.search(**search))
+        check_refused(other.reprocess(bare_run(times), set="event = event + 100"), own.search(**search))

@@ -118,7 +118,7 @@ class HarshWorkload(Workload):
                 snapshot = self.write("revert", partial(db.revert, run, version), run=run, version=version)
             else:
                 table = self.recalibrated(rng, self.closed[run])
-                snapshot = self.write("reprocess", partial(db.reprocess, table), table, run=run)
+                snapshot = self.write("reprocess", partial(db.reprocess, table, key="event"), table, run=run)
             versions[run].append(self.describe(db, snapshot.id).runs[run])
 
     def recalibrated(self, rng, table):

@@ -15,7 +15,6 @@ from tests.friends.events import START, events, scores, values
 from tests.friends.test_following import TIMES, followed
 
 ARCHIVE = Path(__file__).with_name("friends-7.tar.xz")
-UNTRACED = pytest.mark.xfail(reason="the catalog has no trace of it", strict=True, raises=AssertionError)
 
 
 @pytest.fixture(scope="module")
@@ -58,11 +57,16 @@ def test_an_old_tag_holds_the_snapshots_from_before_the_upgrade_and_no_others(tm
         ("calibrated", set(TIMES)),
         ("trimmed", set(TIMES[:30])),
         ("slipped", None),
-        pytest.param("forgotten", None, marks=UNTRACED),
+        ("forgotten", None),
     ],
 )
 def test_a_friend_follows_only_its_own_events(stored, name, expected):
-    assert followed(stored.cluster.connect(name).snapshot(), f"{name}.mine") == expected
+    """Each of these runs has gained events after losing some, or has no earlier version left to compare."""
+    db = stored.cluster.connect(name)
+    assert followed(db.snapshot(), f"{name}.mine") is None
+    if expected:
+        db.vouch(1, since=1)
+        assert followed(db.snapshot(), f"{name}.mine") == expected
 
 
 def test_a_search_sends_heartbeats_while_old_versions_are_compared(tmp_path):

@@ -5,6 +5,9 @@ import pyarrow as pa
 
 START, MS = 1_700_000_000 * 10**9, 10**6
 PAIRS = {"prompt": "energy > 3", "delayed": "2 < energy < 3", "window": ["0 ns", "1 ms"]}
+# With these, a reprocessing starts a new numbering, though no number or time changes.
+RENUMBER = {"set": ["energy = energy * 1.01", "saved_time = time + 1 ns"], "trust_numbers": True}
+CALIBRATE = {"set": ["energy = energy * 1.01"]}
 
 
 def events(run, count=100, raw=False):

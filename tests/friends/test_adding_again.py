@@ -10,7 +10,7 @@ from corrow import ConflictError, InputError, cli
 
 from tests.waiting import eventually
 
-from .events import events, scores, values
+from .events import RENUMBER, events, scores, values
 from .test_expiry import expire
 
 pytestmark = pytest.mark.filterwarnings("ignore:Run .* may have been renumbered")
@@ -20,7 +20,7 @@ PENDING = "only some of the values"
 def renumbered(db, mine, before, rows=100):
     mine.add_columns([scores(run, before, psd=1.0) for run in (1, 2)], of=db.load([events(1), events(2)]))
     tables = [events(run, rows) for run in (1, 2)]
-    return db.reprocess(tables, set=["energy = energy * 1.01"], trust_numbers=True)
+    return db.reprocess(tables, **RENUMBER)
 
 
 def numbered(numbers):
@@ -83,7 +83,7 @@ def test_each_column_of_an_event_must_come_again(db, mine):
 def test_a_run_is_renumbered_again_before_all_its_values_have_come(db, mine):
     second = renumbered(db, mine, [0, 10])
     mine.add_columns(scores(1, [0, 20], psd=0.5), of=second, replace=True)
-    third = db.reprocess(events(1), set=["energy = energy * 1.02"], trust_numbers=True)
+    third = db.reprocess(events(1), set=["energy = energy * 1.02", "saved_time = time + 1 ns"])
     friend = mine.add_columns(scores(1, [0, 10], psd=0.25), of=third, replace=True)
     for snapshot in second, third:
         with pytest.raises(InputError, match=PENDING):
@@ -102,8 +102,8 @@ def test_a_correction_to_the_older_version_is_not_passed_over(db, mine):
 
 @pytest.mark.parametrize(
     ("before", "rows", "after"),
-    [([0, 10], 100, [0, 10]), ([0, 10], 100, [0, 5, 10]), (range(100), 90, range(90)), ([0, 95], 90, [0])],
-    ids=["the same", "more", "a shorter run", "a candidate is gone"],
+    [([0, 10], 100, [0, 10]), ([0, 10], 100, [0, 5, 10]), (range(100), 90, range(90))],
+    ids=["the same", "more", "a shorter run"],
 )
 def test_all_values_are_added_again_without_a_word(db, mine, before, rows, after):
     snapshot = renumbered(db, mine, before, rows)
@@ -116,33 +116,25 @@ def test_an_erased_value_need_not_be_given_again(db, mine):
     snapshot = db.load(events(1))
     mine.add_columns(scores(1, [0, 10], psd=1.0), of=snapshot)
     mine.add_columns(scores(1, [10], psd=None), of=snapshot, replace=True)
-    snapshot = db.reprocess(events(1), set=["energy = energy * 1.01"], trust_numbers=True)
+    snapshot = db.reprocess(events(1), **RENUMBER)
     friend = mine.add_columns(scores(1, [0], psd=0.5), of=snapshot, replace=True)
     assert values(snapshot, friend) == {(1, 0): 0.5}
 
 
-@pytest.mark.parametrize("doubt", [None, "one kept its number", "a correction", "expired", "7 ns", "1 s"])
-def test_values_go_unnamed_only_if_their_numbers_are_shown_to_be_others(db, mine, doubt):
-    mine.add_columns(scores(1, [10, 60], psd=1.0), of=db.load(events(1)))
-    numbers = np.arange(100) + (np.arange(100) >= (50 if doubt == "one kept its number" else 0))
-    if doubt in ("7 ns", "1 s"):
-        snapshot = db.reprocess(events(1), set=[f"time = time + {doubt}"], trust_numbers=True)
-    else:
-        snapshot = db.reprocess(numbered(numbers))
-    if doubt == "expired":
-        expire(db)
-    candidates = scores(1, [10 if doubt == "a correction" else 11, 31], psd=0.5)
-    with pytest.warns(UserWarning, match="Both are kept" if doubt else "2 numbers that mean other events"):
-        friend = mine.add_columns(candidates, of=snapshot, replace=True)
-    if doubt:
-        with pytest.raises(InputError, match=PENDING):
-            values(snapshot, friend)
-    else:
-        assert set(values(snapshot, friend)) == {(1, 11), (1, 31)}
+@pytest.mark.parametrize("shift", [30, 1000])
+def test_values_whose_numbers_are_gone_stay_until_every_event_is_named(db, mine, shift):
+    first = db.load(events(1))
+    mine.add_columns(scores(1, [10, 60], psd=1.0), of=first)
+    snapshot = db.reprocess(numbered(np.arange(100) + shift))
+    with pytest.warns(UserWarning, match="until every event of the run is given"):
+        friend = mine.add_columns(scores(1, [shift + 30], psd=0.5), of=snapshot, replace=True)
+    assert values(first, friend) == {(1, 10): 1.0, (1, 60): 1.0}
+    with pytest.raises(InputError, match=PENDING):
+        values(snapshot, friend)
+    friend = mine.add_columns(scores(1, range(shift, shift + 100), psd=None), of=snapshot)
+    assert values(snapshot, friend) == {(1, shift + 30): 0.5}
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="it is taken for a whole new list of candidates")
-@pytest.mark.filterwarnings("ignore:.*numbers that mean other events")
 def test_a_correction_under_a_new_number_drops_no_other_value(db, mine):
     first = db.load(events(1))
     mine.add_columns(scores(1, [10, 60], psd=1.0), of=first)

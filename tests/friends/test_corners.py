@@ -1,12 +1,11 @@
 """Corners of a friend's types, events and tags."""
 
-import numpy as np
 import pyarrow as pa
 import pytest
 from corrow import InputError
 
 from tests.friends.events import MS, START, events, scores, values
-from tests.friends.test_following import TIMES, copy_energy, followed, in_order, only_the_first
+from tests.friends.test_following import TIMES, copy_energy, followed, in_order
 
 
 @pytest.mark.parametrize("kind", [pa.int64(), pa.null()], ids=["control", "untyped"])
@@ -47,14 +46,6 @@ def test_an_empty_column_of_a_file_goes_through_any_step(db, mine, tmp_path, val
     steps = ["event = where(isnan(other), number, other)", f"made = {value}"]
     friend = mine.add_columns(tmp_path / "a.csv", of=snapshot, set=steps)
     assert values(snapshot, friend, "made").get((1, 7)) == expected
-
-
-@pytest.mark.parametrize("drift", [0, 1], ids=["control", "drift"])
-def test_a_friend_follows_the_same_records_at_corrected_times(db, mine, drift):
-    record = only_the_first(None)
-    friend = copy_energy(mine, db.load(in_order(TIMES, record)))
-    snapshot = db.reprocess(in_order(TIMES, record, 7 + drift * np.arange(len(TIMES))))
-    assert followed(snapshot, friend) == set(TIMES)
 
 
 @pytest.mark.parametrize("adds_again", [False, True], ids=["control", "added again"])

@@ -54,7 +54,8 @@ def test_a_watch_adds_up_to_the_final_search(db, mine, seed):
 
     def renumber():
         if behind := [run["run"] for run in db.runs() if run["end"] + 2 * MS < watch.since]:
-            db.reprocess(events(rng.choice(behind)) | {"weight": [rng.random()] * ROWS}, trust_numbers=True)
+            weighted = events(rng.choice(behind)) | {"weight": [rng.random()] * ROWS}
+            db.reprocess(weighted, set="saved_time = time + 1 ns", trust_numbers=True)
 
     def expire():
         nonlocal has_expired

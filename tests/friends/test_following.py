@@ -1,7 +1,5 @@
 """A friend's value and a raw record stay with their event, whatever becomes of its run."""
 
-import random
-
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -64,109 +62,50 @@ def test_a_number_that_is_used_again_gets_no_old_value(db, mine, loss, expires):
     if expires:
         db.expire(0, yes=True)
     snapshot = db.reprocess(in_order([*TIMES, 55]))
-    assert (followed(snapshot, early), followed(snapshot, late)) == (set(TIMES), None)
+    assert (followed(snapshot, early), followed(snapshot, late)) == (None, None)
     with pytest.raises(InputError, match="renumbered"):
         mine.add_columns({"run": [1], "event": [0], "other": [1]}, of=snapshot)
     assert followed(snapshot, copy_energy(mine, snapshot, replace=True)) == {*TIMES, 55}
 
 
 @pytest.mark.parametrize("record", [None, each_its_own])
-def test_trimmed_events_get_their_values_back(db, mine, record):
+def test_trimmed_events_get_their_values_back_once_the_owner_vouches(db, mine, record):
     friend = copy_energy(mine, db.load(in_order(TIMES, record)))
     db.trim(1, START + 300 * MS)
-    assert followed(db.reprocess(in_order(TIMES, weight=TIMES)), friend) == set(TIMES)
+    assert followed(snapshot := db.reprocess(in_order(TIMES, weight=TIMES)), friend) is None
+    for wrong, cause in [({}, "either"), ({"since": 4}, "no version 4"), ({"key": "modul"}, "no column")]:
+        with pytest.raises(InputError, match=cause):
+            db.vouch(1, **wrong)
+    assert db.vouch(1, since=1) == []
+    assert followed(snapshot, friend) == set(TIMES)
 
 
-@pytest.mark.parametrize("rest", [None, b"", b"the same"])
-@pytest.mark.parametrize("gained", [[], [400]])
-def test_events_that_their_records_do_not_tell_apart_are_known_by_their_times(db, mine, rest, gained):
-    record = only_the_first(rest)
-    friend = copy_energy(mine, db.load(in_order(TIMES, record)))
-    assert followed(db.reprocess(in_order(TIMES, record, shift=10 * MS)), friend) == set(TIMES)
-    renumbered = in_order(TIMES[:20] + TIMES[21:] + gained, record, shift=10 * MS)
-    assert followed(db.reprocess(renumbered), friend) is None
+@pytest.mark.parametrize("record", [each_its_own, only_the_first(None), only_the_first(b"")])
+def test_records_do_not_stand_in_for_saved_times(db, mine, record):
+    first = db.load(in_order(TIMES, record))
+    friend, later = copy_energy(mine, first), in_order(TIMES, record, shift=10 * MS)
+    assert db.reprocess(later, dry_run=True)["runs"][0]["changes"]["renumbered"]
+    assert followed(db.reprocess(later), friend) is None
+    db.revert(1, 1)
+    assert followed(db.reprocess(later, set="saved_time = time - 10 ms"), friend) == set(TIMES)
 
 
-def test_their_own_records_show_which_event_is_which_at_any_time(db, mine):
-    marks = dict(enumerate(range(0, 500_000, 10)))
-    friend = copy_energy(mine, db.load(table_of(marks, each_its_own)))
-    del marks[7]
-    jitter = np.random.default_rng(0).integers(-20 * MS, 20 * MS, len(marks))
-    assert followed(db.reprocess(table_of(marks, each_its_own, jitter)), friend) == set(marks.values())
+@pytest.mark.parametrize(("record", "follows"), [(each_its_own, True), (only_the_first(b""), False)])
+def test_records_tell_tied_events_apart_only_if_they_differ(db, mine, record, follows):
+    def tied(marks, **more):
+        return in_order(marks, record, **more).set_column(2, "time", [START + np.arange(len(marks)) // 2])
+
+    friend = copy_energy(mine, db.load(tied(TIMES)))
+    assert followed(db.reprocess(tied(TIMES, fit=TIMES)), friend) == (set(TIMES) if follows else None)
+    assert followed(db.reprocess(tied([10, 0, *TIMES[2:]], fit=TIMES)), friend) is None
 
 
-class Model:
-    """A run's versions, each with its events' marks by their numbers, and how far its times are shifted."""
-
-    def __init__(self, db, rng):
-        self.db, self.rng = db, rng
-        self.record = rng.choice([None, each_its_own, only_the_first(None), only_the_first(b"")])
-        self.marks, self.shift = dict(enumerate(TIMES)), 0
-        self.versions = {1: (self.marks, 0)}
-        self.meanings = set(self.marks.items())
-        self.unused = rng.sample([mark for mark in range(50, 400) if mark % 10], 100)
-        self.is_plain = True  # No step so far may leave a doubt.
-        db.load(table_of(self.marks, self.record))
-
-    def step(self):
-        marks, shift, rng = dict(self.marks), self.shift, self.rng
-        deed = rng.choice(
-            ["lose", "gain", "gain", "shift", "trim", "revert", "revert", "expire"] * 2
-            + ["reuse", "reuse", "renumber", "again", "delete"]
-        )
-        self.is_plain &= deed not in ("reuse", "renumber", "again", "delete")
-        if deed == "expire":
-            self.db.expire(0, yes=True)
-            self.versions = {self.db.snapshot().runs[1]: (marks, shift)}
-            return
-        if deed in ("revert", "again"):
-            version = rng.choice(list(self.versions))
-            marks, shift = self.versions[version]
-        elif deed in ("gain", "reuse"):
-            marks[(max(marks) if deed == "reuse" else max(self.meanings)[0]) + 1] = self.unused.pop()
-        elif deed == "shift":
-            shift += 10 * MS
-        else:
-            gone = marks.pop(max(marks, key=marks.get) if deed == "trim" else rng.choice(list(marks)[5:]))
-            if deed in ("renumber", "delete"):
-                marks = dict(enumerate(marks.values()))
-
-        if deed == "revert":
-            self.db.revert(1, version)
-        elif deed == "trim":
-            self.db.trim(1, START + gone * MS + shift)
-        elif deed == "delete":
-            self.db.delete(1, yes=True)
-            self.db.load(table_of(marks, self.record, shift))
-            self.versions = {}
-        elif not self.reprocess(marks, shift):
-            return
-        self.marks, self.shift = self.versions[self.db.snapshot().runs[1]] = marks, shift
-        self.meanings |= marks.items()
-
-    def reprocess(self, marks, shift):
-        saved = table_of(marks, shift=self.shift)["time"]
-        try:
-            self.db.reprocess(table_of(marks, self.rng.choice([None, self.record]), shift, saved_time=saved))
-        except InputError as error:
-            assert not self.is_plain and "other events' raw records" in str(error)
-            return False
-        return True
-
-
-@pytest.mark.parametrize("seed", range(24))
-def test_drawn_histories_agree_with_a_model(cluster, db, seed):
-    model = Model(db, random.Random(seed))
-    friends = []
-    for step in range(12):
-        snapshot, marks = db.snapshot(), set(model.marks.values())
-        if step % 2 == 0:
-            with cluster.connect(f"{db.dataset}.{step}") as mine:
-                friends.append((f"{mine.dataset}@{copy_energy(mine, snapshot).id}", marks))
-        for friend, given in friends:
-            found = followed(snapshot, friend)
-            assert found == given & marks or (not model.is_plain and (found is None or found < given & marks))
-        for batch in snapshot.search().fetch() if model.record else []:
-            for row in batch.to_pylist():
-                assert row["raw"] in (None, model.record(model.marks[row["event"]]))
-        model.step()
+def test_a_forgotten_key_can_be_given_afterwards(db, mine):
+    times = {"time": START + np.arange(40) // 2, "run": [1] * 40, "event": np.arange(40), "energy": TIMES}
+    friend = copy_energy(mine, db.load(times | {"module": [1, 2] * 20}))
+    snapshot = db.reprocess(times | {"module": [1, 2] * 20, "fit": TIMES})
+    with pytest.raises(InputError, match="corrow vouch 1 --key"):
+        snapshot.count(friends=[friend])
+    assert db.vouch(1, key=[]) == [1]
+    assert db.vouch(1, key="module") == []
+    assert followed(snapshot, friend) == set(TIMES)

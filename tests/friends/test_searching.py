@@ -128,7 +128,7 @@ def test_a_run_that_may_have_been_renumbered_is_refused(db, mine, raw, numbers):
 
     with pytest.raises(InputError, match="may have been renumbered"):
         mine.add_columns(scores(1, numbers[:1], psd=0.7), of=after, replace=True)
-    anew = mine.add_columns(scores(1, numbers[:1], psd=0.7, more=2), of=after, replace=True)
+    anew = mine.add_columns(scores(1, numbers, psd=[0.7] + [None] * 99, more=2), of=after, replace=True)
     assert values(after, anew) == {(1, numbers[0]): 0.7, (2, 10): 0.5}
 
 

@@ -9,7 +9,7 @@ import pyarrow as pa
 import pytest
 from corrow.marks import Mark
 
-from tests.friends.events import MS, PAIRS, START, events, scores
+from tests.friends.events import CALIBRATE, MS, PAIRS, RENUMBER, START, events, scores
 
 
 def look(watch):
@@ -45,12 +45,12 @@ def test_a_pair_whose_own_values_change_comes_again_with_a_warning(db, mine, wat
 
 
 @pytest.mark.parametrize("backfills", [False, True], ids=["control", "backfill"])
-@pytest.mark.parametrize("deed", ["calibrate", "trust_numbers", "delete"])
+@pytest.mark.parametrize("deed", ["calibrate", "renumber", "delete"])
 def test_changes_behind_the_watch_do_not_show(db, mine, watch, deed, backfills):
     if deed == "delete":
         db.delete(2, yes=True)
     else:
-        db.reprocess(events(2, 30), set=["energy = energy * 1.01"], trust_numbers=deed == "trust_numbers")
+        db.reprocess(events(2, 30), **RENUMBER if deed == "renumber" else CALIBRATE)
     snapshot = db.load(events(4, 30))
     if backfills:
         mine.add_columns(scores(0, [5], psd=1.0), of=snapshot)
@@ -97,7 +97,7 @@ def started(db, mine, **keys):
     return db.watch(**PAIRS | {"prompt": "energy > 3 and psd > 0.5", "friends": [mine.dataset]} | keys)
 
 
-@pytest.mark.parametrize("deed", ["control", "trust_numbers", "calibrate", "delete"])
+@pytest.mark.parametrize("deed", ["control", "renumber", "calibrate", "delete"])
 def test_the_run_before_the_live_one_does_not_show(db, mine, deed):
     watch = started(db, mine, window=["0 ns", "900 ms"])
     mine.add_columns(scores(1, [20], psd=1.0), of=db.load(events(1, 23)))
@@ -110,7 +110,7 @@ def test_the_run_before_the_live_one_does_not_show(db, mine, deed):
     if deed == "delete":
         db.delete(1, yes=True)
     elif deed != "control":
-        db.reprocess(events(1, 23), set=["energy = energy * 1.01"], trust_numbers=deed == "trust_numbers")
+        db.reprocess(events(1, 23), **RENUMBER if deed == "renumber" else CALIBRATE)
     run.append(rows[30:59], until=rows["time"][59].as_py())
     mine.add_columns(scores(2, [40], psd=1.0), of=db.dataset)
     assert look(watch) == [(2, 40)]
@@ -284,7 +284,7 @@ def test_late_values_before_a_renumbered_run(db, mine, trust):
     watch = db.watch(**PAIRS | {"prompt": "psd > 0.5", "friends": [mine.dataset]})
     mine.add_columns(scores(2, [5], psd=0.0), of=db.load([events(run, 30) for run in (1, 2, 3)]))
     assert runs_and_prompts(next(watch)) == []
-    db.reprocess(events(2, 30), set=["energy = energy * 1.01"], trust_numbers=trust)
+    db.reprocess(events(2, 30), **RENUMBER if trust else CALIBRATE)
     mine.add_columns(scores(1, [10], psd=1.0), of=db.load(events(4, 30)))
     assert runs_and_prompts(next(watch)) == [(1, 10)]
 
@@ -294,7 +294,7 @@ def test_late_values_before_a_renumbered_run(db, mine, trust):
 def test_late_values_on_both_sides_of_a_reprocessed_run(db, mine, watch, trust):
     db.load(events(4, 30))
     assert look(watch) == []
-    db.reprocess(events(3, 30), set=["energy = energy * 1.01"], trust_numbers=trust)
+    db.reprocess(events(3, 30), **RENUMBER if trust else CALIBRATE)
     mine.add_columns([scores(run, [20], psd=1.0) for run in (2, 4)], of=db.dataset)
     assert runs_and_prompts(next(watch)) == [(2, 20), (4, 20)]
 
@@ -303,7 +303,7 @@ def test_late_values_on_both_sides_of_a_reprocessed_run(db, mine, watch, trust):
 @pytest.mark.parametrize("cure", ["revert", "add again"])
 def test_pairs_in_a_run_that_a_friend_does_not_fit_come_once_it_does(db, mine, watch, cure, resumes):
     mine.add_columns(scores(2, [20], psd=1.0), of=db.load(events(4, 30)))
-    db.reprocess(events(2, 29), trust_numbers=True)
+    db.reprocess(events(2, 29), set="saved_time = time + 1 ns", trust_numbers=True)
     assert look(watch) == []
     if cure == "revert":
         db.revert(2, 1)

@@ -24,17 +24,28 @@ def test_it_is_not_stretched_over_events_that_lay_outside_it(db, shift):
 
 
 @pytest.mark.parametrize(
-    "corrected",
-    [EPOCH + (TIMES - EPOCH) // 2, TIMES - (TIMES - EPOCH) // 20, TIMES + 10 * SECOND + (TIMES - EPOCH) // 5],
-    ids=["half the tick", "a fast clock", "an offset and a slow clock"],
+    "times",
+    [TIMES + np.arange(len(TIMES)) % 2, TIMES[5:], np.r_[EPOCH, TIMES]],
+    ids=["jitter", "lost", "gained"],
 )
-def test_a_silence_that_corrected_times_leave_in_it_is_not_taken_for_live(db, corrected):
+def test_it_stays_as_it_is_unless_all_events_move_alike(db, times):
     db.load(events(TIMES), live=LIVE)
-    with pytest.raises(corrow.InputError, match="live"):
-        db.reprocess(events(corrected)).rates()
-    declared = [[int(corrected[0]), int(corrected[-1]) + 1]]
-    (rate,) = db.reprocess(events(corrected), live=declared).rates().to_pylist()
-    assert rate["live"] == declared[0][1] - declared[0][0]
+    db.reprocess(events(times))
+    assert db.runs()[0]["recorded"] == LIVE
+
+
+@pytest.mark.parametrize(
+    "times",
+    [TIMES + (TIMES - EPOCH) // 5, TIMES[1:] + SECOND, np.r_[TIMES, LIVE[0][1]]],
+    ids=["a slow clock", "a shift and a slip", "a later event"],
+)
+def test_events_beyond_it_need_it_declared_again(db, times):
+    first = db.load(events(TIMES), live=LIVE)
+    with pytest.raises(corrow.InputError, match="--live START END"):
+        db.reprocess(events(times))
+    assert db.snapshot() == first
+    db.reprocess(events(times), live=(declared := [[int(times[0]), int(times[-1]) + 1]]))
+    assert db.runs()[0]["recorded"] == declared
 
 
 def test_a_batch_that_is_sent_again_can_not_close_a_gap(db):

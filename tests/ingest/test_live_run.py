@@ -100,7 +100,7 @@ def test_a_writer_resumes_after_a_crash_and_fences_the_old_one(db):
             db.reprocess(events)
         append(run, events, 20, 60)
     assert_holds(db.snapshot(), events.slice(0, 60))
-    assert db.reprocess(events).runs == {1: 2}
+    assert db.reprocess(events, live=[[time_at(events, 0), time_at(events, 60) + 1]]).runs == {1: 2}
 
 
 def test_a_step_of_over_an_hour_needs_a_declared_gap(db):

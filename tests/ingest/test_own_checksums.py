@@ -48,7 +48,8 @@ def test_a_fetch_from_a_later_snapshot_tells_them_apart(db):
 
     with pytest.raises(corrow.InputError, match="other events"):
         reprocessed("event", lambda numbers: numbers + 3).fetch(wanted)
-    (batch,) = reprocessed("time", lambda times: times + 3000).fetch(wanted)
+    db.revert(1, 1)
+    (batch,) = db.reprocess(events, set="time = time + 3 us").fetch(wanted)
     assert batch["raw"].to_pylist() == [events["raw"][5].as_py()]
 
 

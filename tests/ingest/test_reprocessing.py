@@ -99,13 +99,6 @@ def test_events_that_come_back_are_compared_with_the_version_that_had_them(db):
     assert_holds(db.reprocess(whole), events(RANDOM + SECOND, raw=True))
 
 
-def test_ends_that_move_alike_by_chance_are_no_shift(db):
-    times = 1_700_000_000 * SECOND + np.arange(1000) * 10**6
-    db.load(events(times), live=[[int(times[0]) - 1000, int(times[-1]) + 1]])
-    db.reprocess(events(times - 500_000))
-    assert db.runs()[0]["recorded"] == [[times[0] - 500_000, times[-1] + 1]]
-
-
 @pytest.mark.parametrize("shift", [SECOND, -SECOND, -8 * 3600 * SECOND])
 def test_declared_live_time_moves_with_a_shift_of_the_events(db, shift):
     live = EPOCH + np.array([[0, 1], [2, 3]]) * SECOND
@@ -113,13 +106,6 @@ def test_declared_live_time_moves_with_a_shift_of_the_events(db, shift):
     db.load(events(times), live=live.tolist())
     db.reprocess(events(times + shift))
     assert db.runs()[0]["recorded"] == (live + shift).tolist()
-
-
-def test_live_time_that_moves_stops_at_a_saved_neighbour(db):
-    db.load({"run": [9], "event": [0], "time": [EPOCH - 1]})
-    db.load(events(PULSED + 50), live=[[EPOCH, int(PULSED[-1]) + 10]])
-    db.reprocess(events(PULSED + 20))
-    assert db.runs()[1]["recorded"] == [[EPOCH, PULSED[-1] + 21]]
 
 
 def test_numbers_are_free_where_no_record_depends_on_them(db):
@@ -187,7 +173,7 @@ def modules(times, order, *, raw=False, **more):
 
 @pytest.mark.parametrize("steps", [BY_ROW, ["run = 1", "n = row + 1", "event = 2 * n"]])
 def test_rows_of_one_time_keep_their_records_only_if_a_column_tells_them_apart(db, steps):
-    db.load(modules(TIED, [1, 2, 3], raw=True, energy=np.arange(300.0)), set=steps)
+    db.load(modules(TIED, [1, 2, 3], raw=True, energy=np.arange(300.0)), set=steps, key="module")
     new = {"energy": np.arange(300.0) + 0.5}
     for wrong in [
         modules(TIED, [2, 1, 3], **new),
@@ -204,28 +190,11 @@ def test_rows_of_one_time_keep_their_records_only_if_a_column_tells_them_apart(d
 
 
 def test_rows_that_are_alike_and_not_next_to_each_other_could_have_changed_places(db):
-    db.load(modules(TIED, [1, 2, 1], raw=True), set=BY_ROW)
+    db.load(modules(TIED, [1, 2, 1], raw=True), set=BY_ROW, key="module")
     later = modules(TIED + 5, [1, 2, 1], saved_time=TIED)
     with pytest.raises(corrow.InputError, match="event 0 has the same time as the saved event 2"):
         db.reprocess(later, set=BY_ROW)
     assert db.reprocess(later, set=BY_ROW, trust_numbers=True).runs == {1: 2}
-
-
-def test_runs_that_were_recorded_back_to_back_take_a_corrected_drift(db):
-    runs = [make_run(run, 1000, raw=False) for run in (1, 2, 3)]
-    runs = [
-        run.set_column(0, "time", [EPOCH + np.arange(1000) * 10**6 + n * 10**9 + 500])
-        for n, run in enumerate(runs)
-    ]
-    db.load(runs, live=[[EPOCH + n * 10**9, EPOCH + (n + 1) * 10**9] for n in range(3)])
-    times = [run["time"].to_numpy() for run in runs]
-    corrected = [
-        run.set_column(0, "time", [time + 10**8 - (time - EPOCH) // 10**4])
-        for run, time in zip(runs, times, strict=True)
-    ]
-    db.reprocess(corrected)
-    recorded = [run["recorded"] for run in db.runs()]
-    assert [each[-1][1] for each in recorded[:-1]] == [each[0][0] for each in recorded[1:]]
 
 
 @pytest.mark.parametrize("edge", [1100, 900])

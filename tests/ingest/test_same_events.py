@@ -8,6 +8,7 @@ import pyarrow as pa
 import pytest
 from pyarrow import csv
 
+from tests.catalog.test_recovery import lose_the_catalog, restore
 from tests.counters import total
 from tests.ingest.events import EPOCH, SECOND, make_run, shuffled
 
@@ -66,6 +67,7 @@ class Draw:
             more["time"] = times + self.rng.integers(-2000, 2000, len(times))
         if self.correction == "saved_time":
             more["saved_time"] = times
+        options["key"] = ["charge"] if self.keeps_charge else []
         table = self.table(self.new, **more)
         return db.reprocess((shuffled(table) if self.run % 2 else table).to_batches(10), **options)
 
@@ -78,9 +80,7 @@ class Draw:
         )
 
     def shows_it(self):
-        """If the events keep their own numbers, `entry` may move between them and so contradict `charge`."""
-        tells = self.keeps_charge and (self.by_row or np.array_equal(self.saved, self.new))
-        return self.correction != "unstated" and (tells or len(set(self.times)) == ROWS)
+        return self.correction != "unstated" and (self.keeps_charge or len(set(self.times)) == ROWS)
 
 
 @pytest.mark.parametrize("sort_rows", [1000, 32], ids=["sorted at once", "merged"])
@@ -94,7 +94,11 @@ def test_drawn_slips_trades_ties_losses_and_gains(make_cluster, sort_rows):
             snapshot = draw.reprocess(db)
             outcomes["taken"] += 1
         except corrow.InputError as error:
-            causes = [each for each in ("saved_time", "tells them", "changed places") if each in str(error)]
+            causes = [
+                each
+                for each in ("saved_time", "tell them apart", "in the dataset's key")
+                if each in str(error)
+            ]
             assert causes and "trust_numbers" in str(error), run
             assert not (draw.by_number() and draw.shows_it()), run
             outcomes[causes[-1]] += 1
@@ -159,25 +163,75 @@ def test_a_step_does_not_hide_a_slip_by_shifting_it_onto_the_saved_times(db):
             db.reprocess({"time": np.delete(PULSES, lost)}, set=[*BY_ROW, "time = time - 1 us"])
 
 
-def test_columns_tell_events_apart_together_and_in_any_type(db):
+def test_the_columns_of_a_key_count_together_and_in_any_type(db):
     times = {"time": np.full(6, EPOCH)}
-    crate, gain = np.array([0, 0, 0, 1, 1, 1]), np.array([0.1, 0.2, np.nan] * 2)
+    crate, gain = np.array([0, 0, 0, 1, 1, 1]) + 2**62, np.array([0.5, 0.25, np.nan] * 2)
     db.load(times | {"crate": crate, "gain": gain, "raw": RAW}, set=BY_ROW)
-    retyped = {"crate": crate.astype(np.uint8), "gain": gain.astype(np.float32)}
-    assert records(db.reprocess(times | retyped, set=BY_ROW)) == OWN
+    retyped = times | {"crate": crate.astype(np.uint64), "gain": gain.astype(np.float32)}
+    for key in [], "crate", "gain":
+        with pytest.raises(corrow.InputError, match="does not tell them apart"):
+            db.reprocess(retyped, set=BY_ROW, key=key)
+    assert records(db.reprocess(retyped, set=BY_ROW, key=["crate", "gain"])) == OWN
 
 
-def test_a_column_that_follows_the_position_does_not_outvote_one_that_moved(db):
-    kept = {"time": PAIRS, "since_last": [1000, 0] * 3}
+@pytest.mark.parametrize("unchanged", [[0, 1] * 3, [1000, 0] * 3, [0.3, 0.9, 0.1, 0.7, 0.2, 0.8]])
+def test_no_column_tells_tied_events_apart_unless_it_is_declared(db, unchanged):
+    kept = {"time": PAIRS, "place": unchanged}
     db.load(kept | {"module": [1, 2] * 3, "raw": RAW}, set=BY_ROW)
-    with pytest.raises(corrow.InputError, match="event 2 has the 'module' of event 3"):
-        db.reprocess(kept | {"module": [1, 2, 2, 1, 1, 2]}, set=BY_ROW)
+    traded = kept | {"module": [1, 2, 2, 1, 1, 2]}
+    with pytest.raises(corrow.InputError, match="--key module"):
+        db.reprocess(traded, set=BY_ROW)
+    with pytest.raises(corrow.InputError, match="event 2 is saved with another 'module'"):
+        db.reprocess(traded, set=BY_ROW, key="module")
 
 
-def test_a_refitted_flag_may_take_the_value_of_a_tied_event(db):
-    kept = {"time": PAIRS, "module": [1, 2] * 3}
-    db.load(kept | {"good": [0, 1, 1, 1, 0, 0], "raw": RAW}, set=BY_ROW)
-    assert records(db.reprocess(kept | {"good": [1, 0, 0, 1, 0, 0]}, set=BY_ROW)) == OWN
+def with_fit(fit):
+    return {"time": PAIRS, "module": [1, 2] * 3, "fit": [fit] * 6}
+
+
+@pytest.mark.parametrize("declared_by", ["load", "the same load again", "reprocess"])
+def test_the_dataset_remembers_its_key(db, cli, tmp_path, declared_by):
+    first = with_fit(1) | {"raw": RAW}
+    saved = db.load(first, set=BY_ROW, key="module" if declared_by == "load" else None)
+    if declared_by == "the same load again":
+        assert db.load(first, set=BY_ROW, key="module") == saved
+    if declared_by == "reprocess":
+        csv.write_csv(pa.table(with_fit(2)), tmp_path / "new.csv")
+        cli("reprocess", "new.csv", "--set", BY_ROW[0], "--set", BY_ROW[1], "--key", "module")
+        db.revert(1, 1)
+    db.expire(0, yes=True)
+    assert records(db.reprocess(with_fit(3), set=BY_ROW)) == OWN
+    db.delete(all=True, yes=True)
+    db.load(first, set=BY_ROW)
+    with pytest.raises(corrow.InputError, match="--key module"):
+        db.reprocess(with_fit(3), set=BY_ROW)
+
+
+def test_a_restore_from_the_disks_alone_keeps_the_key(make_cluster):
+    cluster = make_cluster()
+    for key in "fit", "module":  # The second call changes nothing else.
+        cluster.connect().load(with_fit(1) | {"raw": RAW}, set=BY_ROW, key=key)
+    lose_the_catalog(cluster)
+    restore(cluster, has_backup=False)
+    assert records(cluster.connect().reprocess(with_fit(2), set=BY_ROW)) == OWN
+
+
+@pytest.mark.parametrize(
+    ("key", "steps", "cause"),
+    [
+        ("event", BY_ROW, "'event', which here comes from `row`"),
+        ("event", ["run = 1", "n = row + 1", "event = 2 * n"], "comes from `row`"),
+        ("slot", [*BY_ROW, "slot = row % 2"], "comes from `row`"),
+        ("modul", BY_ROW, "no column"),
+        ("time", BY_ROW, "leave out 'time'"),
+    ],
+)
+def test_a_key_that_can_tell_nothing_is_refused(db, key, steps, cause):
+    first = db.load(with_fit(1) | {"raw": RAW}, set=BY_ROW)
+    for write in db.load, db.reprocess:
+        with pytest.raises(corrow.InputError, match=cause):
+            write(with_fit(2), set=steps, key=key)
+    assert db.snapshot() == first
 
 
 def test_an_event_with_a_new_number_does_not_lose_its_record_unasked(db):

@@ -32,6 +32,7 @@ def register(commands: Commands) -> None:
         parser.add_argument(
             "--time-step", metavar="DURATION", help="accept times from floats that step by this much"
         )
+        _add_key(parser)
         if handler is reprocess:
             _add_consent(parser)
 
@@ -45,6 +46,11 @@ def register(commands: Commands) -> None:
     parser = commands.add("revert", revert)
     parser.add_argument("run", type=int)
     parser.add_argument("version", type=int)
+
+    parser = commands.add("vouch", vouch)
+    parser.add_argument("runs", nargs="+", type=int, metavar="RUN")
+    parser.add_argument("--since", type=int, metavar="VERSION", help="no number has changed its event since")
+    _add_key(parser)
 
     parser = commands.add("trim", trim)
     parser.add_argument("run", type=int)
@@ -84,6 +90,16 @@ def _add_reading(parser: argparse.ArgumentParser) -> None:
     )
 
 
+def _add_key(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--key",
+        action="extend",
+        type=lambda text: comma_list(text) if text else [],
+        metavar="A,B",
+        help="the columns that tell events of one time apart",
+    )
+
+
 def _add_consent(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--drop-columns",
@@ -118,6 +134,14 @@ def add_columns(options: Options) -> None:
 def revert(options: Options) -> None:
     """Make an earlier version of a run the current one."""
     print(connect(options).revert(options.run, options.version).id)
+
+
+def vouch(options: Options) -> None:
+    """Say that versions of runs number their events alike."""
+    db = connect(options)
+    for run in options.runs:
+        others = ", ".join(map(str, db.vouch(run, since=options.since, key=options.key)))
+        print(f"run {run}: " + (f"still numbered otherwise: version {others}" if others else "one numbering"))
 
 
 def trim(options: Options) -> None:
@@ -173,7 +197,8 @@ def _write(write: Callable[..., Any], options: Options, *more: str) -> None:
     from corrow.display import text_table
 
     chosen = {
-        key: getattr(options, key) for key in ("live", "future", "time_step", "dry_run", *_READING, *more)
+        key: getattr(options, key)
+        for key in ("live", "future", "time_step", "key", "dry_run", *_READING, *more)
     }
     answer = write(options.files, **chosen)
     if options.dry_run:
@@ -208,7 +233,7 @@ def _changes(run: dict[str, Any]) -> str:
     for what, key in (("change their time", "moved_events"), ("get no record", "unknown_events")):
         if changes.get(key):
             parts.append(f"{changes[key]:,} {what}")
-    return "; ".join(parts)
+    return "; ".join([*parts, *(["starts a new numbering"] if changes.get("renumbered") else [])])
 
 
 def _column_row(column: dict[str, Any]) -> list[Any]:

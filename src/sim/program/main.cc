@@ -124,6 +124,7 @@ void load(const Options& options, const Runs& runs) {
                   {"dataset", options.dataset},
                   {"future", true},
                   {"request", std::format("{:016x}", random_id())}};
+  if (options.reprocess) request["key"] = Json::array({"event"});
   for (const uint32_t run : runs) {
     const Interval recorded = options.detector.recorded(run);
     request["live"].push_back({recorded.start, recorded.end});

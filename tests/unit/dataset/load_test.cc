@@ -126,7 +126,7 @@ TEST(Load, ReprocessingHashedEventNumbersReadsTheOldVersionAboutOnce) {
   Site site;
   site[0].load(with_hashed_numbers(make_run(1, 5000)));
   const Events next = with_hashed_numbers(make_run(1, 4999));
-  site[0].reprocess(next, {{"trust_numbers", false}}, false);
+  site[0].reprocess(next, {{"trust_numbers", false}, {"key", {"event"}}}, false);
   EXPECT_LT(site.total("index_bytes_read"), 5000 * 200);
   EXPECT_EQ(site[1].read(), next);
 }
@@ -272,11 +272,11 @@ TEST(Reprocess, TellsTiedEventsApartAcrossSegmentsAndSortBuffers) {
     event.energy = static_cast<float>(event.event * 7 % 300);
   }
   site[0].load(saved);
-  const Json later = {{"set", {"time = time + 1 ns"}}, {"trust_numbers", false}};
+  const Json later = {{"set", {"time = time + 1 ns"}}, {"trust_numbers", false}, {"key", {"energy"}}};
   Events traded = saved;
   std::swap(traded[251].energy, traded[298].energy);
   for (const Events& events : {traded, shuffled(traded, 1)})
-    EXPECT_THAT([&] { site[0].reprocess(events, later, false); }, Fails(Fault::kInput, "changed places"));
+    EXPECT_THAT([&] { site[0].reprocess(events, later, false); }, Fails(Fault::kInput, "another 'energy'"));
   site[0].reprocess(shuffled(saved, 1), later, false);
   for (Event& event : saved) ++event.time;
   EXPECT_EQ(site[1].read(), saved);

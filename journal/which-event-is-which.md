@@ -1,0 +1,54 @@
+# Which event is which
+
+## The problem
+
+A reprocessing passes raw records on by event number, a friend's values hang on numbers, and so does `events=result`. All three go wrong if a number comes to mean
+another event. With `event = row`, that takes only two events of one time in another order. Release 0.8.0 judged this from the other columns: which were unchanged, which
+looked like a row count, whether changed values had moved between neighbours, whether times lay on a line. That took `ties`, `trades`, `row_order`, `drift`, `slips`, `descent`, `own_records`,
+`pedigree`, `old_steps`, `renumbering` and `run_versions.py`, 1,500 lines. Each round had added a finer test, and a smaller case had got past it:
+
+| Bug | What got past |
+|---|---|
+| K11 | An unchanged column that was the place in a trigger. In one trial 200 of 200 tied events traded records |
+| K12 | A renumbering by 0.7.0 whose versions were freed, taken for a calibration |
+| K13 | A trade beside a new fit of all columns, which looks like chance |
+| K14 | One corrected value under a new number, taken for a whole new list |
+| K43 | A table of another dataset, whose times were never compared |
+
+The stored values of a trade and of a new fit can be equal. So no test on them can be right, and the user has to say which columns identify an event.
+
+## The rule
+
+An event is its run, number, saved time and a declared key. Each reprocessing stores one link, `same_as`, and the links give each version a numbering.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Where the key is kept | In each version; in the dataset's head; in a change | A change. Notes hold all changes, so a restore from the disks has it, and neither an expiry nor a revert touches it. A load that only declares it makes a change without runs |
+| A number for the numbering, or a link | A number is one comparison | A link. Versions of earlier releases are checked later, and may be vouched for. Their heirs must then follow, and versions never change |
+| When "gains after losing" is judged | At the write; when the links are followed | The second. At the write, an earlier step may still be unchecked. It needs only row counts: each kept step only loses, or only gains from a largest version, so the largest has every number |
+| Own `raw` | Only to break ties; a part of the key | A part of the key. Otherwise an event that replaces another at the same tick and number takes its values, though the records show that they differ |
+| A run without records that breaks the rule | Refuse; start a new numbering | The second. Nothing stored is harmed, friends and results are refused, and `vouch --key` mends it without an upload. A refusal would break each pipeline that has no records and no friends |
+| Declared recorded time | Moved and stretched by ten mean gaps, as before; never moved; moved only by a shift that all events share | The last. Events beyond it are refused until `live` is given |
+
+## Holes in the first design
+
+- **"A table's times must be the events' own" is not enough.** After a trade, or the loss of one twin, the other has the same number and time. A data frame names no snapshot, so it would pass.
+  Looking for ties in the searched snapshot misses the lost twin. Refusing every such table for a renumbered run is safe, but turns away right ones. So the comparison notes `times_mislead` when a matched event shares its time
+  or has another key, and only then are times not believed. A renumbering that lands by chance on the same number and time in another tick is left to the contract.
+- **Removing the guess behind K14 still dropped values.** Old values waited only for numbers that the new version has. After `event + 1000` it has none, so one corrected value replaced all. Now every event of the run must be named in that case.
+- **Vouching for one step is unsafe.** If it lost and gained events, a later version may have used a lost number again. So the owner vouches for all versions since one, and after that no gain keeps the numbering.
+- **A cached refusal outlived the vouching.** Joined timelines are cached, so a refusal is now worked out when a search reaches the run, and only a pass is kept.
+
+## Earlier releases
+
+Saved times were never stored, so an old correction of times can't be checked again. But 0.7.0 and 0.8.0 wrote `numbered_by` for an upload without `raw` only if each saved time matched, which was no guess.
+That much is believed, and only the ties are checked. An old trim of tied events can't be told from a guess by its record, so it is compared with all columns as its key. What is left needs `vouch`:
+ties, corrections beside `raw` or `trust_numbers`, and runs whose earlier version has expired.
+
+Before `finalise`, a kept numbering is also written as 0.8.0's `descent`, and a new one is not, so those nodes agree on what 0.9.0 made. What they make has no `Numbering`, and is checked like any old step.
+They refuse the request key `key`, so none ignores a declaration that comes with the call.
+
+## Checking
+
+`tests/ingest/test_drawn_reprocessings.py` draws 24 histories of eight steps, with clocks of 6, 30 and a million ticks. It follows each refusal's advice, and compares records, friends, results and data frames with a model's true ids.
+`tests/formats/test_numberings.py` opens eleven histories that 0.8.0 wrote.

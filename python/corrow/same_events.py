@@ -1,0 +1,101 @@
+"""Whether a table's numbers mean the same events in a snapshot. For `events=`, `why` and `fetch`."""
+
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from corrow import members
+from corrow.connection import Connection
+from corrow.errors import InputError
+from corrow.lookup import Lookup
+from corrow.origin import Origin
+
+
+def require_same_events(
+    db: Connection, snapshot_id: str, events: pa.Table, origin: Origin | None, advice: str
+) -> pa.Table:
+    """`events` has `run`, `event`, and `time` or nulls. Returns them as `Lookup.stored` does.
+
+    A row of the snapshot that the table names holds wherever its run has the same numbering. Any other row
+    must have its event's time, or else be of a run that has only ever had one numbering.
+    """
+
+    def refusal(why: str) -> InputError:
+        return InputError(
+            f"the table's numbers may be those of other events in snapshot {snapshot_id}: {why} "
+            f"Name the snapshot that the table came from{advice and '. '}{advice}"
+        )
+
+    def refuse_any(rows: pa.Table, why: str) -> None:
+        for row in rows[:1].to_pylist():
+            raise refusal("run {run}, event {event} ".format(**row) + why.format(**row))
+
+    own_id = origin.snapshot if origin and origin.dataset == db.dataset else None
+    runs = np.unique(events["run"].to_numpy()).tolist()
+    answer = db.read("renumbered", snapshot=snapshot_id, of=own_id, runs=runs)
+    renumbered = [run["run"] for run in answer["renumbered"]]
+    for run in answer["renumbered"]:
+        if run["differs"]:
+            raise refusal(f"run {run['run']} may have been renumbered between the two.{run['advice']}")
+
+    lookup = Lookup(lambda: db, snapshot_id)
+    stored = lookup.stored(events)
+    left = _without_own_times(events, stored)
+    unnamed = events.filter(_in(events["run"], answer["foreign"]))
+    timed = unnamed["time"].is_valid().to_numpy()
+    if origin and not own_id:
+        refuse_any(unnamed.filter(~timed), "comes from another dataset, and has no time.")
+        times, counts = np.unique(lookup.at(unnamed["time"].to_numpy())["time"], return_counts=True)
+        tied = unnamed.filter(_in(unnamed["time"], times[counts > 1]))
+        refuse_any(tied, "comes from another dataset, and several events have its time.")
+    misleading = [run["run"] for run in answer["renumbered"] if run["times_mislead"]]
+    refuse_any(
+        unnamed.filter(_in(unnamed["run"], misleading) | (_in(unnamed["run"], renumbered) & ~timed)),
+        "is in a run that may have been renumbered, and the table does not show by which numbering it goes.",
+    )
+
+    # Times may have been corrected since. But a joined table names only its first part's snapshot.
+    named = ~_in(left["run"], answer["foreign"])
+    if own_id and named.any():
+        left = pa.concat_tables([left.filter(~named), _not_of(db, own_id, left.filter(named), renumbered)])
+    missing = members.distinct(left, but_not=stored)
+    refuse_any(members.distinct(left, but_not=missing), "was at {time} ns, but has another time there.")
+    refuse_any(missing.filter(_in(missing["run"], renumbered)), "was at {time} ns, but is not there.")
+    others = members.distinct(lookup.at(missing["time"].to_numpy()), but_not=stored)
+    refuse_any(others, "is there at {time} ns, where the table has another number.")
+    return stored
+
+
+def located_anew(db: Connection, snapshot_id: str, events: pa.Table) -> pa.Table:
+    """For rows of several snapshots, which must all be in this one. The very same `address` settles a row."""
+    lookup = Lookup(lambda: db, snapshot_id)
+    stored = lookup.located(events, lookup.stored(events))
+    if "address" in events.column_names:
+        theirs = members.take(stored, members.places(events)[0])["address"]
+        events = events.filter(pc.not_equal(events["address"], theirs).fill_null(True))
+    require_same_events(db, snapshot_id, events.select(["run", "event", "time"]), None, "")
+    return stored
+
+
+def _not_of(db: Connection, snapshot_id: str, events: pa.Table, renumbered: list[int]) -> pa.Table:
+    """Those that don't come from that snapshot. Once it has expired, those for which that could matter."""
+    try:
+        return _without_own_times(events, Lookup(lambda: db, snapshot_id).stored(events))
+    except InputError:
+        return events.filter(_in(events["run"], renumbered))
+
+
+def _without_own_times(events: pa.Table, stored: pa.Table) -> pa.Table:
+    """The rows with a time, unless `stored` has their event at it."""
+    events = events.filter(events["time"].is_valid())
+    both = pa.concat_tables([stored.select(events.column_names), events])
+    places, firsts = members.places(both)
+    first, times = firsts[places[len(stored) :]], both["time"].to_numpy()
+    return events.filter((first >= len(stored)) | (times[first] != times[len(stored) :]))
+
+
+def _in(column: pa.ChunkedArray, values: Any) -> NDArray[np.bool_]:
+    return np.isin(column.to_numpy(), values)

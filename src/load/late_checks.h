@@ -1,0 +1,22 @@
+#pragma once
+
+#include "snapshots/numberings.h"
+#include "snapshots/snapshots.h"
+
+// Settles the numbering of versions that are stored already. `step` is called as the work goes on, and may
+// throw. All of these may read whole runs, so hold no view of the catalog.
+namespace corrow::dataset {
+
+// The run's, once each version that an earlier release made has been compared with the one before, as far as
+// both can be read. The catalog keeps the outcomes.
+Numberings checked_numberings(Context& context, const std::string& dataset, uint32_t run,
+                              const std::function<void()>& step);
+
+// Does that for the dataset's runs that have friends, before an expiry frees the evidence.
+void check_runs_with_friends(Context& context, const std::string& dataset, const std::function<void()>& step);
+
+// The actions "vouch" and "renumbered".
+Json vouch(Context& context, const Caller& caller, const Json& request);
+Json renumbered_runs(Context& context, Snapshots& snapshots, const Caller& caller, const Json& request);
+
+}  // namespace corrow::dataset
