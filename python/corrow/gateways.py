@@ -14,6 +14,7 @@ from hashlib import blake2b
 from heapq import nlargest
 from itertools import islice
 from queue import Empty, SimpleQueue
+from time import perf_counter
 from typing import Any, Generic, TypeVar
 
 from corrow import sockets, workers
@@ -320,6 +321,8 @@ class _Race(Generic[T]):
         self._ping_seconds = PING_SECONDS
         self._lost_work: list[float] = []  # Seconds, of each try that failed since the last progress.
         self._next_try = self._last_message = self._last_work = self._last_progress = time.monotonic()
+        self._due = perf_counter()  # When this thread should run next.
+        self._stood_still = 0.0  # Seconds since the last progress, as under Ctrl-Z. They are no node's fault.
 
     def messages(
         self, is_progress: Callable[[T], bool], shows_work: Callable[[T], bool]
@@ -345,6 +348,7 @@ class _Race(Generic[T]):
                     self._last_work = self._last_message
                 if progress:
                     self._last_progress = self._last_message
+                    self._due, self._stood_still = perf_counter(), 0
                     self._failures.clear()
                     self._lost_work.clear()
                 at_stake = self._last_message - self._last_progress  # Another node would do that work again.
@@ -358,10 +362,10 @@ class _Race(Generic[T]):
         """The next post from a try that still counts. Starts another try whenever one is due."""
 
         def deadline() -> float:
-            return max(self._last_work, self._moved()) + self._gateways.timeout
+            return max(self._last_work, self._moved()) + self._stood_still + self._gateways.timeout
 
         while True:
-            now = time.monotonic()
+            now = self._now()
             if self._last_message > deadline():  # Messages may come without end, and show no work.
                 raise self._give_up()
             next_look = self._look(now)
@@ -370,7 +374,7 @@ class _Race(Generic[T]):
             try:
                 sender, message = self._wait(until=min(self._next_try, deadline(), next_look))
             except Empty:
-                if time.monotonic() >= deadline():
+                if self._now() >= deadline():
                     raise self._give_up() from None
                 continue
             if sender in self._tries:
@@ -381,7 +385,14 @@ class _Race(Generic[T]):
 
     def _look(self, now: float) -> float:
         """Sees what the tries do between messages, and returns when to look again."""
-        return now + 60
+        return now + _LOOK_SECONDS
+
+    def _now(self) -> float:
+        """The time, after noting how much later than due this thread has come to ask."""
+        now, due = time.monotonic(), self._due
+        self._due = perf_counter()
+        self._stood_still += max(self._due - due - _JUST_NOW_SECONDS, 0)
+        return now
 
     def _may_race(self, silent: list[Node]) -> bool:
         return self._patience.may_race(silent)
@@ -393,8 +404,10 @@ class _Race(Generic[T]):
         return self._gateways.pick(self.nodes())
 
     def _wait(self, until: float) -> tuple[_Try, Any]:
+        seconds = max(until - time.monotonic(), 0)
+        self._due += seconds
         try:
-            return self._inbox.get(timeout=max(until - time.monotonic(), 0))
+            return self._inbox.get(timeout=seconds)
         except Empty:
             # Whatever made this thread oversleep has held up the tries' threads too, and is no node's fault.
             overslept = max(time.monotonic() - until, 0)
@@ -449,8 +462,11 @@ class _Race(Generic[T]):
             self._lost_work.append(max(self._last_work - max(attempt.started, self._last_progress), 0))
         # Work that went down with a node was no wait. But a request that always fails late must end too.
         excused = sum(nlargest(_IMMEDIATE_RETRIES, self._lost_work))
-        now = time.monotonic()
-        if now - max(self._last_progress + excused, self._moved()) >= self._gateways.timeout:
+        now = self._now()
+        if (
+            now - self._stood_still - max(self._last_progress + excused, self._moved())
+            >= self._gateways.timeout
+        ):
             raise self._give_up()
         excess = min(len(self._failures) - _IMMEDIATE_RETRIES, 6)
         pause = 0.005 * 2**excess if excess > 0 else 0

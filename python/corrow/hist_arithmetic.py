@@ -111,7 +111,8 @@ def _operator(form: str, operation: str) -> Callable[[Any, Any], Any]:
         if form != "i":
             result.name, result.label = self.name, self.label
             return result
-        self._hist = result._hist  # In place, which the library allows only within one storage.
+        # In place, which the library allows only within one storage. It keeps the axes beside the bins.
+        self._hist, self.axes = result._hist, result.axes
         return self
 
     return apply

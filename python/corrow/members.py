@@ -7,6 +7,7 @@ earlier row needs, and jobs that never hear from each other fetch every record o
 import operator
 from collections.abc import Sequence
 from dataclasses import dataclass
+from itertools import chain
 from typing import Any
 
 import numpy as np
@@ -121,11 +122,29 @@ def overlapping(own: NDArray[np.int64], reach: Reach) -> list[int]:
 
 def neighbours(own: NDArray[np.int64], earlier: pa.Table) -> pa.Table:
     """Those of `earlier` that matter to `distinct` or to `windows`, whatever the reach."""
-    times = earlier["time"].to_numpy()
-    ascending = np.sort(times)
-    after = np.searchsorted(ascending, own)
-    nearest = np.r_[after[after < len(times)], after[after > 0] - 1]
-    return distinct(take(earlier, np.flatnonzero(np.isin(times, ascending[nearest]))))
+    return distinct(take(earlier, np.flatnonzero(_is_neighbour(own, earlier["time"].to_numpy()))))
+
+
+def rows_near(own: pa.Table, earlier: pa.Table, members: Sequence[str]) -> pa.Table:
+    """A copy of the `earlier` rows of a result that may matter to a fetch of its `own` rows.
+
+    Those have one of its events, or a neighbour in time. Without all members' times, any row may.
+    """
+    names = [[f"{member}_{field}" for field in ("run", "event", "time")] for member in members]
+    whole = {field.name for field in own.schema if pa.types.is_integer(field.type)}
+    if any(name not in whole or own[name].null_count + earlier[name].null_count for name in chain(*names)):
+        return copy_of(earlier)
+    ours, theirs = (
+        [np.concatenate([rows[name].to_numpy() for name in field]) for field in zip(*names, strict=True)]
+        for rows in (own, earlier)
+    )
+    same = np.isin(theirs[0], ours[0]) & np.isin(theirs[1], ours[1])
+    matters = same | _is_neighbour(ours[2], theirs[2])
+    return take(earlier, np.flatnonzero(matters.reshape(len(members), -1).any(axis=0)))
+
+
+def copy_of(table: pa.Table) -> pa.Table:
+    return take(table, np.arange(len(table)))
 
 
 def take(table: pa.Table, rows: NDArray[np.intp]) -> pa.Table:
@@ -133,6 +152,13 @@ def take(table: pa.Table, rows: NDArray[np.intp]) -> pa.Table:
     return table.take(
         pa.Array.from_buffers(pa.int64(), len(rows), [None, pa.py_buffer(rows.astype(np.int64))])
     )
+
+
+def _is_neighbour(own: NDArray[np.int64], times: NDArray[np.int64]) -> NDArray[np.bool_]:
+    ascending = np.sort(times)
+    after = np.searchsorted(ascending, own)
+    nearest = np.r_[after[after < len(times)], after[after > 0] - 1]
+    return np.isin(times, ascending[nearest])
 
 
 def _sorted(run: NDArray[Any], event: NDArray[Any]) -> tuple[NDArray[np.intp], NDArray[np.bool_]]:

@@ -71,7 +71,15 @@ class Pairs:
         self._connect = connect if isinstance(connect, _Opener) else _Opener(connect)
 
     def __getstate__(self) -> dict[str, Any]:
-        return {name: value for name, value in vars(self).items() if name not in ("_db", "snapshot")}
+        state = {name: value for name, value in vars(self).items() if name not in ("_db", "snapshot")}
+        if self.origin.steps:  # For a slice, Arrow would pickle the buffers of the whole.
+            from corrow.members import copy_of, rows_near
+
+            state["table"] = copy_of(self.table)
+            state["_earlier_rows"] = [
+                rows_near(self.table, rows, self.origin.named) for rows in self._earlier_rows
+            ]
+        return state
 
     @property
     def search(self) -> Json:

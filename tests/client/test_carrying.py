@@ -50,3 +50,12 @@ def test_a_saved_result_is_pickled_without_a_cluster(snapshot, tmp_path, monkeyp
     snapshot.search().save(tmp_path / "all.parquet")
     monkeypatch.delenv("CORROW_CONFIG", raising=False)
     assert len(pickle.loads(pickle.dumps(corrow.read_result(tmp_path / "all.parquet").part(0, 2)))) == 3
+
+
+def test_pickled_parts_are_about_as_large_as_the_whole(db):
+    count = 40_000
+    events = {"time": range(EPOCH, EPOCH + 1000 * count, 1000), "raw": [b"%d" % row for row in range(count)]}
+    result = db.load(pa.table(events), set=["run = 1", "event = row"]).search(window=["0 ns", "1 us"])
+    pickles = [pickle.dumps(result.part(index, 50)) for index in range(50)]
+    assert sum(len(batch) for each in pickles for batch in pickle.loads(each).fetch()) == count
+    assert sum(map(len, pickles)) < 1.5 * len(pickle.dumps(result))

@@ -104,3 +104,11 @@ def test_a_comparison_with_none_lost_or_none_gained_has_each_row_once_in_csv(db,
         corrow.read_result(tmp_path / name, db).table for name in ("a.csv", "a.parquet")
     )
     assert from_csv.to_pydict() == from_parquet.to_pydict()
+
+
+@pytest.mark.parametrize("scope", [{"runs": iter([1])}, {"times": iter([[T0, T0 + 10**12]])}])
+def test_an_iterator_is_refused_beside_a_good_run_list_as_it_is_alone(db, tmp_path, scope):
+    snapshot = db.load(events())
+    (tmp_path / "good.json").write_text(f'{{"1": [[{T0}, {T0 + 10**12}]]}}')
+    with pytest.raises(corrow.InputError, match="iterator"):
+        snapshot.compare(snapshot, **SEARCH, **scope, good_runs=tmp_path / "good.json")

@@ -192,6 +192,20 @@ def test_a_client_that_was_itself_held_up_asks_no_second_node():
     assert (asked, waits) == ([[]], [0.05])
 
 
+def test_time_for_which_the_client_was_suspended_counts_toward_no_timeout(monkeypatch):
+    def ask(_call):
+        if not suspended:
+            suspended.append(3600)
+            raise corrow.RetryableError("ping timeout")  # As a connection does on waking.
+        return "the answer"
+
+    suspended, clock = [], time.monotonic
+    for name in ("time.monotonic", "corrow.gateways.perf_counter"):
+        monkeypatch.setattr(name, lambda: clock() + sum(suspended))
+    gateways = Gateways(Config(["a.invalid:1", "b.invalid:1"], "token", ""), timeout=30)
+    assert gateways.once(ask, Patience(0.5)) == "the answer"
+
+
 def test_gateways_that_are_all_slow_get_few_more_searches(monkeypatch):
     """Each answers after five times the client's patience, which it is not let to learn."""
     gateways = Gateways(Config([f"node{number}.invalid:1" for number in range(8)], "token", ""), timeout=30)

@@ -74,3 +74,13 @@ def test_a_value_without_pairs_counts_as_empty(db):
     every, some, none = (snapshot.histogram(AXIS, by="module", prompt=f"event < {end}") for end in (6, 2, 0))
     assert (some - every).values().sum(axis=1).tolist() == [0] * 2 + [-1] * 4
     assert sum([none, every]) == every
+
+
+def test_a_sum_in_place_gets_the_categories_of_both(db):
+    runs, modules = np.repeat([1, 2, 2, 3], [2, 7, 1, 4]), np.repeat([3, 1, 3, 2], [2, 7, 1, 4])
+    events = {"run": runs, "module": modules, "time": T0 + np.arange(14), "energy": [2.2] * 14}
+    snapshot = db.load(events, set="event = row")
+    total = snapshot.histogram(AXIS, by="module", runs=[1])
+    for run, expected in (2, {1: 7, 3: 3}), (3, {1: 7, 2: 4, 3: 3}):
+        total += snapshot.histogram(AXIS, by="module", runs=[run])
+        assert {module: total[hist.loc(module), :].sum() for module in total.axes[0]} == expected

@@ -1,5 +1,6 @@
 """From a cut made elsewhere to raw records: filters, parts, and tables that other programs wrote."""
 
+import pickle
 import corrow
 import numpy as np
 import pandas as pd
@@ -75,6 +76,9 @@ def test_parts_hold_each_record_of_the_whole_fetch_once(db, stored, tmp_path, mo
         parts = [whole.part(index, count) for index in range(count)]
         assert pa.concat_tables(part.table.select(NUMBERS) for part in parts).equals(bare.table)
         check_parts(stored, whole.table, around, [rows(part.fetch(around)) for part in parts])
+        if count == 7:
+            carried = pickle.loads(pickle.dumps(parts))
+            check_parts(stored, whole.table, around, [rows(part.fetch(around)) for part in carried])
 
     shuffled = bare.table.take(np.random.default_rng(0).permutation(len(bare)))
     check_parts(

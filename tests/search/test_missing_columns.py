@@ -1,0 +1,31 @@
+"""A column that only some runs have."""
+
+import corrow
+import numpy as np
+import pytest
+
+from .random_events import EPOCH
+
+SECOND = 10**9
+
+
+def run_of(number, **more):
+    """Pairs at 1 s and 5 s, and a muon at 9 s in the first run. Runs start every 10 s."""
+    times = EPOCH + np.array([0, 0, 4, 4, 8]) * SECOND + number * 10 * SECOND + [0, 200_000, 0, 200_000, 0]
+    energies = [4, 2.2, 4, 2.2, 500 if number == 1 else 20]
+    return {"run": [number] * 5, "event": np.arange(5), "time": times, "energy": energies} | more
+
+
+@pytest.mark.xfail(
+    strict=True, raises=corrow.InputError, reason="every cut is held against all runs in reach"
+)
+def test_a_cut_on_the_prompt_needs_no_column_outside_the_scope(db):
+    snapshot = db.load([run_of(1), run_of(2, psd=[0.1] * 5)])
+    found = snapshot.search(
+        prompt="2.5 < energy < 12 and psd < 0.5",
+        delayed="energy < 2.5",
+        window=["0 ns", "1 ms"],
+        runs=[2],
+        vetoes=[{"events": "energy > 100", "around": "prompt", "window": ["-3 s", "0 ns"]}],
+    )
+    assert found.table["prompt_event"].to_pylist() == [2]
