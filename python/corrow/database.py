@@ -121,7 +121,7 @@ class Database(Connection):
         `events` is a path (`FILE[:TREE]`), an Arrow, pandas or awkward table, or a list of them.
         `set` derives columns ("time = sec * 1 s + nsec * 1 ns"); `live` lists the `[start, end]` when the
         detector was on; `columns` and `skip` choose what to read; `decimal` is a CSV's decimal mark.
-        `time_step` ("239 ns") accepts times from floats that step by that much. `standard_units` says that a
+        `time_step` ("239 ns") accepts times that are rounded to that step. `standard_units` says that a
         file's bare numbers are in ns, MeV and mm, whatever units its comments and attributes name.
         `future` allows times that are still to come, which shut out any live run until then.
         `key` names the columns that tell events of one time apart. The dataset remembers it, for `reprocess`.

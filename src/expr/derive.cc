@@ -8,7 +8,6 @@
 
 #include "base/bare_time.h"
 #include "base/error.h"
-#include "expr/large_integers.h"
 #include "expr/program.h"
 #include "expr/suggest.h"
 
@@ -176,7 +175,7 @@ void Derivation::apply(Table& batch, Decimals decimals, const std::vector<std::s
     else
       float_bits_.erase(step.name);
     powers_of_time_[step.name] = power_of_time(step.value.root());
-    if (step.rounded && power_of_time(step.name) < 1)
+    if (step.has_fractions && power_of_time(step.name) < 1)
       step.value.root().span.refuse(
           "this has fractions, and no unit. Multiply it by the one that it is in, such as `1 s` or `1 ns`.");
     if (Column* old = batch.find(step.name))
@@ -206,7 +205,7 @@ Column Derivation::compute(Step& step, const Table& batch, UnroundedColumns& unr
   column.data.reserve(table.rows * width(column.field.type));
   for (size_t first = 0; first < table.rows; first += kRowsAtOnce) {
     const Table part = table.slice(first, std::min(kRowsAtOnce, table.rows - first));
-    const ExactRows rows{part, rows_seen_ + first, unrounded, first, float_bits_};
+    const ExactRows rows{part, rows_seen_ + first, unrounded, first, float_bits_, is_instant(step.name)};
     if (step.leads_to_time) refuse_bare_terms(root, rows, false);
     if (keeps_digits) append_unrounded(step.value, rows, digits);
     Column own{column.field};
@@ -219,13 +218,6 @@ Column Derivation::compute(Step& step, const Table& batch, UnroundedColumns& unr
         real = static_cast<double>(digits.values[row++]);
     } else {
       own.data = step.compute(rows, column.field.type, digits);
-    }
-    // The digits that lead to `time` are held to the steps of their floats instead.
-    const bool is_restored = (!step.leads_to_time || keeps_digits || own.field.type == Type::kBool) &&
-                             restore_large_integers(step.value, rows, own);
-    if (is_restored && keeps_digits && !step.leads_to_time) {
-      for (size_t row = first; const double real : own.values<double>())
-        if (Quad& kept = digits.values[row++]; static_cast<double>(kept) != real) kept = real;
     }
     column.data += own.data;
   }
@@ -269,7 +261,8 @@ Bytes Derivation::Step::compute(const ExactRows& rows, Type type, Unrounded& dig
     digits.steps.append_range(integers.steps);
   }
   if (is_instant(name)) {
-    rounded |= integers.first_rounded.has_value();
+    has_fractions |= integers.first_rounded.has_value();
+    if (integers.first_moved && !first_moved) first_moved = rows.first_row + *integers.first_moved;
   } else if (integers.first_rounded) {
     span.refuse(std::format("this is not a whole number in row {}. Round it down with `//`.",
                             rows.first_row + *integers.first_rounded));
@@ -334,23 +327,26 @@ void Derivation::refuse_bare_terms(const Node& node, const ExactRows& rows, bool
   }
 }
 
-void Derivation::refuse_coarse_floats(std::optional<Nanos> accepted) const {
+void Derivation::refuse_rounded_times(std::optional<Nanos> accepted) const {
   double coarsest = 0;
   for (const Step& step : steps_) coarsest = std::max(coarsest, step.coarsest);
-  if (coarsest <= static_cast<double>(std::max<Nanos>(accepted.value_or(1), 1))) return;
-  fail(
-      Fault::kInput,
-      "`time` comes from floats that step by up to {0:.0f} ns, so closer events can't be told apart. Make it "
-      "from integers or decimals, or accept that precision with --time-step '{0:.0f} ns' (in Python or a "
-      "request, time_step={0:.0f})",
-      std::ceil(coarsest));
+  if (coarsest > static_cast<double>(std::max<Nanos>(accepted.value_or(1), 1)))
+    fail(Fault::kInput,
+         "`time` comes from floats that step by up to {0:.0f} ns, so closer events can't be told apart. Make "
+         "it from integers or decimals, or accept that precision with --time-step '{0:.0f} ns' (in Python or "
+         "a request, time_step={0:.0f})",
+         std::ceil(coarsest));
+  for (const Step& step : steps_)
+    if (step.first_moved && accepted.value_or(0) < 1)
+      fail(Fault::kInput,
+           "`{}` falls between two nanoseconds in row {}. Times are stored in whole nanoseconds, and `dt` is "
+           "their difference. Accept that rounding with --time-step '1 ns' (in Python or a request, "
+           "time_step=1). For finer work, keep the clock's ticks as a column, and cut on their difference",
+           step.name, *step.first_moved);
 }
-
-bool Derivation::rounded_times() const { return std::ranges::any_of(steps_, &Step::rounded); }
 
 std::vector<std::string> Derivation::notes() const {
   std::vector<std::string> notes;
-  if (rounded_times()) notes.emplace_back("`time` was rounded to whole nanoseconds.");
   if (ignored_row_column_)
     notes.emplace_back(
         "`event = row` numbered the rows from 0. For the file's column of that name, write event = `row`, "

@@ -18,6 +18,7 @@ namespace corrow::expr {
 // Integers and decimal constants are exact fractions throughout, so `time = ticks * 2.5 ns` loses nothing.
 // A step sees decimal columns, and what was made from them or leads to `time`, before they are rounded to
 // float64. An exact result that float64 would move by a half or more is refused, unless it leads to `time`.
+// So is an integer beyond 2^53 beside a float, as in a cut, but for the sum that makes `time`.
 // A time that falls between nanoseconds is rounded down, or if it came from those or a float, to the nearest.
 // `time` and `saved_time` come out as int64, `run` as uint32, `event` as uint64, energy and position as
 // floats, a plain copy of a column in its own type, and anything else as bool, int64, uint64 (if made of
@@ -42,13 +43,11 @@ class Derivation {
   // After a batch: the steps made that column from `row`.
   bool comes_from_row(const std::string& column) const { return from_row_.contains(column); }
 
-  // After the last batch: throws kInput if `time` came from floats that step by over 1 ns and `accepted`.
-  void refuse_coarse_floats(std::optional<Nanos> accepted) const;
+  // After the last batch: throws kInput if `time` came from floats that step by over 1 ns and `accepted`, or
+  // fell between two nanoseconds and no step is accepted.
+  void refuse_rounded_times(std::optional<Nanos> accepted) const;
 
-  // After the last batch: some time fell between two nanoseconds.
-  bool rounded_times() const;
-
-  // For the user, after the last batch: any rounding, and what `row` meant.
+  // For the user, after the last batch: what `row` meant.
   std::vector<std::string> notes() const;
 
  private:
@@ -58,7 +57,8 @@ class Derivation {
     bool leads_to_time = false;  // It makes `time`, or a column that such a step reads.
     bool is_read = false;        // By a later step that leads to `time`.
     double coarsest = 0;         // The largest step between neighbouring source floats so far, in ns.
-    bool rounded = false;
+    bool has_fractions = false;
+    std::optional<uint64_t> first_moved;  // A row whose time was rounded: see Integers.
 
     bool numbers_rows() const { return name == "event" && value.text() == "row"; }
     // Integers that came from floats and lead to `time` are added to `digits` too.

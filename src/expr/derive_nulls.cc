@@ -2,41 +2,20 @@
 
 #include <algorithm>
 #include <cmath>
-#include <format>
 #include <numeric>
-#include <ranges>
 
 #include "expr/derive.h"
-#include "expr/large_integers.h"
 #include "expr/on_table.h"
-#include "expr/suggest.h"
 
 namespace corrow::expr {
 namespace {
 
-// Throws kInput if the result of a row with a null is the conversion's integer, rounded.
-void refuse_lost_digits(const Conversion& conversion, const Table& inputs, std::span<const double> results,
-                        const std::vector<bool>& has_null) {
-  const auto [program, values] = OnTable::of(conversion.integer, inputs);
-  std::vector<Wide> integers(inputs.rows);
-  program.evaluate(values, integers);
-  for (const auto [integer, result, counts] : std::views::zip(integers, results, has_null)) {
-    if (counts && std::abs(result) < 0x1p64 && static_cast<double>(integer) == result &&
-        static_cast<Wide>(result) != integer)
-      conversion.whole.refuse(
-          std::format("{} is {}, which a float would round to {:.0f}. Keep to integers, or first subtract an "
-                      "offset from it.",
-                      quote(conversion.integer.text()), integer, result));
-  }
-}
-
 // What a cut makes of `value`, which reads only `inputs`. NaN counts as null.
-Column as_in_a_cut(const Expression& value, const Table& inputs, const std::vector<bool>& has_null) {
+Column as_in_a_cut(const Expression& value, const Table& inputs) {
   const auto [program, values] = OnTable::of(value, inputs);
-  Column result = program.evaluate(values, inputs.rows);
+  Column result = evaluate_plainly(value, inputs);
   std::vector<double> reals(inputs.rows);
   program.evaluate(values, reals);
-  for (const Conversion& each : program.conversions()) refuse_lost_digits(each, inputs, reals, has_null);
   result.valid.resize(inputs.rows);
   std::ranges::transform(reals, result.valid.begin(), [](double real) { return !std::isnan(real); });
   return result;
@@ -82,13 +61,7 @@ Column Derivation::compute_around_nulls(Step& step, const Table& batch, Unrounde
   }
   if (!std::ranges::contains(has_null, true)) return compute(step, batch, unrounded);
 
-  Column loose = as_in_a_cut(step.value, inputs, has_null);
-  if (const ExactRows rows{inputs, rows_seen_, digits, 0, float_bits_};
-      restore_large_integers(step.value, rows, loose) && loose.field.type == Type::kFloat64) {
-    Unrounded own;
-    append_unrounded(step.value, rows, own);
-    step.refuse_rounding(rows, own, 0);
-  }
+  const Column loose = as_in_a_cut(step.value, inputs);
   const size_t whole = std::ranges::find(has_null, false) - has_null.begin();
   if (whole == batch.rows) inputs = inputs.slice(0, 0);
   for (size_t row = 0; row < inputs.rows; ++row) {

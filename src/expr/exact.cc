@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "expr/on_table.h"
+#include "expr/suggest.h"
 
 namespace corrow::expr {
 namespace {
@@ -15,6 +16,23 @@ namespace {
 // A Quad holds float64 seconds times 10^9 exactly, and any decimal time to well within this many nanoseconds.
 constexpr double kQuadError = 0x1p-44;
 constexpr double kLargestWhole = 0x1p126;
+
+// Those of `table` that `cut` would round.
+void refuse_large_integers(const Program& cut, const Table& table) {
+  constexpr auto kExact = static_cast<Wide>(kExactInFloat), kNull = std::numeric_limits<Wide>::max();
+  for (const Conversion& each : cut.conversions()) {
+    const auto [program, values] = OnTable::of(each.integer, table);
+    std::vector<Wide> integers(table.rows);
+    program.evaluate(values, integers);
+    for (const Wide integer : integers)
+      if (integer != kNull && (integer > kExact || integer < -kExact))
+        each.whole.refuse(std::format(
+            "{0} is {1}, which a float would round. First subtract an offset from it, as in "
+            "`big - offset + fraction`, or keep to integers, as in `big % 10**9`. If rounding will do, write "
+            "`({2}) * 1.0`. Only in the sum that makes `time` may it stand beside a float.",
+            quote(each.integer.text()), integer, each.integer.text()));
+  }
+}
 
 // A value that came from floats, and the step between the values that they could have given.
 template <class Real>
@@ -81,9 +99,9 @@ class Evaluator {
       case Op::kInput:
         return input(node->input.name);
       case Op::kAdd:
-        return add(*node, operand(0), operand(1));
+        return sum(node, operand(0), operand(1));
       case Op::kSubtract:
-        return add(*node, operand(0), multiply(*node, operand(1), fraction(-1)));
+        return sum(node, operand(0), multiply(*node, operand(1), fraction(-1)));
       case Op::kNegate:
         return multiply(*node, operand(0), fraction(-1));
       case Op::kMultiply:
@@ -421,6 +439,18 @@ class Evaluator {
     return result;
   }
 
+  // Whether it is more than integers and decimals, whose digits are all kept.
+  static bool has_floats(const Value& value) {
+    return !value.exact &&
+           (!kHasSteps || std::ranges::any_of(value.reals, [](const Row& real) { return real.step != 0; }));
+  }
+
+  Value sum(const NodePtr& node, Value left, Value right) const {
+    if (!rows_.makes_time && (has_floats(left) || has_floats(right)))
+      refuse_large_integers(OnTable::of(Expression(node), rows_.table).program, rows_.table);
+    return add(*node, std::move(left), std::move(right));
+  }
+
   Value add(const Node& node, Value left, Value right) const {
     Wide common = fitting(
         checked_multiply(left.denominator / std::gcd(left.denominator, right.denominator), right.denominator),
@@ -478,21 +508,24 @@ Integers evaluate_integers(const Expression& expression, const ExactRows& rows) 
   Integers integers{.values = std::vector<Wide>(rows.table.rows)};
   for (size_t row = 0; row < rows.table.rows; ++row) {
     Wide& whole = integers.values[row];
-    bool rounded = false;
+    bool rounded = false, moved = false;
     if (value.exact) {
       whole = value.denominator == 1 ? value.whole(row) : floor_divide(value.whole(row), value.denominator);
-      rounded = whole * value.denominator != value.whole(row);
+      rounded = moved = whole * value.denominator != value.whole(row);
     } else {
       const Measured<Quad> real = value.quotient(row);
       if (!(real.size() < kLargestWhole))
         expression.root().span.refuse(std::format("this is {} in row {}, where an integer is needed.",
                                                   static_cast<double>(real.value), rows.first_row + row));
       whole = real.nearest();
-      rounded = std::abs(static_cast<double>(whole - real.value)) > (real.step == 0 ? kQuadError : 0);
+      const double rest = std::abs(static_cast<double>(whole - real.value));
+      rounded = rest > (real.step == 0 ? kQuadError : 0);
+      moved = rounded && rest > real.step / 2;
       integers.steps.push_back(real.step_as_integer());
       integers.coarsest = std::max(integers.coarsest, real.step);
     }
     if (rounded && !integers.first_rounded) integers.first_rounded = row;
+    if (moved && !integers.first_moved) integers.first_moved = row;
   }
   return integers;
 }
@@ -517,6 +550,7 @@ void append_unrounded(const Expression& expression, const ExactRows& rows, Unrou
 
 Column evaluate_plainly(const Expression& expression, const Table& table) {
   const auto [program, values] = OnTable::of(expression, table);
+  refuse_large_integers(program, table);
   return program.evaluate(values, table.rows);
 }
 

@@ -278,13 +278,4 @@ bool has_bin_finer_than_times(const Node& value, const Edges& edges) {
                              [](double width) { return width < 1 - kEdgeRounding; });
 }
 
-bool has_bins_beating_with_times(const Node& value, const Edges& edges) {
-  constexpr double kLongestTick = 25;  // Of 40 MHz.
-  const std::vector<double> widths = widths_in_time(value, edges);
-  return widths.size() > 1 && widths[0] < kLongestTick &&
-         std::abs(widths[0] - std::round(widths[0])) > kEdgeRounding &&
-         std::ranges::all_of(widths,
-                             [&](double width) { return std::abs(width - widths[0]) <= kEdgeRounding; });
-}
-
 }  // namespace corrow::expr

@@ -18,8 +18,4 @@ std::vector<double> widths_in_time(const Node& value, const Edges& edges);
 // Whether some bin of `value` spans less than a nanosecond.
 bool has_bin_finer_than_times(const Node& value, const Edges& edges);
 
-// Whether its bins are as wide as a fast clock's tick that is no whole number of nanoseconds. They would hold
-// one value more or less in turn, and a rounded time may lie in the bin beside its tick's.
-bool has_bins_beating_with_times(const Node& value, const Edges& edges);
-
 }  // namespace corrow::expr

@@ -203,7 +203,6 @@ Appends::Stored Appends::store(const LiveBatch& batch, const Saved& saved, std::
   for (const ObjectId& pack : stored.objects) *label.add_packs() = to_record(pack);
   pb::Version& added = *label.mutable_added();
   added.set_rows(stored.rows.rows);
-  added.set_rounded(batch.rounded);
   added.set_fields_digest(fields_digest(stored.rows));
   added.set_raw_digest(raw_digest(stored.rows));
   added.set_raw_bytes(raw_bytes(records));

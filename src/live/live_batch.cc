@@ -89,8 +89,7 @@ void LiveBatch::receive(const Json& request, const Upload& upload, const IsEarly
     append_to(events, events.rows == 0 ? std::move(part) : conform(std::move(part), events.schema()));
   }
   if (!records.empty()) records.resize(events.rows);
-  rounded = derivation.rounded_times();
-  derivation.refuse_coarse_floats(optional_time_of(request, "time_step"));
+  derivation.refuse_rounded_times(optional_time_of(request, "time_step"));
   if (events.rows > 0 && !derivation.knows_time_unit())
     refuse_undated_events(who.run, std::ranges::min(times_of(events)), present.latest());
 }

@@ -24,8 +24,7 @@ struct LiveBatch {
   std::optional<Nanos> after;  // The `until` of the batch before, if the writer gave it.
   Present present;
 
-  bool rounded = false;  // Some of its times were.
-  Table events;          // Without addresses. It has no columns if it has no rows.
+  Table events;  // Without addresses. It has no columns if it has no rows.
   std::vector<std::optional<std::string_view>> records;  // One for each row, or none at all.
 
  private:

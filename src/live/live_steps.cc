@@ -69,10 +69,6 @@ void add_step(pb::Version& version, Interval step, uint64_t process) {
 
 void add_rows(pb::Version& version, const pb::Version& added) {
   if (version.rows() == 0) *version.mutable_schema() = added.schema();
-  if (added.rounded() && !version.rounded()) {
-    version.set_rounded(true);
-    version.set_unrounded_rows(version.rows());
-  }
   version.set_rows(version.rows() + added.rows());
   version.set_fields_digest(version.fields_digest() + added.fields_digest());
   version.set_raw_digest(version.raw_digest() + added.raw_digest());

@@ -25,7 +25,6 @@ struct Uploaded {
   Schema schema;  // As stored, with the address.
   bool has_raw = false;
   std::vector<UploadedRun> runs;  // In order of time.
-  bool rounded = false;           // Some times were.
 };
 
 // What the runs of a reprocessing are compared with.

@@ -186,10 +186,9 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
     caller.working();
   });
   Uploaded uploaded = intake.finish();
-  uploaded.rounded = derivation.rounded_times();
   if (caller.gone()) fail(Fault::kRetry, "the load was cancelled");
   if (load.key) check_key(*load.key, uploaded.schema);
-  derivation.refuse_coarse_floats(time_step);
+  derivation.refuse_rounded_times(time_step);
   if (!load.trims && !derivation.knows_time_unit()) {
     for (const UploadedRun& run : uploaded.runs)
       refuse_undated_events(run.number, run.events.start, load.present.latest());

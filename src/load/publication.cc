@@ -115,7 +115,6 @@ Publication::Publication(Context& context, const Caller& caller, const LoadReque
     const std::vector<Interval> recorded = declared.value_or(std::vector{run.events});
     pb::Version version;
     version.set_rows(run.rows);
-    version.set_rounded(uploaded.rounded || (replaced && replaced->rounded()));
     set_schema(version, uploaded.schema);
     for (const Interval& on : recorded) *version.add_recorded() = to_record(on);
     version.set_declared(request.trims ? replaced->declared() : declared.has_value());

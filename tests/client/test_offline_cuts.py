@@ -1,6 +1,7 @@
 """From a cut made elsewhere to raw records: filters, parts, and tables that other programs wrote."""
 
 import pickle
+
 import corrow
 import numpy as np
 import pandas as pd

@@ -1,6 +1,8 @@
-"""A float beside a large integer in a step rounds none of its digits."""
+"""A step refuses an integer beyond 2^53 beside a float, as a cut does, and what it accepts is right."""
 
 import math
+import random
+from fractions import Fraction
 
 import corrow
 import pyarrow as pa
@@ -10,81 +12,123 @@ BIG = 1_767_225_600_123_456_789
 IDS = {"run": [1, 1], "event": [0, 1]}
 TIMES = {"time": [BIG, BIG + 1]}
 FILLED = "where(isnan(f), big, f)"
-CASES = {
-    f"{FILLED} - offset": [49, 4],
-    f"({FILLED} - offset) / 2 + 0.25": [24.75, 2.25],
-    f"abs(offset - {FILLED})": [49, 4],
-    f"1 + sqrt({FILLED} - offset)": [8, 3],
-    f"{FILLED} - offset == 49": [True, False],
-    f"where({FILLED} - offset == 49, 7, 8)": [7, 8],
-    f"{FILLED} * 2 - offset * 2": [98, 8],
-    "big + half - offset": [49.5, 8.5],
-    "max(big + half, 0) - offset": [49.5, 8.5],
-    "big + half > offset + 8": [True, True],
-    "big + half <= offset + 49": [False, True],
-    "where(half > 0, half * 1.4, big) >= 0.7": [True, True],
-    "big % 12.5": [0.5, 9],
-    "big % (half * 20)": [8, 9],
-    "big + 0.1 - offset": [49.1, 8.1],
-}
 
 
 def inputs(missing):
     return {"f": [missing, 5.0], "big": [BIG + 49, 9], "offset": [BIG, 1], "half": [0.5, 0.5]}
 
 
-def made(db, mine, way, columns, values):
-    steps = {f"c{at}": value for at, value in enumerate(values)}
-    names = [f"prompt_{name}" for name in steps]
+def made(db, mine, way, columns, steps):
+    """The values of the column `c`."""
     if way == "load":
         found = db.load(pa.table(IDS | TIMES | columns), set=steps).search()
     else:
         snapshot = db.load(IDS | TIMES)
         friend = mine.add_columns(pa.table(IDS | columns), of=snapshot, set=steps)
         found = snapshot.search(friends=[friend])
-    return dict(zip(values, found.table.select(names).to_pydict().values(), strict=True))
+    return found.table["prompt_c"].to_pylist()
 
 
 @pytest.mark.parametrize("way", ["load", "friend"])
 @pytest.mark.parametrize("missing", [math.nan, None])
-def test_an_offset_is_taken_from_every_digit(db, mine, way, missing):
-    assert made(db, mine, way, inputs(missing), CASES) == CASES
-
-
-def test_a_null_integer_may_choose_the_large_one(db, mine):
-    columns = inputs(1.0) | {"n": [None, 1]}
-    cases = {"where(isnan(n), big, f) - offset": [49, 4], "big + f + n - offset": [None, 14]}
-    assert made(db, mine, "friend", columns, cases) == cases
+def test_a_large_integer_beside_a_float_is_refused(db, mine, way, missing):
+    for steps in [
+        ["a = big + half", "c = a - offset"],
+        ["c = big + half - offset"],
+        ["c = int(big + half)"],
+        ["c = big + half > offset + 8"],
+        ["c = big / (half * 2) - offset"],
+        ["c = (big + 0.25) - half"],
+        ["c = big % (half * 20)"],
+        [f"c = {FILLED} - offset"],
+    ]:
+        with pytest.raises(corrow.InputError, match="which a float would round"):
+            made(db, mine, way, inputs(missing), steps)
 
 
 @pytest.mark.parametrize("way", ["load", "friend"])
-def test_a_result_that_is_still_too_large_is_refused(db, mine, way):
-    with pytest.raises(corrow.InputError, match="a float would round"):
-        made(db, mine, way, inputs(None), [f"{FILLED} - 5000"])
+@pytest.mark.parametrize(
+    ("step", "values"),
+    [
+        ("big - offset + half", [49.5, 8.5]),
+        ("where(isnan(f), big - offset, f)", [49, 5]),
+        ("big + 0.1 - offset", [49.1, 8.1]),
+        ("(big) * 1.0 * half", [(BIG + 49) / 2, 4.5]),
+    ],
+)
+def test_doing_as_the_refusal_says_gives_the_truth(db, mine, way, step, values):
+    assert made(db, mine, way, inputs(None), [f"c = {step}"]) == values
+
+
+@pytest.mark.parametrize("step", ["big + half", "half - big", "big * 2 + half"])
+def test_the_rounding_that_the_refusal_offers_is_accepted(db, mine, step):
+    with pytest.raises(corrow.InputError, match="If rounding will do") as refusal:
+        made(db, mine, "load", inputs(1.0), [f"c = {step}"])
+    integer = "big * 2" if "big * 2" in step else "big"
+    assert f"`({integer}) * 1.0`" in str(refusal.value)
+    found = made(db, mine, "load", inputs(1.0), ["c = " + step.replace(integer, f"({integer}) * 1.0")])
+    assert found == [eval(step, {"big": big, "half": 0.5}) * 1.0 for big in inputs(1.0)["big"]]
+
+
+def test_a_null_integer_is_no_large_one(db, mine):
+    assert made(db, mine, "friend", inputs(1.0) | {"n": [None, 1]}, ["c = n + half"]) == [None, 1.5]
+
+
+def test_the_sum_that_makes_time_keeps_every_digit(db):
+    found = db.load(IDS | TIMES | inputs(2.0), set=["time = time + f * 1 ns"]).search()
+    assert found.table["prompt_time"].to_pylist() == [BIG + 2, BIG + 6]
 
 
 @pytest.mark.parametrize(
-    "condition",
+    "steps",
     [
-        "is_late",
-        pytest.param(
-            f"{FILLED} - offset > 9",
-            marks=pytest.mark.xfail(strict=True, reason="a time's own step compares as a cut does"),
-        ),
+        [f"time = time - where({FILLED} - offset > 9, 7 ns, 0 ns)"],
+        ["a = big * 1 ns + half * 1 ns", "time = time - where(a > offset + 9, 7 ns, 0 ns)"],
     ],
 )
-def test_a_condition_in_a_time_sees_every_digit(db, condition):
-    steps = [f"is_late = {FILLED} - offset > 9", f"time = time - where({condition}, 7 ns, 0 ns)"]
+def test_a_condition_in_a_time_follows_the_rule(db, steps):
+    with pytest.raises(corrow.InputError, match="which a float would round"):
+        db.load(IDS | TIMES | inputs(math.nan), set=steps)
+    steps = ["time = time - where(big - offset + half > 9, 7 ns, 0 ns)"]
     found = db.load(IDS | TIMES | inputs(math.nan), set=steps).search()
     assert found.table["prompt_time"].to_pylist() == [BIG - 7, BIG + 1]
 
 
-def test_a_root_of_what_is_truly_negative_is_no_number(db, mine):
-    [values] = made(db, mine, "load", inputs(1.0), ["sqrt(offset + half - big)"]).values()
-    assert all(map(math.isnan, values))
+def drawn_value(dice, columns, depth):
+    """Its text, and its exact value."""
+    if depth == 0:
+        name = dice.choice([*columns, "3", "0.25"])
+        return name, Fraction(columns.get(name, name))
+    (a, x), (b, y) = (drawn_value(dice, columns, dice.randrange(depth)) for _ in range(2))
+    return dice.choice(
+        [
+            (f"({a} + {b})", x + y),
+            (f"({a} - {b})", x - y),
+            (f"({a} - {b})", x - y),
+            (f"min({a}, {b})", min(x, y)),
+            (f"abs({a} - {b})", abs(x - y)),
+            (f"where({a} - {b} > 2, {a}, {b})", x if x - y > 2 else y),
+        ]
+    )
 
 
-@pytest.mark.xfail(strict=True, reason="a step reads the float64 that the earlier one stored")
-def test_the_sum_and_the_difference_may_be_two_steps(db):
-    found = db.load(IDS | TIMES | inputs(1.0), set=["a = big + half", "c = a - offset"]).search()
-    assert found.table["prompt_c"].to_pylist() == [49.5, 8.5]
+@pytest.mark.parametrize("seed", range(3))
+def test_drawn_steps_are_exact_or_refused(db, seed):
+    dice, accepted = random.Random(seed), 0
+    for run in range(1, 121):
+        given = {name: BIG + dice.randrange(100) for name in ("big", "offset")}
+        given |= {"n": dice.randrange(100), "f": dice.randrange(800) / 8}
+        exact, steps = dict(given), []
+        for name in ("a", "c"):
+            text, exact[name] = drawn_value(dice, exact, 2)
+            steps.append(f"{name} = {text}")
+        event = {
+            name: [value] for name, value in (given | {"run": run, "event": 0, "time": BIG + run}).items()
+        }
+        try:
+            [row] = db.load(event, set=steps).search(runs=[run]).table.to_pylist()
+        except corrow.InputError:
+            continue
+        accepted += 1
+        assert (row["prompt_a"], row["prompt_c"]) == (exact["a"], exact["c"]), (given, steps)
+    assert 30 < accepted < 120

@@ -142,7 +142,6 @@ WRAPPERS = ["int({})", "floor({})", "abs({})", "max({}, 0)", "where(t > 0, {}, 0
 WRAPPERS += ["(int({}) | 0)", "(int({}) << 1 >> 1)", "({})**1", "({} % 4e18)", "({} // 1)", "sqrt({})**2"]
 
 
-@pytest.mark.filterwarnings("ignore:`time` was rounded")
 @pytest.mark.parametrize("seed", range(100))
 def test_no_time_is_further_off_than_the_step_that_was_accepted(db, seed):
     draw = random.Random(seed)
@@ -156,10 +155,16 @@ def test_no_time_is_further_off_than_the_step_that_was_accepted(db, seed):
             steps[f"step{index}"], value = value, f"step{index}"
     events, step = {"t": exact if kind == "decimal" else np.array(exact, kind)}, 0
     steps["time"] = f"{value} * 1 ns"
-    for _ in range(2):
+    for _ in range(3):
         try:
             db.load(events, set=steps, time_step=step, dry_run=True)
         except corrow.InputError as error:
+            if "which a float would round" in str(error):  # A large integer beside 0.0 or 4e18.
+                steps = {
+                    name: str(own).replace("+ 0.0", "+ 0").replace("4e18", "(4 * 10**18)")
+                    for name, own in steps.items()
+                }
+                continue
             step = int(re.findall(r"time_step=(\d+)", str(error))[0])
     [time] = db.load(events, set=steps, time_step=step).search().table["prompt_time"].to_pylist()
     assert abs(time - truth[0]) <= 2 * step, steps  # Each rounding on the way adds up to half a step.
@@ -220,7 +225,6 @@ def test_a_widened_float_is_coarse_by_a_factor_from_a_column(db):
         db.load(events, set="time = time + t * tick * 1 ns", time_step=1000)
 
 
-@pytest.mark.filterwarnings("ignore:`time` was rounded")
 @pytest.mark.parametrize("value", ["exp(c)", "c * tick", "copy * tick", "where(c > 9, 0, c * tick)", "c"])
 def test_a_widened_float_is_judged_as_it_is_alone(db, value):
     def verdict(second, *kinds):

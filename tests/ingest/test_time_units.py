@@ -51,7 +51,6 @@ def refused(cause):
     return pytest.raises((corrow.InputError, pa.ArrowException, AssertionError), match=re.escape(cause))
 
 
-@pytest.mark.filterwarnings("ignore:`time` was rounded")
 def test_coarse_floats_are_refused_until_their_step_is_accepted(write):
     seconds = {"t": [1_700_000_000, 1_700_000_000 + 200e-9]}
     for too_fine in ({}, {"time_step": 238}):
@@ -116,7 +115,6 @@ def test_a_column_that_has_its_unit_may_be_given_it_again(db, kind):
     assert db.load(events, set="time = time * 1 ns").watermark == 5
 
 
-@pytest.mark.filterwarnings("ignore:`time` was rounded")
 @pytest.mark.parametrize(
     ("text", "step", "size"),
     [
@@ -146,7 +144,6 @@ def test_a_rounded_print_has_a_sound_file_s_bytes_and_loads_as_written(db, tmp_p
     assert loaded(shortest, 2, time_step=239) == 1_700_010_000 * SECOND
 
 
-@pytest.mark.filterwarnings("ignore:`time` was rounded")
 @pytest.mark.parametrize("value", ["abs(t)", "t**1", "sqrt(t)**2", "exp(log(t))"])
 def test_a_function_makes_a_float32_no_finer(db, value):
     with refused("time_step=244141"):

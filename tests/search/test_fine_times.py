@@ -1,6 +1,5 @@
 """Times are whole nanoseconds, so finer limits and bins would miscount."""
 
-import math
 from fractions import Fraction
 from itertools import pairwise
 
@@ -8,12 +7,7 @@ import corrow
 import numpy as np
 import pytest
 
-from tests.ingest.test_live_run import segments
-from tests.waiting import eventually
-
 from .random_events import EPOCH
-
-pytestmark = pytest.mark.filterwarnings("ignore:`time` was rounded")
 
 WINDOW = ["0 ns", "5 ns"]
 
@@ -97,84 +91,39 @@ def drawn_ticks(pairs=3000):
     return np.sort(np.r_[prompts, prompts + apart]), apart
 
 
-def assert_counts(snapshot, dts, edges, of="dt", window=None):
-    """`dts` and `edges` are exact, in nanoseconds."""
-    axis = {"of": of, "edges": [float(edge) for edge in edges]}
-    found = snapshot.histogram(axis, window=[0, window or int(max(dts)) + 2]).values().tolist()
-    assert found == [sum(low <= dt < high for dt in dts) for low, high in pairwise(edges)]
+def test_times_between_nanoseconds_need_consent(db):
+    ticks = {"tick": [0, 16, 17]}
+    steps = ["run = 1", "event = row", f"time = {EPOCH} ns + tick / 640 MHz"]
+    with pytest.raises(corrow.InputError, match=r"between two nanoseconds in row 2.*--time-step '1 ns'"):
+        db.load(ticks, set=steps)
+    with pytest.raises(corrow.InputError, match="time_step=1"):
+        db.open_run(1).append(ticks, set=steps, until=EPOCH + 100)
+    snapshot = db.open_run(1).append(ticks, set=steps, until=EPOCH + 100, time_step="1 ns")
+    assert snapshot.search().table["prompt_time"].to_pylist() == [EPOCH, EPOCH + 25, EPOCH + 26]
 
 
-@pytest.mark.parametrize("hertz", [640_000_000, 400_000_000, 300_000_000, 156_250_000, 32_000_000])
-@pytest.mark.parametrize("way", ["load", "append", "reprocess"])
-def test_bins_count_the_times_of_a_fractional_clock_as_they_were(db, hertz, way):
+def test_a_float_needs_it_unless_it_is_the_nearest_to_a_whole_nanosecond(db):
+    steps = ["run = 1", "event = row", f"time = {EPOCH} ns + t * 1 s"]
+    with pytest.raises(corrow.InputError, match="between two nanoseconds in row 1"):
+        db.load({"t": [0.001, 0.0010000004]}, set=steps)
+    found = db.load({"t": [0.001, 12.000000003]}, set=steps).search().table["prompt_time"].to_pylist()
+    assert found == [EPOCH + 10**6, EPOCH + 12_000_000_003]
+
+
+@pytest.mark.parametrize("hertz", [640_000_000, 300_000_000, 156_250_000, 40_000_000, 10**12])
+def test_bins_cuts_and_rows_all_have_the_difference_of_stored_times(db, hertz):
     (ticks, apart), tick = drawn_ticks(), Fraction(10**9, hertz)
+    if tick < 1:
+        ticks, apart = ticks * 997, apart * 997
     steps = ["run = 1", "event = row", f"time = {EPOCH + 7} ns + tick / {hertz} Hz"]
-    if way == "append":
-        db.open_run(1).append({"tick": ticks}, set=steps, until=EPOCH + 10**12)
-    else:
-        db.load({"tick": ticks}, set=steps)
-    if way == "reprocess":
-        time = EPOCH + 7 + ticks * tick.numerator // tick.denominator
-        db.reprocess({"time": time, "tick": -ticks}, set=steps[:2])
-    snapshot, dts = db.snapshot(), [tick * int(each) for each in apart]
-    for edges in [tick * k for k in range(16, 49)], [tick * k for k in (1, 3, 10, 30)], range(0, 150, 2):
-        assert_counts(snapshot, dts, edges)
-    assert_counts(
-        snapshot, [100 - dt for dt in dts], range(50), "100 - (delayed.time - prompt.time) / 1 ns", 200
-    )
-
-
-@pytest.mark.parametrize("hertz", [640_000_000, 40_079_000, 32_768])
-@pytest.mark.parametrize("rounded", [math.floor, round])
-def test_bins_of_whole_ticks_count_right_though_the_times_came_rounded(db, hertz, rounded):
-    (ticks, apart), tick = drawn_ticks(), Fraction(10**9, hertz)
-    time = [EPOCH + rounded(tick * int(each)) for each in ticks]
-    snapshot = db.load({"time": time}, set=["run = 1", "event = row"])
-    for step in 1, 3:
-        assert_counts(snapshot, [tick * int(k) for k in apart], [tick * k for k in range(4, 40, step)])
-
-
-@pytest.mark.parametrize("tick", [1, 4, 25])
-def test_any_bins_count_the_times_of_a_whole_clock(db, tick):
-    ticks, apart = drawn_ticks()
-    snapshot = db.load({"time": EPOCH + tick * ticks}, set=["run = 1", "event = row"])
-    assert_counts(snapshot, (tick * apart).tolist(), [Fraction(1000 * k, 64) for k in range(65)])
-
-
-def test_narrow_fractional_bins_of_times_rounded_from_picoseconds_are_refused(db):
-    steps = ["run = 1", "event = row", f"time = {EPOCH} ns + tick * 1 ps"]
-    axis = {"of": "dt", "bins": 64, "range": ["0 ns", "1 us"]}
-    with pytest.raises(corrow.InputError, match="no whole number of nanoseconds wide"):
-        db.load({"tick": drawn_ticks()[0]}, set=steps).histogram(axis, window=[0, "1 us"])
-
-
-def test_bins_of_a_slower_clocks_tick_count_right(db):
-    ticks = [tick for pair in range(16) for tick in (pair * 1001, pair * 1001 + 4 + pair // 4)]
-    snapshot = db.load({"tick": ticks}, set=["run = 1", "event = row", f"time = {EPOCH} ns + tick / 32 MHz"])
-    axis = {"of": "dt", "bins": 4, "range": ["125 ns", "250 ns"]}
-    assert snapshot.histogram(axis, window=["0 ns", "1 us"]).values().tolist() == [4] * 4
-
-
-@pytest.mark.parametrize("tick", [Fraction(25, 16), Fraction(1)])
-def test_a_later_batch_that_is_rounded_changes_no_snapshots_histogram(cluster, db, dataset, tick):
-    ticks = drawn_ticks()[0]
-    first = {
-        "event": np.arange(6000),
-        "tick": ticks,
-        "time": EPOCH + ticks * tick.numerator // tick.denominator,
-    }
-    alone = cluster.connect(f"{dataset}-alone").open_run(1).append(first, until=EPOCH + 10**10)
-    with db.open_run(1) as run:
-        earlier = run.append(first, until=EPOCH + 10**10)
-        steps = ["event = 6000 + row", f"time = {EPOCH + 10**10} ns + tick / 640 MHz"]
-        run.append({"tick": ticks}, set=steps, until=EPOCH + 2 * 10**10)
-    eventually(lambda: segments(db) == 1)  # Until then, nodes remember its layout.
-    axis, window = {"of": "dt", "bins": 40, "range": ["0 ns", "100 ns"]}, ["0 ns", "100 ns"]
-    assert earlier.histogram(axis, window=window) == alone.histogram(axis, window=window)
-
-
-@pytest.mark.xfail(reason="a cut sees the rounded dt", raises=AssertionError, strict=True)
-def test_a_cut_sees_the_times_of_a_fractional_clock_as_they_were(db):
-    ticks, apart = drawn_ticks()
-    snapshot = db.load({"tick": ticks}, set=["run = 1", "event = row", f"time = {EPOCH} ns + tick / 640 MHz"])
-    assert snapshot.count(window=[0, "1 us"], where="dt < 8 ns") == sum(apart <= 5)  # 5 ticks are 7.8 ns.
+    snapshot = db.load({"tick": ticks}, set=steps, time_step="1 ns")
+    times = ticks * tick.numerator // tick.denominator
+    dts, window = times[1::2] - times[::2], [0, "5 us"]
+    assert snapshot.search(window=window).table["dt"].to_pylist() == dts.tolist()
+    for width in max(tick, 1), Fraction(1000, 64), Fraction(3, 2), 2:
+        edges = [float(width * k) for k in range(2, 12)]
+        bins = snapshot.histogram({"of": "dt / 1 ns", "edges": edges}, window=window).values().tolist()
+        assert bins == [np.sum((low <= dts) & (dts < high)) for low, high in pairwise(edges)]
+        cuts = [f"{np.ceil(low):.0f} ns <= dt < {np.ceil(high):.0f} ns" for low, high in pairwise(edges)]
+        assert bins == [snapshot.count(window=window, where=cut) for cut in cuts]
+    assert snapshot.count(window=window, where="delayed.tick - prompt.tick <= 5") == np.sum(apart <= 5)

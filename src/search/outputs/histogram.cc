@@ -3,7 +3,6 @@
 #include <format>
 #include <ranges>
 
-#include "search/outputs/clock_ticks.h"
 #include "search/outputs/exact_sums.h"
 #include "search/outputs/output.h"
 #include "search/outputs/pair_groups.h"
@@ -22,8 +21,7 @@ class Axis {
   Axis(const AxisSpec& spec, const Plan& plan)
       : spec_(spec),
         program_(plan.compile(spec.of)),
-        doubted_(spec.bare && !spec.bare->meet_events(*plan.timeline)),
-        unrounded_(UnroundedAxis::of(spec, plan)) {}
+        doubted_(spec.bare && !spec.bare->meet_events(*plan.timeline)) {}
 
   // The underflow, the bins and the overflow.
   size_t cells() const { return spec_.edges.bins() + 2; }
@@ -35,11 +33,8 @@ class Axis {
       const expr::BinFinder cell_of(edges);
       for (size_t i = 0; i < places.size(); ++i) places[i] = places[i] * cells() + cell_of(values[i]);
     };
-    if (spec_.edges.whole.empty() || program_.type() == Type::kFloat64) {
-      std::vector<double> values = pairs.evaluate(program_);
-      if (unrounded_) unrounded_->mend(pairs, values);
-      return place_among(spec_.edges.real, values);
-    }
+    if (spec_.edges.whole.empty() || program_.type() == Type::kFloat64)
+      return place_among(spec_.edges.real, pairs.evaluate(program_));
     std::vector<expr::Wide> values(pairs.size());
     program_.evaluate(pairs.bind(program_), values);
     place_among(spec_.edges.whole, values);
@@ -77,7 +72,6 @@ class Axis {
   const AxisSpec& spec_;
   expr::Program program_;
   bool doubted_;
-  std::unique_ptr<UnroundedAxis> unrounded_;
 };
 
 // For each cell, the sum of the weights and that of their squares. They are exact, so a tally adds them up to

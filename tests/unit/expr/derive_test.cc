@@ -19,11 +19,10 @@ const Table kFile = table_of({
 });
 
 template <class T>
-std::vector<T> derived(const std::string& step, Type type, std::vector<std::string>* notes = nullptr) {
+std::vector<T> derived(const std::string& step, Type type) {
   Table table = kFile;
   Derivation derivation({step});
   derivation.apply(table);
-  if (notes) *notes = derivation.notes();
   EXPECT_EQ(table.columns.back().field.type, type) << step;
   return {std::from_range, table.columns.back().values<T>()};
 }
@@ -33,6 +32,13 @@ std::string refused(const std::string& step) {
   return refusal([&] { Derivation({step}).apply(table); });
 }
 
+Derivation applied(const std::vector<std::string>& steps, const std::vector<std::string>& timestamps = {}) {
+  Table table = kFile;
+  Derivation derivation(steps);
+  derivation.apply(table, {}, timestamps);
+  return derivation;
+}
+
 TEST(Derivation, TimesAreExact) {
   for (const char* step :
        {"time = sec * 1 s + nsec * 1 ns", "time = sec * 1e9 + nsec", "time=(sec + nsec / 10**9) * 1 s",
@@ -40,32 +46,21 @@ TEST(Derivation, TimesAreExact) {
     EXPECT_THAT(derived<int64_t>(step, Type::kInt64), ElementsAre(1400000000'123456781, 1400000002'000000003))
         << step;
   for (const char* step : {"time = ticks * 2.5 ns", "time = ticks / 400 MHz", "time = ticks / 4e8 * 1 s"}) {
-    std::vector<std::string> notes;
-    EXPECT_THAT(derived<int64_t>(step, Type::kInt64, &notes),
+    EXPECT_THAT(derived<int64_t>(step, Type::kInt64),
                 ElementsAre(1'700'000'000'000'000'002, 1'700'000'000'000'000'005))
         << step;
-    EXPECT_THAT(notes, ElementsAre(HasSubstr("rounded")));
+    EXPECT_THAT(refusal([&] { applied({step}).refuse_rounded_times(std::nullopt); }), HasSubstr("'1 ns'"));
+    EXPECT_NO_THROW(applied({step}).refuse_rounded_times(1));
   }
 }
 
-TEST(Derivation, AFloatRoundsNoLargeIntegerBesideIt) {
-  const std::string since = "where(isnan(e), ticks, e) - where(isnan(e), 680000000000000000, 1)";
-  EXPECT_THAT(derived<double>("since = " + since, Type::kFloat64), ElementsAre(699, 2));
-  EXPECT_THAT(derived<uint8_t>("is_two = " + since + " == 2", Type::kBool), ElementsAre(0, 1));
-
-  Table table = kFile;
-  table.find("e")->valid = {1, 0};
-  Derivation derivation({"since = " + since});
-  derivation.keep_nulls();
-  derivation.apply(table);
-  EXPECT_THAT(table.columns.back().values<double>(), ElementsAre(699, 2));
-}
-
-Derivation applied(const std::vector<std::string>& steps, const std::vector<std::string>& timestamps = {}) {
-  Table table = kFile;
-  Derivation derivation(steps);
-  derivation.apply(table, {}, timestamps);
-  return derivation;
+TEST(Derivation, ALargeIntegerBesideAFloatIsRefused) {
+  for (const char* step :
+       {"a = ticks + e", "a = ticks - t > 0", "event = int(ticks + t)", "a = where(isnan(e), ticks, e)",
+        "time = ticks * 1 ns + where(ticks - t > 0, 1 ns, 2 ns)"})
+    EXPECT_THAT(refused(step), HasSubstr("680000000000000001, which a float would round")) << step;
+  EXPECT_THAT(derived<double>("a = ticks - 680000000000000000 + e", Type::kFloat64),
+              ElementsAre(701, testing::IsNan()));
 }
 
 TEST(Derivation, CoarseFloatsNeedTheirStepAccepted) {
@@ -88,11 +83,11 @@ TEST(Derivation, CoarseFloatsNeedTheirStepAccepted) {
                                              {"time = (t - 1700000000) // 1e-9 * 1 ns"}}) {
     const Derivation derivation = applied(steps);
     for (std::optional<Nanos> accepted : {std::optional<Nanos>(), std::optional<Nanos>(238)})
-      EXPECT_THAT(refusal([&] { derivation.refuse_coarse_floats(accepted); }), HasSubstr("'239 ns'"))
+      EXPECT_THAT(refusal([&] { derivation.refuse_rounded_times(accepted); }), HasSubstr("'239 ns'"))
           << steps[0];
-    EXPECT_NO_THROW(derivation.refuse_coarse_floats(239)) << steps[0];
+    EXPECT_NO_THROW(derivation.refuse_rounded_times(239)) << steps[0];
   }
-  EXPECT_NO_THROW(applied({"time = t * 1 ms"}).refuse_coarse_floats(std::nullopt));
+  EXPECT_NO_THROW(applied({"time = t * 1 ms"}).refuse_rounded_times(1));
 }
 
 TEST(Derivation, ATimeSeesDecimalsAndEarlierStepsUnrounded) {
@@ -122,15 +117,13 @@ TEST(Derivation, ATimeSeesDecimalsAndEarlierStepsUnrounded) {
     Derivation derivation(steps);
     derivation.apply(table, {{"t", decimals}});
     EXPECT_TRUE(std::ranges::equal(table.find("time")->values<int64_t>(), times)) << steps[0];
-    EXPECT_THAT(derivation.notes(), ElementsAre()) << steps[0];
-    EXPECT_NO_THROW(derivation.refuse_coarse_floats(std::nullopt)) << steps[0];
+    EXPECT_NO_THROW(derivation.refuse_rounded_times(std::nullopt)) << steps[0];
   }
 }
 
 TEST(Derivation, IntRoundsNoIntegerAndIsOtherwiseThatOfACut) {
-  for (const char* step :
-       {"event = int(ticks * 1.0)", "event = int(abs(ticks / 1))", "event = int(ticks + 0.9)",
-        "event = int(ticks * 1.0) >> 0", "event = where(true, ticks, 0.0)"})
+  for (const char* step : {"event = int(ticks * 1.0)", "event = int(abs(ticks / 1))",
+                           "event = int(ticks + 0.9)", "event = int(ticks * 1.0) >> 0"})
     EXPECT_THAT(derived<uint64_t>(step, Type::kUInt64),
                 ElementsAre(680'000'000'000'000'001, 680'000'000'000'000'002))
         << step;
