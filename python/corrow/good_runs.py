@@ -34,7 +34,8 @@ class GoodRunLists:
     def restrict(self, search: Json) -> Json:
         """`search` without its lists, and within both those and its own scope."""
         restricted = {key: value for key, value in search.items() if key not in (*_KEYS, "ignore_remarks")}
-        if lists := self._lists(search):
+        lists = self._lists(search)
+        if any(lists.values()):
             encode({key: search.get(key) for key in ("runs", "times")})  # Refuses an iterator.
         for each in chain(*lists.values()):
             if restricted.get("runs") is not None:  # The cluster will see only what both have.
