@@ -2,6 +2,7 @@
 
 import shutil
 
+import corrow
 import numpy as np
 import pytest
 from corrow.cli.status_report import report
@@ -51,6 +52,16 @@ def test_both_releases_work_on_a_search_with_nulls_and_friends(mixed):
                 cut = "not (label & (energy > -1))"
                 assert one.snapshot().count(prompt=cut, friends=["mine"]) == COUNT // 2
             assert (slices() - before)[others].sum() > 0
+
+
+def test_no_histogram_mixes_stored_times_with_those_that_the_old_release_moves(mixed):
+    with mixed.cluster.connect() as db, db.through(0) as one:
+        db.load(events(1, COUNT))
+        search = {"window": ["0 ns", "1 h"], "prompt": "event == 0"}
+        axis = {"of": "dt", "range": ["0 ns", "25 ns"]}
+        assert one.snapshot().histogram(axis | {"bins": 5}, **search).sum(flow=True) == COUNT - 1
+        with pytest.raises(corrow.ConflictError, match="corrow finalise"):
+            one.snapshot().histogram(axis | {"bins": 16}, **search)
 
 
 @pytest.mark.parametrize(("first", "then"), [(0, 4), (4, 0)], ids=["from this release", "to it"])
