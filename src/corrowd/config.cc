@@ -5,6 +5,9 @@
 
 #include <algorithm>
 
+#include "catalog/node_keys.h"
+#include "corrowd/boot_id.h"
+#include "corrowd/key_file.h"
 #include "corrowd/settings.h"
 
 namespace corrow {
@@ -47,6 +50,16 @@ std::vector<NodeAddress> read_nodes(const toml::table& shared) {
   std::vector<NodeAddress> nodes;
   for (const toml::node& node : list(shared, "node", toml::node_type::table))
     nodes.push_back(read_address(*node.as_table()));
+  return nodes;
+}
+
+// Without those that an operator has wiped and given up.
+std::vector<NodeAddress> read_listed(const toml::table& shared) {
+  std::vector<NodeAddress> nodes = read_nodes(shared);
+  const toml::array* given = shared["unlisted"].as_array();
+  if (!shared.contains("unlisted") || (given && given->empty())) return nodes;
+  for (const toml::node& id : list(shared, "unlisted", toml::node_type::integer))
+    std::erase_if(nodes, [&](const NodeAddress& node) { return id.value<NodeId>() == node.id; });
   return nodes;
 }
 
@@ -99,11 +112,14 @@ Config read_config(const std::filesystem::path& file) {
   Config config{.listen = required<std::string>(own, "listen"), .metrics = own["metrics"].value_or("")};
   const toml::table shared = parse(path("nodes"));
   config.nodes = read_nodes(shared);
+  read_listed(shared);
   auto self = std::ranges::find(config.nodes, id, &NodeAddress::id);
   if (self == config.nodes.end()) fail(Fault::kInput, "{} does not list node {}", path("nodes").string(), id);
 
   config.node.storage.cluster_id = cluster;
   config.node.storage.self = *self;
+  config.boot_id =
+      own.contains("boot_id") ? required<std::string>(own, "boot_id") : kernel_boot_id(self->host);
   config.node.storage.directory = folder_at(file, required<std::string>(own, "data"));
   config.node.storage.disks = follow_disks(file, read_disks(file, own));
   config.node.datasets.self = id;
@@ -118,7 +134,10 @@ Config read_config(const std::filesystem::path& file) {
 
   config.etcd.cluster_id = cluster;
   config.etcd.self = id;
-  config.etcd.listed_nodes = [list = path("nodes")] { return read_nodes(parse(list)); };
+  config.etcd.listed_nodes = [list = path("nodes")] { return read_listed(parse(list)); };
+  config.etcd.retired_nodes = [keys = path("data") / "keys", cluster] {
+    return retired_nodes(read_key_file(keys, cluster));
+  };
   config.etcd.listen = config.listen;
   config.etcd.directory = path("data") / "etcd";
   config.etcd.generation_file = path("data") / "generation";

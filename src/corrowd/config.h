@@ -13,6 +13,7 @@ struct Config {
   MemoryPlan memory{usable_memory(), core_count()};
   std::string listen;
   std::string metrics;  // HOST:PORT; empty for none.
+  std::string boot_id;  // See boot_id.h.
   std::vector<NodeAddress> nodes;
   NodeOptions node;
   EtcdOptions etcd;

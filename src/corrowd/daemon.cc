@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "base/threads.h"
 #include "catalog/node_keys.h"
+#include "corrowd/boot_id.h"
 #include "corrowd/kept_out.h"
 #include "corrowd/key_file.h"
 #include "corrowd/metrics.h"
@@ -107,6 +108,7 @@ void Daemon::join(std::function<void()> replaced) {
     require_admitted();
     throw;
   }
+  claim_kernel(*catalog_, config_.boot_id, options.storage.self);
   options.storage.replaced = replaced;
   options.keys = key_options();
   const auto stay_out = [this] {

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "etcd/forks.h"
-#include "etcd/orders.h"
 
 namespace corrow::etcd {
 
@@ -15,7 +14,7 @@ void Eraser::step(const Report& own, const std::function<bool(NodeId)>& is_retir
     if (is_retired(node.id) || (has_a_past && !cleared_.contains(node.id))) suspects.insert(node.id);
   }
   Reports strays;
-  for (const auto& [node, report] : survey(transport_, suspects)) {
+  for (const auto& [node, report] : supervisors_.survey(suspects)) {
     const bool is_given_up = report.generation() < own.generation() || is_overtaken(report, own) ||
                              (is_retired(node) && report.generation() == own.generation());
     if (!is_given_up || (!report.running() && !report.has_log())) cleared_.insert(node);
@@ -36,7 +35,7 @@ void Eraser::step(const Report& own, const std::function<bool(NodeId)>& is_retir
     order.set_ticket(report.ticket());
     order.set_generation(own.generation());
   }
-  send_orders(transport_, orders, kTimeout);
+  supervisors_.send(orders, kTimeout);
 }
 
 }  // namespace corrow::etcd

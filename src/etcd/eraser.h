@@ -1,7 +1,7 @@
 #pragma once
 
-#include "base/transport.h"
 #include "etcd/client.h"
+#include "etcd/orders.h"
 
 namespace corrow::etcd {
 
@@ -9,8 +9,8 @@ namespace corrow::etcd {
 // gave up, or on retired nodes. The leader's node erases them. Call from one thread.
 class Eraser {
  public:
-  Eraser(NodeId self, const Directory& directory, Transport& transport, Client& client)
-      : self_(self), directory_(directory), transport_(transport), client_(client) {}
+  Eraser(NodeId self, const Directory& directory, const Supervisors& supervisors, Client& client)
+      : self_(self), directory_(directory), supervisors_(supervisors), client_(client) {}
 
   // This node's member leads, and `own` is its report. Throws kRetry.
   void step(const Report& own, const std::function<bool(NodeId)>& is_retired);
@@ -19,7 +19,7 @@ class Eraser {
  private:
   const NodeId self_;
   const Directory& directory_;
-  Transport& transport_;
+  const Supervisors& supervisors_;
   Client& client_;
   std::set<NodeId> cleared_;  // They have answered, and have no such member.
 };

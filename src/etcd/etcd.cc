@@ -39,14 +39,14 @@ bool leads(const Report& report) { return report.leader() != 0 && report.leader(
 struct Etcd::State {
   State(EtcdOptions given, Transport& transport, const Directory& directory)
       : options(std::move(given)),
-        transport(transport),
+        supervisors(transport, options.cluster_id),
         settling_pause(std::ssize(directory.all()) * kSettlingPause),
         client(options, directory),
         kv(client),
         member(options, directory, client, kv),
-        starter(options, directory, transport),
-        steward(options, directory, transport, client, starter),
-        eraser(options.self, directory, transport, client) {}
+        starter(options, directory, supervisors),
+        steward(options, directory, supervisors, client, starter),
+        eraser(options.self, directory, supervisors, client) {}
 
   // Most nodes never run a member, and so never need these threads.
   void start_supervising() {
@@ -85,7 +85,7 @@ struct Etcd::State {
     const bool is_doubtful =
         std::ranges::any_of(seats, is_untold) || keeps_apart(member.report(), follower, seats);
     if (!is_doubtful || seat->node() == kUnknownNode) return follower;
-    Report leader = survey(transport, {seat->node()})[seat->node()];
+    Report leader = supervisors.survey({seat->node()})[seat->node()];
     if (!leads(leader)) fail(Fault::kRetry, "node {} does not say that it leads the catalog", seat->node());
     return leader;
   }
@@ -148,7 +148,7 @@ struct Etcd::State {
     if (Clock::now() - *found_at < kLongestSettling) return false;
     found_at = Clock::now();
     const uint32_t own = series_of(member.report());
-    const uint32_t theirs = oldest_series(seats, survey(transport, {std::from_range, client.voters()}));
+    const uint32_t theirs = oldest_series(seats, supervisors.survey({std::from_range, client.voters()}));
     if (own < theirs)
       fail(Fault::kRetry, "this node's etcd 3.{0} can't join members of 3.{1}; install 3.{1} here", own,
            theirs);
@@ -175,11 +175,11 @@ struct Etcd::State {
       return leads(report) && report.seats_wanted() <= voters.size();
     };
     return voters.size() >= steward.wanted() ||
-           std::ranges::any_of(survey(transport, voters), is_content_leader);
+           std::ranges::any_of(supervisors.survey(voters), is_content_leader);
   }
 
   google::protobuf::RepeatedField<NodeId> voters_following(NodeId leader) const {
-    return survey(transport, {leader})[leader].voters_following();
+    return supervisors.survey({leader})[leader].voters_following();
   }
 
   // Throws kRetry unless `voter` is part of a quorum.
@@ -225,13 +225,13 @@ struct Etcd::State {
     const auto runs = [](const Report& report) {
       return report.running() && report.starts() == 0 && report.leaderless_ms() * 1ms < kLongestStatus;
     };
-    const Reports reports = survey(transport, {voters.begin(), voters.end()});
+    const Reports reports = supervisors.survey({voters.begin(), voters.end()});
     return std::cmp_greater_equal(std::ranges::count_if(reports | std::views::values, runs),
                                   quorum(voters.size()));
   }
 
   const EtcdOptions options;
-  Transport& transport;
+  const Supervisors supervisors;
   const Duration settling_pause;
   Client client;
   EtcdKv kv;
@@ -285,12 +285,13 @@ Kv::Lineage Etcd::lineage() {
   Report report;
   std::vector<Seat> seats;  // Only if there has been a declaration.
   client.call([&](Link& member, Context&) {
-    report = survey(state_->transport, {member.node})[member.node];
+    report = state_->supervisors.survey({member.node})[member.node];
     if (!report.running()) fail(Fault::kRetry, "node {} does not say that it runs a member", member.node);
-    if (report.declaration() != 0 || state_->member.report().has_served())
+    if (report.declaration() != 0 || state_->member.report().served().declaration() != 0)
       seats = client.read_seats(member, kStatusTimeout);
   });
   if (!seats.empty()) state_->enter_history(state_->leader_of(report, seats), seats);
+  if (seats.empty() && report.generation() > 0) state_->member.mark_served(report);
   return {.id = client.history().origin,
           .restored = report.generation() > 0,
           .declaration = report.declaration()};
@@ -322,6 +323,10 @@ void Etcd::set_retired(std::set<NodeId> nodes) { state_->steward.set_retired(std
 void Etcd::set_down(NodeId node, bool down) { state_->steward.set_down(node, down); }
 
 void Etcd::add_operations(Api& api) {
+  api.actions["found"] = {Role::kAdmin, [this](const Caller&, const Json&) {
+                            state_->starter.found();
+                            return Json::object();
+                          }};
   api.actions["declare_lost"] = {Role::kAdmin, [this](const Caller&, const Json& request) {
                                    state_->starter.declare_lost(request.at("nodes").get<std::set<NodeId>>());
                                    return Json::object();
@@ -331,7 +336,7 @@ void Etcd::add_operations(Api& api) {
 }
 
 std::set<NodeId> Etcd::without_member(std::set<NodeId> nodes) {
-  for (const auto& [node, report] : survey(state_->transport, nodes)) {
+  for (const auto& [node, report] : state_->supervisors.survey(nodes)) {
     if (report.running()) nodes.erase(node);
   }
   return nodes;

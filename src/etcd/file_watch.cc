@@ -1,8 +1,11 @@
 #include "etcd/file_watch.h"
 
 #include <algorithm>
+#include <format>
 #include <ranges>
 #include <utility>
+
+#include "etcd/write_file.h"
 
 namespace corrow::etcd {
 namespace {
@@ -36,9 +39,31 @@ bool was_purged(const fs::path& path, const Files& left) {
          }) >= kKeptOfEachKind;
 }
 
+bool has_open(pid_t process, const struct stat& file) {
+  std::error_code ended;
+  for (fs::directory_iterator each(std::format("/proc/{}/fd", process), ended), end; each != end;
+       each.increment(ended)) {
+    if (struct stat open{};
+        ::stat(each->path().c_str(), &open) == 0 && open.st_ino == file.st_ino && open.st_dev == file.st_dev)
+      return true;
+  }
+  return false;
+}
+
 }  // namespace
 
-std::optional<fs::path> FileWatch::find_harmed(const fs::path& data) {
+// etcd opens a database just after it has given it the name, so a new one has until the next call.
+bool FileWatch::is_members_own(const fs::path& database, pid_t member) {
+  const struct stat& now = seen_.at(database);
+  if (now.st_ino == database_) return true;
+  if (!has_open(member, now)) return std::exchange(unopened_, now.st_ino) != now.st_ino;
+  sync_folder(database.parent_path());
+  database_ = now.st_ino;
+  unopened_ = 0;
+  return true;
+}
+
+std::optional<fs::path> FileWatch::find_harmed(const fs::path& data, pid_t member) {
   for (const auto& [path, before] : std::exchange(seen_, files_in(data))) {
     const auto now = seen_.find(path);
     if (now == seen_.end()) {
@@ -48,7 +73,9 @@ std::optional<fs::path> FileWatch::find_harmed(const fs::path& data) {
       return path;
     }
   }
-  return std::nullopt;
+  const fs::path database = data / kDatabaseFolder / "db";
+  return seen_.contains(database) && is_members_own(database, member) ? std::nullopt
+                                                                      : std::optional(database);
 }
 
 }  // namespace corrow::etcd

@@ -92,6 +92,7 @@ void Member::load_backup() {
 }
 
 Report Member::obey(const Order& order) {
+  if (order.sync()) sync_folder(data_ / kDatabaseFolder);
   std::lock_guard lock(mutex_);
   if (order.kind() == Order::REPORT) return make_report();
   if (order.ticket() != ticket_) fail(Fault::kRetry, "node {} has since had another order", options_.self);
@@ -104,6 +105,9 @@ Report Member::obey(const Order& order) {
     defragment();
   } else if (order.kind() != Order::STOP) {
     start(order);
+  } else {
+    highest_generation_.note(order.generation());
+    if (order.has_mark()) sync_mark(order.mark());
   }
   return make_report();
 }
@@ -130,7 +134,7 @@ bool Member::poll() {
   status_ = answered ? status : api::StatusResponse();
   has_answered_ |= answered;
   // Its syncs no longer make a commit safe, so it must not vote. It gets a new copy as after a crash.
-  if (const auto harmed = has_answered_ ? files_.find_harmed(data_) : std::nullopt) {
+  if (const auto harmed = has_answered_ ? files_.find_harmed(data_, process_->id()) : std::nullopt) {
     spdlog::warn("catalog: {} was deleted, replaced or cut short, so this node's member stops",
                  harmed->string());
     stop();
@@ -202,7 +206,7 @@ void Member::start(const Order& order) {
   if (order.kind() == Order::RESUME && order.declaration() == 0) to_run.set_declaration(declaration_);
   const auto command = member_command(options_, directory_, data_, to_run);
   if (order.kind() == Order::JOIN || order.kind() == Order::FOUND) drop_backup();
-  if (order.kind() != Order::RESUME) erase_disk(order);
+  order.kind() == Order::RESUME ? sync_folder(data_ / kDatabaseFolder) : erase_disk(order);
   const std::set<Fork> forks = order.has_forks() ? from_message(order.forks()) : forks_;
   if (declaration_ != to_run.declaration() || forks_ != forks) {
     declaration_ = to_run.declaration();
@@ -258,6 +262,11 @@ void Member::resume() {
   start(order);
 }
 
+void Member::sync_mark(const Mark& mark) {
+  if (mark.number() >= mark_.number()) mark_ = mark;
+  save_marks();
+}
+
 // The old log is gone before the new generation is recorded, so it can never pass for a newer one.
 void Member::erase_disk(const Order& order) {
   const fs::path discarded = fs::path(data_) += ".old";
@@ -291,6 +300,8 @@ void Member::load_marks() {
   forks_ = marks.value("forks", std::set<Fork>());
   founded_ = marks.at("founded");
   if (marks.contains("served")) served_ = from_history(marks["served"]);
+  mark_.set_number(marks.value("mark", 0U));
+  for (const NodeId node : marks.value("starters", std::vector<NodeId>())) mark_.add_nodes(node);
 }
 
 void Member::save_marks() const {
@@ -300,7 +311,9 @@ void Member::save_marks() const {
                       {"declaration", declaration_},
                       {"forks", forks_},
                       {"founded", founded_},
-                      {"served", history_of(served_)}};
+                      {"served", history_of(served_)},
+                      {"mark", mark_.number()},
+                      {"starters", mark_.nodes()}};
   write_file(marks_, sealed("", marks.dump()));
 }
 
@@ -325,7 +338,9 @@ Report Member::make_report() {
   report.set_generation_by_clock(generation_by_clock());
   report.set_declaration(declaration_);
   *report.mutable_forks() = to_message(forks_);
-  if (served_.declaration() != 0) *report.mutable_served() = served_;
+  if (served_.declaration() != 0 || served_.generation() > 0) *report.mutable_served() = served_;
+  if (mark_.number() > 0) *report.mutable_mark() = mark_;
+  report.set_cluster(options_.cluster_id);
   report.set_log_damaged(log_damaged_);
   report.set_etcd_series(options_.series);
   report.set_founded(founded_);

@@ -46,6 +46,7 @@ class Member {
   void take_backup();
   void drop_backup();
   void defragment();
+  void sync_mark(const Mark& mark);
   void erase_disk(const Order& order);
   void load_marks();
   void save_marks() const;
@@ -70,6 +71,7 @@ class Member {
   std::set<Fork> forks_;
   bool founded_ = false;
   Report served_;
+  Mark mark_;
   std::optional<uint32_t> backup_checksum_;
   bool backup_taken_ = false;
   bool without_backup_ = false;

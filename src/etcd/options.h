@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "base/directory.h"
 #include "base/tls_files.h"
@@ -14,6 +15,8 @@ struct EtcdOptions {
   // The nodes that the configuration lists now. Only they may vote: a cold start must find them without the
   // catalog. If it is not given, they are those that the directory has at the start.
   std::function<std::vector<NodeAddress>()> listed_nodes;
+  // Those that have been removed, as this node last knew. A start does not count their machines.
+  std::function<std::set<NodeId>()> retired_nodes = [] { return std::set<NodeId>(); };
   std::string directory;         // For this node's member, if it runs one; made if absent.
   std::string generation_file;   // Outside `directory`; see generations.h. If empty, there is none.
   std::string program = "etcd";  // Restoring and defragmenting run this name with "ctl" added.

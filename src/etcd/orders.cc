@@ -4,7 +4,7 @@
 
 namespace corrow::etcd {
 
-Reports send_orders(Transport& transport, const std::map<NodeId, Order>& orders, Duration timeout) {
+Reports Supervisors::send(const std::map<NodeId, Order>& orders, Duration timeout) const {
   std::map<NodeId, std::future<Reply>> replies;
   for (const auto& [node, order] : orders) {
     replies[node] = transport.start_call(node, kOrderMethod, order.SerializeAsString(), timeout);
@@ -13,13 +13,16 @@ Reports send_orders(Transport& transport, const std::map<NodeId, Order>& orders,
   for (auto& [node, future] : replies) {
     if (Reply reply = future.get()) check(reports[node].ParseFromString(*reply), "a report parses");
   }
+  std::erase_if(reports, [this](const auto& entry) {
+    return !entry.second.cluster().empty() && entry.second.cluster() != cluster_id_;
+  });
   return reports;
 }
 
-Reports survey(Transport& transport, const std::set<NodeId>& nodes) {
+Reports Supervisors::survey(const std::set<NodeId>& nodes) const {
   std::map<NodeId, Order> orders;
   for (NodeId node : nodes) orders[node].set_kind(Order::REPORT);
-  return send_orders(transport, orders, 1s);
+  return send(orders, 1s);
 }
 
 bool any_refuses_key(Transport& transport, const std::set<NodeId>& nodes, Duration timeout) {

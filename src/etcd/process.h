@@ -16,6 +16,7 @@ class Process {
   Process(const std::vector<std::string>& command, const std::vector<std::string>& environment);
   ~Process();
 
+  pid_t id() const { return id_; }
   bool running() const { return running_; }
   // True if the child exits with status 0.
   bool wait();

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "etcd/names.h"
+#include "etcd/spread.h"
 
 namespace corrow::etcd {
 namespace {
@@ -23,7 +24,8 @@ auto progress(const Report& report) {
 bool has_been_led(const Report& report) { return report.log().last_term() > 1; }
 
 bool shows_a_past(const Report& report) {
-  return report.founded() || report.generation() > 0 || has_been_led(report);
+  return report.founded() || report.generation() > 0 || report.has_mark() || report.has_backup() ||
+         has_been_led(report);
 }
 
 uint32_t latest_generation(const Reports& reports) {
@@ -35,11 +37,19 @@ uint32_t next_generation(const Reports& reports) {
   uint32_t highest = 0;
   std::vector<uint32_t> clocks;
   for (const Report& report : reports | std::views::values) {
-    highest = std::max({highest, report.generation(), report.highest_generation()});
+    highest = std::max({highest, report.generation(), report.highest_generation(), report.mark().number(),
+                        report.served().generation(), last_fork(report.served()).number});
     if (report.has_generation_by_clock()) clocks.push_back(report.generation_by_clock());
   }
   std::ranges::sort(clocks);
   return std::max(highest + 1, clocks.empty() ? 0 : clocks[clocks.size() / 2]);
+}
+
+Mark mark_of(uint32_t number, const std::set<NodeId>& nodes) {
+  Mark mark;
+  mark.set_number(number);
+  mark.mutable_nodes()->Assign(nodes.begin(), nodes.end());
+  return mark;
 }
 
 Plan plan_founding(const std::vector<NodeId>& founders, const Reports& reports) {
@@ -75,10 +85,12 @@ Plan plan_restoring(const std::vector<NodeId>& founders, const Reports& reports,
     return wait("a restore needs the same restore.db on every founder, and nodes {} lack it or do not answer",
                 lacking);
   }
-  return StartPlan{.kind = Order::RESTORE,
-                   .nodes = {founders.begin(), founders.end()},
-                   .generation = next_generation(reports),
-                   .under_way = running >= quorum(founders.size())};
+  StartPlan plan{.kind = Order::RESTORE,
+                 .nodes = {founders.begin(), founders.end()},
+                 .generation = next_generation(reports),
+                 .under_way = running >= quorum(founders.size())};
+  plan.mark = mark_of(plan.generation, {});
+  return plan;
 }
 
 // A log names its voters by its own node's list, which may lack some. Any other log may know them.
@@ -212,6 +224,41 @@ std::string doubt_of_rank(const Reports& reports, uint32_t latest) {
       ". But if it is nodes {} whose disks are from before the last restore, move their data/etcd away", few);
 }
 
+bool is_later(const Mark& mark, const Report& taker) {
+  return mark.number() > std::max(taker.generation(), last_fork(taker).number);
+}
+
+// Those that have served in a later history than the one that `taker` has got into, or have begun a restore.
+std::set<NodeId> know_better(const Reports& reports, const Report& taker) {
+  // A declaration that 0.7.0 took part in may have left no fork.
+  const bool hides_forks = taker.declaration() != 0 && taker.forks().ends().empty();
+  const auto rank = [&](const Report& report) {
+    return std::pair(report.generation(), hides_forks ? 0 : last_fork(report).number);
+  };
+  std::set<NodeId> nodes;
+  for (const auto& [node, report] : reports) {
+    if (rank(report.served()) > rank(taker) ||
+        (is_later(report.mark(), taker) && report.mark().nodes().empty()))
+      nodes.insert(node);
+  }
+  return nodes;
+}
+
+// The nodes that were to start a later history than that of `taker`. Only they can tell whether it began.
+std::set<NodeId> marked_later(const Reports& reports, const Report& taker) {
+  std::set<NodeId> nodes;
+  for (const Report& report : reports | std::views::values) {
+    if (is_later(report.mark(), taker)) nodes.insert_range(report.mark().nodes());
+  }
+  return nodes;
+}
+
+template <class Nodes>
+std::unexpected<std::string> wait_for(const Nodes& absent) {
+  return wait("nodes {} do not answer and may hold the latest commits; start them, or declare them lost",
+              absent);
+}
+
 Plan plan_resuming(size_t tolerated, Reports reports, const std::set<NodeId>& lost) {
   StartPlan plan{.generation = latest_generation(reports)};
   const Report taker = std::ranges::max(reports | std::views::values, {}, [](const Report& report) {
@@ -223,12 +270,22 @@ Plan plan_resuming(size_t tolerated, Reports reports, const std::set<NodeId>& lo
   }
   const Report furthest = std::ranges::max(reports | std::views::values, {}, progress);
   if (!furthest.has_log())
-    return wait("no node that answers has the catalog's log; start the others, or restore a backup");
+    return wait("no node that answers has the catalog's log; start the others, or restore a backup{}",
+                doubt_of_rank(reports, plan.generation));
+  if (const std::set<NodeId> later = know_better(reports, taker); !later.empty()) {
+    return wait(
+        "nodes {} know of a restore or a declaration that no log at hand has followed; start the "
+        "others, or restore a backup",
+        later | std::views::take(kMostSeats) | std::ranges::to<std::set>());
+  }
+  // If that start was cut short, this one takes its place, so that its marks hold up no other.
+  std::set<NodeId> starters = marked_later(reports, taker);
+  const bool forks = !lost.empty() || !starters.empty();
+  std::erase_if(starters, [&](NodeId node) { return reports.contains(node) || lost.contains(node); });
   if (!plan.forks.empty())
     plan.declaration = (furthest.forks().ends().empty() ? furthest : taker).declaration();
-  if (!lost.empty())
-    plan.forks.emplace(std::max(next_generation(reports), last_fork(taker).number + 1),
-                       end_of(furthest.log()), furthest.declaration());
+  const uint32_t number = std::max(next_generation(reports), last_fork(taker).number + 1);
+  if (forks) plan.forks.emplace(number, end_of(furthest.log()), furthest.declaration());
 
   // A change of members at the end of the log may or may not have taken effect, so satisfy both sides of it.
   std::vector<Roll> rolls;
@@ -244,14 +301,14 @@ Plan plan_resuming(size_t tolerated, Reports reports, const std::set<NodeId>& lo
         needs_absent(voters.seats_size(), roll.absent.size(), roll.gone.size(), tolerated)) {
       if (roll.absent.contains(kUnknownNode))
         return wait("a voter is missing from nodes.toml; give every node the latest list, and restart them");
-      return wait("nodes {} do not answer and may hold the latest commits; start them, or declare them lost",
-                  roll.absent);
+      return wait_for(roll.absent);
     }
     plan.nodes.merge(choose(roll.present, needed, reports, furthest));
     plan.hears_all &= roll.absent.empty();
     auto runs = [&](NodeId node) { return reports.at(node).running(); };
     plan.under_way = std::cmp_greater_equal(std::ranges::count_if(roll.present, runs), needed);
   }
+  if (!starters.empty()) return wait_for(starters);
 
   // A bare quorum can spare no member, so it is tried only once. The second try still keeps all that the
   // furthest log has, as if any number of disks were old.
@@ -259,6 +316,7 @@ Plan plan_resuming(size_t tolerated, Reports reports, const std::set<NodeId>& lo
       std::ranges::max(reports | std::views::values | std::views::transform(&Report::starts));
   if (tries > 0)
     plan.nodes = choose_widely(rolls, tries == 1 ? reports.size() : tolerated, reports).value_or(plan.nodes);
+  if (forks) plan.mark = mark_of(number, plan.nodes);
   return plan;
 }
 
@@ -285,14 +343,17 @@ Plan plan_with_backups(const std::vector<NodeId>& founders, const Reports& repor
 
 }  // namespace
 
+bool has_a_past(const Reports& reports) {
+  return std::ranges::any_of(reports | std::views::values, shows_a_past);
+}
+
 Plan plan_start(const std::vector<NodeId>& founders, const Reports& reports, const std::set<NodeId>& lost) {
   std::vector<Report> holders;
   for (NodeId node : founders) {
     if (reports.contains(node) && reports.at(node).has_backup()) holders.push_back(reports.at(node));
   }
   if (!holders.empty()) return plan_with_backups(founders, reports, lost, std::move(holders));
-  if (std::ranges::none_of(reports | std::views::values, shows_a_past))
-    return plan_founding(founders, reports);
+  if (!has_a_past(reports)) return plan_founding(founders, reports);
   return plan_resuming(failures_tolerated(founders.size()), reports, lost);
 }
 

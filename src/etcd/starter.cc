@@ -4,8 +4,8 @@
 
 #include <thread>
 
+#include "etcd/fence.h"
 #include "etcd/names.h"
-#include "etcd/orders.h"
 
 namespace corrow::etcd {
 namespace {
@@ -18,6 +18,11 @@ constexpr Duration kWaitForElection = 10s;
 constexpr uint32_t kMostDoublings = 6;
 constexpr Duration kQuietAtFirst = 3s;
 constexpr Duration kOrderTimeout = 10s;
+constexpr Duration kLeaderPoll = 25ms;
+constexpr std::string_view kLed = "a member has a leader, but this node has not reached it yet";
+constexpr std::string_view kUnfounded =
+    "no node that answers has ever had a catalog. If the cluster is new, run `corrow catalog found`. If not, "
+    "start the other nodes, or restore a backup";
 
 bool has_leader(const Reports& reports) {
   return std::ranges::any_of(reports | std::views::values, &Report::leader);
@@ -31,6 +36,11 @@ bool may_yet_elect(const Report& report, const StartPlan& plan) {
   return report.running() && report.leaderless_ms() * 1ms < first * (1 << doublings);
 }
 
+bool may_yet_elect(const Reports& reports, const StartPlan& plan) {
+  return std::ranges::any_of(reports | std::views::values,
+                             [&](const Report& report) { return may_yet_elect(report, plan); });
+}
+
 std::set<NodeId> parked_among(const std::set<NodeId>& nodes, const Reports& reports) {
   std::set<NodeId> parked;
   for (const NodeId node : nodes) {
@@ -41,6 +51,8 @@ std::set<NodeId> parked_among(const std::set<NodeId>& nodes, const Reports& repo
   }
   return parked;
 }
+
+bool is_any(NodeId) { return true; }
 
 // `order` for each of the nodes that `wanted` picks, with that node's ticket.
 std::map<NodeId, Order> addressed(const Order& order, const Reports& reports,
@@ -55,24 +67,27 @@ std::map<NodeId, Order> addressed(const Order& order, const Reports& reports,
 }  // namespace
 
 bool Starter::step() {
-  const Reports reports = look_around();
+  Reports reports = look_around();
   if (has_leader(reports)) {
     rest();
     return true;
   }
-  const auto plan = plan_for(reports);
+  Plan plan = plan_for(reports);
+  if (plan && plan->kind == Order::FOUND) plan = std::unexpected(kUnfounded);
+  // All nodes are asked only when a start is due, and not at each election.
+  if (plan && !may_yet_elect(reports, *plan)) plan = plan_with_all(reports);
   if (!plan) {
     possible_since_.reset();
     if (has_waited_long() && std::exchange(logged_obstacle_, plan.error()) != plan.error())
       spdlog::warn("catalog: no quorum: {}", plan.error());
     return has_waited_long();
   }
-  if (std::ranges::any_of(reports | std::views::values, std::bind_back(may_yet_elect, *plan))) {
+  if (may_yet_elect(reports, *plan)) {
     possible_since_.reset();
     return has_waited_long();
   }
   if (!possible_since_) possible_since_ = Clock::now();
-  if (is_due(*plan, reports)) {
+  if (is_due(*plan)) {
     possible_since_.reset();
     start(plan->kind, reports, {});
   }
@@ -85,28 +100,50 @@ void Starter::rest() {
   led_at_ = Clock::now();
 }
 
+void Starter::found() {
+  Reports reports = look_around();
+  const Plan plan = plan_with_all(reports);
+  if (has_leader(reports) || has_a_past(reports))
+    fail(Fault::kConflict, "this cluster already has a catalog, or has had one; nothing was changed");
+  if (!plan) throw Error(Fault::kRetry, plan.error());
+  if (may_yet_elect(reports, *plan)) fail(Fault::kRetry, "the members are starting");
+  start(Order::FOUND, reports, {});
+  for (const auto give_up = Clock::now() + kWaitForElection; !has_leader(supervisors_.survey(plan->nodes));) {
+    if (Clock::now() > give_up) fail(Fault::kRetry, "the members have elected no leader");
+    std::this_thread::sleep_for(kLeaderPoll);
+  }
+}
+
 void Starter::declare_lost(const std::set<NodeId>& lost) {
+  if (lost.empty()) fail(Fault::kInput, "name the nodes that are lost");
   for (NodeId node : lost) {
     if (!directory_.find(node)) fail(Fault::kInput, "node {} is not in the cluster", node);
   }
-  const Reports reports = look_around();
-  if (has_leader(reports)) return;  // The leader replaces dead members by itself.
-  for (NodeId node : lost) {
-    if (reports.contains(node)) fail(Fault::kConflict, "node {} answers, so it is not lost", node);
-  }
-  const auto plan = plan_for(reports, lost);
+  if (const Reports alive = supervisors_.survey(lost); !alive.empty())
+    fail(Fault::kConflict, "node {} answers, so it is not lost", alive.begin()->first);
+  start_now(lost);
+}
+
+void Starter::start_now(const std::set<NodeId>& lost) {
+  Reports reports = look_around();
+  const Plan plan = plan_with_all(reports, lost);
+  if (has_leader(reports))
+    fail(Fault::kConflict,
+         "the catalog has a leader, which replaces dead voters by itself; nothing was declared");
   if (!plan) throw Error(Fault::kConflict, plan.error());
-  spdlog::warn("catalog: {}", std::format("an operator has declared nodes {} lost", lost));
+  if (plan->kind == Order::FOUND) throw Error(Fault::kConflict, std::string(kUnfounded));
+  if (!lost.empty()) spdlog::warn("catalog: {}", std::format("an operator has declared nodes {} lost", lost));
   start(plan->kind, reports, lost);
 }
 
 void Starter::start_widely(const Reports& reports) { start(Order::RESUME, reports, {}, /*widely=*/true); }
 
 std::string Starter::obstacle() {
-  const Reports reports = look_around();
-  if (has_leader(reports)) return "a member has a leader, but this node has not reached it yet";
-  const auto plan = plan_for(reports);
+  Reports reports = look_around();
+  Plan plan = has_leader(reports) ? Plan(std::unexpected(kLed)) : plan_for(reports);
+  if (plan) plan = plan_with_all(reports);
   if (!plan) return plan.error();
+  if (plan->kind == Order::FOUND && !plan->under_way) return std::string(kUnfounded);
   if (const std::set<NodeId> parked = parked_among(plan->nodes, reports); !parked.empty()) {
     return std::format(
         "the members are starting, but nodes {} were away and may be unable to catch up; if this lasts, "
@@ -120,24 +157,52 @@ std::string Starter::obstacle() {
       "the members are starting, but nodes {} have slow disks; if this lasts, stop those nodes", slow);
 }
 
-// Retired founders can't ask the others for the cluster's past, nor give them seats. So a new catalog is
-// ordered only by a founder whose key nobody refuses.
-std::expected<StartPlan, std::string> Starter::plan_for(const Reports& reports,
-                                                        const std::set<NodeId>& lost) {
-  auto plan = plan_start(options_.founders, reports, lost);
-  if (!plan || plan->kind == Order::RESUME) return plan;
-  if (!std::ranges::contains(options_.founders, options_.self))
+Starter::Plan Starter::plan_for(const Reports& reports, const std::set<NodeId>& lost) const {
+  Plan plan = plan_start(options_.founders, reports, lost);
+  if (plan && plan->kind == Order::RESTORE && !std::ranges::contains(options_.founders, options_.self))
     return std::unexpected(
-        "the founders are about to make the catalog, unless all of them have been retired");
-  std::set<NodeId> unheard(std::from_range, directory_.all() | std::views::transform(&NodeAddress::id));
-  std::erase_if(unheard, [&](NodeId node) { return reports.contains(node); });
-  if (any_refuses_key(transport_, unheard, kWaitForAbsent)) {
+        "the founders are about to restore the catalog, unless all of them have been retired");
+  return plan;
+}
+
+// Adds the reports of all other listed nodes.
+Starter::Plan Starter::plan_with_all(Reports& reports, const std::set<NodeId>& lost) {
+  const std::vector<NodeAddress> nodes = listed();
+  std::set<NodeId> unheard(std::from_range, nodes | std::views::transform(&NodeAddress::id));
+  const auto drop_heard = [&] {
+    std::erase_if(unheard, [&](NodeId node) { return reports.contains(node); });
+  };
+  drop_heard();
+  reports.merge(supervisors_.survey(unheard));
+  drop_heard();
+  if (has_leader(reports)) return std::unexpected(std::string(kLed));
+  Plan plan = plan_for(reports, lost);
+  if (!plan) return plan;
+  if (const auto lack = too_few(nodes, reports)) {
+    if (!any_refuses_key(supervisors_.transport, unheard, kWaitForAbsent)) return std::unexpected(*lack);
     return std::unexpected(
         "this node has been retired, so its key is refused; stop it, and before a restore name another under "
         "`founders` in nodes.toml");
   }
-  plan->hears_all = unheard.empty();
+  if (plan->kind == Order::RESTORE) plan->hears_all = unheard.empty();
   return plan;
+}
+
+std::vector<NodeAddress> Starter::listed() const {
+  std::vector<NodeAddress> nodes = directory_.all();
+  try {
+    if (options_.listed_nodes) nodes = options_.listed_nodes();
+  } catch (const Error& error) {
+    spdlog::warn("catalog: {}", error.what());  // Then no node is unlisted.
+  }
+  const std::set<NodeId> retired = options_.retired_nodes();
+  std::erase_if(
+      nodes, [&](const NodeAddress& node) { return retired.contains(node.id) || !directory_.find(node.id); });
+  return nodes;
+}
+
+void Starter::require_enough(const Reports& reports) const {
+  if (const auto lack = too_few(listed(), reports)) throw Error(Fault::kRetry, *lack);
 }
 
 bool Starter::has_waited_long() const { return Clock::now() - led_at_.load() > kQuietAtFirst; }
@@ -149,7 +214,7 @@ Reports Starter::look_around() {
   next.insert(options_.self);
   Reports reports;
   while (!next.empty() && !has_leader(reports)) {
-    reports.merge(survey(transport_, next));
+    reports.merge(supervisors_.survey(next));
     asked.merge(next);
     next.clear();
     for (const Report& report : reports | std::views::values) {
@@ -166,25 +231,25 @@ Reports Starter::look_around() {
   return reports;
 }
 
-bool Starter::is_due(const StartPlan& plan, const Reports& reports) const {
+bool Starter::is_due(const StartPlan& plan) const {
   const auto turn = std::distance(plan.nodes.begin(), plan.nodes.lower_bound(options_.self)) +
-                    (plan.nodes.contains(options_.self) ? 0 : std::ssize(reports));
+                    (plan.nodes.contains(options_.self) ? 0 : std::ssize(plan.nodes));
   return Clock::now() - *possible_since_ >= turn * kTurn + (plan.hears_all ? 0s : kWaitForAbsent);
 }
 
 void Starter::start(Order::Kind kind, const Reports& reports, const std::set<NodeId>& lost, bool widely) {
   Order order;
   order.set_kind(Order::STOP);
-  auto is_involved = [&](NodeId node) {
-    return kind != Order::FOUND || std::ranges::contains(options_.founders, node);
-  };
-  Reports stopped = send_orders(transport_, addressed(order, reports, is_involved), kOrderTimeout);
+  Reports stopped = supervisors_.send(addressed(order, reports, is_any), kOrderTimeout);
   for (Report& report : stopped | std::views::values) {
     if (widely) report.set_starts(1);  // As after a try that failed.
   }
   const auto plan = plan_start(options_.founders, stopped, lost);
   if (!plan || plan->kind != kind)
     fail(Fault::kRetry, "the nodes changed while the catalog was being started");
+  // A wider start goes on with a history that had a leader just now.
+  if (!widely) require_enough(stopped);
+  if (plan->mark) stopped = spread_mark(*plan, std::move(stopped));
   spdlog::info("catalog: {}",
                std::format("no leader; ordering nodes {} to {}", plan->nodes, Order::Kind_Name(kind)));
 
@@ -192,11 +257,11 @@ void Starter::start(Order::Kind kind, const Reports& reports, const std::set<Nod
   order.set_generation(plan->generation);
   if (kind == Order::RESTORE) {
     order.set_kind(Order::ERASE);
-    send_orders(transport_, addressed(order, stopped, std::not_fn(is_chosen)), kOrderTimeout);
+    supervisors_.send(addressed(order, stopped, std::not_fn(is_chosen)), kOrderTimeout);
   }
   order.set_kind(kind);
   order.set_token(random_id());
-  order.set_declaration(lost.empty() ? plan->declaration : random_id());
+  order.set_declaration(plan->mark && kind == Order::RESUME ? random_id() : plan->declaration);
   *order.mutable_forks() = to_message(plan->forks);
   // A member that resumes has the others in its log, even those that its node's list lacks.
   if (kind != Order::RESUME) {
@@ -204,8 +269,25 @@ void Starter::start(Order::Kind kind, const Reports& reports, const std::set<Nod
   }
   auto orders = addressed(order, stopped, is_chosen);
   if (kind == Order::FOUND) give_head_start(orders);
-  if (send_orders(transport_, orders, kOrderTimeout).size() < orders.size())
+  if (supervisors_.send(orders, kOrderTimeout).size() < orders.size())
     fail(Fault::kRetry, "not every member of the catalog has started");
+}
+
+// Its number is reserved first. So the mark of a start that is cut short is below that of every later one.
+Reports Starter::spread_mark(const StartPlan& plan, Reports stopped) {
+  const auto send_to_all = [&](const Order& order) {
+    stopped = supervisors_.send(addressed(order, stopped, is_any), kOrderTimeout);
+    require_enough(stopped);
+    if (!std::ranges::includes(stopped | std::views::keys, plan.nodes))
+      fail(Fault::kRetry, "not every member of the catalog could sync its mark");
+  };
+  Order order;
+  order.set_kind(Order::STOP);
+  order.set_generation(plan.mark->number());
+  send_to_all(order);
+  *order.mutable_mark() = *plan.mark;
+  send_to_all(order);
+  return stopped;
 }
 
 // A new member first asks the others, in order of URL, until one answers; and each that is itself still
@@ -214,12 +296,12 @@ void Starter::start(Order::Kind kind, const Reports& reports, const std::set<Nod
 void Starter::give_head_start(std::map<NodeId, Order>& orders) {
   const NodeId first = std::ranges::min(orders | std::views::keys, {},
                                         [this](NodeId node) { return peer_url(directory_, node); });
-  Reports report = send_orders(transport_, {{first, orders.extract(first).mapped()}}, kOrderTimeout);
+  Reports report = supervisors_.send({{first, orders.extract(first).mapped()}}, kOrderTimeout);
   const auto give_up = Clock::now() + kLongestHeadStart;
   while (Clock::now() < give_up && !report[first].has_log() && report[first].leader() == 0) {
     if (!report[first].running()) fail(Fault::kRetry, "node {}'s member did not start", first);
     std::this_thread::sleep_for(10ms);
-    report = survey(transport_, {first});
+    report = supervisors_.survey({first});
   }
 }
 

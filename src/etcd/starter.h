@@ -2,18 +2,18 @@
 
 #include <atomic>
 
-#include "base/transport.h"
 #include "etcd/options.h"
+#include "etcd/orders.h"
 #include "etcd/start_plan.h"
 
 namespace corrow::etcd {
 
-// Starts the catalog when no member has a leader: for the first time, after a power cut, or from a backup.
+// Starts the catalog when no member has a leader: after a power cut, from a backup, or as an operator says.
 // Any number of nodes may do so at once, since each one's stop voids the tickets of the others.
 class Starter {
  public:
-  Starter(const EtcdOptions& options, const Directory& directory, Transport& transport)
-      : options_(options), directory_(directory), transport_(transport) {}
+  Starter(const EtcdOptions& options, const Directory& directory, const Supervisors& supervisors)
+      : options_(options), directory_(directory), supervisors_(supervisors) {}
 
   // Looks at the other nodes, and starts the catalog if it is safe and this node's turn. False if it is
   // worth calling again soon. Call from one thread.
@@ -22,7 +22,13 @@ class Starter {
   // Some member has a leader. Call from step()'s thread.
   void rest();
 
-  // Starts the catalog now, without these nodes. Throws kConflict if that would not be safe.
+  // Makes a new cluster's catalog, and waits for its leader. Throws kConflict if it has had one, and kRetry.
+  void found();
+
+  // Starts the catalog without waiting for this node's turn, or for the nodes in `lost`. Throws kConflict if
+  // that would not be safe, and kRetry.
+  void start_now(const std::set<NodeId>& lost = {});
+  // The same, for an operator. It first makes sure that none of them answers.
   void declare_lost(const std::set<NodeId>& lost);
 
   // Stops the members on these nodes, which must be all voters, and starts as many of them as is safe.
@@ -32,16 +38,22 @@ class Starter {
   std::string obstacle();
 
  private:
-  std::expected<StartPlan, std::string> plan_for(const Reports& reports, const std::set<NodeId>& lost = {});
+  using Plan = std::expected<StartPlan, std::string>;
+
+  Plan plan_for(const Reports& reports, const std::set<NodeId>& lost = {}) const;
+  Plan plan_with_all(Reports& reports, const std::set<NodeId>& lost = {});
+  std::vector<NodeAddress> listed() const;
+  void require_enough(const Reports& reports) const;
   bool has_waited_long() const;
   Reports look_around();
-  bool is_due(const StartPlan& plan, const Reports& reports) const;
+  bool is_due(const StartPlan& plan) const;
   void start(Order::Kind kind, const Reports& reports, const std::set<NodeId>& lost, bool widely = false);
+  Reports spread_mark(const StartPlan& plan, Reports stopped);
   void give_head_start(std::map<NodeId, Order>& orders);
 
   const EtcdOptions& options_;
   const Directory& directory_;
-  Transport& transport_;
+  const Supervisors& supervisors_;
   std::optional<Clock::time_point> possible_since_;
   std::string logged_obstacle_;
   std::atomic<Clock::time_point> led_at_ = Clock::now();

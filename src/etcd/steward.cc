@@ -4,7 +4,6 @@
 
 #include "etcd/forks.h"
 #include "etcd/names.h"
-#include "etcd/orders.h"
 #include "etcd/parking.h"
 #include "etcd/version.h"
 #include "membership/machines.h"
@@ -50,11 +49,11 @@ api::IdRequest naming(uint64_t member) {
 
 }  // namespace
 
-Steward::Steward(const EtcdOptions& options, const Directory& directory, Transport& transport, Client& client,
-                 Starter& starter)
+Steward::Steward(const EtcdOptions& options, const Directory& directory, const Supervisors& supervisors,
+                 Client& client, Starter& starter)
     : options_(options),
       directory_(directory),
-      transport_(transport),
+      supervisors_(supervisors),
       client_(client),
       starter_(starter),
       probe_(client, options.election_timeout),
@@ -198,7 +197,7 @@ void Steward::follow(const Report& own) {
   const auto leader = std::ranges::find(seats_, own.leader(), &Seat::member);
   if (leader == seats_.end() || !is_suspect(leader->node())) return;
   const NodeId node = leader->node();
-  if (!is_retired(node) && !survey(transport_, {node}).empty()) return;
+  if (!is_retired(node) && !supervisors_.survey({node}).empty()) return;
   spdlog::warn("catalog: node {} leads though it is {}, so this node asks for the lead", node,
                is_retired(node) ? "retired" : "down");
   move_lead(node, own.member());
@@ -230,7 +229,7 @@ Reports Steward::hear_from(std::vector<NodeId>& spares) {
   std::set<NodeId> nodes(spares.begin(), spares.end());
   nodes.insert_range(seats_ | std::views::transform(&Seat::node));
   nodes.erase(kUnknownNode);
-  Reports reports = survey(transport_, nodes);
+  Reports reports = supervisors_.survey(nodes);
   std::erase_if(reports,
                 [this](const auto& entry) { return !entry.second.running() && is_retired(entry.first); });
   drop_spares(spares, [&](NodeId node) {
@@ -356,7 +355,7 @@ std::vector<NodeId> Steward::candidates(bool any) {
 void Steward::park_for(NodeId joiner, const Reports& reports) {
   std::vector<Seat> silent = seats_;
   std::erase_if(silent, [&](const Seat& seat) { return seat.parked() || reports.contains(seat.node()); });
-  for (Seat seat : unresolved_by(joiner, silent, transport_)) {
+  for (Seat seat : unresolved_by(joiner, silent, supervisors_.transport)) {
     spdlog::warn("catalog: the name of node {} does not resolve, so node {} joins without it", seat.node(),
                  joiner);
     seat.set_parked(true);
@@ -386,14 +385,14 @@ void Steward::admit(NodeId node, const Report& report, const Report& own) {
   order.set_declaration(own.declaration());
   *order.mutable_forks() = own.forks();
   for (const Seat& seat : client_.seats_of(response.members())) *order.add_seats() = seat;
-  send_orders(transport_, {{node, order}}, kChangeTimeout);
+  supervisors_.send({{node, order}}, kChangeTimeout);
 }
 
 bool Steward::stop_member(NodeId node, const Report& report) {
   Order order;
   order.set_kind(Order::STOP);
   order.set_ticket(report.ticket());
-  return !send_orders(transport_, {{node, order}}, kChangeTimeout).empty();
+  return !supervisors_.send({{node, order}}, kChangeTimeout).empty();
 }
 
 // A Roll that lacks a new witness must find that out. So as many members as it may leave out, and one more,
@@ -415,7 +414,12 @@ void Steward::carry_out(const MemberChange& change, const Seat& seat, const Repo
   if (const auto report = reports.find(seat.node());
       change.kind == MemberChange::Kind::kRemove && report != reports.end() && report->second.running())
     stop_member(seat.node(), report->second);
-  if (change.kind == MemberChange::Kind::kPromote) introduce(seat);
+  if (change.kind == MemberChange::Kind::kPromote) {
+    introduce(seat);
+    Order order;
+    order.set_sync(true);
+    if (supervisors_.send({{seat.node(), order}}, kChangeTimeout).empty()) return;
+  }
   auto& cluster = client_.link(options_.self).cluster;
   Context context(kChangeTimeout);
   api::Nothing response;
@@ -520,7 +524,7 @@ void Steward::free_space(const Report& own, const Reports& following) {
     if (!is_crowded(report) || !report.can_defragment()) continue;
     if (node == options_.self && following.size() > 1) return hand_over(own.member());
     if (Clock::now() < next_defragment_[node]) return;
-    defragment(transport_, node, report);
+    defragment(supervisors_, node, report);
     next_defragment_[node] = Clock::now() + time_to_read(report.bytes());
     return;
   }

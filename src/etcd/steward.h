@@ -1,10 +1,10 @@
 #pragma once
 
-#include "base/transport.h"
 #include "etcd/change_plan.h"
 #include "etcd/client.h"
 #include "etcd/compactor.h"
 #include "etcd/comparison.h"
+#include "etcd/orders.h"
 #include "etcd/renewal_probe.h"
 #include "etcd/starter.h"
 #include "etcd/upkeep.h"
@@ -15,8 +15,8 @@ namespace corrow::etcd {
 // that the next leader's node would need. Call from one thread.
 class Steward {
  public:
-  Steward(const EtcdOptions& options, const Directory& directory, Transport& transport, Client& client,
-          Starter& starter);
+  Steward(const EtcdOptions& options, const Directory& directory, const Supervisors& supervisors,
+          Client& client, Starter& starter);
 
   // Makes at most one change. True if another may be due soon. `own` is this node's report.
   bool step(const Report& own);
@@ -69,7 +69,7 @@ class Steward {
 
   const EtcdOptions& options_;
   const Directory& directory_;
-  Transport& transport_;
+  const Supervisors& supervisors_;
   Client& client_;
   Starter& starter_;
   RenewalProbe probe_;

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "etcd/orders.h"
-
 namespace corrow::etcd {
 namespace {
 
@@ -20,12 +18,12 @@ bool is_bloated(const Report& report) {
   return report.bytes() - report.bytes_in_use() > std::max(kWorthDefragmenting, report.bytes_in_use());
 }
 
-void defragment(Transport& transport, NodeId node, const Report& report) {
+void defragment(const Supervisors& supervisors, NodeId node, const Report& report) {
   spdlog::info("catalog: defragmenting the member on node {}", node);
   Order order;
   order.set_kind(Order::DEFRAGMENT);
   order.set_ticket(report.ticket());
-  if (send_orders(transport, {{node, order}}, 5 * time_to_read(report.bytes())).empty())
+  if (supervisors.send({{node, order}}, 5 * time_to_read(report.bytes())).empty())
     fail(Fault::kRetry, "node {} has not defragmented its member", node);
 }
 

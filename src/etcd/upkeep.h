@@ -1,7 +1,7 @@
 #pragma once
 
-#include "base/transport.h"
 #include "etcd/client.h"
+#include "etcd/orders.h"
 #include "etcd/quorum.h"
 
 // Care of the members' databases.
@@ -16,7 +16,7 @@ bool is_full(const Report& report, int64_t quota);
 bool is_bloated(const Report& report);
 
 // The member is stopped meanwhile. Throws kRetry.
-void defragment(Transport& transport, NodeId node, const Report& report);
+void defragment(const Supervisors& supervisors, NodeId node, const Report& report);
 // Once a database has reached its quota, etcd takes no commit until this is called, however much is freed.
 void lift_alarms(Link& leader);
 

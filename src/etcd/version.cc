@@ -14,8 +14,8 @@ uint32_t installed_series() {
   // NOLINTNEXTLINE(bugprone-unchecked-string-to-number-conversion)
   if (!output || std::fscanf(output.get(), "etcdctl version: %u.%u.%u", &major, &series, &patch) != 3)
     return 0;
-  if (major == 3 && ((series == 4 && patch >= 16) || (series == 5 && patch >= 30))) return series;
-  fail(Fault::kInput, "etcd {}.{}.{} is installed; use 3.4 from 3.4.16 on, or 3.5 from 3.5.30 on", major,
+  if (major == 3 && ((series == 4 && patch >= 16) || (series == 5 && patch >= 37))) return series;
+  fail(Fault::kInput, "etcd {}.{}.{} is installed; use 3.4 from 3.4.16 on, or 3.5 from 3.5.37 on", major,
        series, patch);
 }
 

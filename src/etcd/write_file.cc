@@ -19,6 +19,8 @@ void sync(const std::filesystem::path& path) {
 
 }  // namespace
 
+void sync_folder(const std::filesystem::path& folder) { sync(folder); }
+
 void overwrite_file(const std::filesystem::path& path, std::string_view content) {
   if (!(std::ofstream(path, std::ios::binary) << content << std::flush))
     fail(Fault::kRetry, "can't write {}", path.string());

@@ -9,6 +9,8 @@ namespace corrow::etcd {
 void write_file(const std::filesystem::path& path, std::string_view content);
 // Renames within a folder, which likewise survives a power cut.
 void rename_file(const std::filesystem::path& from, const std::filesystem::path& to);
+// Makes the names in it survive a power cut. Throws kRetry.
+void sync_folder(const std::filesystem::path& folder);
 // In place, with one sync, so a crash may leave anything. Throws kRetry.
 void overwrite_file(const std::filesystem::path& path, std::string_view content);
 

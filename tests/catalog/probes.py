@@ -77,6 +77,11 @@ def start(cluster, ids):
     start_all(cluster.nodes[k] for k in ids)
 
 
+def unlist(cluster, ids):
+    listing = cluster.folder / "nodes.toml"  # Each node has a hard link to it.
+    listing.write_text(f"unlisted = {list(ids)}\n{listing.read_text()}")
+
+
 def start_with_a_useless_member(node, folder):
     """Its member runs and never votes, as on a disk whose syncs outlast an election.
 

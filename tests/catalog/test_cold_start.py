@@ -229,9 +229,24 @@ def test_two_machines_that_never_return_must_be_declared_lost(make_cluster):
     assert probes.committed(cluster) == {"before", "after"}
 
 
-@pytest.mark.xfail(reason="beside a leader it does nothing, and says that it has", strict=False)
-def test_a_running_node_is_not_declared_lost_beside_a_leader(make_cluster):
-    assert "node 4 answers" in probes.command(make_cluster(5), "declare-lost", 4, status=1)
+def test_nothing_is_declared_lost_beside_a_leader(make_cluster):
+    cluster = make_cluster(5)
+    assert "node 4 answers" in probes.command(cluster, "declare-lost", 4, status=1)
+    probes.kill(cluster, [4])
+    probes.commit(cluster, "without-it")
+    assert "nothing was declared" in probes.command(cluster, "declare-lost", 4, status=1)
+
+
+def test_a_start_with_too_few_machines_waits_until_the_others_are_unlisted(make_cluster):
+    cluster = make_cluster(5, cores=1, cache_bytes=32 << 20)
+    probes.commit(cluster, "before")
+    probes.kill(cluster)
+    cluster.configure(8)
+    probes.start(cluster, range(5))
+    probes.wait_for_obstacle(cluster, "needs 6 of the 8 machines, but nodes {5, 6, 7} do not answer")
+    assert "unlisted = " in probes.command(cluster, "declare-lost", 5, 6, 7, status=1)
+    probes.unlist(cluster, [7])
+    assert probes.committed(cluster) == {"before"}
 
 
 def test_a_member_whose_database_has_rotted_is_replaced(make_cluster):

@@ -28,7 +28,7 @@ def installed(release, folder):
 def test_a_node_refuses_a_release_that_cannot_work(make_cluster, tmp_path):
     node = make_cluster(5).nodes[0]
     node.stop()
-    for release in "3.4.15", "3.5.29", "3.6.0":
+    for release in "3.4.15", "3.5.36", "3.6.0":
         with installed(release, tmp_path):
             node.start()
         eventually(lambda: not node.running)
@@ -42,7 +42,7 @@ def test_a_node_that_goes_back_to_the_older_series_is_not_ready_while_its_vote_i
     cluster = make_cluster(5)
     for node in cluster.nodes:
         node.stop()
-        with installed("3.5.30", tmp_path):
+        with installed("3.5.37", tmp_path):
             cluster.start()
     node.stop()
     node.start()
@@ -52,6 +52,6 @@ def test_a_node_that_goes_back_to_the_older_series_is_not_ready_while_its_vote_i
     assert (status["ready"], status["catalog"]["voters"]) == (False, [0, 1, 2, 3])
 
     node.stop()
-    with installed("3.5.30", tmp_path):
+    with installed("3.5.37", tmp_path):
         cluster.start()
     probes.wait_for_voters(cluster, range(5))

@@ -18,9 +18,20 @@ def replace(path):
     os.replace(shutil.copy(path, path.with_suffix(".copy")), path)
 
 
+def replace_by_zeros(path):
+    path.with_suffix(".copy").write_bytes(bytes(path.stat().st_size))
+    path.with_suffix(".copy").replace(path)
+
+
 @pytest.mark.parametrize(
     ("pattern", "harm"),
-    [("wal/*.wal", os.unlink), ("wal/*.wal", truncate), ("wal/*.wal", replace), ("snap/db", os.unlink)],
+    [
+        ("wal/*.wal", os.unlink),
+        ("wal/*.wal", truncate),
+        ("wal/*.wal", replace),
+        ("snap/db", os.unlink),
+        ("snap/db", replace_by_zeros),
+    ],
 )
 def test_the_member_gets_a_new_copy_so_that_two_other_disks_may_go(make_cluster, pattern, harm):
     cluster = make_cluster()

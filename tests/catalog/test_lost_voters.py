@@ -5,6 +5,7 @@ import signal
 from functools import partial
 
 import pytest
+from corrow import ConflictError
 
 from tests.catalog import probes
 from tests.catalog.test_backup import events
@@ -79,6 +80,7 @@ def test_a_node_then_starts_though_the_leaders_node_does_not_answer(make_cluster
     cluster.configure(6)
     cluster.start()
     probes.kill(cluster)
+    probes.unlist(cluster, [5])  # So it has no mark, and takes no seat.
     declare(cluster, [0, 1, 2], lost=[3, 4])
     probes.wait_for(cluster, lambda now: now["quorum"])
     probes.start(cluster, [3, 4])
@@ -111,8 +113,8 @@ def test_voters_that_joined_since_know_of_the_declaration(cluster_without_two):
 
 
 def lose_all_voters(make_cluster, take_away):
-    """Five of eight become the voters, unknown to the other three, who declare them lost."""
-    cluster = make_cluster(5)
+    """Five of thirteen become the voters, unknown to the other eight, who declare them lost."""
+    cluster = make_cluster(5, cores=1, cache_bytes=32 << 20)
     cluster.configure(8)
     probes.kill(cluster)
     cluster.start()
@@ -132,14 +134,28 @@ def lose_all_voters(make_cluster, take_away):
     probes.hold_elections(cluster, later, 12)
     take_away(cluster, later)
     probes.put_back_disk(cluster.nodes[survivors[2]])
+    cluster.configure(13)
+    survivors += range(8, 13)
     probes.start(cluster, survivors)
     probes.wait_for_obstacle(cluster, "do not answer")
-    probes.command(cluster, "declare-lost", *later)
+    eventually(lambda: declares_lost(cluster, survivors[0], later))
+    cluster.wait_ready(cluster.nodes[node] for node in survivors)
     probes.commit(cluster, "after")
     with cluster.connect() as db:
         eventually(lambda: agree_to_doubts(db))
         db.load(events(1)).tag("paper")
     return cluster, survivors, later
+
+
+def declares_lost(cluster, gateway, lost):
+    """False while too few of the others have come up."""
+    with cluster.connect() as db:
+        try:
+            db.through(gateway).action("declare_lost", nodes=lost)
+        except ConflictError as error:
+            assert "do not answer" in str(error)
+            return False
+    return True
 
 
 def start_in_turn(cluster, first, second):
@@ -161,20 +177,33 @@ def test_voters_that_joined_in_the_history_that_was_given_up_do_not_bring_it_bac
     assert probes.committed(cluster) == {"before", "after"}
 
 
-@pytest.mark.xfail(reason="nothing tells them of the declaration", raises=pytest.fail.Exception, strict=True)
-def test_they_do_not_start_it_alone(cluster_without_five):
+def test_they_do_not_start_it_alone_nor_with_two_empty_disks_and_any_other(cluster_without_five):
     cluster, survivors, later = cluster_without_five
     start_in_turn(cluster, later, [])
-    if not probes.refuses_to_answer(cluster, seconds=60):
-        pytest.fail(f"the catalog has {probes.committed(cluster)}")
+    probes.wait_for_obstacle(cluster, "needs 8 of the 13 machines")
+    assert probes.refuses_to_answer(cluster, seconds=5)
+
+    for node in survivors[-2:]:
+        cluster.nodes[node].wipe()
+    probes.start(cluster, survivors[-3:])
+    with cluster.connect() as db:
+        for node in later:
+            status = partial(db.through(node).status, counters=False)
+            eventually(lambda s=status: "needs 8" not in s()["catalog"]["waiting"])
+    assert probes.refuses_to_answer(cluster, seconds=5)
+
     probes.start(cluster, survivors)
     cluster.wait_ready(cluster.nodes)
-    assert probes.committed(cluster) == {"before", "after"}
+    assert_all_is_kept(cluster)
 
 
-def test_if_they_do_the_others_keep_apart_and_lose_nothing(cluster_without_five):
-    cluster, survivors, later = cluster_without_five
-    start_in_turn(cluster, later, survivors)
+def test_if_they_never_stopped_the_others_keep_apart_and_lose_nothing(make_cluster):
+    cluster, survivors, later = lose_all_voters(make_cluster, pause)
+    probes.kill(cluster, survivors)
+    for node in later:
+        cluster.nodes[node].resume()
+    probes.wait_for(cluster, lambda now: now["following"] == later)
+    probes.start(cluster, survivors)
     with cluster.connect() as db:
         for node in survivors:
             status = partial(db.through(node).status, counters=False)
@@ -186,7 +215,7 @@ def test_if_they_do_the_others_keep_apart_and_lose_nothing(cluster_without_five)
         cluster.wait_ready(cluster.nodes[node] for node in later)
         assert probes.status_with_leader(db.through(follower))["catalog"]["voters"] == later
 
-    start_in_turn(cluster, survivors, later)
+    start_in_turn(cluster, later, survivors)
     cluster.wait_ready(cluster.nodes)
     assert_all_is_kept(cluster)
 
@@ -254,5 +283,6 @@ def test_the_voters_from_before_a_seat_moved_do_not_count(make_cluster):
     probes.kill(cluster, [5])
     eventually(lambda: removals() > earlier)
     probes.kill(cluster)
+    probes.unlist(cluster, [5])
     declare(cluster, [0, 1, 2], lost=[3, 4, 5])
     assert probes.committed(cluster) == {"before"}

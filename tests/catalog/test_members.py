@@ -138,7 +138,6 @@ def test_nodes_that_cannot_join_do_not_keep_a_restarted_voter_out(make_cluster, 
     probes.wait_for(cluster, lambda now: restarted in now["following"])
 
 
-@pytest.mark.xfail(reason="the leader compares no cluster id", strict=False)
 def test_an_emptied_node_with_another_cluster_id_gets_no_vote(make_cluster):
     cluster = make_cluster(6, cores=1, cache_bytes=32 << 20)
     probes.wait_for_voters(cluster, range(6))

@@ -4,6 +4,8 @@ import re
 import shutil
 
 import pytest
+from corrow import RetryableError
+from corrow.local import LocalCluster
 from corrow.text_files import read_toml, write_toml
 
 from tests.catalog import probes
@@ -28,31 +30,64 @@ def cluster_without_founders(make_cluster):
     return cluster
 
 
-def outcome_at(cluster, node):
+def outcome_at(cluster, node, reason):
     def catalog(db):
         status = db.through(node).status(counters=False)["catalog"]
-        return (status["quorum"] or "retired" in status["waiting"]) and status
+        return (status["quorum"] or reason in status["waiting"]) and status
 
     with cluster.connect() as db:
         return eventually(lambda: catalog(db))
 
 
+def test_a_new_cluster_waits_for_the_command_and_takes_it_once(tmp_path):
+    with LocalCluster(tmp_path) as cluster:
+        cluster.configure(5)
+        probes.start(cluster, range(5))
+        assert not outcome_at(cluster, 0, "run `corrow catalog found`")["quorum"]
+        probes.command(cluster, "found")
+        probes.commit(cluster, "first")
+        assert "already has a catalog" in probes.command(cluster, "found", status=1)
+        probes.kill(cluster)
+        probes.start(cluster, [0, 1, 2])
+        assert "already has a catalog" in probes.command(cluster, "found", status=1)
+        cluster.start()
+        assert probes.committed(cluster) == {"first"}
+
+
+def test_only_the_first_start_of_a_local_cluster_founds(make_cluster):
+    cluster = make_cluster()
+    for node in cluster.nodes:
+        node.wipe()
+    probes.start(cluster, range(5))
+    assert not outcome_at(cluster, 0, "corrow catalog found")["quorum"]
+    with pytest.raises(RetryableError, match="corrow catalog found"):
+        cluster.wait_ready(timeout=3)
+
+
 def test_retired_founders_found_no_second_catalog(cluster_without_founders):
     cluster = cluster_without_founders
     probes.start(cluster, range(5))
-    assert not any(outcome_at(cluster, node)["quorum"] for node in range(5))
+    assert not any(outcome_at(cluster, node, "retired")["quorum"] for node in range(5))
     cluster.nodes[5].stop()
     probes.start(cluster, [5])
     with cluster.connect() as db:
         assert "before" in db.through(5).users()
 
 
-@pytest.mark.xfail(reason="to them it is the first start", raises=pytest.fail.Exception, strict=True)
-def test_nor_do_they_while_all_others_are_off(cluster_without_founders):
-    probes.kill(cluster_without_founders)
-    probes.start(cluster_without_founders, range(5))
-    if outcome_at(cluster_without_founders, 0)["quorum"]:
-        pytest.fail("they have founded an empty catalog")
+def test_nor_do_they_while_all_others_are_off_even_if_told_to(cluster_without_founders):
+    cluster = cluster_without_founders
+    probes.kill(cluster)
+    probes.start(cluster, range(5))
+    assert not outcome_at(cluster, 0, "a start needs 7 of the 10")["quorum"]
+    with cluster.connect(timeout=3) as db, pytest.raises(RetryableError):
+        db.action("found")
+    assert not any(
+        "ordered to FOUND" in node.log.read_text().rpartition("serving")[2] for node in cluster.nodes
+    )
+
+    probes.start(cluster, range(5, 10))
+    with cluster.connect() as db:
+        assert "before" in db.through(5).users()
 
 
 def test_a_restore_waits_for_a_founder_that_is_not_retired(cluster_without_founders):
@@ -64,7 +99,7 @@ def test_a_restore_waits_for_a_founder_that_is_not_retired(cluster_without_found
     probes.start(cluster, [5])
     probes.wait_for_obstacle(cluster, "do not answer")
     probes.start(cluster, range(5))
-    assert not any(outcome_at(cluster, node)["quorum"] for node in range(6))
+    assert not any(outcome_at(cluster, node, "retired")["quorum"] for node in range(6))
 
     cluster.down()
     listing = cluster.folder / "nodes.toml"  # Each node has a hard link to it.
@@ -75,7 +110,6 @@ def test_a_restore_waits_for_a_founder_that_is_not_retired(cluster_without_found
     assert probes.committed(cluster) == {"after"}
 
 
-@pytest.mark.xfail(reason="one refusal of the founders' keys stops it", strict=False)
 def test_an_old_disk_holds_up_no_restore_on_founders_that_were_taken_back(cluster_without_founders):
     cluster = cluster_without_founders
     stale = cluster.nodes[9]
@@ -90,7 +124,7 @@ def test_an_old_disk_holds_up_no_restore_on_founders_that_were_taken_back(cluste
     stale.start()
     probes.wait_for_obstacle(cluster, "do not answer")
     probes.start(cluster, range(9))
-    assert outcome_at(cluster, 0)["quorum"]
+    probes.wait_for(cluster, lambda now: now["quorum"])
 
 
 def test_voters_that_all_hung_through_a_restore_come_over_when_they_wake(make_cluster, tmp_path):
@@ -100,7 +134,7 @@ def test_voters_that_all_hung_through_a_restore_come_over_when_they_wake(make_cl
         node.pause()
     cluster.configure(10)
     hung, others = cluster.nodes[:5], cluster.nodes[5:]
-    listing = read_toml(cluster.folder / "nodes.toml") | {"founders": [node.id for node in others]}
+    listing = read_toml(cluster.folder / "nodes.toml") | {"founders": [5, 6, 7, 8, 9], "unlisted": [0, 1, 2]}
     for node in others:
         (node.folder / "nodes.toml").unlink()  # It is a hard link.
         write_toml(node.folder / "nodes.toml", listing)

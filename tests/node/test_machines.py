@@ -7,6 +7,7 @@ from corrow import ConflictError, cli
 from corrow.deploy import folder
 from corrow.deploy.hosts import Host
 from corrow.local import ports
+from corrow.text_files import read_toml, write_toml
 
 from tests.catalog import probes
 from tests.conftest import running_cluster
@@ -122,3 +123,24 @@ def test_init_adds_no_machine_again_under_another_name(tmp_path, capsys, host_na
     assert init("a:7500", "f") == 0
     host_names["b"] = "192.0.2.1"  # What is already listed does not stand in the way.
     assert init("g") == 0
+
+
+def test_a_second_address_of_one_machine_is_refused(tmp_path):
+    """On loopback addresses the kernel's own id does not count, so the nodes are given theirs."""
+
+    def restart(node, boot_id):
+        node.stop()
+        write_toml(node.folder / "node.toml", read_toml(node.folder / "node.toml") | {"boot_id": boot_id})
+        node.start()
+
+    with cluster_on([1, 2, 3, 4, 5, 6, 1], tmp_path) as cluster:
+        first, alias, second = (cluster.nodes[node] for node in (0, 5, 6))
+        restart(first, "one")
+        cluster.wait_ready()
+        restart(alias, "one")
+        eventually(lambda: not alias.running)
+        assert alias.exit_status == 2
+        assert "127.0.0.1 and 127.0.0.6 are one machine" in alias.log.read_text()
+        for node, boot_id in (second, "one"), (first, "one"), (alias, "127.0.0.6"):
+            restart(node, boot_id)
+            cluster.wait_ready([node])

@@ -7,7 +7,8 @@ from corrow.cli.commands import Commands, Options, connect
 
 
 def register(commands: Commands) -> None:
-    group = commands.group("catalog", "Back up, restore or restart the catalog.")
+    group = commands.group("catalog", "Found, back up, restore or restart the catalog.")
+    group.add("found", found)
     group.add("backup", backup).add_argument("file", metavar="FILE", type=Path)
 
     parser = group.add("restore", restore, connects=False)
@@ -22,6 +23,11 @@ def register(commands: Commands) -> None:
     group.add("agree", agree).add_argument("code", metavar="CODE", help="as `corrow catalog review` shows it")
 
     group.add("declare-lost", declare_lost).add_argument("nodes", metavar="NODE", type=int, nargs="+")
+
+
+def found(options: Options) -> None:
+    """Make the catalog of a new cluster, once its nodes run."""
+    connect(options).action("found")
 
 
 def backup(options: Options) -> None:

@@ -28,6 +28,7 @@ class ClusterFolder:
         self.client_config = path / "client.toml"
         self._directory = path / "nodes.toml"  # Written last: the nodes that it lists have all their files.
         self._secrets = path / "secrets.toml"
+        self.unfounded = path / "unfounded"  # Of a local cluster, until its first start has made the catalog.
 
     def node_folder(self, node_id: int) -> Path:
         return self.path / f"node-{node_id}"
@@ -55,7 +56,9 @@ class ClusterFolder:
         if metrics_port:
             _check_metrics_ports(everyone, metrics_port)
         if not old:
-            self._found()
+            self._make_keys()
+            if all(host.is_local for host in everyone):
+                self.unfounded.touch()
         first_directory: dict[str, Any] = {"founders": _founders(everyone), "node": []}
         directory = read_toml(self._directory) if old else first_directory
         self._widen_dates()
@@ -112,7 +115,7 @@ class ClusterFolder:
             yield host, config
             write_toml(path, config)
 
-    def _found(self) -> None:
+    def _make_keys(self) -> None:
         from corrow.deploy.authority import new_authority
 
         signs = ["client.toml", "node-*/nodes.toml", "node-*/data"]
@@ -125,7 +128,16 @@ class ClusterFolder:
             return
         self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
         if not (ignore := self.path / ".gitignore").exists():
-            write_text(ignore, "/secrets.toml\n/client.toml\n/nodes.toml\n/node-*/\n/lock\n/.gitignore\n")
+            names = [
+                "secrets.toml",
+                "client.toml",
+                "nodes.toml",
+                "node-*/",
+                "lock",
+                "unfounded",
+                ".gitignore",
+            ]
+            write_text(ignore, "".join(f"/{name}\n" for name in names))
         cluster_id = os.urandom(8).hex()
         secrets = {"cluster": cluster_id, "admin_token": new_token(), **vars(new_authority(cluster_id))}
         write_toml(self._secrets, secrets, PRIVATE)

@@ -94,7 +94,10 @@ class LocalCluster:
                 self._files.set_disks({node.address: node.make_disks(disks) for node in self.nodes})
 
     def start(self) -> None:
-        """Starts the nodes that aren't running, and waits until all are ready, paused or retired."""
+        """Starts the nodes that aren't running, and waits until all are ready, paused or retired.
+
+        Only the first start of a new folder founds a catalog.
+        """
         with self._locked():
             self._wait([node for node in self.nodes if not node.paused], started=start_all(self.nodes))
 
@@ -138,20 +141,26 @@ class LocalCluster:
 
         config = Config.read(self.config)
 
-        def probe(node: LocalNode) -> Future[dict[str, Any]]:
+        def ask(node: LocalNode, action: str, **request: Any) -> Future[dict[str, Any]]:
             call = Call(Node(node.address, config))
-            return workers.submit(lambda: call.action("status", encode({"counters": False})))
+            return workers.submit(lambda: call.action(action, encode(request)))
 
         deadline = time.monotonic() + (timeout or 120 + len(self.nodes))
         witness: list[LocalNode] = []  # One that is ready, and so can tell which never will be.
+        founding: Future[dict[str, Any]] | None = None  # If it is refused, the status says why.
         while nodes:
             _check_running(started)
             started = started + start_all(nodes)  # One that was just killed may have looked alive at first.
-            probes = {node: probe(node) for node in nodes[:_PROBES_AT_ONCE] + witness}
+            if self._files.unfounded.exists() and (not founding or founding.done()):
+                founding = ask(nodes[0], "found")
+                wait([founding], timeout=10)
+            probes = {node: ask(node, "status", counters=False) for node in nodes[:_PROBES_AT_ONCE] + witness}
             wait(probes.values(), timeout=10)
             obstacles = {node: _obstacle(answer) for node, answer in probes.items()}
             ready = [node for node in probes if not obstacles[node]]
             witness = ready[:1] or witness
+            if ready:
+                self._files.unfounded.unlink(missing_ok=True)
             retired = probes[ready[0]].result().get("retired", []) if ready else []
             nodes = [node for node in nodes if node not in ready and node.id not in retired]
             if nodes and time.monotonic() > deadline:

@@ -33,6 +33,9 @@ class TestMembers : public Loopback {
                      .etcd_peer_port = claim_port()});
     }
     for (NodeId node = 0; node < nodes; ++node) start(node);
+    Api api;
+    (*this)[0].add_operations(api);
+    eventually([&] { return fault_of([&] { api.actions.at("found").run({}, {}); }) != Fault::kRetry; });
   }
   ~TestMembers() {
     for (NodeId node = 0; node < nodes_.size(); ++node) stop(node);

@@ -1,0 +1,66 @@
+# Fencing starts
+
+## The problem
+
+Two expected failures of 0.8.0 had one cause: a start believed whoever answered.
+
+| Bug | Showed as |
+|---|---|
+| K21 | Five voters that had been declared lost started first after a power cut, answered from their history, and took writes that were then lost |
+| K22 | Emptied founders, alone, founded an empty catalog |
+
+[The first](bug-lost-voters-start-alone.md) had been called unfixable, because the five see just what they would see if the others were dead. That is true. So the promise has to go that such five start by themselves.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| An epoch that each write checks at a fixed majority of the machines | Breaks the promise that two more may fail after a repair |
+| The same, with a quorum that shrinks by itself | It can shrink to the five lost machines |
+| Reports from Q = min(N - 2, N/2 + 2) machines at each start, and a mark on Q **after** the new history has a leader, before it serves | The first plan. It has a hole: see below |
+| The same, with the mark on Q machines **before** any member starts | Chosen |
+
+Two sets of Q share 2Q - N machines: one of five, two of six, and three or four from seven up.
+
+**The hole.** A declaration elects a leader, and the power fails before its mark has spread. The old voters start with Q reports that show nothing, and serve. At the next power cut the declared logs answer, outrank them, and acknowledged writes are lost.
+A mark that comes first closes that. It also leaves the path on which a node joins as it was.
+
+**Its price** is a mark whose history never began. A start can't tell that from a history whose voters are off.
+
+| Tried on paper | |
+|---|---|
+| Refuse until the operator declares again | If all nodes are back, there is nobody to declare lost |
+| Let a leader clear such marks | A leader of the history that was given up would clear true ones |
+| Record that the mark is void | One more thing to spread, and to lose with a disk |
+| The mark names the nodes that were to start. If they answer and show nothing, the start makes the fork itself | Chosen. It costs a recovery that the operator had asked for anyway |
+
+At first a restore's mark was treated alike. The drawn test refuted that in its 691st sequence: one founder had restored, it was declared lost, the old catalog went on, and that founder's higher generation then blocked a later start. So a restore that has been marked must be carried out.
+Its 6,341st showed a mark from a try that was cut short above the number of a later restore. So a round before the mark now reserves the number on Q machines.
+The 7,542nd failed likewise, with all clocks at zero. A repair does not bring a reservation back, so over time more than two disks can lose it. Then only the clocks order the two. With most of them wrong too, a start is refused, and nothing is lost. The model now allows for that.
+
+Each node also records the history in which it last served, now after a restore too. That covers machines that were added later, and those whose marks went with a disk.
+
+## What N is
+
+`nodes.toml` lists every node that there ever was. With five of ten retired, Q would be 7 and the cluster could never start. So N leaves out those that the node's own book of keys shows as removed.
+If too many die unremoved, `declare-lost` can't help, since it needs Q itself. Were it to shrink N, three of thirteen could declare, and their marks would fence nothing. So that is a separate promise by the operator, `unlisted`, which also serves a restore.
+A machine counts only if all its nodes answer, since each has marks of its own.
+
+Founding needs Q too. That replaced the rule that one refused key stops a founding or a restore, by which one old disk had held up a restore for good.
+
+## The rest
+
+| Bug | Fix |
+|---|---|
+| K23 | Reports name the cluster, and one that names another counts as silence |
+| K24 | `declare-lost` first asks the named nodes, and fails beside a leader |
+| K25 | A node claims its kernel's boot id in the catalog before it enrols. [That had been dropped](bug-two-names-for-a-machine.md) for the sake of containers and trials. Loopback addresses are now exempt, and a container can be given an id |
+| K47 | A new inode for `db` must be among those that etcd has open, by the next look. etcd renames first and opens second |
+
+The folder of the database is synced when etcd has replaced it, before a resume, and before a promotion. No test cuts the power beneath etcd, so that and the bound of 3.5.37 rest on reading alone.
+
+Keeping apart from an overtaken leader stays, although the contract rules its case out. A paused machine looks powered off, and without it the others would take their files for garbage.
+
+## Tests
+
+`DrawnStarts` gives the real starter's orders to a model of 7 to 15 machines, with power cuts in the middle of a start, old and empty disks, declarations and restores. In half of the sequences all clocks stand at zero.
