@@ -41,7 +41,26 @@ A source that is on for over a quarter of the time still raises it, and `efficie
 
 **`error` takes the greatest change over four `dt`.** A strict bound stretches each veto over the whole window, which for accidentals at 2 to 4 s gives an error of 100%. The ends are exact where the cost grows with `dt`.
 Two inner points at irrational shares catch a pulser whose period divides the window. Gates are now followed for each `dt` too, since one on the delayed event can open time that the least `dt` has shut.
+The four do not bound the chance ripple between them: over 20 s of `accidentals.toml`, the live time at 3 s lay 257 ms off, for an error of 220 ms.
 
 **Kept:** the refusal of undeclared runs of under 200 events, which only refuses, and the census on the sketch's codes, without which the alarm would read every member's exact time.
 
 **Dropped without a successor:** the refusal of a clause on both members whose column might stand for the time, the trial of each tagger in an `or`, and the check that events fill the volume. They are in the contract.
+
+## What it cost
+
+Milliseconds for a call, on seven nodes that shared three cores of a busy machine: the first call, and the best of two more. The first two rows have 4 million events with a burst, a trip and a pause, and the others 2 million steady ones.
+
+| | 0.8.0 | Now |
+|---|---|---|
+| Rates of `daya-bay-gd.toml` | 1,848; 1,004 | 115; 73 |
+| Live time of `juno-design.toml` | Refused for the burst | 52; 36 |
+| The same, steady | 153; 53 | 68; 29 |
+| A sweep of 50 thresholds on it | 450; 402 | 471; 265 |
+| A sweep of 50 thresholds on `energy` alone, first try | 32; 25 | 374; 116 |
+| The same, as it is now | | 29; 21 |
+
+0.8.0 did not watch a cut on `energy` alone, and the alarm took a census for each threshold. Now a cut needs none if a stricter one had no gap over `longest_gap`, and a sweep's last search is judged second.
+A sweep over cuts that pass only rare events still takes one for each.
+
+The folder went from 7,935 lines to about 5,000, and not to the 3,500 that was hoped for. What is left was never a guess: probes, exact dead time, exposure under shifts, gates, counts and the rates' errors.

@@ -124,6 +124,15 @@ void Alarm::watch(std::span<const Need> needs, std::span<const size_t> which, co
   std::vector<size_t> owners;  // For each column, its index in `watched_`.
   for (const size_t need : which) {
     if (find(needs[need].watched) != nullptr) continue;
+    if (const auto stricter = std::ranges::find_if(watched_,
+                                                   [&](const Watched& each) {
+                                                     return each.is_steady &&
+                                                            implies(each.cut, {}, needs[need].watched, {});
+                                                   });
+        stricter != watched_.end()) {
+      watched_.push_back({needs[need].watched, stricter->has_events, true});
+      continue;
+    }
     spec.columns.push_back({need});
     if (detector_.has_parts()) spec.columns.push_back({need, detector_.names});
     owners.resize(spec.columns.size(), watched_.size());
@@ -162,6 +171,7 @@ void Alarm::add_silences(Watched& watched, std::span<const Listening> all) const
     watched.has_events[*each.part] = 1;
     of_whole = detector_.undeclared(of_whole, each.part);
   }
+  if (all.empty()) return;
   TimeSet unexplained = recorded_;
   for (const Listening& each : all) {
     const TimeSet open = each.part ? detector_.undeclared(unexplained, each.part) : of_whole;
@@ -170,6 +180,10 @@ void Alarm::add_silences(Watched& watched, std::span<const Listening> all) const
     for (const Interval& times : found) watched.silences.push_back({each.part, times});
     if (!each.part) unexplained = times_without(recorded_, united(found));
   }
+  watched.is_steady =
+      watched.silences.empty() && (!detector_.has_parts() || all.size() > detector_.labels.size()) &&
+      std::ranges::all_of(
+          all, [&](const Listening& each) { return each.limit == detector_.quality->longest_gap; });
 }
 
 // All the time of the pairs for which the veto has no event whatever.

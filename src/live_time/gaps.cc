@@ -52,15 +52,18 @@ void Gaps::require_none(std::span<const Need> needs) const {
       std::format(R"(corrow quality scan --longest-gap "{} ns")", detector_.quality->longest_gap.value());
   if (detector_.has_parts())
     scan += " --parts " + std::string(std::from_range, detector_.names | std::views::join_with(','));
+  const std::string others =
+      all_.size() > kMostListed
+          ? std::format("These are {} of {} such gaps, and `{} --quality OLD -o NEW` writes them all. ",
+                        kMostListed, all_.size(), scan)
+          : "";
+  const auto& [part, times] = all_[0];
   fail(Fault::kInput,
-       "live time: {} has no event {}, which is longer than `longest_gap`. {}If it was off, add the lines "
-       "below "
-       "to `quality`. If it was live, add them with [[quiet]] for [[off]], or make `longest_gap` longer.\n{}",
-       detector_.text_of(detector_.labels[all_[0].part.value()]), when(all_[0].times, timeline_),
-       all_.size() > kMostListed
-           ? std::format("These are {} of {} such gaps, and `{} --quality OLD -o NEW` writes them all. ",
-                         kMostListed, all_.size(), scan)
-           : "",
+       "live time: {} has no event {}, which {} longer than `longest_gap`. {}If it was off, add the lines "
+       "below to "
+       "`quality`. If it was live, add them with [[quiet]] for [[off]], or make `longest_gap` longer.\n{}",
+       detector_.text_of(detector_.labels[part.value()]), when(times, timeline_),
+       times.end - times.start > detector_.quality->longest_gap ? "is" : "is part of a gap", others,
        as_off(detector_, all_));
 }
 

@@ -189,16 +189,19 @@ class Inquiry {
 
   Json answer(const std::function<void(size_t)>& make_room) && {
     const Json sweep = sweep_.is_null() ? Json::array({Json::object()}) : sweep_;
-    std::vector<Asked> searches;
+    std::vector<Asked> searches(sweep.size());
+    // The strictest cut of a sweep is mostly at one of its ends, and spares the Alarm a census of the others.
+    std::vector order(std::from_range, std::views::iota(size_t{0}, sweep.size()));
+    std::rotate(order.begin() + 1, order.end() - (order.size() > 1), order.end());
     size_t rows = 0;
-    for (const Json& changes : sweep) {
-      const std::string label = sweep_.is_null() ? "" : std::format("sweep[{}]: ", searches.size());
-      searches.push_back(in_place(searches.size(), [&] { return prepare(changes, label); }));
-      for (const auto& shares : searches.back().shares | std::views::values)
-        rows += shares.size() * searches.back().rows.size();
+    for (const size_t place : order) {
+      const std::string label = sweep_.is_null() ? "" : std::format("sweep[{}]: ", place);
+      searches[place] = in_place(place, [&] { return prepare(sweep[place], label); });
+      for (const auto& shares : searches[place].shares | std::views::values)
+        rows += shares.size() * searches[place].rows.size();
       if (rows > kMostRateRows)
         fail(Fault::kInput, "live time: the rows of all parts are over the limit of {}. {}", kMostRateRows,
-             searches.size() > 1 ? kSplitTheSweep : "Ask for fewer runs or intervals at a time.");
+             place > 0 ? kSplitTheSweep : "Ask for fewer runs or intervals at a time.");
       make_room(rows);
     }
     counts_.ask_all(by_.is_null() ? kMostSweptSearches : 1, whole_);

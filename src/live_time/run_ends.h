@@ -8,6 +8,7 @@ namespace corrow {
 // gap sooner, and ended as much later.
 class RunEnds {
  public:
+  RunEnds() = default;
   RunEnds(const Timeline& timeline, const LiveCells& cells);
 
   // Throws kInput if that could change the rate of the whole, or of one of the runs or intervals that are
