@@ -27,7 +27,8 @@ class CensusReader {
         for (const auto& [label, presence] : later.value()) {
           presences.try_emplace(label, Presence{.listed_over = column.listed_over})
               .first->second.append(presence);
-          if ((gaps_ += presence.listed.size()) > kMostGaps)
+          gaps_ += presence.listed.size();
+          if (gaps_ > kMostGaps)
             fail(Fault::kInput,
                  "live time: over {} gaps are longer than `longest_gap`. Make it longer, or ask for fewer "
                  "runs.",
