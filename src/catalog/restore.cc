@@ -31,6 +31,11 @@ std::string name_of_files(const Lineage& lineage) {
   return std::format("{:016x}", digest);
 }
 
+// Those that may go as soon as the recovery has ended. Null if the review offers none.
+Json name_of_offer(const Lineage::Restore& restore) {
+  return restore.files_offered() != 0 ? Json(std::format("{:016x}", restore.files_offered())) : Json();
+}
+
 // If a disk among the remaining voters was old, the last commits are gone from the catalog, and nothing in it
 // shows that. The disks do. What has been agreed stays so, unless the recovery has doubts.
 void note_declaration(Transaction& transaction, uint64_t declaration) {
@@ -48,6 +53,7 @@ void note_declaration(Transaction& transaction, uint64_t declaration) {
   restore.clear_recoverer();
   restore.clear_progress();
   restore.clear_doubts_agreed();
+  restore.clear_salt();
   restore.clear_unheard();
   restore.clear_passed();
   restore.clear_knows_disks();
@@ -105,12 +111,14 @@ void RestoreReview::agree(const Json& request) {
     Lineage record = *stored;
     Lineage::Restore& restore = *record.mutable_restore();
     if (users) restore.set_users_agreed(true);
+    if (!doubts.empty())
+      restore.set_files_agreed(files && Json(*files) == name_of_offer(restore) ? restore.files_offered() : 0);
     for (const std::string& doubt : doubts) {
       for (auto* open : {restore.mutable_doubts(), restore.mutable_late_doubts()}) {
         const auto shown = std::ranges::find(*open, doubt);
         if (shown == open->end()) continue;
         open->erase(shown);
-        restore.add_doubts_agreed(doubt);
+        if (!std::ranges::contains(restore.doubts_agreed(), doubt)) restore.add_doubts_agreed(doubt);
       }
     }
     // The next reading keeps what those doubts have offered, and until then no file is deleted.
@@ -141,7 +149,8 @@ Json RestoreReview::status(const std::vector<NodeId>& running) const {
   const bool has_news = lineage->restore().late() > lineage->restore().read_again();
   if (recovered && !has_news && !users && nodes.empty() && late_doubts.empty()) return nullptr;
   const std::string& progress = lineage->restore().progress();
-  const Json recovery = {{"doubts", std::vector<std::string>(std::from_range, lineage->restore().doubts())}};
+  const Json recovery = {{"doubts", std::vector<std::string>(std::from_range, lineage->restore().doubts())},
+                         {"files", name_of_offer(lineage->restore())}};
   return {{"id", name_of(*lineage)},
           {"users", users},
           {"nodes", nodes},
@@ -163,8 +172,8 @@ std::shared_ptr<const Lineage> pending_recovery(const CatalogView& view) {
 void require_recovered(const CatalogView& view) {
   if (!pending_recovery(view)) return;
   fail(Fault::kRetry,
-       "the catalog was restored, or lost voters, and is recovering what the disks hold beyond it; if this "
-       "lasts, an administrator should run `corrow catalog review`");
+       "the catalog was restored, or lost voters, and is recovering what the disks hold beyond it; that ends "
+       "once an administrator has agreed to `corrow catalog review`");
 }
 
 void require_recovered(Transaction& transaction) {

@@ -4,8 +4,8 @@
 #include "catalog.pb.h"
 #include "catalog/catalog.h"
 
-// A restored catalog has forgotten the latest commits. It would take their files for garbage, and the users
-// that they removed for members. So each of the two waits until an administrator has agreed.
+// A restored catalog has forgotten the latest commits, and no disk can prove that it shows the last of them.
+// So writes, the backup's users and the deletion of files all wait until an administrator has agreed.
 namespace corrow {
 
 // Notices a restore, and takes the administrator's agreement. Make it before anything else uses the catalog.

@@ -5,7 +5,6 @@
 #include "catalog/restore.h"
 #include "cluster/address_check.h"
 #include "cluster/power_cut.h"
-#include "membership/untraced.h"
 #include "membership/upgrade.h"
 
 namespace corrow::cluster {
@@ -89,7 +88,6 @@ void Membership::enrol() {
         fail(Fault::kRetry, "a new node needs all its disks; {}: {}", disk.folder, disk.trouble);
     }
     if (before && before->incarnation() == context_.incarnation) return;
-    remember_untraced(transaction, self.id);
     Member member = member_at(self);
     enrol_release(transaction, member, /*is_new=*/!before);
     member.set_incarnation(context_.incarnation);

@@ -16,20 +16,10 @@
 #include "removal/collector.h"
 #include "snapshots/request.h"
 #include "snapshots/snapshots.h"
-#include "writing/affirmed.h"
 #include "writing/notes.h"
 #include "writing/receipts.h"
 
 namespace corrow {
-namespace {
-
-// A live writer's call may be one that is sent again, and is answered without a commit.
-Json affirmed(dataset::Context& context, const Json& request, Json answer) {
-  dataset::affirm(context.catalog, dataset::dataset_of(request));
-  return answer;
-}
-
-}  // namespace
 
 struct Datasets::State {
   State(DatasetOptions options, Catalog& catalog, ObjectWriter& writer, ObjectReader& reader,
@@ -135,16 +125,10 @@ void Datasets::add_operations(Api& api) {
   };
   change("revert", &dataset::revert);
   write(api.actions, "vouch", std::bind_front(&dataset::vouch, std::ref(context)));
-  for (const auto& [name, run] :
-       {std::pair("open_run", &dataset::open_run), std::pair("close_run", &dataset::close_run)}) {
-    change(name, [run](dataset::Context& shared, const Json& request) {
-      return affirmed(shared, request, run(shared, request));
-    });
-  }
+  change("open_run", &dataset::open_run);
+  change("close_run", &dataset::close_run);
   change("tag", [&state](dataset::Context& shared, const Json& request) {
-    note_tag(shared, state.snapshots.tag(request, [&](Transaction& transaction) {
-      dataset::affirm(transaction, dataset::dataset_of(request));
-    }));
+    note_tag(shared, state.snapshots.tag(request));
     return Json::object();
   });
   write(api.actions, "trim", std::bind_front(&dataset::Loads::trim, &state.loads));
@@ -174,10 +158,8 @@ void Datasets::add_operations(Api& api) {
   api.uploads["append"] = {Role::kWrite,
                            [noted, &state](const Caller& caller, const Json& request, const Upload& upload) {
                              const auto start = Clock::now();
-                             Json answer = noted(request, [&] {
-                               return affirmed(state.context, request,
-                                               state.appends.run(caller, request, upload));
-                             });
+                             Json answer =
+                                 noted(request, [&] { return state.appends.run(caller, request, upload); });
                              state.memos.confirm_append(dataset::dataset_of(request), Clock::now() - start);
                              return answer;
                            },

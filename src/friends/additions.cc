@@ -15,7 +15,6 @@
 #include "snapshots/request.h"
 #include "snapshots/usage.h"
 #include "volumes/objects.h"
-#include "writing/affirmed.h"
 #include "writing/notes.h"
 #include "writing/receipts.h"
 
@@ -502,7 +501,6 @@ class Addition {
         repeat.mutable_runs()->Assign(unchanged.begin(), unchanged.end());
         put_repeat(transaction, dataset_, *table, time, std::move(repeat), changes);
       }
-      affirm(transaction, dataset_, unchanged);
       put_receipt(transaction, receipt_, staging.write());
     });
     for (Run* run : written) run->is_recorded = true;

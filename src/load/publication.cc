@@ -13,7 +13,6 @@
 #include "snapshots/request.h"
 #include "snapshots/snapshots.h"
 #include "snapshots/usage.h"
-#include "writing/affirmed.h"
 #include "writing/notes.h"
 #include "writing/receipts.h"
 #include "writing/record_digest.h"
@@ -392,7 +391,6 @@ void Publication::publish_alone(Staging& staging, const AgreedTime& time) {
     } else if (!decided.changes.empty()) {
       put_change(transaction, request_.dataset, *table, time, decided.changes);
     }
-    affirm(transaction, request_.dataset, decided.unchanged);
     put_receipt(transaction, request_.receipt, staging.write());
   });
   const auto receipt = context_.catalog.view().get<pb::Receipt>(request_.receipt);
@@ -451,11 +449,10 @@ Json revert(Context& context, const Json& request) {
       fail(Fault::kInput, "version {} of run {} has expired", version, run);
     const std::vector changes{*wanted};
     put_receipt(transaction, receipt_key, changes[0].write());
-    if (version == saved->version) return affirm(transaction, dataset, {run});
+    if (version == saved->version) return;
     check_placement(transaction, *table, changes);
     check_reverted_types(transaction.unguarded(), *table, {wanted->write(), run});
     put_change(transaction, dataset, *table, time, changes);
-    affirm(transaction, dataset);  // A friend's change does not show in the history of its events.
   });
   if (!overtaken.is_null()) return overtaken;
   const CatalogView view = context.catalog.view();

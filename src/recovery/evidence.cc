@@ -92,8 +92,6 @@ void add_note(Era& era, const pb::Note& note, ObjectId object, const cluster::Fi
   for (const auto& [dataset, revision] : note.restart().revisions())
     era.datasets[dataset].named.try_emplace(revision, 0);
   era.tags.append_range(note.tags());
-  if (!note.affirmations().empty())
-    era.datasets[note.dataset()].affirmations.append_range(note.affirmations());
   for (const pb::Note::Run& run : note.runs()) {
     RunEvidence& known = era.runs[{run.write(), run.run()}];
     if (!note.dataset().empty()) known.dataset = note.dataset();

@@ -46,7 +46,6 @@ struct Era {
     std::multimap<uint64_t, pb::Note::Step> steps;  // By revision.
     std::map<uint64_t, uint64_t> named;  // The secrets of changes that it had, by revision; 0 if not known.
     std::optional<uint64_t> reached;     // The last change that a memo knows to have a note.
-    std::vector<pb::Note::Affirmation> affirmations;
   };
   // Empty if it has none.
   const Dataset& dataset(const std::string& name) const;

@@ -7,7 +7,6 @@
 #include "recovery/memo_writer.h"
 #include "recovery/reinstatement.h"
 #include "volumes/volume.h"
-#include "writing/affirmed.h"
 #include "writing/notes.h"
 
 namespace corrow::dataset {
@@ -41,7 +40,6 @@ HiddenHistory::HiddenHistory(Context& context, const cluster::Findings& findings
     lineage.set_epoch(epoch);
     put_recovery(transaction, std::move(lineage));
     for (const std::string& dataset : datasets_in(view)) {
-      carry_affirmed(transaction, dataset, epoch);
       owe_note(transaction, dataset);  // No memo of a shared epoch counts.
     }
   });

@@ -134,14 +134,16 @@ std::string text_of(Watermark watermark) { return watermark ? std::to_string(*wa
 
 }  // namespace
 
-void LastBatches::Entry::add_to(RunState& run, const cluster::Findings& findings,
-                                std::optional<uint64_t>& stand_in) const {
-  const bool is_summed = batch->label.added().tries_digest() != 0;  // From release 0.5.0 on.
-  if (!stand_in && !(only_try && confirmed && (is_summed || findings.is_complete()))) stand_in = random_id();
+// Tries have been summed from release 0.5.0 on.
+bool LastBatches::Entry::is_certain(const cluster::Findings& findings) const {
+  return only_try && confirmed && (batch->label.added().tries_digest() != 0 || findings.is_complete());
+}
+
+void LastBatches::Entry::add_to(RunState& run, std::optional<uint64_t> stand_in) const {
   for (const auto& [first_row, segment] : batch->segments)
     run.segments.push_back(to_record(segment, run.version.rows() + first_row));
   add_batch(run.version, batch->label, stand_in.value_or(batch->label.process()));
-  if (stand_in && is_summed)
+  if (stand_in && batch->label.added().tries_digest() != 0)
     run.version.mutable_live()->mutable_appenders()->rbegin()->add_stands_for(run.version.tries_digest());
 }
 

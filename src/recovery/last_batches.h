@@ -13,9 +13,11 @@ struct LastBatches {
     bool only_try;   // No other that could have been committed would give other addresses or snapshot ids.
     bool confirmed;  // A later label or a memo shows the run with it.
 
-    // From the first that is not known to be the very try that was committed, a made-up `stand_in` takes the
-    // place of their appenders, so that their snapshots get ids that no other rows have had.
-    void add_to(RunState& run, const cluster::Findings& findings, std::optional<uint64_t>& stand_in) const;
+    // Whether it is known to be the very try that was committed.
+    bool is_certain(const cluster::Findings& findings) const;
+    // A made-up appender may `stand_in` for its own, so that its snapshots get ids that no other rows have
+    // had.
+    void add_to(RunState& run, std::optional<uint64_t> stand_in) const;
   };
   std::vector<Entry> batches;  // In order.
   std::string doubt;           // Empty unless an acknowledged batch may follow them.

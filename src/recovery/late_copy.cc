@@ -8,6 +8,9 @@
 #include "recovery/run_states.h"
 #include "snapshots/bulk_read.h"
 #include "snapshots/events.h"
+#include "writing/digest.h"
+#include "writing/notes.h"
+#include "writing/writing.h"
 
 namespace corrow::dataset {
 namespace {
@@ -29,11 +32,35 @@ TimeSet set_of(const google::protobuf::RepeatedPtrField<pb::Interval>& records) 
 
 TimeSet below(const TimeSet& set, int64_t end) { return common_times(set, TimeSet{{INT64_MIN, end}}); }
 
-std::vector<SegmentPart> parts_of(const FoundBatch& batch) {
-  std::vector<SegmentPart> parts;
-  for (const SegmentInfo& segment : batch.segments | std::views::values)
-    parts.emplace_back(segment, 0, segment.rows);
-  return parts;
+bool is_whole(const LateReading& reading, const FoundBatch& batch) {
+  return std::ranges::all_of(batch.segments | std::views::values, [&](const SegmentInfo& segment) {
+    return reading.catalog.is_whole(to_record(segment, 0));
+  });
+}
+
+// Whether a recovery gave `saved` one of the era's own tries to follow `state`. Any later batch has brought
+// an appender that is neither the era's nor made up.
+bool has_chosen_after(const pb::Version& saved, const pb::Version& state, const RunEvidence& run) {
+  const auto is_later = [&](const pb::Version::Appender& appender) {
+    const auto process = [](const FoundBatch& batch) { return batch.label.process(); };
+    return (appender.has_after() ? std::optional(appender.after()) : std::nullopt) == watermark_of(state) &&
+           appender.stands_for().empty() &&
+           !std::ranges::contains(run.batches | std::views::values, appender.process(), process);
+  };
+  return watermark_of(saved) > watermark_of(state) && leads_to(state, saved) &&
+         std::ranges::none_of(saved.live().appenders(), is_later);
+}
+
+// A try that was acknowledged has all its copies, and a memo or note that confirms it.
+void rule_out_unacknowledged(const LateReading& reading, RunEvidence& run, std::span<const RunState> saved,
+                             bool was_left_live) {
+  const pb::Version& furthest = *run.furthest();
+  const bool has_chosen = std::ranges::any_of(
+      saved, [&](const RunState& each) { return has_chosen_after(each.version, furthest, run); });
+  for (FoundBatch& batch : run.batches | std::views::values) {
+    if (batch.label.step().end() > watermark_of(furthest))
+      batch.whole &= was_left_live && (reading.lacks_many || (!batch.lacks_copies && !has_chosen));
+  }
 }
 
 // Those whose records are on the disks too.
@@ -85,10 +112,8 @@ LateCopy::LateCopy(const LateReading& reading, VersionId id, RunEvidence run, st
   if (const auto own = std::ranges::find(saved, id, &RunState::id); own != saved.end())
     held_tries_ = tries_stood_for(own->version, run);
   find_held(saved, tries, last);
-  find_kept(saved, run);
 
-  RowSet missing = take_committed_rows();
-  if (hold_what_was_kept_as_tries()) missing = take_committed_rows();
+  const RowSet missing = take_committed_rows();
   is_all_ &= missing.empty();
 
   const Nanos end = watermark_of(furthest_).value_or(kNoWatermark);
@@ -122,7 +147,8 @@ void LateCopy::find_held(std::span<const RunState> saved, const Tries& tries, co
   RunState beyond{id_, furthest_};
   std::optional<uint64_t> stand_in;
   for (const LastBatches::Entry& entry : last.batches) {
-    entry.add_to(beyond, reading_.findings, stand_in);
+    if (!stand_in && !entry.is_certain(reading_.findings)) stand_in = random_id();
+    entry.add_to(beyond, stand_in);
     compare(beyond.version);
   }
 
@@ -150,27 +176,6 @@ void LateCopy::find_held(std::span<const RunState> saved, const Tries& tries, co
   }
   held_rows_ = united(std::move(held_rows_));
   held_times_ = united(std::move(held_times_));
-}
-
-void LateCopy::find_kept(std::span<const RunState> saved, const RunEvidence& run) {
-  for (const RunState& each : saved) {
-    const pb::Version::Copied& copied = each.version.copied();
-    if (copied.write() != id_.write) continue;
-    // A try's label may have been deleted since.
-    TimeSet times = times_without(set_of(each.version.recorded()), set_of(copied.times()));
-    for (const uint64_t id : copied.tries()) {
-      if (!run.batches.contains(id)) continue;
-      const pb::Note::Batch& label = run.batches.at(id).label;
-      times.emplace_back(label.has_follows() ? label.follows() : label.step().start(), label.step().end());
-    }
-    kept_tries_.add(each, united(times));
-    times.append_range(set_of(copied.times()));
-    kept_.add(each, united(std::move(times)));
-  }
-  for (const FoundBatch& batch : run.batches | std::views::values) {
-    kept_tries_.add_end(batch.label.step().end());
-    kept_.add_end(batch.label.step().end());
-  }
 }
 
 // Fewer, if the rows around that time are missing.
@@ -233,42 +238,14 @@ LateCopy::RowSet LateCopy::take_committed_rows() {
     }
     extend(rows_, rows);
     times_.back().end = time_of(*segment, rows.end - 1) + 1;
-    parts_.emplace(times_.back().start, SegmentPart(from_record(*segment), rows.start - segment->first_row(),
-                                                    rows.end - rows.start));
+    parts_.emplace(times_.back().start,
+                   Part(from_record(*segment), rows.start - segment->first_row(), rows.end - rows.start));
   }
   const TimeSet left_out = times_around(times_without(wanted, rows_));
   times_.append_range(
       times_without(times_without(TimeSet{from_record(furthest_.live().span())}, left_out), held_times_));
   times_ = united(std::move(times_));
   return missing;
-}
-
-// If that is any of what the copy has got so far, it gives up all that, and returns true.
-bool LateCopy::hold_what_was_kept_as_tries() {
-  const TimeSet alike =
-      kept_tries_.times_alike(std::vector(std::from_range, parts_ | std::views::values), times_);
-  if (alike.empty()) return false;
-  RowSet rows;
-  for (const Interval time : alike) rows.emplace_back(rows_before(time.start), rows_before(time.end));
-  held_rows_.append_range(common_times(united(std::move(rows)), rows_));
-  held_rows_ = united(std::move(held_rows_));
-  held_times_.append_range(alike);
-  held_times_ = united(std::move(held_times_));
-  rows_.clear();
-  times_.clear();
-  parts_.clear();
-  return true;
-}
-
-// The try's time, less what the catalog has of it at either end. nullopt if that leaves no event.
-std::optional<Interval> LateCopy::time_not_kept(const FoundBatch& batch) const {
-  const TimeSet step{time_of_step(&batch)};
-  const TimeSet left = times_without(step, kept_.times_alike(parts_of(batch), step));
-  const auto is_empty = [&](Interval time) {
-    return parts_in(reading_.context.reader, parts_of(batch), time).empty();
-  };
-  if (left != step && std::ranges::all_of(left, is_empty)) return std::nullopt;
-  return Interval{left.front().start, left.back().end};
 }
 
 // For repeating the number of a committed event. With many machines lacking, any of the last batches may be a
@@ -303,16 +280,48 @@ void LateCopy::take_tries(std::vector<const FoundBatch*> tries) {
     if (tries_.size() == kMostStretches) break;
     if (!common_times(taken, TimeSet{step}).empty() || std::ranges::any_of(kept, holds_it)) continue;
     const std::vector others(std::from_range,
-                             parts_ | std::views::values | std::views::transform(&SegmentPart::segment));
+                             parts_ | std::views::values | std::views::transform(&Part::segment));
     if (!checks.goes_with(others, *batch)) continue;
-    const std::optional<Interval> time = time_not_kept(*batch);
-    if (!time) continue;
     kept.push_back(batch);
-    tries_[batch->label.id()] = *time;
+    tries_[batch->label.id()] = step;
     taken.insert(std::ranges::upper_bound(taken, step), step);
-    for (const SegmentPart& part : parts_in(reading_.context.reader, parts_of(*batch), *time))
-      parts_.emplace(time->start, part);
+    for (const SegmentInfo& segment : batch->segments | std::views::values)
+      parts_.emplace(step.start, Part(segment, 0, segment.rows));
   }
+}
+
+// A segment that two runs shared would be deleted when one of them merges it.
+void LateCopy::copy_rows(RunState& run) const {
+  Context& context = reading_.context;
+  Table held;
+  const auto store = [&] {
+    reading_.catalog.adopt_records(run.id, addresses_of(held));
+    reading_.catalog.report("copying the batches that have turned up");
+    set_schema(run.version, held.schema());
+    run.version.set_fields_digest(run.version.fields_digest() + fields_digest(held));
+    run.version.set_raw_digest(run.version.raw_digest() + raw_digest(held));
+    run.version.set_raw_bytes(run.version.raw_bytes() + named_raw_bytes(held));
+    for (EncodedSegment& encoded :
+         encode_segments(context, held, full_segment_rows(context, held.schema()))) {
+      label_segment(context, encoded, {}, 0);
+      std::vector<SegmentInfo> stored;
+      write_and_commit(
+          context, [&] { return objects_of(stored = write_segments(context, {&encoded, 1})); },
+          [](Transaction&) { return true; });
+      run.segments.push_back(to_record(stored.front(), run.version.rows()));
+      run.version.set_rows(run.version.rows() + stored.front().rows);
+    }
+    held = {};
+  };
+  for (const Part& part : parts_ | std::views::values) {
+    const uint64_t most = rows_to_read(context.reader, part.segment);
+    for (uint64_t row = 0; row < part.rows; row += most) {
+      append_to(held, read_rows_in_bulk(context.reader, part.segment, part.first + row,
+                                        std::min(most, part.rows - row)));
+      if (held.rows >= full_segment_rows(context, held.schema())) store();
+    }
+  }
+  if (held.rows > 0) store();
 }
 
 pb::Change::Run LateCopy::entry() const {
@@ -333,7 +342,7 @@ pb::Change::Run LateCopy::entry() const {
 
 RunState LateCopy::make() const {
   RunState run{id_of(entry())};
-  copy_rows(reading_, std::vector(std::from_range, parts_ | std::views::values), kNoWatermark, run);
+  copy_rows(run);
   pb::Version& version = run.version;
   version.set_declared(true);
 

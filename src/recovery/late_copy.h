@@ -1,17 +1,26 @@
 #pragma once
 
 #include "base/time_set.h"
-#include "recovery/kept_batches.h"
 #include "recovery/last_batches.h"
-#include "recovery/late_batches.h"
+#include "recovery/reinstatement.h"
 
 namespace corrow::dataset {
 
-// A closed run of all that the disks have of one era's live run, and that neither the run itself nor an
-// earlier copy has. It leaves out the rows that are missing, and their time. See journal/late-gaps.md.
+// What one reading of the disks for late writes works with.
+struct LateReading {
+  Context& context;
+  const cluster::Findings& findings;
+  const Evidence& evidence;
+  Reinstatement& catalog;
+  bool lacks_many;  // Over two machines are lacking, or were in the recovery.
+};
+
+// A closed run of all the committed rows and possible tries that the disks have of one era's live run, less
+// those that the run itself or an earlier copy has. It leaves out the rows that are missing, and their time.
 class LateCopy {
  public:
-  // `saved` are the catalog's versions of that run. The rest is as for LateBatches.
+  // `saved` are the catalog's versions of that run. If the era left it live, `closed_until` is the
+  // watermark of its other runs.
   LateCopy(const LateReading& reading, VersionId id, RunEvidence run, std::span<const RunState> saved,
            std::optional<Nanos> closed_until);
 
@@ -25,17 +34,20 @@ class LateCopy {
 
  private:
   using RowSet = TimeSet;  // Counted from the start of the live run.
+  struct Part {
+    SegmentInfo segment;
+    uint64_t first;
+    uint64_t rows;
+  };
 
   void find_held(std::span<const RunState> saved, const Tries& tries, const LastBatches& last);
   int64_t rows_before(Nanos time) const;
   Nanos time_of(const pb::Segment& segment, int64_t row) const;
   TimeSet times_around(const RowSet& rows) const;
-  void find_kept(std::span<const RunState> saved, const RunEvidence& run);
   RowSet take_committed_rows();
-  bool hold_what_was_kept_as_tries();
-  std::optional<Interval> time_not_kept(const FoundBatch& batch) const;
   bool was_refused(const FoundBatch& batch, const LastBatches& last) const;
   void take_tries(std::vector<const FoundBatch*> tries);
+  void copy_rows(RunState& run) const;
 
   const LateReading& reading_;
   const VersionId id_;
@@ -50,14 +62,12 @@ class LateCopy {
   RowSet held_rows_;
   TimeSet held_times_;
   std::set<uint64_t> held_tries_;
-  KeptBatches kept_tries_{reading_};
-  KeptBatches kept_{reading_};  // Those of earlier copies, and their committed batches.
 
   // What the copy gets.
   RowSet rows_;
-  TimeSet times_;                            // Of those rows.
-  std::map<uint64_t, Interval> tries_;       // By id. Nothing shows whether these were committed.
-  std::multimap<Nanos, SegmentPart> parts_;  // Of both, by the start of their stretch or try.
+  TimeSet times_;                       // Of those rows.
+  std::map<uint64_t, Interval> tries_;  // By id. Nothing shows whether these were committed.
+  std::multimap<Nanos, Part> parts_;    // Of both, by the start of their stretch or try.
   bool is_all_ = true;
 };
 

@@ -5,11 +5,11 @@
 
 #include "base/mix.h"
 #include "catalog/restore.h"
-#include "recovery/late_additions.h"
-#include "recovery/late_history.h"
+#include "recovery/late_copy.h"
 #include "recovery/memo_writer.h"
+#include "recovery/tiling.h"
+#include "snapshots/snapshot_id.h"
 #include "snapshots/write_limits.h"
-#include "writing/affirmed.h"
 #include "writing/receipts.h"
 
 namespace corrow::dataset {
@@ -39,8 +39,6 @@ struct Writes {
   uint64_t digest = 0;  // So that an agreement covers no other writes with the same numbers.
 };
 
-constexpr std::string_view kRemovalsShown = "the disks show that its changes";
-
 // What some changes took away.
 struct Removals {
   void add(const pb::Note::Step& step) {
@@ -55,8 +53,9 @@ struct Removals {
   }
   std::string text() const {
     std::string text = std::format(
-        "{} {} deleted, expired or untagged something; that would stay as it is now, unless you repeat it",
-        kRemovalsShown, changes.text());
+        "the disks show that its changes {} deleted, expired or untagged something; that would stay as it is "
+        "now, unless you repeat it",
+        changes.text());
     if (has_all) text += "; they deleted the dataset";
     if (!deleted.numbers.empty()) text += std::format("; they deleted runs {}", deleted.text());
     if (!tags.empty()) text += std::format("; they removed the tags {}", tags);
@@ -75,10 +74,38 @@ struct Removals {
   bool has_all = false;
 };
 
+// A load that was under way at the backup may have saved only a part.
+bool is_saved(const CatalogView& view, VersionId id) {
+  const auto staging = view.get<pb::Staging>(key::staging(id.write));
+  return view.find(key::version(id)) != nullptr && (!staging || staging->state() != pb::Staging::OPEN);
+}
+
+bool is_being_reclaimed(Transaction& transaction, const Entry& entry) {
+  const auto staging = transaction.get<pb::Staging>(key::staging(entry.write()));
+  return staging && staging->state() != pb::Staging::OPEN &&
+         !std::ranges::contains(staging->published(), entry.run());
+}
+
+// Whether its runs are saved, and it would pass the checks of the write that made it.
+bool fits(Transaction& transaction, const RunTable& table, const pb::Change& change) {
+  for (const Entry& entry : change.runs()) {
+    if (is_being_reclaimed(transaction, entry) ||
+        transaction.unguarded().find(key::version(id_of(entry))) == nullptr)
+      return false;
+  }
+  try {
+    check_placement(transaction, table, std::vector<Entry>(std::from_range, change.runs()));
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kConflict) throw;
+    return false;
+  }
+  return true;
+}
+
 // What neither the dataset nor those that were offered beside it have of one era's history.
 class Leftovers {
  public:
-  explicit Leftovers(const LateHistory& history);
+  Leftovers(const LateReading& reading, const Era& era, std::string dataset);
 
   // The doubt that offers those that are whole; empty if none is.
   std::string offer() const;
@@ -87,49 +114,54 @@ class Leftovers {
   void keep() const;
 
  private:
-  CatalogView view() const { return history_.reading.context.catalog.view(); }
+  CatalogView view() const { return reading_.context.catalog.view(); }
+  bool has_secret(uint64_t revision, uint64_t secret) const;
+  std::optional<Nanos> closed_until(VersionId id) const;
+  std::optional<RunState> whole_state(VersionId id) const;
+  bool has_earlier_parts(const pb::Version& version, uint32_t run) const;
+  bool commit(const pb::Note::Step& step) const;
   void add_batches(VersionId id, const RunEvidence& run);
   void add_step(const pb::Note::Step& step);
   bool was_loaded_again(const pb::Note::Step& step, VersionId id) const;
 
-  const LateHistory& history_;
+  const LateReading& reading_;
+  const Era& era_;
+  const std::string dataset_;
+  const Era::Dataset& own_ = era_.dataset(dataset_);
   std::map<uint32_t, std::set<VersionId>> kept_;  // By run.
   std::map<VersionId, LateCopy> copies_;          // By live run.
   std::vector<std::vector<Entry>> changes_;       // Of the new dataset.
   std::map<uint32_t, VersionId> wanted_;          // By run: what its last write made current.
-  LateAdditions additions_{history_};
+  std::set<VersionId> taken_;                     // The whole versions among those changes.
   std::string name_;
   Writes whole_;
   Writes broken_;
+  Writes unusable_;  // A friend's values.
+  std::set<std::string> unusable_columns_;
   Removals removals_;
 };
 
-Leftovers::Leftovers(const LateHistory& history) : history_(history) {
-  const std::string prefix = prefix_of_offers(history.dataset);
+Leftovers::Leftovers(const LateReading& reading, const Era& era, std::string dataset)
+    : reading_(reading), era_(era), dataset_(std::move(dataset)) {
+  const std::string prefix = prefix_of_offers(dataset_);
   const std::set<std::string> datasets = datasets_in(view());
   for (const std::string& name : datasets) {
-    if (name != history.dataset && !name.starts_with(prefix)) continue;
+    if (name != dataset_ && !name.starts_with(prefix)) continue;
     view().scan<pb::Change>(key::changes(name), [&](const std::string&, const auto& change) {
       for (const Entry& entry : change->runs()) kept_[entry.run()].insert(id_of(entry));
     });
   }
-  for (const auto& [id, run] : history.era.runs) {
+  for (const auto& [id, run] : era_.runs) {
     const pb::Version* state = run.furthest();
     if (state != nullptr && state->has_live() &&
-        (run.dataset.empty() ? kept_[id.run].contains(id) : run.dataset == history.dataset))
+        (run.dataset.empty() ? kept_[id.run].contains(id) : run.dataset == dataset_))
       add_batches(id, run);
   }
-  std::map<uint32_t, uint64_t> changed;
-  for (const auto& [revision, step] : history.own.steps) {
-    if (!history.has_secret(revision, step.change().secret())) add_step(step);
-    for (const Entry& entry : step.change().runs()) changed[entry.run()] = revision;
+  for (const auto& [revision, step] : own_.steps) {
+    if (!has_secret(revision, step.change().secret())) add_step(step);
   }
   for (const Entry& copy : copies_ | std::views::values | std::views::transform(&LateCopy::entry)) {
     if (!std::ranges::contains(changes_ | std::views::join, id_of(copy), id_of)) changes_.push_back({copy});
-  }
-  for (const pb::Note::Affirmation& each : history.own.affirmations) {
-    if (changed[each.run()] <= each.revision() && !is_entered(view(), history.dataset, each))
-      wanted_[each.run()] = {each.write(), each.run()};
   }
   for (const Entry& entry : changes_ | std::views::join) whole_.add(entry.run(), entry.write());
   for (auto number = static_cast<uint32_t>(whole_.digest); name_.empty() || datasets.contains(name_);
@@ -137,20 +169,68 @@ Leftovers::Leftovers(const LateHistory& history) : history_(history) {
     name_ = std::format("{}{:08x}", prefix, number);
 }
 
+// Whether the catalog has that change.
+bool Leftovers::has_secret(uint64_t revision, uint64_t secret) const {
+  const auto change = view().read<pb::Change>(key::change(dataset_, revision));
+  return change && change->secret() == secret;
+}
+
+// The watermark of the era's other runs, if it left this one live.
+std::optional<Nanos> Leftovers::closed_until(VersionId id) const {
+  Nanos until = kNoWatermark;
+  for (const pb::Note::Step& step : own_.steps | std::views::values) {
+    if (step.change().has_watermark()) until = step.change().watermark();
+    for (const Entry& entry : step.change().runs()) {
+      if (id_of(entry) == id && (entry.has_span() || entry.version() == 0)) return std::nullopt;
+      if (entry.has_span()) until = std::max(until, entry.span().end());
+    }
+  }
+  return until;
+}
+
+// A version that was never live, as the disks have it. nullopt unless that is whole.
+std::optional<RunState> Leftovers::whole_state(VersionId id) const {
+  const pb::Version* version = era_.run(id).furthest();
+  if (version == nullptr || version->has_live() || version->freed()) return std::nullopt;
+  std::vector<Tile> tiles;
+  for (const pb::Segment& segment : reading_.evidence.segments_for(id, *version)) {
+    if (reading_.catalog.is_whole(segment)) tiles.push_back({segment, true});
+  }
+  auto segments = choose_tiles(std::move(tiles), version->rows());
+  if (!segments) return std::nullopt;
+  RunState run{id, *version, *std::move(segments)};
+  // It is kept without the version that it was made from, so an unknown one counts as none.
+  run.version.set_inherits_from(version->inherits_from());
+  return run;
+}
+
+// A friend's version can be read only with the earlier ones that it names.
+bool Leftovers::has_earlier_parts(const pb::Version& version, uint32_t run) const {
+  const CatalogView now = view();
+  return std::ranges::all_of(version.addition().earlier(), [&](uint64_t write) {
+    const VersionId id{write, run};
+    if (!is_saved(now, id)) return taken_.contains(id);
+    return !version_of(now, id)->freed() &&
+           std::ranges::none_of(segments_of(now, id), [&](const SegmentInfo& segment) {
+             return is_written_off(now, object_of(segment));
+           });
+  });
+}
+
 void Leftovers::add_batches(VersionId id, const RunEvidence& run) {
   std::vector<RunState> saved;
   for (const VersionId each : kept_[id.run]) {
     if (auto state = saved_state(view(), each)) saved.push_back(*std::move(state));
   }
-  LateCopy copy = history_.copy_of(id, saved);
+  LateCopy copy(reading_, id, run, saved, closed_until(id));
   if (!copy.is_all()) broken_.add(id.run, id.write ^ run.furthest()->tries_digest());
   if (copy.has_any() && !kept_[id.run].contains(id_of(copy.entry()))) copies_.emplace(id, std::move(copy));
 }
 
 bool Leftovers::was_loaded_again(const pb::Note::Step& step, VersionId id) const {
-  const pb::Version* late = history_.era.run(id).furthest();
+  const pb::Version* late = era_.run(id).furthest();
   const CatalogView now = view();
-  return late != nullptr && first_change(now, history_.dataset, step.revision() - 1, [&](const Entry& entry) {
+  return late != nullptr && first_change(now, dataset_, step.revision() - 1, [&](const Entry& entry) {
            const auto saved =
                entry.run() == id.run ? now.read<pb::Version>(key::version(id_of(entry))) : nullptr;
            return saved && saved->fields_digest() == late->fields_digest() &&
@@ -160,26 +240,31 @@ bool Leftovers::was_loaded_again(const pb::Note::Step& step, VersionId id) const
 
 void Leftovers::add_step(const pb::Note::Step& step) {
   // Its client has then tried again, or been told that it failed.
-  const bool was_unanswered =
-      !history_.reading.lacks_many && history_.own.reached && step.revision() > *history_.own.reached;
+  const bool was_unanswered = !reading_.lacks_many && own_.reached && step.revision() > *own_.reached;
   if (step.change().has_removal() && !step.change().has_repeat() && !was_unanswered) removals_.add(step);
   std::vector<Entry> change;
   for (const Entry& entry : step.change().runs() | std::views::filter(&Entry::has_span)) {
     const VersionId id = id_of(entry);
-    const pb::Version* state = history_.era.run(id).furthest();
+    const pb::Version* state = era_.run(id).furthest();
     wanted_.erase(id.run);
     if (!was_unanswered) wanted_[id.run] = id;
     if (copies_.contains(id)) change.push_back(copies_.at(id).entry());
     if ((state != nullptr && state->has_live()) || kept_[id.run].contains(id) ||
         (was_unanswered && was_loaded_again(step, id)))
       continue;
-    if (!history_.is_whole(id)) {
+    const bool was_saved = is_saved(view(), id);
+    const bool is_whole =
+        (was_saved || whole_state(id)) && (state == nullptr || has_earlier_parts(*state, id.run));
+    if (state != nullptr && state->has_addition() &&
+        (!is_whole || may_be_of_lost_batches(view(), *state, id.run))) {
+      unusable_.add(id.run, id.write);
+      for (const pb::Version::Field& field : state->schema()) unusable_columns_.insert(field.name());
+    } else if (!is_whole) {
       broken_.add(id.run, id.write);
-      continue;
     }
-    const auto addition = state != nullptr && state->has_addition() ? history_.whole_state(id) : std::nullopt;
-    const VersionId kept_as = addition ? additions_.add(*addition) : id;
-    if (!kept_[id.run].contains(kept_as)) change.emplace_back(entry).set_write(kept_as.write);
+    if (!is_whole) continue;
+    taken_.insert(id);
+    change.push_back(entry);
   }
   if (!change.empty()) changes_.push_back(std::move(change));
 }
@@ -187,17 +272,16 @@ void Leftovers::add_step(const pb::Note::Step& step) {
 std::string Leftovers::offer() const {
   if (changes_.empty()) return {};
   return std::format(
-      "dataset '{}': the disks show writes to runs {} that do not follow on from what it has now; they would "
-      "be "
-      "kept apart, as the dataset '{}'",
-      history_.dataset, whole_.text(), name_);
+      "dataset '{}': the disks show writes to runs {} that it lacks; they would be kept apart, as the "
+      "dataset '{}'",
+      dataset_, whole_.text(), name_);
 }
 
 std::vector<std::string> Leftovers::doubts() const {
   std::vector<std::string> doubts;
   if (!changes_.empty()) doubts.push_back(offer());
   const auto add = [&](const std::string& text, uint64_t digest) {
-    doubts.push_back(std::format("dataset '{}': {} (digest {:016x})", history_.dataset, text, digest));
+    doubts.push_back(std::format("dataset '{}': {} (digest {:016x})", dataset_, text, digest));
   };
   if (!broken_.numbers.empty()) {
     add(std::format(
@@ -205,20 +289,26 @@ std::vector<std::string> Leftovers::doubts() const {
             broken_.text()),
         broken_.digest);
   }
+  if (!unusable_.numbers.empty()) {
+    add(std::format("the disks show values in the columns {} for runs {} that are incomplete, or belong to "
+                    "batches that their dataset lacks; no search can use them, so add them again",
+                    std::vector(std::from_range, unusable_columns_), unusable_.text()),
+        unusable_.digest);
+  }
   if (!removals_.changes.numbers.empty()) add(removals_.text(), removals_.changes.digest);
-  const auto table = history_.latest();
-  std::map<uint64_t, uint64_t> named = history_.own.named;
-  named.try_emplace(history_.own.reached.value_or(0), 0);
+  const auto table = reading_.context.tables.latest(view(), dataset_);
+  std::map<uint64_t, uint64_t> named = own_.named;
+  named.try_emplace(own_.reached.value_or(0), 0);
   Writes missing;
   for (const auto& [revision, secret] : named) {
-    if (!history_.own.steps.contains(revision) &&
-        (secret == 0 ? revision > table->revision : !history_.has_secret(revision, secret)))
+    if (!own_.steps.contains(revision) &&
+        (secret == 0 ? revision > table->revision : !has_secret(revision, secret)))
       missing.add(revision, secret);
   }
   if (!missing.numbers.empty())
     add(std::format("its runs had changes {} that are on no disk; those would be given up", missing.text()),
         missing.digest);
-  History past = read_history(view(), history_.dataset, table->revision);
+  History past = read_history(view(), dataset_, table->revision);
   Writes undone;
   for (const auto& [run, id] : wanted_) {
     if (table->is_live(run) ? table->live->id == id
@@ -235,11 +325,27 @@ std::vector<std::string> Leftovers::doubts() const {
   return doubts;
 }
 
+// False unless it follows the last one, and fits.
+bool Leftovers::commit(const pb::Note::Step& step) const {
+  bool is_there = false;
+  reading_.catalog.transact([&](Transaction& transaction) {
+    // A writer's way to the table would wait for the recovery, of which this may be a part.
+    transaction.get<pb::Head>(key::head(name_));
+    const auto table = reading_.context.tables.latest(transaction.unguarded(), name_);
+    is_there = table->secret == step.change().secret();
+    if (step.parent() != table->secret || !fits(transaction, *table, step.change())) return;
+    put_step(transaction, name_, step);
+    is_there = true;
+  });
+  return is_there;
+}
+
 void Leftovers::keep() const {
-  for (const LateCopy& copy : copies_ | std::views::values)
-    history_.reading.catalog.put_copy(name_, copy.make());
-  for (const Entry& entry : changes_ | std::views::join) history_.save(id_of(entry));
-  additions_.save_copies(name_);
+  for (const LateCopy& copy : copies_ | std::views::values) reading_.catalog.put_copy(name_, copy.make());
+  for (const VersionId id : taken_) {
+    if (is_saved(view(), id)) continue;
+    if (const auto run = whole_state(id)) reading_.catalog.put_runs(dataset_, {&*run, 1});
+  }
   std::map<uint32_t, std::vector<VersionId>> versions;
   pb::Note::Step step;
   for (const std::vector<Entry>& change : changes_) {
@@ -253,91 +359,37 @@ void Leftovers::keep() const {
       entry.set_version(std::ranges::find(ids, id_of(entry)) - ids.begin() + 1);
       *step.mutable_change()->add_runs() = std::move(entry);
     }
-    if (!history_.commit(name_, step)) break;
+    if (!commit(step)) break;
   }
   if (latest_revision(view(), name_) == 0) fail(Fault::kRetry, "a late load is being reclaimed");
 }
 
-// They keep out the changes of earlier eras.
-void affirm_current(const LateHistory& history) {
-  const auto table = history.latest();
-  std::vector<pb::Note::Affirmation> current = history.own.affirmations;
-  std::erase_if(current, [&](const pb::Note::Affirmation& each) {
-    const RunTable::Entry* entry = table->find(each.run());
-    return each.run() != kWholeDataset && (entry == nullptr || entry->id.write != each.write());
-  });
-  history.reading.catalog.transact(
-      [&](Transaction& transaction) { affirm_again(transaction, history.dataset, current); });
-}
-
-// What an administrator was told would stay does so, even if more disks let its removal follow on.
-void affirm_agreed(const LateHistory& history, const proto::Lineage::Restore& restore) {
-  const std::string start = std::format("dataset '{}': {}", history.dataset, kRemovalsShown);
-  if (std::ranges::none_of(restore.doubts_agreed(),
-                           [&](const std::string& doubt) { return doubt.starts_with(start); }))
-    return;
-  // A writer's way would wait for the recovery, of which this may be a part.
-  history.reading.catalog.transact([&](Transaction& transaction) {
-    pb::Note::Affirmation all;
-    all.set_epoch(epoch_of(transaction.unguarded()));
-    all.set_run(kWholeDataset);
-    affirm_again(transaction, history.dataset, {&all, 1});
-  });
-}
-
-// A friend's values wait for their events, and an expiry for the removal of a friend's tag.
-void follow_in_turns(std::span<const LateHistory> histories) {
-  for (bool has_moved = true; std::exchange(has_moved, false);) {
-    for (const LateHistory& history : histories) {
-      const uint64_t before = history.latest()->revision;
-      history.follow();
-      const auto after = history.latest();
-      has_moved |= after->revision > before && history.own.steps.contains(after->revision);
-    }
+std::vector<std::string> offer_leftovers(const LateReading& reading, const Era& era,
+                                         const std::string& dataset, const proto::Lineage::Restore& restore) {
+  while (true) {
+    const Leftovers left(reading, era, dataset);
+    if (!std::ranges::contains(restore.doubts_agreed(), left.offer())) return left.doubts();
+    left.keep();
   }
-}
-
-std::vector<std::string> offer_leftovers(const LateHistory& history, const proto::Lineage::Restore& restore) {
-  const Leftovers left(history);
-  const bool is_agreed = std::ranges::contains(restore.doubts_agreed(), left.offer());
-  if (left.offer().empty() || !is_agreed) return left.doubts();
-  left.keep();
-  std::vector<std::string> doubts = offer_leftovers(history, restore);
-  doubts.push_back(left.offer());
-  return doubts;
 }
 
 }  // namespace
 
-std::vector<std::string> bring_back(Context& context, const cluster::Findings& findings,
-                                    const Evidence& evidence, Reinstatement& catalog) {
+std::vector<std::string> offer_late_writes(Context& context, const cluster::Findings& findings,
+                                           const Evidence& evidence, Reinstatement& catalog) {
   const auto lineage = last_restore(context.catalog.view());
   const LateReading reading{context, findings, evidence, catalog,
                             lineage->restore().lacked_many() || !findings.is_complete()};
-  std::map<std::string, std::set<std::string>> by_dataset;
-  std::vector<pb::Note::NamedTag> tags;
+  std::set<std::string> doubts;
   for (const Era& era : evidence.eras) {
     std::set datasets(std::from_range, era.datasets | std::views::keys);
     datasets.insert_range(era.runs | std::views::values | std::views::transform(&RunEvidence::dataset));
     datasets.erase("");
-    std::vector<LateHistory> held_up;
-    for (const std::string& dataset : datasets) {
-      const LateHistory history(reading, era, dataset);
-      affirm_agreed(history, lineage->restore());
-      // An earlier era must not take the place of a later one that waits for more disks.
-      if (by_dataset[dataset].empty() && history.follow()) held_up.push_back(history);
-    }
-    follow_in_turns(held_up);
-    for (const std::string& dataset : datasets) {
-      const LateHistory history(reading, era, dataset);
-      affirm_current(history);
-      by_dataset[dataset].insert_range(offer_leftovers(history, lineage->restore()));
-    }
-    tags.append_range(era.tags);
+    for (const std::string& dataset : datasets)
+      doubts.insert_range(offer_leftovers(reading, era, dataset, lineage->restore()));
+    doubts.merge(doubts_about_tags(context.catalog.view(), era.tags));
   }
-  std::vector<std::string> doubts = catalog.put_tags(tags);
-  doubts.append_range(by_dataset | std::views::values | std::views::join);
-  return doubts;
+  return {std::from_range, doubts};
 }
 
 }  // namespace corrow::dataset

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "accounts/users.h"
+#include "base/mix.h"
 #include "catalog/node_keys.h"
 #include "catalog/restore.h"
 #include "membership/upgrade.h"
@@ -20,7 +21,6 @@
 #include "removal/unused.h"
 #include "repair/relink.h"
 #include "volumes/volume.h"
-#include "writing/affirmed.h"
 #include "writing/notes.h"
 
 namespace corrow::dataset {
@@ -37,6 +37,9 @@ constexpr std::string_view kForked =
     "the disks hold two histories, since old images hid one restore from the next, and writes of the earlier "
     "one could take the place of the later one's; take away the disks for which those images stood in until "
     "the recovery has ended";
+constexpr std::string_view kAsInBackup =
+    "users, drains and write-offs are as in the backup, but for the users and nodes whose removal the disks "
+    "show";
 
 pb::Note describe_restart(Context& context) {
   pb::Note note;
@@ -68,6 +71,18 @@ std::vector<std::string> doubts_about_witnesses(const cluster::Findings& finding
                     findings.lacking()));
   }
   return doubts;
+}
+
+// Never 0. Repair does not change it, and nothing else writes or deletes during a recovery.
+uint64_t digest_of_objects(const cluster::Findings& findings) {
+  uint64_t digest = 0;
+  for (const auto& [id, volume] : findings.volumes) {
+    cluster::NumberSet objects;
+    for (const cluster::Findings::Holding& holding : volume.holdings) objects = objects | holding.objects;
+    digest = mix(digest + id);
+    for (const uint32_t bound : objects.bounds()) digest = mix(digest + bound);
+  }
+  return digest | 1;
 }
 
 // Whether only nodes are unread whose release can't serve in this cluster. They will not answer by
@@ -220,6 +235,7 @@ void Recovery::attempt(const Progress& progress) {
   };
   if (std::ranges::any_of(findings.present, is_removed)) return;
   if (!has_witnesses(findings)) return;
+  const uint64_t files = digest_of_objects(findings);
 
   Reinstatement catalog(context_, salvage_, findings, in_turn, progress);
   const auto relink = [&](bool has_adopted_all) {
@@ -235,33 +251,40 @@ void Recovery::attempt(const Progress& progress) {
   const Era& era = evidence.eras.empty() || evidence.eras.front().epoch < of_backup.epoch
                        ? of_backup
                        : evidence.eras.front();
-  if (era.restarts.size() > 1 && !may_go_on({std::string(kForked)})) return;
+  std::vector<std::string> doubts = unheard_;
+  if (era.restarts.size() > 1) {
+    doubts.emplace_back(kForked);
+    if (!may_go_on(doubts)) return;
+  }
   catalog.transact([&](Transaction& transaction) { finalise_again(transaction, evidence.level); });
   std::set<std::string> datasets = datasets_in(context_.catalog.view());
   datasets.insert_range(era.datasets | std::views::keys);
   std::list<Replay> replays;
-  std::vector<std::string> doubts;
   for (const std::string& dataset : datasets)
     doubts.append_range(
         replays.emplace_back(context_, findings, evidence, era, catalog, dataset).save_facts());
-  if (!may_go_on(doubts)) return;
-  for (Replay& replay : replays) replay.save_last_batches();
+  catalog.put_tags(era.tags);
+  doubts.append_range(doubts_about_tags(context_.catalog.view(), era.tags));
+  std::vector<std::string> review;
+  for (const uint64_t seed = salt(); Replay& replay : replays) review.push_back(replay.propose(seed));
+  review.append_range(doubts);
+  // A declaration rolls nothing back, and is itself an administrator's word.
+  const bool is_restore = !last_restore(context_.catalog.view())->restore().after_declaration();
+  if (is_restore) review.emplace_back(kAsInBackup);
+  if ((is_restore || !doubts.empty()) && !may_go_on(review, doubts.empty() ? files : 0)) return;
+  for (Replay& replay : replays) replay.save_proposal();
   // The backup may count on objects that are gone. No file is deleted before these changes are noted anew.
   const std::vector<pb::Freeing> freeings = pending_freeings(context_.catalog.view());
   for (const pb::Freeing& freeing : freeings)
     release(context_, freeing, std::bind_front(&Reinstatement::transact, &catalog));
-  if (!may_go_on(catalog.put_tags(era.tags))) return;
-  for (const auto& [name, dataset] : era.datasets)
-    catalog.transact(
-        [&](Transaction& transaction) { affirm_again(transaction, name, dataset.affirmations); });
-  const std::vector<std::string> late_doubts = bring_back(context_, findings, evidence, catalog);
+  const std::vector<std::string> late_doubts = offer_late_writes(context_, findings, evidence, catalog);
   keep_unread_packs(context_, salvage_, findings, catalog, progress);
   relink(late_doubts.empty());  // Only now is it known which of a stale copy's packs are wanted.
   finish(catalog, findings, epoch_after(era.epoch, context_.options.own_clock()), late_doubts);
 }
 
 // Writes go on meanwhile. All that the catalog names becomes readable, if it is there, and the writes that it
-// lacks come back if they still can.
+// lacks are offered as salvage.
 void Recovery::hear_late_witnesses(const Progress& progress) {
   const auto lineage = last_restore(context_.catalog.view());
   if (!lineage || !lineage->restore().recovered() || lineage->restore().late() == 0 ||
@@ -293,7 +316,7 @@ void Recovery::hear_late_witnesses(const Progress& progress) {
   Reinstatement catalog(context_, salvage_, findings, unchanged, progress);
   catalog.read_unread();
   const Evidence evidence(findings, std::bind_front(&HiddenHistory::is_older, &hidden));
-  std::vector<std::string> doubts = bring_back(context_, findings, evidence, catalog);
+  std::vector<std::string> doubts = offer_late_writes(context_, findings, evidence, catalog);
   const bool heard_all = findings.absent.empty() && findings.unread.empty();
   if (lineage->restore().late() <= lineage->restore().read_again() &&
       (!heard_all || !findings.is_complete())) {
@@ -327,7 +350,8 @@ void Recovery::hear_late_witnesses(const Progress& progress) {
   spdlog::info("the disks that turned up after the recovery have been read");
 }
 
-// Doubts about witnesses are shown once they have stood for a while.
+// Nodes and disks that are unread get a while to turn up. It does not begin without over two machines unless
+// an administrator says so, since nearly every restore starts that way.
 bool Recovery::has_witnesses(const cluster::Findings& findings) {
   const bool after_declaration = last_restore(context_.catalog.view())->restore().after_declaration();
   const bool written_off =
@@ -338,26 +362,37 @@ bool Recovery::has_witnesses(const cluster::Findings& findings) {
     edit([](Restore& restore) {
       const bool shown = !restore.doubts().empty();
       restore.clear_doubts();
+      restore.clear_files_offered();
       return shown;
     });
   }
-  return may_go_on(unheard,
-                   Clock::now() - unheard_since_ > kShowDoubtsAfter * context_.options.upkeep_period);
+  if (unheard.empty() || (findings.absent.empty() && findings.unread.empty())) return true;
+  return Clock::now() - unheard_since_ > kShowDoubtsAfter * context_.options.upkeep_period &&
+         (findings.is_complete() || may_go_on(unheard));
 }
 
-// True if an administrator has agreed to each doubt. Otherwise it `shows` the others.
-bool Recovery::may_go_on(const std::vector<std::string>& doubts, bool shows) const {
-  std::vector<std::string> open;
-  edit([&](Restore& restore) {
-    open = doubts;
-    std::erase_if(open, [&](const std::string& doubt) {
-      return std::ranges::contains(restore.doubts_agreed(), doubt);
-    });
-    if (open.empty() || !shows || std::ranges::equal(open, restore.doubts())) return false;
-    restore.mutable_doubts()->Assign(open.begin(), open.end());
+uint64_t Recovery::salt() const {
+  edit([](Restore& restore) {
+    if (restore.salt() != 0) return false;
+    restore.set_salt(random_id());
     return true;
   });
-  return open.empty();
+  return last_restore(context_.catalog.view())->restore().salt();
+}
+
+// True if an administrator has agreed to each line. Otherwise it shows them all, and offers the `files`.
+bool Recovery::may_go_on(const std::vector<std::string>& review, uint64_t files) const {
+  bool is_agreed = false;
+  edit([&](Restore& restore) {
+    const std::set<std::string_view> agreed(std::from_range, restore.doubts_agreed());
+    is_agreed = std::ranges::all_of(review, [&](const std::string& line) { return agreed.contains(line); });
+    const bool is_news =
+        restore.files_offered() != files || (!is_agreed && !std::ranges::equal(review, restore.doubts()));
+    if (!is_agreed) restore.mutable_doubts()->Assign(review.begin(), review.end());
+    restore.set_files_offered(files);
+    return is_news;
+  });
+  return is_agreed;
 }
 
 // It notes all changes anew, so that the era needs no note of an earlier one. Those may be deleted.
@@ -383,6 +418,10 @@ void Recovery::finish(const Reinstatement& catalog, const cluster::Findings& fin
       restore.clear_all_nodes_agreed();
       restore.clear_nodes_agreed();
     }
+    if (restore.files_agreed() != 0 && restore.files_agreed() == restore.files_offered())
+      restore.mutable_nodes_agreed()->Assign(findings.present.begin(), findings.present.end());
+    restore.clear_files_offered();
+    restore.clear_files_agreed();
     note_unheard(restore, findings);
     if (!findings.is_complete()) restore.set_lacked_many(true);
     note_late_doubts(restore, late_doubts);

@@ -7,9 +7,9 @@
 
 namespace corrow::dataset {
 
-// After a restore, puts back in the catalog what the disks hold beyond the backup. It falls to one node,
-// and any other may go on from its last commit. Disks that it had to do without are read when they turn up.
-// See docs/formats/notes.md.
+// After a restore, puts back in the catalog what the disks hold beyond the backup, and ends once an
+// administrator has agreed to the outcome. It falls to one node, and any other may go on from its last
+// commit. Disks that turn up afterwards only give salvage. See docs/formats/notes.md.
 class Recovery {
  public:
   Recovery(Context& context, const cluster::Salvage& salvage) : context_(context), salvage_(salvage) {}
@@ -26,7 +26,8 @@ class Recovery {
   void remove_users_again(const cluster::Findings& findings) const;
   void edit(const std::function<bool(proto::Lineage::Restore&)>& change) const;
   bool has_witnesses(const cluster::Findings& findings);
-  bool may_go_on(const std::vector<std::string>& doubts, bool shows = true) const;
+  uint64_t salt() const;
+  bool may_go_on(const std::vector<std::string>& review, uint64_t files = 0) const;
   void finish(const Reinstatement& catalog, const cluster::Findings& findings, uint32_t epoch,
               const std::vector<std::string>& late_doubts);
 

@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "base/threads.h"
-#include "catalog/restore.h"
 #include "live/compaction.h"
 #include "live/rewrite.h"
 #include "recovery/run_states.h"
@@ -141,7 +140,24 @@ void forget_object(Transaction& transaction, ObjectId object) {
   });
 }
 
+bool is_settled(const CatalogView& view, const pb::Note::NamedTag& tag) {
+  const auto saved = view.get<pb::Tag>(key::tags(tag.dataset()) + tag.name());
+  return saved ? saved->snapshot() == tag.snapshot()
+               : view.find(key::untagged(tag.dataset(), tag.name())) != nullptr;
+}
+
 }  // namespace
+
+std::set<std::string> doubts_about_tags(const CatalogView& view, std::span<const pb::Note::NamedTag> tags) {
+  std::set<std::string> doubts;
+  for (const pb::Note::NamedTag& tag : tags) {
+    if (is_settled(view, tag)) continue;
+    doubts.insert(
+        std::format("dataset '{}': the disks show the tag '{}' for the snapshot {}; it would be given up",
+                    tag.dataset(), tag.name(), tag.snapshot()));
+  }
+  return doubts;
+}
 
 std::optional<RunState> saved_state(const CatalogView& view, VersionId id) {
   if (view.find(key::version(id)) == nullptr) return std::nullopt;
@@ -379,28 +395,6 @@ void Reinstatement::put_runs(const std::string& dataset, std::span<const RunStat
   put_parts(dataset, parts);
 }
 
-void Reinstatement::extend_run(const std::string& dataset, const RunState& saved, const RunState& run) {
-  const Swap swap = plan_swaps(saved.segments, run.segments, SIZE_MAX, UINT64_MAX).front();
-  transact([&](Transaction& transaction) {
-    // Each write changes the version's record, and each merge the layout's.
-    const RunState now = saved_state(transaction.unguarded(), run.id).value();
-    if (now.version.SerializeAsString() != saved.version.SerializeAsString() ||
-        !std::ranges::equal(now.segments, saved.segments, {}, &pb::Segment::footer, &pb::Segment::footer))
-      fail(Fault::kRetry, "run {} has changed meanwhile", run.id.run);
-    transaction.get<pb::Head>(key::head(dataset));
-    const auto table = context_.tables.latest(transaction.unguarded(), dataset);
-    if (table->find(run.id.run) != nullptr ||
-        (table->is_live(run.id.run) && !watermark_of(saved.version) && watermark_of(run.version) &&
-         !follows(from_record(run.version.live().span()), table->watermark)))
-      return;
-    put_swap(transaction, run, swap);
-    note_moved_rows(transaction, dataset);
-    claim_compaction(transaction, dataset, run.id, context_.options.self);
-    put_once_live(transaction, dataset, run.id, run.version);
-    owe_note(transaction, dataset);
-  });
-}
-
 void Reinstatement::put_copy(const std::string& dataset, const RunState& run) const {
   transact([&](Transaction& transaction) {
     if (transaction.get<pb::Version>(key::version(run.id))) return;
@@ -430,17 +424,11 @@ void Reinstatement::put_steps(const std::string& dataset, std::span<const pb::No
   commits.flush();
 }
 
-std::vector<std::string> Reinstatement::put_tags(std::span<const pb::Note::NamedTag> tags) const {
-  std::set<std::string> doubts;
+void Reinstatement::put_tags(std::span<const pb::Note::NamedTag> tags) const {
   for (const pb::Note::NamedTag& named : tags) {
     const std::string key = key::tags(named.dataset()) + named.name();
     const std::string untagged = key::untagged(named.dataset(), named.name());
-    const auto is_there = [&] {
-      const CatalogView view = context_.catalog.view();
-      const auto saved = view.get<pb::Tag>(key);
-      return saved ? saved->snapshot() == named.snapshot() : view.find(untagged) != nullptr;
-    };
-    if (is_there()) continue;
+    if (is_settled(context_.catalog.view(), named)) continue;
     const SnapshotId id = SnapshotId::parse(named.snapshot()).value();
     transact([&](Transaction& transaction) {
       const CatalogView& view = transaction.unguarded();
@@ -451,23 +439,11 @@ std::vector<std::string> Reinstatement::put_tags(std::span<const pb::Note::Named
       const RunTable table = replay(view, named.dataset(), {}, id.revision);
       if (!holds_snapshot(view, table, id)) return;
       put_tag(transaction, named.dataset(), named.name(), id, table);
-      if (!pending_recovery(view)) owe_note(transaction, named.dataset());
     });
-    if (is_there()) continue;
-    const bool is_taken = context_.catalog.view().find(key) != nullptr;
-    doubts.insert(
-        is_taken
-            ? std::format("dataset '{}': the tag '{}' has also named the snapshot {}; it would keep the one "
-                          "that it has now",
-                          named.dataset(), named.name(), named.snapshot())
-            : std::format(
-                  "dataset '{}': the snapshot of the tag '{}' has not come back; the tag would be dropped",
-                  named.dataset(), named.name()));
   }
   for (const pb::Note::NamedTag& named : tags) {
     if (named.holds_until() > 0) transact([&](Transaction& transaction) { extend_hold(transaction, named); });
   }
-  return {std::from_range, doubts};
 }
 
 void Reinstatement::forget_lost_notes(std::set<ObjectId> notes, const std::set<std::string>& datasets) const {

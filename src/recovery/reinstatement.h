@@ -17,6 +17,9 @@ void put_step(Transaction& transaction, const std::string& dataset, const pb::No
 // The dataset's tags and live run get a new note with its next write, or from the upkeep.
 void owe_note(Transaction& transaction, const std::string& dataset);
 
+// A doubt for each of them that the catalog lacks, and has not removed.
+std::set<std::string> doubts_about_tags(const CatalogView& view, std::span<const pb::Note::NamedTag> tags);
+
 // The live index objects that are no segments, no part of a load and no maps.
 std::set<ObjectId> notes_in(const CatalogView& view);
 
@@ -63,14 +66,11 @@ class Reinstatement {
   // it.
   void put_runs(const std::string& dataset, std::span<const RunState> runs);
 
-  // For a live run that others may write to, and whose objects are committed. Throws kRetry unless it still
-  // is as `saved`. It stays so if it has been closed, or if other runs are in its way.
-  void extend_run(const std::string& dataset, const RunState& saved, const RunState& run);
   // Saves a closed copy of a live run, unless it is there. Its objects are committed.
   void put_copy(const std::string& dataset, const RunState& run) const;
 
-  // Returns a doubt for each that can't come back.
-  std::vector<std::string> put_tags(std::span<const pb::Note::NamedTag> tags) const;
+  // Saves those whose snapshots the catalog has, and whose names are free.
+  void put_tags(std::span<const pb::Note::NamedTag> tags) const;
 
   // Saves just the records of versions whose objects are freed.
   void put_freed(const std::map<VersionId, pb::Version>& versions) const;

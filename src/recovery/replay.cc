@@ -1,11 +1,14 @@
 #include "recovery/replay.h"
 
 #include <algorithm>
+#include <chrono>
 #include <ranges>
 
+#include "base/mix.h"
 #include "recovery/run_states.h"
 #include "recovery/tiling.h"
 #include "removal/release.h"
+#include "snapshots/snapshot_id.h"
 #include "writing/notes.h"
 #include "writing/receipts.h"
 
@@ -195,6 +198,15 @@ void Replay::save_compactions() {
   catalog_.put_runs(dataset_, runs);
 }
 
+void Replay::save_certain_batches() {
+  const auto rest = std::ranges::find_if_not(
+      last_.batches, [&](const LastBatches::Entry& entry) { return entry.is_certain(findings_); });
+  if (rest == last_.batches.begin()) return;
+  for (auto entry = last_.batches.begin(); entry != rest; ++entry) entry->add_to(*live_, std::nullopt);
+  last_.batches.erase(last_.batches.begin(), rest);
+  catalog_.put_runs(dataset_, {&*live_, 1});
+}
+
 std::vector<std::string> Replay::save_facts() {
   save_compactions();
   save_steps();
@@ -208,12 +220,12 @@ std::vector<std::string> Replay::save_facts() {
   if (table->live) live_ = best_state(table->live->id);
   if (live_) {
     catalog_.put_runs(dataset_, {&*live_, 1});
-    const bool is_rival = has_rival(context_.catalog.view(), live_->id);
-    if (!is_rival)
+    if (!has_rival(context_.catalog.view(), live_->id))
       last_ = find_last_batches(live_->version, era_.run(live_->id), table->watermark,
                                 std::bind_front(&BatchChecks::holds, &checks_));
     if (!last_.doubt.empty())
       doubts_.insert(std::format("in its live run {}, {}", live_->id.run, last_.doubt));
+    save_certain_batches();
   } else if (table->live) {
     doubts_.insert(std::format(
         "the segments of its live run {} do not fit together; the run would stay as in this backup",
@@ -224,18 +236,28 @@ std::vector<std::string> Replay::save_facts() {
                            })};
 }
 
-void Replay::save_last_batches() {
-  if (!live_) return;
-  RunState run = *live_;
-  std::optional<uint64_t> stand_in;
+std::string Replay::propose(uint64_t salt) {
+  for (const LastBatches::Entry& entry : last_.batches) salt = mix(salt + entry.batch->label.id());
   for (const LastBatches::Entry& entry : last_.batches) {
-    if (!entry.confirmed && !checks_.has_new_numbers(run, *entry.batch)) break;
-    entry.add_to(run, findings_, stand_in);
+    if (!entry.confirmed && !checks_.has_new_numbers(*live_, *entry.batch)) break;
+    entry.add_to(*live_, salt);
   }
+  const CatalogView view = context_.catalog.view();
+  const auto table = context_.tables.latest(view, dataset_);
+  if (!table->exists()) return std::format("dataset '{}' does not exist", dataset_);
+  const SnapshotId id = live_ ? snapshot_with(&live_->version, *table) : current_snapshot(view, *table);
+  const std::chrono::sys_time<std::chrono::nanoseconds> watermark(
+      std::chrono::nanoseconds(id.shown_watermark()));
+  return std::format("dataset '{}' is as of snapshot {}: {} run(s), with the watermark {:%FT%TZ}", dataset_,
+                     id.text(), table->closed.size() + table->live.has_value(), watermark);
+}
+
+void Replay::save_proposal() {
+  if (!live_) return;
   // The writer's next batch must not vouch for the time of batches that were given up.
-  if (!findings_.is_complete() || !doubts_.empty() || has_rival(context_.catalog.view(), run.id))
-    run.version.mutable_live()->set_resumed(watermark_of(run.version).has_value());
-  catalog_.put_runs(dataset_, {&run, 1});
+  if (!findings_.is_complete() || !doubts_.empty() || has_rival(context_.catalog.view(), live_->id))
+    live_->version.mutable_live()->set_resumed(watermark_of(live_->version).has_value());
+  catalog_.put_runs(dataset_, {&*live_, 1});
 }
 
 }  // namespace corrow::dataset

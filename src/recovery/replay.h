@@ -20,8 +20,11 @@ class Replay {
   // Saves all that is known to have been committed. Returns what would be given up, for a person to read.
   std::vector<std::string> save_facts();
 
-  // Then saves the live run's last batches.
-  void save_last_batches();
+  // Then adds the live run's last batches, but saves none: a further disk may show that other tries were
+  // committed. Returns what the dataset would be, for a person to read. The same `salt` gives the same id.
+  std::string propose(uint64_t salt);
+
+  void save_proposal();
 
  private:
   // What some steps need in the catalog before them.
@@ -40,6 +43,7 @@ class Replay {
   bool gather_runs(const pb::Note::Step& step, Gathered& gathered);
   void save_compactions();
   void save_steps();
+  void save_certain_batches();
 
   Context& context_;
   const cluster::Findings& findings_;

@@ -54,12 +54,6 @@ Nanos shared_until(const pb::Version& a, const pb::Version& b) {
   return std::min({end, one == first.end() ? end : start(one), other == second.end() ? end : start(other)});
 }
 
-bool knows_writer_of(const pb::Version& later, const pb::Version& state) {
-  return later.live().writer() == state.live().writer() ||
-         std::ranges::contains(later.live().fenced(), state.live().writer()) ||
-         later.live().forgotten() > takeovers_of(state);
-}
-
 void keep_ids_of(pb::Version& later, const pb::Version& state) {
   const auto keep = [&](const Live& live) {
     if (accepts(later, live)) return;

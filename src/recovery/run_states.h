@@ -23,8 +23,6 @@ inline bool same_history(const pb::Version& a, const pb::Version& b) {
 }
 // Up to this watermark, they are known to have the same tries.
 Nanos shared_until(const pb::Version& a, const pb::Version& b);
-// Whether the writer of `state` is that of `later`, or one before it.
-bool knows_writer_of(const pb::Version& later, const pb::Version& state);
 
 // Makes `later`, which begins with the tries of `state`, accept all its snapshot ids too.
 void keep_ids_of(pb::Version& later, const pb::Version& state);

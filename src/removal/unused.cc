@@ -49,6 +49,17 @@ PackSet packs_of(ObjectReader& reader, const SegmentInfo& segment, const std::st
   }
 }
 
+// What the rest of its family keeps: a dataset, and those that restores have made of its late writes.
+std::set<VersionId> kept_beside(const CatalogView& view, const std::string& dataset) {
+  std::set<VersionId> kept;
+  view.scan<pb::Head>(key::head(family_of(dataset)), [&](const std::string& key, const auto&) {
+    const std::string other = key.substr(key::kHeads.size());
+    if (other != dataset && family_of(other) == family_of(dataset))
+      kept.merge(Lifetimes(view, other).kept(view));
+  });
+  return kept;
+}
+
 }  // namespace
 
 PackSet freed_packs(const CatalogView& view) {
@@ -61,16 +72,6 @@ PackSet freed_packs(const CatalogView& view) {
                           });
   });
   return freed;
-}
-
-std::set<VersionId> kept_beside(const CatalogView& view, const std::string& dataset) {
-  std::set<VersionId> kept;
-  view.scan<pb::Head>(key::head(family_of(dataset)), [&](const std::string& key, const auto&) {
-    const std::string other = key.substr(key::kHeads.size());
-    if (other != dataset && family_of(other) == family_of(dataset))
-      kept.merge(Lifetimes(view, other).kept(view));
-  });
-  return kept;
 }
 
 Unused::Unused(const CatalogView& view, const std::string& dataset) {

@@ -10,9 +10,6 @@ using PackSet = std::map<uint64_t, cluster::NumberSet>;  // By volume.
 // A disk that missed a freeing still has its packs, and their volume may have no record to say so.
 PackSet freed_packs(const CatalogView& view);
 
-// What the rest of its family keeps: a dataset, and those that restores have made of its late writes.
-std::set<VersionId> kept_beside(const CatalogView& view, const std::string& dataset);
-
 // Mark and sweep, for one dataset. A version takes records only from versions that are still kept when it is
 // published. So what no kept version names in one view of the catalog, none will ever name.
 class Unused {

@@ -62,7 +62,8 @@ void Sweeper::tick(const std::stop_token& stop) {
   next_pass_ = Clock::now() + pause();
   const bool was_on_hold =
       std::exchange(on_hold_, disk_awaits_review(context_.catalog.view(), context_.self));
-  const bool recovered = !pending_recovery(context_.catalog.view());
+  const auto pending = pending_recovery(context_.catalog.view());
+  const bool is_reviewed = !pending || pending->restore().files_offered() != 0;
   sweeps_foreign_ = !on_hold_ || (!awaits_reading(context_) &&
                                   std::ranges::contains(context_.store.report(), DiskState::kRetiring,
                                                         &Disks::Report::state));
@@ -81,7 +82,7 @@ void Sweeper::tick(const std::stop_token& stop) {
     }
   }
   spares_.count_last();
-  if (on_hold_ ? recovered && memories_.size() == ids.size() : was_on_hold) publish_tally();
+  if (on_hold_ ? is_reviewed && memories_.size() == ids.size() : was_on_hold) publish_tally();
   record_sizes();
 }
 

@@ -67,13 +67,16 @@ std::string SnapshotId::text() const {
 }
 
 SnapshotId current_snapshot(const CatalogView& view, const RunTable& table) {
+  return snapshot_with(table.live ? version_of(view, table.live->id).get() : nullptr, table);
+}
+
+SnapshotId snapshot_with(const pb::Version* live, const RunTable& table) {
   SnapshotId id{.revision = table.shown_revision, .watermark = table.watermark};
-  const auto live = table.live ? version_of(view, table.live->id) : nullptr;
   if (live && live->live().has_span()) {
     id.watermark = live->live().span().end();
     id.live_rows = live->rows();
   }
-  id.digest = digest_of(table.shown_secret, live_of(live.get()), id);
+  id.digest = digest_of(table.shown_secret, live_of(live), id);
   return id;
 }
 

@@ -31,6 +31,8 @@ inline uint64_t process_at(const pb::Version& version, Nanos watermark) {
 
 // The snapshot of `table` with all that its live run holds in `view`.
 SnapshotId current_snapshot(const CatalogView& view, const RunTable& table);
+// The same if `live` were the record of its live run. Null if it has none.
+SnapshotId snapshot_with(const pb::Version* live, const RunTable& table);
 
 // `view` has all of the snapshot, and the id came from this history. `table` is at the id's revision.
 bool holds_snapshot(const CatalogView& view, const RunTable& table, const SnapshotId& id);

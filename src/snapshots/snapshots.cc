@@ -227,7 +227,7 @@ Json Snapshots::losses(const Json& request) {
   return {{"events", lost.events}, {"records", lost.records}};
 }
 
-pb::Note::NamedTag Snapshots::tag(const Json& request, const std::function<void(Transaction&)>& also) {
+pb::Note::NamedTag Snapshots::tag(const Json& request) {
   const std::string dataset = dataset_of(request);
   const std::string name = text_of(request, "name");
   check_tag_name(name);
@@ -247,7 +247,6 @@ pb::Note::NamedTag Snapshots::tag(const Json& request, const std::function<void(
     }
     if (!saved) require_holdable(transaction.unguarded(), dataset, *snapshot.table);
     put_tag(transaction, dataset, name, snapshot.id, *snapshot.table);
-    also(transaction);
   });
   return named_tag(dataset, name, tag);
 }

@@ -5,7 +5,6 @@
 #include "catalog/restore.h"
 #include "membership/upgrade.h"
 #include "volumes/label.h"
-#include "writing/affirmed.h"
 #include "writing/writing.h"
 
 namespace corrow::dataset {
@@ -74,16 +73,6 @@ void describe_live_run(Context& context, const std::string& dataset, pb::Note& n
   if (!table->live) return;
   note.set_dataset(dataset);
   *note.add_runs() = describe_run(view, table->live->id);
-}
-
-void describe_affirmed(Context& context, const std::string& dataset, const pb::Noted& noted, pb::Note& note) {
-  const CatalogView view = context.catalog.view();
-  const auto table = context.tables.latest(view, dataset);
-  for (pb::Note::Affirmation& each : unnoted_affirmations(view, dataset, noted)) {
-    each.set_revision(table->revision);
-    if (const RunTable::Entry* entry = table->find(each.run())) each.set_write(entry->id.write);
-    *note.add_affirmations() = std::move(each);
-  }
 }
 
 }  // namespace
@@ -183,12 +172,10 @@ uint64_t noted_revision(const CatalogView& view, const std::string& dataset) {
 
 void note_changes(Context& context, const std::string& dataset, std::optional<uint64_t> revision,
                   const Persistence& persistence) {
-  const bool wants_all = !revision;
   if (!revision) revision = latest_revision(context.catalog.view(), dataset);
   const auto noted = [&] { return noted_of(context.catalog.view(), dataset); };
   const auto owes = [&](const pb::Noted& from) {
-    return from.revision() < revision || (revision > 0U && !from.tags()) ||
-           (wants_all && !unnoted_affirmations(context.catalog.view(), dataset, from).empty());
+    return from.revision() < revision || (revision > 0U && !from.tags());
   };
   if (!owes(noted())) return;
   std::lock_guard lock(context.noting);
@@ -198,7 +185,6 @@ void note_changes(Context& context, const std::string& dataset, std::optional<ui
       describe_tags(context.catalog.view(), dataset, note);
       describe_live_run(context, dataset, note);
     }
-    describe_affirmed(context, dataset, from, note);
     // A note that another node has overtaken is committed too, since an uncommitted object costs a volume.
     write_and_commit(
         context, [&] { return std::vector{write_note(context, note, persistence)}; },
@@ -208,7 +194,6 @@ void note_changes(Context& context, const std::string& dataset, std::optional<ui
           const Bytes before = next.SerializeAsString();
           next.set_revision(std::max<uint64_t>(next.revision(), from.revision() + note.steps_size()));
           next.set_tags(true);
-          add_noted_affirmations(next, note);
           // All who note at once would otherwise have to take turns at this key.
           if (next.SerializeAsString() != before) transaction.put(key::noted(dataset), std::move(next));
           return true;
@@ -233,8 +218,7 @@ void NoteBacklog::upkeep() {
       const std::string dataset = key.substr(key::kHeads.size());
       const pb::Noted noted = noted_of(view, dataset);
       const std::pair place(dataset, noted.revision());
-      if (noted.revision() < head->revision() || !noted.tags() ||
-          !unnoted_affirmations(view, dataset, noted).empty())
+      if (noted.revision() < head->revision() || !noted.tags())
         behind_[place] = before.contains(place) ? before.at(place) : Clock::now();
     });
   }

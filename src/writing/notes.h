@@ -40,7 +40,7 @@ void keep_note(Context& context, const pb::Note& note, const Persistence& persis
 uint64_t noted_revision(const CatalogView& view, const std::string& dataset);
 
 // Returns once the disks have notes of the dataset's changes up to `revision`, by default the latest that
-// this node has seen, and then also of its affirmed runs. Cheap if they have. Throws kRetry.
+// this node has seen. Cheap if they have. Throws kRetry.
 void note_changes(Context& context, const std::string& dataset, std::optional<uint64_t> revision = {},
                   const Persistence& persistence = {});
 // The same, but it leaves to the backlog what can't be noted now.

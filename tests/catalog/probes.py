@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -128,6 +129,27 @@ def command(cluster, *arguments, status=0):
     )
     assert done.returncode == status, done.stderr
     return done.stderr
+
+
+def doubts_in(review):
+    """The lines that say more than what each dataset will be."""
+    outcome = "dataset '.*' (is as of snapshot .*|does not exist)|users, drains and write-offs .*"
+    return [line for line in review if not re.fullmatch(outcome, line)]
+
+
+def has_agreed(db, may_doubt=lambda doubt: False):
+    """Agrees to the review, but not to its users or files. True once the recovery has ended."""
+    restore = db.status(counters=False).get("restore")
+    review = restore["recovery"]["doubts"] if restore and restore["recovery"] else []
+    if review and all(map(may_doubt, doubts_in(review))):
+        db.action("agree_to_restore", id=restore["id"], doubts=review)
+    return restore and not restore["recovery"]
+
+
+def agree(cluster, seconds=90):
+    """To a restore that has no doubt."""
+    with cluster.connect() as db:
+        eventually(lambda: has_agreed(db), seconds)
 
 
 def etcdctl(cluster, node, *arguments, keys_of=None):

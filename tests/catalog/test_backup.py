@@ -45,6 +45,7 @@ def test_a_lost_catalog_is_never_founded_again_but_can_be_restored(make_cluster,
     cut_short.write_bytes(backup.read_bytes()[:-1])
     assert "not a whole backup" in probes.command(cluster, "restore", cluster.folder, cut_short, status=2)
     probes.command(cluster, "restore", cluster.folder, backup)
+    probes.agree(cluster)
     probes.commit(cluster, "after-the-restore")
 
     probes.kill(cluster)  # A restored log starts from a snapshot, which a cold start must read too.
@@ -92,6 +93,7 @@ def test_a_voter_that_hung_and_wakes_during_a_restore_does_not_stall_it(make_clu
     hung.resume()
     time.sleep(8)
     probes.start(cluster, ids[-1:])
+    probes.agree(cluster, 25)
     with cluster.connect(timeout=25) as db:
         assert db.snapshot().count() == 1
 
@@ -190,6 +192,7 @@ def test_data_that_moved_after_the_backup_is_fetched_back(make_cluster, tmp_path
     cluster.down()
 
     probes.command(cluster, "restore", cluster.folder, tmp_path / "catalog.db")
+    probes.agree(cluster)
     with cluster.connect() as db:
         assert db.snapshot().search().table["prompt_time"].to_pylist() == [1000]
         eventually(lambda: db.status()["redundancy"]["degraded_volumes"] == 0)

@@ -49,21 +49,36 @@ def lose_the_catalog(cluster):
         probes.erase_catalog(node)
 
 
-def restore(cluster, has_backup=True):
+def restore(cluster, has_backup=True, agrees=True):
     source = cluster.folder / "backup" if has_backup else "--without-backup"
     probes.command(cluster, "restore", cluster.folder, source)
+    if agrees:
+        probes.agree(cluster)
 
 
 def doubts(db):
-    return eventually(lambda: db.status()["restore"]["recovery"]["doubts"])
+    return eventually(lambda: probes.doubts_in(db.status()["restore"]["recovery"]["doubts"]))
 
 
 def agree_to_doubts(db):
     """True once the recovery has ended."""
-    restore = db.status()["restore"]
-    if restore["recovery"]:
-        db.action("agree_to_restore", id=restore["id"], doubts=restore["recovery"]["doubts"])
-    return not restore["recovery"]
+    return probes.has_agreed(db, lambda doubt: True)
+
+
+def salvage(db, of="main"):
+    """Agrees to what late disks show, and returns the dataset that they make."""
+
+    def offer():
+        restore = db.status()["restore"]
+        found = (
+            restore and restore["progress"] is None and re.search(rf"{of}\.late-\w+", str(restore["doubts"]))
+        )
+        return found and (restore, found[0])
+
+    restore, name = eventually(offer)
+    db.action("agree_to_restore", id=restore["id"], doubts=restore["doubts"])
+    eventually(lambda: name in str(db.status()["datasets"]) and db.status()["restore"]["progress"] is None)
+    return name
 
 
 def agree_and_expect(db, expected):
@@ -115,7 +130,7 @@ def test_records_that_were_recoded_after_the_backup_are_found_again(make_cluster
         (node.data / "objects").rename(node.folder / "objects")
         (node.data / "label").rename(node.folder / "label")
 
-    restore(cluster, has_backup)
+    restore(cluster, has_backup, agrees=not late)
     if late:
         with cluster.connect() as db:
             eventually(lambda: agree_to_doubts(db))
@@ -140,7 +155,7 @@ def test_without_a_backup_a_node_with_a_dead_disk_joins_and_the_disk_is_read_whe
     shelf = disk.rename(disk.with_name("shelf"))
     disk.mkdir()
 
-    restore(cluster, has_backup=False)
+    restore(cluster, has_backup=False, agrees=False)
     with cluster.connect() as db:
         assert doubts(db) == [f"node 4 has no disk in service at {disk}, so that one has not been read"]
         eventually(lambda: db.through(4).status()["ready"])
@@ -167,7 +182,7 @@ def test_raw_disks_that_are_mounted_late_lose_no_record(make_cluster, written_of
         (node.folder / "disk-0").rename(node.folder / "shelf")
         (node.folder / "disk-0").mkdir()
 
-    restore(cluster)
+    restore(cluster, agrees=False)
     with cluster.connect() as db:
         shown = eventually(lambda: len(found := doubts(db)) == 7 and "disk-0" in found[0] and found)
         assert "may be missing without a trace" in shown[-1]
@@ -177,12 +192,14 @@ def test_raw_disks_that_are_mounted_late_lose_no_record(make_cluster, written_of
                 (node.folder / "disk-1/objects").mkdir(parents=True)
                 config = read_toml(node.folder / "node.toml")
                 write_toml(node.folder / "node.toml", config | {"disks": ["disk-0", "disk-1"]})
-            db.action("agree_to_restore", id=db.status()["restore"]["id"], doubts=shown)
+            eventually(lambda: probes.has_agreed(db, shown.__contains__))
             db.action("agree_to_restore", **db.status()["restore"])
             assert db.snapshot().count() == 35
             assert db.status()["redundancy"]["tolerates"] < 0
         for node in cluster.nodes:
             (node.folder / "shelf").replace(node.folder / "disk-0")
+        if not written_off:
+            probes.agree(cluster)
         eventually(lambda: len((db.status()["restore"] or {}).get("nodes", [])) == 6)
         agree_and_expect(db, expected)
         assert answers(db, "latest")[2] == records
@@ -220,7 +237,7 @@ def test_a_tag_whose_note_is_on_no_disk_comes_back_from_a_memo(make_cluster):
     for path, memo in memos.items():
         path.write_bytes(memo)
 
-    restore(cluster, has_backup=False)
+    restore(cluster, has_backup=False, agrees=False)
     with cluster.connect() as db:
         eventually(lambda: agree_to_doubts(db))
         assert db.snapshot("paper").id == saved.id
@@ -239,7 +256,7 @@ def test_disks_that_return_after_their_old_images_stood_in_are_read(make_cluster
         node.data.rename(node.folder / "shelf")
         (node.folder / "old").rename(node.data)
         probes.erase_catalog(node)
-    restore(cluster, has_backup=False)
+    restore(cluster, has_backup=False, agrees=False)
     with cluster.connect() as db:
         eventually(lambda: agree_to_doubts(db))
 
@@ -250,7 +267,10 @@ def test_disks_that_return_after_their_old_images_stood_in_are_read(make_cluster
         (node.folder / "shelf").rename(node.data)
     cluster.start()
     with cluster.connect() as db:
-        eventually(lambda: answers(db, "latest")[2] == records, 20)
+        name = salvage(db)
+        assert answers(db, "latest")[2] == records[:5]
+    with cluster.connect(name) as apart:
+        assert answers(apart, "latest")[2] == records[5:]
 
 
 @pytest.mark.parametrize("is_in_the_way", [False, True])
@@ -270,7 +290,7 @@ def test_disks_that_return_under_running_nodes_lose_no_load_unseen(make_cluster,
         (node.folder / "disk-0").rename(node.folder / "raw-shelf")
         (node.folder / "image").rename(node.folder / "disk-0")
         probes.erase_catalog(node)
-    restore(cluster, has_backup=False)
+    restore(cluster, has_backup=False, agrees=False)
 
     def mount(shelf):
         for node in cluster.nodes:
@@ -291,11 +311,11 @@ def test_disks_that_return_under_running_nodes_lose_no_load_unseen(make_cluster,
         mount("raw-shelf")
         eventually(lambda: all(len(node["disks"]) == 4 for node in db.status()["nodes"]))
         name = eventually(lambda: re.search(r"kept apart, as the dataset '(.*)'", review()))[1]
-        assert "To delete them" not in review()
+        assert "will delete" not in review()
         with pytest.raises(ConflictError, match="are in doubt"):
             db.action("agree_to_restore", id=db.status()["restore"]["id"], nodes=[0])
         probes.command(cluster, "agree", re.search(r"catalog agree (\w+)", review())[1])
-        eventually(lambda: "To delete them" in review())
+        eventually(lambda: "will delete" in review())
         agree_and_expect(db, {})
         assert answers(db, "latest")[2] == records[:5] + later["raw"]
     with cluster.connect(dataset=name) as apart:

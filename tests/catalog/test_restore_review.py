@@ -1,4 +1,4 @@
-"""After a restore nothing is deleted, and no account works, until an administrator has agreed."""
+"""After a restore nothing is written or deleted, and no account works, until an administrator has agreed."""
 
 import re
 import shutil
@@ -21,8 +21,9 @@ def run(cluster, *arguments):
     return subprocess.run(words, capture_output=True, text=True, check=True).stdout
 
 
-def codes(cluster):
-    return re.findall(r"corrow catalog agree (\w+)", run(cluster, "catalog", "review"))
+def code(cluster):
+    (shown,) = re.findall(r"corrow catalog agree (\w+)", run(cluster, "catalog", "review"))
+    return shown
 
 
 def files(*nodes):
@@ -62,10 +63,10 @@ def test_later_files_stay_whole_until_their_deletion_is_agreed(make_cluster, tmp
     restore(cluster, tmp_path / "backup")
     assert "RESTORED FROM A BACKUP" in run(cluster, "status")
     assert re.search(rf"^ *all +{len(later)} ", run(cluster, "catalog", "review"), re.MULTILINE)
+    assert "No file is deleted yet" in probes.command(cluster, "agree", code(cluster), "--keep-files")
     with cluster.connect() as db:
         db.load(events(3))
-    users, disks = codes(cluster)
-    probes.command(cluster, "agree", users)
+    disks = code(cluster)
     assert "review` again" in probes.command(cluster, "agree", "0" * len(disks), status=2)
     probes.kill(cluster)
     cluster.start()
@@ -84,12 +85,31 @@ def test_later_files_stay_whole_until_their_deletion_is_agreed(make_cluster, tmp
     assert others and others.items() <= files(*cluster.nodes[1:]).items()
 
     assert "review` again" in probes.command(cluster, "agree", disks, status=2)
-    probes.command(cluster, "agree", *codes(cluster))
+    probes.command(cluster, "agree", code(cluster))
     eventually(lambda: later.keys().isdisjoint(fragments(cluster.folder)))
     assert awaited(cluster) is None
     with cluster.connect() as db:
         records = [raw for batch in db.snapshot().search().fetch() for raw in batch["raw"].to_pylist()]
     assert records == [b"record of 1", b"record of 2", b"record of 3"]
+
+
+def test_one_agreement_covers_writes_users_and_files(make_cluster, tmp_path):
+    cluster = make_cluster(5, sweep_grace_seconds=1)
+    with cluster.connect() as db:
+        db.add_user("ana", "write").write(tmp_path / "ana")
+        probes.command(cluster, "backup", tmp_path / "backup")
+        saved = db.load(events(1)).id
+    notes = {each for each in fragments(cluster.folder) if each.has_note}
+    restore(cluster, tmp_path / "backup")
+    assert saved in run(cluster, "catalog", "review")
+    assert "The restore is complete" in probes.command(cluster, "agree", code(cluster))
+    eventually(lambda: notes - fragments(cluster.folder))
+    with corrow.connect(tmp_path / "ana") as db:
+        assert db.snapshot().id == saved
+        assert [raw for batch in db.load(events(2)).search().fetch() for raw in batch["raw"].to_pylist()] == [
+            b"record of 1",
+            b"record of 2",
+        ]
 
 
 def test_an_agreement_to_files_does_not_cover_a_disk_that_turns_up_later(make_cluster, tmp_path):
@@ -101,7 +121,8 @@ def test_an_agreement_to_files_does_not_cover_a_disk_that_turns_up_later(make_cl
     cluster.down()
     shutil.copytree(late.data, tmp_path / "disk", ignore=shutil.ignore_patterns("etcd"))
     probes.command(cluster, "restore", cluster.folder, tmp_path / "backup")
-    _, shown = codes(cluster)
+    probes.agree(cluster)
+    shown = code(cluster)
     with cluster.connect() as db:
         status = db.status()
 
@@ -129,7 +150,7 @@ def test_a_disk_that_is_mounted_late_is_counted_and_its_removals_hold(make_clust
     for memo in probes.memos(cluster):
         memo.unlink()
     probes.command(cluster, "restore", cluster.folder, tmp_path / "backup")
-    codes(cluster)
+    probes.agree(cluster)
     assert "eve" in probes.committed(cluster)
 
     for node in cluster.nodes:
@@ -162,8 +183,8 @@ def test_no_account_of_the_backup_works_until_the_list_is_agreed(make_cluster, t
         db.add_user("new").write(tmp_path / "new")
         db.remove_user("leaves")
     enter("new")
-    first_codes = codes(cluster)
-    probes.command(cluster, "agree", first_codes[0])
+    first_code = code(cluster)
+    probes.command(cluster, "agree", first_code)
     enter("stays")
     for name in ("leaves", "has_left"):
         with pytest.raises(corrow.DeniedError, match="removed"):
@@ -172,7 +193,7 @@ def test_no_account_of_the_backup_works_until_the_list_is_agreed(make_cluster, t
     # An agreement is to one restore, even if the next one's backup has it.
     probes.command(cluster, "backup", tmp_path / "second")
     restore(cluster, tmp_path / "second")
-    probes.command(cluster, "agree", first_codes[0], status=2)
+    probes.command(cluster, "agree", first_code, status=2)
     with pytest.raises(corrow.DeniedError, match="restored from a backup"):
         enter("stays")
 
@@ -212,9 +233,8 @@ def test_a_node_that_missed_the_backup_and_the_review_gets_its_own(make_cluster,
     probes.start(cluster, range(5))
     cluster.wait_ready()
     assert "node 5 does not answer" in run(cluster, "catalog", "review")
-    probes.command(cluster, "agree", codes(cluster)[0])
-    for code in codes(cluster):
-        probes.command(cluster, "agree", code)
+    assert "No file is deleted yet" in probes.command(cluster, "agree", code(cluster))
+    probes.command(cluster, "agree", code(cluster))
     assert awaited(cluster) is None
 
     cluster.configure(7)  # This one is empty, and needs no review.
@@ -222,7 +242,7 @@ def test_a_node_that_missed_the_backup_and_the_review_gets_its_own(make_cluster,
     eventually(lambda: (awaited(cluster) or {}).get("nodes") == [5])
     eventually(lambda: others_notes.isdisjoint(fragments(cluster.folder)))
     assert kept.items() <= files(late).items()
-    probes.command(cluster, "agree", *codes(cluster))
+    probes.command(cluster, "agree", code(cluster))
     eventually(lambda: kept.keys().isdisjoint(fragments(late.data)))
     with cluster.connect() as db:
         assert set(db.snapshot().runs) == set(range(1, next(runs)))

@@ -97,11 +97,7 @@ def state_of_last(cluster):
 def has_recovered(cluster, doubt=None):
     """Agrees to that doubt, and to no other."""
     with cluster.connect() as any_node, any_node.through(0) as db:
-        restore = db.status(counters=False)["restore"]
-        doubts = restore["recovery"]["doubts"] if restore["recovery"] else []
-        if agreed := [each for each in doubts if doubt and doubt in each]:
-            db.action("agree_to_restore", id=restore["id"], doubts=agreed)
-    return restore["recovery"] is None
+        return probes.has_agreed(db, lambda each: doubt and doubt in each)
 
 
 def test_a_retired_nodes_key_is_refused_until_that_is_undone(make_cluster):
@@ -293,7 +289,7 @@ def test_a_node_that_was_taken_back_after_the_backup_can_join_the_recovery_late(
     eventually(lambda: all(ports_open_to(cluster, back).values()))
     back.start()
     cluster.wait_ready([back])
-    eventually(lambda: recovery_of(cluster) is None)
+    eventually(lambda: has_recovered(cluster))
 
     back.stop()
     back.start()

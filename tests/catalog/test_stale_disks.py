@@ -1,6 +1,5 @@
 """Restores beside disks that missed a deletion, or that are the only ones to show it."""
 
-import re
 import shutil
 
 import numpy as np
@@ -8,7 +7,7 @@ import pytest
 from corrow import InputError
 
 from tests.catalog import probes
-from tests.catalog.test_recovery import agree_to_doubts, answers
+from tests.catalog.test_recovery import agree_to_doubts, answers, salvage
 from tests.client.test_changing_nodes import operate
 from tests.waiting import eventually
 
@@ -44,14 +43,14 @@ def grow(cluster, db, packs):
     eventually(lambda: sum(counts(db, "recoded_bytes")) > packs * PACK_BYTES, 120)
 
 
-def restore(cluster, ids, backup=b"no backup\n"):
+def restore(cluster, ids, backup=b"no backup\n", agrees=True):
     for node in cluster.nodes[:5]:
         (node.data / "etcd").mkdir(parents=True, exist_ok=True)
         (node.data / "etcd/restore.db").write_bytes(backup)
     probes.start(cluster, ids)
     cluster.wait_ready()
     with cluster.connect() as db:
-        eventually(lambda: agree_to_doubts(db))
+        eventually(lambda: agree_to_doubts(db) if agrees else db.status()["restore"]["recovery"]["doubts"])
 
 
 def test_one_stale_and_rotten_copy_does_not_displace_whole_stripes(make_cluster):
@@ -122,13 +121,13 @@ def free_a_later_load(db):
     eventually(lambda: sum(counts(db, "raw_bytes_stored")) < 3.5 * PACK_BYTES)
 
 
-def restore_without_the_disks(cluster):
+def restore_without_the_disks(cluster, agrees=True):
     cluster.down()
     for node in cluster.nodes:
         node.data.rename(node.folder / "late")
         if (node.folder / "old").exists():
             (node.folder / "old").rename(node.data)
-    restore(cluster, range(5), (cluster.folder / "backup").read_bytes())
+    restore(cluster, range(5), (cluster.folder / "backup").read_bytes(), agrees)
 
 
 def return_the_disks(cluster, repairs=False):
@@ -143,7 +142,7 @@ def return_the_disks(cluster, repairs=False):
 
 
 @pytest.mark.parametrize("remove", [untag, free_a_run_of_the_backup, free_a_later_load])
-def test_a_late_removal_holds_and_the_writes_behind_it_come_back_in_place(make_cluster, remove):
+def test_disks_that_come_before_the_agreement_bring_their_removals_and_writes(make_cluster, remove):
     cluster = make_cluster(**SETTINGS)
     backup = cluster.folder / "backup"
     with cluster.connect() as db:
@@ -154,8 +153,15 @@ def test_a_late_removal_holds_and_the_writes_behind_it_come_back_in_place(make_c
         db.load(events(3)).tag("paper")
         expected = answers(db, "paper")
 
-    restore_without_the_disks(cluster)
-    return_the_disks(cluster)
+    restore_without_the_disks(cluster, agrees=False)
+    cluster.down()
+    for node in cluster.nodes:
+        shutil.rmtree(node.folder / "late/etcd")
+        (node.data / "etcd").rename(node.folder / "late/etcd")
+        shutil.rmtree(node.data)
+        (node.folder / "late").rename(node.data)
+    cluster.start()
+    probes.agree(cluster)
     with cluster.connect(timeout=20) as db:
         assert list(db.tags()) == ["paper"]
         assert answers(db, "latest") == expected
@@ -199,22 +205,19 @@ def test_a_tag_that_was_made_since_stays(make_cluster):
         assert answers(db, "paper") == expected
 
 
-@pytest.mark.xfail(reason="any write bars them all", raises=pytest.fail.Exception, strict=True)
-def test_a_late_removal_holds_beside_a_write_that_it_does_not_touch(make_cluster):
+def test_a_late_removal_is_only_listed(make_cluster):
     cluster = make_cluster(**SETTINGS)
     with cluster.connect() as db:
         db.load(events(1)).tag("draft")
         probes.command(cluster, "backup", cluster.folder / "backup")
         db.untag("draft")
         restore_without_the_disks(cluster)
-        db.snapshot().tag("paper")
         return_the_disks(cluster)
-        assert "they removed the tags" in str(db.status()["restore"]["doubts"]) or "draft" not in db.tags()
-        if "draft" in db.tags():
-            pytest.fail("the removal was given up")
+        assert 'they removed the tags ["draft"]' in "".join(db.status()["restore"]["doubts"])
+        assert "draft" in db.tags()
 
 
-def test_a_friends_late_tag_gives_no_wrong_answer_once_its_events_have_expired(make_cluster):
+def test_a_friends_late_tag_is_listed_and_its_snapshot_gives_no_wrong_answer(make_cluster):
     cluster = make_cluster(**SETTINGS | {"sweep_grace_seconds": 600})
     db, mine = cluster.connect(), cluster.connect("mine")
     first = db.load(events(1))
@@ -228,12 +231,13 @@ def test_a_friends_late_tag_gives_no_wrong_answer_once_its_events_have_expired(m
     db.expire("0 s", yes=True)
     return_the_disks(cluster)
 
-    assert mine.snapshot("paper") == added
+    assert f"the tag 'paper' for the snapshot {added.id}" in "".join(db.status()["restore"]["doubts"])
+    assert not mine.tags()
     with pytest.raises(InputError, match="expired"):
-        first.count(prompt="psd > 0", friends=["mine@paper"])
+        first.count(prompt="psd > 0", friends=[added])
     others = db.load(events(1) | {"time": events(2)["time"]})
     with pytest.raises(InputError, match="renumbered"):
-        others.count(prompt="psd > 0", friends=["mine@paper"])
+        others.count(prompt="psd > 0", friends=[added])
 
 
 def test_a_drain_waits_for_late_writes_that_are_in_doubt(make_cluster, capsys):
@@ -262,7 +266,7 @@ def test_a_drain_waits_for_late_writes_that_are_in_doubt(make_cluster, capsys):
         assert sorted(each["rows"] for each in db.status()["datasets"]) == [0, ROWS]
 
 
-def miss_scores(make_cluster, of_run, goes_on):
+def miss_scores(make_cluster, of_run):
     """Run 1 is closed. The restore lacks a batch of run 2, and 100 scores that were added after it."""
     cluster = make_cluster(**SETTINGS | {"sweep_grace_seconds": 600})
     db, mine = cluster.connect(), cluster.connect("ana.psd")
@@ -282,31 +286,26 @@ def miss_scores(make_cluster, of_run, goes_on):
     scores[2] = record(2, 100)
     mine.add_columns(scores[of_run], of="main")
     restore_without_the_disks(cluster)
-    if goes_on:
-        record(2, 100, delay=10**9)
-    return_the_disks(cluster, repairs=goes_on)
-    return cluster, db
+    record(2, 100, delay=10**9)
+    return_the_disks(cluster, repairs=True)
+    return db
 
 
-@pytest.mark.parametrize(("of_run", "goes_on"), [(1, True), (2, False)])
-def test_a_friends_late_values_come_back_to_their_events(make_cluster, of_run, goes_on):
-    _, db = miss_scores(make_cluster, of_run, goes_on)
-    assert db.snapshot().count(prompt="psd > 0", friends=["ana.psd"]) == 200
-    assert "ana.psd" not in str(db.status()["restore"]["doubts"])
+def test_a_friends_late_values_are_salvaged(make_cluster):
+    db = miss_scores(make_cluster, of_run=1)
+    assert "no search can use them" not in str(db.status()["restore"]["doubts"])
+    values = salvage(db, "ana.psd")
+    assert [db.snapshot().count(prompt="psd > 0", friends=[each]) for each in ("ana.psd", values)] == [
+        100,
+        100,
+    ]
 
 
-NO_FRIEND = pytest.mark.xfail(strict=True, raises=InputError, reason="it is a friend of main alone")
-
-
-@pytest.mark.parametrize("reads_them", [False, pytest.param(True, marks=NO_FRIEND)])
-def test_a_friends_late_values_are_kept_apart_with_their_batch(make_cluster, reads_them):
-    cluster, db = miss_scores(make_cluster, of_run=2, goes_on=True)
+def test_those_of_a_batch_that_is_kept_apart_are_named(make_cluster):
+    db = miss_scores(make_cluster, of_run=2)
+    (line,) = (doubt for doubt in db.status()["restore"]["doubts"] if "no search can use them" in doubt)
+    assert all(part in line for part in ("dataset 'ana.psd'", '"psd"', "for runs [2]"))
+    values = salvage(db, "ana.psd")
     assert db.snapshot().count(prompt="psd > 0", friends=["ana.psd"]) == 100
-    review = db.status()["restore"]
-    values, batches = re.findall(r"[\w.]+\.late-\w+", str(review["doubts"]))
-    db.action("agree_to_restore", id=review["id"], doubts=review["doubts"])
-    probes.command(cluster, "review")
     with pytest.raises(InputError, match="renumbered"):
         db.snapshot().count(prompt="psd > 0", friends=[values])
-    if reads_them:
-        assert cluster.connect(batches).snapshot().count(prompt="psd > 0", friends=[values]) == 100

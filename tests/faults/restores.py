@@ -55,6 +55,8 @@ class Trial:
                 eventually(lambda: self.write_off(db), PATIENCE)
                 self.workload.await_batches(30)
                 self.mount(victims)
+            else:
+                eventually(lambda: probes.has_agreed(db), PATIENCE)
             self.workload.await_batches(1)
             self.machines.recover(PATIENCE)
             eventually(lambda: self.agree(db), PATIENCE)
@@ -92,11 +94,7 @@ class Trial:
 
     def write_off(self, db):
         """Agrees to do without the absent disks, and to no other doubt. True once it has recovered."""
-        restore = self.restore_status(db)
-        if restore["recovery"]:
-            unheard = [doubt for doubt in restore["recovery"]["doubts"] if doubt.startswith("node ")]
-            db.action("agree_to_restore", id=restore["id"], doubts=unheard)
-        return not restore["recovery"]
+        return probes.has_agreed(db, lambda doubt: doubt.startswith("node "))
 
     def agree(self, db):
         """True once nothing is left to agree to."""

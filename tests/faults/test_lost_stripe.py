@@ -126,7 +126,7 @@ def test_a_restore_keeps_the_other_stripes_of_its_volume(make_cluster):
         whole = whole_after_write_off(db)
     assert 0 < len(whole) < len(runs)
     lose_the_catalog(cluster)
-    restore(cluster, has_backup=False)
+    restore(cluster, has_backup=False, agrees=False)
     with cluster.connect(timeout=PATIENCE) as db:
         eventually(lambda: agree_to_doubts(db), PATIENCE)
         assert whole_after_write_off(db) == whole

@@ -15,6 +15,7 @@ def restore(machines, backup):
         (machine.node.data / "etcd/restore.db").write_bytes(backup.read_bytes())
     for machine in machines:
         machine.start()
+    probes.agree(machines.cluster)
     machines.recover()
 
 

@@ -17,7 +17,7 @@ from corrow import catalog
 from corrow.text_files import read_toml, write_toml
 
 from tests.catalog import probes
-from tests.catalog.test_restore_review import codes, run
+from tests.catalog.test_restore_review import code, run
 from tests.formats.events import detector_run, recalibrated
 from tests.formats.make_fixture import History, copy_disks, make, sweep_until
 from tests.friends.test_expiry import expire
@@ -25,8 +25,8 @@ from tests.waiting import eventually
 
 
 def agree_to_all(cluster):
-    while found := codes(cluster):
-        probes.command(cluster, "agree", found[0])
+    while "is complete" not in probes.command(cluster, "agree", code(cluster)):
+        pass
 
 
 def list_disks(cluster, disks):

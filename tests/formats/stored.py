@@ -16,6 +16,7 @@ from corrow.local import LocalCluster
 from corrow.text_files import read_toml, write_toml
 
 from tests import reference
+from tests.catalog import probes
 
 # Every fragment stays where the fixture has it, however slowly its node starts.
 SETTINGS = {"repair_delay_seconds": 1e6, "rebalance_pause_seconds": 1e6, "scrub_pause_seconds": 0.1}
@@ -46,6 +47,7 @@ class Stored:
                 (node.folder / "stored").rename(node.data)
                 leaving.callback(shutil.rmtree, node.data)
             catalog.restore(cluster, self.folder / "catalog.db" if has_backup else None)
+            probes.agree(cluster)
             with cluster.connect() as db:
                 db.action("agree_to_restore", **db.status(counters=False)["restore"])
             self.cluster = cluster

@@ -1,18 +1,19 @@
 """Additions that only disks show which return after a restore."""
 
-import re
 import shutil
 
 from corrow.text_files import read_toml, write_toml
 
 from tests.catalog import probes
-from tests.catalog.test_restore_review import codes, run
+from tests.catalog.test_recovery import agree_to_doubts
+from tests.catalog.test_restore_review import run
+from tests.waiting import eventually
 
 from .events import events, scores, values
 from .test_expiry import expire
 
 
-def test_they_are_kept_though_an_earlier_one_is_gone(make_cluster, tmp_path):
+def test_they_are_named_if_an_earlier_one_is_gone(make_cluster, tmp_path):
     cluster = make_cluster(segment_rows=30)
     with cluster.connect() as db, cluster.connect("mine") as mine:
         snapshot = db.load(events(1))
@@ -32,9 +33,8 @@ def test_they_are_kept_though_an_earlier_one_is_gone(make_cluster, tmp_path):
         node.data.rename(node.folder / "shelf")
         (node.folder / "old").rename(node.data)
     probes.command(cluster, "restore", cluster.folder, tmp_path / "backup")
-    while "can't recover" in run(cluster, "catalog", "review"):  # If the images had not caught up.
-        probes.command(cluster, "agree", codes(cluster)[0])
     with cluster.connect() as db, cluster.connect("mine") as mine:
+        eventually(lambda: agree_to_doubts(db))
         mine.add_columns(scores(1, [1], goes=2), of=db.snapshot(), replace=True)
         assert len(expire(mine)["runs"]) == 1
 
@@ -43,15 +43,9 @@ def test_they_are_kept_though_an_earlier_one_is_gone(make_cluster, tmp_path):
         config = read_toml(node.folder / "node.toml")
         write_toml(node.folder / "node.toml", config | {"disks": ["data", "shelf"]})
     cluster.start()
-    (name,) = re.findall(r"mine\.late-\w+", run(cluster, "catalog", "review"))
-    probes.command(cluster, "agree", codes(cluster)[0])
-    assert "mine.late" not in run(cluster, "catalog", "review")
-    with cluster.connect() as db, cluster.connect(name) as late:
-        snapshot = db.snapshot()
-        assert values(snapshot, name) == {(1, event): 0.25 if event < 70 else 0.5 for event in range(10, 90)}
-        assert snapshot.count(prompt="psd > 0.3", friends=[name]) == 20
-        assert values(snapshot, name, "stays") == {(1, 0): 1}
-        assert [(each["rows"], list(each["columns"])) for each in late.runs()] == [
-            (81, ["run", "event", "stays", "psd"])
-        ]
-        assert values(snapshot, "mine", "goes") == {(1, 1): 2}
+    review = run(cluster, "catalog", "review")
+    (line,) = (line for line in review.splitlines() if "no search can use them" in line)
+    assert all(part in line for part in ("dataset 'mine'", '"psd"', "for runs [1]"))
+    assert "will delete" not in review
+    with cluster.connect() as db:
+        assert values(db.snapshot(), "mine", "goes") == {(1, 1): 2}

@@ -260,6 +260,7 @@ def test_space_comes_back_and_a_restore_keeps_rights_and_deletions(make_cluster,
 
     cluster.down()
     probes.command(cluster, "restore", cluster.folder, tmp_path / "backup.db")
+    probes.agree(cluster)
     with cluster.connect("ana.sim") as admin, Database(config, "ana.sim", 60) as db:
         assert admin.snapshot().id == latest.id
         review = output_of(cluster, "catalog", "review")

@@ -20,7 +20,9 @@ def register(commands: Commands) -> None:
     )
 
     group.add("review", review)
-    group.add("agree", agree).add_argument("code", metavar="CODE", help="as `corrow catalog review` shows it")
+    parser = group.add("agree", agree)
+    parser.add_argument("code", metavar="CODE", help="as `corrow catalog review` shows it")
+    parser.add_argument("--keep-files", action="store_true", help="delete no file until a later review")
 
     group.add("declare-lost", declare_lost).add_argument("nodes", metavar="NODE", type=int, nargs="+")
 
@@ -44,23 +46,23 @@ def restore(options: Options) -> None:
 
     catalog.restore(LocalCluster(options.folder), options.file)
     print(
-        "The users are suspended, and nothing is deleted, until you agree: run `corrow catalog review`.",
+        "Writes and users wait, and nothing is deleted, until you agree: run `corrow catalog review`.",
         file=sys.stderr,
     )
 
 
 def review(options: Options) -> None:
-    """Show whom a restored catalog would let in, and what it would delete."""
+    """Show what a restored catalog has of each dataset, whom it would let in, and what it would delete."""
     from corrow.cli.restore_review import report
 
     print(report(connect(options), options.timeout))
 
 
 def agree(options: Options) -> None:
-    """Agree to one part of the review of a restored catalog."""
+    """Agree to the review of a restored catalog."""
     from corrow.cli.restore_review import agree_to
 
-    print(agree_to(connect(options), options.code, options.timeout), file=sys.stderr)
+    print(agree_to(connect(options), options.code, options.keep_files, options.timeout), file=sys.stderr)
 
 
 def declare_lost(options: Options) -> None:

@@ -13,17 +13,16 @@ from corrow.wire import Json
 
 _NOTHING = "No restore awaits a review."
 _COUNTERS = ("restore_unknown_files", "restore_unknown_bytes", "restore_spare_bytes")
-# What stands before and after a list of doubts.
 _DURING_RECOVERY = (
-    "The catalog was restored, and can't recover all that the disks may hold beyond the backup:",
-    "Writes and the latest snapshot wait. The recovery goes on by itself once nothing is in doubt.\n"
-    "Start those nodes and mount those disks if you can. The disks of any two machines can be spared.\n"
-    "To write the missing ones off, and go on as things are:",
+    "The catalog was restored, or lost voters. Writes and the latest snapshot wait until you agree to this:",
+    "Old disks can hide the last writes without a trace, so compare each snapshot with the writers' logs.\n"
+    "If something is missing, start the nodes and mount the disks that have it, and review again.\n"
+    "What turns up after you agree is only salvaged into datasets of its own.",
 )
 _AFTER_RECOVERY = (
-    "The disks hold writes that a recovery ended without, and that can't come back in place:",
-    "Writes go on, and nothing is deleted. Mount any disk that is still away, and this is tried again.\n"
-    "Otherwise make sure that you can load again what would be given up. To go on as listed:",
+    "The disks hold writes that the recovery ended without. They change no dataset:",
+    "Writes go on, and nothing is deleted. First mount any disk that is still away.\n"
+    "Make sure that you can load again what would be given up.",
 )
 
 
@@ -33,7 +32,7 @@ class _Review:
     disks: dict[int, tuple[int, ...]]  # The `_COUNTERS` of each node that awaits the review, and answers.
     absent: list[int]
     unreadable: bool
-    files: str | None  # It changes when a disk turns up. Releases before 0.6.2 have none.
+    files: str | None  # It changes when a disk turns up.
 
     @classmethod
     def of(cls, db: Database, timeout: float | None) -> Self | None:
@@ -45,101 +44,94 @@ class _Review:
         }
         absent = [node["id"] for node in status["nodes"] if node["counters"] is None]
         unreadable = status["redundancy"]["tolerates"] < 0
-        return cls(status["restore"], disks, absent, unreadable, status.get("restore_files"))
+        recovery = status["restore"]["recovery"]
+        files = recovery.get("files") if recovery else status["restore_files"]
+        return cls(status["restore"], disks, absent, unreadable, files)
 
-    def users_request(self) -> Json:
-        return {"id": self.restore["id"], "users": True}
+    @property
+    def doubts(self) -> list[str]:
+        return list((self.restore["recovery"] or self.restore)["doubts"])
 
-    def doubts_request(self) -> Json:
-        recovery = self.restore["recovery"]
-        doubts = recovery["doubts"] if recovery else self.restore.get("doubts", [])
-        return {"id": self.restore["id"], "doubts": doubts}
+    def request(self, keep_files: bool = False) -> Json:
+        request = {"id": self.restore["id"], "doubts": self.doubts, "users": self.restore["users"]}
+        if self.disks and not keep_files:
+            request["files"] = self.files
+            request["nodes"] = [] if self.restore["recovery"] else sorted(self.disks)
+        return request
 
-    def disks_request(self) -> Json:
-        files = {"files": self.files, "ignorable": ["files"]} if self.files else {}
-        return {"id": self.restore["id"], "nodes": sorted(self.disks), **files}
+    @property
+    def code(self) -> str:
+        """It names the restore, snapshots, doubts and disks that were shown, so it covers nothing unseen."""
+        return hashlib.sha256(repr(self.request()).encode()).hexdigest()[:10]
 
 
 def report(db: Database, timeout: float | None) -> str:
     review = _Review.of(db, timeout)
     if review is None:
         return _NOTHING
-    if review.restore["recovery"]:
-        sections = _doubts(review, *_DURING_RECOVERY)
-    elif review.restore.get("doubts"):
-        sections = _doubts(review, *_AFTER_RECOVERY)
+    if review.doubts:
+        heading, advice = _DURING_RECOVERY if review.restore["recovery"] else _AFTER_RECOVERY
+        sections = [heading, "\n".join(f"  - {doubt}" for doubt in review.doubts), advice]
     else:
-        sections = [
-            "The catalog was restored, and has recovered the later runs, batches and tags from the disks."
-        ]
-        if review.unreadable:
-            sections.append("Some data is unreadable: its nodes are away, or it is gone.")
+        sections = ["The catalog was restored, and its recovery has ended. Writes go on."]
+    if review.unreadable:
+        sections.append("Some data is unreadable: its nodes are away, or it is gone.")
     if review.restore["users"]:
-        sections += _users(review, user_table(db))
+        sections += [
+            "The backup's users are suspended, except admin, and will be let in. Some may have been removed\n"
+            "since, so first remove those again, with `corrow user remove NAME`:",
+            user_table(db),
+        ]
     if review.disks:
         sections += _disks(review)
     if review.absent:
         names = ", ".join(map(str, review.absent))
         sections.append(f"These nodes do not answer, so no agreement here covers their files: {names}")
-    return "\n\n".join(sections)
+    return "\n\n".join([*sections, f"To go on as listed:\n    corrow catalog agree {review.code}"])
 
 
-def agree_to(db: Database, code: str, timeout: float | None) -> str:
-    """Returns what has changed."""
+def agree_to(db: Database, code: str, keep_files: bool, timeout: float | None) -> str:
+    """Returns what is left to do."""
     review = _Review.of(db, timeout)
     if review is None:
         return _NOTHING
-    for request, effect in [
-        (review.doubts_request(), "The recovery goes on. Run `corrow catalog review` again."),
-        (review.users_request(), "The users are let in again."),
-        (review.disks_request(), "The nodes will delete the files that the review showed."),
-    ]:
-        if code == _code(request):
-            db.action("agree_to_restore", **request)
-            return effect
-    raise InputError(f"{code} is no code of the review as it stands now: run `corrow catalog review` again")
+    if code != review.code:
+        raise InputError(
+            f"{code} is not the code of the review as it stands now: run `corrow catalog review` again"
+        )
+    db.action("agree_to_restore", **review.request(keep_files))
+    left = await_status(db, _still_recovering, timeout)["restore"]
+    if left is None:
+        return "The restore is complete. Writes go on."
+    if left["recovery"]:
+        return "The review has changed, and writes still wait: run `corrow catalog review` again."
+    kept = "The disks hold further writes" if left["doubts"] else "No file is deleted yet"
+    return f"Writes go on. {kept}: see `corrow catalog review`."
 
 
 def _awaiting(status: Json) -> dict[int, Json]:
-    """The nodes whose files can be reviewed. None can before the recovery has taken those that it needs."""
+    """The nodes whose files can be reviewed. None can while anything is in doubt."""
     restore = status["restore"]
-    nodes = restore["nodes"] if restore and not restore["recovery"] and not restore.get("doubts") else []
+    is_offered = restore and (
+        restore["recovery"].get("files") if restore["recovery"] else not restore["doubts"]
+    )
+    nodes = restore["nodes"] if is_offered else []
     return {
         node["id"]: node["counters"] for node in status["nodes"] if node["id"] in nodes and node["counters"]
     }
 
 
-def _still_working(status: Json) -> str | None:
+def _still_recovering(status: Json) -> str | None:
     restore = status["restore"] or {}
     recovery, progress = restore.get("recovery"), restore.get("progress")
     if not recovery["doubts"] if recovery else progress is not None:
         return "the recovery of what the disks hold" + (f" ({progress})" if progress else "")
+    return None
+
+
+def _still_working(status: Json) -> str | None:
     nodes = [node for node, counters in _awaiting(status).items() if not counters.keys() >= set(_COUNTERS)]
-    return f"{len(nodes)} nodes to count their files" if nodes else None
-
-
-def _code(request: Json) -> str:
-    """It names the restore, nodes and disks that were shown, so an agreement covers nothing unseen."""
-    return hashlib.sha256(repr(request).encode()).hexdigest()[:10]
-
-
-def _offer(advice: str, request: Json) -> str:
-    return f"{advice}\n    corrow catalog agree {_code(request)}"
-
-
-def _doubts(review: _Review, heading: str, advice: str) -> list[str]:
-    request = review.doubts_request()
-    return [heading, "\n".join(f"  - {doubt}" for doubt in request["doubts"]), _offer(advice, request)]
-
-
-def _users(review: _Review, table: str) -> list[str]:
-    return [
-        "The backup's users are suspended, except admin. Some of these may have been removed since:",
-        table,
-        _offer(
-            "Remove those with `corrow user remove NAME`. Then let the others in:", review.users_request()
-        ),
-    ]
+    return _still_recovering(status) or (f"{len(nodes)} nodes to count their files" if nodes else None)
 
 
 def _disks(review: _Review) -> list[str]:
@@ -149,9 +141,8 @@ def _disks(review: _Review) -> list[str]:
         for name, (files, unknown, spare) in [*review.disks.items(), ("all", totals)]
     ]
     return [
-        "The nodes keep these files, for which the catalog has no use. The unknown ones are from after the\n"
-        "backup: merged segments, notes, and writes that were never acknowledged or that you have given up.\n"
-        "The spare ones were moved or merged, or belong to unfinished loads.",
+        "The nodes will delete at most these files, for good, unless you add --keep-files. Unknown ones are\n"
+        "from after the backup: merged segments, notes, and writes that were never acknowledged or that you\n"
+        "have given up. Spare ones were moved or merged, or belong to unfinished loads.",
         text_table(["node", "unknown files", "unknown", "spare"], rows),
-        _offer("To delete them for good:", review.disks_request()),
     ]

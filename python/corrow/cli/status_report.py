@@ -60,11 +60,14 @@ def _catalog(catalog: Json) -> str:
 
 
 def _restore(restore: Json) -> str:
-    effects = ["writes wait for the recovery"] if restore["recovery"] else []
-    if effects and restore.get("progress") and not restore["recovery"]["doubts"]:
-        effects[0] += f" ({restore['progress']})"
+    effects = []
+    if restore["recovery"] and restore["recovery"]["doubts"]:
+        effects.append("writes wait for your agreement")
+    elif restore["recovery"]:
+        progress = restore.get("progress")
+        effects.append("writes wait for the recovery" + (f" ({progress})" if progress else ""))
     if restore.get("doubts"):
-        effects.append("late disks hold writes that can't come back")
+        effects.append("late disks hold writes that it lacks")
     if restore["users"]:
         effects.append("its users are suspended")
     if count := len(restore["nodes"]):

@@ -9,7 +9,7 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-TEST_F(TrueDisks, AllComesBackWithItsIdsAndOutlivesTheNextRestore) {
+TEST_F(TrueDisks, BeforeTheAgreementAllComesBackWithItsIdsAndOutlivesTheNextRestore) {
   const Writer writer{site, 5};
   writer.open();
   append(writer, 0);
@@ -24,12 +24,7 @@ TEST_F(TrueDisks, AllComesBackWithItsIdsAndOutlivesTheNextRestore) {
   ids.push_back(id_of(next.append(last, last[0].time + 1)));
   const Answers answers(site, ids);
   const Events all = site[0].read();
-  restore_on_old_images();
-  ASSERT_EQ(site[0].read(), first + part(live, 0, 2));
-  agree_to_delete(site);
-
-  EXPECT_THAT(put_back(), IsEmpty());
-  EXPECT_THAT(site[0].review.status({0, 1, 2, 3})["nodes"], ElementsAre(0, 1, 2));
+  restore_and_put_back_before_agreeing();
   EXPECT_EQ(site[0].read(), all);
 
   EXPECT_EQ(site[0].read(ids.front()), first + make_run(2, 120) + part(live, 0, 2));
@@ -64,25 +59,36 @@ TEST_F(TrueDisks, MergedBatchesAreKeptApartFromOneThatTheRecoveryGaveAnotherId) 
   EXPECT_THAT([&] { site[0].read(id); }, Fails(Fault::kInput, "has no snapshot"));
 }
 
-TEST_F(TrueDisks, BatchesKeepTheirIdsThoughAnEarlierRecoveryGaveAnotherIdToTheOneBefore) {
+TEST_F(TrueDisks, AfterTheAgreementNothingIsAppliedThoughNothingHasBeenWrittenSince) {
   const Writer writer{site, 5};
   writer.open();
-  site[0].writer.after_next_segment([&] { old = images(); });
   append(writer, 0);
-  restore_with_a_stand_in();
-  start_without({3, 4, 5});
   old = images();
-  const std::vector ids{id_of(append(writer, 1)), id_of(append(writer, 2))};
-  const Answers answers(site, ids);
+  site[0].act("tag", {{"name", "paper"}});
+  append(writer, 1);
+  site[0].load(make_run(2, 20));
   restore_on_old_images();
-  ASSERT_EQ(site[0].read(), first + part(live, 0, 2));
+  agree_to_delete(site);
+  const Answers answers(site, {"latest"});
 
-  EXPECT_THAT(put_back(), IsEmpty());
-  ASSERT_EQ(site[0].latest(), ids.back());
-  answers.expect_in(site, ids);
+  const auto doubts = put_back();
+  EXPECT_THAT(doubts, ElementsAre(HasSubstr("the tag 'paper'"), HasSubstr("writes to runs [2, 5]")));
+  EXPECT_EQ(site[0].read("latest", keep_apart(doubts)), make_run(2, 20) + part(live, 2, 4));
+  answers.expect_in(site, {"latest"});
+  restore_again();
+  answers.expect_in(site, {"latest"});
 }
 
-TEST_F(TrueDisks, OfTwoRestoresLateWritesTheLaterOneWins) {
+TEST_F(TrueDisks, BeforeTheAgreementATryThatFailedGivesWayToTheOneThatWasCommitted) {
+  record_after_a_failed_try();
+  const Answers answers(site, {"latest"});
+  sweep(site);
+  for (const size_t node : {3, 4, 5}) site.disks[node].wipe();
+  restore_and_put_back_before_agreeing();
+  answers.expect_in(site, {"latest"});
+}
+
+TEST_F(TrueDisks, TheLateWritesOfTwoRestoresGetADatasetEach) {
   old = images();
   site[0].reprocess(make_run(1, 20, 2));
   restore_on_old_images();
@@ -90,16 +96,20 @@ TEST_F(TrueDisks, OfTwoRestoresLateWritesTheLaterOneWins) {
   const auto others = site.disks | std::views::drop(3);
   Images before = old;
   before.append_range(others | std::views::transform(&MemoryFileSystem::image));
-  const std::string id = id_of(site[0].reprocess(make_run(1, 20, 3)));
+  site[0].reprocess(make_run(1, 20, 3));
   site.stop();
   shelf.append_range(others | std::views::transform(&MemoryFileSystem::image));
   mount(before);
   restore_again();
   ASSERT_EQ(site[0].read(), first);
 
-  EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [1]")));
-  EXPECT_EQ(site[0].read(), make_run(1, 20, 3));
-  EXPECT_EQ(site[0].latest(), id);
+  const auto doubts = put_back();
+  ASSERT_EQ(doubts.size(), 2);
+  keep_apart(doubts);
+  const auto read = [&](const std::string& doubt) { return site[0].read("latest", offered_in({doubt})); };
+  EXPECT_THAT((std::vector{read(doubts[0]), read(doubts[1])}),
+              testing::UnorderedElementsAre(make_run(1, 20, 2), make_run(1, 20, 3)));
+  EXPECT_EQ(site[0].read(), first);
 }
 
 TEST_F(TrueDisks, MergedBatchesDoNotFollowOneThatWasNeverCommitted) {
@@ -121,57 +131,6 @@ TEST_F(TrueDisks, ATryThatWasNeverCommittedDoesNotTakeTheIdOfTheOneThatWas) {
   EXPECT_EQ(site[0].read(id), meanwhile);
 }
 
-TEST_F(TrueDisks, BatchesKeepTheirIdsThoughOneOfThemComesLast) {
-  const Writer writer{site, 5};
-  writer.open();
-  append(writer, 0);
-  old = images();
-  std::vector ids{id_of(append(writer, 1)), id_of(append(writer, 2))};
-  const ObjectId last_to_come = index_of(site).back();
-  ids.push_back(id_of(append(writer, 3)));
-  site[0].act("tag", {{"name", "paper"}});
-  ids.push_back(id_of(append(writer, 4)));
-  const Answers answers(site, ids);
-  site.stop();
-  const Images whole = images();
-  lose(site, {last_to_come});
-  restore_on_old_images();
-  EXPECT_THAT(put_back(), testing::Contains(HasSubstr("'paper'")));
-  const std::string meanwhile = site[0].latest();
-  ASSERT_EQ(site[0].read(meanwhile), first + part(live, 0, 2));
-
-  mount(whole);
-  site.start();
-  for (int restores = 0; restores < 2; ++restores) {
-    if (restores > 0) restore_again();
-    EXPECT_THAT(late_doubts(site), IsEmpty());
-    EXPECT_EQ(site[0].read(), first + part(live, 0, 10));
-    ASSERT_EQ(site[0].latest(), ids.back());
-    answers.expect_in(site, ids);
-    EXPECT_EQ(site[0].read(meanwhile), first + part(live, 0, 2));
-  }
-  writer.open();
-  append(writer, 5);
-  close_and_merge(writer);
-  answers.expect_in(site, ids);
-}
-
-TEST_F(TrueDisks, ALastBatchGetsItsIdBackFromTheNoteOfItsTag) {
-  const Writer writer{site, 5};
-  writer.open();
-  site[0].writer.after_next_segment([&] { old = images(); });
-  const std::string id = id_of(append(writer, 0));
-  site[0].act("tag", {{"name", "paper"}});
-  restore_with_a_stand_in();
-  const std::string meanwhile = site[0].latest();
-  ASSERT_NE(meanwhile, id);
-
-  EXPECT_THAT(put_back(), IsEmpty());
-  EXPECT_EQ(site[0].latest(), id);
-  EXPECT_EQ(site[0].read("paper"), first + part(live, 0, 2));
-  EXPECT_EQ(site[0].read(meanwhile), first + part(live, 0, 2));
-}
-
 TEST_F(TrueDisks, AFailedTryWithAnotherIdDoesNotGetThatOfTheOneThatWasCommitted) {
   const Writer writer{site, 5};
   writer.open();
@@ -184,71 +143,17 @@ TEST_F(TrueDisks, AFailedTryWithAnotherIdDoesNotGetThatOfTheOneThatWasCommitted)
   EXPECT_THAT([&] { site[0].read(id); }, Fails(Fault::kInput, "has no snapshot"));
 }
 
-TEST_F(TrueDisks, AWriteThatChangedNothingOutlivesFurtherRestores) {
-  old = images();
-  site[0].reprocess(make_run(1, 20, 2));
-  restore_on_old_images();
-  site[0].reprocess(first);
-  restore_again();
-  // Only the notes that this recovery has written are left for the next.
-  lose_uncommitted_notes();
-  restore_again();
-
-  EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [1]")));
-  EXPECT_EQ(site[0].read(), first);
-}
-
-TEST_F(TrueDisks, AWriteThatChangedNothingKeepsNoLaterRecoveryFromEnding) {
-  restore_again();
-  revert(1);
-  restore_again();
-  restore_again();
-  EXPECT_EQ(site[0].read(), first);
-}
-
-TEST_F(TrueDisks, ALateWriteThatChangedNothingLetsItsOwnPastComeBack) {
-  old = images();
-  site[0].reprocess(make_run(1, 20, 2));
-  revert(1);
-  const std::string id = id_of(site[0].load(make_run(2, 20)));
-  site.restore({});
-  site.start({3, 4, 5});
-  agree_to_all_doubts();
-  revert(1);
-  restore_on_old_images();
-
-  put_back();
-  EXPECT_EQ(site[0].read(), first + make_run(2, 20));
-  EXPECT_EQ(site[0].latest(), id);
-}
-
-TEST_F(TrueDisks, AWriteThatChangedNothingHoldsIfTheyReturnWithASecondRestore) {
+TEST_F(TrueDisks, TheirWritesAreNotAppliedIfTheyReturnWithASecondRestore) {
   old = images();
   site[0].reprocess(make_run(1, 20, 2));
   restore_on_old_images();
   write_elsewhere();
-  revert(1);
+  site[0].act("tag", {{"name", "since"}});
   mount(shelf);
   restore_again();
 
   EXPECT_THAT(late_doubts(site), ElementsAre(HasSubstr("writes to runs [1]")));
   EXPECT_EQ(site[0].read(), first);
-}
-
-TEST_F(TrueDisks, AWriteThatChangedNothingIsADoubtIfItTurnsUpAfterAnEarlierOneHasComeBack) {
-  old = images();
-  site[0].reprocess(make_run(1, 20, 2));
-  restore_on_old_images();
-  start_without({3, 4, 5});
-  revert(1);
-  const Images affirmed = images();
-  mount(shelf);
-  restore_again();
-  ASSERT_EQ(site[0].read(), make_run(1, 20, 2));
-
-  mount(affirmed);
-  site.start();
-  EXPECT_THAT(late_doubts(site), ElementsAre(HasSubstr("writes to runs [1]")));
 }
 
 TEST_F(TrueDisks, RunsAreKeptApartFromLaterOnesAndOutliveTheirFiles) {
@@ -307,16 +212,6 @@ TEST_P(TrueDisksOfEachRelease, AVersionThatComesBackAloneHasTheRecordsThatItInhe
   const auto doubts = put_back();
   EXPECT_THAT(doubts, testing::Contains(HasSubstr("writes to runs [0] that are incomplete")));
   EXPECT_EQ(site[0].read("latest", keep_apart(doubts)), events);
-}
-
-TEST_F(TrueDisks, ARevertHoldsAgainstAnEarlierDiskThatComesLater) {
-  const Images middle = miss_a_revert();
-  EXPECT_THAT(put_back(), IsEmpty());
-
-  mount(middle);
-  site.start();
-  EXPECT_THAT(late_doubts(site), IsEmpty());
-  EXPECT_EQ(site[0].read(), first);
 }
 
 TEST_F(TrueDisks, ARevertIsADoubtWhileTheWriteThatItUndidIsMissing) {
@@ -395,23 +290,6 @@ TEST_F(TrueDisks, ARevertThatCannotComeBackIsADoubt) {
   EXPECT_EQ(site[0].read(), make_run(1, 20, 3));
 }
 
-TEST_F(TrueDisks, AWriteThatChangedNothingDoesNotGiveWay) {
-  const Events others = make_run(2, 20) + make_run(3, 20);
-  site[0].load(others);
-  old = images();
-  site[0].reprocess(make_run(1, 20, 2) + make_run(2, 20, 2) + make_run(3, 20, 2));
-  restore_on_old_images();
-  const std::string id = site[0].latest();
-  revert(1);
-  site[0].reprocess(make_run(2, 20));
-  // A load only asks for the run to be there.
-  EXPECT_EQ(id_of(site[0].load(make_run(3, 20))), id);
-
-  EXPECT_THAT(put_back(), ElementsAre(HasSubstr("writes to runs [1, 2, 3]")));
-  EXPECT_EQ(site[0].latest(), id);
-  EXPECT_EQ(site[0].read(), first + make_run(2, 20) + make_run(3, 20));
-}
-
 TEST_F(TrueDisks, ATagWhoseNameHasBeenGivenAgainIsADoubt) {
   old = images();
   const std::string tagged = id_of(site[0].load(make_run(2, 20)));
@@ -420,7 +298,7 @@ TEST_F(TrueDisks, ATagWhoseNameHasBeenGivenAgainIsADoubt) {
   write_elsewhere();
   site[0].act("tag", {{"name", "paper"}});
 
-  EXPECT_THAT(put_back(), ElementsAre(testing::AllOf(HasSubstr("'paper'"), HasSubstr(tagged))));
+  EXPECT_THAT(put_back(), testing::Contains(testing::AllOf(HasSubstr("'paper'"), HasSubstr(tagged))));
   EXPECT_EQ(site[0].read("paper"), first);
 }
 
@@ -513,16 +391,12 @@ TEST_F(TrueDisks, BatchesAreKeptApartThoughTheBackupHasMergedAwayTheOneBefore) {
 
 TEST_F(TrueDisks, BatchesThatWereKeptApartDoNotDisplaceLaterOnesInTheNextRestore) {
   const Writer writer{site, 5};
-  old = images();
   writer.open();
   append(writer, 0);
-  const Images middle = images();
+  old = images();
   writer.append(part(live, 2, 8), live[6].time + 1);
   site[0].act("tag", {{"name", "shift"}});
   restore_on_old_images();
-  mount(middle);
-  site.start();
-  ASSERT_THAT(late_doubts(site), IsEmpty());
   write_elsewhere();
   const std::string id = id_of(append(writer, 10));
   const std::string apart = keep_apart(put_back());
@@ -588,30 +462,27 @@ TEST_F(TrueDisks, TheSameEventsDoNotStandForAVersionWithOtherLiveTime) {
 
 TEST_F(TrueDisks, TheyAreReadAfterImagesThatCameLateThemselves) {
   old = images();
-  const std::string id = id_of(site[0].load(make_run(2, 20)));
+  site[0].load(make_run(2, 20));
   site.restore({});
   shelf = images();
   site.start({0, 1, 2});
   agree_to_all_doubts();
   mount(old);
   site.start();
-  EXPECT_THAT(late_doubts(site), IsEmpty());
-  EXPECT_EQ(site[0].read(), first);
+  EXPECT_THAT(late_doubts(site), ElementsAre(HasSubstr("writes to runs [1]")));
 
-  EXPECT_THAT(put_back(), IsEmpty());
-  EXPECT_EQ(site[0].latest(), id);
+  EXPECT_EQ(site[0].read("latest", keep_apart(put_back())), first + make_run(2, 20));
 }
 
 TEST_F(TrueDisks, ASecondRestoreReadsWhatTheFirstHadToDoWithout) {
-  old = images();
-  const std::string id = id_of(site[0].load(make_run(2, 20)));
+  site[0].load(make_run(2, 20));
   site.restore({});
   site.start({0, 1, 2});
   agree_to_all_doubts();
   site.restore({});
   site.start();
   agree_to_all_doubts();
-  EXPECT_EQ(site[0].read(id), first + make_run(2, 20));
+  EXPECT_EQ(site[0].read("latest", keep_apart(late_doubts(site))), first + make_run(2, 20));
 }
 
 // Their segments were adopted to be checked, but no run has them until the doubt is agreed.
@@ -627,12 +498,12 @@ class TrueDisksThatLeaveAgain : public TrueDisks {
     restore_on_old_images();
     write_elsewhere();
     site[0].load(make_run(3, 20));
-    EXPECT_THAT(put_back(), ElementsAre(HasSubstr("runs [2, 5] that do not follow on")));
+    EXPECT_THAT(put_back(), ElementsAre(HasSubstr("runs [2, 5] that it lacks")));
   }
 
   void expect_their_writes_once_they_are_back() {
     const auto doubts = put_back();
-    ASSERT_THAT(doubts, ElementsAre(HasSubstr("runs [2, 5] that do not follow on")));
+    ASSERT_THAT(doubts, ElementsAre(HasSubstr("runs [2, 5] that it lacks")));
     EXPECT_EQ(site[0].read("latest", keep_apart(doubts)), make_run(2, 20) + part(live, 0, 4));
     EXPECT_EQ(site[0].read(), first + make_run(3, 20));
     expect_whole(site);

@@ -5,7 +5,7 @@ namespace {
 
 using LateLoads = TrueDisks;
 
-TEST_F(LateLoads, OneThatWasUnderWayAtTheBackupComesBackWithItsDisks) {
+TEST_F(LateLoads, OneThatWasUnderWayAtTheBackupIsSalvagedFromItsDisks) {
   const Events second = make_run(2, 20);
   Kv::Listing backup;
   site[0].writer.after_next_segment([&] { backup = site.kv.list(); });
@@ -21,8 +21,8 @@ TEST_F(LateLoads, OneThatWasUnderWayAtTheBackupComesBackWithItsDisks) {
   site[0].catalog.transact([&](Transaction& transaction) { transaction.put(later, pb::Staging()); });
   ASSERT_TRUE(eventually([&] { return site[0].count_keys(later) == 0; }));
 
-  EXPECT_THAT(put_back(), testing::IsEmpty());
-  EXPECT_EQ(site[0].read(), first + second);
+  EXPECT_EQ(site[0].read("latest", keep_apart(put_back())), second);
+  EXPECT_EQ(site[0].read(), first);
   EXPECT_TRUE(eventually([&] { return site[0].count_keys(std::string(key::kStagings)) == 0; }));
 }
 

@@ -1,4 +1,4 @@
-// Deletions, expiries and untags that only late disks show.
+// Deletions, expiries and untags that only late disks show. They hold if those come before the agreement.
 #include "removing.h"
 #include "true_disks.h"
 
@@ -37,8 +37,7 @@ class LateRemovals : public TrueDisks {
     site[0].act("tag", {{"name", "paper"}});
     const Answers answers(site, {"paper", "latest"});
     const std::set<ObjectId> packs = live_packs(site[0]);
-    restore_on_old_images();
-    EXPECT_THAT(put_back(), IsEmpty());
+    restore_and_put_back_before_agreeing();
     answers.expect_in(site, {"paper", "latest"});
     EXPECT_EQ(live_packs(site[0]), packs);
     expect_whole(site);
@@ -145,61 +144,10 @@ TEST_F(LateRemovals, AnExpiryFollowsTheUntagOfAFriend) {
   expect_all_to_come_back();
 }
 
-TEST_F(LateRemovals, AReportOrARefusedWriteKeepsNothing) {
-  miss_a_deletion();
-  site[0].act("delete", {{"runs", {2}}});
-  EXPECT_THAT([&] { site[0].load(make_run(1, 20, 2)); }, Fails(Fault::kConflict, "already loaded"));
-  EXPECT_THAT(put_back(), IsEmpty());
-  EXPECT_EQ(site[0].read(), second);
-}
-
-TEST_F(LateRemovals, NoneFollowsOnceAnEarlierReleaseHasRunSinceTheRestore) {
-  miss_a_deletion();
-  site[0].catalog.transact([](Transaction& transaction) {
-    cluster::Member member = *transaction.get<cluster::Member>(cluster::member_key(4));
-    member.set_release("0.7.0");
-    transaction.put(cluster::member_key(4), std::move(member));
-  });
-  expect_nothing_to_be_taken();
-
-  now += time_to_restore;
-  restore_again();
-  EXPECT_EQ(site[0].read(), first + second + part(live, 0, 4));
-  EXPECT_EQ(site[0].read("draft"), site[0].read());
-}
-
-TEST_F(LateRemovals, OneThatWasAgreedToBeGivenUpDoesNotFollowWithMoreDisks) {
-  old = images();
-  site[0].load(second);
-  const ObjectId segment = index_of(site).back();
-  delete_runs(site[0], {1});
-  const Images whole = images();
-  lose(site, {segment});
-  restore_on_old_images();
-  const auto doubts = put_back();
-  EXPECT_THAT(doubts, Contains(HasSubstr("would stay as it is now")));
-  keep_apart(doubts);
-
-  EXPECT_THAT(add_disks(whole), IsEmpty());
-  EXPECT_EQ(site[0].read(), first + second);
-}
-
-TEST_F(LateRemovals, NoneFollowsAFriendsRevert) {
-  add_friend();
-  add_friend("other");
-  old = images();
-  delete_runs(site[0], {1});
-  restore_on_old_images();
-  site[0].act("revert", {{"dataset", "mine"}, {"run", 1}, {"version", 1}});
-  EXPECT_THAT(add_disks(shelf), Contains(HasSubstr("deleted runs [1]")));
-  EXPECT_EQ(site[0].read(), first);
-}
-
-TEST_F(LateRemovals, ATrimDoesNotFollowALoadOfAllItsEvents) {
+TEST_F(LateRemovals, AfterTheAgreementATrimIsNotApplied) {
   old = images();
   site[0].act("trim", {{"run", 1}, {"until", first[10].time}});
   restore_on_old_images();
-  site[0].load(first);
   EXPECT_THAT(add_disks(shelf), Contains(HasSubstr("kept apart")));
   EXPECT_EQ(site[0].read(), first);
 }
@@ -216,26 +164,11 @@ TEST_F(LateRemovals, ARecoveryEndsThoughADoubtOfBeforeIsAgreedToMeanwhile) {
   EXPECT_EQ(site[0].read(), first + second + part(live, 0, 4));
 }
 
-// The write, and whether another restore follows it.
-class LateRemovalsAfterAWrite : public LateRemovals,
-                                public testing::WithParamInterface<std::pair<std::string, bool>> {};
-INSTANTIATE_TEST_SUITE_P(
-    ThatChangesNoRun, LateRemovalsAfterAWrite,
-    testing::ValuesIn(std::vector<std::pair<std::string, bool>>{
-        {"load", false}, {"load", true}, {"tag", false}, {"tag", true}, {"close", true}, {"friend", true}}));
-
-TEST_P(LateRemovalsAfterAWrite, TakeNothing) {
+TEST_F(LateRemovals, AfterTheAgreementTheyAreOnlyListedAlsoByTheNextRestore) {
   miss_a_deletion();
-  const std::map<std::string, std::function<void()>> writes{
-      {"load", [&] { site[0].load(first); }},
-      {"tag", [&] { site[0].act("tag", {{"name", "draft"}}); }},
-      {"close", [&] { writer.close(); }},
-      {"friend", [&] { add_friend(); }}};
-  writes.at(GetParam().first)();
-  if (GetParam().second) {
-    now += time_to_restore;
-    restore_again();
-  }
+  expect_nothing_to_be_taken();
+  now += time_to_restore;
+  restore_again();
   expect_nothing_to_be_taken();
 }
 

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <regex>
+
 #include "membership/upgrade.h"
 #include "recovery/reinstatement.h"
 #include "snapshots/records.h"
+#include "snapshots/snapshot_id.h"
 #include "store/fragment_store.h"
 #include "volumes/volume.h"
 #include "writer.h"
@@ -20,20 +23,60 @@ inline void set_level(Site& site, Level level) {
   for (size_t node = 0; node < site.disks.size(); ++node) site[node].catalog.sync();
 }
 
-// The recovery's doubts once it has some, or none once it has ended.
-inline std::vector<std::string> outcome(Site& site) {
+// The lines of the review once it has some, or none once the recovery has ended.
+inline std::vector<std::string> review_of(Site& site) {
   Json recovery;
-  EXPECT_TRUE(eventually([&] {
+  const bool is_there = eventually([&] {
     site[0].catalog.sync();
     recovery = site[0].review.status({0})["recovery"];
     return recovery.is_null() || !recovery["doubts"].empty();
-  }));
+  });
+  EXPECT_TRUE(is_there);
   for (size_t node = 0; node < site.disks.size(); ++node) site[node].catalog.sync();
   return recovery.is_null() ? std::vector<std::string>() : recovery["doubts"].get<std::vector<std::string>>();
 }
 
+// By dataset.
+inline std::map<std::string, std::string> snapshots_in(const std::vector<std::string>& review) {
+  static const std::regex kLine("^dataset '(.*)' is as of snapshot ([0-9a-f-]+):");
+  std::map<std::string, std::string> named;
+  for (const std::string& line : review) {
+    if (std::smatch match; std::regex_search(line, match, kLine)) named[match[1]] = match[2];
+  }
+  return named;
+}
+
+inline bool is_doubt(const std::string& line) {
+  return snapshots_in({line}).empty() && !line.ends_with("' does not exist") &&
+         !line.starts_with("users, drains");
+}
+
+inline void send_agreement(Site& site, const std::vector<std::string>& lines) {
+  site[0].act("agree_to_restore", {{"id", site[0].review.status({0})["id"]}, {"doubts", lines}});
+}
+
+// The recovery's new doubts once it has some. Otherwise it agrees to the review, and expects just its
+// snapshots.
+inline std::vector<std::string> outcome(Site& site) {
+  std::map<std::string, std::string> named;
+  for (auto review = review_of(site); !review.empty(); review = review_of(site)) {
+    const auto lineage = last_restore(site[0].catalog.view());
+    std::vector<std::string> doubts = review;
+    std::erase_if(doubts, [&](const std::string& line) {
+      return !is_doubt(line) || std::ranges::contains(lineage->restore().doubts_agreed(), line);
+    });
+    if (!doubts.empty()) return doubts;
+    named = snapshots_in(review);
+    send_agreement(site, review);
+  }
+  const CatalogView view = site[0].catalog.view();
+  for (const auto& [dataset, id] : named)
+    EXPECT_EQ(current_snapshot(view, *RunTables().latest(view, dataset)).text(), id);
+  return {};
+}
+
 inline std::vector<std::string> agree(Site& site, const std::vector<std::string>& doubts) {
-  site[0].act("agree_to_restore", {{"id", site[0].review.status({0})["id"]}, {"doubts", doubts}});
+  send_agreement(site, doubts);
   return outcome(site);
 }
 
@@ -69,7 +112,7 @@ inline void expect_whole(Site& site) {
       << site[0].redundancy();
 }
 
-// What can't come back, once the disks that have turned up are read.
+// What is offered or listed, once the disks that have turned up are read.
 inline std::vector<std::string> late_doubts(Site& site) {
   Json status;
   EXPECT_TRUE(eventually([&] {

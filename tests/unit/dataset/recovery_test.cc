@@ -89,20 +89,20 @@ TEST_P(RecoveryOnNodes, WaitsForAbsentNodesAndLosesNothingWithoutTwo) {
   const Answers answers(site, story.snapshots);
   const Address record = last_record(site);
   site.restore(story.backup);
-  site.start({0, 3});
+  site.start({0, 3},
+             [&] { EXPECT_THAT([&] { fetch(site, record); }, Fails(Fault::kRetry, "still recovering")); });
   const auto doubts = outcome(site);
   EXPECT_THAT(doubts, ElementsAre(HasSubstr("node 0 does not"), HasSubstr("node 3 does not")));
   EXPECT_THAT([&] { site[1].latest(); }, Fails(Fault::kRetry, "recovering"));
   EXPECT_THAT([&] { site[1].load(make_run(3, 5)); }, Fails(Fault::kRetry, "recovering"));
   EXPECT_EQ(site[1].read("before"), make_run(1, 70) + make_run(5, 10));
-  EXPECT_THAT([&] { fetch(site, record); }, Fails(Fault::kRetry, "still recovering"));
   EXPECT_THAT(agree(site, doubts), IsEmpty());
   answers.expect_in(site, story.snapshots);
   fetch(site, record);
   EXPECT_THAT([&] { fetch(site, {.volume = 1}); }, Fails(Fault::kInput, "names nothing"));
 }
 
-TEST_P(RecoveryOnNodes, AsksNobodyAboutTwoDisksThatAreEmptyOrOld) {
+TEST_P(RecoveryOnNodes, HasNoDoubtAboutTwoDisksThatAreEmptyOrOld) {
   Site site(kOptions, GetParam());
   site[0].load(make_run(3, 20));
   const auto old = site.disks[4].image();
@@ -299,8 +299,15 @@ TEST_P(RecoveryCommits, MayCrashAfterAny) {
     site.restore(story.backup);
     for (auto [disk, image] : std::views::zip(site.disks, images)) disk.restore(image);
     site.start({}, [&] { site.kv.commits_left = commits; });
-    ASSERT_TRUE(eventually(
-        [&] { return (ended = !pending_recovery(site[0].catalog.view())) || site.kv.commits_left < 0; }));
+    ASSERT_TRUE(eventually([&] {
+      const auto pending = pending_recovery(site[0].catalog.view());
+      if (pending && !pending->restore().doubts().empty()) {
+        const std::vector<std::string> review(std::from_range, pending->restore().doubts());
+        EXPECT_TRUE(std::ranges::none_of(review, is_doubt));
+        fault_of([&] { send_agreement(site, review); });
+      }
+      return (ended = !pending) || site.kv.commits_left < 0;
+    }));
     EXPECT_EQ(site[1].read("before"), answers.events[0]);
     site.stop();
     for (MemoryFileSystem& disk : site.disks) disk.cut_power();
@@ -469,7 +476,7 @@ TEST_P(AnyLastBatches, NoChangeIsAcknowledgedWithoutItsNote) {
   answers.expect_in(site, {"paper", "latest"});
 }
 
-TEST_F(LastBatches, DoubtsAreShownAfterANodeHasBeenWrittenOff) {
+TEST_F(LastBatches, TheirDoubtsAreShownBesideThatOfAnAbsentNode) {
   Site wide(kOptions, 5);
   wide.loses_memos = true;
   const Writer own{wide, 1};
@@ -479,7 +486,8 @@ TEST_F(LastBatches, DoubtsAreShownAfterANodeHasBeenWrittenOff) {
   own.append(one, 30);
   wide.restore({});
   wide.start({4});
-  EXPECT_THAT(agree(wide, outcome(wide)), ElementsAre(HasSubstr("different batches follow")));
+  EXPECT_THAT(outcome(wide),
+              ElementsAre(HasSubstr("node 4 does not"), HasSubstr("different batches follow")));
 }
 
 TEST_F(LastBatches, RivalsAreLeftToTheAdministratorAndNeverComeBackLater) {

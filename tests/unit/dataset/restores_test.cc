@@ -1,6 +1,4 @@
 // Restores of a cluster that has changed since its backup, or that does so meanwhile.
-#include <gtest/gtest-spi.h>
-
 #include "base/plain.h"
 #include "catalog/node_keys.h"
 #include "recovering.h"
@@ -332,10 +330,8 @@ TEST(Restores, ALoadThatOnlyThreeOldDisksHadIsMissed) {
   site.restore({});
   for (const cluster::Slot& slot : note->slots()) site.disks[slot.node()].restore(old[slot.node()]);
   site.start();
-  auto doubts = outcome(site);
-  // The disks may have been copied before they had caught up.
-  if (testing::Value(doubts, Contains(HasSubstr("came back empty")))) doubts = agree(site, doubts);
-  EXPECT_THAT(doubts, ElementsAre(HasSubstr("had changes up to number 2")));
+  const auto doubts = outcome(site);
+  EXPECT_THAT(doubts, Contains(HasSubstr("had changes up to number 2")));
   EXPECT_THAT(agree(site, doubts), IsEmpty());
   recover(site, {});
 }
@@ -352,28 +348,36 @@ TEST(Restores, ALastBatchThatOnlyThreeOldDisksHadIsMissed) {
   site.restore({});
   for (const cluster::Slot& slot : label->slots()) site.disks[slot.node()].restore(old[slot.node()]);
   site.start();
-  auto doubts = outcome(site);
-  if (testing::Value(doubts, Contains(HasSubstr("came back empty")))) doubts = agree(site, doubts);
-  EXPECT_THAT(doubts, ElementsAre(HasSubstr("a batch is missing from the disks")));
+  EXPECT_THAT(outcome(site), Contains(HasSubstr("a batch is missing from the disks")));
 }
 
-// A known issue, expected to fail: see journal/bug-r10-three-old-disks.md.
-TEST(Restores, ALastBatchThatOnlyThreeMachinesSawIsMissed) {
+TEST(Restores, TheReviewShowsThatALastBatchWhichOnlyThreeMachinesSawIsMissing) {
   Site site(kOptions, 5);
   const Writer writer{site, 1};
   const Events live = make_run(1, 6);
   writer.open();
-  writer.append(part(live, 0, 2), live[0].time + 1);
+  const std::string before = id_of(writer.append(part(live, 0, 2), live[0].time + 1));
   site.stop();
   site.start({3, 4});
   const std::vector old(std::from_range, site.disks | std::views::transform(&MemoryFileSystem::image));
-  writer.append(part(live, 2, 4), live[2].time + 1);
+  const std::string last = id_of(writer.append(part(live, 2, 4), live[2].time + 1));
   site.restore({});
+  const std::vector shelf(std::from_range, site.disks | std::views::transform(&MemoryFileSystem::image));
   for (const NodeId node : {0, 1, 2}) site.disks[node].restore(old[node]);
   site.start();
-  auto doubts = outcome(site);
-  if (testing::Value(doubts, Contains(HasSubstr("came back empty")))) doubts = agree(site, doubts);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(doubts, Contains(HasSubstr("a batch is missing"))), "is missing");
+  const auto review = review_of(site);
+  EXPECT_EQ(snapshots_in(review)["main"], before);
+  EXPECT_THAT(review, Contains(HasSubstr("with the watermark 2023-11-14T22:13:21.000000001Z")));
+  EXPECT_THAT(review, Contains(HasSubstr("users, drains and write-offs are as in the backup")));
+  EXPECT_THAT([&] { writer.append(part(live, 4, 6), live[4].time + 1); }, Fails(Fault::kRetry, "agreed"));
+
+  // An agreement that is overtaken by the true disks does not cover what they show.
+  site.stop();
+  for (const NodeId node : {0, 1, 2}) site.disks[node].restore(shelf[node]);
+  site.start({}, [&] { send_agreement(site, review); });
+  EXPECT_EQ(snapshots_in(review_of(site))["main"], last);
+  agree_to_all_doubts(site);
+  EXPECT_EQ(site[0].read(last), part(live, 0, 4));
 }
 
 TEST(Restores, ABatchThatAQuotaRefusedAtItsCommitStaysAway) {

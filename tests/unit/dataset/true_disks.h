@@ -40,18 +40,23 @@ class TrueDisks : public testing::Test {
     site.start();
     agree_to_all_doubts();
   }
+  void restore_and_put_back_before_agreeing() {
+    site.restore({});
+    now += time_to_restore;
+    shelf = images();
+    mount(old);
+    site.start();
+    const auto shown = snapshots_in(review_of(site));
+    mount(shelf);
+    site.start();
+    ASSERT_TRUE(eventually([&] { return snapshots_in(review_of(site)) != shown; }));
+    agree_to_all_doubts();
+    EXPECT_THAT(late_doubts(site), testing::IsEmpty());
+  }
   void restore_again() {
     site.restore({});
     site.start();
     agree_to_all_doubts();
-  }
-  void lose_uncommitted_notes() {
-    std::vector notes(std::from_range, site[0].salvage().survey([](size_t) {}).labels | std::views::keys);
-    std::erase_if(notes, [&](ObjectId note) {
-      const auto volume = cluster::find_volume(site[0].catalog.view(), note.volume);
-      return volume && cluster::contains(volume->committed(), note.number);
-    });
-    lose(site, notes);
   }
   // With three disks lacking, a last batch gets an appender that the recovery makes up.
   void restore_with_a_stand_in() {
@@ -122,15 +127,6 @@ class TrueDisks : public testing::Test {
     return first + make_run(3, 20) + part(live, 0, 4);
   }
   void revert(int version) { site[0].act("revert", {{"run", 1}, {"version", version}}); }
-  // Returns the images from just before it.
-  Images miss_a_revert() {
-    old = images();
-    site[0].reprocess(make_run(1, 20, 2));
-    const Images middle = images();
-    revert(1);
-    restore_on_old_images();
-    return middle;
-  }
   Json append(const Writer& writer, size_t batch) const {
     return writer.append(part(live, 2 * batch, 2 * batch + 2), live[2 * batch].time + 1);
   }

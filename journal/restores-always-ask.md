@@ -1,0 +1,45 @@
+# A restore always asks, and what comes later is salvage
+
+## The problem
+
+Five open bugs (K33 to K37) had one cause: the information does not exist.
+
+| Bug | What no disk can show |
+|---|---|
+| K33: a restore on three or more old disks ended without the last writes, and asked nothing | That a disk is old |
+| K34: a late removal was given up after any write | Whether users have relied on what it would remove |
+| K35: a friend's late values could not be searched if their batch was kept apart | Which history they should join |
+| K36: an event was in two late datasets | Which of two differing tries was acknowledged |
+| K37: new users, drains and write-offs were lost | Anything about them |
+
+0.8.0 applied a late write in place whenever it could argue that nobody would notice. That argument needed a trace of every write that changed nothing (`affirmed`), a trace of every release that left no
+such trace (`untraced`), strides over freed versions, and a comparison of late batches by their contents. Each part had been added for one counterexample.
+
+## The options
+
+They were weighed on paper. Only the last was built.
+
+| Option | Against |
+|---|---|
+| More witnesses: memos on more machines | It moves the threshold from three old disks to some other number |
+| Ask only when there is a doubt, as before | K33 is the case without one |
+| A dry run against a scratch catalog, committed on agreement | Reading a segment needs its volume in the real catalog, so the reader would need a second one too |
+| Save all, then ask | A last batch that is saved can't be taken back. A true disk that came before the agreement would then give only salvage, if the batch was a failed try |
+| **Save what is known to have been committed, and propose the rest** | A recovery lists the disks once more, after the agreement |
+
+## What was built
+
+- The review is the old list of doubts, with a line for each dataset's snapshot and one for users, drains and write-offs. So there is no new message, and 0.8.0's gateways and clients can show it and agree to it.
+  An attempt ends only if each of its own lines has been agreed to. An agreement that a disk overtakes therefore covers nothing new.
+- An unconfirmed last batch gets a made-up appender, and its snapshot's id depends on that. It was random at each attempt, so no review could have named the id. Now it comes from a salt in the catalog and the ids of the tries.
+- One agreement also covers the users, and the files if nothing is in doubt. The files are named by a digest of the objects on the disks, which repair does not change.
+  With a doubt they are not offered: they may be half of a write whose other half is on the missing disk, and the operator is in a hurry to get writes going.
+- With over two machines unread, the recovery asks before it begins, which makes two agreements. Every restore passes through that state while its nodes start. Beginning then would seat every volume on the first few nodes, and could replay an earlier epoch because the latest is not yet in sight.
+- After `declare-lost` it still asks only if it has a doubt. No backup is involved, and the declaration is the operator's word.
+- A late tag is only listed, even if its snapshot is there. It would otherwise change what `expire` may take.
+
+## What it costs
+
+- A disk that comes a minute after the agreement gives salvage, where 0.8.0 would have put it in place on an idle dataset.
+- A friend's late addition whose earlier one is gone is listed by column and run. 0.8.0 copied it.
+- A write that changed nothing leaves no trace, so a late disk can't show that it was missed. It holds no data.
