@@ -12,8 +12,11 @@ import pytest
 from corrow import catalog
 from corrow.cli import run as command
 from corrow.cli.status_report import report
+from corrow.text_files import read_toml, write_toml
 
 from tests.catalog import probes
+from tests.catalog.test_recovery import agree_to_doubts
+from tests.catalog.test_restore_review import code
 from tests.catalog.test_retired_keys import ports_open_to, remove_silent_last
 from tests.client.test_changing_nodes import operate
 from tests.waiting import eventually
@@ -203,6 +206,7 @@ def test_a_restore_neither_finalises_an_upgrade_nor_takes_that_back(
 
         cluster.down()
         catalog.restore(cluster, backup if has_backup else None)
+        probes.agree(cluster, PATIENCE)
         with cluster.connect(timeout=PATIENCE) as db:
             assert db.snapshot().id == saved
             assert db.status()["upgrade"]["finalised"] == (NEW if finalised else OLD)
@@ -308,6 +312,7 @@ def test_an_old_first_node_in_a_restore_does_not_take_finalise_back(programs, tm
         machines[0].program = programs[OLD]
         for machine in machines:
             machine.start()
+        probes.agree(cluster, PATIENCE)
         with cluster.connect(timeout=PATIENCE) as db:
             eventually(lambda: db.snapshot().count() == 1)
             assert db.status()["upgrade"]["finalised"] == NEW
@@ -331,6 +336,7 @@ def test_an_upgrade_after_a_restore_does_not_reopen_the_review(programs, tmp_pat
         restore_without_backup(machines)
         for machine in machines:
             machine.start()
+        probes.agree(machines.cluster, PATIENCE)
         with machines.cluster.connect(timeout=PATIENCE) as db:
             eventually(lambda: db.snapshot().count() == 1)
             eventually(lambda: has_agreed_to_all(db))
@@ -338,6 +344,36 @@ def test_an_upgrade_after_a_restore_does_not_reopen_the_review(programs, tmp_pat
             machines.recover(PATIENCE)
             time.sleep(4)
             assert db.status()["restore"] is None
+
+
+def test_a_review_that_the_old_release_left_open_can_be_agreed(programs, tmp_path):
+    with faulty_cluster(tmp_path / "cluster", 5, program=programs[OLD]) as machines:
+        cluster = machines.cluster
+        load_one_event(cluster)
+        cluster.down()
+        for node in cluster.nodes:
+            node.data.rename(node.folder / "shelf")
+            (node.data / "etcd").mkdir(parents=True)
+        restore_without_backup(machines)
+        for machine in machines:
+            machine.start()
+        with cluster.connect(timeout=PATIENCE) as db:
+            eventually(lambda: agree_to_doubts(db), PATIENCE)
+            db.load({"time": [1_700_000_001 * 10**9], "run": [2], "event": [1]})
+            for node in cluster.nodes:
+                config = node.folder / "node.toml"
+                write_toml(config, read_toml(config) | {"disks": ["data", "shelf"]})
+            eventually(lambda: "main.late-" in str(db.status()["restore"]["doubts"]), PATIENCE)
+        cluster.down()
+        for machine in machines:
+            machine.program = programs[NEW]
+            machine.start()
+        with cluster.connect(timeout=PATIENCE) as db:
+            eventually(lambda: "is complete" in probes.command(cluster, "agree", code(cluster)), PATIENCE)
+            (late,) = (each["name"] for each in db.status()["datasets"] if ".late-" in each["name"])
+            assert set(db.snapshot().runs) == {2}
+        with cluster.connect(late) as apart:
+            assert apart.snapshot().count() == 1
 
 
 def has_agreed_to_all(db):
