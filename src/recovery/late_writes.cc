@@ -241,7 +241,9 @@ bool Leftovers::was_loaded_again(const pb::Note::Step& step, VersionId id) const
 void Leftovers::add_step(const pb::Note::Step& step) {
   // Its client has then tried again, or been told that it failed.
   const bool was_unanswered = !reading_.lacks_many && own_.reached && step.revision() > *own_.reached;
-  if (step.change().has_removal() && !step.change().has_repeat() && !was_unanswered) removals_.add(step);
+  if (step.change().has_removal() && !step.change().has_repeat() && !step.change().has_key() &&
+      !was_unanswered)
+    removals_.add(step);
   std::vector<Entry> change;
   for (const Entry& entry : step.change().runs() | std::views::filter(&Entry::has_span)) {
     const VersionId id = id_of(entry);
