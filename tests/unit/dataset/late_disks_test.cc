@@ -384,7 +384,7 @@ TEST_F(TrueDisks, BatchesAreKeptApartThoughTheBackupHasMergedAwayTheOneBefore) {
   site.start();
   EXPECT_EQ(site[0].read("latest", apart), later);
   EXPECT_EQ(site[0].act("runs", {{"dataset", apart}})["runs"][0]["recorded"],
-            Json::array({Json::array({live[2].time + 1, later[2].time + 1})}));
+            Json::array({Json::array({later[0].time, later[2].time + 1})}));
   EXPECT_EQ(site[0].latest(), id);
   EXPECT_EQ(site[0].read(), first + live);
 }
