@@ -151,6 +151,7 @@ def test_a_disk_that_is_mounted_late_is_counted_and_its_removals_hold(make_clust
         memo.unlink()
     probes.command(cluster, "restore", cluster.folder, tmp_path / "backup")
     probes.agree(cluster)
+    code(cluster)  # It waits for the nodes to count their files.
     assert "eve" in probes.committed(cluster)
 
     for node in cluster.nodes:
