@@ -51,11 +51,12 @@ def require_same_events(
         times, counts = np.unique(lookup.at(unnamed["time"].to_numpy())["time"], return_counts=True)
         tied = unnamed.filter(_in(unnamed["time"], times[counts > 1]))
         refuse_any(tied, "comes from another dataset, and several events have its time.")
-    misleading = [run["run"] for run in answer["renumbered"] if run["times_mislead"]]
-    refuse_any(
-        unnamed.filter(_in(unnamed["run"], misleading) | (_in(unnamed["run"], renumbered) & ~timed)),
-        "is in a run that may have been renumbered, and the table does not show by which numbering it goes.",
-    )
+    for run in answer["renumbered"]:
+        if (_in(unnamed["run"], [run["run"]]) & (~timed | run["times_mislead"])).any():
+            raise refusal(
+                f"run {run['run']} may have been renumbered, and the table does not show by which numbering "
+                f"it goes.{run['advice']}"
+            )
 
     # Times may have been corrected since. But a joined table names only its first part's snapshot.
     named = ~_in(left["run"], answer["foreign"])

@@ -202,10 +202,11 @@ Json renumbered_runs(Context& context, Snapshots& snapshots, const Caller& calle
     if (is_plain(Numberings(context.catalog.view(), history[run]))) continue;
     const Numberings all = checked_numberings(context, dataset, run, caller.working);
     if (is_plain(all)) continue;
+    const uint64_t other = theirs != 0 ? theirs : all.versions().front().id.write;
     renumbered.push_back({{"run", run},
                           {"differs", theirs != 0 && !all.agree(own, theirs)},
                           {"times_mislead", all.times_mislead() || table->is_live(run)},
-                          {"advice", all.how_to_vouch(dataset, own, theirs)}});
+                          {"advice", all.how_to_vouch(dataset, own, other)}});
   }
   return {{"renumbered", std::move(renumbered)}, {"foreign", std::move(foreign)}};
 }
