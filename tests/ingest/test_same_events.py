@@ -245,18 +245,17 @@ def test_a_trim_needs_no_column_to_tell_events_apart(db):
     assert records(db.trim(1, int(PAIRS[-1]))) == dict(enumerate(RAW[:4]))
 
 
-@pytest.mark.filterwarnings("ignore:`time` was rounded")
 @pytest.mark.parametrize(
     "old", ["t * 1 s", "1700000000 s + ticks * 2.5 ns", "1700000000 s + ticks / 62.5 MHz"]
 )
 def test_the_step_that_made_the_times_makes_the_saved_times(db, tmp_path, old):
     (path := tmp_path / "a.csv").write_text("t,ticks\n1700000000.000000001,1\n1700000000.5,3\n")
-    times = db.load(path, set=[*BY_ROW, f"time = {old}"]).search().table["prompt_time"]
+    times = db.load(path, set=[*BY_ROW, f"time = {old}"], time_step=1).search().table["prompt_time"]
     db.reprocess({"time": times, "raw": RAW[:2]}, set=BY_ROW, drop_columns=["t", "ticks"])
     steps = [*BY_ROW, f"time = {old} + 18 s"]
     with pytest.raises(corrow.InputError, match="saved_time"):
-        db.reprocess(path, set=steps)
-    assert records(db.reprocess(path, set=[*steps, f"saved_time = {old}"])) == {0: b"0", 1: b"1"}
+        db.reprocess(path, set=steps, time_step=1)
+    assert records(db.reprocess(path, set=[*steps, f"saved_time = {old}"], time_step=1)) == {0: b"0", 1: b"1"}
 
 
 @pytest.mark.parametrize(

@@ -231,11 +231,11 @@ TEST(Load, DeclaredLiveTimeIsSharedAmongTheRuns) {
   EXPECT_EQ(timeline->watermark, 400);
   EXPECT_THAT([&] { site[0].load({{399, 3, 0}}); }, Fails(Fault::kConflict, "overlaps"));
 
-  site[0].reprocess({{310, 2, 0}, {450, 2, 1}});
-  EXPECT_EQ(site[0].timeline()->runs[1].recorded, (std::vector<Interval>{{300, 451}}));
-  site[0].reprocess({{110, 1, 0}, {320, 1, 1}, {330, 2, 0}});
-  EXPECT_EQ(site[0].timeline()->runs[0].recorded, (std::vector<Interval>{{100, 120}, {140, 321}}));
-  EXPECT_EQ(site[0].timeline()->runs[1].recorded, (std::vector<Interval>{{321, 451}}));
+  EXPECT_THAT([&] { site[0].reprocess({{310, 2, 0}, {450, 2, 1}}); }, Fails(Fault::kInput, "'live'"));
+  site[0].reprocess({{310, 2, 0}, {399, 2, 1}});
+  EXPECT_EQ(site[0].timeline()->runs[1].recorded, (std::vector<Interval>{{300, 400}}));
+  site[0].reprocess({{105, 1, 0}, {145, 1, 1}});
+  EXPECT_EQ(site[0].timeline()->runs[0].recorded, (std::vector<Interval>{{95, 115}, {135, 295}}));
 }
 
 TEST(Load, ARunMayHaveMoreSegmentsThanOneCommitHolds) {
