@@ -5,9 +5,11 @@ import shutil
 import corrow
 import numpy as np
 import pytest
+from corrow import ConflictError
 from corrow.cli.status_report import report
 
-from tests.friends.events import events, scores
+from tests.declarations import STEADY
+from tests.friends.events import MS, START, events, scores
 from tests.waiting import eventually
 
 from . import previous_release
@@ -76,6 +78,21 @@ def test_rows_resume_on_the_other_release(mixed, first, then):
         mixed[first].node.kill()
         numbers = np.concatenate([begun, *(batch["prompt_event"].to_numpy().copy() for batch in batches)])
     assert np.array_equal(numbers, np.repeat(np.arange(0, COUNT, 2), np.arange(COUNT)[::-2]))
+
+
+def test_rates_go_on_through_the_release_before_and_wait_for_finalise_through_this_one(mixed):
+    rows = np.arange(COUNT)
+    with mixed.cluster.connect(timeout=PATIENCE) as db, db.through(0) as new, db.through(4) as old:
+        db.load({"time": START + rows * MS, "run": rows // 200, "event": rows})
+        assert old.snapshot().rates()["rate"].to_pylist() == pytest.approx([1000] * 10, rel=0.01)
+        with pytest.raises(ConflictError, match=f"corrow finalise {NEW}"):
+            new.snapshot().rates(quality=STEADY)
+        for machine in mixed[2:]:
+            restart(machine, shutil.which("corrowd"))
+            mixed.recover()
+        finalise(mixed.cluster)
+        rates = eventually(lambda: new.snapshot().rates(quality=STEADY))
+        assert rates["rate"].to_pylist() == pytest.approx([1000] * 10, rel=0.01)
 
 
 @pytest.fixture

@@ -54,7 +54,9 @@ TEST(SliceCall, OneThatWasPlannedAtAnotherLevelIsRefused) {
 }
 
 TEST(SliceCall, OneFromRelease070IsRefused) {
-  EXPECT_TRUE(refusal([] { decode_call("\x48\x07"); }).contains("release 0.7.0"));  // Just `level = 7`.
+  const Error error = error_of([] { decode_call("\x48\x07"); }).value();  // Just `level = 7`.
+  EXPECT_EQ(error.fault(), Fault::kRetry);
+  EXPECT_TRUE(std::string(error.what()).contains("release 0.7.0"));
 }
 
 TEST(SliceReply, RowsTravelPackedAndComeBackUnchanged) {
