@@ -5,7 +5,6 @@ import shutil
 import corrow
 import numpy as np
 import pytest
-from corrow import ConflictError
 from corrow.cli.status_report import report
 
 from tests.declarations import STEADY
@@ -85,13 +84,13 @@ def test_rates_go_on_through_the_release_before_and_wait_for_finalise_through_th
     with mixed.cluster.connect(timeout=PATIENCE) as db, db.through(0) as new, db.through(4) as old:
         db.load({"time": START + rows * MS, "run": rows // 200, "event": rows})
         assert old.snapshot().rates()["rate"].to_pylist() == pytest.approx([1000] * 10, rel=0.01)
-        with pytest.raises(ConflictError, match=f"corrow finalise {NEW}"):
+        with pytest.raises(corrow.ConflictError, match=f"corrow finalise {NEW}"):
             new.snapshot().rates(quality=STEADY)
         for machine in mixed[2:]:
             restart(machine, shutil.which("corrowd"))
             mixed.recover()
-        finalise(mixed.cluster)
-        rates = eventually(lambda: new.snapshot().rates(quality=STEADY))
+        new.action("finalise", release=NEW)
+        rates = new.snapshot().rates(quality=STEADY)
         assert rates["rate"].to_pylist() == pytest.approx([1000] * 10, rel=0.01)
 
 
