@@ -117,6 +117,7 @@ class Site final : public Transport {
     founders.resize(options_.founders.size());
     options_.founders = founders;
     for (const NodeId node : founders) machines_[node].disk.stored.set_backup(1);
+    last_restored_.reset();
     const auto error = as_operator([&] { starter(founders.front()).start_now(); });
     restore_is_due_ |= !error || error->fault() == Fault::kRetry;
     for (Machine& machine : machines_) machine.disk.stored.clear_backup();
@@ -161,6 +162,7 @@ class Site final : public Transport {
     if (order.mark().number() > stored.mark().number()) *stored.mutable_mark() = order.mark();
     if (order.kind() == Order::ERASE) erase(machine, order.generation());
     if (order.kind() == Order::RESTORE) begin_log(node, order);
+    if (order.kind() == Order::RESTORE) last_restored_ = order.token();
     if (order.kind() != Order::RESUME) return;
     machine.running = true;
     *stored.mutable_forks() = order.forks();
@@ -295,7 +297,7 @@ class Site final : public Transport {
     for (Machine& machine : machines_) {
       if (!machine.on || draw(2)) continue;
       // A repair does not bring back a number that was reserved in vain. Only the clocks stand in for that.
-      machine.faulty &= was_cut_short_ && !clocks_run_;
+      machine.faulty &= (was_cut_short_ || restore_is_due_) && !clocks_run_;
       machine.disk.stored.set_founded(true);
       Report& served = *machine.disk.stored.mutable_served();
       served.set_leader(1);
@@ -312,7 +314,7 @@ class Site final : public Transport {
     EXPECT_TRUE(leader.commits == acknowledged_ || (is_new && operator_has_acted_)) << "commits are lost";
     if (is_new && !histories_.empty())
       ++(leader.history == histories_.back().first ? tally_.declarations : tally_.restores);
-    restore_is_due_ &= !is_new || histories_.empty() || leader.history == histories_.back().first;
+    restore_is_due_ &= leader.history != last_restored_;
     if (is_new) histories_.push_back(history);
     was_cut_short_ &= !is_new;
     operator_has_acted_ = false;
@@ -336,8 +338,9 @@ class Site final : public Transport {
   std::set<int> acknowledged_;
   std::vector<std::pair<uint64_t, uint64_t>> histories_;  // That have served, in order.
   bool operator_has_acted_ = false;                       // Since anything last served.
-  bool restore_is_due_ = false;                           // One was begun, and its files taken away.
-  bool was_cut_short_ = false;  // A command of the operator's has had no effect yet.
+  std::optional<uint64_t> last_restored_;  // The history of the last request, if it got that far.
+  bool restore_is_due_ = false;            // One was begun, and its files taken away.
+  bool was_cut_short_ = false;             // A command of the operator's has had no effect yet.
 };
 
 TEST(DrawnStarts, NoOvertakenHistoryServesAndEachPromisedStartSucceeds) {
