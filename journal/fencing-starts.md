@@ -64,3 +64,9 @@ Keeping apart from an overtaken leader stays, although the contract rules its ca
 ## Tests
 
 `DrawnStarts` gives the real starter's orders to a model of 7 to 15 machines, with power cuts in the middle of a start, old and empty disks, declarations and restores. In half of the sequences all clocks stand at zero.
+The suite runs 1,000 sequences of 40 steps. One run of 30,000 passed too, with 479,195 starts, 65,088 declarations and 52,784 restores.
+With marks ignored, an overtaken history serves in the 183rd. Without Q, a promised start fails in the 890th.
+
+The 14,688th had shown a fault of the model: it took an earlier restore that served late for the last one asked for.
+
+A cluster of 0.8.0 was moved node by node, started cold with three and with four new nodes of seven, given a declaration in mixed releases, and taken back to 0.8.0. It kept its commits.
