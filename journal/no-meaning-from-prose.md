@@ -59,3 +59,32 @@ The test of ordinary titles found an older fault: `24 hours of data, ...` above 
 
 Resaved forms of a list (58 of them) found a hole in the first version: under `--ignore-remarks`, a row whose run was `n/a` or in full-width digits passed for a remark, and `4,100` for two runs.
 A row below the heading `run` must now have exactly one entry there.
+
+## An independent check
+
+About 170 ordinary files and lists went through this version and through 0.8.0, side by side. These gave wrong numbers without a refusal:
+
+| Input | What happened | Now |
+|---|---|---|
+| `,run` above `0,4100`, as pandas saves a list, with `--ignore-remarks` | Runs 0 and 1. So did `index run`: "or else the first column" was a guess | Only a column headed `run` is read |
+| `Good runs, Bad runs` above ragged rows | Bad runs, with a warning. Some forms gave none | Consent, by form: shared lines below a title that could head them |
+| `4100 # ✗` | A comment without letters was none | Any comment is a remark |
+| `# keV` and `* 1 MeV`; `# t in us` and `* 1 ns` | A warning; nothing. 0.8.0 refused both | Refused, until `--standard-units` |
+| One file in keV and one in MeV, under `* 1 keV` | The second was 1,000 times too small | The alarm holds for the whole load |
+| `energy = edep_keV`; `time = gps_time * 1 s`; `x (0.1 mm)` | A name counted only in a table, or if CSV spelt it with brackets | It counts wherever a step reads it, and a tick counts whole |
+| `位置单位cm`; a branch titled `EdepKeV`; a single text in HDF5; a list in `attrs` | Not seen | Seen. A branch's title is passed over only if it has just its leaves' words |
+| Dates below `# GPS` | The advised `gps(...)` added ten years | The advice takes off only the lead |
+| Events in a leap second | Mixed with the next second's, which makes false pairs | Refused by row |
+
+The drawn test had lost its CSV comments, its lists of units, and 90 of its 150 seeds. With them back, 13 seeds failed. They showed the case of two files, and advice that gave `gain` a unit in `edep * 1 keV * gain`.
+
+Refusing a step's unit has a price: `charge * 0.002 MeV` below `# Cs-137, 662 keV` needs the option. Refusing only `* 1 UNIT` would spare that, but pass `energy * 0.98 MeV` below `# in keV`, and the two have the same form.
+A column named for counts, as `adc` or `ticks`, is spared.
+
+The client can't see a step's values, and an expression has no way to fail on purpose. So the lead within a leap second is 18 billion seconds, which no time survives, and the client words the cluster's error.
+
+Left as they were:
+
+- A title that has a stored run's number is refused. That is exact, and `#` settles it.
+- A file that names only ns, MeV and mm loads as a clean one, so `# in MeV` does not refuse `* 1 keV`, as 0.8.0 did. Else `# bins of 25 ns` would refuse every `t * 1 s`.
+- `LENGTHS IN M. Energies ...` passes for an initial before a name. Authors are far more common.

@@ -24,6 +24,7 @@ from corrow.sources import (
     fit,
     open_events,
 )
+from corrow.sources.clocks import refuse_leap_second
 from corrow.sources.faults import ColumnsError
 from corrow.sources.narrow_floats import with_widths
 from corrow.sources.null_columns import with_null_inputs_narrowed, with_nulls_retyped
@@ -235,6 +236,7 @@ def _hinting(source: Source, request: Json) -> Iterator[None]:
     try:
         yield
     except InputError as error:
+        refuse_leap_second(error)
         if not request["dry_run"] or isinstance(error, DeniedError | ColumnsError):
             raise
         columns = ", ".join(f"{field.name} ({field.type})" for field in source.schema)

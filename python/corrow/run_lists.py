@@ -2,7 +2,6 @@
 
 import csv
 import re
-import warnings
 from collections.abc import Callable, Collection, Iterable
 from functools import cache
 from itertools import pairwise
@@ -23,6 +22,7 @@ _ENTRY = re.compile(r"([0-9]+)(?:-([0-9]+))?")
 _HEADING = re.compile(r"(?i)\W*(good\W?_?)?run(s?)(\W?_?(numbers?|no|nr|id))?\W*")
 _WHOLE_FLOAT = re.compile(r"[0-9]+\.00?|[0-9]\.([0-9]+)[eE]\+0([0-9])")  # Not 4.000, which may be 4000.
 _DATE = re.compile(r"[0-9]+([-/.])[0-9]+\1[0-9]+|[0-9]+(:[0-9]{2})+\b")
+_RULE = re.compile(r'[\s,;|"#=*-]*')  # Or an empty row.
 _SEPARATORS = ",;\t|"
 _IGNORE = "give --ignore-remarks (in Python or a search file, the key `ignore_remarks`)"
 
@@ -41,7 +41,7 @@ def entries_of(
     """Its runs and ranges, as text. `runs` gives those that exist, which no passed-over line may name."""
     lines, runs = [*map(_without_signs, text.splitlines())], cache(runs)
     first, heading = _start(lines)
-    numbered = [(number, line) for number, line in enumerate(lines, 1) if re.search(r"\w", line)]
+    numbered = [(number, line) for number, line in enumerate(lines, 1) if not _RULE.fullmatch(line)]
     titles = [(number, line) for number, line in numbered if number <= first]
     rows = [_row(number, line, heading, path) for number, line in numbered if number > first]
     for number, line in titles:
@@ -49,12 +49,8 @@ def entries_of(
             _refuse_named_run(number, line, path, runs)
     listed = [row for row in rows if row.entries]
     has_columns = heading is not None and heading[0] != "\n"
-    is_table = _is_table(
-        titles[-1][1] if titles else "",
-        [row for row in listed if not has_columns or len(row.entries) > 1],
-        path,
-        ignore_remarks,
-    )
+    free = [row for row in listed if not has_columns or len(row.entries) > 1]
+    is_table = _is_table([line for _, line in titles], free, path, ignore_remarks)
     for row in rows:
         if row.has_remark and not ignore_remarks:
             raise InputError(
@@ -119,7 +115,10 @@ def _heading(line: str) -> tuple[str, int] | None:
         for at, cell in enumerate(cells)
         if (found := _HEADING.fullmatch(cell)) and (is_alone or not found[2])
     ]
-    return ("\n" if is_alone else separator, 0 if is_alone else own[0]) if len(own) == 1 else None
+    if len(own) != 1:
+        return None
+    is_indented = own[0] > 0 and "runs" not in line.lower()  # As beside pandas' index, which has no heading.
+    return ("\n", 0) if is_alone and not is_indented else (separator, own[0])
 
 
 def _row(number: int, line: str, heading: tuple[str, int] | None, path: PathLike) -> _Row:
@@ -140,7 +139,7 @@ def _row(number: int, line: str, heading: tuple[str, int] | None, path: PathLike
             f"{where}: in {line[:200]!r}, the last number before the remark may be a run or part of the "
             f"remark: put # where the remark starts, and if all the listed runs are good, {_IGNORE}"
         )
-    comment = re.search(r"\w", "".join(_COMMENT.findall(own)))
+    comment = "".join(_COMMENT.findall(own)).strip("# \t")
     return _Row(number, line, entries, bool(beside or others or comment), " ".join(others))
 
 
@@ -155,7 +154,7 @@ def _refuse_named_run(number: int, line: str, path: PathLike, runs: Callable[[],
             )
 
 
-def _is_table(title: str, rows: list[_Row], path: PathLike, ignore_remarks: bool) -> bool:
+def _is_table(titles: list[str], rows: list[_Row], path: PathLike, ignore_remarks: bool) -> bool:
     """Whether only its first column is runs. Flags or counts beside a run must not pass for more runs."""
     if not rows:
         return False
@@ -171,7 +170,7 @@ def _is_table(title: str, rows: list[_Row], path: PathLike, ignore_remarks: bool
     odd = [row for row, start in zip(rows, starts, strict=True) if start != starts[0]]
     if not (wide := next((row for row in rows if len(row.entries) > 1), None) or next(iter(odd), None)):
         return False
-    headings, widths = cells(title.lstrip("# ")), {len(cells(text)) for text in texts}
+    headings, widths = cells("".join(titles[-1:]).lstrip("# ")), {len(cells(text)) for text in texts}
     spans = run_spans((entry for row in rows for entry in row.entries), str(path))
     any_order = len(rows) == 1 and all(
         "-" in each for each in wide.entries[1:]
@@ -180,16 +179,19 @@ def _is_table(title: str, rows: list[_Row], path: PathLike, ignore_remarks: bool
     is_headed = sum(bool(each.strip()) for each in headings) > 1 and len(headings) == max(widths)
     are_twos = all(len(row.entries) == 2 and "".join(row.entries).isdecimal() for row in rows)
     if not (falls or odd or are_twos or (is_headed and len(widths) == 1)):
-        if is_headed:
-            warnings.warn(f"{path}: {title!r} is taken for a title, and every number for a run", stacklevel=2)
+        for title in () if ignore_remarks else (each.strip(f"# {_SEPARATORS}") for each in titles):
+            if re.search(f"[{_SEPARATORS}]|  ", title) or (is_spaced and len(cells(title)) >= max(widths)):
+                raise InputError(
+                    f"{path}, line {wide.number}: {title[:200]!r} may head columns in {wide.line[:200]!r}. "
+                    f"Put each run on a line of its own, or if every number is a good run, {_IGNORE}"
+                )
         return False
-    heads_runs = is_headed and bool(_HEADING.fullmatch(headings[0]))
-    is_table = len(widths) == 1 and not odd and (heads_runs or (falls and len(rows) > 1))
+    is_table = is_headed and bool(_HEADING.fullmatch(headings[0])) and falls and len(widths) == 1 and not odd
     if is_table and ignore_remarks:
         return True
     raise InputError(
         f"{path}, line {wide.number}: {wide.line[:200]!r} may have other columns than runs. Put each run, or "
-        "range like 4200-4250, on a line of its own. If only the first column has runs, and all are good, "
-        + "head the columns `run`, `other` and so on, and " * (not is_table)
+        "range like 4200-4250, on a line of its own. If only one column has runs, and all are good, "
+        + "head it `run` and name the others, part them by commas, and " * (not is_table)
         + _IGNORE
     )

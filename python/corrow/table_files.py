@@ -18,7 +18,7 @@ import pyarrow as pa
 
 from corrow import times
 from corrow.digits import float_loses
-from corrow.errors import InputError
+from corrow.errors import InputError, consent
 from corrow.sources import ReadOptions, WidenedError, open_events
 from corrow.sources.columns import STANDARD
 from corrow.sources.faults import ColumnsError, try_each
@@ -46,7 +46,7 @@ def read_table(name: str, table: Json, event_columns: Callable[[], Collection[st
         layout = _Layout.of(file, name, by, column, event_columns)
         content = _content(file, layout, rest.get("unit"))
         _check_units(file, layout, rest.get("unit"))
-        if not rest.get("standard_units"):
+        if not consent(rest.get("standard_units", False), "standard_units"):
             _refuse_unstated(file, layout, rest.get("unit"))
         if file.warning:
             warnings.warn(f"{path}: {file.warning}", stacklevel=2)
@@ -376,7 +376,7 @@ def _refuse_unstated(file: _File, layout: _Layout, given: Any) -> None:
             ways[f"save `{low}` and `{high}` in Unix time"] = f"it has {clock[:200]!r}"
     stated, unit = file.stated[layout.values], measure_of(str(given))
     if stated.may_be_a_label or not measure_of(stated.unit):
-        own = Remarks(re.sub("(?i)^.$|_min$", "", file.headings()[layout.values]), stated.unit)
+        own = Remarks.of_column(re.sub("(?i)^.$|_min$", "", file.headings()[layout.values]), stated.unit)
         in_name = next((each for each in own.units() if each.measure and each.is_foreign), None)
         if given is None and (doubt := in_name or file.remarks.alarm()):
             name = doubt.measure.quantity.removeprefix("1 ") if doubt.measure else "UNIT"

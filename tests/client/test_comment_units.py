@@ -7,6 +7,7 @@ import string
 import corrow
 import h5py
 import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pytest
 import uproot
@@ -30,6 +31,7 @@ REMARKS = {
     "source position (cm): (0, 0, 100)": "x y z",
     "UNITS: TIME NS, LENGTH M": "x y z",
     "lengths are m": "x y z",
+    "位置单位cm": "x y z",
     "units: ps, GeV": "time energy",
 }
 ORDINARY = [
@@ -39,6 +41,8 @@ ORDINARY = [
     "I'm a title with dates as %Y-%m-%d",
     "Export of the GPSD log from Taiwan",
 ]
+PLACES = ["title", "comment", "metadata", "field", "attrs", "tree", "branch"]
+PLACES += ["root", "group", "array", "table", "single value"]
 
 
 @pytest.fixture
@@ -46,7 +50,7 @@ def path(tmp_path):
     return tmp_path / "a.csv"
 
 
-@pytest.fixture(params=["title", "comment", "metadata", "field", "root", "group", "array", "table", "tree"])
+@pytest.fixture(params=PLACES)
 def remarked(request, tmp_path):
     """Events with this text in one of the places that formats have for it."""
 
@@ -60,9 +64,20 @@ def remarked(request, tmp_path):
             case "field":
                 table = pa.table(COLUMNS)
                 return table.cast(table.schema.set(6, table.field(6).with_metadata({"doc": text})))
-            case "tree":
+            case "attrs":
+                (frame := pd.DataFrame(COLUMNS)).attrs["notes"] = [text]
+                return frame
+            case "tree" | "branch":
                 with uproot.recreate(path := tmp_path / "a.root") as file:
-                    file.mktree("events", {name: np.array(each) for name, each in COLUMNS.items()}, text)
+                    types = {name: np.array(each).dtype for name, each in COLUMNS.items()}
+                    tree = file.mktree("events", types, text * (request.param == "tree"))
+                    if request.param == "branch":  # uproot has no SetTitle.
+                        tree._cascading._branch_data[-1]["fTitle"] = text
+                        tree._cascading.write_anew(file.file.sink)
+                    tree.extend(COLUMNS)
+            case "single value":
+                with h5py.File(path := tmp_path / "a.h5", "w") as file:
+                    file.create_group("events").update(COLUMNS | {"note": text})
             case holder:
                 with h5py.File(path := tmp_path / "a.h5", "w") as file:
                     if holder == "table":
@@ -153,8 +168,61 @@ def test_a_list_of_units_counts_whatever_its_places(path):
     path.write_text("# units: -,ns,keV\n,channel,time,edep\n0,3,100,700\n")
     with pytest.raises(corrow.InputError, match=re.escape("'energy = edep * 1 keV'")):
         read(path, "energy = edep")
-    with pytest.warns(match="names the unit keV, but `energy` is made with another"):
-        read(path, "energy = edep * 1 MeV")
+
+
+@pytest.mark.parametrize(
+    ("remark", "step", "advice"),
+    [
+        ("units: -,ns,keV", "energy = energy * 1 MeV", "energy * 1 keV"),
+        ("in keV", "energy = energy * 0.98 MeV", "energy * 1 keV"),
+        ("time in us", f"time = {T0} ns + time * 1 ns", "time * 1 us"),
+        ("time in s", f"time = {T0} ns + time * 1 ms", "time * 1 s"),
+    ],
+)
+def test_a_unit_that_the_file_does_not_name_needs_the_option(path, remark, step, advice):
+    path.write_text(f"# {remark}\n{ROWS}")
+    with pytest.raises(corrow.InputError, match=f"(?s){re.escape(advice)}.*--standard-units"):
+        read(path, step)
+    assert len(read(path, step, standard_units=True)) == 1
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("remark", ["in s, with gates of 500 ms", "24 hours, second pass", "ticks of 10 ms"])
+def test_one_that_it_may_name_does_not(path, remark):
+    path.write_text(f"# {remark}\n{ROWS}")
+    assert len(read(path, "time = time * 1 s")) == 1
+
+
+@pytest.mark.parametrize(
+    ("name", "step", "advice"),
+    [
+        ("edep_keV", "energy = edep_keV", "energy = edep_keV * 1 keV"),
+        ("edep [keV]", "energy = edep_keV * 1 GeV", "energy = edep_keV * 1 keV"),
+        ("usec", "time = usec * 1 ns", "time = usec * 1 us"),
+        ("gps_time", "time = gps_time * 1 s", "time = gps(gps_time * 1 s)"),
+    ],
+)
+def test_the_name_of_a_column_counts_where_a_step_reads_it(name, step, advice):
+    with pytest.raises(corrow.InputError, match=re.escape(f"--set '{advice}'")):
+        read({name: [7]}, step)
+    assert len(read({name: [7]}, advice)) == len(read(COLUMNS | {name: [7]})) == 1
+
+
+def test_a_tick_in_a_heading_is_not_its_unit_alone(path):
+    path.write_text("run,x (0.1 mm)\n1,70\n")
+    with pytest.raises(corrow.InputError, match=re.escape("'x = x_0_1_mm * 0.1 mm'")):
+        read(path, "x = x_0_1_mm")
+    assert len(read(path, "x = x_0_1_mm * 0.1 mm")) == 1
+    with pytest.raises(corrow.InputError, match='`unit = "25 ns"`'):
+        table_in(path, "run,k (25 ns)\n1,7")
+    assert table_in(path, "run,k (25 ns)\n1,7", unit="25 ns")["values"] == {1: 7}
+
+
+def test_the_leaves_of_a_branch_are_no_remark(tmp_path):
+    with uproot.recreate(path := tmp_path / "a.root") as file:
+        columns = COLUMNS | {"m": [1.0], "ev": np.uint16([1]), "adc": np.uint16([[1, 2]])}
+        file.mktree("events", {name: np.array(each) for name, each in columns.items()})
+    assert len(read(path, "time = time * 1 ms")) == 1
 
 
 def test_every_write_takes_the_option(db, cli, path):
@@ -208,6 +276,8 @@ def test_files_whose_remarks_differ_are_each_advised_their_own(tmp_path):
     with pytest.raises(corrow.InputError, match=re.escape("energy * where(source < 1, 1 MeV, 1 keV)")):
         read(paths)
     assert len(read(paths, standard_units=True)) == 2
+    with pytest.raises(corrow.InputError, match=re.escape("energy * where(source < 1, 1 MeV, 1 keV)")):
+        read(paths, "energy = energy * 1 keV")
 
 
 SIZES = {"energy": {"eV": 1e-6, "keV": 1e-3, "MeV": 1, "GeV": 1e3}, "z": {"mm": 1, "cm": 10, "m": 1000}}
@@ -247,3 +317,9 @@ def test_other_words_change_nothing_and_the_advice_gives_the_models_numbers(db, 
     assert found["prompt_time"] == T0
     for name, sizes in SIZES.items():
         assert found[f"prompt_{name}"] == pytest.approx(cells[name] * sizes[units[name]], rel=1e-12)
+
+
+@pytest.mark.parametrize("step", ["energy = adc * 0.002 MeV", "time = ticks * 16 ns"])
+def test_a_column_that_is_named_for_counts_takes_any_unit(path, step):
+    path.write_text("# 662 keV, gates of 5 ms\nadc,ticks\n1,2\n")
+    assert len(read(path, step)) == 1

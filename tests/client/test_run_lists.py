@@ -43,19 +43,35 @@ def test_titles_and_forms_change_no_run(tmp_path, text):
     assert runs_in(tmp_path, text + "\n") == [4100, 4102]
 
 
-@pytest.mark.filterwarnings("ignore:.* is taken for a title")
 @pytest.mark.parametrize(
-    "rows",
-    ["4100\n4101\n4102\n4103", "4100\n4101,4102\n4103", "4100, 4101\n4102\n4103", "4100, 4101, 4102, 4103"],
+    "text",
+    [
+        "Good runs, phase II\n4100\n4101\n4102",
+        "Good runs of the far hall\n4100, 4101, 4102",
+        "# Good runs\n4100 4101 4102",
+        "Good runs,,\n4100,4101,4102",
+    ],
 )
-@pytest.mark.parametrize("title", ["Good runs, reactor on", "Good runs, phase II", "Far hall, physics runs"])
-def test_a_title_may_have_a_comma(tmp_path, title, rows):
-    assert runs_in(tmp_path, f"{title}\n{rows}\n") == [4100, 4101, 4102, 4103]
+def test_a_title_that_can_head_no_columns_asks_for_nothing(tmp_path, text):
+    assert runs_in(tmp_path, text + "\n") == [4100, 4101, 4102]
 
 
-def test_a_title_that_could_head_ragged_columns_is_pointed_out(tmp_path):
-    with pytest.warns(match="every number for a run"):
-        runs_in(tmp_path, "Good runs, Bad runs\n4100, 4101\n4102\n")
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Good runs, Bad runs\n4100, 4101\n4102",
+        "Good runs, reactor on\n4100\n4101, 4102",
+        "Good runs, reactor on\n4100, 4101, 4102",
+        "Good runs   Bad runs\n4100   4101\n4102",
+        "Good,Bad,Why\n4100,4101\n4102",
+        "# good bad\n4100 4101\n4102",
+        "good,bad\n# checked\n4100,4101\n4102",
+    ],
+)
+def test_shared_lines_need_consent_below_a_title_that_could_head_them(tmp_path, text):
+    with pytest.raises(corrow.InputError, match=r"may head columns.*--ignore-remarks"):
+        runs_in(tmp_path, text + "\n")
+    assert runs_in(tmp_path, text + "\n", ignore_remarks=True) == [4100, 4101, 4102]
 
 
 @pytest.mark.parametrize(
@@ -66,8 +82,10 @@ def test_a_title_that_could_head_ragged_columns_is_pointed_out(tmp_path):
         ("4100\n# after the repair\n#4101\n4102", 2),
         ("4100\nPhase II\n4102", 2),
         ("4100,good\n4102,good", 1),
-        ("4100,1\n4102,1", 1),
-        ("Good runs,Bad runs\n4100,4101\n4102,", 2),
+        (",run\n0,4100\n1,4102", 2),
+        ("# runs, ok\n4100,1\n4102,1", 2),
+        ("4100 # \N{BALLOT X}\n4102", 1),
+        ("4100\n\N{CROSS MARK}\n4102", 2),
         ("run events pairs\n4100 5000 7000\n4102 8000 9000", 2),
         ('run,remark\n4100,\n4102,"after 4099, see #12"', 3),
         ("Run #,events\n4100,5000\n#4101,0\n4102,6000", 2),
@@ -92,6 +110,10 @@ def test_a_later_remark_or_a_further_column_needs_consent(tmp_path, text, line):
         ("Good,Bad\n1,2\n3,\n4,", "other columns"),
         ("good\tbad\n1\t\n\t2\n3", "other columns"),
         ("4100 4102", "other columns"),
+        (",0\n0,4100\n1,4102", "other columns"),
+        ("index run\n1 4100\n2 4102", "other columns"),
+        ("Good runs, phase II\n4100, 4101\n4102, 4103", "other columns"),
+        ("Good runs,Bad runs\n4100,4101\n4102,", "other columns"),
         ("Good runs: 4099\n4100", "may list run 4099"),
         ("r4099\n4100", "may list run 4099"),
         ("ok,4099\nremark,run\nok,4100", "may list run 4099"),

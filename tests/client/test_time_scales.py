@@ -97,3 +97,18 @@ def test_a_clock_makes_no_float_finer(db):
 def test_a_clock_encloses_the_whole_time(step):
     with pytest.raises(corrow.InputError, match="must enclose the whole"):
         read({"t": [GPS]}, step)
+
+
+def test_dates_on_such_a_clock_get_no_epoch(db, tmp_path):
+    (path := tmp_path / "a.csv").write_text("# GPS\ntime,energy\n2015-01-01T00:00:16,1\n")
+    assert loaded(db, path, advised(path)["GPS"]) == [1_420_070_400 * SECOND]
+
+
+@pytest.mark.parametrize("nanos", [0, SECOND - 1])
+def test_an_event_in_a_leap_second_is_refused(db, nanos):
+    leap = 1_483_228_800 - 315_964_800 + 17  # 2016-12-31T23:59:60
+    events = {"t": [leap * SECOND - 1, leap * SECOND + nanos, (leap + 1) * SECOND]}
+    with pytest.raises(corrow.InputError, match="row 1 lies in a leap second"):
+        loaded(db, events, "time = gps(t * 1 ns)")
+    del events["t"][1]
+    assert loaded(db, events, "time = gps(t * 1 ns)") == [1_483_228_800 * SECOND - 1, 1_483_228_800 * SECOND]

@@ -20,6 +20,7 @@ SIZES = {
     "edep": {"eV": 1e-6, "keV": 1e-3, "MeV": 1, "GeV": 1e3},
     "z": {"mm": 1, "cm": 10, "m": 1000},
 }
+OURS = {"t": "ns", "edep": "MeV", "z": "mm"}
 # How a user who believes in a unit, of some size, may write a step; and what is meant, of the true value.
 FORMS = {
     "time": {
@@ -39,6 +40,7 @@ FORMS = {
         "z * 1 {unit} * cos(gain)": lambda z: z * np.cos(1.5),
     },
 }
+UNIT = r"\b1 [a-zA-Z]+"
 
 
 def spelt(draw, start):
@@ -69,6 +71,22 @@ def write_table(draw, stem, columns, units, start):
     return path
 
 
+def write_list(_draw, stem, columns, units, _start):
+    with h5py.File(path := f"{stem}.h5", "w") as file:
+        file["events"] = np.rec.fromarrays([*columns.values()], names=[*columns])
+        file["events"].attrs["units"] = [units.get(name, "") for name in columns]
+    return path
+
+
+def write_csv(draw, stem, columns, units, _start):
+    form = draw.choice(["{} in {}", "{} [{}]"])
+    comment, header = "# " + ", ".join(form.format(*each) for each in units.items()), ",".join(columns)
+    head = draw.choice([f"{comment}\n{header}", f"{header}  {comment}", f"{header}\n{comment}"])
+    rows = (",".join(map(str, row)) for row in zip(*columns.values(), strict=True))
+    stem.with_suffix(".csv").write_text("\n".join([head, *rows, ""]))
+    return f"{stem}.csv"
+
+
 def write_parquet(_draw, stem, columns, units, _start):
     table = pa.table(columns)
     fields = [field.with_metadata({"unit": units.get(field.name, "")}) for field in table.schema]
@@ -89,7 +107,11 @@ def advised(db, files, steps, **options):
         except corrow.InputError as error:
             changed = dict(re.findall(r"--set '(\w+) = ([^']+)'", str(error))[::-1])
             for factor, name in re.findall(r"write it as `\w+ \* ([^`]+)` in `(\w+)`", str(error)):
-                changed[name] = re.sub(r"\b1 [a-zA-Z]+", factor, steps[name], count=1)
+                changed[name] = re.sub(UNIT, factor, steps[name], count=1)
+            for way in re.findall(r"conversion, as in (.*)\.\n", str(error)):
+                for column, factor in re.findall(r"`(\w+) \* ([^`]+)`", way):
+                    name = dict(zip(SIZES, FORMS, strict=True))[column]
+                    changed[name] = re.sub(UNIT, factor, steps[name], count=1)
             for date in re.findall(r"Unix time: `time = (.*) \+ \.\.\.`", str(error)):
                 changed["time"] = f"{date} + " + steps["time"].replace(f"{START} s + ", "")
             accepted = {key: int(step) for key, step in re.findall(r"(time_step)=(\d+)", str(error))}
@@ -98,10 +120,10 @@ def advised(db, files, steps, **options):
     pytest.fail(f"the advice leads nowhere: {steps}")
 
 
-@pytest.mark.parametrize("seed", range(60))
+@pytest.mark.parametrize("seed", range(150))
 def test_a_load_or_its_advice_gives_the_truth(db, tmp_path, seed):
     draw = random.Random(seed)
-    write = draw.choice([write_group, write_table, write_parquet, write_durations])
+    write = draw.choice([write_group, write_table, write_list, write_csv, write_parquet, write_durations])
     has_origin, differ = write in (write_group, write_table), draw.random() < 0.6
 
     def drawn_units():
@@ -109,7 +131,9 @@ def test_a_load_or_its_advice_gives_the_truth(db, tmp_path, seed):
 
     files, truth, units = [], {"time": [], "energy": [], "z": []}, drawn_units()
     believed = draw.choice([units, drawn_units()])
+    foreign = set()
     for index in range(draw.randint(1, 3)):
+        foreign |= {name for name, unit in units.items() if SIZES[name][unit] != 1}
         start = START + 3600 * index * (has_origin and draw.random() < 0.7)
         own = {
             "time": [EPOCH + (3600 * index + second) * SECOND for second in (1, 7)],
@@ -126,6 +150,8 @@ def test_a_load_or_its_advice_gives_the_truth(db, tmp_path, seed):
         truth = {name: truth[name] + own[name] for name in truth}
         units = drawn_units() if differ else units
 
+    if write in (write_csv, write_list):  # Remarks that name only the index's own unit raise no alarm.
+        believed = {name: unit if name in foreign else OURS[name] for name, unit in believed.items()}
     steps, forms = {"run": 1, "event": "row"}, {name: draw.choice([*each]) for name, each in FORMS.items()}
     for (name, form), unit in zip(forms.items(), believed.values(), strict=True):
         steps[name] = form.format(start=START, unit=unit)

@@ -52,7 +52,7 @@ def notes_of(attrs: Mapping[Any, Any]) -> dict[str, str]:
     said = {
         key: value
         for key, value in attrs.items()
-        if isinstance(value, str | dict) or _KEY.fullmatch(str(key))
+        if isinstance(value, str | dict | list | tuple) or _KEY.fullmatch(str(key))
     }
     return {"PANDAS_ATTRS": json.dumps(said, default=plain, skipkeys=True)} if said else {}
 

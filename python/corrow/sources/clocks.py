@@ -16,6 +16,7 @@ _LEAPS = re.findall(
     "2017-01",
 )
 MOST_LEAD = 10 + len(_LEAPS)
+_OUT_OF_RANGE = 18 * 10**9  # As the lead within a leap second, it makes the cluster refuse the row.
 _CALL = rf"(?<![\w`])({'|'.join(CLOCKS)})\s*\("
 
 
@@ -33,8 +34,18 @@ def in_unix_time(target: str, value: str) -> list[str] | None:
     leads = [
         (int(start.timestamp()), lead - behind) for lead, start in enumerate(starts, 10) if lead >= behind
     ]
-    lead = by_ranges(target, [(f"{start + lead} s", f"{lead} s") for start, lead in leads])
+    ranges = [(start + lead, lead) for start, lead in leads]
+    ranges += [(start - 1, _OUT_OF_RANGE) for start, _ in ranges[1:]]
+    lead = by_ranges(target, [(f"{start} s", f"{lead} s") for start, lead in sorted(ranges)])
     return [f"{target} = {epoch} s + ({found[2]})", f"{target} = {target} - {lead}"]
+
+
+def refuse_leap_second(error: InputError) -> None:
+    """If that is why the cluster refused a row."""
+    if found := re.match(r"(set `(\w+)`).* in (row [0-9,]*[0-9]).* int64.*\s+\2 - where\(\2 < ", str(error)):
+        raise InputError(
+            f"{found[1]}: {found[3]} lies in a leap second, which Unix time lacks: leave its events out"
+        ) from None
 
 
 def _is_one_argument(text: str) -> bool:

@@ -139,12 +139,12 @@ def _source(path: Path, root: Node, where: str, options: ReadOptions) -> Source:
 
 
 def _remarks(root: Node, where: str, arrays: list[str]) -> Remarks:
-    """All attributes of these arrays, their table and the groups above, but an array's own unit."""
+    """The attributes and texts of these arrays, their table and the groups above, but an array's unit."""
     remarks, own = Remarks(), {_joined(where, name) for name in arrays}
     holders = ["", *_above(where), where, *(each for name in own for each in _above(name))]
     for path in reversed([*dict.fromkeys(holders), *sorted(own)]):
         node = _find(root, path)
-        for name, text in node.attributes():
+        for name, text in (*node.attributes(), *node.single_texts()):
             is_own = path in own and name.lower() in ("unit", "units")
             if not (
                 is_own or _BOOKKEEPING.fullmatch(name) or (name == "info" and hdf5_pandas.is_frame(node))

@@ -84,6 +84,13 @@ class Node:
                 members = values.dtype.names or [""] * (values.dtype.kind in "OSU")
                 yield name, ", ".join(text for member in members for text in texts_in(values, member))
 
+    def single_texts(self) -> Iterator[tuple[str, str]]:
+        """The name and value of each dataset in a group that holds just a text."""
+        for name in self.names():
+            with suppress(KeyError, RuntimeError):  # A link may lead nowhere.
+                if getattr(child := self._node[name], "shape", None) == () and child.dtype.kind in "OS":
+                    yield name, ", ".join(texts_in(child[()], ""))
+
     def of_values(self, name: str) -> Any:
         """An attribute that says what the values mean. A view that has none goes by its sources'."""
         if (own := self.attribute(name)) is not None:

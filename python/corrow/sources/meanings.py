@@ -1,7 +1,6 @@
 """Refuses a load whose steps leave out a unit or an origin that its inputs name, in whatever words."""
 
 import re
-import warnings
 from collections.abc import Iterator, Sequence
 from fractions import Fraction
 
@@ -18,11 +17,12 @@ from corrow.sources.units import KINDS, STANDARD_UNITS, Measure, Stated, measure
 from corrow.times import SECOND
 
 _YEAR = 366 * 86400 * SECOND  # A constant above this is an origin, and no correction.
-_CLOCKS = {
-    "gps": "GPS time since 1980",
-    "tai1970": "TAI since 1970, as PTP's is",
-    "tai1958": "TAI since 1958",
+_ON_COUNTS = {
+    "GPS time since 1980": "gps({})",
+    "TAI since 1970, as PTP's is": "tai1970({})",
+    "TAI since 1958": "tai1958({})",
 }
+_ON_DATES = {"GPS time, as a date": "tai1970({} + 19 s)", "TAI, as a date": "tai1970({})"}
 
 
 def objection(sources: Sequence[Source], options: ReadOptions) -> tuple[int, InputError] | None:
@@ -49,7 +49,8 @@ def stated_of(source: Source) -> Iterator[tuple[str, str, Stated]]:
             for index in range(kind.list_size):
                 yield from parts(f"{name}_{index}", kind.value_type, stated)
         elif pa.types.is_temporal(kind) or re.search("string|binary", str(kind)):  # Text can only be dates.
-            yield name, Stated("ns", remark=f"{stated.unit} {stated.remark}".strip(), is_typed=True)
+            remark, is_date = f"{stated.unit} {stated.remark}".strip(), not pa.types.is_duration(kind)
+            yield name, Stated("ns", remark=remark, is_typed=True, is_date=is_date)
         else:
             yield name, stated
 
@@ -82,11 +83,10 @@ class _File:
         return "" if stated.may_be_a_label and measure and measure.kind != KINDS.get(target) else stated.unit
 
     def mentions(self, column: str, kind: str) -> list[Mention]:
-        """Everyday words for long times need no alarm: the cluster refuses a bare time that is no date."""
+        """In its heading or name, and in the file's remarks."""
         stated = self.stated.get(column, Stated())
-        own = Remarks(stated.remark, stated.unit).units(kind, everyday=False)
-        own = [each for each in own if each.measure or each.word != stated.unit]  # Any factor converts `ADC`.
-        return [*own, *self.remarks.units(kind, everyday=False)]
+        own = Remarks.of_column(stated.remark or column, stated.unit)
+        return [*own.units(kind), *self.remarks.units(kind)]
 
     def step(self, target: str) -> str:
         """Its value, if one step or none makes it."""
@@ -130,16 +130,11 @@ def _suits(use: Use, measure: Measure | None, kind: str | None) -> bool:
 def _against_remarks(file: _File, files: Sequence[_File]) -> InputError | None:
     """The one alarm for units in titles, comments and attributes."""
     doubts: dict[tuple[str, str], Mention] = {}
-    for target, kind in () if file.options.standard_units else KINDS.items():
+    for target in () if file.options.standard_units else KINDS:
         uses = [use for use in file.uses(target) if not use.is_tested] if target in file.values else []
         for use in (use for use in uses if not measure_of(file.unit(use.column, target))):
-            named = file.mentions(use.column, kind)
-            foreign = [each for each in named if each.is_foreign]
-            if foreign and kind not in use.kinds:
-                doubts[use.column, target] = foreign[0]
-            elif foreign and use.unit and all(_is_another(each, uses) for each in named):
-                doubt = f"{file.name}: {foreign[0]}, but `{target}` is made with another"
-                warnings.warn(f"{doubt}. If that is right, give --standard-units", stacklevel=7)
+            if doubt := _doubt(use, uses, target, file, files):
+                doubts[use.column, target] = doubt
     if not doubts:
         return None
     ways = (
@@ -148,15 +143,37 @@ def _against_remarks(file: _File, files: Sequence[_File]) -> InputError | None:
         for column, target in doubts
     )
     return InputError(
-        f"{', and '.join(dict.fromkeys(map(str, doubts.values())))}, so state the unit of "
-        f"{', '.join(dict.fromkeys(f'`{column}`' for column, _ in doubts))} in a step, in place of any other "
-        f"conversion, as in {' '.join(ways)}.\nIf the numbers are in ns, MeV and mm already, "
-        "give --standard-units (in Python, standard_units=True)"
+        f"{', and '.join(dict.fromkeys(map(str, doubts.values())))}. If that is the unit of "
+        f"{', '.join(dict.fromkeys(f'`{column}`' for column, _ in doubts))}, state the unit in a step, "
+        f"in place of any other conversion, as in {' '.join(ways)}.\nIf your steps are right, and all other "
+        "numbers are in ns, MeV and mm, give --standard-units (in Python, standard_units=True)"
     )
 
 
-def _is_another(mention: Mention, uses: Sequence[Use]) -> bool:
-    return mention.measure is not None and all(use.unit != mention.measure[:2] for use in uses)
+def _doubt(use: Use, uses: Sequence[Use], target: str, file: _File, files: Sequence[_File]) -> Mention | None:
+    """What speaks against one of the `uses` that make `target`."""
+    named = file.mentions(use.column, kind := KINDS[target])
+    if kind not in use.kinds:
+        own = (
+            () if use.is_plain else (use.column, file.unit(use.column, target))
+        )  # Any factor converts `ADC`.
+        # The cluster refuses a bare time that is no date.
+        foreign = (each for each in named if each.is_foreign and not each.is_everyday)
+        return next((each for each in foreign if each.measure or each.text not in own), None)
+    given = {each.unit for each in uses}
+    if not (
+        use.unit
+        and _in_earnest(named)
+        and all(each.measure and each.measure[:2] not in given for each in named)
+    ):
+        return None
+    of_all = (each for other in files for each in _in_earnest(other.mentions(use.column, kind)))
+    return _in_earnest(named)[0] if any(each.is_foreign for each in of_all) else None
+
+
+def _in_earnest(mentions: Sequence[Mention]) -> list[Mention]:
+    """Without `second`, `min`, `days` and so on."""
+    return [each for each in mentions if not each.is_everyday or each.word in ("s", "us")]
 
 
 def _whole_step(column: str, target: str, files: Sequence[_File]) -> str:
@@ -174,7 +191,7 @@ def _quantity(column: str, target: str, kind: str, files: Sequence[_File]) -> st
 
     def of(file: _File) -> str:
         own = measure_of(file.unit(column, target))
-        measures = [own] if own else [each.measure for each in file.mentions(column, kind)]
+        measures = [own] if own else [each.measure for each in _in_earnest(file.mentions(column, kind))]
         if not measures and not file.unit(column, target):
             return f"1 {STANDARD_UNITS[kind]}"
         return measures[0].quantity if len({*measures}) == 1 and measures[0] else "1 UNIT"
@@ -194,7 +211,8 @@ def _origin(file: _File, target: str) -> tuple[str, str]:
     may_inherit = target in dict(file.steps) and not any(each.is_typed for each in used)
     said = [each.origin for each in used if each.origin] or [file.remarks.origin] * may_inherit
     origin = next((each for each in said if origins.date_of(each) != 0), "")
-    clock = Remarks(*(text for each in used for text in (each.unit, each.origin, each.remark))).clock
+    texts = (text for each in used for text in (each.unit, each.origin, each.remark))
+    clock = Remarks(*texts, *(use.column for use in file.uses(target) if not use.is_tested)).clock
     is_a_clocks = origins.date_of(origin) in {epoch * SECOND for epoch, _ in CLOCKS.values()}
     return origin, (clock or file.remarks.clock or origin * is_a_clocks) if used else ""
 
@@ -233,7 +251,9 @@ def _origin_refusal(file: _File, files: Sequence[_File], target: str) -> InputEr
     date = _by_source(
         ["UNIX_SECONDS * 1 s" if each is None else origins.quantity(each) for each in dates], files
     )
-    ways = [f"If it is {what}: {step(name + '({})')}" for name, what in _CLOCKS.items() if clock]
+    are_dates = any(file.stated[use.column].is_date for use in file.uses(target) if not use.is_tested)
+    clocks = _ON_DATES if are_dates else _ON_COUNTS
+    ways = [f"If it is {what}: {step(form)}" for what, form in clocks.items() if clock]
     if origin and origins.date_of(origin) not in {epoch * SECOND for epoch, _ in CLOCKS.values()}:
         ways.insert(
             0, f"If it counts from that, given in UTC or Unix time: {step((date or 'DATE') + ' + {}')}"

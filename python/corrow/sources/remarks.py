@@ -4,10 +4,11 @@ import re
 import threading
 from typing import NamedTuple
 
-from corrow.sources.units import CLOCK, Measure, Stated, measure_of
+from corrow.sources.units import CLOCK, Measure, Stated, measure_of, name_and_unit
 
+_LATIN = "[A-Za-zµμÀ-ÖØ-öø-ɏ]+"  # Other scripts set no space before a unit.
 # Letters, with what binds them into one word: `Alice's`, `p.m.`, the `%m` of a date, the initial of a name.
-_WORD = re.compile(r"\b[A-Z]\. ?(?=[A-Z][a-z]{2})|\b[ap]\.[emM]\b|%?[^\W\d_]+(?:['\u2019][^\W\d_]+)?")
+_WORD = re.compile(rf"\b[A-Z]\. ?(?=[A-Z][a-z]{{2}})|\b[ap]\.[emM]\b|%?{_LATIN}(?:['\u2019]{_LATIN})?")
 _PARTED = re.compile(
     r"(?i)(pico|nano|micro|milli|centi|kilo|mega|giga|electron)[- ](?=ev\b|electron|volt|sec|met)"
 )
@@ -31,6 +32,10 @@ class Mention(NamedTuple):
     def is_foreign(self) -> bool:
         return not self.measure or self.measure.size != 1
 
+    @property
+    def is_everyday(self) -> bool:
+        return bool(_EVERYDAY.fullmatch(self.word))
+
     def __str__(self) -> str:
         return f"{self.text[:200]!r} names the unit {self.word}"
 
@@ -45,6 +50,16 @@ class Remarks:
         self.origin = ""  # From an attribute. It may only note when the run began.
         for text in texts:
             self.add(text)
+
+    @staticmethod
+    def of_column(heading: str, unit: str) -> "Remarks":
+        """A tick, as in `x (0.1 mm)`, counts whole."""
+        tick = name_and_unit(heading)[1]
+        if tick[:1].isalpha() or not (measure := measure_of(tick)):
+            return Remarks(heading, unit)
+        remarks = Remarks()
+        remarks._mentions[tick] = Mention(measure.kind, tick, measure, heading)
+        return remarks
 
     def add(self, text: str) -> None:
         with self._lock:
@@ -64,12 +79,11 @@ class Remarks:
         if re.search("(?i)units?$", name):
             self.origin = self.origin or Stated.by_unit(value).origin
 
-    def units(self, kind: str | None = None, *, everyday: bool = True) -> list[Mention]:
+    def units(self, kind: str | None = None) -> list[Mention]:
         """Of that kind, or of any."""
         with self._lock:
-            found = [each for each in self._mentions.values() if kind in (None, each.kind)]
-        return [each for each in found if everyday or not _EVERYDAY.fullmatch(each.word)]
+            return [each for each in self._mentions.values() if kind in (None, each.kind)]
 
-    def alarm(self, kind: str | None = None, *, everyday: bool = True) -> Mention | None:
+    def alarm(self, kind: str | None = None) -> Mention | None:
         """What leaves the unit of a bare number of that kind, or of any, in doubt."""
-        return next((each for each in self.units(kind, everyday=everyday) if each.is_foreign), None)
+        return next((each for each in self.units(kind) if each.is_foreign), None)

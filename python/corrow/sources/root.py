@@ -21,7 +21,6 @@ from corrow.sources.values import from_awkward
 
 _CLASSES = ["TTree", "TNtuple", "TNtupleD", "ROOT::RNTuple"]
 _FRIENDS = "friend_trees"  # They count as one column, which can only be skipped.
-_LEAF_LIST = re.compile(r"([\w.]+(\[\w*\])*(/\w(\[.*\])?)?:?)*+")  # A branch's usual title, such as `n/s`.
 _THREADS = 4  # Reading is mostly decompressing, which needs no lock of Python's.
 _MOST_BYTES_AHEAD = 256 << 20
 
@@ -66,9 +65,16 @@ def _tree(path: Path, tree_name: str, opened: Any, options: ReadOptions) -> Sour
             for _ in range(0, rows, step):
                 yield from pa.table(list(threads.map(next, columns)), list(chosen)).to_batches()
 
-    titles = (branch.title for branch in branches.values() if not _LEAF_LIST.fullmatch(branch.title))
+    titles = (branch.title for branch in branches.values() if not _lists_its_leaves(branch))
     remarks = Remarks(tree.title, *titles)
     return Source(f"{path}:{tree_name}", schema_of(samples), rows, batches, unreadable, remarks=remarks)
+
+
+def _lists_its_leaves(branch: Any) -> bool:
+    """As a branch's usual title does, such as `adc[8]/s`."""
+    leaves = (leaf.member(key) for leaf in branch.member("fLeaves") for key in ("fName", "fTitle"))
+    words = re.findall(r"\w+", re.sub(r"/[BbCDdFfGgIiLlOSs]\b", "", branch.title))
+    return {*words} <= {*re.findall(r"\w+", " ".join([branch.name, *leaves]))}
 
 
 def _has_friends(file: Any, tree_name: str) -> bool:

@@ -200,7 +200,7 @@ def _scaled(use: Use) -> Use:
 
 
 def _product(factors: Sequence[tuple[Value, int]]) -> Value:
-    """A column takes its unit from the quantity right after it, or else from the one right before."""
+    """A column takes its unit from the quantity right after it, or else from a free one right before."""
     powers = tuple(
         map(sum, zip(*([sign * each for each in own.powers] for own, sign in factors), strict=True))
     )
@@ -216,7 +216,8 @@ def _product(factors: Sequence[tuple[Value, int]]) -> Value:
     kinds = {kind for kind, power in zip(STANDARD_UNITS, powers, strict=True) if power > 0}
     uses = set()
     for place, (own, sign) in enumerate(factors):
-        unit = (unit_at(place + 1) or unit_at(place - 1)) if sign > 0 else None
+        is_taken = place > 1 and any(use.is_plain for use in factors[place - 2][0].uses)
+        unit = (unit_at(place + 1) or (None if is_taken else unit_at(place - 1))) if sign > 0 else None
         for use in own.uses:
             given = replace(use, unit=unit) if unit and use.is_plain and not use.is_tested else _scaled(use)
             uses.add(replace(given, kinds=use.kinds | kinds))

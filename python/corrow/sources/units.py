@@ -46,6 +46,7 @@ class Stated:
     remark: str = ""  # A heading that is more than a name.
     may_be_a_label: bool = False  # As in `z (min)`. Then it is a unit only towards a column of its kind.
     is_typed: bool = False  # A date or a duration, which a step sees in ns.
+    is_date: bool = False
 
     @staticmethod
     def by_unit(text: str, origin: str = "") -> "Stated":
