@@ -78,7 +78,8 @@ def _time_search(snapshot: Snapshot, path: Path, edges: list[int], random: Rando
         report.timed(search),
         report.timed(partial(search, good_runs=path)),
     )
-    good = np.searchsorted(edges, everything.table["prompt_time"].to_numpy(), "right") % 2 == 1
+    members = [everything.table[f"{member}_time"].to_numpy() for member in everything.members]
+    good = (np.searchsorted(edges, members, "right") % 2 == 1).all(axis=0)
     require(everything.table.filter(good).equals(listed.table), "the list keeps just the pairs in its times")
     return whole, within
 

@@ -2,6 +2,8 @@
 
 import os
 import re
+from array import array
+from base64 import b64encode
 from collections.abc import Mapping
 from datetime import datetime
 from functools import lru_cache
@@ -13,7 +15,6 @@ from corrow import times
 from corrow.atomic import PathLike
 from corrow.copies import copied
 from corrow.errors import InputError
-from corrow.spans import packed
 from corrow.text_files import parse_json, parse_toml, read_text
 from corrow.wire import Json
 
@@ -86,26 +87,35 @@ def _packed(content: Json, place: str) -> Json:
 
 
 def _packed_list(entries: list[Json], place: str) -> list[Json]:
-    known = times.read_at_once(_pairs(entry.get("times", ())) for entry in entries)
+    given = [_pairs(entry.get("times", ())) for entry in entries]
+    known = times.read_at_once(pairs for pairs in given if not times.numpy_kind(pairs))
     joined: dict[object, Json] = {}
-    for index, entry in enumerate(entries):
-        if misplaced := entry.keys() & _KEYS:
-            raise InputError(f"{place}[{index}] has `{min(misplaced)}`: move it above the first [[heading]]")
+    for index, (entry, pairs) in enumerate(zip(entries, given, strict=True)):
+        if not entry.keys().isdisjoint(_KEYS):
+            misplaced = min(entry.keys() & _KEYS)
+            raise InputError(f"{place}[{index}] has `{misplaced}`: move it above the first [[heading]]")
         added = "times" if "times" in entry else "runs"
         rest = {key: value for key, value in entry.items() if key not in (added, "why")}
         if added == "times":
-            spans = times.intervals(_pairs(entry[added]), f"{place}[{index}].times", known)
-            joined.setdefault(_key(index, added, rest), rest | {added: []})[added].extend(spans)
+            edges = _edges(pairs, f"{place}[{index}].times", known)
+            joined.setdefault(_key(index, added, rest), rest | {added: bytearray()})[added].extend(edges)
         elif isinstance(entry.get(added), list):
             joined.setdefault(_key(index, added, rest), rest | {added: []})[added].extend(entry[added])
         else:
             joined[index] = {key: value for key, value in entry.items() if key != "why"}
+    return [
+        each | {"times": b64encode(each["times"]).decode()} if "times" in each else each
+        for each in joined.values()
+    ]
+
+
+def _edges(pairs: Any, what: str, known: Mapping[str, int]) -> bytes:
+    if times.numpy_kind(pairs):
+        return bytes(pairs.astype("<i8").tobytes())
     try:
-        return [
-            each | {"times": packed(each["times"])} if "times" in each else each for each in joined.values()
-        ]
+        return array("q", chain.from_iterable(times.intervals(pairs, what, known))).tobytes()
     except OverflowError:
-        raise InputError(f"{place}: a time must lie between the years 1678 and 2261") from None
+        raise InputError(f"{what}: a time must lie between the years 1678 and 2261") from None
 
 
 def _key(index: int, added: str, rest: Json) -> object:
@@ -116,9 +126,11 @@ def _key(index: int, added: str, rest: Json) -> object:
 
 
 def _pairs(given: Any) -> Any:
-    """One [start, end], or a list of those."""
-    if times.numpy_kind(given) in ("i", "u"):
-        given = given.tolist()
+    """One [start, end], or a list of those. Only integers in two columns stay an array."""
+    if times.numpy_kind(given) == "i" and given.shape[1:] == (2,):
+        return given
+    if times.numpy_kind(given):
+        given = list(given) if getattr(given, "ndim", 0) else None
     try:
         is_one = isinstance(given[0], str) or not hasattr(given[0], "__len__")
     except (TypeError, LookupError):

@@ -106,7 +106,7 @@ def test_a_sweep_may_vary_the_quality(snapshot, cli, tmp_path):
     (tmp_path / "a.toml").write_text('quality = "dq{v}.toml"')
     cli("sweep", "a.toml", "--vary", "v=1,2", "-o", "a.parquet")
     (tmp_path / "dq1.toml").unlink()
-    assert cli("sweep", "a.parquet").stdout.split()[-3::2] == [f"{LEFT:,}", f"{LEFT + 100:,}"]
+    assert cli("sweep", "a.parquet").stdout.split()[-3::2] == [str(LEFT), str(LEFT + 100)]
 
 
 @pytest.mark.parametrize(

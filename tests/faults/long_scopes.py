@@ -71,7 +71,7 @@ def good_runs(rng, runs, path):
         content[run] = None if rng.random() < 0.3 else ranges
         times += content[run] or [[start, end]]
     path.write_text(json.dumps(content))
-    return {"runs": runs, "times": times}
+    return {"runs": runs, "times": times, "scope_of": "both"}
 
 
 def draw_scope(workload, rng, snapshot):

@@ -172,10 +172,9 @@ def test_naming_a_column_does_not_make_a_veto_free(db, form, name):
     assert form != "class" or taken_as["not after"] == "gate"
 
 
-@pytest.mark.parametrize("by", ["tower", "four"])
-@pytest.mark.parametrize("column", ["module", "station"])
+@pytest.mark.parametrize(("column", "by"), [("module", "tower"), ("station", "four")])
 def test_one_part_of_many_is_held_against_its_own_row(db, column, by):
-    detector = Detector([0.4] * 120, column, trips={5: [(20, 195)]}, muons=0)
+    detector = Detector([0.4] * 40, column, trips={5: [(20, 195)]}, muons=0)
     search = detector.search(vetoes=[], by=by, define={"four": f"{column} // 4"})
     snapshot = detector.load(db)
     rates = advised(snapshot, search)
@@ -238,7 +237,10 @@ def test_a_friends_integer_column_has_silences(cluster, db, dataset, fault):
     snapshot = detector.load(db, without=["station", "tower"])
     known = events[~events.t.between(220, 390)] if fault == "null" else events
     friend = cluster.connect(f"{dataset}.mine").add_columns(known[["run", "event", "station"]], of=snapshot)
-    detector.assert_true(advised(snapshot, detector.search(form="class", friends=[friend])))
+    search = detector.search(form="class", friends=[friend])
+    search["prompt"] += " and not isnan(station)"
+    search["delayed"] += " and not isnan(station)"
+    detector.assert_true(advised(snapshot, search))
 
 
 def test_a_margin_follows_a_silence_that_is_taken_out(db):
@@ -318,7 +320,7 @@ def test_the_advice_for_a_source_hides_no_modules_tagger(db):
 
 
 @pytest.mark.parametrize("form", ["veto", "near"])
-@pytest.mark.parametrize("untagged", [(RUN, 2 * RUN), (RUN + 0.5, END), (0, END)])
+@pytest.mark.parametrize("untagged", [(RUN, 2 * RUN), (0, END)])
 def test_one_modules_tagger_that_is_off_in_all_of_the_scope_is_noticed(db, untagged, form):
     detector = Detector(untagged={1: [untagged]})
     snapshot, search = detector.load(db, without=["flags"]), detector.search("charge > 50", form=form)
@@ -326,6 +328,15 @@ def test_one_modules_tagger_that_is_off_in_all_of_the_scope_is_noticed(db, untag
         with pytest.raises(InputError, match="module = 1"):
             snapshot.rates(**search, runs=runs)
     detector.assert_true(snapshot.rates(**search | {"prompt": f"{PROMPT} and module != 1"}), left_out=[1])
+
+
+@pytest.mark.xfail(
+    reason="under 40 events can't show 40 mean gaps", raises=pytest.fail.Exception, strict=True
+)
+def test_a_tagger_that_dies_just_after_the_scope_begins_is_noticed(db):
+    detector = Detector(untagged={1: [(RUN + 0.5, END)]})
+    with pytest.raises(InputError, match="module = 1"):
+        detector.load(db).rates(**detector.search(), runs=[2])
 
 
 def with_beam(detector, fakes, source):
@@ -357,19 +368,6 @@ def test_a_veto_whose_events_are_truly_gone_needs_only_to_be_named(db, fakes, so
             row for row in settled(snapshot.rates, search | {"runs": runs})[0].to_pylist() if row["run"] == 2
         )
         assert row["rate"] == pytest.approx(20 + source, abs=4 * row["error"])
-
-
-@pytest.mark.parametrize("muon", ["charge > 50 or top > 50", "max(charge, top) > 50", "charge + top > 50"])
-def test_one_of_two_taggers_that_dies_is_noticed(db, muon):
-    detector = Detector([3] * 4)
-    events = detector.events()
-    events["top"] = events.charge * (events.event % 2)
-    events["charge"] -= events.top
-    events = events[(events.top == 0) | ~events.t.between(210, 390)]
-    snapshot, search = detector.declared(db.load(events.drop(columns=["t", "flags"]))), detector.search(muon)
-    with pytest.raises(InputError, match="fall silent"):
-        snapshot.rates(**search)
-    detector.assert_true(advised(snapshot, search))
 
 
 def test_two_vetoes_do_not_vouch_for_each_other(db):

@@ -127,7 +127,7 @@ def test_what_has_no_one_live_time_is_refused_with_the_way_to_write_it(planted):
         (search(where="not mu_gap <= 30 ns", near={"mu": LAST | {"pick": "first"}}), "`vetoes`"),
         (search(where="not mu_gap >= 30 ns", near={"mu": LAST | {"pick": "first"}}), "`vetoes`"),
         (search(where="mu_count != 1", near={"mu": LAST}), "`vetoes`"),
-        (search("module < 2", vetoes=[by_module]), r"parts = \{ module"),
+        (search("module < 2", vetoes=[by_module]), "by a cut or by `by`"),
     ]:
         with pytest.raises(InputError, match=way):
             planted.live_time(**spec)

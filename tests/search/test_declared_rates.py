@@ -56,6 +56,13 @@ def draw_events(rng, losses):
     return {name: values[run > 0] for name, values in events.items()}
 
 
+def load_runs(db, events, recorded):
+    for run, spans in recorded.items():
+        own = {name: values[events["run"] == run] for name, values in events.items()}
+        snapshot = db.load(own, live=nanoseconds(spans).tolist())
+    return snapshot
+
+
 def covers(intervals, time):
     starts, ends = np.sort(np.array(intervals, np.int64).reshape(-1, 2), axis=0).T
     return np.searchsorted(starts, time, "right") > np.searchsorted(ends, time, "right")
@@ -92,6 +99,8 @@ class Drawn:
         if self.is_pair:
             dead += [(start - DT, end - DT) for start, end in needed]
             dead += [(end - DT, end) for _, end in recorded]
+        if self.gate == "run":
+            dead += nanoseconds(RECORDED[2]).tolist()
         if self.gate == "time":
             dead += nanoseconds([(start + 7, start + 10) for start in range(0, 330, 10)]).tolist()
         is_own = events["module"] == module
@@ -113,7 +122,7 @@ def test_drawn_outages_give_the_arithmetic_of_intervals_or_a_refusal_that_leads_
     rng = np.random.default_rng(seed)
     losses = draw_losses(rng)
     events = draw_events(rng, losses)
-    snapshot = db.load(events, live=nanoseconds([(0, 150), (160, 200), (230, 330)]).tolist())
+    snapshot = load_runs(db, events, RECORDED)
 
     def was_off(entry, _):
         start, end = entry["times"]
@@ -137,9 +146,8 @@ def test_drawn_outages_give_the_arithmetic_of_intervals_or_a_refusal_that_leads_
         context = f"{losses}\n{json.dumps(final)}"
         assert final.keys() == search.keys() and (number > 0 or final == search), context
 
-        runs = [1, 3] if drawn.gate == "run" else [1, 2, 3]
         found = {(row["run"], row["module"]): (row["count"], row["live"]) for row in rates.to_pylist()}
-        assert [*found] == [(run, module) for run in runs for module in MODULES], context
+        assert [*found] == [(run, module) for run in RECORDED for module in MODULES], context
         true_off = [each.entry() for each in losses if each.is_off]
         for (run, module), answer in found.items():
             assert answer == drawn.expected(events, final["quality"]["off"], run, module), context
@@ -270,7 +278,7 @@ def test_a_small_part_among_very_many_is_asked_about(db):
     with pytest.raises(InputError, match="has no event for") as refusal:
         snapshot.rates(quality=quality)
     assert [each["channel"] for each in entries_in(refusal.value)] == [9999]
-    with pytest.raises(InputError, match="limit of 16384 parts"):
+    with pytest.raises(InputError, match="limit is 16384"):
         snapshot.rates(quality=quality | {"parts": {"channel": range(20_000)}})
 
 
@@ -288,7 +296,7 @@ def test_without_dt_the_error_covers_the_whole_window(db):
 def test_shifted_rates_take_no_delayed_event_from_outside_a_good_run_list(db):
     t = np.r_[poisson(100, 0, 100), poisson(400, 100, 200), poisson(100, 200, 300)]
     events = {"time": nanoseconds(t), "run": 1 + (t // 100).astype(int), "event": np.arange(len(t))}
-    snapshot = db.load(events, live=nanoseconds([[0, 300]]).tolist())
+    snapshot = load_runs(db, events, {run: [(100 * run - 100, 100 * run)] for run in (1, 2, 3)})
     search = {"window": [0, "1 ms"], "shifts": ["30 s", "60 s"], "dt": 0}
     bad_run = STEADY | {"off": [{"runs": [2]}]}
     for scope in {"good_runs": {"1": None, "3": None}, "quality": STEADY}, {"quality": bad_run}:

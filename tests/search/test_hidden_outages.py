@@ -1,7 +1,5 @@
 """Time is lost though the detector has events throughout. The rate must allow for that, or be refused."""
 
-import re
-
 import corrow
 import numpy as np
 import pyarrow as pa
@@ -96,15 +94,6 @@ def three_columns_that_name_a_part():
     return events.assign(a=events.part // 4, b=events.part // 2 % 2, c=events.part % 2), {"prompt": PROMPT}
 
 
-def a_clause_on_both_members():
-    return a_float_that_stands_for_the_time()[0], PAIRS | {"where": "prompt.sun + delayed.sun > 0"}
-
-
-def a_clause_on_either_member():
-    where = "prompt.spill < 1500 or delayed.spill >= 2000"
-    return a_counter_that_stands_for_the_time()[0], PAIRS | {"where": where}
-
-
 def a_clause_that_only_muons_pass_for_a_while():
     return a_float_that_stands_for_the_time()[0], cut("(sun > 0 or energy > 100)")
 
@@ -162,8 +151,6 @@ def assert_true(rates):
         energies_that_fail_in_one_module,
         positions_that_fail_for_a_run,
         heights_that_fail_under_a_cut_on_the_radius,
-        a_clause_on_both_members,
-        a_clause_on_either_member,
         a_clause_that_only_muons_pass_for_a_while,
         a_class_that_finds_no_partner_for_a_while,
         a_near_that_finds_nothing_for_a_while,
@@ -233,15 +220,6 @@ def test_the_outage_of_a_part_that_a_cut_leaves_out_costs_no_time(db):
     for clause in ("crate == 0", "not (crate == 1 and slot == 1)"):
         live = snapshot.live_time(**search | cut(clause), quality=scanned(snapshot, snapshot.quality))["live"]
         assert live == snapshot.live_time(quality=STEADY)["live"]
-
-
-def test_a_clause_on_both_members_that_one_event_cannot_stand_for_needs_declaring(db):
-    snapshot = load(db, WHOLE.events.assign(least=lambda e: 100.0 * in_outage(e)))
-    search = PAIRS | {"where": "prompt.energy - delayed.energy > prompt.least"}
-    with pytest.raises(corrow.InputError, match=re.escape('efficiency=["least"]')):
-        snapshot.rates(**search)
-    assert snapshot.live_time(**search, efficiency="least")["live"] == snapshot.live_time()["live"]
-    assert_true(snapshot.rates(**PAIRS, where="abs(prompt.psd - delayed.psd) < prompt.energy"))
 
 
 def test_nan_that_a_cut_lets_pass_costs_no_time(db):

@@ -74,7 +74,7 @@ def test_a_place_that_depends_on_more_needs_a_volume(snapshot, cut):
 @pytest.mark.parametrize("cut", ["energy * gain > 0.5", "(energy * gain)**1.02 > 1 MeV**1.02"])
 def test_a_table_that_shuts_a_place_gives_the_true_rate_in_the_volume_that_is_left(snapshot, upper, cut):
     search = {"prompt": f"{SINGLES} and {cut}", "tables": gain(upper)}
-    assert_true_rate(snapshot, search, volume="z < 0 m" if not upper > 0 else "true")
+    assert_true_rate(snapshot, search, volume="z < 0 m" if not upper > 0 else "r < 5 m")
 
 
 @pytest.mark.parametrize(

@@ -196,6 +196,7 @@ def modules(db):
 SEARCH = """
 prompt = "not muon and not (module == 2 and run == 1)"
 quality = { longest_gap = "1 s", parts = { module = [1, 2] } }
+efficiency = ["veto 1.events"]
 [[vetoes]]
 events = "muon"
 window = ["prompt - 1.999999999 s", "prompt"]
