@@ -14,9 +14,7 @@ from corrow import fetch, lookup, members
 
 from tests import reference
 from tests.client.samples import MS, SEARCH, SEARCH_TOML, T0, events, load_declared, record, with_column
-from tests.declarations import (
-    STEADY_TOML,
-)
+from tests.declarations import STEADY_TOML
 from tests.search import random_events
 
 RECORDS = ["run", "event", "time", "raw"]

@@ -4,9 +4,7 @@ import corrow
 import pytest
 from corrow.wire import Call, encode
 
-from tests.declarations import (
-    STEADY,
-)
+from tests.declarations import STEADY
 from tests.ingest.events import make_run, time_at
 
 EVENTS = make_run(1, 100)

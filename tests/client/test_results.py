@@ -24,10 +24,7 @@ from tests.client.samples import (
     pairs_of,
     record,
 )
-from tests.declarations import (
-    STEADY,
-    Declared,
-)
+from tests.declarations import STEADY, Declared
 
 NEAR = {"last": {"events": "energy < 1", "window": ["prompt - 10 ms", "prompt"], "pick": "last"}}
 NEAR["last"]["columns"] = {"gap": "dt(prompt)"}

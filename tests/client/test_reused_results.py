@@ -8,9 +8,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from tests.client.samples import SEARCH, T0, events, load_declared, record
-from tests.declarations import (
-    Declared,
-)
+from tests.declarations import Declared
 
 NUMBERS = ["prompt_run", "prompt_event", "delayed_run", "delayed_event"]
 AXIS = {"of": "prompt.energy", "edges": [0, 10]}

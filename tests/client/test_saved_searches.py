@@ -9,9 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from tests.client.samples import MS, T0, events, load_declared, with_column
-from tests.declarations import (
-    STEADY_TOML,
-)
+from tests.declarations import STEADY_TOML
 
 HOUR = 3600 * 10**9
 

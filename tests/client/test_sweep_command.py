@@ -5,10 +5,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from tests.client.samples import SEARCH, SEARCH_TOML, events, load_declared
-from tests.declarations import (
-    STEADY,
-    STEADY_TOML,
-)
+from tests.declarations import STEADY, STEADY_TOML
 
 SWEEP_TOML = """
 prompt = "event < {Last}"

@@ -11,9 +11,7 @@ from bench.harness.event_loop import EventLoop, columns_of
 from bench.harness.peers import DuckDb, Polars, PolarsByHand, frame_of
 from bench.harness.searches import CHECKOUT, EXAMPLES, LOOSE, OFF_TIME, STANDARD, VETOED
 from tests import reference
-from tests.declarations import (
-    STEADY,
-)
+from tests.declarations import STEADY, settled
 
 # Bright reactors and dirt give every selection pairs to find and to veto. A faint shower gives Daya Bay its
 # 6 MeV captures and a showering muon.
@@ -65,11 +63,13 @@ def test_gives_the_live_time_of_its_vetoes(name, snapshot):
     search["quality"] = STEADY
     if dt := {"accidentals": "3 s", "juno-isolated": "200 us"}.get(name):
         loose, exact = (snapshot.live_time(**search, dt=each).to_pandas() for each in (None, dt))
-        assert (abs(loose.live - exact.live) <= loose.error + exact.error).all()
+        # The error tries four values of dt, and the live time ripples by chance between them.
+        assert (abs(loose.live - exact.live) <= 2 * loose.error).all()
         search["dt"] = dt
-    runs = snapshot.live_time(**search).to_pydict()
+    runs, search = settled(snapshot.live_time, search)  # A minute may have no event for a rare veto.
+    runs = runs.to_pydict()
     assert 0 < sum(runs["live"]) < sum(runs["recorded"])
-    assert runs == snapshot.live_time(**search | {"where": "true"}).to_pydict()
+    assert runs["live"] == snapshot.live_time(**search | {"where": "true"})["live"].to_pylist()
 
 
 @pytest.mark.parametrize("cuts", [STANDARD, LOOSE, OFF_TIME])

@@ -6,10 +6,7 @@ from itertools import islice
 import corrow
 import numpy as np
 
-from tests.declarations import (
-    STEADY,
-    settled,
-)
+from tests.declarations import STEADY, settled
 
 from . import long_scopes, traffic
 from .traffic import MUON

@@ -4,9 +4,7 @@ from contextlib import suppress
 
 import corrow
 
-from tests.declarations import (
-    STEADY,
-)
+from tests.declarations import STEADY
 
 from . import long_scopes, traffic
 from .long_scopes import RUNS, WHOLE

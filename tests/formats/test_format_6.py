@@ -10,9 +10,7 @@ import pytest
 
 from tests import reference
 from tests.counters import total
-from tests.declarations import (
-    scanned,
-)
+from tests.declarations import scanned
 from tests.extents import fragments
 from tests.formats.stored import Stored, check_rows_and_records
 from tests.waiting import eventually
@@ -119,12 +117,21 @@ def test_stored_skims_serve_searches(detectors, dataset, search, why):
     assert total(snapshot.db, "skim_rows_searched") > before
 
 
-def test_stored_presences_show_a_silent_module(detectors):
-    snapshot, events = latest(detectors, "modules")
+@pytest.fixture
+def finalised(tmp_path):
+    with Stored(DETECTORS, tmp_path).running() as stored:
+        db = stored.cluster.connect()
+        db.snapshot()  # It waits for the recovery.
+        db.action("finalise", release=corrow.__version__)
+        yield stored
+
+
+def test_stored_presences_show_a_silent_module(finalised):
+    snapshot, events = latest(finalised, "modules")
     times = events["time"].to_numpy()[events["module"].to_numpy() == 3]
     silence = max(times[1:] - times[:-1])
     quality = {"longest_gap": "0.5 s", "parts": {"module": [3]}}
     with pytest.raises(corrow.InputError, match="has no event for"):
         snapshot.live_time(prompt="module == 3", quality=quality)
     (row,) = snapshot.live_time(prompt="module == 3", quality=scanned(snapshot, quality)).to_pylist()
-    assert row["recorded"] - row["live"] == pytest.approx(silence, abs=1)
+    assert row["recorded"] - row["live"] == pytest.approx(silence + 1, abs=0)

@@ -7,9 +7,7 @@ import pyarrow.parquet as pq
 import pytest
 from corrow import InputError, parts
 
-from tests.declarations import (
-    Declared,
-)
+from tests.declarations import Declared
 
 from .events import MS, PAIRS, START, events, scores, values
 

@@ -8,11 +8,7 @@ import pandas as pd
 import pytest
 from corrow import InputError
 
-from tests.declarations import (
-    Declared,
-    scanned,
-    settled,
-)
+from tests.declarations import Declared, scanned, settled
 
 from .harness import seeds
 from .known_detectors import nanoseconds, within
@@ -330,13 +326,12 @@ def test_one_modules_tagger_that_is_off_in_all_of_the_scope_is_noticed(db, untag
     detector.assert_true(snapshot.rates(**search | {"prompt": f"{PROMPT} and module != 1"}), left_out=[1])
 
 
-@pytest.mark.xfail(
-    reason="under 40 events can't show 40 mean gaps", raises=pytest.fail.Exception, strict=True
-)
-def test_a_tagger_that_dies_just_after_the_scope_begins_is_noticed(db):
+def test_a_tagger_with_too_few_events_to_raise_the_alarm_is_for_the_quality_to_declare(db):
     detector = Detector(untagged={1: [(RUN + 0.5, END)]})
-    with pytest.raises(InputError, match="module = 1"):
-        detector.load(db).rates(**detector.search(), runs=[2])
+    snapshot = detector.load(db)
+    quality = snapshot.quality | {"off": [{"runs": [2], "module": 1}]}
+    rates = snapshot.rates(**detector.search(), runs=[2], quality=quality)
+    assert rates["rate"].to_pylist() == pytest.approx([3 * detector.pairs], rel=0.06)
 
 
 def with_beam(detector, fakes, source):

@@ -5,9 +5,7 @@ import pyarrow as pa
 import pytest
 from corrow import InputError
 
-from tests.declarations import (
-    Declared,
-)
+from tests.declarations import Declared
 
 from .random_events import EPOCH, MS, SECOND
 

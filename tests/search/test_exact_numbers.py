@@ -8,9 +8,7 @@ import pandas as pd
 import pytest
 from corrow import InputError
 
-from tests.declarations import (
-    STEADY,
-)
+from tests.declarations import STEADY
 
 from .random_events import EPOCH, MS
 

@@ -5,9 +5,7 @@ import math
 import corrow
 import pytest
 
-from tests.declarations import (
-    Declared,
-)
+from tests.declarations import Declared
 
 from .random_events import EPOCH, SECOND
 

@@ -6,13 +6,7 @@ import pyarrow as pa
 import pytest
 
 from tests.counters import total
-from tests.declarations import (
-    STEADY,
-    Declared,
-    always,
-    scanned,
-    settled,
-)
+from tests.declarations import STEADY, Declared, always, scanned, settled
 
 from .known_detectors import EPOCH, THREE_RUNS, Detector
 from .ordinary_rates import CLOSE, IN_WINDOW, PAIRS, PROMPT, by_run

@@ -9,11 +9,7 @@ import pyarrow.compute as pc
 import pytest
 from corrow import InputError
 
-from tests.declarations import (
-    STEADY,
-    Declared,
-    settled,
-)
+from tests.declarations import STEADY, Declared, settled
 from tests.reference.live_time import live_time, probes_by_run
 from tests.reference.pairs import shifts_of
 

@@ -4,9 +4,7 @@ import numpy as np
 import pytest
 from corrow import InputError
 
-from tests.declarations import (
-    Declared,
-)
+from tests.declarations import Declared
 
 from .random_events import EPOCH, MS, SECOND, US
 

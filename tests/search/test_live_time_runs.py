@@ -4,12 +4,7 @@ import numpy as np
 import pytest
 from corrow import InputError
 
-from tests.declarations import (
-    Declared,
-    always,
-    efficiency_in,
-    settled,
-)
+from tests.declarations import Declared, always, efficiency_in, settled
 
 from .random_events import EPOCH, SECOND
 

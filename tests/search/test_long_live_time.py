@@ -6,10 +6,7 @@ import pytest
 from corrow import InputError
 from corrow.query import Query
 
-from tests.declarations import (
-    STEADY,
-    Declared,
-)
+from tests.declarations import STEADY, Declared
 
 from .random_events import EPOCH, MS, SECOND
 

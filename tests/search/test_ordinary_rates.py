@@ -9,11 +9,7 @@ import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
-from tests.declarations import (
-    Declared,
-    scanned,
-    settled,
-)
+from tests.declarations import Declared, scanned, settled
 
 from .known_detectors import DETECTORS, EPOCH, nanoseconds
 from .ordinary_rates import IN_WINDOW, LAST_MUON, PAIRS, REQUESTS, SAME

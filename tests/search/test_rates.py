@@ -11,12 +11,7 @@ import pytest
 from corrow import InputError, read_search
 
 from tests import reference
-from tests.declarations import (
-    STEADY,
-    STEADY_TOML,
-    Declared,
-    settled,
-)
+from tests.declarations import STEADY, STEADY_TOML, Declared, settled
 from tests.reference.live_time import probes_by_run
 from tests.reference.pairs import shifts_of
 

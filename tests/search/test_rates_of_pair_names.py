@@ -3,9 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.declarations import (
-    Declared,
-)
+from tests.declarations import Declared
 
 from .known_detectors import nanoseconds
 

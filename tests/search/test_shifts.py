@@ -8,10 +8,7 @@ import pyarrow.compute as pc
 import pytest
 from corrow import InputError, read_search
 
-from tests.declarations import (
-    STEADY,
-    settled,
-)
+from tests.declarations import STEADY, settled
 
 from . import random_events
 from .harness import check_search, ingest, seeds

@@ -4,10 +4,7 @@ import numpy as np
 import pytest
 from corrow import InputError
 
-from tests.declarations import (
-    Declared,
-    settled,
-)
+from tests.declarations import Declared, settled
 
 from .random_events import EPOCH, SECOND, US
 

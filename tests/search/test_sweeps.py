@@ -11,9 +11,7 @@ from corrow import InputError, read_search
 
 from tests import reference
 from tests.counters import total
-from tests.declarations import (
-    Declared,
-)
+from tests.declarations import Declared
 
 from . import random_events
 from .harness import ingest, seeds

@@ -12,10 +12,7 @@ import pytest
 from corrow import InputError
 
 from tests.counters import total
-from tests.declarations import (
-    Declared,
-    settled,
-)
+from tests.declarations import Declared, settled
 
 from . import random_events
 from .harness import check_search
@@ -271,7 +268,7 @@ def test_live_time_is_where_a_table_has_numbers(planted):  # noqa: F811
         (search(where="mu_total < 100", near=total), "by `mu`"),
         (search(where="not mu_gap <= 30 ns", near=total), "by `mu`"),
         (search("k > 1", tables={"k": by_time}), rf"times=\[\[{EPOCH + 900},{EPOCH + 2001}\]\]"),
-        (search("k * 1 ns > time % 2 ns", tables={"k": by_time}), "neither a gate nor"),
+        (search("k * 1 ns > time % 2 ns", tables={"k": by_time}), "efficiency="),
         (search(where="delayed.energy * delayed.k > 1", tables={"k": by_time}, shifts=[90]), "with `shifts`"),
     ]:
         with pytest.raises(InputError, match=cause):
@@ -295,10 +292,8 @@ def test_a_map_narrows_the_volume_of_live_time(db):
         )
         return row["live"] / row["recorded"]
 
-    assert share("energy * shape > 1 and r < 3 m") == pytest.approx(
-        share("abs(z) < 0.5 m and r < 3 m"), abs=0.005
-    )
-    assert share("energy * shape > 1 and r < 3 m") < share("r < 3 m") - 0.01
-    with pytest.raises(InputError, match="no cut limits its z"):
-        share("energy * shape > 1 and rho < 3 m")
-    assert share("r * scale < 3 m") == share("r * 1.01 < 3 m")
+    assert share("shape > 0 and r < 3 m") == pytest.approx(share("abs(z) < 0.5 m and r < 3 m"), abs=0.005)
+    assert share("shape > 0 and r < 3 m") < share("r < 3 m") - 0.01
+    with pytest.raises(InputError, match="`volume`"):
+        share("energy * shape > 1 and r < 3 m")
+    assert share("r * scale < 3 m", volume="r * 1.01 < 3 m", efficiency="scale") == share("r * 1.01 < 3 m")

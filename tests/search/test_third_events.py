@@ -13,9 +13,7 @@ from corrow.wire import Call, Node
 
 from tests import reference
 from tests.client.samples import SEARCH, SEARCH_TOML, events, load_declared, with_column
-from tests.declarations import (
-    Declared,
-)
+from tests.declarations import Declared
 
 from . import random_events
 from .harness import check_search, ingest, seeds

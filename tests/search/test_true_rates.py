@@ -7,14 +7,7 @@ import numpy as np
 import pytest
 from corrow import InputError
 
-from tests.declarations import (
-    STEADY,
-    STEADY_TOML,
-    Declared,
-    always,
-    scanned,
-    settled,
-)
+from tests.declarations import STEADY, STEADY_TOML, Declared, always, scanned, settled
 
 from . import drawn_detectors
 from .drawn_detectors import PAIRS, RUN, RUNS, WHOLE, rows

@@ -17,9 +17,7 @@ from corrow.times import iso
 
 from tests import reference
 from tests.client.samples import MS, SEARCH, T0, events
-from tests.declarations import (
-    STEADY,
-)
+from tests.declarations import STEADY
 from tests.waiting import eventually
 
 from . import random_events
