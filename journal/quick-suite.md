@@ -61,3 +61,58 @@ Three more were first blamed on the busy machine or found beside those, and each
 
 `ReadWrite.ACodedWriteThatNeedsASlowNodeTakesTheLeastSlow` failed once at a load of 130, for no known cause, and then passed 111 times.
 `SimulationOnSeveralDisks.KeepsThePromises/9` failed once under ASan, with calls that timed out, just as other work raised the load to 220. It gave no wrong answer, and was not traced.
+
+## For 0.9.0: the build
+
+The suite had grown to 31 minutes warm and 46 cold. A release build of everything took 191 CPU-minutes from nothing, with 32 compilers at once. Figures below are CPU time on that machine,
+at a load of 50 to 300, from one run each. The same file varied by up to a third.
+
+Wrong guess: the linker. All 28 links took 43 s together, so mold was not tried. The time was in the compiler's front end, as four files showed:
+
+| Seconds | `column_ranges` | `disk_keeper` | `reader` | `inquiry` |
+|---|---|---|---|---|
+| As it was | 10.4 | 16.5 | 16.4 | 45.7 |
+| The standard formatters declared `extern` | 9.6 | 12.0 | 12.5 | 26.0 |
+| That, and a precompiled header | 9.9 | 8.3 | 13.9 | 35.7 |
+| Those, and GCC collects garbage late | 7.9 | 6.3 | 8.8 | 24.5 |
+
+- **The formatters** matter only to a file that calls `std::format`. The first three objects kept their size, so their gain in that row is noise, and `inquiry` lost 95 of its 272 kB. That may be why the earlier trial saw nothing.
+- **A precompiled header has a floor.** With it an empty file takes 5.5 s, because GCC puts off instantiating the header's templates until the end of each file. For 500 files that alone is over the 30 minutes.
+- **Units** share that work. The 17 files of `src/volumes` took 105 s singly and 46 s in three units, both with the header. Units without it were not timed.
+
+All four were kept. The price is in a small edit: in `src/volumes` a file takes 6 s alone and a unit 15 on average, and the largest units take about three times that. An edit to a header, which is the common one, gains as the whole does.
+The programs had been about 100 of the 191 CPU-minutes. They now took 42 (user time) at a load of 130, and the demo's two took 49 at a load of 250 to 300. Load inflates these, but the aim of 30 is not shown.
+The server's speed was not measured before and after, and the compiler may inline otherwise in a unit.
+
+| Problem | Choice | Not chosen |
+|---|---|---|
+| Files of one folder use the same private names. A clash is an error at best, and at worst picks another overload in silence | `cmake/units.py` keeps two files apart if one so much as mentions a private name of the other. About 590 sources became 181 units, with no rename | Renames: each new file could break a whole build. Units for the sanitizers only: the demo would miss its 30 minutes |
+| Filling units in order moves many files at each edit, and empties the cache | A hash of the file's name picks its unit | |
+| A precompiled header has other bytes in each checkout, and ccache hashes them | ccache never sees it: GCC finds it on the include path. Four other checkouts, each with its own edits, took 64 to 90% of their units in under 2.5 s each | CMake's own precompiled headers |
+| A unit hides a missing include | clang-tidy reads each file alone, without the header | Clang's precompiled header for it took a file only from 15.9 to 12.2 s. On whole units, checks that look only at the main file would be lost |
+
+The script reads names by the layout that clang-format gives, not by parsing. It missed one clash, of `<linux/tcp.h>` with `<netinet/tcp.h>`, which was a compile error.
+Old commits were first kept inside the cache's folder, where ccache took its own settings for a project's and refused them.
+
+## For 0.9.0: the tests
+
+**TSan** no longer builds or runs the tests of searches, expressions and the generator, but for the two that start threads. A list of such tests would go stale, so the other builds fail a test that starts a thread
+without "Threads" in its name.
+
+**Why tests failed at a load of 300.** Linux shares cores by session. Every node of a Python test has one, but all C++ tests together had the runner's, and so the share of one node.
+`KeepsThePromisesWhileAnotherDatasetIsExpired/12` of the release build, three times at a load of 310, each pair side by side:
+
+| | Wall | CPU |
+|---|---|---|
+| In a session with several builds | 57, 45, 41 s | 27, 19, 21 s |
+| In its own | 24, 29, 16 s | 15, 17, 10 s |
+
+Its clients write for as long as the faults take, so a starved run also has more to do. ASan multiplies that, and a client gives up after 60 s. Each C++ test with threads now gets a session, and
+builds, linters and serial tests share one at the lowest priority. The failure itself was not reproduced.
+
+The two cases of `test_disks.py` need 100 batches in 120 s from real processes, which already have sessions. Nothing was found beyond too few cores, and nothing changed.
+No clock was injected: the simulation's nodes are real threads that wait on the system's clock throughout the server, so it would need a scheduler of its own.
+
+**The first whole run** shared the machine with other builds and test runs, at a load of 200 to 330, so it shows nothing about the 15 and 25 minutes. The release build took 114 s, mostly from the cache,
+and the old release none. The fault tests took 1,226 s on six workers. Their longest, the upgrades, had started last, so those files now go first, which has not been timed.
+At the lowest priority the ASan build had not ended after 20 minutes. The timed upgrade alone takes about 400 s, so 15 minutes is probably still out of reach.

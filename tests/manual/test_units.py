@@ -1,0 +1,31 @@
+"""Sources are compiled together only if that changes the meaning of none."""
+
+from uuid import uuid4
+
+import pytest
+
+from cmake.units import units
+
+KEEPS = """namespace {
+struct Part {};
+constexpr int kMost = 3;
+int half(int n) { return n / 2; }
+}  // namespace
+"""
+
+
+@pytest.mark.parametrize(
+    ("other", "shares"),
+    [
+        ("namespace {\n\nstruct Part {};\n\n}  // namespace\n", False),
+        ("static const int kMost = 4;\n", False),
+        ("double third() { return half(1); }\n", False),  # It would take the wrong overload in silence.
+        ("#define LARGE 1\n", False),
+        ('int third(Whole w) { return w.half(); }  // Not a Part.\nconst char* kName = "kMost";\n', True),
+    ],
+)
+def test_a_private_name_keeps_sources_apart(tmp_path, other, shares):
+    sources = [tmp_path / "one.cc", tmp_path / f"{uuid4()}.cc"]  # What a path holds is read only once.
+    for source, text in zip(sources, [KEEPS, other], strict=True):
+        source.write_text(text)
+    assert len(units(sources, 1)) == (1 if shares else 2)
