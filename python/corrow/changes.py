@@ -12,5 +12,6 @@ def changed_runs(db: Connection, dataset: str, since: int, snapshot_id: str) -> 
     """After that revision and up to this snapshot, as docs/protocol.md lists them."""
     if since >= revision_of(snapshot_id):
         return []
-    keys = {"brief": True, "changed_since": since, "ignorable": ["changed_since"]}
-    return list(db.read("runs", dataset=dataset, snapshot=snapshot_id, **keys).get("changed", ()))
+    return list(
+        db.read("runs", dataset=dataset, snapshot=snapshot_id, brief=True, changed_since=since)["changed"]
+    )

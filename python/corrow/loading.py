@@ -111,10 +111,8 @@ def add_columns(db: Connection, events: Any, of: str, replace: bool, set: Steps 
 
 
 def accepting(time_step: Any) -> Json:
-    """The keys of a write whose times may come from floats that step by so much. 0.6.2 takes any step."""
-    if time_step is None:
-        return {}
-    return {"time_step": times.duration(time_step, "time_step"), "ignorable": ["time_step"]}
+    """The keys of a write whose times may be rounded to steps of so much."""
+    return {} if time_step is None else {"time_step": times.duration(time_step, "time_step")}
 
 
 def trim_run(db: Connection, run: int, until: int) -> Json:
@@ -182,9 +180,6 @@ def _owning_up(earlier: list[Json]) -> Iterator[None]:
 
 def _upload(db: Connection, request: Json, sources: list[Source]) -> Json:
     request, schema = with_widths(request, common_schema(sources), sources)
-    dates = {field.name for field in schema if pa.types.is_timestamp(field.type)}
-    # A node of 0.6.2 refuses bare times only when asked.
-    request = request | {"expect_dates": not ReadOptions.of(request["set"]).time_inputs() <= dates}
     with _hinting(sources[0], request):
         return _send(db, request, schema, sources)
 

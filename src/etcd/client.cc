@@ -100,18 +100,6 @@ bool is_compacted(const grpc::Status& status) {
   return status.error_code() == grpc::OUT_OF_RANGE && status.error_message().contains("compacted");
 }
 
-api::LeaseResponse renew_lease(Link& member, Context& context, uint64_t lease) {
-  api::IdRequest request;
-  request.set_id(lease);
-  api::LeaseResponse response;
-  auto stream = member.lease.LeaseKeepAlive(&context);
-  stream->WriteLast(request, {});
-  const bool answered = stream->Read(&response);
-  expect_ok(stream->Finish());
-  if (!answered) fail(Fault::kRetry, "a lease's renewal got no answer");
-  return response;
-}
-
 Client::Client(const EtcdOptions& options, const Directory& directory)
     : options_(options),
       directory_(directory),

@@ -25,12 +25,11 @@ inline const std::string kAllKeys(1, '\0');
 // The connection to the member on one node, whether or not one runs there now.
 struct Link {
   Link(NodeId node, const std::shared_ptr<grpc::Channel>& channel)
-      : node(node), kv(channel), watch(channel), lease(channel), cluster(channel), maintenance(channel) {}
+      : node(node), kv(channel), watch(channel), cluster(channel), maintenance(channel) {}
 
   const NodeId node;
   api::KV::Stub kv;
   api::Watch::Stub watch;
-  api::Lease::Stub lease;
   api::Cluster::Stub cluster;
   api::Maintenance::Stub maintenance;
 
@@ -51,9 +50,6 @@ gpr_timespec deadline_in(Duration timeout);
 void expect_ok(const grpc::Status& status);
 // The request named a revision whose history is gone.
 bool is_compacted(const grpc::Status& status);
-
-// One try. The answer gives no seconds if the lease does not exist. Throws kRetry.
-api::LeaseResponse renew_lease(Link& member, Context& context, uint64_t lease);
 
 // Finds the members of this cluster's etcd, and sends each call to one that works. Safe to use from many
 // threads.

@@ -56,7 +56,6 @@ Steward::Steward(const EtcdOptions& options, const Directory& directory, const S
       supervisors_(supervisors),
       client_(client),
       starter_(starter),
-      probe_(client, options.election_timeout),
       compactor_(options.history),
       eligible_(directory.all()),
       wanted_(seats_wanted(options.founders.size(), eligible_)) {}
@@ -83,11 +82,6 @@ bool Steward::step(const Report& own) {
   all_staying_ = all_following && std::ranges::none_of(health, &SeatHealth::leaving);
   note_voters(health);
   if (fence(own, reports)) return true;
-  if (loses_renewals(following)) {
-    spdlog::warn("catalog: heartbeats don't reach this node, so it gives up the lead");
-    hand_over(own.member());
-    return true;
-  }
   if (stop_unfit(following,
                  [&](NodeId node, uint64_t) { return is_retired(node) || reports.at(node).log_damaged(); }))
     return true;
@@ -131,7 +125,7 @@ bool Steward::step(const Report& own) {
     free_space(own, following);
   }
   if (change) seats_ = read_seats();
-  return change || probe_.in_doubt() || std::ranges::any_of(seats_, &Seat::learner);
+  return change || std::ranges::any_of(seats_, &Seat::learner);
 }
 
 // A member that missed a declaration may still run, with other entries under the same terms and indexes. etcd
@@ -311,15 +305,6 @@ bool Steward::leave_slow_disk(const Report& own, const Reports& following) {
   left_slow_disk_at_ = Clock::now();
   slow_disk_pause_ = std::clamp(2 * slow_disk_pause_, kShortestSlowDiskPause, kLongestSlowDiskPause);
   return true;
-}
-
-bool Steward::loses_renewals(const Reports& following) {
-  std::vector<NodeId> followers;
-  for (const Seat& seat : seats_) {
-    if (!seat.learner() && seat.node() != options_.self && following.contains(seat.node()))
-      followers.push_back(seat.node());
-  }
-  return probe_.blames_leader(followers);
 }
 
 void Steward::refresh_eligible() {
@@ -535,7 +520,6 @@ void Steward::rest() {
   compared_ = {};
   unseated_.reset();
   has_fenced_ = false;
-  probe_.reset();
   note_voters({});
 }
 

@@ -5,7 +5,6 @@
 #include "etcd/compactor.h"
 #include "etcd/comparison.h"
 #include "etcd/orders.h"
-#include "etcd/renewal_probe.h"
 #include "etcd/starter.h"
 #include "etcd/upkeep.h"
 
@@ -52,7 +51,6 @@ class Steward {
   void hand_over_among(const std::vector<Seat>& seats, uint64_t own_member);
   void move_lead(NodeId leader, uint64_t heir);
   bool leave_slow_disk(const Report& own, const Reports& following);
-  bool loses_renewals(const Reports& following);
   void refresh_eligible();
   std::vector<NodeId> candidates(bool any);
   void park_for(NodeId joiner, const Reports& reports);
@@ -72,7 +70,6 @@ class Steward {
   const Supervisors& supervisors_;
   Client& client_;
   Starter& starter_;
-  RenewalProbe probe_;
   Compactor compactor_;
   std::vector<NodeAddress> eligible_;
   size_t wanted_;

@@ -46,9 +46,9 @@ Door::Door(Transport& transport, Health& health, const Admission& backlog, Forec
       limit_(kBacklog + kBacklogForEachCore * cores),
       refused_(refused) {
   transport.serve(std::string(kLoadMethod), [this](const Bytes& request, const std::stop_token&) {
-    // The user, the shape and the lead. Earlier releases leave out the last ones.
-    auto fields = request | std::views::split('\0') | std::ranges::to<std::vector<std::string>>();
-    fields.resize(3, "0");
+    // The user, the shape and the lead.
+    const auto fields = request | std::views::split('\0') | std::ranges::to<std::vector<std::string>>();
+    check(fields.size() == 3, "a question about the load parses");
     const auto shape = leading_number<uint64_t>(fields[1]);
     const Load load = load_here(fields[0], shape);
     if (!load.is_full(leading_number<int64_t>(fields[2]) * 1ms)) forecast_.expect(shape);
@@ -118,8 +118,7 @@ std::optional<Door::Load> Door::ask_busiest(const std::string& user, uint64_t sh
   if (!news && its_backlog_ < kWorthAsking) return std::nullopt;
   const LongestQueue::News busiest = news.value_or(LongestQueue::News{busiest_, busiest_});
   lock.unlock();
-  const Bytes request =
-      shape == 0 ? user : user + '\0' + std::to_string(shape) + '\0' + std::to_string(lead / 1ms);
+  const Bytes request = user + '\0' + std::to_string(shape) + '\0' + std::to_string(lead / 1ms);
   const Duration time = std::clamp(excused, kTimeout, kLongestTimeout);
   const Reply reply =
       (busiest.head == busiest.node

@@ -41,7 +41,7 @@ class Door {
     uint64_t own = 0;  // Of the user who asks.
     uint64_t all = 0;  // Taking at most a share from any user.
     uint64_t limit = 0;
-    Duration wait{};  // For the search that asks. A node of 0.6.2 leaves it out.
+    Duration wait{};  // For the search that asks.
 
     bool has_share() const;
     bool is_full(Duration lead = {}) const;

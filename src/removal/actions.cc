@@ -186,7 +186,7 @@ void require_dataset(const std::string& dataset, const RunTable& table) {
 
 // `plan` gives nullopt if an earlier try has landed, though a restore has taken its receipt.
 template <class Planner>
-Json carry_out(Context& context, const Json& request, std::string_view name, const Planner& plan) {
+Json carry_out(Context& context, const Json& request, const Planner& plan) {
   const std::string dataset = dataset_of(request);
   const std::string receipt = receipt_key_of(request);
   const bool acts = flag_of(request, "yes");
@@ -260,7 +260,7 @@ Json untag(Context& context, const Json& request) {
 
 Json delete_runs(Context& context, const Json& request) {
   const std::set<uint32_t> runs = runs_in(request);
-  return carry_out(context, request, "delete",
+  return carry_out(context, request,
                    [&](const CatalogView& view, const std::string& dataset, const RunTable& table,
                        uint64_t seen) -> std::optional<Plan> {
                      if (was_deleted(view, dataset, table, runs, seen)) return std::nullopt;
@@ -281,7 +281,7 @@ Json expire(Context& context, const Json& request) {
                           : std::optional(Age{age.get<Nanos>(), std::min(context.options.cluster_clock(),
                                                                          context.options.agreed_clock())});
   return carry_out(
-      context, request, "expire",
+      context, request,
       [&](const CatalogView& view, const std::string& dataset, const RunTable& table, uint64_t seen) {
         require_dataset(dataset, table);
         return plan_expiry(view, dataset, wanted, expiry_in(request), seen);

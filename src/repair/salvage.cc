@@ -20,10 +20,8 @@
 namespace corrow::cluster {
 namespace {
 
-// The request is the first volume to list, in decimal. The reply is a DiskListing. Release 0.6.2 puts labels
-// of any size in it, unless kReadsLabels follows.
+// The request is the first volume to list, in decimal. The reply is a DiskListing.
 constexpr std::string_view kListMethod = "storage.list";
-constexpr std::string_view kReadsLabels = " reads labels";
 constexpr Duration kListTimeout = 60s;
 constexpr Duration kListFor = 250ms;  // What a node loses when it restarts.
 constexpr Duration kAskAgainAfter = 100ms;
@@ -273,7 +271,7 @@ Findings Salvage::survey(const std::function<void(size_t)>& progress) const {
     progress(findings.volumes.size());
     for (auto& [node, lister] : listers) {
       if (!lister.next || lister.is_asked || Clock::now() < lister.failed_at + kAskAgainAfter) continue;
-      calls.start(node, node, kListMethod, std::format("{}{}", *lister.next, kReadsLabels), kListTimeout);
+      calls.start(node, node, kListMethod, std::to_string(*lister.next), kListTimeout);
       lister.is_asked = true;
     }
     for (const Calls::Answer& answer : calls.wait(kAskAgainAfter)) {

@@ -12,7 +12,6 @@ constexpr std::string_view kBusyWith = "busy with ";
 
 BusyNodes::Word word_in(std::string_view reply, ReadName read) {
   if (reply.empty()) return BusyNodes::Word::kNotBusy;
-  if (!reply.starts_with(kBusyWith)) return BusyNodes::Word::kBusyWithIt;
   for (size_t at = kBusyWith.size(); at < reply.size(); at += sizeof(read)) {
     if (reply.substr(at).starts_with(bytes_of(std::span(&read, 1)))) return BusyNodes::Word::kBusyWithIt;
   }

@@ -8,7 +8,7 @@
 namespace corrow::cluster {
 
 // The reply is empty unless the node's disks are merely busy: some have work, and none is slow at it. Then it
-// is busy_reply(). Up to release 0.6.0 it is "busy", which stands for every call.
+// is busy_reply().
 inline constexpr std::string_view kIsBusyMethod = "storage.is_busy";
 
 // The checksum of a read's request.

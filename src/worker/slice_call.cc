@@ -12,8 +12,7 @@ namespace {
 
 // Far above any call's budget. Packed rows may take no bytes at all, so a reply's length is no bound.
 constexpr size_t kMostRowsBytes = 1 << 30;
-// An EffortReply is the bytes of its work and its backlog, a DiskWork, and one of these. Earlier releases
-// send only the work if they are not busy, and never a DiskWork.
+// An EffortReply is the bytes of its work and its backlog, a DiskWork, and one of these.
 constexpr char kBusyMark = 'B';
 constexpr char kIdleMark = 'I';
 constexpr uint32_t kNotFor070 = 256;  // In a call's level: see worker.proto.
@@ -188,15 +187,14 @@ Bytes encode(const EffortReply& reply) {
 
 EffortReply decode_effort(std::string_view bytes) {
   EffortReply reply;
+  if (bytes.size() <= sizeof reply.work + sizeof reply.backlog) return reply;
   const auto take = [&](auto& field) {
-    if (bytes.size() >= sizeof field)
-      bytes.remove_prefix(bytes.copy(room_in(std::span(&field, 1)).data(), sizeof field));
+    bytes.remove_prefix(bytes.copy(room_in(std::span(&field, 1)).data(), sizeof field));
   };
   take(reply.work);
-  if (bytes.empty()) return reply;
+  take(reply.backlog);
   reply.busy = bytes.back() == kBusyMark;
   bytes.remove_suffix(1);
-  take(reply.backlog);
   if (proto::DiskWork disk; disk.ParseFromString(bytes)) reply.disk = from_message(disk);
   return reply;
 }

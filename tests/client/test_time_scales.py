@@ -84,7 +84,6 @@ def test_the_lead_is_that_of_each_events_own_date(db):
     assert found == [each * SECOND + 7 for each in unix]
 
 
-@pytest.mark.filterwarnings("ignore:`time` was rounded")
 def test_a_clock_makes_no_float_finer(db):
     with pytest.raises(corrow.InputError, match="time_step=239"):
         loaded(db, {"t": [GPS + 0.5]}, "time = gps(t * 1 s)")

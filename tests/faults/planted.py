@@ -465,13 +465,6 @@ BUGS |= {
         "std::min(missed(watch), rounds_in_touch_)", "missed(watch)"
     ),
     "takes_a_node_that_can_call_nobody_for_up": in_the_vigil(" || pong.cut_off()", ""),
-    "leaves_the_leases_to_run_out": in_liveness(
-        "cluster_test",
-        "Liveness.*",
-        "membership/node_state.cc",
-        "write_again<Heartbeat>(transaction, kAlivePrefix);",
-        "",
-    ),
     "takes_its_own_cut_for_a_power_cut": in_liveness(
         "cluster_test", "Restart.*", "cluster/power_cut.cc", "majority_of(voters.size())", "1"
     ),

@@ -76,12 +76,14 @@ TEST(Holder, ALateCallIsHedgedUnlessItsDiskIsMerelyBusy) {
   Peers& holder = cluster[holders[record.address.fragment]].peers;
   const auto questions = std::make_shared<std::atomic<int>>();
   const auto busy = std::make_shared<std::atomic<bool>>(true);
+  const auto read = std::make_shared<std::atomic<ReadName>>();
   holder.serve(std::string(kIsBusyMethod), [=](const Bytes&, const std::stop_token&) {
     ++*questions;
-    return Bytes(*busy ? "busy" : "");
+    return *busy ? busy_reply(std::array{read->load()}) : Bytes();
   });
   // It answers later than any budget would wait, and only if it is busy.
-  holder.serve(std::string(kReadMethod), [=](const Bytes&, const std::stop_token& abandoned) {
+  holder.serve(std::string(kReadMethod), [=](const Bytes& request, const std::stop_token& abandoned) {
+    *read = checksum(request);
     sleep_for(600ms, abandoned);
     while (!*busy && sleep_for(10ms, abandoned)) continue;
     return record.bytes + Bytes(sizeof(Outcome), 0);
