@@ -107,7 +107,8 @@ Publication::Publication(Context& context, const Caller& caller, const LoadReque
     if (request.live) {
       declared = std::move(shares[index]);
     } else if (replaced && replaced->declared() && request.reprocess) {
-      InheritedTime kept = inherit_recorded(recorded_of(view, old->id, *replaced), old->span, run);
+      InheritedTime kept =
+          inherit_recorded(recorded_of(view, old->id, *replaced), old->span, is_vouched(*replaced), run);
       declared = std::move(kept.recorded);
       fits = kept.fits;
     }

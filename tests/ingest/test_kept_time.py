@@ -4,6 +4,7 @@ import corrow
 import numpy as np
 import pytest
 
+from tests.declarations import STEADY
 from tests.ingest.events import EPOCH, SECOND
 
 TIMES = np.sort(np.random.default_rng(1).integers(EPOCH, EPOCH + 100 * SECOND, 20_000))
@@ -46,6 +47,21 @@ def test_events_beyond_it_need_it_declared_again(db, times):
     assert db.snapshot() == first
     db.reprocess(events(times), live=(declared := [[int(times[0]), int(times[-1]) + 1]]))
     assert db.runs()[0]["recorded"] == declared
+
+
+def test_a_live_run_may_gain_an_earlier_event_but_no_time(db):
+    run = db.open_run(1)
+    run.append(events(TIMES), until=LIVE[0][1])
+    run.close()
+    recorded = db.runs()[0]["recorded"]
+    with pytest.raises(corrow.InputError, match="--live START END"):
+        db.reprocess(events(TIMES[1:] + 1000 * SECOND))
+    for early in 1, 2:
+        snapshot = db.reprocess(events(np.r_[TIMES[0] - early, TIMES[1:]]))
+        assert db.runs()[0]["recorded"] == recorded
+        for ask in snapshot.live_time, snapshot.rates:
+            with pytest.raises(corrow.InputError, match="outside the run's recorded time"):
+                ask(quality=STEADY)
 
 
 def test_a_batch_that_is_sent_again_can_not_close_a_gap(db):
