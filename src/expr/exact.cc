@@ -5,6 +5,7 @@
 #include <format>
 #include <functional>
 #include <numeric>
+#include <ranges>
 #include <utility>
 
 #include "expr/on_table.h"
@@ -117,7 +118,7 @@ class Evaluator {
       case Op::kInt:
         return is_real(node->operands[0]) ? truncated(operand(0)) : operand(0);
       case Op::kModulo:
-        return picked(node, operand(0), operand(1), [](size_t, Row a, Row b) { return rest_of(a, b); });
+        return remainder(node, operand(0), operand(1));
       case Op::kAbs: {
         const Value only = operand(0);
         return picked(node, only, only, [](size_t, Row a, Row) { return a.value < 0 ? -a : a; });
@@ -179,6 +180,7 @@ class Evaluator {
   }
 
  private:
+  friend class Evaluator<double>;
   static constexpr bool kHasSteps = !std::is_same_v<Real, double>;
 
   std::vector<Value> operands_of(const Node& node) const {
@@ -246,6 +248,21 @@ class Evaluator {
   static Row rest_of(const Row& real, const Row& divisor) {
     const Row ratio = real / divisor;
     return ratio.size() < kLargestWhole && ratio.is_whole() ? Row{} : real + -(divisor * floor_of(ratio));
+  }
+
+  // What remains of a large fraction, as in `ticks * 2.5 % 1000`, is just the digits that a float64 lacks.
+  Value remainder(const NodePtr& node, const Value& left, const Value& right) const {
+    Value value = picked(node, left, right, [](size_t, Row a, Row b) { return rest_of(a, b); });
+    const auto is_rounded = [&](size_t row) {
+      return left.quotient(row).size() >= kExactInFloat && std::isfinite(value.reals[row].size());
+    };
+    auto rounded = std::views::iota(0UZ, value.reals.size()) | std::views::filter(is_rounded);
+    if (kHasSteps || !left.exact || rounded.empty()) return value;
+    const auto wide = Evaluator<Quad>(rows_).operands_of(*node);
+    for (const size_t row : rounded)
+      value.reals[row].value =
+          static_cast<Real>(Evaluator<Quad>::rest_of(wide[0].quotient(row), wide[1].quotient(row)).value);
+    return value;
   }
 
   // The other's step counts only if one such step could make that the result.

@@ -30,6 +30,14 @@ def made(db, mine, way, columns, steps):
 
 
 @pytest.mark.parametrize("way", ["load", "friend"])
+@pytest.mark.parametrize("period", ["1000", "k", "f"])
+def test_the_remainder_of_a_large_fraction_has_its_last_digits(db, mine, way, period):
+    columns = {"big": [BIG, 9], "k": [1000, 1000], "f": [1000.0, 1000.0]}
+    found = made(db, mine, way, columns, [f"c = big * 2.5 % {period}"])
+    assert found == [BIG * Fraction(5, 2) % 1000, 22.5]
+
+
+@pytest.mark.parametrize("way", ["load", "friend"])
 @pytest.mark.parametrize("missing", [math.nan, None])
 def test_a_large_integer_beside_a_float_is_refused(db, mine, way, missing):
     for steps in [
