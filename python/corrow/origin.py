@@ -65,10 +65,20 @@ class Origin:
         said = json.loads(text)
         if said["format"] > _ORIGIN_FORMAT:
             raise InputError("a later version of Corrow saved this result: upgrade the client")
-        for keys in _with_its_sweep(said["search"]) if said["format"] == 1 else ():
-            if "good_runs" in keys:
-                keys["prompt_good_runs"] = keys.pop("good_runs")
-        return Origin(**{field.name: said[field.name] for field in fields(Origin) if field.name in said})
+        return Origin(**_fields_in(said))
+
+    def __getstate__(self) -> Json:
+        return vars(self) | {"format": _ORIGIN_FORMAT}
+
+    def __setstate__(self, state: Json) -> None:
+        vars(self).update(_fields_in({"format": 1} | state))
+
+
+def _fields_in(said: Json) -> Json:
+    for keys in _with_its_sweep(said["search"]) if said["format"] == 1 else ():
+        if "good_runs" in keys:
+            keys["prompt_good_runs"] = keys.pop("good_runs")
+    return {field.name: said[field.name] for field in fields(Origin) if field.name in said}
 
 
 def _with_its_sweep(search: Json) -> list[Json]:

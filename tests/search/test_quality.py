@@ -1,12 +1,14 @@
 """No member of a pair lies in `off` time, or outside a good-run list, whatever is asked for."""
 
 import json
+import pickle
 
 import corrow
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
 from corrow import InputError
+from corrow.origin import Origin
 from corrow.query import Query
 
 from .harness import seeds
@@ -147,6 +149,14 @@ def test_a_saved_result_keeps_the_meaning_of_its_list(snapshot, tmp_path, listed
     pq.write_table(rows.replace_schema_metadata({"corrow": json.dumps(origin)}), tmp_path / "old.parquet")
     snapshot.save(tmp_path / "again.parquet", **corrow.read_result(tmp_path / "old.parquet").search)
     assert snapshot.count(**corrow.read_result(tmp_path / "again.parquet").search) == len(rows) > 0
+
+
+def test_so_does_a_pickled_one(snapshot, monkeypatch):
+    origin = Origin("quality", snapshot.id, SHIFTED | {"good_runs": {"1": [[EPOCH, EPOCH + RUN]]}}, 0, None)
+    assert pickle.loads(pickle.dumps(origin)) == origin
+    monkeypatch.setattr(Origin, "__getstate__", lambda self: vars(self))  # As release 0.8.0 pickled it.
+    old = pickle.loads(pickle.dumps(origin))
+    assert snapshot.count(**old.search) == snapshot.count(**SHIFTED, runs=[1]) > 0
 
 
 def test_why_names_the_quality_and_the_list(db):
