@@ -7,7 +7,6 @@ import numpy as np
 import pytest
 from corrow.cli.status_report import report
 
-from tests.declarations import STEADY
 from tests.friends.events import MS, START, events, scores
 from tests.waiting import eventually
 
@@ -79,19 +78,63 @@ def test_rows_resume_on_the_other_release(mixed, first, then):
     assert np.array_equal(numbers, np.repeat(np.arange(0, COUNT, 2), np.arange(COUNT)[::-2]))
 
 
-def test_rates_go_on_through_the_release_before_and_wait_for_finalise_through_this_one(mixed):
-    rows = np.arange(COUNT)
-    with mixed.cluster.connect(timeout=PATIENCE) as db, db.through(0) as new, db.through(4) as old:
-        db.load({"time": START + rows * MS, "run": rows // 200, "event": rows})
-        assert old.snapshot().rates()["rate"].to_pylist() == pytest.approx([1000] * 10, rel=0.01)
-        with pytest.raises(corrow.ConflictError, match=f"corrow finalise {NEW}"):
-            new.snapshot().rates(quality=STEADY)
-        for machine in mixed[2:]:
+def draw_search(rng):
+    """Each key whose planning differs between the releases is in some."""
+    keys = {
+        "delayed": "1 < energy < 9",
+        "where": "delayed.energy < prompt.energy + 5",
+        "vetoes": [{"events": "energy > 9.8", "around": "either", "window": ["-3 ms", 0]}],
+        "near": {"mu": {"events": "energy > 9", "around": "prompt", "window": ["-20 ms", 0]}},
+        "runs": ["1-3", 5, "7-9"],
+        "times": [[START + start * MS, START + (start + 9) * MS] for start in range(0, COUNT, 11)],
+        "gap_margin": "5 ms",
+        "scope_of": "both",
+        "shifts": ["100 ms", "200 ms"],
+    }
+    chosen = {key: value for key, value in keys.items() if rng.random() < 0.5}
+    return {"prompt": "energy > 3", "window": ["0 ns", "4 ms"]} | chosen
+
+
+def answers(snapshot, search):
+    axis = {"of": "dt", "bins": 8, "range": ["0 ns", "4 ms"]}
+    return {
+        "rows": snapshot.search(**search).table.to_pydict(),
+        "cut_flow": snapshot.cut_flow(**search),
+        "histogram": snapshot.histogram(axis, **search).values(flow=True).tolist(),
+        "sweep": snapshot.sweep([{"prompt": f"energy > {least}"} for least in (2, 4)], **search),
+        "why": snapshot.why([[row // 200, row] for row in range(0, COUNT, 7)], **search).to_pydict(),
+    }
+
+
+def test_drawn_searches_give_what_they_gave_before_the_upgrade_began(old_program, tmp_path):
+    rng, rows = np.random.default_rng(0), np.arange(COUNT)
+    searches = [draw_search(rng) for _ in range(20)]
+    columns = {"time": START + rows * MS, "run": rows // 200, "event": rows}
+    with (
+        faulty_cluster(tmp_path / "cluster", 5, program=old_program, segment_rows=50) as machines,
+        machines.cluster.connect(timeout=PATIENCE) as db,
+    ):
+        snapshot = db.load(columns | {"energy": rng.uniform(0, 10, COUNT)})
+        before = [repr(answers(snapshot, search)) for search in searches]  # For NaN.
+        for machine in machines[:2]:
             restart(machine, shutil.which("corrowd"))
-            mixed.recover()
-        new.action("finalise", release=NEW)
-        rates = new.snapshot().rates(quality=STEADY)
-        assert rates["rate"].to_pylist() == pytest.approx([1000] * 10, rel=0.01)
+            machines.recover()
+        for gateway in 0, 4:
+            with db.through(gateway) as one:
+                for search, expected in zip(searches, before, strict=True):
+                    assert repr(answers(one.snapshot(), search)) == expected, search
+
+
+def test_both_releases_start_together_after_a_power_cut(mixed, old_program):
+    with mixed.cluster.connect(timeout=PATIENCE) as db:
+        for run, newer in enumerate([(0, 1), (3, 4), (1, 2, 3, 4), ()], 1):
+            db.load(events(run))
+            mixed.cut_power(mixed)
+            for machine in mixed:
+                machine.program = shutil.which("corrowd") if machine.id in newer else old_program
+                machine.start()
+            mixed.recover(PATIENCE)
+            assert db.snapshot().count() == 100 * run
 
 
 @pytest.fixture
