@@ -62,3 +62,28 @@ A resumed writer's silence of under ten mean gaps counted as recorded. Now none 
 
 conda writes its prefix into libraries. `OPENSSL_CONF` in the unit would have mended one path, for one way of starting. Telling OpenSSL to load no configuration would have left the other libraries.
 So the bundle replaces the prefix in every file by a path of equal length under `/proc/0`, which nobody can make.
+
+## An independent check of the tests that changed
+
+| Test | Verdict |
+|---|---|
+| `test_same_level.py` | As strict. `test_nine_nodes_go_forth_back_and_forth_under_load` has its nodes, order, seed and checks |
+| `test_mixed_rates.py`, `test_mixed_live_time.py` | Not moot: gateways of 0.8.0 still give rates beside new nodes. The replacement had no veto, no refusal and no `max_silence`. Restored, with the same detectors, seeds and tolerances |
+| `test_mixed_friends.py` | Not moot: 0.8.0 must read the numberings and the pending values that 0.9.0 writes, also after going back. Restored against 0.8.0, which is now asked alone too. The resumed rows had been replaced by a stricter test, and 0.7.0's client is moot |
+| `test_old_slips.py` | Partly lost: the fixture has one slip, and none with few records. Restored with 0.8.0 as the writer, since the late check reads nothing in which the two releases differ there. Corrections now wait for `vouch` |
+| `test_mixed_nulls.py`, `test_the_move_waits_for_finalise`, `UntilAnUpgradeIsFinalised...`, `IsLeftToTheNodesOfAGateway...` | Moot. Each needs a cluster that serves at level 6, and no node of 0.9.0 joins one |
+| `Removal.WaitsForTheUpgrade...` | Its first half is moot. Three tests with `expect_no_date` have the second |
+| The tests of leases, and the beats in `Fencing...CannotEdit` | Moot, as no node takes a lease. The edit is refused as before |
+| `Fence.IsASeal...` | As strict. It makes the volume without a fence directly. Its two planted bugs are rightly one |
+| The planted `leaves_the_leases_to_run_out` | Its code was gone, so `test_planted.py` failed. Deleted |
+
+The probe of the leader's leases went too. `test_firewalls.py`, for which it was written, passes unchanged without it.
+
+Two tests are new. Drawn searches must give through either release just what they gave before the upgrade began. And four mixtures of the releases must start after a power cut.
+
+What the check found:
+
+- The upgrade under load failed, since the workload reprocesses closed live runs with an event before their first. That was refused for lack of `live`, though nobody had declared that start.
+  Stretching the start would let events change a number. So the reprocessing passes, the recorded time stays, and live time refuses, as it does after a load.
+- A result that 0.8.0 had pickled with a timed good-run list gave 1,197 pairs for 2,448 when it was searched again. Only files had a format. Pickles now have one too.
+- With 0.8.0's client, the snippets of its tutorial, recipes and page on friends fail on new nodes only where they ask for live time without a `quality`. Its `corrow up` sends no `found`.

@@ -31,3 +31,10 @@ Four known wrong answers (K26 to K29) came from two attempts to undo a rounding 
 
 `test_drawn_steps_are_exact_or_refused` holds drawn pairs of steps against Python's fractions. `test_bins_cuts_and_rows_all_have_the_difference_of_stored_times`
 holds bins, cuts and rows against integer arithmetic, for five clocks.
+
+An independent check tried some 70 ways to bring in a time between nanoseconds: ISO text, decimals, CSV, HDF5, ROOT, appends, reprocessings and steps of many forms. None was rounded without consent,
+but for a decimal that is 10^-21 ns off, which 113 bits can't hold.
+
+Of 450 pairs of steps from another grammar, 229 were accepted, and three differed from fractions. One only added floats. In two, `%` took a large fraction after its rounding: `big * 0.5 % 1000` gave 728 for 781.5, as in 0.8.0.
+A refusal would have hit `big * 1.0`, which is the way to accept a rounding. Exact remainders everywhere would change the last bits of stored columns, and so make a repeated load a conflict.
+So the remainder is exact in the rows whose fraction is beyond 2^53. A comparison still sees such a fraction as a cut does.

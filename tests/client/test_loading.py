@@ -56,9 +56,8 @@ def test_hisparc_gives_its_own_two_pairs(db, cli, file, steps, identity):
         ("t,e\n1767225600.000000123,0\n", "time = t * 1 s"),
         ("t;e\n1767225600,000000123;0\n", "time = t * 1 s"),
         ("t e\n1.767225600000000123e+09 0\n", "time = t * 1 s"),
-        ("t,e\n1767225600000.0001229999,0\n", "time = t * 1 ms"),
+        ("t,e\n1767225600000.0001230000,0\n", "time = t * 1 ms"),
         ("t,e\n1767225600000000123.0,0\n", "time = t"),
-        ("day,e\n20454.00000000000142361111,0\n", "time = day * 86400 s"),
         ("stamp,e\n2026-01-01T00:00:00.000000123,0\n", "time = stamp"),
         ("time,e\n2026-01-01 01:00:00.000000123+01:00,0\n", "e = 1"),
     ],
@@ -66,6 +65,17 @@ def test_hisparc_gives_its_own_two_pairs(db, cli, file, steps, identity):
 def test_times_are_exact(db, tmp_path, text, step):
     (tmp_path / "a.csv").write_text(text)
     snapshot = db.load(tmp_path / "a.csv", set=[step, "run = 7", "event = row"])
+    assert snapshot.search().table["prompt_time"].to_pylist() == [T0]
+
+
+@pytest.mark.parametrize(
+    ("value", "unit"), [("1767225600000.0001229999", "1 ms"), ("20454.00000000000142361111", "86400 s")]
+)
+def test_a_decimal_goes_to_the_nearest_nanosecond_with_consent(db, tmp_path, value, unit):
+    (tmp_path / "a.csv").write_text(f"t,run,event\n{value},7,0\n")
+    with pytest.raises(corrow.InputError, match="time_step=1"):
+        db.load(tmp_path / "a.csv", set=f"time = t * {unit}")
+    snapshot = db.load(tmp_path / "a.csv", set=f"time = t * {unit}", time_step=1)
     assert snapshot.search().table["prompt_time"].to_pylist() == [T0]
 
 

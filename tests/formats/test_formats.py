@@ -128,9 +128,9 @@ def test_it_reaches_this_release_and_its_segments_are_converted(archive, tmp_pat
     with Stored(archive, tmp_path).running() as stored:
         db = stored.cluster.connect()
         db.snapshot()  # It waits for the recovery.
-        assert db.status()["upgrade"]["next"] == (corrow.__version__ if stored.format < 6 else None)
+        assert db.status()["upgrade"]["next"] == corrow.__version__
         db.action("finalise", release=corrow.__version__)
-        assert db.status()["upgrade"]["finalised"] == (corrow.__version__ if stored.format < 6 else "0.7.0")
+        assert db.status()["upgrade"]["finalised"] == corrow.__version__
         eventually(lambda: db.status()["upgrade"]["to_convert"] == {"segments": 0, "rows": 0})
         assert (total(db, "rows_converted") > 0) == (stored.format < 6)
 

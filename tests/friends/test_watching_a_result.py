@@ -6,6 +6,8 @@ import select
 import subprocess
 import sys
 
+from corrow.times import iso
+
 from tests.friends.events import events, scores
 
 
@@ -14,7 +16,7 @@ def test_it_follows_the_friends_beyond_the_saved_snapshots(cluster, db, mine, tm
     friend = mine.add_columns(scores(1, [0], psd=1.0), of=first)
     first.save(tmp_path / "a.parquet", prompt="psd > 0.5", friends=[friend])
     mine.add_columns(scores(2, [10], psd=1.0), of=db.load(events(2)))
-    words = ["--dataset", db.dataset, "watch", tmp_path / "a.parquet", "--since", str(first.watermark)]
+    words = ["--dataset", db.dataset, "watch", tmp_path / "a.parquet", "--since", iso(first.watermark)]
     with subprocess.Popen(
         [sys.executable, "-m", "corrow", *words],
         env=os.environ | {"CORROW_CONFIG": str(cluster.config)},

@@ -171,6 +171,7 @@ def test_the_own_stream_may_carry_batches_between_those_of_a_lane(db):
             upload.say(lane=2)
             lane.write_batch(third)
         upload.say(end=True)
+        upload.own.done_writing()
         assert json.loads(upload.answers.read().to_pybytes())["runs"][0]["rows"] == 300
     assert_holds(db.snapshot(), run)
 

@@ -7,6 +7,7 @@ from random import Random
 
 import pyarrow as pa
 import pytest
+from corrow.times import iso
 
 from tests import reference
 from tests.client.samples import MS, T0
@@ -141,7 +142,7 @@ class Watcher:
     def __init__(self, detector, search, reach):
         self.detector, self.reach, self.rows = detector, reach * MS, []
         self.search = search | ({"friends": [detector.friend.dataset]} if "friends" in search else {})
-        self.watch = detector.db.watch(since=T0 - 100 * MS, **self.search)
+        self.watch = detector.db.watch(since=iso(T0 - 100 * MS), **self.search)
 
     def resume(self):
         self.watch = self.detector.db.watch(since=pickle.loads(pickle.dumps(self.watch.since)), **self.search)
