@@ -64,3 +64,44 @@ Milliseconds for a call, on seven nodes that shared three cores of a busy machin
 A sweep over cuts that pass only rare events still takes one for each.
 
 The folder went from 7,935 lines to about 5,000, and not to the 3,500 that was hoped for. What is left was never a guess: probes, exact dead time, exposure under shifts, gates, counts and the rates' errors.
+
+## What an independent check found
+
+The paragraphs above on four `dt`, and on what was kept and dropped, no longer hold. Each case below has a test that failed first.
+
+| Case | Gave | Now |
+|---|---|---|
+| One of two taggers in an `or` dies | False pairs counted, and no refusal | The alarm also hears each alternative, as if it were a veto of its own. `top + side > 50` has no alternatives by form, and stays in the contract |
+| Ten events in 4 s of 100, and then none | 0.1 Hz for 2.5 | The outage had counted in its own mean gap. The mean now leaves the longest silence out. By chance, two events raise the alarm once in 600, and five once in 25,000. One never does |
+| `prompt.volts + delayed.volts > 1000` shuts for a while | That time stayed live | Refused by form until `efficiency` names the column. 0.8.0 watched some such clauses with one event as both members, which was a second rule for one job |
+| Delayed events fall silent where shifts take them from, outside the scope | Not looked at | The alarm judges the members' whole reach, if that is over `longest_gap` |
+| `kind == 0` then `kind == 1`, under shifts or in a long window | Refused for a cut that nobody wrote | The error's count of events that are both no longer meets the check for slips |
+| A part is off, and pairs may cross parts | `count` over `live_time` 5% high | `rates` was right. `live_time` now warns |
+
+With a pair at every nanosecond, a count must equal its live time. It did in 400 drawn searches with margins, off time by part and run, gates, shifts, `per`, `by` and a live run.
+
+**`error` is now a bound (K46).** No set of sample points covers the ripple. Stretching every veto over the window does, but was far too wide in two common cases, so each has its own bound, chosen by form:
+
+| Vetoes | Stretching would give | Bound |
+|---|---|---|
+| All around the delayed event, as at Daya Bay | Their rate times the window, where the truth is next to 0 | They slide as one, so only the window's length at each edge of the scope |
+| Briefer than the window, as for accidentals | 100% | Their whole cost, since at worst they overlap nothing else |
+| Others | The true range, if the cost grows with `dt` | Stretched |
+
+It still overstates where a frequent veto is around the delayed event and only a rare one around the prompt, and `dt` cures that. The exact range is a cross-correlation with a corner for each two edges within a window, which slices can't sum.
+A drawn test tries every `dt` of 150 searches with gates, shifts and `per`. Not bounded: a veto's `where` that reads the delayed event's time, which is tried at the two ends, and probed vetoes beyond their sampling error.
+
+**One census.** That on the sketch's codes had rough times and a sampled histogram, so a refusal could depend on the segments. A scan of the cut's own role replaces it.
+CPU ms of five nodes on 8 million events, on a busy machine, as the median of four calls that each have a new cut:
+
+| Rates of | 0.8.0 | On codes | By a scan |
+|---|---|---|---|
+| `juno-design.toml` | 192 | 134 | 139 (of three) |
+| `daya-bay-gd.toml` | 115 | 38 | 80 |
+| `juno-isolated.toml` | 167 | 98 | 94 |
+| Singles over a threshold | 110 | 89 | 138 |
+| A sweep of 50 thresholds | 1,766 | 910 | 867 |
+
+**Sparse runs go by form.** An undeclared run of under 200 events was refused only if it held 1% of the time, or had a count whose error it passed. Now it is whenever its end is in scope, as the manual always said.
+
+The folder is still far over 3,500 lines. The comb for many shifts (110 lines, 100 times quicker), the nodes' memory of censuses and the sweep's sharing stay, since without them live time is far dearer than in 0.8.0.

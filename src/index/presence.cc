@@ -72,9 +72,9 @@ void Presence::add(Nanos time) {
 
 void Presence::append(const Presence& later) {
   if (later.count == 0) return;
-  add(std::max(later.first, count > 0 ? last : later.first));  // Rough times may overlap exact ones.
+  add(later.first);
   count += later.count - 1;
-  last = std::max(last, later.last);
+  last = later.last;
   longest = std::max(longest, later.longest);
   std::ranges::transform(gaps, later.gaps, gaps.begin(), std::plus());
   listed.append_range(later.listed);

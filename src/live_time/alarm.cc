@@ -9,14 +9,25 @@
 namespace corrow {
 namespace {
 
-// Chance gives so long a gap once in 2e17.
+// Among many events, chance gives so long a gap once in 2e17. Among two, once in 600.
 constexpr double kMeanGaps = 40;
 // The longest gaps may be the outages themselves, so this many say nothing of the usual one.
 constexpr uint64_t kOddGaps = 10;
 
+// An outage must not count in the mean gap by which it is judged. This is at least the part of `on` that lies
+// in the longest silence.
+Nanos longest_silence(const Presence& presence, const TimeSet& on) {
+  auto on_in = [&](Interval times) { return total_time(common_times({&times, 1}, on)); };
+  const Nanos not_on = presence.last - presence.first - on_in({presence.first, presence.last});
+  return std::max({on_in({kAllTime.start, presence.first}), on_in({presence.last, kAllTime.end}),
+                   static_cast<Nanos>(presence.longest) - not_on});
+}
+
 // Of events that come at random, the gaps below the mean fill a quarter of the time. A burst shortens the
 // mean but fills next to no time, so it is the longer of the two that counts.
-double mean_gap(const Presence& presence, double time) {
+double mean_gap(const Presence& presence, const TimeSet& on) {
+  if (presence.count == 1) return INFINITY;
+  const auto time = static_cast<double>(total_time(on) - longest_silence(presence, on));
   auto least = [](size_t bits) { return std::ldexp(0.5, static_cast<int>(bits)); };
   std::array<double, 65> filled{};  // By the gaps that have each number of bits.
   uint64_t odd = kOddGaps;
@@ -25,7 +36,7 @@ double mean_gap(const Presence& presence, double time) {
     odd -= skipped;
     filled[bits] = static_cast<double>(presence.gaps[bits] - skipped) * 1.5 * least(bits);
   }
-  const double mean = time / static_cast<double>(presence.count);
+  const double mean = time / static_cast<double>(presence.count - 1);
   double left = std::min(time, std::ranges::fold_left(filled, 0.0, std::plus())) / 4;
   for (size_t bits = 1; bits < filled.size(); left -= filled[bits++])
     if (filled[bits] > left) return std::max(mean, least(bits) * (1 + left / filled[bits]));
@@ -83,12 +94,12 @@ struct Alarm::Listening {
 
 std::string alarm_name(const Need& need) { return need.member ? need.name : need.name + ".events"; }
 
-Alarm::Alarm(const Detector& detector, const Timeline& timeline, TimeSet prompts, const Ask& ask)
+Alarm::Alarm(const Detector& detector, const Timeline& timeline, TimeSet times, const Ask& ask)
     : detector_(detector),
       timeline_(timeline),
-      prompts_(std::move(prompts)),
+      times_(std::move(times)),
       ask_(ask),
-      runs_(runs_with(timeline, prompts_)),
+      runs_(runs_with(timeline, times_)),
       recorded_(recorded_in(timeline, runs_)) {}
 
 const Alarm::Watched* Alarm::find(const expr::Expression& cut) const {
@@ -106,10 +117,9 @@ std::vector<Alarm::Listening> Alarm::listen(const CensusSpec& spec, std::vector<
       const bool is_whole = spec.columns[column].parts.empty();
       const std::optional<size_t> part = is_whole ? std::nullopt : detector_.quality->part_with(label);
       if (!is_whole && !part) continue;
-      const Nanos time =
-          total_time(part && !detector_.off.own.empty() ? times_without(on, detector_.off.own[*part]) : on);
-      const double limit =
-          std::min<double>(kMeanGaps * mean_gap(heard.all, static_cast<double>(time)), kMaxOffset);
+      const TimeSet own =
+          part && !detector_.off.own.empty() ? times_without(on, detector_.off.own[*part]) : on;
+      const double limit = std::min<double>(kMeanGaps * mean_gap(heard.all, own), kMaxOffset);
       all.push_back({column, part, label, &heard,
                      std::max(static_cast<Nanos>(limit), detector_.quality->longest_gap.value())});
     }
@@ -176,7 +186,7 @@ void Alarm::add_silences(Watched& watched, std::span<const Listening> all) const
   for (const Listening& each : all) {
     const TimeSet open = each.part ? detector_.undeclared(unexplained, each.part) : of_whole;
     const std::vector<Interval> found =
-        silences_of(*each.heard, open, common_times(open, prompts_), each.limit);
+        silences_of(*each.heard, open, common_times(open, times_), each.limit);
     for (const Interval& times : found) watched.silences.push_back({each.part, times});
     if (!each.part) unexplained = times_without(recorded_, united(found));
   }
@@ -193,12 +203,12 @@ std::vector<Silence> Alarm::without_any(const Need& need, const PairParts& pairs
   if (watched.has_any && !by_part) return {};
   std::vector<Silence> silences;
   for (const size_t part : pairs.with_pairs({})) {
-    if (by_part &&
-        std::ranges::contains(
-            std::views::zip_transform(std::logical_and(), pairs.looked_at(need, part), watched.has_events),
-            true))
+    const std::vector<uint8_t> looked_at = pairs.looked_at(need, part);
+    if (!std::ranges::contains(looked_at, 1) ||
+        std::ranges::contains(std::views::zip_transform(std::logical_and(), looked_at, watched.has_events),
+                              true))
       continue;
-    const TimeSet open = detector_.undeclared(prompts_, part);
+    const TimeSet open = detector_.undeclared(times_, part);
     if (open.empty()) continue;
     silences.push_back({by_part ? std::optional(part) : std::nullopt, {open.front().start, open.back().end}});
   }
@@ -231,8 +241,9 @@ void Alarm::require_none(const Plan& plan, const PairParts& pairs, const Json& r
     what = absent.empty()
                ? std::format("the events of {} fall silent in {} {}, which is over {} of their mean gaps",
                              expr::quote(need.name), place, when(own[0].times, timeline_), kMeanGaps)
-               : std::format("the veto {} has no event in {} in the runs in scope", expr::quote(need.name),
-                             place);
+               : std::format(
+                     "the veto {}, or one side of an `or` in it, has no event in {} in the runs in scope",
+                     expr::quote(need.name), place);
   }
   if (all.empty()) return;
   fail(

@@ -12,10 +12,10 @@ std::string alarm_name(const Need& need);
 // changes no number. It remembers what it has learnt, for the next search of a sweep.
 class Alarm {
  public:
-  // `prompts` are the recorded times in scope. Keeps references to the others.
-  Alarm(const Detector& detector, const Timeline& timeline, TimeSet prompts, const Ask& ask);
+  // It judges `times`, which are recorded. Keeps references to the others.
+  Alarm(const Detector& detector, const Timeline& timeline, TimeSet times, const Ask& ask);
 
-  const TimeSet& prompts() const { return prompts_; }
+  const TimeSet& times() const { return times_; }
 
   // `plan` is that of `request`. Throws kInput.
   void require_none(const Plan& plan, const PairParts& pairs, const Json& request);
@@ -40,7 +40,7 @@ class Alarm {
 
   const Detector& detector_;
   const Timeline& timeline_;
-  const TimeSet prompts_;
+  const TimeSet times_;
   const Ask& ask_;
   const std::vector<uint32_t> runs_;
   const TimeSet recorded_;  // In the whole of those runs.

@@ -6,7 +6,9 @@
 
 #include "index/joined.h"
 #include "live_time/parts.h"
-#include "search/coarse/pass.h"
+#include "live_time/steps.h"
+#include "search/exact/scan.h"
+#include "search/outputs/output.h"
 #include "search/spec/friends.h"
 
 namespace corrow {
@@ -75,16 +77,11 @@ std::vector<int64_t> labels_in(const Events& events, const Field& field, size_t 
 }
 
 // One slice of a census. Each column comes from the cheapest source that has it: the node's memory of an
-// earlier census, the segment's stored summary, the sketch, or a scan.
+// earlier census, the segment's stored summary, or a scan.
 class Taking {
  public:
-  struct Cut {
-    CodedCut coded;
-    expr::Program program;
-  };
-
-  Taking(const std::map<size_t, Cut>& cuts, RowRange rows, Reader& reader)
-      : cuts_(cuts), rows_(rows), reader_(reader), segment_(reader.segment_at(rows.first)) {}
+  Taking(RowRange rows, Reader& reader)
+      : rows_(rows), reader_(reader), segment_(reader.segment_at(rows.first)) {}
 
   // Gaps are looked for only where the summary has a long one.
   std::shared_ptr<const Encoded> of(const CensusSpec::Column& column) {
@@ -114,24 +111,18 @@ class Taking {
   std::optional<MemoryCache::Key> key_of(const CensusSpec::Column& column) const {
     const std::shared_ptr<const Footer> footer = reader_.footer(segment_);
     const Schema own = own_columns(*footer);
-    const std::optional<size_t> cut = column.need ? hash_of(cuts_.at(*column.need).coded.cut.root(), own) : 0;
+    const std::optional<size_t> cut = hash_of(reader_.plan().roles[role_of(column)].cut.root(), own);
     if (!cut || !has_columns(own, column.parts)) return std::nullopt;
     return {{footer->address, SegmentCache::kPresences,
              absl::HashOf(column.parts, *cut, column.listed_over, rows_.first - segment_.first_row,
                           rows_.end - rows_.first)}};
   }
 
-  Presences take(CensusSpec::Column column) {
-    if (coarse::Pass* pass = column.need ? reader_.coarse(segment_) : nullptr) {
-      CodedCensus census(reader_, *pass, rows_);
-      const Cut& cut = cuts_.at(*column.need);
-      const auto [passing, is_new] = passing_.try_emplace(*column.need);
-      if (is_new) passing->second = census.passing(cut.coded, cut.program);
-      if (!passing->second)
-        column.need.reset();
-      else if (census.can_label(column.parts))
-        return census.presences(*passing->second, column.parts, column.listed_over);
-    }
+  size_t role_of(const CensusSpec::Column& column) const {
+    return column.need ? reader_.plan().vetoes[*column.need].looks.front().role : Plan::kPromptRole;
+  }
+
+  Presences take(const CensusSpec::Column& column) const {
     if (!column.need && column.listed_over == UINT64_MAX)
       if (Presences presences = stored(column.parts)) return presences;
     return scanned(column);
@@ -155,12 +146,10 @@ class Taking {
   Presences scanned(const CensusSpec::Column& column) const {
     const Schema& schema = reader_.plan().schema();
     Presences presences(std::in_place);
-    for (Scan scan(reader_, Plan::kPromptRole, {kAllTime}, rows_); presences && !scan.done();) {
+    for (Scan scan(reader_, role_of(column), {kAllTime}, rows_); presences && !scan.done();) {
       const Reader::Scope scope(reader_);
-      Tuples chunk(expr::Subject::kEvent, scan.next(kWindowChunk));
-      if (column.need && chunk.size() > 0) chunk = chunk.take(chunk.select(cuts_.at(*column.need).program));
-      if (chunk.size() == 0) continue;
-      const Events& events = chunk[expr::Subject::kEvent];
+      const Events events = scan.next(kWindowChunk);
+      if (events.size() == 0) continue;
       std::vector<std::vector<int64_t>> labels;
       std::vector<ColumnValues> values;
       for (const std::string& name : column.parts) {
@@ -172,18 +161,15 @@ class Taking {
     return presences;
   }
 
-  const std::map<size_t, Cut>& cuts_;
   const RowRange rows_;
   Reader& reader_;
   const Timeline::Segment& segment_;
-  std::map<size_t, std::optional<CodedCensus::Rows>> passing_;  // By need.
 };
 
 class Census : public Output {
  public:
-  Census(const Plan& plan, CensusSpec spec, const std::map<size_t, CodedCut>& cuts) : spec_(std::move(spec)) {
-    for (const auto& [need, cut] : cuts) cuts_.emplace(need, Taking::Cut{cut, plan.compile(cut.cut)});
-  }
+  // Here a column's `need` is the index of the plan's veto that has its events.
+  explicit Census(CensusSpec spec) : spec_(std::move(spec)) {}
 
   const Schema& schema() const override { return kBytes; }
 
@@ -191,7 +177,7 @@ class Census : public Output {
     Page page{Table::zeros(kBytes)};
     Bytes& bytes = page.rows.columns[0].data;
     put(bytes, reader.segment_at(slice.from.prompt).run);
-    Taking taking(cuts_, {slice.from.prompt, slice.end}, reader);
+    Taking taking({slice.from.prompt, slice.end}, reader);
     for (const CensusSpec::Column& column : spec_.columns) bytes += taking.of(column)->presences;
     page.rows.rows = bytes.size();
     return page;
@@ -199,7 +185,6 @@ class Census : public Output {
 
  private:
   const CensusSpec spec_;
-  std::map<size_t, Taking::Cut> cuts_;
 };
 
 }  // namespace
@@ -211,17 +196,20 @@ Json CensusSpec::json() const {
   return all;
 }
 
-CensusSpec CensusSpec::of(const Json& json) {
+Search census_search(const Json& request, const std::shared_ptr<const Timeline>& timeline) {
+  const SearchRequest whole = parse_search_request(request);
+  const std::vector<Need> needs = events_needed(whole.search);
+  SearchRequest census{.search = {.runs = whole.search.runs}, .output = whole.output, .skims = whole.skims};
   CensusSpec spec;
-  for (const Json& each : json)
-    spec.columns.push_back({each.at(0).is_null() ? std::nullopt : std::optional(each.at(0).get<size_t>()),
-                            each.at(1).get<std::vector<std::string>>(), each.at(2).get<uint64_t>()});
-  return spec;
-}
-
-std::unique_ptr<Output> census_output(const Plan& plan, CensusSpec spec,
-                                      const std::map<size_t, CodedCut>& cuts) {
-  return std::make_unique<Census>(plan, std::move(spec), cuts);
+  for (const Json& each : request[kCensusKey]) {
+    spec.columns.push_back({std::nullopt, each.at(1), each.at(2)});
+    if (each.at(0).is_null()) continue;
+    spec.columns.back().need = census.search.vetoes.size();
+    const Need& need = needs.at(each.at(0));
+    census.search.vetoes.push_back({.name = need.name, .events = need.watched});
+  }
+  return {std::move(census), timeline,
+          [&](const Plan&, std::span<const SearchSpec>) { return std::make_unique<Census>(spec); }};
 }
 
 }  // namespace corrow

@@ -109,6 +109,14 @@ class Sorter {
       if (std::ranges::all_of(inputs, is_run_or_time) && !reads_dt)
         return take_limit_by_time(clause, cut, cause);
       refuse(clause.written, cause, kMixed);
+    } else if (cut.uses(expr::Subject::kPrompt) && cut.uses(expr::Subject::kDelayed)) {
+      // The alarm hears only what a member's own columns decide. A difference tells no time.
+      for (const Input& input : inputs)
+        if (is_users_column(input) && !detector_.has(input.name) && moves_with(cut.root(), input.name))
+          refuse(clause.written, input.name,
+                 "this cut on both members may shut time out, if a column of yours in it stands for the "
+                 "time. If "
+                 "so, declare that time as [[off]] in `quality`");
     }
     if (costs_time(cut)) return "gate";
     const bool is_of_probe = std::ranges::all_of(

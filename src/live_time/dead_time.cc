@@ -27,47 +27,9 @@ size_t index_added(std::vector<T>& all, const T& item) {
   return index;
 }
 
-// Adds the prompt times from which `events` lie in `window`. Whether two of those touch is too hard to
-// predict for a branch.
-void add_dead(TimeSet& dead, std::span<const Nanos> events, Offsets window) {
-  auto of = [&](Nanos time) { return Interval{shifted(time, -window.high), shifted(time, 1 - window.low)}; };
-  if (dead.empty()) dead.push_back(of(events.front()));
-  size_t last = dead.size() - 1;
-  Nanos end = dead.back().end;
-  dead.resize(dead.size() + events.size() + 1);
-  for (Nanos time : events) {
-    const Interval own = of(time);
-    dead[last + 1].start = own.start;
-    last += own.start > end;
-    dead[last].end = end = own.end;
-  }
-  dead.resize(last + 1);
-}
-
-TimeSet either(const TimeSet& one, const TimeSet& other) {
-  if (one.empty() || other.empty()) return one.empty() ? other : one;
-  TimeSet all(one.size() + other.size() + 1);
-  all[0].start = std::min(one.front().start, other.front().start);
-  size_t last = 0;
-  Nanos end = all[0].start;
-  auto add = [&](Interval own) {
-    all[last + 1].start = own.start;
-    last += own.start > end;
-    all[last].end = end = std::max(end, own.end);
-  };
-  auto next = other.begin();
-  for (const Interval& own : one) {
-    for (; next != other.end() && next->start < own.start; ++next) add(*next);
-    add(own);
-  }
-  std::for_each(next, other.end(), add);
-  all.resize(last + 1);
-  return all;
-}
-
 }  // namespace
 
-size_t DeadTime::ask(const Plan& plan, std::span<const Look* const> looks, Nanos dt) {
+size_t DeadTime::ask(const Plan& plan, std::span<const Look* const> looks, Offsets dt) {
   std::map<size_t, std::vector<Interval>> by_kind;
   for (const Look* look : looks) {
     const Offsets window = window_from_prompt(*look, dt);
@@ -97,16 +59,18 @@ std::vector<TimeSet> DeadTime::answers(Reader& reader, const TimeSet& times) con
       if (look->condition.program) events = events.take(events.select(*look->condition.program));
       if (events.size() == 0) continue;
       for (auto [each, window] : std::views::zip(own, windows))
-        add_dead(each, events[Subject::kEvent].times(), window);
+        for (const Nanos time : events[Subject::kEvent].times())
+          extend(each, {shifted(time, -window.high), shifted(time, 1 - window.low)});
     }
   }
   std::vector<TimeSet> answers;
   for (const Question& question : questions_) {
-    std::vector<const TimeSet*> parts;
-    for (const auto& [kind, window] : question) parts.push_back(&dead[kind][window]);
-    std::ranges::sort(parts, {}, &TimeSet::size);
     TimeSet& all = answers.emplace_back();
-    for (const TimeSet* part : parts) all = either(all, *part);
+    for (const auto& [kind, window] : question) {
+      std::vector<Interval> both(all.size() + dead[kind][window].size());
+      std::ranges::merge(all, dead[kind][window], both.begin(), {}, &Interval::start, &Interval::start);
+      all = united(std::move(both));
+    }
   }
   return answers;
 }

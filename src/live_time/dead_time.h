@@ -11,7 +11,7 @@ class DeadTime {
  public:
   // Adds a question about probes of this `dt` under `looks`, none of which depends on the pair. Returns its
   // number, which questions with the same answer share.
-  size_t ask(const Plan& plan, std::span<const Look* const> looks, Nanos dt);
+  size_t ask(const Plan& plan, std::span<const Look* const> looks, Offsets dt);
 
   // For each number, the dead prompt times in `times`, and perhaps others.
   std::vector<TimeSet> answers(Reader& reader, const TimeSet& times) const;

@@ -2,10 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numbers>
 #include <ranges>
 
-#include "live_time/probes.h"
 #include "live_time/times_where.h"
 #include "search/spec/implied_vetoes.h"
 
@@ -13,11 +11,6 @@ namespace corrow {
 namespace {
 
 using expr::Expression, expr::Input, expr::Node, expr::Op, expr::Subject;
-
-// Where `dt` is tried between its ends. A pulser's period may divide the window, but not these shares of it
-// too.
-constexpr std::array kInnerDts = {2 - std::numbers::phi, std::numbers::sqrt2 / 2};
-constexpr size_t kMostDts = 2 + kInnerDts.size();
 
 // NaN if it is not linear in the column.
 double slope_of(const Node& node, std::string_view column) {
@@ -70,20 +63,38 @@ TimeSet runs_shut_out(const Timeline& timeline, const Expression& cut, Subject m
 
 // Where a probe in scope may lie, in either place.
 TimeSet times_in_reach(const Plan& plan) {
+  const Nanos reach = plan.span().high - std::min<Nanos>(plan.span().low, 0);
   TimeSet times;
   for (const Timeline::Run& run : plan.timeline->runs)
     if (const TimeSet own = common_times(run.recorded, plan.scope.times_in(run)); !own.empty())
-      extend(times, {own.front().start, shifted(own.back().end, plan.span().high)});
+      extend(times, {own.front().start, shifted(own.back().end, reach)});
   return times;
 }
 
-TimeSet times_passing(const Plan& plan, const Expression& cut, Nanos dt) {
+// Those of `times` at which the gate is open. Its edges stay or move with `dt`, and some show only at one
+// end.
+std::optional<TimeSet> times_open(const Plan& plan, const Expression& gate, const TimeSet& times,
+                                  Offsets dt) {
+  const auto [least, greatest] = std::minmax(dt.low, dt.high);
+  const TimeSet reach = times_in_reach(plan);
+  if (least == greatest || !gate.uses(Subject::kDelayed))
+    return times_where(gate, *plan.timeline, common_times(times, reach), least);
+  const auto first = times_where(gate, *plan.timeline, reach, least),
+             last = times_where(gate, *plan.timeline, reach, greatest);
+  if (!first || !last) return std::nullopt;
+  TimeSet open = prompts_for(*first, {dt.low - least, dt.high - least});
+  if (dt.low < dt.high) return common_times(times, common_times(open, *last));
+  open.append_range(*last);
+  return common_times(times, united(std::move(open)));
+}
+
+TimeSet times_passing(const Plan& plan, const Expression& cut, Offsets dt) {
   TimeSet times{kAllTime};
   for (const Clause& clause : clauses_of(cut, plan.search().efficiency)) {
     if (std::ranges::none_of(clause.cut.inputs(), is_run_or_time)) continue;
     const Expression gate = clause.cut.relaxed([&](const Expression& test) { return is_gate(test, clause); });
     if (!gate.inputs().empty() && expr::can_fail(gate)) {
-      if (auto open = times_where(gate, *plan.timeline, common_times(times, times_in_reach(plan)), dt))
+      if (auto open = times_open(plan, gate, times, dt))
         times = *std::move(open);
       else if (!clause.is_named)
         clause.written.refuse(std::format(
@@ -93,7 +104,8 @@ TimeSet times_passing(const Plan& plan, const Expression& cut, Nanos dt) {
     }
     if (clause.is_named && std::ranges::all_of(clause.cut.inputs(), is_run_or_time)) continue;
     times = times_without(times, runs_shut_out(*plan.timeline, clause.cut, Subject::kPrompt));
-    times = times_without(times, moved(runs_shut_out(*plan.timeline, clause.cut, Subject::kDelayed), -dt));
+    times = times_without(
+        times, prompts_for(runs_shut_out(*plan.timeline, clause.cut, Subject::kDelayed), reversed(dt)));
   }
   return times;
 }
@@ -132,41 +144,18 @@ Expression with_values(Expression cut, const Fixed& fixed) {
   return cut;
 }
 
-TimeSet probe_times(const Plan& plan, Subject place, Nanos dt, const Fixed& fixed) {
+TimeSet probe_times(const Plan& plan, Subject place, Offsets dt, const Fixed& fixed) {
   return times_passing(plan, with_values(with_fixed_columns(cut_in(plan, place), plan.search()), fixed), dt);
 }
 
-std::vector<Nanos> dts_tried(const Plan& plan) {
-  const auto [least, greatest] = plan.request.probes.dt;
-  if (least == greatest) return {least};
-  std::vector dts{least, greatest};
-  const bool vetoes_follow_dt = std::ranges::any_of(
-      plan.vetoes, [](const VetoPlan& veto) { return !std::ranges::all_of(veto.looks, ignores_dt); });
-  if (vetoes_follow_dt || gates_follow_dt(plan))
-    for (const double share : kInnerDts)
-      dts.push_back(least + static_cast<Nanos>(share * static_cast<double>(greatest - least)));
-  return dts;
+TimeSet gated_times(const Plan& plan, const Fixed& fixed) {
+  const Nanos least = plan.request.probes.dt.low;
+  return probe_times(plan, Subject::kPrompt, {least, least}, fixed);
 }
 
-bool gates_follow_dt(const Plan& plan) {
-  return std::ranges::any_of(tests_in(plan.search().pair_cut()), [](const Expression& test) {
-    return std::ranges::any_of(test.inputs(), [&](const Input& input) {
-      return input.subject == Subject::kDelayed && is_run_or_time(input) &&
-             (input.name == "run" || moves_with(test.root(), "time"));
-    });
-  });
-}
-
-TimeSet times_of_any_probe(const Plan& plan) {
-  TimeSet times;
-  for (const Nanos dt : dts_tried(plan) | std::views::take(gates_follow_dt(plan) ? kMostDts : 1))
-    times.append_range(probe_times(plan, Subject::kPrompt, dt));
+TimeSet prompts_for(TimeSet times, Offsets dt) {
+  for (Interval& each : times) each = {shifted(each.start, -dt.low), shifted(each.end, -dt.high)};
   return united(std::move(times));
-}
-
-TimeSet moved(TimeSet times, Nanos by) {
-  for (Interval& each : times) each = {shifted(each.start, by), shifted(each.end, by)};
-  return times;
 }
 
 }  // namespace corrow

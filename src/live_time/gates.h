@@ -17,18 +17,16 @@ bool moves_with(const expr::Node& node, std::string_view column);
 // none, since that may hold the scores of single events. In a named clause only a table's NaN is.
 bool is_gate(const expr::Expression& test, const Clause& clause, std::span<const expr::Input> fixed = {});
 
+// A range of `dt` stands for every value in it at once, and the same range reversed for any one of them. So
+// these are the prompt times whose delayed event lies in `times` for every `dt`, or for any.
+TimeSet prompts_for(TimeSet times, Offsets dt);
+inline Offsets reversed(Offsets dt) { return {dt.high, dt.low}; }
+
 // The times at which a probe pair could pass the search's gates, in and around its scope. With shifts,
 // `delayed` is tested in the delayed event's place, and all other cuts in the prompt's. `fixed` is of the
 // probe. Throws kInput for a gate that marks out no stretches of time.
-TimeSet probe_times(const Plan& plan, expr::Subject place, Nanos dt, const Fixed& fixed = {});
-
-// The `dt` of the probes whose live time is the answer, and then those that show how far it varies with that.
-std::vector<Nanos> dts_tried(const Plan& plan);
-// Whether a gate reads the delayed event's run or time.
-bool gates_follow_dt(const Plan& plan);
-// The prompt times at which a probe of one of those passes the gates.
-TimeSet times_of_any_probe(const Plan& plan);
-
-TimeSet moved(TimeSet times, Nanos by);
+TimeSet probe_times(const Plan& plan, expr::Subject place, Offsets dt, const Fixed& fixed = {});
+// Those in the prompt's place, for the `dt` whose live time is the answer.
+TimeSet gated_times(const Plan& plan, const Fixed& fixed = {});
 
 }  // namespace corrow

@@ -13,7 +13,6 @@
 #include "live_time/probe_volume.h"
 #include "live_time/questions.h"
 #include "live_time/recorded_check.h"
-#include "live_time/run_ends.h"
 #include "search/spec/implied_vetoes.h"
 #include "search/spec/names.h"
 #include "search/spec/probe_dt.h"
@@ -73,7 +72,7 @@ TimeSet times_of_members(const Plan& plan, const TimeSet& prompts) {
   for (const auto& [start, end] : prompts)
     extend(reached, {shifted(start, plan.span().low), shifted(end, plan.span().high)});
   for (const TimeSet& allowed : {recorded_time(*plan.timeline), delayed_scope(plan.search(), *plan.timeline),
-                                 probe_times(plan, Subject::kDelayed, 0)})
+                                 probe_times(plan, Subject::kDelayed, {})})
     reached = common_times(reached, allowed);
   reached.append_range(prompts);
   return united(std::move(reached));
@@ -84,15 +83,17 @@ std::vector<Json> rows_of(Plan& plan, bool with_recorded) {
   SearchSpec search = plan.search();
   search.quality.reset();
   const PromptScope scope = std::exchange(plan.scope, prompt_scope(search, *plan.timeline));
-  const LiveCells cells(plan, with_recorded ? times_of_any_probe(plan) : TimeSet{kAllTime});
+  const LiveCells cells(plan, with_recorded
+                                  ? probe_times(plan, Subject::kPrompt, reversed(plan.request.probes.dt))
+                                  : TimeSet{kAllTime});
   std::vector<Json> rows;
   if (with_recorded) {
-    const TimeSet gated = probe_times(plan, Subject::kPrompt, plan.request.probes.dt.low);
+    const TimeSet gated = gated_times(plan);
     std::vector<LiveCells::Figures> figures;
     for (const LiveCells::Cell& cell : cells.all())
       figures.push_back({expr::Wide{total_time(common_times(cell.times, gated))} *
                          (search.shifts ? std::ssize(search.shifts->all()) : 1)});
-    rows = cells.report({&figures, 1}).get<std::vector<Json>>();
+    rows = cells.report(figures).get<std::vector<Json>>();
   } else {
     for (size_t row = 0; row < cells.rows(); ++row) rows.push_back(cells.keys_of(row));
   }
@@ -149,7 +150,6 @@ struct Asked {
   std::map<int64_t, std::vector<Share>> shares;  // By the value of `by`, or 0.
   Json clauses;
   double variance_per_count = 1;
-  RunEnds ends;
   std::shared_ptr<const Shifts> shifts;
   Nanos window = 0;  // Its length.
 };
@@ -205,8 +205,6 @@ class Inquiry {
       make_room(rows);
     }
     counts_.ask_all(by_.is_null() ? kMostSweptSearches : 1, whole_);
-    for (size_t place = 0; place < searches.size(); ++place)
-      in_place(place, [&] { require_known_ends(searches[place]); });
     live_times_.ask_all(kMostSweptSearches, whole_);
     Json unused = whole_;
     members_.ask_all(kMostSweptSearches, unused);
@@ -244,12 +242,13 @@ class Inquiry {
     const Detector& detector = *detector_;
     const PairParts pairs(detector, plan);
     require_known_names(plan, search);
-    const LiveCells cells(plan, probe_times(plan, Subject::kPrompt, plan.request.probes.dt.low));
+    const LiveCells cells(plan, gated_times(plan));
     const SortedClauses sorted = sort_clauses(plan, detector, pairs, cells.times());
     require_parts_of_vetoes(plan, pairs, request, cells.times());
     if (needs_volume(plan.search())) const ProbeVolume checked(volume_of(plan.request));
     if (gives_rates_) require_friends_cover(plan, request, cells, ask_);
     require_no_silence(plan, pairs, request, cells.times());
+    require_known_ends(*timeline_, cells.times());
 
     const std::optional<Expression>& by = plan.request.by;
     std::vector<int64_t> values(by ? 0 : 1);
@@ -268,7 +267,6 @@ class Inquiry {
     Asked asked{.rows = rows_of(plan, !gives_rates_),
                 .clauses = sorted.report,
                 .variance_per_count = variance_per_count(plan.search()),
-                .ends = RunEnds(*timeline_, cells),
                 .shifts = plan.search().shifts};
 
     const bool sums_parts =
@@ -330,7 +328,11 @@ class Inquiry {
     if (TimeSet times = times_of_members(plan, prompts); !gaps_ || gaps_->times() != times)
       gaps_.emplace(detector_.value(), *timeline_, std::move(times), request, ask_);
     gaps_->require_none(pairs.needs());
-    if (!alarm_ || alarm_->prompts() != prompts) alarm_.emplace(detector_.value(), *timeline_, prompts, ask_);
+    // A shorter reach can hold no silence, and would bring in the whole of the next run.
+    const bool reaches_far =
+        std::max(plan.span().high, -plan.span().low) > plan.search().quality->longest_gap;
+    const TimeSet& judged = reaches_far ? gaps_->times() : prompts;
+    if (!alarm_ || alarm_->times() != judged) alarm_.emplace(detector_.value(), *timeline_, judged, ask_);
     alarm_->require_none(plan, pairs, request);
   }
 
@@ -391,6 +393,11 @@ class Inquiry {
     std::erase(label, '`');
     Share share{&live_times_.add(keys_for(to_be_live), narrowed(cuts), label)};
     Json keys = keys_for(to_count);
+    if (!gives_rates_ && !keys.empty())
+      warn(whole_,
+           "This leaves out the time in which any part that the search needs is off, but a count or a "
+           "histogram "
+           "keeps the other parts' pairs then. Use `rates`, or declare that time off without naming a part.");
     keys["output"] = "rates";
     if (gives_rates_ || is_a_part) share.counts = &counts_.add(keys, narrowed(cuts.last(is_a_part)), label);
     return share;
@@ -399,10 +406,14 @@ class Inquiry {
   // The last of `cuts` holds for the delayed event too, if it `is_shared`.
   std::vector<Question*> members_of(const SpecEntry& search, Json changes, std::span<const std::string> cuts,
                                     bool is_shared) {
+    // The two may exclude each other, which a plain `and` would refuse as a slip.
+    auto both = [](const std::string& one, const std::string& other) {
+      return std::format("{} and not not ({})", one, other);
+    };
     const std::string prompt = joined(search["prompt"], cuts),
-                      delayed = joined(search["delayed"], cuts.last(is_shared));
+                      delayed = both(joined(search["delayed"], {}), is_shared ? cuts.back() : "true");
     std::vector<Question*> members;
-    for (const std::string& cut : {prompt, delayed, std::format("{} and {}", prompt, delayed)}) {
+    for (const std::string& cut : {prompt, delayed, both(prompt, delayed)}) {
       changes["prompt"] = cut;
       members.push_back(&members_.add(Json::object(), changes, "for the error: "));
     }
@@ -431,21 +442,6 @@ class Inquiry {
         own != all.end() && (*own)["value"] == value &&
         std::ranges::any_of((*own)["counts"], [](const Json& count) { return count != 0; });
     return has_pairs ? &*own : nullptr;
-  }
-
-  static void require_known_ends(const Asked& asked) {
-    std::map<Json, int64_t> counted;  // The most of any value.
-    for (const auto& [value, shares] : asked.shares) {
-      std::map<Json, int64_t> sums;
-      for (const Share& share : shares) {
-        const Json* counts = counts_of(share.counts, value);
-        if (counts == nullptr) continue;
-        for (size_t index = 0; const Json& row : share.counts->report["rows"])
-          if (const int64_t count = (*counts)["counts"][index++]; count != 0) sums[row] += count;
-      }
-      for (const auto& [row, sum] : sums) counted[row] = std::max(counted[row], sum);
-    }
-    asked.ends.require_known(counted);
   }
 
   // By the keys of their rows.

@@ -52,8 +52,7 @@ Json live_intervals(const Plan& plan, const Detector& detector) {
   std::vector<Silence> rows;
   for (size_t part = 0; part < detector.labels.size(); ++part) {
     const Fixed fixed = detector.fixed(pairs.fixed_inputs(), part);
-    TimeSet times =
-        LiveCells(plan, probe_times(plan, expr::Subject::kPrompt, plan.request.probes.dt.low, fixed)).times();
+    TimeSet times = LiveCells(plan, gated_times(plan, fixed)).times();
     if (!detector.off.own.empty())
       times = times_without(times, prolonged(detector.off.own[part], plan.search().gap_margin));
     for (const Interval& each : times) rows.push_back({part, each});

@@ -100,32 +100,27 @@ std::pair<size_t, size_t> LiveCells::cells_of(size_t row) const {
   return {first, first + inside.size()};
 }
 
-Json LiveCells::report(std::span<const std::vector<Figures>> trials) const {
+Json LiveCells::report(std::span<const Figures> figures) const {
   // The sum over many shifts can pass 64 bits.
   auto number = [&](Wide time) {
     return plan_.search().shifts ? Json(static_cast<double>(time)) : Json(static_cast<Nanos>(time));
   };
-  std::vector<std::vector<Figures>> sums;  // For each trial, of the cells before each.
-  for (const std::vector<Figures>& figures : trials) {
-    std::vector<Figures>& before = sums.emplace_back(1);
-    for (const auto& [recorded, live, variance] : figures)
-      before.push_back(
-          {before.back().recorded + recorded, before.back().live + live, before.back().variance + variance});
+  std::vector<Figures> before(1);  // The sums of the cells before each.
+  for (const auto& [recorded, live, variance, below, above] : figures) {
+    const Figures sum = before.back();
+    before.push_back({sum.recorded + recorded, sum.live + live, sum.variance + variance, sum.below + below,
+                      sum.above + above});
   }
-  const std::vector<Figures>& before = sums.front();
   Json answer = Json::array();
   for (size_t index = 0; index < rows(); ++index) {
     const auto [first, end] = cells_of(index);
-    const Wide live = before[end].live - before[first].live;
+    auto sum_of = [&](auto figure) { return before[end].*figure - before[first].*figure; };
     // A lone cell's is not rounded by its neighbours'.
-    const long double variance =
-        end == first + 1 ? trials.front()[first].variance : before[end].variance - before[first].variance;
-    long double by_dt = 0;
-    for (const std::vector<Figures>& other : sums)
-      by_dt = std::max(by_dt, std::abs(static_cast<long double>(other[end].live - other[first].live - live)));
+    const long double variance = end == first + 1 ? figures[first].variance : sum_of(&Figures::variance);
+    const auto by_dt = static_cast<long double>(std::max(sum_of(&Figures::below), sum_of(&Figures::above)));
     Json& row = answer.emplace_back(keys_of(index));
-    row["recorded"] = number(before[end].recorded - before[first].recorded);
-    row["live"] = number(live);
+    row["recorded"] = number(sum_of(&Figures::recorded));
+    row["live"] = number(sum_of(&Figures::live));
     row["error"] = static_cast<double>(std::sqrt(variance + by_dt * by_dt));
   }
   return answer;

@@ -22,6 +22,8 @@ class LiveCells {
     expr::Wide recorded = 0;
     expr::Wide live = 0;
     long double variance = 0;
+    expr::Wide below = 0;  // How far from `live` another `dt` could put it.
+    expr::Wide above = 0;
   };
 
   // Leaves out the times that are not `allowed`. Throws kInput.
@@ -41,9 +43,8 @@ class LiveCells {
   Json keys_of(size_t row) const;
   // Those that it adds up: the first, and the one after the last, among all().
   std::pair<size_t, size_t> cells_of(size_t row) const;
-  // The answer, given each cell's figures for each `dt` that was tried. It has those of the first, and an
-  // error that reaches all the others.
-  Json report(std::span<const std::vector<Figures>> trials) const;
+  // The answer, given each cell's figures.
+  Json report(std::span<const Figures> figures) const;
 
  private:
   void choose_intervals(const PerSpec& per);

@@ -32,33 +32,41 @@ constexpr size_t kProbesAtOnce = 1 << 15;
 // What is tallied for each cell.
 enum Sum : uint8_t { kExactlyLive, kProbesTried, kProbesVetoed, kSums };
 
-// The live time for probes of one `dt`.
-struct Trial {
-  Nanos dt;
-  uint64_t first_key;
-  TimeSet prompt_times;   // At which a probe passes the gates, and no part that it needs is off.
-  TimeSet delayed_times;  // The same in the delayed event's place.
-  size_t at_prompt = 0;   // Its questions to the DeadTime, in each place.
-  size_t at_delayed = 0;
-  std::vector<size_t> needs;  // And one for each look that must see an event.
-
-  uint64_t key(const Cell& cell, Sum sum) const { return first_key + cell.index * kSums + sum; }
-};
-
 struct PlacedLook {
   const Look* look;
   Subject place;
   const VariedLook* varied = nullptr;
 };
 
+// The answer is that of the least `dt`. If there are others, further trials bound their live times:
+//
+// - kMost has only what shuts a probe out at every `dt`, and kLeast all that does at any.
+// - A veto around the delayed event that is briefer than the range would so be stretched far beyond its cost.
+//   kLeast leaves it out, and kBrief has those alone. At worst they overlap nothing else that is dead.
+// - If all vetoes go by the delayed event alone, they are not stretched either.
+//
+// What is not stretched slides, and so moves at most the range's length across each edge of the prompts'
+// time.
+enum Aim : uint8_t { kAnswer, kMost, kLeast, kBrief };
+
+struct Trial {
+  Aim aim;
+  Offsets dt;             // For its looks: see prompts_for().
+  TimeSet prompt_times;   // At which a probe passes the gates, and no part that it needs is off.
+  TimeSet delayed_times;  // The same in the delayed event's place.
+  size_t at_prompt = 0;   // Its questions to the DeadTime, in each place.
+  size_t at_delayed = 0;
+  std::vector<size_t> needs;  // And one for each look that must see an event.
+  std::vector<PlacedLook> probed;
+
+  uint64_t key(const Cell& cell, Sum sum) const {
+    return (aim + 1) * kFirstOutputKey + cell.index * kSums + sum;
+  }
+};
+
 TimeSet live_in(const TimeSet& times, const TimeSet& dead) {
   if (times.empty()) return {};
   return times_without(times, reaching(dead, times.front().start, times.back().end - 1));
-}
-
-TimeSet within(const TimeSet& times, const TimeSet& allowed) {
-  if (times.empty()) return {};
-  return common_times(times, reaching(allowed, times.front().start, times.back().end - 1));
 }
 
 // Sums the time in which probes are live in both their places, given when they are in the delayed event's.
@@ -69,13 +77,7 @@ class BothPlaces {
   }
 
   Nanos total(const TimeSet& prompts) const {
-    if (prompts.empty()) return 0;
-    if (exposure_) return exposure_->of(prompts);
-    Nanos sum = 0;
-    for (const auto& [start, end] : reaching(delayed_, prompts.front().start, prompts.back().end - 1))
-      for (const Interval& own : reaching(prompts, start, end - 1))
-        sum += std::min(own.end, end) - std::max(own.start, start);
-    return sum;
+    return exposure_ ? exposure_->of(prompts) : total_time(common_times(prompts, delayed_));
   }
   bool allow(Nanos prompt, Nanos shift) const { return holds(delayed_, shifted(prompt, shift)); }
 
@@ -89,7 +91,9 @@ class LiveTime : public Output {
   LiveTime(const Plan& plan, std::span<const SearchSpec> variants)
       : plan_(plan),
         shifts_(plan.search().shifts.get()),
-        cells_(plan, times_of_any_probe(plan)),
+        dt_(plan.request.probes.dt),
+        cells_(plan, probe_times(plan, Subject::kPrompt, reversed(dt_))),
+        gated_(gated_times(plan)),
         variants_(variants.size()),
         varied_(varied_vetoes(plan, variants)) {
     for (const Cell& cell : cells_.all())
@@ -101,8 +105,7 @@ class LiveTime : public Output {
     plan_trials();
     refuse_shifts_out_of_scope(plan_, cells_, trials_.front().delayed_times);
     require_probes_suffice(plan);
-    plan_looks();
-    std::ranges::stable_partition(probed_, std::logical_not(), &PlacedLook::varied);
+    for (Trial& trial : trials_) plan_looks(trial);
     if (needs_volume(plan.search())) volume_.emplace(volume_of(plan.request));
   }
 
@@ -143,9 +146,11 @@ class LiveTime : public Output {
   }
 
   void report(const Tally& total, Json& report) const override {
-    std::vector<std::vector<LiveCells::Figures>> figures;
-    figures.reserve(trials_.size());
-    for (const Trial& trial : trials_) figures.push_back(figures_of(trial, total));
+    const std::vector<Estimate> answers = estimates(trials_[kAnswer], total);
+    std::vector<LiveCells::Figures> figures;
+    for (const auto& [cell, answer] : std::views::zip(cells_.all(), answers))
+      figures.push_back({length_of(cell, gated_), answer.live, answer.variance});
+    if (trials_.size() > 1) add_range(figures, total);
     report["live_time"] = cells_.report(figures);
   }
 
@@ -157,69 +162,89 @@ class LiveTime : public Output {
     const Cell* cell;
   };
 
+  struct Estimate {
+    Wide live;
+    long double variance;
+  };
+
   bool needs_events() const { return !plan_.vetoes.empty(); }
+
+  bool any_look(const std::function<bool(const Look&)>& test) const {
+    return std::ranges::any_of(plan_.vetoes,
+                               [&](const VetoPlan& veto) { return std::ranges::any_of(veto.looks, test); });
+  }
+
+  bool is_brief(const Look& look) const {
+    return !all_slide_ && look.from.anchor == Subject::kDelayed && look.to.anchor == Subject::kDelayed &&
+           look.to.offset - look.from.offset < dt_.high - dt_.low;
+  }
 
   void plan_trials() {
     const auto& [prompt_off, delayed_off] = plan_.needed_off;
     const TimeSet recorded = recorded_time(*plan_.timeline);
     const TimeSet in_scope = times_without(delayed_scope(plan_.search(), *plan_.timeline), delayed_off);
-    const TimeSet allowed = common_times(in_scope, recorded);
     unrecorded_ = times_without(in_scope, recorded);
-    TimeSet prompts, delayed;  // That pass the gates.
-    for (const Nanos dt : dts_tried(plan_)) {
-      if (trials_.empty() || gates_follow_dt(plan_)) {
-        prompts = probe_times(plan_, Subject::kPrompt, dt);
-        delayed = probe_times(plan_, Subject::kDelayed, dt);
-      }
-      if (trials_.empty()) gated_ = prompts;
-      trials_.push_back({dt, (trials_.size() + 1) * kFirstOutputKey, times_without(prompts, prompt_off),
-                         common_times(moved(allowed, -dt), delayed)});
-    }
+    all_slide_ =
+        needs_events() && !any_look([](const Look& look) { return follows(look, Subject::kPrompt); });
+    const Offsets least{dt_.low, dt_.low};
+    auto add = [&](Aim aim, Offsets of_gates) {
+      const Offsets dt = all_slide_ ? least : of_gates;
+      trials_.push_back({aim, dt, times_without(probe_times(plan_, Subject::kPrompt, of_gates), prompt_off),
+                         common_times(prompts_for(common_times(in_scope, recorded), dt),
+                                      probe_times(plan_, Subject::kDelayed, dt))});
+    };
+    add(kAnswer, least);
+    if (dt_ == least) return;
+    add(kMost, reversed(dt_));
+    add(kLeast, dt_);
+    if (any_look([&](const Look& look) { return is_brief(look); }))
+      trials_.push_back({kBrief, least, trials_[kLeast].prompt_times, {kAllTime}});
   }
 
-  void plan_looks() {
-    using enum LookSpec::Use;
+  void plan_looks(Trial& trial) {
     std::map<Subject, std::vector<const Look*>> exact;  // By place.
-    std::vector<std::vector<const Look*>> needed;
     for (const auto& [spec, veto, varied] : std::views::zip(plan_.search().vetoes, plan_.vetoes, varied_)) {
-      const bool is_exact_need = spec.use == kNeed && std::ranges::none_of(veto.looks, depends_on_pair);
-      if (is_exact_need)
-        needed.emplace_back(std::from_range,
-                            veto.looks | std::views::transform([](const Look& look) { return &look; }));
-      else if (spec.use == kNeed)
-        probed_needs_.push_back(&veto);
-      if (spec.use == kNeed) continue;
+      if (spec.use == LookSpec::Use::kNeed) {
+        const std::vector sides(std::from_range,
+                                veto.looks | std::views::transform([](const Look& look) { return &look; }));
+        if (std::ranges::none_of(veto.looks, depends_on_pair)) {
+          if (trial.aim != kBrief) trial.needs.push_back(dead_time_.ask(plan_, sides, reversed(trial.dt)));
+        } else if (trial.aim == kAnswer) {
+          probed_needs_.push_back(&veto);
+        }
+        continue;
+      }
       for (size_t side = 0; const Look& look : veto.looks) {
         const VariedLook* own = varied.empty() ? nullptr : &varied[side++];
         check(!own || depends_on_pair(look), "variants differ only in vetoes that are probed");
+        if (trial.aim == (is_brief(look) ? kLeast : kBrief)) continue;
         if (depends_on_pair(look))
-          probed_.push_back({&look, veto.place, own});
+          trial.probed.push_back({&look, veto.place, own});
         else
           exact[veto.place].push_back(&look);
       }
     }
-    for (Trial& trial : trials_) {
-      trial.at_prompt = dead_time_.ask(plan_, exact[Subject::kPrompt], trial.dt);
-      trial.at_delayed = dead_time_.ask(plan_, exact[Subject::kDelayed], trial.dt);
-      for (const auto& sides : needed) trial.needs.push_back(dead_time_.ask(plan_, sides, trial.dt));
-    }
+    std::ranges::stable_partition(trial.probed, std::logical_not(), &PlacedLook::varied);
+    trial.at_prompt = dead_time_.ask(plan_, exact[Subject::kPrompt], trial.dt);
+    trial.at_delayed = dead_time_.ask(plan_, exact[Subject::kDelayed], trial.dt);
   }
 
-  std::vector<LiveCells::Figures> figures_of(const Trial& trial, const Tally& total) const {
+  // For each cell.
+  std::vector<Estimate> estimates(const Trial& trial, const Tally& total) const {
     std::optional<BothPlaces> unvetoed;  // If no node had anything to measure.
     if (!needs_events() || plan_.timeline->segments.empty()) unvetoed.emplace(shifts_, trial.delayed_times);
-    const Trial& probed = is_probed(trial) ? trial : trials_.front();
+    const Trial& probed = is_probed(trial) ? trial : trials_[kAnswer];
     int64_t all_tried = 0, all_vetoed = 0;
     for (const Cell& cell : cells_.all()) {
       all_tried += total.at(probed.key(cell, kProbesTried));
       all_vetoed += total.at(probed.key(cell, kProbesVetoed));
     }
-    std::vector<LiveCells::Figures> figures;
+    std::vector<Estimate> all;
     for (const Cell& cell : cells_.all()) {
-      Nanos live = unvetoed ? unvetoed->total(within(cell.times, trial.prompt_times))
+      Nanos live = unvetoed ? unvetoed->total(common_times(cell.times, trial.prompt_times))
                             : total.at(trial.key(cell, kExactlyLive));
       double error = 0;
-      if (!probed_.empty()) {
+      if (is_probed(trial) || !trial.probed.empty()) {
         int64_t tried = total.at(probed.key(cell, kProbesTried));
         int64_t vetoed = total.at(probed.key(cell, kProbesVetoed));
         // Laplace's rule, so that the error is not 0 when no probe, or every one, was vetoed.
@@ -229,17 +254,41 @@ class LiveTime : public Output {
         if (tried == 0) std::tie(tried, vetoed) = std::pair(all_tried, all_vetoed);
         if (tried > 0) live -= static_cast<Nanos>(Wide{live} * vetoed / tried);
       }
-      figures.push_back({total_time(within(cell.times, gated_)) * shift_count(), live,
-                         static_cast<long double>(error) * error});
+      all.push_back({live, static_cast<long double>(error) * error});
     }
-    return figures;
+    return all;
   }
 
-  // If not, the share that the first trial's probes lose serves for it.
+  void add_range(std::span<LiveCells::Figures> figures, const Tally& total) const {
+    const std::vector<Estimate> most = estimates(trials_[kMost], total),
+                                least = estimates(trials_[kLeast], total),
+                                brief = trials_.size() > kBrief ? estimates(trials_[kBrief], total)
+                                                                : std::vector<Estimate>();
+    for (const auto& [index, cell] : std::views::enumerate(cells_.all())) {
+      auto slid = [&](Aim aim) {
+        return std::ssize(common_times(cell.times, trials_[aim].prompt_times)) * shift_count() *
+               (dt_.high - dt_.low);
+      };
+      Wide high = most[index].live, low = least[index].live;
+      if (all_slide_) high += slid(kMost), low -= slid(kLeast);
+      if (!brief.empty())
+        low -= slid(kBrief) + length_of(cell, trials_[kBrief].prompt_times) - brief[index].live;
+      LiveCells::Figures& own = figures[index];
+      own.below = std::clamp<Wide>(own.live - low, 0, own.live);
+      own.above = std::clamp<Wide>(high - own.live, 0, cell.total * shift_count() - own.live);
+    }
+  }
+
+  // If not, and it has looks for probes, the share that the answer's probes lose serves for it.
   bool is_probed(const Trial& trial) const {
-    return &trial == &trials_.front()
-               ? !probed_.empty()
-               : std::ranges::any_of(probed_, [](const PlacedLook& each) { return !ignores_dt(*each.look); });
+    if (trial.aim == kAnswer || trial.aim == kBrief) return !trial.probed.empty();
+    return !all_slide_ && std::ranges::any_of(trials_[kAnswer].probed, [](const PlacedLook& each) {
+      return follows(*each.look, Subject::kDelayed);
+    });
+  }
+
+  Wide length_of(const Cell& cell, const TimeSet& times) const {
+    return total_time(common_times(cell.times, times)) * shift_count();
   }
 
   Wide shift_count() const { return shifts_ ? std::ssize(shifts_->all()) : 1; }
@@ -287,7 +336,7 @@ class LiveTime : public Output {
   void measure(const Trial& trial, Interval owned, const TimeSet& times, const TimeSet& reached,
                std::span<const TimeSet> dead, Reader& reader, Page& page) const {
     const std::span<const Cell> cells = cells_.within(owned);
-    TimeSet heard = within(times, trial.prompt_times);
+    TimeSet heard = common_times(times, trial.prompt_times);
     for (const size_t need : trial.needs) heard = common_times(heard, dead[need]);
     const BothPlaces places(shifts_,
                             live_in(common_times(reached, trial.delayed_times), dead[trial.at_delayed]));
@@ -350,38 +399,41 @@ class LiveTime : public Output {
     std::vector<ProbeVolume::Point> points;
     if (volume_)
       points = volume_->draw(std::vector(std::from_range, placed | std::views::transform(&Placed::seed)));
-    Probes at_prompt(plan_, trial.dt, {std::from_range, placed | std::views::transform(&Placed::time)},
+    Probes at_prompt(plan_, trial.dt.high, {std::from_range, placed | std::views::transform(&Placed::time)},
                      points);
     auto later = [](const Placed& probe) { return shifted(probe.time, probe.shift); };
-    Probes at_delayed(plan_, trial.dt, {std::from_range, placed | std::views::transform(later)}, points);
+    Probes at_delayed(plan_, trial.dt.high, {std::from_range, placed | std::views::transform(later)}, points);
     auto in = [&](Subject place) -> Probes& { return place == Subject::kPrompt ? at_prompt : at_delayed; };
 
     std::vector<uint8_t> vetoed(placed.size());
     RowSets sets(1 + variants_, placed.size());  // Those vetoed for all variants, and the others for each.
     for (const VetoPlan* need : probed_needs_) {
+      if (trial.aim == kBrief) break;
       std::vector<uint8_t> met(placed.size());
       for (const Look& look : need->looks)
-        at_prompt.for_each_match(reader, look, met, [&](const Events&, const Matches& matches) {
-          for (const uint32_t probe : matches.anchors) met[probe] = 1;
-        });
+        at_prompt.for_each_match(reader, look, reversed(trial.dt), met,
+                                 [&](const Events&, const Matches& matches) {
+                                   for (const uint32_t probe : matches.anchors) met[probe] = 1;
+                                 });
       for (const uint32_t probe : indices_where(met.size(), [&](uint32_t each) { return !met[each]; })) {
         vetoed[probe] = 1;
         sets.insert(0, probe);
       }
     }
-    for (const auto& [look, place, varied] : probed_) {
+    for (const auto& [look, place, varied] : trial.probed) {
       Probes& probes = in(place);
       RowSets seen(varied ? varied->ladders.programs().size() : 0, placed.size());
-      probes.for_each_match(reader, *look, vetoed, [&](const Events& events, const Matches& matches) {
-        auto select = [&](const expr::Program& test, const Indices& among) {
-          return probes.select(test, events, matches.take(among));
-        };
-        if (varied) return varied->ladders.climb(matches.anchors, select, seen);
-        for (uint32_t probe : matches.anchors) {
-          vetoed[probe] = 1;
-          sets.insert(0, probe);
-        }
-      });
+      probes.for_each_match(reader, *look, trial.dt, vetoed,
+                            [&](const Events& events, const Matches& matches) {
+                              auto select = [&](const expr::Program& test, const Indices& among) {
+                                return probes.select(test, events, matches.take(among));
+                              };
+                              if (varied) return varied->ladders.climb(matches.anchors, select, seen);
+                              for (uint32_t probe : matches.anchors) {
+                                vetoed[probe] = 1;
+                                sets.insert(0, probe);
+                              }
+                            });
       if (!varied) continue;
       varied->ladders.finish(seen);
       for (size_t variant = 0; variant < variants_; ++variant)
@@ -399,15 +451,16 @@ class LiveTime : public Output {
 
   const Plan& plan_;
   const Shifts* shifts_;
+  const Offsets dt_;
   const LiveCells cells_;
+  const TimeSet gated_;
   const size_t variants_;  // That the plan stands for. They differ only in vetoes that are probed.
   const std::vector<std::vector<VariedLook>> varied_;
-  std::vector<Trial> trials_;  // For the least `dt`, and for any others.
+  std::vector<Trial> trials_;  // By their aim.
+  bool all_slide_ = false;     // All vetoes go by the delayed event alone.
   TimeSet unrecorded_;  // Where no delayed event may lie, of the times that the search would take it from.
-  TimeSet gated_;       // The prompt times that pass the gates, for the first trial.
   DeadTime dead_time_;
-  std::vector<PlacedLook> probed_;
-  std::vector<const VetoPlan*> probed_needs_;  // Each comes with a veto in `probed_`.
+  std::vector<const VetoPlan*> probed_needs_;  // Each comes with a veto that is probed.
   std::optional<ProbeVolume> volume_;
 };
 

@@ -59,6 +59,34 @@ Expression watched_of(const Expression& cut, expr::Subject subject, const Search
   return Expression::all_of(all);
 }
 
+// The operands of its `or`, or else itself.
+std::vector<Expression> alternatives_of(const Expression& cut) {
+  if (cut.root().op != expr::Op::kOr) return {cut};
+  std::vector<Expression> all;
+  for (const expr::NodePtr& operand : cut.root().operands)
+    all.append_range(alternatives_of(Expression(operand)));
+  return all;
+}
+
+// The cut, and then the same with one alternative in place of each `or`, since each may be a tagger of its
+// own.
+std::vector<Expression> taggers_in(const Expression& cut) {
+  constexpr size_t kMostAlternatives = 64;
+  std::vector all{cut};
+  std::vector<Expression> clauses = cut.conjuncts();
+  for (Expression& clause : clauses) {
+    const std::vector<Expression> alternatives = alternatives_of(clause);
+    if (alternatives.size() == 1 || alternatives.size() > kMostAlternatives) continue;
+    const Expression whole = clause;
+    for (const Expression& each : alternatives) {
+      clause = each;
+      all.push_back(Expression::all_of(clauses));
+    }
+    clause = whole;
+  }
+  return all;
+}
+
 }  // namespace
 
 Detector::Detector(const Plan& plan)
@@ -144,7 +172,8 @@ std::vector<Need> events_needed(const SearchSpec& search) {
   auto add = [&](const std::string& name, const Expression& events, const Expression& where) {
     const Expression cut = Expression::all_of({events, where});
     const bool is_of_veto = of_vetoes.contains(name);
-    needs.push_back({cut, name, std::nullopt, is_of_veto, watched_of(cut, kEvent, search)});
+    for (const Expression& each : is_of_veto ? taggers_in(cut) : std::vector{cut})
+      needs.push_back({each, name, std::nullopt, is_of_veto, watched_of(each, kEvent, search)});
     for (const Input& input : cut.inputs()) {
       read.insert(input);
       if (is_of_veto && input.source == Source::kClass) of_vetoes.insert(input.name);

@@ -78,20 +78,6 @@ double edge(const Expression& cut, const std::string& axis, double direction) {
   return direction * without;
 }
 
-std::vector<uint8_t> test_at(const expr::Program& program, std::span<const ProbeVolume::Point> points) {
-  std::array<std::vector<double>, 3> columns;
-  std::vector<expr::Values> inputs;
-  for (const Input& input : program.inputs()) {
-    size_t axis = input.name[0] - 'x';
-    columns[axis].resize(points.size());
-    for (size_t i = 0; i < points.size(); ++i) columns[axis][i] = points[i][axis];
-    inputs.push_back({columns[axis].data()});
-  }
-  std::vector<uint8_t> passed(points.size());
-  program.test(inputs, passed);
-  return passed;
-}
-
 }  // namespace
 
 // SplitMix64 (Steele, Lea and Flood, 2014), whose state is a counter.
@@ -171,7 +157,17 @@ ProbeVolume::Point ProbeVolume::in_box(uint64_t seed) const {
 }
 
 std::vector<uint8_t> ProbeVolume::inside(std::span<const Point> points) const {
-  return test_at(cut_, points);
+  std::array<std::vector<double>, 3> columns;
+  std::vector<expr::Values> inputs;
+  for (const Input& input : cut_.inputs()) {
+    const size_t axis = input.name[0] - 'x';
+    columns[axis].assign_range(points |
+                               std::views::transform([&](const Point& point) { return point[axis]; }));
+    inputs.push_back({columns[axis].data()});
+  }
+  std::vector<uint8_t> passed(points.size());
+  cut_.test(inputs, passed);
+  return passed;
 }
 
 }  // namespace corrow

@@ -25,9 +25,9 @@ Nanos member_offset(Nanos dt, Subject member) { return member == Subject::kDelay
 
 }  // namespace
 
-Offsets window_from_prompt(const Look& look, Nanos dt) {
-  return {look.from.offset + member_offset(dt, look.from.anchor),
-          look.to.offset + member_offset(dt, look.to.anchor)};
+Offsets window_from_prompt(const Look& look, Offsets dt) {
+  return {look.from.offset + member_offset(dt.low, look.from.anchor),
+          look.to.offset + member_offset(dt.high, look.to.anchor)};
 }
 
 bool depends_on_pair(const Look& look) {
@@ -35,10 +35,10 @@ bool depends_on_pair(const Look& look) {
                              [](const Input& input) { return input.subject != Subject::kEvent; });
 }
 
-bool ignores_dt(const Look& look) {
-  return look.from.anchor != Subject::kDelayed && look.to.anchor != Subject::kDelayed &&
-         std::ranges::none_of(inputs_of(look), [](const Input& input) {
-           return input.subject == Subject::kDelayed && is_run_or_time(input);
+bool follows(const Look& look, Subject member) {
+  return look.from.anchor == member || look.to.anchor == member ||
+         std::ranges::any_of(inputs_of(look), [&](const Input& input) {
+           return input.subject == member && is_run_or_time(input);
          });
 }
 
@@ -57,9 +57,10 @@ void require_probes_suffice(const Plan& plan) {
   }
 }
 
-void Probes::for_each_match(Reader& reader, const Look& look, const std::vector<uint8_t>& settled,
+void Probes::for_each_match(Reader& reader, const Look& look, Offsets dt, const std::vector<uint8_t>& settled,
                             const std::function<void(const Events&, const Matches&)>& visit) {
-  Offsets window = window_from_prompt(look, dt_);
+  const Offsets window = window_from_prompt(look, dt);
+  if (window.low > window.high) return;
   Windows windows;
   for (Nanos time : times_) {
     windows.start.push_back(shifted(time, window.low));

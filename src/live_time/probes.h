@@ -12,15 +12,16 @@ namespace corrow {
 // Whether the look's condition reads anything of the pair. If not, an event vetoes the whole detector.
 bool depends_on_pair(const Look& look);
 
-// Whether it sees the same around a probe of any `dt`.
-bool ignores_dt(const Look& look);
+// Whether its window or its condition goes by that member's time.
+bool follows(const Look& look, expr::Subject member);
 
 // Throws kInput if a veto's condition reads something of a pair that a probe doesn't have, such as its
 // energy.
 void require_probes_suffice(const Plan& plan);
 
-// The look's window, measured from a probe's prompt.
-Offsets window_from_prompt(const Look& look, Nanos dt);
+// The times from a probe's prompt that the look sees for any `dt` in that range, or if it is reversed, for
+// all.
+Offsets window_from_prompt(const Look& look, Offsets dt);
 
 // Some probes, in one of their places.
 class Probes {
@@ -29,8 +30,9 @@ class Probes {
   Probes(const Plan& plan, Nanos dt, std::vector<Nanos> times, std::span<const ProbeVolume::Point> points)
       : plan_(plan), dt_(dt), times_(std::move(times)), points_(points) {}
 
-  // Visits, in batches, the events that `look` matches for each probe until that is `settled`.
-  void for_each_match(Reader& reader, const Look& look, const std::vector<uint8_t>& settled,
+  // Visits, in batches, the events that `look` matches for each probe until that is `settled`. `dt` is for
+  // its window.
+  void for_each_match(Reader& reader, const Look& look, Offsets dt, const std::vector<uint8_t>& settled,
                       const std::function<void(const Events&, const Matches&)>& visit);
   // The indices of those of `candidates` that pass `condition`.
   Indices select(const expr::Program& condition, const Events& events, const Matches& candidates);

@@ -1,6 +1,7 @@
 #include "live_time/recorded_check.h"
 
 #include "live_time/exposure.h"
+#include "live_time/gates.h"
 
 namespace corrow {
 namespace {
@@ -31,6 +32,30 @@ TimeSet recorded_time(const Timeline& timeline) {
   return times;
 }
 
+void require_known_ends(const Timeline& timeline, const TimeSet& times) {
+  constexpr uint64_t kEnoughEvents = 200;  // Two mean gaps are then 1% of the run.
+  constexpr size_t kMostNamed = 20;
+  std::vector<uint32_t> runs;
+  for (const Timeline::Run& run : timeline.runs) {
+    if (run.vouched || run.live || run.rows == 0 || run.rows >= kEnoughEvents || run.recorded.size() != 1)
+      continue;
+    const auto [start, end] = run.recorded[0];
+    const Nanos first = timeline.segments[timeline.segment_of(run.first_row)].stored.first_time,
+                last = timeline.segments[timeline.segment_of(run.first_row + run.rows - 1)].stored.last_time;
+    // A trim or a writer may have set the end.
+    if (start == first && (holds(times, first) || (end == last + 1 && holds(times, last))))
+      runs.push_back(run.number);
+  }
+  if (runs.empty()) return;
+  fail(Fault::kInput,
+       "live time: with so few events, the first and the last don't tell how long {} {:n}{} recorded, and "
+       "the rate "
+       "would be too high. Declare that by `live` (--live), in a load or a reprocessing, or leave such runs "
+       "out of `runs`.",
+       runs.size() > 1 ? "the runs" : "run", runs | std::views::take(kMostNamed),
+       runs.size() > kMostNamed ? std::format(" and {} more", runs.size() - kMostNamed) : "");
+}
+
 void refuse_unrecorded_prompts(Reader& reader, RowRange rows) {
   const Plan& plan = reader.plan();
   const Timeline::Segment& segment = plan.timeline->segments[plan.timeline->segment_of(rows.first)];
@@ -58,10 +83,10 @@ void refuse_shifts_out_of_scope(const Plan& plan, const LiveCells& cells, const 
   // The gateway has judged the whole of a scope that it narrowed.
   if (!search.shifts || search.scope_of || (!search.runs && !search.times) || plan.request.probes.scope_time)
     return;
-  TimeSet chosen =
-      PromptScope{plan.scope.runs, search.times.value_or(TimeSet{kAllTime})}.all_times(*plan.timeline);
-  for (Interval& each : chosen)
-    each = {shifted(each.start, -plan.request.probes.dt.low), shifted(each.end, -plan.request.probes.dt.low)};
+  const Nanos dt = plan.request.probes.dt.low;
+  const TimeSet chosen = prompts_for(
+      PromptScope{plan.scope.runs, search.times.value_or(TimeSet{kAllTime})}.all_times(*plan.timeline),
+      {dt, dt});
   const Exposure outside(*search.shifts, times_without(delayed, chosen));
   for (const LiveCells::Cell& cell : cells.all())
     if (outside.of(cell.times) != 0)

@@ -9,6 +9,10 @@ namespace corrow {
 // All of the snapshot's.
 TimeSet recorded_time(const Timeline& timeline);
 
+// A run whose time nobody declared is recorded from its first event to its last, and truly began about a mean
+// gap sooner and ended as much later. Throws kInput if `times` hold such an end of a run with few events.
+void require_known_ends(const Timeline& timeline, const TimeSet& times);
+
 // Throws kInput if one of `rows`, which lie in one segment, could be a prompt outside its run's recorded
 // time.
 void refuse_unrecorded_prompts(Reader& reader, RowRange rows);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "search/exact/scan.h"
 #include "search/spec/quality.h"
 
 namespace corrow {
@@ -73,10 +74,6 @@ class CensusReader {
   std::vector<Hearing> all_;
 };
 
-TimeSet part_of(const TimeSet& times, Interval within) {
-  return common_times({&within, 1}, reaching(times, within.start, within.end - 1));
-}
-
 bool is_longer(Interval times, Nanos limit) { return shifted(times.start, limit) < times.end; }
 
 }  // namespace
@@ -133,7 +130,7 @@ std::vector<Interval> silences_of(const Heard& heard, const TimeSet& open, const
   std::vector<Interval> silences;
   for (const Interval& gap : gaps) {
     if (!is_longer(gap, limit)) continue;
-    const TimeSet pieces = part_of(judged, gap);
+    const TimeSet pieces = common_times({&gap, 1}, judged);
     Nanos in_short_ones = 0;  // An outage may go on through many short runs.
     for (const Interval& piece : pieces)
       in_short_ones += is_longer(piece, limit) ? 0 : piece.end - piece.start;

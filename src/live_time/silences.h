@@ -1,5 +1,6 @@
 #pragma once
 
+#include "index/presence.h"
 #include "live_time/census.h"
 #include "live_time/steps.h"
 

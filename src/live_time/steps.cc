@@ -2,7 +2,6 @@
 
 #include "live_time/census.h"
 #include "live_time/outputs.h"
-#include "live_time/parts.h"
 #include "search/outputs/why.h"
 
 namespace corrow {
@@ -12,18 +11,6 @@ std::unique_ptr<Output> any_output(const Plan& plan, std::span<const SearchSpec>
   if (plan.request.output == SearchOutput::kRates) return counts_by_cell_output(plan);
   if (plan.request.output == SearchOutput::kLiveTime) return live_time_output(plan, variants);
   return make_output(plan, variants);
-}
-
-Search census_search(const Json& request, const std::shared_ptr<const Timeline>& timeline) {
-  const SearchRequest whole = parse_search_request(request);
-  const CensusSpec spec = CensusSpec::of(request[kCensusKey]);
-  const std::vector<Need> needs = events_needed(whole.search);
-  SearchRequest census{.search = {.runs = whole.search.runs}, .output = whole.output, .skims = whole.skims};
-  std::map<size_t, CodedCut> cuts;
-  for (const CensusSpec::Column& column : spec.columns)
-    if (column.need) cuts.try_emplace(*column.need, needs.at(*column.need).watched, census.search);
-  return {std::move(census), timeline,
-          [&](const Plan& plan, std::span<const SearchSpec>) { return census_output(plan, spec, cuts); }};
 }
 
 }  // namespace

@@ -63,8 +63,7 @@ def test_gives_the_live_time_of_its_vetoes(name, snapshot):
     search["quality"] = STEADY
     if dt := {"accidentals": "3 s", "juno-isolated": "200 us"}.get(name):
         loose, exact = (snapshot.live_time(**search, dt=each).to_pandas() for each in (None, dt))
-        # The error tries four values of dt, and the live time ripples by chance between them.
-        assert (abs(loose.live - exact.live) <= 2 * loose.error).all()
+        assert (abs(loose.live - exact.live) <= loose.error).all()
         search["dt"] = dt
     runs, search = settled(snapshot.live_time, search)  # A minute may have no event for a rare veto.
     runs = runs.to_pydict()

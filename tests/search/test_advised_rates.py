@@ -326,12 +326,12 @@ def test_one_modules_tagger_that_is_off_in_all_of_the_scope_is_noticed(db, untag
     detector.assert_true(snapshot.rates(**search | {"prompt": f"{PROMPT} and module != 1"}), left_out=[1])
 
 
-def test_a_tagger_with_too_few_events_to_raise_the_alarm_is_for_the_quality_to_declare(db):
+def test_a_tagger_that_dies_after_its_first_few_events_in_scope_is_noticed(db):
     detector = Detector(untagged={1: [(RUN + 0.5, END)]})
     snapshot = detector.load(db)
-    quality = snapshot.quality | {"off": [{"runs": [2], "module": 1}]}
-    rates = snapshot.rates(**detector.search(), runs=[2], quality=quality)
-    assert rates["rate"].to_pylist() == pytest.approx([3 * detector.pairs], rel=0.06)
+    search = detector.search() | {"runs": [2], "by": "module", "quality": snapshot.quality}
+    rates, _ = settled(snapshot.rates, search, lambda entry, _: entry["module"] == 1)
+    assert list(rates["live"].to_numpy() / 1e9) == pytest.approx([RUN, 0, RUN, RUN], abs=2)
 
 
 def with_beam(detector, fakes, source):
@@ -370,14 +370,6 @@ def test_two_vetoes_do_not_vouch_for_each_other(db):
     vetoes = [detector.search(muon)["vetoes"][0] for muon in ("charge > 50", "energy > 100")]
     with pytest.raises(InputError, match="has no event"):
         detector.load(db, without=["flags"]).rates(**detector.search(vetoes=vetoes, runs=[2]))
-
-
-def test_an_interval_with_a_very_short_run_has_its_rate(db):
-    rng = np.random.default_rng(0)
-    t = np.sort(np.r_[rng.uniform(0, 100, 20_000), rng.uniform(110, 110.5, 100)])
-    snapshot = Declared(db.load(steady(t, 1 + (t > 105))))
-    row = snapshot.rates(per=nanoseconds([[0, 105], [105, 115]]).tolist()).to_pylist()[1]
-    assert row["rate"] == pytest.approx(200, abs=row["error"])
 
 
 def test_the_advice_for_a_gap_in_a_friends_tag_has_an_end(cluster, db, dataset):

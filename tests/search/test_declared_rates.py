@@ -238,6 +238,65 @@ def test_a_dead_tagger_is_asked_about(db, dead):
     assert settled(snapshot.rates, search)[0]["live"][0].as_py() > 99 * SECOND
 
 
+@pytest.mark.parametrize("dead", [(0, 100), (40, 70)])
+@pytest.mark.parametrize(
+    "events", ["energy == 200 or energy == 300", "energy > 9 and (energy > 250 or energy < 201)"]
+)
+def test_so_is_one_of_two_taggers(db, dead, events):
+    muons, others, signal = poisson(8, 0, 99.9), poisson(9, 0, 100), poisson(20, 0, 100)
+    kinds = [signal, muons + 1e-4, muons[~within(muons, [dead])], others]
+    snapshot = load(db, np.concatenate(kinds), 100, energy=np.repeat([4, 4, 200, 300], [*map(len, kinds)]))
+    search = {"prompt": "energy < 9", "vetoes": [{"events": events, "window": ["-1 ms", 0]}]}
+    rates, _ = settled(snapshot.rates, search | {"quality": {"longest_gap": "2 s"}}, always)
+    assert rate_of(rates) == pytest.approx(20 if dead[0] else np.nan, rel=0.07, nan_ok=True)
+
+
+@pytest.mark.parametrize("alive", [[(0, 4)], [(96, 100)], [(0, 2), (98, 100)]])
+def test_a_kind_with_few_events_may_fall_silent_too(db, alive):
+    noise, signal = poisson(200, 0, 100), np.arange(0.1, 100, 0.4)
+    signal = signal[within(signal, alive)]
+    snapshot = load(db, np.r_[noise, signal], 100, energy=np.repeat([0.2, 4], [len(noise), len(signal)]))
+    rates, _ = settled(snapshot.rates, {"prompt": "energy > 3", "quality": {"longest_gap": "1 s"}}, always)
+    assert len(signal) == 10 and rate_of(rates) == pytest.approx(2.5, rel=0.15)
+
+
+@pytest.mark.parametrize(
+    "where", ["prompt.volts + delayed.volts > 1000", "prompt.volts > 1 or delayed.volts > 1"]
+)
+def test_a_cut_on_both_members_may_not_read_what_could_stand_for_the_time(db, where):
+    t = poisson(20, 0, 99.9)
+    t = np.r_[t, t + 1e-5]
+    snapshot = load(db, t, 100, volts=np.where(within(t, [(40, 70)]), 0.0, 900.0))
+    search = {"window": ["10 us", "10001 ns"], "quality": {"longest_gap": "2 s"}}
+    assert rate_of(snapshot.rates(**search, where="abs(prompt.volts - delayed.volts) < 1")) > 18
+    search["where"] = where
+    with pytest.raises(InputError, match=r"(?s)stands for the time.*\[\[off\]\]") as refusal:
+        snapshot.rates(**search)
+    search["quality"]["off"] = [{"times": nanoseconds([40, 70])}]
+    on = snapshot.rates(**search, efficiency=efficiency_in(refusal.value))
+    assert on["live"][0].as_py() == pytest.approx(70 * SECOND, rel=1e-6) and rate_of(on) > 18
+
+
+def test_delayed_events_may_not_fall_silent_where_shifts_take_them_from(db):
+    prompts, delayed = poisson(300, 0, 100), poisson(301, 0, 100)
+    kinds = [prompts, delayed[~within(delayed, [(60, 70)])]]
+    snapshot = load(db, np.concatenate(kinds), 100, kind=np.repeat([PROMPT, DELAYED], [*map(len, kinds)]))
+    search = {"prompt": f"kind == {PROMPT}", "delayed": f"kind == {DELAYED}", "window": [0, "1 ms"], "dt": 0}
+    search |= {"times": nanoseconds([[0, 30]]).tolist(), "shifts": ["50 s"], "scope_of": "prompt"}
+    rates, _ = settled(snapshot.rates, search | {"quality": {"longest_gap": "1 s"}}, always)
+    assert rate_of(rates) == pytest.approx(90, rel=0.1)
+
+
+def test_live_time_warns_where_a_count_would_cover_more_time(db):
+    t = poisson(200, 0, 100)
+    snapshot = load(db, t, 100, module=np.arange(len(t)) % 2)
+    off = [{"times": nanoseconds([40, 70]), "module": 1}]
+    search = {"window": [0, "1 ms"], "quality": STEADY | {"parts": {"module": [0, 1]}, "off": off}}
+    with pytest.warns(UserWarning, match="keeps the other parts' pairs"):
+        snapshot.live_time(**search)
+    assert snapshot.rates(**search)["count"][0].as_py() < snapshot.count(**search)
+
+
 def in_bunches(starts, lasts, rate):
     return np.concatenate([poisson(rate, start, start + lasts, seed) for seed, start in enumerate(starts)])
 

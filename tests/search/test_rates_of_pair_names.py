@@ -38,7 +38,8 @@ def snapshot(cluster):
         "module": rng.integers(3, size=len(t)),
         **{axis: rng.uniform(-5e3, 5e3, len(t)) for axis in "xyz"},
     }
-    return Declared(cluster.connect("rates_of_pair_names").load(events, set=["run = 1", "event = row"]))
+    loaded = cluster.connect("rates_of_pair_names").load(events, set=["run = 1", "event = row"])
+    return Declared(loaded, parts={"module": [0, 1, 2]})
 
 
 @pytest.mark.parametrize(

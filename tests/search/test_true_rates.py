@@ -1,6 +1,7 @@
 """On drawn detectors a rate is the true one, or is refused with an option that makes it so."""
 
 import json
+from contextlib import nullcontext
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -171,24 +172,22 @@ def test_a_trim_does_not_declare_when_a_sparse_run_began(db):
         db.trim(1, EPOCH + 4 * SECOND + 2).rates(quality=STEADY)
 
 
-@pytest.mark.xfail(reason="it looks like a trimmed run", strict=True, raises=InputError)
-def test_a_sparse_live_run_may_begin_at_its_first_event(db):
+@pytest.mark.parametrize("earlier", [0, 1])
+def test_a_sparse_live_run_must_begin_before_its_first_event(db, earlier):
     event, writer = np.arange(9), db.open_run(1)
     events = {"time": EPOCH + event * SECOND, "run": [1] * 9, "event": event}
-    writer.append(events, since=EPOCH, until=EPOCH + 9 * SECOND)
+    writer.append(events, since=EPOCH - earlier, until=EPOCH - earlier + 9 * SECOND)
     writer.close()
-    assert db.snapshot().rates(quality=STEADY)["rate"].to_pylist() == [1]
+    with nullcontext() if earlier else pytest.raises(InputError, match="so few events"):
+        assert db.snapshot().rates(quality=STEADY)["rate"].to_pylist() == [1]
 
 
-def test_one_short_run_is_refused_only_where_it_has_a_rate_of_its_own(db):
+def test_one_short_run_is_refused_until_it_is_left_out(db):
     event = np.arange(1001)
-    snapshot = db.load(
-        {"time": EPOCH + event * SECOND, "run": 1 + event // 1000, "event": event, "energy": event / 1}
-    )
-    snapshot = Declared(snapshot)
+    snapshot = db.load({"time": EPOCH + event * SECOND, "run": 1 + event // 1000, "event": event})
     with pytest.raises(InputError, match="how long run 2 recorded"):
-        snapshot.rates()
-    assert len(snapshot.rates(prompt="energy < 500")) == len(snapshot.live_time()) == 2
+        snapshot.live_time(quality=STEADY)
+    assert snapshot.rates(quality=STEADY | {"off": [{"runs": [2]}]})["count"].to_pylist() == [1000, 0]
 
 
 QUALITY = {"longest_gap": "1 s", "parts": {"station": [0, 1, 2]}}

@@ -325,6 +325,55 @@ TEST(LiveTime, WithoutDtTheErrorCoversTheWindow) {
   }
 }
 
+TEST(LiveTime, TheErrorCoversEveryDtOfDrawnSearches) {
+  TestSnapshot snapshot(runs_of(three_runs()), [] { return 200; });
+  std::mt19937 random(5);
+  auto pick = [&]<class T>(std::initializer_list<T> all) { return all.begin()[random() % all.size()]; };
+  for (int round = 0; round < 150; ++round) {
+    const int low = pick({0, 3, 200}), high = low + pick({2, 12, 40});
+    Json request = live_time_request("{}", pick({"{}", R"({"per": 500})"}));
+    Json& search = request["search"] = {{"window", {low, high}}, {"vetoes", Json::array()}};
+    search["prompt"] = pick({"true", "true", "time % 90 ns < 70 ns"});
+    search["delayed"] = pick({"true", "true", "run != 2", "time % 20 ns >= 3 ns"});
+    if (random() % 4 == 0)
+      search["shifts"] = {300, 1000};
+    else
+      search["where"] = pick({"true", "prompt.run == delayed.run"});
+    for (int vetoes = pick({0, 1, 1, 2, 3}); vetoes > 0; --vetoes) {
+      const int start = pick({-30, -4, 0, 5});
+      search["vetoes"].push_back(
+          {{"events", pick({"flags", "energy == 3"})},
+           {"window",
+            {std::format("{} {:+} ns", pick({"prompt", "delayed"}), start),
+             std::format("{} {:+} ns", pick({"prompt", "delayed", "delayed"}), start + pick({1, 8, 35}))}}});
+    }
+    const Json open = snapshot.search(request).report["live_time"];
+    for (int dt = low; dt <= high; ++dt) {
+      request["options"]["dt"] = dt;
+      const Json exact = snapshot.search(request).report["live_time"];
+      for (const Json& row : open) {
+        const char* key = row.contains("run") ? "run" : "start";
+        const auto same =
+            std::ranges::find_if(exact, [&](const Json& each) { return each[key] == row[key]; });
+        ASSERT_NEAR(same == exact.end() ? 0 : (*same)["live"].get<double>(), row["live"].get<double>(),
+                    row["error"].get<double>())
+            << request << row;
+      }
+    }
+  }
+}
+
+TEST(LiveTime, TheErrorIsNoMoreThanTheVetoesThatSlideCost) {
+  TestSnapshot snapshot(steady_run(), [] { return 1000; });
+  auto error_of = [&](const char* search) {
+    return snapshot.search(live_time_request(search)).report["live_time"][0]["error"].get<double>();
+  };
+  EXPECT_LE(error_of(R"({"window": [0, 200], "vetoes": [{"window": ["delayed - 400 ns", "delayed"]}]})"),
+            200);
+  EXPECT_LE(error_of(R"({"window": [2000, 4000], "vetoes": [{"around": "either", "window": [-9, 0]}]})"),
+            300 * 10 + 2 * 2000);
+}
+
 TEST(LiveTime, ReadsNoEventWhereFootersShowNoSilence) {
   for (const Level level : {kLevel6, kLevel7}) {
     TestSnapshot snapshot(
