@@ -23,7 +23,9 @@ struct Disk {
 struct Machine {
   Disk disk, image;
   bool on = true;
-  bool faulty = false;  // Its disk has gone back, and it has not served since.
+  bool faulty = false;    // Its disk has gone back, and it has not served since.
+  bool forgot = false;    // It has served since, but may lack a number that was reserved in vain.
+  bool declared = false;  // Lost, and nothing has served since.
   bool running = false;
   uint64_t ticket = 0;
 };
@@ -51,7 +53,7 @@ class Site final : public Transport {
     for (Machine& machine : machines_) machine.running = false;
     for (size_t harms = draw(3); harms > 0; --harms) harm(machines_[draw(machines_.size())]);
     const bool is_owed = switch_on();
-    const size_t act = is_owed ? 0 : draw(8);
+    const size_t act = !is_owed ? draw(8) : restore_is_due_ ? 6 : 0;  // The operator repeats a restore.
     calls_left_ = is_owed || draw(3) ? -1 : static_cast<int>(draw(5 * machines_.size()));
     std::optional<Error> error;
     if (act < 4) {
@@ -89,6 +91,8 @@ class Site final : public Transport {
     if (!machine.faulty && those(&Machine::faulty).size() == kFaults) return;
     machine.faulty = true;
     machine.disk = draw(2) ? machine.image : Disk();
+    numbers_may_clash_ |=
+        those([](const Machine& each) { return each.faulty || each.forgot; }).size() > kFaults;
   }
 
   // True if the fault model promises this start.
@@ -103,12 +107,19 @@ class Site final : public Transport {
         machines_[seat.node()].on = true;
     }
     const bool may_lack_two = past_voters_.back().seats_size() == 9 && !was_cut_short_;
-    return !operator_has_acted_ && !restore_is_due_ && (way == 0 || (way == 1 && may_lack_two));
+    if (numbers_may_clash_) return false;
+    if (restore_is_due_) return way == 0;
+    const auto has_failed = [](const Machine& each) { return each.faulty || each.declared; };
+    if (operator_has_acted_)
+      return way == 0 && std::cmp_less_equal(std::ranges::count_if(machines_, has_failed), kFaults);
+    return way == 0 || (way == 1 && may_lack_two);
   }
 
   std::optional<Error> declare() {
     const std::set<NodeId> lost(std::from_range, those(std::not_fn(&Machine::on)));
-    return as_operator([&] { starter(any_of_those_on()).declare_lost(lost); });
+    const auto error = as_operator([&] { starter(any_of_those_on()).declare_lost(lost); });
+    for (const NodeId node : lost) machines_[node].declared |= !error || error->fault() == Fault::kRetry;
+    return error;
   }
 
   std::optional<Error> restore() {
@@ -297,7 +308,9 @@ class Site final : public Transport {
     for (Machine& machine : machines_) {
       if (!machine.on || draw(2)) continue;
       // A repair does not bring back a number that was reserved in vain. Only the clocks stand in for that.
-      machine.faulty &= (was_cut_short_ || restore_is_due_) && !clocks_run_;
+      machine.forgot =
+          (machine.forgot || machine.faulty) && (was_cut_short_ || restore_is_due_) && !clocks_run_;
+      machine.faulty = false;
       machine.disk.stored.set_founded(true);
       Report& served = *machine.disk.stored.mutable_served();
       served.set_leader(1);
@@ -318,6 +331,7 @@ class Site final : public Transport {
     if (is_new) histories_.push_back(history);
     was_cut_short_ &= !is_new;
     operator_has_acted_ = false;
+    for (Machine& machine : machines_) machine.declared = false;
     ++tally_.starts;
   }
 
@@ -341,6 +355,7 @@ class Site final : public Transport {
   std::optional<uint64_t> last_restored_;  // The history of the last request, if it got that far.
   bool restore_is_due_ = false;            // One was begun, and its files taken away.
   bool was_cut_short_ = false;             // A command of the operator's has had no effect yet.
+  bool numbers_may_clash_ = false;         // Then a start may be refused, but must still be right.
 };
 
 TEST(DrawnStarts, NoOvertakenHistoryServesAndEachPromisedStartSucceeds) {
