@@ -70,3 +70,31 @@ With marks ignored, an overtaken history serves in the 183rd. Without Q, a promi
 The 14,688th had shown a fault of the model: it took an earlier restore that served late for the last one asked for.
 
 A cluster of 0.8.0 was moved node by node, started cold with three and with four new nodes of seven, given a declaration in mixed releases, and taken back to 0.8.0. It kept its commits.
+
+## The check
+
+It was made by someone who wrote none of the above.
+
+| Changed test | Verdict |
+|---|---|
+| `test_lost_voters.py`, 13 nodes | As strict. Eight machines can't declare five lost any more, so 13 is the least that can. The five must now name their reason, and still refuse beside two empty disks and one true one. The 60 s of silence became that reason and twice 5 s |
+| The same, with paused voters | As strict. Killed voters can no longer start, so pausing is the only way left to the same state. The last start has the lost voters first, which is harder |
+| `unlisted` there and in `test_second_catalog.py` | Needed: 3 of 6, or 5 of 10, may no longer start a history. Only the set-up changed |
+| `outcome_at` | As strict. The one weaker use became a wait for a quorum |
+| `DrawnStarts` | Strictness had been lost, and is back. It hid no bug |
+
+Both relaxations had reached too far. The first kept a repaired machine among the two that may fail, so with stopped clocks fewer disks were harmed, and "nothing is lost" was not tested there.
+Now the harm goes on, and only the promise to start is dropped once three disks may lack a number. The second owed no start while a restore was due, nor was one owed after a declaration that was cut short.
+With all machines on, the repeated restore must now serve, and so must the start after such a declaration. The 21,333rd sequence refuted that, rightly: two disks were harmed beside two machines declared lost. Those now count as failed, and 30,000 sequences pass, with 276,914 starts that were owed.
+
+Running nodes showed four faults. Each has a test that failed first.
+
+| Mistake | Was | Is |
+|---|---|---|
+| A running voter's `snap/db` has its first two pages overwritten, while no commit comes | The status promised two failures. A power cut with two then needed a restore | The scrub checks those pages, and the member is replaced |
+| A running voter's `marks` are damaged, or `data/etcd` is deleted | The marks stayed so. After a restore, a log counts only beside them | Each node compares the file when it looks for the voters, and writes it again |
+| `data/etcd` is lost everywhere, and a script gives `found` again | An empty catalog was founded. The nodes then exited, so no data was lost | `data/keys` shows a past too |
+| A slip in the `unlisted` line | The status asked for the line again | It quotes the error |
+
+These held: three `found` at once, after `corrow init`; a power cut at four moments of a declaration; a database, log or folder that was zeroed, deleted or swapped for a copy.
+Of twelve machines with three dead but listed, a power cut without two more waits, and says why. Once the three are removed, it starts by itself. The guarantee had not said so.

@@ -41,10 +41,8 @@ void claim_kernel(Catalog& catalog, const std::string& boot_id, const NodeAddres
     if (known && !was_removed(transaction.unguarded(), known->value())) {
       fail(Fault::kInput,
            "{0} and {1} are one machine, so their nodes would fail together; remove node {2}, and add it "
-           "again as "
-           "{0}:PORT. If they are two, or this is a trial in containers, put the line `boot_id = \"{1}\"` at "
-           "the "
-           "top of this node's node.toml",
+           "again as {0}:PORT. If they are two, or this is a trial in containers, put the line "
+           "`boot_id = \"{1}\"` at the top of this node's node.toml",
            known->value(), self.host, self.id);
     }
     transaction.unguarded().scan<Host>(kBoots, [&](const std::string& earlier, const auto& host) {

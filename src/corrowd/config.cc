@@ -138,6 +138,7 @@ Config read_config(const std::filesystem::path& file) {
   config.etcd.retired_nodes = [keys = path("data") / "keys", cluster] {
     return retired_nodes(read_key_file(keys, cluster));
   };
+  config.etcd.has_served = exists(path("data") / "keys");
   config.etcd.listen = config.listen;
   config.etcd.directory = path("data") / "etcd";
   config.etcd.generation_file = path("data") / "generation";

@@ -2,8 +2,10 @@
 #include "etcd/database_file.h"
 
 #include <openssl/sha.h>
+#include <unistd.h>
 
 #include <bit>
+#include <fstream>
 #include <functional>
 #include <set>
 #include <stdexcept>
@@ -37,6 +39,7 @@ struct Meta {
   uint64_t free_list;
   uint64_t pages;
   uint64_t transaction;
+  uint64_t checksum;  // FNV-1a, from `magic` on.
 };
 struct BranchElement {
   uint32_t key_offset;
@@ -59,7 +62,7 @@ void require(bool sound) {
 template <class T>
 T read(std::string_view bytes) {
   require(bytes.size() >= sizeof(T));
-  T value;
+  T value{};
   bytes.copy(reinterpret_cast<char*>(&value), sizeof(T));
   return value;
 }
@@ -136,6 +139,18 @@ bool is_intact(std::string_view backup) try {
   });
   return true;
 } catch (const std::out_of_range&) {
+  return false;
+}
+
+bool has_a_head(const std::filesystem::path& database) {
+  for (const int offset : {0, getpagesize()}) {
+    std::string page(sizeof(Meta), '\0');
+    std::ifstream(database, std::ios::binary).seekg(offset).read(page.data(), sizeof(Meta));
+    uint64_t hash = 0xcbf29ce484222325;
+    for (const char byte : page.substr(sizeof(Page), offsetof(Meta, checksum) - sizeof(Page)))
+      hash = (hash ^ static_cast<uint8_t>(byte)) * 0x100000001b3;
+    if (hash == read<Meta>(page).checksum) return true;
+  }
   return false;
 }
 

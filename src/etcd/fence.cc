@@ -18,10 +18,8 @@ std::optional<std::string> too_few(std::span<const NodeAddress> listed, const Re
   if (heard >= machines_needed(count)) return std::nullopt;
   return std::format(
       "a start needs {} of the {} machines, but nodes {{{:n}{}}} do not answer; start them, if need be with "
-      "empty "
-      "disks. If some are gone for good, wipe them, and put their ids in a line `unlisted = [...]` at the "
-      "top of "
-      "every nodes.toml",
+      "empty disks. If some are gone for good, wipe them, and put their ids in a line `unlisted = [...]` at "
+      "the top of every nodes.toml",
       machines_needed(count), count, silent | std::views::take(kMostNamed),
       silent.size() > kMostNamed ? ", ..." : "");
 }

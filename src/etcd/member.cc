@@ -33,8 +33,9 @@ bool has_quorum(Kv& kv) {
   }
 }
 
-// Empty if a member could start from this log, and it reaches `index`.
+// Empty if a member could start from these files, and its log reaches `index`.
 std::string damage_in(const fs::path& data, const Directory& directory, uint64_t index) try {
+  if (!has_a_head(data / kDatabaseFolder / "db")) return "its database could not be opened again";
   return read_log(data, directory).value_or(Log()).last_index() < index ? "it lacks commits" : "";
 } catch (const Error& error) {
   return error.what();
@@ -185,7 +186,8 @@ void Member::mark_served(const Report& leader) try {
 
 void Member::mark_founded() {
   std::lock_guard lock(mutex_);
-  if (!std::exchange(founded_, true)) save_marks();
+  founded_ = true;
+  if (!fs::exists(marks_) || read_file(marks_, Fault::kRetry) != encode_marks()) save_marks();
 }
 
 void Member::stop() {
@@ -304,7 +306,7 @@ void Member::load_marks() {
   for (const NodeId node : marks.value("starters", std::vector<NodeId>())) mark_.add_nodes(node);
 }
 
-void Member::save_marks() const {
+Bytes Member::encode_marks() const {
   const Json marks = {{"version", kMarksVersion},
                       {"cluster", options_.cluster_id},
                       {"generation", generation_},
@@ -314,7 +316,12 @@ void Member::save_marks() const {
                       {"served", history_of(served_)},
                       {"mark", mark_.number()},
                       {"starters", mark_.nodes()}};
-  write_file(marks_, sealed("", marks.dump()));
+  return sealed("", marks.dump());
+}
+
+void Member::save_marks() const {
+  fs::create_directory(options_.directory);
+  write_file(marks_, encode_marks());
 }
 
 Report Member::make_report() {
@@ -343,7 +350,7 @@ Report Member::make_report() {
   report.set_cluster(options_.cluster_id);
   report.set_log_damaged(log_damaged_);
   report.set_etcd_series(options_.series);
-  report.set_founded(founded_);
+  report.set_founded(founded_ || options_.has_served);
   if (backup_checksum_) report.set_backup(*backup_checksum_);
   report.set_backup_taken(backup_taken_);
   if (report.leader() != 0) return report;

@@ -34,7 +34,8 @@ class Member {
   void scrub_log();
   // Records the history in which this node is about to serve.
   void mark_served(const Report& leader);
-  // Records that the catalog has worked, after which this node objects to founding it again.
+  // Records that the catalog has worked, after which this node objects to founding it again. Writes
+  // the marks anew if their file has been harmed.
   void mark_founded();
   void set_leaving(bool leaving) { leaving_ = leaving; }
 
@@ -49,6 +50,7 @@ class Member {
   void sync_mark(const Mark& mark);
   void erase_disk(const Order& order);
   void load_marks();
+  Bytes encode_marks() const;
   void save_marks() const;
   Report make_report();
   std::optional<Log> usable_log() const;

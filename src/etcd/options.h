@@ -17,6 +17,7 @@ struct EtcdOptions {
   std::function<std::vector<NodeAddress>()> listed_nodes;
   // Those that have been removed, as this node last knew. A start does not count their machines.
   std::function<std::set<NodeId>()> retired_nodes = [] { return std::set<NodeId>(); };
+  bool has_served = false;       // The node's other files show that it has worked under a catalog.
   std::string directory;         // For this node's member, if it runs one; made if absent.
   std::string generation_file;   // Outside `directory`; see generations.h. If empty, there is none.
   std::string program = "etcd";  // Restoring and defragmenting run this name with "ctl" added.

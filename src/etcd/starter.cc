@@ -167,7 +167,7 @@ Starter::Plan Starter::plan_for(const Reports& reports, const std::set<NodeId>& 
 
 // Adds the reports of all other listed nodes.
 Starter::Plan Starter::plan_with_all(Reports& reports, const std::set<NodeId>& lost) {
-  const std::vector<NodeAddress> nodes = listed();
+  const auto [nodes, slip] = listed();
   std::set<NodeId> unheard(std::from_range, nodes | std::views::transform(&NodeAddress::id));
   const auto drop_heard = [&] {
     std::erase_if(unheard, [&](NodeId node) { return reports.contains(node); });
@@ -179,7 +179,8 @@ Starter::Plan Starter::plan_with_all(Reports& reports, const std::set<NodeId>& l
   Plan plan = plan_for(reports, lost);
   if (!plan) return plan;
   if (const auto lack = too_few(nodes, reports)) {
-    if (!any_refuses_key(supervisors_.transport, unheard, kWaitForAbsent)) return std::unexpected(*lack);
+    if (!any_refuses_key(supervisors_.transport, unheard, kWaitForAbsent))
+      return std::unexpected(*lack + slip);
     return std::unexpected(
         "this node has been retired, so its key is refused; stop it, and before a restore name another under "
         "`founders` in nodes.toml");
@@ -188,21 +189,23 @@ Starter::Plan Starter::plan_with_all(Reports& reports, const std::set<NodeId>& l
   return plan;
 }
 
-std::vector<NodeAddress> Starter::listed() const {
+Starter::Listed Starter::listed() const {
   std::vector<NodeAddress> nodes = directory_.all();
+  std::string slip;
   try {
     if (options_.listed_nodes) nodes = options_.listed_nodes();
   } catch (const Error& error) {
-    spdlog::warn("catalog: {}", error.what());  // Then no node is unlisted.
+    slip = std::format(". Node {}'s nodes.toml can't be read, so none is unlisted: {}", options_.self,
+                       error.what());
   }
   const std::set<NodeId> retired = options_.retired_nodes();
   std::erase_if(
       nodes, [&](const NodeAddress& node) { return retired.contains(node.id) || !directory_.find(node.id); });
-  return nodes;
+  return {nodes, slip};
 }
 
 void Starter::require_enough(const Reports& reports) const {
-  if (const auto lack = too_few(listed(), reports)) throw Error(Fault::kRetry, *lack);
+  if (const auto lack = too_few(listed().nodes, reports)) throw Error(Fault::kRetry, *lack);
 }
 
 bool Starter::has_waited_long() const { return Clock::now() - led_at_.load() > kQuietAtFirst; }

@@ -39,10 +39,14 @@ class Starter {
 
  private:
   using Plan = std::expected<StartPlan, std::string>;
+  struct Listed {
+    std::vector<NodeAddress> nodes;  // Those that a start counts.
+    std::string slip;                // For an operator, if the list can't be read.
+  };
 
   Plan plan_for(const Reports& reports, const std::set<NodeId>& lost = {}) const;
   Plan plan_with_all(Reports& reports, const std::set<NodeId>& lost = {});
-  std::vector<NodeAddress> listed() const;
+  Listed listed() const;
   void require_enough(const Reports& reports) const;
   bool has_waited_long() const;
   Reports look_around();

@@ -1,5 +1,6 @@
 """Another program harms the files of a running member."""
 
+import mmap
 import os
 import shutil
 
@@ -47,6 +48,27 @@ def test_the_member_gets_a_new_copy_so_that_two_other_disks_may_go(make_cluster,
         other.wipe()
     cluster.start()
     assert "after" in probes.committed(cluster)
+
+
+def test_a_database_that_could_not_be_opened_again_is_replaced(make_cluster):
+    """An idle member does not read its first two pages."""
+    cluster = make_cluster()
+    probes.commit(cluster, "before")
+    node = cluster.nodes[4]
+    joins = node.log.read_text().count("ordered to JOIN")
+
+    def is_noticed():
+        os.pwrite(database.fileno(), bytes(2 * mmap.PAGESIZE), 0)  # Again, since a commit mends one.
+        return node.log.read_text().count("ordered to JOIN") > joins
+
+    with (node.data / "etcd/data/member/snap/db").open("r+b") as database:
+        eventually(is_noticed, 120)
+    assert operate(cluster, "wait", node.id) == 0
+    probes.kill(cluster)
+    for other in cluster.nodes[:2]:
+        other.wipe()
+    cluster.start()
+    assert probes.committed(cluster) == {"before"}
 
 
 def flip(log, place):
