@@ -26,8 +26,9 @@ An event is its run, number, saved time and a declared key. Each reprocessing st
 | Where the key is kept | In each version; in the dataset's head; in a change | A change. Notes hold all changes, so a restore from the disks has it, and neither an expiry nor a revert touches it. A load that only declares it makes a change without runs |
 | A number for the numbering, or a link | A number is one comparison | A link. Versions of earlier releases are checked later, and may be vouched for. Their heirs must then follow, and versions never change |
 | When "gains after losing" is judged | At the write; when the links are followed | The second. At the write, an earlier step may still be unchecked. It needs only row counts: each kept step only loses, or only gains from a largest version, so the largest has every number |
-| Own `raw` | Only to break ties; a part of the key | A part of the key. Otherwise an event that replaces another at the same tick and number takes its values, though the records show that they differ |
-| A run without records that breaks the rule | Refuse; start a new numbering | The second. Nothing stored is harmed, friends and results are refused, and `vouch --key` mends it without an upload. A refusal would break each pipeline that has no records and no friends |
+| Own `raw` | Only to break ties; a part of the key | A part of the key. Otherwise an event that replaces another at the same tick and number takes its values, though the records show that they differ. So would all events after a slip, if times are made from the row. 0.8.0 did the same, so no program changes. The price is one `vouch` after the records are encoded anew |
+| `trust_numbers` | Always a new numbering; only where the rule is broken | The second. A script that always says it would cut off all friends at each calibration, though the rule shows the events to be the same |
+| A run without records that breaks the rule | Refuse; start a new numbering | The first, after a time with the second. That spared pipelines without friends one `key`. But the owner's upload succeeded in silence, and it was the analysts who met the refusals, which only the owner can lift |
 | Declared recorded time | Moved and stretched by ten mean gaps, as before; never moved; moved only by a shift that all events share | The last. Events beyond it are refused until `live` is given |
 
 ## Holes in the first design
@@ -38,6 +39,18 @@ An event is its run, number, saved time and a declared key. Each reprocessing st
 - **Removing the guess behind K14 still dropped values.** Old values waited only for numbers that the new version has. After `event + 1000` it has none, so one corrected value replaced all. Now every event of the run must be named in that case.
 - **Vouching for one step is unsafe.** If it lost and gained events, a later version may have used a lost number again. So the owner vouches for all versions since one, and after that no gain keeps the numbering.
 - **A cached refusal outlived the vouching.** Joined timelines are cached, so a refusal is now worked out when a search reaches the run, and only a pass is kept.
+
+## What a second look found
+
+Each gave other events in silence, and has a test in `tests/client/test_other_numberings.py` that failed first.
+
+- **`compare` matched pairs across numberings.** After a slip, an unchanged pair was one lost and one gained, and `changed_from` was another pair. It is now refused for each such run in which either side has a pair.
+- **A result forgot whose numbers its `events` were.** A table is checked and turned into numbers, which the saved search keeps. `corrow search RESULT --snapshot latest` and `search(**result.search)` then took them on trust. They now carry their snapshot.
+- **A joined table passed for its first part.** Arrow keeps the first table's origin, and after a trade the second part's rows have the same numbers and times. Where times can't tell, the rows' values are now compared with the named snapshot's, and bare numbers with their checksum.
+  A checksum on every result was the other way, but it would refuse each table that was merely filtered. Twins that are equal in all of a table's columns stay with the contract, as does a named snapshot that has expired.
+
+Nothing was found in live runs, deleting and loading again, changed keys, or three writers that reprocess and revert one run at once.
+A vouch stays in the catalog alone. Losing it brings back a refusal that shows the command, and never another answer, so it has no note on the disks.
 
 ## Earlier releases
 
@@ -52,3 +65,10 @@ They refuse the request key `key`, so none ignores a declaration that comes with
 
 `tests/ingest/test_drawn_reprocessings.py` draws 24 histories of eight steps, with clocks of 6, 30 and a million ticks. It follows each refusal's advice, and compares records, friends, results and data frames with a model's true ids.
 `tests/formats/test_numberings.py` opens eleven histories that 0.8.0 wrote.
+
+Two fault tests changed, and were reviewed by someone who had not changed them.
+
+| Test | Verdict |
+|---|---|
+| `harsh.py` gives `key="event"` | As strict. Its events keep the generator's numbers and times, so the key is true. Faults, seeds and limits are the same, and the checker still compares every record with its event's. But the upgrade scenario shares this workload, and nodes of 0.8.0 refuse `key`. It now says `trust_numbers` until `finalise`, under the same checker |
+| `test_old_slips.py` is gone | Rightly. It had no faults, and asserted that the deleted guesses told five slips from seven corrections. Now all twelve are refused until vouched for, which is safe. Its slip, expiry and adding again are in `tests/formats/test_numberings.py`, on data that 0.8.0 wrote. The last was missing, and is added |

@@ -1,20 +1,20 @@
 """How two results differ: those of one search on two snapshots, or any two."""
 
-import operator
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from corrow.atomic import PathLike
 from corrow.connection import Connection
-from corrow.errors import ConflictError, InputError
-from corrow.fetch import ADDRESS, same_records
+from corrow.errors import InputError
+from corrow.fetch import ADDRESS
 from corrow.origin import Origin
 from corrow.pairs import Pairs
+from corrow.same_events import require_same_numbering
+from corrow.same_values import same_values
 from corrow.saved import save_table
 from corrow.why import Ask, keys_of, reasons
 from corrow.wire import Json
@@ -87,6 +87,7 @@ def compare(db: Connection, old_side: Side, new_side: Side, hidden: Sequence[str
             f"results can be compared only if they have the same members, but one's rows are named by "
             f"{', '.join(keys)} and the other's by {', '.join(_keys(later))}"
         )
+    _require_one_numbering(db, earlier, later, [key for key in keys if key.endswith("_run")])
     before, after = earlier.table.drop_columns(hidden), later.table.drop_columns(hidden)
     shown = {"columns": after.column_names} if hidden else {}
     both = _numbered(before, keys, "before").join(_numbered(after, keys, "after"), keys, join_type="inner")
@@ -95,7 +96,7 @@ def compare(db: Connection, old_side: Side, new_side: Side, hidden: Sequence[str
     differs = np.zeros(len(both), bool)
     for name in set(before.column_names) & set(after.column_names):
         if old[name].type != ADDRESS or earlier.origin.dataset == later.origin.dataset:
-            differs |= ~_same(db, old[name], new[name])
+            differs |= ~same_values(db, old[name], new[name])
     gained, only_later = _unmatched(new_side, both["after"], old_side, hidden)
     lost, only_earlier = _unmatched(old_side, both["before"], new_side, hidden)
     return Comparison(
@@ -109,6 +110,17 @@ def compare(db: Connection, old_side: Side, new_side: Side, hidden: Sequence[str
         earlier=earlier.origin.snapshot,
         origin=replace(later.origin, search=later.search | shown),
     )
+
+
+def _require_one_numbering(db: Connection, earlier: Pairs, later: Pairs, columns: list[str]) -> None:
+    old, new = earlier.origin, later.origin
+    if old.dataset != new.dataset or old.snapshot == new.snapshot:
+        return
+    runs = {
+        run for each in (earlier, later) for name in columns for run in each.table[name].unique().to_pylist()
+    }
+    what, advice = "the pairs can't be matched by their numbers", "Leave it out of `runs`"
+    require_same_numbering(db, new.snapshot, old.snapshot, sorted(runs - {None}), what, advice)
 
 
 def _keys(pairs: Pairs) -> list[str]:
@@ -159,27 +171,3 @@ def _are_in(side: Side, run: int, events: NDArray[np.uint64]) -> NDArray[np.bool
     for batch in side.stream(runs=[run], columns=["prompt_event"]):
         found |= np.isin(events, batch["prompt_event"].to_numpy())
     return found
-
-
-def _same(db: Connection, old: pa.ChunkedArray, new: pa.ChunkedArray) -> NDArray[np.bool_]:
-    """NaN and null count as equal to themselves."""
-    if old.type == ADDRESS:
-        try:
-            return same_records(db, old, new)
-        except ConflictError as error:
-            raise ConflictError(
-                f"{error}; to compare the rest, give `columns` without the addresses"
-            ) from None
-    if old.type == new.type:
-        return _equal(old, new)
-    # Floats can tell only that two values differ. Python compares an integer with a float exactly.
-    rounded = [each.cast(pa.float64(), safe=False) for each in (old, new)]
-    same = _equal(*rounded)
-    doubtful = np.flatnonzero(same & (np.abs(rounded[0].to_numpy()) >= 2**53))
-    same[doubtful] = [*map(operator.eq, old.take(doubtful).to_pylist(), new.take(doubtful).to_pylist())]
-    return same
-
-
-def _equal(old: pa.ChunkedArray, new: pa.ChunkedArray) -> NDArray[np.bool_]:
-    both_missing = pc.and_(old.is_null(nan_is_null=True), new.is_null(nan_is_null=True))
-    return np.array(pc.or_(pc.equal(old, new).fill_null(False), both_missing), bool)

@@ -4,6 +4,7 @@ import json
 from collections.abc import Sequence
 from dataclasses import dataclass, fields
 
+from corrow.copies import copied
 from corrow.errors import InputError
 from corrow.wire import Json, encode
 
@@ -40,6 +41,14 @@ class Origin:
         """The members, and a near that picks all: every event of a row."""
         nears = self.search.get("near") or {}
         return [*self.members, *(name for name, near in nears.items() if near.get("pick") == "all")]
+
+    def to_repeat(self) -> Json:
+        """A copy of the search, for any snapshot."""
+        search = dict(copied(self.search))
+        for keys in _with_its_sweep(search):
+            if isinstance(keys.get("events"), dict):
+                keys["events"] = Picked(keys["events"], self)
+        return search
 
     def columns_for(self, purpose: str, fields: Sequence[str], present: Sequence[str]) -> list[str]:
         """The names of these columns of each event of a row. Fails unless all are `present`."""
@@ -79,6 +88,14 @@ def _fields_in(said: Json) -> Json:
         if "good_runs" in keys:
             keys["prompt_good_runs"] = keys.pop("good_runs")
     return {field.name: said[field.name] for field in fields(Origin) if field.name in said}
+
+
+class Picked(dict[str, list[int]]):
+    """A result's `events` by run. The numbers are those of its snapshot."""
+
+    def __init__(self, numbers: Json, origin: Origin) -> None:
+        super().__init__(numbers)
+        self.origin = origin
 
 
 def _with_its_sweep(search: Json) -> list[Json]:

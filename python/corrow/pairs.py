@@ -11,7 +11,6 @@ import pyarrow as pa
 from corrow import display, saved, seal
 from corrow.atomic import PathLike
 from corrow.connection import Connection
-from corrow.copies import copied
 from corrow.errors import InputError
 from corrow.extras import require
 from corrow.marks import Given, Mark
@@ -84,7 +83,7 @@ class Pairs:
     @property
     def search(self) -> Json:
         """A copy, which may be changed for the next search."""
-        return dict(copied(self.origin.search))
+        return self.origin.to_repeat()
 
     def __len__(self) -> int:
         return int(self.table.num_rows)

@@ -7,13 +7,18 @@ from typing import Any
 import pyarrow as pa
 
 from corrow.connection import Connection
-from corrow.saved import origin_of
+from corrow.errors import InputError
+from corrow.origin import Picked
 from corrow.wire import Json
+
+_ADVICE = "If the numbers are right, give them as a list of [run, event]"
 
 
 def with_numbers(db: Connection, snapshot_id: str, search: Json) -> Json:
     """The same search. If its `events` is a table, a result or a file, they become numbers by run."""
     events = search.get("events")
+    if isinstance(events, Picked) and events.origin.snapshot != snapshot_id:
+        _require_same_picks(db, snapshot_id, events)
     if isinstance(getattr(events, "table", None), pa.Table):
         events = events.table  # type: ignore[union-attr]
     if not _is_table(events):
@@ -41,9 +46,20 @@ def members_of(db: Connection, snapshot_id: str, events: Any) -> list[pa.Table]:
     from corrow.same_events import require_same_events
 
     members = event_numbers.read(events)
-    advice = "If the numbers are right, give them as a list of [run, event]"
-    require_same_events(db, snapshot_id, pa.concat_tables(members), origin_of(events), advice)
+    require_same_events(db, snapshot_id, pa.concat_tables(members), events, _ADVICE)
     return members
+
+
+def _require_same_picks(db: Connection, snapshot_id: str, picked: Picked) -> None:
+    from corrow.same_events import require_same_numbering
+
+    advice = "Repeat the search in its own snapshot. " + _ADVICE
+    if picked.origin.dataset != db.dataset:
+        raise InputError(
+            f"the search's `events` are those of the dataset {picked.origin.dataset!r}. {advice}"
+        )
+    what = "the search's `events` may be others here"
+    require_same_numbering(db, snapshot_id, picked.origin.snapshot, [*map(int, picked)], what, advice)
 
 
 def _is_table(events: Any) -> bool:

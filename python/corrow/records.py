@@ -29,7 +29,7 @@ def named_in(
         return Members(own.drop_columns("time"), named.earlier.drop_columns("time"))
     lookup = Lookup(lambda: db, snapshot_id)
     lookup.refuse_rounded(own.filter(own["time"].is_null()))
-    found = require_same_events(db, snapshot_id, own, origin, TRUST)
+    found = require_same_events(db, snapshot_id, own, events, TRUST)
     return Members(lookup.located(own, found), named.earlier.drop_columns("time"))
 
 

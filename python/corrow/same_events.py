@@ -1,5 +1,6 @@
 """Whether a table's numbers mean the same events in a snapshot. For `events=`, `why` and `fetch`."""
 
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -7,17 +8,30 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from corrow import members
+from corrow import members, saved, seal
 from corrow.connection import Connection
 from corrow.errors import InputError
 from corrow.lookup import Lookup
 from corrow.origin import Origin
+from corrow.wire import Json
+
+
+def require_same_numbering(
+    db: Connection, snapshot_id: str, other_id: str, runs: list[int], what: str, advice: str
+) -> None:
+    """Of those of the runs that both snapshots have."""
+    for run in _numberings(db, snapshot_id, other_id, runs)["renumbered"]:
+        if run["differs"]:
+            raise InputError(
+                f"{what}: run {run['run']} may have been renumbered between the snapshots {other_id} and "
+                f"{snapshot_id}. {advice}.{run['advice']}"
+            )
 
 
 def require_same_events(
-    db: Connection, snapshot_id: str, events: pa.Table, origin: Origin | None, advice: str
+    db: Connection, snapshot_id: str, events: pa.Table, source: Any, advice: str
 ) -> pa.Table:
-    """`events` has `run`, `event`, and `time` or nulls. Returns them as `Lookup.stored` does.
+    """`events` is `source` as `run`, `event`, and `time` or nulls. Returns them as `Lookup.stored` does.
 
     A row of the snapshot that the table names holds wherever its run has the same numbering. Any other row
     must have its event's time, or else be of a run that has only ever had one numbering.
@@ -33,13 +47,22 @@ def require_same_events(
         for row in rows[:1].to_pylist():
             raise refusal("run {run}, event {event} ".format(**row) + why.format(**row))
 
+    origin = saved.origin_of(source)
     own_id = origin.snapshot if origin and origin.dataset == db.dataset else None
     runs = np.unique(events["run"].to_numpy()).tolist()
-    answer = db.read("renumbered", snapshot=snapshot_id, of=own_id, runs=runs)
+    answer = _numberings(db, snapshot_id, own_id, runs)
     renumbered = [run["run"] for run in answer["renumbered"]]
     for run in answer["renumbered"]:
         if run["differs"]:
             raise refusal(f"run {run['run']} may have been renumbered between the two.{run['advice']}")
+    doubted = [
+        run["run"] for run in answer["renumbered"] if run["times_mislead"] or events["time"].null_count
+    ]
+    if origin and own_id and doubted and _is_joined(db, origin, source, doubted):
+        raise refusal(
+            f"run {doubted[0]} may have been renumbered, and the table is not as snapshot {own_id} gave it. "
+            "If it was joined from several results, give each by itself. To choose rows, use Result.filter."
+        )
 
     lookup = Lookup(lambda: db, snapshot_id)
     stored = lookup.stored(events)
@@ -55,7 +78,7 @@ def require_same_events(
         if (_in(unnamed["run"], [run["run"]]) & (~timed | run["times_mislead"])).any():
             raise refusal(
                 f"run {run['run']} may have been renumbered, and the table does not show by which numbering "
-                f"it goes.{run['advice']}"
+                f"it goes, as a result and its saved file do.{run['advice']}"
             )
 
     # Times may have been corrected since. But a joined table names only its first part's snapshot.
@@ -79,6 +102,35 @@ def located_anew(db: Connection, snapshot_id: str, events: pa.Table) -> pa.Table
         events = events.filter(pc.not_equal(events["address"], theirs).fill_null(True))
     require_same_events(db, snapshot_id, events.select(["run", "event", "time"]), None, "")
     return stored
+
+
+def _numberings(db: Connection, snapshot_id: str, other_id: str | None, runs: list[int]) -> Json:
+    try:
+        return db.read("renumbered", snapshot=snapshot_id, of=other_id, runs=runs)
+    except InputError as error:
+        if "no operation 'renumbered'" not in str(error):
+            raise
+        raise InputError(
+            "a node of an earlier release can't check that these numbers mean the same events: upgrade the "
+            "cluster, or use a client of its release"
+        ) from error
+
+
+def _is_joined(db: Connection, origin: Origin, source: Any, runs: list[int]) -> bool:
+    """Whether rows of these runs show that they are not from the snapshot that the table names."""
+    rows = source if isinstance(source, pa.Table) else saved.read_table(source)
+    if seal.is_bare(origin, rows.column_names):
+        return origin.numbers is not None and not seal.is_intact(origin, rows)
+    for member in origin.members:
+        names = [name for name in rows.column_names if name.startswith(f"{member}_")]
+        given = rows.select(names).rename_columns([name.removeprefix(f"{member}_") for name in names])
+        if {"run", "event"} <= {*given.column_names}:
+            with suppress(InputError):  # It has expired.
+                if Lookup(lambda: db, origin.snapshot).has_other_values(
+                    given.filter(_in(given["run"], runs))
+                ):
+                    return True
+    return False
 
 
 def _not_of(db: Connection, snapshot_id: str, events: pa.Table, renumbered: list[int]) -> pa.Table:

@@ -15,6 +15,7 @@ from corrow import summaries
 from corrow.copies import copied
 from corrow.digits import float_loses
 from corrow.errors import InputError
+from corrow.origin import Picked
 from corrow.placeholders import filled
 from corrow.query import Query
 from corrow.times import numpy_kind
@@ -42,6 +43,8 @@ def listed(searches: Any, shared: Json) -> list[Json]:
             raise InputError(f"sweep[{len(whole)}]: a search is a dict of its keys, not {search!r}")
         # A generator may yield one dict again and again, changed in place.
         whole.append({**shared, **(search if isinstance(searches, Sequence) else copied(dict(search)))})
+        if isinstance(search.get("events"), Picked):
+            whole[-1]["events"] = search["events"]
     return whole
 
 

@@ -11,6 +11,9 @@ namespace {
 constexpr std::string_view kHowToKeepRecords =
     "include 'raw', or number the events as they were loaded, or if the numbers are right, say "
     "'trust_numbers' (--trust-numbers)";
+constexpr std::string_view kCostOfNewNumbering =
+    "Unless the events match, the run gets a new numbering, for which earlier friends and results do not "
+    "hold";
 
 std::map<std::string, Type> types_of(const pb::Version& version) {
   std::map<std::string, Type> types;
@@ -65,7 +68,7 @@ Consent::Consent(const Json& request)
 
 Replacement::Replacement(const UploadedRun& run, const pb::Version& given, const pb::Version& saved,
                          bool has_raw)
-    : run_(run), saved_(saved), has_saved_rows_(given.fields_digest() == saved.fields_digest()) {
+    : run_(run), saved_(saved), goes_by_numbers_(!has_raw && given.fields_digest() != saved.fields_digest()) {
   const auto before = types_of(saved);
   const auto after = types_of(given);
   for (const auto& [name, type] : before) {
@@ -99,12 +102,19 @@ Json Replacement::report() const {
 }
 
 void Replacement::check_same_events(const Consent& consent) const {
-  if (!run_.inherited || consent.trust_numbers || has_saved_rows_) return;
-  const Inherited& found = *run_.inherited;
+  if (!goes_by_numbers_ || !run_.compared || consent.trust_numbers) return;
+  const Inherited& found = *run_.compared;
   if (!found.mismatch && !found.tie) return;
-  fail(Fault::kInput, "the events of run {} could get other events' raw records: {}. Otherwise {}",
-       run_.number, found.mismatch ? explain(*found.mismatch, found.from) : explain(*found.tie, found.from),
-       kHowToKeepRecords);
+  const std::string cause =
+      found.mismatch ? explain(*found.mismatch, found.from) : explain(*found.tie, found.from);
+  if (run_.inherited) {
+    fail(Fault::kInput, "the events of run {} could get other events' raw records: {}. Otherwise {}. {}",
+         run_.number, cause, kHowToKeepRecords, kCostOfNewNumbering);
+  }
+  fail(Fault::kInput,
+       "the events of run {} may not be the saved ones of their numbers: {}. Otherwise number the events as "
+       "they were loaded, or say 'trust_numbers' (--trust-numbers). {}",
+       run_.number, cause, kCostOfNewNumbering);
 }
 
 std::optional<std::string> Replacement::objection(const Consent& consent) const {

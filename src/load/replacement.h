@@ -20,7 +20,7 @@ class Replacement {
 
   // The key "changes" of a run in a dry run's answer.
   Json report() const;
-  // Throws kInput if events could take the raw records of others.
+  // Throws kInput if events without `raw` may not be the saved ones of their numbers.
   void check_same_events(const Consent& consent) const;
   // What it would drop without consent, if anything.
   std::optional<std::string> objection(const Consent& consent) const;
@@ -28,7 +28,7 @@ class Replacement {
  private:
   const UploadedRun& run_;
   const pb::Version& saved_;
-  bool has_saved_rows_;  // As when it makes up for a lost index.
+  bool goes_by_numbers_;  // It has no `raw`, nor just the saved rows, as one for a lost index may have.
   std::vector<std::string> added_;
   std::vector<std::string> dropped_;
   std::optional<uint64_t> dropped_records_ = 0;  // Unless that is all of them.

@@ -43,6 +43,7 @@ class HarshWorkload(Workload):
         burst = {"shower": 5 * RUN_SECONDS // 2, "burst_seconds": 1, "burst_hz": 20_000}
         self.detector = Detector("harsh", self.seed, RUN_SECONDS, **burst)
         self.closed = {}  # By run: its first events, without their records.
+        self.ties = {"key": "event"}  # What a reprocessing says of events that share a time.
 
     def all_clients(self):
         return [
@@ -118,7 +119,7 @@ class HarshWorkload(Workload):
                 snapshot = self.write("revert", partial(db.revert, run, version), run=run, version=version)
             else:
                 table = self.recalibrated(rng, self.closed[run])
-                snapshot = self.write("reprocess", partial(db.reprocess, table, key="event"), table, run=run)
+                snapshot = self.write("reprocess", partial(db.reprocess, table, **self.ties), table, run=run)
             versions[run].append(self.describe(db, snapshot.id).runs[run])
 
     def recalibrated(self, rng, table):

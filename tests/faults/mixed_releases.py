@@ -21,6 +21,7 @@ def run(folder, seed, old_program, nodes=7):
         machines.cluster.connect(timeout=PATIENCE) as db,
     ):
         workload = HarshWorkload(machines.cluster.config, folder / "record", seed, patience=PATIENCE)
+        with_key, workload.ties = workload.ties, {"trust_numbers": True}  # Old nodes take no key.
 
         def move(some):
             for machine in some:
@@ -44,6 +45,7 @@ def run(folder, seed, old_program, nodes=7):
             for machine in machines:
                 machine.copy_disk()
             db.action("finalise", release=corrow.__version__)
+            workload.ties = with_key
             suffer(ONCE_FINALISED)
             destroy_two(machines, workload, rng)
 

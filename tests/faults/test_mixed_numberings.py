@@ -46,3 +46,11 @@ def test_both_releases_agree_on_what_either_has_reprocessed(mixed):  # noqa: F81
                 assert (
                     followed(new.snapshot(), mine.dataset) == followed(old.snapshot(), mine.dataset) == {*ALL}
                 )
+
+
+def test_a_table_is_not_taken_unchecked_by_a_node_that_can_not_check_it(mixed):  # noqa: F811
+    with mixed.cluster.connect() as db, db.through(NEW) as new, db.through(OLD) as old:
+        result = db.load(version(APART, raw=40)).search(prompt="energy == 24")
+        assert new.snapshot().count(events=result) == 1
+        with pytest.raises(InputError, match="upgrade the cluster"):
+            old.snapshot().count(events=result)

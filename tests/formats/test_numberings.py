@@ -6,7 +6,7 @@ import pytest
 from corrow import InputError, cli
 
 from tests.formats.stored import Stored
-from tests.friends.test_following import followed
+from tests.friends.test_following import copy_energy, followed
 from tests.waiting import eventually
 
 ARCHIVE = Path(__file__).with_name("numberings-7.tar.xz")
@@ -61,6 +61,12 @@ def test_no_key_makes_other_events_pass(stored, name):
     check_refusals(stored, name)
     assert stored.cluster.connect(name).vouch(1, key="module") == [1]
     check_refusals(stored, name)
+
+    snapshot, mine = stored.cluster.connect(name).snapshot(), stored.cluster.connect(f"{name}.mine")
+    with pytest.raises(InputError, match="renumbered"):
+        mine.add_columns({"run": [1], "event": [0], "other": [1]}, of=snapshot)
+    copy_energy(mine, snapshot, replace=True)
+    assert len(followed(snapshot, mine.dataset)) == 40
 
 
 def test_an_expiry_checks_first_also_after_a_restore_from_the_disks_alone(tmp_path):

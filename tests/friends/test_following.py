@@ -109,3 +109,25 @@ def test_a_forgotten_key_can_be_given_afterwards(db, mine):
     assert db.vouch(1, key=[]) == [1]
     assert db.vouch(1, key="module") == []
     assert followed(snapshot, friend) == set(TIMES)
+
+
+@pytest.mark.parametrize(
+    ("mistake", "advice", "mended"),
+    [
+        ({"time": [0, 7, 7, 9]}, "'saved_time'", {"set": "saved_time = old * 1 ns", "key": "module"}),
+        ({"time": [0, 3, 3, 5]}, "--key module", {"key": "module"}),
+    ],
+)
+def test_a_run_without_records_is_not_renumbered_unasked(db, mine, mistake, advice, mended):
+    times = START + np.array([0, 3, 3, 5])
+    run = {"run": [1] * 4, "event": range(4), "time": times, "old": times, "module": [1, 1, 2, 1]}
+    first = db.load(run := pa.table(run | {"energy": [0.0, 1, 2, 3]}))
+    friend = copy_energy(mine, first)
+    later = run.set_column(2, "time", [START + np.array(mistake["time"])]).append_column("fit", [[1] * 4])
+    for dry_run in True, False:
+        with pytest.raises(InputError, match=f"{advice}.*'trust_numbers'.*new numbering"):
+            db.reprocess(later, dry_run=dry_run)
+    assert db.snapshot() == first
+    assert followed(db.reprocess(later, trust_numbers=True), friend) is None
+    db.revert(1, 1)
+    assert followed(db.reprocess(later, **mended), friend) == {0, 1, 2, 3}

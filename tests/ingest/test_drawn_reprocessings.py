@@ -94,7 +94,7 @@ class Model:
         shift = rng.choice([0, 0, rng.randrange(1, 10**9)])
         new = Version(self.numbered(events), old.offset + shift, rng.getrandbits(60))
         told = {"raw": self.has_records and rng.random() < 0.3, "saved_time": rng.random() < 0.5}
-        told["key"] = rng.random() < 0.2
+        told |= {"key": rng.random() < 0.2, "trust_numbers": False}
         is_reused = any(number in new.ids and new.ids[number] != id for number, id in self.meanings)
         while advice := self.refusal(new, shift, **told):
             self.seen["refused"] += 1
@@ -103,23 +103,30 @@ class Model:
             elif 'key=["module"]' in advice and not told["key"]:
                 told["key"] = True
             else:
-                assert is_reused and "include 'raw'" in advice and not told["raw"]
-                told["raw"] = True
+                last_resort = "raw" if self.has_records else "trust_numbers"
+                assert is_reused and f"'{last_resort}'" in advice and not told[last_resort]
+                told[last_resort] = True
         self.key = self.key or told["key"]
         has_ties = any(len({event.tick for event in each.events}) < len(each.events) for each in (old, new))
         is_shown = (told["saved_time"] or not shift) and (self.key or told["raw"] or not has_ties)
         before, after = {*old.ids.items()}, {*new.ids.items()}
         if is_shown and (after <= before or (after >= before and len(before) == self.most)):
             new = replace(new, numbering=old.numbering)
+        if not (told["raw"] or told["trust_numbers"]):
+            assert all(new.ids.get(number, id) == id for number, id in before)
         self.now, self.most, self.meanings = new, max(self.most, len(after)), self.meanings | after
 
-    def refusal(self, new, shift, raw, saved_time, key):
+    def refusal(self, new, shift, raw, saved_time, key, trust_numbers):
         table = self.table(new, raw)
         if saved_time:
             table = table.append_column("saved_time", [table["time"].to_numpy() - shift])
         options = {"key": ["module" if self.by_row else "event"]} if key else {}
         try:
-            self.db.reprocess(table.take(self.rng.sample(range(len(table)), len(table))), **options)
+            self.db.reprocess(
+                table.take(self.rng.sample(range(len(table)), len(table))),
+                trust_numbers=trust_numbers,
+                **options,
+            )
         except InputError as error:
             return str(error)
         return None

@@ -496,7 +496,7 @@ def _read_search(
         raise InputError(f"{options.file} was fetched from a table, and names no search")
     if origin.steps:
         print(f"this is the search as it was before {' and '.join(origin.steps)}", file=sys.stderr)
-    saved = origin.search | options_for(summary or "rows", origin.options or {})
+    saved = origin.to_repeat() | options_for(summary or "rows", origin.options or {})
     return _with_options(saved, options, for_summary), origin.snapshot
 
 

@@ -1,0 +1,75 @@
+"""Numbers that reach another numbering in a comparison, a repeated search, or a joined table."""
+
+import corrow
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from corrow import InputError
+
+from tests.formats.make_numberings import ALL, APART, PAIRED, version
+
+NUMBERS = ["prompt_run", "prompt_event"]
+SLIPPED = version(APART, ALL[1:], raw=40)
+
+
+def ids(result):
+    return result.table["prompt_energy"].to_pylist()
+
+
+def test_a_comparison_matches_no_pairs_across_numberings(db):
+    old = db.load(version(APART, raw=40))
+    new = db.reprocess(SLIPPED)
+    mine, theirs = (each.search(prompt="energy == 24") for each in (old, new))
+    for ask in (
+        lambda: old.compare(new, prompt="energy == 24"),
+        lambda: new.compare(old, prompt="energy == 0"),
+        lambda: mine.compare(theirs),
+    ):
+        with pytest.raises(InputError, match=r"run 1 may have been renumbered.* Leave it out"):
+            ask()
+    assert old.compare(new, prompt="energy == 99").counts.startswith("0 gained, 0 lost, 0 changed")
+
+
+def test_a_comparison_goes_on_once_the_owner_vouches(db):
+    old = db.load(version(APART, raw=40))
+    new = db.reprocess(version(APART + 5, raw=40))
+    with pytest.raises(InputError, match="corrow vouch 1 --since 1"):
+        old.compare(new, prompt="energy == 24")
+    db.vouch(1, since=1)
+    assert old.compare(new, prompt="energy == 24").counts == "0 gained, 0 lost, 1 changed, 0 unchanged"
+
+
+def test_a_repeated_search_picks_the_same_events(db, cli, tmp_path):
+    old = db.load(version(APART, raw=40))
+    result = old.search(events=old.search(prompt="energy == 24"))
+    result.save(tmp_path / "a.parquet")
+    fitted = db.reprocess(version(APART, fit=1))
+    assert ids(fitted.search(**result.search)) == [24]
+    assert cli("search", "a.parquet", "--snapshot", "latest", "--count").stdout == "1\n"
+
+    slipped = db.reprocess(SLIPPED)
+    for search in result.search, corrow.read_result(tmp_path / "a.parquet", db).search:
+        for ask in slipped.search, slipped.count, lambda **search: slipped.sweep(iter([search])):
+            with pytest.raises(InputError, match="run 1 may have been renumbered"):
+                ask(**search)
+        assert ids(old.search(**search)) == [24]
+    assert "renumbered" in cli("search", "a.parquet", "--snapshot", "latest", status=2).stderr
+    assert cli("search", "a.parquet", "--count").stdout == "1\n"
+
+
+@pytest.mark.parametrize("columns", [None, NUMBERS, [*NUMBERS, "prompt_time", "prompt_address"]])
+def test_a_joined_table_does_not_pass_for_its_first_part(db, tmp_path, columns):
+    old = db.load(version(PAIRED, raw=40)).search(prompt="energy == 24", columns=columns)
+    traded = db.reprocess(version(PAIRED, ALL ^ 1, raw=40))
+    new = traded.search(prompt="energy == 7 or energy == 9", columns=columns)
+    pq.write_table(joined := pa.concat_tables([new.table, old.table]), tmp_path / "joined.parquet")
+    for table in joined, tmp_path / "joined.parquet":
+        for ask in traded.why, traded.fetch, lambda events: traded.count(events=events):
+            with pytest.raises(InputError, match="joined"):
+                ask(table)
+    files = [tmp_path / f"own.{suffix}" for suffix in ["parquet", "arrow", "root", "csv"]]
+    for file in files:
+        new.save(file)
+    for table in new, new.table.take([1, 0]), *files:
+        assert ids(traded.search(events=table)) == [7, 9]
+    assert ids(traded.search(events=new.part(1, 2))) == [9]
