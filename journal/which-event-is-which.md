@@ -44,7 +44,8 @@ An event is its run, number, saved time and a declared key. Each reprocessing st
 
 Each gave other events in silence, and has a test in `tests/client/test_other_numberings.py` that failed first.
 
-- **`compare` matched pairs across numberings.** After a slip, an unchanged pair was one lost and one gained, and `changed_from` was another pair. It is now refused for each such run in which either side has a pair.
+- **`compare` matched pairs across numberings.** After a slip, an unchanged pair was one lost and one gained, and `changed_from` was another pair. A refusal was built first. It turned away six of 0.8.0's own tests, whose answers were right: corrected clocks, mended records, an added twin.
+  A comparison is how one looks at a doubtful reprocessing, and it promises only to match numbers. Telling the right cases by their records would be a new guess. So it answers, and warns.
 - **A result forgot whose numbers its `events` were.** A table is checked and turned into numbers, which the saved search keeps. `corrow search RESULT --snapshot latest` and `search(**result.search)` then took them on trust. They now carry their snapshot.
 - **A joined table passed for its first part.** Arrow keeps the first table's origin, and after a trade the second part's rows have the same numbers and times. Where times can't tell, the rows' values are now compared with the named snapshot's, and bare numbers with their checksum.
   A checksum on every result was the other way, but it would refuse each table that was merely filtered. Twins that are equal in all of a table's columns stay with the contract, as does a named snapshot that has expired.
@@ -57,6 +58,7 @@ A vouch stays in the catalog alone. Losing it brings back a refusal that shows t
 Saved times were never stored, so an old correction of times can't be checked again. But 0.7.0 and 0.8.0 wrote `numbered_by` for an upload without `raw` only if each saved time matched, which was no guess.
 That much is believed, and only the ties are checked. An old trim of tied events can't be told from a guess by its record, so it is compared with all columns as its key. What is left needs `vouch`:
 ties, corrections beside `raw` or `trust_numbers`, and runs whose earlier version has expired.
+The fixture `owners-6` is such a case: a calibration of 2,500 events, of which two share a time by chance. Their positions are unchanged and differ, but so did K11's places in a trigger. Its test now vouches with the position as key.
 
 Before `finalise`, a kept numbering is also written as 0.8.0's `descent`, and a new one is not, so those nodes agree on what 0.9.0 made. What they make has no `Numbering`, and is checked like any old step.
 They refuse the request key `key`, so none ignores a declaration that comes with the call.

@@ -1,5 +1,6 @@
 """How two results differ: those of one search on two snapshots, or any two."""
 
+import warnings
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
 
@@ -13,7 +14,7 @@ from corrow.errors import InputError
 from corrow.fetch import ADDRESS
 from corrow.origin import Origin
 from corrow.pairs import Pairs
-from corrow.same_events import require_same_numbering
+from corrow.same_events import renumbering
 from corrow.same_values import same_values
 from corrow.saved import save_table
 from corrow.why import Ask, keys_of, reasons
@@ -87,7 +88,7 @@ def compare(db: Connection, old_side: Side, new_side: Side, hidden: Sequence[str
             f"results can be compared only if they have the same members, but one's rows are named by "
             f"{', '.join(keys)} and the other's by {', '.join(_keys(later))}"
         )
-    _require_one_numbering(db, earlier, later, [key for key in keys if key.endswith("_run")])
+    _warn_of_renumbering(db, earlier, later, [key for key in keys if key.endswith("_run")])
     before, after = earlier.table.drop_columns(hidden), later.table.drop_columns(hidden)
     shown = {"columns": after.column_names} if hidden else {}
     both = _numbered(before, keys, "before").join(_numbered(after, keys, "after"), keys, join_type="inner")
@@ -112,15 +113,15 @@ def compare(db: Connection, old_side: Side, new_side: Side, hidden: Sequence[str
     )
 
 
-def _require_one_numbering(db: Connection, earlier: Pairs, later: Pairs, columns: list[str]) -> None:
+def _warn_of_renumbering(db: Connection, earlier: Pairs, later: Pairs, columns: list[str]) -> None:
     old, new = earlier.origin, later.origin
     if old.dataset != new.dataset or old.snapshot == new.snapshot:
         return
     runs = {
         run for each in (earlier, later) for name in columns for run in each.table[name].unique().to_pylist()
     }
-    what, advice = "the pairs can't be matched by their numbers", "Leave it out of `runs`"
-    require_same_numbering(db, new.snapshot, old.snapshot, sorted(runs - {None}), what, advice)
+    if cause := renumbering(db, new.snapshot, old.snapshot, sorted(runs - {None})):
+        warnings.warn(f"pairs are matched by numbers that may mean other events: {cause}", stacklevel=4)
 
 
 def _keys(pairs: Pairs) -> list[str]:

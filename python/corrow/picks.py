@@ -51,15 +51,15 @@ def members_of(db: Connection, snapshot_id: str, events: Any) -> list[pa.Table]:
 
 
 def _require_same_picks(db: Connection, snapshot_id: str, picked: Picked) -> None:
-    from corrow.same_events import require_same_numbering
+    from corrow.same_events import renumbering
 
     advice = "Repeat the search in its own snapshot. " + _ADVICE
     if picked.origin.dataset != db.dataset:
         raise InputError(
             f"the search's `events` are those of the dataset {picked.origin.dataset!r}. {advice}"
         )
-    what = "the search's `events` may be others here"
-    require_same_numbering(db, snapshot_id, picked.origin.snapshot, [*map(int, picked)], what, advice)
+    if cause := renumbering(db, snapshot_id, picked.origin.snapshot, [*map(int, picked)]):
+        raise InputError(f"the search's `events` may be others here: {cause} {advice}")
 
 
 def _is_table(events: Any) -> bool:

@@ -16,16 +16,13 @@ from corrow.origin import Origin
 from corrow.wire import Json
 
 
-def require_same_numbering(
-    db: Connection, snapshot_id: str, other_id: str, runs: list[int], what: str, advice: str
-) -> None:
-    """Of those of the runs that both snapshots have."""
+def renumbering(db: Connection, snapshot_id: str, other_id: str, runs: list[int]) -> str | None:
+    """Names the first of the runs that has another numbering in each of the snapshots."""
     for run in _numberings(db, snapshot_id, other_id, runs)["renumbered"]:
         if run["differs"]:
-            raise InputError(
-                f"{what}: run {run['run']} may have been renumbered between the snapshots {other_id} and "
-                f"{snapshot_id}. {advice}.{run['advice']}"
-            )
+            between = f"between the snapshots {other_id} and {snapshot_id}"
+            return f"run {run['run']} may have been renumbered {between}.{run['advice']}"
+    return None
 
 
 def require_same_events(

@@ -171,7 +171,9 @@ def test_a_joined_result_of_bare_numbers_does_not_lose_a_record(db, tmp_path):
     for rows in joined, joined.filter([False, True]), corrow.read_result(tmp_path / "again.parquet", db):
         with pytest.raises(corrow.InputError, match="neither times nor addresses"):
             rows.fetch()
-    assert fetched(joined.snapshot, joined) == [10]
+    with pytest.raises(corrow.InputError, match="joined from several results"):
+        joined.snapshot.fetch(joined)
+    assert fetched(joined.snapshot, joined, trust_numbers=True) == [10]
 
 
 def test_a_joined_result_that_has_lost_its_times_and_addresses_is_refused(db, tmp_path):

@@ -192,7 +192,9 @@ def check_refused(snapshot, table):
 @pytest.mark.parametrize("modules", [[1, 2, 1, 1], [1, 2, 1]], ids=["traded", "dropped"])
 def test_tied_events_may_have_other_numbers_at_the_same_times(db, modules, expires):
     result = db.load(bare_run([0, 3, 3, 7], module=[1, 1, 2, 1])).search(events=[[1, 1]])
-    later = db.reprocess(bare_run([0, 3, 3, 7] if len(modules) == 4 else [0, 3, 7], module=modules))
+    later = db.reprocess(
+        bare_run([0, 3, 3, 7] if len(modules) == 4 else [0, 3, 7], module=modules), trust_numbers=True
+    )
     if expires:
         db.expire("0 s", yes=True)
     for table in result, result.to_pandas(), {"run": [1], "event": [1]}:
@@ -212,7 +214,7 @@ def test_tied_events_with_a_key_are_picked_after_a_new_fit(db):
 
 def test_times_show_which_numbering_a_table_goes_by(db):
     old = db.load(bare_run([0, 3, 5, 7])).search(events=[[1, 2]]).to_pandas()
-    later = db.reprocess(bare_run([3, 5, 7]))
+    later = db.reprocess(bare_run([3, 5, 7]), trust_numbers=True)
     new = later.search(events=[[1, 2]]).to_pandas()
     assert later.count(events=new) == 1
     for table in old, new[["prompt_run", "prompt_event"]]:
@@ -228,4 +230,7 @@ def test_a_result_of_another_dataset_must_have_the_events_own_times(cluster, db)
         check_refused(same, own.search(**search, columns=["prompt_run", "prompt_event"]))
         check_refused(same, own.search(events=[[1, 3]]))
         check_refused(other.load(bare_run(times[1:])), own.search(**search))
-        check_refused(other.reprocess(bare_run(times), set="event = event + 100"), own.search(**search))
+        check_refused(
+            other.reprocess(bare_run(times), set="event = event + 100", trust_numbers=True),
+            own.search(**search),
+        )

@@ -41,6 +41,10 @@ def test_friends_deletions_and_late_batches_remain(tmp_path, has_backup):
 
         snapshot, events = latest(stored, "main")
         added, friends = pq.read_table(tmp_path / "friends.parquet"), ["ana.reco", "ana.psd@paper"]
+        assert len(events["time"].unique()) < len(events)  # So its reprocessing needs a key.
+        with pytest.raises(corrow.InputError, match="corrow vouch 1 --key"):
+            snapshot.search(friends=friends)
+        assert connect().vouch(1, key=["x", "y", "z"]) == []
         rows = snapshot.search(friends=friends).table
         for name in added.column_names:
             assert np.array_equal(rows[f"prompt_{name}"], added[name], equal_nan=True)

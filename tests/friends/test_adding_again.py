@@ -57,7 +57,7 @@ def test_a_correction_drops_no_other_value(db, mine, before, named, advice):
 @pytest.mark.parametrize("at_once", [False, True], ids=["only the first replaces", "all at once"])
 def test_jobs_share_a_renumbered_run(db, mine, at_once):
     mine.add_columns(scores(1, range(100), psd=0.5), of=db.load(events(1)))
-    snapshot = db.reprocess(numbered(np.arange(100)[::-1]))
+    snapshot = db.reprocess(numbered(np.arange(100)[::-1]), trust_numbers=True)
 
     def job(first):
         own = range(first, 100, 6)
@@ -83,7 +83,9 @@ def test_each_column_of_an_event_must_come_again(db, mine):
 def test_a_run_is_renumbered_again_before_all_its_values_have_come(db, mine):
     second = renumbered(db, mine, [0, 10])
     mine.add_columns(scores(1, [0, 20], psd=0.5), of=second, replace=True)
-    third = db.reprocess(events(1), set=["energy = energy * 1.02", "saved_time = time + 1 ns"])
+    third = db.reprocess(
+        events(1), set=["energy = energy * 1.02", "saved_time = time + 1 ns"], trust_numbers=True
+    )
     friend = mine.add_columns(scores(1, [0, 10], psd=0.25), of=third, replace=True)
     for snapshot in second, third:
         with pytest.raises(InputError, match=PENDING):
@@ -125,7 +127,7 @@ def test_an_erased_value_need_not_be_given_again(db, mine):
 def test_values_whose_numbers_are_gone_stay_until_every_event_is_named(db, mine, shift):
     first = db.load(events(1))
     mine.add_columns(scores(1, [10, 60], psd=1.0), of=first)
-    snapshot = db.reprocess(numbered(np.arange(100) + shift))
+    snapshot = db.reprocess(numbered(np.arange(100) + shift), trust_numbers=True)
     with pytest.warns(UserWarning, match="until every event of the run is given"):
         friend = mine.add_columns(scores(1, [shift + 30], psd=0.5), of=snapshot, replace=True)
     assert values(first, friend) == {(1, 10): 1.0, (1, 60): 1.0}
@@ -138,7 +140,7 @@ def test_values_whose_numbers_are_gone_stay_until_every_event_is_named(db, mine,
 def test_a_correction_under_a_new_number_drops_no_other_value(db, mine):
     first = db.load(events(1))
     mine.add_columns(scores(1, [10, 60], psd=1.0), of=first)
-    snapshot = db.reprocess(numbered(np.arange(100) + 1))
+    snapshot = db.reprocess(numbered(np.arange(100) + 1), trust_numbers=True)
     friend = mine.add_columns(scores(1, [11], psd=0.5), of=snapshot, replace=True)
     assert values(first, friend) == {(1, 10): 1.0, (1, 60): 1.0}
 

@@ -65,7 +65,7 @@ def test_a_tag_that_holds_no_searchable_version_of_a_run_is_refused(db, mine, tr
     copy_energy(mine, db.load(in_order([*TIMES, 505])))
     if trims:
         db.trim(1, START + 500 * MS)
-    db.reprocess(in_order([*TIMES, 55]))
+    db.reprocess(in_order([*TIMES, 55]), trust_numbers=True)
     later = db.load(events(2))
     db.expire(0, yes=True)
     friend = mine.add_columns(scores(2, [1], copy=2.2), of=later)

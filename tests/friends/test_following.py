@@ -61,7 +61,7 @@ def test_a_number_that_is_used_again_gets_no_old_value(db, mine, loss, expires):
     db.revert(1, 1) if loss == "revert" else db.trim(1, START + 500 * MS)
     if expires:
         db.expire(0, yes=True)
-    snapshot = db.reprocess(in_order([*TIMES, 55]))
+    snapshot = db.reprocess(in_order([*TIMES, 55]), trust_numbers=True)
     assert (followed(snapshot, early), followed(snapshot, late)) == (None, None)
     with pytest.raises(InputError, match="renumbered"):
         mine.add_columns({"run": [1], "event": [0], "other": [1]}, of=snapshot)
@@ -103,7 +103,7 @@ def test_records_tell_tied_events_apart_only_if_they_differ(db, mine, record, fo
 def test_a_forgotten_key_can_be_given_afterwards(db, mine):
     times = {"time": START + np.arange(40) // 2, "run": [1] * 40, "event": np.arange(40), "energy": TIMES}
     friend = copy_energy(mine, db.load(times | {"module": [1, 2] * 20}))
-    snapshot = db.reprocess(times | {"module": [1, 2] * 20, "fit": TIMES})
+    snapshot = db.reprocess(times | {"module": [1, 2] * 20, "fit": TIMES}, trust_numbers=True)
     with pytest.raises(InputError, match="corrow vouch 1 --key"):
         snapshot.count(friends=[friend])
     assert db.vouch(1, key=[]) == [1]

@@ -118,7 +118,7 @@ def test_a_friend_follows_reprocessings_that_keep_the_numbers(db, mine, raw):
 def test_a_run_that_may_have_been_renumbered_is_refused(db, mine, raw, numbers):
     before = db.load([events(run, raw=raw) for run in (1, 2)])
     added = mine.add_columns([scores(run, [10], psd=0.5, more=1) for run in (1, 2)], of=before)
-    after = db.reprocess(changed(events(1, raw=raw), event=numbers))
+    after = db.reprocess(changed(events(1, raw=raw), event=numbers), trust_numbers=not raw)
     with pytest.raises(InputError, match=r"run 1, and its events may have been renumbered"):
         after.count(friends=[added])
     assert values(after, added, runs=[2]) == {(2, 10): 0.5}

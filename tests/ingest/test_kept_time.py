@@ -20,7 +20,7 @@ def events(times, energy=1.0):
 def test_it_is_not_stretched_over_events_that_lay_outside_it(db, shift):
     times = np.r_[EPOCH - 300 * SECOND, TIMES, EPOCH + 400 * SECOND]
     db.load(events(times), live=LIVE)
-    db.reprocess(events(times + shift, energy=2))
+    db.reprocess(events(times + shift, energy=2), trust_numbers=True)
     assert db.runs()[0]["recorded"] == (np.array(LIVE) + shift).tolist()
 
 
@@ -31,7 +31,7 @@ def test_it_is_not_stretched_over_events_that_lay_outside_it(db, shift):
 )
 def test_it_stays_as_it_is_unless_all_events_move_alike(db, times):
     db.load(events(TIMES), live=LIVE)
-    db.reprocess(events(times))
+    db.reprocess(events(times), trust_numbers=True)
     assert db.runs()[0]["recorded"] == LIVE
 
 
@@ -45,7 +45,7 @@ def test_events_beyond_it_need_it_declared_again(db, times):
     with pytest.raises(corrow.InputError, match="--live START END"):
         db.reprocess(events(times))
     assert db.snapshot() == first
-    db.reprocess(events(times), live=(declared := [[int(times[0]), int(times[-1]) + 1]]))
+    db.reprocess(events(times), trust_numbers=True, live=(declared := [[int(times[0]), int(times[-1]) + 1]]))
     assert db.runs()[0]["recorded"] == declared
 
 
@@ -57,7 +57,7 @@ def test_a_live_run_may_gain_an_earlier_event_but_no_time(db):
     with pytest.raises(corrow.InputError, match="--live START END"):
         db.reprocess(events(TIMES[1:] + 1000 * SECOND))
     for early in 1, 2:
-        snapshot = db.reprocess(events(np.r_[TIMES[0] - early, TIMES[1:]]))
+        snapshot = db.reprocess(events(np.r_[TIMES[0] - early, TIMES[1:]]), trust_numbers=True)
         assert db.runs()[0]["recorded"] == recorded
         for ask in snapshot.live_time, snapshot.rates:
             with pytest.raises(corrow.InputError, match="outside the run's recorded time"):

@@ -104,13 +104,15 @@ def test_declared_live_time_moves_with_a_shift_of_the_events(db, shift):
     live = EPOCH + np.array([[0, 1], [2, 3]]) * SECOND
     times = PULSED[(ROW < 1000) | (ROW >= 2000)]
     db.load(events(times), live=live.tolist())
-    db.reprocess(events(times + shift))
+    db.reprocess(events(times + shift), set=f"saved_time = time - {shift} ns")
     assert db.runs()[0]["recorded"] == (live + shift).tolist()
 
 
-def test_numbers_are_free_where_no_record_depends_on_them(db):
+def test_other_numbers_need_records_or_trust(db):
     db.load(events(RANDOM))
-    db.reprocess(events(RANDOM[::-1]))
+    with pytest.raises(corrow.InputError, match="'trust_numbers'"):
+        db.reprocess(events(RANDOM[::-1]))
+    db.reprocess(events(RANDOM[::-1]), trust_numbers=True)
     assert_holds(db.reprocess(events(RANDOM, ROW + 1, raw=True)), events(RANDOM, ROW + 1, raw=True))
 
 
