@@ -8,6 +8,7 @@ from contextlib import suppress
 
 import corrow
 import pytest
+from corrow.cli.restore_review import agree_to, report
 from corrow.text_files import read_toml, write_toml
 
 from tests.catalog import probes
@@ -110,6 +111,28 @@ def test_one_agreement_covers_writes_users_and_files(make_cluster, tmp_path):
             b"record of 1",
             b"record of 2",
         ]
+
+
+def test_a_review_offers_no_files_while_a_node_is_silent(make_cluster, tmp_path, monkeypatch):
+    """The recovery may not have noticed, and its agreement to files is for all nodes."""
+    cluster = make_cluster(5)
+    with cluster.connect() as db:
+        probes.command(cluster, "backup", tmp_path / "backup")
+        db.load(events(1))
+    restore(cluster, tmp_path / "backup")
+    with cluster.connect() as db:
+        assert "will delete" in report(db, 60)
+        status = db.status
+
+        def without_node_4(**options):
+            answer = status(**options)
+            answer["nodes"][4]["counters"] = None
+            return answer
+
+        monkeypatch.setattr(db, "status", without_node_4)
+        shown = re.search(r"agree (\w+)$", report(db, 60))[1]
+        agree_to(db, shown, keep_files=False, timeout=60)
+    assert awaited(cluster)["nodes"] == [0, 1, 2, 3, 4]
 
 
 def test_an_agreement_to_files_does_not_cover_a_disk_that_turns_up_later(make_cluster, tmp_path):

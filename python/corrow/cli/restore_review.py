@@ -112,9 +112,10 @@ def agree_to(db: Database, code: str, keep_files: bool, timeout: float | None) -
 def _awaiting(status: Json) -> dict[int, Json]:
     """The nodes whose files can be reviewed. None can while anything is in doubt."""
     restore = status["restore"]
-    is_offered = restore and (
-        restore["recovery"].get("files") if restore["recovery"] else not restore["doubts"]
-    )
+    if restore and restore["recovery"]:  # Its offer is for all nodes at once.
+        is_offered = restore["recovery"].get("files") and all(node["counters"] for node in status["nodes"])
+    else:
+        is_offered = restore and not restore["doubts"]
     nodes = restore["nodes"] if is_offered else []
     return {
         node["id"]: node["counters"] for node in status["nodes"] if node["id"] in nodes and node["counters"]
