@@ -139,6 +139,7 @@ class Leftovers {
   Writes unusable_;  // A friend's values.
   std::set<std::string> unusable_columns_;
   Removals removals_;
+  std::optional<std::vector<std::string>> key_;
 };
 
 Leftovers::Leftovers(const LateReading& reading, const Era& era, std::string dataset)
@@ -244,6 +245,8 @@ void Leftovers::add_step(const pb::Note::Step& step) {
   if (step.change().has_removal() && !step.change().has_repeat() && !step.change().has_key() &&
       !was_unanswered)
     removals_.add(step);
+  if (step.change().has_key() && !was_unanswered)
+    key_.emplace(std::from_range, step.change().key().columns());
   std::vector<Entry> change;
   for (const Entry& entry : step.change().runs() | std::views::filter(&Entry::has_span)) {
     const VersionId id = id_of(entry);
@@ -255,8 +258,8 @@ void Leftovers::add_step(const pb::Note::Step& step) {
         (was_unanswered && was_loaded_again(step, id)))
       continue;
     const bool was_saved = is_saved(view(), id);
-    const bool is_whole =
-        (was_saved || whole_state(id)) && (state == nullptr || has_earlier_parts(*state, id.run));
+    const bool has_rows = was_saved ? !version_of(view(), id)->freed() : whole_state(id).has_value();
+    const bool is_whole = has_rows && (state == nullptr || has_earlier_parts(*state, id.run));
     if (state != nullptr && state->has_addition() &&
         (!is_whole || may_be_of_lost_batches(view(), *state, id.run))) {
       unusable_.add(id.run, id.write);
@@ -299,6 +302,11 @@ std::vector<std::string> Leftovers::doubts() const {
   }
   if (!removals_.changes.numbers.empty()) add(removals_.text(), removals_.changes.digest);
   const auto table = reading_.context.tables.latest(view(), dataset_);
+  if (key_ && *key_ != table->key) {
+    doubts.push_back(std::format(
+        "dataset '{}': the disks show that it was given the key {}; its key would stay as it is now",
+        dataset_, *key_));
+  }
   std::map<uint64_t, uint64_t> named = own_.named;
   named.try_emplace(own_.reached.value_or(0), 0);
   Writes missing;

@@ -73,6 +73,30 @@ std::vector<std::string> doubts_about_witnesses(const cluster::Findings& finding
   return doubts;
 }
 
+// A dataset and its salvage share versions, and each history frees those that none of its own datasets keeps.
+std::vector<std::string> doubts_about_freed_runs(Context& context, const std::set<std::string>& datasets) {
+  const CatalogView view = context.catalog.view();
+  std::set<VersionId> being_freed;
+  for (const pb::Freeing& freeing : pending_freeings(view)) {
+    const auto change = change_at(view, freeing.dataset(), freeing.revision());
+    being_freed.insert_range(change->removal().versions() | std::views::transform(id_of));
+  }
+  std::vector<std::string> doubts;
+  for (const std::string& dataset : datasets) {
+    const auto table = context.tables.latest(view, dataset);
+    std::set<uint32_t> runs;
+    for (const RunTable::Entry& entry : table->closed) {
+      if (being_freed.contains(entry.id) || version_of(view, entry.id)->freed()) runs.insert(entry.id.run);
+    }
+    if (runs.empty()) continue;
+    doubts.push_back(
+        std::format("dataset '{}': another history has freed its runs {}; it could not be searched until you "
+                    "delete those",
+                    dataset, std::vector(std::from_range, runs)));
+  }
+  return doubts;
+}
+
 // Never 0. Repair does not change it, and nothing else writes or deletes during a recovery.
 uint64_t digest_of_objects(const cluster::Findings& findings) {
   uint64_t digest = 0;
@@ -265,6 +289,7 @@ void Recovery::attempt(const Progress& progress) {
         replays.emplace_back(context_, findings, evidence, era, catalog, dataset).save_facts());
   catalog.put_tags(era.tags);
   doubts.append_range(doubts_about_tags(context_.catalog.view(), era.tags));
+  doubts.append_range(doubts_about_freed_runs(context_, datasets));
   std::vector<std::string> review;
   for (const uint64_t seed = salt(); Replay& replay : replays) review.push_back(replay.propose(seed));
   review.append_range(doubts);

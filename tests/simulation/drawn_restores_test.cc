@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "recovery/memo_writer.h"
 #include "simulation/seeds.h"
 #include "support/errors.h"
 #include "unit/dataset/recovering.h"
@@ -164,6 +165,17 @@ class DrawnRestores : public testing::TestWithParam<uint64_t> {
     }
     for (const std::string& name : answers_ | std::views::keys) remember(name);
     if (!latest_runs().empty()) remember(site_[0].latest());
+    expect_no_dataset_to_have_expired_unseen();
+  }
+  void expect_no_dataset_to_have_expired_unseen() {
+    for (const std::string& dataset : datasets_in(site_[0].catalog.view())) {
+      try {
+        site_[0].act("snapshot", {{"dataset", dataset}});
+      } catch (const Error& error) {
+        if (!std::string_view(error.what()).contains("expired")) continue;
+        EXPECT_THAT(doubts_, testing::Contains(testing::HasSubstr(dataset + "': another history has freed")));
+      }
+    }
   }
 
   Json latest_runs() {

@@ -172,5 +172,64 @@ TEST_F(LateRemovals, AfterTheAgreementTheyAreOnlyListedAlsoByTheNextRestore) {
   expect_nothing_to_be_taken();
 }
 
+// One history has freed run 2. The next has lost that, and has salvaged the run beside run 3.
+class FreedInAnotherHistory : public LateRemovals {
+ protected:
+  FreedInAnotherHistory() {
+    old = images();
+    site[0].load(second);
+    site[0].load(third);
+    const Images loaded = images();
+    delete_runs(site[0], {2});
+    expire_all(site[0]);
+    await_freeing(site);
+    backup = site.kv.list();
+    site.stop();
+    at_backup = all_images();
+    restore_on_old_images();
+    shelf = loaded;
+    apart = keep_apart(put_back());
+    site.restore(backup);
+    now += time_to_restore;
+  }
+  Images all_images() {
+    return {std::from_range, site.disks | std::views::transform(&MemoryFileSystem::image)};
+  }
+
+  const Events third = make_run(3, 20);
+  Kv::Listing backup;
+  Images at_backup;
+  std::string apart;
+};
+
+TEST_F(FreedInAnotherHistory, TheReviewNamesTheRunAndTheRestIsReadOnceItIsDeleted) {
+  site.start();
+  const auto doubts = outcome(site);
+  ASSERT_THAT(doubts, Contains(testing::AllOf(HasSubstr(apart), HasSubstr("has freed its runs [2]"))));
+  EXPECT_THAT(agree(site, doubts), IsEmpty());
+  EXPECT_THAT([&] { site[0].read("latest", apart); }, HasExpired());
+  site[0].act("delete", {{"dataset", apart}, {"runs", {2}}, {"yes", true}});
+  EXPECT_EQ(site[0].read("latest", apart), third);
+  EXPECT_EQ(site[0].read(), first + third);
+}
+
+TEST_F(FreedInAnotherHistory, NoSalvageIsMadeOfTheRun) {
+  const Images salvaged = all_images();
+  mount(at_backup);
+  site.start();
+  agree_to_all_doubts();
+  const auto doubts = add_disks(salvaged);
+  EXPECT_THAT(doubts, Contains(HasSubstr("writes to runs [2] that are incomplete")));
+  keep_apart(doubts);
+  EXPECT_EQ(site[0].read("latest", offered_in(doubts, apart)), third);
+}
+
+TEST_F(LateRemovals, ALateKeyIsListed) {
+  old = images();
+  site[0].load(first, {{"key", {"energy"}}});
+  restore_on_old_images();
+  EXPECT_THAT(add_disks(shelf), testing::ElementsAre(HasSubstr(R"(it was given the key ["energy"])")));
+}
+
 }  // namespace
 }  // namespace corrow::dataset
