@@ -93,9 +93,11 @@ def test_a_voter_that_hung_and_wakes_during_a_restore_does_not_stall_it(make_clu
     hung.resume()
     time.sleep(8)
     probes.start(cluster, ids[-1:])
+    deadline = time.monotonic() + 25
     probes.agree(cluster, 25)
     with cluster.connect(timeout=25) as db:
         assert db.snapshot().count() == 1
+    assert time.monotonic() < deadline
 
 
 def give_backup(cluster, backup):

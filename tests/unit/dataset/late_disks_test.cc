@@ -298,7 +298,8 @@ TEST_F(TrueDisks, ATagWhoseNameHasBeenGivenAgainIsADoubt) {
   write_elsewhere();
   site[0].act("tag", {{"name", "paper"}});
 
-  EXPECT_THAT(put_back(), testing::Contains(testing::AllOf(HasSubstr("'paper'"), HasSubstr(tagged))));
+  EXPECT_THAT(put_back(), ElementsAre(testing::AllOf(HasSubstr("'paper'"), HasSubstr(tagged)),
+                                      HasSubstr("writes to runs [2]")));
   EXPECT_EQ(site[0].read("paper"), first);
 }
 

@@ -296,6 +296,7 @@ TEST_P(LateTurns, EachBatchIsInSomeDataset) {
       const Events events = apart == "none" ? Events() : site[0].read("latest", apart);
       story += std::format("turn {} kept {}\n", &disks - turns.data(),
                            events | std::views::transform(&Event::event));
+      EXPECT_EQ(std::set(std::from_range, events).size(), events.size()) << story;
       kept.append_range(events);
     }
   }

@@ -321,6 +321,12 @@ TEST(Restores, TheWaitForASilentNodeDoesNotCountAsListing) {
   EXPECT_LT(findings.listing_time, kTimeout);
 }
 
+// The disks may have been copied before they had caught up.
+std::vector<std::string> beside_new_disks(std::vector<std::string> doubts) {
+  std::erase_if(doubts, [](const std::string& doubt) { return doubt.contains("came back empty"); });
+  return doubts;
+}
+
 TEST(Restores, ALoadThatOnlyThreeOldDisksHadIsMissed) {
   Site site(kOptions, 5);
   site[0].load(make_run(1, 20));
@@ -331,7 +337,7 @@ TEST(Restores, ALoadThatOnlyThreeOldDisksHadIsMissed) {
   for (const cluster::Slot& slot : note->slots()) site.disks[slot.node()].restore(old[slot.node()]);
   site.start();
   const auto doubts = outcome(site);
-  EXPECT_THAT(doubts, Contains(HasSubstr("had changes up to number 2")));
+  EXPECT_THAT(beside_new_disks(doubts), ElementsAre(HasSubstr("had changes up to number 2")));
   EXPECT_THAT(agree(site, doubts), IsEmpty());
   recover(site, {});
 }
@@ -348,7 +354,7 @@ TEST(Restores, ALastBatchThatOnlyThreeOldDisksHadIsMissed) {
   site.restore({});
   for (const cluster::Slot& slot : label->slots()) site.disks[slot.node()].restore(old[slot.node()]);
   site.start();
-  EXPECT_THAT(outcome(site), Contains(HasSubstr("a batch is missing from the disks")));
+  EXPECT_THAT(beside_new_disks(outcome(site)), ElementsAre(HasSubstr("a batch is missing from the disks")));
 }
 
 TEST(Restores, TheReviewShowsThatALastBatchWhichOnlyThreeMachinesSawIsMissing) {
