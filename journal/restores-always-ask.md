@@ -43,3 +43,33 @@ They were weighed on paper. Only the last was built.
 - A disk that comes a minute after the agreement gives salvage, where 0.8.0 would have put it in place on an idle dataset.
 - A friend's late addition whose earlier one is gone is listed by column and run. 0.8.0 copied it.
 - A write that changed nothing leaves no trace, so a late disk can't show that it was missed. It holds no data.
+
+## A second reading
+
+It was made by someone who had written none of this.
+
+**The changed fault tests.** No workload or seed had changed. The deleted tests all check writes that were applied in place, or the traces that barred those. Five checks had become looser than the contract needs, and were tightened:
+
+| Test | What had slipped |
+|---|---|
+| A voter that hung and wakes during a restore | Its 25 s had become 25 s for the agreement and 25 s more for the count |
+| `LateTurns` | It dropped all repeated events before comparing. The old check was tried, and fails at several seeds: two datasets do share batches now, as the contract allows. But no event may be twice in one |
+| Two tests of writes that only three old disks had | They took any further doubt |
+| A tag whose name has been given again | The same |
+
+The recorded time that now starts at a new writer's first event is the new rule for live time, and no loosening.
+
+**Found and mended.** Each test was seen to fail.
+
+- A dataset and its salvage share versions. A backup of another history may have freed one, and the dataset then answered "expired" after a review without a doubt. The drawn restores show it at seed 1.
+  Refusing the single step does not work: within one history a dataset may name a version, drop it, and see its sibling free it, and the datasets are replayed one after another. So the outcome is checked, and the review names the runs.
+  The rows are not brought back, since a release is for good and somebody had deleted them.
+- Salvage of such a dataset took the freed version for whole, and so could not be searched at all.
+- A late declaration of a key was neither applied nor listed.
+- The review said that no agreement covers a silent node's files, but an agreement during the recovery covers every node that it hears next. Such a review now offers no files.
+
+**Left as contracts.**
+
+- `declare-lost` asks only if it has a doubt. To miss a write in silence it needs an old disk besides the lost ones. An ordinary cold start can't see that either, and whoever suspects one can restore instead.
+- A node of 0.8.0 that reads late disks applies them, and 0.9.0 no longer leaves the traces that would stop it. Writing those only for the hours of an upgrade would bring back `affirmed`. The upgrade page says to have one release first.
+- A writer that gives neither `after` nor `since` would record the time of batches that old disks have hidden. The Python client always gives `after`, and is held back. Marking the run as resumed after every restore would cost each healthy one some recorded time.
