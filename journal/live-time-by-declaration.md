@@ -76,6 +76,7 @@ The paragraphs above on four `dt`, and on what was kept and dropped, no longer h
 | `prompt.volts + delayed.volts > 1000` shuts for a while | That time stayed live | Refused by form until `efficiency` names the column. 0.8.0 watched some such clauses with one event as both members, which was a second rule for one job |
 | Delayed events fall silent where shifts take them from, outside the scope | Not looked at | The alarm judges the members' whole reach, if that is over `longest_gap` |
 | `kind == 0` then `kind == 1`, under shifts or in a long window | Refused for a cut that nobody wrote | The error's count of events that are both no longer meets the check for slips |
+| Two refusals showed `efficiency` without the names already given | Following them undid earlier advice | One function writes that option |
 | A part is off, and pairs may cross parts | `count` over `live_time` 5% high | `rates` was right. `live_time` now warns |
 
 With a pair at every nanosecond, a count must equal its live time. It did in 400 drawn searches with margins, off time by part and run, gates, shifts, `per`, `by` and a live run.

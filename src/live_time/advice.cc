@@ -15,11 +15,6 @@ std::string toml_key(const std::string& name) {
 
 }  // namespace
 
-std::string efficiency_with(const SearchSpec& search, std::set<std::string> names) {
-  names.insert_range(search.efficiency);
-  return std::format("the option efficiency={} (--efficiency)", Json(names).dump());
-}
-
 std::string when(Interval times, const Timeline& timeline) {
   using namespace std::chrono;
   return std::format("for {:.6g} s, from {:%FT%T} in run {}",

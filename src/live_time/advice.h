@@ -13,9 +13,6 @@ struct Silence {
   Interval times;
 };
 
-// The option `efficiency`, with these names too, so that it can replace the one given.
-std::string efficiency_with(const SearchSpec& search, std::set<std::string> names);
-
 // Such as "for 12.5 s, from 2026-01-01T10:00:00.25 in run 7".
 std::string when(Interval times, const Timeline& timeline);
 

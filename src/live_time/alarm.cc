@@ -250,7 +250,7 @@ void Alarm::require_none(const Plan& plan, const PairParts& pairs, const Json& r
       Fault::kInput,
       "live time: {}. If such events truly come and go, give {}. If the detector could not see them, add the "
       "lines below to `quality`. If it could, add them with [[quiet]] for [[off]].\n{}",
-      what, efficiency_with(plan.search(), names), as_off(detector_, few_that_cover(all)));
+      what, efficiency_with(plan.search().efficiency, names), as_off(detector_, few_that_cover(all)));
 }
 
 }  // namespace corrow

@@ -26,8 +26,8 @@ class Alarm {
     expr::Expression cut;
     std::vector<uint8_t> has_events;  // For each part.
     bool has_any = false;
-    bool is_steady =
-        false;  // No part lacks them for over `longest_gap`, so none lacks those of a looser cut.
+    // No part lacks them for over `longest_gap`, so none lacks those of a looser cut.
+    bool is_steady = false;
     std::vector<Silence> silences;
   };
   struct Listening;

@@ -61,15 +61,14 @@ class Sorter {
     }
     if (!names_.empty())
       first_.refuse(std::format("live time: {}. If it is to cost no live time, give {}.", why_,
-                                efficiency_with(search_, names_)));
+                                efficiency_with(search_.efficiency, names_)));
     return std::move(sorted_);
   }
 
  private:
   static constexpr const char* kMixed =
       "this cut mixes the run or the time with what is measured, so its form does not say if it takes time "
-      "out. "
-      "If it shuts out bad times or parts, declare those as [[off]] in `quality`";
+      "out. If it shuts out bad times or parts, declare those as [[off]] in `quality`";
 
   void report(const Clause& clause, std::string_view taken_as) {
     const Node& node = clause.cut.root();
@@ -115,8 +114,7 @@ class Sorter {
         if (is_users_column(input) && !detector_.has(input.name) && moves_with(cut.root(), input.name))
           refuse(clause.written, input.name,
                  "this cut on both members may shut time out, if a column of yours in it stands for the "
-                 "time. If "
-                 "so, declare that time as [[off]] in `quality`");
+                 "time. If so, declare that time as [[off]] in `quality`");
     }
     if (costs_time(cut)) return "gate";
     const bool is_of_probe = std::ranges::all_of(

@@ -37,8 +37,7 @@ void Gaps::require_listed(const Need& member) const {
       all.append_range(others);
       fail(Fault::kInput,
            "live time: there are events in {}, which `quality` does not list. Leave them out by a cut in "
-           "`{}`, "
-           "or list every part:{}",
+           "`{}`, or list every part:{}",
            detector_.text_of(label), member.name, as_parts(detector_.names, all));
     }
   }
@@ -60,8 +59,8 @@ void Gaps::require_none(std::span<const Need> needs) const {
   const auto& [part, times] = all_[0];
   fail(Fault::kInput,
        "live time: {} has no event {}, which {} longer than `longest_gap`. {}If it was off, add the lines "
-       "below to "
-       "`quality`. If it was live, add them with [[quiet]] for [[off]], or make `longest_gap` longer.\n{}",
+       "below to `quality`. If it was live, add them with [[quiet]] for [[off]], or make `longest_gap` "
+       "longer.\n{}",
        detector_.text_of(detector_.labels[part.value()]), when(times, timeline_),
        times.end - times.start > detector_.quality->longest_gap ? "is" : "is part of a gap", others,
        as_off(detector_, all_));
@@ -81,8 +80,7 @@ void require_decided(const SearchSpec& search) {
   if (search.quality && !search.quality->undecided.empty())
     fail(Fault::kInput,
          "live time: `quality` has gaps that are undecided. Rename each [[undecided]] to [[off]] if the "
-         "detector "
-         "was off, or to [[quiet]] if it was live.");
+         "detector was off, or to [[quiet]] if it was live.");
 }
 
 }  // namespace corrow

@@ -100,7 +100,7 @@ TimeSet times_passing(const Plan& plan, const Expression& cut, Offsets dt) {
         clause.written.refuse(std::format(
             "live time: this cut on `time` changes too often, or in too tangled a way, to follow. List the "
             "stretches that it selects in the search's `times`. Or if it is to cost no live time, give {}.",
-            efficiency_option("time")));
+            efficiency_with(plan.search().efficiency, {"time"})));
     }
     if (clause.is_named && std::ranges::all_of(clause.cut.inputs(), is_run_or_time)) continue;
     times = times_without(times, runs_shut_out(*plan.timeline, clause.cut, Subject::kPrompt));

@@ -40,8 +40,7 @@ void refuse_former_options(const SpecEntry& options) {
   if (options["max_silence"].given())
     options["max_silence"].refuse(
         "outages are now declared. Give a `quality` with longest_gap = \"2 s\" in its place, and `corrow "
-        "quality "
-        "scan --off` writes one that takes every longer gap out.");
+        "quality scan --off` writes one that takes every longer gap out.");
   if (options["parts"].given())
     options["parts"].refuse(
         "this now belongs in `quality`, with each value: parts = { module = [1, 2, 3, 4] }.");
@@ -354,9 +353,8 @@ class Inquiry {
             take_census(spec, runs_with(*timeline_, prompts), kMaxOffset, request, *timeline_, ask_)[0];
         fail(Fault::kInput,
              "live time: the veto `{0}` depends on `{1}` of the pair. If it is to cost no live time, give "
-             "{2}. If "
-             "`{1}` names the detector's parts, add this to `quality`:{3}",
-             veto.name, input.name, efficiency_with(plan.search(), {input.name}),
+             "{2}. If `{1}` names the detector's parts, add this to `quality`:{3}",
+             veto.name, input.name, efficiency_with(plan.search().efficiency, {input.name}),
              as_parts(columns, std::vector(std::from_range, seen | std::views::keys)));
       }
     }
@@ -396,8 +394,8 @@ class Inquiry {
     if (!gives_rates_ && !keys.empty())
       warn(whole_,
            "This leaves out the time in which any part that the search needs is off, but a count or a "
-           "histogram "
-           "keeps the other parts' pairs then. Use `rates`, or declare that time off without naming a part.");
+           "histogram keeps the other parts' pairs then. Use `rates`, or declare that time off without "
+           "naming a part.");
     keys["output"] = "rates";
     if (gives_rates_ || is_a_part) share.counts = &counts_.add(keys, narrowed(cuts.last(is_a_part)), label);
     return share;

@@ -16,8 +16,7 @@ bool is_inquiry(std::string_view output);
 // 1. Its clauses are sorted by their form.
 // 2. Censuses look for what `quality` should have declared. They can only refuse.
 // 3. The pairs are counted and the live time is measured: for each value of `by`, and for each part whose
-// time
-//    is its own.
+//    time is its own.
 //
 // `make_room` is told how many rows the answer will have, before they are made. Returns the report.
 Json inquire(const Json& request, const std::shared_ptr<const Timeline>& timeline, const Ask& ask,

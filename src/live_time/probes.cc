@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "live_time/advice.h"
 #include "live_time/run_starts.h"
 #include "search/exact/scan.h"
 #include "search/exact/window.h"
@@ -48,11 +47,9 @@ void require_probes_suffice(const Plan& plan) {
       if (!probes_lack(input)) continue;
       fail(Fault::kInput,
            "live time: the veto `{0}` depends on `{1}` of the pair, so no one live time holds for all pairs. "
-           "Fix "
-           "its value by a cut or by `by`. If the veto is to cost no live time, give {2}, and take its cost "
-           "from "
-           "the cut flow.",
-           veto.name, input.name, efficiency_with(plan.search(), {input.name}));
+           "Fix its value by a cut or by `by`. If the veto is to cost no live time, give {2}, and take its "
+           "cost from the cut flow.",
+           veto.name, input.name, efficiency_with(plan.search().efficiency, {input.name}));
     }
   }
 }

@@ -49,9 +49,8 @@ void require_known_ends(const Timeline& timeline, const TimeSet& times) {
   if (runs.empty()) return;
   fail(Fault::kInput,
        "live time: with so few events, the first and the last don't tell how long {} {:n}{} recorded, and "
-       "the rate "
-       "would be too high. Declare that by `live` (--live), in a load or a reprocessing, or leave such runs "
-       "out of `runs`.",
+       "the rate would be too high. Declare that by `live` (--live), in a load or a reprocessing, or leave "
+       "such runs out of `runs`.",
        runs.size() > 1 ? "the runs" : "run", runs | std::views::take(kMostNamed),
        runs.size() > kMostNamed ? std::format(" and {} more", runs.size() - kMostNamed) : "");
 }

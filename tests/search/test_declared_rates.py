@@ -381,3 +381,10 @@ def test_naming_an_efficiency_changes_no_number(db):
         snapshot.live_time(**search)
     named = snapshot.live_time(**search, efficiency=efficiency_in(refusal.value))
     assert named["live"].to_pylist() == [100 * SECOND]
+
+
+def test_each_advice_keeps_the_names_already_given(db):
+    snapshot = load(db, poisson(100, 0, 100), 100)
+    with pytest.raises(InputError, match="changes too often") as refusal:
+        snapshot.live_time(prompt="time % 2 ns == 0", efficiency=["prompt"], quality=STEADY)
+    assert efficiency_in(refusal.value) == ["prompt", "time"]

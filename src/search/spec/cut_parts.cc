@@ -4,6 +4,7 @@
 #include <format>
 #include <set>
 
+#include "base/json.h"
 #include "expr/lookup.h"
 
 namespace corrow {
@@ -113,8 +114,9 @@ Expression without_named(const Expression& cut, std::span<const std::string> nam
   return Expression::all_of(kept);
 }
 
-std::string efficiency_option(std::string_view name) {
-  return std::format(R"(the option efficiency=["{0}"] (--efficiency {0}))", name);
+std::string efficiency_with(std::span<const std::string> given, std::set<std::string> names) {
+  names.insert_range(given);
+  return std::format("the option efficiency={} (--efficiency)", Json(names).dump());
 }
 
 std::vector<Expression> tests_in(const Expression& cut) {

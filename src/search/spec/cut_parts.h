@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <span>
 
 #include "expr/expression.h"
@@ -26,8 +27,9 @@ struct Clause {
 std::vector<Clause> clauses_of(const expr::Expression& cut, std::span<const std::string> names);
 // Those that read none of them, as one cut.
 expr::Expression without_named(const expr::Expression& cut, std::span<const std::string> names);
-// The end of a refusal: the option by which what reads `name` costs no live time.
-std::string efficiency_option(std::string_view name);
+// The end of a refusal: the option `efficiency` with those names and the `given` ones, so that it can replace
+// them.
+std::string efficiency_with(std::span<const std::string> given, std::set<std::string> names);
 
 // The operands of its `and`, `or` and `not` that are none of them.
 std::vector<expr::Expression> tests_in(const expr::Expression& cut);

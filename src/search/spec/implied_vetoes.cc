@@ -174,7 +174,8 @@ class CutReader {
           "live time: with `shifts`, {0} drops a pair at the time of one member only, so the rate would not "
           "be that of the accidentals on time. Move the `{1}`, `window` and `where` of {0} into `vetoes`, "
           "which are tried at both. Or if it is to cost no live time, give {2}.",
-          expr::quote(sight->look.name), is_class ? "with" : "events", efficiency_option(sight->look.name)));
+          expr::quote(sight->look.name), is_class ? "with" : "events",
+          efficiency_with(search_.efficiency, {sight->look.name})));
     }
   }
 
