@@ -72,5 +72,5 @@ Two fault tests changed, and were reviewed by someone who had not changed them.
 
 | Test | Verdict |
 |---|---|
-| `harsh.py` gives `key="event"` | As strict. Its events keep the generator's numbers and times, so the key is true. Faults, seeds and limits are the same, and the checker still compares every record with its event's. But the upgrade scenario shares this workload, and nodes of 0.8.0 refuse `key`. It now says `trust_numbers` until `finalise`, under the same checker |
+| `harsh.py` gives `key="event"` | As strict, and its test passes. Its events keep the generator's numbers and times, so the key is true. Faults, seeds and limits are the same, and the checker still compares every record with its event's. But the upgrade scenario shares this workload, and nodes of 0.8.0 refuse `key`. It now says `trust_numbers` until `finalise`, under the same checker; that scenario was not run again |
 | `test_old_slips.py` is gone | Rightly. It had no faults, and asserted that the deleted guesses told five slips from seven corrections. Now all twelve are refused until vouched for, which is safe. Its slip, expiry and adding again are in `tests/formats/test_numberings.py`, on data that 0.8.0 wrote. The last was missing, and is added |
