@@ -11,7 +11,9 @@ def copied(value: Any) -> Any:
     if type(value) in _PLAIN:
         return value
     if isinstance(value, dict):
-        return {key: copied(item) for key, item in value.items()}
-    if isinstance(value, list | tuple):
-        return [*map(copied, value)] if isinstance(value, list) else (*map(copied, value),)
+        return {key: item if type(item) in _PLAIN else copied(item) for key, item in value.items()}
+    if isinstance(value, list):
+        return [item if type(item) in _PLAIN else copied(item) for item in value]
+    if isinstance(value, tuple):
+        return (*map(copied, value),)
     return copy(value) if isinstance(value, set) or hasattr(value, "__copy__") else value

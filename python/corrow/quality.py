@@ -4,7 +4,9 @@ import os
 import re
 from array import array
 from base64 import b64encode
-from collections.abc import Mapping
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from datetime import datetime
 from functools import lru_cache
 from itertools import chain
@@ -60,16 +62,34 @@ def _content(said: Json, place: str) -> Json:
         raise InputError(f"{place}: unknown key {unknown[0]!r}. The keys are {', '.join(_KEYS)}")
     for name in content.keys() & LISTS:
         entries = [content[name]] if isinstance(content[name], Mapping) else content[name]
-        if not isinstance(entries, list | tuple) or not all(isinstance(each, Mapping) for each in entries):
+        if not isinstance(entries, list | tuple) or not all(
+            issubclass(sort, Mapping) for sort in set(map(type, entries))
+        ):
             raise InputError(
                 f'{place}: `{name}` must be a list of entries, each as {{"times": [START, END]}}. '
                 f"In TOML, head each with [[{name}]]"
             )
-        content[name] = [_lowered(each, _ENTRY_KEYS, place) for each in entries]
-        for entry in content[name]:
-            if hasattr(entry.get("times"), "to_numpy"):  # A result must be able to save it.
-                entry["times"] = entry["times"].to_numpy()
+        content[name] = _entries(entries, f"{place}: {name}")
     return content
+
+
+def _entries(given: Sequence[Any], place: str) -> list[Json]:
+    """There may be a million, so each set of keys is checked once."""
+    entries = []
+    spelled: dict[tuple[str, ...], tuple[str, ...]] = {}
+    for index, each in enumerate(given):
+        if (keys := tuple(each)) not in spelled:
+            spelled[keys] = tuple(_lowered(each, _ENTRY_KEYS, f"{place}[{index}]"))
+            if misplaced := [key for key in keys if key in _KEYS]:
+                raise InputError(
+                    f"{place}[{index}] has `{misplaced[0]}`: move it above the first [[heading]]"
+                )
+        is_tidy = type(each) is dict and spelled[keys] == keys
+        entry = each if is_tidy else dict(zip(spelled[keys], each.values(), strict=True))
+        if hasattr(entry.get("times"), "to_numpy"):  # A result must be able to save it.
+            entry["times"] = entry["times"].to_numpy()
+        entries.append(entry)
+    return entries
 
 
 def _lowered(keys: Mapping[str, Any], known: tuple[str, ...], place: str) -> Json:
@@ -87,26 +107,48 @@ def _packed(content: Json, place: str) -> Json:
 
 
 def _packed_list(entries: list[Json], place: str) -> list[Json]:
-    given = [_pairs(entry.get("times", ())) for entry in entries]
-    known = times.read_at_once(pairs for pairs in given if not times.numpy_kind(pairs))
     joined: dict[object, Json] = {}
-    for index, (entry, pairs) in enumerate(zip(entries, given, strict=True)):
-        if not entry.keys().isdisjoint(_KEYS):
-            misplaced = min(entry.keys() & _KEYS)
-            raise InputError(f"{place}[{index}] has `{misplaced}`: move it above the first [[heading]]")
-        added = "times" if "times" in entry else "runs"
-        rest = {key: value for key, value in entry.items() if key not in (added, "why")}
-        if added == "times":
-            edges = _edges(pairs, f"{place}[{index}].times", known)
-            joined.setdefault(_key(index, added, rest), rest | {added: bytearray()})[added].extend(edges)
-        elif isinstance(entry.get(added), list):
-            joined.setdefault(_key(index, added, rest), rest | {added: []})[added].extend(entry[added])
-        else:
-            joined[index] = {key: value for key, value in entry.items() if key != "why"}
+    for first in range(0, len(entries), _KEPT_APART):
+        batch = dict(enumerate(entries[first : first + _KEPT_APART], first))
+        given = {index: _pairs(entry["times"]) for index, entry in batch.items() if "times" in entry}
+        known = times.read_at_once(pairs for pairs in given.values() if not hasattr(pairs, "dtype"))
+        alike = defaultdict(list)
+        for index, entry in batch.items():
+            alike[(first and _shared(entry)) or index].append(index)
+        for key, indices in alike.items():
+            entry = {name: value for name, value in batch[indices[0]].items() if name != "why"}
+            if "times" in entry:
+                edges = _joined_edges({index: given[index] for index in indices}, place, known)
+                joined.setdefault(key, entry | {"times": bytearray()})["times"].extend(edges)
+            elif isinstance(entry.get("runs"), list):
+                runs = chain.from_iterable(batch[index]["runs"] for index in indices)
+                joined.setdefault(key, entry | {"runs": []})["runs"].extend(runs)
+            else:
+                joined[key] = entry
     return [
         each | {"times": b64encode(each["times"]).decode()} if "times" in each else each
         for each in joined.values()
     ]
+
+
+def _shared(entry: Json) -> str | None:
+    """What the entries that can be joined with this one say too."""
+    shared = added = "times" if "times" in entry else "runs"
+    if added == "runs" and not isinstance(entry.get(added), list):
+        return None
+    for key, value in entry.items():
+        if key not in (added, "why"):
+            if type(value) not in (int, str, list):  # An array's text is cut short.
+                return None
+            shared += f" {key!r}={value!r}"
+    return shared
+
+
+def _joined_edges(given: dict[int, Any], place: str, known: Mapping[str, int]) -> bytes:
+    if len(given) > 1:
+        with suppress(InputError, TypeError):  # One by one, the error names the entry.
+            return _edges([*chain.from_iterable(given.values())], place, known)
+    return b"".join(_edges(pairs, f"{place}[{index}].times", known) for index, pairs in given.items())
 
 
 def _edges(pairs: Any, what: str, known: Mapping[str, int]) -> bytes:
@@ -118,15 +160,10 @@ def _edges(pairs: Any, what: str, known: Mapping[str, int]) -> bytes:
         raise InputError(f"{what}: a time must lie between the years 1678 and 2261") from None
 
 
-def _key(index: int, added: str, rest: Json) -> object:
-    is_plain = all(
-        type(value) in (int, str, list) for value in rest.values()
-    )  # An array's text is cut short.
-    return (added, repr(rest)) if is_plain and index >= _KEPT_APART else index
-
-
 def _pairs(given: Any) -> Any:
     """One [start, end], or a list of those. Only integers in two columns stay an array."""
+    if type(given) is list and given and type(given[0]) in (int, str):
+        return [given]
     if times.numpy_kind(given) == "i" and given.shape[1:] == (2,):
         return given
     if times.numpy_kind(given):

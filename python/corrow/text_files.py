@@ -41,9 +41,10 @@ def write_toml(path: PathLike, content: dict[str, Any], mode: int = 0o666) -> No
 
 def parse_json(text: str, path: PathLike, number: Callable[[str], Any] = float) -> Any:
     def unique(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
-        if twice := [key for key, count in Counter(key for key, _ in pairs).items() if count > 1]:
-            raise InputError(f"{path} gives the key {twice[0]!r} twice")
-        return dict(pairs)
+        if len(made := dict(pairs)) < len(pairs):
+            twice = next(key for key, count in Counter(key for key, _ in pairs).items() if count > 1)
+            raise InputError(f"{path} gives the key {twice!r} twice")
+        return made
 
     try:
         return json.loads(text, object_pairs_hook=unique, parse_float=number)

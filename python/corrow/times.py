@@ -182,9 +182,10 @@ def parse_iso(texts: pa.Array) -> pa.Array:
         texts = pc.replace_substring_regex(
             padded, r"^([0-9]{4})/0?([0-9]{2})/0?([0-9]{2})([T ]|$)", r"\1-\2-\3\4"
         )
-    dated = pc.replace_substring_regex(texts, r"^([0-9-]{10})$", r"\1T00:00")
-    zoned = pc.replace_substring_regex(dated, r"([T ][0-9:.]+)( UTC)?$", r"\1Z")
-    return zoned.cast(pa.timestamp("ns", "UTC"))
+    if not pc.all(pc.ends_with(texts, "Z")).as_py():  # These two take most of the time.
+        dated = pc.replace_substring_regex(texts, r"^([0-9-]{10})$", r"\1T00:00")
+        texts = pc.replace_substring_regex(dated, r"([T ][0-9:.]+)( UTC)?$", r"\1Z")
+    return texts.cast(pa.timestamp("ns", "UTC"))
 
 
 def iso(nanos: int) -> str:

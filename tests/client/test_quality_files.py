@@ -88,6 +88,29 @@ def test_a_bad_file_is_named_with_its_cause(snapshot, tmp_path, text, cause):
         snapshot.count(quality=tmp_path / "dq.toml")
 
 
+def test_a_long_list_of_mixed_entries_keeps_each_and_names_a_bad_one(snapshot):
+    """One entry for each event but every seventh, and as many that take nothing out."""
+    entries, left = [], []
+    for row in snapshot.search().table.to_pylist():
+        time, own, event = row["prompt_time"], row["prompt_Module"], row["prompt_event"]
+        ends = [time, time + 1]
+        forms = [ends, [ends], tuple(ends), np.array(ends), np.array([ends]), [*map(corrow.times.iso, ends)]]
+        idle = [{"times": ends, "Module": 3 - own}, {"times": ends, "runs": [2]}, {"runs": [2 + event]}]
+        entries.append(idle[event % 3])
+        if event % 7:
+            entries.append(
+                {"Times": forms[event % 6], "why": str(event)} | [{}, {"Module": own}][event % 5 % 2]
+            )
+        else:
+            left.append(event)
+    quality = {"parts": {"Module": [1, 2]}, "off": entries}
+    assert snapshot.search(quality=quality).table["prompt_event"].to_pylist() == left
+    assert not snapshot.count(quality=quality | {"off": [*entries, {"runs": [1]}]})
+    for bad in ["1 Jan", "2 Jan"], [EPOCH + 1, EPOCH], None:
+        with pytest.raises(InputError, match=r"off\[1500\].times"):
+            snapshot.count(quality=quality | {"off": [*entries[:1500], {"times": bad}, *entries[1500:]]})
+
+
 def test_a_search_file_names_a_quality_or_holds_it(snapshot, cli, tmp_path):
     (tmp_path / "in").mkdir()
     (tmp_path / "in/dq.toml").write_text(FILE)

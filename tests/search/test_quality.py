@@ -234,6 +234,8 @@ def test_many_entries_give_what_few_do(snapshot):
         ({"off": [{"runs": [1]}, {"module": 2}]}, r"off\[1\].*parts = \{ module = "),
         ({"parts": PARTS, "off": [{"module": 7}]}, "7 is not among `parts`"),
         ({"parts": PARTS, "off": [{"module": None, "runs": [1]}]}, "no value"),
+        ({"off": [{"run": 1}]}, r"unknown key `run`. Write .* runs = \[4107"),
+        ({"off": [{"start": EPOCH, "end": EPOCH + 1}]}, r"Write times = \[START, END\]"),
         ({"off": [{"why": "unsure"}]}, "needs `times`, `runs` or a part"),
         ({"quiet": [{"runs": ["9-1"]}]}, "reversed"),
         ({"off": [{"times": [EPOCH + 1, EPOCH]}]}, "ends before it starts"),

@@ -64,7 +64,7 @@ def scan(options: Options) -> None:
     if is_in_place and _comments(Path(options.output).read_text("utf-8-sig")) - _comments(text):
         raise InputError(f"this would rewrite {options.output} without its comments: give -o another name")
     write_text(options.output, text)
-    print(f"{len(found):,} new silences are in {options.output}, as [[{name}]]", file=sys.stderr)
+    print(f"new silences in {options.output}, as [[{name}]]: {len(found):,}", file=sys.stderr)
     if name == "undecided" and made[name]:
         print("rename each [[undecided]] to [[off]], or to [[quiet]] if it was live", file=sys.stderr)
 

@@ -77,6 +77,9 @@ Quality::Entry read_entry(const SpecEntry& entry, const Quality& quality) {
   if (!entry.json().is_object()) entry.refuse_sort("a table with `times` or `runs`");
   for (const auto& [key, value] : entry.json().items()) {
     if (value.is_null() && key != "why") entry[key].refuse("this has no value. Give one, or leave it out.");
+    if (std::ranges::contains(kOtherNames, key))
+      entry.refuse(
+          std::format("unknown key {}. Write times = [START, END], or runs = [4107, 4110].", quote(key)));
     if (!std::ranges::contains(kEntryKeys, key) &&
         !std::ranges::contains(quality.columns, key, &Quality::Column::name))
       entry.refuse(
