@@ -45,7 +45,7 @@ An event is its run, number, saved time and a declared key. Each reprocessing st
 Each gave other events in silence, and has a test in `tests/client/test_other_numberings.py` that failed first.
 
 - **`compare` matched pairs across numberings.** After a slip, an unchanged pair was one lost and one gained, and `changed_from` was another pair. A refusal was built first. It turned away six of 0.8.0's own tests, whose answers were right: corrected clocks, mended records, an added twin.
-  A comparison is how one looks at a doubtful reprocessing, and it promises only to match numbers. Telling the right cases by their records would be a new guess. So it answers, and warns.
+  A comparison is how one looks at a doubtful reprocessing, and it promises only to match numbers. Telling the right cases by their records would be a new guess. So it was made to answer and warn. But a warning leaves the misleading counts, and in the end it refuses until `trust_numbers` is given, as `fetch` does. Those six tests give it.
 - **A result forgot whose numbers its `events` were.** A table is checked and turned into numbers, which the saved search keeps. `corrow search RESULT --snapshot latest` and `search(**result.search)` then took them on trust. They now carry their snapshot.
 - **A joined table passed for its first part.** Arrow keeps the first table's origin, and after a trade the second part's rows have the same numbers and times. Where times can't tell, the rows' values are now compared with the named snapshot's, and bare numbers with their checksum.
   A checksum on every result was the other way, but it would refuse each table that was merely filtered. Twins that are equal in all of a table's columns stay with the contract, as does a named snapshot that has expired.

@@ -1,6 +1,5 @@
 """How two results differ: those of one search on two snapshots, or any two."""
 
-import warnings
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
 
@@ -79,7 +78,9 @@ class Side:
     ask: Ask | None = None  # Given this, it says why it lacks a pair, and covers all data.
 
 
-def compare(db: Connection, old_side: Side, new_side: Side, hidden: Sequence[str]) -> Comparison:
+def compare(
+    db: Connection, old_side: Side, new_side: Side, hidden: Sequence[str], trust_numbers: bool
+) -> Comparison:
     """The `hidden` columns serve only to place the members in time."""
     earlier, later = old_side.pairs, new_side.pairs
     keys = _keys(earlier)
@@ -88,7 +89,8 @@ def compare(db: Connection, old_side: Side, new_side: Side, hidden: Sequence[str
             f"results can be compared only if they have the same members, but one's rows are named by "
             f"{', '.join(keys)} and the other's by {', '.join(_keys(later))}"
         )
-    _warn_of_renumbering(db, earlier, later, [key for key in keys if key.endswith("_run")])
+    if not trust_numbers:
+        _refuse_renumbering(db, earlier, later, [key for key in keys if key.endswith("_run")])
     before, after = earlier.table.drop_columns(hidden), later.table.drop_columns(hidden)
     shown = {"columns": after.column_names} if hidden else {}
     both = _numbered(before, keys, "before").join(_numbered(after, keys, "after"), keys, join_type="inner")
@@ -113,7 +115,7 @@ def compare(db: Connection, old_side: Side, new_side: Side, hidden: Sequence[str
     )
 
 
-def _warn_of_renumbering(db: Connection, earlier: Pairs, later: Pairs, columns: list[str]) -> None:
+def _refuse_renumbering(db: Connection, earlier: Pairs, later: Pairs, columns: list[str]) -> None:
     old, new = earlier.origin, later.origin
     if old.dataset != new.dataset or old.snapshot == new.snapshot:
         return
@@ -121,7 +123,10 @@ def _warn_of_renumbering(db: Connection, earlier: Pairs, later: Pairs, columns: 
         run for each in (earlier, later) for name in columns for run in each.table[name].unique().to_pylist()
     }
     if cause := renumbering(db, new.snapshot, old.snapshot, sorted(runs - {None})):
-        warnings.warn(f"pairs are matched by numbers that may mean other events: {cause}", stacklevel=4)
+        raise InputError(
+            f"pairs are matched by numbers, but {cause} To match them by their numbers all the same, give "
+            "trust_numbers=True (--trust-numbers)"
+        )
 
 
 def _keys(pairs: Pairs) -> list[str]:

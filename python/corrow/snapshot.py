@@ -36,7 +36,7 @@ class Result(Pairs):
         """The snapshot that was searched: `result.snapshot.search(**result.search)` gives the whole table."""
         return Snapshot(self._db, {"id": self.origin.snapshot, "watermark": self.origin.watermark})
 
-    def compare(self, other: "Result") -> "Comparison":
+    def compare(self, other: "Result", *, trust_numbers: bool = False) -> "Comparison":
         """The pairs that only this has are `lost`, and those that only `other` has are `gained`.
 
         Each has the `step`, `clause`, `other_run` and `other_event` by which the search that lacks it drops
@@ -50,7 +50,7 @@ class Result(Pairs):
             Side(each, (), each.snapshot.stream, partial(each.snapshot._why_query, each.search))
             for each in (self, other)
         )
-        return compare(self._db, ours, theirs, ())
+        return compare(self._db, ours, theirs, (), trust_numbers)
 
 
 class Snapshot:
@@ -303,7 +303,9 @@ class Snapshot:
             events.table if isinstance(events, Pairs) else events,
         )
 
-    def compare(self, later: "Snapshot | str", /, **search: Any) -> "Comparison":
+    def compare(
+        self, later: "Snapshot | str", /, *, trust_numbers: bool = False, **search: Any
+    ) -> "Comparison":
         """The pairs that a search gains, loses and changes from this snapshot to `later`."""
         from corrow.compare import Side, compare
 
@@ -315,7 +317,7 @@ class Snapshot:
             search["columns"] = [*columns, *hidden]
         later = Snapshot.named(self.db, later)
         sides = [Side(each.search(**search), each.describe_runs(), each.stream) for each in (self, later)]
-        return compare(self.db, sides[0], sides[1], hidden)
+        return compare(self.db, sides[0], sides[1], hidden, trust_numbers)
 
     def _query(self, search: Json, output: str = "rows", **options: object) -> Query:
         search = picks.with_numbers(self.db, self.id, search)

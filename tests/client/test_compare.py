@@ -58,7 +58,7 @@ def corrected(table, shift, gain):
 
 def test_a_corrected_clock_makes_no_data_new(db):
     old = db.load(corrected(events(), 0, 0.5))
-    found = old.compare(db.reprocess(corrected(events(), 55 * MS, 1)), **SEARCH)
+    found = old.compare(db.reprocess(corrected(events(), 55 * MS, 1)), trust_numbers=True, **SEARCH)
     assert (len(found.gained), len(found.only_later)) == (10, 0)
 
 
@@ -68,7 +68,7 @@ def test_a_live_run_is_compared_by_its_events_once_their_times_are_corrected(db,
     with db.open_run(1) as run:
         old = run.append(dim[:15], until=T0 + 50 * MS)
         run.append(dim[15:], until=T0 + 100 * MS)
-    found = old.compare(db.reprocess(corrected(events(), shift, 1)), **SEARCH)
+    found = old.compare(db.reprocess(corrected(events(), shift, 1)), trust_numbers=True, **SEARCH)
     assert (found.gained["prompt_event"].to_pylist(), len(found.only_later)) == ([0, 3, 6, 9, 12], 5)
 
 
@@ -82,7 +82,7 @@ def test_integers_that_were_rounded_to_floats_have_changed(db):
 @pytest.mark.parametrize("around", [None, "1 us"])
 def test_a_saved_comparison_fetches_its_lost_pairs_or_says_why_not(db, tmp_path, around):
     def fetched(later):
-        old.compare(db.reprocess(later), **SEARCH).save(tmp_path / "a.parquet")
+        old.compare(db.reprocess(later), trust_numbers=True, **SEARCH).save(tmp_path / "a.parquet")
         batches = corrow.read_result(tmp_path / "a.parquet", db).fetch(around)
         return [raw for batch in batches for raw in batch["raw"].to_pylist()]
 

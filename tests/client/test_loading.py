@@ -169,7 +169,7 @@ def test_reprocess_revert_and_compare(db, cli, tmp_path):
     table = with_column(events(raw_bytes=0), "energy", energy)
     late = with_column(table.slice(10, 1), "event", np.uint64([99]))  # A second partner for event 9.
     new = db.reprocess([table, late], trust_numbers=True)
-    difference = old.compare(new, **SEARCH)
+    difference = old.compare(new, trust_numbers=True, **SEARCH)
     assert pairs_of(difference.lost) == [(0, 1), (6, 7)]
     assert pairs_of(difference.gained) == [(9, 99)]
     assert (pairs_of(difference.changed), difference.changed_from["prompt_energy"].to_pylist()) == (
@@ -177,7 +177,7 @@ def test_reprocess_revert_and_compare(db, cli, tmp_path):
         [4.5],
     )
     old.search(**SEARCH).save(tmp_path / "old.parquet")
-    printed = cli("compare", "old.parquet", old.id, "-o", "changes.parquet").stdout
+    printed = cli("compare", "old.parquet", old.id, "--trust-numbers", "-o", "changes.parquet").stdout
     assert printed == "1 gained, 2 lost, 1 changed, 7 unchanged\n"
     assert pq.read_table(tmp_path / "changes.parquet")["change"].to_pylist() == [1, -1, -1, 0]
     cli("revert", 1, 1)

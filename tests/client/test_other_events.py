@@ -186,7 +186,9 @@ def test_a_joined_result_that_has_lost_its_times_and_addresses_is_refused(db, tm
 def test_the_bare_numbers_of_lost_pairs_are_not_fetched_from_the_later_snapshot(db, tmp_path):
     first = db.load(events(TIMES, NAMES), set=BY_ROW)
     second = db.reprocess(RENUMBERED, set=BY_ROW)
-    first.compare(second, prompt="name == 10", columns=NUMBERS).save(tmp_path / "changes.parquet")
+    first.compare(second, trust_numbers=True, prompt="name == 10", columns=NUMBERS).save(
+        tmp_path / "changes.parquet"
+    )
     with pytest.raises(corrow.InputError, match="pairs of two snapshots"):
         corrow.read_result(tmp_path / "changes.parquet", db).fetch()
 

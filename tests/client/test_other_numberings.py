@@ -16,16 +16,16 @@ def ids(result):
     return result.table["prompt_energy"].to_pylist()
 
 
-def test_a_comparison_says_that_it_matches_numbers_of_two_numberings(db, recwarn):
+def test_a_comparison_matches_no_numbers_of_two_numberings_unasked(db):
     old = db.load(version(APART, raw=40))
     new = db.reprocess(version(APART + 5, raw=40))
     mine, theirs = (each.search(prompt="energy == 24") for each in (old, new))
     for ask in lambda: old.compare(new, prompt="energy == 24"), lambda: mine.compare(theirs):
-        with pytest.warns(UserWarning, match=r"run 1 may have been renumbered.*corrow vouch 1 --since 1"):
+        with pytest.raises(corrow.InputError, match=r"renumbered.*corrow vouch 1 --since 1.*trust_numbers"):
             ask()
+    assert len(mine.compare(theirs, trust_numbers=True).changed) == 1
     db.vouch(1, since=1)
     assert old.compare(new, prompt="energy == 24").counts == "0 gained, 0 lost, 1 changed, 0 unchanged"
-    assert not [each for each in recwarn if "renumbered" in str(each.message)]
 
 
 def test_a_repeated_search_picks_the_same_events(db, cli, tmp_path):

@@ -57,6 +57,7 @@ def register(commands: Commands) -> None:
     parser.add_argument(
         "-o", "--output", metavar="FILE", help="save the pairs that differ, with a column `change`"
     )
+    parser.add_argument("--trust-numbers", action="store_true", help="match pairs across a renumbering too")
 
     parser = commands.add("why", why)
     _add_search(parser)
@@ -174,7 +175,8 @@ def compare(options: Options) -> None:
     snapshots = [db.snapshot(name) for name in (options.before, options.after) if name is not None]
     if own_snapshot is not None and len(snapshots) < 2:
         snapshots = [db.snapshot(own_snapshot), *(each for each in snapshots if each.id != own_snapshot)]
-    comparison = snapshots[0].compare(snapshots[1] if len(snapshots) == 2 else "latest", **arguments)
+    later: Snapshot | str = snapshots[1] if len(snapshots) == 2 else "latest"
+    comparison = snapshots[0].compare(later, trust_numbers=options.trust_numbers, **arguments)
     if options.output:
         comparison.save(options.output)
     print(comparison.heading, file=sys.stderr)
@@ -196,7 +198,7 @@ def _compare_results(options: Options) -> None:
             _refuse_to_overwrite(file, options.output)
         own = Options(**vars(options) | {"dataset": options.dataset or read_origin(file).dataset})
         results.append(read_result(file, connect(own)))
-    comparison = results[0].compare(results[1])
+    comparison = results[0].compare(results[1], trust_numbers=options.trust_numbers)
     if options.output:
         comparison.save(options.output)
     print(comparison.counts)
