@@ -91,11 +91,15 @@ function(add_shards name label count)
   if(kind STREQUAL asan)
     set(pool ARROW_DEFAULT_MEMORY_POOL=system)
   endif()
+  set(seconds 900)
+  if(label STREQUAL serial)
+    set(seconds 2700)  # These get only the cores that others leave idle.
+  endif()
   math(EXPR last "${count} - 1")
   foreach(shard RANGE ${last})
     add_test(NAME ${kind}/${name}/${shard}
              COMMAND env ${pool} GTEST_TOTAL_SHARDS=${count} GTEST_SHARD_INDEX=${shard} ${ARGN})
-    set_tests_properties(${kind}/${name}/${shard} PROPERTIES LABELS "${label};in_${folder}" COST ${cost} TIMEOUT 900)
+    set_tests_properties(${kind}/${name}/${shard} PROPERTIES LABELS "${label};in_${folder}" COST ${cost} TIMEOUT ${seconds})
   endforeach()
 endfunction()
 
