@@ -35,7 +35,17 @@ A count over 8 million events on five local nodes, on a machine whose load was f
 | The same as a dict, which is copied and packed for each search | 13 to 15 |
 | One entry with an array of a million, read number by number | 5 to 11. Such an array is now packed at once |
 
-So a million intervals still cost seconds. What remains was not profiled. A published name would let the cluster keep the parsed list.
+The client's share was work repeated for each entry, and a third of it was Python's garbage collector. Now each set of keys is checked once, and entries are converted a thousand at a time.
+CPU seconds to prepare a million intervals, one try each on a loaded machine, with the same request before and after:
+
+| Form | Before | After |
+|---|---|---|
+| A dict of a million entries | 13.3 | 4.0 |
+| A JSON file, the first time | 10.7 | 3.9 |
+| One entry with a list | 2.8 | 1.6 |
+| Entries as the scan writes them, with dates and parts | 19.8 | 10.1 |
+
+A file's later searches take 0.3 CPU s in the client. The rest is the nodes': 6 to 9 CPU s on seven of them, not profiled. A published name would let the cluster keep the parsed list.
 
 ## Good-run lists
 
@@ -47,3 +57,16 @@ So such a list is read as `prompt_good_runs`, which `--runs` uses too, and resul
 
 The file is one that people edit, so `scan` appends to OLD's text where that says the same, and refuses to replace a file with decisions or comments that it would drop.
 It writes each entry under its own heading, since a TOML library folds short entries into one array, where nobody can rename one.
+
+## An independent check
+
+With a trip of one module, a pause and a burst, all nine example searches gave a rate from one scanned file, which agreed with that of the uncut data.
+But `reactor_rate.py` gave 417,000 +- 5,000 a day for 400,000. It divided a histogram by `live_time`, and only `rates` drops the other modules' pairs during a trip. The example, the tutorial and the recipes now use `rates`.
+
+| Fault test | Verdict |
+|---|---|
+| `live_times.py` | As strict. It only adds a quality, and the checker is unchanged |
+| `long_scopes.py` | As strict. The model has the new meaning of `good_runs`, and is still exact |
+| `analysts.py` | It was weaker: it followed any advice to name an efficiency, and did not compare that advice with and without sketches. Now only a veto without events may be refused, and the names are compared |
+
+No limit, timing, seed or random draw had changed. None of the three has an `off` list.

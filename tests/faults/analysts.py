@@ -6,7 +6,7 @@ from itertools import islice
 import corrow
 import numpy as np
 
-from tests.declarations import STEADY, settled
+from tests.declarations import STEADY, efficiency_in
 
 from . import long_scopes, traffic
 from .traffic import MUON
@@ -133,8 +133,17 @@ def columns(rng, spec):
 
 
 def live_time(snapshot, spec, skims):
+    """A short run may have no event of a veto. That is rightly refused, with sketches as without."""
     options = {"skims": skims, "probes": 2000, "volume": "r < 17 m", "scope_of": "prompt", "quality": STEADY}
-    return settled(snapshot.live_time, spec | options | {"dt": spec.get("window", [0])[0]})[0].to_pylist()
+    options["dt"], named = spec.get("window", [0])[0], []
+    while True:
+        try:
+            return [*snapshot.live_time(**spec, **options, efficiency=named).to_pylist(), {"named": named}]
+        except corrow.InputError as error:
+            new = [name for name in efficiency_in(error) or () if name not in named]
+            if "has no event" not in str(error) or not new or not all(n.endswith(".events") for n in new):
+                raise
+            named += new
 
 
 def ask(workload, rng, snapshot, spec):
