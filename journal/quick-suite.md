@@ -116,3 +116,19 @@ No clock was injected: the simulation's nodes are real threads that wait on the 
 **The first whole run** shared the machine with other builds and test runs, at a load of 200 to 330, so it shows nothing about the 15 and 25 minutes. The release build took 114 s, mostly from the cache,
 and the old release none. The fault tests took 1,226 s on six workers. Their longest, the upgrades, had started last, so those files now go first, which has not been timed.
 At the lowest priority the ASan build had not ended after 20 minutes. The timed upgrade alone takes about 400 s, so 15 minutes is probably still out of reach.
+
+## The first whole run, at a load of 200 to 460
+
+It took 52 minutes, beside other builds and clusters on the same cores, so its wall times say little.
+
+| Stage | Wall, s | CPU, s | What failed, and why |
+|---|---|---|---|
+| Python, faults | 1,226 | 8,626 | Three by a reprocessing that was needlessly refused, and one planted bug whose code was gone. Both mended |
+| Python, others | 1,368 | 10,531 | 45 tests of behaviour that the contracts had changed, or of faults in them. Mended or replaced |
+| ASan build; TSan build | 1,271; 227 | 3,262; 2,629 | |
+| C++ without threads | 1,005 | 2,044 | Five shards passed 900 s, since they got only idle cores and there were none. Their limit is now 2,700 s |
+| C++ with threads | 1,220 | 18,899 | One wrong test. The four ASan shards of the simulation passed 900 s, and in two cases a client's call timed out, as under 0.8.0 at such a load. One TSan shard was ended by a SIGTERM whose sender was not found |
+| Timed | 287 | 1,533 | The upgrade under load, on a commit that still had the needless refusal |
+
+The simulation's calls time out by the real clock, so it fails when starved. It now has eight shards, with the same cases, and starts only once the Python clusters have stopped. That is no cure: an injected clock would be.
+The stages add up to 47,000 CPU-seconds at that load, or 25 minutes of 32 cores. So 15 minutes needs less work, and not only a better order.
