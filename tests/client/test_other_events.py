@@ -95,7 +95,7 @@ def test_records_that_are_uploaded_again_have_not_changed(db):
     again = events(TIMES, NAMES) | {"mask": (masks + (NAMES == 3)).astype(np.uint64)}
     again["raw"][5:8] = [b"5;1", None, b""]
     after = db.reprocess(pa.table(again), set=BY_ROW, drop_columns=["raw"])
-    changed = before.compare(after, prompt="true").changed
+    changed = before.compare(after, trust_numbers=True, prompt="true").changed
     assert changed["prompt_name"].to_pylist() == [3, 5, 6, 7]
 
 
