@@ -132,3 +132,19 @@ It took 52 minutes, beside other builds and clusters on the same cores, so its w
 
 The simulation's calls time out by the real clock, so it fails when starved. It now has eight shards, with the same cases, and starts only once the Python clusters have stopped. That is no cure: an injected clock would be.
 The stages add up to 47,000 CPU-seconds at that load, or 25 minutes of 32 cores. So 15 minutes needs less work, and not only a better order.
+
+## The second, alone on the machine
+
+| Stage | From, s | Wall, s | CPU, s |
+|---|---|---|---|
+| Release build, warm | 0 | 74 | 160 |
+| Python, faults; others | 75 | 990; 1,161 | 8,530; 11,063 |
+| ASan build; TSan build, mostly warm | 75 | 243; 618 | 286; 1,384 |
+| C++ without threads; lint | 937 | 223; 55 | 2,226; 606 |
+| C++ with threads | 1,237 | 990 | 22,869 |
+
+The guess that the first run's CPU times were inflated by its neighbours was wrong: they are the same. The suite makes a load of 200 to 430 by itself, and the C++ tests with threads are half of its work.
+
+- ASan's `Size.GivesNewNodesAnEvenShareWhenItDoubles/24` failed: a volume was sealed between a write and its commit, which the test does not expect. It passed in the first run. What sealed it was not found. The likely cause is a holder that was starved, since 17 tests ran at once, each with an equal share of the cores however many nodes it has.
+  The test is unchanged. The stage now runs 10 at once, and has not been timed so.
+- In a separate run at a load of about 150, `test_a_running_cluster_gains_disks_and_loses_and_retires_one` passed in 573 s, for its usual 12. That is not traced.
