@@ -11,11 +11,13 @@ SegmentCache::SegmentCache(ByteSource& source, size_t capacity, Counters& counte
       bytes_read_(counters["index_bytes_searched"]),
       memory_(capacity, counters["index_cache_bytes"]) {}
 
-std::shared_ptr<const Footer> SegmentCache::footer(const SegmentInfo& segment) {
+std::shared_ptr<const SegmentIndex> SegmentCache::index(const SegmentInfo& segment) {
   return memory_.get({segment.footer, kFooter}, [&] {
-    Footer footer = read_footer(source_, segment);
+    SegmentIndex index{read_footer(source_, segment)};
     bytes_read_ += segment.footer.length;
-    return footer;
+    SegmentIndex::Layer& all = index.layers.emplace_back(index.rows);
+    for (const BlockBounds& block : index.blocks) all.blocks.emplace_back(block.first_time, block.last_time);
+    return index;
   });
 }
 

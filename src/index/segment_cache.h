@@ -1,6 +1,6 @@
 #pragma once
 
-#include "index/footer.h"
+#include "index/layer.h"
 #include "index/memory_cache.h"
 
 namespace corrow {
@@ -36,7 +36,8 @@ class SegmentCache {
       ByteSource& source, size_t capacity, Counters& counters,
       IsHere is_here = [](const SegmentInfo&) { return true; });
 
-  std::shared_ptr<const Footer> footer(const SegmentInfo& segment);
+  std::shared_ptr<const SegmentIndex> index(const SegmentInfo& segment);
+  std::shared_ptr<const Footer> footer(const SegmentInfo& segment) { return index(segment); }
   // For the reads below: see ByteSource::session().
   std::unique_ptr<ByteSource> session() { return source_.session(); }
   // The first keeps nothing.
