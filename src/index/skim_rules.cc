@@ -1,0 +1,68 @@
+#include "index/skim_rules.h"
+
+#include <algorithm>
+#include <span>
+
+#include "index/wire.h"
+
+namespace corrow {
+namespace {
+
+// They are stored as they lie in memory, which has no padding.
+static_assert(sizeof(ValueLimits) == 40 && sizeof(SkimRule) == 48);
+
+template <class T>
+std::vector<T> get_counted(WireReader& in) {
+  const std::string_view stored = in.bytes(in.get<uint32_t>() * sizeof(T));
+  std::vector<T> values(stored.size() / sizeof(T));
+  stored.copy(reinterpret_cast<char*>(values.data()), stored.size());
+  return values;
+}
+
+template <class T>
+void put_counted(Bytes& out, const std::vector<T>& values) {
+  put<uint32_t>(out, values.size());
+  out.append(reinterpret_cast<const char*>(values.data()), values.size() * sizeof(T));
+}
+
+}  // namespace
+
+SkimRules SkimRules::parse(std::string_view stored, const Schema& schema) {
+  WireReader in(stored);
+  SkimRules rules;
+  rules.bounds = get_counted<ValueLimits>(in);
+  for (uint32_t left = in.get<uint32_t>(); left > 0; --left)
+    rules.boxes.push_back(get_counted<ValueLimits>(in));
+  rules.all = get_counted<SkimRule>(in);
+  require_well_formed(in.done(), "nothing follows the rules of skims");
+  require_well_formed(rules.bounds.size() == schema.size() || (rules.bounds.empty() && rules.all.empty()),
+                      "each column has bounds");
+  for (const Box& box : rules.boxes)
+    for (const ValueLimits& limits : box)
+      require_well_formed(limits.column < schema.size(), "a box limits columns that exist");
+  for (const SkimRule& rule : rules.all) {
+    require_well_formed(rule.key == SkimRule::kNoKey || rule.key < schema.size(), "a key is a column");
+    for (const RowSet& set : {rule.rows, rule.prompts, rule.delayed})
+      for (const uint16_t box : set.without)
+        require_well_formed(box == RowSet::kNoBox || box < rules.boxes.size(),
+                            "a rule names boxes that exist");
+  }
+  return rules;
+}
+
+Bytes SkimRules::encode() const {
+  Bytes stored;
+  put_counted(stored, bounds);
+  put<uint32_t>(stored, boxes.size());
+  for (const Box& box : boxes) put_counted(stored, box);
+  put_counted(stored, all);
+  return stored;
+}
+
+size_t SkimRules::bytes() const {
+  size_t sum = std::span(bounds).size_bytes() + std::span(all).size_bytes();
+  for (const Box& box : boxes) sum += sizeof(Box) + std::span(box).size_bytes();
+  return sum;
+}
+
+}  // namespace corrow

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "index/layer.h"
+
+namespace corrow {
+
+struct Plan;
+
+// Where one role's events are looked for in one segment.
+struct RoleLayers {
+  // It has each of the role's events that bears on one of the plan's own pairs, in whichever segments those
+  // lie. It may lack others: a prompt with no partner, or a veto's event that is near no pair.
+  uint32_t layer = 0;
+  // It is cheap to look in, and may lack any. So it can prove a veto, but not clear it.
+  uint32_t at_hand = 0;
+  bool has_events = true;  // If not, none of the segment's rows passes the role's cut.
+};
+
+// Proves which layers serve a plan. Safe to use from many threads.
+class LayerChooser {
+ public:
+  // Keeps a reference to the plan, whose roles are complete.
+  explicit LayerChooser(const Plan& plan);
+  ~LayerChooser();
+
+  // For each of Plan::roles. It takes some microseconds and reads nothing.
+  std::vector<RoleLayers> choose(const SegmentIndex& index) const;
+
+ private:
+  struct Demands;
+
+  const Plan& plan_;
+  std::unique_ptr<const Demands> demands_;
+};
+
+}  // namespace corrow
