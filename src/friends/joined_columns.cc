@@ -6,7 +6,7 @@
 #include "base/column_finder.h"
 #include "expr/suggest.h"
 #include "friends/following.h"
-#include "friends/friend_sketch.h"
+#include "friends/joined_rows.h"
 #include "index/joined.h"
 #include "load/late_checks.h"
 
@@ -125,24 +125,9 @@ class JoinedColumns : public Joined {
                                [&](const Part& part) { return has_column(part.columns, name); });
   }
 
-  std::shared_ptr<const Footer> visible(std::shared_ptr<const Footer> stored) const override {
-    if (!moves_position()) return stored;
-    auto footer = std::make_shared<Footer>(*stored);
-    for (Field& field : footer->schema)
-      if (Position::is_axis(field.name) || std::ranges::contains(position_.columns(), field.name))
-        field.name.clear();
-    return footer;
-  }
-
   std::unique_ptr<RowSource> rows(const Timeline::Run& run, const SegmentInfo& segment,
                                   std::unique_ptr<RowSource> stored, SegmentCache& cache) const override {
     return std::make_unique<JoinedRows>(sources_of(run, segment, cache), std::move(stored), cache);
-  }
-
-  std::unique_ptr<AddedSketch> sketch(const Timeline::Run& run, const SegmentInfo& segment,
-                                      SegmentCache& cache) const override {
-    return std::make_unique<FriendSketch>(*run.schema, sources_of(run, segment, cache), moves_position(),
-                                          segment, cache);
   }
 
  private:
@@ -152,10 +137,6 @@ class JoinedColumns : public Joined {
     uint64_t write = 0;
     std::vector<AddedTo> friends;
   };
-
-  bool moves_position() const {
-    return !position_.is_usual() || std::ranges::any_of(nullable_, Position::is_axis);
-  }
 
   std::vector<JoinedRows::Source> sources_of(const Timeline::Run& run, const SegmentInfo& segment,
                                              SegmentCache& cache) const {
@@ -167,7 +148,6 @@ class JoinedColumns : public Joined {
       JoinedRows::Source& source = sources.emplace_back(Field{position_.outer(field.name), field.type});
       if (const auto owner = owners_.find(source.field.name); owner != owners_.end()) {
         source.parts = parts_in(*owner->second, run.number);
-        if (!source.parts.empty()) source.work = JoinWork::of(segment, source.parts.front(), cache);
       } else {
         source.stored = finder.index_of(source.field.name);
         source.stored_type = footer->schema.at(*source.stored).type;

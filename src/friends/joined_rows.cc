@@ -3,26 +3,9 @@
 #include <algorithm>
 #include <ranges>
 
-#include "search/exact/common_schema.h"
+#include "search/pipeline/common_schema.h"
 
 namespace corrow::dataset {
-namespace {
-
-// A block of a friend mostly comes from another node, which costs as much as coding so many rows.
-constexpr uint64_t kRowsPerBlock = 1024;
-
-uint64_t work_for(std::span<const uint32_t> rows) {
-  uint64_t work = 0;
-  for (uint32_t last = UINT32_MAX; const uint32_t row : rows) {
-    work += row / kBlockRows != last / kBlockRows ? kRowsPerBlock
-            : row / kUnitRows != last / kUnitRows ? kUnitRows
-                                                  : 1;
-    last = row;
-  }
-  return work;
-}
-
-}  // namespace
 
 void JoinedRows::gather(std::span<const uint32_t> rows, std::span<const WantedColumn> columns) {
   std::vector<WantedColumn> stored;
@@ -68,7 +51,6 @@ void JoinedRows::gather(std::span<const uint32_t> rows, std::span<const WantedCo
   }
   for (const auto& [source, targets] : reads | std::views::values) {
     PartReader& reader = reader_of(*source);
-    if (source->work) *source->work->rows += work_for(rows);
     reader.read(reader.find(events), rows.size(), targets);
   }
 }

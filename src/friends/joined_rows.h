@@ -4,18 +4,6 @@
 
 namespace corrow::dataset {
 
-// What searches have lately spent on joining one friend to one segment, in rows that could have been coded.
-struct JoinWork {
-  static std::shared_ptr<const JoinWork> of(const SegmentInfo& segment, const Part& first,
-                                            SegmentCache& cache) {
-    return cache.memory().get({segment.footer, SegmentCache::kFriendWork, first.write},
-                              [] { return JoinWork(); });
-  }
-  size_t bytes() const { return sizeof *rows; }
-
-  std::unique_ptr<std::atomic<uint64_t>> rows = std::make_unique<std::atomic<uint64_t>>();
-};
-
 // A segment's rows with its friends' columns, as Joined::rows() describes.
 class JoinedRows : public RowSource {
  public:
@@ -25,7 +13,6 @@ class JoinedRows : public RowSource {
     std::optional<size_t> stored;
     Type stored_type{};
     std::span<const Part> parts;
-    std::shared_ptr<const JoinWork> work;  // If there are any.
   };
 
   JoinedRows(std::vector<Source> sources, std::unique_ptr<RowSource> stored, SegmentCache& cache,
@@ -33,10 +20,6 @@ class JoinedRows : public RowSource {
       : sources_(std::move(sources)), stored_(std::move(stored)), cache_(cache), reads_(reads) {}
 
   void gather(std::span<const uint32_t> rows, std::span<const WantedColumn> columns) override;
-  // False if the column is null for all events with such numbers.
-  bool may_have(size_t column, uint64_t least_event, uint64_t greatest_event) {
-    return sources_[column].stored || reader_of(sources_[column]).has_any(least_event, greatest_event);
-  }
 
  private:
   PartReader& reader_of(const Source& source) {

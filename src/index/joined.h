@@ -3,7 +3,6 @@
 #include <map>
 #include <set>
 
-#include "index/added_sketch.h"
 #include "index/row_source.h"
 #include "index/segment_cache.h"
 
@@ -34,16 +33,11 @@ class Joined {
   // Whether a column of nullable() has been added to any event of the run.
   virtual bool covers(const Timeline::Run& run, const std::string& column) const = 0;
 
-  // The stored footer, but without the name of any column whose codes would mislead.
-  virtual std::shared_ptr<const Footer> visible(std::shared_ptr<const Footer> stored) const = 0;
   // Its columns are numbered as in the run's schema. Those of nullable() are NaN or 0 where they are null,
   // and their number plus the schema's size gives a byte for each row: 0 for null. It keeps references to
   // `run` and `cache`, and must not outlive this.
   virtual std::unique_ptr<RowSource> rows(const Timeline::Run& run, const SegmentInfo& segment,
                                           std::unique_ptr<RowSource> stored, SegmentCache& cache) const = 0;
-  // For the columns that visible() lacks. The same holds for it.
-  virtual std::unique_ptr<AddedSketch> sketch(const Timeline::Run& run, const SegmentInfo& segment,
-                                              SegmentCache& cache) const = 0;
 };
 
 }  // namespace corrow

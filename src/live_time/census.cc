@@ -7,7 +7,7 @@
 #include "index/joined.h"
 #include "live_time/parts.h"
 #include "live_time/steps.h"
-#include "search/exact/scan.h"
+#include "search/pipeline/scan.h"
 #include "search/outputs/output.h"
 #include "search/spec/friends.h"
 

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "live_time/probes.h"
-#include "search/exact/scan.h"
+#include "search/pipeline/scan.h"
 #include "search/spec/implication.h"
 
 namespace corrow {

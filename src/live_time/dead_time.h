@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/time_set.h"
-#include "search/exact/events.h"
+#include "search/pipeline/events.h"
 
 namespace corrow {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/time_set.h"
-#include "search/exact/plan.h"
+#include "search/pipeline/plan.h"
 #include "search/spec/cut_parts.h"
 
 // A gate is a test that takes time out: the run or the time alone decides it.

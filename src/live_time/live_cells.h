@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/time_set.h"
-#include "search/exact/plan.h"
+#include "search/pipeline/plan.h"
 
 namespace corrow {
 

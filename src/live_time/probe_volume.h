@@ -1,7 +1,7 @@
 #pragma once
 
 #include "expr/analysis.h"
-#include "search/exact/plan.h"
+#include "search/pipeline/plan.h"
 
 namespace corrow {
 

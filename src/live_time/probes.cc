@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "live_time/run_starts.h"
-#include "search/exact/scan.h"
-#include "search/exact/window.h"
+#include "search/pipeline/scan.h"
+#include "search/pipeline/window.h"
 #include "search/spec/cut_parts.h"
 #include "search/spec/implied_vetoes.h"
 

@@ -2,8 +2,8 @@
 
 #include "base/time_set.h"
 #include "live_time/probe_volume.h"
-#include "search/exact/events.h"
-#include "search/exact/window.h"
+#include "search/pipeline/events.h"
+#include "search/pipeline/window.h"
 
 // Probes are imagined pairs: a prompt at any time, and its delayed event `dt` later at the same
 // point.

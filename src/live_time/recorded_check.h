@@ -1,7 +1,7 @@
 #pragma once
 
 #include "live_time/live_cells.h"
-#include "search/exact/scan.h"
+#include "search/pipeline/scan.h"
 
 // A search counts members wherever they lie, but only recorded time is live, and only good runs are good.
 namespace corrow {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "search/exact/scan.h"
+#include "search/pipeline/scan.h"
 #include "search/spec/quality.h"
 
 namespace corrow {

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "search/exact/name_check.h"
-#include "search/exact/roster.h"
-#include "search/exact/scan.h"
+#include "search/pipeline/name_check.h"
+#include "search/pipeline/roster.h"
+#include "search/pipeline/scan.h"
 #include "search/outputs/narrowing.h"
 #include "search/outputs/output.h"
 #include "search/outputs/run_tables.h"
@@ -102,14 +102,8 @@ Page Search::run(const Slice& slice, const PageLimits& limits, SegmentCache& cac
   const Timeline& timeline = *state_->plan.timeline;
   const Timeline::Segment& home = timeline.segments[timeline.segment_of(slice.from.prompt)];
   PageReads reads(cache, timeline, home);
-  for (;; reads.give_up_sketch()) {
-    try {
-      Reader reader(state_->plan, reads, limits);
-      return state_->output->run(slice, limits, reader);
-    } catch (const SketchLost&) {
-      continue;
-    }
-  }
+  Reader reader(state_->plan, reads, limits);
+  return state_->output->run(slice, limits, reader);
 }
 
 Bytes Search::roster(const RosterWanted& wanted, const PageLimits& limits, SegmentCache& cache) const {

@@ -39,7 +39,7 @@ struct Page {
 
 using Digest = std::array<uint64_t, 2>;
 
-// Names a Roster (exact/roster.h), for a node that has planned the same search. The rows are the snapshot's.
+// Names a Roster (pipeline/roster.h), for a node that has planned the same search. The rows are the snapshot's.
 struct RosterWanted {
   Digest digest;
   uint64_t role;

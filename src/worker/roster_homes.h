@@ -8,7 +8,7 @@
 
 namespace corrow {
 
-// Gets a segment's rosters (search/exact/roster.h) from the node that searches it, which has its sketch in
+// Gets a segment's rosters (search/pipeline/roster.h) from the node that searches it, which has its sketch in
 // memory and its values on disk, and gives other nodes those of this one. Close `transport` before destroying
 // it.
 class RosterHomes {

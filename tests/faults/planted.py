@@ -93,7 +93,7 @@ BUGS = {
         replaces=True,
     ),
     "drops_edge_pairs": Bug(
-        "src/search/exact/scan.cc",
+        "src/search/pipeline/scan.cc",
         "const auto next = std::ranges::partition_point(segments, is_passed);",
         "if (segment_ && role_ == Plan::kDelayedRole) break;",
         EXACT,
@@ -235,7 +235,7 @@ BUGS = {
         trial=when_arranged,
     ),
     "searches_a_run_that_lacks_a_column": Bug(
-        "src/search/exact/plan.cc",
+        "src/search/pipeline/plan.cc",
         "for (const Timeline::Run* run : columns.variants) in_run(run);",
         "",
         HONEST,
@@ -378,69 +378,6 @@ BUGS |= {
     ),
     "publishes_an_outdated_offer": by_test(
         "dataset_test", "Offers.*", "src/load/offers.cc", "saved->changed > offer.revision()", "false", ATOMIC
-    ),
-}
-
-
-def in_the_coarse_pass(file, before, code):
-    return by_test("coarse_pass_test", "*", f"src/search/coarse/{file}", before, code, EXACT)
-
-
-BUGS |= {
-    "takes_a_pair_at_the_windows_end_for_sure": in_the_coarse_pass(
-        "join.cc", "& (gap.high <= window.high)", "& (gap.low <= window.high)"
-    ),
-    "sees_nothing_in_the_segment_before": in_the_coarse_pass(
-        "surroundings.cc", "known.low <= windows_.start[at] &&", ""
-    ),
-    "rounds_a_sphere_inward": in_the_coarse_pass(
-        "kernels.cc", "std::max((index << shift) - 1, 0)", "(index << shift)"
-    ),
-    "takes_a_maybe_for_a_dead_time": in_the_coarse_pass(
-        "dead_time.cc", "verdicts[index] != kYes", "verdicts[index] == kNo"
-    ),
-    "sketches_past_the_watermark": in_the_coarse_pass(
-        "sieve.cc", "layer.entry_from(end_row)", "layer.size()"
-    ),
-}
-
-
-def in_the_skims(file, before, code):
-    return by_test("search_test", "Skims.*", f"src/{file}", before, code, EXACT)
-
-
-BUGS |= {
-    "skims_nothing_before_a_pair": in_the_skims("index/pair_skims.cc", "<= span) --first;", "== 0) --first;"),
-    "skims_no_partner_in_a_crowd": in_the_skims("index/pair_skims.cc", "? 2 * span : span", "? 0 : span"),
-    "takes_a_skim_of_closer_pairs": in_the_skims(
-        "search/coarse/skim_choice.cc", "reach <= skim.reach", "reach / 4 <= skim.reach"
-    ),
-    "takes_a_skim_of_rarer_prompts": in_the_skims(
-        "search/coarse/skim_choice.cc", "skim.least <= prompt", "skim.least <= prompt + 1"
-    ),
-    "looks_beside_pairs_for_common_events": in_the_skims(
-        "search/coarse/pass.cc", "return !has_them ||", "return (has_them && false) ||"
-    ),
-    "pairs_a_burst_in_a_skim": in_the_skims(
-        "search/coarse/pairing.cc", "in_burst ? nullptr :", "in_burst && false ? nullptr :"
-    ),
-}
-
-
-def in_a_shower(file, before, code):
-    return by_test("search_test", "Showers.*", f"src/search/coarse/{file}", before, code, EXACT)
-
-
-BUGS |= {
-    "reaches_too_few_in_a_crowd": in_a_shower(
-        "pairing.cc", "ticks[first + lags + 1].low", "ticks[first + lags + 1].low + 99'999"
-    ),
-    "looks_back_from_too_few_words": in_a_shower(
-        "pairing.cc", "forward ? 1 : parts_for(count, kWordEntries) + 1", "1"
-    ),
-    "ends_a_dead_time_late": in_a_shower("dead_time.cc", "later[index], last", "later[index] + 1, last"),
-    "passes_over_a_visitor": in_a_shower(
-        "kernels.cc", "start + std::bit_width(left);", "start + std::bit_width(left / 2);"
     ),
 }
 

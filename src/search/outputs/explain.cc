@@ -1,5 +1,4 @@
-#include "search/coarse/pairing.h"
-#include "search/exact/prompt_rows.h"
+#include "search/pipeline/prompt_rows.h"
 #include "search/outputs/output.h"
 
 namespace corrow {
@@ -30,33 +29,15 @@ class Explain : public Output {
   explicit Explain(const Plan& plan) : plan_(plan) {}
 
   Page run(const Slice& slice, const PageLimits& /*limits*/, Reader& reader) const override {
-    const Timeline::Segment& segment = reader.segment_at(slice.from.prompt);
-    coarse::Pass* pass = reader.coarse(segment);
-    const std::optional<const Skim*> members = pass ? coarse::Pairing::choose(*pass).common : std::nullopt;
     Page page;
     PromptRows scope(reader, {slice.from.prompt, slice.end});
     while (const std::optional<RowRange> range = scope.next()) {
       page.count(kEntriesKey, range->end - range->first);
       for (size_t role = 0; role < plan_.roles.size(); ++role) {
-        const Skim* skim = nullptr;
-        uint64_t passing = segment.stored.rows;
-        if (pass) {
-          const coarse::Sieve& sieve = pass->sieve(role);
-          skim = members && plan_.is_member(role) ? *members : pass->list_of(role);
-          passing = sieve.most_rows();
-        }
-        // Shares that add up to the whole, however the segment is sliced.
-        auto share = [&](uint64_t whole) {
-          auto before = [&](uint64_t row) { return (row - segment.first_row) * whole / segment.stored.rows; };
-          return before(range->end) - before(range->first);
-        };
-        const Layer layer = !pass  ? kExact
-                            : skim ? (skim == pass->pair_skim() && plan_.is_member(role) ? kPairSkim : kSkim)
-                            : pass->sketch().skims().all.empty() ? kOnlySketch
-                                                                 : kSketch;
-        page.count(key(role, layer), share(passing == 0 ? 0 : skim ? skim->rows : segment.stored.rows));
+        const Layer layer = kExact;
+        page.count(key(role, layer), range->end - range->first);
         page.count(key(role, layer) + kEntries, range->end - range->first);
-        page.count(key(role, kSkim) + kPassing, share(passing));
+        page.count(key(role, kSkim) + kPassing, range->end - range->first);
       }
     }
     return page;

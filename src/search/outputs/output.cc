@@ -1,8 +1,8 @@
 #include "search/outputs/output.h"
 
-#include "search/exact/event_checks.h"
-#include "search/exact/pairs.h"
-#include "search/exact/prompt_rows.h"
+#include "search/pipeline/event_checks.h"
+#include "search/pipeline/pairs.h"
+#include "search/pipeline/prompt_rows.h"
 
 namespace corrow {
 namespace {

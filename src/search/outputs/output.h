@@ -1,6 +1,6 @@
 #pragma once
 
-#include "search/exact/events.h"
+#include "search/pipeline/events.h"
 #include "search/search.h"
 
 namespace corrow {

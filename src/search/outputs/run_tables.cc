@@ -6,8 +6,8 @@
 
 #include <cmath>
 
-#include "search/exact/name_check.h"
-#include "search/exact/plan.h"
+#include "search/pipeline/name_check.h"
+#include "search/pipeline/plan.h"
 
 namespace corrow {
 namespace {

@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "search/exact/near.h"
+#include "search/pipeline/near.h"
 #include "search/outputs/output.h"
 #include "search/spec/cut_parts.h"
 #include "search/spec/entry.h"

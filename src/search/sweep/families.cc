@@ -4,7 +4,7 @@
 #include <map>
 #include <ranges>
 
-#include "search/exact/common_schema.h"
+#include "search/pipeline/common_schema.h"
 #include "search/spec/quality.h"
 #include "search/spec/reach.h"
 #include "search/spec/shifts.h"

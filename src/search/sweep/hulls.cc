@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "search/exact/role.h"
+#include "search/pipeline/role.h"
 
 namespace corrow {
 namespace {

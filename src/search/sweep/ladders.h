@@ -3,7 +3,7 @@
 #include <functional>
 #include <map>
 
-#include "search/exact/events.h"
+#include "search/pipeline/events.h"
 
 namespace corrow {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "search/exact/name_check.h"
+#include "search/pipeline/name_check.h"
 #include "search/spec/implication.h"
 #include "search/sweep/varied_pairs.h"
 #include "search/sweep/varied_vetoes.h"

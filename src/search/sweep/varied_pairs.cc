@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "search/exact/look_steps.h"
-#include "search/exact/looks.h"
-#include "search/exact/near.h"
-#include "search/exact/vetoes.h"
+#include "search/pipeline/look_steps.h"
+#include "search/pipeline/looks.h"
+#include "search/pipeline/near.h"
+#include "search/pipeline/vetoes.h"
 #include "search/sweep/hulls.h"
 #include "search/sweep/varied_vetoes.h"
 
@@ -108,7 +108,7 @@ class VariedPairs : public Output {
       std::ranges::transform(any[0], left[variant], any[0].begin(), std::bit_or());
     Indices tried = any.rows(0);
     if (!found.doubts.empty())
-      std::erase_if(tried, [&](uint32_t pair) { return (found.doubts[pair] & coarse::doubt_of(veto)) == 0; });
+      std::erase_if(tried, [&](uint32_t pair) { return (found.doubts[pair] & doubt_of(veto)) == 0; });
     return tried;
   }
 

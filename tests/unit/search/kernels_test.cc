@@ -1,4 +1,4 @@
-#include "search/exact/kernels.h"
+#include "search/pipeline/kernels.h"
 
 #include <gtest/gtest.h>
 #include <hwy/highway.h>
@@ -8,7 +8,7 @@
 #include <random>
 #include <ranges>
 
-#include "search/exact/grid.h"
+#include "search/pipeline/grid.h"
 
 namespace corrow {
 namespace {

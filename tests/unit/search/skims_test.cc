@@ -2,10 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include <map>
 
-#include "search/coarse/pairing.h"
-#include "search/exact/reader.h"
 #include "snapshot.h"
 #include "support/detector_events.h"
 
@@ -73,18 +70,8 @@ class Analyst {
   const bool has_positions_;
 };
 
-// The kind of skim in which the first segment finds the pairs.
-std::optional<Skim::Kind> kind_for(TestSnapshot& snapshot, const Json& search) {
-  const Plan plan(Json{{"search", search}}, snapshot.timeline());
-  const PageLimits limits{1, Clock::now()};
-  PageReads reads(snapshot.cache(), *plan.timeline, plan.timeline->segments.front());
-  Reader reader(plan, reads, limits);
-  const Skim* skim = coarse::Pairing::choose(*reader.coarse(reads.home())).common.value_or(nullptr);
-  return skim ? std::optional(skim->kind) : std::nullopt;
-}
-
 TEST(Skims, ChangeNoAnswer) {
-  std::map<std::optional<Skim::Kind>, int> with_pairs;
+  int with_pairs = 0;
   for (const uint64_t seed : seeds(9)) {
     const DetectorEvents events(seed, 40'000);
     const Table rows = events.table();
@@ -99,7 +86,7 @@ TEST(Skims, ChangeNoAnswer) {
       const Driving driving = turn % 4 == 0 ? Driving{.page_bytes = 20'000, .slice_rows = 7001} : Driving{};
       const Answer want = snapshot.search({{"search", search}, {"output", "count"}, {"skims", false}});
       EXPECT_EQ(snapshot.search({{"search", search}, {"output", "count"}}, driving).report, want.report);
-      with_pairs[kind_for(snapshot, search)] += want.report["count"] > 0;
+      with_pairs += want.report["count"] > 0;
       if (want.report["count"] > 20'000) continue;
       expect_same_rows(snapshot.search({{"search", search}}, driving).rows,
                        snapshot.search({{"search", search}, {"skims", false}}).rows);
@@ -109,9 +96,7 @@ TEST(Skims, ChangeNoAnswer) {
       }
     }
   }
-  EXPECT_GT(with_pairs[Skim::kOfPairs], 50);
-  EXPECT_GT(with_pairs[Skim::kOfFollowers], 0);
-  EXPECT_GT(with_pairs[std::nullopt], 10);
+  EXPECT_GT(with_pairs, 60);
 }
 
 const Json kStandard = Json::parse(R"json({
@@ -130,20 +115,6 @@ TEST(Skims, SpareAStandardSearchTheSketch) {
   EXPECT_EQ(snapshot.counters["sketch_rows_searched"], 0);
   EXPECT_LT(snapshot.counters["skim_rows_searched"], 600'000 / 3);
   EXPECT_LT(snapshot.counters["exact_rows_searched"], 600'000 / 50);
-}
-
-TEST(Skims, ThatAreDamagedLeaveTheSketch) {
-  TestSnapshot snapshot({quiet_events()}, [] { return 200'000; });
-  const Answer want = snapshot.search({{"search", kStandard}, {"skims", false}});
-  for (const Timeline::Segment& segment : snapshot.timeline()->segments) {
-    const Footer footer = read_footer(snapshot.store(), segment.stored);
-    for (const Skim& skim : Skims::parse(footer.read(snapshot.store(), footer.skims), footer).all)
-      snapshot.store().objects[footer.address.object][skim.place.offset] ^= 1;
-  }
-  const int64_t exact = snapshot.counters["exact_rows_searched"];
-  expect_same_rows(snapshot.search({{"search", kStandard}}).rows, want.rows);
-  EXPECT_GE(snapshot.counters["sketch_rows_searched"], 600'000);
-  EXPECT_LT(snapshot.counters["exact_rows_searched"] - exact, 600'000 / 50);
 }
 
 }  // namespace

@@ -1,0 +1,351 @@
+#include "search/pipeline/plan.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "index/joined.h"
+#include "search/pipeline/event_checks.h"
+#include "search/pipeline/events.h"
+#include "search/pipeline/name_check.h"
+#include "search/pipeline/plain_forms.h"
+#include "search/spec/look_sides.h"
+#include "search/spec/reach.h"
+#include "search/spec/scope.h"
+#include "search/spec/shifts.h"
+
+namespace corrow {
+namespace {
+
+using expr::Expression;
+using expr::Subject;
+
+std::optional<std::array<size_t, 3>> find_position(const Schema& schema) {
+  std::array<size_t, 3> columns{};
+  for (size_t axis = 0; axis < columns.size(); ++axis) {
+    columns[axis] = std::ranges::find(schema, std::string(1, "xyz"[axis]), &Field::name) - schema.begin();
+    if (columns[axis] == schema.size()) return std::nullopt;
+  }
+  return columns;
+}
+
+std::array<TimeSet, 2> off_of_needed(const SearchRequest& request, const PartTimes& off) {
+  std::array<TimeSet, 2> all;
+  if (off.own.empty()) return all;
+  for (auto [times, parts] : std::views::zip(all, request.probes.needed_parts))
+    for (const uint32_t part : parts) times.append_range(off.own.at(part));
+  const SearchSpec& search = request.search;
+  return {prolonged(united(std::move(all[0])), search.gap_margin),
+          prolonged(united(std::move(all[1])),
+                    search.scope_of == SearchSpec::ScopeOf::kBoth ? search.gap_margin : 0)};
+}
+
+// Fills in the roles of a plan, and everything that refers to them.
+class Planner {
+ public:
+  explicit Planner(Plan& plan) : plan_(plan) {}
+
+  void plan_search() {
+    const SearchSpec& search = plan_.search();
+    const Offsets window = search.window.value_or(Offsets{});
+    plan_.stretches = search.shifts ? search.shifts->stretches(window) : std::vector{window};
+    bound_vetoes();
+    const bool needs_all =
+        plan_.request.output == SearchOutput::kCutFlow || plan_.request.output == SearchOutput::kLiveTime;
+    add_role("prompt", needs_all ? search.prompt : member_cut(search, Subject::kPrompt));
+    if (search.window)
+      add_role("delayed", needs_all ? search.delayed : member_cut(search, Subject::kDelayed));
+    for (const ClassSpec& spec : search.classes) add_class(spec);
+    for (const LookSpec& spec : search.vetoes) add_veto(spec);
+    for (const NearSpec& spec : search.near) add_near(spec);
+    if (search.every_third)
+      for (const std::string_view name : kThirdEventColumns)
+        plan_.near_schema.push_back({std::format("{}_{}", search.near[*search.every_third].look.name, name),
+                                     plan_.schema()[index_of(plan_.schema(), name)].type});
+    add_where();
+    plan_.veto_yields = std::vector<VetoYield>(plan_.vetoes.size());
+  }
+
+ private:
+  // Where the end of a window can lie, from one of the anchor's events.
+  Offsets measured_from(Subject origin, WindowEnd end) const {
+    auto [low, high] = plan_.span();
+    if (end.anchor == origin) return {end.offset, end.offset};
+    return end.anchor == Subject::kDelayed ? Offsets{end.offset + low, end.offset + high}
+                                           : Offsets{end.offset - high, end.offset - low};
+  }
+
+  void note_columns(size_t role, const Expression& cut, Subject subject) const {
+    for (const expr::Input& input : cut.inputs())
+      if (const size_t column = index_of(plan_.schema(), input.name);
+          input.source == expr::Source::kColumn && input.subject == subject && column < plan_.schema().size())
+        plan_.roles[role].columns.insert(column);
+  }
+
+  void note_members(const Expression& cut) const {
+    note_columns(Plan::kPromptRole, cut, Subject::kPrompt);
+    if (plan_.search().window) note_columns(Plan::kDelayedRole, cut, Subject::kDelayed);
+  }
+
+  size_t add_role(std::string name, const Expression& cut) {
+    plan_.roles.emplace_back(std::move(name), cut, plan_);
+    note_columns(plan_.roles.size() - 1, cut, Subject::kEvent);
+    plan_.roles.back().cut_columns = std::exchange(plan_.roles.back().columns, {kTimeColumn});
+    return plan_.roles.size() - 1;
+  }
+
+  void add_where() {
+    auto [where, near_where] = split_by(plan_.search().where, expr::Source::kNear);
+    note_members(where);
+    plan_.near_where = plan_.compile_cut(near_where);
+    plan_.pair_condition =
+        condition(plan_.search().shifts ? set_shifted_part_aside(where) : where, Subject::kDelayed);
+  }
+
+  // Returns what can be tested before the shift is known.
+  Expression set_shifted_part_aside(const Expression& where) {
+    const auto [before, after] = split_by_time(where, Subject::kDelayed);
+    plan_.shifted_where = plan_.compile_cut(after);
+    if (!plan_.shifted_where) return before;
+    const std::optional<Condition::Sphere> sphere = plan_.sphere_of(where, Subject::kDelayed);
+    if (!sphere) return before;
+    return Expression::all_of(
+        {before, expr::parse_cut({"where", std::format("distance <= {} mm", sphere->radius)},
+                                 {.context = expr::Context::kPair})});
+  }
+
+  Look look(size_t role, WindowEnd from, WindowEnd to, const Expression& where,
+            Subject visitor = Subject::kEvent) const {
+    note_columns(role, where, visitor);
+    note_members(where);
+    return {role, from, to, where, condition(where, visitor)};
+  }
+
+  Condition condition(const Expression& where, Subject visitor) const {
+    Condition made{visitor, plan_.compile_cut(where), plan_.sphere_of(where, visitor),
+                   tube_of(where, visitor, plan_.schema())};
+    made.plain = plain_form(made, where);
+    return made;
+  }
+
+  std::optional<Condition::Plain> plain_form(const Condition& condition, const Expression& where) const {
+    const auto& sphere = condition.sphere;
+    std::vector<Expression> parts = (sphere ? sphere->rest_cut : where).conjuncts();
+    Condition::Plain plain;
+    if (sphere) plain.sure = plain.most = sphere->squared;
+    std::erase_if(parts, [&](const Expression& part) {
+      if (const auto same = same_in(part, condition.visitor, plan_.schema());
+          same && !plain.same && same->column < plan_.schema().size() && same->column != kTimeColumn &&
+          !is_float(plan_.schema()[same->column].type) && !plan_.is_nullable(same->column))
+        return plain.same = same, true;
+      if (!sphere || !holds_within(part, sphere->radius * kNearlyAll, {condition.visitor, sphere->centre}))
+        return false;
+      return plain.sure = largest_square_within(sphere->radius * kNearlyAll), true;
+    });
+    if (parts.size() != size_t{condition.tube.has_value()}) return std::nullopt;
+    if (!condition.tube) return plain;
+    // With any other radius its square, times that of a direction, may not be a normal number.
+    const double radius = condition.tube->radius;
+    if (sphere || !(radius > 1e-50 && radius < 1e50)) return std::nullopt;
+    constexpr double kRounding = 1e-9;
+    return {{plain.same, radius * radius * (1 - kRounding), radius * radius * (1 + kRounding)}};
+  }
+
+  void bound_vetoes() {
+    const SearchSpec& search = plan_.search();
+    if (!search.shifts && search.sure_vetoes.empty()) return;
+    sure_vetoes_ = search.sure_vetoes.empty() ? search.vetoes : search.sure_vetoes;
+    wider_vetoes_ = search.vetoes;
+    if (!search.shifts) return;
+    for (LookSpec& veto : sure_vetoes_) veto = narrowest_unshifted(veto, *search.window);
+    for (LookSpec& veto : wider_vetoes_) veto = widest_unshifted(veto, *search.window);
+  }
+
+  void add_veto(const LookSpec& spec) {
+    const size_t index = plan_.vetoes.size();
+    const size_t role = add_role(spec.name, spec.events);
+    VetoPlan& veto = plan_.vetoes.emplace_back(spec.name, looks_of(spec, role), spec.place);
+    if (!plan_.search().window || plan_.request.output == SearchOutput::kLiveTime) return;
+    if (sure_vetoes_.empty()) {
+      for (const Look& each : veto.looks) add_member_looks(each, veto);
+      return;
+    }
+    LookSpec sure = sure_vetoes_[index];
+    if (sure.events.shared_root() != spec.events.shared_root())
+      sure.where = Expression::all_of({sure.events, sure.where});
+    VetoPlan narrower;
+    for (const Look& each : looks_of(sure, role)) add_member_looks(each, narrower);
+    for (const Look& each : looks_of(wider_vetoes_[index], role)) add_member_looks(each, veto);
+    veto.surely = std::move(narrower.surely);
+  }
+
+  void add_member_looks(const Look& whole, VetoPlan& veto) const {
+    const bool by_delayed = !whole.where.uses(Subject::kPrompt) &&
+                            (whole.where.uses(Subject::kDelayed) || (whole.from.anchor == Subject::kDelayed &&
+                                                                     whole.to.anchor == Subject::kDelayed));
+    const Subject member = by_delayed ? Subject::kDelayed : Subject::kPrompt;
+    const Subject other = by_delayed ? Subject::kPrompt : Subject::kDelayed;
+    const Offsets from = measured_from(member, whole.from);
+    const Offsets to = measured_from(member, whole.to);
+    if (whole.where.uses(other)) {
+      std::vector<Expression> parts = whole.where.conjuncts();
+      std::erase_if(parts, [&](const Expression& part) { return part.uses(other); });
+      veto.possibly.push_back(
+          look(whole.role, {member, from.low}, {member, to.high}, Expression::all_of(parts)));
+      return;
+    }
+    veto.possibly.push_back(
+        {whole.role, {member, from.low}, {member, to.high}, whole.where, whole.condition});
+    // The times that all the member's pairs look at.
+    if (from.high <= to.low)
+      veto.surely.push_back({whole.role,
+                             {member, from.high},
+                             {member, to.low},
+                             whole.where,
+                             whole.condition,
+                             measured_from(member, {other, 0})});
+  }
+
+  void add_class(const ClassSpec& spec) {
+    plan_.classes.push_back(
+        {spec.name, plan_.compile(spec.brief_events()),
+         look(add_role("with of " + spec.name, spec.with), {Subject::kEvent, spec.window.low},
+              {Subject::kEvent, spec.window.high}, spec.where, Subject::kOther)});
+    plan_.classes.back().look.at_least = spec.at_least;
+    for (const expr::Input& input : Expression::all_of({spec.events, spec.with, spec.where}).inputs())
+      if (input.source == expr::Source::kClass)
+        plan_.classes[index_of(plan_.classes, input.name)].is_nested = true;
+  }
+
+  std::vector<Look> looks_of(const LookSpec& spec, size_t role) const {
+    std::vector<Look> looks;
+    for (const LookSpec& side : sides_of(spec)) looks.push_back(look(role, side.from, side.to, side.where));
+    return looks;
+  }
+
+  void add_near(const NearSpec& spec) {
+    size_t role = add_role(spec.look.name, spec.look.events);
+    NearPlan near{
+        .looks = looks_of(spec.look, role), .pick = spec.pick, .first_column = plan_.near_schema.size()};
+    if (spec.closeness) {
+      note_columns(role, *spec.closeness, Subject::kEvent);
+      near.closeness = plan_.compile(*spec.closeness);
+      const expr::Node& root = spec.closeness->root();
+      if (root.op == expr::Op::kInput && root.input.source == expr::Source::kDistance)
+        near.nearest_to = root.input.subject;
+    }
+    near.place = spec.look.place;
+    if (spec.look.around == Around::kEither) {
+      LookSpec both = spec.look;
+      both.around = Around::kBoth;
+      near.overlap = looks_of(both, role).front();
+    }
+    plan_.near_schema.push_back({spec.look.name + "_count", Type::kInt64});
+    for (const NamedValue& output : spec.outputs) {
+      note_columns(role, output.value, Subject::kEvent);
+      near.outputs.push_back(plan_.compile(output.value));
+      plan_.near_schema.push_back({output.name, near.outputs.back().type()});
+    }
+    for (const NamedValue& sum : spec.sums) {
+      note_columns(role, sum.value, Subject::kEvent);
+      near.sums.push_back(plan_.compile(sum.value));
+      plan_.near_schema.push_back({sum.name, Type::kFloat64});
+    }
+    plan_.near.push_back(std::move(near));
+  }
+
+  Plan& plan_;
+  // For each veto, one that sees no more and one that sees no less, which need no shift. Empty if the vetoes
+  // themselves serve.
+  std::vector<LookSpec> sure_vetoes_;
+  std::vector<LookSpec> wider_vetoes_;
+};
+
+}  // namespace
+
+Plan::Plan(const Json& json, std::shared_ptr<const Timeline> snapshot)
+    : Plan(parse_search_request(json), std::move(snapshot),
+           json.contains(kVariantsKey) ? json[kVariantsKey] : Json()) {}
+
+Plan::Plan(SearchRequest parsed, std::shared_ptr<const Timeline> snapshot, const Json& variants)
+    : timeline(std::move(snapshot)),
+      request(std::move(parsed)),
+      needs(request.needs ? *request.needs : needs_of(request, search())) {
+  scope = prompt_scope(search(), *timeline);
+  columns = variants.is_null() ? common_schema(*timeline, scope, needs.reach)
+                               : common_schema(*timeline, variants.get<std::vector<uint32_t>>());
+  position_columns = find_position(schema());
+  if (variants.is_null()) check_names(*this);
+  if (search().quality) off = search().quality->times_of(search().quality->off, *timeline);
+  needed_off = off_of_needed(request, off);
+  if (request.output != SearchOutput::kLiveTime) keep_members_in_scope(request.search, off, *timeline);
+  for (auto [cut, times] :
+       std::views::zip(std::array{&request.search.prompt, &request.search.delayed}, needed_off))
+    if (request.output == SearchOutput::kRates && !times.empty() &&
+        (search().window || cut == &search().prompt))
+      *cut = Expression::all_of({*cut, time_lies_in(times).negated()});
+  spell_out_equalities(request.search, schema());
+  using enum SearchOutput;
+  if (request.skims && !request.stands_for_several &&
+      std::ranges::contains(std::array{kRows, kCount, kHistogram}, request.output))
+    spell_out_empty_nears(request.search);
+  Planner planner(*this);
+  planner.plan_search();
+  picks = Picks(search().events, roles[kPromptRole].cut);
+  plan_event_checks(*this);
+}
+
+Plan::~Plan() = default;
+
+bool Plan::is_nullable(size_t column) const {
+  return timeline->joined && timeline->joined->nullable().contains(schema()[column].name);
+}
+
+expr::Program Plan::compile(const Expression& expression) const {
+  auto layout_of = [&](const Schema& schema, std::string origin) {
+    auto layout = expr::Layout::of(schema, std::move(origin), &near_schema);
+    if (timeline->joined) layout.nullable = &timeline->joined->nullable();
+    layout.guessed = timeline->segments.empty();
+    constexpr auto kExact = static_cast<Nanos>(expr::kExactInFloat);
+    layout.has_large_times = !layout.guessed && (timeline->segments.front().stored.first_time < -kExact ||
+                                                 timeline->watermark > kExact);
+    return layout;
+  };
+  auto in_run = [&](const Timeline::Run* run) {
+    return expr::Program(expression, layout_of(*run->schema, std::format("run {}", run->number)));
+  };
+  if (columns.variants.size() == 1) return in_run(columns.variants.front());
+  for (const Timeline::Run* run : columns.variants) in_run(run);
+
+  // A snapshot without events has no columns to check against, and its searches find nothing.
+  Schema assumed = schema();
+  if (timeline->segments.empty())
+    for (const expr::Input& input : expression.inputs())
+      if (!std::ranges::contains(assumed, input.name, &Field::name))
+        assumed.push_back({input.name, Type::kInt64});
+  return {expression, layout_of(assumed, "the runs in reach")};
+}
+
+std::optional<Condition::Sphere> Plan::sphere_of(const Expression& where, Subject visitor) const {
+  if (!position_columns || !where.uses(visitor)) return std::nullopt;
+  expr::Assumptions known;
+  if (visitor == Subject::kDelayed)
+    known[expr::Input::dt()] = expr::ValueSet::between(
+        0, std::nextafter(static_cast<double>(search().window.value_or(Offsets{}).high), INFINITY));
+  for (Subject centre : {Subject::kPrompt, Subject::kDelayed, Subject::kEvent}) {
+    if (centre == visitor || !where.uses(centre)) continue;
+    auto distance = visitor == Subject::kEvent ? expr::Input::distance(centre, visitor)
+                                               : expr::Input::distance(visitor, centre);
+    std::optional<double> radius = proved_radius(where, distance, known);
+    if (!radius) continue;
+    known[distance] = expr::ValueSet::between(0, *radius);
+    const Expression rest = left_to_test(where, known);
+    return {{centre, *radius, largest_square_within(*radius), rest, compile_cut(rest)}};
+  }
+  return std::nullopt;
+}
+
+std::optional<expr::Program> Plan::compile_cut(const Expression& cut) const {
+  return cut.passes_everything() ? std::nullopt : std::optional(compile(cut));
+}
+
+}  // namespace corrow
