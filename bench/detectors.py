@@ -11,12 +11,11 @@ import shutil
 from argparse import ArgumentParser, Namespace
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager, ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from random import Random
-from unittest.mock import patch
 
 import pyarrow.parquet as pq
 from corrow.local import LocalCluster
@@ -37,7 +36,6 @@ from bench.harness.yardsticks import Expected, Yardsticks
 
 _COPIES = 3
 _DIRTY_HZ = 250  # Of radioactivity, radon and hot spots. About a quarter of detectors have more.
-_NO_HOUSEKEEPING = {"scrub_pause_seconds": 86_400, "rebalance_pause_seconds": 86_400}
 _LESS_MEMORY = {"half": 5, "a quarter": 2.5}  # Bytes an entry.
 
 # The first drawn detectors have these, in turn.
@@ -204,7 +202,7 @@ class Trial:
         print(f"  Restarted with {bytes_an_entry} bytes of memory an entry:")
         cluster.down()
         cluster.configure(settings=setup.cache(self._entries, options.nodes, bytes_an_entry))
-        with _on_path(options.programs):
+        with setup.on_path(options.programs):
             cluster.start()
         score = Score(self._detector.detector)
         with Asker(cluster, options.give_up, not options.no_skims) as asker:
@@ -230,10 +228,10 @@ class Trial:
     @contextmanager
     def _loaded(self, folder: Path, programs: Path | None, score: Score) -> Iterator[LocalCluster]:
         options = self._options
-        settings = setup.cache(self._entries, options.nodes) | _NO_HOUSEKEEPING | setup.settings(options)
+        settings = setup.cache(self._entries, options.nodes) | setup.NO_HOUSEKEEPING | setup.settings(options)
         with ExitStack() as stack:
             stack.callback(shutil.rmtree, folder, ignore_errors=True)
-            with _on_path(programs):
+            with setup.on_path(programs):
                 cluster = stack.enter_context(LocalCluster.up(folder, options.nodes, settings))
             empty = processes.disk_bytes(cluster)
             load = partial(self._detector.load, cluster.config, self._runs)
@@ -275,12 +273,6 @@ class Trial:
                     pq.ParquetWriter(folder / "events.parquet", events.schema, use_dictionary=False)
                 )
                 writer.write_table(events)
-
-
-def _on_path(programs: Path | None) -> AbstractContextManager[object]:
-    return patch.dict(
-        os.environ, PATH=os.pathsep.join(map(str, filter(None, (programs, os.environ["PATH"]))))
-    )
 
 
 def _is_dirty(described: Description) -> bool:

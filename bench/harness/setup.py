@@ -5,15 +5,18 @@ import random
 import tempfile
 from argparse import ArgumentParser, Namespace
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
+from unittest.mock import patch
 
 from corrow import Database
 from corrow.local import LocalCluster
 
 from bench.harness.detector import Detector
+
+NO_HOUSEKEEPING = {"scrub_pause_seconds": 86_400, "rebalance_pause_seconds": 86_400}
 
 
 def add_arguments(parser: ArgumentParser, cores: int, entries: float | None = None) -> None:
@@ -66,6 +69,12 @@ def cluster(options: Namespace, defaults: dict[str, float] | None = None) -> Ite
     chosen = (defaults or {}) | settings(options)
     with machine(options) as folder, LocalCluster.up(folder, options.nodes, chosen) as started:
         yield started
+
+
+def on_path(programs: Path | None) -> AbstractContextManager[object]:
+    return patch.dict(
+        os.environ, PATH=os.pathsep.join(map(str, filter(None, (programs, os.environ["PATH"]))))
+    )
 
 
 def cores() -> int:
