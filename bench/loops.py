@@ -1,6 +1,7 @@
 """A folder of events and searches, in the nodes' CPU time, beside the loops that came with them.
 
-The folder has `run*.parquet`, `searches.json` and `expected.json`, as the programs in bench/halls write them.
+The folder has `run*.parquet`; `searches.json`, a list of each search's `id`, `kind` and `arguments`; and
+`expected.json`, which gives each id's `count`, and its loop's `cpu_seconds`.
 Five nodes of two cores together cache 10 bytes an entry. They start afresh, each search is asked once, and
 every count is checked.
 """
