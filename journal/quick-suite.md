@@ -148,3 +148,9 @@ The guess that the first run's CPU times were inflated by its neighbours was wro
 - ASan's `Size.GivesNewNodesAnEvenShareWhenItDoubles/24` failed: a volume was sealed between a write and its commit, which the test does not expect. It passed in the first run. What sealed it was not found. The likely cause is a holder that was starved, since 17 tests ran at once, each with an equal share of the cores however many nodes it has.
   The test is unchanged. The stage now runs 10 at once, and has not been timed so.
 - In a separate run at a load of about 150, `test_a_running_cluster_gains_disks_and_loses_and_retires_one` passed in 573 s, for its usual 12. That is not traced.
+
+## The longest fault tests must not go first
+
+The next run failed in seven fault tests, six of them for too few batches or answers in their time. It was on the same code, but each Python stage took half as much CPU again, so the cores were slower.
+All seven were in the four files that had been moved to the front, where six of them ran at once beside ten other workers. That is the mistake of "Seventeen workers, longest tests first" above, made again.
+The files have their old order back, and the fault tests no longer share the machine with other clusters. No test changed.

@@ -12,8 +12,6 @@ import pytest
 from corrow.local import LocalCluster
 from corrow.local.node import end_all
 
-LONGEST = {"test_disks", "test_harsh", "test_schedules", "test_upgrade"}  # Of the fault tests.
-
 
 def pytest_configure(config):
     """Linux shares cores by session, so all workers together would get only as much as one node."""
@@ -33,13 +31,10 @@ def pytest_collection_modifyitems(items):
         has_cluster = item.path.parent.name == "faults" or "make_cluster" in item.fixturenames
         return has_cluster and "module" not in scopes
 
-    def is_long(item):
-        return item.path.match("faults/*") and item.path.stem in LONGEST and "timed" not in item.keywords
-
     for item in items:
         if not goes_singly(item):
             item.add_marker(pytest.mark.xdist_group(f"{item.path.parent.name}.{item.path.stem}"))
-    items.sort(key=lambda item: ("cluster" in item.fixturenames, not is_long(item)))
+    items.sort(key=lambda item: "cluster" in item.fixturenames)
 
 
 @pytest.fixture(autouse=True)
