@@ -58,7 +58,6 @@ inline const std::map<std::string_view, std::string_view> kTotals = {
     {"rows_converted", "Rows that this node rewrote in the present stored format."},
     {"rows_loaded", "Rows loaded through this node."},
     {"runs_merged", "Loaded runs that were out of order."},
-    {"rosters_given", "Lists of a segment's rare events that this node gave others, for long windows."},
     {"scrub_bytes_read", "Reread to find rot."},
     {"searches", "Searches that this node took as a gateway."},
     {"searches_refused", "Searches that this node turned away as overloaded."},

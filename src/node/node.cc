@@ -71,9 +71,8 @@ Node::Node(const NodeOptions& options, FileSystem& files, Catalog& catalog, Peer
                              Homes::home(segment.footer, holders, *homes_.prices()) == self;
                     }},
                counters),
-      rosters_(options.storage.self.id, datasets_, storage_.reader(), homes_, cache_, peers, counters),
-      worker_(datasets_, cache_, disk_pace_, warming_, rosters_, peers, Seal(options.storage.cluster_id),
-              options.cores, counters),
+      worker_(datasets_, cache_, disk_pace_, warming_, peers, Seal(options.storage.cluster_id), options.cores,
+              counters),
       searches_(catalog_, datasets_, storage_.reader(), peers, homes_, worker_, counters),
       fetches_(storage_.reader(), Seal(options.storage.cluster_id)),
       users_(options.admin_token_sha256, kTrustInOldAccounts, catalog_, peers, directory,

@@ -62,7 +62,6 @@ class Node {
   SegmentCache cache_;
   Homes homes_;
   Warming warming_;
-  RosterHomes rosters_;
   Worker worker_;
   Searches searches_;
   Fetches fetches_;

@@ -2,12 +2,11 @@
 
 #include <algorithm>
 
-#include "search/pipeline/name_check.h"
-#include "search/pipeline/roster.h"
-#include "search/pipeline/scan.h"
 #include "search/outputs/narrowing.h"
 #include "search/outputs/output.h"
 #include "search/outputs/run_tables.h"
+#include "search/pipeline/name_check.h"
+#include "search/pipeline/scan.h"
 #include "search/spec/scope.h"
 #include "search/sweep/sweep.h"
 
@@ -104,10 +103,6 @@ Page Search::run(const Slice& slice, const PageLimits& limits, SegmentCache& cac
   PageReads reads(cache, timeline, home);
   Reader reader(state_->plan, reads, limits);
   return state_->output->run(slice, limits, reader);
-}
-
-Bytes Search::roster(const RosterWanted& wanted, const PageLimits& limits, SegmentCache& cache) const {
-  return roster_for_peer(state_->plan, wanted, limits, cache);
 }
 
 void Search::check_sample(SegmentCache& cache) const {

@@ -37,27 +37,13 @@ struct Page {
   void count(uint64_t key, int64_t number) { tally.emplace_back(key, number); }
 };
 
-using Digest = std::array<uint64_t, 2>;
-
-// Names a Roster (pipeline/roster.h), for a node that has planned the same search. The rows are the snapshot's.
-struct RosterWanted {
-  Digest digest;
-  uint64_t role;
-  uint64_t first_row;
-  uint64_t end_row;
-};
-// Gives what Search::roster() does on the segment's own node; nullopt if this is that, or it does not answer.
-using AskHome = std::function<std::optional<Bytes>(const SegmentInfo&, const RosterWanted&,
-                                                   const std::function<void()>& pause_point)>;
-
 // A page ends soon after either limit is reached, but always makes progress.
 struct PageLimits {
   size_t bytes;
   Clock::time_point until;
   std::stop_token abandoned;  // Ends even a page whose few pairs look through vast windows, with kRetry.
   std::function<void()>
-      give_way;      // Called often, since such a page can't end on time. It may wait, or throw.
-  AskHome ask_home;  // May be empty.
+      give_way;  // Called often, since such a page can't end on time. It may wait, or throw.
 };
 
 // Throws kRetry if it is.
@@ -112,9 +98,6 @@ class Search {
 
   // The same slice gives the same pairs on any node, however the rows are cut into segments.
   Page run(const Slice& slice, const PageLimits& limits, SegmentCache& cache) const;
-
-  // For PageLimits::ask_home on another node. Throws kRetry if the two would not list the same events.
-  Bytes roster(const RosterWanted& wanted, const PageLimits& limits, SegmentCache& cache) const;
 
   // Throws kInput if the sum of some pages' tallies shows that the answer is beyond a limit.
   void check_so_far(const Tally& total) const;

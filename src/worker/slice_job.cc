@@ -28,16 +28,14 @@ struct Dropped : std::exception {};
 class Job : public std::enable_shared_from_this<Job> {
  public:
   Job(const SliceCall& call, std::shared_ptr<const Timeline> timeline, SegmentCache& cache,
-      Scheduler& scheduler, SearchBudget& budget, std::shared_ptr<Effort> effort, std::stop_token abandoned,
-      AskHome ask_home)
+      Scheduler& scheduler, SearchBudget& budget, std::shared_ptr<Effort> effort, std::stop_token abandoned)
       : call_(call),
         timeline_(std::move(timeline)),
         cache_(cache),
         scheduler_(scheduler),
         budget_(budget),
         effort_(std::move(effort)),
-        abandoned_(std::move(abandoned)),
-        ask_home_(std::move(ask_home)) {}
+        abandoned_(std::move(abandoned)) {}
 
   void start() {
     std::unique_lock lock(mutex_);
@@ -160,8 +158,8 @@ class Job : public std::enable_shared_from_this<Job> {
         if (Scheduler::turn_is_over()) await_turn(placed);
       };
       try {
-        Page page = search().run(
-            slice, {page_bytes_, Clock::now() + kUnitTime, abandoned_, give_way, ask_home_}, cache_);
+        Page page =
+            search().run(slice, {page_bytes_, Clock::now() + kUnitTime, abandoned_, give_way}, cache_);
         lock.lock();
         record(slice, std::move(page));
       } catch (const Dropped&) {
@@ -235,7 +233,6 @@ class Job : public std::enable_shared_from_this<Job> {
   SearchBudget& budget_;
   const std::shared_ptr<Effort> effort_;
   const std::stop_token abandoned_;
-  const AskHome ask_home_;
   size_t page_bytes_ = 0;
 
   // These are set while there is only one runner.
@@ -266,9 +263,9 @@ class Job : public std::enable_shared_from_this<Job> {
 
 SliceReply run_slices(const SliceCall& call, std::shared_ptr<const Timeline> timeline, SegmentCache& cache,
                       Scheduler& scheduler, SearchBudget& budget, std::shared_ptr<Effort> effort,
-                      const std::stop_token& abandoned, const AskHome& ask_home) {
+                      const std::stop_token& abandoned) {
   auto job = std::make_shared<Job>(call, std::move(timeline), cache, scheduler, budget, std::move(effort),
-                                   abandoned, ask_home);
+                                   abandoned);
   job->start();
   return job->finish();
 }

@@ -18,6 +18,6 @@ inline constexpr Duration kLongestPage = 10min;
 // or bytes are spent, or it is abandoned. The segments of `timeline` may differ from the gateway's.
 SliceReply run_slices(const SliceCall& call, std::shared_ptr<const Timeline> timeline, SegmentCache& cache,
                       Scheduler& scheduler, SearchBudget& budget, std::shared_ptr<Effort> effort,
-                      const std::stop_token& abandoned, const AskHome& ask_home = {});
+                      const std::stop_token& abandoned);
 
 }  // namespace corrow

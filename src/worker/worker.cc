@@ -14,11 +14,10 @@ constexpr int kYieldsToLess = 4;
 }  // namespace
 
 Worker::Worker(Datasets& datasets, SegmentCache& cache, const DiskPace& pace, const Warming& warming,
-               RosterHomes& rosters, Transport& transport, Seal seal, unsigned cores, Counters& counters)
+               Transport& transport, Seal seal, unsigned cores, Counters& counters)
     : datasets_(datasets),
       cache_(cache),
       warming_(warming),
-      rosters_(rosters),
       seal_(seal),
       slice_calls_(counters["slice_calls"]),
       pace_(pace),
@@ -47,8 +46,7 @@ Bytes Worker::work(const Bytes& request, const std::stop_token& abandoned) {
   const std::vector<Slice> asked = call.slices;
   const std::vector<Slice> declined =
       call.may_decline ? warming_.take_cold(call.slices, *timeline) : std::vector<Slice>();
-  SliceReply reply = run_slices(call, std::move(timeline), cache_, scheduler_, budget_, effort, abandoned,
-                                rosters_.for_search(call.query));
+  SliceReply reply = run_slices(call, std::move(timeline), cache_, scheduler_, budget_, effort, abandoned);
   reply.declined = !declined.empty();
   for (const Slice& slice : declined) reply.spans.push_back({slice.from});
   std::ranges::inplace_merge(reply.spans, reply.spans.end() - std::ssize(declined), {}, &Span::from);

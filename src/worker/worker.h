@@ -5,7 +5,6 @@
 #include "worker/admission.h"
 #include "worker/effort.h"
 #include "worker/forecast.h"
-#include "worker/roster_homes.h"
 #include "worker/scheduler.h"
 #include "worker/seal.h"
 #include "worker/search_budget.h"
@@ -21,7 +20,7 @@ class Worker {
  public:
   // `pace` is of the TimedSource that `cache` reads from.
   Worker(Datasets& datasets, SegmentCache& cache, const DiskPace& pace, const Warming& warming,
-         RosterHomes& rosters, Transport& transport, Seal seal, unsigned cores, Counters& counters);
+         Transport& transport, Seal seal, unsigned cores, Counters& counters);
 
   unsigned cores() const { return scheduler_.cores(); }
   float stretch() const { return scheduler_.stretch(); }
@@ -42,7 +41,6 @@ class Worker {
   Datasets& datasets_;
   SegmentCache& cache_;
   const Warming& warming_;
-  RosterHomes& rosters_;
   const Seal seal_;
   Counter& slice_calls_;
   const DiskPace& pace_;

@@ -6,10 +6,6 @@ import pyarrow as pa
 RUNS, RUN_ROWS, HOUR = 8, 80_000, 3600 * 10**9
 
 
-def rosters_given(db):
-    return sum(node["counters"].get("rosters_given", 0) for node in db.status()["nodes"] if node["counters"])
-
-
 def test_a_veto_of_hours_is_exact_with_and_without_the_segments_homes(make_cluster):
     cluster = make_cluster()
     rng = np.random.default_rng(1)
@@ -38,7 +34,6 @@ def test_a_veto_of_hours_is_exact_with_and_without_the_segments_homes(make_clust
         for run in range(RUNS):
             snapshot = db.load(table.slice(run * RUN_ROWS, RUN_ROWS), set="time = time * 1 ns")
         assert 300 < count(0.995) == expected(0.995) < 1500
-        assert rosters_given(db) > 0
         cluster.nodes[3].kill()
         cluster.nodes[4].pause()
         assert count(0.996) == expected(0.996)

@@ -77,8 +77,6 @@ class Events {
   // Reads these columns at once, which is quicker than asking for each.
   void load(std::span<const size_t> columns) const;
 
-  const MemoryCache::Key* kept_as = nullptr;  // If they are all of a roster.
-
  private:
   enum class Kind { kColumn, kWidened, kClass, kMoved, kRows, kKeys };
   struct Gathered {

@@ -1,6 +1,5 @@
 #include "search/pipeline/look_steps.h"
 
-#include "search/pipeline/roster.h"
 #include "search/look_room.h"
 
 namespace corrow {
@@ -25,17 +24,7 @@ void for_each_chunk(Reader& reader, const Look& look, const Windows& windows,
     }
     return true;
   };
-  uint64_t row = 0;
-  for (const RowRange piece : pieces_to_list(reader, times, look.to.offset - look.from.offset)) {
-    reader.pause_point();
-    const std::shared_ptr<const Roster> roster = Roster::of(reader, look.role, piece);
-    if (roster->size().value_or(SIZE_MAX) > room_for_look(reader.held_events())) continue;
-    if (row < piece.first && !take_all(Scan(reader, look.role, times, {row, piece.first}))) return;
-    const Reader::Scope scope(reader);
-    if (!take(roster->open(reader, look.role, piece))) return;
-    row = piece.end;
-  }
-  take_all(Scan(reader, look.role, std::move(times), {row}));
+  take_all(Scan(reader, look.role, std::move(times)));
 }
 
 }  // namespace corrow

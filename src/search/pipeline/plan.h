@@ -94,12 +94,6 @@ struct EventCheck {
   std::optional<size_t> column;                // Or whose common type may not hold their values.
 };
 
-// See role_digest.h.
-struct RoleDigest {
-  std::array<uint64_t, 2> digest;
-  Nanos reach;  // Of its classes, either way.
-};
-
 // A search request, compiled for the runs in its reach. Safe to use from many threads.
 struct Plan {
   static constexpr size_t kPromptRole = 0;
@@ -154,8 +148,6 @@ struct Plan {
   std::optional<expr::Program> near_where;     // The rest.
 
   mutable std::vector<VetoYield> veto_yields;
-  mutable std::once_flag digested;
-  mutable std::vector<RoleDigest> role_digests;
 };
 
 }  // namespace corrow

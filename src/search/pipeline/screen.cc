@@ -3,11 +3,10 @@
 #include <algorithm>
 #include <numeric>
 
-#include "search/pipeline/look_steps.h"
-#include "search/pipeline/looks.h"
-#include "search/pipeline/roster.h"
 #include "search/look_room.h"
 #include "search/outputs/output.h"
+#include "search/pipeline/look_steps.h"
+#include "search/pipeline/looks.h"
 
 namespace corrow {
 namespace {
@@ -97,7 +96,6 @@ const Events* Screen::list(std::span<const VetoPlan> vetoes) {
     longest = std::max(longest, look.to.offset - look.from.offset);
   }
   TimeSet times = windows.united();
-  if (!pieces_to_list(reader_, times, longest).empty()) return nullptr;
   times.clear();
   for (const Look& look : looks) {
     TimeSet both;

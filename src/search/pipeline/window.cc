@@ -25,7 +25,6 @@ constexpr size_t kGridTrial = 1 << 16;
 // One that is kept need not pay for itself in one batch, and a tube is far dearer to try than a sphere.
 constexpr size_t kShortGridSpan = 16;
 constexpr size_t kLeastGridTries = 1 << 12;
-constexpr double kLargestGridShare = 1.0 / 8;
 
 constexpr size_t kBoxUnits = 16;  // Of rows, in the sample.
 
@@ -88,18 +87,6 @@ std::shared_ptr<const Grid> grid_for(const Tuples& anchors, const Events& events
   if (!sphere && !tube) return nullptr;
   const uint64_t tries = spans.total(spans.first.size());
   if (tries < std::max(kLeastGridTries, spans.first.size() * kShortGridSpan)) return nullptr;
-  if (const MemoryCache::Key* roster = events.kept_as) {
-    const uint64_t shape = sphere ? absl::HashOf(sphere->radius) : absl::HashOf(tube->radius, tube->columns);
-    const auto began = Clock::now();
-    auto grid = events.reader().cache().memory().get(
-        {roster->object, roster->kind - SegmentCache::kRoster + SegmentCache::kGrid, roster->detail + shape},
-        [&] {
-          Grid made = grid_of(events, condition);
-          events.reader().shared_work += Clock::now() - began;
-          return made;
-        });
-    return !sphere || grid->share() < kLargestGridShare ? grid : nullptr;
-  }
   if (tries < events.size() * kGridTriesPerEvent) return nullptr;
   if (sphere) {
     constexpr size_t kTooMany = kGridTrial / kGridTriesPerMatch;

@@ -154,41 +154,6 @@ TEST_F(Hours, NoEventBeyondTheWatermarkIsRemembered) {
   expect_exact_answer(request);
 }
 
-TEST_F(Hours, EachVetoingEventIsReadOnceHoweverLongTheWindow) {
-  Json request = request_for(kNeutronVeto);
-  for (const char* start : {"-10 min", "-50 min"}) {
-    request["search"]["vetoes"][0]["window"][0] = start;
-    const int64_t before = snapshot_.counters["exact_rows_searched"];
-    snapshot_.search(request, {.hurried = true, .slice_rows = 5000});
-    EXPECT_LT(snapshot_.counters["exact_rows_searched"] - before, kEvents / 4) << start;
-  }
-}
-
-TEST_F(Hours, OtherSegmentsAreListedByTheirHomes) {
-  Json request = request_for(kNeutronVeto);
-  request["search"]["runs"] = {2};
-  TestSnapshot home(runs_, [] { return kSegmentRows; }), stranger(history(2), [] { return 80'000; });
-  auto asking = [&](TestSnapshot& other, int& given) -> AskHome {
-    return [&](const SegmentInfo&, const RosterWanted& wanted, const auto&) {
-      std::optional<Bytes> roster;
-      given +=
-          !error_of([&] { roster = Search(request, other.timeline()).roster(wanted, {}, other.cache()); });
-      return roster;
-    };
-  };
-  int by_home = 0, by_stranger = 0;
-  const Timeline::Segment& first = snapshot_.timeline()->segments.front();
-  const Json want = home.search(without_sketches(request)).report;
-  snapshot_.store().before_read = [&](const Address& address) {
-    EXPECT_NE(address.object, first.stored.footer.object);
-  };
-  EXPECT_EQ(snapshot_.search(request, {.ask_home = asking(home, by_home)}).report, want);
-  EXPECT_GE(by_home, 2);
-  TestSnapshot cold(runs_, [] { return kSegmentRows; });
-  EXPECT_EQ(cold.search(request, {.ask_home = asking(stranger, by_stranger)}).report, want);
-  EXPECT_EQ(by_stranger, 0);
-}
-
 TEST_F(Hours, NeedNoCache) {
   TestSnapshot bare(runs_, [] { return kSegmentRows; }, kAllTime.end, 0);
   EXPECT_EQ(bare.search(request_for(kNeutronVeto)).report,

@@ -19,7 +19,6 @@ struct Driving {
   std::stop_token abandoned;
   bool narrowed = false;  // Each slice is run with only its own part of the scope and of the tables.
   std::function<void()> give_way;
-  AskHome ask_home;
 };
 
 struct Answer {
@@ -52,7 +51,7 @@ class TestSnapshot {
       for (uint64_t first = whole.from.prompt; first < whole.end; first += step) {
         for (std::optional<Cursor> from = Cursor{first}; from;) {
           PageLimits limits{driving.page_bytes, driving.hurried ? Clock::now() : Clock::time_point::max(),
-                            driving.abandoned, driving.give_way, driving.ask_home};
+                            driving.abandoned, driving.give_way};
           Page page = runner.run({*from, std::min(first + step, whole.end)}, limits, cache_);
           check(!page.resume || *page.resume > *from, "a page makes progress");
           answer.rows.append(page.rows);
