@@ -87,4 +87,5 @@ Left as they were:
 
 - A title that has a stored run's number is refused. That is exact, and `#` settles it.
 - A file that names only ns, MeV and mm loads as a clean one, so `# in MeV` does not refuse `* 1 keV`, as 0.8.0 did. Else `# bins of 25 ns` would refuse every `t * 1 s`.
-- `LENGTHS IN M. Energies ...` passes for an initial before a name. Authors are far more common.
+
+An initial before a name was at first passed over, since authors are common. But `LENGTHS IN M. Energies ...` then loaded metres as millimetres, in silence. The exception is gone, and `M. Curie` costs one option.

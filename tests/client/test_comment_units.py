@@ -31,13 +31,14 @@ REMARKS = {
     "source position (cm): (0, 0, 100)": "x y z",
     "UNITS: TIME NS, LENGTH M": "x y z",
     "lengths are m": "x y z",
+    "LENGTHS IN M. Energies in MeV": "x y z",
     "位置单位cm": "x y z",
     "units: ps, GeV": "time energy",
 }
 ORDINARY = [
     "Alice's run, in ns, MeV and mm",
     "Hall D, second pass, day 3: contact us",
-    "24 hours of min bias, taken at 3 p.m. by M. Curie",
+    "24 hours of min bias, taken at 3 p.m. by C. S. Wu",
     "I'm a title with dates as %Y-%m-%d",
     "Export of the GPSD log from Taiwan",
 ]

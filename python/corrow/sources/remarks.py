@@ -7,8 +7,8 @@ from typing import NamedTuple
 from corrow.sources.units import CLOCK, Measure, Stated, measure_of, name_and_unit
 
 _LATIN = "[A-Za-zµμÀ-ÖØ-öø-ɏ]+"  # Other scripts set no space before a unit.
-# Letters, with what binds them into one word: `Alice's`, `p.m.`, the `%m` of a date, the initial of a name.
-_WORD = re.compile(rf"\b[A-Z]\. ?(?=[A-Z][a-z]{{2}})|\b[ap]\.[emM]\b|%?{_LATIN}(?:['\u2019]{_LATIN})?")
+# Letters, with what binds them into one word: `Alice's`, `p.m.`, the `%m` of a date.
+_WORD = re.compile(rf"\b[ap]\.[emM]\b|%?{_LATIN}(?:['\u2019]{_LATIN})?")
 _PARTED = re.compile(
     r"(?i)(pico|nano|micro|milli|centi|kilo|mega|giga|electron)[- ](?=ev\b|electron|volt|sec|met)"
 )
