@@ -91,6 +91,7 @@ void Membership::enrol() {
     Member member = member_at(self);
     enrol_release(transaction, member, /*is_new=*/!before);
     member.set_incarnation(context_.incarnation);
+    member.set_cores(context_.options.cores);
     news.update(member);
     member.set_draining(before && before->draining() && !before->removed());
     transaction.put(member_key(self.id), std::move(member));

@@ -124,6 +124,7 @@ Storage::~Storage() = default;
 ObjectWriter& Storage::writer() { return state_->writer; }
 const cluster::Salvage& Storage::salvage() const { return state_->salvage; }
 ObjectReader& Storage::reader() { return state_->reader; }
+std::shared_ptr<const cluster::Roster> Storage::roster() const { return state_->map.roster(); }
 std::map<uint64_t, size_t> Storage::ranks() const { return state_->map.ranks(); }
 std::vector<Holders> Storage::all_holders(std::span<const uint64_t> volumes) const {
   return state_->map.all_holders(volumes);

@@ -16,6 +16,7 @@
 namespace corrow {
 namespace cluster {
 class Salvage;
+struct Roster;
 }
 
 // One node's part in the cluster's storage: it joins, checks its inventory, holds fragments for others,
@@ -31,6 +32,8 @@ class Storage {
   ObjectWriter& writer();
   ObjectReader& reader();
   const cluster::Salvage& salvage() const;
+  // The same object until a node changes.
+  std::shared_ptr<const cluster::Roster> roster() const;
   // This node's place among the holders of each index volume that it has, up or not.
   std::map<uint64_t, size_t> ranks() const;
   // As ObjectReader::holders, but up or not.

@@ -162,6 +162,12 @@ void Health::failed(NodeId node, Work work, Duration waited) {
   lapse.failing = true;
 }
 
+void Health::put_on_probation(NodeId node, Duration lag, Duration time) {
+  std::lock_guard lock(mutex_);
+  for (const Work work : {Work::kSearch, Work::kRead})
+    lapses_[index(work)][node] = {.lag = lag, .noted = Clock::now(), .held_for = time};
+}
+
 void Health::call_started(NodeId node) {
   std::lock_guard lock(mutex_);
   Contact& contact = contacts_[node];

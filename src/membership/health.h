@@ -55,6 +55,9 @@ class Health {
   // A call is late and still unanswered. The node is pinged too, since the call may be withdrawn.
   void overdue(NodeId node, Work work, Duration waited);
   void failed(NodeId node, Work work, Duration waited);
+  // Some gateway has found the node to be far slower than its fellows. It has this `lag` in searches and in
+  // small reads, for so long. Nothing else gives a lag in searches.
+  void put_on_probation(NodeId node, Duration lag, Duration time);
 
   // For Peers, which reports every call and sends the pings.
   void call_started(NodeId node);

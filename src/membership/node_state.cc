@@ -32,7 +32,8 @@ NodeState state_of(const Member* member, const Heartbeat* heartbeat) {
           .unwritable = member->unwritable(),
           .draining = member->draining(),
           .has_silent_disk = std::ranges::contains(member->disks(), "silent", &Disk::state),
-          .raw_capacity = member->raw_capacity()};
+          .raw_capacity = member->raw_capacity(),
+          .cores = member->cores()};
 }
 
 NodeState state_of(Transaction& transaction, NodeId node) {

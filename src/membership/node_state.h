@@ -25,6 +25,7 @@ struct NodeState {
   bool draining = false;
   bool has_silent_disk = false;  // Any of its slots may be out of reach.
   uint64_t raw_capacity = 0;     // 0 if it has not said.
+  unsigned cores = 0;            // Likewise.
   Clock::time_point down_since;  // As this node saw it.
 
   bool takes_data() const { return up && !unwritable && !draining; }

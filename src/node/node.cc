@@ -9,7 +9,8 @@ namespace {
 constexpr Duration kTrustInOldAccounts = 10s;
 constexpr Duration kLongestCatchUp = 1s;
 
-StorageOptions wired(StorageOptions options, Catalog& catalog) {
+StorageOptions wired(StorageOptions options, unsigned cores, Catalog& catalog) {
+  options.cores = cores;
   options.recall_removal = std::bind_front(recall_removal, std::ref(catalog));
   return options;
 }
@@ -44,7 +45,7 @@ Node::Node(const NodeOptions& options, FileSystem& files, Catalog& catalog, Peer
       restore_(catalog_, options.lineage),
       upgrade_(catalog_),
       keys_(options.keys, options.storage.self.id, catalog_, peers, directory),
-      storage_(wired(options.storage, catalog_), files, catalog_, peers, directory, counters),
+      storage_(wired(options.storage, options.cores, catalog_), files, catalog_, peers, directory, counters),
       datasets_(wired(options.datasets, storage_, &monitor_, peers, directory), catalog_, storage_.writer(),
                 storage_.reader(), storage_.salvage(), counters),
       cache_(index_source_, options.cache_bytes, counters,

@@ -13,6 +13,7 @@ namespace corrow {
 struct StorageOptions {
   std::string cluster_id;
   NodeAddress self;
+  unsigned cores = 1;
   std::string directory;  // This node's own folder; made if absent.
   // As DiskOptions::listed.
   std::function<std::vector<std::string>()> disks = [] { return std::vector<std::string>(); };
