@@ -34,7 +34,7 @@ SECOND = 10**9
 USERS = 40
 RUN_EVENTS = 250_000
 STANDARD = {"prompt": "energy > 3", "delayed": "1.9 <= energy <= 2.5", "window": ["1 us", "1 ms"]}
-OFF_TIME = STANDARD | {"prompt": "energy > 1", "window": ["1 s", "2 s"], "where": "distance <= 1.5 m"}
+OFF_TIME = STANDARD | {"window": ["1 s", "2 s"], "where": "distance <= 1.5 m"}
 ENDLESS = {"prompt": "energy > 0", "window": ["1 s", "200 s"], "where": "dt * energy_of_both < 1 ns"} | {
     "define": {"energy_of_both": "prompt.energy + delayed.energy"}
 }
