@@ -2,11 +2,47 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "expr/estimate.h"
+#include "expr/lookup.h"
 
 namespace corrow::expr {
 namespace {
+
+// Far more than one operator rounds by, in proportion to its operands.
+constexpr double kRounding = 1e-12;
+constexpr double kTiny = 1e-300;
+
+// Holds every number that one rounded operator, on numbers as large as `size`, could take into `range`.
+Range loosened(Range range, double size = 0) {
+  auto slack = [&](double end) { return std::isinf(end) ? 0 : kRounding * (std::abs(end) + size) + kTiny; };
+  constexpr double kLargest = std::numeric_limits<double>::max() * (1 - kRounding);
+  return {std::min(range.low - slack(range.low), kLargest),
+          std::max(range.high + slack(range.high), -kLargest)};
+}
+
+Range mirrored(Range range) { return {-range.high, -range.low}; }
+
+// Holds every x for which x plus one of `other` is in `sum`.
+Range summand(Range sum, Range other) {
+  sum = loosened(sum);
+  return {loosened({sum.low - other.high, 0}, std::abs(other.high)).low,
+          loosened({0, sum.high - other.low}, std::abs(other.low)).high};
+}
+
+// The same for x times one of `other`, which are all of one sign.
+Range factor(Range product, Range other) {
+  if (other.low < 0) return mirrored(factor(product, mirrored(other)));
+  const auto [low, high] = loosened(product);
+  const double least = std::abs(other.low);
+  return loosened({low / (low > 0 ? other.high : least), high / (high < 0 ? other.high : least)});
+}
+
+bool has_input(const Node& node, const Input* input) {
+  if (node.op == Op::kInput) return !input || node.input == *input;
+  return std::ranges::any_of(node.operands, [&](const NodePtr& each) { return has_input(*each, input); });
+}
 
 // Works back from a condition's outcome to the values that one input can have.
 class Narrowing {
@@ -26,9 +62,6 @@ class Narrowing {
       }
       case kNot:
         return given(*condition.operands[0], !outcome);
-      case kBracketed:
-        return intersect(given(*condition.operands[0], outcome),
-                         given(*condition.operands[outcome ? 1 : 2], outcome));
       case kInput:
         return inside(condition, ValueSet::between(outcome, outcome));
       case kIsNan:
@@ -38,6 +71,7 @@ class Narrowing {
       case kEqual:
       case kNotEqual:
       case kLessOrGreater:
+        if (assumptions_.empty() && !has_input(condition, &input_) && has_input(condition, nullptr)) break;
         if (!estimate(condition, assumptions_).can_be(outcome)) return {};
         return intersect(side(condition, outcome, true), side(condition, outcome, false));
         // clang-format off
@@ -56,6 +90,7 @@ class Narrowing {
   // What a comparison's outcome says of the input through its left or right operand.
   ValueSet side(const Node& comparison, bool outcome, bool left) const {
     const Node& subject = *comparison.operands[left ? 0 : 1];
+    if (!has_input(subject, &input_)) return ValueSet::anything();
     Estimate other = estimate(*comparison.operands[left ? 1 : 0], assumptions_);
     Op op = comparison.op;
     bool nan_gives_outcome = outcome == (op == Op::kNotEqual);
@@ -83,12 +118,71 @@ class Narrowing {
   // The input's values, given that `node` has one of `values`.
   ValueSet inside(const Node& node, const ValueSet& values) const {
     if (node.op == Op::kInput && node.input == input_) return values;
-    if (node.op != Op::kAbs && node.op != Op::kNegate) return ValueSet::anything();
-    ValueSet direct = node.op == Op::kAbs ? intersect(values, ValueSet::between(0, kInfinity, true)) : values;
-    ValueSet mirrored{.nan = direct.nan};
-    for (auto range = direct.ranges.rbegin(); range != direct.ranges.rend(); ++range)
-      mirrored.ranges.push_back({-range->high, -range->low});
-    return inside(*node.operands[0], node.op == Op::kAbs ? unite(direct, mirrored) : mirrored);
+    if (node.op == Op::kAbs || node.op == Op::kNegate) {
+      const bool is_abs = node.op == Op::kAbs;
+      const ValueSet direct = is_abs ? intersect(values, ValueSet::between(0, kInfinity, true)) : values;
+      ValueSet opposite{.nan = direct.nan};
+      for (const Range& range : direct.ranges | std::views::reverse)
+        opposite.ranges.push_back(mirrored(range));
+      return inside(*node.operands[0], is_abs ? unite(direct, opposite) : opposite);
+    }
+    ValueSet all = ValueSet::anything();
+    for (size_t index = 0; takes_loose_limits() && index < node.operands.size(); ++index)
+      if (const Node& operand = *node.operands[index]; has_input(operand, &input_))
+        if (const std::optional<ValueSet> own = of_operand(node, index, values))
+          all = intersect(all, inside(operand, *own));
+    return all;
+  }
+
+  // The others count, and their callers want no limit that is a little off.
+  bool takes_loose_limits() const {
+    return input_.source != Source::kDt && input_.name != "time" && input_.name != "run" &&
+           input_.name != "event";
+  }
+
+  // Holds an operand's values, given that `node` has one of `values`.
+  std::optional<ValueSet> of_operand(const Node& node, size_t index, const ValueSet& values) const {
+    using enum Op;
+    auto each = [&](auto of_range) {
+      ValueSet own{.nan = values.nan};
+      for (const Range& range : values.ranges) own = unite(own, {{of_range(range)}});
+      return own;
+    };
+    if (Operation(node).is_square) {
+      return each([](Range square) {
+        const double most = loosened({0, std::sqrt(std::max(loosened(square).high, 0.0))}).high;
+        return Range{-most, most};
+      });
+    }
+    if (node.op == kSqrt && !values.nan) {
+      return each([](Range root) {
+        const double low = std::max(root.low, 0.0), high = std::max(root.high, 0.0);
+        return loosened({low * low, high * high});
+      });
+    }
+    const bool scales = node.op == kMultiply || (node.op == kDivide && index == 0);
+    if (!scales && node.op != kAdd && node.op != kSubtract) return std::nullopt;
+
+    const Node& beside = *node.operands[1 - index];
+    const Estimate estimated = estimate(beside, assumptions_);
+    Range other = estimated.range;
+    // A search is refused if a table lacks a key.
+    const bool other_nan = beside.table && beside.table->axes.empty() ? beside.table->has_nan : estimated.nan;
+    const bool is_finite = std::isfinite(other.low) && std::isfinite(other.high);
+    if (!estimated.has_numbers() || (values.nan && (other_nan || !is_finite))) return std::nullopt;
+    if (node.op == kAdd) return each([&](Range sum) { return known(summand(sum, other)); });
+    if (node.op == kSubtract)
+      return each(
+          [&](Range gap) { return known(summand(index == 0 ? gap : mirrored(gap), mirrored(other))); });
+    const bool has_zero = other.low <= 0 && 0 <= other.high;
+    if (!is_finite || (other.low < 0 && 0 < other.high) || (has_zero && (values.nan || node.op == kDivide)))
+      return std::nullopt;
+    if (node.op == kDivide) other = {1 / other.high, 1 / other.low};
+    return each([&](Range product) { return known(factor(product, other)); });
+  }
+
+  static Range known(Range range) {
+    return {std::isnan(range.low) ? -kInfinity : range.low, std::isnan(range.high) ? kInfinity : range.high};
   }
 
   const Input& input_;
@@ -107,9 +201,9 @@ bool can_be(const Expression& cut, bool outcome, const Assumptions& assumptions)
 
 }  // namespace
 
-ValueSet implied(const Expression& cut, const Input& input) {
+ValueSet implied(const Expression& cut, const Input& input, const Assumptions& assumptions) {
   Estimate possible = possible_values(input);
-  return intersect(Narrowing(input, {}).given(cut.root(), true), {{possible.range}, possible.nan});
+  return intersect(Narrowing(input, assumptions).given(cut.root(), true), {{possible.range}, possible.nan});
 }
 
 bool can_pass(const Expression& cut, const Assumptions& assumptions) {

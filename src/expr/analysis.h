@@ -36,12 +36,13 @@ struct ValueSet {
 ValueSet unite(const ValueSet& left, const ValueSet& right);
 ValueSet intersect(const ValueSet& left, const ValueSet& right);
 
-// Holds every value that `input` has in a row that passes `cut`. A strict limit on a float comes out as
-// the next float64: `energy > 2` gives [2.0000000000000004, inf].
-ValueSet implied(const Expression& cut, const Input& input);
-
 // What is known of some inputs; the rest may be anything.
 using Assumptions = std::map<Input, ValueSet>;
+
+// Holds every value that `input` has in a row that passes `cut`. A strict limit on a float comes out as
+// the next float64: `energy > 2` gives [2.0000000000000004, inf]. It sees through sums, factors, squares and
+// roots, such as those of a calibration, and its limits are then a little too wide.
+ValueSet implied(const Expression& cut, const Input& input, const Assumptions& assumptions = {});
 
 // False only if no row that meets the assumptions passes.
 bool can_pass(const Expression& cut, const Assumptions& assumptions = {});

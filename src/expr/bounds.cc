@@ -78,7 +78,7 @@ std::optional<Bounds> result_bounds(Op op, const Bounds& left, const Bounds& rig
     case kNotEqual: case kLessOrGreater: case kDivide: case kPower: case kNegate: case kBitNot: case kSqrt:
     case kAbs: case kIsNan: case kInt: case kFloor: case kExp: case kLog: case kLog10: case kSin: case kCos:
     case kAsin: case kAcos: case kAtan: case kTanh: case kAtan2: case kWhere: case kLineDistance:
-    case kLookup: case kBracketed:
+    case kLookup:
       break;
       // clang-format on
   }

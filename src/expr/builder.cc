@@ -226,7 +226,7 @@ Kind Builder::kind_of(const Node& node) const {
       return kLength;
       // clang-format off
     case kNumber: case kInput: case kAnd: case kOr: case kNot: case kBitAnd: case kBitOr: case kBitNot:
-    case kShiftLeft: case kShiftRight: case kIsNan: case kLookup: case kBracketed:
+    case kShiftLeft: case kShiftRight: case kIsNan: case kLookup:
       break;
       // clang-format on
   }

@@ -63,7 +63,6 @@ class Compiler {
  private:
   // The middle of a chained comparison is one node in two places.
   Operand value(const Node& node) {
-    if (node.op == Op::kBracketed) return values_[&node] = value(*node.operands[0]);
     if (auto known = values_.find(&node); known != values_.end()) return known->second;
     if (const std::optional<Operand> found = membership(node)) return values_[&node] = *found;
     std::vector<Operand> operands;
@@ -178,7 +177,7 @@ class Compiler {
         return table_value(node, operands);
         // clang-format off
       case kDivide: case kSqrt: case kExp: case kLog: case kLog10: case kSin: case kCos: case kAsin:
-      case kAcos: case kAtan: case kTanh: case kAtan2: case kLineDistance: case kBracketed:
+      case kAcos: case kAtan: case kTanh: case kAtan2: case kLineDistance:
         break;
         // clang-format on
     }

@@ -94,7 +94,6 @@ Estimate possible_values(const Input& input) {
 Estimate estimate(const Node& node, const Assumptions& assumptions) {
   if (node.op == Op::kNumber) return estimate_number(node.number);
   if (node.op == Op::kInput) return estimate_input(node.input, assumptions);
-  if (node.op == Op::kBracketed) return estimate(*node.operands[0], assumptions);
   const IntervalRules& rules = IntervalRules::best();
   const Estimate direct = apply(rules, Operation(node), estimate_each(node.operands, assumptions));
   auto is_length = [](const Input& input) {
@@ -148,7 +147,6 @@ void Estimator::add(const Node& node, bool finds_lengths) {
     if (index == inputs_.size()) inputs_.push_back(node.input);
     return steps_.push_back({.input = index});
   }
-  if (node.op == Op::kBracketed) return add(*node.operands[0], finds_lengths);
   if (std::optional<SquaredLength> found = finds_lengths ? SquaredLength::of(node) : std::nullopt) {
     const auto length = std::make_shared<const SquaredLength>(*std::move(found));
     for (const NodePtr& part : length->parts) add(*part);

@@ -31,7 +31,8 @@ Estimate possible_values(const Input& input);
 Estimate estimate(const Node& node, const Assumptions& assumptions);
 
 // Holds every value that `input` has in a row which meets the assumptions and passes `cut`. It sees through
-// any arithmetic, unlike implied(), but finds no gaps, and its limits may be a millionth too wide.
+// any arithmetic, but is 50 times slower than implied(), finds no gaps, and its limits may be a millionth too
+// wide.
 Estimate proved_values(const Expression& cut, const Input& input, const Assumptions& assumptions);
 
 // What gives an estimate from those of some operands.

@@ -166,7 +166,6 @@ class Evaluator {
       case Op::kNotEqual:
       case Op::kLessOrGreater:
       case Op::kIsNan:
-      case Op::kBracketed:
         return plainly(node);  // True or false has no step.
     }
     std::unreachable();  // There is no default, so that a new operator doesn't compile without its rule.

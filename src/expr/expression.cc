@@ -1,8 +1,9 @@
 #include "expr/expression.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <array>
-#include <set>
 
 #include "base/error.h"
 #include "expr/suggest.h"
@@ -21,53 +22,67 @@ void add_conjuncts(const NodePtr& node, std::vector<Expression>& conjuncts) {
   for (const NodePtr& operand : node->operands) add_conjuncts(operand, conjuncts);
 }
 
-void add_inputs(const Node& node, std::set<Input>& inputs) {
-  for (const NodePtr& operand : node.operands) add_inputs(*operand, inputs);
-  if (node.op == Op::kInput && !inputs.contains(node.input)) inputs.insert_range(node.input.supplied());
+// Each once.
+void add_written_inputs(const Node& node, absl::InlinedVector<const Input*, 32>& inputs) {
+  for (const NodePtr& operand : node.operands) add_written_inputs(*operand, inputs);
+  if (node.op != Op::kInput) return;
+  auto* const place =
+      std::ranges::lower_bound(inputs, node.input, {}, [](auto* each) -> auto& { return *each; });
+  if (place == inputs.end() || **place != node.input) inputs.insert(place, &node.input);
 }
 
-NodePtr replace_subject(const Node& node, Subject from, Subject to) {
-  auto copy = std::make_shared<Node>(node);
-  for (NodePtr& operand : copy->operands) operand = replace_subject(*operand, from, to);
-  Input& input = copy->input;
-  if (node.op != Op::kInput || input.source == Source::kNear) return copy;
-  if (input.subject == from) input.subject = to;
-  if (input.from == from && (input.source == Source::kDistance || input.source == Source::kDt))
-    input.from = to;
-  return copy;
+bool has_two_subjects(const Input& input) {
+  return input.source == Source::kDistance || input.source == Source::kDt;
 }
 
-NodePtr replace_input(const Node& node, const Input& input, const Number& value) {
-  if (node.op == Op::kInput && node.input == input)
-    return std::make_shared<Node>(
-        Node{.op = Op::kNumber, .number = value, .kind = node.kind, .span = node.span});
-  auto copy = std::make_shared<Node>(node);
-  for (NodePtr& operand : copy->operands) operand = replace_input(*operand, input, value);
-  return copy;
+bool is_about(const Input& input, Subject subject) {
+  return input.source != Source::kNear &&
+         (input.subject == subject || (input.from == subject && has_two_subjects(input)));
 }
 
-NodePtr with_unshifted_times(const Node& node) {
-  auto copy = std::make_shared<Node>(node);
-  for (NodePtr& operand : copy->operands) operand = with_unshifted_times(*operand);
-  copy->input.unshifted = node.input.source == Source::kColumn && node.input.name == "time";
+template <class Test>
+bool has_input(const Node& node, const Test& test) {
+  if (node.op == Op::kInput) return test(node.input);
+  return std::ranges::any_of(node.operands,
+                             [&](const NodePtr& operand) { return has_input(*operand, test); });
+}
+
+// It is `node` itself if `change` changes none.
+template <class Change>
+NodePtr with_operands(const NodePtr& node, const Change& change) {
+  std::shared_ptr<Node> copy;
+  for (size_t index = 0; index < node->operands.size(); ++index) {
+    NodePtr changed = change(node->operands[index]);
+    if (changed == node->operands[index]) continue;
+    if (!copy) copy = std::make_shared<Node>(*node);
+    copy->operands[index] = std::move(changed);
+  }
+  return copy ? copy : node;
+}
+
+template <class Test, class Change>
+NodePtr with_inputs(const NodePtr& node, const Test& test, const Change& change) {
+  if (node->op != Op::kInput)
+    return with_operands(node, [&](const NodePtr& operand) { return with_inputs(operand, test, change); });
+  if (!test(node->input)) return node;
+  auto copy = std::make_shared<Node>(*node);
+  change(*copy);
   return copy;
 }
 
 NodePtr relax(const NodePtr& node, bool wanted, const std::function<bool(const Expression&)>& keep) {
   if (node->op != Op::kAnd && node->op != Op::kOr && node->op != Op::kNot)
     return keep(Expression(node)) ? node : std::make_shared<Node>(Node{.op = wanted ? Op::kAnd : Op::kOr});
-  auto copy = std::make_shared<Node>(*node);
-  for (NodePtr& operand : copy->operands) operand = relax(operand, wanted != (node->op == Op::kNot), keep);
-  return copy;
+  return with_operands(
+      node, [&](const NodePtr& operand) { return relax(operand, wanted != (node->op == Op::kNot), keep); });
 }
 
 }  // namespace
 
 bool Node::is_condition() const {
   using enum Op;
-  return std::ranges::contains(std::array{kAnd, kOr, kNot, kLess, kLessEqual, kEqual, kNotEqual,
-                                          kLessOrGreater, kIsNan, kBracketed},
-                               op) ||
+  return std::ranges::contains(
+             std::array{kAnd, kOr, kNot, kLess, kLessEqual, kEqual, kNotEqual, kLessOrGreater, kIsNan}, op) ||
          (op == kInput && input.source == Source::kClass);
 }
 
@@ -110,7 +125,10 @@ void Span::refuse(std::string_view message) const {
        last < text.size() ? "..." : "", indent, marks);
 }
 
-Expression::Expression() : root_(std::make_shared<Node>()) {}
+Expression::Expression() {
+  static const Node kEverything;
+  root_ = NodePtr(NodePtr(), &kEverything);
+}
 
 Expression Expression::of(const Number& number) {
   return Expression(std::make_shared<Node>(Node{.op = Op::kNumber, .number = number}));
@@ -150,25 +168,52 @@ std::vector<Expression> Expression::conjuncts() const {
 }
 
 std::vector<Input> Expression::inputs() const {
-  std::set<Input> inputs;
-  add_inputs(*root_, inputs);
-  return {inputs.begin(), inputs.end()};
+  absl::InlinedVector<const Input*, 32> written;
+  add_written_inputs(*root_, written);
+  std::vector<Input> inputs;
+  inputs.reserve(written.size());
+  for (const Input* input : written) {
+    if (input->source <= Source::kNear) {  // These come first.
+      inputs.push_back(*input);
+      continue;
+    }
+    for (Input& part : input->supplied())
+      if (const auto place = std::ranges::lower_bound(inputs, part); place == inputs.end() || *place != part)
+        inputs.insert(place, std::move(part));
+  }
+  return inputs;
 }
 
 bool Expression::uses(Subject subject) const {
-  return std::ranges::any_of(inputs(), [&](const Input& input) {
-    return input.source != Source::kNear && input.subject == subject;
-  });
+  return has_input(*root_, [&](const Input& input) { return is_about(input, subject); });
+}
+
+bool Expression::reads(Source source) const {
+  return has_input(*root_, [&](const Input& input) { return input.source == source; });
 }
 
 Expression Expression::with_subject(Subject from, Subject to) const {
-  return Expression(replace_subject(*root_, from, to));
+  if (from == to) return *this;
+  return Expression(with_inputs(
+      root_, [&](const Input& input) { return is_about(input, from); },
+      [&](Node& node) {
+        if (node.input.subject == from) node.input.subject = to;
+        if (node.input.from == from && has_two_subjects(node.input)) node.input.from = to;
+      }));
 }
 
-Expression Expression::unshifted() const { return Expression(with_unshifted_times(*root_)); }
+Expression Expression::unshifted() const {
+  return Expression(with_inputs(
+      root_, [](const Input& input) { return input.source == Source::kColumn && input.name == "time"; },
+      [](Node& node) { node.input.unshifted = true; }));
+}
 
 Expression Expression::with_value(const Input& input, const Number& value) const {
-  return Expression(replace_input(*root_, input, value));
+  return Expression(with_inputs(
+      root_, [&](const Input& each) { return each == input; },
+      [&](Node& node) {
+        node = {.op = Op::kNumber, .number = value, .kind = node.kind, .span = node.span};
+      }));
 }
 
 Expression Expression::negated() const { return of(Op::kNot, {*this}, root_->span); }
@@ -180,12 +225,9 @@ Expression Expression::relaxed(const std::function<bool(const Expression&)>& kee
 Expression with_parts_replaced(const Expression& whole,
                                const std::function<std::optional<Expression>(const Expression&)>& replace) {
   if (std::optional<Expression> other = replace(whole)) return *std::move(other);
-  if (whole.root().op == Op::kBracketed)
-    return with_parts_replaced(Expression(whole.root().operands[0]), replace);
-  auto copy = std::make_shared<Node>(whole.root());
-  for (NodePtr& operand : copy->operands)
-    operand = with_parts_replaced(Expression(operand), replace).shared_root();
-  return Expression(copy);
+  return Expression(with_operands(whole.shared_root(), [&](const NodePtr& operand) {
+    return with_parts_replaced(Expression(operand), replace).shared_root();
+  }));
 }
 
 }  // namespace corrow::expr

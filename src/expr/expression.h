@@ -70,7 +70,6 @@ enum class Op : uint8_t {
   kWhere,         // A condition, the value where it holds, and the value elsewhere.
   kLineDistance,  // A point, a point on the line and its direction: nine operands.
   kLookup,        // In `table`, by its operands.
-  kBracketed,     // The first of three conditions. The others are a looser and a stricter: see bracket.h.
 };
 // clang-format on
 
@@ -135,6 +134,7 @@ class Expression {
   // The columns, classes and near outputs that evaluating needs, sorted; `distance` needs x, y and z of both.
   std::vector<Input> inputs() const;
   bool uses(Subject subject) const;
+  bool reads(Source source) const;
   // The same expression about `to` wherever it was about `from`.
   Expression with_subject(Subject from, Subject to) const;
   // The same expression, with each `time` in it unshifted.
@@ -151,7 +151,8 @@ class Expression {
   NodePtr root_;
 };
 
-// The same expression with what `replace` gives for each outermost part for which it gives anything.
+// The same expression with what `replace` gives for each outermost part for which it gives anything. Here and
+// above, the parts that stay as they are are shared and not copied.
 Expression with_parts_replaced(
     const Expression& whole, const std::function<std::optional<Expression>(const Expression& part)>& replace);
 

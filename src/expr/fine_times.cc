@@ -215,7 +215,6 @@ class Solver {
       case kNotEqual: case kLessOrGreater: case kAdd: case kSubtract: case kNegate: case kBitAnd:
       case kBitOr: case kBitNot: case kShiftLeft: case kShiftRight: case kIsNan: case kSin: case kCos:
       case kAsin: case kAcos: case kAtan: case kTanh: case kAtan2: case kLineDistance: case kLookup:
-      case kBracketed:
         break;
         // clang-format on
     }

@@ -158,7 +158,6 @@ Estimate of_numbers(Op op, const Estimate& left, const Estimate& right) {
     case kNotEqual: case kLessOrGreater: case kAdd: case kSubtract: case kMultiply: case kDivide:
     case kPower: case kNegate: case kBitAnd: case kBitOr: case kBitNot: case kShiftLeft: case kShiftRight:
     case kSqrt: case kAbs: case kMin: case kMax: case kIsNan: case kWhere: case kLineDistance: case kLookup:
-    case kBracketed:
       break;
       // clang-format on
   }

@@ -363,7 +363,7 @@ HWY_INLINE auto with_rule(const Operation& operation, Use use) {
     case kShiftRight: return CORROW_RULE(shifted<false>(of[0], of[1]));
     case kNumber: case kInput: case kFloorDivide: case kModulo: case kPower: case kInt: case kFloor:
     case kExp: case kLog: case kLog10: case kSin: case kCos: case kAsin: case kAcos: case kAtan: case kTanh:
-    case kAtan2: case kLookup: case kBracketed:
+    case kAtan2: case kLookup:
       break;
   }
   return use([](auto) HWY_ATTR { return anything(); });

@@ -187,7 +187,6 @@ Kernel comparison_kernel(Op op) {
     case kBitNot: case kShiftLeft: case kShiftRight: case kSqrt: case kAbs: case kMin: case kMax:
     case kIsNan: case kInt: case kFloor: case kExp: case kLog: case kLog10: case kSin: case kCos:
     case kAsin: case kAcos: case kAtan: case kTanh: case kAtan2: case kLineDistance: case kLookup:
-    case kBracketed:
       break;
   }
   return nullptr;
@@ -205,7 +204,7 @@ Kernel operator_kernel(Op op, uint8_t) {
     case kModulo: case kPower: case kNegate: case kBitAnd: case kBitOr: case kBitNot: case kShiftLeft:
     case kShiftRight: case kSqrt: case kAbs: case kMin: case kMax: case kIsNan: case kInt: case kFloor:
     case kExp: case kLog: case kLog10: case kSin: case kCos: case kAsin: case kAcos: case kAtan: case kTanh:
-    case kAtan2: case kWhere: case kLineDistance: case kLookup: case kBracketed:
+    case kAtan2: case kWhere: case kLineDistance: case kLookup:
       break;
   }
   return comparison_kernel<T>(op);
@@ -242,7 +241,7 @@ Kernel operator_kernel(Op op, double) {
     case kLineDistance: return each_row<T, 9>([](auto... values) { return line_distance(values...); });
     case kNumber: case kInput: case kAnd: case kOr: case kNot: case kLess: case kLessEqual: case kEqual:
     case kNotEqual: case kLessOrGreater: case kBitAnd: case kBitOr: case kBitNot: case kShiftLeft:
-    case kShiftRight: case kIsNan: case kWhere: case kLookup: case kBracketed:
+    case kShiftRight: case kIsNan: case kWhere: case kLookup:
       break;
   }
   return comparison_kernel<T>(op);

@@ -50,8 +50,13 @@ size_t skip(std::string_view text, size_t at, bool (*belongs)(char)) {
   return at;
 }
 
+// Most tries end at the first byte, without a call.
+bool starts_with(std::string_view text, std::string_view start) {
+  return text.starts_with(start.front()) && text.starts_with(start);
+}
+
 size_t skip_spaces(std::string_view text, size_t at) {
-  const auto is_next = [&](std::string_view space) { return text.substr(at).starts_with(space); };
+  const auto is_next = [&](std::string_view space) { return starts_with(text.substr(at), space); };
   for (const std::string_view* space; (space = std::ranges::find_if(kSpaces, is_next)) != kSpaces.end();)
     at += space->size();
   return at;
@@ -59,7 +64,7 @@ size_t skip_spaces(std::string_view text, size_t at) {
 
 size_t number_length(std::string_view text) {
   for (std::string_view prefix : {"0x", "0X", "0b", "0B"})
-    if (text.starts_with(prefix)) return skip(text, 0, is_word_part);
+    if (starts_with(text, prefix)) return skip(text, 0, is_word_part);
   size_t end = skip(text, 0, is_digit_part);
   if (text.substr(end).starts_with('.')) end = skip(text, end + 1, is_digit_part);
   if (end + 1 >= text.size() || (text[end] != 'e' && text[end] != 'E')) return end;
@@ -116,9 +121,9 @@ Token read_token(const std::shared_ptr<const Text>& source, uint32_t at) {
     return {kQuotedName, rest.substr(1, close - 1), span(close + 1)};
   }
   for (auto [written, meaning] : kSynonyms)
-    if (rest.starts_with(written)) return {kSymbol, meaning, span(written.size())};
+    if (starts_with(rest, written)) return {kSymbol, meaning, span(written.size())};
   for (std::string_view symbol : kSymbols)
-    if (rest.starts_with(symbol)) return token(kSymbol, symbol.size());
+    if (starts_with(rest, symbol)) return token(kSymbol, symbol.size());
   for (auto [written, advice] : kMistakes)
     if (rest.starts_with(written)) span(written.size()).refuse(advice);
   Span character = span(skip(rest, 1, continues_character));
@@ -133,6 +138,7 @@ std::vector<Token> tokenize(const std::shared_ptr<const Text>& source) {
   if (text.size() > kMaxTextBytes)
     Span{source}.refuse(std::format("this has {} bytes, and the limit is {}.", text.size(), kMaxTextBytes));
   std::vector<Token> tokens;
+  tokens.reserve(std::min<size_t>(text.size() + 1, 64));
   uint32_t end = 0;
   for (size_t at = 0; (at = skip_spaces(text, end)) < text.size();) {
     tokens.push_back(read_token(source, at));

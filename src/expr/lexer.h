@@ -10,7 +10,9 @@ struct Token {
   std::string_view text;  // Without backticks; `&&`, `||` and `!` read as the symbols `and`, `or` and `not`.
   Span span;
 
-  bool is(std::string_view symbol) const { return sort == Sort::kSymbol && text == symbol; }
+  bool is(std::string_view symbol) const {
+    return sort == Sort::kSymbol && text.front() == symbol.front() && text == symbol;
+  }
   bool is_name() const { return sort == Sort::kName || sort == Sort::kQuotedName; }
 };
 

@@ -128,7 +128,7 @@ bool is_inverted(const Node& node, const std::function<Sort(const Node&)>& sort_
     case kModulo: case kPower: case kNegate: case kShiftLeft: case kShiftRight: case kSqrt: case kAbs:
     case kMin: case kMax: case kIsNan: case kInt: case kFloor: case kExp: case kLog: case kLog10: case kSin:
     case kCos: case kAsin: case kAcos: case kAtan: case kTanh: case kAtan2: case kWhere: case kLineDistance:
-    case kLookup: case kBracketed:
+    case kLookup:
       break;
       // clang-format on
   }
@@ -146,26 +146,26 @@ void refuse_mistaken_operator(const Node& node) {
 
 void refuse_mistaken_equality(const Node& node, const std::function<Sort(const Node&)>& sort_of) {
   const Node &left = *node.operands[0], &right = *node.operands[1];
-  const std::string name = quote(left.span.text());
+  auto name = [&] { return quote(left.span.text()); };
   if (node.implicit && sort_of(left) == Sort::kFloat)
     left.span.refuse(std::format(
         "{} is a float, which is true unless it is exactly 0, even as NaN. Compare it with something.",
-        name));
+        name()));
   if (sort_of(left) == Sort::kFloat) return;  // `x != x` is a test for NaN.
 
   if (left.op == Op::kInput && left.input.source != Source::kNear && right.op == Op::kInput &&
       left.span.text() == right.span.text())
     node.span.refuse(std::format("{} is compared with itself, so this is always {}. Name the other event.",
-                                 name, node.op == Op::kEqual));
+                                 name(), node.op == Op::kEqual));
   if (left.op == Op::kNumber || integer_constant(right) != 0) return;
   if (left.op == Op::kBitOr && std::ranges::any_of(left.operands, [](const NodePtr& operand) {
         return integer_constant(*operand).value_or(0) != 0;
       }))
-    left.span.refuse(std::format("`|` sets bits, so {} is always true. Test them with `&`.", name));
+    left.span.refuse(std::format("`|` sets bits, so {} is always true. Test them with `&`.", name()));
   if (is_inverted(left, sort_of))
     left.span.refuse(std::format(
         "`~` flips every bit of an integer, so {} is true whatever the bits were. Write `not` for `~`.",
-        name));
+        name()));
 }
 
 }  // namespace corrow::expr

@@ -48,7 +48,7 @@ NodePtr Names::bare(const Token& name) const {
   if (scope_.context == Context::kPair) {
     const std::optional<Expression> meant =
         scope_.find_of_pair ? scope_.find_of_pair(std::string(name.text), name.span) : std::nullopt;
-    return meant ? written_out(meant->root(), name.span) : near_output(name);
+    return meant ? written_out(*meant, name.span) : near_output(name);
   }
   return of_subject(Subject::kEvent, name, name.span);
 }
@@ -142,7 +142,7 @@ NodePtr Names::of_subject(Subject subject, const Token& name, const Span& span) 
   std::string text(name.text);
   if (name.sort == Token::Sort::kName && scope_.find_name) {
     if (std::optional<Expression> meant = scope_.find_name(text, span))
-      return written_out(meant->with_subject(Subject::kEvent, subject).root(), span);
+      return written_out(meant->with_subject(Subject::kEvent, subject), span);
   }
   const std::string column = scope_.column_for ? scope_.column_for(text) : text;
   return std::make_shared<Node>(Node{.op = Op::kInput,
@@ -152,10 +152,11 @@ NodePtr Names::of_subject(Subject subject, const Token& name, const Span& span) 
                                      .span = span});
 }
 
-NodePtr Names::written_out(Node value, const Span& use) const {
-  if (value.is_condition()) return builder_.apply(Op::kAnd, {std::make_shared<Node>(value)}, use);
-  value.span = use;
-  return std::make_shared<Node>(std::move(value));
+NodePtr Names::written_out(const Expression& value, const Span& use) const {
+  if (value.root().is_condition()) return builder_.apply(Op::kAnd, {value.shared_root()}, use);
+  auto named = std::make_shared<Node>(value.root());
+  named->span = use;
+  return named;
 }
 
 NodePtr Names::separation(std::string_view name, Subject to, Subject from, const Span& span) const {

@@ -24,7 +24,7 @@ class Names {
   Subject subject(const Token& name) const;
   // A column, a name that the search defines, `r` or `rho`.
   NodePtr of_subject(Subject subject, const Token& name, const Span& span) const;
-  NodePtr written_out(Node value, const Span& use) const;
+  NodePtr written_out(const Expression& value, const Span& use) const;
   NodePtr separation(std::string_view name, Subject to, Subject from, const Span& span) const;
   NodePtr bare_separation(const Token& name) const;
   NodePtr near_output(const Token& name) const;

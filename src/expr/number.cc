@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <charconv>
-#include <format>
 #include <numeric>
 #include <string>
 
@@ -68,7 +67,7 @@ std::optional<Number> scaled_decimal(std::string_view digits, int shift, int fac
   multiply_digits(mantissa, factor);
 
   Number number{.exact = exact_decimal(mantissa, exponent)};
-  std::string scaled = std::format("{}e{}", mantissa, exponent);
+  const std::string scaled = std::move(mantissa) + 'e' + std::to_string(exponent);
   if (std::from_chars(scaled.data(), scaled.data() + scaled.size(), number.real).ec != std::errc{})
     return std::nullopt;
   return number;

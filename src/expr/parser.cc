@@ -110,9 +110,11 @@ class Parser {
 
   NodePtr list(std::string_view symbol, Op op, NodePtr (Parser::*rule)()) {
     size_t first = next_;
-    std::vector<NodePtr> operands{(this->*rule)()};
+    NodePtr alone = (this->*rule)();
+    if (!peek().is(symbol)) return alone;
+    std::vector operands{std::move(alone)};
     while (accept(symbol)) operands.push_back((this->*rule)());
-    return operands.size() == 1 ? operands.front() : builder_.apply(op, std::move(operands), since(first));
+    return builder_.apply(op, std::move(operands), since(first));
   }
   NodePtr either() { return list("or", Op::kOr, &Parser::both); }
   NodePtr both() { return list("and", Op::kAnd, &Parser::negation); }

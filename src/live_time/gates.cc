@@ -17,7 +17,6 @@ double slope_of(const Node& node, std::string_view column) {
   if (node.operands.empty()) return node.op == Op::kInput && node.input.name == column ? 1 : 0;
   const Node &left = *node.operands.front(), &right = *node.operands.back();
   using enum Op;
-  if (node.op == kBracketed) return slope_of(left, column);
   if (node.op == kAdd) return slope_of(left, column) + slope_of(right, column);
   if (std::ranges::contains(std::array{kSubtract, kLess, kLessEqual, kEqual, kNotEqual, kLessOrGreater},
                             node.op))

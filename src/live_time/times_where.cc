@@ -43,7 +43,6 @@ class Pieces {
   Shape follow(const Expression& whole) {
     const Node& node = whole.root();
     if (node.op == Op::kInput) return node.input.name == "time" ? kMonotonic : kConstant;
-    if (node.op == Op::kBracketed) return follow(Expression(node.operands[0]));
     std::vector<size_t> moving;
     for (size_t index = 0; index < node.operands.size(); ++index) {
       const Shape shape = follow(Expression(node.operands[index]));
@@ -129,7 +128,6 @@ class Pieces {
       case kWhere:
       case kLineDistance:
       case kLookup:
-      case kBracketed:
         break;
     }
     return given(cut_at_steps(value), kConstant);

@@ -65,7 +65,6 @@ class Case {
   // A comparison and its opposite go together, so that a choice between two times is always one of them.
   bool outcome(const Expression& condition) {
     const Node& node = condition.root();
-    if (node.op == Op::kBracketed) return outcome(Expression(node.operands[0]));
     if (node.op == Op::kNotEqual || node.op == Op::kLessOrGreater)
       return !outcome(
           Expression::of(Op::kEqual, {Expression(node.operands[0]), Expression(node.operands[1])}));

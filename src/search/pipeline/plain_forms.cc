@@ -108,16 +108,15 @@ void add_limits(const Expression& test, const SearchSpec& search, Subject member
   }
   for (const Input& input : estimator.inputs()) {
     if (!is_own(input)) continue;
-    const expr::Estimate values = proved_values(test, input, known);
+    const ValueSet values = implied(test, input, known);
+    const auto [low, high] = values.hull();
     const Expression value = expression_of({.source = input.source, .name = input.name});
     const expr::Range before = known[input].hull();
     if (values.nan) continue;
-    if (values.range.low > before.low)
-      cuts.push_back(
-          Expression::of(Op::kLessEqual, {Expression::of(expr::Number::of(values.range.low)), value}));
-    if (values.range.high < before.high)
-      cuts.push_back(
-          Expression::of(Op::kLessEqual, {value, Expression::of(expr::Number::of(values.range.high))}));
+    if (low > before.low)
+      cuts.push_back(Expression::of(Op::kLessEqual, {Expression::of(expr::Number::of(low)), value}));
+    if (high < before.high)
+      cuts.push_back(Expression::of(Op::kLessEqual, {value, Expression::of(expr::Number::of(high))}));
   }
 }
 
@@ -170,6 +169,7 @@ bool holds_within(const Expression& test, double radius, std::pair<Subject, Subj
 
 std::optional<double> proved_radius(const Expression& where, const Input& distance,
                                     const expr::Assumptions& known) {
+  if (std::ranges::none_of(where.inputs(), is_position)) return std::nullopt;
   // A plain limit is taken to the last bit, so that nothing is left to test within the sphere.
   const ValueSet plain = implied(where, distance);
   double radius = plain.nan ? kInfinity : plain.hull().high;

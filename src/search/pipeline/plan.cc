@@ -311,7 +311,7 @@ expr::Program Plan::compile(const Expression& expression) const {
     return layout;
   };
   auto in_run = [&](const Timeline::Run* run) {
-    return expr::Program(expression, layout_of(*run->schema, std::format("run {}", run->number)));
+    return expr::Program(expression, layout_of(*run->schema, "run " + std::to_string(run->number)));
   };
   if (columns.variants.size() == 1) return in_run(columns.variants.front());
   for (const Timeline::Run* run : columns.variants) in_run(run);

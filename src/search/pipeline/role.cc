@@ -17,11 +17,10 @@ double largest_square_within(double radius) {
 }
 
 std::pair<Expression, Expression> split_by(const Expression& cut, expr::Source source) {
+  if (!cut.reads(source)) return {cut, Expression()};
   std::vector<Expression> without;
   std::vector<Expression> with;
-  for (const Expression& part : cut.conjuncts())
-    (std::ranges::contains(part.inputs(), source, &expr::Input::source) ? with : without).push_back(part);
-  if (with.empty()) return {cut, Expression()};
+  for (const Expression& part : cut.conjuncts()) (part.reads(source) ? with : without).push_back(part);
   return {Expression::all_of(without), Expression::all_of(with)};
 }
 

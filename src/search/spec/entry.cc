@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "base/error.h"
-#include "expr/bracket.h"
 #include "expr/suggest.h"
 
 namespace corrow {
@@ -54,7 +53,7 @@ const Json& SpecEntry::list(size_t most) const {
 }
 
 SpecEntry SpecEntry::item(size_t index) const {
-  return {(*json_)[index], std::format("{}[{}]", place_, index)};
+  return {(*json_)[index], place_ + '[' + std::to_string(index) + ']'};
 }
 
 std::vector<SpecEntry> SpecEntry::items(size_t most) const {
@@ -106,7 +105,7 @@ expr::Text SpecEntry::expression() const {
 }
 
 expr::Expression SpecEntry::cut(const expr::Scope& scope) const {
-  return given() ? expr::bracketed(expr::parse_cut(expression(), scope)) : expr::Expression();
+  return given() ? expr::parse_cut(expression(), scope) : expr::Expression();
 }
 
 Nanos SpecEntry::offset() const {

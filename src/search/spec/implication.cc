@@ -42,10 +42,6 @@ struct Claim {
   Claim unnegated() const {
     return node->op == Op::kNot ? Claim{node->operands[0].get(), classes, !holds}.unnegated() : *this;
   }
-  // Of a bracketed comparison: a claim in plain limits that follows from this one, and one from which it
-  // follows.
-  Claim weaker() const { return about(node->operands[holds ? 1 : 2]); }
-  Claim stronger() const { return about(node->operands[holds ? 2 : 1]); }
   bool needs_all() const { return node->op == (holds ? Op::kAnd : Op::kOr); }
   bool needs_one() const { return node->op == (holds ? Op::kOr : Op::kAnd); }
   bool is_class() const { return node->op == Op::kInput && node->input.source == expr::Source::kClass; }
@@ -63,10 +59,6 @@ class Prover {
     wanted = wanted.unnegated();
     auto from_part = [&](const expr::NodePtr& part) { return implies(given.about(part), wanted); };
     auto to_part = [&](const expr::NodePtr& part) { return implies(given, wanted.about(part)); };
-    if (given.node->op == Op::kBracketed)
-      return implies(given.weaker(), wanted) || from_part(given.node->operands[0]);
-    if (wanted.node->op == Op::kBracketed)
-      return implies(given, wanted.stronger()) || to_part(wanted.node->operands[0]);
     if (wanted.needs_all()) return std::ranges::all_of(wanted.node->operands, to_part);
     if (given.needs_one()) return std::ranges::all_of(given.node->operands, from_part);
     if (given.needs_all() || wanted.needs_one())

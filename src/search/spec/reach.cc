@@ -31,6 +31,7 @@ class Reaches {
   Offsets of(const expr::Expression& expression, const Positions& positions) const {
     Offsets reach;
     for (const auto& [subject, position] : positions) reach = hull(reach, position);
+    if (!expression.reads(expr::Source::kClass)) return reach;
     for (const expr::Input& input : expression.inputs())
       if (input.source == expr::Source::kClass)
         reach = hull(reach, sum(positions.at(input.subject), classes_.at(input.name)));
@@ -51,7 +52,6 @@ bool looks_beyond(const expr::NodePtr& node, const expr::Lookup& table) {
 }
 
 void add_sums(const expr::NodePtr& node, std::vector<expr::Expression>& sums) {
-  if (node->op == expr::Op::kBracketed) return add_sums(node->operands[0], sums);
   if (expr::needs_every_digit(node->op)) return sums.push_back(expr::Expression(node));
   for (const expr::NodePtr& operand : node->operands) add_sums(operand, sums);
 }

@@ -46,7 +46,7 @@ bool vanishes_with(const Expression& part, const Expression& lookup) {
     case kBitAnd: case kBitOr: case kBitNot: case kShiftLeft: case kShiftRight: case kMin: case kMax:
     case kIsNan: case kInt: case kFloor: case kExp: case kLog: case kLog10: case kSin: case kCos:
     case kAsin: case kAcos: case kAtan: case kTanh: case kAtan2: case kWhere: case kLineDistance:
-    case kLookup: case kBracketed:
+    case kLookup:
       break;
       // clang-format on
   }
@@ -141,9 +141,8 @@ Expression with_gaps_spelled_out(const Expression& cut) {
     for (const NodePtr& operand : node.operands) parts.push_back(with_gaps_spelled_out(Expression(operand)));
     return Expression::of(node.op, parts, node.span);
   }
-  const Node& test = node.op == Op::kBracketed ? *node.operands[0] : node;
-  for (const NodePtr& operand : test.operands) add_needs(operand, parts);
-  const bool passes_nan = test.op == Op::kNotEqual || test.op == Op::kIsNan;
+  for (const NodePtr& operand : node.operands) add_needs(operand, parts);
+  const bool passes_nan = node.op == Op::kNotEqual || node.op == Op::kIsNan;
   if (parts.empty()) return cut;
   std::ranges::transform(parts, parts.begin(), unwritten);
   const Expression defined = Expression::of(Op::kAnd, parts, node.span);

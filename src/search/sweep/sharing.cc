@@ -77,12 +77,11 @@ bool share_probes(const SearchSpec& a, const Expression& bearing, const Family& 
 // Whether it is a limit on one member's energy, or an upper limit on `distance`, that some pair could pass.
 bool is_plain_efficiency(const Expression& test) {
   const expr::Node& node = test.root();
-  const expr::Node& exact = node.op == expr::Op::kBracketed ? *node.operands[0] : node;
-  const std::optional<Bound> bound = Bound::of(exact);
-  if (!bound || expr::has_lookup(exact)) return false;
+  const std::optional<Bound> bound = Bound::of(node);
+  if (!bound || expr::has_lookup(node)) return false;
   ProofLimit::take_steps(node.size);
   if (!expr::can_pass(test)) return false;
-  if (bound->term == 0 && exact.operands[0]->input.source == expr::Source::kDistance) return true;
+  if (bound->term == 0 && node.operands[0]->input.source == expr::Source::kDistance) return true;
   const std::vector<expr::Input> inputs = test.inputs();
   return inputs.size() == 1 && inputs[0].source == expr::Source::kColumn && inputs[0].name == "energy";
 }

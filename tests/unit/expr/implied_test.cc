@@ -1,5 +1,3 @@
-#include "expr/bracket.h"
-
 #include <gtest/gtest.h>
 
 #include <cmath>
@@ -20,10 +18,10 @@ Expression cut_with(const std::string& text, std::vector<double> values) {
   auto find_name = [&](const std::string& name, const Span&) {
     return name == "k" ? std::optional(k) : std::nullopt;
   };
-  return bracketed(parse_cut({"cut", text}, {.find_name = find_name}));
+  return parse_cut({"cut", text}, {.find_name = find_name});
 }
 
-TEST(Bracket, FollowsTheTablesBounds) {
+TEST(ImpliedThroughArithmetic, FollowsTheTablesBounds) {
   const ValueSet passing = implied(cut_with("1 <= a * k <= 8", {0.5, 2}), Input::column("a"));
   EXPECT_NEAR(passing.hull().low, 0.5, 1e-5);
   EXPECT_NEAR(passing.hull().high, 16, 1e-4);
@@ -31,9 +29,19 @@ TEST(Bracket, FollowsTheTablesBounds) {
   EXPECT_NEAR(implied(cut_with("a * k > 1", {0, 2}), Input::column("a")).hull().low, 0.5, 1e-5);
 }
 
-TEST(Bracket, EveryRowLiesBetweenTheTwoCuts) {
+TEST(ImpliedThroughArithmetic, FollowsSumsSquaresAndNegations) {
+  const Range ball = implied(cut_with("sqrt((a + 3)**2 + c * c) < 5", {1, 1}), Input::column("a")).hull();
+  EXPECT_NEAR(ball.low, -8, 1e-5);
+  EXPECT_NEAR(ball.high, 2, 1e-5);
+  const ValueSet negated = implied(cut_with("not 1 - a / 2 > 3", {1, 1}), Input::column("a"));
+  EXPECT_NEAR(negated.hull().low, -4, 1e-5);
+  EXPECT_TRUE(negated.nan);
+}
+
+TEST(ImpliedThroughArithmetic, HoldsEveryRowThatPasses) {
   const Schema schema = {{"a", Type::kFloat64}, {"b", Type::kFloat64}, {"c", Type::kInt64}};
-  const auto numbers = std::to_array<double>({-2, -1, 0, 0.5, 1, 1.5, 2, 4, NAN, INFINITY, -INFINITY, 1e300});
+  const auto numbers = std::to_array<double>(
+      {-2, -1, 0, 0.5, 1, 1.5, 2, 4, NAN, INFINITY, -INFINITY, 1e300, -1.7e308, 1e-200, -5e-324, 0.1, 1e-17});
   std::vector<double> as, bs;
   std::vector<int64_t> cs;
   for (double a : numbers)
@@ -52,23 +60,29 @@ TEST(Bracket, EveryRowLiesBetweenTheTwoCuts) {
   std::mt19937 random(1);
   auto draw = [&](this const auto& self, int depth) -> std::string {
     if (depth == 0 || random() % 5 == 0)
-      return std::array{"a", "a", "k", "k", "c", "(a * 0.5)", "(c + 3)"}[random() % 7];
+      return std::array{"a",           "a",       "k",       "k",      "c",
+                        "(a * 0.5)",   "(c + 3)", "(a * a)", "(c**2)", "(a * 1e-300)",
+                        "(k * 1e300)", "(a / 3)"}[random() % 12];
     if (random() % 5 == 0)
       return std::format("{}({})", std::array{"abs", "sqrt", "isnan", "-"}[random() % 4], self(depth - 1));
     return std::format("({} {} {})", self(depth - 1), "**+-/"[random() % 5], self(depth - 1));
   };
-  size_t brackets = 0;
-  for (int trial = 0; trial < 3000; ++trial) {
-    const std::string text = std::format("{} {} {}", draw(3), std::array{"<", "<=", ">", ">="}[random() % 4],
-                                         numbers[random() % 8]);
+  size_t limited = 0;
+  for (int trial = 0; trial < 6000; ++trial) {
+    const std::string text =
+        std::format("{} {} {} {}", trial % 3 == 0 ? "not" : "", draw(trial % 4),
+                    std::array{"<", "<=", ">", ">=", "=="}[random() % 5], numbers[random() % 8]);
     const Expression cut = cut_with(text, {numbers[random() % 10], numbers[random() % 8]});
-    if (cut.root().op != Op::kBracketed) continue;
-    ++brackets;
-    const std::vector<NodePtr>& forms = cut.root().operands;
-    ASSERT_TRUE(std::ranges::includes(passing(forms[1]), passing(forms[0]))) << text;
-    ASSERT_TRUE(std::ranges::includes(passing(forms[0]), passing(forms[2]))) << text;
+    const ValueSet of_a = implied(cut, Input::column("a")), of_c = implied(cut, Input::column("c"));
+    limited += of_a.ranges != ValueSet::anything().ranges;
+    auto has = [](const ValueSet& values, double value) {
+      return std::isnan(value) ? values.nan : !intersect(values, ValueSet::between(value, value)).empty();
+    };
+    for (const uint32_t row : passing(cut.shared_root()))
+      ASSERT_TRUE(has(of_a, as[row]) && has(of_c, static_cast<double>(cs[row])))
+          << text << " for " << as[row] << ", " << bs[row] << ", " << cs[row];
   }
-  EXPECT_GT(brackets, 200);
+  EXPECT_GT(limited, 1000);
 }
 
 }  // namespace
