@@ -4,6 +4,8 @@
 #include <bit>
 #include <cmath>
 
+#include "expr/analysis.h"
+
 namespace corrow {
 namespace {
 
@@ -29,6 +31,17 @@ bool same_value(const Node& a, const Node& b) {
            a.input.source != expr::Source::kNear;
   return std::ranges::equal(a.operands, b.operands,
                             [](const auto& left, const auto& right) { return same_value(*left, *right); });
+}
+
+// Whether the values that one comparison leaves to the other's inputs all pass that.
+bool follows_by_ranges(const Node& given, const Node& wanted) {
+  constexpr uint64_t kStepsPerNode = 16;
+  const expr::Expression first(expr::NodePtr(expr::NodePtr(), &given)),
+      second(expr::NodePtr(expr::NodePtr(), &wanted));
+  const std::vector<expr::Input> inputs = second.inputs();
+  if (inputs.size() != 1 || inputs[0].source != expr::Source::kColumn) return false;
+  ProofLimit::take_steps(kStepsPerNode * (given.size + wanted.size));
+  return !can_fail(second, {{inputs[0], implied(first, inputs[0])}});
 }
 
 // That a condition is true, or false.
@@ -83,9 +96,11 @@ class Prover {
     const auto strict = Bound::of(*first.node);
     const auto loose = Bound::of(*second.node);
     if (!strict || !loose) return same_value(*first.node, *second.node);
+    const Node &term = *first.node->operands[strict->term], &other = *second.node->operands[loose->term];
     if (strict->term != loose->term ||
-        !same_value(*first.node->operands[strict->term], *second.node->operands[loose->term]))
+        (term.op == Op::kInput && other.op == Op::kInput && !same_value(term, other)))
       return false;
+    if (!same_value(term, other)) return follows_by_ranges(*first.node, *second.node);
     if (strict->constant == loose->constant)
       return first.node->op == Op::kLess || second.node->op == Op::kLessEqual;
     return (strict->constant < loose->constant) == (strict->term == 0);

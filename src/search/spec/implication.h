@@ -11,7 +11,7 @@
 // A cut is taken apart into `and`, `or` and `not`. What is left are classes, compared by their definitions,
 // and comparisons. One comparison implies another if it is the same, or if both hold the very same term
 // against a constant from the same side, and its constant is the stricter. NaN fails both, so that holds for
-// it too.
+// it too. Limits on other terms of one column, as under two calibrations, go by that column's range.
 namespace corrow {
 
 using Classes = std::span<const ClassSpec>;

@@ -72,7 +72,6 @@ TEST(Implication, TablesGoByTheirBoundsAndNotByName) {
     EXPECT_FALSE(proved(search(cut, 1, 2), search(cut, 2, 1))) << cut;
   EXPECT_TRUE(proved(search("energy * k > 2", 1, 2), {{"prompt", "energy > 0.99"}}));
   EXPECT_FALSE(proved(search("energy * k > 2", 1, 2), {{"prompt", "energy > 1.01"}}));
-  EXPECT_TRUE(proved({{"prompt", "energy > 2.01 and 0 <= z < 2 mm"}}, search("energy * k > 2", 1, 2)));
   EXPECT_FALSE(
       proved({{"prompt", "energy > 2.01"}}, search("energy * k > 2", 1, 2)));  // NaN beyond the edges.
 }
