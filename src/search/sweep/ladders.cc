@@ -90,7 +90,6 @@ size_t Ladders::add_new(const expr::Expression& test) {
   return insert(test, ladders_.emplace_back(), 0);
 }
 
-// One plain limit implies another only if they hold the same term from the same side.
 size_t Ladders::insert(const expr::Expression& test, Ladder& ladder, size_t place) {
   programs_.push_back(plan_->compile(test));
   tests_.push_back(test);
@@ -99,7 +98,13 @@ size_t Ladders::insert(const expr::Expression& test, Ladder& ladder, size_t plac
     ladder.term = plan_->compile(expr::Expression(test.root().operands[bound->term]));
     ladder.sign = bound->term == 0 ? 1 : -1;
   }
-  if (bound && ladder.term && ladder.term->type() == Type::kFloat64) {
+  auto has_the_term = [&](const expr::Node& rung) {
+    return Bound::of(rung)->term == bound->term &&
+           is_same(expr::Expression(rung.operands[bound->term]),
+                   expr::Expression(test.root().operands[bound->term]));
+  };
+  if (bound && ladder.term && ladder.term->type() == Type::kFloat64 &&
+      (ladder.rungs.empty() || has_the_term(tests_[ladder.rungs.front()].root()))) {
     const double limit = ladder.sign * bound->constant;
     ladder.limits.insert(ladder.limits.begin() + place,
                          test.root().op == expr::Op::kLess ? std::nextafter(limit, -INFINITY) : limit);
