@@ -7,9 +7,8 @@ from typing import TYPE_CHECKING, Any
 from corrow.errors import ConflictError, DeniedError, Error, InputError, RetryableError
 
 if TYPE_CHECKING:
-    from corrow.database import Database, connect, read_result
+    from corrow.database import Database, connect, read_result, read_search
     from corrow.live_run import LiveRun
-    from corrow.search_file import read_search
     from corrow.snapshot import Result, Snapshot
 
 # gRPC would print a line whenever a node stops, which is no news to a client that just asks another.
@@ -42,7 +41,7 @@ _MODULES = {
     "LiveRun": "live_run",
     "Result": "snapshot",
     "read_result": "database",
-    "read_search": "search_file",
+    "read_search": "database",
     "Snapshot": "snapshot",
 }
 

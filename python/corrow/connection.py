@@ -48,7 +48,7 @@ class Connection:
         return self.gateways.read(name, {"dataset": self.dataset, **request})
 
     @contextmanager
-    def new_request(self) -> Iterator[str]:
+    def new_request(self, dataset: str | None = None) -> Iterator[str]:
         """The key `request` for one write. If the block gives up, the cluster is told not to carry it out.
 
         Flight can't cancel a call that has been sent whole.
@@ -57,5 +57,5 @@ class Connection:
         try:
             yield request
         except (RetryableError, KeyboardInterrupt):
-            workers.submit(lambda: self.action("abandon", request=request))
+            workers.submit(lambda: self.action("abandon", dataset=dataset or self.dataset, request=request))
             raise

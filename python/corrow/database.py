@@ -9,11 +9,12 @@ from typing import TYPE_CHECKING, Any, Literal, Self, overload
 
 import pyarrow as pa
 
-from corrow import friends, removal, saved, times
+from corrow import friends, published, removal, saved, search_file, times
 from corrow.atomic import PathLike
 from corrow.config import Config, new_token
 from corrow.connection import Connection
 from corrow.errors import ConflictError, InputError
+from corrow.named_files import is_url
 from corrow.snapshot import Result, Snapshot
 from corrow.watch import Watch
 from corrow.wire import Json
@@ -43,12 +44,26 @@ def _reconnect(config: Path | None, dataset: str, timeout: float) -> "Database":
 
 
 def read_result(path: PathLike, db: "Database | None" = None) -> Result:
-    """Reads a saved result. To fetch or search again it uses `db`, or else $CORROW_CONFIG."""
+    """Reads a saved or published result. To reach the cluster it uses `db`, or else $CORROW_CONFIG."""
+    if is_url(path):
+        db = db or connect()
+        with published.brief_copy_of(db, path, ["result"]) as copy:
+            return read_result(copy.path, db._for_dataset(saved.read_origin(copy.path).dataset))
     origin = saved.read_origin(path)
     if origin.output != "rows":
         raise InputError(f"{path} holds a {origin.output.replace('_', ' ')}, not pairs")
     opener = (lambda: db) if db else partial(connect, dataset=origin.dataset)
     return Result(saved.read_table(path), origin, {}, opener)
+
+
+def read_search(path: PathLike, db: "Database | None" = None) -> Json:
+    """The arguments in a TOML or JSON search file: `snapshot.search(**read_search(path))`.
+
+    For a published one it uses `db`, or else $CORROW_CONFIG.
+    """
+    if is_url(path):
+        return published.search_in(published.copy_of(db or connect(), path, ["search"]))
+    return search_file.read_search(path)
 
 
 class Database(Connection):
@@ -235,6 +250,28 @@ class Database(Connection):
         """Removes a tag, so that its snapshot can expire. Its name is never used again."""
         self.action("untag", name=name)
 
+    def publish(self, name: str, what: Any, /, message: str = "") -> str:
+        """Saves the next version of `name`, and returns it as "NAME@VERSION". That never changes.
+
+        `what` is a result, or the path of a search, quality, good-run list, table or saved result. Everyone
+        can then give "corrow://NAME@VERSION" for such a file. A result keeps its snapshots from expiring.
+        """
+        from corrow.publishing import publish
+
+        return publish(self, name, what, message)
+
+    def published(self, pattern: str = "*") -> list[Json]:
+        """Each version's `name`, `version`, `kind`, `user`, `time`, `message` and `bytes`."""
+        return published.listed(self, pattern)
+
+    def unpublish(self, name: str) -> None:
+        """Removes "NAME@VERSION" for good, so that its snapshots can expire. The number is not used again."""
+        own, version = published.name_and_version(name)
+        if version is None:
+            raise InputError(f"name the version to unpublish, as in {own}@1")
+        with published.explaining_old_nodes(self), self.new_request(own) as request:
+            self.action("unpublish", dataset=own, version=version, request=request)
+
     def usage(self) -> Json:
         """The dataset's `index_bytes` and `raw_bytes`, and this user's `owned_bytes` and `quota`."""
         return self.read("usage")
@@ -293,6 +330,12 @@ class Database(Connection):
         if name not in found["users"]:
             raise InputError(f"there is no user {name!r}")
         self.action("remove_user", name=name, account=found["accounts"].get(name, ""))
+
+    def _for_dataset(self, dataset: str) -> "Database":
+        """It shares this one's connections."""
+        other = object.__new__(Database)
+        vars(other).update(vars(self), dataset=dataset)
+        return other
 
     def _upload(self, operation: str, events: Any, dry_run: bool, options: dict[str, Any]) -> Snapshot | Json:
         from corrow.loading import load_runs

@@ -34,7 +34,7 @@ class GoodRunLists:
     def restrict(self, search: Json) -> Json:
         """`search` without its lists, and within both those and its own scope."""
         restricted = {key: value for key, value in search.items() if key not in (*_KEYS, "ignore_remarks")}
-        lists = self._lists(search)
+        lists = self.named_in(search)
         if any(lists.values()):
             encode({key: search.get(key) for key in ("runs", "times")})  # Refuses an iterator.
         for each in chain(*lists.values()):
@@ -52,7 +52,7 @@ class GoodRunLists:
 
     def kept(self, search: Json, restricted: Json) -> Json:
         """For a result: the lists themselves, whose times hold only for this snapshot."""
-        lists = self._lists(search)
+        lists = self.named_in(search)
         lists["prompt_good_runs"] = [each for each in lists["prompt_good_runs"] if each.times is not None]
         if not any(lists.values()):
             return restricted
@@ -75,7 +75,7 @@ class GoodRunLists:
                 "Remove it, or give a range, which skips missing runs."
             )
 
-    def _lists(self, search: Json) -> dict[str, list["_List"]]:
+    def named_in(self, search: Json) -> dict[str, list["_List"]]:
         texts = {key: dict(map(_text_and_name, _each_list(search.get(key)))) for key in _KEYS}
         last, ignores = self._last, consent(search.get("ignore_remarks", False), "ignore_remarks")
         lists = {
@@ -117,6 +117,17 @@ class _List:
     def as_dict(self) -> Json:
         content = self.content if isinstance(self.content, dict) else dict.fromkeys(map(str, self.run_names))
         return dict(copied(content))
+
+
+def check(path: PathLike, ignore_remarks: bool) -> None:
+    """Fails unless it is a list, whatever runs there are."""
+    _List(read_text(path), path, list, ignore_remarks)
+
+
+def with_content(search: Json, describe_runs: Callable[[], list[Json]]) -> Json:
+    """The search with the content of its lists, for any snapshot."""
+    lists = GoodRunLists(describe_runs).named_in(search)
+    return search | {key: [each.as_dict() for each in some] for key, some in lists.items() if some}
 
 
 def narrowed(

@@ -107,7 +107,7 @@ def add_columns(db: Connection, events: Any, of: str, replace: bool, set: Steps 
                 raise InputError("there is nothing to add: the list of files is empty")
             give_warnings(sources, stacklevel=4)
             sources = with_null_inputs_narrowed(with_nulls_retyped(sources), options)
-            return _with_notes_told(_send(db, request, common_schema(sources), sources))
+            return _with_notes_told(send(db, request, common_schema(sources), sources))
 
 
 def accepting(time_step: Any) -> Json:
@@ -118,7 +118,7 @@ def accepting(time_step: Any) -> Json:
 def trim_run(db: Connection, run: int, until: int) -> Json:
     """An upload without rows, since only an upload hears that the work goes on."""
     request = {"op": "trim", "dataset": db.dataset, "run": run, "until": until, **_revision(db)}
-    return _send(db, request, pa.schema([]), [])
+    return send(db, request, pa.schema([]), [])
 
 
 def _revision(db: Connection) -> Json:
@@ -181,10 +181,11 @@ def _owning_up(earlier: list[Json]) -> Iterator[None]:
 def _upload(db: Connection, request: Json, sources: list[Source]) -> Json:
     request, schema = with_widths(request, common_schema(sources), sources)
     with _hinting(sources[0], request):
-        return _send(db, request, schema, sources)
+        return send(db, request, schema, sources)
 
 
-def _send(db: Connection, request: Json, schema: pa.Schema, sources: list[Source]) -> Json:
+def send(db: Connection, request: Json, schema: pa.Schema, sources: list[Source], of: str = "events") -> Json:
+    """One upload, which has its effect once however many tries it takes."""
     tries = count()
     counts = [source.rows for source in sources]
     furthest = 0
@@ -200,7 +201,7 @@ def _send(db: Connection, request: Json, schema: pa.Schema, sources: list[Source
                 yield batch
 
         reading = workers.read_ahead(
-            fit(batch, schema, request["set"]) for source in sources for batch in source.batches()
+            fit(batch, schema, request.get("set", ())) for source in sources for batch in source.batches()
         )
         lanes = next(tries) < _TRIES_WITH_LANES
         with closing(reading), closing(call.upload(command, schema, batches(reading), lanes)) as upload:
@@ -213,7 +214,7 @@ def _send(db: Connection, request: Json, schema: pa.Schema, sources: list[Source
 
     patience = Patience(max(db.gateways.timeout / 3, _LEAST_PATIENCE_SECONDS))
     total = None if None in counts or not sources else sum(filter(None, counts))
-    with db.new_request() as name, Progress("loading", " events", total) as progress:
+    with db.new_request(request["dataset"]) as name, Progress("loading", f" {of}", total) as progress:
         command = encode(request | {"request": name, "progress": True, "lane_timeout": _LANE_TIMEOUT_SECONDS})
         stream = db.gateways.stream(
             lambda: work, patience, is_progress, db.gateways.responsive(), watched=True

@@ -11,7 +11,7 @@ from corrow.wire import Json, encode
 ORIGIN_KEY = "corrow"
 _ORIGIN_FORMAT = 2
 # Only a search with one of these is saved in format 2. In format 1, `good_runs` held for the prompt alone.
-_OF_FORMAT_2 = frozenset({"good_runs", "prompt_good_runs", "quality"})
+_OF_FORMAT_2 = frozenset({"good_runs", "prompt_good_runs", "quality", "published"})
 
 
 @dataclass(frozen=True)

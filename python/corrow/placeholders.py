@@ -20,6 +20,7 @@ _PLAIN_KEYS = (
     "events",
     "position",
     "quality",
+    "include",
 )
 _MARK = "0value0"
 _PLACEHOLDER = re.compile(r"\{(\w+)\}")
@@ -41,7 +42,7 @@ def filled(search: Json, point: Json) -> Json:
 def is_in_a_name(name: str, search: Json) -> bool:
     """Whether its values name a file, a tag or a column, or are otherwise part of a word."""
     marked = filled({key: value for key, value in search.items() if key != "sweep"}, {name: _MARK})
-    named = repr([marked.get(key) for key in ("good_runs", "friends", "events")])
+    named = repr([marked.get(key) for key in ("good_runs", "friends", "events", "include")])
     if not isinstance(marked.get("quality"), dict):
         named += repr(marked.get("quality"))
     is_in_a_path = re.search(rf"{_MARK}[^']*\.[^\W\d]", repr(marked.get("tables")))

@@ -21,7 +21,7 @@ from corrow.text_files import parse_json, parse_toml, read_text
 from corrow.wire import Json
 
 LISTS = ("off", "quiet", "undecided")
-_KEYS = ("longest_gap", "parts", *LISTS)
+KEYS = ("longest_gap", "parts", *LISTS)
 _ENTRY_KEYS = ("times", "runs", "why")
 # The cluster names a bad entry by its place, so these first ones keep theirs. Later ones are joined.
 _KEPT_APART = 1000
@@ -57,9 +57,9 @@ def _of_file(text: str, path: str) -> tuple[Json, Json]:
 
 
 def _content(said: Json, place: str) -> Json:
-    content = _lowered({key: value for key, value in said.items() if value is not None}, _KEYS, place)
-    if unknown := [key for key in content if key not in _KEYS]:
-        raise InputError(f"{place}: unknown key {unknown[0]!r}. The keys are {', '.join(_KEYS)}")
+    content = _lowered({key: value for key, value in said.items() if value is not None}, KEYS, place)
+    if unknown := [key for key in content if key not in KEYS]:
+        raise InputError(f"{place}: unknown key {unknown[0]!r}. The keys are {', '.join(KEYS)}")
     for name in content.keys() & LISTS:
         entries = [content[name]] if isinstance(content[name], Mapping) else content[name]
         if not isinstance(entries, list | tuple) or not all(
@@ -80,7 +80,7 @@ def _entries(given: Sequence[Any], place: str) -> list[Json]:
     for index, each in enumerate(given):
         if (keys := tuple(each)) not in spelled:
             spelled[keys] = tuple(_lowered(each, _ENTRY_KEYS, f"{place}[{index}]"))
-            if misplaced := [key for key in keys if key in _KEYS]:
+            if misplaced := [key for key in keys if key in KEYS]:
                 raise InputError(
                     f"{place}[{index}] has `{misplaced[0]}`: move it above the first [[heading]]"
                 )

@@ -3,6 +3,7 @@
 import warnings
 from collections.abc import Generator
 from contextlib import closing
+from functools import partial
 
 import pyarrow as pa
 
@@ -10,6 +11,7 @@ from corrow import friends, memory, parts, quality, tables
 from corrow.connection import Connection
 from corrow.copies import copied
 from corrow.errors import InputError
+from corrow.named_files import RECORD
 from corrow.progress import Progress
 from corrow.wire import Json
 
@@ -51,12 +53,12 @@ class Query:
         self._request |= {"skims": self.search.pop("skims", True), "search": self.search}
         self._request["options"] = copied(options)
         kept, packed = self._prepared(self.search | {"quality": search.get("quality")})
-        self._request["search"] = self.search | packed
+        self._request["search"] = _for_cluster(self.search | packed)
         self.search |= kept
 
     def vary(self, changes: list[Json]) -> None:
         """Makes it a sweep: the report's `sweep` then has one for the search with each of these changes."""
-        self._request["sweep"] = [own | self._prepared(own)[1] for own in changes]
+        self._request["sweep"] = [_for_cluster(own | self._prepared(own)[1]) for own in changes]
 
     def batches(self, *, limited: bool, hints: bool = True) -> Generator[pa.RecordBatch, None, None]:
         """Yields the batches that have rows. If `limited`, fails rather than go past `max_rows`."""
@@ -97,17 +99,21 @@ class Query:
         kept: Json = {}
         packed: Json = {}
         if search.get("tables") is not None:
-            kept["tables"], packed["tables"] = tables.prepared(search["tables"], self._event_columns)
+            columns = partial(event_columns, self._db, self._request["snapshot"], self.search.get("friends"))
+            kept["tables"], packed["tables"] = tables.prepared(search["tables"], columns)
         if search.get("quality") is not None:
             kept["quality"], packed["quality"] = quality.prepared(search["quality"])
         return kept, packed
 
-    def _event_columns(self) -> list[str]:
-        nothing = Query(
-            self._db, self._request["snapshot"], {"runs": [], "friends": self.search.get("friends")}
-        )
-        list(nothing.batches(limited=False, hints=False))
-        return [name.removeprefix("prompt_") for name in nothing.schema.names]
+
+def event_columns(db: Connection, snapshot: str, friends: object) -> list[str]:
+    nothing = Query(db, snapshot, {"runs": [], "friends": friends})
+    list(nothing.batches(limited=False, hints=False))
+    return [name.removeprefix("prompt_") for name in nothing.schema.names]
+
+
+def _for_cluster(search: Json) -> Json:
+    return {key: value for key, value in search.items() if key != RECORD}
 
 
 def _nothing_in_scope(report: Json) -> bool:

@@ -10,12 +10,13 @@ from typing import Any
 from corrow.atomic import PathLike
 from corrow.digits import read_number
 from corrow.errors import InputError
+from corrow.named_files import is_url, with_each_file
 from corrow.text_files import parse_json, read_text, read_toml
 
 # Tables whose keys the user chose, and so keep their case.
 _NAMED = ("classes", "near", "columns", "sums", "define", "tables", "sweep")
 # The search's own keys whose value is text, and so would pass for a class.
-_TEXT_KEYS = ("prompt", "delayed", "where", "runs", "gap_margin", "scope_of", "good_runs")
+_TEXT_KEYS = ("prompt", "delayed", "where", "runs", "gap_margin", "scope_of", "good_runs", "include")
 
 
 def read_search(path: PathLike) -> dict[str, Any]:
@@ -26,23 +27,7 @@ def read_search(path: PathLike) -> dict[str, Any]:
         _check_headings(search, path)
     if not search:
         raise InputError(f'{path} holds no search; to list every event, write prompt = "true"')
-    changes = search["sweep"] if isinstance(search.get("sweep"), list) else []
-    for keys in (search, *(each for each in changes if isinstance(each, dict))):
-        for key in "good_runs", "events", "quality":
-            if isinstance(keys.get(key), str):
-                keys[key] = Path(path).parent / keys[key]
-        if isinstance(tables := keys.get("tables"), dict):
-            keys["tables"] = {name: _beside(path, table) for name, table in tables.items()}
-    return search
-
-
-def _beside(path: PathLike, table: Any) -> Any:
-    """A table's file is named from the search file's folder."""
-    if isinstance(table, dict):
-        return table | {
-            key: _beside(path, table[key]) for key in ("file", "values") if isinstance(table.get(key), str)
-        }
-    return Path(path).parent / table if isinstance(table, str) else table
+    return with_each_file(search, lambda name, _: name if is_url(name) else Path(path).parent / name)
 
 
 def _read_toml(path: PathLike) -> dict[str, Any]:
@@ -75,7 +60,7 @@ def _check_headings(search: dict[str, Any], path: PathLike) -> None:
     for heading, sort in [("classes", "class"), ("define", "quantity"), ("tables", "table")]:
         named = search.get(heading)
         for name, value in named.items() if isinstance(named, dict) else ():
-            is_file = str(value).lower().endswith((".toml", ".json"))
+            is_file = str(value).lower().endswith((".toml", ".json")) or is_url(value)
             is_key = name.lower() in _TEXT_KEYS or (name.lower() == "quality" and is_file)
             if name.lower() not in search and (is_key or isinstance(value, list)):
                 raise InputError(

@@ -8,16 +8,17 @@ from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
 
-from corrow import friends, histograms, picks, summaries, sweeps
+from corrow import friends, histograms, picks, published, summaries, sweeps
 from corrow.atomic import PathLike
 from corrow.changes import revision_of
 from corrow.connection import Connection
 from corrow.errors import InputError
 from corrow.good_runs import GoodRunLists, narrowed
+from corrow.includes import Resolver
 from corrow.marks import Given, Mark
 from corrow.origin import Origin
 from corrow.pairs import Pairs
-from corrow.query import Query
+from corrow.query import Query, event_columns
 from corrow.saved import no_rows, save_result, save_table
 from corrow.spans import Span
 from corrow.times import Around
@@ -148,7 +149,7 @@ class Snapshot:
         With an `output` of "cut_flow", "live_time", "rates" or "histogram" it saves that table instead.
         """
         if output != "rows" and search.get("sweep") is not None:
-            search = friends.pinned(self.db, search)
+            search = self._resolved([friends.pinned(self.db, search)])[0]
             table = self.sweep_table(search, output)
             whole = sweeps.with_content(search, lambda some: self._query(some).search)
             kept, options = summaries.split_options(whole, output)
@@ -300,7 +301,7 @@ class Snapshot:
             self.db,
             self.id,
             partial(self._why_query, search),
-            events.table if isinstance(events, Pairs) else events,
+            events.table if isinstance(events, Pairs) else published.local_events(self.db, events),
         )
 
     def compare(
@@ -309,7 +310,7 @@ class Snapshot:
         """The pairs that a search gains, loses and changes from this snapshot to `later`."""
         from corrow.compare import Side, compare
 
-        search = friends.pinned(self.db, search)
+        search = self._resolved([friends.pinned(self.db, search)])[0]
         hidden = []
         if isinstance(columns := search.get("columns"), list | tuple):
             times = ["prompt_time", "delayed_time"] if search.get("window") is not None else ["prompt_time"]
@@ -319,8 +320,12 @@ class Snapshot:
         sides = [Side(each.search(**search), each.describe_runs(), each.stream) for each in (self, later)]
         return compare(self.db, sides[0], sides[1], hidden, trust_numbers)
 
+    def _resolved(self, searches: list[Json]) -> list[Json]:
+        resolver = Resolver(self.db, lambda: event_columns(self.db, self.id, searches[0].get("friends")))
+        return [*map(resolver.resolved, searches)]
+
     def _query(self, search: Json, output: str = "rows", **options: object) -> Query:
-        search = picks.with_numbers(self.db, self.id, search)
+        search = picks.with_numbers(self.db, self.id, self._resolved([search])[0])
         query = Query(self.db, self.id, self._good_runs.restrict(search), output, **options)
         query.search = self._good_runs.kept(search, query.search)
         return query
@@ -339,7 +344,7 @@ class Snapshot:
         return self._query(search, "why", events=events)
 
     def _sweep(self, searches: Any, output: str, shared: Json) -> tuple[list[Json], list[Json]]:
-        whole = friends.all_pinned(self.db, sweeps.listed(searches, shared))
+        whole = self._resolved(friends.all_pinned(self.db, sweeps.listed(searches, shared)))
         numbered = picks.all_with_numbers(self.db, self.id, whole)
         return whole, sweeps.reports(numbered, output, self._good_runs.restrict, self._query)
 
@@ -358,7 +363,7 @@ class Snapshot:
     ) -> "tuple[Origin, Members]":
         from corrow.records import named_in
 
-        table = events.table if isinstance(events, Pairs) else events
+        table = events.table if isinstance(events, Pairs) else published.local_events(self.db, events)
         members = named_in(self.db, self.id, table, part, trust_numbers)
         steps = ["table", *([f"part {part[0]}/{part[1]}"] if part else [])]
         return Origin(self.db.dataset, self.id, {}, self.watermark, None, steps=steps), members

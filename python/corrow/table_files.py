@@ -57,6 +57,13 @@ def read_table(name: str, table: Json, event_columns: Callable[[], Collection[st
         raise InputError(f"{path}: {cause}") from None
 
 
+def check(path: Path) -> None:
+    """Fails unless it could be some table's file."""
+    file = _File(os.fspath(path), None, ())
+    if len(file.headings()) < 2 or not len(file.read(*file.headings())[0]):
+        raise InputError(f"{path} must have two columns or more, with rows of numbers")
+
+
 @dataclass(frozen=True)
 class _Chosen(ReadOptions):
     """Reads just `wanted`, and notes what else the file has."""

@@ -13,6 +13,7 @@
 
 #include "base/exit.h"
 #include "base/pages.h"
+#include "base/release.h"
 #include "base/threads.h"
 #include "corrowd/daemon.h"
 #include "corrowd/freed_memory.h"
@@ -142,6 +143,7 @@ int main(int argc, char** argv) {
   std::string file;
   app.add_option("file", file, "The node's configuration, as written by `corrow up` or `corrow init`")
       ->required();
+  app.set_version_flag("--version", std::format("corrowd {}", corrow::this_release().name));
   CLI11_PARSE(app, argc, argv);
   corrow::exit_without_teardown(corrow::run(file));
 }

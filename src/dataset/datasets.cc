@@ -10,6 +10,7 @@
 #include "load/loads.h"
 #include "load/publication.h"
 #include "membership/order.h"
+#include "publishing/names.h"
 #include "recovery/memo_writer.h"
 #include "recovery/recovery.h"
 #include "removal/actions.h"
@@ -146,7 +147,9 @@ void Datasets::add_operations(Api& api) {
       return expire(context, request);
     });
   });
-  for (const char* name : {"untag", "delete", "expire"}) api.actions.at(name).needs = Role::kAdmin;
+  change("unpublish", &dataset::unpublish);
+  for (const char* name : {"untag", "delete", "expire", "unpublish"})
+    api.actions.at(name).needs = Role::kAdmin;
   api.actions["usage"] = {Role::kRead, std::bind_front(&dataset::report_usage, std::ref(context))};
   write(api.uploads, "load", std::bind_front(&dataset::Loads::load, &state.loads),
         &dataset::MemoWriter::confirm_load);
@@ -155,6 +158,10 @@ void Datasets::add_operations(Api& api) {
         [&state](const Caller& caller, const Json& request, const Upload& upload) {
           return add_columns(state.context, state.loads, state.snapshots, caller, request, upload);
         });
+  write(api.uploads, "publish", [&state](const Caller& caller, const Json& request, const Upload& upload) {
+    return publish(state.context, state.loads, state.snapshots, caller, request, upload);
+  });
+  api.actions["published"] = {Role::kRead, std::bind_front(&dataset::list_published, std::ref(context))};
   api.uploads["append"] = {Role::kWrite,
                            [noted, &state](const Caller& caller, const Json& request, const Upload& upload) {
                              const auto start = Clock::now();

@@ -16,7 +16,8 @@ StorageOptions wired(StorageOptions options, unsigned cores, Catalog& catalog) {
 }
 
 DatasetOptions wired(DatasetOptions options, const Storage& storage, Monitor* monitor, Peers& peers,
-                     const Directory& directory) {
+                     const Directory& directory, const Seal& seal) {
+  options.seal = std::bind_front(&Seal::apply, seal);
   options.cluster_clock = [&] { return median_clock(peers, directory); };
   options.agreed_clock = [&] { return agreed_clock(peers, directory); };
   options.writers_clock = std::bind_front(&Monitor::writers_clock, monitor);
@@ -46,8 +47,9 @@ Node::Node(const NodeOptions& options, FileSystem& files, Catalog& catalog, Peer
       upgrade_(catalog_),
       keys_(options.keys, options.storage.self.id, catalog_, peers, directory),
       storage_(wired(options.storage, options.cores, catalog_), files, catalog_, peers, directory, counters),
-      datasets_(wired(options.datasets, storage_, &monitor_, peers, directory), catalog_, storage_.writer(),
-                storage_.reader(), storage_.salvage(), counters),
+      datasets_(
+          wired(options.datasets, storage_, &monitor_, peers, directory, Seal(options.storage.cluster_id)),
+          catalog_, storage_.writer(), storage_.reader(), storage_.salvage(), counters),
       cache_(index_source_, options.cache_bytes, counters,
              [this](const SegmentInfo& segment) {
                return std::ranges::contains(storage_.all_holders({&segment.footer.volume, 1}).front(),

@@ -93,6 +93,7 @@ bool fits(Transaction& transaction, const RunTable& table, const pb::Change& cha
         transaction.unguarded().find(key::version(id_of(entry))) == nullptr)
       return false;
   }
+  if (change.has_published()) return table.is_published || !table.exists();
   try {
     check_placement(transaction, table, std::vector<Entry>(std::from_range, change.runs()));
   } catch (const Error& error) {
@@ -357,18 +358,25 @@ void Leftovers::keep() const {
     if (const auto run = whole_state(id)) reading_.catalog.put_runs(dataset_, {&*run, 1});
   }
   std::map<uint32_t, std::vector<VersionId>> versions;
+  std::map<VersionId, const pb::Change*> published;
+  for (const pb::Note::Step& late : own_.steps | std::views::values)
+    if (late.change().has_published()) published[id_of(late.change().runs(0))] = &late.change();
   pb::Note::Step step;
   for (const std::vector<Entry>& change : changes_) {
     step.set_revision(step.revision() + 1);
     step.set_parent(step.change().secret());
     step.clear_change();
-    step.mutable_change()->set_secret(random_id());
     for (Entry entry : change) {
+      if (published.contains(id_of(entry))) {
+        *step.mutable_change() = *published.at(id_of(entry));
+        continue;
+      }
       std::vector<VersionId>& ids = versions[entry.run()];
       if (!std::ranges::contains(ids, id_of(entry))) ids.push_back(id_of(entry));
       entry.set_version(std::ranges::find(ids, id_of(entry)) - ids.begin() + 1);
       *step.mutable_change()->add_runs() = std::move(entry);
     }
+    step.mutable_change()->set_secret(random_id());
     if (!commit(step)) break;
   }
   if (latest_revision(view(), name_) == 0) fail(Fault::kRetry, "a late load is being reclaimed");

@@ -4,7 +4,9 @@
 #include <ranges>
 
 #include "catalog/restore.h"
+#include "membership/upgrade.h"
 #include "snapshots/expiry.h"
+#include "snapshots/published.h"
 #include "snapshots/request.h"
 #include "snapshots/tags.h"
 #include "snapshots/usage.h"
@@ -102,11 +104,20 @@ Plan plan_runs(const std::string& dataset, const RunTable& table, const std::set
   return plan;
 }
 
-Plan plan_all(const CatalogView& view, const std::string& dataset, const RunTable& table, uint64_t seen) {
+// The dataset's revisions that may not expire, with who holds them.
+using Holders = std::multimap<uint64_t, std::string>;
+
+Holders holders_of(Context& context, const CatalogView& view, const std::string& dataset) {
+  Holders held = published_holds(context.tables, view, dataset);
+  held.insert_range(held_revisions(view, dataset));
+  return held;
+}
+
+Plan plan_all(const std::string& dataset, const RunTable& table, const Holders& held, uint64_t seen) {
   if (table.live) fail_live(table.live->id.run);
-  if (const auto held = held_revisions(view, dataset); !held.empty())
-    fail(Fault::kConflict, "{} holds a snapshot of dataset '{}'; untag it first", held.begin()->second,
-         dataset);
+  if (!held.empty())
+    fail(Fault::kConflict, "{} holds a snapshot of dataset '{}'; untag or unpublish it first",
+         held.begin()->second, dataset);
   if (table.shown_revision > seen)
     fail(Fault::kConflict, "dataset '{}' has just changed; delete it again if that is to go too", dataset);
   Plan plan;
@@ -149,7 +160,7 @@ std::set<uint64_t> untagged_since(const CatalogView& view, const std::string& da
 
 // A snapshot is superseded by the next change of the table. Only those up to `seen` count.
 Plan plan_expiry(const CatalogView& view, const std::string& dataset, std::optional<Age> age,
-                 const pb::Expiry& shown, uint64_t seen) {
+                 const Holders& held, const pb::Expiry& shown, uint64_t seen) {
   const Lifetimes lifetimes(view, dataset);
   const auto after_seen = std::ranges::upper_bound(lifetimes.revisions(), seen);
   uint64_t before = after_seen == lifetimes.revisions().begin() ? 0 : *std::prev(after_seen);
@@ -160,7 +171,6 @@ Plan plan_expiry(const CatalogView& view, const std::string& dataset, std::optio
     before = std::min(before, old == 0 ? 0 : lifetimes.revisions()[old - 1]);
     is_dated = dates.size() == lifetimes.revisions().size();
   }
-  const auto held = held_revisions(view, dataset);
   Plan plan;
   pb::Expiry& expiry = *plan.removal.mutable_expiry();
   expiry.set_before(std::max(before, lifetimes.expiry().before()));
@@ -168,7 +178,8 @@ Plan plan_expiry(const CatalogView& view, const std::string& dataset, std::optio
   std::set<std::string> holders;
   for (const uint64_t revision : lifetimes.revisions()) {
     if (revision >= expiry.before() || has_expired(lifetimes.expiry(), revision)) continue;
-    if (revision < before && held.contains(revision)) holders.insert(held.at(revision));
+    if (const auto [first, end] = held.equal_range(revision); revision < before)
+      holders.insert_range(std::ranges::subrange(first, end) | std::views::values);
     if (revision >= before || held.contains(revision) || untagged.contains(revision) ||
         !has_expired(shown, revision))
       expiry.add_spared(revision);
@@ -177,6 +188,19 @@ Plan plan_expiry(const CatalogView& view, const std::string& dataset, std::optio
   plan.report["expiry"].push_back(expiry.before());
   // A change that takes nothing still starts the clock for those that have no time.
   if (newly_expired(lifetimes, expiry) == 0 && is_dated) plan.removal.clear_expiry();
+  return plan;
+}
+
+// Nothing reads a name's earlier snapshots, so they expire at once, and the version's bytes are freed.
+Plan plan_unpublishing(const CatalogView& view, const std::string& name, const RunTable& table,
+                       const Holders& held, uint32_t version) {
+  const uint32_t run = published_version(name, table, version).id.run;
+  if (table.closed.size() == 1 && held.empty()) return plan_all(name, table, held, table.revision);
+  Plan plan = plan_runs(name, table, {run}, table.revision);
+  pb::Expiry& expiry = *plan.removal.mutable_expiry();
+  expiry.set_before(table.revision + 1);
+  for (const uint64_t revision : std::set(std::from_range, held | std::views::keys))
+    if (!has_expired(view, name, revision)) expiry.add_spared(revision);
   return plan;
 }
 
@@ -265,7 +289,7 @@ Json delete_runs(Context& context, const Json& request) {
                        uint64_t seen) -> std::optional<Plan> {
                      if (was_deleted(view, dataset, table, runs, seen)) return std::nullopt;
                      require_dataset(dataset, table);
-                     return runs.empty() ? plan_all(view, dataset, table, seen)
+                     return runs.empty() ? plan_all(dataset, table, holders_of(context, view, dataset), seen)
                                          : plan_runs(dataset, table, runs, seen);
                    });
 }
@@ -284,8 +308,20 @@ Json expire(Context& context, const Json& request) {
       context, request,
       [&](const CatalogView& view, const std::string& dataset, const RunTable& table, uint64_t seen) {
         require_dataset(dataset, table);
-        return plan_expiry(view, dataset, wanted, expiry_in(request), seen);
+        return plan_expiry(view, dataset, wanted, holders_of(context, view, dataset), expiry_in(request),
+                           seen);
       });
+}
+
+Json unpublish(Context& context, const Json& request) {
+  const uint32_t version = number_of(request, "version");
+  Json confirmed = request;
+  confirmed["yes"] = true;
+  return carry_out(context, confirmed,
+                   [&](const CatalogView& view, const std::string& name, const RunTable& table, uint64_t) {
+                     require_level(view, kLevel8, "publishing");
+                     return plan_unpublishing(view, name, table, holders_of(context, view, name), version);
+                   });
 }
 
 Json report_usage(Context& context, const Caller& caller, const Json& request) {

@@ -10,6 +10,7 @@ namespace corrow::dataset {
 Json untag(Context& context, const Json& request);
 Json delete_runs(Context& context, const Json& request);
 Json expire(Context& context, const Json& request);
+Json unpublish(Context& context, const Json& request);
 
 Json report_usage(Context& context, const Caller& caller, const Json& request);
 

@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "base/types.h"
+#include "base/table.h"
 #include "index/segment_writer.h"
 
 namespace corrow {
@@ -35,6 +35,8 @@ struct DatasetOptions {
   std::function<bool()> has_spare_room = [] { return true; };
   // Throws kConflict if the cluster's disks have no more room than the live run and repair need.
   std::function<void()> require_room = [] {};
+  // Makes the table's addresses fit to hand out.
+  std::function<void(Table&)> seal = [](Table&) {};
   std::function<Nanos()> own_clock = wall_clock;
   // The time by most of the nodes' clocks. It may be slow, and throw kRetry.
   std::function<Nanos()> cluster_clock = wall_clock;

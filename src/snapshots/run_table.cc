@@ -68,7 +68,9 @@ RunTable replay(const CatalogView& view, const std::string& dataset, const RunTa
                  .shown_secret = from.shown_secret,
                  .last_removal = from.last_removal,
                  .is_deleted = from.is_deleted,
-                 .key = from.key};
+                 .key = from.key,
+                 .is_published = from.is_published,
+                 .last_published = from.last_published};
   std::map<uint32_t, RunTable::Entry> changed;  // Those of version 0 have left.
   for (uint64_t step = from.revision + 1; step <= revision; ++step) {
     const auto change = change_at(view, dataset, step);
@@ -83,6 +85,7 @@ RunTable replay(const CatalogView& view, const std::string& dataset, const RunTa
       changed.clear();
       for (const RunTable::Entry& entry : from.closed) changed[entry.id.run] = {entry.id};
       table.watermark = kNoWatermark;
+      table.is_published = false;
     }
     if (change->has_watermark()) table.watermark = change->watermark();
     for (const pb::Change::Run& run : change->runs()) {
@@ -93,6 +96,8 @@ RunTable replay(const CatalogView& view, const std::string& dataset, const RunTa
         changed[run.run()] = entry;
         continue;
       }
+      table.is_published = change->has_published();
+      if (table.is_published) table.last_published = std::max(table.last_published, run.version());
       if (!run.has_span()) {
         table.live = entry;
         continue;
@@ -198,6 +203,7 @@ std::optional<pb::Version::Addition> an_addition_in(const CatalogView& view, con
 }
 
 void refuse_friend(const CatalogView& view, const RunTable& table) {
+  if (table.is_published) fail(Fault::kInput, "this is a published name, so it takes no events");
   if (const auto addition = an_addition_in(view, table)) {
     fail(Fault::kInput, "this dataset is a friend of '{}', so it takes only add_columns, and no events",
          addition->of_dataset());
@@ -205,6 +211,7 @@ void refuse_friend(const CatalogView& view, const RunTable& table) {
 }
 
 void check_placement(Transaction& transaction, const RunTable& table, std::span<const pb::Change::Run> runs) {
+  if (table.is_published) fail(Fault::kConflict, "this is a published name, so it takes no events");
   if (an_addition_in(transaction.unguarded(), table)) {
     // A friend's runs lie wherever those of its `of` do.
     for (const pb::Change::Run& run : runs) {
@@ -270,6 +277,13 @@ void put_key(Transaction& transaction, const std::string& dataset, const RunTabl
   put_new_change(transaction, dataset, table, time, std::move(change), runs);
 }
 
+void put_published(Transaction& transaction, const std::string& dataset, const RunTable& table,
+                   const AgreedTime& time, pb::Published published, const pb::Change::Run& run) {
+  pb::Change change;
+  *change.mutable_published() = std::move(published);
+  put_new_change(transaction, dataset, table, time, std::move(change), {&run, 1});
+}
+
 void put_change(Transaction& transaction, const std::string& dataset, uint64_t revision, pb::Change change) {
   put_effects(transaction, dataset, revision, change.removal());
   transaction.put(key::change(dataset, revision), std::move(change));
@@ -277,6 +291,21 @@ void put_change(Transaction& transaction, const std::string& dataset, uint64_t r
   head.set_format(kFormat);
   head.set_revision(revision);
   transaction.put(key::head(dataset), std::move(head));
+}
+
+void sign_change(Transaction& transaction, const std::string& dataset, const RunTable& table,
+                 const pb::Author& author) {
+  const std::string key = key::change(dataset, table.revision + 1);
+  const auto made = transaction.get<pb::Change>(key);
+  if (!made) return;
+  pb::Change change = *made;
+  *change.mutable_author() = author;
+  transaction.put(key, std::move(change));
+}
+
+void write_head(Transaction& transaction, const std::string& dataset) {
+  if (const auto head = transaction.get<pb::Head>(key::head(dataset)))
+    transaction.put(key::head(dataset), *head);
 }
 
 }  // namespace corrow::dataset

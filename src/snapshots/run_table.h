@@ -33,6 +33,8 @@ struct RunTable {
   uint64_t last_removal = 0;     // The last change that took anything away.
   bool is_deleted = false;       // The whole dataset is, until its next run.
   std::vector<std::string> key;  // The columns that were last declared to tell events of one time apart.
+  bool is_published = false;     // Its runs are the versions of a published name.
+  uint32_t last_published = 0;   // The highest number that one has ever had.
 
   bool exists() const { return revision > 0 && !is_deleted; }
 
@@ -86,7 +88,7 @@ pb::Change::Run run_change(VersionId id, uint32_t version, std::optional<Interva
 
 // That of one of its runs, if the dataset is a friend.
 std::optional<pb::Version::Addition> an_addition_in(const CatalogView& view, const RunTable& table);
-// Throws kInput if it is one, since it can't take events.
+// Throws kInput if it is one, or a published name, since neither takes events.
 void refuse_friend(const CatalogView& view, const RunTable& table);
 
 // Throws kConflict if the closed runs `runs` would overlap other runs, or come after the live run.
@@ -105,7 +107,16 @@ void put_repeat(Transaction& transaction, const std::string& dataset, const RunT
 // The same for a load that declares the dataset's key. It may have no runs.
 void put_key(Transaction& transaction, const std::string& dataset, const RunTable& table,
              const AgreedTime& time, std::span<const std::string> key, std::span<const pb::Change::Run> runs);
+// The same for a version of a published name.
+void put_published(Transaction& transaction, const std::string& dataset, const RunTable& table,
+                   const AgreedTime& time, pb::Published published, const pb::Change::Run& run);
 // The same for a change that has its secret. `revision` follows the latest.
 void put_change(Transaction& transaction, const std::string& dataset, uint64_t revision, pb::Change change);
+
+// Names the author of the change that the transaction has just put, if it has put one after `table`.
+void sign_change(Transaction& transaction, const std::string& dataset, const RunTable& table,
+                 const pb::Author& author);
+// Keeps the transaction from committing beside a change of that dataset that has not seen it.
+void write_head(Transaction& transaction, const std::string& dataset);
 
 }  // namespace corrow::dataset

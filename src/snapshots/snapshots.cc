@@ -269,7 +269,9 @@ std::vector<std::shared_ptr<const Timeline>> Snapshots::latest_seen() {
   std::vector<std::shared_ptr<const Timeline>> timelines;
   const CatalogView view = context_.catalog.view();
   view.scan<pb::Head>(key::kHeads, [&](const std::string& key, const auto&) {
-    if (const auto latest = find(view, key.substr(key::kHeads.size()), std::string(kLatest));
+    const std::string name = key.substr(key::kHeads.size());
+    if (context_.tables.latest(view, name)->is_published) return;
+    if (const auto latest = find(view, name, std::string(kLatest));
         latest && !an_addition_in(view, *latest->table))
       timelines.push_back(latest->timeline);
   });
@@ -281,7 +283,8 @@ Json Snapshots::status() {
   const CatalogView view = context_.catalog.view();
   view.scan<pb::Head>(key::kHeads, [&](const std::string& key, const auto&) {
     const std::string name = key.substr(key::kHeads.size());
-    if (!context_.tables.latest(view, name)->exists()) return;
+    if (const auto table = context_.tables.latest(view, name); !table->exists() || table->is_published)
+      return;
     const Snapshot latest = find(view, name, std::string(kLatest)).value();
     datasets.push_back({{"name", name},
                         {"watermark", latest.timeline->watermark},

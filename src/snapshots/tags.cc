@@ -122,11 +122,6 @@ class Repeats {
   std::map<std::string, std::vector<Step>> steps_;  // By dataset.
 };
 
-void write_head(Transaction& transaction, const std::string& dataset) {
-  if (const auto head = transaction.get<pb::Head>(key::head(dataset)))
-    transaction.put(key::head(dataset), *head);
-}
-
 }  // namespace
 
 void require_holdable(const CatalogView& view, const std::string& dataset, const RunTable& table) {

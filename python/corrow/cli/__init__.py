@@ -9,11 +9,11 @@ from collections.abc import Sequence
 from typing import NoReturn
 
 from corrow import __version__
-from corrow.cli import catalog, cluster, data, operating, quality, removing, searching
+from corrow.cli import catalog, cluster, data, operating, publishing, quality, removing, searching
 from corrow.cli.commands import Commands
 from corrow.errors import Error
 
-GROUPS = (cluster, data, removing, searching, quality, operating, catalog)
+GROUPS = (cluster, data, removing, searching, quality, publishing, operating, catalog)
 
 
 def run(arguments: Sequence[str]) -> int:
@@ -58,4 +58,6 @@ def main() -> NoReturn:
     warnings.formatwarning = lambda message, *_, **__: f"corrow: {message}\n"
     status = run(sys.argv[1:])
     sys.stderr.flush()
+    if published := sys.modules.get("corrow.published"):
+        published.remove_copies()
     os._exit(status)  # Shutting gRPC down would wait for calls to nodes that will never answer.

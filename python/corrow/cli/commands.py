@@ -7,6 +7,8 @@ from collections.abc import Callable
 from importlib import import_module
 from typing import TYPE_CHECKING
 
+from corrow.named_files import is_url
+
 if TYPE_CHECKING:
     from corrow.database import Database
 
@@ -47,6 +49,15 @@ def connect(options: Options) -> "Database":
     timeout = database.DEFAULT_TIMEOUT if options.timeout is None else options.timeout
     dataset = "main" if options.dataset is None else options.dataset
     return database.connect(options.config, dataset, timeout=timeout)
+
+
+def local_file(options: Options, name: str, *kinds: str) -> str:
+    """The name itself, or for a published one that of a copy."""
+    if not is_url(name):
+        return name
+    from corrow.published import copy_of
+
+    return str(copy_of(connect(options), name, kinds).path)
 
 
 def import_arrow_without_numpy() -> None:

@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from corrow.atomic import write_text
-from corrow.cli.commands import Commands, Options, comma_list, connect, instant
+from corrow.cli.commands import Commands, Options, comma_list, connect, instant, local_file
 from corrow.errors import InputError
 
 if TYPE_CHECKING:
@@ -43,6 +43,7 @@ def scan(options: Options) -> None:
     """Write each gap in the events that is over a limit into a quality file, as [[undecided]]."""
     from corrow import quality
 
+    options.quality = options.quality and local_file(options, options.quality, "quality")
     old = quality.prepared(options.quality)[0] if options.quality else {}
     made = old | ({} if options.longest_gap is None else {"longest_gap": options.longest_gap})
     if "longest_gap" not in made:

@@ -34,7 +34,7 @@ def delete(options: Options) -> None:
 
 
 def expire(options: Options) -> None:
-    """Free what only older, untagged snapshots hold."""
+    """Free what only older snapshots hold, but for those that a tag or a published result keeps."""
     report = connect(options).expire(options.older_than, yes=options.yes)
     lines = [f"{report['snapshots']:,} snapshots, which alone hold {_bytes(report)}."]
     lines += [f"What {holder} holds stays." for holder in report.get("held_by", [])]

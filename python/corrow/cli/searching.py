@@ -11,9 +11,18 @@ from math import isfinite
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-from corrow.cli.commands import Commands, Options, comma_list, connect, import_arrow_without_numpy, instant
+from corrow.cli.commands import (
+    Commands,
+    Options,
+    comma_list,
+    connect,
+    import_arrow_without_numpy,
+    instant,
+    local_file,
+)
 from corrow.digits import read_number
 from corrow.errors import InputError
+from corrow.named_files import SCHEME, is_url
 
 if TYPE_CHECKING:
     from corrow.snapshot import Snapshot
@@ -98,7 +107,7 @@ def register(commands: Commands) -> None:
         "-o", "--output", metavar="FILE", required=True, help="a .parquet, .root or .arrow file"
     )
 
-    parser = commands.add("plot", plot, connects=False)
+    parser = commands.add("plot", plot)
     parser.add_argument("result", metavar="RESULT", help="a file that `corrow search -o` wrote")
     parser.add_argument(
         "-o", "--output", metavar="FILE", help="a .png, .pdf or .svg file (default: RESULT.png)"
@@ -164,7 +173,9 @@ def compare(options: Options) -> None:
     """Show the pairs that a search gains, loses and changes between two snapshots, or two results."""
     from corrow.saved import is_saved_result
 
+    options.before = options.before and local_file(options, options.before, "result")
     if options.before is not None and is_saved_result(options.before) and Path(options.before).is_file():
+        options.file = local_file(options, options.file, "result")
         return _compare_results(options)
     arguments, own_snapshot = _read_search(options)
     if own_snapshot is None and options.before is None:
@@ -221,7 +232,7 @@ def why(options: Options) -> None:
     numbers = [re.fullmatch(r"([0-9]+):([0-9]+)", each) for each in options.events]
     if all(numbers):
         events = [[int(each[1]), int(each[2])] for each in numbers if each]
-    elif len(numbers) == 1 and _file_of(options.events[0]).is_file():
+    elif len(numbers) == 1 and (is_url(options.events[0]) or _file_of(options.events[0]).is_file()):
         events = options.events[0]
     else:
         raise InputError("name each event as RUN:EVENT, such as 4100:17, or give one file that lists them")
@@ -286,6 +297,7 @@ def fetch(options: Options) -> None:
     from corrow.saved import names_its_origin, read_origin
 
     file, around = _file_and_around(options)
+    file = local_file(options, file, "result", "table")
     _refuse_a_search(file)
     _refuse_to_overwrite(file, options.output)
     if is_result := Path(file).is_file() and names_its_origin(file):
@@ -314,13 +326,16 @@ def plot(options: Options) -> None:
     from corrow.database import read_result
 
     _refuse_a_search(options.result)
-    output = options.output or Path(options.result).with_suffix(".png")
-    read_result(options.result).plot(output)
+    file = local_file(options, options.result, "result")
+    output = options.output or Path(Path(file).name if is_url(options.result) else file).with_suffix(".png")
+    read_result(file).plot(output)
     print(f"the plot is in {output}", file=sys.stderr)
 
 
 def _add_search(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("file", metavar="FILE", help="a search in TOML, or a saved result")
+    parser.add_argument(
+        "file", metavar="FILE", help="a search in TOML, a saved result, or corrow://NAME[@VERSION]"
+    )
     parser.add_argument(
         "--columns",
         action="extend",
@@ -344,6 +359,9 @@ def _add_search(parser: argparse.ArgumentParser) -> None:
     )
     parser.add_argument(
         "--table", action="append", type=_named, metavar="NAME=FILE", help="add or replace a table"
+    )
+    parser.add_argument(
+        "--include", action="append", metavar="FILE", help="add the definitions of this search; repeatable"
     )
     parser.add_argument(
         "--friends",
@@ -446,10 +464,12 @@ def _add_answers(parser: argparse.ArgumentParser) -> "argparse._MutuallyExclusiv
 
 
 def _import_arrow(options: Options) -> None:
-    """The readers of a table's file need NumPy."""
+    """The readers of a table's file and of what is published need NumPy."""
     path = Path(options.file)
     is_text = path.suffix.lower() not in (".parquet", ".arrow", ".root", ".csv") and path.is_file()
-    if not options.table and not (is_text and b"tables" in path.read_bytes().lower()):
+    said = path.read_bytes().lower() if is_text else b""
+    is_published = SCHEME in repr(vars(options))
+    if not (options.table or options.include or is_published or re.search(b"tables|include|corrow:", said)):
         import_arrow_without_numpy()
 
 
@@ -486,13 +506,15 @@ def _read_search(
     options: Options, summary: str | None = None, for_summary: Mapping[str, Any] = {}
 ) -> tuple[dict[str, Any], str | None]:
     """The search's arguments, and a saved result's snapshot. Its dataset becomes the default."""
+    from corrow.published import copy_of, search_in
     from corrow.saved import is_saved_result, read_origin
     from corrow.search_file import read_search
     from corrow.summaries import options_for
 
-    if not is_saved_result(options.file):
-        return _with_options(read_search(options.file), options, for_summary), None
-    origin = read_origin(options.file)
+    copy = copy_of(connect(options), options.file, ["search", "result"]) if is_url(options.file) else None
+    if not is_saved_result(file := copy.path if copy else options.file):
+        return _with_options(search_in(copy) if copy else read_search(file), options, for_summary), None
+    origin = read_origin(file)
     options.dataset = options.dataset or origin.dataset
     if origin.steps and origin.steps[0] == "table":
         raise InputError(f"{options.file} was fetched from a table, and names no search")
@@ -534,6 +556,9 @@ def _redefined(search: dict[str, Any], options: Options) -> dict[str, Any]:
         search = search | {"define": defined | dict(options.define)}
     if options.table and isinstance(tables := search.get("tables", {}), dict):
         search = search | {"tables": with_files(tables, dict(options.table))}
+    if options.include:
+        own = search.get("include", [])
+        search = search | {"include": [*(own if isinstance(own, list) else [own]), *options.include]}
     return search
 
 

@@ -1,0 +1,61 @@
+"""Commands that give a result or a file a name in the cluster, for everyone to use."""
+
+import json
+import shutil
+import sys
+
+from corrow.atomic import replacing
+from corrow.cli.commands import Commands, Options, connect
+from corrow.errors import InputError
+
+
+def register(commands: Commands) -> None:
+    parser = commands.add("publish", publish)
+    parser.add_argument("name", metavar="NAME")
+    parser.add_argument(
+        "file", metavar="FILE", help="a saved result, search, quality, good-run list or table"
+    )
+    parser.add_argument("-m", "--message", default="", metavar="TEXT", help="what it is, or what has changed")
+
+    parser = commands.add("published", published)
+    parser.add_argument("pattern", metavar="PATTERN", nargs="?", default="*", help='such as "ana.*"')
+    parser.add_argument("--json", action="store_true")
+    parser.add_argument("-o", "--output", metavar="FILE", help="save a copy of NAME[@VERSION] instead")
+
+    commands.add("unpublish", unpublish).add_argument("name", metavar="NAME@VERSION")
+
+
+def publish(options: Options) -> None:
+    """Save a file as the next version of a name, which everyone can use as corrow://NAME[@VERSION]."""
+    print(connect(options).publish(options.name, options.file, options.message))
+
+
+def published(options: Options) -> None:
+    """List what is published, or save a copy of one version."""
+    from corrow import times
+    from corrow.display import size, text_table
+
+    if options.output:
+        return _save_copy(options)
+    versions = connect(options).published(options.pattern)
+    if options.json:
+        return print(json.dumps(versions, indent=2))
+    keys = ["name", "version", "kind", "user", "time", "bytes", "message"]
+    shown = (row | {"time": times.iso(row["time"]), "bytes": size(row["bytes"])} for row in versions)
+    print(text_table(keys, ([row[key] for key in keys] for row in shown)))
+
+
+def unpublish(options: Options) -> None:
+    """Remove one version for good, so that its snapshots can expire. Its number is not used again."""
+    connect(options).unpublish(options.name)
+
+
+def _save_copy(options: Options) -> None:
+    from corrow.published import brief_copy_of
+
+    with brief_copy_of(connect(options), options.pattern) as copy:
+        if not options.output.lower().endswith(copy.path.suffix):
+            raise InputError(f"{copy.url} is a {copy.path.suffix} file, so give -o a name that ends in that")
+        with replacing(options.output) as draft:
+            shutil.copyfile(copy.path, draft)
+    print(f"{copy.url} is in {options.output}", file=sys.stderr)

@@ -1,0 +1,119 @@
+"""Brings into a search what it names elsewhere: published files, and the definitions that it includes."""
+
+import json
+import os
+from collections.abc import Mapping
+from functools import cache, partial
+from pathlib import Path
+from typing import Any
+
+from corrow import published, tables
+from corrow.atomic import PathLike
+from corrow.connection import Connection
+from corrow.errors import InputError
+from corrow.named_files import RECORD, is_url, with_each_file
+from corrow.search_file import read_search
+from corrow.wire import Json, encode
+
+# A text file may be both a good-run list and a table.
+_KINDS = {
+    "good_runs": ("good_runs", "table"),
+    "prompt_good_runs": ("good_runs", "table"),
+    "tables": ("table", "good_runs", "result"),
+    "events": published.EVENTS,
+    "quality": ("quality",),
+    "include": ("search",),
+}
+_SORTS = {"classes": "class", "define": "quantity", "tables": "table", "near": "near", "vetoes": "veto"}
+
+
+class Resolver:
+    """For the searches of one call: a name without a version means the same in all of them."""
+
+    def __init__(self, db: Connection, event_columns: tables.EventColumns) -> None:
+        self._copy_of = cache(partial(published.copy_of, db))
+        self._read = cache(read_search)
+        self._event_columns = event_columns
+
+    def resolved(self, search: Json) -> Json:
+        """With local copies for its URLs. Unless it is a sweep, it also has what it includes."""
+        return self._resolved(search, ())
+
+    def _resolved(self, search: Json, within: tuple[Path, ...]) -> Json:
+        urls: list[str] = []
+        is_sweep = search.get("sweep") is not None
+
+        def local(name: PathLike, key: str) -> PathLike:
+            if not is_url(name) or (is_sweep and "{" in os.fspath(name)):
+                return name
+            copy = self._copy_of(os.fspath(name), _KINDS[key])
+            urls.append(copy.url)
+            return copy.path
+
+        search = with_each_file(search, local)
+        if not is_sweep and (names := search.pop("include", None)) is not None:
+            parts = [
+                self._included(name, within)
+                for name in (names if isinstance(names, list | tuple) else [names])
+            ]
+            urls += [url for _, part in parts for url in published.record_of(part)]
+            search |= self._joined([*parts, ("the search", search)])
+        # One that is repeated with a newer version no longer has the older.
+        read = {url.partition("@")[0] for url in urls}
+        kept = [url for url in published.record_of(search) if url.partition("@")[0] not in read]
+        return search | {RECORD: [*dict.fromkeys(kept + urls)]} if urls else search
+
+    def _included(self, name: Any, within: tuple[Path, ...]) -> tuple[str, Json]:
+        if not isinstance(name, str | os.PathLike):
+            raise InputError(f"include: name a search's file, or a published search; not {name!r:.80}")
+        if (path := Path(name).resolve()) in within:
+            raise InputError(f"include: {name} includes itself")
+        own = {
+            key: value
+            for key, value in self._read(os.fspath(name)).items()
+            if key in (*_SORTS, "include", RECORD)
+        }
+        if own.keys() <= {RECORD}:
+            raise InputError(f"include: {path.name} has no classes, quantities, tables, nears or vetoes")
+        return path.name, self._resolved(own, (*within, path))
+
+    def _joined(self, parts: list[tuple[str, Json]]) -> Json:
+        joined: Json = {}
+        for key, sort in _SORTS.items():
+            known: dict[Any, tuple[str, Any]] = {}
+            for place, part in parts:
+                for name, value in _by_name(key, part.get(key), place).items():
+                    first, other = known.setdefault(name, (place, value))
+                    if other is not value and self._content(key, name, other) != self._content(
+                        key, name, value
+                    ):
+                        raise InputError(
+                            f"include: the {sort} `{name}` is defined in {first}, and differently in "
+                            f"{place}: rename one, or leave it out"
+                        )
+            if key == "vetoes" and known:
+                joined[key] = [veto for _, vetoes in known.values() for veto in vetoes]
+            elif known:
+                joined[key] = {name: value for name, (_, value) in known.items()}
+        return joined
+
+    def _content(self, key: str, name: str, value: Any) -> Any:
+        if key == "tables":
+            value = tables.prepared({name: value}, self._event_columns)[1]
+        return json.loads(encode({key: value}))
+
+
+def _by_name(key: str, given: Any, place: str) -> Mapping[Any, Any]:
+    """Vetoes may share a name within one search. One without a name is known by what it says."""
+    if given is None:
+        return {}
+    if key != "vetoes":
+        if not isinstance(given, Mapping):
+            raise InputError(f"{place}: `{key}` must give a name to each, as a dict or under [{key}]")
+        return given
+    if not isinstance(given, list | tuple) or not all(isinstance(veto, Mapping) for veto in given):
+        raise InputError(f"{place}: `vetoes` must be a list of dicts, each under [[vetoes]]")
+    named: dict[str, list[Any]] = {}
+    for veto in given:
+        named.setdefault(str(veto.get("name") or encode(dict(sorted(veto.items())))), []).append(veto)
+    return named

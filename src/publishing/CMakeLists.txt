@@ -1,0 +1,1 @@
+corrow_library(publishing LINKS corrow_friends)

@@ -1,0 +1,21 @@
+#include "snapshots/authors.h"
+
+#include "snapshots/request.h"
+
+namespace corrow::dataset {
+
+pb::Author author_of(const Context& context, const Caller& caller, const char* action, const Json& request) {
+  // Every node keeps them all in memory.
+  constexpr size_t kMostBytes = 1000;
+  pb::Author author;
+  author.set_user(caller.user);
+  author.set_action(action);
+  author.set_time(context.options.own_clock());
+  if (has(request, "message")) author.set_message(text_of(request, "message"));
+  if (author.message().size() > kMostBytes)
+    fail(Fault::kInput, "a message has at most {} bytes, and this has {}", kMostBytes,
+         author.message().size());
+  return author;
+}
+
+}  // namespace corrow::dataset

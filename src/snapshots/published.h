@@ -1,0 +1,20 @@
+#pragma once
+
+#include "snapshots/run_table.h"
+
+// A published name is a dataset with a run for each version. See docs/formats/datasets.md.
+namespace corrow::dataset {
+
+// The run of that version, or of the latest. Throws kInput if there is none.
+const RunTable::Entry& published_version(const std::string& name, const RunTable& table,
+                                         std::optional<uint32_t> version);
+
+// The table of each published name.
+std::map<std::string, std::shared_ptr<const RunTable>> published_names(RunTables& tables,
+                                                                       const CatalogView& view);
+
+// The dataset's revisions that published results hold, each with its holder, for a person to read.
+std::multimap<uint64_t, std::string> published_holds(RunTables& tables, const CatalogView& view,
+                                                     const std::string& dataset);
+
+}  // namespace corrow::dataset
