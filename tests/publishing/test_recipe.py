@@ -64,6 +64,7 @@ def test_the_pairs_rate_and_records_stay_the_same(followed, tmp_path):
         erase_catalog(node)
     restore(followed)
     with followed.connect() as db:
+        db.action("agree_to_restore", **db.status()["restore"])
         assert db.published() == listed
         assert db.expire(0, yes=True)["held_by"] == report["held_by"]
         with pytest.raises(corrow.InputError, match="unpublished"):
