@@ -214,7 +214,7 @@ def send(db: Connection, request: Json, schema: pa.Schema, sources: list[Source]
 
     patience = Patience(max(db.gateways.timeout / 3, _LEAST_PATIENCE_SECONDS))
     total = None if None in counts or not sources else sum(filter(None, counts))
-    with db.new_request(request["dataset"]) as name, Progress("loading", f" {of}", total) as progress:
+    with db.new_request(request.get("dataset")) as name, Progress("loading", f" {of}", total) as progress:
         command = encode(request | {"request": name, "progress": True, "lane_timeout": _LANE_TIMEOUT_SECONDS})
         stream = db.gateways.stream(
             lambda: work, patience, is_progress, db.gateways.responsive(), watched=True

@@ -30,7 +30,7 @@ class Link:
 
     def run(self):
         if self.kind == "load":
-            return loading._send(self.db, {}, pa.schema([]), [])
+            return loading.send(self.db, {}, pa.schema([]), [])
         return list(parts.messages(self.db.gateways, {"output": "count"}))[-1][1]
 
     def answer_others(self, every, share):

@@ -137,7 +137,7 @@ def test_an_addition_whose_snapshot_expires_meanwhile_is_refused(db, snapshot, m
     request = {"op": "add_columns", "dataset": mine.dataset, "of": f"{db.dataset}@{of.id}", "set": []}
     schema = next(batches()).schema
     with pytest.raises(InputError, match="has expired"):
-        loading._send(mine, request, schema, [Source("scores", schema, None, batches)])
+        loading.send(mine, request, schema, [Source("scores", schema, None, batches)])
 
 
 @pytest.mark.parametrize(("has_backup", "is_tagged"), [(True, False), (True, True), (False, False)])

@@ -50,7 +50,7 @@ def test_the_interval_of_a_run_that_is_left_out_goes_to_no_other(db, run):
 @pytest.mark.parametrize("cause, kind", [("changed during", corrow.Error), ("content", corrow.ConflictError)])
 def test_a_load_that_fails_after_one_upload_says_what_it_saved(db, tmp_path, monkeypatch, cause, kind):
     pq.write_table(with_psd(TWO, 0.5), second := tmp_path / "two.parquet")
-    send = loading._send
+    send = loading.send
 
     def send_and_meddle(db, request, *rest):
         answer = send(db, request, *rest)
@@ -60,7 +60,7 @@ def test_a_load_that_fails_after_one_upload_says_what_it_saved(db, tmp_path, mon
             pq.write_table(other, second) if cause == "changed during" else db.load(other)
         return answer
 
-    monkeypatch.setattr(loading, "_send", send_and_meddle)
+    monkeypatch.setattr(loading, "send", send_and_meddle)
     with pytest.raises(corrow.Error, match=rf"(?s){cause}.*had been saved: 1\b") as raised:
         db.load([ONE, second])
     assert type(raised.value) is kind  # An InputError would say that nothing was changed.
