@@ -529,7 +529,7 @@ Json add_columns(Context& context, Loads& loads, Snapshots& snapshots, const Cal
   expr::Derivation derivation(texts_of(request, "set"));
   derivation.keep_nulls();
   Json answer = loads.store(
-      caller, request, upload, encode_part,
+      caller, request, upload, encode_bare_segment,
       [&](Batch& batch) {
         derivation.apply(batch.table, std::move(batch.decimals), batch.timestamps);
         addition.prepare(batch);

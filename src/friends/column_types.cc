@@ -10,7 +10,7 @@ uint32_t find_traits(std::span<const Part> parts, const std::string& name, uint3
     const Field* own = part.find(name);
     if (own == nullptr) continue;
     const uint32_t possible = wanted & AddedType::traits_within(own->type);
-    PartReader reader(parts, cache, PartReader::Reads::kAhead);
+    PartReader reader(parts, cache);
     for (const SegmentInfo& segment : part.segments) {
       for (size_t block = 0; block < parts_for(segment.rows, kBlockRows) && (possible & ~found) != 0;
            ++block) {

@@ -23,7 +23,8 @@ struct SnapshotName {
 // For reads that are no search's.
 struct OwnCache {
   static constexpr size_t kBytes = 64 << 20;
-  explicit OwnCache(Context& context) : cache(context.reader, kBytes, uncounted) {}
+  explicit OwnCache(Context& context)
+      : cache(context.reader, kBytes, uncounted, [](const SegmentInfo&) { return false; }) {}
 
   Counters uncounted;
   SegmentCache cache;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "friends/part_reader.h"
+#include "index/row_source.h"
 
 namespace corrow::dataset {
 
@@ -15,21 +16,19 @@ class JoinedRows : public RowSource {
     std::span<const Part> parts;
   };
 
-  JoinedRows(std::vector<Source> sources, std::unique_ptr<RowSource> stored, SegmentCache& cache,
-             PartReader::Reads reads = PartReader::Reads::kAsAsked)
-      : sources_(std::move(sources)), stored_(std::move(stored)), cache_(cache), reads_(reads) {}
+  JoinedRows(std::vector<Source> sources, std::unique_ptr<RowSource> stored, SegmentCache& cache)
+      : sources_(std::move(sources)), stored_(std::move(stored)), cache_(cache) {}
 
   void gather(std::span<const uint32_t> rows, std::span<const WantedColumn> columns) override;
 
  private:
   PartReader& reader_of(const Source& source) {
-    return readers_.try_emplace(source.parts.data(), source.parts, cache_, reads_).first->second;
+    return readers_.try_emplace(source.parts.data(), source.parts, cache_).first->second;
   }
 
   const std::vector<Source> sources_;
   const std::unique_ptr<RowSource> stored_;
   SegmentCache& cache_;
-  const PartReader::Reads reads_;
   std::map<const Part*, PartReader> readers_;  // By their first part.
 };
 

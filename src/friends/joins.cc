@@ -63,12 +63,12 @@ std::shared_ptr<const Timeline> Joins::joined(const std::string& dataset, const 
   }
   if (friends.empty() && position.is_usual()) return base.timeline;
   search["friends"] = pinned;
-  const std::pair key{base.timeline,
-                      kJoinMark + Json{{"friends", pinned}, {"position", position.columns()}}.dump()};
+  const std::string name = kJoinMark + Json{{"friends", pinned}, {"position", position.columns()}}.dump();
+  const std::pair key{Named{base.timeline, name}, friends};
   std::unique_lock lock(mutex_);
   if (auto known = timelines_.find(key)) return *known;
   lock.unlock();
-  auto timeline = join(context_, base, std::move(friends), std::move(position), key.second);
+  auto timeline = join(context_, base, std::move(friends), std::move(position), name);
   lock.lock();
   timelines_.insert(key, timeline);
   return timeline;
@@ -76,7 +76,7 @@ std::shared_ptr<const Timeline> Joins::joined(const std::string& dataset, const 
 
 std::shared_ptr<const Friend> Joins::friend_named(const SnapshotName& name) {
   const Snapshot snapshot = snapshots_.resolve(name.dataset, name.snapshot);
-  const std::string key = SnapshotName{name.dataset, snapshot.id.text()}.text();
+  const Named key{snapshot.timeline, SnapshotName{name.dataset, snapshot.id.text()}.text()};
   std::unique_lock lock(mutex_);
   if (auto known = friends_.find(key)) return *known;
   lock.unlock();

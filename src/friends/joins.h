@@ -24,10 +24,11 @@ class Joins {
   Context& context_;
   Snapshots& snapshots_;
   std::mutex mutex_;
-  RecentlyUsed<std::string, std::shared_ptr<const Friend>> friends_{kMostKept};
-  // By the base's timeline, which changes as its rows move, and the name.
-  RecentlyUsed<std::pair<std::shared_ptr<const Timeline>, std::string>, std::shared_ptr<const Timeline>>
-      timelines_{kMostKept};
+  // Both by timelines, which change as rows move, and a name.
+  using Friends = std::vector<std::shared_ptr<const Friend>>;
+  using Named = std::pair<std::shared_ptr<const Timeline>, std::string>;
+  RecentlyUsed<Named, std::shared_ptr<const Friend>> friends_{kMostKept};
+  RecentlyUsed<std::pair<Named, Friends>, std::shared_ptr<const Timeline>> timelines_{kMostKept};
 };
 
 }  // namespace corrow::dataset

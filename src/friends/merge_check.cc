@@ -35,24 +35,14 @@ void each_block(const Timeline& timeline, const Timeline::Run& run, std::span<co
           return part.may_have(segment.stored.min_event, segment.stored.max_event);
         }))
       continue;
-    const std::shared_ptr<const Footer> footer = cache.footer(segment.stored);
-    const auto stored = row_source(*footer, [&](const PiecePlace& piece) {
-      step();
-      return std::make_shared<const Buffer>(cache.read(*footer, piece));
-    });
+    LayerReader stored(cache, cache.index(segment.stored), 0);
     for (uint32_t first = 0; first < segment.rows; first += kBlockRows) {
-      const BlockBounds& bounds = footer->blocks[first / kBlockRows];
+      const BlockBounds& bounds = stored.index().blocks[first / kBlockRows];
       if (!reader.has_any(bounds.min_event, bounds.max_event)) continue;
-      const std::vector rows(std::from_range,
-                             std::views::iota(first, std::min(first + kBlockRows, segment.rows)));
-      std::vector<uint64_t> events(rows.size());
-      if (segment.rows == footer->rows && is_consecutive(bounds, first / kBlockRows, footer->rows)) {
-        std::ranges::iota(events, bounds.min_event);
-      } else {
-        const WantedColumn wanted{kEventColumn, reinterpret_cast<char*>(events.data())};
-        stored->gather(rows, {&wanted, 1});
-      }
-      visit(events);
+      step();
+      const uint32_t count = std::min(kBlockRows, segment.rows - first);
+      const Lent events = stored.values(kEventColumn, first, count);
+      visit({static_cast<const uint64_t*>(events.get()), count});
     }
   }
 }
@@ -61,7 +51,7 @@ void each_block(const Timeline& timeline, const Timeline::Run& run, std::span<co
 
 std::optional<uint64_t> stray_event(const Part& part, const Timeline& timeline, const Timeline::Run& run,
                                     SegmentCache& cache, const std::function<void()>& step) {
-  PartReader reader({&part, 1}, cache, PartReader::Reads::kAhead);
+  PartReader reader({&part, 1}, cache);
   std::vector<std::vector<bool>> seen;  // By segment and row.
   for (const SegmentInfo& segment : part.segments) seen.emplace_back(segment.rows);
   each_block(timeline, run, {&part, 1}, reader, cache, step, [&](std::span<const uint64_t> events) {
@@ -81,7 +71,7 @@ std::optional<uint64_t> left_out(std::span<const Part> earlier, std::span<const 
                                  const std::function<void()>& step) {
   std::optional<uint64_t> left;
   const std::vector<std::string> names = names_in(earlier);
-  PartReader old(earlier, cache, PartReader::Reads::kAhead), given(later, cache, PartReader::Reads::kAhead);
+  PartReader old(earlier, cache), given(later, cache);
   each_block(timeline, run, earlier, old, cache, step, [&](std::span<const uint64_t> events) {
     if (left) return;
     step();
@@ -121,7 +111,7 @@ Overlap overlap_of(uint32_t run, const Part& part, std::span<const Part> earlier
   Overlap overlap;
   const std::set before(std::from_range, names_in(earlier));
   std::map<const Part*, uint64_t> covered;
-  PartReader own({&part, 1}, cache, PartReader::Reads::kAhead), others(earlier, cache);
+  PartReader own({&part, 1}, cache), others(earlier, cache);
   for (const SegmentInfo& segment : part.segments) {
     if (!others.has_any(segment.min_event, segment.max_event)) {
       overlap.changes_nothing = false;

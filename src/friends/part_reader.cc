@@ -5,8 +5,6 @@
 #include <numeric>
 #include <ranges>
 
-#include "index/segment_rows.h"
-
 namespace corrow::dataset {
 namespace {
 
@@ -16,30 +14,9 @@ constexpr size_t kMostOpen = 16;
 template <class T>
 constexpr T kNull = std::numeric_limits<T>::quiet_NaN();  // That of an integer is 0.
 
-constexpr size_t kBytesAhead = 2 << 20;
-
-// Puts the block and those that follow it in the cache, by one read in place of a round trip for each.
-void read_ahead(SegmentCache& cache, const Footer& footer, const PiecePlace& block) {
-  const auto key_of = [&](const PiecePlace& piece) {
-    return MemoryCache::Key{footer.address_of(piece), SegmentCache::kPiece};
-  };
-  if (cache.memory().has(key_of(block))) return;
-  const auto first = std::ranges::lower_bound(footer.block_places, block.offset, {}, &PiecePlace::offset);
-  auto end = first;
-  PiecePlace all{.offset = block.offset};
-  for (Bytes zeros; end != footer.block_places.end() && all.length < kBytesAhead;
-       all.length += end++->length) {
-    zeros.resize(end->length);
-    all.checksum = checksum(zeros, all.checksum) ^ checksum(zeros) ^ end->checksum;  // A CRC is affine.
-  }
-  const Buffer bytes = cache.read(footer, all);
-  for (const PiecePlace& piece : std::span(first, end)) {
-    cache.memory().get(key_of(piece), [&] {
-      Buffer own(piece.length);
-      std::copy_n(bytes.data() + (piece.offset - all.offset), piece.length, own.as<char>().data());
-      return own;
-    });
-  }
+// Whether a block of a segment of so many rows has every number between its bounds. No number comes twice.
+bool is_consecutive(const BlockBounds& bounds, size_t block, uint32_t rows) {
+  return bounds.max_event - bounds.min_event + 1 == std::min<size_t>(kBlockRows, rows - block * kBlockRows);
 }
 
 // What one segment has of one column, for some events.
@@ -64,50 +41,37 @@ struct StoredCells {
 
 }  // namespace
 
-const PartReader::Open& PartReader::open(const SegmentInfo& segment) {
+LayerReader& PartReader::open(const SegmentInfo& segment) {
   if (const auto known = open_.find(&segment); known != open_.end()) return known->second;
   if (open_.size() == kMostOpen) open_.erase(open_.begin());
-  std::shared_ptr<const Footer> footer = cache_.footer(segment);
-  auto rows = row_source(*footer, [this, &of = *footer](const PiecePlace& piece) {
-    if (reads_ == Reads::kAhead && !of.in_tail(piece)) read_ahead(cache_, of, piece);
-    return of.in_tail(piece) ? std::make_shared<const Buffer>(cache_.read(of, piece))
-                             : cache_.piece(of, piece);
-  });
-  return open_[&segment] = {std::move(footer), std::move(rows)};
+  return open_.try_emplace(&segment, cache_, cache_.index(segment), 0).first->second;
 }
 
 Buffer PartReader::events_of(const SegmentInfo& segment, size_t block) {
-  const uint32_t first = block * kBlockRows;
-  const std::vector rows(std::from_range,
-                         std::views::iota(first, std::min(first + kBlockRows, segment.rows)));
-  Buffer events(rows.size() * sizeof(uint64_t));
-  const WantedColumn wanted{kEventColumn, events.as<char>().data()};
-  open(segment).rows->gather(rows, {&wanted, 1});
+  LayerReader& reader = open(segment);
+  Buffer events(reader.layer().entries_in(block) * sizeof(uint64_t));
+  std::memcpy(events.as<char>().data(), reader.block(kEventColumn, block).get(), events.size());
   return events;
-}
-
-std::shared_ptr<const Buffer> PartReader::kept_events(const SegmentInfo& segment, size_t block) {
-  return cache_.memory().get({segment.footer, SegmentCache::kFriendEvents, block},
-                             [&] { return events_of(segment, block); });
 }
 
 bool PartReader::has_any(uint64_t least, uint64_t greatest) {
   return std::ranges::any_of(parts_, [&](const Part& part) {
     const auto segment = std::ranges::lower_bound(part.segments, least, {}, &SegmentInfo::max_event);
     if (segment == part.segments.end() || segment->min_event > greatest) return false;
-    const std::vector<BlockBounds>& blocks = open(*segment).footer->blocks;
+    const std::vector<BlockBounds>& blocks = open(*segment).index().blocks;
     const auto bounds = std::ranges::lower_bound(blocks, least, {}, &BlockBounds::max_event);
     const size_t block = bounds - blocks.begin();
     if (bounds->min_event >= least) return bounds->min_event <= greatest;
     if (bounds->max_event <= greatest || is_consecutive(*bounds, block, segment->rows)) return true;
-    return *std::ranges::lower_bound(kept_events(*segment, block)->as<uint64_t>(), least) <= greatest;
+    return *std::ranges::lower_bound(events_of(*segment, block).as<uint64_t>(), least) <= greatest;
   });
 }
 
 PartReader::Hits PartReader::find_in(const Part& part, const SegmentInfo& segment,
                                      std::span<const uint64_t> events) {
   Hits hits{&part, &segment};
-  const std::vector<BlockBounds>& blocks = open(segment).footer->blocks;
+  LayerReader& reader = open(segment);
+  const std::vector<BlockBounds>& blocks = reader.index().blocks;
   for (size_t at = 0; at < events.size();) {
     const auto bounds = std::ranges::lower_bound(blocks, events[at], {}, &BlockBounds::max_event);
     const size_t block = bounds - blocks.begin();
@@ -121,8 +85,8 @@ PartReader::Hits PartReader::find_in(const Part& part, const SegmentInfo& segmen
       }
     }
     if (at == end) continue;
-    const auto kept = kept_events(segment, block);
-    const std::span<const uint64_t> own = kept->as<uint64_t>();
+    const Lent lent = reader.block(kEventColumn, block);
+    const std::span own(static_cast<const uint64_t*>(lent.get()), reader.layer().entries_in(block));
     for (auto next = own.begin(); at < end; ++at) {
       next += *next < events[at];  // Mostly it is the very next.
       if (*next < events[at]) next = std::lower_bound(next, own.end(), events[at]);
@@ -162,27 +126,23 @@ std::vector<PartReader::Hits> PartReader::find(std::span<const uint64_t> events)
   return found;
 }
 
-// A segment's columns are gathered together, since finding one in a unit takes passing all before it.
 template <class Take>
 void PartReader::each_column(std::span<const Hits> found, const Targets& targets, Take take) {
   for (const Hits& hits : found) {
     const Part& part = *hits.part;
-    std::vector<std::pair<const Target*, StoredCells>> stored;
-    std::vector<WantedColumn> wanted;
     for (const auto& [column, own] : std::views::enumerate(part.columns)) {
       const auto target = targets.find(own.name);
       if (target == targets.end()) continue;
       StoredCells cells{&hits, own.type, Buffer(hits.rows.size() * width(own.type)),
                         Buffer(hits.rows.size())};
-      wanted.push_back({part.validity_of(column), cells.given.as<char>().data()});
+      LayerReader& reader = open(*hits.segment);
+      reader.gather(part.validity_of(column), hits.rows, cells.given.as<char>().data());
       if (target->second.values)
-        wanted.push_back({Part::values_of(column), cells.values.as<char>().data()});
+        reader.gather(Part::values_of(column), hits.rows, cells.values.as<char>().data());
       else
         std::ranges::fill(cells.values.as<char>(), 0);
-      stored.emplace_back(&target->second, std::move(cells));
+      take(target->second, cells);
     }
-    if (!wanted.empty()) open(*hits.segment).rows->gather(hits.rows, wanted);
-    for (const auto& [target, cells] : stored) take(*target, cells);
   }
 }
 

@@ -3,25 +3,16 @@
 #include <map>
 
 #include "friends/parts.h"
-#include "index/row_source.h"
 #include "index/segment_cache.h"
 
 namespace corrow::dataset {
 
-// Whether a block of a segment of so many rows has every number between its bounds. No number comes twice.
-inline bool is_consecutive(const BlockBounds& bounds, size_t block, uint32_t rows) {
-  return bounds.max_event - bounds.min_event + 1 == std::min<size_t>(kBlockRows, rows - block * kBlockRows);
-}
-
-// Looks up some events at a time in the parts of a friend's run. The blocks that it reads stay in the cache,
-// since they mostly lie on other nodes. For one thread.
+// Looks up some events at a time in the parts of a friend's run. For one thread.
 class PartReader {
  public:
-  enum class Reads : uint8_t { kAsAsked, kAhead };
-
   // Keeps references to `parts` and `cache`.
-  PartReader(std::span<const Part> parts, SegmentCache& cache, Reads reads = Reads::kAsAsked)
-      : parts_(parts), cache_(cache), reads_(reads) {}
+  PartReader(std::span<const Part> parts, SegmentCache& cache)
+      : parts_(parts), cache_(cache) {}
 
   // Whether any part has an event with such a number.
   bool has_any(uint64_t least, uint64_t greatest);
@@ -57,22 +48,16 @@ class PartReader {
   Buffer events_of(const SegmentInfo& segment, size_t block);
 
  private:
-  struct Open {
-    std::shared_ptr<const Footer> footer;
-    std::unique_ptr<RowSource> rows;
-  };
-  const Open& open(const SegmentInfo& segment);
+  LayerReader& open(const SegmentInfo& segment);
   // Calls take(target, cells) with the StoredCells of each of `found` that has its column, the oldest first.
   template <class Take>
   void each_column(std::span<const Hits> found, const Targets& targets, Take take);
-  std::shared_ptr<const Buffer> kept_events(const SegmentInfo& segment, size_t block);
   // `events` ascend, and lie in the segment's range. Its indices are among them.
   Hits find_in(const Part& part, const SegmentInfo& segment, std::span<const uint64_t> events);
 
   const std::span<const Part> parts_;
   SegmentCache& cache_;
-  const Reads reads_;
-  std::map<const SegmentInfo*, Open> open_;
+  std::map<const SegmentInfo*, LayerReader> open_;
 };
 
 }  // namespace corrow::dataset

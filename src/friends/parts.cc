@@ -4,7 +4,7 @@
 #include <cmath>
 #include <ranges>
 
-#include "index/units.h"
+#include "index/footer.h"
 #include "snapshots/snapshot_id.h"
 #include "snapshots/write_limits.h"
 
@@ -73,26 +73,6 @@ void shape_for_load(Table& batch) {
   batch.columns.append_range(validities | std::views::as_rvalue);
   // With one time for all, event order is that of the numbers.
   batch.columns.push_back({{"time", Type::kInt64}, Bytes(batch.rows * sizeof(Nanos), 0)});
-}
-
-EncodedSegment encode_part(const Table& rows, ThreadPool* /*helpers*/, Bytes room) {
-  const auto events = rows.columns[kEventColumn].values<uint64_t>();
-  room.clear();
-  Footer footer{.schema = rows.schema()};
-  footer.sketch.resize(footer.sketch_columns());
-  std::vector<UnitPlace> units(parts_for(rows.rows, kUnitRows));
-  for (const auto& [block, own] : std::span(units) | std::views::chunk(kBlockUnits) | std::views::enumerate) {
-    const size_t first = block * kBlockRows;
-    footer.blocks.push_back({0, 0, events[first], events[std::min(first + kBlockRows, rows.rows) - 1]});
-    footer.block_places.push_back(append_piece(encode_block(rows, first, own), room));
-  }
-  footer.unit_table = append_piece(bytes_of(std::span(units)), room);
-  const SegmentInfo info{.rows = static_cast<uint32_t>(rows.rows),
-                         .min_event = events.front(),
-                         .max_event = events.back(),
-                         .footer = append_footer(footer, room),
-                         .sketched = true};  // Or it would be converted.
-  return {std::move(room), info};
 }
 
 }  // namespace corrow::dataset

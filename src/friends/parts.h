@@ -43,7 +43,4 @@ std::vector<std::string> names_in(std::span<const Part> parts);
 // Turns a batch of `run`, `event` and new columns into events as a load takes them. Throws kInput.
 void shape_for_load(Table& batch);
 
-// As encode_segment(), but without a sketch, which would double a friend's size.
-EncodedSegment encode_part(const Table& rows, ThreadPool* helpers, Bytes room);
-
 }  // namespace corrow::dataset

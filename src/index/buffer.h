@@ -5,8 +5,6 @@
 #include <span>
 #include <string_view>
 
-#include "base/pages.h"
-
 namespace corrow {
 
 // Bytes that are not cleared first, followed by zeros that a wide load may run into.
@@ -14,9 +12,9 @@ class Buffer {
  public:
   static constexpr size_t kPadding = 192;
 
-  explicit Buffer(size_t size) : Buffer(size, false) {}
-  // For a part of a sketch. Scanning it in small pages takes a sixth longer, and filling them twice as long.
-  static Buffer for_scans(size_t size) { return Buffer(size, true); }
+  explicit Buffer(size_t size) : size_(size), data_(std::make_unique_for_overwrite<char[]>(size + kPadding)) {
+    std::memset(data_.get() + size, 0, kPadding);
+  }
 
   size_t size() const { return size_; }
   size_t bytes() const { return size_ + kPadding; }
@@ -33,12 +31,6 @@ class Buffer {
   }
 
  private:
-  Buffer(size_t size, bool for_scans)
-      : size_(size), data_(std::make_unique_for_overwrite<char[]>(size + kPadding)) {
-    if (for_scans && size >= kHugePage / 16) share_huge_pages({data_.get(), size});
-    std::memset(data_.get() + size, 0, kPadding);
-  }
-
   size_t size_;
   std::unique_ptr<char[]> data_;
 };

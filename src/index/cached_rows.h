@@ -1,14 +1,24 @@
 #pragma once
 
+#include <numeric>
+
 #include "index/row_source.h"
 #include "index/segment_cache.h"
 
+// For callers that have yet to move to LayerReader.
 namespace corrow {
 
-// A segment's exact values, as a search reads them. Scattered rows stay in the cache, since each costs a read
-// and analysts mostly want the same ones. Unless the segment `is_local`, its blocks are read whole, and stay
-// too. Keeps references to `cache` and `footer`. `session` is asked only for a read, and may give null.
-std::unique_ptr<RowSource> cached_rows(SegmentCache& cache, const Footer& footer, bool is_local,
-                                       const std::function<ByteSource*()>& session);
+inline std::unique_ptr<RowSource> cached_rows(SegmentCache& cache, const Footer& footer, bool /*is_local*/,
+                                              const std::function<ByteSource*()>& /*session*/) {
+  struct Rows : RowSource {
+    explicit Rows(LayerReader all) : reader(std::move(all)) {}
+    void gather(std::span<const uint32_t> rows, std::span<const WantedColumn> columns) override {
+      for (const auto& [column, out] : columns) reader.gather(column, rows, out);
+    }
+    LayerReader reader;
+  };
+  return std::make_unique<Rows>(
+      LayerReader(cache, {std::shared_ptr<void>(), static_cast<const SegmentIndex*>(&footer)}, 0));
+}
 
 }  // namespace corrow

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <functional>
 
-#include "index/unpack.h"
 #include "index/word_codec.h"
 
 namespace corrow {
@@ -60,13 +59,16 @@ bool encode_values(std::span<const Address> addresses, Bytes& out, size_t limit)
 }
 
 void decode_addresses(WireReader& in, std::span<Address> addresses) {
-  size_t rows = addresses.size();
-  Buffer wide(rows * sizeof(uint64_t));
-  decode_words(in, wide.as<uint64_t>());
-  constexpr size_t kNarrowFields = 6;
-  Buffer narrow(kNarrowFields * rows * sizeof(uint32_t));
-  for (size_t i = 0; i < kNarrowFields; ++i) decode_words(in, narrow.as<uint32_t>().subspan(i * rows, rows));
-  join_addresses(wide.as<uint64_t>(), narrow.as<uint32_t>(), addresses);
+  std::vector<uint64_t> words(addresses.size());
+  const auto fill = [&](auto field) {
+    decode_words(in, std::span(words));
+    for (size_t i = 0; i < words.size(); ++i) addresses[i].*field = words[i];
+  };
+  fill(&Address::volume);
+  for (const auto field : {&Address::object, &Address::fragment, &Address::offset, &Address::length,
+                           &Address::checksum, &Address::seal})
+    fill(field);
+  for (size_t i = 1; i < words.size(); ++i) addresses[i].offset += expected_offset(addresses[i], addresses[i - 1]);
 }
 
 Buffer decode_packed(Type type, size_t rows, const Buffer& piece) {

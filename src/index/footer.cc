@@ -2,14 +2,14 @@
 
 #include <limits>
 
-#include "index/bands.h"
 #include "index/column_name.h"
+#include "index/old_formats.h"
 
 namespace corrow {
 namespace {
 
 constexpr uint32_t kMagic = 0x53575243;  // "CRWS"
-constexpr uint32_t kVersion = 4;         // The one before is the same without presences or skims.
+constexpr uint32_t kVersion = 5;
 constexpr size_t kTailBytes = 64 << 10;  // A segment of up to this size is read whole, with its contents.
 
 struct Trailer {
@@ -32,75 +32,82 @@ Schema parse_schema(WireReader& in) {
   return schema;
 }
 
-void parse_contents(WireReader& in, uint32_t version, Footer& footer) {
+void parse_contents(WireReader& in, Footer& footer) {
   footer.blocks = in.get_all<BlockBounds>(parts_for(footer.rows, kBlockRows));
-  footer.block_places = in.get_all<PiecePlace>(footer.blocks.size());
-  footer.unit_table = in.get<PiecePlace>();
-  footer.ticks = in.get<PiecePlace>();
-  footer.sketch = in.get_all<SketchPlace>(footer.sketch_columns());
-  footer.longest_gap = in.get<uint64_t>();
-  if (version == kVersion) footer.presences = in.get<PiecePlace>(), footer.skims = in.get<PiecePlace>();
+  footer.presences = in.get<PiecePlace>();
+  footer.layers.front().columns = in.get_all<PiecePlace>(footer.schema.size());
+  for (auto count = in.get<uint32_t>(); count > 0; --count) {
+    Footer::Layer& skim = footer.layers.emplace_back(in.get<uint32_t>());
+    require_well_formed(skim.entries <= footer.rows, "a skim is no longer than its segment");
+    skim.blocks = in.get_all<Footer::Layer::Block>(parts_for(skim.entries, kBlockRows));
+    skim.columns = in.get_all<PiecePlace>(footer.schema.size() + 1);
+  }
+  footer.skims = SkimRules::parse(in.bytes(in.get<uint32_t>()), footer.schema);
+  require_well_formed(footer.skims.all.size() + 1 == footer.layers.size(), "each skim has a rule");
   require_well_formed(in.done(), "nothing follows the contents");
+}
+
+void check_order(const Footer::Layer& layer, const SegmentInfo& segment) {
+  Footer::Layer::Block before{segment.first_time, segment.first_time};
+  for (const Footer::Layer::Block& block : layer.blocks) {
+    require_well_formed(before.first_time <= block.first_time && before.last_time <= block.last_time &&
+                            block.first_time <= block.last_time && block.last_time <= segment.last_time,
+                        "blocks are in order, and within the segment");
+    before = block;
+  }
 }
 
 }  // namespace
 
-std::optional<std::array<size_t, 3>> position_columns(const Schema& schema) {
-  std::array<size_t, 3> columns{};
-  for (size_t axis = 0; axis < columns.size(); ++axis) {
-    const auto field = std::ranges::find(schema, std::string_view("xyz").substr(axis, 1), &Field::name);
-    if (field == schema.end() || !is_float(field->type)) return std::nullopt;
-    columns[axis] = field - schema.begin();
-  }
-  return columns;
-}
-
-bool Footer::has_codes(size_t column) const {
-  if (column >= schema.size()) return position_columns(schema).has_value();
-  return column >= kFirstSelectionColumn && schema[column].type != Type::kAddress;
-}
-
 Address Footer::address_of(const PiecePlace& piece) const {
+  require_well_formed(uint64_t{piece.offset} + piece.length <= address.offset + tail.size(),
+                      "a piece lies before the table of contents");
   return {address.volume, address.object, address.fragment, piece.offset, piece.length, piece.checksum};
 }
 
 Buffer Footer::read(ByteSource& source, const PiecePlace& piece) const {
-  require_well_formed(uint64_t{piece.offset} + piece.length <= address.offset + tail.size(),
-                      "a piece lies before the table of contents");
-  Buffer bytes = !is_banded() && piece.offset < block_places.front().offset ? Buffer::for_scans(piece.length)
-                                                                            : Buffer(piece.length);
+  const Address range = address_of(piece);
+  Buffer bytes(piece.length);
   if (in_tail(piece))
     tail.copy(bytes.as<char>().data(), piece.length, piece.offset - address.offset);
-  else
-    source.read(address_of(piece), bytes.as<char>());
+  else if (piece.length > 0)
+    source.read(range, bytes.as<char>());
   return bytes;
 }
 
-Address append_footer(const Footer& footer, Bytes& object) {
-  const size_t contents = object.size();
-  put<uint32_t>(object, footer.schema.size());
-  for (const Field& field : footer.schema) {
+Address append_footer(const Schema& schema, std::string_view contents, uint32_t version, Bytes& object) {
+  const size_t end_of_pieces = object.size();
+  put<uint32_t>(object, schema.size());
+  for (const Field& field : schema) {
     put(object, field.type);
     put<uint32_t>(object, field.name.size());
     object += field.name;
   }
-  put_all(object, footer.blocks);
-  put_all(object, footer.block_places);
-  put(object, footer.unit_table);
-  put(object, footer.ticks);
-  put_all(object, footer.sketch);
-  put(object, footer.longest_gap);
-  const bool is_latest = footer.presences.length + footer.skims.length > 0;
-  if (is_latest) put(object, footer.presences), put(object, footer.skims);
-  put(object, Trailer{static_cast<uint32_t>(object.size() - contents), kVersion - !is_latest, kMagic});
+  object += contents;
+  put(object, Trailer{static_cast<uint32_t>(object.size() - end_of_pieces), version, kMagic});
   if (object.size() > std::numeric_limits<uint32_t>::max())
-    fail(Fault::kInput, "a segment of {} columns would exceed 4 GiB: lower segment_rows",
-         footer.schema.size());
-  const size_t start = object.size() <= kTailBytes ? 0 : contents;
+    fail(Fault::kInput, "a segment of {} columns would exceed 4 GiB: lower segment_rows", schema.size());
+  const size_t start = object.size() <= kTailBytes ? 0 : end_of_pieces;
   const std::string_view range = std::string_view(object).substr(start);
   return {.offset = static_cast<uint32_t>(start),
           .length = static_cast<uint32_t>(range.size()),
           .checksum = checksum(range)};
+}
+
+Address append_footer(const Footer& footer, Bytes& object) {
+  Bytes contents;
+  put_all(contents, footer.blocks);
+  put(contents, footer.presences);
+  put_all(contents, footer.layers.front().columns);
+  put<uint32_t>(contents, footer.layers.size() - 1);
+  for (const Footer::Layer& skim : std::span(footer.layers).subspan(1)) {
+    put(contents, skim.entries);
+    put_all(contents, skim.blocks);
+    put_all(contents, skim.columns);
+  }
+  const Bytes rules = footer.skims.encode();
+  put<uint32_t>(contents, rules.size());
+  return append_footer(footer.schema, contents + rules, kVersion, object);
 }
 
 Footer read_footer(ByteSource& source, const SegmentInfo& segment) {
@@ -117,13 +124,17 @@ Footer read_footer(ByteSource& source, const SegmentInfo& segment) {
 
   WireReader in(bytes);
   Footer footer{.rows = segment.rows,
+                .layers = {{.entries = segment.rows}},
                 .address = segment.footer,
                 .tail = Bytes(in.bytes(bytes.size() - trailer.contents_length))};
   footer.schema = parse_schema(in);
-  if (trailer.version <= kLastBandedVersion)
-    parse_bands(in, trailer.version, segment, footer);
+  if (trailer.version < kVersion)
+    parse_old_contents(in, trailer.version, segment, footer);
   else
-    parse_contents(in, trailer.version, footer);
+    parse_contents(in, footer);
+  for (const BlockBounds& block : footer.blocks)
+    footer.layers.front().blocks.emplace_back(block.first_time, block.last_time);
+  for (const Footer::Layer& layer : footer.layers) check_order(layer, segment);
   return footer;
 }
 

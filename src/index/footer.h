@@ -1,11 +1,11 @@
 #pragma once
 
-#include <array>
-#include <optional>
+#include <memory>
 #include <vector>
 
 #include "base/table.h"
 #include "index/buffer.h"
+#include "index/skim_rules.h"
 #include "index/timeline.h"
 #include "index/times.h"
 #include "index/wire.h"
@@ -19,9 +19,7 @@ constexpr size_t kRunColumn = 1;
 constexpr size_t kEventColumn = 2;
 constexpr size_t kFirstSelectionColumn = 3;
 
-constexpr uint32_t kUnitRows = 64;
 constexpr uint32_t kBlockRows = 8192;
-constexpr size_t kBlockUnits = kBlockRows / kUnitRows;
 
 // How many parts of `size` it takes to hold `count`.
 constexpr size_t parts_for(size_t count, size_t size) { return (count + size - 1) / size; }
@@ -41,58 +39,40 @@ struct BlockBounds {
   uint64_t max_event = 0;
 };
 
-// One column of the sketch. Both have no length if the column has none, and a byte of `time` has no book.
-struct SketchPlace {
-  PiecePlace book;
-  PiecePlace codes;
-};
-
-// Of a segment of stored formats 1 to 3: some of its rows, in order. The bands hold each row exactly once.
-struct Band {
-  struct Block {
-    BlockBounds bounds;
-    uint32_t first_row = 0;
-    uint32_t last_row = 0;
-  };
-  uint32_t rows = 0;
-  std::vector<Block> blocks;
-  std::vector<PiecePlace> pieces;  // By column, then block. The row numbers follow the schema's columns.
-};
-
-// Those of x, y and z, if the schema has them all as floats.
-std::optional<std::array<size_t, 3>> position_columns(const Schema& schema);
+struct OldLayout;
 
 // A segment's table of contents.
 struct Footer {
+  // See layer.h.
+  struct Layer {
+    struct Block {
+      Nanos first_time = 0;  // In the oldest segments these two are only bounds.
+      Nanos last_time = 0;
+    };
+    uint32_t entries = 0;  // A skim may have none.
+    std::vector<Block> blocks;
+    // Of each column's directory. In a skim, that of the row numbers follows.
+    std::vector<PiecePlace> columns;
+
+    uint32_t entries_in(size_t block) const {
+      return std::min<size_t>(kBlockRows, entries - block * kBlockRows);
+    }
+  };
+
   Schema schema;
   uint32_t rows = 0;
   std::vector<BlockBounds> blocks;
+  std::vector<Layer> layers;
+  SkimRules skims;       // The rule of layer 1 comes first.
+  PiecePlace presences;  // See presence.h. A short or old segment's has no length.
 
-  std::vector<PiecePlace> block_places;
-  PiecePlace unit_table;
-  PiecePlace ticks;
-  std::vector<SketchPlace>
-      sketch;                // For the schema's columns, `r`, `rho` and the two lowest bytes of `time`.
-  uint64_t longest_gap = 0;  // No two neighbouring rows lie further apart in time.
-  // These two have no length in a short segment, or in one from before 0.7.0.
-  PiecePlace presences;  // See presence.h.
-  PiecePlace skims;      // Their table.
-
-  std::vector<Band> bands;  // In place of the first four, in an older segment.
+  std::shared_ptr<const OldLayout> old;  // In place of the layer's columns, before stored format 7.
 
   Address address;  // Where it was read.
   Bytes tail;       // The pieces from `address.offset` on: those of a small segment come in the same read.
 
-  bool is_banded() const { return !bands.empty(); }
-  size_t r_column() const { return schema.size(); }
-  size_t rho_column() const { return schema.size() + 1; }
-  size_t time_byte_column(size_t byte) const { return schema.size() + 2 + byte; }
-  size_t sketch_columns() const { return schema.size() + 4; }
-  // Of those before the bytes of `time`.
-  bool has_codes(size_t column) const;
-  size_t bytes() const { return sizeof(Footer) + schema.size() * sizeof(Field) + address.length; }
-
   bool in_tail(const PiecePlace& piece) const { return piece.offset >= address.offset; }
+  // Throws kInternal unless the piece lies before the table of contents.
   Address address_of(const PiecePlace& piece) const;
   Buffer read(ByteSource& source, const PiecePlace& piece) const;
 };
@@ -103,7 +83,9 @@ inline PiecePlace append_piece(std::string_view piece, Bytes& object) {
           checksum(piece)};
 }
 
-// Completes `object`, which holds the pieces, and returns the range that read_footer needs.
+// Completes `object`, which holds the pieces, and returns the range that read_footer needs. The `contents`
+// follow the schema.
+Address append_footer(const Schema& schema, std::string_view contents, uint32_t version, Bytes& object);
 Address append_footer(const Footer& footer, Bytes& object);
 
 // Throws kInternal if it is malformed.

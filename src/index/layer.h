@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "index/footer.h"
-#include "index/timeline.h"
+#include "index/memory_cache.h"
 
 // A layer is some of a segment's rows in event order, with their exact values by column. Layer 0 has all
 // rows, and the others are skims. A layer's rows are numbered from 0 as its entries, in blocks of kBlockRows.
@@ -17,22 +17,17 @@ class SegmentCache;
 inline constexpr size_t kRowColumn = SIZE_MAX;
 
 // What a node keeps in memory of one segment: see SegmentCache::index(). Safe to use from many threads.
-// It has the footer's `schema`, `rows` and `blocks`.
-struct SegmentIndex : Footer {
-  struct Layer {
-    struct Block {
-      Nanos first_time = 0;
-      Nanos last_time = 0;
-    };
-    uint32_t entries = 0;  // A skim may have none.
-    std::vector<Block> blocks;
+class SegmentIndex : public Footer {
+ public:
+  explicit SegmentIndex(Footer footer);
+  size_t bytes() const;
 
-    uint32_t entries_in(size_t block) const {
-      return std::min<size_t>(kBlockRows, entries - block * kBlockRows);
-    }
-  };
+ private:
+  friend class LayerReader;
 
-  std::vector<Layer> layers;
+  // For each column of each layer: to its directory, and then to each of its chunks.
+  std::vector<size_t> first_shortcuts_;  // By layer, and then their end.
+  std::unique_ptr<MemoryCache::Shortcut[]> shortcuts_;
 };
 
 // Plain values in their stored type, which stay as they are while any copy of this lives. Buffer::kPadding
@@ -40,7 +35,8 @@ struct SegmentIndex : Footer {
 using Lent = std::shared_ptr<const void>;
 
 // One thread's reader of one layer. It costs next to nothing to make, and keeps what it has lately read, so
-// it is quickest going forward. Columns are numbered as in the index's schema, and a skim can give them all.
+// it is quickest going forward. Columns are numbered as in the index's schema, and every layer has them all.
+// Skims, short segments and those of other nodes stay in the cache. All else passes through, and evicts nothing.
 // Throws kInternal if the segment is malformed, and kRetry if it is out of reach.
 class LayerReader {
  public:
@@ -50,7 +46,7 @@ class LayerReader {
 
   const SegmentIndex& index() const { return *index_; }
   size_t number() const { return number_; }
-  const SegmentIndex::Layer& layer() const { return index_->layers[number_]; }
+  const Footer::Layer& layer() const { return index_->layers[number_]; }
 
   // Of some entries that lie in one block. If they are in memory, nothing is copied. Otherwise fewer are
   // cheaper, down to about 1,000.
@@ -64,7 +60,7 @@ class LayerReader {
   uint32_t entries_before(Nanos time);
 
  private:
-  struct State;
+  class State;
 
   std::shared_ptr<const SegmentIndex> index_;
   size_t number_;

@@ -79,6 +79,7 @@ void MemoryCache::note_use(Entries::iterator entry, const std::shared_ptr<const 
 
 // Drops nothing unless that is enough.
 bool MemoryCache::make_room(size_t bytes, uint64_t unused_since) {
+  ++intakes_;
   auto end = kept_.begin();
   for (size_t found = room(); found < bytes; found += end++->bytes)
     if (end == kept_.end() || end->last_use >= unused_since) return false;

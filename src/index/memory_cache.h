@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <list>
 #include <memory>
@@ -29,6 +30,13 @@ class MemoryCache {
     kInPassing,  // It stays only in room that is free, and goes first.
   };
 
+  // Leads to one key's value without the cache's lock, for as long as the cache takes in nothing new. Until
+  // then the order of use does not matter.
+  struct Shortcut {
+    std::atomic<std::weak_ptr<const void>> value;
+    std::atomic<uint64_t> good_at = 0;
+  };
+
   MemoryCache(size_t capacity, Counter& bytes_held) : capacity_(capacity), held_(bytes_held) {}
 
   // `make` returns a value that has bytes(). Threads that ask meanwhile wait for it.
@@ -38,6 +46,16 @@ class MemoryCache {
       auto value = std::make_shared<const T>(make());
       return {value, value->bytes()};
     }));
+  }
+  template <class Make, class T = std::invoke_result_t<Make>>
+  std::shared_ptr<const T> get(Shortcut& shortcut, const Key& key, Make make) {
+    const uint64_t now = intakes_.load(std::memory_order_relaxed);
+    if (shortcut.good_at.load(std::memory_order_relaxed) == now)
+      if (auto value = shortcut.value.load().lock()) return std::static_pointer_cast<const T>(std::move(value));
+    std::shared_ptr<const T> value = get(key, make);
+    shortcut.value = value;
+    shortcut.good_at.store(now, std::memory_order_relaxed);
+    return value;
   }
   // For a value that has grown or shrunk in use.
   void resize(const Key& key, size_t bytes);
@@ -72,6 +90,7 @@ class MemoryCache {
   Entries gone_;
   std::unordered_map<Key, Entries::iterator, Hash> entries_;
   uint64_t uses_ = 0;
+  std::atomic<uint64_t> intakes_ = 0;  // Those that were refused count too.
 };
 
 }  // namespace corrow

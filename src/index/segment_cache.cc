@@ -13,10 +13,8 @@ SegmentCache::SegmentCache(ByteSource& source, size_t capacity, Counters& counte
 
 std::shared_ptr<const SegmentIndex> SegmentCache::index(const SegmentInfo& segment) {
   return memory_.get({segment.footer, kFooter}, [&] {
-    SegmentIndex index{read_footer(source_, segment)};
+    SegmentIndex index(read_footer(source_, segment));
     bytes_read_ += segment.footer.length;
-    SegmentIndex::Layer& all = index.layers.emplace_back(index.rows);
-    for (const BlockBounds& block : index.blocks) all.blocks.emplace_back(block.first_time, block.last_time);
     return index;
   });
 }

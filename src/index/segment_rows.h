@@ -1,24 +1,24 @@
 #pragma once
 
+#include <functional>
+#include <optional>
+#include <span>
+
 #include "base/table.h"
-#include "index/row_source.h"
 #include "index/timeline.h"
 
+// Reads of a stored segment of any format that keep nothing.
 namespace corrow {
 
-// For a segment of any format. It reads whole blocks, and keeps a reference to `footer`.
-std::unique_ptr<RowSource> row_source(const Footer& footer, PieceReader read);
+// Is told of pieces before they are read one by one.
+using Foresight = std::function<void(std::span<const Address>)>;
 
-// Rows [first, first + count) of a stored segment, every column, exactly as they were given.
-Table read_rows(ByteSource& source, const SegmentInfo& segment, uint32_t first, uint32_t count);
-// What that reads beside the footer.
-std::vector<Address> pieces_of_rows(const Footer& footer, uint32_t first, uint32_t count);
-
-Nanos time_of_row(RowSource& rows, uint32_t row);
+// Rows [first, first + count), every column, exactly as they were given.
+Table read_rows(ByteSource& source, const SegmentInfo& segment, uint32_t first, uint32_t count,
+                const Foresight& foresee = {});
 
 // How many of the segment's rows lie before `time`. The first is nullopt unless that is none or all.
 std::optional<uint32_t> rows_before_by_ends(const SegmentInfo& segment, Nanos time);
 uint32_t rows_before(ByteSource& source, const SegmentInfo& segment, Nanos time);
-uint32_t rows_before(const Footer& footer, RowSource& rows, Nanos time);
 
 }  // namespace corrow

@@ -1,17 +1,17 @@
 #include "index/segment_writer.h"
 
 #include <algorithm>
+#include <deque>
 #include <mutex>
+#include <optional>
+#include <ranges>
 
 #include "base/fresh_pages.h"
 #include "base/parallel.h"
-#include "index/code_column.h"
-#include "index/coder.h"
+#include "index/choose_skims.h"
+#include "index/directory.h"
+#include "index/old_formats.h"
 #include "index/presence.h"
-#include "index/skim_writer.h"
-#include "index/ticks.h"
-#include "index/times.h"
-#include "index/units.h"
 
 namespace corrow {
 namespace {
@@ -39,138 +39,169 @@ float event_hz(std::span<const Nanos> times) {
   return static_cast<float>(sum / static_cast<double>(times.size()));
 }
 
-// Of the sketch, the units and the skims.
-size_t most_bytes(const Table& table) {
-  size_t row_bytes = 18;
-  for (const Column& column : table.columns) row_bytes += width(column.field.type) + 1;
-  return parts_for(table.rows, kUnitRows) * (kUnitRows + 2) * row_bytes;
-}
-
-// A piece, and where the footer notes its place.
+// A piece, and where it has gone.
 struct Part {
-  PiecePlace* place;
   std::function<Bytes()> encode;
+  uint32_t offset = 0;
 };
 
 // A part has its place once all before it are encoded. The thread that finds so copies it there.
-void write_parts(std::span<const Part> parts, size_t most_bytes, Bytes& object, ThreadPool* helpers) {
-  object.resize_and_overwrite(most_bytes, [](char*, size_t size) { return size; });
-  std::vector<Bytes> waiting(parts.size());
+void write_parts(std::span<Part> parts, Bytes& object, ThreadPool* helpers) {
+  std::vector<std::optional<Bytes>> waiting(parts.size());
   std::mutex mutex;
-  size_t placed = 0;  // Parts, and their bytes.
-  uint32_t end = 0;
+  size_t placed = 0, end = 0;  // Parts, and their bytes.
   for_each_index(helpers, parts.size(), [&](size_t index) {
     Bytes encoded = parts[index].encode();
-    *parts[index].place = {.length = static_cast<uint32_t>(encoded.size()), .checksum = checksum(encoded)};
     std::unique_lock lock(mutex);
     waiting[index] = std::move(encoded);
     const size_t first = placed;
-    for (; placed < parts.size() && !waiting[placed].empty(); ++placed) {
-      check(end + waiting[placed].size() <= object.size(), "a segment's pieces fit the room made for them");
-      parts[placed].place->offset = std::exchange(end, end + waiting[placed].size());
+    for (; placed < parts.size() && waiting[placed]; ++placed) {
+      check(end + waiting[placed]->size() <= object.size(), "a segment's pieces fit the room made for them");
+      parts[placed].offset = std::exchange(end, end + waiting[placed]->size());
     }
     const size_t last = placed;
     lock.unlock();
     for (size_t next = first; next < last; ++next) {
-      const Bytes bytes = std::move(waiting[next]);
-      bytes.copy(&object[parts[next].place->offset], bytes.size());
+      const Bytes bytes = std::move(*waiting[next]);
+      bytes.copy(&object[parts[next].offset], bytes.size());
     }
   });
   object.resize(end);
 }
 
-Bytes filled(size_t size, auto fill) {
-  Bytes bytes;
-  bytes.resize_and_overwrite(size, fill);
-  return bytes;
+// Makes `object` as long as these layers may be, without clearing it.
+void make_room(const Table& table, std::span<const Footer::Layer> layers, Bytes& object, ThreadPool* helpers) {
+  constexpr size_t kEntryBytes = 24;  // For each tile in a directory, at most.
+  size_t row_bytes = sizeof(uint32_t), most = 0;
+  for (const Column& column : table.columns) row_bytes += width(column.field.type);
+  for (const Footer::Layer& layer : layers)
+    most += layer.entries * row_bytes + (layer.entries / kTileRows + 2) * kEntryBytes * (table.columns.size() + 1);
+  if (most > UINT32_MAX)
+    fail(Fault::kInput, "a segment of {} columns would exceed 4 GiB: lower segment_rows", table.columns.size());
+  object.clear();
+  if (object.capacity() < most) {
+    reserve_large(object, most + most / 8);  // A slightly longer segment can then reuse it.
+    FreshPages fresh;
+    fresh.add(object, 0, table.bytes() * 2 / 5);
+    fresh.fetch(helpers);
+  }
+  object.resize_and_overwrite(most, [](char*, size_t size) { return size; });
 }
 
-void write_sketch_and_units(const Table& table, Footer& footer, Bytes& object, ThreadPool* helpers) {
-  const std::span<const Nanos> times = table.columns[kTimeColumn].values<Nanos>();
-  std::vector<Part> parts;
+// One column of one layer, on its way into the segment.
+class ColumnWriter {
+ public:
+  // `rows` are those of a skim, or else empty.
+  ColumnWriter(const Table& table, const Schema& schema, size_t column, std::span<const uint32_t> rows)
+      : directory(schema, column, rows.empty() ? table.rows : rows.size()),
+        values_(column < schema.size() ? table.columns[column].data : bytes_of(rows)),
+        width_(column < schema.size() ? width(schema[column].type) : sizeof(uint32_t)),
+        picked_(column < schema.size() ? rows : rows.first(0)) {
+    if (!values_.empty()) directory.begin_with(&values_[picked_.empty() ? 0 : picked_.front() * width_]);
+  }
+
+  Bytes encode(size_t chunk) {
+    const size_t first = chunk * kChunkRows;
+    if (values_.empty()) return {};  // Its tiles are blank.
+    if (picked_.empty()) return directory.encode_chunk(chunk, &values_[first * width_]);
+    const std::span rows = picked_.subspan(first, std::min<size_t>(kChunkRows, picked_.size() - first));
+    Buffer values(rows.size() * width_);
+    pick_values(width_, values_.data(), 0, rows, values.as<char>().data());
+    return directory.encode_chunk(chunk, values.data());
+  }
+
+  Directory directory;
+
+ private:
+  std::string_view values_;
+  size_t width_;
+  std::span<const uint32_t> picked_;
+};
+
+Footer::Layer layer_of(std::span<const Nanos> times, std::span<const uint32_t> rows) {
+  Footer::Layer layer{.entries = static_cast<uint32_t>(rows.size())};
+  for (const auto block : rows | std::views::chunk(kBlockRows))
+    layer.blocks.emplace_back(times[block.front()], times[block.back()]);
+  return layer;
+}
+
+Address append_columns(const Table& table, std::span<const BlockBounds> blocks, bool is_bare, Bytes& object,
+                       ThreadPool* helpers) {
+  ChosenSkims skims;
   Bytes presences;
-  parts.emplace_back(&footer.ticks, [&] {
-    if (table.rows > kBlockRows) presences = encode_presences(table);
-    for (size_t row = 1; row < times.size(); ++row)
-      footer.longest_gap = std::max(footer.longest_gap, time_between(times[row - 1], times[row]));
-    return filled(Ticks::stored_bytes(table.rows),
-                  [&](char* out, size_t size) { return Ticks::encode(times, out), size; });
-  });
-
-  const Coder coder(table);
-  footer.sketch.resize(footer.sketch_columns());
-  std::vector<Bytes> books(footer.rho_column() + 1);
-  const bool has_skims = table.rows >= kLeastSkimmedRows;
-  std::vector<std::vector<uint8_t>> plain(footer.sketch_columns());
-  for (size_t column = 0; column < books.size(); ++column) {
-    if (!footer.has_codes(column)) continue;
-    parts.emplace_back(&footer.sketch[column].codes, [&, column] {
-      return filled(table.rows, [&](char* out, size_t size) {
-        const std::span codes(reinterpret_cast<uint8_t*>(out), size);
-        books[column] = coder.encode(column, codes.data());
-        if (has_skims) plain[column].assign_range(codes);
-        return pack_codes(codes);
-      });
-    });
+  if (!is_bare) {
+    run_all(helpers, {[&] { skims = choose_skims(table, helpers); },
+                      [&] { presences = table.rows > kBlockRows ? encode_presences(table) : Bytes(); }});
   }
-  for (const size_t byte : {0, 1}) {
-    parts.emplace_back(&footer.sketch[footer.time_byte_column(byte)].codes, [&, byte] {
-      Bytes codes = filled(table.rows,
-                           [&](char* out, size_t size) { return encode_time_byte(table, byte, out), size; });
-      if (has_skims) plain[footer.time_byte_column(byte)].assign_range(codes);
-      return codes;
-    });
-  }
+  Footer footer{.schema = table.schema(),
+                .blocks = {blocks.begin(), blocks.end()},
+                .layers = {{.entries = static_cast<uint32_t>(table.rows)}},
+                .skims = std::move(skims.rules)};
+  for (const std::vector<uint32_t>& rows : skims.rows)
+    footer.layers.push_back(layer_of(table.columns[kTimeColumn].values<Nanos>(), rows));
 
-  std::vector<UnitPlace> units(parts_for(table.rows, kUnitRows));
-  footer.block_places.resize(footer.blocks.size());
-  for (size_t block = 0; block < footer.blocks.size(); ++block) {
-    parts.emplace_back(&footer.block_places[block], [&, block] {
-      const std::span own = std::span(units).subspan(block * kBlockUnits);
-      return encode_block(table, block * kBlockRows, own.first(std::min(own.size(), kBlockUnits)));
-    });
+  struct Written {
+    ColumnWriter writer;
+    PiecePlace* place;
+    size_t last_part = 0;  // The room for its directory.
+  };
+  std::deque<Written> columns;
+  std::vector<Part> parts;
+  for (auto&& [number, layer] : std::views::enumerate(footer.layers)) {
+    layer.columns.resize(table.columns.size() + (number > 0));
+    const auto rows = number > 0 ? std::span(skims.rows[number - 1]) : std::span<uint32_t>();
+    for (size_t column = 0; column < layer.columns.size() && layer.entries > 0; ++column) {
+      Written& own = columns.emplace_back(ColumnWriter(table, footer.schema, column, rows), &layer.columns[column]);
+      for (size_t chunk = 0; chunk * kChunkRows < layer.entries; ++chunk)
+        parts.emplace_back([&own, chunk] { return own.writer.encode(chunk); });
+      own.last_part = parts.size();
+      parts.emplace_back([&own] { return Bytes(own.writer.directory.stored_bytes(), 0); });
+    }
   }
-
-  write_parts(parts, most_bytes(table), object, helpers);
-  footer.unit_table = append_piece(bytes_of(std::span(units)), object);
-  for (size_t column = 0; column < books.size(); ++column)
-    if (footer.has_codes(column)) footer.sketch[column].book = append_piece(books[column], object);
+  make_room(table, footer.layers, object, helpers);
+  write_parts(parts, object, helpers);
+  for (Written& own : columns) *own.place = own.writer.directory.finish(object, parts[own.last_part].offset);
   if (!presences.empty()) footer.presences = append_piece(presences, object);
-  if (!has_skims) return;
-
-  CodedRows coded{footer, times, {plain.begin(), plain.end()}};
-  for (const Bytes& book : books)
-    book.empty() ? coded.books.emplace_back() : coded.books.emplace_back(std::in_place, book, table.rows);
-  footer.skims = write_skims(coded, object, helpers);
+  return append_footer(footer, object);
 }
 
-}  // namespace
-
-EncodedSegment encode_segment(const Table& rows, ThreadPool* helpers, Bytes room) {
+// `append(blocks, object)` returns the footer's range.
+EncodedSegment encode_with(const Table& rows, Bytes room, uint8_t format, auto append) {
   check(rows.rows > 0 && rows.columns.size() >= kFirstSelectionColumn,
         "a segment has rows, times and events");
   std::span<const Nanos> times = rows.columns[kTimeColumn].values<Nanos>();
   check(std::ranges::is_sorted(times), "a segment's rows are in time order");
+  const std::vector<BlockBounds> blocks = bounds_of_blocks(rows);
+  room.clear();
+  const SegmentInfo info{.rows = static_cast<uint32_t>(rows.rows),
+                         .first_time = times.front(),
+                         .last_time = times.back(),
+                         .min_event = std::ranges::min(blocks, {}, &BlockBounds::min_event).min_event,
+                         .max_event = std::ranges::max(blocks, {}, &BlockBounds::max_event).max_event,
+                         .footer = append(blocks, room),
+                         .format = format,
+                         .event_hz = event_hz(times)};
+  return {std::move(room), info};
+}
 
-  EncodedSegment segment{std::move(room)};
-  segment.bytes.clear();
-  if (const size_t most = most_bytes(rows); segment.bytes.capacity() < most) {
-    reserve_large(segment.bytes, most + most / 8);  // A slightly longer segment can then reuse it.
-    FreshPages fresh;
-    fresh.add(segment.bytes, 0, rows.bytes() * 2 / 5);
-    fresh.fetch(helpers);
-  }
-  Footer footer{.schema = rows.schema(), .blocks = bounds_of_blocks(rows)};
-  write_sketch_and_units(rows, footer, segment.bytes, helpers);
-  segment.info = {.rows = static_cast<uint32_t>(rows.rows),
-                  .first_time = times.front(),
-                  .last_time = times.back(),
-                  .min_event = std::ranges::min(footer.blocks, {}, &BlockBounds::min_event).min_event,
-                  .max_event = std::ranges::max(footer.blocks, {}, &BlockBounds::max_event).max_event,
-                  .footer = append_footer(footer, segment.bytes),
-                  .sketched = true,
-                  .event_hz = event_hz(times)};
-  return segment;
+}  // namespace
+
+// tests/faults/old_segments.cc takes its place in a program.
+[[gnu::weak]] EncodedSegment encode_segment(const Table& rows, ThreadPool* helpers, Bytes room) {
+  return encode_with(rows, std::move(room), kStoredFormat, [&](const auto& blocks, Bytes& object) {
+    return append_columns(rows, blocks, false, object, helpers);
+  });
+}
+
+EncodedSegment encode_bare_segment(const Table& rows, ThreadPool* helpers, Bytes room) {
+  return encode_with(rows, std::move(room), kStoredFormat, [&](const auto& blocks, Bytes& object) {
+    return append_columns(rows, blocks, true, object, helpers);
+  });
+}
+
+EncodedSegment encode_old_segment(const Table& rows, ThreadPool* /*helpers*/, Bytes room) {
+  return encode_with(rows, std::move(room), kBandedFormat,
+                     [&](const auto& blocks, Bytes& object) { return append_banded(rows, blocks, object); });
 }
 
 }  // namespace corrow

@@ -16,4 +16,9 @@ struct EncodedSegment {
 // threads of `helpers` share the work, and the bytes reuse the memory of `room`.
 EncodedSegment encode_segment(const Table& rows, ThreadPool* helpers = nullptr, Bytes room = {});
 
+// The same, without skims or presences. For the parts of friends, which have no times.
+EncodedSegment encode_bare_segment(const Table& rows, ThreadPool* helpers = nullptr, Bytes room = {});
+// The same in stored format 3, for as long as release 0.8.0 may read it.
+EncodedSegment encode_old_segment(const Table& rows, ThreadPool* helpers = nullptr, Bytes room = {});
+
 }  // namespace corrow

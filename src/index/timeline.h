@@ -13,6 +13,9 @@ namespace corrow {
 // A shorter segment has no skims: searching all of it costs less than opening them.
 inline constexpr size_t kLeastSkimmedRows = 2048;
 
+// Stored formats of segments. Each of the first two stands for the earlier ones too.
+inline constexpr uint8_t kBandedFormat = 3, kSketchedFormat = 5, kSkimmedFormat = 6, kStoredFormat = 7;
+
 // What the catalog records about a stored segment: at least one row of one run version, in event order.
 struct SegmentInfo {
   uint32_t rows = 0;
@@ -21,8 +24,7 @@ struct SegmentInfo {
   uint64_t min_event = 0;
   uint64_t max_event = 0;
   Address footer;  // Every other piece of the segment lies in the same object, and the footer addresses it.
-  bool sketched = false;     // It has stored format 4.
-  bool lacks_skims = false;  // It is long enough for them, and from before 0.7.0.
+  uint8_t format = kStoredFormat;
   float event_hz = 0;        // The rate around an event, as a mean over them. 0 if from before 0.7.0.
 };
 

@@ -23,7 +23,7 @@ void put(Bytes& out, const T& value) {
 
 template <Plain T>
 void put_all(Bytes& out, const std::vector<T>& values) {
-  for (const T& value : values) put(out, value);
+  out += bytes_of(std::span(values));
 }
 
 // Takes values off the front of some bytes, and never reads past their end.
@@ -53,6 +53,12 @@ class WireReader {
     std::vector<T> values(count);
     taken.copy(reinterpret_cast<char*>(values.data()), taken.size());
     return values;
+  }
+
+  template <Plain T>
+  void fill(std::vector<T>& values) {
+    const std::string_view taken = bytes(values.size() * sizeof(T));
+    taken.copy(reinterpret_cast<char*>(values.data()), taken.size());
   }
 
  private:

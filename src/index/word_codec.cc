@@ -5,8 +5,6 @@
 #include <numeric>
 
 #include "index/buffer.h"
-#include "index/encode_kernels.h"
-#include "index/unpack.h"
 
 namespace corrow {
 namespace {
@@ -24,7 +22,9 @@ struct Frame {
 
   static Frame of(std::span<const uint64_t> words) {
     if (words.empty()) return {};
-    const auto [least, most] = EncodeKernels::best().extremes(words);
+    int64_t least = INT64_MAX, most = INT64_MIN;
+    for (const uint64_t word : words)
+      least = std::min(least, static_cast<int64_t>(word)), most = std::max(most, static_cast<int64_t>(word));
     unsigned bits = std::bit_width(static_cast<uint64_t>(most) - static_cast<uint64_t>(least));
     return {static_cast<uint64_t>(least), static_cast<uint8_t>(bits > kWidestField ? 64 : bits)};
   }
@@ -66,10 +66,6 @@ class Packed {
     const uint64_t base = frame_.base;
     if (frame_.bits == 0) {
       for (size_t i = 0; i < count_; ++i) take(i, base);
-    } else if (is_narrow()) {
-      in_batches([&](size_t first, std::span<const uint32_t> fields) {
-        for (size_t i = 0; i < fields.size(); ++i) take(first + i, base + fields[i]);
-      });
     } else {
       const uint64_t mask = ~uint64_t{0} >> (64 - frame_.bits);
 #pragma GCC unroll 4
@@ -81,31 +77,7 @@ class Packed {
     }
   }
 
-  // Writes their running totals from `sum`.
-  template <class T>
-  void add_up(uint64_t sum, T* out) const {
-    if constexpr (sizeof(T) >= sizeof(uint32_t)) {
-      if (is_narrow())
-        return in_batches([&](size_t first, std::span<const uint32_t> fields) {
-          sum = corrow::add_up(fields, frame_.base, sum, out + first);
-        });
-    }
-    for_each([out, sum](size_t i, uint64_t step) mutable { out[i] = sum += step; });
-  }
-
  private:
-  bool is_narrow() const { return frame_.bits > 0 && frame_.bits <= 32; }
-
-  template <class Take>
-  void in_batches(Take take) const {
-    std::array<uint32_t, 1024> room;
-    for (size_t first = 0; first < count_; first += room.size()) {
-      const std::span fields = std::span(room).first(std::min(room.size(), count_ - first));
-      unpack_fields(bytes_ + first / 8 * frame_.bits, frame_.bits, fields);
-      take(first, fields);
-    }
-  }
-
   Frame frame_;
   size_t count_;
   const char* bytes_;
@@ -229,7 +201,8 @@ void decode_words(WireReader& in, std::span<T> out) {
   auto sum = in.get<uint64_t>();
   out.front() = static_cast<T>(sum);
   std::span<T> rest = out.subspan(1);
-  if (mode == kDifferences) return Packed(in, rest.size()).add_up(sum, rest.data());
+  if (mode == kDifferences)
+    return Packed(in, rest.size()).for_each([rest, sum](size_t i, uint64_t step) mutable { rest[i] = sum += step; });
   decode_exceptions(in, rest);
   for (T& value : rest) value = sum += value;
 }

@@ -28,6 +28,11 @@ std::vector<Converter::Job> Converter::jobs_in_order() const {
     for (const VersionId id : Lifetimes(view, dataset).all() | std::views::keys) versions[id] = false;
     for (const RunTable::Entry& entry : table->closed) versions[entry.id] = true;
     if (table->live) versions[table->live->id] = true;
+    // A friend's version is made of earlier parts too, whose own versions may have expired.
+    for (const auto& [id, current] : std::map(versions)) {
+      if (const auto version = view.read<pb::Version>(key::version(id)))
+        for (const uint64_t write : version->addition().earlier()) versions[{write, id.run}] |= current;
+    }
     for (const auto& [id, current] : versions) {
       for (const OldSegments::Entry& segment : context_.old_segments.of(view, id))
         jobs.push_back({dataset, id, segment, current});

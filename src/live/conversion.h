@@ -4,7 +4,7 @@
 
 namespace corrow::dataset {
 
-// Rewrites the segments of stored formats 1 to 3 with sketches. Each falls to
+// Rewrites the segments of earlier stored formats in today's. Each falls to
 // one of the nodes that hold it, so there is no leader and nothing to hand over; two nodes that try at once
 // only waste work. See journal/conversion.md.
 class Converter {

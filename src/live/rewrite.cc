@@ -30,7 +30,9 @@ void rewrite_segments(Context& context, const Rewrite& rewrite, const Persistenc
 
 void replace_segments(Context& context, const Rewrite& rewrite, Table rows, const Persistence& persistence,
                       const std::function<bool(Transaction&)>& also) {
-  std::vector<EncodedSegment> encoded = encode_segments(context, rows, rows.rows);
+  const auto version = context.catalog.view().read<pb::Version>(key::version(rewrite.id));
+  Encoder* const encoder = version && version->has_addition() ? encode_bare_segment : nullptr;
+  std::vector<EncodedSegment> encoded = encode_segments(context, rows, rows.rows, nullptr, {}, encoder);
   rows = {};
   // The inputs are deleted with their labels, so what replaces them must speak for all batches so far.
   pb::Note so_far = describe_so_far(context.catalog.view(), rewrite.dataset, rewrite.id);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "index/footer.h"
 #include "index/segment_rows.h"
 
 namespace corrow::dataset {
@@ -13,7 +14,6 @@ class Prefetched : public ByteSource {
   explicit Prefetched(ObjectReader& reader) : reader_(reader) {}
 
   void fetch(std::span<const Address> addresses) {
-    if (addresses.empty()) return;
     std::vector<std::span<char>> rooms;
     for (const Address& address : addresses) rooms.emplace_back(held_[address] = Bytes(address.length, '\0'));
     try {
@@ -39,10 +39,8 @@ class Prefetched : public ByteSource {
 
 Table read_rows_in_bulk(ObjectReader& reader, const SegmentInfo& segment, uint32_t first, uint32_t count) {
   Prefetched source(reader);
-  source.fetch({&segment.footer, 1});
-  const Footer footer = read_footer(source, segment);
-  source.fetch(pieces_of_rows(footer, first, count));
-  return read_rows(source, segment, first, count);
+  return read_rows(source, segment, first, count,
+                   [&](std::span<const Address> pieces) { source.fetch(pieces); });
 }
 
 uint32_t rows_to_read(ObjectReader& reader, const SegmentInfo& segment) {

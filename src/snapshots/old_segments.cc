@@ -1,5 +1,7 @@
 #include "snapshots/old_segments.h"
 
+#include "membership/upgrade.h"
+
 namespace corrow::dataset {
 
 OldSegments::OldSegments(Catalog& catalog, Duration lag)
@@ -15,7 +17,7 @@ void OldSegments::note(const std::string& key, const pb::Segment* record) {
   std::lock_guard lock(mutex_);
   if (record == nullptr) {
     entries_.erase(key);
-  } else if (record->sketched() && !from_record(*record).lacks_skims) {
+  } else if (record->format() >= kStoredFormat) {
     converted_ += entries_.erase(key);
   } else {
     entries_[key] = {record->first_row(), from_record(*record)};
@@ -33,6 +35,7 @@ uint64_t OldSegments::converted() {
 
 void OldSegments::visit(const CatalogView& view, std::string_view prefix,
                         const std::function<void(const Entry&)>& each) const {
+  if (!may_use(view, kLevel8)) return;
   const bool any_lost = has_write_offs(view);
   std::lock_guard lock(mutex_);
   for (auto at = entries_.lower_bound(prefix); at != entries_.end() && at->first.starts_with(prefix); ++at) {

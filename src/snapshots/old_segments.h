@@ -7,7 +7,7 @@
 
 namespace corrow::dataset {
 
-// The segments in the catalog that have no sketch. It follows the catalog's changes, since more may come at
+// The segments in the catalog of an earlier stored format. It follows the catalog's changes, since more may come at
 // any time: from a load that began before the upgrade was finalised, or from a restore. Safe to use from many
 // threads.
 class OldSegments {
@@ -28,7 +28,7 @@ class OldSegments {
   // once in `lag`, since each rise has the timelines laid out anew; meanwhile the old objects still answer.
   uint64_t converted();
 
-  // Both leave out those that are written off.
+  // Both leave out those that are written off, and have none until the upgrade is finalised.
   Totals totals(const CatalogView& view) const;
   std::vector<Entry> of(const CatalogView& view, VersionId id) const;  // In row order.
 

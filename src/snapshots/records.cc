@@ -90,8 +90,12 @@ pb::Segment to_record(const SegmentInfo& segment, uint64_t first_row) {
   record.set_min_event(segment.min_event);
   record.set_max_event(segment.max_event);
   record.set_footer(&segment.footer, sizeof(Address));
-  record.set_sketched(segment.sketched);
-  record.set_skimmed(segment.sketched && segment.rows >= kLeastSkimmedRows && !segment.lacks_skims);
+  if (segment.format >= kStoredFormat) {
+    record.set_format(segment.format);
+  } else {
+    record.set_sketched(segment.format >= kSketchedFormat);
+    record.set_skimmed(segment.format >= kSkimmedFormat);
+  }
   record.set_event_hz(segment.event_hz);
   return record;
 }
@@ -102,8 +106,10 @@ SegmentInfo from_record(const pb::Segment& segment) {
                    .last_time = segment.last_time(),
                    .min_event = segment.min_event(),
                    .max_event = segment.max_event(),
-                   .sketched = segment.sketched(),
-                   .lacks_skims = segment.rows() >= kLeastSkimmedRows && !segment.skimmed(),
+                   .format = segment.format() != 0 ? static_cast<uint8_t>(segment.format())
+                             : segment.skimmed()  ? kSkimmedFormat
+                             : segment.sketched() ? kSketchedFormat
+                                                  : kBandedFormat,
                    .event_hz = segment.event_hz()};
   check(segment.footer().size() == sizeof(Address), "a segment's record holds an address");
   std::memcpy(&info.footer, segment.footer().data(), sizeof(Address));

@@ -4,23 +4,19 @@
 #include <vector>
 
 #include "base/release.h"
-#include "support/banded_segment.h"
+#include "index/footer.h"
+#include "index/segment_writer.h"
 
 namespace corrow {
-
-// Earlier levels, for the formats of their segments.
-inline constexpr Level kLevel5 = 5, kLevel6 = 6;
 
 // Segments held in memory. Reads are safe from many threads, once all are added.
 class MemorySegments : public ByteSource {
  public:
-  static EncodedSegment encode(const Table& rows, Level level) {
-    if (level < kLevel5) return banded::encode_segment(rows);
-    return level < kLevel7 ? without_skims(encode_segment(rows)) : encode_segment(rows);
+  SegmentInfo add(const Table& rows, Level level = kLevel8) {
+    return add(level < kLevel8 ? encode_old_segment(rows) : encode_segment(rows));
   }
 
-  SegmentInfo add(const Table& rows, Level level = kLevel7) {
-    EncodedSegment segment = encode(rows, level);
+  SegmentInfo add(EncodedSegment segment) {
     segment.info.footer.volume = 1;
     segment.info.footer.object = objects.size();
     objects.push_back(std::move(segment.bytes));
@@ -39,22 +35,6 @@ class MemorySegments : public ByteSource {
   std::vector<Bytes> objects;
   bool verify = true;
   std::function<void(const Address&)> before_read;  // It may throw.
-
- private:
-  // The presences and the skims are the last pieces, after the books.
-  static EncodedSegment without_skims(EncodedSegment segment) {
-    MemorySegments store;
-    store.objects = {segment.bytes};
-    Footer footer = read_footer(store, segment.info);
-    segment.info.lacks_skims = footer.skims.length > 0;
-    segment.info.event_hz = 0;
-    footer.presences = footer.skims = {};
-    uint32_t end = 0;
-    for (const SketchPlace& place : footer.sketch) end = std::max(end, place.book.offset + place.book.length);
-    segment.bytes.resize(end);
-    segment.info.footer = append_footer(footer, segment.bytes);
-    return segment;
-  }
 };
 
 }  // namespace corrow

@@ -1,6 +1,5 @@
 #include "search/pipeline/shifted_pairs.h"
 
-#include "index/ticks.h"
 #include "search/spec/shifts.h"
 
 namespace corrow {
@@ -34,7 +33,7 @@ uint64_t pairs_in_window(const Events& prompts, const Events& delayed, const Spa
   uint64_t count = 0;
   if (tries < anchors * search.shifts->all().size()) {
     for (size_t anchor = 0; anchor < anchors; ++anchor) {
-      if (anchor % kWordEntries == 0) prompts.reader().pause_point();
+      if (anchor % 64 == 0) prompts.reader().pause_point();
       for (size_t event = spans.first[anchor]; event < spans.end[anchor]; ++event)
         count += shifts_for(times[event] - own[anchor], search);
     }

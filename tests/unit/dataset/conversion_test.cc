@@ -16,7 +16,7 @@ class Conversion : public testing::Test {
   DatasetOptions options{
       .segment_rows = 50,
       .encode = [this](const Table& rows, ThreadPool*,
-                       const Bytes&) { return is_old ? banded::encode_segment(rows) : encode_segment(rows); },
+                       const Bytes&) { return is_old ? encode_old_segment(rows) : encode_segment(rows); },
       .sort_rows = 200,
       .upkeep_period = kUpkeepPeriod,
       .has_spare_room = [this] { return !is_old; }};
@@ -62,7 +62,7 @@ struct OldData {
       for (const auto& [id, events] : snapshots) {
         EXPECT_EQ(site[node].read(id), events);
         for (const Timeline::Segment& segment : site[node].timeline(id)->segments)
-          EXPECT_FALSE(read_footer(site[node].reader(), segment.stored).is_banded());
+          EXPECT_FALSE(read_footer(site[node].reader(), segment.stored).old);
       }
     }
   }
@@ -70,24 +70,6 @@ struct OldData {
   static constexpr uint64_t kRows = 170 + 60 + 170 + 12 + 12;
   std::map<std::string, Events> snapshots;
 };
-
-TEST_F(Conversion, GivesLongSegmentsTheirSkims) {
-  options.segment_rows = options.sort_rows = kLeastSkimmedRows;
-  options.encode = [this](const Table& rows, ThreadPool*, const Bytes&) {
-    return MemorySegments::encode(rows, is_old ? kLevel6 : kLevel7);
-  };
-  Site site(options, 5);
-  is_old = true;
-  const std::string id = id_of(site[0].load(make_run(1, kLeastSkimmedRows + 10)));
-  const Events events = site[0].read(id);
-  EXPECT_EQ(rows_left(site), kLeastSkimmedRows);
-
-  is_old = false;
-  ASSERT_TRUE(converts(site));
-  std::this_thread::sleep_for(kUpkeepPeriod);  // For so long a layout may lag.
-  EXPECT_EQ(site[0].read(id), events);
-  EXPECT_GT(read_footer(site[0].reader(), site[0].timeline(id)->segments.front().stored).skims.length, 0);
-}
 
 TEST_F(Conversion, RewritesEveryVersionOnceAndReleasesTheOld) {
   Site site(options, 5);

@@ -1,71 +1,18 @@
 #include <gtest/gtest.h>
+#include <hwy/targets.h>
 
 #include <algorithm>
-#include <cmath>
 #include <fstream>
 #include <random>
 #include <thread>
 
 #include "index/segment_cache.h"
 #include "index/segment_rows.h"
+#include "rows.h"
 #include "support/memory_segments.h"
 
 namespace corrow {
 namespace {
-
-const Schema kStandard = {{"time", Type::kInt64},     {"run", Type::kUInt32},   {"event", Type::kUInt64},
-                          {"energy", Type::kFloat32}, {"x", Type::kFloat32},    {"y", Type::kFloat32},
-                          {"z", Type::kFloat32},      {"flags", Type::kUInt32}, {"address", Type::kAddress}};
-
-// 1 kHz in a cube of 30 m, with a few flagged rows and raw records of 55 to 71 kB in packs of 64 MiB.
-Table detector_rows(size_t count, uint64_t seed) {
-  std::mt19937_64 random(seed);
-  std::exponential_distribution<double> exponential;
-  std::uniform_real_distribution<float> place(-15000, 15000);
-  Table table = Table::zeros(kStandard, count);
-  Nanos time = 1'700'000'000'000'000'000;
-  Address address{.volume = 7};
-  for (size_t i = 0; i < count; ++i) {
-    table.columns[0].values<Nanos>()[i] = time += static_cast<Nanos>(1e6 * exponential(random));
-    table.columns[1].values<uint32_t>()[i] = 4100;
-    table.columns[2].values<uint64_t>()[i] = 1000 + i;
-    table.columns[3].values<float>()[i] = 0.1 + 0.2 * exponential(random);
-    for (size_t c = 4; c < 7; ++c) table.columns[c].values<float>()[i] = random() % 500 ? place(random) : NAN;
-    table.columns[7].values<uint32_t>()[i] = random() % 250 == 0;
-    address.offset += address.length;
-    if (address.offset > 64 << 20) address = {.volume = 7, .object = address.object + 1};
-    address.length = 55000 + random() % 16000;
-    address.checksum = random();
-    table.columns[8].values<Address>()[i] = address;
-  }
-  return table;
-}
-
-// A column of every type, each filled in one of the ways that pick a different encoding.
-Table hostile_rows(size_t count, uint64_t seed) {
-  std::mt19937_64 random(seed);
-  Schema schema(kStandard.begin(), kStandard.end() - 1);
-  for (uint8_t type = 0; type <= std::to_underlying(Type::kAddress); ++type)
-    schema.push_back({std::format("c{}", type), Type{type}});
-  Table table = Table::zeros(schema, count);
-  for (Column& column : table.columns) {
-    uint64_t word = random();
-    uint64_t base = random();
-    uint64_t mask = ~uint64_t{0} >> random() % 64;
-    uint64_t style = random() % 5;
-    size_t size = std::min<size_t>(width(column.field.type), 8);
-    for (size_t at = 0; at < column.data.size(); at += size) {
-      if (style == 0) word = base + (random() & mask);
-      if (style == 1) word += random() & mask;
-      if (style == 2) word = random() % 20 ? base : random();
-      if (style == 3) word += random() % 20 ? 1 : random();
-      uint64_t stored = column.field.type == Type::kBool ? word & 1 : word;
-      std::memcpy(column.data.data() + at, &stored, size);
-    }
-  }
-  std::ranges::sort(table.columns[0].values<Nanos>());
-  return table;
-}
 
 void expect_same(const Table& got, const Table& want) {
   ASSERT_EQ(got.schema(), want.schema());
@@ -77,10 +24,10 @@ TEST(Segment, AnyRangeOfAnyValuesComesBackUnchanged) {
   for (uint64_t seed = 0; seed < 180; ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937_64 random(seed);
-    size_t count = 1 + random() % (seed % 20 == 0 ? 30000 : seed % 2 ? 400 : 4);
+    size_t count = 1 + random() % (seed % 20 == 0 ? 200'000 : seed % 2 ? 400 : 4);
     Table rows = hostile_rows(count, seed);
     MemorySegments store;
-    const Level level = seed % 3 == 0 ? kLevel5 - 1 : seed % 3 == 1 ? kLevel6 : kLevel7;
+    const Level level = seed % 3 == 0 ? kLevel7 : kLevel8;
     SegmentInfo info = store.add(rows, level);
     expect_same(read_rows(store, info, 0, count), rows);
     size_t first = random() % count;
@@ -89,8 +36,21 @@ TEST(Segment, AnyRangeOfAnyValuesComesBackUnchanged) {
     std::span<const Nanos> times = rows.columns[0].values<Nanos>();
     EXPECT_EQ(rows_before(store, info, times[first]),
               std::ranges::lower_bound(times, times[first]) - times.begin());
-    EXPECT_TRUE(MemorySegments::encode(rows, level).bytes == store.objects[0]);
+    store.add(rows, level);
+    EXPECT_TRUE(store.objects[1] == store.objects[0]);
   }
+}
+
+TEST(Segment, EveryProcessorWritesAndReadsTheSame) {
+  const Table rows = hostile_rows(5000, 7);
+  const Bytes best = encode_segment(rows).bytes;
+  for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    MemorySegments store;
+    expect_same(read_rows(store, store.add(rows), 0, rows.rows), rows);
+    EXPECT_TRUE(store.objects[0] == best) << hwy::TargetName(target);
+  }
+  hwy::SetSupportedTargetsForTest(0);
 }
 
 TEST(Segment, ThreadsThatShareTheEncodingGiveTheSameBytes) {
@@ -127,11 +87,10 @@ TEST(Segment, VersionOneStillOpens) {
 TEST(Segment, StandardColumnsFitTheirBudget) {
   constexpr size_t kRows = 300'000;
   MemorySegments store;
-  store.add(detector_rows(kRows, 1), kLevel7 - 1);
+  store.add(encode_bare_segment(detector_rows(kRows, 1)));
   store.add(detector_rows(kRows, 1));
-  // The whole object, of which the sketch takes 9 bytes a row.
-  EXPECT_LE(static_cast<double>(store.objects[0].size()) / kRows, 40);
-  EXPECT_LE(static_cast<double>(store.objects[1].size()) / kRows, 40 + 8);  // Skims may take 8.
+  EXPECT_LE(static_cast<double>(store.objects[0].size()) / kRows, 32);
+  EXPECT_LE(static_cast<double>(store.objects[1].size()) / kRows, 48);
 }
 
 // With checksums off, damage reaches the decoder. It must refuse or return, and the sanitizers watch it.
@@ -143,7 +102,7 @@ TEST(Segment, DecoderSurvivesMalformedBytes) {
     store.verify = false;
     size_t count = seed % 5 == 0 ? 3000 : 60;
     SegmentInfo info =
-        store.add(seed % 2 ? hostile_rows(count, seed) : detector_rows(count, seed), kLevel5 - seed / 20);
+        store.add(seed % 2 ? hostile_rows(count, seed) : detector_rows(count, seed), kLevel8 - seed / 20);
     const Bytes sound = store.objects[0];
     for (int trial = 0; trial < 300; ++trial) {
       Bytes& bytes = store.objects[0] = sound;
@@ -191,20 +150,15 @@ TEST(SegmentCache, ThreadsGetTheRightPiecesWhileTheyEvictEachOther) {
   for (uint64_t seed = 0; seed < 20; ++seed)
     segments.push_back(store.add(tables.emplace_back(detector_rows(2000, seed))));
   Counters counters;
-  SegmentCache cache(store, 512 << 10, counters);
+  SegmentCache cache(store, 256 << 10, counters);
   std::vector<std::jthread> threads;
   for (size_t thread = 0; thread < 4; ++thread) {
     threads.emplace_back([&, thread] {
       for (size_t turn = 0; turn < 300; ++turn) {
         size_t which = turn * (thread + 1) % segments.size();
         const Nanos time = tables[which].columns[0].values<Nanos>()[turn];
-        auto count = [&] {
-          const auto footer = cache.footer(segments[which]);
-          const PieceReader read = [&](const PiecePlace& piece) { return cache.piece(*footer, piece); };
-          return rows_before(*footer, *row_source(*footer, read), time);
-        };
-        EXPECT_EQ(cache.rows_before(segments[which], time, count), turn);
-        EXPECT_LE(counters["index_cache_bytes"], 512 << 10);
+        EXPECT_EQ(LayerReader(cache, cache.index(segments[which]), 0).entries_before(time), turn);
+        EXPECT_LE(counters["index_cache_bytes"], 256 << 10);
       }
     });
   }

@@ -30,7 +30,7 @@ class Trial {
         runs_(events_.runs()),
         watermark_(dice_.one_in(3) ? events_.times()[conditions.rows * 3 / 4] + 1 : kAllTime.end),
         exact_(
-            runs_, [&] { return conditions.rows; }, watermark_, 256 << 20, [] { return kLevel5 - 1; }),
+            runs_, [&] { return conditions.rows; }, watermark_, 256 << 20, [] { return kLevel7; }),
         skimmed(
             runs_,
             [&] {
@@ -39,8 +39,8 @@ class Trial {
             },
             watermark_, conditions.cache_bytes,
             [&] {
-              return conditions.has_old_segments ? dice_.pick<Level>({kLevel5 - 1, kLevel5, kLevel7})
-                                                 : kLevel7;
+              return conditions.has_old_segments ? dice_.pick<Level>({kLevel7, kLevel8})
+                                                 : kLevel8;
             }) {}
 
   // Returns its number of pairs, or nullopt if it is refused. Safe to call from many threads.

@@ -231,7 +231,7 @@ TEST(LiveTime, SilencesAreExactFromFootersAndFromScans) {
     }
     Json request = with_quality("silences", R"({"parts": {"flags": [0, 1, 2, 3]}})");
     request["search"]["quality"]["longest_gap"] = limit;
-    for (const Level level : {kLevel6, kLevel7})
+    for (const Level level : {kLevel7, kLevel8})
       for (const size_t segment_rows : {700, 10'000}) {
         TestSnapshot snapshot(
             {run}, [&] { return segment_rows; }, kAllTime.end, 256 << 20, [&] { return level; });
@@ -375,12 +375,12 @@ TEST(LiveTime, TheErrorIsNoMoreThanTheVetoesThatSlideCost) {
 }
 
 TEST(LiveTime, ReadsNoEventWhereFootersShowNoSilence) {
-  for (const Level level : {kLevel6, kLevel7}) {
+  for (const Level level : {kLevel7, kLevel8}) {
     TestSnapshot snapshot(
         {with_outages()[0].slice(15'000, 30'000)}, [] { return 10'000; }, kAllTime.end, 256 << 20,
         [&] { return level; });
     EXPECT_EQ(inquired(snapshot, with_quality("live_time", kThreeParts))["live_time"].size(), 1);
-    EXPECT_EQ(snapshot.counters["index_bytes_searched"] > 30'000, level < kLevel7);
+    EXPECT_EQ(snapshot.counters["index_bytes_searched"] > 30'000, level < kLevel8);
   }
 }
 

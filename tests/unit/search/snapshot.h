@@ -33,7 +33,7 @@ class TestSnapshot {
   TestSnapshot(
       const std::vector<Table>& runs, const std::function<size_t()>& segment_rows,
       Nanos watermark = std::numeric_limits<Nanos>::max(), size_t cache_bytes = 256 << 20,
-      std::function<Level()> level = [] { return kLevel7; })
+      std::function<Level()> level = [] { return kLevel8; })
       : level_(std::move(level)), cache_(store_, cache_bytes, counters) {
     replace_runs(runs, segment_rows, watermark);
   }

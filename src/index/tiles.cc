@@ -1,0 +1,263 @@
+// Highway compiles these plain loops once for each instruction set, and picks one when the program runs.
+#include "index/tiles.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+
+#include "index/wire.h"
+
+#define HWY_DISABLED_TARGETS (HWY_SSSE3 | HWY_SSE4 | HWY_AVX3_DL | HWY_AVX3_ZEN4 | HWY_AVX3_SPR | HWY_AVX10_2)
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "index/tiles.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace corrow::HWY_NAMESPACE {
+namespace {
+
+// A lane is one word of each entry: its value, or an eighth of its address.
+constexpr size_t kAddressLanes = sizeof(Address) / sizeof(uint32_t);
+
+struct LaneHead {
+  uint64_t base = 0;
+  uint32_t bytes = 0;       // Of each word less the base: planes of four, two and one, the lowest first.
+  uint32_t exceptions = 0;  // Or so many words that are not the base, and then their indices.
+
+  size_t length(size_t count, size_t word) const {
+    return (bytes * count + exceptions * (word + sizeof(uint16_t)) + 7) / 8 * 8;
+  }
+};
+
+template <class Visit>
+void visit_word(size_t bytes, Visit visit) {
+  bytes == 8   ? visit(uint64_t{})
+  : bytes == 2 ? visit(uint16_t{})
+  : bytes == 1 ? visit(uint8_t{})
+               : visit(uint32_t{});
+}
+
+// Calls visit(part, offset in bytes within the word) for each plane.
+template <class Visit>
+HWY_INLINE void for_each_plane(uint32_t bytes, Visit visit) {
+  if (bytes & 4) visit(uint32_t{}, 0U);
+  if (bytes & 2) visit(uint16_t{}, bytes & 4);
+  if (bytes & 1) visit(uint8_t{}, bytes & 6);
+}
+
+template <class Word>
+LaneHead shortest_form(std::span<const Word> words, bool is_float) {
+  using Signed = std::make_signed_t<Word>;  // So that small negative values lie near.
+  const Word common = words.front() == words.back() ? words.front() : words[words.size() / 2];
+  Signed least = static_cast<Signed>(common), most = least;
+  uint32_t others = 0;
+  for (const Word word : words) {
+    least = std::min(least, static_cast<Signed>(word));
+    most = std::max(most, static_cast<Signed>(word));
+    others += word != common;
+  }
+  const Word range = static_cast<Word>(most) - static_cast<Word>(least);
+  const uint32_t bytes = is_float ? sizeof(Word) : (std::bit_width(range) + 7) / 8;
+  const LaneHead dense{static_cast<Word>(least), bytes}, sparse{common, 0, others};
+  return sparse.length(0, sizeof(Word)) * 4 <= dense.length(words.size(), 0) * 3 ? sparse : dense;
+}
+
+template <class Word>
+char* write_lane(const LaneHead& head, std::span<const Word> words, char* start) {
+  std::memcpy(start, &head, sizeof head);
+  char* const data = start + sizeof head;
+  char* const end = data + head.length(words.size(), sizeof(Word));
+  if (end > data) std::memset(end - 8, 0, 8);
+  const Word base = head.base;
+  for_each_plane(head.bytes, [&]<class Part>(Part, uint32_t offset) HWY_ATTR {
+    Part* __restrict const plane = reinterpret_cast<Part*>(data + offset * words.size());
+    for (size_t index = 0; index < words.size(); ++index)
+      plane[index] = static_cast<Word>(words[index] - base) >> 8 * offset;
+  });
+  for (uint16_t index = 0, found = 0; found < head.exceptions; found += words[index++] != base) {
+    std::memcpy(data + found * sizeof(Word), &words[index], sizeof(Word));
+    std::memcpy(data + head.exceptions * sizeof(Word) + found * sizeof index, &index, sizeof index);
+  }
+  return end;
+}
+
+template <class Word>
+class Lane {
+ public:
+  Lane(WireReader& in, const Tile& tile, bool is_blank)
+      : head_(is_blank ? LaneHead{tile.usual} : in.get<LaneHead>()), count_(tile.count) {
+    require_well_formed(head_.bytes <= std::min<size_t>(sizeof(Word), 7) &&
+                            head_.exceptions <= (head_.bytes == 0 ? count_ : 0),
+                        "a tile's form is known");
+    data_ = in.bytes(head_.length(count_, sizeof(Word))).data();
+    for (size_t which = 0, next = 0; which < head_.exceptions; next = index_of(which++) + 1)
+      require_well_formed(next <= index_of(which) && index_of(which) < count_, "exceptions are in order");
+  }
+
+  void decode(Word* __restrict out) const {
+    const Word base = head_.base;
+    const size_t count = count_;
+    if (head_.bytes == 0) std::fill_n(out, count, base);
+    for_each_plane(head_.bytes, [&]<class Part>(Part, uint32_t offset) HWY_ATTR {
+      const Part* const plane = reinterpret_cast<const Part*>(data_ + offset * count);
+      if (offset == 0) {
+        for (size_t index = 0; index < count; ++index) out[index] = base + plane[index];
+      } else {
+        for (size_t index = 0; index < count; ++index) out[index] += Word(plane[index]) << 8 * offset;
+      }
+    });
+    for (size_t which = 0; which < head_.exceptions; ++which) out[index_of(which)] = exception(which);
+  }
+
+  // The indices never fall from call to call.
+  Word at(size_t index) {
+    Word word = head_.base;
+    for_each_plane(head_.bytes, [&]<class Part>(Part, uint32_t offset) HWY_ATTR {
+      word += Word(reinterpret_cast<const Part*>(data_ + offset * count_)[index]) << 8 * offset;
+    });
+    for (; next_ < head_.exceptions && index_of(next_) <= index; ++next_)
+      if (index_of(next_) == index) return exception(next_);
+    return word;
+  }
+
+ private:
+  Word exception(size_t which) const { return reinterpret_cast<const Word*>(data_)[which]; }
+  size_t index_of(size_t which) const {
+    uint16_t index = 0;
+    std::memcpy(&index, data_ + head_.exceptions * sizeof(Word) + which * sizeof index, sizeof index);
+    return index;
+  }
+
+  const LaneHead head_;
+  const size_t count_;
+  const char* data_;
+  size_t next_ = 0;
+};
+
+template <class Word>
+void add_entry_numbers(const Tile& tile, int64_t sign, const Word* words, Word* out) {
+  for (size_t index = 0, first = tile.first, count = tile.count; index < count; ++index)
+    out[index] = words[index] + sign * (first + index);
+}
+
+char* encode_addresses(const Tile& tile, const uint32_t* values, char* out) {
+  if (std::all_of(values, values + tile.count * kAddressLanes, std::logical_not())) return out;
+  std::array<uint32_t, kTileRows> room{};
+  const std::span words = std::span(room).first(tile.count);
+  for (size_t lane = 0; lane < kAddressLanes; ++lane) {
+    for (size_t index = 0; index < words.size(); ++index) words[index] = values[index * kAddressLanes + lane];
+    out = write_lane<uint32_t>(shortest_form<uint32_t>(words, false), words, out);
+  }
+  return out;
+}
+
+// Calls visit(lane, its number, how many there are) for each of a tile that is not plain.
+template <class Visit>
+HWY_INLINE void for_each_lane(const Tile& tile, std::string_view stored, Visit visit) {
+  WireReader in(stored);
+  visit_word(width(tile.type), [&]<class Word>(Word) HWY_ATTR {
+    for (size_t number = 0, lanes = width(tile.type) / sizeof(Word); number < lanes; ++number)
+      visit(Lane<Word>(in, tile, stored.empty()), number, lanes);
+  });
+  require_well_formed(in.done(), "a tile ends with its values");
+}
+
+void check_bools(Type type, const char* values, size_t count) {
+  uint8_t bits = 0;
+  if (type == Type::kBool)
+    for (size_t index = 0; index < count; ++index) bits |= values[index];
+  require_well_formed(bits <= 1, "a bool is 0 or 1");
+}
+
+char* encode(const Tile& tile, const char* values, char* out) {
+  // Plain values are read in place, which is worth more than a saving of an eighth.
+  const size_t longest = tile.plain_bytes() * 7 / 8;
+  char* end = nullptr;
+  if (tile.type == Type::kAddress) {
+    end = encode_addresses(tile, reinterpret_cast<const uint32_t*>(values), out);
+  } else {
+    visit_word(width(tile.type), [&]<class Word>(Word) HWY_ATTR {
+      if (tile.count == 0) std::unreachable();
+      std::array<Word, kTileRows> room;
+      const Word* const given = reinterpret_cast<const Word*>(values);
+      if (tile.counts_up) add_entry_numbers(tile, -1, given, room.data());
+      const std::span words(tile.counts_up ? room.data() : given, tile.count);
+      const LaneHead head = shortest_form(words, is_float(tile.type));
+      const size_t length = head.length(tile.count, sizeof(Word));
+      if (length == 0 && head.base == tile.usual)
+        end = out;
+      else if (length < longest)
+        end = write_lane(head, words, out);
+    });
+  }
+  return end && end <= out + longest ? end : std::copy_n(values, tile.plain_bytes(), out);
+}
+
+void decode(const Tile& tile, std::string_view stored, char* out) {
+  if (stored.size() == tile.plain_bytes()) {
+    stored.copy(out, stored.size());
+  } else {
+    for_each_lane(tile, stored, [&]<class Word>(const Lane<Word>& lane, size_t number, size_t lanes) HWY_ATTR {
+      Word* const words = reinterpret_cast<Word*>(out);
+      std::array<Word, kTileRows> room;
+      lane.decode(lanes == 1 ? words : room.data());
+      if (tile.counts_up) add_entry_numbers(tile, 1, words, words);
+      for (size_t index = 0; lanes > 1 && index < tile.count; ++index)
+        words[index * lanes + number] = room[index];
+    });
+  }
+  check_bools(tile.type, out, tile.count);
+}
+
+void pick(const Tile& tile, std::string_view stored, std::span<const uint32_t> entries, char* out) {
+  if (stored.size() == tile.plain_bytes()) {
+    pick_values(width(tile.type), stored.data(), tile.first, entries, out);
+  } else {
+    for_each_lane(tile, stored, [&]<class Word>(Lane<Word> lane, size_t number, size_t lanes) HWY_ATTR {
+      Word* word = reinterpret_cast<Word*>(out) + number;
+      for (const uint32_t first = tile.first, step = tile.counts_up; const uint32_t entry : entries)
+        *std::exchange(word, word + lanes) = lane.at(entry - first) + step * entry;
+    });
+  }
+  check_bools(tile.type, out, entries.size());
+}
+
+}  // namespace
+}  // namespace corrow::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace corrow {
+
+HWY_EXPORT(encode);
+HWY_EXPORT(decode);
+HWY_EXPORT(pick);
+
+char* encode_tile(const Tile& tile, const char* values, char* out) {
+  return HWY_DYNAMIC_DISPATCH(encode)(tile, values, out);
+}
+
+void decode_tile(const Tile& tile, std::string_view stored, char* out) {
+  HWY_DYNAMIC_DISPATCH(decode)(tile, stored, out);
+}
+
+void pick_from_tile(const Tile& tile, std::string_view stored, std::span<const uint32_t> entries, char* out) {
+  HWY_DYNAMIC_DISPATCH(pick)(tile, stored, entries, out);
+}
+
+void pick_values(size_t width, const char* values, uint32_t first, std::span<const uint32_t> indices,
+                 char* out) {
+  auto copy = [=]<size_t kWidth>() mutable {
+    for (const uint32_t index : indices)
+      std::memcpy(std::exchange(out, out + kWidth), values + size_t{index - first} * kWidth, kWidth);
+  };
+  width == 4   ? copy.operator()<4>()
+  : width == 8 ? copy.operator()<8>()
+  : width == 1 ? copy.operator()<1>()
+  : width == 2 ? copy.operator()<2>()
+               : copy.operator()<sizeof(Address)>();
+}
+
+}  // namespace corrow
+#endif
