@@ -55,13 +55,16 @@ void Arrivals::Message::end_read() {
 }
 
 void Arrivals::watch(const std::stop_token& stop) {
+  const auto is_reading = [this] {
+    return std::ranges::any_of(connections_, [](const auto& entry) { return !entry.second.reads.empty(); });
+  };
   while (sleep_for(kLookEvery, stop)) {
     std::unique_lock lock(mutex_);
     std::erase_if(connections_, [now = Clock::now()](const auto& entry) {
       return entry.second.reads.empty() && now - entry.second.last_read > kKeepSocketFor;
     });
-    if (connections_.empty()) {
-      begun_.wait(lock, stop, [this] { return !connections_.empty(); });
+    if (!is_reading()) {
+      begun_.wait_for(lock, stop, kKeepSocketFor, is_reading);
       continue;  // Most messages are whole by the next look.
     }
     find_sockets(lock);

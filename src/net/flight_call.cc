@@ -107,9 +107,13 @@ bool FlightCall::receive(const std::function<void(grpc::ByteBuffer&)>& take) {
   return true;
 }
 
-bool FlightCall::send(std::span<const grpc::Slice> slices) {
+bool FlightCall::send(std::span<const grpc::Slice> slices, bool is_last) {
+  constexpr size_t kMostUnaccountedBytes = 64 << 10;  // The last waits for its client after the work has ended.
+  const grpc::ByteBuffer message(slices.data(), slices.size());
+  grpc::WriteOptions options;
+  if (is_last && message.Length() <= kMostUnaccountedBytes) options.set_last_message();
   ++waiting_;
-  const bool sent = stream_.Write(grpc::ByteBuffer(slices.data(), slices.size()));
+  const bool sent = stream_.Write(message, options);
   --waiting_;
   return sent;
 }
@@ -156,7 +160,7 @@ bool FlightCall::write(std::string text) {
 }
 
 // The body's buffers are not copied.
-bool FlightCall::write(const arrow::ipc::IpcPayload& payload, std::string metadata) {
+bool FlightCall::write(const arrow::ipc::IpcPayload& payload, std::string metadata, bool is_last) {
   static constexpr std::array<char, 8> kPadding{};
   flight::Data head;
   head.set_header(payload.metadata->ToString());
@@ -171,7 +175,7 @@ bool FlightCall::write(const arrow::ipc::IpcPayload& payload, std::string metada
     if (const int64_t padding = arrow::bit_util::RoundUpToMultipleOf8(buffer->size()) - buffer->size())
       slices.emplace_back(kPadding.data(), padding, grpc::Slice::STATIC_SLICE);
   }
-  return send(slices);
+  return send(slices, is_last);
 }
 
 grpc::Status FlightCall::refuse(const Error& error, Json info) {

@@ -45,7 +45,8 @@ class FlightCall {
 
   // These return false if the client has gone. `text` is an action's result, or an upload's metadata.
   bool write(std::string text);
-  bool write(const arrow::ipc::IpcPayload& payload, std::string metadata);
+  // A small message that `is_last` goes in one packet with the call's status.
+  bool write(const arrow::ipc::IpcPayload& payload, std::string metadata, bool is_last = false);
 
   // The status with which to end the call. `info` goes into its `extra_info`.
   grpc::Status refuse(const Error& error, Json info = Json::object());
@@ -53,7 +54,7 @@ class FlightCall {
  private:
   // False at the stream's end.
   bool receive(const std::function<void(grpc::ByteBuffer&)>& take);
-  bool send(std::span<const grpc::Slice> slices);
+  bool send(std::span<const grpc::Slice> slices, bool is_last = false);
 
   grpc::ServerContext& context_;
   Stream& stream_;

@@ -121,7 +121,7 @@ void send(FlightCall& call, const Session& session, Download& download,
                                                 .use_threads = arrow::GetCpuThreadPoolCapacity() > 1};
       arrow::ipc::IpcPayload payload;
       expect_ok(arrow::ipc::GetRecordBatchPayload(*batch, options, &payload));
-      if (!call.write(payload, note.is_null() ? "" : to_text(note))) return;
+      if (!call.write(payload, note.is_null() ? "" : to_text(note), note.contains("done"))) return;
     }
     message = next.get();
   }
