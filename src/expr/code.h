@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 
@@ -31,17 +32,16 @@ decltype(auto) visit_rep(Rep rep, Visitor&& visitor) {
   std::unreachable();
 }
 
-// A chunk of values: constants, which the code owns, or a step's output, in the thread's scratch memory.
+// Where a step's output for one chunk lies in the thread's scratch memory.
 struct Slot {
-  uint32_t offset = 0;  // In bytes per row of a chunk.
-  bool constant = false;
+  uint32_t offset = 0;         // In bytes per row of a chunk.
+  uint32_t step = UINT32_MAX;  // That writes it; this for none.
   auto operator<=>(const Slot&) const = default;
 };
 
 // One chunk's evaluation.
 struct Frame {
   const Values* inputs;
-  const std::byte* constants;
   std::byte* scratch;
   size_t chunk;  // The most rows that a slot holds.
   size_t first;  // The chunk's place among the inputs' rows.
@@ -49,7 +49,7 @@ struct Frame {
 
   template <class T>
   const T* read(Slot slot) const {
-    return reinterpret_cast<const T*>((slot.constant ? constants : scratch) + slot.offset * chunk);
+    return reinterpret_cast<const T*>(scratch + slot.offset * chunk);
   }
   template <class T>
   T* write(Slot slot) const {
@@ -66,6 +66,22 @@ struct Step {
   uint32_t input = 0;  // What a load reads; or which of a table's axes.
   const Lookup* table = nullptr;
   std::array<Slot, 9> operands;
+  std::array<uint64_t, 3> constants{};  // The bytes of a std::array of the kernel's type.
+  uint64_t depends_on = 0;              // The bit_of() each input that bears on it.
+
+  static uint64_t bit_of(size_t input) { return uint64_t{1} << std::min<size_t>(input, 63); }
+
+  template <class T, size_t kCount>
+  void set_constants(const std::array<T, kCount>& values) {
+    static_assert(sizeof values <= sizeof constants);
+    std::memcpy(constants.data(), values.data(), sizeof values);
+  }
+  template <class T, size_t kCount>
+  std::array<T, kCount> constants_as() const {
+    std::array<T, kCount> values;
+    std::memcpy(values.data(), constants.data(), sizeof values);
+    return values;
+  }
 };
 
 struct alignas(64) CacheLine {
@@ -78,8 +94,8 @@ struct Code {
   std::vector<std::shared_ptr<const Lookup>> tables;  // That the steps read.
   std::vector<Conversion> conversions;
   size_t chunk = 0;
-  std::vector<CacheLine> constants;
   size_t scratch_lines = 0;
+  double cost = 0;
 
   Slot result;
   Rep rep = Rep::kBool;

@@ -26,6 +26,17 @@ bool is_small(const Operand& value) {
   return value.constant && std::abs(value.constant->real) < kExactInFloat;
 }
 
+// See Program::cost().
+constexpr double kStepCost = 0.1;
+double extra_cost_of(Op op) {
+  using enum Op;
+  if (op == kDivide || op == kLineDistance) return 1;
+  if (op == kFloorDivide || op == kModulo) return 5;
+  constexpr std::array kElementary{kPower, kExp,  kLog,  kLog10, kSin,  kCos,
+                                   kAsin,  kAcos, kAtan, kTanh,  kAtan2};
+  return std::ranges::contains(kElementary, op) ? 50 : 0;
+}
+
 // False unless it only asks whether one input is any of some integers.
 bool add_listed(const Node& test, const Node*& tested, std::vector<Wide>& numbers) {
   if (test.op == Op::kOr)
@@ -55,6 +66,7 @@ class Compiler {
                 : result.rep == Rep::kBool ? Type::kBool
                 : needs_unsigned           ? Type::kUInt64
                                            : Type::kInt64;
+    code.cost = static_cast<double>(code.steps.size()) * kStepCost + extra_cost_;
     code.span = root.span;
     code.conversions = std::move(conversions_);
     return code;
@@ -167,6 +179,8 @@ class Compiler {
       case kShiftLeft:
       case kShiftRight:
         return bits(node, operands);
+      case kSqrt:
+        return emitter_.root(operands[0]);
       case kInt:
         return truncated(operands[0]);
       case kFloor:
@@ -176,7 +190,7 @@ class Compiler {
       case kLookup:
         return table_value(node, operands);
         // clang-format off
-      case kDivide: case kSqrt: case kExp: case kLog: case kLog10: case kSin: case kCos: case kAsin:
+      case kDivide: case kExp: case kLog: case kLog10: case kSin: case kCos: case kAsin:
       case kAcos: case kAtan: case kTanh: case kAtan2: case kLineDistance:
         break;
         // clang-format on
@@ -198,7 +212,8 @@ class Compiler {
       case Source::kR:
       case Source::kRho:
       case Source::kDistance:
-        return emitter_.emit(kernels_.length(node.input.source), parts, Rep::kReal, Rep::kReal);
+        return emitter_.root(
+            emitter_.emit(kernels_.squared_length(node.input.source), parts, Rep::kReal, Rep::kReal));
       case Source::kDt:
         return emitter_.emit(kernels_.apply(Op::kSubtract, Rep::kInt), parts, Rep::kInt, Rep::kInt,
                              kTimeDifferences);
@@ -216,12 +231,11 @@ class Compiler {
     const Schema* schema =
         input.source == Source::kNear ? layout_.near : layout_.schemas[std::to_underlying(input.subject)];
     check(schema != nullptr, "the layout covers every subject that the expression uses");
+    const auto own = std::ranges::find(*schema, input.name, &Field::name);
+    if (own != schema->end() && own->type != Type::kAddress) return own->type;
     std::vector<std::string> known;
-    for (const Field& field : *schema) {
-      if (field.type == Type::kAddress) continue;
-      if (field.name == input.name) return field.type;
-      known.push_back(field.name);
-    }
+    for (const Field& field : *schema)
+      if (field.type != Type::kAddress) known.push_back(field.name);
     std::string lacks = std::format("{} has no column {}", layout_.origin, quote(input.name));
     if (use.input != input)
       use.span.refuse(std::format("{}, which {} needs.", lacks, quote(use.span.text())));
@@ -269,11 +283,13 @@ class Compiler {
   }
 
   Operand on_reals(Op op, const std::vector<Operand>& operands) {
+    extra_cost_ += extra_cost_of(op);
     return emitter_.emit(kernels_.apply(op, Rep::kReal), operands, Rep::kReal, Rep::kReal);
   }
 
   // Never null: a null fails every comparison but `!=`.
   Operand compare(Op op, Operand left, Operand right) {
+    if (const std::optional<Operand> result = limited(op, left, right)) return *result;
     if (left.real() != right.real() && !is_small(left) && !is_small(right)) {
       Operand zero = Operand::of(Number::of(0.0));
       std::tie(left, right) = right.real() ? std::pair(emitter_.order(left, right), zero)
@@ -286,6 +302,17 @@ class Compiler {
     if (!result.valid) return result;
     return op == Op::kNotEqual ? logic(Op::kNot, {false_if_null(logic(Op::kNot, {result}))})
                                : false_if_null(result);
+  }
+
+  std::optional<Operand> limited(Op op, const Operand& left, const Operand& right) {
+    if (op == Op::kNotEqual)
+      return limited(Op::kEqual, left, right).transform([&](const Operand& same) {
+        return logic(Op::kNot, {same});
+      });
+    const Operand &number = left.constant ? left : right, &value = left.constant ? right : left;
+    if (op == Op::kLessOrGreater || !number.constant || number.valid) return std::nullopt;
+    return emitter_.limited(op, value, *number.constant, &number == &left)
+        .transform(std::bind_front(&Compiler::false_if_null, this));
   }
 
   // Every condition that reads a null ends here.
@@ -301,6 +328,7 @@ class Compiler {
   }
 
   Operand on_integers(Op op, const Operand& left, const Operand& right, const Bounds& bounds) {
+    extra_cost_ += extra_cost_of(op);
     Rep rep = bounds.joined(left.bounds).joined(right.bounds).rep();
     return emitter_.emit(kernels_.apply(op, rep), {left, right}, rep, rep, bounds);
   }
@@ -405,7 +433,11 @@ class Compiler {
       return logic(node.op == Op::kBitAnd ? Op::kAnd : node.op == Op::kBitOr ? Op::kOr : Op::kNot, operands);
     }
     if (node.op == Op::kBitNot) return arithmetic(Op::kSubtract, Operand::of(-1), operands[0]);
-    return arithmetic(node.op, operands[0], operands[1]);
+    Operand result = arithmetic(node.op, operands[0], operands[1]);
+    if (operands[0].constant) std::swap(operands[0], operands[1]);
+    if (node.op == Op::kBitAnd && operands[0].input && operands[1].constant)
+      result.masked = {*operands[0].input, operands[1].constant->whole()};
+    return result;
   }
 
   Operand shift(const Node& node, const Operand& value, Operand count) {
@@ -427,6 +459,7 @@ class Compiler {
   Emitter emitter_;
   std::map<const Node*, Operand> values_;
   std::vector<Conversion> conversions_;
+  double extra_cost_ = 0;
 };
 
 }  // namespace

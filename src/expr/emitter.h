@@ -4,6 +4,7 @@
 
 #include "expr/bounds.h"
 #include "expr/kernels.h"
+#include "expr/limits.h"
 
 namespace corrow::expr {
 
@@ -16,6 +17,13 @@ struct Operand {
   Slot slot;                      // If it is neither.
   std::optional<Slot> valid;      // 0 where it is null.
   bool is_date = false;           // A time so large that a float64 would round it.
+  // Where limits are cheaper to test on what it is made of: it is an input with a mask, or a square root.
+  struct Masked {
+    uint32_t input;
+    Wide mask;
+  };
+  std::optional<Masked> masked;
+  std::optional<Slot> square;
 
   static Operand of(const Number& number);
   static Operand of(Wide value) { return of(Number::of(value)); }
@@ -26,7 +34,9 @@ struct Operand {
 // Appends steps to code, and finds room for their values. Knows nothing of what operators mean.
 class Emitter {
  public:
-  explicit Emitter(std::vector<Input> inputs) { code_.inputs = std::move(inputs); }
+  explicit Emitter(std::vector<Input> inputs) : input_types_(inputs.size()) {
+    code_.inputs = std::move(inputs);
+  }
 
   // `input` must be one of the constructor's.
   Operand input(const Input& input, Type type, bool is_nullable);
@@ -36,6 +46,11 @@ class Emitter {
   // Runs a kernel that reads `table`, or one of its axes, on `operand` as a `rep`.
   Operand consult(Kernel kernel, const std::shared_ptr<const Lookup>& table, uint32_t axis,
                   const Operand& operand, Rep rep, Rep result = Rep::kReal);
+  // The square root of a kReal.
+  Operand root(const Operand& square);
+  // `value op constant`, or the other way round, tested on the stored type. Nullopt if it can't be. `op` is
+  // kLess, kLessEqual or kEqual.
+  std::optional<Operand> limited(Op op, const Operand& value, const Number& constant, bool comes_first);
   // A kBool: whether `value` is not null.
   static Operand validity(const Operand& value);
   // `value`, null also where the kBool `condition` is false.
@@ -49,22 +64,20 @@ class Emitter {
   Slot slot(const Operand& value, Rep rep);
   Slot append(Step step, Rep result);
   std::optional<Slot> both_valid(std::optional<Slot> left, std::optional<Slot> right);
-
-  struct Constant {
-    Number value;
-    Rep rep;
-    Slot slot;
-  };
+  std::optional<Slot> whole_within(const Operand& value, Op op, const Number& constant, bool comes_first);
+  Slot real_within(const Operand& value, Limits<double> limits);
+  Slot append_load(Step step, Rep result);
+  void drop_unused_steps();
 
   const Kernels& kernels_ = Kernels::best();
   Code code_;
-  std::map<uint32_t, Type> input_types_;
+  std::vector<Type> input_types_;
   // A defined name is written out at each use, and still worked out once.
-  std::map<std::tuple<uintptr_t, uint32_t, const Lookup*, decltype(Step::operands)>, Slot> appended_;
-  std::map<std::pair<Rep, Wide>, Slot> constant_slots_;  // By their bits.
-  std::vector<Constant> constants_;
-  uint32_t constant_bytes_ = 0;  // For each row, as is the next.
-  uint32_t scratch_bytes_ = 0;
+  std::map<
+      std::tuple<uintptr_t, uint32_t, const Lookup*, decltype(Step::constants), decltype(Step::operands)>,
+      Slot>
+      appended_;
+  uint32_t scratch_bytes_ = 0;  // For each row.
 };
 
 }  // namespace corrow::expr

@@ -7,6 +7,7 @@
 
 #include "expr/elementary.h"
 #include "expr/lookup.h"
+#include "expr/marks.h"
 #include "expr/real_division.h"
 
 #define HWY_DISABLED_TARGETS (HWY_SSSE3 | HWY_SSE4 | HWY_AVX3_DL | HWY_AVX3_ZEN4 | HWY_AVX3_SPR | HWY_AVX10_2)
@@ -36,36 +37,60 @@ Kernel each_row(Function) {
   };
 }
 
-// NOLINTBEGIN(bugprone-signed-char-misuse): an int8 column holds numbers, and its sign must extend.
-template <class Stored, class Out>
-HWY_INLINE void read_values(const Stored* __restrict data, const Values& values, const Frame& frame,
-                            Out* __restrict out) {
+template <class Stored, class Out, class Function>
+HWY_INLINE void map_input(const Stored* __restrict data, const Values& values, const Frame& frame,
+                          Out* __restrict out, Function function) {
   const size_t rows = frame.rows;
   if (values.repeated) {
-    for (size_t i = 0; i < rows; ++i) out[i] = static_cast<Out>(data[0]);
+    const Out only = function(data[0]);
+    for (size_t i = 0; i < rows; ++i) out[i] = only;
   } else if (values.rows) {
     const uint32_t* __restrict indices = values.rows + frame.first;
-    for (size_t i = 0; i < rows; ++i) out[i] = static_cast<Out>(data[indices[i]]);
+    for (size_t i = 0; i < rows; ++i) out[i] = function(data[indices[i]]);
   } else {
-    data += frame.first;
-    for (size_t i = 0; i < rows; ++i) out[i] = static_cast<Out>(data[i]);
+    map_rows(out, rows, function, data + frame.first);
   }
 }
-// NOLINTEND(bugprone-signed-char-misuse)
 
 template <class Stored, class Out>
 void load_values(const Step& step, const Frame& frame) {
   const Values& values = frame.inputs[step.input];
-  read_values(static_cast<const Stored*>(values.data), values, frame, frame.write<Out>(step.out));
+  map_input(static_cast<const Stored*>(values.data), values, frame, frame.write<Out>(step.out),
+            [](Stored value) { return static_cast<Out>(+value); });
 }
 
 void load_validity(const Step& step, const Frame& frame) {
   const Values& values = frame.inputs[step.input];
   auto* out = frame.write<uint8_t>(step.out);
   if (values.valid)
-    read_values(values.valid, values, frame, out);
+    map_input(values.valid, values, frame, out, [](uint8_t flag) { return flag; });
   else
     std::memset(out, 1, frame.rows);
+}
+
+template <class T>
+void fill_constant(const Step& step, const Frame& frame) {
+  map_rows(frame.write<T>(step.out), frame.rows, [value = step.constants_as<T, 1>()[0]] { return value; });
+}
+
+template <class T>
+HWY_INLINE auto is_within(const Step& step) {
+  return [limits = step.constants_as<T, 3>()](T value) -> uint8_t {
+    if constexpr (std::is_integral_v<T>) value &= limits[2];
+    return (limits[0] <= value) & (value <= limits[1]);
+  };
+}
+
+template <class T>
+void test_input(const Step& step, const Frame& frame) {
+  const Values& values = frame.inputs[step.input];
+  map_input(static_cast<const T*>(values.data), values, frame, frame.write<uint8_t>(step.out),
+            is_within<T>(step));
+}
+
+void test_reals(const Step& step, const Frame& frame) {
+  map_rows(frame.write<uint8_t>(step.out), frame.rows, is_within<double>(step),
+           frame.read<double>(step.operands[0]));
 }
 
 void order_exactly(const Step& step, const Frame& frame) {
@@ -289,6 +314,19 @@ class TargetKernels final : public Kernels {
 
   Kernel load_valid() const override { return load_validity; }
 
+  Kernel constant(Rep rep) const override {
+    return visit_rep(rep, []<class T>(T) -> Kernel { return fill_constant<T>; });
+  }
+
+  Kernel input_within(Type type) const override {
+    return visit_type(type, []<class T>(T) -> Kernel {
+      if constexpr (std::is_arithmetic_v<T> && !std::is_same_v<T, bool>) return test_input<T>;
+      return nullptr;
+    });
+  }
+
+  Kernel within() const override { return test_reals; }
+
   Kernel convert(Rep from, Rep to) const override {
     return visit_rep(from, [&]<class From>(From) {
       return visit_rep(
@@ -302,14 +340,13 @@ class TargetKernels final : public Kernels {
 
   Kernel order() const override { return order_exactly; }
 
-  Kernel length(Source source) const override {
+  Kernel squared_length(Source source) const override {
     using T = double;
-    if (source == Source::kRho) return each_row<T, 2>([](T x, T y) { return std::sqrt(x * x + y * y); });
-    if (source == Source::kR)
-      return each_row<T, 3>([](T x, T y, T z) { return std::sqrt(x * x + y * y + z * z); });
+    if (source == Source::kRho) return each_row<T, 2>([](T x, T y) { return x * x + y * y; });
+    if (source == Source::kR) return each_row<T, 3>([](T x, T y, T z) { return x * x + y * y + z * z; });
     return each_row<T, 6>([](T x, T y, T z, T from_x, T from_y, T from_z) {
       T dx = x - from_x, dy = y - from_y, dz = z - from_z;
-      return std::sqrt(dx * dx + dy * dy + dz * dz);
+      return dx * dx + dy * dy + dz * dz;
     });
   }
 
@@ -323,22 +360,35 @@ class TargetKernels final : public Kernels {
 
   Kernel table_value(Rep rep) const override { return rep == Rep::kInt ? read_whole_table : read_table; }
 
-  size_t list_rows(Slot passed, const Frame& frame, uint32_t* out) const override {
-    const hn::CappedTag<uint32_t, 16> numbers;
-    const hn::Rebind<uint8_t, decltype(numbers)> bytes;
-    const uint8_t* flags = frame.read<uint8_t>(passed);
-    const size_t rows = frame.rows;
-    auto row = hn::Iota(numbers, frame.first);
-    size_t count = 0;
-    for (size_t i = 0; i < rows; i += hn::Lanes(numbers)) {
-      auto keep = hn::Ne(hn::PromoteTo(numbers, hn::Load(bytes, flags + i)), hn::Zero(numbers));
-      keep = hn::And(keep, hn::FirstN(numbers, rows - i));
-      // A whole vector: CompressStore is many times slower on some processors.
-      hn::StoreU(hn::Compress(row, keep), numbers, out + count);
-      count += hn::CountTrue(numbers, keep);
-      row = hn::Add(row, hn::Set(numbers, hn::Lanes(numbers)));
+  size_t keep_flagged(std::span<uint64_t> marks, const uint8_t* flags) const override {
+    const hn::CappedTag<uint8_t, kRowsPerWord> bytes;
+    size_t left = 0;
+    for (uint64_t& word : marks) {
+      uint64_t flagged = 0;
+      for (size_t i = 0; i < kRowsPerWord; i += hn::Lanes(bytes), flags += hn::Lanes(bytes))
+        flagged |= hn::BitsFromMask(bytes, hn::Ne(hn::Load(bytes, flags), hn::Zero(bytes))) << i;
+      left += std::popcount(word &= flagged);
     }
-    return count;
+    return left;
+  }
+
+  size_t list_marked(std::span<const uint64_t> marks, const uint32_t* numbers, uint32_t first,
+                     uint32_t* out) const override {
+    const hn::CappedTag<uint32_t, 16> lanes;
+    const uint32_t* const start = out;
+    for (size_t word = 0; word < marks.size(); ++word) {
+      uint64_t bits = marks[word];
+      if (bits == 0) continue;
+      for (size_t row = word * kRowsPerWord; row < (word + 1) * kRowsPerWord; row += hn::Lanes(lanes)) {
+        const auto keep = hn::LoadMaskBits(lanes, reinterpret_cast<const uint8_t*>(&bits));
+        const auto all = numbers ? hn::LoadU(lanes, numbers + row) : hn::Iota(lanes, first + row);
+        // A whole vector: CompressStore is many times slower on some processors.
+        hn::StoreU(hn::Compress(all, keep), lanes, out);
+        out += hn::CountTrue(lanes, keep);
+        bits >>= hn::Lanes(lanes);
+      }
+    }
+    return out - start;
   }
 };
 

@@ -5,24 +5,36 @@
 
 #include "base/error.h"
 #include "expr/kernels.h"
+#include "expr/marks.h"
 #include "expr/suggest.h"
 
 namespace corrow::expr {
 namespace {
 
-// Calls `use` with the frame of each chunk, once its steps have run.
-template <class Use>
-void run(const Code& code, std::span<const Values> inputs, size_t rows, Use use) {
+// Calls `use` with the frame of each chunk that `is_wanted`, once its steps have run. What depends only on
+// constants and repeated inputs is worked out once.
+template <class Use, class IsWanted>
+void run(const Code& code, std::span<const Values> inputs, size_t rows, Use use, IsWanted is_wanted) {
   check(inputs.size() == code.inputs.size(), "a program gets values for each of its inputs");
   thread_local std::vector<CacheLine> scratch;
   if (scratch.size() < code.scratch_lines) scratch.resize(code.scratch_lines);
-  Frame frame{inputs.data(), reinterpret_cast<const std::byte*>(code.constants.data()),
-              reinterpret_cast<std::byte*>(scratch.data()), code.chunk};
-  for (; frame.first < rows; frame.first += code.chunk) {
+  uint64_t varying = 0;
+  for (size_t input = 0; input < inputs.size(); ++input)
+    if (!inputs[input].repeated) varying |= Step::bit_of(input);
+  Frame frame{inputs.data(), reinterpret_cast<std::byte*>(scratch.data()), code.chunk};
+  for (bool is_first = true; frame.first < rows; frame.first += code.chunk) {
     frame.rows = std::min(code.chunk, rows - frame.first);
-    for (const Step& step : code.steps) step.kernel(step, frame);
+    if (!is_wanted(frame)) continue;
+    for (const Step& step : code.steps)
+      if (is_first || (step.depends_on & varying) != 0) step.kernel(step, frame);
     use(frame);
+    is_first = false;
   }
+}
+
+template <class Use>
+void run(const Code& code, std::span<const Values> inputs, size_t rows, Use use) {
+  run(code, inputs, rows, use, [](const Frame&) { return true; });
 }
 
 // Calls `use(row, value)` for each row that is not null.
@@ -58,6 +70,24 @@ Type Program::type() const { return code_->type; }
 
 const std::vector<Conversion>& Program::conversions() const { return code_->conversions; }
 
+double Program::cost() const { return code_->cost; }
+
+size_t Program::keep_passing(std::span<const Values> inputs, size_t rows, std::span<uint64_t> marks) const {
+  check(code_->rep == Rep::kBool, "only a cut is tested");
+  const Kernels& kernels = Kernels::best();
+  auto marks_of = [&](const Frame& frame) {
+    return marks.subspan(frame.first / kRowsPerWord, words_for(frame.rows));
+  };
+  size_t left = 0;
+  run(
+      *code_, inputs, rows,
+      [&](const Frame& frame) {
+        left += kernels.keep_flagged(marks_of(frame), frame.read<uint8_t>(code_->result));
+      },
+      [&](const Frame& frame) { return std::ranges::any_of(marks_of(frame), std::identity()); });
+  return left;
+}
+
 void Program::test(std::span<const Values> inputs, std::span<uint8_t> out) const {
   check(code_->rep == Rep::kBool, "only a cut is tested");
   run(*code_, inputs, out.size(), [&](const Frame& frame) {
@@ -69,8 +99,12 @@ void Program::select(std::span<const Values> inputs, size_t rows, std::vector<ui
   check(code_->rep == Rep::kBool, "only a cut selects");
   out.clear();
   run(*code_, inputs, rows, [&](const Frame& frame) {
+    std::array<uint64_t, words_for(kMostChunkRows)> room;
     std::array<uint32_t, kMostChunkRows> passed;
-    out.append_range(std::span(passed).first(Kernels::best().list_rows(code_->result, frame, passed.data())));
+    const std::span marks = std::span(room).first(words_for(frame.rows));
+    mark_all(marks, frame.rows);
+    Kernels::best().keep_flagged(marks, frame.read<uint8_t>(code_->result));
+    out.append_range(std::span(passed).first(list_marked(marks, nullptr, frame.first, passed.data())));
   });
 }
 

@@ -67,6 +67,11 @@ class Program {
   // knows which rows count.
   const std::vector<Conversion>& conversions() const;
 
+  // About how many nanoseconds a row takes.
+  double cost() const;
+
+  // For a cut: clears the marks (see marks.h) of the rows that fail, and returns how many are left.
+  size_t keep_passing(std::span<const Values> inputs, size_t rows, std::span<uint64_t> marks) const;
   // For a cut: sets out[i] to 1 where row i passes, else to 0.
   void test(std::span<const Values> inputs, std::span<uint8_t> out) const;
   // For a cut: replaces `out` with the i below `rows` that pass, ascending.

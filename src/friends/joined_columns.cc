@@ -125,9 +125,9 @@ class JoinedColumns : public Joined {
                                [&](const Part& part) { return has_column(part.columns, name); });
   }
 
-  std::unique_ptr<RowSource> rows(const Timeline::Run& run, const SegmentInfo& segment,
-                                  std::unique_ptr<RowSource> stored, SegmentCache& cache) const override {
-    return std::make_unique<JoinedRows>(sources_of(run, segment, cache), std::move(stored), cache);
+  std::unique_ptr<JoinedLayer> join(const Timeline::Run& run, LayerReader& stored,
+                                    SegmentCache& cache) const override {
+    return std::make_unique<JoinedRows>(sources_of(run, stored.index().schema), stored, cache);
   }
 
  private:
@@ -138,19 +138,16 @@ class JoinedColumns : public Joined {
     std::vector<AddedTo> friends;
   };
 
-  std::vector<JoinedRows::Source> sources_of(const Timeline::Run& run, const SegmentInfo& segment,
-                                             SegmentCache& cache) const {
+  std::vector<JoinedRows::Source> sources_of(const Timeline::Run& run, const Schema& stored) const {
     admit_by_rows(run.number);
-    const std::shared_ptr<const Footer> footer = cache.footer(segment);
     std::vector<JoinedRows::Source> sources;
-    ColumnFinder finder(footer->schema);
+    ColumnFinder finder(stored);
     for (const Field& field : *run.schema) {
       JoinedRows::Source& source = sources.emplace_back(Field{position_.outer(field.name), field.type});
       if (const auto owner = owners_.find(source.field.name); owner != owners_.end()) {
         source.parts = parts_in(*owner->second, run.number);
       } else {
         source.stored = finder.index_of(source.field.name);
-        source.stored_type = footer->schema.at(*source.stored).type;
       }
     }
     return sources;

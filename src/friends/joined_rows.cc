@@ -1,58 +1,36 @@
 #include "friends/joined_rows.h"
 
-#include <algorithm>
-#include <ranges>
-
 #include "search/pipeline/common_schema.h"
 
 namespace corrow::dataset {
 
-void JoinedRows::gather(std::span<const uint32_t> rows, std::span<const WantedColumn> columns) {
-  std::vector<WantedColumn> stored;
-  std::vector<std::pair<WantedColumn, Buffer>> retyped;
-  std::map<size_t, PartReader::Target> added;
-  for (const WantedColumn& wanted : columns) {
-    const size_t column = wanted.column % sources_.size();
-    const Source& source = sources_[column];
-    if (wanted.column != column) {
-      added[column].valid = reinterpret_cast<uint8_t*>(wanted.out);
-    } else if (!source.stored) {
-      added[column].values = wanted.out;
-    } else if (source.stored_type == source.field.type) {
-      stored.push_back({*source.stored, wanted.out});
-    } else {
-      Buffer& room = retyped.emplace_back(wanted, rows.size() * width(source.stored_type)).second;
-      stored.push_back({*source.stored, room.as<char>().data()});
-    }
-  }
-  std::vector<uint64_t> events;
-  if (std::ranges::any_of(added, [&](const auto& each) { return !sources_[each.first].parts.empty(); })) {
-    events.resize(rows.size());
-    stored.push_back({kEventColumn, reinterpret_cast<char*>(events.data())});
-  }
-  if (!stored.empty()) stored_->gather(rows, stored);
+Lent JoinedRows::lend(size_t column, uint32_t first, uint32_t count) {
+  const Source& source = sources_[column];
+  if (!source.stored || stored_.index().schema[*source.stored].type != source.field.type) return nullptr;
+  return stored_.values(*source.stored, first, count);
+}
 
+void JoinedRows::gather(size_t column, std::span<const uint32_t> entries, void* out) {
+  const Source& source = sources_[column];
+  if (!source.stored) return look_up(source, entries, static_cast<char*>(out), nullptr);
+  const Type type = stored_.index().schema[*source.stored].type;
+  if (type == source.field.type) return stored_.gather(*source.stored, entries, out);
   // Only positions, for which the nearest float will do.
-  for (const auto& [wanted, values] : retyped) {
-    const Source& source = sources_[wanted.column];
-    const Buffer wide = convert_values(values.data(), rows.size(), source.stored_type, source.field.type,
-                                       [](size_t, expr::Wide) {});
-    std::copy_n(wide.data(), wide.size(), wanted.out);
-  }
-  struct Read {
-    const Source* source;  // Any of one friend's.
-    PartReader::Targets targets;
-  };
-  std::map<const Part*, Read> reads;
-  for (auto& [column, target] : added) {
-    const Source& source = sources_[column];
-    target.field = &source.field;
-    reads.try_emplace(source.parts.data(), &source).first->second.targets.emplace(source.field.name, target);
-  }
-  for (const auto& [source, targets] : reads | std::views::values) {
-    PartReader& reader = reader_of(*source);
-    reader.read(reader.find(events), rows.size(), targets);
-  }
+  Buffer values(entries.size() * width(type));
+  stored_.gather(*source.stored, entries, values.as<char>().data());
+  convert_values(values.data(), entries.size(), type, source.field.type, out, [](size_t, expr::Wide) {});
+}
+
+void JoinedRows::gather_given(size_t column, std::span<const uint32_t> entries, uint8_t* out) {
+  look_up(sources_[column], entries, nullptr, out);
+}
+
+void JoinedRows::look_up(const Source& source, std::span<const uint32_t> entries, char* values,
+                         uint8_t* given) {
+  std::vector<uint64_t> events(source.parts.empty() ? 0 : entries.size());
+  if (!events.empty()) stored_.gather(kEventColumn, entries, events.data());
+  PartReader& reader = readers_.try_emplace(source.parts.data(), source.parts, cache_).first->second;
+  reader.read(reader.find(events), entries.size(), {{source.field.name, {&source.field, values, given}}});
 }
 
 }  // namespace corrow::dataset

@@ -1,33 +1,32 @@
 #pragma once
 
 #include "friends/part_reader.h"
-#include "index/row_source.h"
+#include "index/joined.h"
 
 namespace corrow::dataset {
 
-// A segment's rows with its friends' columns, as Joined::rows() describes.
-class JoinedRows : public RowSource {
+// A layer of a segment with its friends' columns, which are looked up by event number.
+class JoinedRows : public JoinedLayer {
  public:
   // Where a column comes from: the segment, or else a friend.
   struct Source {
     Field field;  // By the name that it is stored with.
     std::optional<size_t> stored;
-    Type stored_type{};
     std::span<const Part> parts;
   };
 
-  JoinedRows(std::vector<Source> sources, std::unique_ptr<RowSource> stored, SegmentCache& cache)
-      : sources_(std::move(sources)), stored_(std::move(stored)), cache_(cache) {}
+  JoinedRows(std::vector<Source> sources, LayerReader& stored, SegmentCache& cache)
+      : sources_(std::move(sources)), stored_(stored), cache_(cache) {}
 
-  void gather(std::span<const uint32_t> rows, std::span<const WantedColumn> columns) override;
+  Lent lend(size_t column, uint32_t first, uint32_t count) override;
+  void gather(size_t column, std::span<const uint32_t> entries, void* out) override;
+  void gather_given(size_t column, std::span<const uint32_t> entries, uint8_t* out) override;
 
  private:
-  PartReader& reader_of(const Source& source) {
-    return readers_.try_emplace(source.parts.data(), source.parts, cache_).first->second;
-  }
+  void look_up(const Source& source, std::span<const uint32_t> entries, char* values, uint8_t* given);
 
   const std::vector<Source> sources_;
-  const std::unique_ptr<RowSource> stored_;
+  LayerReader& stored_;
   SegmentCache& cache_;
   std::map<const Part*, PartReader> readers_;  // By their first part.
 };

@@ -3,10 +3,22 @@
 #include <map>
 #include <set>
 
-#include "index/row_source.h"
 #include "index/segment_cache.h"
 
 namespace corrow {
+
+// A layer with the columns of a joined timeline, numbered as in the run's schema. Those of a friend are NaN
+// or 0 where they are null. For one thread.
+class JoinedLayer {
+ public:
+  virtual ~JoinedLayer() = default;
+
+  // As LayerReader::values(), but null if they must be gathered.
+  virtual Lent lend(size_t column, uint32_t first, uint32_t count) = 0;
+  virtual void gather(size_t column, std::span<const uint32_t> entries, void* out) = 0;
+  // For a friend's column: a byte for each, 0 for null.
+  virtual void gather_given(size_t column, std::span<const uint32_t> entries, uint8_t* out) = 0;
+};
 
 // The columns that a timeline has beside, or in place of, those that its segments store: see docs/friends.md.
 // Its runs' schemas have them all, by the names that the engine uses. Safe to use from many threads.
@@ -33,11 +45,9 @@ class Joined {
   // Whether a column of nullable() has been added to any event of the run.
   virtual bool covers(const Timeline::Run& run, const std::string& column) const = 0;
 
-  // Its columns are numbered as in the run's schema. Those of nullable() are NaN or 0 where they are null,
-  // and their number plus the schema's size gives a byte for each row: 0 for null. It keeps references to
-  // `run` and `cache`, and must not outlive this.
-  virtual std::unique_ptr<RowSource> rows(const Timeline::Run& run, const SegmentInfo& segment,
-                                          std::unique_ptr<RowSource> stored, SegmentCache& cache) const = 0;
+  // It keeps references to its arguments, and must not outlive this.
+  virtual std::unique_ptr<JoinedLayer> join(const Timeline::Run& run, LayerReader& stored,
+                                            SegmentCache& cache) const = 0;
 };
 
 }  // namespace corrow

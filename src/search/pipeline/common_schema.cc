@@ -37,11 +37,12 @@ Variants all_variants(const Timeline& timeline) {
 }
 
 template <class From, class To>
-void convert(std::span<const From> values, std::span<To> out,
-             const std::function<void(size_t, expr::Wide)>& on_misfit) {
+void convert(std::span<const From> values, std::span<To> out, const OnMisfit& on_misfit) {
   if constexpr (std::is_arithmetic_v<From> && std::is_arithmetic_v<To>) {
     std::ranges::transform(values, out.begin(), [](From value) { return static_cast<To>(+value); });
-    if constexpr (std::is_integral_v<From>) {
+    if constexpr (std::is_integral_v<From> &&
+                  (std::numeric_limits<From>::digits > std::numeric_limits<To>::digits ||
+                   (std::is_signed_v<From> && std::is_unsigned_v<To>))) {
       // A long double holds every 64-bit integer.
       for (size_t row = 0; row < values.size(); ++row)
         if (!std::equal_to<long double>()(values[row], out[row])) on_misfit(row, values[row]);
@@ -146,15 +147,14 @@ CommonSchema common_schema(const Timeline& timeline, std::span<const uint32_t> v
   return {schema_of(runs.empty() ? all_variants(timeline) : runs), runs};
 }
 
-Buffer convert_values(const void* values, size_t rows, Type from, Type to,
-                      const std::function<void(size_t, expr::Wide)>& on_misfit) {
-  Buffer converted(rows * width(to));
+void convert_values(const void* values, size_t rows, Type from, Type to, void* out,
+                    const OnMisfit& on_misfit) {
   visit_type(from, [&]<class From>(From) {
     visit_type(to, [&]<class To>(To) {
-      convert(std::span(static_cast<const From*>(values), rows), converted.as<To>(), on_misfit);
+      convert(std::span(static_cast<const From*>(values), rows), std::span(static_cast<To*>(out), rows),
+              on_misfit);
     });
   });
-  return converted;
 }
 
 }  // namespace corrow

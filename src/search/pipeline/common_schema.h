@@ -1,7 +1,6 @@
 #pragma once
 
 #include "base/common_type.h"
-#include "index/buffer.h"
 #include "search/spec/spec.h"
 
 namespace corrow {
@@ -28,8 +27,9 @@ CommonSchema common_schema(const Timeline& timeline, const PromptScope& scope, O
 // That of another plan on the same snapshot, given its variants' run numbers.
 CommonSchema common_schema(const Timeline& timeline, std::span<const uint32_t> variants);
 
-// The same values in the type `to`. Tells `on_misfit` of each that it can't hold exactly.
-Buffer convert_values(const void* values, size_t rows, Type from, Type to,
-                      const std::function<void(size_t row, expr::Wide value)>& on_misfit);
+using OnMisfit = std::function<void(size_t row, expr::Wide value)>;
+// Writes the same values in the type `to`. Tells `on_misfit` of each that it can't hold exactly.
+void convert_values(const void* values, size_t rows, Type from, Type to, void* out,
+                    const OnMisfit& on_misfit);
 
 }  // namespace corrow

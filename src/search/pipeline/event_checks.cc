@@ -78,14 +78,11 @@ TimeSet reached_from(const TimeSet& prompts, Offsets reach) {
 void refuse_any(const EventCheck& check, const TimeSet& times, Reader& reader,
                 const std::function<bool(Nanos)>& matters) {
   for (Scan scan(reader, check.role, times); !scan.done();) {
-    const Reader::Scope scope(reader);
     const Events suspects = scan.next(kWindowChunk);
-    if (check.column) suspects.load({&*check.column, 1});
     for (const auto [index, time] : std::views::enumerate(suspects.times())) {
-      const Place place = suspects.place(index);
-      if (!holds(times, time) || (check.column && reader.fits(place, *check.column)) || !matters(time))
+      if (!holds(times, time) || (check.column && suspects.fits(*check.column)[index]) || !matters(time))
         continue;
-      if (check.column) reader.refuse_misfit(place, *check.column);
+      if (check.column) suspects.refuse_misfit(index, *check.column);
       const Tuples event(Subject::kEvent, suspects.part(index, 1));
       if (check.table) refuse_keys(check.table->root(), event, reader.plan());
       const double value = event.evaluate(reader.plan().compile(check.conversion->integer)).front();
@@ -96,19 +93,14 @@ void refuse_any(const EventCheck& check, const TimeSet& times, Reader& reader,
 
 // The times of the search's `events` among these rows of the segment.
 TimeSet picked_times(const Timeline::Segment& segment, uint32_t first, uint32_t end, Reader& reader) {
-  static const std::set<size_t> kNoOthers;
-  const std::shared_ptr<const Footer> footer = reader.footer(segment);
   const PickedRows picked(reader, segment);
   TimeSet times;
   for (uint32_t block = first / kBlockRows; block * kBlockRows < end; ++block) {
     Indices rows;
-    picked.append(footer->blocks[block], std::max(first, block * kBlockRows),
-                  std::min(end, (block + 1) * kBlockRows), rows);
+    picked.append(block, std::max(first, block * kBlockRows), std::min(end, (block + 1) * kBlockRows), rows);
     if (rows.empty()) continue;
     reader.pause_point();
-    const Reader::Scope scope(reader);
-    const uint32_t batch = reader.open(segment, rows, kNoOthers);
-    for (const Nanos time : std::span(reader.values<Nanos>(batch, kTimeColumn), rows.size()))
+    for (const Events events(reader, segment, rows); const Nanos time : events.times())
       extend(times, {time, shifted(time, 1)});
   }
   return times;

@@ -1,138 +1,244 @@
 #include "search/pipeline/events.h"
 
+#include <absl/container/inlined_vector.h>
+#include <hwy/contrib/sort/vqsort.h>
+
 #include <algorithm>
+#include <cstring>
+#include <numeric>
 
 #include "search/pipeline/looks.h"
 
 namespace corrow {
 namespace {
 
-constexpr size_t kManyEvents = 400;
+// Once more than one in so many of a list's events need a column, it is read for all, and kept for the rest.
+constexpr size_t kSharedShare = 2;
+
+// Not cleared first, unlike a vector.
+std::shared_ptr<uint64_t[]> room_for(size_t bytes) {
+  return std::make_shared_for_overwrite<uint64_t[]>(parts_for(bytes + Buffer::kPadding, sizeof(uint64_t)));
+}
+
+template <size_t kWidth>
+void pick(const char* values, std::span<const uint32_t> indices, char* __restrict out) {
+#pragma GCC unroll 4
+  for (size_t i = 0; i < indices.size(); ++i)
+    std::memcpy(out + i * kWidth, values + indices[i] * kWidth, kWidth);
+}
+
+void pick(const void* values, size_t width, std::span<const uint32_t> indices, void* out) {
+  (width == 1   ? pick<1>
+   : width == 2 ? pick<2>
+   : width == 4 ? pick<4>
+   : width == 8 ? pick<8>
+                : pick<sizeof(Address)>)(static_cast<const char*>(values), indices, static_cast<char*>(out));
+}
 
 }  // namespace
 
+// Either what a scan found, or some of the events of a parent.
+struct Events::List {
+  List(Reader& its_reader, Found its_own)
+      : reader(its_reader), size(its_own.entries.size()), found(std::move(its_own)) {
+    reader.held_events_ += size;
+  }
+  List(std::shared_ptr<List> its_parent, size_t count)
+      : reader(its_parent->reader), size(count), parent(std::move(its_parent)) {}
+  List(const List&) = delete;
+  List& operator=(const List&) = delete;
+  ~List() { reader.held_events_ -= found.entries.size(); }
+
+  const Lent* find(Aspect aspect) const {
+    const auto own = std::ranges::find(known, aspect, &Known::first);
+    return own == known.end() ? nullptr : &own->second;
+  }
+
+  // Calls `make(out)` unless it is known.
+  template <class Make>
+  const Lent& remembered(Aspect aspect, Make make) {
+    if (const Lent* own = find(aspect)) return *own;
+    auto room = room_for(size * aspect.width(reader.plan()));
+    if (size > 0) make(static_cast<void*>(room.get()));
+    return known.emplace_back(aspect, std::move(room)).second;
+  }
+
+  // For what a source can give.
+  const Lent& all(Aspect aspect) {
+    if (const Lent* own = find(aspect)) return *own;
+    if (Lent lent = borrow(aspect)) return known.emplace_back(aspect, std::move(lent)).second;
+    return remembered(aspect, [&](void* out) { fill_all(aspect, static_cast<char*>(out)); });
+  }
+
+  // Null unless they lie side by side somewhere.
+  Lent borrow(Aspect aspect) {
+    if (size == 0 || !indices.empty()) return nullptr;
+    if (parent) {
+      if (!parent->shares(aspect, size)) return nullptr;
+      const Lent& whole = parent->all(aspect);
+      return {whole, static_cast<const char*>(whole.get()) + first * aspect.width(reader.plan())};
+    }
+    const uint32_t low = found.entries.front(), high = found.entries.back();
+    if (found.stretches.size() > 1 || high - low + 1 != size || low / kBlockRows != high / kBlockRows)
+      return nullptr;
+    return found.stretches[0].source->lend(aspect, low, size);
+  }
+
+  bool shares(Aspect aspect, size_t wanted) const { return wanted * kSharedShare > size || find(aspect); }
+
+  void fill_all(Aspect aspect, char* out) {
+    if (parent && !indices.empty()) return parent->fill(aspect, indices, out);
+    if (parent)
+      return parent->fill(
+          aspect, Indices(std::from_range, std::views::iota(first, first + static_cast<uint32_t>(size))),
+          out);
+    for (size_t start = 0; const auto& [source, end] : found.stretches) {
+      source->gather(aspect, std::span(found.entries).subspan(start, end - start),
+                     out + start * aspect.width(reader.plan()));
+      start = end;
+    }
+  }
+
+  void fill(Aspect aspect, std::span<const uint32_t> wanted, char* out) {
+    const size_t width = aspect.width(reader.plan());
+    if (shares(aspect, wanted.size())) return pick(all(aspect).get(), width, wanted, out);
+    Indices mapped(wanted.size());
+    if (parent) {
+      std::ranges::transform(wanted, mapped.begin(), std::bind_front(&List::in_parent, this));
+      return parent->fill(aspect, mapped, out);
+    }
+    if (!std::ranges::is_sorted(wanted)) return fill_unsorted(aspect, wanted, out);
+    pick(found.entries.data(), sizeof(uint32_t), wanted, mapped.data());
+    for (size_t start = 0; const auto& [source, stretch_end] : found.stretches) {
+      const size_t end = std::ranges::lower_bound(wanted, stretch_end) - wanted.begin();
+      if (end > start)
+        source->gather(aspect, std::span(mapped).subspan(start, end - start), out + start * width);
+      start = end;
+    }
+  }
+
+  // A source gives its entries in order.
+  void fill_unsorted(Aspect aspect, std::span<const uint32_t> wanted, char* out) {
+    std::vector<uint64_t> keys(wanted.size());
+    for (size_t at = 0; at < keys.size(); ++at) keys[at] = uint64_t{wanted[at]} << 32 | at;
+    hwy::VQSort(keys.data(), keys.size(), hwy::SortAscending());
+    Indices sorted(keys.size()), places(keys.size());
+    for (uint32_t at = 0; at < keys.size(); ++at) {
+      sorted[at] = keys[at] >> 32;
+      places[static_cast<uint32_t>(keys[at])] = at;
+    }
+    Buffer values(keys.size() * aspect.width(reader.plan()));
+    fill(aspect, sorted, values.as<char>().data());
+    pick(values.data(), aspect.width(reader.plan()), places, out);
+  }
+
+  uint32_t in_parent(uint32_t index) const { return indices.empty() ? first + index : indices[index]; }
+
+  std::pair<LayerSource*, uint32_t> entry_of(size_t index) const {
+    if (parent) return parent->entry_of(in_parent(index));
+    return {std::ranges::upper_bound(found.stretches, index, {}, &Found::Stretch::end)->source.get(),
+            found.entries[index]};
+  }
+
+  using Known = std::pair<Aspect, Lent>;
+
+  Reader& reader;
+  const size_t size;
+  const Found found;
+  const std::shared_ptr<List> parent;
+  Indices indices;  // In the parent; if there are none, those from `first` on.
+  uint32_t first = 0;
+  std::vector<Nanos> moves;  // Empty if they are not moved.
+  absl::InlinedVector<Known, 8> known;
+};
+
+void Events::Found::add(const std::shared_ptr<LayerSource>& source, std::span<const uint32_t> more) {
+  if (more.empty()) return;
+  entries.append_range(more);
+  if (stretches.empty() || stretches.back().source != source) stretches.push_back({source});
+  stretches.back().end = entries.size();
+}
+
+Events::Events(std::shared_ptr<List> list)
+    : reader_(&list->reader), size_(list->size), list_(std::move(list)) {}
+
+Events::Events(Reader& reader, Found found) : Events(std::make_shared<List>(reader, std::move(found))) {}
+
+Events::Events(Reader& reader, const Timeline::Segment& segment, std::span<const uint32_t> rows)
+    : Events(reader, {{std::from_range, rows}, {{reader.source(segment, 0), rows.size()}}}) {}
+
 Events Events::take(std::span<const uint32_t> indices) const {
-  std::vector<Place> places(indices.size());
-  std::ranges::transform(indices, places.begin(), [this](uint32_t index) { return places_[index]; });
-  Events taken(*reader_, std::move(places));
-  if (!moves_.empty())
-    taken.moves_.assign_range(indices |
-                              std::views::transform([this](uint32_t index) { return moves_[index]; }));
-  return taken;
+  auto taken = std::make_shared<List>(list_, indices.size());
+  taken->indices.assign_range(indices);
+  if (!moves().empty()) {
+    taken->moves.resize(indices.size());
+    pick(moves().data(), sizeof(Nanos), indices, taken->moves.data());
+  }
+  return Events(std::move(taken));
 }
 
 Events Events::part(size_t first, size_t count) const {
-  Events taken(*reader_, {std::from_range, std::span(places_).subspan(first, count)});
-  if (!moves_.empty()) taken.moves_.assign_range(moves().subspan(first, count));
-  return taken;
+  if (count == size()) return *this;
+  auto taken = std::make_shared<List>(list_, count);
+  taken->first = first;
+  if (!moves().empty()) taken->moves.assign_range(moves().subspan(first, count));
+  return Events(std::move(taken));
 }
 
-size_t Events::first_after(uint64_t row, size_t end) const {
-  auto row_of = [this](Place place) { return reader_->row(place); };
+Events Events::moved_by(std::vector<Nanos> moves) const {
+  auto moved = std::make_shared<List>(list_, size());
+  moved->moves = std::move(moves);
+  return Events(std::move(moved));
+}
+
+std::span<const Nanos> Events::moves() const { return list_->moves; }
+
+uint64_t Events::row(size_t index) const {
+  const auto [source, entry] = list_->entry_of(index);
+  return source->row_of(entry);
+}
+
+void Events::refuse_misfit(size_t index, size_t column) const {
+  const auto [source, entry] = list_->entry_of(index);
+  source->refuse_misfit(column, entry);
+}
+
+size_t Events::first_after(uint64_t after, size_t end) const {
   size_t first = end;
-  for (size_t step = 2; first > 0 && row_of(places_[first - 1]) > row; step *= 2)
-    first -= std::min(first, step);
-  return std::ranges::upper_bound(places_.begin() + first, places_.begin() + end, row, {}, row_of) -
-         places_.begin();
+  for (size_t step = 2; first > 0 && row(first - 1) > after; step *= 2) first -= std::min(first, step);
+  const auto indices = std::views::iota(first, end);
+  return first + (std::ranges::upper_bound(indices, after, {}, std::bind_front(&Events::row, this)) -
+                  indices.begin());
 }
 
-template <class Make>
-const Buffer& Events::remembered(Kind kind, size_t index, Make make) const {
-  for (const Gathered& known : gathered_)
-    if (known.kind == kind && known.index == index) return known.values;
-  return gathered_.emplace_back(kind, index, make()).values;
-}
+const void* Events::read(Aspect aspect) const { return list_->all(aspect).get(); }
 
-// NOLINTBEGIN(bugprone-signed-char-misuse): an int8 is a number.
-template <class Stored, class Out>
-void Events::gather(size_t column, Out* out) const {
-  Reader::ColumnView<Stored> view(*reader_, column);
-  constexpr size_t kGroup = 8;
-  const std::span<const Place> places = places_;
-  size_t done = 0;
-  // In a long list most groups lie in one batch, and near each other.
-  for (; places.size() >= kManyEvents && done + kGroup <= places.size(); done += kGroup) {
-    const Place* group = &places[done];
-    Place differing = 0;
-    for (size_t i = 0; i < kGroup; ++i) differing |= group[i] ^ group[0];
-    if (differing >= kBatchRows) {
-      for (size_t i = 0; i < kGroup; ++i) out[done + i] = static_cast<Out>(view[group[i]]);
-      continue;
-    }
-    const Stored* values = &view[group[0] / kBatchRows * kBatchRows];
-#pragma GCC unroll 8
-    for (size_t i = 0; i < kGroup; ++i) out[done + i] = static_cast<Out>(values[group[i] % kBatchRows]);
-  }
-  for (; done < places.size(); ++done) out[done] = static_cast<Out>(view[places[done]]);
-}
-// NOLINTEND(bugprone-signed-char-misuse)
-
-void Events::gather(size_t column, void* out) const {
-  visit_type(reader_->plan().schema()[column].type,
-             [&]<class T>(T) { gather<T, T>(column, static_cast<T*>(out)); });
+template <class Out>
+const Out* Events::converted(Aspect aspect) const {
+  auto convert = [&](void* out) {
+    visit_type(reader_->plan().schema()[aspect.index].type, [&]<class T>(T) {
+      if constexpr (std::is_integral_v<T> || (std::is_floating_point_v<T> && std::is_floating_point_v<Out>))
+        std::copy_n(read<T>({.index = aspect.index}), size(), static_cast<Out*>(out));
+    });
+  };
+  return static_cast<const Out*>(list_->remembered(aspect, convert).get());
 }
 
 kernels::Positions Events::widened(std::span<const size_t, 3> columns) const {
   kernels::Positions positions{};
-  std::ranges::transform(columns, positions.begin(), [this](size_t column) {
-    auto make = [&] {
-      Buffer values(size() * sizeof(double));
-      visit_type(reader_->plan().schema()[column].type, [&]<class T>(T) {
-        if constexpr (std::is_arithmetic_v<T>) gather<T, double>(column, values.as<double>().data());
-      });
-      return values;
-    };
-    return remembered(Kind::kWidened, column, make).as<double>().data();
-  });
+  std::ranges::transform(columns, positions.begin(),
+                         [this](size_t column) { return converted<double>({Aspect::kWidened, column}); });
   return positions;
 }
 
-const int64_t* Events::rows() const {
-  auto make = [&] {
-    Buffer rows(size() * sizeof(int64_t));
-    reader_->find_rows(places_, rows.as<int64_t>().data());
-    return rows;
-  };
-  return remembered(Kind::kRows, 0, make).as<int64_t>().data();
-}
-
-const int64_t* Events::keys(size_t column) const {
-  auto make = [&] {
-    Buffer keys(size() * sizeof(int64_t));
-    visit_type(reader_->plan().schema()[column].type, [&]<class T>(T) {
-      if constexpr (std::is_integral_v<T>) gather<T, int64_t>(column, keys.as<int64_t>().data());
-    });
-    return keys;
-  };
-  return remembered(Kind::kKeys, column, make).as<int64_t>().data();
-}
+const int64_t* Events::keys(size_t column) const { return converted<int64_t>({Aspect::kKey, column}); }
 
 const void* Events::values(size_t column) const {
-  if (moves_.empty() || column != kTimeColumn) return stored(column);
-  auto make = [&] {
-    Buffer moved(size() * sizeof(Nanos));
-    std::ranges::transform(stored_times(), moves_, moved.as<Nanos>().begin(), std::plus());
-    return moved;
+  if (column != kTimeColumn || moves().empty()) return read({.index = column});
+  auto move = [&](void* out) {
+    std::ranges::transform(stored_times(), moves(), static_cast<Nanos*>(out), std::plus());
   };
-  return remembered(Kind::kMoved, column, make).data();
-}
-
-const void* Events::stored(size_t column) const {
-  auto make = [&] {
-    Buffer values(size() * width(reader_->plan().schema()[column].type));
-    gather(column, values.as<char>().data());
-    return values;
-  };
-  return remembered(Kind::kColumn, column, make).data();
-}
-
-const uint8_t* Events::valid(size_t column) const {
-  auto make = [&] {
-    Buffer flags(size());
-    gather<uint8_t>(reader_->validity_of(column), flags.as<uint8_t>().data());
-    return flags;
-  };
-  return remembered(Kind::kColumn, reader_->validity_of(column), make).as<uint8_t>().data();
+  return list_->remembered({Aspect::kMoved}, move).get();
 }
 
 expr::Values Events::bind(size_t column) const {
@@ -142,40 +248,29 @@ expr::Values Events::bind(size_t column) const {
 }
 
 const uint8_t* Events::in_class(size_t index) const {
-  auto make = [&] {
-    Buffer flags(size());
-    std::ranges::copy(class_flags({*reader_, places_}, index), flags.as<uint8_t>().begin());
-    return flags;
+  auto judge = [&](void* out) {
+    std::ranges::copy(class_flags(moves().empty() ? *this : moved_by({}), index), static_cast<uint8_t*>(out));
   };
-  return remembered(Kind::kClass, index, make).as<uint8_t>().data();
+  return static_cast<const uint8_t*>(list_->remembered({Aspect::kClass, index}, judge).get());
 }
 
 Bytes Events::append_to(Bytes& out, size_t column) const {
-  const size_t start = out.size();
-  out.resize_and_overwrite(start + size() * width(reader_->plan().schema()[column].type),
-                           [](char*, size_t end) { return end; });
-  gather(column, out.data() + start);
-  Bytes valid;
-  if (reader_->plan().is_nullable(column)) {
-    valid.resize(size());
-    gather<uint8_t>(reader_->validity_of(column), reinterpret_cast<uint8_t*>(valid.data()));
-    return valid;
+  const Plan& plan = reader_->plan();
+  const Aspect aspect{.index = column};
+  const size_t start = out.size(), bytes = size() * aspect.width(plan);
+  if (const Lent* known = list_->find(aspect)) {
+    out.append(static_cast<const char*>(known->get()), bytes);
+  } else if (size() > 0) {
+    out.resize_and_overwrite(start + bytes, [](char*, size_t end) { return end; });
+    list_->fill_all(aspect, out.data() + start);
   }
-  if (reader_->plan().columns.variants.size() == 1) return valid;
-  for (Place place : places_) {
-    if (!reader_->fits(place, column)) reader_->refuse_misfit(place, column);
-    valid.push_back(static_cast<char>(reader_->has_column(place / kBatchRows, column)));
+  if (!plan.is_nullable(column)) {
+    if (plan.columns.variants.size() == 1) return {};
+    const std::span fitting(fits(column), size());
+    if (const auto misfit = std::ranges::find(fitting, 0); misfit != fitting.end())
+      refuse_misfit(misfit - fitting.begin(), column);
   }
-  return valid;
-}
-
-void Events::load(std::span<const size_t> columns) const {
-  std::vector wanted(std::from_range, columns);
-  for (const size_t column : columns)
-    if (reader_->plan().is_nullable(column)) wanted.push_back(reader_->validity_of(column));
-  for (size_t index = 0; index < size(); ++index)
-    if (index == 0 || places_[index] / kBatchRows != places_[index - 1] / kBatchRows)
-      reader_->load(places_[index] / kBatchRows, wanted);
+  return {reinterpret_cast<const char*>(valid(column)), size()};
 }
 
 Tuples Tuples::take(std::span<const uint32_t> indices) const {
@@ -189,8 +284,8 @@ Tuples Tuples::take(std::span<const uint32_t> indices) const {
 Tuples Tuples::in_delayed_place() const {
   using enum expr::Subject;
   const Events& delayed = (*this)[kDelayed];
-  Tuples moved(kDelayed, delayed.part(0, size_).moved_by({}));
-  moved.add(kPrompt, (*this)[kPrompt].part(0, size_).moved_by(
+  Tuples moved(kDelayed, delayed.moved_by({}));
+  moved.add(kPrompt, (*this)[kPrompt].moved_by(
                          {std::from_range, delayed.moves() | std::views::transform(std::negate())}));
   return moved;
 }
@@ -229,6 +324,17 @@ Indices Tuples::select(const expr::Program& cut) const {
   Indices passed;
   if (size_ > 0) cut.select(bind(cut), size_, passed);
   return passed;
+}
+
+Indices Tuples::select(const Filter& cut) const {
+  Filter::Room room(size_);
+  std::optional<Tuples> left;
+  std::vector<expr::Values> inputs;
+  auto bind_part = [&](const Filter::Part& part, Filter::Rows rows) -> std::span<const expr::Values> {
+    if (rows.listed && (!left || left->size() > rows.count)) left = take({rows.listed, rows.count});
+    return inputs = (left ? *left : *this).bind(part.program);
+  };
+  return {std::from_range, cut.select({.count = size_}, bind_part, room)};
 }
 
 }  // namespace corrow

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <list>
 #include <optional>
 #include <ranges>
 #include <span>
@@ -30,36 +29,51 @@ Indices indices_where(size_t count, Keep keep) {
   return kept;
 }
 
-// A list of events. It holds only their places, and gathers a column when that is first asked for, so a
-// column is read only for the events that got far enough to need it.
+// A list of events. It reads a column when that is first asked for, so only for the events that got far
+// enough to need it. Copies share what has been read, and so do the lists that are taken from it. For one
+// thread.
 class Events {
  public:
-  Events(Reader& reader, std::vector<Place> places) : reader_(&reader), places_(std::move(places)) {}
+  // Entries of layers, in event order.
+  struct Found {
+    struct Stretch {
+      std::shared_ptr<LayerSource> source;
+      size_t end;  // Among `entries`.
+    };
+    Indices entries;
+    std::vector<Stretch> stretches;
+
+    void add(const std::shared_ptr<LayerSource>& source, std::span<const uint32_t> more);
+  };
+
+  // The reader outlives the list.
+  explicit Events(Reader& reader, Found found = {});
+  // `rows` are the segment's, and ascend.
+  Events(Reader& reader, const Timeline::Segment& segment, std::span<const uint32_t> rows);
 
   Reader& reader() const { return *reader_; }
-  size_t size() const { return places_.size(); }
-  Place place(size_t index) const { return places_[index]; }
-  uint64_t row(size_t index) const { return reader_->row(places_[index]); }
+  size_t size() const { return size_; }
+  // In the snapshot.
+  uint64_t row(size_t index) const;
   // In a list in event order, the index of the first event after `row`, which is at most `end`.
   size_t first_after(uint64_t row, size_t end) const;
+  // In any order, and with repeats.
   Events take(std::span<const uint32_t> indices) const;
   Events part(size_t first, size_t count) const;
   // The same events, as if each lay this much later: that is what values() and times() then say.
-  Events moved_by(std::vector<Nanos> moves) && {
-    moves_ = std::move(moves);
-    return std::move(*this);
-  }
-  std::span<const Nanos> moves() const { return moves_; }
+  Events moved_by(std::vector<Nanos> moves) const;
+  std::span<const Nanos> moves() const;
 
-  // These stay valid as long as the list does.
+  // These stay valid as long as the list does. Buffer::kPadding bytes after each may be read.
   const void* values(size_t column) const;
   std::span<const Nanos> times() const { return {static_cast<const Nanos*>(values(kTimeColumn)), size()}; }
-  std::span<const Nanos> stored_times() const {
-    return {static_cast<const Nanos*>(stored(kTimeColumn)), size()};
-  }
+  std::span<const Nanos> stored_times() const { return {read<Nanos>({.index = kTimeColumn}), size()}; }
 
-  // A byte for each, 0 where a friend has null. Only for a column that Plan::is_nullable().
-  const uint8_t* valid(size_t column) const;
+  // A byte for each, 0 where a friend has null or the run lacks the column.
+  const uint8_t* valid(size_t column) const { return read<uint8_t>({Aspect::kGiven, column}); }
+  // A byte for each, 0 where the plan's type can't hold the value. The second throws kInput for one of those.
+  const uint8_t* fits(size_t column) const { return read<uint8_t>({Aspect::kFits, column}); }
+  [[noreturn]] void refuse_misfit(size_t index, size_t column) const;
   // The column as the input of a program.
   expr::Values bind(size_t column) const;
 
@@ -67,35 +81,30 @@ class Events {
   kernels::Positions positions() const { return widened(*reader_->plan().position_columns); }
   // Any three columns, as float64.
   kernels::Positions widened(std::span<const size_t, 3> columns) const;
-  const int64_t* rows() const;
+  const int64_t* rows() const { return read<int64_t>({Aspect::kRow}); }
   // A column of integers, as int64. Only equal values become equal.
   const int64_t* keys(size_t column) const;
 
   // Appends the column's values. Returns a byte for each, 0 where the event or its run lacks the column; or
   // none, if no event can. Throws kInput for a value that the column's type can't hold.
   Bytes append_to(Bytes& out, size_t column) const;
-  // Reads these columns at once, which is quicker than asking for each.
-  void load(std::span<const size_t> columns) const;
+  void load(std::span<const size_t> /*columns*/) const {}
 
  private:
-  enum class Kind { kColumn, kWidened, kClass, kMoved, kRows, kKeys };
-  struct Gathered {
-    Kind kind;
-    size_t index;
-    Buffer values;
-  };
+  struct List;
 
-  template <class Make>
-  const Buffer& remembered(Kind kind, size_t index, Make make) const;
-  template <class Stored, class Out>
-  void gather(size_t column, Out* out) const;
-  void gather(size_t column, void* out) const;
-  const void* stored(size_t column) const;
+  explicit Events(std::shared_ptr<List> list);
+  const void* read(Aspect aspect) const;
+  template <class T>
+  const T* read(Aspect aspect) const {
+    return static_cast<const T*>(read(aspect));
+  }
+  template <class Out>
+  const Out* converted(Aspect aspect) const;
 
   Reader* reader_;
-  std::vector<Place> places_;
-  std::vector<Nanos> moves_;  // Empty if they are not moved.
-  mutable std::list<Gathered> gathered_;
+  size_t size_;
+  std::shared_ptr<List> list_;
 };
 
 // Rows made of events in named parts, such as a prompt with its delayed event: what expressions are about.
@@ -115,6 +124,7 @@ class Tuples {
   std::vector<expr::Values> bind(const expr::Program& program) const;
   // The rows that pass `cut`.
   Indices select(const expr::Program& cut) const;
+  Indices select(const Filter& cut) const;
   // The nearest float64 for each row; NaN for null.
   std::vector<double> evaluate(const expr::Program& value) const;
 

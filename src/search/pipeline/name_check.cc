@@ -37,7 +37,6 @@ void require_runs(const Lookup& table, const expr::Keys& runs, Offsets reach, co
 
 // The values of `program` for the first events in scope.
 std::vector<double> sample_of(const expr::Program& program, const Plan& plan, SegmentCache& cache) {
-  static const std::set<size_t> kNoOthers;
   const PageLimits limits{};
   std::vector<double> values;
   for (const Timeline::Segment& segment : plan.timeline->segments) {
@@ -51,8 +50,7 @@ std::vector<double> sample_of(const expr::Program& program, const Plan& plan, Se
       rows.append_range(std::views::iota(range->first - segment.first_row, range->end - segment.first_row) |
                         std::views::take(kSampleEvents - values.size() - rows.size()));
     if (rows.empty()) continue;
-    reader.open(segment, rows, kNoOthers);
-    values.append_range(Tuples(Subject::kEvent, {reader, all_below(rows.size())}).evaluate(program));
+    values.append_range(Tuples(Subject::kEvent, {reader, segment, rows}).evaluate(program));
   }
   return values;
 }

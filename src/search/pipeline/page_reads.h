@@ -1,40 +1,26 @@
 #pragma once
 
-#include <list>
-
-#include "index/row_source.h"
 #include "index/segment_cache.h"
 #include "index/timeline.h"
 
 namespace corrow {
 
-// What one page reads of segments, for all its plans. Its prompts lie in `home`, which this node stores.
-// Other segments may lie on other nodes, so their blocks are read whole, and kept in the node's cache.
+// The layers that one page reads, for all its plans. Its prompts lie in `home`.
 class PageReads {
  public:
-  PageReads(SegmentCache& cache, const Timeline& timeline, const Timeline::Segment& home)
-      : cache_(cache), timeline_(timeline), home_(home) {}
+  PageReads(SegmentCache& cache, const Timeline& /*timeline*/, const Timeline::Segment& home)
+      : cache_(cache), home_(home) {}
 
   SegmentCache& cache() const { return cache_; }
   const Timeline::Segment& home() const { return home_; }
 
-  struct Stored {
-    const Timeline::Segment* segment;
-    std::shared_ptr<const Footer> footer;
-    const Schema& schema;  // Of `rows`: the footer's, unless the timeline is joined.
-    std::unique_ptr<RowSource> rows;
-  };
-  // Valid until the next call.
-  const Stored& of(const Timeline::Segment& segment);
+  // All who ask share one, and so what it has lately read.
+  std::shared_ptr<LayerReader> layer(const std::shared_ptr<const SegmentIndex>& index, size_t number);
 
  private:
-  ByteSource* session();
-
   SegmentCache& cache_;
-  const Timeline& timeline_;
   const Timeline::Segment& home_;
-  std::unique_ptr<ByteSource> session_;
-  std::list<Stored> recent_;  // The latest first.
+  std::vector<std::shared_ptr<LayerReader>> recent_;  // The latest last.
 };
 
 }  // namespace corrow

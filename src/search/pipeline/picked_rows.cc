@@ -5,8 +5,9 @@
 namespace corrow {
 namespace {
 
-// With fewer than one of so many numbers picked, their exact values are quicker to read than the sketch.
+// With fewer than one of so many numbers picked, seeking them is quicker than testing every row.
 constexpr double kLeastPickedShare = 16;
+constexpr uint32_t kMargin = 64;  // Of rows around where a number should be.
 
 Numbers numbers_of(const Timeline::Segment& segment) {
   return {segment.stored.min_event, segment.stored.max_event};
@@ -19,6 +20,7 @@ double count_of(Numbers numbers) { return static_cast<double>(numbers.last - num
 PickedRows::PickedRows(Reader& reader, const Timeline::Segment& segment)
     : reader_(reader),
       segment_(segment),
+      index_(reader.footer(segment)),
       picks_(reader.plan().picks.within(reader.plan().timeline->runs[segment.run].number,
                                         numbers_of(segment))) {}
 
@@ -30,7 +32,8 @@ bool PickedRows::serve() const {
 
 // Numbers mostly rise evenly with the rows, and none repeats. So if each that is wanted is found about where
 // that would put it, the rest of the block need not be read.
-void PickedRows::append(const BlockBounds& block, uint32_t first, uint32_t end, Indices& out) const {
+void PickedRows::append(size_t number, uint32_t first, uint32_t end, Indices& out) const {
+  const BlockBounds& block = index_->blocks[number];
   const auto from = std::ranges::lower_bound(picks_, block.min_event, {}, &Numbers::last);
   const std::span picks(from,
                         std::ranges::upper_bound(from, picks_.end(), block.max_event, {}, &Numbers::first));
@@ -41,7 +44,7 @@ void PickedRows::append(const BlockBounds& block, uint32_t first, uint32_t end, 
 
   const uint32_t start = first / kBlockRows * kBlockRows, rows = std::min(kBlockRows, segment_.rows - start);
   const double numbers = count_of({block.min_event, block.max_event});
-  const uint32_t margin = numbers == rows ? 0 : kUnitRows;
+  const uint32_t margin = numbers == rows ? 0 : kMargin;
   auto row_of = [&](uint64_t event) {
     return start + static_cast<uint32_t>(static_cast<double>(event - block.min_event) * (rows / numbers));
   };
@@ -62,10 +65,8 @@ void PickedRows::append(const BlockBounds& block, uint32_t first, uint32_t end, 
 }
 
 Indices PickedRows::picked_among(Indices rows, std::span<const Numbers> picks) const {
-  static const std::set<size_t> kNoOthers;
-  if (rows.empty()) return rows;
-  const Reader::Scope scope(reader_);
-  const auto* events = reader_.values<uint64_t>(reader_.open(segment_, rows, kNoOthers), kEventColumn);
+  const Events candidates(reader_, segment_, rows);
+  const auto* events = static_cast<const uint64_t*>(candidates.values(kEventColumn));
   Indices kept = indices_where(rows.size(), [&](uint32_t index) {
     return events[index] <= picks.back().last &&
            std::ranges::lower_bound(picks, events[index], {}, &Numbers::last)->first <= events[index];

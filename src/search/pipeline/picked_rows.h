@@ -9,16 +9,17 @@ class PickedRows {
  public:
   PickedRows(Reader& reader, const Timeline::Segment& segment);
 
-  // Whether they are the only way to find the prompts, or a quicker one than the sketch.
+  // Whether they are the only way to find the prompts, or a quicker one than their cut.
   bool serve() const;
-  // Appends those from `first` to before `end`, which lie in one block.
-  void append(const BlockBounds& block, uint32_t first, uint32_t end, Indices& out) const;
+  // Appends those from `first` to before `end`, which lie in the block with that number.
+  void append(size_t number, uint32_t first, uint32_t end, Indices& out) const;
 
  private:
   Indices picked_among(Indices rows, std::span<const Numbers> picks) const;
 
   Reader& reader_;
   const Timeline::Segment& segment_;
+  const std::shared_ptr<const SegmentIndex> index_;
   const std::vector<Numbers> picks_;
 };
 

@@ -74,28 +74,13 @@ class Planner {
                                            : Offsets{end.offset - high, end.offset - low};
   }
 
-  void note_columns(size_t role, const Expression& cut, Subject subject) const {
-    for (const expr::Input& input : cut.inputs())
-      if (const size_t column = index_of(plan_.schema(), input.name);
-          input.source == expr::Source::kColumn && input.subject == subject && column < plan_.schema().size())
-        plan_.roles[role].columns.insert(column);
-  }
-
-  void note_members(const Expression& cut) const {
-    note_columns(Plan::kPromptRole, cut, Subject::kPrompt);
-    if (plan_.search().window) note_columns(Plan::kDelayedRole, cut, Subject::kDelayed);
-  }
-
   size_t add_role(std::string name, const Expression& cut) {
     plan_.roles.emplace_back(std::move(name), cut, plan_);
-    note_columns(plan_.roles.size() - 1, cut, Subject::kEvent);
-    plan_.roles.back().cut_columns = std::exchange(plan_.roles.back().columns, {kTimeColumn});
     return plan_.roles.size() - 1;
   }
 
   void add_where() {
     auto [where, near_where] = split_by(plan_.search().where, expr::Source::kNear);
-    note_members(where);
     plan_.near_where = plan_.compile_cut(near_where);
     plan_.pair_condition =
         condition(plan_.search().shifts ? set_shifted_part_aside(where) : where, Subject::kDelayed);
@@ -115,8 +100,6 @@ class Planner {
 
   Look look(size_t role, WindowEnd from, WindowEnd to, const Expression& where,
             Subject visitor = Subject::kEvent) const {
-    note_columns(role, where, visitor);
-    note_members(where);
     return {role, from, to, where, condition(where, visitor)};
   }
 
@@ -227,7 +210,6 @@ class Planner {
     NearPlan near{
         .looks = looks_of(spec.look, role), .pick = spec.pick, .first_column = plan_.near_schema.size()};
     if (spec.closeness) {
-      note_columns(role, *spec.closeness, Subject::kEvent);
       near.closeness = plan_.compile(*spec.closeness);
       const expr::Node& root = spec.closeness->root();
       if (root.op == expr::Op::kInput && root.input.source == expr::Source::kDistance)
@@ -241,12 +223,10 @@ class Planner {
     }
     plan_.near_schema.push_back({spec.look.name + "_count", Type::kInt64});
     for (const NamedValue& output : spec.outputs) {
-      note_columns(role, output.value, Subject::kEvent);
       near.outputs.push_back(plan_.compile(output.value));
       plan_.near_schema.push_back({output.name, near.outputs.back().type()});
     }
     for (const NamedValue& sum : spec.sums) {
-      note_columns(role, sum.value, Subject::kEvent);
       near.sums.push_back(plan_.compile(sum.value));
       plan_.near_schema.push_back({sum.name, Type::kFloat64});
     }
@@ -292,6 +272,7 @@ Plan::Plan(SearchRequest parsed, std::shared_ptr<const Timeline> snapshot, const
   planner.plan_search();
   picks = Picks(search().events, roles[kPromptRole].cut);
   plan_event_checks(*this);
+  layer_chooser.emplace(*this);
 }
 
 Plan::~Plan() = default;

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "expr/program.h"
 #include "search/pipeline/common_schema.h"
+#include "search/pipeline/layer_choice.h"
 #include "search/pipeline/plain_forms.h"
 #include "search/pipeline/role.h"
 #include "search/pipeline/tube.h"
@@ -146,6 +147,8 @@ struct Plan {
   std::optional<expr::Program> shifted_where;  // The part of `where` that needs the shift and no near output.
   Condition pair_condition;                    // The part that needs neither.
   std::optional<expr::Program> near_where;     // The rest.
+
+  std::optional<LayerChooser> layer_chooser;
 
   mutable std::vector<VetoYield> veto_yields;
 };

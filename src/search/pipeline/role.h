@@ -5,7 +5,8 @@
 #include <vector>
 
 #include "expr/analysis.h"
-#include "expr/program.h"
+#include "expr/limits.h"
+#include "search/pipeline/filter.h"
 
 namespace corrow {
 
@@ -18,14 +19,11 @@ struct Role {
 
   std::string name;
   expr::Expression cut;
-  std::optional<expr::Program> own_cut;    // The part that the event's own columns decide.
-  std::optional<expr::Program> class_cut;  // The part that needs other events.
-  std::set<size_t> cut_columns;
-  std::set<size_t> columns;  // That the search reads of the events that pass.
+  Filter own_cut;    // The part that the event's own columns decide.
+  Filter class_cut;  // The part that needs other events.
 };
 
-// The largest float64 whose square root is at most `radius`, which is from 0 to kFarthest.
-double largest_square_within(double radius);
+using expr::largest_square_within;
 inline constexpr double kFarthest = 1e100;  // Its square is finite.
 
 // The conjuncts of a cut that read no input of `source`, and those that do.

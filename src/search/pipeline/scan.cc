@@ -1,19 +1,115 @@
 #include "search/pipeline/scan.h"
 
 #include <algorithm>
-
+#include <numeric>
 
 namespace corrow {
 namespace {
 
-// A chunk ends once it has this many events, or holds this many rows in its batches, or has taken this many
-// steps. That bounds its memory and its time, however wide a window is. Scans nest as classes do, so the
-// limits shrink with the batches that are already open.
-constexpr size_t kMostHeldRows = 128 * kBatchRows;
-constexpr size_t kMostSteps = 256;
-constexpr size_t kOpenBatchesPerShrinking = 32;
+using Block = SegmentIndex::Layer::Block;
+
+// A chunk ends after this many steps, which bounds its time. A block is one, and a segment several, since it
+// holds memory for as long as its events last.
+constexpr size_t kMostSteps = 512;
+constexpr size_t kSegmentSteps = 8;
+// Finding a window and gathering what is in it cost as much as testing so many entries in a row.
+constexpr size_t kEntriesPerWindow = 64;
+constexpr size_t kEntriesPerGathered = 4;
+// For so few windows, reading all the times of a block of layer 0 does not pay.
+constexpr size_t kFewWindows = 2;
 
 uint64_t end_row(const Timeline::Segment& segment) { return segment.first_row + segment.rows; }
+
+// The index of the first of `times` that is not before `time`. It takes fewer steps the better the `guess`.
+uint32_t gallop(std::span<const Nanos> times, Nanos time, size_t guess) {
+  size_t low = std::min(guess, times.size()), high = low;
+  for (size_t step = 1; low > 0 && times[low - 1] >= time; step *= 4)
+    high = std::exchange(low, low - std::min(low, step));
+  for (size_t step = 1; high < times.size() && times[high] < time; step *= 4)
+    low = std::exchange(high, std::min(high + step, times.size()));
+  return std::lower_bound(times.begin() + low, times.begin() + high, time) - times.begin();
+}
+
+// Finds ascending times among the entries of one block.
+class TimeFinder {
+ public:
+  TimeFinder(LayerSource& source, size_t block, bool for_few)
+      : source_(source),
+        bounds_(source.layer().blocks[block]),
+        first_(block * kBlockRows),
+        count_(source.layer().entries_in(block)),
+        for_few_(for_few),
+        per_nanosecond_(count_ /
+                        (static_cast<double>(time_between(bounds_.first_time, bounds_.last_time)) + 1)),
+        last_time_(bounds_.first_time) {}
+
+  uint32_t entries_before(Nanos time) {
+    if (time <= bounds_.first_time) return first_;
+    if (time > bounds_.last_time) return first_ + count_;
+    if (for_few_ && source_.has_all_rows()) return source_.entries_before(time);
+    if (!times_) times_ = source_.lend({.index = kTimeColumn}, first_, count_);
+    const double further =
+        static_cast<double>(time_between(std::exchange(last_time_, time), time)) * per_nanosecond_;
+    last_ =
+        gallop({static_cast<const Nanos*>(times_.get()), count_}, time, last_ + static_cast<size_t>(further));
+    return first_ + last_;
+  }
+
+ private:
+  LayerSource& source_;
+  const Block bounds_;
+  const uint32_t first_;
+  const uint32_t count_;
+  const bool for_few_;
+  const double per_nanosecond_;
+  Lent times_;
+  Nanos last_time_;
+  uint32_t last_ = 0;
+};
+
+// Gives the parts of a cut their columns for at most a block of entries. Each thread reuses one.
+class Binder {
+ public:
+  std::span<const expr::Values> bind(const Plan& plan, LayerSource& source, const Filter::Part& part,
+                                     Filter::Rows rows) {
+    clear();
+    for (const size_t column : part.columns) {
+      expr::Values& values = values_.emplace_back();
+      if (column == kRunColumn)
+        values = {.data = &plan.timeline->runs[source.segment().run].number, .repeated = true};
+      else
+        values.data = read(source, {Aspect::kValue, column}, rows);
+      if (plan.is_nullable(column) && !is_float(plan.schema()[column].type))
+        values.valid = static_cast<const uint8_t*>(read(source, {Aspect::kGiven, column}, rows));
+    }
+    return values_;
+  }
+
+  void clear() {
+    values_.clear();
+    lent_.clear();
+    used_ = 0;
+  }
+
+ private:
+  const void* read(LayerSource& source, Aspect aspect, Filter::Rows rows) {
+    if (!rows.listed) {
+      if (lent_.emplace_back(source.lend(aspect, rows.first, rows.count))) return lent_.back().get();
+      std::iota(all_.begin(), all_.begin() + rows.count, rows.first);
+      rows.listed = all_.data();
+    }
+    if (used_ == gathered_.size()) gathered_.emplace_back(kBlockRows * sizeof(double));
+    char* const out = gathered_[used_++].as<char>().data();
+    source.gather(aspect, {rows.listed, rows.count}, out);
+    return out;
+  }
+
+  std::vector<expr::Values> values_;
+  std::vector<Lent> lent_;
+  std::vector<Buffer> gathered_;
+  size_t used_ = 0;
+  Indices all_ = Indices(kBlockRows);
+};
 
 }  // namespace
 
@@ -22,116 +118,141 @@ std::span<const Interval> reaching(std::span<const Interval> times, Nanos first,
   return {from, std::ranges::upper_bound(from, times.end(), last, {}, &Interval::start)};
 }
 
-Scan::Scan(Reader& reader, size_t role, std::vector<Interval> times, RowRange rows)
+Scan::Scan(Reader& reader, size_t role, std::vector<Interval> times, RowRange rows, Layer layer)
     : reader_(reader),
       role_(role),
+      layer_(layer),
       all_times_(std::move(times)),
       times_(all_times_),
       rows_(rows),
       done_(times_.empty()) {}
 
 Events Scan::next(size_t most_events, size_t room) {
-  const size_t shrinking = 1 + reader_.open_batches() / kOpenBatchesPerShrinking;
-  Chunk chunk;
-  for (size_t steps = 0; seek(); ++steps) {
-    if (chunk.places.size() * shrinking >= most_events || chunk.places.size() >= room ||
-        chunk.held * shrinking * shrinking >= kMostHeldRows || steps >= kMostSteps)
-      break;
-    picked_ ? read_picked(*picked_, chunk) : read_block(chunk);
+  const std::span<const Interval> times = times_;
+  steps_ = 0;
+  const size_t most = std::max<size_t>(std::min(most_events, room), 1);
+  for (; seek() && found_.entries.size() < most && steps_ < kMostSteps; ++steps_) {
+    const size_t block = entry_ / kBlockRows;
+    const auto end = std::min<uint32_t>(end_, (block + 1) * kBlockRows);
+    read_block(block, end);
+    entry_ = end;
+    if (listed_.size() >= kBlockRows || found_.entries.size() + listed_.size() >= most) test_listed();
   }
-  Events events(reader_, std::move(chunk.places));
-  const auto& class_cut = reader_.plan().roles[role_].class_cut;
-  if (!class_cut) return events;
-  const Tuples candidates(expr::Subject::kEvent, std::move(events));
-  return candidates[expr::Subject::kEvent].take(candidates.select(*class_cut));
+  test_listed();
+  if (source_) rows_.first = std::max(rows_.first, source_->row_of(entry_));
+  Events events(reader_, std::exchange(found_, {}));
+  return reader_.plan().roles[role_].class_cut.passes_all() ? events : of_classes(events, times);
 }
 
-// Moves on to the next segment that may hold a wanted event. False at the end.
+// Moves on to the next entry that may lie in a window. False at the end.
 bool Scan::seek() {
   const auto& segments = reader_.plan().timeline->segments;
   while (!done_) {
     reader_.pause_point();
-    times_ = {std::ranges::upper_bound(times_, time_, {}, &Interval::end), times_.end()};
-    if (times_.empty() || rows_.first >= rows_.end) break;
-    auto is_passed = [&](const Timeline::Segment& segment) {
-      return end_row(segment) <= rows_.first || segment.stored.last_time < times_.front().start;
-    };
-    if (segment_ && !is_passed(*segment_)) return true;
-    const auto next = std::ranges::partition_point(segments, is_passed);
-    if (next == segments.end()) break;
-    segment_ = &*next;
-    picked_ = role_ == Plan::kPromptRole ? reader_.picked(*segment_) : nullptr;
-    rows_.first = std::max(rows_.first, segment_->first_row);
-    time_ = std::max(time_, segment_->stored.first_time);
+    if (!times_.empty() && times_.front().end <= time_)
+      times_ = {std::ranges::upper_bound(times_, time_, {}, &Interval::end), times_.end()};
+    if (!source_) {
+      const auto next = std::ranges::partition_point(segments, [&](const Timeline::Segment& segment) {
+        return times_.empty() || end_row(segment) <= rows_.first ||
+               segment.stored.last_time < times_.front().start;
+      });
+      done_ = next == segments.end() || std::max(rows_.first, next->first_row) >= rows_.end;
+      if (!done_) enter(*next);
+      continue;
+    }
+    const std::span blocks = std::span(source_->layer().blocks).first(parts_for(end_, kBlockRows));
+    const auto block = entry_ >= end_ || times_.empty()
+                           ? blocks.end()
+                           : std::ranges::lower_bound(blocks.subspan(entry_ / kBlockRows),
+                                                      times_.front().start, {}, &Block::last_time);
+    if (block == blocks.end()) {
+      leave();
+      continue;
+    }
+    entry_ = std::max<uint32_t>(entry_, (block - blocks.begin()) * kBlockRows);
+    time_ = std::max(time_, block->first_time);
+    if (times_.front().end > time_) return true;
   }
-  done_ = true;
   return false;
 }
 
-uint32_t Scan::first_row() const { return rows_.first - segment_->first_row; }
-
-uint32_t Scan::last_row() const { return std::min(rows_.end, end_row(*segment_)) - segment_->first_row; }
-
-void Scan::read_block(Chunk& chunk) {
-  const std::shared_ptr<const Footer> footer = reader_.footer(*segment_);
-  const auto block =
-      std::ranges::lower_bound(footer->blocks.begin() + first_row() / kBlockRows, footer->blocks.end() - 1,
-                               times_.front().start, {}, &BlockBounds::last_time);
-  const uint32_t start = (block - footer->blocks.begin()) * kBlockRows;
-  uint32_t first = std::max(first_row(), start), end = std::min(last_row(), start + kBlockRows);
-  const std::span wanted = reaching(times_, block->first_time, block->last_time);
-  rows_.first =
-      segment_->first_row +
-      (wanted.empty() && block->first_time >= times_.front().end ? std::min(first, last_row()) : end);
-  time_ = std::max(time_, block->first_time);
-  if (wanted.empty()) return;
-  if (end == start + kBlockRows && block + 1 != footer->blocks.end())
-    time_ = std::max(time_, block[1].first_time);
-
-  if (wanted.front().start > block->first_time)
-    first = std::max(first, reader_.rows_before(*segment_, wanted.front().start));
-  if (wanted.back().end <= block->last_time)
-    end = std::min(end, reader_.rows_before(*segment_, wanted.back().end));
-  if (first < end) add({std::from_range, std::views::iota(first, end)}, chunk);
+void Scan::enter(const Timeline::Segment& segment) {
+  rows_.first = std::max(rows_.first, segment.first_row);
+  time_ = std::max(time_, segment.stored.first_time);
+  if (times_.front().end <= time_) return;
+  const RoleLayers layers = reader_.layers(segment, role_);
+  if (!layers.has_events) {
+    rows_.first = end_row(segment);
+    return;
+  }
+  steps_ += kSegmentSteps;
+  picked_.reset();
+  if (role_ == Plan::kPromptRole && !reader_.plan().picks.is_everything())
+    if (!picked_.emplace(reader_, segment).serve()) picked_.reset();
+  source_ = reader_.source(segment, picked_ ? 0 : layer_ == kAtHand ? layers.at_hand : layers.layer);
+  entry_ = source_->entries_before_row(rows_.first);
+  end_ = source_->entries_before_row(std::min(rows_.end, end_row(segment)));
 }
 
-// One batch takes those of many blocks.
-void Scan::read_picked(const PickedRows& picked, Chunk& chunk) {
-  const std::shared_ptr<const Footer> footer = reader_.footer(*segment_);
-  Indices rows;
-  uint32_t first = first_row();
-  while (first < last_row()) {
-    const BlockBounds& block = footer->blocks[first / kBlockRows];
-    const uint32_t end = std::min(last_row(), (first / kBlockRows + 1) * kBlockRows);
-    const size_t before = rows.size();
-    if (!reaching(times_, block.first_time, block.last_time).empty()) picked.append(block, first, end, rows);
-    if (rows.size() > kBatchRows) {
-      rows.resize(before);
-      break;
+void Scan::leave() {
+  test_listed();
+  rows_.first = std::min(rows_.end, end_row(source_->segment()));
+  source_ = nullptr;
+}
+
+// From `entry_` to before `end`.
+void Scan::read_block(size_t block, uint32_t end) {
+  if (picked_) return picked_->append(block, entry_, end, listed_);
+  const Block& bounds = source_->layer().blocks[block];
+  const std::span windows = reaching(times_, bounds.first_time, bounds.last_time);
+  const bool are_many = windows.size() * kEntriesPerWindow > kBlockRows;
+  TimeFinder finder(*source_, block, are_many || windows.size() <= kFewWindows);
+  auto entry_at = [&](Nanos time) { return std::clamp(finder.entries_before(time), entry_, end); };
+  const uint32_t first = entry_at(windows.front().start);
+  if (!are_many && windows.size() > 1) {
+    const size_t before = listed_.size();
+    const size_t most = before + (end - first) / kEntriesPerGathered;
+    for (const Interval& window : windows) {
+      const uint32_t start = entry_at(window.start);
+      listed_.append_range(std::views::iota(start, entry_at(window.end)));
+      if (listed_.size() > most) break;
     }
-    first = end;
-    time_ = std::max(time_, block.first_time);
-    reader_.pause_point();
+    if (listed_.size() <= most) return;
+    listed_.resize(before);
   }
-  rows_.first = segment_->first_row + first;
-  add(std::move(rows), chunk);
+  const uint32_t last = entry_at(windows.back().end);
+  if (last - first < kEntriesPerWindow) return listed_.append_range(std::views::iota(first, last));
+  test_listed();
+  test({.first = first, .count = last - first});
 }
 
-void Scan::add(Indices rows, Chunk& chunk) {
-  const size_t count = rows.size();
-  if (count == 0) return;
-  const Role& role = reader_.plan().roles[role_];
-  const uint32_t batch = reader_.open(*segment_, std::move(rows), role.columns);
-  Indices passed = all_below(count);
-  if (role.own_cut) {
-    reader_.load(batch, std::vector(std::from_range, role.cut_columns));
-    role.own_cut->select(reader_.bind(batch, *role.own_cut), count, passed);
-  }
-  if (passed.empty()) return reader_.close_from(batch);
-  chunk.held += count;
-  reader_.hold(passed.size());
-  for (uint32_t& index : passed) index += batch * kBatchRows;
-  chunk.places.append_range(passed);
+void Scan::test_listed() {
+  for (const auto some : listed_ | std::views::chunk(kBlockRows))
+    test({.count = some.size(), .listed = std::to_address(some.begin())});
+  listed_.clear();
+}
+
+void Scan::test(Filter::Rows rows) {
+  thread_local Filter::Room room(kBlockRows);
+  thread_local Binder binder;
+  const Plan& plan = reader_.plan();
+  auto bind = [&](const Filter::Part& part, Filter::Rows left) {
+    return binder.bind(plan, *source_, part, left);
+  };
+  found_.add(source_, plan.roles[role_].own_cut.select(rows, bind, room));
+  binder.clear();
+  (source_->has_all_rows() ? reader_.cache().exact_rows : reader_.cache().skim_rows) +=
+      static_cast<int64_t>(rows.count);
+}
+
+// A class takes a look around each event, which is dear, so it is spared those outside the windows.
+Events Scan::of_classes(const Events& events, std::span<const Interval> times) const {
+  const std::span<const Nanos> own = events.times();
+  const Tuples inside(expr::Subject::kEvent, events.take(indices_where(own.size(), [&](uint32_t index) {
+    while (!times.empty() && times.front().end <= own[index]) times = times.subspan(1);
+    return !times.empty() && times.front().start <= own[index];
+  })));
+  return inside[expr::Subject::kEvent].take(inside.select(reader_.plan().roles[role_].class_cut));
 }
 
 }  // namespace corrow

@@ -17,11 +17,14 @@ inline constexpr size_t kWindowChunk = 1 << 18;
 // The events of a role, in event order and a chunk at a time, across any number of segments and runs.
 class Scan {
  public:
-  // `times` are ascending and disjoint. Events between them may come too; events outside `rows` never do.
-  Scan(Reader& reader, size_t role, std::vector<Interval> times, RowRange rows = {});
+  // Which of the role's layers it reads: see RoleLayers.
+  enum Layer : uint8_t { kComplete, kAtHand };
 
-  // Its batches stay open in the reader. May be empty before the scan is done. It ends soon after
-  // `room` events, and after `most_events` or fewer, the more batches are open.
+  // `times` are ascending and disjoint. Events between them may come too; events outside `rows` never do.
+  Scan(Reader& reader, size_t role, std::vector<Interval> times, RowRange rows = {}, Layer layer = kComplete);
+
+  // It ends with the block in which it has found `most_events` or `room`, or when it has worked for some
+  // milliseconds. So it may be empty before the scan is done.
   Events next(size_t most_events, size_t room = SIZE_MAX);
 
   bool done() const { return done_; }
@@ -30,28 +33,33 @@ class Scan {
   Nanos time() const { return time_; }
 
  private:
-  struct Chunk {
-    std::vector<Place> places;
-    size_t held = 0;
-  };
-
   bool seek();
-  // What is left of `rows_`, in the segment's rows.
-  uint32_t first_row() const;
-  uint32_t last_row() const;
-  void read_block(Chunk& chunk);
-  void read_picked(const PickedRows& picked, Chunk& chunk);
-  void add(Indices rows, Chunk& chunk);
+  void enter(const Timeline::Segment& segment);
+  void leave();
+  void read_block(size_t block, uint32_t end);
+  void test_listed();
+  void test(Filter::Rows rows);
+  Events of_classes(const Events& events, std::span<const Interval> times) const;
 
   Reader& reader_;
-  size_t role_;
+  const size_t role_;
+  const Layer layer_;
   std::vector<Interval> all_times_;
   std::span<const Interval> times_;  // Those not yet passed.
   RowRange rows_;
   Nanos time_ = kAllTime.start;
   bool done_ = false;
-  const Timeline::Segment* segment_ = nullptr;
-  const PickedRows* picked_ = nullptr;  // If they serve for the segment.
+
+  // Of the segment that it is in, if any.
+  std::shared_ptr<LayerSource> source_;
+  std::optional<PickedRows> picked_;
+  uint32_t entry_ = 0;  // The next to look at.
+  uint32_t end_ = 0;
+  Indices listed_;  // Scattered entries that wait to be tested together.
+
+  // Of the chunk in the making.
+  Events::Found found_;
+  size_t steps_ = 0;
 };
 
 // Those of `times`, which are ascending and disjoint, that hold any time from `first` to `last`.

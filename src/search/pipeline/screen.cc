@@ -104,11 +104,9 @@ const Events* Screen::list(std::span<const VetoPlan> vetoes) {
     times.clear();
     for (const Interval& each : both) extend(times, each);
   }
-  const size_t batches = reader_.open_batches();
   Scan scan(reader_, role, std::move(times));
   if (Events events = scan.next(kWindowChunk, room_for_look(reader_.held_events())); scan.done())
     return &lists_.emplace_back(std::move(events));
-  reader_.close_from(batches);
   return nullptr;
 }
 

@@ -47,16 +47,13 @@ Matches scan_for_close(const Tuples& anchors, const Events& events, const Condit
 
 // Holds nearly all events of the page's segment, by a sample of them.
 Grid::Box usual_places(Reader& reader, std::span<const size_t, 3> columns) {
-  static const std::set<size_t> kNoOthers;
   const Timeline::Segment& home = reader.home();
   const uint32_t stride = parts_for(parts_for(home.rows, kUnitRows), kBoxUnits) * kUnitRows;
   Indices rows;
   for (uint32_t first = 0; first < home.rows; first += stride)
     rows.append_range(std::views::iota(first, std::min(first + kUnitRows, home.rows)));
   const Reader::Scope scope(reader);
-  std::vector<Place> places(rows.size());
-  std::ranges::iota(places, reader.open(home, std::move(rows), kNoOthers) * kBatchRows);
-  const Events sample(reader, std::move(places));
+  const Events sample(reader, home, rows);
   Grid::Box box{};
   for (size_t axis = 0; const double* all : sample.widened(columns)) {
     std::vector<double> values(all, all + sample.size());
