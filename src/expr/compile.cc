@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/error.h"
+#include "expr/elementary_kernels.h"
 #include "expr/emitter.h"
 #include "expr/lookup.h"
 #include "expr/mistakes.h"
@@ -32,9 +33,7 @@ double extra_cost_of(Op op) {
   using enum Op;
   if (op == kDivide || op == kLineDistance) return 1;
   if (op == kFloorDivide || op == kModulo) return 5;
-  constexpr std::array kElementary{kPower, kExp,  kLog,  kLog10, kSin,  kCos,
-                                   kAsin,  kAcos, kAtan, kTanh,  kAtan2};
-  return std::ranges::contains(kElementary, op) ? 50 : 0;
+  return elementary::kernel_for(op) ? 3 : 0;
 }
 
 // False unless it only asks whether one input is any of some integers.

@@ -2,7 +2,9 @@
 
 #include <quadmath.h>
 
+#include <bit>
 #include <cmath>
+#include <cstdint>
 #include <numbers>
 
 namespace corrow::expr::elementary {
@@ -16,7 +18,9 @@ constexpr long double kDoubt = 0x1p-60L;
 // too.
 template <auto kQuick, auto kPrecise>
 double nearest(auto... arguments) {
+  if (sizeof...(arguments) == 1 && (std::isnan(arguments) || ...)) return NAN;
   const long double estimate = kQuick(arguments...);
+  if (std::isnan(estimate)) return NAN;
   const auto inner = static_cast<double>(estimate * (1 - kDoubt));
   const auto outer = static_cast<double>(estimate * (1 + kDoubt));
   return inner == outer ? inner : static_cast<double>(kPrecise(arguments...));
@@ -33,7 +37,39 @@ long double quick_pow(double x, double y) {
   return exp2l(rest) * std::ldexp(1.0, static_cast<int>(whole));
 }
 
+Precise precise(__float128 value) {
+  const auto high = static_cast<double>(value);
+  return {high, static_cast<double>(value - high)};
+}
+
+Period period(__float128 value) {
+  const auto high = std::bit_cast<double>(std::bit_cast<uint64_t>(static_cast<double>(value)) >> 31 << 31);
+  const Precise rest = precise(value - high);
+  return {high, rest.high, rest.low};
+}
+
+Tables make_tables() {
+  constexpr size_t kSteps = Tables::kSteps;
+  const __float128 pi = acosq(-1), step = pi / (2 * kSteps);
+  Tables tables{precise(pi), precise(logq(2)), precise(1 / logq(10)), period(logq(2) / kSteps), period(step)};
+  for (size_t i = 0; i < 2 * kSteps; ++i) {
+    const __float128 share = static_cast<__float128>(i) / kSteps;
+    tables.logarithms.push_back(precise(logq(share)));
+    tables.sines.push_back(precise(sinq(step * i)));
+    if (i > kSteps) continue;
+    tables.powers.push_back(precise(exp2q(share)));
+    tables.arc_tangents.push_back(precise(atanq(share)));
+  }
+  for (const auto [high, low] : std::vector(tables.sines)) tables.sines.push_back({-high, -low});
+  return tables;
+}
+
 }  // namespace
+
+const Tables& Tables::get() {
+  static const Tables tables = make_tables();
+  return tables;
+}
 
 double exp(double x) { return nearest<expl, expq>(x); }
 double log(double x) { return nearest<logl, logq>(x); }

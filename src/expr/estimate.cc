@@ -45,22 +45,6 @@ bool squares(const Node& node) {
                                : left.op == Op::kInput && right.op == Op::kInput && left.input == right.input;
 }
 
-Estimate apply(const IntervalRules& rules, const Operation& operation, std::span<const Estimate> operands) {
-  return operation.is_function ? estimate_function(*operation.node, operands)
-                               : rules.apply(operation, operands);
-}
-
-// Those of all operands that vary, if they are the same.
-const uint8_t* common_codes(std::span<const Estimates* const> operands) {
-  const uint8_t* codes = nullptr;
-  for (const Estimates* operand : operands) {
-    if (operand->is_uniform) continue;
-    if (!operand->codes || (codes && codes != operand->codes)) return nullptr;
-    codes = operand->codes;
-  }
-  return codes;
-}
-
 absl::InlinedVector<Estimate, 4> estimate_each(const std::vector<NodePtr>& nodes,
                                                const Assumptions& assumptions) {
   absl::InlinedVector<Estimate, 4> all;
@@ -70,11 +54,7 @@ absl::InlinedVector<Estimate, 4> estimate_each(const std::vector<NodePtr>& nodes
 
 }  // namespace
 
-Operation::Operation(const Node& its_node) : node(&its_node), is_square(squares(its_node)) {
-  const Op op = its_node.op;
-  is_function = op == Op::kLookup || (op == Op::kPower && !is_square) || op == Op::kFloorDivide ||
-                op == Op::kModulo || (Op::kInt <= op && op <= Op::kAtan2);
-}
+Operation::Operation(const Node& its_node) : node(&its_node), is_square(squares(its_node)) {}
 
 Estimate possible_values(const Input& input) {
   switch (input.source) {
@@ -94,8 +74,7 @@ Estimate possible_values(const Input& input) {
 Estimate estimate(const Node& node, const Assumptions& assumptions) {
   if (node.op == Op::kNumber) return estimate_number(node.number);
   if (node.op == Op::kInput) return estimate_input(node.input, assumptions);
-  const IntervalRules& rules = IntervalRules::best();
-  const Estimate direct = apply(rules, Operation(node), estimate_each(node.operands, assumptions));
+  const Estimate direct = interval_rules::apply(Operation(node), estimate_each(node.operands, assumptions));
   auto is_length = [](const Input& input) {
     return input.source == Source::kR || input.source == Source::kRho || input.source == Source::kDistance;
   };
@@ -104,7 +83,7 @@ Estimate estimate(const Node& node, const Assumptions& assumptions) {
   if (!length) return direct;
   auto parts = estimate_each(length->parts, assumptions);
   parts.push_back(direct);
-  return rules.apply(Operation(*length), parts);
+  return interval_rules::apply(Operation(*length), parts);
 }
 
 // By bisection, among limits at which an estimate proves that the cut fails.
@@ -164,117 +143,19 @@ void Estimator::add(const Node& node, bool finds_lengths) {
   steps_.push_back({Operation(node), pushed});
 }
 
-bool Estimator::reads_bits() const {
-  return std::ranges::any_of(steps_, [](const Step& step) {
-    const Op op = step.operation.node ? step.operation.node->op : Op::kNumber;
-    return (Op::kEqual <= op && op <= Op::kLessOrGreater) || (Op::kBitAnd <= op && op <= Op::kShiftRight);
-  });
-}
-
-Estimator Estimator::within(std::span<const Estimate> all) const {
-  const IntervalRules& rules = IntervalRules::best();
-  Estimator folded;
-  folded.expression_ = expression_;
-  std::vector<Estimate> values;
-  std::vector<size_t> starts;  // Of each value's steps.
-  for (const Step& step : steps_) {
-    const size_t first = values.size() - step.operands;
-    const Estimate value = !step.pushes() ? apply(rules, step.operation, std::span(values).subspan(first))
-                           : step.input   ? all[*step.input]
-                                          : step.constant;
-    values.resize(first);
-    values.push_back(value);
-    starts.resize(first + 1, folded.steps_.size());
-    const bool is_one = !value.nan && value.range.low == value.range.high;
-    if (is_one) folded.steps_.resize(starts.back());
-    folded.steps_.push_back(is_one ? Step{.constant = value} : step);
-  }
-  for (Step& step : folded.steps_) {
-    if (!step.input) continue;
-    const Input& input = inputs_[*step.input];
-    step.input = std::ranges::find(folded.inputs_, input) - folded.inputs_.begin();
-    if (step.input == folded.inputs_.size()) folded.inputs_.push_back(input);
-  }
-  return folded;
-}
-
 Estimate Estimator::run(std::span<const Estimate> inputs) const {
   thread_local std::vector<Estimate> room;
   if (room.size() < steps_.size()) room.resize(steps_.size());
-  const IntervalRules& rules = IntervalRules::best();
   Estimate* top = room.data();
   for (const Step& step : steps_) {
     top -= step.operands;
     if (step.pushes())
       *top = step.input ? inputs[*step.input] : step.constant;
     else
-      *top = apply(rules, step.operation, {top, step.operands});
+      *top = interval_rules::apply(step.operation, {top, step.operands});
     ++top;
   }
   return top[-1];
-}
-
-void Estimator::apply_function(size_t step, std::span<const Estimates* const> operands, const uint8_t* codes,
-                               size_t count, Memo& memo, Estimates& out) const {
-  absl::InlinedVector<Estimate, 4> own(operands.size());
-  auto of_lane = [&](size_t lane) {
-    for (size_t index = 0; index < own.size(); ++index) own[index] = (*operands[index])[lane];
-    return estimate_function(*steps_[step].operation.node, own);
-  };
-  out.clear(/*with_bits=*/false);
-  if (!codes) {
-    for (size_t lane = 0; lane < count; ++lane) out.set(lane, of_lane(lane));
-    return;
-  }
-  memo.steps_.resize(steps_.size());
-  if (!memo.steps_[step]) memo.steps_[step] = std::make_unique<Memo::OfStep>();
-  auto& [states, low, high] = *memo.steps_[step];
-  uint64_t nan = 0;
-  for (size_t lane = count; lane-- > 0;) {
-    const uint8_t code = codes[lane];
-    if (states[code] == Memo::OfStep::kUnknown) [[unlikely]] {
-      const Estimate value = of_lane(lane);
-      low[code] = value.range.low, high[code] = value.range.high;
-      states[code] = value.nan ? Memo::OfStep::kPerhapsNan : Memo::OfStep::kNumbers;
-    }
-    out.low[lane] = low[code], out.high[lane] = high[code];
-    nan = 2 * nan + states[code];
-  }
-  out.nan = nan;
-}
-
-const Estimates& Estimator::operator()(std::span<const Estimates> inputs, size_t count, Memo& memo) const {
-  // Each place of the stack has room for two, so that no result overwrites its first operand.
-  thread_local std::vector<std::unique_ptr<std::array<Estimates, 2>>> room;
-  thread_local std::vector<const Estimates*> values;
-  if (values.size() < steps_.size()) values.resize(steps_.size());
-  const IntervalRules& rules = IntervalRules::best();
-  size_t top = 0;
-  for (size_t index = 0; index < steps_.size(); ++index, ++top) {
-    const Step& step = steps_[index];
-    top -= step.operands;
-    if (top == room.size()) room.push_back(std::make_unique<std::array<Estimates, 2>>());
-    if (step.input) {
-      values[top] = &inputs[*step.input];
-      continue;
-    }
-    const std::span<const Estimates* const> operands(&values[top], step.operands);
-    Estimates& out = (*room[top])[values[top] == room[top]->data()];
-    if (step.pushes()) {
-      out.fill(step.constant);
-    } else if (std::ranges::all_of(operands, &Estimates::is_uniform)) {
-      absl::InlinedVector<Estimate, 4> own;
-      for (const Estimates* operand : operands) own.push_back((*operand)[0]);
-      out.fill(apply(rules, step.operation, own));
-    } else {
-      const uint8_t* const codes = common_codes(operands);
-      step.operation.is_function ? apply_function(index, operands, codes, count, memo, out)
-                                 : rules.apply(step.operation, operands, count, out);
-      out.codes = codes;
-    }
-    values[top] = &out;
-  }
-  return *values.front();
 }
 
 }  // namespace corrow::expr

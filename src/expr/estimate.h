@@ -9,7 +9,6 @@
 
 namespace corrow::expr {
 
-struct Estimates;
 struct SquaredLength;
 
 // Holds every value that a node can have: interval arithmetic. A condition's values are 0 and 1.
@@ -45,21 +44,17 @@ struct Operation {
 
   const Node* node = nullptr;
   const SquaredLength* length = nullptr;
-  bool is_square = false;    // Of the first operand.
-  bool is_function = false;  // Its rule is in function_ranges.h, and not in interval_rules.h.
+  bool is_square = false;  // Of the first operand.
 };
 
 // The same estimates of one expression, made ready to be worked out for many rows. Safe to use from many
 // threads.
 class Estimator {
  public:
-  class Memo;
-
   explicit Estimator(Expression expression);
 
   // `distance` is one input, also where it is written out by hand. So are `r` and `rho`.
   const std::vector<Input>& inputs() const { return inputs_; }
-  size_t steps() const { return steps_.size(); }
   // `value_of(index)` estimates each of inputs(). It may use any estimator itself.
   template <class ValueOf>
   Estimate operator()(ValueOf value_of) const {
@@ -67,19 +62,8 @@ class Estimator {
     for (size_t input = 0; input < inputs_.size(); ++input) inputs.push_back(value_of(input));
     return run(inputs);
   }
-  // For `count` rows at once. The result lasts until the thread's next such call. With one memo, each code of
-  // an input must always stand for the same, and so must each uniform input.
-  const Estimates& operator()(std::span<const Estimates> inputs, size_t count, Memo& memo) const;
-  // Whether anything needs Estimates::has_bits of the inputs.
-  bool reads_bits() const;
-
-  // For rows whose inputs lie within `all`: each part that is then one number, such as a table by run in one
-  // run, is worked out beforehand. Inputs that only such parts read are left out.
-  Estimator within(std::span<const Estimate> all) const;
 
  private:
-  Estimator() = default;
-
   struct Step {
     bool pushes() const { return !operation.node && !operation.length; }
 
@@ -93,8 +77,6 @@ class Estimator {
 
   void add(const Node& node, bool finds_lengths = true);
   Estimate run(std::span<const Estimate> inputs) const;
-  void apply_function(size_t step, std::span<const Estimates* const> operands, const uint8_t* codes,
-                      size_t count, Memo& memo, Estimates& out) const;
 
   Expression expression_;
   std::vector<Input> inputs_;

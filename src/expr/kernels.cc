@@ -5,7 +5,7 @@
 #include <cmath>
 #include <type_traits>
 
-#include "expr/elementary.h"
+#include "expr/elementary_kernels.h"
 #include "expr/lookup.h"
 #include "expr/marks.h"
 #include "expr/real_division.h"
@@ -245,24 +245,16 @@ Kernel operator_kernel(Op op, double) {
     case kDivide: return each_row<T, 2>([](T a, T b) { return a / b; });
     case kFloorDivide: return each_row<T, 2>([](T a, T b) { return real_floor_divide(a, b); });
     case kModulo: return each_row<T, 2>([](T a, T b) { return real_modulo(a, b); });
-    case kPower: return each_row<T, 2>([](T a, T b) { return elementary::pow(a, b); });
     case kNegate: return each_row<T, 1>([](T a) { return -a; });
     case kSqrt: return each_row<T, 1>([](T a) { return std::sqrt(a); });
     case kAbs: return each_row<T, 1>([](T a) { return std::abs(a); });
     case kMin: return each_row<T, 2>([](T a, T b) { return a < b || std::isnan(a) ? a : b; });
     case kMax: return each_row<T, 2>([](T a, T b) { return a > b || std::isnan(a) ? a : b; });
-    case kExp: return each_row<T, 1>([](T a) { return elementary::exp(a); });
-    case kLog: return each_row<T, 1>([](T a) { return elementary::log(a); });
-    case kLog10: return each_row<T, 1>([](T a) { return elementary::log10(a); });
-    case kSin: return each_row<T, 1>([](T a) { return elementary::sin(a); });
-    case kCos: return each_row<T, 1>([](T a) { return elementary::cos(a); });
-    case kAsin: return each_row<T, 1>([](T a) { return elementary::asin(a); });
-    case kAcos: return each_row<T, 1>([](T a) { return elementary::acos(a); });
-    case kAtan: return each_row<T, 1>([](T a) { return elementary::atan(a); });
-    case kTanh: return each_row<T, 1>([](T a) { return elementary::tanh(a); });
     case kInt: return each_row<T, 1>([](T a) { return std::abs(a) < 0x1p63 ? static_cast<int64_t>(a) : 0; });
     case kFloor: return each_row<T, 1>([](T a) { return std::floor(a); });
-    case kAtan2: return each_row<T, 2>([](T a, T b) { return elementary::atan2(a, b); });
+    case kPower: case kExp: case kLog: case kLog10: case kSin: case kCos: case kAsin: case kAcos: case kAtan:
+    case kTanh: case kAtan2:
+      return elementary::kernel_for(op);
     case kLineDistance: return each_row<T, 9>([](auto... values) { return line_distance(values...); });
     case kNumber: case kInput: case kAnd: case kOr: case kNot: case kLess: case kLessEqual: case kEqual:
     case kNotEqual: case kLessOrGreater: case kBitAnd: case kBitOr: case kBitNot: case kShiftLeft:

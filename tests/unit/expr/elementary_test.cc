@@ -1,5 +1,7 @@
 #include "expr/elementary.h"
 
+#include <hwy/targets.h>
+
 #include <cmath>
 
 #include "fixtures.h"
@@ -35,6 +37,64 @@ TEST(Elementary, APowerIsTheNearestFloat) {
     const long double precise = powl(x, y);
     ASSERT_LE(std::ldexp(std::abs(elementary::pow(x, y) - precise), 63 - std::ilogb(precise)), 1024 + 3)
         << std::format("{:a} ** {:a}", x, y);
+  }
+}
+
+double drawn_argument(Dice& dice) {
+  const double sign = dice.pick({1, 1, -1}), near_zero = std::exp2(dice.between(-60, 0));
+  switch (dice.below(8)) {
+    case 0:
+      return dice.pick<double>({0, 1, 2, 3, 10, 0.5, 1e-310, 1e300, 709.5, INFINITY, NAN}) * sign;
+    case 1:
+      return sign * std::exp2(dice.between(-1, 1) * dice.pick({10, 25, 1070}));
+    case 2:
+      return dice.pick({0, 1, -1}) + sign * near_zero;
+    case 3:
+      return static_cast<double>(dice.below(4000)) * dice.pick({M_PI / 2, M_PI / 1024, 1. / 512}) +
+             sign * near_zero;
+    case 4:
+      return static_cast<float>(dice.between(-20, 20));
+    default:
+      return sign * dice.between(0, dice.pick({0.02, 1.0, 1.0, 7.0}));
+  }
+}
+
+TEST(Elementary, ManyAtOnceGiveWhatEachDoesAlone) {
+  const std::vector<std::pair<const char*, double (*)(double, double)>> cases = {
+      {"exp(u)", [](double u, double) { return elementary::exp(u); }},
+      {"log(u)", [](double u, double) { return elementary::log(u); }},
+      {"log10(u)", [](double u, double) { return elementary::log10(u); }},
+      {"sin(u)", [](double u, double) { return elementary::sin(u); }},
+      {"cos(u)", [](double u, double) { return elementary::cos(u); }},
+      {"asin(u)", [](double u, double) { return elementary::asin(u); }},
+      {"acos(u)", [](double u, double) { return elementary::acos(u); }},
+      {"atan(u)", [](double u, double) { return elementary::atan(u); }},
+      {"tanh(u)", [](double u, double) { return elementary::tanh(u); }},
+      {"atan2(u, v)", elementary::atan2},
+      {"u**v", elementary::pow},
+      {"u**3", [](double u, double) { return elementary::pow(u, 3); }},
+      {"u**8", [](double u, double) { return elementary::pow(u, 8); }},
+      {"u**-61.5", [](double u, double) { return elementary::pow(u, -61.5); }}};
+  for (const uint64_t seed : seeds(1)) {
+    Dice dice(seed);
+    std::vector<double> us(100'003), vs(us.size()), found(us.size());
+    for (auto* all : {&us, &vs}) std::ranges::generate(*all, [&] { return drawn_argument(dice); });
+    const Schema schema{{"u", Type::kFloat64}, {"v", Type::kFloat64}};
+    for (const auto& [text, alone] : cases) {
+      const std::vector wanted(std::from_range, std::views::zip_transform(alone, us, vs));
+      for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+        hwy::SetSupportedTargetsForTest(target);
+        const Program program(parse_value({"value", text}, {}), Layout::of(schema));
+        hwy::SetSupportedTargetsForTest(0);
+        const std::array<Values, 2> inputs{{{us.data()}, {vs.data()}}};
+        program.evaluate(std::span(inputs).first(program.inputs().size()), found);
+        for (const auto [u, v, got, want] : std::views::zip(us, vs, found, wanted))
+          ASSERT_TRUE(std::isnan(want) ? std::isnan(got)
+                                       : std::bit_cast<uint64_t>(got) == std::bit_cast<uint64_t>(want))
+              << std::format("{} of {:a}, {:a} is {:a}, not {:a}, with {}", text, u, v, want, got,
+                             hwy::TargetName(target));
+      }
+    }
   }
 }
 

@@ -1,9 +1,8 @@
-// Holds the estimates of drawn formulas against the exact evaluator, on rows that share codes as in a sketch.
-#include <hwy/targets.h>
+// Holds the estimates of drawn formulas against the exact evaluator, on rows that share their ranges.
 
 #include <cmath>
 
-#include "expr/interval_rules.h"
+#include "expr/estimate.h"
 #include "expr/lookup.h"
 #include "fixtures.h"
 #include "support/dice.h"
@@ -116,7 +115,7 @@ struct Coded {
   std::vector<Estimate> book;
   std::array<uint8_t, kRows> codes{};
 };
-using Sketch = std::map<std::string, Coded>;
+using Ranges = std::map<std::string, Coded>;
 
 std::vector<double> exact_values(const Expression& value, const Table& table) {
   const Schema schema = table.schema();
@@ -128,31 +127,11 @@ std::vector<double> exact_values(const Expression& value, const Table& table) {
   return values;
 }
 
-Estimate one_by_one(const Estimator& estimator, const Sketch& sketch, size_t row) {
+Estimate one_by_one(const Estimator& estimator, const Ranges& ranges, size_t row) {
   return estimator([&](size_t input) {
-    const Coded& column = sketch.at(estimator.inputs()[input].name);
+    const Coded& column = ranges.at(estimator.inputs()[input].name);
     return column.book[column.codes[row]];
   });
-}
-
-// In batches of any size, with codes or without.
-std::vector<Estimate> in_batches(const Estimator& estimator, const Sketch& sketch, Dice& dice) {
-  std::vector<Estimate> all;
-  std::vector<Estimates> inputs(estimator.inputs().size());
-  Estimator::Memo memo;
-  while (all.size() < kRows) {
-    const size_t first = all.size(), count = std::min(dice.pick<size_t>({1, 7, 33, 64, 64}), kRows - first);
-    for (const auto& [input, lanes] : std::views::zip(estimator.inputs(), inputs)) {
-      const Coded& column = sketch.at(input.name);
-      lanes.clear(estimator.reads_bits());
-      for (size_t lane = 0; lane < count; ++lane) lanes.set(lane, column.book[column.codes[first + lane]]);
-      if (!dice.one_in(4)) lanes.codes = &column.codes[first];
-      if (column.book.size() == 1) lanes.fill(column.book[0]);
-    }
-    const Estimates& found = estimator(inputs, count, memo);
-    for (size_t lane = 0; lane < count; ++lane) all.push_back(found[lane]);
-  }
-  return all;
 }
 
 // Returns how many estimates were one number, or NaN alone.
@@ -165,8 +144,8 @@ size_t hold_drawn_formulas(uint64_t seed) {
   size_t sharp = 0;
   for (int round = 0; round < 1500; ++round) {
     const std::string text = round % 2 == 0 ? dice.condition(2) : dice.value(1 + round % 3);
-    Sketch sketch;
-    for (const Column& column : table.columns) sketch.try_emplace(column.field.name, column, dice);
+    Ranges ranges;
+    for (const Column& column : table.columns) ranges.try_emplace(column.field.name, column, dice);
     Expression formula;
     std::vector<double> exact;
     if (refusal([&] {
@@ -176,15 +155,13 @@ size_t hold_drawn_formulas(uint64_t seed) {
         }) != "(accepted)")
       continue;
     const Estimator estimator(formula);
-    const std::vector<Estimate> all = in_batches(estimator, sketch, dice);
     for (size_t row = 0; row < kRows; ++row) {
-      const Estimate found = all[row], alone = one_by_one(estimator, sketch, row);
+      const Estimate found = one_by_one(estimator, ranges, row);
       const auto [low, high] = found.range;
       const bool holds = std::isnan(exact[row]) ? found.nan : low <= exact[row] && exact[row] <= high;
-      if (!holds || found.range != alone.range || found.nan != alone.nan) {
-        ADD_FAILURE() << std::format(
-            "{} is {}. It is estimated as {} to {}, and alone as {} to {}. Seed {}, row {}", text, exact[row],
-            low, high, alone.range.low, alone.range.high, seed, row);
+      if (!holds) {
+        ADD_FAILURE() << std::format("{} is {}. It is estimated as {} to {}. Seed {}, row {}", text,
+                                     exact[row], low, high, seed, row);
         break;
       }
       sharp += found.nan ? low > high : low == high;
@@ -193,18 +170,8 @@ size_t hold_drawn_formulas(uint64_t seed) {
   return sharp;
 }
 
-TEST(Estimates, HoldWhatEachRowGivesWithEveryInstructionSet) {
-  for (const uint64_t seed : seeds(3)) {
-    std::map<const IntervalRules*, size_t> sharp;
-    for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
-      hwy::SetSupportedTargetsForTest(target);
-      SCOPED_TRACE(hwy::TargetName(target));
-      if (!sharp.contains(&IntervalRules::best())) sharp[&IntervalRules::best()] = hold_drawn_formulas(seed);
-    }
-    hwy::SetSupportedTargetsForTest(0);
-    EXPECT_GT(sharp.begin()->second, 80000);
-    for (const size_t each : sharp | std::views::values) EXPECT_EQ(each, sharp.begin()->second);
-  }
+TEST(Estimates, HoldWhatEachRowGives) {
+  for (const uint64_t seed : seeds(3)) EXPECT_GT(hold_drawn_formulas(seed), 80000);
 }
 
 }  // namespace

@@ -164,15 +164,6 @@ TEST(Fuzz, AnEstimatorNeverRulesOutWhatARowGives) {
                              std::span(rows).first(dice.pick({1, 1, 2, 3})));
         });
         const bool passes = std::ranges::contains(passed, row);
-        std::vector<Estimate> all;
-        for (const Input& input : estimator.inputs())
-          all.push_back(
-              estimate_of(*table.find(input.name), std::array{row, dice.pick({row, dice.below(kRows)})}));
-        const Estimator folded = estimator.within(all);
-        ASSERT_TRUE(folded([&](size_t input) {
-                      return estimate_of(*table.find(folded.inputs()[input].name), {&row, 1});
-                    }).can_be(passes))
-            << text;
         ASSERT_TRUE(found.can_be(passes)) << text << ", seed " << seed << ", row " << row;
         proofs += !found.can_be(!passes);
       }
