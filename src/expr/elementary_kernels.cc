@@ -98,7 +98,7 @@ HWY_INLINE Reals polynomial(Reals x, const std::array<double, kTerms>& terms) {
 
 // Takes the nearest multiple of `step` from `x`, and says how many steps that was. They are under 2^30.
 HWY_INLINE Sum reduced(Sum x, const Period& step, Integers& steps) {
-  const Reals count = hn::Round(x.high * real(1 / step.high));
+  const Reals count = hn::Round(x.high * real(1 / (step.high + step.middle)));
   steps = hn::ConvertInRangeTo(kIntegers, count);
   const Sum middle = product_of(count, real(-step.middle));
   const Sum rest = sum_of(hn::NegMulAdd(count, real(step.high), x.high), middle.high);

@@ -7,6 +7,13 @@ import pytest
 from .random_events import EPOCH
 
 SECOND = 10**9
+SEARCH = {
+    "prompt": "2.5 < energy < 12 and psd < 0.5",
+    "delayed": "energy < 2.5",
+    "window": ["0 ns", "1 ms"],
+    "runs": [2],
+    "vetoes": [{"events": "energy > 100", "around": "prompt", "window": ["-3 s", "0 ns"]}],
+}
 
 
 def run_of(number, **more):
@@ -16,16 +23,22 @@ def run_of(number, **more):
     return {"run": [number] * 5, "event": np.arange(5), "time": times, "energy": energies} | more
 
 
-@pytest.mark.xfail(
-    strict=True, raises=corrow.InputError, reason="every cut is held against all runs in reach"
-)
 def test_a_cut_on_the_prompt_needs_no_column_outside_the_scope(db):
     snapshot = db.load([run_of(1), run_of(2, psd=[0.1] * 5)])
-    found = snapshot.search(
-        prompt="2.5 < energy < 12 and psd < 0.5",
-        delayed="energy < 2.5",
-        window=["0 ns", "1 ms"],
-        runs=[2],
-        vetoes=[{"events": "energy > 100", "around": "prompt", "window": ["-3 s", "0 ns"]}],
-    )
+    found = snapshot.search(**SEARCH)
+    assert found.count() == 1
     assert found.table["prompt_event"].to_pylist() == [2]
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        {"runs": [1, 2]},
+        {"delayed": "energy < 2.5 and psd < 0.5"},
+        {"vetoes": [{"events": "psd > 0.5", "around": "prompt", "window": ["-3 s", "0 ns"]}]},
+    ],
+)
+def test_a_run_that_a_cut_may_be_put_to_needs_its_column(db, change):
+    snapshot = db.load([run_of(1), run_of(2, psd=[0.1] * 5)])
+    with pytest.raises(corrow.InputError, match="run 1 has no column `psd`"):
+        snapshot.search(**SEARCH | change).count()

@@ -132,9 +132,9 @@ bool has_several_schemas(const Timeline& timeline) { return all_variants(timelin
 
 CommonSchema common_schema(const Timeline& timeline, const PromptScope& scope, Offsets reach) {
   const Variants all = all_variants(timeline);
-  if (all.size() <= 1 || scope.is_everything()) return {schema_of(all), all};
+  if (all.size() <= 1 || scope.is_everything()) return {schema_of(all), all, all};
   const Variants reached = variants_among(runs_in_reach(timeline, scope, reach));
-  return {schema_of(reached.empty() ? all : reached), reached};
+  return {schema_of(reached.empty() ? all : reached), reached, variants_among(runs_in_reach(timeline, scope, {}))};
 }
 
 CommonSchema common_schema(const Timeline& timeline, std::span<const uint32_t> variants) {

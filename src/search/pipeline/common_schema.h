@@ -9,6 +9,9 @@ namespace corrow {
 struct CommonSchema {
   Schema schema;  // Every column of any run in reach, in the type that best holds its values.
   std::vector<const Timeline::Run*> variants;  // The first of those runs with each distinct schema.
+  // The same among the runs in scope. A plan that is given its variants has none,
+  // since the first plan has checked them.
+  std::vector<const Timeline::Run*> in_scope;
 
   // What names them to another plan.
   std::vector<uint32_t> variant_runs() const;

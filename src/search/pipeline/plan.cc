@@ -291,11 +291,19 @@ expr::Program Plan::compile(const Expression& expression) const {
                                                  timeline->watermark > kExact);
     return layout;
   };
-  auto in_run = [&](const Timeline::Run* run) {
-    return expr::Program(expression, layout_of(*run->schema, "run " + std::to_string(run->number)));
+  auto in_run = [&](const Timeline::Run* run, const Schema& own) {
+    return expr::Program(expression, layout_of(own, "run " + std::to_string(run->number)));
   };
-  if (columns.variants.size() == 1) return in_run(columns.variants.front());
-  for (const Timeline::Run* run : columns.variants) in_run(run);
+  if (columns.variants.size() == 1) return in_run(columns.variants.front(), *columns.variants.front()->schema);
+  for (const Timeline::Run* run : columns.in_scope) in_run(run, *run->schema);
+  // Other runs have no prompts, so they may lack what is read of those alone.
+  for (const Timeline::Run* run : columns.variants) {
+    if (std::ranges::contains(columns.in_scope, run)) continue;
+    Schema own = *run->schema;
+    for (const Field& field : schema())
+      if (needs.columns.contains(field.name) && !needs.columns_beyond.contains(field.name)) own.push_back(field);
+    in_run(run, own);
+  }
 
   // A snapshot without events has no columns to check against, and its searches find nothing.
   Schema assumed = schema();

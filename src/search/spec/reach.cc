@@ -4,6 +4,7 @@
 #include <map>
 
 #include "expr/program.h"
+#include "search/spec/quality.h"
 #include "search/spec/shifts.h"
 
 namespace corrow {
@@ -124,6 +125,10 @@ Needs needs_of(const SearchRequest& request, const SearchSpec& search) {
     });
     needs.table_reaches.push_back(beyond ? needs.reach : Offsets{});
   }
+  for (const expr::Input& input : expr::Expression::all_of(used).inputs())
+    if (input.subject != Subject::kPrompt) needs.columns_beyond.insert(input.name);
+  if (search.quality)
+    for (const Quality::Column& column : search.quality->columns) needs.columns_beyond.insert(column.name);
   used.insert(used.end(), {search.prompt, request.by.value_or(expr::Expression())});
   if (request.output == SearchOutput::kRows)
     for (const NamedValue& defined : search.defined) used.push_back(defined.value);
@@ -139,6 +144,7 @@ void Needs::join(const Needs& other) {
   reach = hull(reach, other.reach);
   std::ranges::transform(table_reaches, other.table_reaches, table_reaches.begin(), hull);
   columns.insert_range(other.columns);
+  columns_beyond.insert_range(other.columns_beyond);
   sums.append_range(other.sums);
 }
 
