@@ -26,6 +26,7 @@ constexpr size_t kGridTrial = 1 << 16;
 constexpr size_t kShortGridSpan = 16;
 constexpr size_t kLeastGridTries = 1 << 12;
 
+constexpr uint32_t kUnitRows = 64;
 constexpr size_t kBoxUnits = 16;  // Of rows, in the sample.
 
 std::vector<Nanos> all_shifted(std::span<const Nanos> times, Nanos offset) {
