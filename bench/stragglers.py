@@ -12,7 +12,6 @@ from argparse import ArgumentParser, Namespace
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
-from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from threading import Event
@@ -32,7 +31,6 @@ from bench.harness.readings import Reading
 
 SECOND = 10**9
 USERS = 40
-RUN_EVENTS = 250_000
 STANDARD = {"prompt": "energy > 3", "delayed": "1.9 <= energy <= 2.5", "window": ["1 us", "1 ms"]}
 OFF_TIME = STANDARD | {"window": ["1 s", "2 s"], "where": "distance <= 1.5 m"}
 ENDLESS = {"prompt": "energy > 0", "window": ["1 s", "200 s"], "where": "dt * energy_of_both < 1 ns"} | {
@@ -41,9 +39,9 @@ ENDLESS = {"prompt": "energy > 0", "window": ["1 s", "200 s"], "where": "dt * en
 
 
 def add_arguments(parser: ArgumentParser) -> None:
-    setup.add_arguments(parser, cores=9)
+    setup.add_arguments(parser, cores=9, entries=12e6)
     parser.set_defaults(nodes=12)
-    parser.add_argument("--runs", type=int, default=48, help=f"of {RUN_EVENTS} events")
+    parser.add_argument("--runs", type=int, default=48, help="each one segment")
     parser.add_argument("--seconds", type=float, default=15, help="of each row")
     parser.add_argument("--only", nargs="+", choices=[*FAULTS, *LOADS], default=[*FAULTS, *LOADS])
 
@@ -110,11 +108,13 @@ class Observatory:
         cores = sorted(os.sched_getaffinity(0))
         self.cluster, self.seconds, self.cores, self.slow_core = cluster, options.seconds, cores[:-2], cores[-2]
         self.admin = cluster.connect()
+        self.run_events = int(options.entries / options.runs)
+        run_time = (self.run_events // 1000 + 10) * SECOND
         for run in range(options.runs):
-            made = events(run, 0, RUN_EVENTS, run * 300 * SECOND, RUN_EVENTS / 1000)
+            made = events(run, 0, self.run_events, run * run_time, self.run_events / 1000)
             self.admin.through(run % options.nodes).load(made)
         self.live, self.live_hz = self.admin.open_run(options.runs), 1000
-        self.live_run, self.live_events, self.live_time = options.runs, 0, options.runs * 300 * SECOND
+        self.live_run, self.live_events, self.live_time = options.runs, 0, options.runs * run_time
         self.settle()
         pin("self", cores[-1:])
         self.users = [self.admin.add_user(f"user-{number}") for number in range(USERS + 1)]
@@ -154,7 +154,7 @@ class Observatory:
         self.check(search, random.choice(self.snapshots).count(**self.fresh(search)))
 
     def pick(self) -> None:
-        run, event = random.randrange(self.live_run), random.randrange(RUN_EVENTS)
+        run, event = random.randrange(self.live_run), random.randrange(self.run_events)
         found = random.choice(self.snapshots).count(prompt=f"event == {event}", runs=[run])
         require(found == 1, "a pick finds its event")
 
@@ -277,7 +277,7 @@ def scans(site: Observatory) -> None:
 
 def burst(site: Observatory) -> None:
     """Three analysts watch the live run, whose rate is 100 times the usual for 10 s."""
-    watcher, waits = Database(replace(site.users[USERS]), "main"), list[float]()
+    watcher, waits = Database(site.users[USERS], "main", timeout=120), list[float]()
 
     def watch() -> None:
         waits.append(report.timed(lambda: watcher.snapshot().count(**STANDARD, runs=[site.live_run]))[0])
@@ -316,7 +316,7 @@ LOADS: dict[str, Callable[[Observatory], None]] = {
 
 
 def run(options: Namespace) -> None:
-    with setup.cluster(options, {"cores": 1, "cache_bytes": 128 << 20, "segment_rows": 1 << 18}) as cluster:
+    with setup.cluster(options, {"cores": 1, "cache_bytes": 128 << 20}) as cluster:
         site = Observatory(cluster, options)
         with meanwhile(site.append):
             healthy = site.row("healthy", nullcontext())

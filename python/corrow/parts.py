@@ -18,6 +18,7 @@ from corrow.wire import Call, Json, Node, encode
 
 Message = tuple[pa.RecordBatch, Json]
 
+_MOST_SLOW_GATEWAYS = 2  # That a request leaves for saying so.
 _MISSED_SIGN_OF_LIFE_SECONDS = 0.75  # A gateway sends a batch every 0.25 s.
 _PART_BYTES = 32 << 20
 # A stream is left, and the rest cut into parts, if this much is to come. What it had prepared is lost.
@@ -54,11 +55,17 @@ def _stream(gateways: Gateways, request: Json, first: Node | None = None) -> Gen
         batch, metadata = message
         return bool(batch.num_rows) or request.get("cursor") not in (None, metadata.get("cursor"))
 
+    slow_ones: list[Node] = []
+
     def resume() -> Work[Message]:
         ticket = encode(request)
 
         def work(call: Call) -> Generator[Message, None, None]:
             for batch, metadata in call.download(ticket, threads=first is None):
+                if metadata.get("slow") and len(slow_ones) < min(_MOST_SLOW_GATEWAYS, len(gateways) - 1):
+                    slow_ones.append(call.node)
+                    call.cancel()
+                    raise RetryableError(f"{call.node.address} is slow")
                 yield batch, metadata
                 if metadata.get("done"):
                     return

@@ -46,6 +46,7 @@ inline const std::map<std::string_view, std::string_view> kTotals = {
     {"hedged_bytes", "Bytes asked for a second time."},
     {"index_bytes_read", "Index read from this node's disks."},
     {"index_bytes_searched", "Bytes that searches read from storage."},
+    {"probations", "Times that this gateway has had all leave out a slow node."},
     {"raw_bytes_read", "Bytes of raw records read from this node's disks."},
     {"raw_disk_reads", "Reads that fetches asked of this node's disks."},
     {"raw_records_read", "Raw records read from this node's disks."},

@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kOverhead = 2ms;
 constexpr double kPoorPart = 0.25;
 // Eight bytes, at the 50 MB/s that a machine of one core reads and checks. See journal/cluster-runs.md.
-constexpr Duration kSketchOfRow = 160ns;
+constexpr Duration kReadOfRow = 160ns;
 
 // The median, but better than those in trouble.
 template <class T, class Worse>
@@ -21,10 +21,11 @@ T usual_of(std::vector<T> values, Worse worse) {
 
 }  // namespace
 
-Duration worth_a_move(uint32_t segment_rows) { return std::max(kWorthAMove, segment_rows * kSketchOfRow); }
+Duration worth_a_move(uint32_t segment_rows) { return std::max(kWorthAMove, segment_rows * kReadOfRow); }
 
 double Attention::share() const {
-  return std::chrono::duration<double>(work + kOverhead) / std::max(took, work + kOverhead);
+  const Duration served = work + disk.delivered + kOverhead;
+  return std::chrono::duration<double>(served) / std::max(took, served);
 }
 
 float Attention::slowest_relief(Duration patience) const {
@@ -39,11 +40,11 @@ bool Attention::is_poor(const Norm& norm) const {
          norm.slowness <= slowest_relief(norm.patience);
 }
 
-bool Attention::may_be_poor() const { return is_poor({1, kWorthAMove}); }
+bool Attention::may_be_poor() const { return is_poor({1, kWorthAMove / 2}); }
 
 Norm norm_of(std::vector<double> shares, size_t nodes, Duration patience) {
   // With too few nodes to compare, it lets a healthy disk seek a dozen times.
-  if (nodes <= kMostInTrouble) return {.share = 0.5, .patience = patience + kWorthAMove, .presumed = true};
+  if (nodes <= kMostInTrouble) return {.share = 0.5, .patience = patience + 2 * kWorthAMove, .presumed = true};
   if (shares.size() <= kMostInTrouble) return {};
   return {usual_of(std::move(shares), std::less()), patience};
 }

@@ -7,8 +7,8 @@
 
 namespace corrow {
 
-inline constexpr Duration kWorthAMove = 100ms;  // The least.
-// What it costs another holder to read the sketch of a segment. A search bears with a slow or silent node for
+inline constexpr Duration kWorthAMove = 50ms;  // The least.
+// What it costs another holder to read what a search needs of a segment. A search bears with a slow or silent node for
 // this long, so that a hiccup does not set the spares reading.
 Duration worth_a_move(uint32_t segment_rows);
 inline constexpr size_t kMostInTrouble = 2;
@@ -31,21 +31,18 @@ Norm norm_of(std::vector<double> shares, size_t nodes, Duration patience);
 // Likewise from the slownesses of their disks.
 float usual_slowness(std::vector<float> slownesses);
 
-// How much of a core a node gave to a call. A search judges its nodes by this and not by their times, since a
-// call that is long for its dense rows would be as long anywhere, and longer on a node that has nothing of
-// them in memory. One that mostly waits for a disk may do better elsewhere. One that waits for its turn on a
-// busy node would not, and moving it would only add to the load.
+// How much of a core or of a sound disk a node gave to a call. A search judges its nodes by this and not by
+// their times, since a call that is long for its dense rows would be as long anywhere, and longer on a node
+// that has nothing of them in memory.
 struct Attention {
   Duration took{};
   Duration work{};  // Processor time.
+  // The node is hard at work, at the usual pace. So the call just waits for its turn, as it would elsewhere.
   bool busy = false;
-  uint32_t backlog = 0;  // The node's.
   DiskWork disk;
 
   // From 0 to 1.
   double share() const;
-  // What it says of the share that a sound node gives. A busy node's says nothing against others.
-  double standard() const { return busy ? 1 : share(); }
   // The slowest disk to which the call is worth moving, and at least a sound one. A disk that is N times as
   // slow makes a move cost N times the `patience`, and one that keeps pace with it is busy, not failing.
   float slowest_relief(Duration patience) const;

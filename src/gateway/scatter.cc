@@ -6,6 +6,7 @@
 
 #include "gateway/grid.h"
 #include "worker/core_pace.h"
+#include "worker/homes.h"
 #include "worker/slice_job.h"
 
 namespace corrow {
@@ -21,12 +22,6 @@ constexpr double kCrowdDensity = 16;
 constexpr size_t kLeastCallBytes = 64 << 10;
 // Rows far ahead may fill the window. Those wanted sooner may then take this many windows in all.
 constexpr size_t kMostWindows = 3;
-// The spare of a burst's piece mostly has one already. So a node first sheds most of its other segments.
-constexpr int kTollForAPiece = 96;
-
-uint64_t rows_of_piece(const Timeline::Segment& segment, size_t pieces) {
-  return (segment.stored.rows + pieces - 1) / pieces;
-}
 
 }  // namespace
 
@@ -54,8 +49,8 @@ Scatter::~Scatter() {
   for (auto& [id, branch] : branches_) branch.cancel.request_stop();
 }
 
-// This is all that most slices cost the gateway: they go into the bundle of their home, or of the spare that
-// stands in for a silent one. Those that need more thought wait for dispatch().
+// This is all that most slices cost the gateway: each is dealt to one of its first two sound holders, and goes
+// into that node's bundle. Those that need more thought wait for dispatch().
 void Scatter::open(std::span<const Slice> slices) {
   std::vector<std::pair<const Timeline::Segment*, uint32_t>> places;
   places.reserve(slices.size());
@@ -71,68 +66,70 @@ void Scatter::open(std::span<const Slice> slices) {
   cold_patience_ = worth_a_move(most_rows);
   look_up_holders();
 
-  std::vector<Holders> answering(holders_.size());
-  for (const auto& [all, some] : std::views::zip(holders_, answering))
+  std::vector<Holders> sound(holders_.size());
+  for (const auto& [all, some] : std::views::zip(holders_, sound)) {
     std::ranges::copy_if(all, std::back_inserter(some),
-                         [this](NodeId node) { return !worker(node).stalled; });
-  const bool expects_rows = ledger_.density() > 0;
-  std::unordered_map<NodeId, std::vector<Slice>> bundles;
-  auto add = [&](const Slice& slice, std::optional<NodeId> node) {
-    if (!node || expects_rows) return wait_again(ledger_.open(slice));
-    std::vector<Slice>& bundle = bundles[*node];
-    if (bundle.empty()) bundle.reserve(5 * slices.size() / (4 * workers_.size()));
-    bundle.push_back(slice);
-  };
+                         [this](NodeId node) { return !worker(node).stalled && !worker(node).slow(); });
+  }
+  const Bursts bursts(*timeline_);
+  hands_.reserve(slices.size());
   for (const auto& [slice, place] : std::views::zip(slices, places)) {
-    const Timeline::Segment& its = *place.first;
-    const Holders& holders = answering[place.second];
-    const std::span<const NodeId> nodes = bursts_->nodes_of(its.stored);
-    if (nodes.empty()) {
-      add(slice,
-          holders.empty() ? std::nullopt : std::optional(Homes::home(its.stored.footer, holders, *prices_)));
+    const SegmentInfo& stored = place.first->stored;
+    const Holders holders = home_first(stored.footer, sound[place.second], *roster_);
+    if (holders.empty()) {
+      wait_again(ledger_.open(slice));
+      continue;
     }
-    for (size_t piece = 0; piece < nodes.size(); ++piece) {
-      const uint64_t rows = rows_of_piece(its, nodes.size());
-      const uint64_t first = its.first_row + piece * rows;
+    const size_t pieces = bursts.is_heavy(stored) ? holders.size() : 1;
+    const uint64_t rows = (stored.rows + pieces - 1) / pieces;
+    for (size_t piece = 0; piece < pieces; ++piece) {
+      const uint64_t first = place.first->first_row + piece * rows;
       const Slice part{std::max(slice.from, {first}), std::min(slice.end, first + rows)};
-      if (part.from.prompt < part.end) add(part, node_of_piece(nodes, piece, holders));
+      if (part.from.prompt >= part.end) continue;
+      hands_.emplace_back(part, bursts.weight(stored) * (part.end - part.from.prompt), holders[piece],
+                          holders[(piece + 1) % holders.size()]);
+    }
+  }
+  even_out(hands_, speeds());
+
+  std::unordered_map<NodeId, std::vector<Slice>> bundles;
+  const bool expects_rows = ledger_.density() > 0;
+  for (const Hand& hand : hands_) {
+    if (expects_rows) {
+      wait_again(ledger_.open(hand.slice));
+    } else {
+      bundles[hand.node].push_back(hand.slice);
     }
   }
   for (auto& [node, bundle] : bundles) {
     uint64_t rows = 0;
     for (const Slice& slice : bundle) rows += slice.end - slice.from.prompt;
-    const Part part = ledger_.open_bundle(std::move(bundle));
-    if (worker(node).slow()) {
-      for (const Part each : ledger_.unbundle(part)) wait_again(each);
-    } else {
-      assign(part, {node}, rows, 0);
-      worker(node).forming = {};
-    }
+    assign(ledger_.open_bundle(std::move(bundle)), {node}, rows, 0);
+    worker(node).forming = {};
   }
 }
 
-// A search knows only of its own holders that they are up.
-std::optional<NodeId> Scatter::node_of_piece(std::span<const NodeId> nodes, size_t piece,
-                                             const Holders& holders) const {
-  const auto found = workers_.find(nodes[piece]);
-  const bool answers = found != workers_.end() && !found->second.stalled;
-  if (holders.empty()) return answers ? std::optional(nodes[piece]) : std::nullopt;
-  const NodeId spare = holders[piece % holders.size()];
-  auto toll = [this](NodeId node) { return node < tolls_.size() ? tolls_[node] : 0; };
-  return answers && toll(nodes[piece]) < toll(spare) + kTollForAPiece ? nodes[piece] : spare;
+// Of the holders, by node. One that does not tell its cores is taken to be like this one.
+std::vector<double> Scatter::speeds() const {
+  const std::vector<Paces::Outlook> outlooks = context_.paces.outlook(lane_, *roster_);
+  auto cores_of = [this](NodeId node) { return (*roster_)[node].cores; };
+  std::vector<double> speeds;
+  for (const NodeId node : workers_ | std::views::keys) {
+    speeds.resize(std::max<size_t>(speeds.size(), node + 1));
+    speeds[node] = cores_of(node) > 0 ? cores_of(node) : std::max(cores_of(peers_.self()), 1U);
+    if (node < outlooks.size()) speeds[node] /= outlooks[node].slowness;
+  }
+  return speeds;
 }
 
-// The node of a burst's piece counts as one.
+// The node that it was dealt to comes first.
 Holders Scatter::holders_of(Part part) {
-  const Timeline::Segment& segment = segment_of(part);
-  Holders holders = holders_[volumes_.at(segment.stored.footer.volume)];
-  const std::span<const NodeId> nodes = bursts_->nodes_of(segment.stored);
-  if (nodes.empty() || holders.empty()) return Homes::home_first(segment.stored.footer, holders, *prices_);
-  const size_t piece = (part->slice.from.prompt - segment.first_row) / rows_of_piece(segment, nodes.size());
-  const NodeId first = node_of_piece(nodes, piece, holders).value_or(holders.front());
-  std::ranges::rotate(holders, holders.begin() + piece % holders.size());
-  holders.erase(std::ranges::remove(holders, first).begin(), holders.end());
-  holders.insert(holders.begin(), first);
+  const Address& footer = segment_of(part).stored.footer;
+  Holders holders = home_first(footer, holders_[volumes_.at(footer.volume)], *roster_);
+  const uint64_t row = part->slice.from.prompt;
+  const auto hand = std::ranges::upper_bound(hands_, row, {}, [](const Hand& each) { return each.slice.end; });
+  if (hand != hands_.end() && hand->slice.from.prompt <= row)
+    std::ranges::stable_partition(holders, [&](NodeId node) { return node == hand->node; });
   return holders;
 }
 
@@ -209,13 +206,13 @@ Scatter::Worker& Scatter::worker(NodeId node) {
 
 void Scatter::look_up_health(NodeId node, Worker& worker) const {
   const Standing standing =
-      peers_.health().standing(node, Work::kSearch, std::max(patience(), least_silence_));
+      peers_.health().standing(node, Work::kSearch, std::max({patience(), excused_, least_silence_}));
   worker.stalled = standing.silent;
   worker.lagging = standing.lag > 0s;
 }
 
-// Of the sound holders that have not failed the part and are not at work on it, the first. That is the
-// segment's home on every gateway, so just one node need keep its sketch in memory. Otherwise the least busy.
+// Of the sound holders that have not failed the part and are not at work on it, the first, which has it
+// in memory. Otherwise the least busy.
 //
 // Work leaves a node that answers only for a disk that is quick enough. If all are slow, a spare would be
 // later still, and its reads would hold up its own slices until those moved too. See
@@ -230,7 +227,7 @@ std::optional<Scatter::Choice> Scatter::choose(Part part, bool by_rank) {
     auto goes_there = [&](uint32_t call) { return calls_.at(call).node == node; };
     if (std::ranges::contains(part->tried, node) || std::ranges::any_of(part->calls, goes_there)) continue;
     const Worker& holder = worker(node);
-    if (holder.slowness.value_or(1) > most_slowness) continue;
+    if (holder.disk_slowness.value_or(1) > most_slowness) continue;
     const std::tuple cost(holder.stalled, holder.slow(), holder.warming, by_rank ? 0 : holder.rows);
     if (!best || cost < least) std::tie(best, least) = std::tuple(Choice{node, most_slowness}, cost);
     if (!is_attended && holder.slow() && !holder.stalled) most_slowness = 1;
@@ -298,7 +295,7 @@ Bytes Scatter::own_part_of_request(uint32_t id) {
 
 // This node's own branch goes last, since the work on its own slices would hold up the sending of the others.
 void Scatter::send_by_branches(const Bytes& common, std::vector<uint32_t> ids) {
-  const Grid grid(peers_.self(), context_.nodes > 0 ? context_.nodes : ids.size());
+  const Grid grid(peers_.self(), roster_->nodes.size());
   auto turn = [&](uint32_t id) {
     return grid.branch_of(calls_.at(id).node) - grid.branch_of(peers_.self()) - 1;
   };
@@ -359,10 +356,10 @@ void Scatter::receive(Clock::time_point until) {
   if (until > Clock::now()) inbox_->arrived.wait_until(lock, until, [this] { return inbox_->is_due(); });
   inbox_->urgent = false;
   auto replies = std::exchange(inbox_->replies, {});
-  const auto efforts = std::exchange(inbox_->efforts, {});
+  const auto words = std::exchange(inbox_->words, {});
   const auto branches = std::exchange(inbox_->branches, {});
   lock.unlock();
-  judge(replies);
+  judge(replies, words);
   for (auto& [id, reply, took] : replies) {
     if (!calls_.contains(id)) continue;  // Withdrawn.
     if (reply) {
@@ -378,9 +375,6 @@ void Scatter::receive(Clock::time_point until) {
     if (heard) continue;
     note_no_answer(branches_.at(number).head);
     bypass(number);
-  }
-  for (const auto& [id, known] : efforts) {
-    if (calls_.contains(id)) take_word(id, known);
   }
 }
 

@@ -8,10 +8,11 @@
 #include "gateway/allowance.h"
 #include "gateway/attention.h"
 #include "gateway/branches.h"
+#include "gateway/deal.h"
 #include "gateway/ledger.h"
-#include "membership/peers.h"
-#include "worker/homes.h"
-#include "worker/tolls.h"
+#include "gateway/paces.h"
+#include "gateway/probation.h"
+#include "worker/forecast.h"
 
 namespace corrow {
 
@@ -35,16 +36,15 @@ class Scatter {
   struct Context {
     Peers& peers;
     ObjectReader& reader;
-    const Homes& homes;
+    Probation::RosterNow roster;
+    Paces& paces;
+    Probation& probation;
+    Forecast& forecast;
     Branches& branches;
     Allowance& allowance;
     Counts& counts;
     size_t most_direct = SIZE_MAX;  // With more first calls than this, they go by branches.
-    size_t nodes = 0;               // Of the Grid, if it is known.
-    Tolls* tolls = nullptr;         // Unless the nodes are few.
     std::function<float()> stretch = [] { return 1; };  // Of this node: see CorePace.
-    // Told of each busy node's backlog.
-    std::function<void(NodeId, size_t)> on_backlog;
   };
 
   // `ledger` is empty.
@@ -101,13 +101,18 @@ class Scatter {
     std::expected<SliceReply, Error> reply;
     Duration took{};
   };
+  struct Word {
+    uint32_t call = 0;
+    std::optional<EffortReply> reply;
+    Duration took{};
+  };
   struct Inbox {
     std::mutex mutex;
     std::condition_variable arrived;
     std::vector<Answer> replies;
     size_t enough = 1;                                    // Replies to wake the search for.
     bool urgent = false;                                  // One of them is reason enough.
-    std::vector<std::pair<uint32_t, Attention>> efforts;  // By call.
+    std::vector<Word> words;
     std::vector<std::pair<uint32_t, bool>> branches;      // That were heard from, or else have failed.
     Schema schema;
 
@@ -118,14 +123,14 @@ class Scatter {
     uint64_t rows = 0;  // Of this search, in calls to it now.
     bool called = false;
     bool stalled = false;
-    bool lagging = false;         // In searches, by this node's record of its health.
+    bool lagging = false;         // It is on probation.
     bool suspect = false;         // It gave poor attention, and there were too few others to compare it with.
     bool warming = false;         // It has declined slices.
     std::optional<double> share;  // Of a core, in its last reply.
     Duration work{};              // In all its replies.
     Duration took{};              // Likewise.
     bool out_of_time = false;     // In one of them.
-    std::optional<float> slowness;  // Of its disk, by its last word.
+    std::optional<float> disk_slowness;  // By its last word.
     // The calls to it that dispatch() is putting together: of what it must do, and of what it may hand back.
     std::array<std::optional<uint32_t>, 2> forming;
 
@@ -137,8 +142,7 @@ class Scatter {
   };
 
   void open(std::span<const Slice> slices);
-  std::optional<NodeId> node_of_piece(std::span<const NodeId> nodes, size_t piece,
-                                      const Holders& holders) const;
+  std::vector<double> speeds() const;
   Holders holders_of(Part part);
   void look_up_holders();
   void dispatch();
@@ -168,16 +172,15 @@ class Scatter {
   Duration patience() const;
   void allow_for_load();
   Duration time_for_answer() const;
-  void judge(std::span<const Answer> answers);
+  void judge(std::span<const Answer> answers, std::span<const Word> words);
   void take_word(uint32_t id, const Attention& known);
-  void pass_on_backlog(NodeId node, const Attention& attention) const;
   void review();
   void review_branches(Clock::time_point now);
   void review_call(uint32_t id, const Norm& norm, Clock::time_point now);
   void ask_questions(Norm norm, Clock::time_point now);
   bool is_heard(const Call& call) const { return !call.branch || branches_.at(*call.branch).heard; }
   bool is_lost(NodeId node);
-  bool is_left_behind(Clock::time_point silent_since, Clock::time_point now) const;
+  bool is_late(const Call& call, const Norm& norm, Clock::time_point now);
   Norm norm_among(std::vector<double> shares, size_t nodes) const;
   Norm norm_of_replies() const;
   Norm norm_at(Clock::time_point now) const;
@@ -190,9 +193,8 @@ class Scatter {
   const std::shared_ptr<const Timeline> timeline_;
   const Context context_;
   Peers& peers_ = context_.peers;
-  const std::vector<uint8_t> tolls_ = context_.tolls ? context_.tolls->all() : std::vector<uint8_t>();
-  const std::shared_ptr<const Homes::Prices> prices_ = context_.homes.prices(tolls_);
-  const std::shared_ptr<const Bursts> bursts_ = context_.homes.bursts();
+  const std::shared_ptr<const cluster::Roster> roster_ = context_.roster();
+  const size_t lane_ = lane_of(context_.forecast.work(query_.shape));
   const Clock::time_point started_ = Clock::now();
   const uint64_t first_id_ = random_id();  // Nodes know a call by this plus its number.
 
@@ -200,6 +202,7 @@ class Scatter {
   size_t window_bytes_ = 0;
   std::unordered_map<uint64_t, uint32_t> volumes_;  // Their places in `holders_`.
   std::vector<Holders> holders_;
+  std::vector<Hand> hands_;  // In order.
   Clock::time_point holders_seen_;
   std::unordered_map<NodeId, Worker> workers_;
   std::map<Cursor, Part> waiting_;  // The parts that want a call.
@@ -219,7 +222,7 @@ class Scatter {
   Duration excused_{};                    // Silence, as of the last review.
   Duration least_silence_{};              // That this thread's own waits for a core would explain.
   Duration cold_patience_ = kWorthAMove;  // For its largest segment.
-  Clock::time_point next_review_ = started_ + kWorthAMove;
+  Clock::time_point next_review_ = started_ + kWorthAMove / 2;
   size_t questions_left_ = 0;
   Clock::time_point next_questions_;
   std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>();

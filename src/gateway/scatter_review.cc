@@ -1,9 +1,9 @@
 // The one policy for calls that are late. Slowness never makes more work than the allowance has room for:
 //
 // 1. A search asks about a few calls at a time: those that stand out from its others, then the oldest.
-// 2. If a node is silent, or neglects its call while it is not busy, the slices go to their other holders as
-//    well, if there is room. The first reply counts.
-// 3. If a node is lost, they go whether there is room or not. It does no work that they would repeat.
+// 2. If a node is silent, or gives its call far less than the others give theirs, the slices go to their other
+//    holders as well, if there is room. The first reply counts. The node is put on probation.
+// 3. If a node is on probation or lost, they go whether there is room or not.
 #include <algorithm>
 #include <ranges>
 #include <utility>
@@ -16,10 +16,8 @@
 namespace corrow {
 namespace {
 
-// How often a search looks for nodes in trouble, once it is old enough that moving work could pay.
-constexpr Duration kReviewPeriod = kWorthAMove / 4;
 // Between questions about a call that does not stand out.
-constexpr Duration kFirstEffortPeriod = 3 * kWorthAMove;
+constexpr Duration kFirstEffortPeriod = 300ms;
 constexpr Duration kEffortPeriod = 1s;
 // A search has one question for so many of its calls, and a few more, each time that its age grows by half.
 constexpr size_t kCallsForEachQuestion = 50;
@@ -55,9 +53,9 @@ std::string Scatter::account() const {
 
 // What a move costs, if the spare has to read what the search looks at. That is little if it looks at little.
 Duration Scatter::patience() const {
-  if (slices_done_ == 0) return std::max(cold_patience_, excused_);
+  if (slices_done_ == 0) return cold_patience_;
   const Duration each = std::min<Duration>(work_done_ / slices_done_, cold_patience_);
-  return std::max(std::clamp(kColdToWarm * each, kWorthAMove, cold_patience_), excused_);
+  return std::clamp(kColdToWarm * each, kWorthAMove, cold_patience_);
 }
 
 Duration Scatter::time_for_answer() const { return kSliceWorkTime + 2 * excused_; }
@@ -70,38 +68,54 @@ void Scatter::allow_for_load() {
 
 bool Scatter::is_lost(NodeId node) { return worker(node).stalled && peers_.stalled(node, kOutOfReach); }
 
-// Load does not excuse the last few nodes for longer than most took over all their work.
-bool Scatter::is_left_behind(Clock::time_point silent_since, Clock::time_point now) const {
-  return calls_.size() <= kMostInTrouble && replies_ > kMostInTrouble &&
-         now - silent_since > std::max({kOutOfReach, cold_patience_, least_silence_, half_answered_after_});
+// By its node's word, or by the lack of one for as long as most took over all their work.
+bool Scatter::is_late(const Call& call, const Norm& norm, Clock::time_point now) {
+  const bool gives_no_word = worker(call.node).stalled ||
+                             (call.asked && now - *call.asked > std::max(norm.patience / 2, half_answered_after_));
+  return (gives_no_word ? call.at_least(now) : call.known).is_poor(norm);
 }
 
 // A node with a slow disk still answers in time, but has done next to nothing. It must not get the rest.
-void Scatter::judge(std::span<const Answer> answers) {
-  std::vector<std::pair<NodeId, Attention>> given;
+void Scatter::judge(std::span<const Answer> answers, std::span<const Word> words) {
+  std::vector<Paces::Word> paces;
+  auto note = [&](const auto& word) {
+    if (word.reply && calls_.contains(word.call)) paces.emplace_back(calls_.at(word.call).node, word.reply->pace);
+  };
+  std::ranges::for_each(words, note);
+  std::ranges::for_each(answers, note);
+  context_.paces.hear(paces);
+  std::vector<Paces::Outlook> outlooks;
+  auto attention_in = [&](const auto& reply, Duration took, NodeId node) {
+    Attention attention{.took = took, .work = reply.work, .disk = reply.disk};
+    if (reply.busy && attention.may_be_poor() && outlooks.empty()) outlooks = context_.paces.outlook(lane_, *roster_);
+    attention.busy = reply.busy && (node >= outlooks.size() || outlooks[node].slowness == 1);
+    return attention;
+  };
+
+  std::vector<std::pair<NodeId, Attention>> in_doubt;
   for (const auto& [id, reply, took] : answers) {
     if (!reply || !calls_.contains(id)) continue;
-    const auto& [node, attention] = given.emplace_back(
-        calls_.at(id).node, Attention{took, reply->work, reply->busy, reply->backlog, reply->disk});
-    pass_on_backlog(node, attention);
-    if (context_.tolls) context_.tolls->hear(node, reply->toll);
-    Worker& judged = worker(node);
-    judged.share = attention.standard();
+    const Call& call = calls_.at(id);
+    const Attention attention = attention_in(*reply, took, call.node);
+    // A head that is slow makes its leaves seem so.
+    if (attention.may_be_poor() && !call.branch) in_doubt.emplace_back(call.node, attention);
+    Worker& judged = worker(call.node);
+    judged.share = attention.share();
     judged.work += attention.work;
     judged.took += took;
-    judged.slowness = attention.disk.slowness;
+    judged.disk_slowness = attention.disk.slowness;
     judged.suspect = false;
     if (2 * ++replies_ <= first_round_ + 1) half_answered_after_ = std::max(half_answered_after_, took);
+    // This node's forecast must also know the searches that have nothing for it.
+    if (id == 0 && !(workers_.contains(peers_.self()) && worker(peers_.self()).called) && !reply->declined)
+      context_.forecast.learn(query_.shape, reply->work);
   }
-  const bool in_doubt = std::ranges::any_of(given | std::views::values, &Attention::may_be_poor);
-  const Norm norm = in_doubt ? norm_of_replies() : Norm();
-  for (const auto& [node, attention] : given) {
-    if (!attention.is_poor(norm)) {
-      peers_.health().answered(node, Work::kSearch, attention.took, /*usual=*/attention.took);
-    } else if (context_.allowance.has_room()) {
-      context_.allowance.note_calls(0, 1);
-      blame(node, attention.took, norm);
-    }
+  const Norm norm = in_doubt.empty() ? Norm() : norm_of_replies();
+  for (const auto& [node, attention] : in_doubt) {
+    if (attention.is_poor(norm) && context_.allowance.has_room()) blame(node, attention.took, norm);
+  }
+  for (const auto& [id, reply, took] : words) {
+    if (calls_.contains(id)) take_word(id, attention_in(reply.value_or(EffortReply()), took, calls_.at(id).node));
   }
 }
 
@@ -111,9 +125,7 @@ void Scatter::take_word(uint32_t id, const Attention& known) {
   const Duration least = call.known.took > 0s ? call.last_worked.work : kShortWork;
   if (known.busy || known.work > least) last_work_ = Clock::now();
   call.known = known;
-  worker(call.node).slowness = known.disk.slowness;
-  // A node that gave no answer, or that has yet to take the call in hand, says nothing of its queue.
-  if (known.backlog > 0) pass_on_backlog(call.node, known);
+  worker(call.node).disk_slowness = known.disk.slowness;
   if (known.work > call.last_worked.work) call.last_worked = known;
   call.asked.reset();
   call.told = true;
@@ -123,26 +135,21 @@ void Scatter::take_word(uint32_t id, const Attention& known) {
   }
 }
 
-// The queue of a node that is not busy comes from a fault, and searches go round it.
-void Scatter::pass_on_backlog(NodeId node, const Attention& attention) const {
-  if (context_.on_backlog) context_.on_backlog(node, attention.busy ? attention.backlog : 0);
-}
-
 // Later searches avoid the node too, unless a cold disk alone could explain it.
 void Scatter::blame(NodeId node, Duration took, const Norm& norm) {
   if (norm.presumed) {
     worker(node).suspect = true;
     return;
   }
-  peers_.health().overdue(node, Work::kSearch, took);
-  worker(node).lagging = true;
+  context_.probation.accuse(node, took);
+  look_up_health(node, worker(node));
 }
 
 Norm Scatter::norm_among(std::vector<double> shares, size_t nodes) const {
   Norm norm = norm_of(std::move(shares), nodes, patience());
   std::vector<float> slownesses;
   for (const Worker& each : workers_ | std::views::values) {
-    if (each.slowness) slownesses.push_back(*each.slowness);
+    if (each.disk_slowness) slownesses.push_back(*each.disk_slowness);
   }
   norm.slowness = usual_slowness(std::move(slownesses));
   return norm;
@@ -165,7 +172,7 @@ Norm Scatter::norm_at(Clock::time_point now) const {
     if (worker.called) shares[node] = worker.share.value_or(1);
   }
   for (const Call& call : calls_ | std::views::values)
-    shares[call.node] = std::min(shares[call.node], call.known.busy ? 1 : call.at_least(now).share());
+    shares[call.node] = std::min(shares[call.node], call.at_least(now).share());
   return norm_among(shares | std::views::values | std::ranges::to<std::vector>(), shares.size());
 }
 
@@ -173,13 +180,11 @@ void Scatter::review() {
   const auto now = Clock::now();
   if (now < next_review_) return;
   const Duration explained = std::min(kWaitsInAnswer * take_wait_for_core(), kOverdue / 2);
-  least_silence_ = std::max(least_silence_ - kReviewPeriod / 4, explained);
+  const Duration period = std::max(patience(), excused_ / 2) / 4;
+  least_silence_ = std::max(least_silence_ - period / 4, explained);
   allow_for_load();
-  next_review_ = now + std::max(kReviewPeriod, excused_ / 8);
+  next_review_ = now + period;
   for (auto& [node, worker] : workers_) look_up_health(node, worker);
-  for (const Call& call : calls_ | std::views::values) {
-    if (call.asked && is_left_behind(*call.asked, now)) worker(call.node).stalled = true;
-  }
   refuse_if_cut_off();
   review_branches(now);
   auto in_doubt = [&](const Call& call) { return call.at_least(now).may_be_poor(); };
@@ -198,7 +203,9 @@ void Scatter::review_branches(Clock::time_point now) {
     if (is_late && !std::exchange(branches_.at(number).doubted, true)) ping(head);
     const bool has_failed =
         is_lost(head) || (!branches_.at(number).heard && waited > kOverdue + 2 * excused_);
-    if (!has_failed && !((is_late || worker(head).stalled) && context_.allowance.has_room())) continue;
+    const bool has_room = context_.allowance.has_room();
+    if (is_late && has_room) context_.probation.accuse(head, waited);
+    if (!has_failed && !((is_late || worker(head).stalled) && has_room)) continue;
     context_.counts.lost += has_failed;
     bypass(number);
     dispatch();
@@ -214,15 +221,18 @@ void Scatter::review_call(uint32_t id, const Norm& norm, Clock::time_point now) 
                           norm.slowness <= call.known.slowest_relief(patience());
   // After a hedge, its other holders may have been slow, or their disks too slow to relieve a node that
   // answered.
-  if (call.hedged ? !call.told && !is_silent : !is_silent && !is_overdue && !call.known.is_poor(norm)) return;
+  const bool is_slow = is_late(call, norm, now);
+  const bool is_left_out = worker(call.node).lagging && !call.known.busy;
+  if (!is_silent && (call.hedged ? !call.told : !is_overdue && !is_slow && !is_left_out)) return;
   const bool has_room = context_.allowance.has_room();
-  if (!has_room && !is_overdue && !is_lost(call.node)) return;
+  const bool is_gone = is_overdue || is_lost(call.node);
+  if (!has_room && !is_gone && !is_left_out) return;
   call.told = false;
   if (!std::exchange(call.hedged, true)) {
     has_hedged_ = true;
     ++context_.counts.hedged;
-    context_.counts.lost += !has_room;
-    if (!is_silent) blame(call.node, now - call.sent, norm);
+    context_.counts.lost += !has_room && !is_left_out;
+    if (is_slow || is_overdue) blame(call.node, now - call.sent, norm);
   }
   requeue(call);
   dispatch();
@@ -233,7 +243,7 @@ void Scatter::ask_questions(Norm norm, Clock::time_point now) {
     next_questions_ = now + std::max(std::min((now - started_) / 2, kLongestBetweenQuestions), excused_ / 2);
     questions_left_ = kMostInTrouble + 1 + first_round_ / kCallsForEachQuestion;
   }
-  norm.patience = std::min(norm.patience, std::max((1 + norm.presumed) * kWorthAMove, excused_ / 2));
+  norm.patience /= 2;
   std::vector<std::tuple<bool, Clock::time_point, uint32_t>> due;
   for (const auto& [id, call] : calls_) {
     const bool stands_out = is_heard(call) && !call.hedged && !call.known.busy &&
@@ -241,7 +251,7 @@ void Scatter::ask_questions(Norm norm, Clock::time_point now) {
     const Clock::time_point last_word = call.sent + call.known.took;
     const Duration period = is_heard(call) ? std::clamp(call.known.took, kFirstEffortPeriod, kEffortPeriod)
                                            : Branches::kLongestSilence;
-    const bool is_excused = now - last_word <= excused_ / 2 && !is_left_behind(last_word, now);
+    const bool is_excused = now - last_word <= excused_ / 2;
     if (!call.asked && (stands_out || (now - last_word > period && !is_excused)))
       due.emplace_back(!stands_out, last_word, id);
   }
@@ -268,11 +278,10 @@ void Scatter::ask_effort(uint32_t id) {
   // No answer counts as no work.
   peers_.call(call.node, kEffortMethod, Bytes(bytes_of(std::span(&name, 1))), time_for_answer(),
               call.cancel.get_token(), [inbox = inbox_, id, sent = call.sent](const Reply& reply) {
-                const EffortReply effort = reply ? decode_effort(*reply) : EffortReply();
-                const Attention known{Clock::now() - sent, effort.work, effort.busy, effort.backlog,
-                                      effort.disk};
+                Word word{.call = id, .took = Clock::now() - sent};
+                if (reply) word.reply = decode_effort(*reply);
                 std::lock_guard lock(inbox->mutex);
-                inbox->efforts.emplace_back(id, known);
+                inbox->words.push_back(word);
               });
 }
 

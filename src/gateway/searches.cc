@@ -27,7 +27,6 @@ constexpr size_t kBatchBytes = 2 << 20;
 constexpr size_t kMostDirectCalls = 24;
 // A connection that a node's restart has ended is made again within this time, and not by a search.
 constexpr Duration kGreetingPeriod = 10s;
-constexpr Duration kQueuePeriod = 200ms;
 constexpr size_t kShortTable = 64;  // Runs.
 
 std::string to_text(Cursor cursor) { return std::format("{}.{}", cursor.prompt, cursor.delayed); }
@@ -136,7 +135,11 @@ class Searches::Result : public Download {
     if (done_) return std::nullopt;
     // The first batch goes out before any work: it pins the snapshot, and shows the client that this node is
     // alive.
-    if (!std::exchange(started_, true)) return batch(Table::zeros(search_.schema()), stretch_.from);
+    if (!std::exchange(started_, true)) {
+      Batch first = batch(Table::zeros(search_.schema()), stretch_.from);
+      if (owner_.probation_.holds(owner_.context_.peers.self())) first.note["slow"] = true;
+      return first;
+    }
     const Clock::time_point until = Clock::now() + kHeartbeat;
     if (ticket_->cancel.stop_requested()) fail(Fault::kConflict, "the search was cancelled");
 
@@ -200,13 +203,8 @@ class Searches::Result : public Download {
     std::vector<Slice> slices = search_.slices(stretch_.from);
     std::erase_if(slices, [&](const Slice& slice) { return slice.from.prompt >= stretch_.until; });
     if (!slices.empty()) end_ = slices.back().end = std::min(slices.back().end, stretch_.until);
-    Scatter::Context context = owner_.context_;
-    context.most_direct = kMostDirectCalls;
-    context.nodes = owner_.nodes_;
-    if (context.nodes > 0) context.tolls = &owner_.tolls_;
-    query_.tolls = owner_.tolls_.list();
     scatter_.emplace(std::move(query_), timeline_, search_.schema(), slices,
-                     Ledger(stretch_.until, stretch_.density), std::move(context));
+                     Ledger(stretch_.until, stretch_.density), owner_.context_);
     planned_in_ = Clock::now() - began_;
   }
 
@@ -237,45 +235,52 @@ class Searches::Result : public Download {
 };
 
 Searches::Searches(const Catalog& catalog, Datasets& datasets, ObjectReader& reader, Peers& peers,
-                   const Homes& homes, const Worker& worker, Counters& counters)
+                   Probation::RosterNow roster, const Worker& worker, Counters& counters)
     : catalog_(catalog),
       datasets_(datasets),
       cache_(worker.cache()),
-      tolls_(worker.tolls()),
-      lag_(peers.self(), peers.unjudged()),
-      longest_queue_(peers.self(), peers.unjudged()),
-      door_(peers.unjudged(), peers.health(), worker.backlog(), worker.forecast(), longest_queue_,
-            std::bind_front(&OwnLag::measure, &lag_), worker.cores(), counters["searches_refused"]),
+      probation_(peers, roster, counters),
+      paces_([this, &worker, self = peers.self()] { return probation_.holds(self) ? Pace() : worker.pace(); }),
+      door_(peers.health(), worker.backlog(), counters["searches_refused"]),
       branches_(peers.self(), peers.unjudged(), counters),
       counts_(counters),
       context_{.peers = peers,
                .reader = reader,
-               .homes = homes,
+               .roster = std::move(roster),
+               .paces = paces_,
+               .probation = probation_,
+               .forecast = worker.forecast(),
                .branches = branches_,
                .allowance = allowance_,
                .counts = counts_,
-               .stretch = std::bind_front(&Worker::stretch, &worker),
-               .on_backlog = std::bind_front(&Door::note_backlog, &door_)},
+               .most_direct = kMostDirectCalls,
+               .stretch = std::bind_front(&Worker::stretch, &worker)},
       searches_(counters["searches"]),
       greeter_(run_periodically("greeting", 1s, std::bind_front(&Searches::greet_neighbours, this))),
-      queue_watcher_(run_periodically(
-          "watching the queue", kQueuePeriod,
-          [this, &worker, &stretch = counters["search_stretch_percent"]](const std::stop_token&) {
-            door_.watch(worker.is_busy());
+      gauge_(run_periodically(
+          "gauging the pace", 1s,
+          [&worker, &stretch = counters["search_stretch_percent"]](const std::stop_token&) {
             stretch = std::lround(100 * (worker.stretch() - 1));
           })) {}
 
 // Most gateways have few searches, and each would else begin with dozens of handshakes.
 void Searches::greet_neighbours(const std::stop_token& stop) {
-  const std::vector<NodeId> nodes = context_.homes.nodes();
-  longest_queue_.set_nodes(nodes);
-  if (nodes.size() <= kMostDirectCalls) return;
-  nodes_ = nodes.size();
-  const std::vector<NodeId> neighbours = Grid(context_.peers.self(), nodes.size()).neighbours(nodes);
+  const auto roster = context_.roster();
+  if (roster->nodes.size() <= kMostDirectCalls) return;
+  std::vector<NodeId> others = roster->others_up(context_.peers.self());
+  std::ranges::sort(others);
+  const std::vector<NodeId> neighbours = Grid(context_.peers.self(), roster->nodes.size()).neighbours(others);
   for (const NodeId node : neighbours) {
     context_.peers.unjudged().call(node, Peers::kPingMethod, {}, kGreetingPeriod, stop, [](const Reply&) {});
     if (!sleep_for(kGreetingPeriod / neighbours.size(), stop)) return;
   }
+}
+
+std::vector<Holders> Searches::holders_of(const Json& request, const std::shared_ptr<const Timeline>& timeline) {
+  std::set<uint64_t> volumes;
+  for (const Slice& slice : plan_search(request, timeline).slices({}))
+    volumes.insert(timeline->segments[timeline->segment_of(slice.from.prompt)].stored.footer.volume);
+  return context_.reader.holders(std::vector(std::from_range, volumes));
 }
 
 void Searches::add_operations(Api& api) {
@@ -288,9 +293,6 @@ std::unique_ptr<Download> Searches::start(const Caller& caller, Json request) {
   if (gives(request, "delayed_scope"))
     require_level(catalog_.view(), kLevel8, "a search for pairs with `good_runs`");
   const uint64_t shape = shape_of(request);
-  // A resumed search has work to lose, so only new ones are turned away.
-  Admission::Ticket unanswered = request.contains("cursor") ? nullptr : door_.let_in(caller.user, shape);
-  ++searches_;
   const std::string dataset = request.value("dataset", "main");
   auto timeline = datasets_.resolve_search(request);
   const Stretch stretch = parse_stretch(request, timeline->rows());
@@ -305,6 +307,15 @@ std::unique_ptr<Download> Searches::start(const Caller& caller, Json request) {
   if (is_inquiry(output)) require_level(query.level, kLevel8, std::format("`{}`", output));
   request[kLevelKey] = query.level;
   query.shape = shape;
+  // A resumed search has work to lose, so only new ones are turned away.
+  Admission::Ticket unanswered;
+  if (!request.contains("cursor")) {
+    const size_t lane = lane_of(context_.forecast.work(shape));
+    unanswered = door_.let_in(caller.user, paces_.outlook(lane, *context_.roster()), [&] {
+      return is_inquiry(output) ? std::vector<Holders>() : holders_of(request, timeline);
+    });
+  }
+  ++searches_;
   const Admission::Ticket ticket = admission_.admit(caller.user);
   if (!is_inquiry(output))
     return std::make_unique<Result>(*this, caller, std::move(query), std::move(timeline), std::move(request),

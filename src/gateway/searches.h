@@ -3,7 +3,6 @@
 #include "base/api.h"
 #include "dataset/datasets.h"
 #include "gateway/door.h"
-#include "gateway/own_lag.h"
 #include "gateway/scatter.h"
 #include "live_time/inquiry.h"
 #include "membership/peers.h"
@@ -15,7 +14,7 @@ namespace corrow {
 // The gateway of this node's clients' searches.
 class Searches {
  public:
-  Searches(const Catalog& catalog, Datasets& datasets, ObjectReader& reader, Peers& peers, const Homes& homes,
+  Searches(const Catalog& catalog, Datasets& datasets, ObjectReader& reader, Peers& peers, Probation::RosterNow roster,
            const Worker& worker, Counters& counters);
 
   void add_operations(Api& api);
@@ -27,14 +26,14 @@ class Searches {
   class Result;
 
   std::unique_ptr<Download> start(const Caller& caller, Json request);
+  std::vector<Holders> holders_of(const Json& request, const std::shared_ptr<const Timeline>& timeline);
   void greet_neighbours(const std::stop_token& stop);
 
   const Catalog& catalog_;
   Datasets& datasets_;
   SegmentCache& cache_;
-  Tolls& tolls_;
-  OwnLag lag_;
-  LongestQueue longest_queue_;
+  Probation probation_;
+  Paces paces_;
   Door door_;
   Branches branches_;
   Allowance allowance_;
@@ -44,9 +43,8 @@ class Searches {
   Admission admission_{"searches", {.each_user = 32, .all = 256}};
   Admission bins_{"histogram bins", {.each_user = 4'500'000, .all = 9'000'000}};
   Admission rate_rows_{"rows of rates", {.each_user = kMostRateRows, .all = 2 * kMostRateRows}};
-  std::atomic<size_t> nodes_ = 0;  // Of the Grid.
   std::jthread greeter_;
-  std::jthread queue_watcher_;
+  std::jthread gauge_;
 };
 
 }  // namespace corrow

@@ -2,6 +2,7 @@
 
 #include "catalog/urgent.h"
 #include "gateway/clocks.h"
+#include "worker/homes.h"
 
 namespace corrow {
 namespace {
@@ -55,28 +56,20 @@ Node::Node(const NodeOptions& options, FileSystem& files, Catalog& catalog, Peer
                return std::ranges::contains(storage_.all_holders({&segment.footer.volume, 1}).front(),
                                             peers_.self());
              }),
-      warming_({.snapshots =
-                    [this] {
-                      auto snapshots = datasets_.latest_seen();
-                      homes_.follow(snapshots, std::bind_front(&Storage::all_holders, &storage_));
-                      return snapshots;
-                    },
+      warming_({.snapshots = [this] { return datasets_.latest_seen(); },
                 .ranks = [this] { return storage_.ranks(); },
                 .cache_bytes = options.cache_bytes,
                 .read_ahead = std::bind_front(read_ahead, std::ref(cache_)),
                 .is_home =
                     [this, self = peers.self()](const SegmentInfo& segment) {
-                      const auto bursts = homes_.bursts();
-                      if (const auto nodes = bursts->nodes_of(segment); !nodes.empty())
-                        return std::ranges::contains(nodes, self);
                       const Holders holders = storage_.all_holders({&segment.footer.volume, 1}).front();
                       return !holders.empty() &&
-                             Homes::home(segment.footer, holders, *homes_.prices()) == self;
+                             home_first(segment.footer, holders, *storage_.roster()).front() == self;
                     }},
                counters),
       worker_(datasets_, cache_, disk_pace_, warming_, peers, Seal(options.storage.cluster_id), options.cores,
               counters),
-      searches_(catalog_, datasets_, storage_.reader(), peers, homes_, worker_, counters),
+      searches_(catalog_, datasets_, storage_.reader(), peers, [this] { return storage_.roster(); }, worker_, counters),
       fetches_(storage_.reader(), Seal(options.storage.cluster_id)),
       users_(options.admin_token_sha256, kTrustInOldAccounts, catalog_, peers, directory,
              std::bind_front(&cluster::Departures::member_until, &departures_)),

@@ -60,7 +60,6 @@ class Node {
   DiskPace disk_pace_;
   TimedSource index_source_{storage_.reader(), disk_pace_};
   SegmentCache cache_;
-  Homes homes_;
   Warming warming_;
   Worker worker_;
   Searches searches_;

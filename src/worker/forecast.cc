@@ -1,6 +1,7 @@
 #include "worker/forecast.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/mix.h"
 #include "worker/scheduler.h"
@@ -9,7 +10,8 @@ namespace corrow {
 namespace {
 
 constexpr Duration kProvedLong = 2s;
-constexpr Duration kLongestExpected = 1s;  // The search may have nothing for this node.
+// Each call counts as at least so long a wait, which bounds their number, and so a node's threads.
+constexpr Duration kLeastWait = 5ms;
 constexpr size_t kMostShapes = 4096;
 constexpr size_t kTellingBytes = 8 << 10;  // Beyond that a request is mostly lists.
 // Of the calls over which a mean is taken, roughly.
@@ -21,26 +23,19 @@ constexpr int kMemoryOfAll = 32;
 uint64_t shape_of_text(std::string_view request) {
   uint64_t shape = 0;
   for (const unsigned char letter : request.substr(0, kTellingBytes)) {
-    if ((letter < '0' || letter > '9') && letter != '.') shape = 31 * shape + letter;
+    if ((letter < '0' || letter > '9') && letter != '.' && letter != ',' && letter != ' ')
+      shape = 31 * shape + letter;
   }
   return mix(shape) | 1;
 }
 
 Forecast::Ticket Forecast::take(uint64_t shape, Clock::time_point began, std::function<Duration()> had) {
+  const Duration expected = work(shape);
   std::lock_guard lock(mutex_);
-  if (const auto found = std::ranges::find(expected_, shape, &Call::shape); found != expected_.end())
-    expected_.erase(found);
-  return {this, [this, call = calls_.emplace(calls_.end(), shape, began, std::move(had))](void*) {
+  return {this, [this, call = calls_.emplace(calls_.end(), expected, began, std::move(had))](void*) {
             std::lock_guard ended(mutex_);
             calls_.erase(call);
           }};
-}
-
-void Forecast::expect(uint64_t shape) {
-  const auto now = Clock::now();
-  std::lock_guard lock(mutex_);
-  while (!expected_.empty() && now - expected_.front().began >= kLongestExpected) expected_.pop_front();
-  expected_.emplace_back(shape, now);
 }
 
 void Forecast::learn(uint64_t shape, Duration work) {
@@ -51,30 +46,23 @@ void Forecast::learn(uint64_t shape, Duration work) {
   mean_work_ += (work - mean_work_) / kMemoryOfAll;
 }
 
-Duration Forecast::known_work(uint64_t shape) const {
+Duration Forecast::work(uint64_t shape) const {
+  std::lock_guard lock(mutex_);
   const auto found = work_.find(shape);
   return found == work_.end() ? mean_work_ : found->second;
 }
 
-Duration Forecast::work(uint64_t shape) const {
-  std::lock_guard lock(mutex_);
-  return known_work(shape);
-}
-
-Duration Forecast::wait(uint64_t shape) const {
+Pace Forecast::pace(float stretch) const {
   const auto now = Clock::now();
-  const double stretch = stretch_();
+  Pace pace{stretch};
   std::lock_guard lock(mutex_);
-  const Duration own = known_work(shape);
-  Duration ahead{};
   for (const Call& call : calls_) {
-    const Duration most = std::min(known_work(call.shape), own);
-    ahead += now - call.began < kProvedLong ? most : std::clamp<Duration>(kShortWork - call.had(), 0s, most);
+    const Duration ahead = now - call.began < kProvedLong ? call.work : std::min(kShortWork - call.had(), call.work);
+    if (ahead >= 0s)
+      pace.waits[lane_of(call.work)] += std::max(duration_cast<Duration>(ahead * stretch / cores_), kLeastWait);
   }
-  for (const Call& call : expected_) {
-    if (now - call.began < kLongestExpected) ahead += std::min(known_work(call.shape), own);
-  }
-  return duration_cast<Duration>(ahead * stretch / cores_);
+  std::partial_sum(pace.waits.begin(), pace.waits.end(), pace.waits.begin());
+  return pace;
 }
 
 }  // namespace corrow

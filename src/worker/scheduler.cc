@@ -174,11 +174,16 @@ void Scheduler::run_next(Lane lane) {
 
 void Scheduler::run_here_if_idle(const std::string& user, Clock::time_point began, Unit unit) {
   std::unique_lock lock(mutex_);
-  if (running_[kShort] >= cores_ || !queues_[kShort].empty()) return;
+  auto comes_before = [&](const Queue& queue) { return queue.begin()->first <= began; };
+  if (running_here_ >= cores_ || std::ranges::any_of(queues_[kShort] | std::views::values, comes_before)) return;
   Account& account = account_of(user, /*long_running=*/false);
   if (choose_lane(account, /*long_running=*/false) != kShort) return;
   note_analyst(user);
+  ++running_here_;
+  pace_.count_units(1, Clock::now());
   run({&account, began, std::move(unit)}, kShort, lock);
+  pace_.count_units(-1, Clock::now());
+  --running_here_;
 }
 
 void Scheduler::run(Queued queued, Lane lane, std::unique_lock<std::mutex>& lock) {
@@ -197,10 +202,9 @@ void Scheduler::run(Queued queued, Lane lane, std::unique_lock<std::mutex>& lock
 void Scheduler::settle(Turn& turn, std::unique_lock<std::mutex>& lock) {
   const Duration before = std::exchange(turn.charged_until, work_clock_());
   const Duration work = turn.charged_until - before;
-  const bool was_posted = can_give_way();
-  const Duration waited = was_posted ? take_wait_for_core() : 0s;
+  const Duration waited = take_wait_for_core();
   lock.lock();
-  if (was_posted) pace_.note_work(work, waited, Clock::now());
+  pace_.note_work(work, waited, Clock::now());
   turn.account->usage.add(work, Clock::now());
   if (turn.loan) return;  // The lender counts as running.
   if (--running_[turn.lane] <= cores_ / 2 && turn.lane == kShort && queues_[kShort].empty())

@@ -42,8 +42,9 @@ class Scheduler {
   // `unit` must not throw. `began` is when its search did.
   void post(const std::string& user, bool long_running, Clock::time_point began, Unit unit);
 
-  // Runs a short `unit` on the calling thread if a core is free for it, which spares two hand-offs between
-  // threads. Otherwise it does nothing.
+  // Runs a short `unit` on the calling thread if it would be next, and fewer units than cores run so.
+  // That spares two hand-offs between threads, and gives cheap searches a lane that dear ones can't fill.
+  // Otherwise it does nothing.
   void run_here_if_idle(const std::string& user, Clock::time_point began, Unit unit);
 
   // These three are for a unit, about itself. The first takes nanoseconds.
@@ -55,7 +56,7 @@ class Scheduler {
 
  private:
   // Their threads end in reverse order, since the others hand units to the flood's.
-  enum Lane { kFlood, kLong, kShort, kLanes };
+  enum Lane { kFlood, kLong, kShort, kSets };
 
   struct Account {
     std::string user;
@@ -90,8 +91,9 @@ class Scheduler {
   const Admission& calls_;
   const WorkClock work_clock_;
   mutable std::mutex mutex_;
-  CorePace pace_{cores_};                   // Of the units that were posted. The others found a core free.
-  std::array<unsigned, kLanes> running_{};  // Units.
+  CorePace pace_{cores_};
+  std::array<unsigned, kSets> running_{};  // Units.
+  unsigned running_here_ = 0;
   unsigned long_turns_ = 0;
   std::condition_variable short_work_ebbed_;
   // The last two users to post work without flooding, latest first. A flood starts as one of them.
@@ -99,8 +101,8 @@ class Scheduler {
   // A user's short searches and long ones are counted apart, so that a scan does not hold up its own user.
   std::map<std::pair<std::string, bool>, Account> accounts_;
   using Queue = std::multimap<Clock::time_point, Queued>;
-  std::array<std::map<Account*, Queue>, kLanes> queues_;  // By lane, then user.
-  std::array<ThreadPool, kLanes> threads_;
+  std::array<std::map<Account*, Queue>, kSets> queues_;  // By lane, then user.
+  std::array<ThreadPool, kSets> threads_;
 };
 
 }  // namespace corrow

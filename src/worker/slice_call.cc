@@ -1,6 +1,7 @@
 #include "worker/slice_call.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/error.h"
 #include "base/plain.h"
@@ -12,9 +13,10 @@ namespace {
 
 // Far above any call's budget. Packed rows may take no bytes at all, so a reply's length is no bound.
 constexpr size_t kMostRowsBytes = 1 << 30;
-// An EffortReply is the bytes of its work and its backlog, a DiskWork, and one of these.
+// An EffortReply is the bytes of its work, some unused ones, a Pace, and one of these.
 constexpr char kBusyMark = 'B';
 constexpr char kIdleMark = 'I';
+constexpr size_t kUnusedBytes = 4;
 constexpr uint32_t kNotFor070 = 256;  // In a call's level: see worker.proto.
 
 proto::SliceCall to_message(const Query& query) {
@@ -26,19 +28,22 @@ proto::SliceCall to_message(const Query& query) {
   message.set_level(query.level | kNotFor070);
   message.set_is_after_070(true);
   message.set_shape(query.shape);
-  message.set_tolls(query.tolls);
   return message;
 }
 
-proto::DiskWork to_message(DiskWork disk) {
-  proto::DiskWork message;
-  message.set_delivered_ns(disk.delivered / 1ns);
-  message.set_slowness(disk.slowness);
+proto::Pace to_message(DiskWork disk, const Pace& pace) {
+  proto::Pace message;
+  message.set_disk_delivered_ns(disk.delivered / 1ns);
+  message.set_disk_slowness(disk.slowness);
+  message.set_stretch(pace.stretch);
+  for (const Duration wait : pace.waits) message.add_waits_ms(wait / 1ms);
   return message;
 }
 
-DiskWork from_message(const proto::DiskWork& message) {
-  return {message.delivered_ns() * 1ns, std::max(1.0F, message.slowness())};
+void from_message(const proto::Pace& message, DiskWork& disk, Pace& pace) {
+  disk = {message.disk_delivered_ns() * 1ns, std::max(1.0F, message.disk_slowness())};
+  pace.stretch = std::max(1.0F, message.stretch());
+  for (auto&& [wait, sent] : std::views::zip(pace.waits, message.waits_ms())) wait = sent * 1ms;
 }
 
 Bytes unpacked(Bytes piece, Type type, size_t rows) {
@@ -103,7 +108,7 @@ SliceCall decode_call(const Bytes& bytes) {
     fail(Fault::kRetry, "release {} shares no search with release 0.7.0; upgrade that node",
          this_release().name);
   SliceCall call{.query = {message.user(), message.dataset(), message.snapshot(), message.request(),
-                           static_cast<Level>(level), message.shape(), message.tolls()},
+                           static_cast<Level>(level), message.shape()},
                  .id = message.id(),
                  .began = Clock::now() - message.age_ns() * 1ns,
                  .long_running = message.long_running(),
@@ -122,12 +127,10 @@ SliceCall decode_call(const Bytes& bytes) {
 Bytes encode(SliceReply reply) {
   proto::SliceReply message;
   message.set_left_out(reply.left_out);
-  message.set_toll(reply.toll);
   message.set_work_ns(reply.work / 1ns);
   message.set_busy(reply.busy);
   message.set_declined(reply.declined);
-  message.set_backlog(reply.backlog);
-  *message.mutable_disk() = to_message(reply.disk);
+  *message.mutable_pace() = to_message(reply.disk, reply.pace);
   for (const Span& span : reply.spans) {
     for (uint64_t number : {span.from.prompt, span.from.delayed, span.rows ? *span.rows + 1 : 0})
       message.add_spans(number);
@@ -152,10 +155,8 @@ SliceReply decode_reply(const Bytes& bytes, const Schema& schema) {
                    .rows = Table::zeros(schema),
                    .work = message.work_ns() * 1ns,
                    .busy = message.busy(),
-                   .backlog = message.backlog(),
-                   .declined = message.declined(),
-                   .disk = from_message(message.disk()),
-                   .toll = static_cast<uint8_t>(message.toll())};
+                   .declined = message.declined()};
+  from_message(message.pace(), reply.disk, reply.pace);
   uint64_t key = 0;
   for (int i = 0; i < message.tally_size(); i += 2)
     reply.tally[key += message.tally(i)] = message.tally(i + 1);
@@ -181,21 +182,17 @@ SliceReply decode_reply(const Bytes& bytes, const Schema& schema) {
 }
 
 Bytes encode(const EffortReply& reply) {
-  return Bytes(bytes_of(std::span(&reply.work, 1))) + Bytes(bytes_of(std::span(&reply.backlog, 1))) +
-         to_message(reply.disk).SerializeAsString() + (reply.busy ? kBusyMark : kIdleMark);
+  return Bytes(bytes_of(std::span(&reply.work, 1))) + Bytes(kUnusedBytes, 0) +
+         to_message(reply.disk, reply.pace).SerializeAsString() + (reply.busy ? kBusyMark : kIdleMark);
 }
 
 EffortReply decode_effort(std::string_view bytes) {
   EffortReply reply;
-  if (bytes.size() <= sizeof reply.work + sizeof reply.backlog) return reply;
-  const auto take = [&](auto& field) {
-    bytes.remove_prefix(bytes.copy(room_in(std::span(&field, 1)).data(), sizeof field));
-  };
-  take(reply.work);
-  take(reply.backlog);
+  if (bytes.size() <= sizeof reply.work + kUnusedBytes) return reply;
+  bytes.remove_prefix(bytes.copy(room_in(std::span(&reply.work, 1)).data(), sizeof reply.work) + kUnusedBytes);
   reply.busy = bytes.back() == kBusyMark;
   bytes.remove_suffix(1);
-  if (proto::DiskWork disk; disk.ParseFromString(bytes)) reply.disk = from_message(disk);
+  if (proto::Pace pace; pace.ParseFromString(bytes)) from_message(pace, reply.disk, reply.pace);
   return reply;
 }
 

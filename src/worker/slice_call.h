@@ -5,6 +5,7 @@
 
 #include "base/release.h"
 #include "search/search.h"
+#include "worker/pace.h"
 
 namespace corrow {
 
@@ -27,7 +28,6 @@ struct Query {
   // The cluster's when the search began. Each node plans for itself, and all must plan as this level does.
   Level level = this_release().level;
   uint64_t shape = 0;  // For the Forecast.
-  Bytes tolls;         // As Tolls::list().
   // If set, it makes the request of each call instead, for just those slices. It does not travel.
   std::function<std::string(std::span<const Slice>)> request_for;
 };
@@ -65,18 +65,17 @@ struct SliceReply {
   Table rows;               // Of the finished spans, in order.
   Duration work{};          // Processor time.
   bool busy = false;        // The node's cores, or its disk, were at work meanwhile.
-  uint32_t backlog = 0;     // The calls that it has in hand.
   bool declined = false;    // Some spans are still to do because the node is not warm yet.
   DiskWork disk;
-  uint8_t toll = 0;
+  Pace pace;
 };
 
 // What a SliceReply would say so far.
 struct EffortReply {
   Duration work{};
   bool busy = false;
-  uint32_t backlog = 0;
   DiskWork disk;
+  Pace pace;
 };
 
 // A reply with all slices still to do.

@@ -8,7 +8,6 @@
 #include "worker/scheduler.h"
 #include "worker/seal.h"
 #include "worker/search_budget.h"
-#include "worker/tolls.h"
 #include "worker/warming.h"
 
 namespace corrow {
@@ -18,19 +17,16 @@ class SegmentCache;
 // Serves every gateway's calls for slices. Close `transport` before destroying it.
 class Worker {
  public:
-  // `pace` is of the TimedSource that `cache` reads from.
-  Worker(Datasets& datasets, SegmentCache& cache, const DiskPace& pace, const Warming& warming,
+  // `disk` is of the TimedSource that `cache` reads from.
+  Worker(Datasets& datasets, SegmentCache& cache, const DiskPace& disk, const Warming& warming,
          Transport& transport, Seal seal, unsigned cores, Counters& counters);
 
-  unsigned cores() const { return scheduler_.cores(); }
   float stretch() const { return scheduler_.stretch(); }
+  Pace pace() const { return forecast_.pace(stretch()); }
   SegmentCache& cache() const { return cache_; }
   // The calls that this node has in hand.
   const Admission& backlog() const { return backlog_; }
   Forecast& forecast() const { return forecast_; }
-  Tolls& tolls() const { return tolls_; }
-  // Whether it would say so of any call.
-  bool is_busy() const;
 
  private:
   Bytes work(const Bytes& request, const std::stop_token& abandoned);
@@ -43,10 +39,9 @@ class Worker {
   const Warming& warming_;
   const Seal seal_;
   Counter& slice_calls_;
-  const DiskPace& pace_;
+  const DiskPace& disk_;
   Admission backlog_{"calls for slices", {.each_user = 256, .all = 768}};
   mutable Forecast forecast_;
-  mutable Tolls tolls_;
   SearchBudget budget_;
   mutable std::mutex mutex_;
   std::multimap<uint64_t, Effort> efforts_;  // By call.

@@ -66,6 +66,9 @@ class Gateway(flight.FlightServerBase):
                     json.dumps({"snapshot": "s", "cursor": str(row)}).encode(),
                 )
                 self.script.over.wait(2.2)
+            if row == at and fault == "on probation":
+                note = {"snapshot": "s", "cursor": str(row), "slow": True}
+                yield pa.record_batch([[]], schema=schema), json.dumps(note).encode()
             if row == at and fault in ("retry", "input"):
                 raise refusal(fault, f"scripted {fault}")
             if row == at and fault == "overloaded":
@@ -242,6 +245,12 @@ def test_refusals_without_end_give_a_retryable_error(scripted, monkeypatch):
     with pytest.raises(corrow.RetryableError, match="scripted retry"):
         snapshot.search()
     assert len(script.callers) <= 7
+
+
+def test_gateways_that_say_they_are_slow_are_left_unless_too_many_do(scripted):
+    snapshot, script = scripted([("on probation", 0)] * 4)
+    assert len(snapshot.search().table) == ROWS
+    assert len(script.callers) == len(set(script.callers)) == 3
 
 
 def test_an_overloaded_cluster_is_asked_seldom_and_no_gateway_is_avoided(scripted):

@@ -25,6 +25,11 @@ class LossyNetwork {
     loss_ = loss;
     delay_ = delay;
   }
+  // Each message between this node and another takes so much longer.
+  void slow_link(NodeId node, Duration delay) {
+    std::lock_guard lock(mutex_);
+    link_delays_[node] = delay;
+  }
   // No call waits longer, so that a lost message costs a test little time.
   void cap_timeouts(Duration longest) { longest_timeout_ = longest; }
   // While a node is isolated, all messages between it and others vanish, as if it were paused.
@@ -146,7 +151,7 @@ class LossyNetwork {
     std::unique_lock lock(mutex_);
     std::uniform_real_distribution unit;
     if (isolated_.contains(from) || isolated_.contains(to) || unit(random_) < loss_) return false;
-    const auto delay = delay_ * std::pow(unit(random_), 4);
+    const auto delay = delay_ * std::pow(unit(random_), 4) + link_delays_[from] + link_delays_[to];
     lock.unlock();
     std::this_thread::sleep_for(delay);
     return true;
@@ -168,6 +173,7 @@ class LossyNetwork {
   std::condition_variable left_;
   std::map<NodeId, std::shared_ptr<Host>> hosts_;
   std::set<NodeId> isolated_;
+  std::map<NodeId, Duration> link_delays_;
   std::mt19937_64 random_;
   double loss_ = 0;
   Duration delay_{};

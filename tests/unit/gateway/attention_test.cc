@@ -42,11 +42,16 @@ TEST(Attention, WhereAllDisksAreSlowOnlyOneThatFallsBehindThemStandsOut) {
   const auto is_poor = [&](Duration took, Duration delivered) {
     return Attention{.took = took, .disk = {delivered}}.is_poor(norm);
   };
-  EXPECT_FALSE(is_poor(200ms, 0s));  // A move takes three times as long too.
-  EXPECT_TRUE(is_poor(400ms, 0s));
+  EXPECT_FALSE(is_poor(2 * kWorthAMove, 0s));  // A move takes three times as long too.
+  EXPECT_TRUE(is_poor(4 * kWorthAMove, 0s));
   EXPECT_FALSE(is_poor(9s, 3s));
   EXPECT_TRUE(is_poor(9s, 450ms));
   EXPECT_EQ(usual_slowness({20, 1, 20}), 1);
+}
+
+TEST(Attention, NorIsAWaitForADiskThatDelivers) {
+  const Attention reading{.took = 500ms, .disk = {400ms}};
+  EXPECT_FALSE(reading.is_poor(norm_among({kQuick, kQuick, kQuick})));
 }
 
 TEST(Attention, TheFirstOfManyToAnswerAreNotJudged) {

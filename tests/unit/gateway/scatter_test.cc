@@ -4,7 +4,9 @@
 
 #include "base/plain.h"
 #include "support/errors.h"
+#include "support/eventually.h"
 #include "support/lossy_network.h"
+#include "worker/homes.h"
 #include "worker/slice_job.h"
 
 namespace corrow {
@@ -39,6 +41,7 @@ struct Ring : ObjectReader {
 class ScatterTest : public testing::Test {
  protected:
   ScatterTest() {
+    for (NodeId node = 0; node < kNodes; ++node) roster->nodes[node] = {.up = true, .cores = 1};
     set_homes(std::identity());
     for (uint32_t row = 0; row < kSegments; ++row) slices.push_back({{row}, row + 1});
     timeline->add({.number = 7, .rows = kSegments});
@@ -46,9 +49,10 @@ class ScatterTest : public testing::Test {
       peers.emplace_back(node, *transports.emplace_back(network.attach(node)))
           .serve(std::string(kSliceMethod), std::bind_front(&ScatterTest::work, this, node));
       branches.emplace_back(node, peers.back().unjudged(), counters);
+      probations.emplace_back(peers.back(), [this] { return roster; }, counters);
       peers.back().serve(std::string(kEffortMethod), [this, node](const Bytes&, const std::stop_token&) {
         return encode(
-            EffortReply{.work = effort + (effort > 0s ? Clock::now() - started : 0s), .disk = disk_of(node)});
+            EffortReply{effort + (effort > 0s ? Clock::now() - started : 0s), says_busy, disk_of(node), pace_of(node)});
       });
     }
   }
@@ -60,21 +64,36 @@ class ScatterTest : public testing::Test {
   Scatter::Context context() {
     return {.peers = peers.front(),
             .reader = ring,
-            .homes = homes,
+            .roster = [this] { return roster; },
+            .paces = paces,
+            .probation = probations.front(),
+            .forecast = forecast,
             .branches = branches.front(),
             .allowance = allowance,
             .counts = counts,
             .most_direct = most_direct,
-            .nodes = kNodes,
-            .tolls = &tolls,
             .stretch = [this] { return stretch; }};
   }
 
+  // The holders of each are in the order of their slots.
   void set_homes(const std::function<uint32_t(uint32_t row)>& home) {
     timeline->segments = {};
-    for (uint32_t row = 0; row < kSegments; ++row)
-      timeline->segments.push_back(
-          {.first_row = row, .rows = 1, .stored = {.footer = {.volume = home(row)}}});
+    for (uint32_t row = 0; row < kSegments; ++row) {
+      Address footer{.volume = home(row)};
+      const Holders holders = ring.holders({&footer.volume, 1}).front();
+      while (home_first(footer, holders, *roster) != holders) ++footer.object;
+      timeline->segments.push_back({.first_row = row, .rows = 1, .stored = {.rows = 1, .footer = footer}});
+    }
+  }
+
+  int slices_of(NodeId node) const {
+    return std::ranges::count_if(asked, [&](const auto& nodes) { return nodes[node] > 0; });
+  }
+  void forget_calls() {
+    for (std::atomic<int>& calls : asked | std::views::join) calls = 0;
+  }
+  bool all_hold(NodeId node) const {
+    return std::ranges::all_of(probations, [&](const Probation& each) { return each.holds(node); });
   }
 
   Bytes work(NodeId node, const Bytes& request, const std::stop_token& abandoned) {
@@ -95,7 +114,7 @@ class ScatterTest : public testing::Test {
                      .work = node == crawler ? crawler_work : work_of_others,
                      .busy = busy,
                      .disk = disk_of(node),
-                     .toll = toll_of(node)};
+                     .pace = pace_of(node)};
     for (const auto& [slice, row] : std::views::zip(call.slices, reply.rows.columns[0].values<uint64_t>())) {
       reply.spans.push_back({slice.from, 1});
       row = slice.from.prompt;
@@ -117,14 +136,16 @@ class ScatterTest : public testing::Test {
 
   std::function<void(NodeId, const std::stop_token&)> trouble;
   std::function<DiskWork(NodeId)> disk_of = [](NodeId) { return DiskWork(); };
-  std::function<uint8_t(NodeId)> toll_of = [](NodeId) { return 0; };
-  Tolls tolls;
+  std::function<Pace(NodeId)> pace_of = [](NodeId) { return Pace(); };
+  Paces paces{[] { return Pace(); }};
+  Forecast forecast{1};
   std::array<std::array<std::atomic<int>, kNodes>, kSegments> asked{};
   std::atomic<int> long_calls = 0;
   std::optional<NodeId> crawler;  // It does one slice a call, and hardly computes.
   Duration crawler_work{};
   Duration work_of_others = 1h;
   bool busy = false;
+  bool says_busy = false;  // When asked about a call.
   float stretch = 1;
   std::set<NodeId> cold;
   Duration effort{};  // What nodes say of their calls under way. Unless 0, it grows.
@@ -132,7 +153,7 @@ class ScatterTest : public testing::Test {
   std::shared_ptr<Timeline> timeline = std::make_shared<Timeline>();
   std::vector<Slice> slices;
   Ring ring;
-  Homes homes;
+  std::shared_ptr<cluster::Roster> roster = std::make_shared<cluster::Roster>();
   Allowance allowance;
   size_t most_direct = kNodes;
   std::atomic<int> slice_calls = 0;
@@ -143,6 +164,7 @@ class ScatterTest : public testing::Test {
   std::vector<std::unique_ptr<Transport>> transports;
   std::list<Peers> peers;
   std::list<Branches> branches;
+  std::list<Probation> probations;
 };
 
 TEST_F(ScatterTest, ANodeThatAnswersPingsButNotItsCallIsGoneAround) {
@@ -153,48 +175,108 @@ TEST_F(ScatterTest, ANodeThatAnswersPingsButNotItsCallIsGoneAround) {
   EXPECT_GT(hedged, 0);
 }
 
-TEST_F(ScatterTest, EachSegmentGoesToItsHomeHoweverUnevenThatIs) {
-  trouble = [](NodeId, const std::stop_token&) {};
-  set_homes([](uint32_t row) { return row % 2; });
+// Nodes that say that they work are left to it, however busy this machine is.
+class DealTest : public ScatterTest {
+ protected:
+  DealTest() {
+    trouble = [](NodeId, const std::stop_token&) {};
+    effort = 1h;
+  }
+
+  void search_without_hedges() {
+    EXPECT_TRUE(eventually([this] {
+      forget_calls();
+      const bool was_calm = std::ranges::none_of(roster->nodes | std::views::keys,
+                                                 [this](NodeId node) { return probations.front().holds(node); });
+      hedged = 0;
+      expect_each_pair_once();
+      return was_calm && hedged == 0;
+    }));
+  }
+};
+
+TEST_F(DealTest, EachSegmentGoesToItsHomeWhereThatIsEven) {
+  search_without_hedges();
+  for (uint32_t row = 0; row < kSegments; ++row) EXPECT_EQ(asked[row][row % kNodes], 1);
+}
+
+TEST_F(DealTest, AndOtherwiseToItsSpareButNoFurther) {
+  set_homes([](uint32_t) { return 5; });
+  search_without_hedges();
+  EXPECT_EQ(slices_of(5), kSegments / 2);
+  EXPECT_EQ(slices_of(6), kSegments / 2);
+}
+
+TEST_F(DealTest, LaterSearchesGiveLessToANodeThatGetsHalfACore) {
+  pace_of = [](NodeId node) { return Pace{node == 5 ? 2.0F : 1.0F}; };
   expect_each_pair_once();
-  for (uint32_t row = 0; row < kSegments; ++row) EXPECT_GE(asked[row][row % 2], 1);
+  search_without_hedges();
+  EXPECT_LT(slices_of(5), 0.8 * kSegments / kNodes);
 }
 
-TEST_F(ScatterTest, LaterSearchesSpareANodeWithAHighToll) {
-  trouble = [](NodeId node, const std::stop_token& abandoned) {
-    sleep_for(node == 5 ? 50ms : 0ms, abandoned);
-  };
-  toll_of = [](NodeId node) { return node == 5 ? 255 : 0; };
-  // A busy machine may hedge its call, or let the toll grow too old.
-  int searches = 0;
-  for (; searches < 50 && asked[5][5] >= searches; ++searches) expect_each_pair_once();
-  EXPECT_LT(asked[5][5], searches);
+TEST_F(DealTest, AHeavyBurstIsCutUpForAllItsHolders) {
+  constexpr uint32_t kRows = 3;
+  auto segments = std::exchange(timeline->segments, {});
+  timeline->segments.push_back({.rows = kRows, .stored = {.rows = kRows, .event_hz = 1e9}});
+  for (Timeline::Segment segment : segments | std::views::drop(kRows)) {
+    segment.stored.event_hz = 1;
+    timeline->segments.push_back(segment);
+  }
+  slices.erase(slices.begin() + 1, slices.begin() + kRows);
+  slices.front().end = kRows;
+  search_without_hedges();
+  for (NodeId holder = 0; holder < 3; ++holder) EXPECT_EQ(asked[0][holder] + asked[1][holder] + asked[2][holder], 1);
 }
 
-TEST_F(ScatterTest, APieceOfABurstLeavesANodeWithAFarHigherToll) {
+// Its call would never end, so each of these searches shows that the node was gone round.
+class ProbationTest : public ScatterTest {
+ protected:
+  ProbationTest() {
+    trouble = [](NodeId node, const std::stop_token& abandoned) {
+      if (node == 5) sleep_for(1h, abandoned);
+    };
+  }
+
+  void expect_all_to_leave_it_out() {
+    EXPECT_TRUE(eventually([this] { return expect_each_pair_once(), all_hold(5); }));
+    EXPECT_TRUE(eventually([this] { return forget_calls(), expect_each_pair_once(), slices_of(5) == 0; }));
+  }
+};
+
+TEST_F(ProbationTest, ANodeThatIsBusyForWantOfACoreIsLeftOut) {
+  says_busy = true;
+  pace_of = [](NodeId node) { return Pace{node == 5 ? 16.0F : 1.0F}; };
+  expect_all_to_leave_it_out();
+}
+
+TEST_F(ProbationTest, SoIsOneWithASlowDisk) {
+  disk_of = [](NodeId node) { return DiskWork{.slowness = node == 5 ? 50.0F : 1.0F}; };
+  expect_all_to_leave_it_out();
+}
+
+TEST_F(ProbationTest, SoIsOneWithASlowLinkUntilThatIsWellAgain) {
   trouble = [](NodeId, const std::stop_token&) {};
-  constexpr uint32_t kPieces = 8;
-  const SegmentInfo burst{.rows = kPieces, .footer = {.object = 1}, .event_hz = 1e9};
-  std::vector<Homes::Held> held{{burst.footer, burst.rows, {0, 1, 2}, burst.event_hz}};
-  timeline->segments = {{.rows = kPieces, .stored = burst}};
-  slices.erase(slices.begin() + 1, slices.begin() + kPieces);
-  slices.front().end = kPieces;
-  for (uint64_t row = kPieces; row < kSegments; ++row) {
-    timeline->segments.push_back({.first_row = row, .rows = 1, .stored = {.footer = {.volume = row}}});
-    held.emplace_back(Address{.volume = row}, 1, ring.holders({&row, 1}).front(), 1);
+  network.slow_link(5, 100ms);
+  expect_all_to_leave_it_out();
+  network.slow_link(5, 0s);
+  EXPECT_TRUE(eventually([this] { return expect_each_pair_once(), slices_of(5) > 0; }));
+}
+
+TEST_F(ProbationTest, ItsCallsMoveWithoutAnyAllowanceOnceAnotherGatewaySaysSo) {
+  allowance.note_calls(0, 2 * Allowance::kBurst);
+  trouble = [this](NodeId node, const std::stop_token& abandoned) {
+    while (node == 5 && sleep_for(10ms, abandoned)) probations.back().accuse(5, 1s);
+  };
+  expect_each_pair_once();
+  EXPECT_EQ(counts.lost, 0);
+}
+
+TEST_F(ProbationTest, OnlyAFewAreLeftOutAtATime) {
+  for (NodeId node = 1; node < kNodes; ++node) probations.front().accuse(node, 1s);
+  for (const Probation& each : probations) {
+    EXPECT_LE(std::ranges::count_if(roster->nodes | std::views::keys, [&](NodeId node) { return each.holds(node); }),
+              3);
   }
-  homes.deal(held);
-  const NodeId node = homes.bursts()->nodes_of(burst)[kPieces - 1];
-  const std::atomic<int>& times = asked[kPieces - 1][node];
-  // A busy machine may hedge a call, or let the toll grow too old.
-  for (int search = 0; search < 50 && times == 0; ++search) expect_each_pair_once();
-  const int before = times;
-  EXPECT_GT(before, 0);
-  for (int search = 0; search < 10; ++search) {
-    tolls.hear(node, 200);
-    expect_each_pair_once();
-  }
-  EXPECT_LT(times - before, 5);
 }
 
 TEST_F(ScatterTest, WhatANodeThatIsWarmingDeclinesGoesToItsSpare) {
@@ -244,6 +326,7 @@ class SlowDisksTest : public ScatterTest {
 
   SlowDisksTest() {
     set_homes([](uint32_t) { return 0; });
+    roster->nodes[0].cores = 1000;
     disk_of = [this](NodeId) { return DiskWork{(Clock::now() - started) / kSlowness, kSlowness}; };
   }
 
@@ -251,9 +334,6 @@ class SlowDisksTest : public ScatterTest {
     trouble = [time](NodeId node, const std::stop_token& abandoned) {
       if (node == 0) sleep_for(time, abandoned);
     };
-  }
-  int slices_of(NodeId node) const {
-    return std::ranges::count_if(asked, [&](const auto& nodes) { return nodes[node] > 0; });
   }
 };
 
@@ -264,10 +344,11 @@ TEST_F(SlowDisksTest, NothingMovesToSparesThatAreAsSlow) {
 }
 
 TEST_F(SlowDisksTest, NorDoLaterSearchesStartThere) {
-  home_takes(0s);
-  peers.front().health().overdue(0, Work::kSearch, 1h);
+  set_homes([](uint32_t row) { return row % kNodes; });
+  roster->nodes[0].cores = 1;
+  trouble = [](NodeId node, const std::stop_token& abandoned) { sleep_for(node == 0 ? 1s : 0s, abandoned); };
   expect_each_pair_once();
-  EXPECT_EQ(slices_of(1) + slices_of(2), 0);
+  EXPECT_FALSE(probations.front().holds(0));
 }
 
 TEST_F(SlowDisksTest, ASpareWithASoundDiskStillHelps) {

@@ -28,15 +28,16 @@ Table result_rows(uint32_t rows) {
 
 TEST(SliceCall, EffortsAreUnderstoodAcrossReleases) {
   const Duration work = 7ms;
-  const uint32_t backlog = 9;
+  const uint32_t backlog = 0;
   const Bytes counted = Bytes(bytes_of(std::span(&work, 1))) + Bytes(bytes_of(std::span(&backlog, 1)));
   for (const bool busy : {false, true}) {
-    const Bytes sent = encode(EffortReply{work, busy, backlog, {30ms, 2.5}});
+    const Bytes sent = encode(EffortReply{work, busy, {30ms, 2.5}, {3, {1ms, 2s}}});
     EXPECT_TRUE(sent.starts_with(counted));
     EXPECT_EQ(sent.back() == 'B', busy);
     EXPECT_EQ(decode_effort(sent).work, work);
     EXPECT_EQ(decode_effort(sent).busy, busy);
-    EXPECT_EQ(decode_effort(sent).backlog, backlog);
+    EXPECT_EQ(decode_effort(sent).pace.stretch, 3);
+    EXPECT_EQ(decode_effort(sent).pace.waits[1], 2s);
     EXPECT_EQ(decode_effort(sent).disk.delivered, 30ms);
     EXPECT_EQ(decode_effort(sent).disk.slowness, 2.5);
   }

@@ -1,0 +1,56 @@
+#include "gateway/paces.h"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
+namespace corrow {
+namespace {
+
+using Seconds = std::chrono::duration<float>;
+
+constexpr Seconds kMemoryOfQueue = 1s;
+constexpr Duration kMemoryOfStretch = 10s;
+// Nodes are compared by their time for so much work. Far shorter queues come and go by chance.
+constexpr Seconds kYardstick = 250ms;
+constexpr float kClearlySlower = 1.5;
+
+}  // namespace
+
+void Paces::hear(std::span<const Word> words, Clock::time_point now) {
+  if (words.empty()) return;
+  const Pace own = own_();
+  std::lock_guard lock(mutex_);
+  for (auto [node, pace] : words) {
+    for (auto&& [wait, own_wait] : std::views::zip(pace.waits, own.waits)) wait -= own_wait;
+    known_.resize(std::max<size_t>(known_.size(), node + 1));
+    known_[node] = {pace, now};
+  }
+}
+
+std::vector<Paces::Outlook> Paces::outlook(size_t lane, const cluster::Roster& roster,
+                                           Clock::time_point now) const {
+  const Duration own_wait = own_().waits[lane];
+  std::vector<Outlook> outlooks;
+  std::vector<std::pair<float, NodeId>> times;
+  std::unique_lock lock(mutex_);
+  for (const NodeId node : roster.nodes | std::views::keys) {
+    outlooks.resize(std::max<size_t>(outlooks.size(), node + 1));
+    Duration& wait = outlooks[node].wait = own_wait;
+    if (node >= known_.size() || known_[node].heard < now - kMemoryOfStretch) continue;
+    const auto& [pace, heard] = known_[node];
+    wait += duration_cast<Duration>(pace.waits[lane] * std::exp((heard - now) / kMemoryOfQueue));
+    wait = std::max<Duration>(wait, 0s);
+    times.emplace_back(pace.stretch + wait / kYardstick, node);
+  }
+  lock.unlock();
+  if (times.empty()) return outlooks;
+  const auto middle = times.begin() + (std::ssize(times) - 1) / 2;
+  std::ranges::nth_element(times, middle);
+  for (const auto& [time, node] : times) {
+    if (time > kClearlySlower * middle->first) outlooks[node].slowness = time / middle->first;
+  }
+  return outlooks;
+}
+
+}  // namespace corrow

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <mutex>
+#include <vector>
+
+#include "volumes/roster.h"
+#include "worker/pace.h"
+
+namespace corrow {
+
+// What a gateway knows of every node's Pace. Dealing, hedging and admission all go by it. Safe to use from many
+// threads.
+//
+// With hundreds of gateways, each has few searches, and its last word of a node may be old. But its own node
+// sees nearly every search. So a node's queue is taken to rise and fall with this one's, and a difference that
+// was heard fades as such a queue would drain.
+class Paces {
+ public:
+  struct Outlook {
+    Duration wait{};
+    float slowness = 1;  // Beside the usual node, with its queue. 1 unless it is clearly slower.
+  };
+  using Word = std::pair<NodeId, Pace>;
+
+  // `own` gives this node's, or the default while it says nothing of the others.
+  explicit Paces(std::function<Pace()> own) : own_(std::move(own)) {}
+
+  void hear(std::span<const Word> words, Clock::time_point now = Clock::now());
+  // For a call in that lane, by node.
+  std::vector<Outlook> outlook(size_t lane, const cluster::Roster& roster,
+                               Clock::time_point now = Clock::now()) const;
+
+ private:
+  struct Known {
+    Pace pace;  // Its waits less this node's.
+    Clock::time_point heard = Clock::time_point::min();
+  };
+
+  const std::function<Pace()> own_;
+  mutable std::mutex mutex_;
+  std::vector<Known> known_;  // By node.
+};
+
+}  // namespace corrow
