@@ -59,7 +59,7 @@ def events(run: int, first: int, count: int, start: int, seconds: float) -> pa.T
     )
 
 
-def pin(pid: int | str, cores: list[int]) -> None:
+def pin(pid: object, cores: list[int]) -> None:
     """With its etcd."""
     for task in Path(f"/proc/{pid}/task").iterdir():
         with suppress(OSError):
@@ -116,7 +116,7 @@ class Observatory:
         self.live, self.live_hz = self.admin.open_run(options.runs), 1000
         self.live_run, self.live_events, self.live_time = options.runs, 0, options.runs * run_time
         self.settle()
-        pin("self", cores[-1:])
+        setup.confine(cores[-1:])
         self.users = [self.admin.add_user(f"user-{number}") for number in range(USERS + 1)]
         self.snapshots = [Database(user, "main", timeout=120).snapshot() for user in self.users[:USERS]]
         self.expected: dict[str, int] = {}
@@ -132,7 +132,7 @@ class Observatory:
     def settle(self) -> None:
         self.cluster.start()
         for node in self.cluster.nodes:
-            pin(str(node.pid), self.cores)
+            pin(node.pid, self.cores)
         time.sleep(3)
 
     def append(self) -> None:
@@ -195,7 +195,7 @@ class Observatory:
 def slow(site: Observatory, nodes: int, parts: int) -> Iterator[None]:
     """Leaves each of the last nodes one of so many parts of a core."""
     for node in site.cluster.nodes[-nodes:]:
-        pin(str(node.pid), [site.slow_core])
+        pin(node.pid, [site.slow_core])
     spin = ["taskset", "-c", str(site.slow_core), "sh", "-c", "while :; do :; done"]
     # The kernel shares a core by session.
     spinners = [subprocess.Popen(spin, start_new_session=True) for _ in range(parts - nodes)]
