@@ -69,18 +69,3 @@ corrow::Kv::Revision corrow::last_write_off(const CatalogView& view) {
   const Record* mark = view.find(cluster::kLastWriteOff);
   return mark ? mark->changed() : 0;
 }
-
-bool corrow::is_written_off(const CatalogView& view, ObjectId object) {
-  using namespace cluster;
-  const auto lost_in = [&](uint64_t id) {
-    const auto volume = view.read<Volume>(volume_key(id));
-    return volume ? volume->written_off() : NumberSet();
-  };
-  // Only its map says which stripes hold the object, so any of them counts.
-  if (const auto recoded = view.read<Volume>(recoded_key(object.volume))) {
-    return std::ranges::any_of(recoded->recoding().objects(), [&](const auto& each) {
-      return !is_empty(lost_in(each.first) & each.second);
-    });
-  }
-  return contains(lost_in(object.volume), object.number);
-}

@@ -141,6 +141,21 @@ void release_object(Transaction& transaction, ObjectId object) {
   cluster::release_objects(transaction, object.volume, cluster::set_of({object.number}));
 }
 
+bool is_written_off(const CatalogView& view, ObjectId object) {
+  using namespace cluster;
+  const auto lost_in = [&](uint64_t id) {
+    const auto volume = view.read<Volume>(volume_key(id));
+    return volume ? volume->written_off() : NumberSet();
+  };
+  // Only its map says which stripes hold the object, so any of them counts.
+  if (const auto recoded = view.read<Volume>(recoded_key(object.volume))) {
+    return std::ranges::any_of(recoded->recoding().objects(), [&](const auto& each) {
+      return !is_empty(lost_in(each.first) & each.second);
+    });
+  }
+  return contains(lost_in(object.volume), object.number);
+}
+
 bool is_released(const CatalogView& view, ObjectId object) {
   const auto volume = cluster::find_volume(view, object.volume);
   return volume && contains(volume->released(), object.number);
