@@ -319,7 +319,7 @@ def run(options: Namespace) -> None:
     with setup.cluster(options, {"cores": 1, "cache_bytes": 128 << 20}) as cluster:
         site = Observatory(cluster, options)
         with meanwhile(site.append):
-            healthy = site.row("healthy", nullcontext())
+            healthy = min(site.row(f"healthy, {turn}", nullcontext()) for turn in ("at first", "again"))
             for name in (name for name in options.only if name in FAULTS):
                 report.at_most("", [site.row(name, FAULTS[name](site))], 1.5 * healthy + 0.1, "s")
             if loads := [LOADS[name] for name in options.only if name in LOADS]:

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "gateway/grid.h"
-#include "worker/core_pace.h"
 #include "worker/homes.h"
 #include "worker/slice_job.h"
 
@@ -39,7 +38,6 @@ Scatter::Scatter(Query query, std::shared_ptr<const Timeline> timeline, Schema s
       context_(std::move(context)),
       ledger_(std::move(ledger)) {
   inbox_->schema = std::move(schema);
-  take_wait_for_core();  // Reviews count it from here.
   allow_for_load();
   open(slices);
 }

@@ -179,7 +179,9 @@ Norm Scatter::norm_at(Clock::time_point now) const {
 void Scatter::review() {
   const auto now = Clock::now();
   if (now < next_review_) return;
-  const Duration explained = std::min(kWaitsInAnswer * take_wait_for_core(), kOverdue / 2);
+  // The thread's count is older than the search, but it can't have waited for longer than it is late.
+  const Duration explained =
+      std::min(kWaitsInAnswer * std::min(take_wait_for_core(), now - next_review_), kOverdue / 2);
   const Duration period = std::max(patience(), excused_ / 2) / 4;
   least_silence_ = std::max(least_silence_ - period / 4, explained);
   allow_for_load();

@@ -31,7 +31,7 @@ void Effort::end() {
 bool Effort::is_amid_work(unsigned cores, float stretch) const {
   const float usable = cores / std::min(stretch, gateways_stretch_);
   const std::chrono::duration<double> since = Clock::now() - arrival_;
-  return thread_time(CLOCK_PROCESS_CPUTIME_ID) - process_time_ >= kBusyShare * usable * since ||
+  return of_all_() - of_all_before_ >= kBusyShare * usable * since ||
          disk_work().delivered >= kBusyShare * since;
 }
 

@@ -14,8 +14,10 @@ namespace corrow {
 // threads.
 class Effort {
  public:
-  // `stretch` is that of the call.
-  explicit Effort(const DiskPace& pace, float stretch = 1) : pace_(pace), gateways_stretch_(stretch) {}
+  // `of_all` gives the work that this node has done for all searches. `stretch` is that of the call.
+  explicit Effort(
+      const DiskPace& pace, std::function<Duration()> of_all = [] { return 0s; }, float stretch = 1)
+      : pace_(pace), of_all_(std::move(of_all)), gateways_stretch_(stretch) {}
 
   // The calling thread works for the call between these.
   void begin();
@@ -23,7 +25,7 @@ class Effort {
 
   Duration spent() const;
   DiskWork disk_work() const { return {pace_.delivered() - delivered_before_, pace_.slowness()}; }
-  // Whether this node's cores or its disk have been at work since the call came. The call then waits for its
+  // Whether this node's cores or its disk have been at work on searches since the call came. The call then waits for its
   // turn, and not for a disk that is failing.
   //
   // A node with a `stretch` can get only a part of its cores, and is judged by that part. But only as far as
@@ -35,10 +37,11 @@ class Effort {
   std::map<clockid_t, Duration> begun_;  // By each thread's own clock.
   Duration ended_{};
   const DiskPace& pace_;
+  const std::function<Duration()> of_all_;
   const float gateways_stretch_;
   const Duration delivered_before_ = pace_.delivered();
   const Clock::time_point arrival_ = Clock::now();
-  const Duration process_time_ = thread_time(CLOCK_PROCESS_CPUTIME_ID);
+  const Duration of_all_before_ = of_all_();
 };
 
 }  // namespace corrow
