@@ -46,7 +46,7 @@ Duration Door::longest_wait(const std::string& user, bool has_searches) {
   Refusals& refusals = refusals_.try_emplace(user, now, now).first->second;
   if (now - std::exchange(refusals.last, now) > kLongestPause || unanswered_.count(user) > 0)
     refusals.first = now;
-  return (has_searches ? 1 : 2) * kLongestWait + std::min((now - refusals.first) / 3, 4 * kLongestWait);
+  return (has_searches ? 1 : 2) * kLongestWait + std::min((now - refusals.first) / 3, kLongestWait);
 }
 
 }  // namespace corrow

@@ -8,11 +8,11 @@
 
 namespace corrow {
 
-// Calls are in lanes by the work that they are expected to need: under 1 ms, 4 ms, 16 ms, 64 ms, or more. Less
-// work goes first, so a call waits for its own lane and for those before it.
-inline constexpr size_t kLanes = 5;
+// Calls are in lanes by the work that they are expected to need: under 1 ms, 2 ms, 4 ms and so on. Less work
+// goes first, so a call waits for its own lane and for those before it.
+inline constexpr size_t kLanes = 8;
 inline size_t lane_of(Duration work) {
-  return std::min<size_t>((std::bit_width(static_cast<uint64_t>(work / 1ms)) + 1) / 2, kLanes - 1);
+  return std::min<size_t>(std::bit_width(static_cast<uint64_t>(work / 1ms)), kLanes - 1);
 }
 
 // The one measure of a node. It comes with each of its words on a call.

@@ -1,6 +1,7 @@
 #include "worker/worker.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/plain.h"
 #include "worker/slice_job.h"
@@ -8,8 +9,9 @@
 namespace corrow {
 namespace {
 
-// A search counts as younger by this many times the work that it is expected to need.
-constexpr int kYieldsToLess = 32;
+// A search counts as so much younger for each doubling of the work that it is expected to need. That is about
+// the longest queue that a search is let into.
+constexpr Duration kYieldsToHalf = 1500ms;
 
 }  // namespace
 
@@ -37,7 +39,8 @@ Bytes Worker::work(const Bytes& request, const std::stop_token& abandoned) {
   Forecast::Ticket foreseen =
       forecast_.take(call.query.shape, call.began, [&] { return before + effort->spent(); });
   // Less work goes first, but only by so much that none waits for ever.
-  call.began += kYieldsToLess * std::min(forecast_.work(call.query.shape), kShortWork);
+  const Duration expected = std::min(forecast_.work(call.query.shape), kShortWork);
+  call.began += duration_cast<Duration>(kYieldsToHalf * std::log2(1 + expected / 1.0ms));
   auto timeline = datasets_.resolve(call.query.dataset, call.query.snapshot);
   if (const DiskWork disk = effort->disk_work(); disk.slowness > call.most_slowness)
     return encode(handed_back(call, disk));
