@@ -106,7 +106,12 @@ def open_loop(ask: Callable[[], object], rate: float, seconds: float) -> list[fl
 class Observatory:
     def __init__(self, cluster: LocalCluster, options: Namespace) -> None:
         cores = sorted(os.sched_getaffinity(0))
-        self.cluster, self.seconds, self.cores, self.slow_core = cluster, options.seconds, cores[:-2], cores[-2]
+        self.cluster, self.seconds, self.cores, self.slow_core = (
+            cluster,
+            options.seconds,
+            cores[:-2],
+            cores[-2],
+        )
         self.admin = cluster.connect()
         self.run_events = int(options.entries / options.runs)
         run_time = (self.run_events // 1000 + 10) * SECOND

@@ -44,7 +44,8 @@ bool Attention::may_be_poor() const { return is_poor({1, kWorthAMove / 2}); }
 
 Norm norm_of(std::vector<double> shares, size_t nodes, Duration patience) {
   // With too few nodes to compare, it lets a healthy disk seek a dozen times.
-  if (nodes <= kMostInTrouble) return {.share = 0.5, .patience = patience + 2 * kWorthAMove, .presumed = true};
+  if (nodes <= kMostInTrouble)
+    return {.share = 0.5, .patience = patience + 2 * kWorthAMove, .presumed = true};
   if (shares.size() <= kMostInTrouble) return {};
   return {usual_of(std::move(shares), std::less()), patience};
 }

@@ -8,8 +8,8 @@
 namespace corrow {
 
 inline constexpr Duration kWorthAMove = 50ms;  // The least.
-// What it costs another holder to read what a search needs of a segment. A search bears with a slow or silent node for
-// this long, so that a hiccup does not set the spares reading.
+// What it costs another holder to read what a search needs of a segment. A search bears with a slow or silent
+// node for this long, so that a hiccup does not set the spares reading.
 Duration worth_a_move(uint32_t segment_rows);
 inline constexpr size_t kMostInTrouble = 2;
 // A call that has had no work for this long is hedged, whatever the other nodes give theirs.

@@ -49,7 +49,8 @@ Bursts::Bursts(const Timeline& timeline) {
 }
 
 double Bursts::weight(const SegmentInfo& segment) const {
-  return usual_hz_ > 0 && segment.event_hz >= kBurstToUsualRate * usual_hz_ ? segment.event_hz / usual_hz_ : 1;
+  return usual_hz_ > 0 && segment.event_hz >= kBurstToUsualRate * usual_hz_ ? segment.event_hz / usual_hz_
+                                                                            : 1;
 }
 
 bool Bursts::is_heavy(const SegmentInfo& segment) const {

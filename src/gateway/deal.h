@@ -20,7 +20,8 @@ struct Hand {
 // `speeds` are by node, in any one unit.
 void even_out(std::span<Hand> hands, std::span<const double> speeds);
 
-// Pairs grow with the rate as well as with the rows, so a burst can cost more than all else that its node has.
+// Pairs grow with the rate as well as with the rows, so a burst can cost more than all else that its node
+// has.
 class Bursts {
  public:
   explicit Bursts(const Timeline& timeline);

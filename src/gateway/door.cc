@@ -31,15 +31,16 @@ Admission::Ticket Door::let_in(const std::string& user, std::span<const Paces::O
     ++refused_;
     // Under overload a sound node may be silent for as long.
     health_.excuse_silence(4 * longest);
-    throw Overloaded(std::format("the cluster is overloaded: a search would wait {:.1f} s or more", longest / 1.0s));
+    throw Overloaded(
+        std::format("the cluster is overloaded: a search would wait {:.1f} s or more", longest / 1.0s));
   }
   std::lock_guard lock(mutex_);
   refusals_.erase(user);
   return unanswered_.admit(user);
 }
 
-// A user who has had only refusals may join a longer queue. Those who ask again as soon as they have an answer
-// would else keep all places for ever.
+// A user who has had only refusals may join a longer queue. Those who ask again as soon as they have an
+// answer would else keep all places for ever.
 Duration Door::longest_wait(const std::string& user, bool has_searches) {
   const auto now = Clock::now();
   std::lock_guard lock(mutex_);

@@ -8,12 +8,12 @@
 
 namespace corrow {
 
-// What a gateway knows of every node's Pace. Dealing, hedging and admission all go by it. Safe to use from many
-// threads.
+// What a gateway knows of every node's Pace. Dealing, hedging and admission all go by it. Safe to use from
+// many threads.
 //
 // With hundreds of gateways, each has few searches, and its last word of a node may be old. But its own node
-// sees nearly every search. So a node's queue is taken to rise and fall with this one's, and a difference that
-// was heard fades as such a queue would drain.
+// sees nearly every search. So a node's queue is taken to rise and fall with this one's, and a difference
+// that was heard fades as such a queue would drain.
 class Paces {
  public:
   struct Outlook {

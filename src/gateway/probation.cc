@@ -21,7 +21,8 @@ Probation::Probation(Peers& peers, RosterNow roster, Counters& counters)
   peers.serve(std::string(kProbationMethod), [this](const Bytes& request, const std::stop_token&) {
     proto::Probation news;
     check(news.ParseFromString(request), "the news of a probation parses");
-    begin(news.node(), news.lag_ns() * 1ns, news.time_ns() * 1ns, /*tells_heads=*/false, news.is_for_branch());
+    begin(news.node(), news.lag_ns() * 1ns, news.time_ns() * 1ns, /*tells_heads=*/false,
+          news.is_for_branch());
     return Bytes();
   });
 }

@@ -20,8 +20,8 @@ class Probation {
 
   Probation(Peers& peers, RosterNow roster, Counters& counters);
 
-  // The node has kept a call waiting for `lag`. It is no use to say so of one that is on probation, nor for one
-  // that is.
+  // The node has kept a call waiting for `lag`. It is no use to say so of one that is on probation, nor for
+  // one that is.
   void accuse(NodeId node, Duration lag);
   bool holds(NodeId node) const { return peers_.health().standing(node, Work::kSearch).lag > 0s; }
 

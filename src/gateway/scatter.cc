@@ -47,8 +47,8 @@ Scatter::~Scatter() {
   for (auto& [id, branch] : branches_) branch.cancel.request_stop();
 }
 
-// This is all that most slices cost the gateway: each is dealt to one of its first two sound holders, and goes
-// into that node's bundle. Those that need more thought wait for dispatch().
+// This is all that most slices cost the gateway: each is dealt to one of its first two sound holders, and
+// goes into that node's bundle. Those that need more thought wait for dispatch().
 void Scatter::open(std::span<const Slice> slices) {
   std::vector<std::pair<const Timeline::Segment*, uint32_t>> places;
   places.reserve(slices.size());
@@ -125,7 +125,8 @@ Holders Scatter::holders_of(Part part) {
   const Address& footer = segment_of(part).stored.footer;
   Holders holders = home_first(footer, holders_[volumes_.at(footer.volume)], *roster_);
   const uint64_t row = part->slice.from.prompt;
-  const auto hand = std::ranges::upper_bound(hands_, row, {}, [](const Hand& each) { return each.slice.end; });
+  const auto hand =
+      std::ranges::upper_bound(hands_, row, {}, [](const Hand& each) { return each.slice.end; });
   if (hand != hands_.end() && hand->slice.from.prompt <= row)
     std::ranges::stable_partition(holders, [&](NodeId node) { return node == hand->node; });
   return holders;

@@ -110,10 +110,10 @@ class Scatter {
     std::mutex mutex;
     std::condition_variable arrived;
     std::vector<Answer> replies;
-    size_t enough = 1;                                    // Replies to wake the search for.
-    bool urgent = false;                                  // One of them is reason enough.
+    size_t enough = 1;    // Replies to wake the search for.
+    bool urgent = false;  // One of them is reason enough.
     std::vector<Word> words;
-    std::vector<std::pair<uint32_t, bool>> branches;      // That were heard from, or else have failed.
+    std::vector<std::pair<uint32_t, bool>> branches;  // That were heard from, or else have failed.
     Schema schema;
 
     void put(uint32_t call, Reply reply, Duration took);

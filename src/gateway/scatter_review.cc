@@ -1,7 +1,8 @@
 // The one policy for calls that are late. Slowness never makes more work than the allowance has room for:
 //
 // 1. A search asks about a few calls at a time: those that stand out from its others, then the oldest.
-// 2. If a node is silent, or gives its call far less than the others give theirs, the slices go to their other
+// 2. If a node is silent, or gives its call far less than the others give theirs, the slices go to their
+// other
 //    holders as well, if there is room. The first reply counts. The node is put on probation.
 // 3. If a node is on probation or lost, they go whether there is room or not.
 #include <algorithm>
@@ -70,8 +71,9 @@ bool Scatter::is_lost(NodeId node) { return worker(node).stalled && peers_.stall
 
 // By its node's word, or by the lack of one for as long as most took over all their work.
 bool Scatter::is_late(const Call& call, const Norm& norm, Clock::time_point now) {
-  const bool gives_no_word = worker(call.node).stalled ||
-                             (call.asked && now - *call.asked > std::max(norm.patience / 2, half_answered_after_));
+  const bool gives_no_word =
+      worker(call.node).stalled ||
+      (call.asked && now - *call.asked > std::max(norm.patience / 2, half_answered_after_));
   return (gives_no_word ? call.at_least(now) : call.known).is_poor(norm);
 }
 
@@ -79,7 +81,8 @@ bool Scatter::is_late(const Call& call, const Norm& norm, Clock::time_point now)
 void Scatter::judge(std::span<const Answer> answers, std::span<const Word> words) {
   std::vector<Paces::Word> paces;
   auto note = [&](const auto& word) {
-    if (word.reply && calls_.contains(word.call)) paces.emplace_back(calls_.at(word.call).node, word.reply->pace);
+    if (word.reply && calls_.contains(word.call))
+      paces.emplace_back(calls_.at(word.call).node, word.reply->pace);
   };
   std::ranges::for_each(words, note);
   std::ranges::for_each(answers, note);
@@ -87,7 +90,8 @@ void Scatter::judge(std::span<const Answer> answers, std::span<const Word> words
   std::vector<Paces::Outlook> outlooks;
   auto attention_in = [&](const auto& reply, Duration took, NodeId node) {
     Attention attention{.took = took, .work = reply.work, .disk = reply.disk};
-    if (reply.busy && attention.may_be_poor() && outlooks.empty()) outlooks = context_.paces.outlook(lane_, *roster_);
+    if (reply.busy && attention.may_be_poor() && outlooks.empty())
+      outlooks = context_.paces.outlook(lane_, *roster_);
     attention.busy = reply.busy && (node >= outlooks.size() || outlooks[node].slowness == 1);
     return attention;
   };
@@ -115,7 +119,8 @@ void Scatter::judge(std::span<const Answer> answers, std::span<const Word> words
     if (attention.is_poor(norm) && context_.allowance.has_room()) blame(node, attention.took, norm);
   }
   for (const auto& [id, reply, took] : words) {
-    if (calls_.contains(id)) take_word(id, attention_in(reply.value_or(EffortReply()), took, calls_.at(id).node));
+    if (calls_.contains(id))
+      take_word(id, attention_in(reply.value_or(EffortReply()), took, calls_.at(id).node));
   }
 }
 

@@ -240,7 +240,8 @@ Searches::Searches(const Catalog& catalog, Datasets& datasets, ObjectReader& rea
       datasets_(datasets),
       cache_(worker.cache()),
       probation_(peers, roster, counters),
-      paces_([this, &worker, self = peers.self()] { return probation_.holds(self) ? Pace() : worker.pace(); }),
+      paces_(
+          [this, &worker, self = peers.self()] { return probation_.holds(self) ? Pace() : worker.pace(); }),
       door_(peers.health(), worker.backlog(), counters["searches_refused"]),
       branches_(peers.self(), peers.unjudged(), counters),
       counts_(counters),
@@ -257,11 +258,11 @@ Searches::Searches(const Catalog& catalog, Datasets& datasets, ObjectReader& rea
                .stretch = std::bind_front(&Worker::stretch, &worker)},
       searches_(counters["searches"]),
       greeter_(run_periodically("greeting", 1s, std::bind_front(&Searches::greet_neighbours, this))),
-      gauge_(run_periodically(
-          "gauging the pace", 1s,
-          [&worker, &stretch = counters["search_stretch_percent"]](const std::stop_token&) {
-            stretch = std::lround(100 * (worker.stretch() - 1));
-          })) {}
+      gauge_(
+          run_periodically("gauging the pace", 1s,
+                           [&worker, &stretch = counters["search_stretch_percent"]](const std::stop_token&) {
+                             stretch = std::lround(100 * (worker.stretch() - 1));
+                           })) {}
 
 // Most gateways have few searches, and each would else begin with dozens of handshakes.
 void Searches::greet_neighbours(const std::stop_token& stop) {
@@ -276,7 +277,8 @@ void Searches::greet_neighbours(const std::stop_token& stop) {
   }
 }
 
-std::vector<Holders> Searches::holders_of(const Json& request, const std::shared_ptr<const Timeline>& timeline) {
+std::vector<Holders> Searches::holders_of(const Json& request,
+                                          const std::shared_ptr<const Timeline>& timeline) {
   std::set<uint64_t> volumes;
   for (const Slice& slice : plan_search(request, timeline).slices({}))
     volumes.insert(timeline->segments[timeline->segment_of(slice.from.prompt)].stored.footer.volume);

@@ -14,8 +14,8 @@ namespace corrow {
 // The gateway of this node's clients' searches.
 class Searches {
  public:
-  Searches(const Catalog& catalog, Datasets& datasets, ObjectReader& reader, Peers& peers, Probation::RosterNow roster,
-           const Worker& worker, Counters& counters);
+  Searches(const Catalog& catalog, Datasets& datasets, ObjectReader& reader, Peers& peers,
+           Probation::RosterNow roster, const Worker& worker, Counters& counters);
 
   void add_operations(Api& api);
 

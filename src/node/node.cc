@@ -69,7 +69,9 @@ Node::Node(const NodeOptions& options, FileSystem& files, Catalog& catalog, Peer
                counters),
       worker_(datasets_, cache_, disk_pace_, warming_, peers, Seal(options.storage.cluster_id), options.cores,
               counters),
-      searches_(catalog_, datasets_, storage_.reader(), peers, [this] { return storage_.roster(); }, worker_, counters),
+      searches_(
+          catalog_, datasets_, storage_.reader(), peers, [this] { return storage_.roster(); }, worker_,
+          counters),
       fetches_(storage_.reader(), Seal(options.storage.cluster_id)),
       users_(options.admin_token_sha256, kTrustInOldAccounts, catalog_, peers, directory,
              std::bind_front(&cluster::Departures::member_until, &departures_)),

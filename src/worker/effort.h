@@ -25,8 +25,8 @@ class Effort {
 
   Duration spent() const;
   DiskWork disk_work() const { return {pace_.delivered() - delivered_before_, pace_.slowness()}; }
-  // Whether this node's cores or its disk have been at work on searches since the call came. The call then waits for its
-  // turn, and not for a disk that is failing.
+  // Whether this node's cores or its disk have been at work on searches since the call came. The call then
+  // waits for its turn, and not for a disk that is failing.
   //
   // A node with a `stretch` can get only a part of its cores, and is judged by that part. But only as far as
   // the gateway's node is no better off, since work should leave a node that alone is starved.

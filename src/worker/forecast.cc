@@ -57,9 +57,11 @@ Pace Forecast::pace(float stretch) const {
   Pace pace{stretch};
   std::lock_guard lock(mutex_);
   for (const Call& call : calls_) {
-    const Duration ahead = now - call.began < kProvedLong ? call.work : std::min(kShortWork - call.had(), call.work);
+    const Duration ahead =
+        now - call.began < kProvedLong ? call.work : std::min(kShortWork - call.had(), call.work);
     if (ahead >= 0s)
-      pace.waits[lane_of(call.work)] += std::max(duration_cast<Duration>(ahead * stretch / cores_), kLeastWait);
+      pace.waits[lane_of(call.work)] +=
+          std::max(duration_cast<Duration>(ahead * stretch / cores_), kLeastWait);
   }
   std::partial_sum(pace.waits.begin(), pace.waits.end(), pace.waits.begin());
   return pace;

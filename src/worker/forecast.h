@@ -28,8 +28,8 @@ class Forecast {
   void learn(uint64_t shape, Duration work);
 
   Duration work(uint64_t shape) const;
-  // Searches that have proved long don't count: they only take turns, and would keep others out for hours. Age
-  // alone proves nothing, since in a long queue all are old.
+  // Searches that have proved long don't count: they only take turns, and would keep others out for hours.
+  // Age alone proves nothing, since in a long queue all are old.
   Pace pace(float stretch) const;
 
  private:

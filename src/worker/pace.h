@@ -17,7 +17,7 @@ inline size_t lane_of(Duration work) {
 
 // The one measure of a node. It comes with each of its words on a call.
 struct Pace {
-  float stretch = 1;                   // As CorePace gives it.
+  float stretch = 1;                     // As CorePace gives it.
   std::array<Duration, kLanes> waits{};  // That a new call would have, by lane.
 };
 

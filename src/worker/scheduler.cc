@@ -175,7 +175,8 @@ void Scheduler::run_next(Lane lane) {
 void Scheduler::run_here_if_idle(const std::string& user, Clock::time_point began, Unit unit) {
   std::unique_lock lock(mutex_);
   auto comes_before = [&](const Queue& queue) { return queue.begin()->first <= began; };
-  if (running_here_ >= cores_ || std::ranges::any_of(queues_[kShort] | std::views::values, comes_before)) return;
+  if (running_here_ >= cores_ || std::ranges::any_of(queues_[kShort] | std::views::values, comes_before))
+    return;
   Account& account = account_of(user, /*long_running=*/false);
   if (choose_lane(account, /*long_running=*/false) != kShort) return;
   note_analyst(user);

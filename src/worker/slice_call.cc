@@ -189,7 +189,8 @@ Bytes encode(const EffortReply& reply) {
 EffortReply decode_effort(std::string_view bytes) {
   EffortReply reply;
   if (bytes.size() <= sizeof reply.work + kUnusedBytes) return reply;
-  bytes.remove_prefix(bytes.copy(room_in(std::span(&reply.work, 1)).data(), sizeof reply.work) + kUnusedBytes);
+  bytes.remove_prefix(bytes.copy(room_in(std::span(&reply.work, 1)).data(), sizeof reply.work) +
+                      kUnusedBytes);
   reply.busy = bytes.back() == kBusyMark;
   bytes.remove_suffix(1);
   if (proto::Pace pace; pace.ParseFromString(bytes)) from_message(pace, reply.disk, reply.pace);

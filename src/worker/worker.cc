@@ -65,7 +65,8 @@ Bytes Worker::work(const Bytes& request, const std::stop_token& abandoned) {
 std::shared_ptr<Effort> Worker::new_effort(const SliceCall& call) {
   std::lock_guard lock(mutex_);
   const auto entry =
-      efforts_.emplace(std::piecewise_construct, std::tuple(call.id), std::forward_as_tuple(disk_, [this] { return scheduler_.work(); }, call.stretch));
+      efforts_.emplace(std::piecewise_construct, std::tuple(call.id),
+                       std::forward_as_tuple(disk_, [this] { return scheduler_.work(); }, call.stretch));
   return {&entry->second, [this, entry](Effort*) {
             std::lock_guard lock(mutex_);
             efforts_.erase(entry);
@@ -80,8 +81,8 @@ Bytes Worker::tell_effort(const Bytes& request, const std::stop_token&) {
   const auto found = efforts_.find(call);
   if (found == efforts_.end()) return encode(EffortReply{.pace = own});
   const Effort& effort = found->second;
-  return encode(
-      EffortReply{effort.spent(), effort.is_amid_work(scheduler_.cores(), own.stretch), effort.disk_work(), own});
+  return encode(EffortReply{effort.spent(), effort.is_amid_work(scheduler_.cores(), own.stretch),
+                            effort.disk_work(), own});
 }
 
 }  // namespace corrow

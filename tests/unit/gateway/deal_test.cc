@@ -24,7 +24,8 @@ Dealt deal_drawn(NodeId nodes, uint32_t segments, const std::function<unsigned(N
   std::vector<double> sizes;
   for (NodeId volume = 0; volume < 8 * nodes; ++volume) {
     for (Holders& holders = volumes.emplace_back(Holders{volume % nodes}); holders.size() < 4;) {
-      if (const NodeId node = random() % nodes; !std::ranges::contains(holders, node)) holders.push_back(node);
+      if (const NodeId node = random() % nodes; !std::ranges::contains(holders, node))
+        holders.push_back(node);
     }
     sizes.push_back(1 + random() % 4);
   }
@@ -58,7 +59,8 @@ TEST(Deal, NoNodeHasMuchMoreThanItsShareAndMostSegmentsStayAtHome) {
 }
 
 TEST(Deal, WithFewSegmentsNoNodeHasTwoMoreThanItsShare) {
-  for (const NodeId nodes : {7, 12, 40}) EXPECT_LE(deal_drawn(nodes, 4 * nodes, [](NodeId) { return 1; }).unevenness, 1.25);
+  for (const NodeId nodes : {7, 12, 40})
+    EXPECT_LE(deal_drawn(nodes, 4 * nodes, [](NodeId) { return 1; }).unevenness, 1.25);
 }
 
 TEST(Deal, MachinesThatDifferFourfoldGetWorkByTheirCores) {

@@ -33,7 +33,8 @@ class DoorTest : public testing::Test {
 
   void queue(int count, Duration work, Duration age = -1h, Duration had = 0s, uint64_t shape = 1) {
     forecast.learn(shape, work);
-    for (; count > 0; --count) calls.push_back(forecast.take(shape, Clock::now() - age, [had] { return had; }));
+    for (; count > 0; --count)
+      calls.push_back(forecast.take(shape, Clock::now() - age, [had] { return had; }));
   }
 
   void hear(NodeId node, Duration wait) {

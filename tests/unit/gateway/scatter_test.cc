@@ -51,8 +51,8 @@ class ScatterTest : public testing::Test {
       branches.emplace_back(node, peers.back().unjudged(), counters);
       probations.emplace_back(peers.back(), [this] { return roster; }, counters);
       peers.back().serve(std::string(kEffortMethod), [this, node](const Bytes&, const std::stop_token&) {
-        return encode(
-            EffortReply{effort + (effort > 0s ? Clock::now() - started : 0s), says_busy, disk_of(node), pace_of(node)});
+        return encode(EffortReply{effort + (effort > 0s ? Clock::now() - started : 0s), says_busy,
+                                  disk_of(node), pace_of(node)});
       });
     }
   }
@@ -186,8 +186,8 @@ class DealTest : public ScatterTest {
   void search_without_hedges() {
     EXPECT_TRUE(eventually([this] {
       forget_calls();
-      const bool was_calm = std::ranges::none_of(roster->nodes | std::views::keys,
-                                                 [this](NodeId node) { return probations.front().holds(node); });
+      const bool was_calm = std::ranges::none_of(
+          roster->nodes | std::views::keys, [this](NodeId node) { return probations.front().holds(node); });
       hedged = 0;
       expect_each_pair_once();
       return was_calm && hedged == 0;
@@ -225,7 +225,8 @@ TEST_F(DealTest, AHeavyBurstIsCutUpForAllItsHolders) {
   slices.erase(slices.begin() + 1, slices.begin() + kRows);
   slices.front().end = kRows;
   search_without_hedges();
-  for (NodeId holder = 0; holder < 3; ++holder) EXPECT_EQ(asked[0][holder] + asked[1][holder] + asked[2][holder], 1);
+  for (NodeId holder = 0; holder < 3; ++holder)
+    EXPECT_EQ(asked[0][holder] + asked[1][holder] + asked[2][holder], 1);
 }
 
 // Its call would never end, so each of these searches shows that the node was gone round.
@@ -274,7 +275,8 @@ TEST_F(ProbationTest, ItsCallsMoveWithoutAnyAllowanceOnceAnotherGatewaySaysSo) {
 TEST_F(ProbationTest, OnlyAFewAreLeftOutAtATime) {
   for (NodeId node = 1; node < kNodes; ++node) probations.front().accuse(node, 1s);
   for (const Probation& each : probations) {
-    EXPECT_LE(std::ranges::count_if(roster->nodes | std::views::keys, [&](NodeId node) { return each.holds(node); }),
+    EXPECT_LE(std::ranges::count_if(roster->nodes | std::views::keys,
+                                    [&](NodeId node) { return each.holds(node); }),
               3);
   }
 }
