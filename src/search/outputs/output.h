@@ -5,7 +5,6 @@
 
 namespace corrow {
 
-struct Candidates;
 class RowSets;
 
 // The keys of a Tally.
@@ -65,7 +64,7 @@ class Output {
   virtual void add_sets(const Tuples& /*pairs*/, const RowSets& /*sets*/, size_t /*variants*/,
                         Page& /*page*/) const {}
   // In place of add(), if the plan stands for several searches. No near or veto has looked at these yet.
-  virtual void add_unvetoed(Candidates& /*found*/, Page& /*page*/) const {}
+  virtual void add_unvetoed(Tuples& /*pairs*/, Page& /*page*/) const {}
 
   // Finds the slice's pairs and gives them to add(), unless this output has no use for pairs.
   virtual Page run(const Slice& slice, const PageLimits& limits, Reader& reader) const;

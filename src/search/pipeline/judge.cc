@@ -1,28 +1,75 @@
 #include "search/pipeline/judge.h"
 
+#include <algorithm>
+
 #include "search/pipeline/near.h"
 #include "search/pipeline/shifted_pairs.h"
+#include "search/pipeline/third_events.h"
 
 namespace corrow {
 
-void Judge::take(Candidates found, Convoy* convoy) {
-  pager_.begin_batch();
-  Page& page = pager_.page;
-  if (plan_.search().shifts && found.pairs.size() > 0) found = under_shifts(found);
-  if (found.pairs.size() == 0) return;
-  if (thirds_ != nullptr) return thirds_->add(std::move(found), page, convoy);
-  if (plan_.request.stands_for_several) return output_.add_unvetoed(found, page);
-  if (plan_.near_where) {
-    found.pairs.near = near_columns(found.pairs, plan_);
-    found.keep(found.pairs.select(*plan_.near_where));
+bool Judge::only_counts(const Looks& settled) const {
+  return (plan_.request.output == SearchOutput::kCount || is_flow()) && !plan_.request.stands_for_several &&
+         plan_.pair_condition.rest.passes_all() && !plan_.near_where && !plan_.search().shifts &&
+         std::ranges::all_of(plan_.vetoes, [&](const VetoPlan& veto) { return looks_of(veto, settled).empty(); });
+}
+
+void Judge::take_count(int64_t pairs) {
+  pager_.page.count(kCountKey, pairs);
+  if (is_flow()) pager_.page.count(kWhereStepKey, pairs);
+}
+
+std::optional<Indices> Judge::passing(size_t check, Tuples& pairs, const Looks& settled) const {
+  if (const Filter& rest = plan_.pair_condition.rest; check == Plan::kWhereCheck)
+    return rest.passes_all() ? std::nullopt : std::optional(pairs.select(rest));
+  if (check == Plan::kNearCheck) {
+    if (!plan_.near_where) return std::nullopt;
+    if (pairs.near.columns.empty()) pairs.near = near_columns(pairs, plan_);
+    return pairs.select(*plan_.near_where);
   }
-  page.count(kWhereStepKey, found.pairs.size());
-  Tuples pairs = apply_vetoes(std::move(found), page);
+  const VetoPlan& veto = plan_.vetoes[check - Plan::kFirstVetoCheck];
+  const Looks looks = looks_of(veto, settled);
+  if (looks.empty()) return std::nullopt;
+  const std::vector<uint8_t> dropped =
+      veto.place == expr::Subject::kDelayed ? matched(pairs.in_delayed_place(), looks) : matched(pairs, looks);
+  return indices_where(pairs.size(), [&](uint32_t pair) { return !dropped[pair]; });
+}
+
+void Judge::apply(std::span<const uint32_t> checks, Tuples& pairs, const Looks& settled) {
+  for (const uint32_t check : checks) {
+    if (pairs.size() == 0) return;
+    const auto began = Clock::now();
+    if (const std::optional<Indices> kept = passing(check, pairs, settled)) {
+      plan_.check_yields[check].note(Clock::now() - began, pairs.size() - kept->size());
+      if (kept->size() < pairs.size()) pairs = pairs.take(*kept);
+    }
+    if (is_flow() && check != Plan::kWhereCheck)
+      pager_.page.count(
+          check == Plan::kNearCheck ? kWhereStepKey : kFirstVetoStepKey + check - Plan::kFirstVetoCheck,
+          pairs.size());
+  }
+}
+
+void Judge::take(Tuples pairs, const Looks& settled) {
+  if (plan_.search().shifts) pairs = under_shifts(pairs);
+  Indices checks = is_flow() ? all_below(plan_.check_yields.size()) : by_yield(plan_.check_yields);
+  if (plan_.request.stands_for_several) {
+    apply({{Plan::kWhereCheck}}, pairs, settled);
+    if (pairs.size() > 0) output_.add_unvetoed(pairs, pager_.page);
+    return;
+  }
+  if (plan_.search().every_third) {
+    // A cut flow counts rows at each veto. Otherwise the vetoes need see each pair only once.
+    const auto of_rows = std::ranges::stable_partition(checks, [&](uint32_t check) {
+      return check == Plan::kWhereCheck || (check != Plan::kNearCheck && !is_flow());
+    });
+    apply({checks.begin(), of_rows.begin()}, pairs, settled);
+    return add_third_events(std::move(pairs), pager_, [&](Tuples& rows) { apply(of_rows, rows, settled); });
+  }
+  apply(checks, pairs, settled);
   if (pairs.size() == 0) return;
-  if (output_.needs_near() && !plan_.near_where) pairs.near = near_columns(pairs, plan_);
-  page.count(kCountKey, pairs.size());
-  output_.add(pairs, page);
-  if (convoy) convoy->note(pairs);
+  if (output_.needs_near() && pairs.near.columns.empty()) pairs.near = near_columns(pairs, plan_);
+  pager_.add(pairs, pager_.gives_rows() ? pager_.cursors_of(pairs) : std::vector<Cursor>());
 }
 
 }  // namespace corrow

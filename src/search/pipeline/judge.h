@@ -1,26 +1,34 @@
 #pragma once
 
+#include "search/pipeline/looks.h"
 #include "search/pipeline/pager.h"
-#include "search/pipeline/third_events.h"
 
 namespace corrow {
 
-// Puts candidates through the shifts, the nears and the vetoes, tallies each step, and gives the output those
-// that are left.
+// Puts pairs through their shifts, the rest of `where`, the nears and the vetoes, and gives the pager those
+// that are left. For a cut flow it tallies each step.
 class Judge {
  public:
-  // The arguments outlive this. `thirds` is null unless a near picks all.
-  Judge(const Plan& plan, const Output& output, ThirdEvents* thirds, Pager& pager)
-      : plan_(plan), output_(output), thirds_(thirds), pager_(pager) {}
+  // The arguments outlive this.
+  Judge(const Plan& plan, const Output& output, Pager& pager) : plan_(plan), output_(output), pager_(pager) {}
 
-  // They have passed the cuts and Plan::pair_condition, and are in order unless their prompts are in a
-  // `convoy`.
-  void take(Candidates found, Convoy* convoy = nullptr);
+  // They are in order, and have passed the kernel's part of Plan::pair_condition. None of the `settled` looks
+  // would drop any.
+  void take(Tuples pairs, const Looks& settled);
+
+  // Whether take() would do no more than count them.
+  bool only_counts(const Looks& settled) const;
+  void take_count(int64_t pairs);
 
  private:
+  bool is_flow() const { return plan_.request.output == SearchOutput::kCutFlow; }
+  // Each check is a number in Plan::check_yields.
+  void apply(std::span<const uint32_t> checks, Tuples& pairs, const Looks& settled);
+  // Nullopt if it has nothing to test.
+  std::optional<Indices> passing(size_t check, Tuples& pairs, const Looks& settled) const;
+
   const Plan& plan_;
   const Output& output_;
-  ThirdEvents* const thirds_;
   Pager& pager_;
 };
 

@@ -4,32 +4,51 @@
 #include <cstdint>
 #include <span>
 
-// The search's inner loops, compiled for several instruction sets. All give the same results.
+// The inner loops of the window join, compiled for several instruction sets. All give the same results.
 namespace corrow::kernels {
 
 // A kernel may write this many values past the last that it returns.
 inline constexpr size_t kSlack = 64;
 
-// For each key, the index of the first of `ascending` that is not below it. Fastest if the keys ascend too.
+// For each key, the index of the first of `ascending` that is not below it. Fastest if the keys nearly ascend.
 void locate(std::span<const int64_t> ascending, std::span<const int64_t> keys, uint32_t* out);
 
 // shifted() of each.
 void shift_all(std::span<const int64_t> times, int64_t offset, int64_t* out);
 
-// The x, y and z of some events. Eight readable values follow each.
+// The least and the greatest. There is at least one.
+std::pair<int64_t, int64_t> extremes(std::span<const int64_t> values);
+
+// The x, y and z of some events.
 using Positions = std::array<const double*, 3>;
 
-// A walk over the events from first[a] to before end[a], for each anchor a in turn.
-struct Walk {
-  std::span<const uint32_t> first;
-  std::span<const uint32_t> end;
-  uint32_t anchor = 0;
-  uint32_t event = 0;
+// What is compared of anchors or of events, by column. A null column is not compared. Eight readable values
+// follow each column of events.
+struct Points {
+  Positions at{};
+  Positions along{};  // Of events that are lines, through `at`.
+  const int64_t* keys = nullptr;
+  std::array<const int64_t*, 2> rows{};  // An event has just the first, and matches no anchor that has it.
 };
 
-// Walks on, and writes each anchor and event whose `dx*dx + dy*dy + dz*dz` is at most `limit`. Stops soon
-// after `most` are found or `most_tried` are tried, and returns how many it found.
-size_t find_close(Walk& walk, const Positions& anchors, const Positions& events, double limit, size_t most,
-                  size_t most_tried, uint32_t* anchors_out, uint32_t* events_out);
+// A walk over the events from first[a] to before end[a], for each anchor a in turn. It moves `first` on.
+// An event matches if its `distance` or `line_distance`, to the last bit, is at most `radius`.
+struct Walk {
+  Points anchors;
+  Points events;
+  double radius = 0;
+  double squared = 0;  // The largest float64 whose square root is at most `radius`.
+  std::span<uint32_t> first;
+  std::span<const uint32_t> end;
+  size_t anchor = 0;
+
+  bool done() const { return anchor >= first.size(); }
+};
+
+// These walk on for about a millisecond at most, and leave an anchor soon after `enough` of its matches.
+// Writes the matches, until there are about `most`, and returns their number.
+size_t find_matches(Walk& walk, size_t enough, size_t most, uint32_t* anchors, uint32_t* events);
+// Adds to each anchor's count.
+void count_matches(Walk& walk, size_t enough, int64_t* counts);
 
 }  // namespace corrow::kernels

@@ -2,79 +2,121 @@
 
 #include <algorithm>
 
-#include "search/pipeline/look_steps.h"
-#include "search/pipeline/sight.h"
+#include "search/look_room.h"
 
 namespace corrow {
 namespace {
 
-constexpr size_t kFirstRound = 16;  // The events that are tried for each anchor.
+// Scanning so many entries costs less than merging a window with the others, and seeking it.
+constexpr size_t kEntriesPerWindow = 8;
+constexpr ptrdiff_t kMostSegmentsScanned = 2;  // Shifts may leave thousands between two windows.
+constexpr double kLeastGainAtHand = 4;
 
-// Each span is tried in rounds of growing length, since its first few events may settle it.
-void add_matches(const Tuples& anchors, const Events& events, Spans left, const Look& look, int64_t enough,
-                 std::span<int64_t> counts) {
-  const OwnEvents own(anchors, events);
-  const std::shared_ptr<const Grid> grid = grid_for(anchors, events, left, look.condition);
-  for (size_t length = grid ? static_cast<size_t>(kFirstRound / std::max(grid->share(), 1e-6)) : kFirstRound;;
-       length *= 4) {
-    Spans round = left;
-    for (size_t anchor = 0; anchor < anchors.size(); ++anchor) {
-      left.first[anchor] += counts[anchor] >= enough ? 0 : std::min(length, left.length(anchor));
-      round.end[anchor] = left.first[anchor];
-    }
-    if (round.total(anchors.size()) == 0) return;
-    for_each_batch(anchors, events, round, look, own, grid, [&](const Matches& matches) {
-      for (const uint32_t anchor : matches.anchors) ++counts[anchor];
-    });
+Reader& reader_of(const Tuples& anchors) { return own_parts(anchors).front()->reader(); }
+
+Interval hull_of(const Tuples& anchors, const Looks& looks) {
+  Interval hull{kAllTime.end, kAllTime.start};
+  for (const Look* look : looks) {
+    const Nanos first = kernels::extremes(anchors[look->from.anchor].times()).first,
+                last = kernels::extremes(anchors[look->to.anchor].times()).second;
+    hull = {std::min(hull.start, shifted(first, look->from.offset)),
+            std::max(hull.end, shifted(last, look->to.offset + 1))};
   }
+  return hull;
 }
 
-// For a look without a condition.
-void add_spans(const Tuples& anchors, const Events& events, const Spans& spans, std::span<int64_t> counts) {
-  const OwnEvents own(anchors, events);
-  for (size_t anchor = 0; anchor < anchors.size(); ++anchor)
-    counts[anchor] += static_cast<int64_t>(spans.length(anchor) -
-                                           own.among(anchor, spans.first[anchor], spans.end[anchor]).size());
+TimeSet either_of(const TimeSet& some, const TimeSet& others) {
+  TimeSet merged, all;
+  std::ranges::merge(some, others, std::back_inserter(merged), {}, &Interval::start, &Interval::start);
+  for (const Interval& each : merged) extend(all, each);
+  return all;
 }
 
 }  // namespace
 
-std::vector<int64_t> count_matches(const Tuples& anchors, const Look& look, int64_t enough,
-                                   const Events* listed) {
-  const Windows windows = Windows::of(anchors, look.from, look.to);
-  std::vector<int64_t> counts(anchors.size());
-  std::optional<Sight> sight;
-  auto add_seen = [&](const Events& events) {
-    if (!sight) sight.emplace(anchors, look.condition, windows);
-    const std::vector<int64_t> seen = sight->count(events, enough);
-    const Indices unsure = indices_where(seen.size(), [&](uint32_t anchor) {
-      counts[anchor] += std::max<int64_t>(seen[anchor], 0);
-      return seen[anchor] == kernels::kUnsure;
-    });
-    if (unsure.empty()) return;
-    std::vector<int64_t> theirs(unsure.size());
-    add_matches(anchors.take(unsure), events, locate(events, windows.take(unsure)), look, enough, theirs);
-    for (const auto [anchor, count] : std::views::zip(unsure, theirs)) counts[anchor] += count;
+Looks looks_of(const VetoPlan& veto, const Looks& settled) {
+  Looks open;
+  for (const Look& look : veto.looks)
+    if (!std::ranges::contains(settled, &look)) open.push_back(&look);
+  return open;
+}
+
+bool is_worth_seeking(Reader& reader, size_t role, Interval times, size_t windows, bool at_hand) {
+  const auto& segments = reader.plan().timeline->segments;
+  auto first_from = [&](Nanos time) {
+    return std::ranges::lower_bound(segments, time, {}, [](const auto& each) { return each.stored.last_time; });
   };
-  auto add = [&](const Events& events) {
-    if (!look.condition.plain)
-      add_matches(anchors, events, locate(events, windows), look, enough, counts);
-    else if (!look.condition.program && std::cmp_greater(enough, kFirstRound))
-      add_spans(anchors, events, locate(events, windows), counts);
-    else
-      add_seen(events);
+  return !reader.plan().roles[role].class_cut.passes_all() ||
+         first_from(times.end) - first_from(times.start) > kMostSegmentsScanned ||
+         reader.entries(role, times, at_hand) > static_cast<double>(kEntriesPerWindow * windows);
+}
+
+bool is_cheaper_at_hand(Reader& reader, size_t role, Interval times) {
+  const SegmentInfo& home = reader.home().stored;
+  times = {std::max(times.start, home.first_time), std::min(times.end, home.last_time + 1)};
+  const double at_hand = reader.entries(role, times, true);
+  return at_hand > 0 && at_hand * kLeastGainAtHand < reader.entries(role, times);
+}
+
+void for_each_chunk(const Tuples& anchors, const Looks& looks, VisitChunk visit, bool at_hand) {
+  if (anchors.size() == 0) return;
+  const Interval hull = hull_of(anchors, looks);
+  if (hull.start >= hull.end) return;
+  Reader& reader = reader_of(anchors);
+  const size_t role = looks.front()->role;
+  std::vector<Windows> windows;
+  auto windows_of = [&](size_t look) -> const Windows& {
+    if (look == windows.size()) windows.push_back(Windows::of(anchors, looks[look]->from, looks[look]->to));
+    return windows[look];
+  };
+  TimeSet times{hull};
+  if (is_worth_seeking(reader, role, hull, anchors.size(), at_hand)) {
+    times = windows_of(0).united();
+    for (size_t look = 1; look < looks.size(); ++look) times = either_of(times, windows_of(look).united());
+  }
+  for (Scan scan(reader, role, std::move(times), {}, at_hand ? Scan::kAtHand : Scan::kComplete); !scan.done();) {
+    const Events events = scan.next(std::min(kWindowChunk, room_for_look(reader.held_events())));
+    for (size_t look = 0; look < looks.size() && events.size() > 0; ++look)
+      if (!visit(*looks[look], events, locate(events, windows_of(look)))) return;
+  }
+}
+
+void for_each_match(const Tuples& anchors, const Look& look,
+                    absl::FunctionRef<void(const Events&, const Matches&)> visit) {
+  for_each_chunk(anchors, {&look}, [&](const Look&, const Events& events, const Spans& spans) {
+    for (Matcher matcher(anchors, events, spans, look.condition); !matcher.done();)
+      if (const Matches matches = matcher.next(kMatchBatch); matches.size() > 0) visit(events, matches);
+    return true;
+  });
+}
+
+std::vector<int64_t> count_matches(const Tuples& anchors, const Looks& looks, int64_t enough, bool at_hand) {
+  std::vector<int64_t> counts(anchors.size());
+  auto add = [&](const Look& look, const Events& events, Spans spans) {
+    for (size_t at = 0; at < counts.size(); ++at) spans.end[at] *= counts[at] < enough;
+    Matcher(anchors, events, spans, look.condition).count(enough, counts);
     return std::ranges::any_of(counts, [&](int64_t count) { return count < enough; });
   };
-  if (!listed)
-    for_each_chunk(anchors[look.from.anchor].reader(), look, windows, add);
-  else if (listed->size() > 0)
-    add(*listed);
+  for_each_chunk(anchors, looks, add, at_hand);
   return counts;
 }
 
-Indices matched_anchors(const Tuples& anchors, const Look& look, const Events* listed) {
-  const std::vector<int64_t> counts = count_matches(anchors, look, look.at_least, listed);
-  return indices_where(counts.size(), [&](uint32_t anchor) { return counts[anchor] >= look.at_least; });
+// Any events can prove a match, so those at hand are tried first.
+std::vector<uint8_t> matched(const Tuples& anchors, const Looks& looks) {
+  const int64_t enough = looks.front()->at_least;
+  auto flags_of = [&](const Tuples& some, bool at_hand) {
+    std::vector<uint8_t> flags(some.size());
+    std::ranges::transform(count_matches(some, looks, enough, at_hand), flags.begin(),
+                           [&](int64_t count) { return count >= enough; });
+    return flags;
+  };
+  if (anchors.size() == 0 ||
+      !is_cheaper_at_hand(reader_of(anchors), looks.front()->role, hull_of(anchors, looks)))
+    return flags_of(anchors, false);
+  std::vector<uint8_t> flags = flags_of(anchors, true);
+  const Indices open = indices_where(flags.size(), [&](uint32_t at) { return !flags[at]; });
+  for (const auto [at, flag] : std::views::zip(open, flags_of(anchors.take(open), false))) flags[at] = flag;
+  return flags;
 }
 
 std::vector<uint8_t> class_flags(Events events, size_t index) {
@@ -84,13 +126,12 @@ std::vector<uint8_t> class_flags(Events events, size_t index) {
     std::vector<uint8_t> flags(some.size());
     const Tuples all(expr::Subject::kEvent, std::move(some));
     const Indices candidates = all.select(plan.events);
-    for (const uint32_t member : matched_anchors(all.take(candidates), plan.look))
-      flags[candidates[member]] = 1;
+    for (const auto [at, flag] : std::views::zip(candidates, matched(all.take(candidates), {&plan.look})))
+      flags[at] = flag;
     return flags;
   };
   if (!plan.is_nested) return judge(std::move(events));
-  std::vector<uint64_t> rows(events.size());
-  for (size_t at = 0; at < rows.size(); ++at) rows[at] = events.row(at);
+  const std::vector<uint64_t> rows(events.rows(), events.rows() + events.size());
   return reader.class_memo.verdicts(index, rows,
                                     [&](const Indices& unknown) { return judge(events.take(unknown)); });
 }

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "search/pipeline/look_steps.h"
 #include "search/pipeline/looks.h"
 #include "search/pipeline/nearest.h"
 #include "search/outputs/exact_sums.h"
@@ -21,10 +20,6 @@ constexpr uint64_t kSpansForTree = 32;
 bool reads_only_the_event(const expr::Program& program) {
   return std::ranges::all_of(program.inputs(),
                              [](const expr::Input& input) { return input.subject == Subject::kEvent; });
-}
-
-void note_shared(const Events& events, Clock::time_point began) {
-  if (events.size() >= kBlockRows) events.reader().shared_work += Clock::now() - began;
 }
 
 // Works out one near for some pairs. Where a look has no condition its spans are its matches, so in a crowd
@@ -54,7 +49,7 @@ class NearFinder {
     const Events& events;
     const Spans& spans;
     int sign;  // -1 for events that were taken twice.
-    OwnEvents own;
+    std::optional<OwnEvents> own;  // If the spans are the matches.
     std::vector<Closeness> best;  // For each pair; the order is the event's index. Empty if none is wanted.
 
     // What is left to do match by match.
@@ -65,16 +60,15 @@ class NearFinder {
 
   void take(const Look& look, int sign) {
     if (look.condition.program && outputs_.empty() && sums_.empty()) {
-      for (auto [total, count] : std::views::zip(counts_, count_matches(pairs_, look, INT64_MAX)))
+      for (auto [total, count] : std::views::zip(counts_, count_matches(pairs_, {&look}, INT64_MAX)))
         total += sign * count;
       return;
     }
-    auto scan_began = Clock::now();
-    for_each_chunk(pairs_, look, [&](const Events& events, const Spans& spans) {
-      Chunk chunk{events, spans, sign, {pairs_, events}};
+    for_each_chunk(pairs_, {&look}, [&](const Look&, const Events& events, const Spans& spans) {
+      Chunk chunk{events, spans, sign};
+      if (!look.condition.program) chunk.own.emplace(pairs_, events);
       if (sign > 0 && !outputs_.empty() && near_.pick != Pick::kAll) chunk.best.resize(pairs_.size());
-      const uint64_t depth = look.condition.program ? 0 : spans.total(pairs_.size()) / events.size();
-      if (depth >= kSpansForRunningSums) note_shared(events, scan_began);
+      const uint64_t depth = look.condition.program ? 0 : spans.total() / events.size();
       chunk.to_count = look.condition.program.has_value();
       if (!chunk.to_count) count_spans(chunk);
       for (size_t sum = 0; sum < sums_.size(); ++sum)
@@ -87,11 +81,10 @@ class NearFinder {
       else
         chunk.to_pick = !chunk.best.empty() && (chunk.to_count || near_.pick == Pick::kClosest);
       if (chunk.to_count || chunk.to_pick || !chunk.to_sum.empty())
-        for_each_batch(pairs_, events, spans, look, chunk.own,
-                       [&](const Matches& matches) { take(chunk, matches); });
+        for (Matcher matcher(pairs_, events, spans, look.condition); !matcher.done();)
+          take(chunk, matcher.next(kMatchBatch));
       for (ExactSums& sums : sums_) sums.carry();
       write_outputs(chunk);
-      scan_began = Clock::now();
       return true;
     });
   }
@@ -100,43 +93,40 @@ class NearFinder {
   void count_spans(Chunk& chunk) {
     for (size_t pair = 0; pair < pairs_.size(); ++pair) {
       const uint32_t first = chunk.spans.first[pair], end = chunk.spans.end[pair];
-      const size_t count = chunk.spans.length(pair) - chunk.own.among(pair, first, end).size();
+      const auto own = chunk.own->among(pair, chunk.spans);
+      const size_t count = chunk.spans.length(pair) - own.size();
       counts_[pair] += chunk.sign * static_cast<int64_t>(count);
       if (count == 0 || chunk.best.empty()) continue;
       const bool forward = near_.pick == Pick::kFirst;
       uint32_t pick = forward ? first : end - 1;
-      while (chunk.own.include(pair, pick)) pick += forward ? 1 : -1;
+      while (std::ranges::contains(own, pick)) pick += forward ? 1 : -1;
       chunk.best[pair].order = pick;
     }
   }
 
   void sum_spans(const Chunk& chunk, size_t sum) {
-    const auto began = Clock::now();
     const std::vector<double> terms =
-        Tuples(Subject::kEvent, chunk.events.part(0, chunk.events.size())).evaluate(near_.sums[sum]);
+        Tuples(Subject::kEvent, chunk.events).evaluate(near_.sums[sum]);
     ExactSums running(terms.size());
     for (size_t event = 0; event < terms.size(); ++event) running.add(event, terms[event]);
     running.accumulate();
-    note_shared(chunk.events, began);
     for (size_t pair = 0; pair < pairs_.size(); ++pair) {
       const uint32_t first = chunk.spans.first[pair], end = chunk.spans.end[pair];
       sums_[sum].add_stretch(pair, running, first, end, chunk.sign);
-      for (uint32_t own : chunk.own.among(pair, first, end))
+      for (uint32_t own : chunk.own->among(pair, chunk.spans))
         sums_[sum].add_stretch(pair, running, own, own + 1, -chunk.sign);
     }
   }
 
   void pick_by_tree(Chunk& chunk) const {
-    const auto began = Clock::now();
     const NearestTree tree(chunk.events.positions(), chunk.events.size(),
-                           chunk.spans.total(pairs_.size()) / pairs_.size());
-    note_shared(chunk.events, began);
+                           chunk.spans.total() / pairs_.size());
     const auto [xs, ys, zs] = pairs_[*near_.nearest_to].positions();
     for (size_t pair = 0; pair < pairs_.size(); ++pair) {
       if (pair % kBlockRows == 0) chunk.events.reader().pause_point();
       const uint32_t first = chunk.spans.first[pair], end = chunk.spans.end[pair];
       if (chunk.best[pair].order >= 0)
-        tree.improve({{xs[pair], ys[pair], zs[pair]}, first, end, chunk.own.among(pair, first, end)},
+        tree.improve({{xs[pair], ys[pair], zs[pair]}, first, end, chunk.own->among(pair, chunk.spans)},
                      chunk.best[pair]);
     }
   }

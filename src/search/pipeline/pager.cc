@@ -2,47 +2,93 @@
 
 #include <algorithm>
 
-#include "search/spec/shifts.h"
+#include "search/pipeline/window.h"
 
 namespace corrow {
 namespace {
 
-constexpr size_t kFirstBatch = 1 << 10;
-constexpr Duration kLongestBatch = 30ms;
+constexpr int kHalfBits = 32;
+constexpr uint64_t kLargestHalf = (uint64_t{1} << kHalfBits) - 1;
+constexpr size_t kFewestAtOnce = 1 << 10;
 
 }  // namespace
 
-Pager::Pager(const Slice& slice, const PageLimits& limits, Reader& reader, const Output& output)
-    : cursor(slice.from),
-      page{Table::zeros(output.schema())},
-      from_(slice.from),
+Pager::Pager(const Plan& plan, const Slice& slice, const PageLimits& limits, const Output& output)
+    : page{Table::zeros(output.schema())},
       limits_(limits),
-      reader_(reader),
       output_(output),
-      largest_batch_(std::min(rows_that_fill(output.schema(), limits.bytes), kLargestBatch)) {
-  if (const SearchSpec& search = reader.plan().search(); search.shifts)
-    largest_batch_ =
-        largest_batch_ / search.shifts->most_within(search.window->high - search.window->low) + 1;
-  batch_ = std::min(kFirstBatch, largest_batch_);
+      has_thirds_(gives_rows() && plan.search().every_third),
+      has_one_row_each_(!has_thirds_ && !plan.search().window),
+      most_rows_(rows_that_fill(output.schema(), limits.bytes)),
+      slice_(slice),
+      end_{slice.end} {}
+
+std::optional<uint64_t> Pager::resumed_at() const {
+  const auto [prompt, delayed] = slice_.from;
+  if (delayed == 0) return std::nullopt;
+  return has_thirds_ ? prompt + (delayed >> kHalfBits) : delayed;
 }
 
-bool Pager::full() const {
-  bool has_rows = page.rows.rows > 0;
-  return cursor > from_ && (output_.has_enough() || (has_rows && page.rows.bytes() >= limits_.bytes) ||
-                            Clock::now() >= limits_.until);
+Cursor Pager::cursor_of(uint64_t prompt, uint64_t delayed, uint64_t thirds) const {
+  if (!has_thirds_) return {prompt, delayed};
+  return {prompt, std::min(delayed - std::min(delayed, prompt), kLargestHalf) << kHalfBits | thirds};
 }
 
-void Pager::pace(Clock::time_point began) {
-  auto now = Clock::now();
-  const Duration shared = reader_.shared_work - std::exchange(shared_before_, reader_.shared_work);
-  const size_t affordable =
-      batch_ * std::max(kLongestBatch, 2 * shared) / std::max(now - began - shared, Duration(1));
-  batch_ = std::clamp<size_t>(affordable, 1, largest_batch_);
-  if (!std::exchange(got_going_, true)) work_on_for(std::min(kWorkPerLoad * (now - started_), kLongestBatch));
+std::vector<Cursor> Pager::cursors_of(const Tuples& pairs, std::span<const uint64_t> thirds) const {
+  using enum expr::Subject;
+  const int64_t *prompts = pairs[kPrompt].rows(), *delayed = pairs.has(kDelayed) ? pairs[kDelayed].rows() : nullptr;
+  std::vector<Cursor> cursors(pairs.size());
+  for (size_t at = 0; at < cursors.size(); ++at) {
+    const uint64_t third = thirds.empty() ? 0 : thirds[at];
+    cursors[at] = cursor_of(prompts[at], delayed ? delayed[at] : 0, third);
+    if (has_thirds_ && std::max(cursors[at].delayed >> kHalfBits, third) >= kLargestHalf)
+      fail(Fault::kInput, R"(with pick = "all", a window can span at most {} events. Narrow it.)",
+           kLargestHalf - 1);
+  }
+  return cursors;
 }
 
-void Pager::work_on_for(Duration least) {
-  if (started_ < limits_.until) limits_.until = std::max(limits_.until, Clock::now() + least);
+size_t Pager::at_once(size_t most, size_t turn) const {
+  return std::min(std::clamp(most_rows_, std::min(kFewestAtOnce, most), most) << std::min<size_t>(turn, 20), most);
+}
+
+size_t Pager::fill(std::span<const Cursor> cursors, size_t room) {
+  if (cursors.size() < room) return cursors.size();
+  const Cursor last = cursors[room - 1];
+  end_ = has_one_row_each_ ? Cursor{last.prompt + 1} : Cursor{last.prompt, last.delayed + 1};
+  return std::ranges::upper_bound(cursors, last) - cursors.begin();
+}
+
+void Pager::add(const Tuples& results, std::vector<Cursor> cursors) {
+  if (!gives_rows()) {
+    page.count(kCountKey, results.size());
+    return output_.add(results, page);
+  }
+  cursors.erase(std::ranges::lower_bound(cursors, end_), cursors.end());
+  if (cursors.empty()) return;
+  in_order_ = in_order_ && (cursors_.empty() || cursors_.back() < cursors.front());
+  // Rows that come in order after a full page lie beyond its end.
+  cursors.resize(fill(cursors, most_rows_ - (in_order_ ? cursors_.size() : 0)));
+  output_.add(cursors.size() == results.size() ? results : results.take(all_below(cursors.size())), page);
+  cursors_.append_range(cursors);
+  if (cursors_.size() / 2 >= most_rows_) sort_rows();
+}
+
+void Pager::sort_rows() {
+  if (in_order_) return;
+  Indices order = indices_where(cursors_.size(), [&](uint32_t row) { return cursors_[row] < end_; });
+  std::ranges::stable_sort(order, {}, [&](uint32_t row) { return cursors_[row]; });
+  cursors_ = picked(cursors_, order);
+  order.resize(fill(cursors_, most_rows_));
+  cursors_.resize(order.size());
+  page.rows = page.rows.take(order);
+  in_order_ = true;
+}
+
+Page Pager::finish() && {
+  if (gives_rows()) page.count(kCountKey, page.rows.rows);
+  if (end_ < Cursor{slice_.end}) page.resume = end_;
+  return std::move(page);
 }
 
 }  // namespace corrow

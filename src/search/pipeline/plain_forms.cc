@@ -157,16 +157,6 @@ void spell_out_empty_nears(SearchSpec& search) {
   }
 }
 
-bool holds_within(const Expression& test, double radius, std::pair<Subject, Subject> events) {
-  const expr::Estimator estimator(test);
-  auto is_their_distance = [&](const Input& input) {
-    return input.source == Source::kDistance &&
-           std::minmax(input.subject, input.from) == std::minmax(events.first, events.second);
-  };
-  return std::ranges::all_of(estimator.inputs(), is_their_distance) &&
-         !estimator([&](size_t) { return expr::Estimate{{0, radius}, false}; }).can_be(false);
-}
-
 std::optional<double> proved_radius(const Expression& where, const Input& distance,
                                     const expr::Assumptions& known) {
   if (std::ranges::none_of(where.inputs(), is_position)) return std::nullopt;

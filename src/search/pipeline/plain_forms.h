@@ -3,7 +3,7 @@
 #include "expr/analysis.h"
 #include "search/spec/spec.h"
 
-// The engines are quick at a few forms of a cut: limits on a member's columns, a limit on `distance`, and
+// The pipeline is quick at a few forms of a cut: limits on a member's columns, a limit on `distance`, and
 // equal columns. These find them in other wordings.
 namespace corrow {
 
@@ -24,13 +24,6 @@ void spell_out_empty_nears(SearchSpec& search);
 // A distance beyond which `where` fails, as it does for NaN. Nullopt if none is found.
 std::optional<double> proved_radius(const expr::Expression& where, const expr::Input& distance,
                                     const expr::Assumptions& known);
-
-inline constexpr double kNearlyAll =
-    1 - 1e-4;  // Of a radius that was proved, and so may be a little too wide.
-
-// Whether `test` asks only for the distance between two events, in any wording, and passes up to `radius`.
-bool holds_within(const expr::Expression& test, double radius,
-                  std::pair<expr::Subject, expr::Subject> events);
 
 // The cut of kPrompt or kDelayed, and what `where` asks of that member whatever the other one is.
 expr::Expression member_cut(const SearchSpec& search, expr::Subject member);

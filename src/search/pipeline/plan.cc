@@ -8,6 +8,7 @@
 #include "search/pipeline/events.h"
 #include "search/pipeline/name_check.h"
 #include "search/pipeline/plain_forms.h"
+#include "search/pipeline/thinning.h"
 #include "search/spec/look_sides.h"
 #include "search/spec/reach.h"
 #include "search/spec/scope.h"
@@ -48,7 +49,6 @@ class Planner {
     const SearchSpec& search = plan_.search();
     const Offsets window = search.window.value_or(Offsets{});
     plan_.stretches = search.shifts ? search.shifts->stretches(window) : std::vector{window};
-    bound_vetoes();
     const bool needs_all =
         plan_.request.output == SearchOutput::kCutFlow || plan_.request.output == SearchOutput::kLiveTime;
     add_role("prompt", needs_all ? search.prompt : member_cut(search, Subject::kPrompt));
@@ -62,18 +62,11 @@ class Planner {
         plan_.near_schema.push_back({std::format("{}_{}", search.near[*search.every_third].look.name, name),
                                      plan_.schema()[index_of(plan_.schema(), name)].type});
     add_where();
-    plan_.veto_yields = std::vector<VetoYield>(plan_.vetoes.size());
+    plan_.check_yields = std::vector<Yield>(Plan::kFirstVetoCheck + plan_.vetoes.size());
+    plan_thinnings(plan_);
   }
 
  private:
-  // Where the end of a window can lie, from one of the anchor's events.
-  Offsets measured_from(Subject origin, WindowEnd end) const {
-    auto [low, high] = plan_.span();
-    if (end.anchor == origin) return {end.offset, end.offset};
-    return end.anchor == Subject::kDelayed ? Offsets{end.offset + low, end.offset + high}
-                                           : Offsets{end.offset - high, end.offset - low};
-  }
-
   size_t add_role(std::string name, const Expression& cut) {
     plan_.roles.emplace_back(std::move(name), cut, plan_);
     return plan_.roles.size() - 1;
@@ -82,110 +75,17 @@ class Planner {
   void add_where() {
     auto [where, near_where] = split_by(plan_.search().where, expr::Source::kNear);
     plan_.near_where = plan_.compile_cut(near_where);
-    plan_.pair_condition =
-        condition(plan_.search().shifts ? set_shifted_part_aside(where) : where, Subject::kDelayed);
-  }
-
-  // Returns what can be tested before the shift is known.
-  Expression set_shifted_part_aside(const Expression& where) {
-    const auto [before, after] = split_by_time(where, Subject::kDelayed);
-    plan_.shifted_where = plan_.compile_cut(after);
-    if (!plan_.shifted_where) return before;
-    const std::optional<Condition::Sphere> sphere = plan_.sphere_of(where, Subject::kDelayed);
-    if (!sphere) return before;
-    return Expression::all_of(
-        {before, expr::parse_cut({"where", std::format("distance <= {} mm", sphere->radius)},
-                                 {.context = expr::Context::kPair})});
+    plan_.pair_condition = Condition(plan_, where, Subject::kDelayed);
   }
 
   Look look(size_t role, WindowEnd from, WindowEnd to, const Expression& where,
             Subject visitor = Subject::kEvent) const {
-    return {role, from, to, where, condition(where, visitor)};
-  }
-
-  Condition condition(const Expression& where, Subject visitor) const {
-    Condition made{visitor, plan_.compile_cut(where), plan_.sphere_of(where, visitor),
-                   tube_of(where, visitor, plan_.schema())};
-    made.plain = plain_form(made, where);
-    return made;
-  }
-
-  std::optional<Condition::Plain> plain_form(const Condition& condition, const Expression& where) const {
-    const auto& sphere = condition.sphere;
-    std::vector<Expression> parts = (sphere ? sphere->rest_cut : where).conjuncts();
-    Condition::Plain plain;
-    if (sphere) plain.sure = plain.most = sphere->squared;
-    std::erase_if(parts, [&](const Expression& part) {
-      if (const auto same = same_in(part, condition.visitor, plan_.schema());
-          same && !plain.same && same->column < plan_.schema().size() && same->column != kTimeColumn &&
-          !is_float(plan_.schema()[same->column].type) && !plan_.is_nullable(same->column))
-        return plain.same = same, true;
-      if (!sphere || !holds_within(part, sphere->radius * kNearlyAll, {condition.visitor, sphere->centre}))
-        return false;
-      return plain.sure = largest_square_within(sphere->radius * kNearlyAll), true;
-    });
-    if (parts.size() != size_t{condition.tube.has_value()}) return std::nullopt;
-    if (!condition.tube) return plain;
-    // With any other radius its square, times that of a direction, may not be a normal number.
-    const double radius = condition.tube->radius;
-    if (sphere || !(radius > 1e-50 && radius < 1e50)) return std::nullopt;
-    constexpr double kRounding = 1e-9;
-    return {{plain.same, radius * radius * (1 - kRounding), radius * radius * (1 + kRounding)}};
-  }
-
-  void bound_vetoes() {
-    const SearchSpec& search = plan_.search();
-    if (!search.shifts && search.sure_vetoes.empty()) return;
-    sure_vetoes_ = search.sure_vetoes.empty() ? search.vetoes : search.sure_vetoes;
-    wider_vetoes_ = search.vetoes;
-    if (!search.shifts) return;
-    for (LookSpec& veto : sure_vetoes_) veto = narrowest_unshifted(veto, *search.window);
-    for (LookSpec& veto : wider_vetoes_) veto = widest_unshifted(veto, *search.window);
+    return {role, from, to, where, Condition(plan_, where, visitor)};
   }
 
   void add_veto(const LookSpec& spec) {
-    const size_t index = plan_.vetoes.size();
     const size_t role = add_role(spec.name, spec.events);
-    VetoPlan& veto = plan_.vetoes.emplace_back(spec.name, looks_of(spec, role), spec.place);
-    if (!plan_.search().window || plan_.request.output == SearchOutput::kLiveTime) return;
-    if (sure_vetoes_.empty()) {
-      for (const Look& each : veto.looks) add_member_looks(each, veto);
-      return;
-    }
-    LookSpec sure = sure_vetoes_[index];
-    if (sure.events.shared_root() != spec.events.shared_root())
-      sure.where = Expression::all_of({sure.events, sure.where});
-    VetoPlan narrower;
-    for (const Look& each : looks_of(sure, role)) add_member_looks(each, narrower);
-    for (const Look& each : looks_of(wider_vetoes_[index], role)) add_member_looks(each, veto);
-    veto.surely = std::move(narrower.surely);
-  }
-
-  void add_member_looks(const Look& whole, VetoPlan& veto) const {
-    const bool by_delayed = !whole.where.uses(Subject::kPrompt) &&
-                            (whole.where.uses(Subject::kDelayed) || (whole.from.anchor == Subject::kDelayed &&
-                                                                     whole.to.anchor == Subject::kDelayed));
-    const Subject member = by_delayed ? Subject::kDelayed : Subject::kPrompt;
-    const Subject other = by_delayed ? Subject::kPrompt : Subject::kDelayed;
-    const Offsets from = measured_from(member, whole.from);
-    const Offsets to = measured_from(member, whole.to);
-    if (whole.where.uses(other)) {
-      std::vector<Expression> parts = whole.where.conjuncts();
-      std::erase_if(parts, [&](const Expression& part) { return part.uses(other); });
-      veto.possibly.push_back(
-          look(whole.role, {member, from.low}, {member, to.high}, Expression::all_of(parts)));
-      return;
-    }
-    veto.possibly.push_back(
-        {whole.role, {member, from.low}, {member, to.high}, whole.where, whole.condition});
-    // The times that all the member's pairs look at.
-    if (from.high <= to.low)
-      veto.surely.push_back({whole.role,
-                             {member, from.high},
-                             {member, to.low},
-                             whole.where,
-                             whole.condition,
-                             measured_from(member, {other, 0})});
+    plan_.vetoes.emplace_back(spec.name, looks_of(spec, role), spec.place);
   }
 
   void add_class(const ClassSpec& spec) {
@@ -234,10 +134,6 @@ class Planner {
   }
 
   Plan& plan_;
-  // For each veto, one that sees no more and one that sees no less, which need no shift. Empty if the vetoes
-  // themselves serve.
-  std::vector<LookSpec> sure_vetoes_;
-  std::vector<LookSpec> wider_vetoes_;
 };
 
 }  // namespace
@@ -312,25 +208,6 @@ expr::Program Plan::compile(const Expression& expression) const {
       if (!std::ranges::contains(assumed, input.name, &Field::name))
         assumed.push_back({input.name, Type::kInt64});
   return {expression, layout_of(assumed, "the runs in reach")};
-}
-
-std::optional<Condition::Sphere> Plan::sphere_of(const Expression& where, Subject visitor) const {
-  if (!position_columns || !where.uses(visitor)) return std::nullopt;
-  expr::Assumptions known;
-  if (visitor == Subject::kDelayed)
-    known[expr::Input::dt()] = expr::ValueSet::between(
-        0, std::nextafter(static_cast<double>(search().window.value_or(Offsets{}).high), INFINITY));
-  for (Subject centre : {Subject::kPrompt, Subject::kDelayed, Subject::kEvent}) {
-    if (centre == visitor || !where.uses(centre)) continue;
-    auto distance = visitor == Subject::kEvent ? expr::Input::distance(centre, visitor)
-                                               : expr::Input::distance(visitor, centre);
-    std::optional<double> radius = proved_radius(where, distance, known);
-    if (!radius) continue;
-    known[distance] = expr::ValueSet::between(0, *radius);
-    const Expression rest = left_to_test(where, known);
-    return {{centre, *radius, largest_square_within(*radius), rest, compile_cut(rest)}};
-  }
-  return std::nullopt;
 }
 
 std::optional<expr::Program> Plan::compile_cut(const Expression& cut) const {

@@ -1,48 +1,20 @@
 #pragma once
 
-#include <mutex>
 #include <optional>
 #include <vector>
 
 #include "base/error.h"
 #include "expr/program.h"
 #include "search/pipeline/common_schema.h"
+#include "search/pipeline/condition.h"
 #include "search/pipeline/layer_choice.h"
-#include "search/pipeline/plain_forms.h"
 #include "search/pipeline/role.h"
-#include "search/pipeline/tube.h"
+#include "search/pipeline/yield.h"
 #include "search/spec/picks.h"
 #include "search/spec/quality.h"
 #include "search/spec/spec.h"
-#include "search/veto_yield.h"
 
 namespace corrow {
-
-// What an event in an anchor's window must satisfy to match it.
-struct Condition {
-  // The same condition in two steps: the event lies in a sphere, which a vector kernel tests, and passes
-  // `rest`.
-  struct Sphere {
-    expr::Subject centre;
-    double radius;
-    double squared;  // The largest float64 whose square root is at most `radius`.
-    expr::Expression rest_cut;
-    std::optional<expr::Program> rest;
-  };
-  // Nothing but the sphere or the tube, if there is one, and equal integers.
-  struct Plain {
-    std::optional<Same> same;
-    // Squared distances. Between the two, only `program` can tell.
-    double sure = 0;
-    double most = 0;
-  };
-
-  expr::Subject visitor = expr::Subject::kEvent;  // What `program` calls that event.
-  std::optional<expr::Program> program;           // Nullopt if every event matches.
-  std::optional<Sphere> sphere;
-  std::optional<Tube> tube;  // It is part of `program`.
-  std::optional<Plain> plain;
-};
 
 // For each anchor, the events of a role that lie in a window and meet a condition, the anchor's own aside.
 struct Look {
@@ -51,9 +23,6 @@ struct Look {
   WindowEnd to;
   expr::Expression where;
   Condition condition;
-  // Given only where the anchor is one member of a pair: the times from it at which the other may lie. That
-  // one never counts, so it takes two events there to match.
-  std::optional<Offsets> partner;
   uint32_t at_least = 1;  // It takes this many events to match. Only a class asks for more than one.
 };
 
@@ -68,10 +37,21 @@ struct VetoPlan {
   std::string name;
   std::vector<Look> looks;  // A match in any drops the pair.
   expr::Subject place = expr::Subject::kPrompt;
+};
 
-  // For crowds, where each event has many pairs, two sets of looks from one member alone.
-  std::vector<Look> surely;    // With a match in any, the veto drops all that member's pairs.
-  std::vector<Look> possibly;  // It drops no pair whose members have a match in none.
+// A look from one member alone, through the part of a veto's window that all that member's pairs share. An
+// event that it matches drops them all, but for the pair of which it is the other member.
+struct Thinning {
+  // Without a condition, so many events and one more in this window drop a member, whichever they are.
+  struct Dead {
+    Offsets window;
+    size_t spared = 0;
+  };
+
+  Look look;
+  const Look* whole = nullptr;  // The veto's look, if this is all of it.
+  bool sees_partner = false;    // The other member may lie in the window.
+  std::optional<Dead> dead;
 };
 
 struct NearPlan {
@@ -110,8 +90,6 @@ struct Plan {
   expr::Program compile(const expr::Expression& expression) const;
   // Nullopt if it passes everything.
   std::optional<expr::Program> compile_cut(const expr::Expression& cut) const;
-  // The sphere that `where` implies for the event that it calls `visitor`, if any.
-  std::optional<Condition::Sphere> sphere_of(const expr::Expression& where, expr::Subject visitor) const;
 
   // Whether a friend gives this column of the schema.
   bool is_nullable(size_t column) const;
@@ -143,14 +121,19 @@ struct Plan {
   std::vector<EventCheck> event_checks;
   Schema near_schema;  // For each near, its count, its outputs and its sums. Last, any kThirdEventColumns.
 
-  std::vector<Offsets> stretches;              // The window; with shifts, Shifts::stretches().
-  std::optional<expr::Program> shifted_where;  // The part of `where` that needs the shift and no near output.
-  Condition pair_condition;                    // The part that needs neither.
-  std::optional<expr::Program> near_where;     // The rest.
+  std::vector<Offsets> stretches;  // The window; with shifts, Shifts::stretches().
+  Condition pair_condition;        // The part of `where` that needs no near output.
+  std::optional<expr::Program> near_where;  // The rest.
+  std::array<std::vector<Thinning>, 2> thinnings;  // By the member's role.
 
   std::optional<LayerChooser> layer_chooser;
 
-  mutable std::vector<VetoYield> veto_yields;
+  // What the search has learnt so far. Only its speed depends on these.
+  static constexpr size_t kWhereCheck = 0, kNearCheck = 1, kFirstVetoCheck = 2;
+  mutable std::vector<Yield> check_yields;
+  mutable std::array<std::vector<Yield>, 2> thinning_yields;
+  mutable std::array<MemberShare, 2> member_shares;
+  mutable std::atomic<size_t> batch = 1 << 12;  // Pairs to judge at once.
 };
 
 }  // namespace corrow

@@ -16,12 +16,6 @@ std::pair<Expression, Expression> split_by(const Expression& cut, expr::Source s
   return {Expression::all_of(without), Expression::all_of(with)};
 }
 
-Expression left_to_test(const Expression& cut, const expr::Assumptions& known) {
-  std::vector<Expression> parts = cut.conjuncts();
-  std::erase_if(parts, [&](const Expression& part) { return !expr::can_fail(part, known); });
-  return Expression::all_of(parts);
-}
-
 Role::Role(std::string role_name, const Expression& whole_cut, const Plan& plan)
     : name(std::move(role_name)),
       cut(whole_cut),

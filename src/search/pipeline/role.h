@@ -29,7 +29,4 @@ inline constexpr double kFarthest = 1e100;  // Its square is finite.
 // The conjuncts of a cut that read no input of `source`, and those that do.
 std::pair<expr::Expression, expr::Expression> split_by(const expr::Expression& cut, expr::Source source);
 
-// The conjuncts of a cut that are still in doubt, given `known`.
-expr::Expression left_to_test(const expr::Expression& cut, const expr::Assumptions& known);
-
 }  // namespace corrow

@@ -13,21 +13,11 @@ size_t shifts_for(Nanos gap, const SearchSpec& search) {
 
 }  // namespace
 
-uint64_t pairs_in_window(const Tuples& pairs) {
-  using enum expr::Subject;
-  const SearchSpec& search = pairs[kPrompt].reader().plan().search();
-  if (!search.shifts) return pairs.size();
-  uint64_t count = 0;
-  for (const auto [prompt, delayed] : std::views::zip(pairs[kPrompt].times(), pairs[kDelayed].times()))
-    count += shifts_for(delayed - prompt, search);
-  return count;
-}
-
 // It goes by the events of each span, or by the shifts if those are fewer.
 uint64_t pairs_in_window(const Events& prompts, const Events& delayed, const Spans& spans) {
   const SearchSpec& search = prompts.reader().plan().search();
-  const size_t anchors = spans.first.size();
-  const uint64_t tries = spans.total(anchors);
+  const size_t anchors = spans.size();
+  const uint64_t tries = spans.total();
   if (!search.shifts || tries == 0) return tries;
   const std::span<const Nanos> own = prompts.times().first(anchors), times = delayed.times();
   uint64_t count = 0;
@@ -55,9 +45,8 @@ uint64_t pairs_in_window(const Events& prompts, const Events& delayed, const Spa
   return count;
 }
 
-Candidates under_shifts(const Candidates& candidates) {
+Tuples under_shifts(const Tuples& pairs) {
   using enum expr::Subject;
-  const Tuples& pairs = candidates.pairs;
   const Plan& plan = pairs[kPrompt].reader().plan();
   const Shifts& shifts = *plan.search().shifts;
   const Offsets window = *plan.search().window;
@@ -75,11 +64,8 @@ Candidates under_shifts(const Candidates& candidates) {
       moves.push_back(-all[at]);
     }
   }
-  Candidates found{{kPrompt, pairs[kPrompt].take(taken)}, {}, candidates.listed};
-  found.pairs.add(kDelayed, pairs[kDelayed].take(taken).moved_by(std::move(moves)));
-  if (!candidates.doubts.empty())
-    for (uint32_t pair : taken) found.doubts.push_back(candidates.doubts[pair]);
-  if (plan.shifted_where) found.keep(found.pairs.select(*plan.shifted_where));
+  Tuples found(kPrompt, pairs[kPrompt].take(taken));
+  found.add(kDelayed, pairs[kDelayed].take(taken).moved_by(std::move(moves)));
   return found;
 }
 

@@ -1,10 +1,10 @@
 #pragma once
 
-#include "search/pipeline/events.h"
-#include "search/pipeline/grid.h"
+#include <absl/container/inlined_vector.h>
 
-// The one window operator: for these anchors, visit those events in this window. Pairs, vetoes, classes and
-// near columns all run on it.
+#include "search/pipeline/events.h"
+
+// Windows of time around some anchors, and the events of a list that lie in them.
 namespace corrow {
 
 // For each anchor, the half-open times [start, end).
@@ -14,28 +14,47 @@ struct Windows {
 
   // From `from` to `to`, both included.
   static Windows of(const Tuples& anchors, WindowEnd from, WindowEnd to);
-  // The times in any of them: ascending and disjoint.
-  std::vector<Interval> united() const;
-  Interval hull() const;
-  Windows take(std::span<const uint32_t> anchors) const;
+  // For each time in turn, one for each of the `stretches`.
+  static Windows of(std::span<const Nanos> times, std::span<const Offsets> stretches);
+  // The times in any of them.
+  TimeSet united() const;
 };
 
-// For each anchor, the indices [first, end) of a chunk's events. It is empty if first >= end.
+// For each anchor, the indices [first, end) of a list of events. It is empty if first >= end.
 struct Spans {
   Indices first;
   Indices end;
 
+  size_t size() const { return first.size(); }
   size_t length(size_t anchor) const { return std::max(first[anchor], end[anchor]) - first[anchor]; }
-  // The events that the first `anchors` spans cover, summed.
-  uint64_t total(size_t anchors) const;
-  // Those of some anchors, in a list of some of the events, which ascend.
-  Spans within(const Indices& anchors, const Indices& events) const;
+  // The sum of their lengths.
+  uint64_t total() const;
+  Spans take(const Indices& anchors) const;
 };
 
 // For each key, the index of the first of `ascending` that is not below it. Fastest if the keys ascend too.
 Indices locate(std::span<const int64_t> ascending, std::span<const int64_t> keys);
-
 Spans locate(const Events& events, const Windows& windows);
+
+// Where a list in event order has each anchor's own events, which never count for it.
+class OwnEvents {
+ public:
+  OwnEvents(const Tuples& anchors, const Events& events);
+
+  // Those in the anchor's span.
+  absl::InlinedVector<uint32_t, 2> among(size_t anchor, const Spans& spans) const {
+    absl::InlinedVector<uint32_t, 2> found;
+    for (const Indices& own : members_)
+      if (spans.first[anchor] <= own[anchor] && own[anchor] < spans.end[anchor]) found.push_back(own[anchor]);
+    return found;
+  }
+
+ private:
+  std::vector<Indices> members_;  // UINT32_MAX where the list lacks it.
+};
+
+// The parts of `anchors` that are an anchor's own events: one or two.
+absl::InlinedVector<const Events*, 2> own_parts(const Tuples& anchors);
 
 // Events that met their anchor's condition, in order of anchor and then of event.
 struct Matches {
@@ -46,42 +65,15 @@ struct Matches {
   Matches take(const Indices& indices) const;
 };
 
-// Null unless a grid of `events` is the quickest way to the matches in these spans.
-std::shared_ptr<const Grid> grid_for(const Tuples& anchors, const Events& events, const Spans& spans,
-                                     const Condition& condition);
-
-// Visits the events in each anchor's span, a batch at a time.
-class Matcher {
- public:
-  Matcher(const Tuples& anchors, const Events& events, const Spans& spans, const Condition& condition,
-          std::shared_ptr<const Grid> grid);
-
-  // At most about `most` matches. May be empty before the matcher is done.
-  Matches next(size_t most);
-
-  bool done() const { return walk_.anchor == walk_.first.size(); }
-  // The next to be tried.
-  uint32_t anchor() const { return walk_.anchor; }
-  uint32_t event() const { return walk_.event; }
-  // Call it after emptying any spans.
-  void skip_finished_anchors();
-
- private:
-  Matches all_candidates(size_t most);
-  Matches look_up_close(size_t most);
-
-  const Tuples& anchors_;
-  const Events& events_;
-  const Condition& condition_;
-  kernels::Walk walk_;
-  const std::shared_ptr<const Grid> grid_;
-};
-
-// About how many matches the spans have, by a sample.
-double expected_matches(const Tuples& anchors, const Events& events, const Spans& spans,
-                        const Condition& condition);
-
 // Each match's anchor, with its event as `visitor`.
 Tuples joined(const Tuples& anchors, const Events& events, const Matches& matches, expr::Subject visitor);
+
+// `values[index]` for each index.
+template <class T>
+std::vector<T> picked(const std::vector<T>& values, std::span<const uint32_t> indices) {
+  std::vector<T> some(indices.size());
+  for (size_t at = 0; at < some.size(); ++at) some[at] = values[indices[at]];
+  return some;
+}
 
 }  // namespace corrow

@@ -3,12 +3,9 @@
 #include <algorithm>
 #include <ranges>
 
-#include "search/spec/look_sides.h"
-
 namespace corrow {
 namespace {
 
-using expr::Expression;
 using expr::Subject;
 
 constexpr size_t kMostShifts = 100'000;
@@ -41,17 +38,6 @@ std::vector<Nanos> read_list(const SpecEntry& entry) {
   if (const auto twice = std::ranges::adjacent_find(all); twice != all.end())
     entry.refuse(std::format("{} ns is there twice, and would count the same pairs again.", *twice));
   return all;
-}
-
-Subject other_than(Subject member) {
-  return member == Subject::kPrompt ? Subject::kDelayed : Subject::kPrompt;
-}
-
-// Where the end of a window can lie, from the member that stays in its place.
-Offsets from_place(WindowEnd end, Subject place, Offsets window) {
-  if (end.anchor == place) return {end.offset, end.offset};
-  return place == Subject::kPrompt ? Offsets{end.offset + window.low, end.offset + window.high}
-                                   : Offsets{end.offset - window.high, end.offset - window.low};
 }
 
 }  // namespace
@@ -110,40 +96,6 @@ std::vector<LookSpec> in_both_places(const std::vector<LookSpec>& vetoes) {
   for (const LookSpec& veto : vetoes)
     for (Subject place : {Subject::kPrompt, Subject::kDelayed}) both.emplace_back(veto).place = place;
   return both;
-}
-
-LookSpec narrowest_unshifted(const LookSpec& look, Offsets window) {
-  const std::vector<LookSpec> sides = sides_of(look);
-  LookSpec side = look.place == Subject::kPrompt ? sides.front() : sides.back();
-  side.from = {look.place, from_place(side.from, look.place, window).high};
-  side.to = {look.place, from_place(side.to, look.place, window).low};
-  if (!split_by_time(side.where, other_than(look.place)).second.passes_everything())
-    side.events = side.where = Expression::any_of({});
-  return side;
-}
-
-LookSpec widest_unshifted(const LookSpec& look, Offsets window) {
-  Offsets reach{std::numeric_limits<Nanos>::max(), std::numeric_limits<Nanos>::min()};
-  std::vector<Expression> wheres;
-  for (const LookSpec& side : sides_of(look)) {
-    reach = {std::min(reach.low, from_place(side.from, look.place, window).low),
-             std::max(reach.high, from_place(side.to, look.place, window).high)};
-    wheres.push_back(split_by_time(side.where, other_than(look.place)).first);
-  }
-  return {look.name,
-          look.events,
-          {look.place, reach.low},
-          {look.place, reach.high},
-          Around::kNone,
-          Expression::any_of(wheres)};
-}
-
-std::pair<Expression, Expression> split_by_time(const Expression& cut, Subject member) {
-  std::vector<Expression> without, with;
-  for (const Expression& part : cut.conjuncts())
-    (std::ranges::contains(part.inputs(), expr::Input::column("time", member)) ? with : without)
-        .push_back(part);
-  return {Expression::all_of(without), Expression::all_of(with)};
 }
 
 }  // namespace corrow

@@ -43,13 +43,4 @@ void condense_shifts(Json& request);
 // Each veto twice: in the prompt's place, and then in the delayed event's.
 std::vector<LookSpec> in_both_places(const std::vector<LookSpec>& vetoes);
 
-// Bounds on a look at a shifted pair that need only its members' own times. `window` is the search's. Around
-// any pair, the first sees no more than the look does, and the second no less.
-LookSpec narrowest_unshifted(const LookSpec& look, Offsets window);
-LookSpec widest_unshifted(const LookSpec& look, Offsets window);
-
-// The conjuncts of a cut that don't read this member's time, and those that do.
-std::pair<expr::Expression, expr::Expression> split_by_time(const expr::Expression& cut,
-                                                            expr::Subject member);
-
 }  // namespace corrow

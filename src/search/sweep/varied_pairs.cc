@@ -2,10 +2,8 @@
 
 #include <algorithm>
 
-#include "search/pipeline/look_steps.h"
 #include "search/pipeline/looks.h"
 #include "search/pipeline/near.h"
-#include "search/pipeline/vetoes.h"
 #include "search/sweep/hulls.h"
 #include "search/sweep/varied_vetoes.h"
 
@@ -41,8 +39,7 @@ class VariedPairs : public Output {
     return page;
   }
 
-  void add_unvetoed(Candidates& found, Page& page) const override {
-    Tuples& pairs = found.pairs;
+  void add_unvetoed(Tuples& pairs, Page& page) const override {
     if (needs_near_) pairs.near = near_columns(pairs, plan_);
     const Indices all = all_below(pairs.size());
     RowSets passed(cuts_.programs().size(), pairs.size());
@@ -64,7 +61,7 @@ class VariedPairs : public Output {
     cut(&Tests::where);
     if (is_flow) tally(left, kWhereStepKey, page);
     for (size_t veto = 0; veto < vetoes_.size(); ++veto) {
-      apply_veto(found, veto, left);
+      apply_veto(pairs, veto, left);
       if (is_flow) tally(left, kFirstVetoStepKey + veto, page);
     }
     tally(left, kCountKey, page);
@@ -101,40 +98,32 @@ class VariedPairs : public Output {
       if (const int64_t count = left.count(variant); count > 0) page.count(key_for(variant, key), count);
   }
 
-  // Those that the veto may drop, and that some variant still has.
-  Indices pairs_to_try(const Candidates& found, size_t veto, const RowSets& left) const {
-    RowSets any(1, found.pairs.size());
+  // Those that some variant still has.
+  Indices pairs_to_try(const Tuples& found, const RowSets& left) const {
+    RowSets any(1, found.size());
     for (size_t variant = 0; variant < tests_.size(); ++variant)
       std::ranges::transform(any[0], left[variant], any[0].begin(), std::bit_or());
-    Indices tried = any.rows(0);
-    if (!found.doubts.empty())
-      std::erase_if(tried, [&](uint32_t pair) { return (found.doubts[pair] & doubt_of(veto)) == 0; });
-    return tried;
+    return any.rows(0);
   }
 
-  void apply_veto(const Candidates& found, size_t veto, RowSets& left) const {
-    const Indices tried = pairs_to_try(found, veto, left);
+  void apply_veto(const Tuples& found, size_t veto, RowSets& left) const {
+    const Indices tried = pairs_to_try(found, left);
     if (tried.empty()) return;
-    Tuples anchors = found.pairs.take(tried);
+    Tuples anchors = found.take(tried);
     if (plan_.vetoes[veto].place == Subject::kDelayed) anchors = anchors.in_delayed_place();
     auto drop = [&](size_t variant, std::span<const RowSets::Word> pairs) {
       for (auto [word, dropped] : std::views::zip(left[variant], pairs)) word &= ~dropped;
     };
     if (vetoes_[veto].empty()) {
-      RowSets seen(1, found.pairs.size());
-      for (const Look& look : plan_.vetoes[veto].looks)
-        for (uint32_t anchor : matched_anchors(anchors, look)) seen.insert(0, tried[anchor]);
+      RowSets seen(1, found.size());
+      for (const auto [pair, is_seen] : std::views::zip(tried, matched(anchors, looks_of(plan_.vetoes[veto]))))
+        if (is_seen) seen.insert(0, pair);
       for (size_t variant = 0; variant < tests_.size(); ++variant) drop(variant, seen[0]);
     }
     for (const auto& [look, ladders, tests] : vetoes_[veto]) {
-      RowSets seen(ladders.programs().size(), found.pairs.size());
-      for_each_chunk(anchors, *look, [&](const Events& events, const Spans& spans) {
-        for_each_batch(anchors, events, spans, *look, {anchors, events}, [&](const Matches& matches) {
-          Indices owners = matches.anchors;
-          for (uint32_t& owner : owners) owner = tried[owner];
-          ladders.climb(owners, joined(anchors, events, matches, Subject::kEvent), seen);
-        });
-        return true;
+      RowSets seen(ladders.programs().size(), found.size());
+      for_each_match(anchors, *look, [&](const Events& events, const Matches& matches) {
+        ladders.climb(picked(tried, matches.anchors), joined(anchors, events, matches, Subject::kEvent), seen);
       });
       ladders.finish(seen);
       for (size_t variant = 0; variant < tests_.size(); ++variant) drop(variant, seen[tests[variant]]);

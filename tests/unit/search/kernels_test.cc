@@ -8,7 +8,7 @@
 #include <random>
 #include <ranges>
 
-#include "search/pipeline/grid.h"
+#include "search/pipeline/cells.h"
 
 namespace corrow {
 namespace {
@@ -39,41 +39,95 @@ TEST_P(Kernels, LocateIsLowerBoundForKeysInAnyOrder) {
   }
 }
 
-TEST_P(Kernels, ScanAndGridFindExactlyTheCloseEvents) {
+// Points or lines on a lattice, so that many lie just on a limit. Some are wild.
+class Scattered {
+ public:
+  Scattered(std::mt19937_64& random, size_t count, int side) {
+    constexpr std::array<double, 7> kWild{NAN, INFINITY, -1e300, 1e17, 1e-170, 1e160, -99999};
+    for (size_t index = 0; auto& column : reals_) {
+      const int range = index++ < 3 ? side : 5;
+      for (size_t at = 0; at < count + 8; ++at)
+        column.push_back(random() % 200 ? random() % range - range / 2.0 : kWild[random() % kWild.size()]);
+    }
+    for (size_t at = 0; at < count + 8; ++at) keys_.push_back(random() % 2), rows_.push_back(at / 2);
+  }
+
+  kernels::Points points(bool are_lines) const {
+    return {{reals_[0].data(), reals_[1].data(), reals_[2].data()},
+            are_lines ? kernels::Positions{reals_[3].data(), reals_[4].data(), reals_[5].data()}
+                      : kernels::Positions{},
+            keys_.data(),
+            {rows_.data(), rows_.data() + 3}};
+  }
+
+ private:
+  std::array<std::vector<double>, 6> reals_;
+  std::vector<int64_t> keys_, rows_;
+};
+
+bool matches(const kernels::Walk& walk, size_t anchor, size_t event) {
+  const auto &own = walk.anchors, &other = walk.events;
+  auto gap = [&](size_t axis) { return own.at[axis][anchor] - other.at[axis][event]; };
+  auto length = [](double x, double y, double z) { return std::sqrt(x * x + y * y + z * z); };
+  double distance = length(gap(0), gap(1), gap(2));
+  if (other.along[0]) {
+    const double ux = other.along[0][event], uy = other.along[1][event], uz = other.along[2][event];
+    distance = length(gap(1) * uz - gap(2) * uy, gap(2) * ux - gap(0) * uz, gap(0) * uy - gap(1) * ux) /
+               length(ux, uy, uz);
+  }
+  return distance <= walk.radius && own.keys[anchor] == other.keys[event] &&
+         other.rows[0][event] != own.rows[0][anchor] && other.rows[0][event] != own.rows[1][anchor];
+}
+
+TEST_P(Kernels, AWalkFindsAndCountsExactlyTheMatches) {
   constexpr uint32_t kCount = 700;
-  for (double radius : {0.0, 5.0, 13.0}) {
-    std::array<std::vector<double>, 3> axes;
-    for (auto& axis : axes)
-      for (size_t i = 0; i < kCount + 8; ++i)
-        axis.push_back(random() % 40 ? random() % 12 - 6.0
-                                     : std::array<double, 4>{NAN, INFINITY, -1e300, 1e17}[random() % 4]);
-    kernels::Positions points = {axes[0].data(), axes[1].data(), axes[2].data()};
-    std::vector<uint32_t> first(kCount), end(kCount);
-    std::vector<std::pair<uint32_t, uint32_t>> expected, scanned, looked_up;
-    Grid grid(points, kCount, radius, radius * radius);
-    for (uint32_t a = 0; a < kCount; ++a) {
-      first[a] = random() % kCount;
-      end[a] = random() % (kCount + 1);
-      for (uint32_t e = first[a]; e < end[a]; ++e) {
-        auto square = [&](const std::vector<double>& axis) {
-          return (axis[e] - axis[a]) * (axis[e] - axis[a]);
-        };
-        if (square(axes[0]) + square(axes[1]) + square(axes[2]) <= radius * radius)
-          expected.emplace_back(a, e);
-      }
-      std::vector<uint32_t> found;
-      grid.find({axes[0][a], axes[1][a], axes[2][a]}, first[a], end[a], found);
-      for (uint32_t e : found) looked_up.emplace_back(a, e);
-    }
-    for (kernels::Walk walk{first, end, 0, first[0]}; walk.anchor < kCount;) {
+  for (const auto [radius, lines] : std::views::cartesian_product(std::array{0.0, 5.0, 13.0}, std::array{0, 1})) {
+    const Scattered all(random, kCount, 8);
+    Indices first(kCount), end(kCount);
+    for (uint32_t anchor = 0; anchor < kCount; ++anchor)
+      first[anchor] = random() % kCount, end[anchor] = random() % (kCount + 1);
+    Indices moving = first;
+    kernels::Walk walk{all.points(false), all.points(lines), radius, largest_square_within(radius), moving, end};
+    std::vector<std::pair<uint32_t, uint32_t>> expected, found;
+    std::vector<int64_t> expected_counts(kCount), counts(kCount);
+    for (uint32_t anchor = 0; anchor < kCount; ++anchor)
+      for (uint32_t event = first[anchor]; event < end[anchor]; ++event)
+        if (matches(walk, anchor, event)) expected.emplace_back(anchor, event), ++expected_counts[anchor];
+    while (!walk.done()) {
       std::array<uint32_t, 50 + kernels::kSlack> anchors{}, events{};
-      size_t count =
-          kernels::find_close(walk, points, points, radius * radius, 50, 300, anchors.data(), events.data());
-      for (size_t i = 0; i < count; ++i) scanned.emplace_back(anchors[i], events[i]);
+      const size_t count = kernels::find_matches(walk, SIZE_MAX, 50, anchors.data(), events.data());
+      for (size_t i = 0; i < count; ++i) found.emplace_back(anchors[i], events[i]);
     }
-    EXPECT_GT(expected.size(), 50);
-    EXPECT_EQ(scanned, expected);
-    EXPECT_EQ(looked_up, expected);
+    EXPECT_GT(expected.size(), 20);
+    EXPECT_EQ(found, expected);
+    std::ranges::copy(first, moving.begin());
+    for (walk.anchor = 0; !walk.done();) kernels::count_matches(walk, SIZE_MAX, counts.data());
+    EXPECT_EQ(counts, expected_counts);
+  }
+}
+
+TEST_P(Kernels, CellsKeepEveryMatchAndFewOtherEvents) {
+  constexpr uint32_t kAnchors = 6000, kEvents = 700;
+  for (const bool lines : {false, true}) {
+    const Scattered anchors(random, kAnchors, 60), events(random, kEvents, 60);
+    Indices first(kAnchors), end(kAnchors);
+    for (uint32_t anchor = 0; anchor < kAnchors; ++anchor)
+      first[anchor] = random() % 200, end[anchor] = kEvents - random() % 200;
+    const kernels::Walk walk{anchors.points(false), events.points(lines), 3, 9, first, end};
+    const Cells cells = cells_for(walk, kEvents, [] {}).value();
+    EXPECT_LT(cells.spans.total(), Spans(first, end).total() / 3);
+    size_t count = 0;
+    for (uint32_t anchor = 0; anchor < kAnchors; ++anchor) {
+      auto matching = [&](auto&& some) {
+        return Indices(std::from_range,
+                       some | std::views::filter([&](uint32_t event) { return matches(walk, anchor, event); }));
+      };
+      const Indices expected = matching(std::views::iota(first[anchor], end[anchor]));
+      ASSERT_EQ(matching(std::span(cells.events).subspan(cells.spans.first[anchor], cells.spans.length(anchor))),
+                expected);
+      count += expected.size();
+    }
+    EXPECT_GT(count, 300);
   }
 }
 

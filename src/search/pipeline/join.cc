@@ -1,0 +1,298 @@
+#include "search/pipeline/join.h"
+
+#include <algorithm>
+
+#include "search/pipeline/shifted_pairs.h"
+#include "search/spec/shifts.h"
+
+namespace corrow {
+namespace {
+
+using expr::Subject;
+
+// These bound a step's memory.
+constexpr size_t kMostPrompts = 1 << 17;
+constexpr size_t kMostWindows = 1 << 17;
+// And this the time for which a page can't end while it only counts.
+constexpr uint64_t kMostTriesAtOnce = 1 << 30;
+
+// A batch of pairs grows while it takes less than the first of these, and shrinks if it takes more than the
+// second. It is large, since a long window's events are listed for each.
+constexpr size_t kSmallestBatch = 1 << 10, kLargestBatch = 1 << 16;
+constexpr Duration kQuickBatch = 250ms, kSlowBatch = 2s;
+// A step goes on for so many times as long as it took to get going, since the next must start anew.
+constexpr int kWorkPerStart = 4;
+
+// Which member is the rarer is told by so many entries, in every so many steps.
+constexpr uint64_t kSampleEntries = 1024, kStepsPerSample = 8;
+constexpr double kLeadEntries = 1 << 20;  // One chunk of a scan can take so many.
+// Seeking a member's window costs about as much as scanning so many entries.
+constexpr double kEntriesPerSeek = 32;
+// Members are thinned if they have so many pairs each, by a sample of so many prompts.
+constexpr double kPairsWorthThinning = 2;
+constexpr size_t kSamplePrompts = 256, kSampleTries = 256;
+
+Interval hull_of(const Events& events) { return {events.times().front(), events.times().back() + 1}; }
+
+Indices each_repeated(size_t count, size_t times) {
+  Indices all(count * times);
+  for (size_t index = 0; index < count; ++index) std::fill_n(&all[index * times], times, index);
+  return all;
+}
+
+// How many of the first events pass a test of their row, which passes no later one once it has failed.
+size_t count_while(const Events& events, auto passes) {
+  return *std::ranges::partition_point(std::views::iota(size_t{0}, events.size()),
+                                       [&](size_t at) { return passes(events.row(at)); });
+}
+
+}  // namespace
+
+uint64_t Join::step(RowRange rows, uint64_t first_delayed) {
+  began_ = Clock::now(), leeway_.reset();
+  const size_t most = pager_.at_once(kMostPrompts, steps_++);
+  const bool is_long = rows.end - rows.first > kBlockRows && !plan_.search().events;
+  std::optional<Members> delayed;
+  if (is_long && plan_.search().window) delayed = delayed_first(rows);
+  TimeSet times = delayed   ? times_of_partners(delayed->events, Plan::kDelayedRole)
+                  : is_long ? live_times(reader_, Plan::kPromptRole, times_around(rows))
+                            : TimeSet{kAllTime};
+
+  Scan scan(reader_, Plan::kPromptRole, std::move(times), rows);
+  do {
+    Members prompts{scan.next(most)};
+    if (prompts.events.size() == 0) continue;
+    if (!plan_.search().window)
+      take_singles(prompts.events);
+    else if (delayed)
+      pair_up(prompts, *delayed, true);
+    else
+      pair_up(std::move(prompts), first_delayed);
+  } while (delayed && !scan.done() && pager_.wants(scan.row()) && !is_out_of_time());
+  return scan.done() ? rows.end : scan.row();
+}
+
+Interval Join::times_around(RowRange rows) const {
+  const Timeline::Segment& segment = reader_.segment_at(rows.first);
+  const auto index = reader_.footer(segment);
+  const auto& blocks = index->layers[0].blocks;
+  return {blocks[(rows.first - segment.first_row) / kBlockRows].first_time,
+          blocks[(rows.end - 1 - segment.first_row) / kBlockRows].last_time + 1};
+}
+
+Join::Expected Join::expected(size_t role, Interval times) const {
+  const double entries = reader_.entries(role, times);
+  MemberShare& share = plan_.member_shares[role];
+  if (entries >= 1 && share.steps++ % kStepsPerSample == 0) {
+    const uint64_t parts = parts_for(static_cast<uint64_t>(entries), kSampleEntries),
+                   length = time_between(times.start, times.end) / parts;
+    const Nanos start = times.start + static_cast<Nanos>(length * (parts / 2));
+    const Events some = Scan(reader_, role, {{start, start + static_cast<Nanos>(length + 1)}}).next(kSampleEntries);
+    share.of_entries = std::min(static_cast<double>(some.size() * parts) / entries, 1.0);
+  }
+  return {entries, entries * share.of_entries};
+}
+
+std::optional<Members> Join::delayed_first(RowRange& rows) {
+  auto later_than = [&](Interval times) {
+    TimeSet later;
+    for (const auto [low, high] : plan_.stretches)
+      extend(later, {shifted(times.start, low), shifted(times.end, high)});
+    return later;
+  };
+  // The times of the delayed events are taken to be like the prompts' own.
+  const Interval times = times_around(rows);
+  const double spread =
+      static_cast<double>(total_time(later_than(times))) / static_cast<double>(time_between(times.start, times.end));
+  const Expected own = expected(Plan::kPromptRole, times), other = expected(Plan::kDelayedRole, times);
+  if (spread * (other.entries + kEntriesPerSeek * other.events) >= own.entries + kEntriesPerSeek * own.events)
+    return std::nullopt;
+  const double chunks = spread * std::max(other.entries / kLeadEntries,
+                                          other.events / static_cast<double>(pager_.at_once(kMostPrompts, steps_)));
+  rows.end = rows.first + std::max<uint64_t>(parts_for(rows.end - rows.first, static_cast<size_t>(chunks) + 1), kBlockRows);
+  TimeSet live;
+  for (const Interval each : later_than(times_around(rows)))
+    live.append_range(live_times(reader_, Plan::kDelayedRole, each));
+  Scan scan(reader_, Plan::kDelayedRole, std::move(live));
+  Members delayed{scan.next(kWindowChunk)};
+  return scan.done() ? std::optional(std::move(delayed)) : std::nullopt;
+}
+
+std::vector<Offsets> Join::stretches_for(size_t events, Interval times) const {
+  const SearchSpec& search = plan_.search();
+  if (!search.shifts) return plan_.stretches;
+  // Between two shifts, so many events cost as much as a window of its own.
+  const uint64_t tolerated = plan_.pair_condition.reach ? 32 : 4;
+  const uint64_t spacing = std::min<uint64_t>(time_between(times.start, times.end) / (events + 1), kMaxOffset / 32);
+  return search.shifts->stretches(*search.window, static_cast<Nanos>(tolerated * spacing));
+}
+
+TimeSet Join::times_of_partners(const Events& members, size_t role) const {
+  if (members.size() == 0) return {};
+  const bool is_back = role == Plan::kDelayedRole;
+  auto turned = [&](Offsets each) { return is_back ? Offsets{-each.high, -each.low} : each; };
+  const Interval own = hull_of(members),
+                 hull{shifted(own.start, turned(plan_.span()).low), shifted(own.end, turned(plan_.span()).high)};
+  std::vector<Offsets> stretches = stretches_for(static_cast<size_t>(reader_.entries(1 - role, own)), own);
+  std::ranges::transform(stretches, stretches.begin(), turned);
+  const size_t windows = members.size() * stretches.size();
+  if (windows <= std::max(members.size(), kMostWindows) && is_worth_seeking(reader_, 1 - role, hull, windows))
+    return Windows::of(members.times(), stretches).united();
+  TimeSet times;
+  for (const auto [low, high] : stretches) times.push_back({shifted(own.start, low), shifted(own.end, high)});
+  return united(std::move(times));
+}
+
+void Join::take_singles(const Events& singles) {
+  for (size_t first = 0; first < singles.size() && pager_.wants(singles.row(first));) {
+    if (is_out_of_time()) return pager_.end_before(singles.row(first));
+    const size_t count = std::min(batch(), singles.size() - first);
+    pager_.page.count(kWindowStepKey, count);
+    judge({Subject::kPrompt, count == singles.size() ? singles : singles.part(first, count)}, {});
+    first += count;
+  }
+}
+
+void Join::pair_up(Members prompts, uint64_t first_delayed) {
+  Scan scan(reader_, Plan::kDelayedRole, times_of_partners(prompts.events, Plan::kPromptRole), {first_delayed});
+  for (size_t turn = 0; !scan.done();) {
+    const size_t wanted =
+        count_while(prompts.events, [&](uint64_t row) { return pager_.wants(row, scan.row()); });
+    if (wanted == 0 || shifted(prompts.events.times()[wanted - 1], plan_.span().high) < scan.time()) return;
+    if (wanted < prompts.events.size()) prompts.events = prompts.events.part(0, wanted);
+    Members delayed{scan.next(pager_.at_once(kWindowChunk, steps_ + turn + 2))};
+    if (delayed.events.size() > 0) pair_up(prompts, delayed, turn++ == 0);
+  }
+}
+
+void Join::pair_up(Members& prompts, Members& delayed, bool at_first) {
+  const std::vector<Offsets> stretches = stretches_for(delayed.events.size(), hull_of(delayed.events));
+  const Offsets span = plan_.span();
+  Spans spans = later_events(prompts.events, delayed.events, {&span, 1});
+  if (const uint64_t before = prompts.events.size() + delayed.events.size(); true) {
+    const SearchSpec& search = plan_.search();
+    const double windows = search.shifts ? static_cast<double>(search.shifts->all().size()) : 1;
+    thin_crowd(prompts, delayed, spans,
+               windows * static_cast<double>(search.window->high - search.window->low + 1) /
+                   static_cast<double>(span.high - span.low + 1));
+    if (prompts.events.size() + delayed.events.size() < before)
+      spans = later_events(prompts.events, delayed.events, {&span, 1});
+  }
+  Looks settled = prompts.settled;
+  settled.insert(settled.end(), delayed.settled.begin(), delayed.settled.end());
+
+  const Indices open = indices_where(spans.size(), [&](uint32_t at) { return spans.first[at] < spans.end[at]; });
+  for (size_t first = 0, end = 0; first < open.size(); first = end) {
+    const uint64_t row = prompts.events.row(open[first]);
+    if (at_first && is_out_of_time()) pager_.end_before(row);
+    if (!pager_.wants(row)) return;
+    const size_t last = std::min(open.size(), first + kMostWindows / stretches.size() + 1);
+    for (uint64_t tries = 0; end < last && tries < kMostTriesAtOnce;) tries += spans.length(open[end++]);
+    const Indices some(&open[first], open.data() + end);
+    const Events group = prompts.events.take(some);
+    if (stretches.size() == 1)
+      match(group, delayed.events, spans.take(some), settled, at_first);
+    else
+      match(group.take(each_repeated(some.size(), stretches.size())), delayed.events,
+            later_events(group, delayed.events, stretches), settled, at_first);
+  }
+}
+
+// Each try in the spans lies in about `share` windows.
+void Join::thin_crowd(Members& prompts, Members& delayed, const Spans& spans, double share) const {
+  auto is_open = [&](const Members& members, size_t role) {
+    return !members.is_thinned && !plan_.thinnings[role].empty();
+  };
+  if (!is_open(prompts, Plan::kPromptRole) && !is_open(delayed, Plan::kDelayedRole)) return;
+  double pairs = share * static_cast<double>(spans.total());
+  auto is_crowded = [&](const Members& members) {
+    return pairs > kPairsWorthThinning * static_cast<double>(members.events.size());
+  };
+  if (!is_crowded(prompts) && !is_crowded(delayed)) return;
+
+  Indices chosen;
+  for (size_t at = 0; at < spans.size(); at += spans.size() / kSamplePrompts + 1) chosen.push_back(at);
+  Spans sample = spans.take(chosen);
+  std::vector<int64_t> counts(chosen.size());
+  for (const auto [first, end] : std::views::zip(sample.first, sample.end))
+    first = std::max(first, end - std::min<uint32_t>(end, kSampleTries));
+  Matcher(Tuples(Subject::kPrompt, prompts.events.take(chosen)), delayed.events, sample, plan_.pair_condition,
+          Matcher::kJoin)
+      .count(INT64_MAX, counts);
+  pairs *= static_cast<double>(std::reduce(counts.begin(), counts.end()) + 1) /
+           static_cast<double>(sample.total() + 1);
+
+  const size_t fewer = delayed.events.size() < prompts.events.size();
+  for (const size_t role : {fewer, 1 - fewer}) {
+    Members& members = role == Plan::kPromptRole ? prompts : delayed;
+    if (!is_open(members, role) || !is_crowded(members)) continue;
+    const auto before = static_cast<double>(members.events.size());
+    thin(members, role, INFINITY);
+    members.is_thinned = true;
+    pairs *= static_cast<double>(members.events.size()) / before;
+  }
+}
+
+Spans Join::later_events(const Events& prompts, const Events& delayed, std::span<const Offsets> stretches) const {
+  Spans spans = locate(delayed, Windows::of(prompts.times(), stretches));
+  if (stretches[0].low > 0) return spans;
+  // Of the events at a prompt's own time, only those after it in event order count.
+  const Indices after = locate({delayed.rows(), delayed.size()}, {prompts.rows(), prompts.size()});
+  for (size_t prompt = 0; prompt < after.size(); ++prompt)
+    spans.first[prompt * stretches.size()] =
+        after[prompt] + (after[prompt] < delayed.size() && delayed.rows()[after[prompt]] == prompts.rows()[prompt]);
+  return spans;
+}
+
+void Join::match(const Events& anchors, const Events& delayed, Spans spans, const Looks& settled, bool at_first) {
+  const Tuples prompts(Subject::kPrompt, anchors);
+  const Condition& condition = plan_.pair_condition;
+  if (judge_.only_counts(settled)) {
+    std::vector<int64_t> counts(anchors.size());
+    if (condition.program) Matcher(prompts, delayed, spans, condition, Matcher::kJoin).count(INT64_MAX, counts);
+    judge_.take_count(condition.program ? std::reduce(counts.begin(), counts.end()) : spans.total());
+  } else {
+    for (Matcher matcher(prompts, delayed, spans, condition, Matcher::kJoin); !matcher.done();) {
+      const Matches matches = matcher.next(batch());
+      if (matches.size() > 0) {
+        judge(joined(prompts, delayed, matches, Subject::kDelayed), settled);
+        if (!pager_.wants(anchors.row(matches.anchors.back()), delayed.row(matches.events.back()))) break;
+      }
+      if (matcher.done()) break;
+      if (at_first && is_out_of_time()) pager_.end_before(anchors.row(matcher.anchor()) + 1);
+      spans.first.resize(count_while(anchors, [&](uint64_t row) { return pager_.wants(row); }));
+      matcher.stop_at(spans.size());
+    }
+  }
+  got_going();
+  if (plan_.request.output == SearchOutput::kCutFlow)
+    pager_.page.count(window_step_key(plan_.search()), pairs_in_window(anchors, delayed, spans));
+}
+
+size_t Join::batch() {
+  const SearchSpec& search = plan_.search();
+  const size_t shifts = search.shifts ? search.shifts->most_within(search.window->high - search.window->low) : 1;
+  return parts_for(pager_.at_once(std::max<size_t>(plan_.batch, kSmallestBatch), batches_++), shifts);
+}
+
+void Join::judge(Tuples pairs, const Looks& settled) {
+  const auto began = Clock::now();
+  const size_t size = pairs.size();
+  judge_.take(std::move(pairs), settled);
+  const auto now = Clock::now();
+  if (now - began < kQuickBatch)
+    plan_.batch = std::clamp(16 * size, plan_.batch.load(), kLargestBatch);
+  else if (now - began > kSlowBatch)
+    plan_.batch = size / 4;
+  got_going();
+}
+
+void Join::got_going() {
+  if (!leeway_) leeway_ = began_ + kWorkPerStart * (Clock::now() - began_);
+}
+
+bool Join::is_out_of_time() const {
+  return leeway_ && (pager_.has_enough() || (pager_.is_late() && Clock::now() >= *leeway_));
+}
+
+}  // namespace corrow

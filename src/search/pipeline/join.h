@@ -1,0 +1,61 @@
+#pragma once
+
+#include "search/pipeline/judge.h"
+#include "search/pipeline/thinning.h"
+
+namespace corrow {
+
+// The one window join: finds the pairs of a page's prompts, and has them judged.
+//
+// It lists the rarer member first, and the other only in the windows of those that the vetoes leave. Either
+// way it then goes from each prompt to its delayed events, a chunk of those at a time.
+class Join {
+ public:
+  // The arguments outlive this.
+  Join(Reader& reader, Pager& pager, Judge& judge)
+      : reader_(reader), plan_(reader.plan()), pager_(pager), judge_(judge) {}
+
+  // Takes on the first of these prompts, which lie in one segment. Returns the row before which it has found
+  // all that the pager wants. No delayed event before row `first_delayed` counts.
+  uint64_t step(RowRange prompts, uint64_t first_delayed);
+
+ private:
+  struct Expected {
+    double entries;
+    double events;
+  };
+
+  Interval times_around(RowRange rows) const;
+  // The times from a prompt at which delayed events are tried, where so many lie in `times`.
+  std::vector<Offsets> stretches_for(size_t events, Interval times) const;
+  // Those at which the partners of these members of `role` may lie, and perhaps others.
+  TimeSet times_of_partners(const Events& members, size_t role) const;
+  // The delayed events of these prompts, or of as many as it leaves in `rows`, if they are the rarer member.
+  std::optional<Members> delayed_first(RowRange& rows);
+  Expected expected(size_t role, Interval times) const;
+
+  void take_singles(const Events& singles);
+  void pair_up(Members prompts, uint64_t first_delayed);
+  // The page may run out of time only `at_first`, in the first chunk that these prompts meet.
+  void pair_up(Members& prompts, Members& delayed, bool at_first);
+  void thin_crowd(Members& prompts, Members& delayed, const Spans& spans, double share) const;
+  Spans later_events(const Events& prompts, const Events& delayed, std::span<const Offsets> stretches) const;
+  // Each prompt is an anchor once for each of its spans.
+  void match(const Events& anchors, const Events& delayed, Spans spans, const Looks& settled, bool at_first);
+
+  size_t batch();
+  void judge(Tuples pairs, const Looks& settled);
+  void got_going();
+  bool is_out_of_time() const;
+
+  Reader& reader_;
+  const Plan& plan_;
+  Pager& pager_;
+  Judge& judge_;
+  size_t steps_ = 0;
+  size_t batches_ = 0;
+  Clock::time_point began_;                  // The step.
+  std::optional<Clock::time_point> leeway_;  // It may go on so long, once it has got going.
+};
+
+}  // namespace corrow

@@ -1,0 +1,159 @@
+#include "search/pipeline/thinning.h"
+
+#include <algorithm>
+
+#include "search/spec/look_sides.h"
+
+namespace corrow {
+namespace {
+
+using expr::Subject;
+
+// Dead time is looked for where each stretch of it holds so many of the members' entries, and the vetoing
+// events' are so many times fewer.
+constexpr double kLeastEntriesInDeadTime = 16, kLeastGainOfDeadTime = 8;
+
+bool overlap(Offsets one, Offsets other) { return one.low <= other.high && other.low <= one.high; }
+
+// From `member` to the other, if the delayed event lies `dt` after the prompt.
+Offsets to_partner(Subject member, Offsets dt) {
+  return member == Subject::kPrompt ? dt : Offsets{-dt.high, -dt.low};
+}
+
+// The longest part of the window in which neither member can lie, unless that is under half of it.
+Thinning::Dead dead_part(Offsets window, std::optional<Offsets> partner) {
+  Thinning::Dead whole{window};
+  Offsets free = window;
+  for (const Offsets own : {Offsets{}, partner.value_or(Offsets{})}) {
+    if (!overlap(free, own)) continue;
+    free = own.low - free.low > free.high - own.high ? Offsets{free.low, own.low - 1}
+                                                     : Offsets{own.high + 1, free.high};
+  }
+  whole.spared = size_t{overlap(window, {})} + size_t{partner && overlap(window, *partner)};
+  return free.high - free.low >= (window.high - window.low) / 2 ? Thinning::Dead{free} : whole;
+}
+
+// `side` is `planned`, or in a sweep one that sees no more than any of the searches'.
+std::optional<Thinning> thinning_of(const Plan& plan, const LookSpec& side, const Look& planned, Subject member) {
+  const Subject other = member == Subject::kPrompt ? Subject::kDelayed : Subject::kPrompt;
+  const Offsets apart = to_partner(member, plan.search().window.value_or(Offsets{}));
+  const Offsets shared{side.from.offset + (side.from.anchor == member ? 0 : apart.high),
+                       side.to.offset + (side.to.anchor == member ? 0 : apart.low)};
+  expr::Expression where = side.where;
+  if (const std::optional<Same>& same = plan.pair_condition.same; same && where.uses(other))
+    where = with_parts_replaced(where, [&](const expr::Expression& part) {
+      const bool is_key = part.root().op == expr::Op::kInput &&
+                          part.root().input == expr::Input::column(plan.schema()[same->column].name, other);
+      return is_key ? std::optional(part.with_subject(other, member)) : std::nullopt;
+    });
+  if (shared.low > shared.high || where.uses(other)) return std::nullopt;
+
+  const bool is_own = !plan.request.stands_for_several;
+  const auto partner = plan.search().window ? std::optional(to_partner(member, plan.span())) : std::nullopt;
+  return {{{planned.role,
+            {member, shared.low},
+            {member, shared.high},
+            where,
+            is_own && !side.where.uses(other) ? planned.condition : Condition(plan, where, Subject::kEvent)},
+           is_own && side.from.anchor == member && side.to.anchor == member ? &planned : nullptr,
+           partner && overlap(shared, *partner),
+           where.passes_everything() ? std::optional(dead_part(shared, partner)) : std::nullopt}};
+}
+
+// For each member: 0 if no event matches; 1 if just one does, which may be its partner; and otherwise more.
+std::vector<int64_t> doubts_of(const Tuples& members, const Thinning& thinning, const Role& partners,
+                               bool at_hand) {
+  if (!thinning.sees_partner) {
+    std::vector<int64_t> counts = count_matches(members, {&thinning.look}, 1, at_hand);
+    for (int64_t& count : counts) count *= 2;
+    return counts;
+  }
+  std::vector<int64_t> counts(members.size());
+  auto add = [&](const Look& look, const Events& events, Spans spans) {
+    for (size_t at = 0; at < counts.size(); ++at) spans.end[at] *= counts[at] < 2;
+    Indices witnesses(counts.size(), UINT32_MAX);
+    Matcher(members, events, spans, look.condition).count(2, counts, witnesses);
+    const Indices lone = indices_where(
+        counts.size(), [&](uint32_t at) { return (counts[at] == 1) & (witnesses[at] != UINT32_MAX); });
+    for (const uint32_t at : lone) counts[at] = 2;
+    for (const uint32_t at : Tuples(Subject::kEvent, events.take(picked(witnesses, lone))).select(partners.own_cut))
+      counts[lone[at]] = 1;
+    return true;
+  };
+  for_each_chunk(members, {&thinning.look}, add, at_hand);
+  return counts;
+}
+
+// Any `spared` + 1 of the events drop a member whose window holds them all.
+void add_dead_times(std::span<const Nanos> events, const Thinning::Dead& dead, TimeSet& times) {
+  for (size_t first = 0; first + dead.spared < events.size(); ++first) {
+    const Interval killed{shifted(events[first + dead.spared], -dead.window.high),
+                          shifted(events[first], 1 - dead.window.low)};
+    if (killed.start < killed.end) extend(times, killed);
+  }
+}
+
+}  // namespace
+
+void plan_thinnings(Plan& plan) {
+  const SearchSpec& search = plan.search();
+  if (plan.request.output == SearchOutput::kCutFlow || plan.request.output == SearchOutput::kLiveTime) return;
+  for (size_t index = 0; index < plan.vetoes.size(); ++index) {
+    const VetoPlan& veto = plan.vetoes[index];
+    LookSpec spec = search.sure_vetoes.empty() ? search.vetoes[index] : search.sure_vetoes[index];
+    if (spec.events.shared_root() != search.vetoes[index].events.shared_root())
+      spec.where = expr::Expression::all_of({spec.events, spec.where});
+    const std::vector<LookSpec> sides = sides_of(spec);
+    for (size_t role = 0; role < (search.window ? 2 : 1); ++role) {
+      const Subject member = role == Plan::kPromptRole ? Subject::kPrompt : Subject::kDelayed;
+      const size_t side = std::min(role, sides.size() - 1);
+      if (search.shifts && veto.place != member) continue;
+      if (std::optional<Thinning> thinning = thinning_of(plan, sides[side], veto.looks[side], member))
+        plan.thinnings[role].push_back(*std::move(thinning));
+    }
+  }
+  for (const auto [yields, all] : std::views::zip(plan.thinning_yields, plan.thinnings))
+    yields = std::vector<Yield>(all.size());
+}
+
+void thin(Members& members, size_t role, double worth) {
+  Reader& reader = members.events.reader();
+  const Plan& plan = reader.plan();
+  const Subject subject = role == Plan::kPromptRole ? Subject::kPrompt : Subject::kDelayed;
+  for (const uint32_t index : by_yield(plan.thinning_yields[role])) {
+    const Thinning& thinning = plan.thinnings[role][index];
+    if (members.events.size() == 0) return;
+    if (std::ranges::contains(members.settled, thinning.whole)) continue;
+    const auto began = Clock::now();
+    const Tuples anchors(subject, members.events);
+    const std::vector<int64_t> doubts = doubts_of(anchors, thinning, plan.roles[1 - role], false);
+    if (thinning.whole && !std::ranges::contains(doubts, 1)) members.settled.push_back(thinning.whole);
+    const Indices kept = indices_where(doubts.size(), [&](uint32_t at) { return doubts[at] < 2; });
+    plan.thinning_yields[role][index].note(Clock::now() - began, doubts.size() - kept.size());
+    if (kept.size() < doubts.size()) members.events = members.events.take(kept);
+  }
+  (void)worth;
+}
+
+TimeSet live_times(Reader& reader, size_t role, Interval hull) {
+  TimeSet times{hull};
+  for (const Thinning& thinning : reader.plan().thinnings[role]) {
+    if (!thinning.dead || times.empty()) continue;
+    const auto [low, high] = thinning.dead->window;
+    const Interval reach{shifted(hull.start, low), shifted(hull.end, high)};
+    const double length = static_cast<double>(time_between(hull.start, hull.end)),
+                 entries = reader.entries(role, hull);
+    const bool at_hand = is_cheaper_at_hand(reader, thinning.look.role, reach);
+    if (entries * static_cast<double>(high - low) < kLeastEntriesInDeadTime * length ||
+        kLeastGainOfDeadTime * reader.entries(thinning.look.role, reach, at_hand) >
+            entries * static_cast<double>(total_time(times)) / length)
+      continue;
+    TimeSet dead;
+    for (Scan scan(reader, thinning.look.role, {reach}, {}, at_hand ? Scan::kAtHand : Scan::kComplete); !scan.done();)
+      add_dead_times(scan.next(kWindowChunk).times(), *thinning.dead, dead);
+    times = times_without(times, dead);
+  }
+  return times;
+}
+
+}  // namespace corrow

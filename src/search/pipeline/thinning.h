@@ -1,0 +1,26 @@
+#pragma once
+
+#include "search/pipeline/looks.h"
+
+// Vetoes on members, before any pair is formed: see Thinning in plan.h.
+namespace corrow {
+
+// Fills in Plan::thinnings, once the vetoes and `where` are planned.
+void plan_thinnings(Plan& plan);
+
+// The events of the prompt's role or the delayed event's.
+struct Members {
+  Events events;
+  Looks settled;  // These would drop none of their pairs.
+  bool is_thinned = false;
+};
+
+// Drops the members of `role` all of whose pairs some veto would. It leaves out the thinnings that are not
+// expected to drop one for less than `worth`, in units of an entry scanned.
+void thin(Members& members, size_t role, double worth);
+
+// Those of `times` in which no veto is found to drop every member of `role`. It reads none of the members,
+// and looks only where that is far cheaper than reading them.
+TimeSet live_times(Reader& reader, size_t role, Interval times);
+
+}  // namespace corrow
