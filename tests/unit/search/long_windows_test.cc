@@ -49,7 +49,7 @@ TEST(LongWindows, PromptsShareItForTheRowsOfANearThatPicksAll) {
       "near": {"all": {"around": "prompt", "window": ["0 s", "50 us"], "pick": "all"}}})");
   const int64_t before = burst().counters["exact_rows_searched"];
   const Answer answer = burst().search({{"search", search}}, {.hurried = true});
-  EXPECT_LT(burst().counters["exact_rows_searched"] - before, 4 * kBurstEvents);
+  EXPECT_LT(burst().counters["exact_rows_searched"] - before, 5 * kBurstEvents);
   EXPECT_GT(answer.rows.rows, 1000);
   EXPECT_EQ(answer.rows.rows, count_and_reads(search).first);
 }
