@@ -128,7 +128,8 @@ std::optional<Cells> cells_in(const kernels::Walk& walk, size_t events, const Bo
 
 }  // namespace
 
-std::optional<Cells> cells_for(const kernels::Walk& walk, size_t events, absl::FunctionRef<void()> pause_point) {
+std::optional<Cells> cells_for(const kernels::Walk& walk, size_t events,
+                               absl::FunctionRef<void()> pause_point) {
   uint64_t sum = 0;
   for (const auto [first, end] : std::views::zip(walk.first, walk.end)) sum += end - first;
   const auto tries = static_cast<double>(sum), per_event = tries / static_cast<double>(events);
@@ -139,7 +140,8 @@ std::optional<Cells> cells_for(const kernels::Walk& walk, size_t events, absl::F
   // Each cube tries all events, and each anchor then tries those of about three cubes.
   for (double side = std::min({std::pow(3 * per_event, 1.0 / 6), kMostSide, extent / walk.radius});
        side >= kLeastSide; side /= 2)
-    if (std::optional<Cells> cells = cells_in(walk, events, box, static_cast<int>(side), pause_point)) return cells;
+    if (std::optional<Cells> cells = cells_in(walk, events, box, static_cast<int>(side), pause_point))
+      return cells;
   return std::nullopt;
 }
 

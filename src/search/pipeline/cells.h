@@ -13,7 +13,9 @@ struct Cells {
   Spans spans;     // For each anchor, what its cube's list has of its span.
 };
 
-// Nullopt unless they would pay for a walk that compares places, and has yet to start. It has so many `events`.
-std::optional<Cells> cells_for(const kernels::Walk& walk, size_t events, absl::FunctionRef<void()> pause_point);
+// Nullopt unless they would pay for a walk that compares places, and has yet to start. It has so many
+// `events`.
+std::optional<Cells> cells_for(const kernels::Walk& walk, size_t events,
+                               absl::FunctionRef<void()> pause_point);
 
 }  // namespace corrow

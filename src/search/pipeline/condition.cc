@@ -13,7 +13,8 @@ using expr::Expression;
 using expr::Subject;
 
 // Takes from `parts` those that the sphere settles.
-std::optional<Condition::Reach> take_sphere(const Plan& plan, Subject visitor, std::vector<Expression>& parts) {
+std::optional<Condition::Reach> take_sphere(const Plan& plan, Subject visitor,
+                                            std::vector<Expression>& parts) {
   const Expression where = Expression::all_of(parts);
   expr::Assumptions known;
   if (visitor == Subject::kDelayed)
@@ -47,7 +48,8 @@ std::optional<Condition::Reach> tube_in(const Plan& plan, Subject visitor, const
       return std::nullopt;
   for (const expr::NodePtr& operand : operands.subspan(3)) {
     const Expression value(operand);
-    if (std::ranges::any_of(value.inputs(), [&](const expr::Input& input) { return input.subject != visitor; }))
+    if (std::ranges::any_of(value.inputs(),
+                            [&](const expr::Input& input) { return input.subject != visitor; }))
       return std::nullopt;
     tube.line.push_back(plan.compile(value));
   }

@@ -87,7 +87,8 @@ Join::Expected Join::expected(size_t role, Interval times) const {
     const uint64_t parts = parts_for(static_cast<uint64_t>(entries), kSampleEntries),
                    length = time_between(times.start, times.end) / parts;
     const Nanos start = times.start + static_cast<Nanos>(length * (parts / 2));
-    const Events some = Scan(reader_, role, {{start, start + static_cast<Nanos>(length + 1)}}).next(kSampleEntries);
+    const Events some =
+        Scan(reader_, role, {{start, start + static_cast<Nanos>(length + 1)}}).next(kSampleEntries);
     share.of_entries = std::min(static_cast<double>(some.size() * parts) / entries, 1.0);
   }
   return {entries, entries * share.of_entries};
@@ -102,14 +103,16 @@ std::optional<Members> Join::delayed_first(RowRange& rows) {
   };
   // The times of the delayed events are taken to be like the prompts' own.
   const Interval times = times_around(rows);
-  const double spread =
-      static_cast<double>(total_time(later_than(times))) / static_cast<double>(time_between(times.start, times.end));
+  const double spread = static_cast<double>(total_time(later_than(times))) /
+                        static_cast<double>(time_between(times.start, times.end));
   const Expected own = expected(Plan::kPromptRole, times), other = expected(Plan::kDelayedRole, times);
   if (spread * (other.entries + kEntriesPerSeek * other.events) >= own.entries + kEntriesPerSeek * own.events)
     return std::nullopt;
-  const double chunks = spread * std::max(other.entries / kLeadEntries,
-                                          other.events / static_cast<double>(pager_.at_once(kMostPrompts, steps_)));
-  rows.end = rows.first + std::max<uint64_t>(parts_for(rows.end - rows.first, static_cast<size_t>(chunks) + 1), kBlockRows);
+  const double chunks =
+      spread * std::max(other.entries / kLeadEntries,
+                        other.events / static_cast<double>(pager_.at_once(kMostPrompts, steps_)));
+  rows.end = rows.first + std::max<uint64_t>(
+                              parts_for(rows.end - rows.first, static_cast<size_t>(chunks) + 1), kBlockRows);
   TimeSet live;
   for (const Interval each : later_than(times_around(rows)))
     live.append_range(live_times(reader_, Plan::kDelayedRole, each));
@@ -123,7 +126,8 @@ std::vector<Offsets> Join::stretches_for(size_t events, Interval times) const {
   if (!search.shifts) return plan_.stretches;
   // Between two shifts, so many events cost as much as a window of its own.
   const uint64_t tolerated = plan_.pair_condition.reach ? 32 : 4;
-  const uint64_t spacing = std::min<uint64_t>(time_between(times.start, times.end) / (events + 1), kMaxOffset / 32);
+  const uint64_t spacing =
+      std::min<uint64_t>(time_between(times.start, times.end) / (events + 1), kMaxOffset / 32);
   return search.shifts->stretches(*search.window, static_cast<Nanos>(tolerated * spacing));
 }
 
@@ -131,8 +135,8 @@ TimeSet Join::times_of_partners(const Events& members, size_t role) const {
   if (members.size() == 0) return {};
   const bool is_back = role == Plan::kDelayedRole;
   auto turned = [&](Offsets each) { return is_back ? Offsets{-each.high, -each.low} : each; };
-  const Interval own = hull_of(members),
-                 hull{shifted(own.start, turned(plan_.span()).low), shifted(own.end, turned(plan_.span()).high)};
+  const Interval own = hull_of(members), hull{shifted(own.start, turned(plan_.span()).low),
+                                              shifted(own.end, turned(plan_.span()).high)};
   std::vector<Offsets> stretches = stretches_for(static_cast<size_t>(reader_.entries(1 - role, own)), own);
   std::ranges::transform(stretches, stretches.begin(), turned);
   const size_t windows = members.size() * stretches.size();
@@ -154,7 +158,8 @@ void Join::take_singles(const Events& singles) {
 }
 
 void Join::pair_up(Members prompts, uint64_t first_delayed) {
-  Scan scan(reader_, Plan::kDelayedRole, times_of_partners(prompts.events, Plan::kPromptRole), {first_delayed});
+  Scan scan(reader_, Plan::kDelayedRole, times_of_partners(prompts.events, Plan::kPromptRole),
+            {first_delayed});
   for (size_t turn = 0; !scan.done();) {
     const size_t wanted =
         count_while(prompts.events, [&](uint64_t row) { return pager_.wants(row, scan.row()); });
@@ -181,7 +186,8 @@ void Join::pair_up(Members& prompts, Members& delayed, bool at_first) {
   Looks settled = prompts.settled;
   settled.insert(settled.end(), delayed.settled.begin(), delayed.settled.end());
 
-  const Indices open = indices_where(spans.size(), [&](uint32_t at) { return spans.first[at] < spans.end[at]; });
+  const Indices open =
+      indices_where(spans.size(), [&](uint32_t at) { return spans.first[at] < spans.end[at]; });
   for (size_t first = 0, end = 0; first < open.size(); first = end) {
     const uint64_t row = prompts.events.row(open[first]);
     if (at_first && is_out_of_time()) pager_.end_before(row);
@@ -233,23 +239,27 @@ void Join::thin_crowd(Members& prompts, Members& delayed, const Spans& spans, do
   }
 }
 
-Spans Join::later_events(const Events& prompts, const Events& delayed, std::span<const Offsets> stretches) const {
+Spans Join::later_events(const Events& prompts, const Events& delayed,
+                         std::span<const Offsets> stretches) const {
   Spans spans = locate(delayed, Windows::of(prompts.times(), stretches));
   if (stretches[0].low > 0) return spans;
   // Of the events at a prompt's own time, only those after it in event order count.
   const Indices after = locate({delayed.rows(), delayed.size()}, {prompts.rows(), prompts.size()});
   for (size_t prompt = 0; prompt < after.size(); ++prompt)
     spans.first[prompt * stretches.size()] =
-        after[prompt] + (after[prompt] < delayed.size() && delayed.rows()[after[prompt]] == prompts.rows()[prompt]);
+        after[prompt] +
+        (after[prompt] < delayed.size() && delayed.rows()[after[prompt]] == prompts.rows()[prompt]);
   return spans;
 }
 
-void Join::match(const Events& anchors, const Events& delayed, Spans spans, const Looks& settled, bool at_first) {
+void Join::match(const Events& anchors, const Events& delayed, Spans spans, const Looks& settled,
+                 bool at_first) {
   const Tuples prompts(Subject::kPrompt, anchors);
   const Condition& condition = plan_.pair_condition;
   if (judge_.only_counts(settled)) {
     std::vector<int64_t> counts(anchors.size());
-    if (condition.program) Matcher(prompts, delayed, spans, condition, Matcher::kJoin).count(INT64_MAX, counts);
+    if (condition.program)
+      Matcher(prompts, delayed, spans, condition, Matcher::kJoin).count(INT64_MAX, counts);
     judge_.take_count(condition.program ? std::reduce(counts.begin(), counts.end()) : spans.total());
   } else {
     for (Matcher matcher(prompts, delayed, spans, condition, Matcher::kJoin); !matcher.done();) {
@@ -271,7 +281,8 @@ void Join::match(const Events& anchors, const Events& delayed, Spans spans, cons
 
 size_t Join::batch() {
   const SearchSpec& search = plan_.search();
-  const size_t shifts = search.shifts ? search.shifts->most_within(search.window->high - search.window->low) : 1;
+  const size_t shifts =
+      search.shifts ? search.shifts->most_within(search.window->high - search.window->low) : 1;
   return parts_for(pager_.at_once(std::max<size_t>(plan_.batch, kSmallestBatch), batches_++), shifts);
 }
 

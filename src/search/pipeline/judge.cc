@@ -11,7 +11,8 @@ namespace corrow {
 bool Judge::only_counts(const Looks& settled) const {
   return (plan_.request.output == SearchOutput::kCount || is_flow()) && !plan_.request.stands_for_several &&
          plan_.pair_condition.rest.passes_all() && !plan_.near_where && !plan_.search().shifts &&
-         std::ranges::all_of(plan_.vetoes, [&](const VetoPlan& veto) { return looks_of(veto, settled).empty(); });
+         std::ranges::all_of(plan_.vetoes,
+                             [&](const VetoPlan& veto) { return looks_of(veto, settled).empty(); });
 }
 
 void Judge::take_count(int64_t pairs) {
@@ -30,8 +31,9 @@ std::optional<Indices> Judge::passing(size_t check, Tuples& pairs, const Looks& 
   const VetoPlan& veto = plan_.vetoes[check - Plan::kFirstVetoCheck];
   const Looks looks = looks_of(veto, settled);
   if (looks.empty()) return std::nullopt;
-  const std::vector<uint8_t> dropped =
-      veto.place == expr::Subject::kDelayed ? matched(pairs.in_delayed_place(), looks) : matched(pairs, looks);
+  const std::vector<uint8_t> dropped = veto.place == expr::Subject::kDelayed
+                                           ? matched(pairs.in_delayed_place(), looks)
+                                           : matched(pairs, looks);
   return indices_where(pairs.size(), [&](uint32_t pair) { return !dropped[pair]; });
 }
 

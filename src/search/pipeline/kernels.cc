@@ -43,7 +43,8 @@ void locate(std::span<const int64_t> ascending, std::span<const int64_t> keys, u
     auto above = [&](size_t index) HWY_ATTR { return key > hn::Set(kWholes, values[index]); };
     for (size_t leap = kRound; at > 0 && !hn::AllTrue(kWholes, above(at - 1)); leap *= 2)
       at -= std::min(at, leap);
-    auto any_above = [&](size_t index) HWY_ATTR { return index < size && !hn::AllFalse(kWholes, above(index)); };
+    auto any_above = [&](size_t index)
+                         HWY_ATTR { return index < size && !hn::AllFalse(kWholes, above(index)); };
     if (size_t far = kFar; any_above(at + far)) {
       while (any_above(at + far)) far *= 4;
       bisect_all(values, at, std::min(at + far, size), keys.subspan(first, count), out + first);
@@ -187,7 +188,8 @@ std::pair<int64_t, int64_t> extremes(std::span<const int64_t> values) {
 }
 
 size_t find_matches(Walk& walk, size_t enough, size_t most, uint32_t* anchors, uint32_t* events) {
-  return HWY_DYNAMIC_DISPATCH(find_matches)(walk, std::min<size_t>(enough, UINT32_MAX), most, anchors, events);
+  return HWY_DYNAMIC_DISPATCH(find_matches)(walk, std::min<size_t>(enough, UINT32_MAX), most, anchors,
+                                            events);
 }
 
 void count_matches(Walk& walk, size_t enough, int64_t* counts) {

@@ -10,7 +10,8 @@ namespace corrow::kernels {
 // A kernel may write this many values past the last that it returns.
 inline constexpr size_t kSlack = 64;
 
-// For each key, the index of the first of `ascending` that is not below it. Fastest if the keys nearly ascend.
+// For each key, the index of the first of `ascending` that is not below it. Fastest if the keys nearly
+// ascend.
 void locate(std::span<const int64_t> ascending, std::span<const int64_t> keys, uint32_t* out);
 
 // shifted() of each.

@@ -44,7 +44,8 @@ Looks looks_of(const VetoPlan& veto, const Looks& settled) {
 bool is_worth_seeking(Reader& reader, size_t role, Interval times, size_t windows, bool at_hand) {
   const auto& segments = reader.plan().timeline->segments;
   auto first_from = [&](Nanos time) {
-    return std::ranges::lower_bound(segments, time, {}, [](const auto& each) { return each.stored.last_time; });
+    return std::ranges::lower_bound(segments, time, {},
+                                    [](const auto& each) { return each.stored.last_time; });
   };
   return !reader.plan().roles[role].class_cut.passes_all() ||
          first_from(times.end) - first_from(times.start) > kMostSegmentsScanned ||
@@ -74,7 +75,8 @@ void for_each_chunk(const Tuples& anchors, const Looks& looks, VisitChunk visit,
     times = windows_of(0).united();
     for (size_t look = 1; look < looks.size(); ++look) times = either_of(times, windows_of(look).united());
   }
-  for (Scan scan(reader, role, std::move(times), {}, at_hand ? Scan::kAtHand : Scan::kComplete); !scan.done();) {
+  for (Scan scan(reader, role, std::move(times), {}, at_hand ? Scan::kAtHand : Scan::kComplete);
+       !scan.done();) {
     const Events events = scan.next(std::min(kWindowChunk, room_for_look(reader.held_events())));
     for (size_t look = 0; look < looks.size() && events.size() > 0; ++look)
       if (!visit(*looks[look], events, locate(events, windows_of(look)))) return;

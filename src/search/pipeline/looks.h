@@ -36,7 +36,8 @@ std::vector<uint8_t> class_flags(Events events, size_t index);
 
 // Whether it is cheaper to seek the events of a role in so many windows than to scan all `times`.
 bool is_worth_seeking(Reader& reader, size_t role, Interval times, size_t windows, bool at_hand = false);
-// Whether a layer at hand has far fewer entries in these times of the page's segment than the one with all the role's events.
+// Whether a layer at hand has far fewer entries in these times of the page's segment than the one with all
+// the role's events.
 bool is_cheaper_at_hand(Reader& reader, size_t role, Interval times);
 
 }  // namespace corrow

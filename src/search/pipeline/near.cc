@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <ranges>
 
+#include "search/outputs/exact_sums.h"
 #include "search/pipeline/looks.h"
 #include "search/pipeline/nearest.h"
-#include "search/outputs/exact_sums.h"
 
 namespace corrow {
 namespace {
@@ -48,9 +48,9 @@ class NearFinder {
   struct Chunk {
     const Events& events;
     const Spans& spans;
-    int sign;  // -1 for events that were taken twice.
+    int sign;                      // -1 for events that were taken twice.
     std::optional<OwnEvents> own;  // If the spans are the matches.
-    std::vector<Closeness> best;  // For each pair; the order is the event's index. Empty if none is wanted.
+    std::vector<Closeness> best;   // For each pair; the order is the event's index. Empty if none is wanted.
 
     // What is left to do match by match.
     bool to_count = false;
@@ -105,8 +105,7 @@ class NearFinder {
   }
 
   void sum_spans(const Chunk& chunk, size_t sum) {
-    const std::vector<double> terms =
-        Tuples(Subject::kEvent, chunk.events).evaluate(near_.sums[sum]);
+    const std::vector<double> terms = Tuples(Subject::kEvent, chunk.events).evaluate(near_.sums[sum]);
     ExactSums running(terms.size());
     for (size_t event = 0; event < terms.size(); ++event) running.add(event, terms[event]);
     running.accumulate();

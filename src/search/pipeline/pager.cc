@@ -36,7 +36,8 @@ Cursor Pager::cursor_of(uint64_t prompt, uint64_t delayed, uint64_t thirds) cons
 
 std::vector<Cursor> Pager::cursors_of(const Tuples& pairs, std::span<const uint64_t> thirds) const {
   using enum expr::Subject;
-  const int64_t *prompts = pairs[kPrompt].rows(), *delayed = pairs.has(kDelayed) ? pairs[kDelayed].rows() : nullptr;
+  const int64_t *prompts = pairs[kPrompt].rows(),
+                *delayed = pairs.has(kDelayed) ? pairs[kDelayed].rows() : nullptr;
   std::vector<Cursor> cursors(pairs.size());
   for (size_t at = 0; at < cursors.size(); ++at) {
     const uint64_t third = thirds.empty() ? 0 : thirds[at];
@@ -49,7 +50,8 @@ std::vector<Cursor> Pager::cursors_of(const Tuples& pairs, std::span<const uint6
 }
 
 size_t Pager::at_once(size_t most, size_t turn) const {
-  return std::min(std::clamp(most_rows_, std::min(kFewestAtOnce, most), most) << std::min<size_t>(turn, 20), most);
+  return std::min(std::clamp(most_rows_, std::min(kFewestAtOnce, most), most) << std::min<size_t>(turn, 20),
+                  most);
 }
 
 size_t Pager::fill(std::span<const Cursor> cursors, size_t room) {

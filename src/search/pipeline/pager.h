@@ -31,7 +31,8 @@ class Pager {
   bool has_enough() const { return output_.has_enough(); }
 
   bool gives_rows() const { return !output_.schema().empty(); }
-  // How many to take on next, of up to `most`. A page that may soon be full starts with few, and doubles them.
+  // How many to take on next, of up to `most`. A page that may soon be full starts with few, and doubles
+  // them.
   size_t at_once(size_t most, size_t turn) const;
 
   // Gives the output some results, which are in order. `cursors` are needed only if it gives_rows().

@@ -121,9 +121,9 @@ struct Plan {
   std::vector<EventCheck> event_checks;
   Schema near_schema;  // For each near, its count, its outputs and its sums. Last, any kThirdEventColumns.
 
-  std::vector<Offsets> stretches;  // The window; with shifts, Shifts::stretches().
-  Condition pair_condition;        // The part of `where` that needs no near output.
-  std::optional<expr::Program> near_where;  // The rest.
+  std::vector<Offsets> stretches;                  // The window; with shifts, Shifts::stretches().
+  Condition pair_condition;                        // The part of `where` that needs no near output.
+  std::optional<expr::Program> near_where;         // The rest.
   std::array<std::vector<Thinning>, 2> thinnings;  // By the member's role.
 
   std::optional<LayerChooser> layer_chooser;

@@ -8,7 +8,8 @@ namespace corrow {
 // They come in the prompt's place.
 Tuples under_shifts(const Tuples& pairs);
 
-// The first step of a cut flow: the pairs in these spans, each once for each such shift, if the search has any.
+// The first step of a cut flow: the pairs in these spans, each once for each such shift, if the search has
+// any.
 uint64_t pairs_in_window(const Events& prompts, const Events& delayed, const Spans& spans);
 
 }  // namespace corrow

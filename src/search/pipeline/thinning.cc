@@ -34,7 +34,8 @@ Thinning::Dead dead_part(Offsets window, std::optional<Offsets> partner) {
 }
 
 // `side` is `planned`, or in a sweep one that sees no more than any of the searches'.
-std::optional<Thinning> thinning_of(const Plan& plan, const LookSpec& side, const Look& planned, Subject member) {
+std::optional<Thinning> thinning_of(const Plan& plan, const LookSpec& side, const Look& planned,
+                                    Subject member) {
   const Subject other = member == Subject::kPrompt ? Subject::kDelayed : Subject::kPrompt;
   const Offsets apart = to_partner(member, plan.search().window.value_or(Offsets{}));
   const Offsets shared{side.from.offset + (side.from.anchor == member ? 0 : apart.high),
@@ -76,7 +77,8 @@ std::vector<int64_t> doubts_of(const Tuples& members, const Thinning& thinning, 
     const Indices lone = indices_where(
         counts.size(), [&](uint32_t at) { return (counts[at] == 1) & (witnesses[at] != UINT32_MAX); });
     for (const uint32_t at : lone) counts[at] = 2;
-    for (const uint32_t at : Tuples(Subject::kEvent, events.take(picked(witnesses, lone))).select(partners.own_cut))
+    for (const uint32_t at :
+         Tuples(Subject::kEvent, events.take(picked(witnesses, lone))).select(partners.own_cut))
       counts[lone[at]] = 1;
     return true;
   };
@@ -149,7 +151,8 @@ TimeSet live_times(Reader& reader, size_t role, Interval hull) {
             entries * static_cast<double>(total_time(times)) / length)
       continue;
     TimeSet dead;
-    for (Scan scan(reader, thinning.look.role, {reach}, {}, at_hand ? Scan::kAtHand : Scan::kComplete); !scan.done();)
+    for (Scan scan(reader, thinning.look.role, {reach}, {}, at_hand ? Scan::kAtHand : Scan::kComplete);
+         !scan.done();)
       add_dead_times(scan.next(kWindowChunk).times(), *thinning.dead, dead);
     times = times_without(times, dead);
   }

@@ -69,7 +69,8 @@ void expand(const Tuples& pairs, const Plan& plan, const NearPlan& near, std::ve
     const Indices left(std::from_range, rows.near.columns.back().values<uint32_t>());
     // For the error of a rate, each row's number among its pair's, from 1, takes the place of the count.
     if (plan.request.output == SearchOutput::kRates)
-      for (const auto [number, match] : std::views::zip(rows.near.columns[near.first_column].values<int64_t>(), left))
+      for (const auto [number, match] :
+           std::views::zip(rows.near.columns[near.first_column].values<int64_t>(), left))
         number = ++kept[matches.anchors[match]];
     pager.add(rows, cursors.empty() ? cursors : picked(cursors, left));
   });

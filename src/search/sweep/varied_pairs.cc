@@ -116,14 +116,16 @@ class VariedPairs : public Output {
     };
     if (vetoes_[veto].empty()) {
       RowSets seen(1, found.size());
-      for (const auto [pair, is_seen] : std::views::zip(tried, matched(anchors, looks_of(plan_.vetoes[veto]))))
+      for (const auto [pair, is_seen] :
+           std::views::zip(tried, matched(anchors, looks_of(plan_.vetoes[veto]))))
         if (is_seen) seen.insert(0, pair);
       for (size_t variant = 0; variant < tests_.size(); ++variant) drop(variant, seen[0]);
     }
     for (const auto& [look, ladders, tests] : vetoes_[veto]) {
       RowSets seen(ladders.programs().size(), found.size());
       for_each_match(anchors, *look, [&](const Events& events, const Matches& matches) {
-        ladders.climb(picked(tried, matches.anchors), joined(anchors, events, matches, Subject::kEvent), seen);
+        ladders.climb(picked(tried, matches.anchors), joined(anchors, events, matches, Subject::kEvent),
+                      seen);
       });
       ladders.finish(seen);
       for (size_t variant = 0; variant < tests_.size(); ++variant) drop(variant, seen[tests[variant]]);

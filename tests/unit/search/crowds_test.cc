@@ -36,7 +36,8 @@ struct Relation {
 
 struct PlainVeto {
   double least_energy;
-  std::vector<std::array<int, 3>> sides;  // The members from which the ends are measured, and the one related.
+  std::vector<std::array<int, 3>>
+      sides;  // The members from which the ends are measured, and the one related.
   Offsets window;
   Relation relation;
 };
@@ -44,7 +45,9 @@ struct PlainVeto {
 class PlainSearch {
  public:
   explicit PlainSearch(Dice& dice) {
-    auto relation = [&] { return Relation{dice.one_in(2) ? 0.0 : 1001 + 500.0 * dice.below(4), dice.one_in(3)}; };
+    auto relation = [&] {
+      return Relation{dice.one_in(2) ? 0.0 : 1001 + 500.0 * dice.below(4), dice.one_in(3)};
+    };
     auto ticks = [&](uint64_t most) { return kTick * static_cast<Nanos>(dice.below(most)); };
     least_ = {dice.pick({0.3, 0.7, 3.0}), dice.pick({0.3, 0.7, 3.0})};
     window_.low = dice.pick({Nanos{0}, Nanos{1}, ticks(50), ticks(4000)});
@@ -59,8 +62,10 @@ class PlainSearch {
     if (shifts_.size() > 1) json["shifts"] = shifts_;
     for (uint64_t left = dice.below(4); left > 0; --left) {
       const uint64_t length = dice.pick({10, 100, 2000});
-      PlainVeto veto{dice.pick({0.7, 2.0, 3.4}), {}, {-ticks(length), dice.one_in(2) ? 0 : ticks(length)}, relation()};
-      Json& own = json["vetoes"].emplace_back(Json{{"events", std::format("energy > {}", veto.least_energy)}});
+      PlainVeto veto{
+          dice.pick({0.7, 2.0, 3.4}), {}, {-ticks(length), dice.one_in(2) ? 0 : ticks(length)}, relation()};
+      Json& own =
+          json["vetoes"].emplace_back(Json{{"events", std::format("energy > {}", veto.least_energy)}});
       const int from = dice.below(2), to = from + dice.below(2 - from), related = dice.below(2);
       std::string member = kMembers[related];
       veto.sides = {{from, to, related}};
@@ -76,7 +81,8 @@ class PlainSearch {
   }
 
   // Gives the pairs' numbers, and the steps of the cut flow.
-  std::pair<std::array<std::vector<uint64_t>, 2>, std::vector<int64_t>> run(std::span<const TestEvent> all) const {
+  std::pair<std::array<std::vector<uint64_t>, 2>, std::vector<int64_t>> run(
+      std::span<const TestEvent> all) const {
     std::array<std::vector<uint64_t>, 2> pairs;
     std::vector<int64_t> steps(2 + vetoes_.size());
     std::vector<std::vector<TestEvent>> vetoing;
@@ -107,18 +113,20 @@ class PlainSearch {
   static constexpr std::array kMembers{"prompt", "delayed"};
 
   static std::vector<TestEvent> above(std::span<const TestEvent> all, double least) {
-    return {std::from_range, all | std::views::filter([&](const TestEvent& each) { return each.energy > least; })};
+    return {std::from_range,
+            all | std::views::filter([&](const TestEvent& each) { return each.energy > least; })};
   }
   static std::span<const TestEvent> between(std::span<const TestEvent> all, Nanos first, Nanos last) {
     const auto from = std::ranges::lower_bound(all, first, {}, &TestEvent::time);
     return {from, std::ranges::upper_bound(from, all.end(), last, {}, &TestEvent::time)};
   }
-  static bool drops(const PlainVeto& veto, std::span<const TestEvent> events, std::array<const TestEvent*, 2> pair,
-                    Nanos shift) {
+  static bool drops(const PlainVeto& veto, std::span<const TestEvent> events,
+                    std::array<const TestEvent*, 2> pair, Nanos shift) {
     for (const Nanos place : {Nanos{0}, shift}) {
       const std::array times{pair[0]->time + place, pair[1]->time - shift + place};
       for (const auto [from, to, related] : veto.sides)
-        for (const TestEvent& event : between(events, times[from] + veto.window.low, times[to] + veto.window.high))
+        for (const TestEvent& event :
+             between(events, times[from] + veto.window.low, times[to] + veto.window.high))
           if (event.event != pair[0]->event && event.event != pair[1]->event &&
               veto.relation.holds(*pair[related], event))
             return true;
@@ -145,7 +153,8 @@ TEST(Crowds, AgreeWithAPlainLoop) {
       const auto [pairs, steps] = search.run(events);
       const Driving driving{.page_bytes = dice.pick<size_t>({30'000, 1 << 20}), .hurried = dice.one_in(3)};
       auto ask = [&](const char* output) {
-        return snapshot.search({{"search", search.json}, {"output", output}, {"skims", turn % 4 > 0}}, driving);
+        return snapshot.search({{"search", search.json}, {"output", output}, {"skims", turn % 4 > 0}},
+                               driving);
       };
       EXPECT_EQ(ask("count").report["count"], steps.back());
       const Json flow = ask("cut_flow").report["cut_flow"];

@@ -81,13 +81,15 @@ bool matches(const kernels::Walk& walk, size_t anchor, size_t event) {
 
 TEST_P(Kernels, AWalkFindsAndCountsExactlyTheMatches) {
   constexpr uint32_t kCount = 700;
-  for (const auto [radius, lines] : std::views::cartesian_product(std::array{0.0, 5.0, 13.0}, std::array{0, 1})) {
+  for (const auto [radius, lines] :
+       std::views::cartesian_product(std::array{0.0, 5.0, 13.0}, std::array{0, 1})) {
     const Scattered all(random, kCount, 8);
     Indices first(kCount), end(kCount);
     for (uint32_t anchor = 0; anchor < kCount; ++anchor)
       first[anchor] = random() % kCount, end[anchor] = random() % (kCount + 1);
     Indices moving = first;
-    kernels::Walk walk{all.points(false), all.points(lines), radius, largest_square_within(radius), moving, end};
+    kernels::Walk walk{
+        all.points(false), all.points(lines), radius, largest_square_within(radius), moving, end};
     std::vector<std::pair<uint32_t, uint32_t>> expected, found;
     std::vector<int64_t> expected_counts(kCount), counts(kCount);
     for (uint32_t anchor = 0; anchor < kCount; ++anchor)
@@ -119,12 +121,14 @@ TEST_P(Kernels, CellsKeepEveryMatchAndFewOtherEvents) {
     size_t count = 0;
     for (uint32_t anchor = 0; anchor < kAnchors; ++anchor) {
       auto matching = [&](auto&& some) {
-        return Indices(std::from_range,
-                       some | std::views::filter([&](uint32_t event) { return matches(walk, anchor, event); }));
+        return Indices(std::from_range, some | std::views::filter([&](uint32_t event) {
+                                          return matches(walk, anchor, event);
+                                        }));
       };
       const Indices expected = matching(std::views::iota(first[anchor], end[anchor]));
-      ASSERT_EQ(matching(std::span(cells.events).subspan(cells.spans.first[anchor], cells.spans.length(anchor))),
-                expected);
+      ASSERT_EQ(
+          matching(std::span(cells.events).subspan(cells.spans.first[anchor], cells.spans.length(anchor))),
+          expected);
       count += expected.size();
     }
     EXPECT_GT(count, 300);
