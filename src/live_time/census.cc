@@ -7,8 +7,8 @@
 #include "index/joined.h"
 #include "live_time/parts.h"
 #include "live_time/steps.h"
-#include "search/pipeline/scan.h"
 #include "search/outputs/output.h"
+#include "search/pipeline/scan.h"
 #include "search/spec/friends.h"
 
 namespace corrow {
@@ -147,7 +147,6 @@ class Taking {
     const Schema& schema = reader_.plan().schema();
     Presences presences(std::in_place);
     for (Scan scan(reader_, role_of(column), {kAllTime}, rows_); presences && !scan.done();) {
-      const Reader::Scope scope(reader_);
       const Events events = scan.next(kWindowChunk);
       if (events.size() == 0) continue;
       std::vector<std::vector<int64_t>> labels;

@@ -60,7 +60,9 @@ class CountsByCell : public Output {
            cells_.rows();
   }
 
-  void add(const Tuples& pairs, Page& page) const override {
+  std::unique_ptr<Sink> sink() const override { return std::make_unique<Counter>(*this); }
+
+  void count(const Tuples& pairs, Page& page) const {
     const std::span<const Nanos> times = pairs[expr::Subject::kPrompt].times();
     const std::vector<double> values = value_ ? pairs.evaluate(*value_) : std::vector<double>();
     if (std::ranges::any_of(values, [](double value) { return std::isnan(value); }))
@@ -90,14 +92,6 @@ class CountsByCell : public Output {
     page.tally.append_range(counts);
   }
 
-  void add_sets(const Tuples& pairs, const RowSets& sets, size_t variants, Page& page) const override {
-    for (size_t variant = 0; variant < variants; ++variant) {
-      Page own;
-      add(pairs.take(sets.rows(variant)), own);
-      for (const auto& [key, count] : own.tally) page.count(key_for(variant, key), count);
-    }
-  }
-
   void check_so_far(const Tally& total) const override { require_few(values_in(total).size()); }
 
   // The keys of the rows of live time, and for each value its count in each of them.
@@ -115,6 +109,19 @@ class CountsByCell : public Output {
   }
 
  private:
+  struct Counter : Sink {
+    explicit Counter(const CountsByCell& counts) : counts(counts) {}
+    void add(const Tuples& pairs, Page& page) override { counts.count(pairs, page); }
+    void add_sets(const Tuples& pairs, const RowSets& sets, size_t variants, Page& page) override {
+      for (size_t variant = 0; variant < variants; ++variant) {
+        Page own;
+        add(pairs.take(sets.rows(variant)), own);
+        for (const auto& [key, count] : own.tally) page.count(key_for(variant, key), count);
+      }
+    }
+    const CountsByCell& counts;
+  };
+
   std::vector<int64_t> by_row(const Tally& total, int64_t value, uint64_t first_key) const {
     std::vector<int64_t> before{0};
     for (const LiveCells::Cell& cell : cells_.all())

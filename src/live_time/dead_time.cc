@@ -54,7 +54,6 @@ std::vector<TimeSet> DeadTime::answers(Reader& reader, const TimeSet& times) con
       for (const auto& [start, end] : times) reached.push_back({shifted(start, low), shifted(end, high)});
     std::vector<TimeSet>& own = dead.emplace_back(windows.size());
     for (Scan scan(reader, look->role, united(std::move(reached))); !scan.done();) {
-      const Reader::Scope scope(reader);
       Tuples events(Subject::kEvent, scan.next(kWindowChunk));
       if (look->condition.program) events = events.take(events.select(*look->condition.program));
       if (events.size() == 0) continue;

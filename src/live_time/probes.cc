@@ -64,7 +64,6 @@ void Probes::for_each_match(Reader& reader, const Look& look, Offsets dt, const 
     windows.end.push_back(shifted(time, window.high + 1));
   }
   for (Scan scan(reader, look.role, windows.united()); !scan.done();) {
-    Reader::Scope scope(reader);
     Events events = scan.next(kWindowChunk);
     if (events.size() == 0) continue;
     Spans spans = locate(events, windows);

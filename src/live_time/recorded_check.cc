@@ -9,7 +9,6 @@ namespace {
 void refuse_any(Reader& reader, size_t role, const TimeSet& times, RowRange rows) {
   const Timeline& timeline = *reader.plan().timeline;
   for (Scan scan(reader, role, times, rows); !scan.done();) {
-    const Reader::Scope scope(reader);
     const Events events = scan.next(kWindowChunk);
     for (size_t i = 0; i < events.size(); ++i) {
       if (!holds(times, events.times()[i])) continue;

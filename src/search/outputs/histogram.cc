@@ -5,6 +5,7 @@
 
 #include "base/release.h"
 #include "expr/fine_times.h"
+#include "search/outputs/cell_finder.h"
 #include "search/outputs/exact_sums.h"
 #include "search/outputs/output.h"
 #include "search/outputs/pair_groups.h"
@@ -34,6 +35,7 @@ class Axis {
   Axis(const AxisSpec& spec, const Plan& plan)
       : spec_(spec),
         program_(plan.compile(spec.of)),
+        finder_(spec.edges.real),
         doubted_(spec.bare && !spec.bare->meet_events(*plan.timeline)) {
     if (plan.request.level < kLevel8 && was_binned_by_ticks(spec, *plan.timeline))
       throw NeedsUpgrade("a histogram of times that were rounded, or whose bins are no whole nanoseconds,");
@@ -43,17 +45,16 @@ class Axis {
   size_t cells() const { return spec_.edges.bins() + 2; }
   bool needs_near() const { return reads_near(program_); }
 
-  // Takes each pair's cell among the axes so far to its cell with this one added.
-  void refine(const Tuples& pairs, std::span<uint32_t> places) const {
-    auto place_among = [&](const auto& edges, const auto& values) {
-      const expr::BinFinder cell_of(edges);
-      for (size_t i = 0; i < places.size(); ++i) places[i] = places[i] * cells() + cell_of(values[i]);
-    };
-    if (spec_.edges.whole.empty() || program_.type() == Type::kFloat64)
-      return place_among(spec_.edges.real, pairs.evaluate(program_));
+  // Takes each pair's cell among the axes so far to its cell with this one added. `room` is for a value each.
+  void refine(const Tuples& pairs, std::span<double> room, std::span<uint32_t> places) const {
+    if (spec_.edges.whole.empty() || program_.type() == Type::kFloat64) {
+      program_.evaluate(pairs.bind(program_), room);
+      return finder_.refine(room, places);
+    }
     std::vector<expr::Wide> values(pairs.size());
     program_.evaluate(pairs.bind(program_), values);
-    place_among(spec_.edges.whole, values);
+    const expr::BinFinder cell_of(spec_.edges.whole);
+    for (size_t i = 0; i < places.size(); ++i) places[i] = places[i] * cells() + cell_of(values[i]);
   }
 
   // `counts` are of all cells, and this axis moves on every `stride` of them. Edges that miss nearly every
@@ -87,6 +88,7 @@ class Axis {
  private:
   const AxisSpec& spec_;
   expr::Program program_;
+  CellFinder finder_;
   bool doubted_;
 };
 
@@ -102,19 +104,18 @@ class WeightSums {
         sums_.entry((key - first_key()) / (2 * cells), (key - first_key()) % (2 * cells)) = count;
   }
 
-  void add(std::span<const uint32_t> cells, std::span<const double> weights) {
-    for (auto [cell, weight] : std::views::zip(cells, weights)) {
-      sums_.add(cell, weight);
-      sums_.add(cells_ + cell, weight * weight);
-    }
+  void add(size_t cell, double weight) {
+    sums_.add(cell, weight);
+    sums_.add(cells_ + cell, weight * weight);
+    if (++terms_ % (1 << 30) == 0) sums_.carry();
   }
 
-  void move_to(Page& page) {
+  // Its keys are this much higher.
+  void count_in(Page& page, uint64_t offset) {
     sums_.carry();
     for (size_t plane = 0; plane < ExactSums::kPlanes; ++plane)
       for (auto [sum, digit] : std::views::enumerate(sums_.plane(plane)))
-        if (digit != 0) page.count(first_key() + plane * 2 * cells_ + sum, digit);
-    sums_ = ExactSums(2 * cells_);
+        if (digit != 0) page.count(offset + first_key() + plane * 2 * cells_ + sum, digit);
   }
 
   // JSON has no NaN and no infinity, so those are text.
@@ -131,150 +132,136 @@ class WeightSums {
 
   size_t cells_;
   ExactSums sums_;
+  size_t terms_ = 0;
 };
 
-// Takes one page's pairs. Their cells are saved up, since those that repeat can then be counted together.
-class PageFiller : public Output {
+struct Binning {
+  std::vector<Axis> axes;
+  size_t cells = 1;
+  std::optional<expr::Program> weight;
+  std::optional<PairGroups> groups;
+};
+
+// Fills a histogram for each group of a page's pairs, or for each search of a sweep. Their cells lie end to
+// end.
+class Filler : public Sink {
  public:
-  PageFiller(const std::vector<Axis>& axes, size_t cells, const std::optional<expr::Program>& weight)
-      : axes_(axes), cells_(cells), weight_(weight), sums_(cells) {}
+  explicit Filler(const Binning& binning)
+      : Sink(nullptr, std::ranges::any_of(binning.axes, &Axis::needs_near) ||
+                          (binning.weight && reads_near(*binning.weight))),
+        binning_(binning),
+        cells_(binning.cells) {}
 
-  bool needs_near() const override {
-    return std::ranges::any_of(axes_, &Axis::needs_near) || (weight_ && reads_near(*weight_));
+  void add(const Tuples& pairs, Page& /*page*/) override {
+    places_.assign(pairs.size(), 0);
+    binning_.groups->number(pairs, groups_, places_);
+    for (size_t group = offsets_.size(); group < groups_.all.size(); ++group)
+      offsets_.push_back(binning_.groups->first_key(groups_.all[group]));
+    place(pairs);
+    count(places_, values_);
   }
 
-  void add(const Tuples& pairs, Page& page) const override {
-    saved_.resize(saved_.size() + pairs.size());
-    for (const Axis& axis : axes_) axis.refine(pairs, std::span(saved_).last(pairs.size()));
-    if (weight_) sums_.add(std::span(saved_).last(pairs.size()), pairs.evaluate(*weight_));
-    if (saved_.size() >= kMostSaved) flush(page);
-  }
-
-  void add_sets(const Tuples& pairs, const RowSets& sets, size_t variants, Page& page) const override {
-    Indices cells(pairs.size());
-    for (const Axis& axis : axes_) axis.refine(pairs, cells);
-    const std::vector<double> weights = weight_ ? pairs.evaluate(*weight_) : std::vector<double>();
+  void add_sets(const Tuples& pairs, const RowSets& sets, size_t variants, Page& /*page*/) override {
+    while (offsets_.size() < variants) offsets_.push_back(key_for(offsets_.size(), 0));
+    places_.assign(pairs.size(), 0);
+    place(pairs);
+    std::vector<double> weights;
     for (size_t variant = 0; variant < variants; ++variant) {
-      saved_ = sets.rows(variant);
-      if (saved_.empty()) continue;
-      std::vector<double> own;
-      if (weight_)
-        own.assign_range(saved_ | std::views::transform([&](uint32_t pair) { return weights[pair]; }));
-      for (uint32_t& pair : saved_) pair = cells[pair];
-      if (weight_) sums_.add(saved_, own);
-      const size_t before = page.tally.size();
-      flush(page);
-      for (auto& [key, number] : std::span(page.tally).subspan(before)) key = key_for(variant, key);
+      Indices own = sets.rows(variant);
+      if (binning_.weight)
+        weights.assign_range(own | std::views::transform([&](uint32_t pair) { return values_[pair]; }));
+      for (uint32_t& pair : own) pair = variant * cells_ + places_[pair];
+      count(own, weights);
     }
   }
 
-  void flush(Page& page) const {
-    if (saved_.size() < cells_) {
-      page.tally.append_range(
-          saved_ | std::views::transform([](uint32_t cell) { return Increment{kFirstOutputKey + cell, 1}; }));
+  void finish(Page& page) override {
+    auto add_count = [&](size_t place, int64_t count) {
+      if (const uint64_t offset = offsets_[place / cells_]; offset != PairGroups::kNone)
+        page.count(offset + kFirstOutputKey + place % cells_, count);
+    };
+    for (const uint32_t place : few_) add_count(place, 1);
+    for (size_t place = 0; place < counts_.size(); ++place)
+      if (counts_[place] > 0) add_count(place, counts_[place]);
+    for (auto [offset, sums] : std::views::zip(offsets_, sums_))
+      if (offset != PairGroups::kNone) sums.count_in(page, offset);
+  }
+
+ private:
+  // Leaves the weights in `values_`.
+  void place(const Tuples& pairs) {
+    values_.resize(pairs.size());
+    for (const Axis& axis : binning_.axes) axis.refine(pairs, values_, places_);
+    if (const auto& weight = binning_.weight) weight->evaluate(pairs.bind(*weight), values_);
+  }
+
+  // Most pages of a large histogram have far fewer pairs than it has cells.
+  void count(std::span<const uint32_t> places, std::span<const double> weights) {
+    constexpr size_t kCellsForEachListed = 8;
+    const size_t all = offsets_.size() * cells_;
+    if (counts_.empty() && (few_.size() + places.size()) * kCellsForEachListed < all) {
+      few_.append_range(places);
     } else {
-      std::vector<uint32_t> counts(cells_);
-      for (uint32_t cell : saved_) ++counts[cell];
-      for (size_t cell = 0; cell < cells_; ++cell)
-        if (counts[cell] > 0) page.count(kFirstOutputKey + cell, counts[cell]);
+      counts_.resize(all);
+      int64_t* const counts = counts_.data();
+      for (const uint32_t place : places) ++counts[place];
     }
-    saved_.clear();
-    if (weight_) sums_.move_to(page);
+    if (!binning_.weight) return;
+    sums_.resize(offsets_.size(), WeightSums(cells_));
+    for (const auto [place, weight] : std::views::zip(places, weights))
+      sums_[place / cells_].add(place % cells_, weight);
   }
 
- private:
-  static constexpr size_t kMostSaved = 1 << 22;
-
-  const std::vector<Axis>& axes_;
-  size_t cells_;
-  const std::optional<expr::Program>& weight_;
-  // Unlike other outputs, this one belongs to a single thread.
-  mutable Indices saved_;
-  mutable WeightSums sums_;
-};
-
-// The same for each group of the pairs.
-class GroupFiller : public Output {
- public:
-  GroupFiller(const PairGroups& groups, PageFiller empty) : groups_(groups), empty_(std::move(empty)) {}
-
-  bool needs_near() const override { return empty_.needs_near(); }
-
-  void add(const Tuples& pairs, Page& page) const override {
-    for (const auto& [group, own] : groups_.part(pairs)) {
-      const PageFiller& filler = fillers_.try_emplace(group, empty_).first->second;
-      groups_.check_size(fillers_.size());
-      in_group(group, page, [&] { filler.add(pairs.take(own), page); });
-    }
-  }
-
-  void flush(Page& page) const {
-    for (const auto& [group, filler] : fillers_) in_group(group, page, [&] { filler.flush(page); });
-  }
-
- private:
-  void in_group(uint64_t group, Page& page, auto count) const {
-    const size_t before = page.tally.size();
-    count();
-    for (auto& [key, number] : std::span(page.tally).subspan(before)) key = groups_.key_in(group, key);
-  }
-
-  const PairGroups& groups_;
-  const PageFiller empty_;
-  mutable std::map<uint64_t, PageFiller> fillers_;
+  const Binning& binning_;
+  const uint32_t cells_;
+  PairGroups::Numbers groups_;
+  std::vector<uint64_t> offsets_;  // Of each histogram's keys.
+  Indices few_;
+  std::vector<int64_t> counts_;
+  std::vector<WeightSums> sums_;
+  Indices places_;  // These two are of the latest pairs.
+  std::vector<double> values_;
 };
 
 class Histogram : public Output {
  public:
   explicit Histogram(const Plan& plan) {
-    for (const AxisSpec& spec : plan.request.axes) cells_ *= axes_.emplace_back(spec, plan).cells();
-    if (plan.request.weight) weight_ = plan.compile(*plan.request.weight);
-    groups_.emplace(plan, cells_ + (weight_ ? WeightSums::keys_for(cells_) : 0), bins_of_one());
+    for (const AxisSpec& spec : plan.request.axes)
+      binning_.cells *= binning_.axes.emplace_back(spec, plan).cells();
+    if (plan.request.weight) binning_.weight = plan.compile(*plan.request.weight);
+    binning_.groups.emplace(
+        plan, binning_.cells + (binning_.weight ? WeightSums::keys_for(binning_.cells) : 0), bins_of_one());
   }
 
   size_t bins() const override {
-    return groups_->are_several() ? std::max(bins_of_one(), kMaxBins) : bins_of_one();
+    return binning_.groups->are_several() ? std::max(bins_of_one(), kMaxBins) : bins_of_one();
   }
   size_t bins_of_one() const {
     // A bin's count, and the digits that its two exact sums usually take.
     constexpr size_t kCountsWithWeight = 16;
-    return cells_ * (weight_ ? kCountsWithWeight : 1);
+    return binning_.cells * (binning_.weight ? kCountsWithWeight : 1);
   }
-  bool needs_near() const override { return PageFiller(axes_, cells_, weight_).needs_near(); }
+  std::unique_ptr<Sink> sink() const override { return std::make_unique<Filler>(binning_); }
 
-  void add_sets(const Tuples& pairs, const RowSets& sets, size_t variants, Page& page) const override {
-    PageFiller(axes_, cells_, weight_).add_sets(pairs, sets, variants, page);
-  }
-
-  Page run(const Slice& slice, const PageLimits& limits, Reader& reader) const override {
-    auto fill = [&](const auto& filler) {
-      Page page = filler.run(slice, limits, reader);
-      filler.flush(page);
-      return page;
-    };
-    const PageFiller filler(axes_, cells_, weight_);
-    return groups_->are_several() ? fill(GroupFiller(*groups_, filler)) : fill(filler);
-  }
-
-  void check_so_far(const Tally& total) const override { groups_->check_size(total); }
+  void check_so_far(const Tally& total) const override { binning_.groups->check_size(total); }
 
   void report(const Tally& total, Json& report) const override {
     Json& histogram = report["histogram"];
     std::vector<int64_t> counts;
     auto append = [&](const Tally& own) {
       const size_t first = counts.size();
-      counts.resize(first + cells_);
+      counts.resize(first + binning_.cells);
       for (const auto& [key, count] : own)
-        if (key >= kFirstOutputKey && key - kFirstOutputKey < cells_)
+        if (key >= kFirstOutputKey && key - kFirstOutputKey < binning_.cells)
           counts[first + key - kFirstOutputKey] = count;
-      if (weight_) WeightSums(cells_, own).report(histogram);
+      if (binning_.weight) WeightSums(binning_.cells, own).report(histogram);
     };
-    if (weight_) histogram["sums"] = histogram["squares"] = Json::array();
-    if (groups_->are_several())
-      std::ranges::for_each(groups_->split(total, histogram["groups"]), append);
+    if (binning_.weight) histogram["sums"] = histogram["squares"] = Json::array();
+    if (binning_.groups->are_several())
+      std::ranges::for_each(binning_.groups->split(total, histogram["groups"]), append);
     else
       append(total);
-    for (size_t stride = cells_; const Axis& axis : axes_) {
+    for (size_t stride = binning_.cells; const Axis& axis : binning_.axes) {
       axis.check_unit(counts, stride /= axis.cells());
       histogram["axes"].push_back(axis.describe());
     }
@@ -282,10 +269,7 @@ class Histogram : public Output {
   }
 
  private:
-  std::vector<Axis> axes_;
-  size_t cells_ = 1;
-  std::optional<expr::Program> weight_;
-  std::optional<PairGroups> groups_;
+  Binning binning_;
 };
 
 }  // namespace

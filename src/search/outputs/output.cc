@@ -28,12 +28,6 @@ class CutFlow : public Output {
 
 }  // namespace
 
-size_t rows_that_fill(const Schema& schema, size_t bytes) {
-  size_t row_bytes = 0;
-  for (const Field& field : schema) row_bytes += width(field.type);
-  return row_bytes == 0 ? SIZE_MAX : bytes / row_bytes + 1;
-}
-
 const Schema& Output::schema() const {
   static const Schema kNone;
   return kNone;
@@ -49,7 +43,12 @@ std::vector<ScopePart> Output::scope_used(const Plan& plan, const Timeline::Segm
 }
 
 Page Output::run(const Slice& slice, const PageLimits& limits, Reader& reader) const {
-  Page page = find_pairs(slice, limits, reader, *this);
+  return page_of(slice, limits, reader, *sink());
+}
+
+Page page_of(const Slice& slice, const PageLimits& limits, Reader& reader, Sink& sink) {
+  Page page = find_pairs(slice, limits, reader, sink);
+  sink.finish(page);
   // A prompt belongs to the page that begins it.
   auto first_whole = [](Cursor from) { return from.prompt + (from.delayed > 0); };
   const RowRange rows{first_whole(slice.from), first_whole(page.resume.value_or(Cursor{slice.end}))};

@@ -1,6 +1,7 @@
 #include "search/outputs/pair_groups.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "search/spec/bins.h"
@@ -58,29 +59,52 @@ void PairGroups::check_size(const Tally& total) const {
   check_size(groups.size());
 }
 
-std::optional<uint64_t> PairGroups::slot_at(Nanos time, uint32_t run) const {
+std::pair<uint64_t, Interval> PairGroups::slot_at(Nanos time_or_run) const {
   const std::optional<PerSpec>& per = plan_.request.per;
-  if (per && per->step != 0) return floor_divide(time, per->step) - first_step_;
-  const uint64_t slot = std::ranges::upper_bound(ends_, per ? time : run) - ends_.begin();
-  return per && (slot == 0 || slot == ends_.size()) ? std::nullopt : std::optional(slot);
+  if (per && per->step != 0) {
+    const Nanos step = floor_divide(time_or_run, per->step);
+    const Nanos start = shifted(time_or_run, -expr::floor_modulo(time_or_run, per->step));
+    return {step - first_step_,
+            {start, shifted(time_or_run, per->step - expr::floor_modulo(time_or_run, per->step))}};
+  }
+  const uint64_t slot = std::ranges::upper_bound(ends_, time_or_run) - ends_.begin();
+  const bool is_first = slot == 0, is_last = slot == ends_.size();
+  return {per && (is_first || is_last) ? kNone : slot,
+          {is_first ? kAllTime.start : ends_[slot - 1], is_last ? kAllTime.end : ends_[slot]}};
 }
 
-std::map<uint64_t, Indices> PairGroups::part(const Tuples& pairs) const {
+void PairGroups::number(const Tuples& pairs, Numbers& met, std::span<uint32_t> numbers) const {
+  auto number_of = [&](uint64_t group) {
+    const auto [known, is_new] = met.of_group.try_emplace(group, met.all.size());
+    if (is_new) {
+      met.all.push_back(group);
+      check_size(met.all.size() - met.of_group.count(kNone));
+    }
+    return known->second;
+  };
+  if (!are_several()) return void(number_of(0));
   const Events& prompts = pairs[expr::Subject::kPrompt];
-  const std::span<const Nanos> times = prompts.stored_times();
-  const auto* runs = static_cast<const uint32_t*>(prompts.values(kRunColumn));
-  std::vector<expr::Wide> values(pairs.size());
+  const Nanos* places = plan_.request.per_run ? prompts.keys(kRunColumn)
+                        : plan_.request.per   ? prompts.stored_times().data()
+                                              : nullptr;
+  std::vector<expr::Wide> values(by_ ? pairs.size() : 0);
   if (by_) by_->evaluate(pairs.bind(*by_), values);
-  std::map<uint64_t, Indices> groups;
-  const expr::Wide half = values_ / 2;
-  for (uint32_t pair = 0; pair < pairs.size(); ++pair) {
+  const auto half = static_cast<int64_t>(values_ / 2);
+  auto [slot, shared] = slot_at(places ? places[0] : 0);
+  // Neighbours mostly share their slot, and have few values.
+  std::array<std::pair<std::optional<uint64_t>, uint32_t>, 64> recent{};
+  for (size_t pair = 0; pair < pairs.size(); ++pair) {
+    if (places && (places[pair] < shared.start || places[pair] >= shared.end))
+      std::tie(slot, shared) = slot_at(places[pair]);
     if (by_ && (values[pair] < -half || values[pair] >= half))
       plan_.request.by->root().span.refuse(std::format(
           "for some pair this is null, or beyond {} in size. Cut such pairs, or make it an axis.", half));
-    if (const std::optional<uint64_t> slot = slot_at(times[pair], runs[pair]))
-      groups[*slot * values_ + static_cast<uint64_t>(values[pair] + half)].push_back(pair);
+    const uint64_t group =
+        slot == kNone ? kNone : slot * values_ + (by_ ? static_cast<int64_t>(values[pair]) + half : 0);
+    auto& [known, number] = recent[group % recent.size()];
+    if (known != group) known = group, number = number_of(group);
+    numbers[pair] = number;
   }
-  return groups;
 }
 
 std::vector<PairGroups::Row> PairGroups::rows() const {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <absl/container/flat_hash_map.h>
 
 #include "search/outputs/output.h"
 
@@ -15,9 +15,17 @@ class PairGroups {
 
   // Otherwise all pairs are in group 0.
   bool are_several() const { return plan_.request.per_run || plan_.request.per || by_; }
-  // The indices of each group's pairs. A pair that lies in no interval of `per` is in none. Throws kInput.
-  std::map<uint64_t, Indices> part(const Tuples& pairs) const;
-  uint64_t key_in(uint64_t group, uint64_t key) const { return key + group * keys_; }
+  // The group of the pairs that lie in no interval of `per`, and its first key.
+  static constexpr uint64_t kNone = UINT64_MAX;
+  // The groups that a page has met, in that order.
+  struct Numbers {
+    std::vector<uint64_t> all;
+    absl::flat_hash_map<uint64_t, uint32_t> of_group;
+  };
+  // Gives each pair its group's number. `numbers` are 0 beforehand. Throws kInput.
+  void number(const Tuples& pairs, Numbers& met, std::span<uint32_t> numbers) const;
+  // Less kFirstOutputKey.
+  uint64_t first_key(uint64_t group) const { return group == kNone ? kNone : group * keys_; }
 
   // Throws kInput if the answer would be too large.
   void check_size(const Tally& total) const;
@@ -33,7 +41,8 @@ class PairGroups {
     uint64_t end_slot = 1;
   };
 
-  std::optional<uint64_t> slot_at(Nanos time, uint32_t run) const;
+  // Its slot, or kNone, and the times or runs that share that.
+  std::pair<uint64_t, Interval> slot_at(Nanos time_or_run) const;
   std::vector<Row> rows() const;
 
   const Plan& plan_;

@@ -86,7 +86,6 @@ class Rows : public Output {
  public:
   explicit Rows(const Plan& plan) : sources_(chosen_sources(plan)) {
     for (Source& source : sources_) {
-      if (source.kind == Source::Kind::kMember) stored_.push_back(source.column);
       if (source.kind != Source::Kind::kComputed) continue;
       // A distance is compiled for the common schema alone: a run without positions gives NaN, and is no
       // reason to refuse.
@@ -103,14 +102,19 @@ class Rows : public Output {
   }
 
   const Schema& schema() const override { return schema_; }
-  bool needs_near() const override {
-    return std::ranges::contains(sources_, Source::Kind::kNear, &Source::kind);
-  }
 
-  void add(const Tuples& pairs, Page& page) const override {
-    for (const Subject member : {Subject::kPrompt, Subject::kDelayed})
-      if (pairs.has(member)) pairs[member].load(stored_);
-    Table& rows = page.rows;
+  std::unique_ptr<Sink> sink() const override { return std::make_unique<Appender>(*this); }
+
+ private:
+  struct Appender : Sink {
+    explicit Appender(const Rows& rows)
+        : Sink(&rows.schema_, std::ranges::contains(rows.sources_, Source::Kind::kNear, &Source::kind)),
+          rows(rows) {}
+    void add(const Tuples& pairs, Page& page) override { rows.append(pairs, page.rows); }
+    const Rows& rows;
+  };
+
+  void append(const Tuples& pairs, Table& rows) const {
     for (auto [source, out] : std::views::zip(sources_, rows.columns)) {
       Bytes valid;
       if (source.kind == Source::Kind::kMember) {
@@ -136,10 +140,8 @@ class Rows : public Output {
     rows.rows += pairs.size();
   }
 
- private:
   std::vector<Source> sources_;
   std::vector<expr::Program> computed_;
-  std::vector<size_t> stored_;  // The columns that it has of either member.
   Schema schema_;
 };
 

@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <ranges>
 
-#include "search/pipeline/near.h"
 #include "search/outputs/output.h"
+#include "search/pipeline/near.h"
 #include "search/spec/cut_parts.h"
 #include "search/spec/entry.h"
 #include "search/spec/scope.h"
@@ -257,12 +257,12 @@ struct Trial {
 };
 
 // Moves on the answers of one page by what a trial finds.
-class Examiner : public Output {
+class Examiner : public Sink {
  public:
   Examiner(const Trial& trial, const Piece& piece, const Asked& asked, Answers& answers)
       : trial_(trial), piece_(piece), asked_(asked), answers_(answers) {}
 
-  void add(const Tuples& found, Page& /*page*/) const override {
+  void add(const Tuples& found, Page& /*page*/) override {
     Tuples left = found.take(indices_where(found.size(), [&](uint32_t row) {
       return !piece_.whole_until ||
              found[Subject::kDelayed].stored_times()[row] - found[Subject::kPrompt].times()[row] <=
@@ -406,9 +406,9 @@ class Why : public Output {
       PageLimits endless = outer.limits();
       endless.until = Clock::time_point::max();
       Reader reader(trial.plan, source);
-      const Examiner examiner(trial, piece, asked_, answers);
+      Examiner examiner(trial, piece, asked_, answers);
       for (std::optional from = rows.from; from;)
-        from = examiner.run({*from, rows.end}, endless, reader).resume;
+        from = page_of({*from, rows.end}, endless, reader, examiner).resume;
     };
     const SegmentInfo& segment = outer.home().stored;
     const uint32_t run = timeline.runs[outer.home().run].number;

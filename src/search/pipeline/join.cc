@@ -302,8 +302,6 @@ void Join::got_going() {
   if (!leeway_) leeway_ = began_ + kWorkPerStart * (Clock::now() - began_);
 }
 
-bool Join::is_out_of_time() const {
-  return leeway_ && (pager_.has_enough() || (pager_.is_late() && Clock::now() >= *leeway_));
-}
+bool Join::is_out_of_time() const { return leeway_ && pager_.is_late() && Clock::now() >= *leeway_; }
 
 }  // namespace corrow

@@ -57,7 +57,7 @@ void Judge::take(Tuples pairs, const Looks& settled) {
   Indices checks = is_flow() ? all_below(plan_.check_yields.size()) : by_yield(plan_.check_yields);
   if (plan_.request.stands_for_several) {
     apply({{Plan::kWhereCheck}}, pairs, settled);
-    if (pairs.size() > 0) output_.add_unvetoed(pairs, pager_.page);
+    if (pairs.size() > 0) sink_.add(pairs, pager_.page);
     return;
   }
   if (plan_.search().every_third) {
@@ -70,7 +70,7 @@ void Judge::take(Tuples pairs, const Looks& settled) {
   }
   apply(checks, pairs, settled);
   if (pairs.size() == 0) return;
-  if (output_.needs_near() && pairs.near.columns.empty()) pairs.near = near_columns(pairs, plan_);
+  if (sink_.needs_near && pairs.near.columns.empty()) pairs.near = near_columns(pairs, plan_);
   pager_.add(pairs, pager_.gives_rows() ? pager_.cursors_of(pairs) : std::vector<Cursor>());
 }
 

@@ -10,7 +10,7 @@ namespace corrow {
 class Judge {
  public:
   // The arguments outlive this.
-  Judge(const Plan& plan, const Output& output, Pager& pager) : plan_(plan), output_(output), pager_(pager) {}
+  Judge(const Plan& plan, Sink& sink, Pager& pager) : plan_(plan), sink_(sink), pager_(pager) {}
 
   // They are in order, and have passed the kernel's part of Plan::pair_condition. None of the `settled` looks
   // would drop any.
@@ -28,7 +28,7 @@ class Judge {
   std::optional<Indices> passing(size_t check, Tuples& pairs, const Looks& settled) const;
 
   const Plan& plan_;
-  const Output& output_;
+  Sink& sink_;
   Pager& pager_;
 };
 

@@ -11,15 +11,22 @@ constexpr int kHalfBits = 32;
 constexpr uint64_t kLargestHalf = (uint64_t{1} << kHalfBits) - 1;
 constexpr size_t kFewestAtOnce = 1 << 10;
 
+// The fewest that take more than `bytes`.
+size_t rows_that_fill(const Schema& schema, size_t bytes) {
+  size_t row_bytes = 0;
+  for (const Field& field : schema) row_bytes += width(field.type);
+  return bytes / row_bytes + 1;
+}
+
 }  // namespace
 
-Pager::Pager(const Plan& plan, const Slice& slice, const PageLimits& limits, const Output& output)
-    : page{Table::zeros(output.schema())},
+Pager::Pager(const Plan& plan, const Slice& slice, const PageLimits& limits, Sink& sink)
+    : page{sink.schema ? Table::zeros(*sink.schema) : Table()},
       limits_(limits),
-      output_(output),
+      sink_(sink),
       has_thirds_(gives_rows() && plan.search().every_third),
       has_one_row_each_(!has_thirds_ && !plan.search().window),
-      most_rows_(rows_that_fill(output.schema(), limits.bytes)),
+      most_rows_(sink.schema ? rows_that_fill(*sink.schema, limits.bytes) : SIZE_MAX),
       slice_(slice),
       end_{slice.end} {}
 
@@ -64,14 +71,14 @@ size_t Pager::fill(std::span<const Cursor> cursors, size_t room) {
 void Pager::add(const Tuples& results, std::vector<Cursor> cursors) {
   if (!gives_rows()) {
     page.count(kCountKey, results.size());
-    return output_.add(results, page);
+    return sink_.add(results, page);
   }
   cursors.erase(std::ranges::lower_bound(cursors, end_), cursors.end());
   if (cursors.empty()) return;
   in_order_ = in_order_ && (cursors_.empty() || cursors_.back() < cursors.front());
   // Rows that come in order after a full page lie beyond its end.
   cursors.resize(fill(cursors, most_rows_ - (in_order_ ? cursors_.size() : 0)));
-  output_.add(cursors.size() == results.size() ? results : results.take(all_below(cursors.size())), page);
+  sink_.add(cursors.size() == results.size() ? results : results.take(all_below(cursors.size())), page);
   cursors_.append_range(cursors);
   if (cursors_.size() / 2 >= most_rows_) sort_rows();
 }

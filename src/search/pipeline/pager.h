@@ -1,6 +1,6 @@
 #pragma once
 
-#include "search/outputs/output.h"
+#include "search/pipeline/sink.h"
 
 namespace corrow {
 
@@ -13,7 +13,7 @@ namespace corrow {
 class Pager {
  public:
   // The arguments outlive this.
-  Pager(const Plan& plan, const Slice& slice, const PageLimits& limits, const Output& output);
+  Pager(const Plan& plan, const Slice& slice, const PageLimits& limits, Sink& sink);
 
   // The first row that may be a delayed event of the slice's first prompt, if an earlier page began that.
   std::optional<uint64_t> resumed_at() const;
@@ -28,14 +28,13 @@ class Pager {
   void end_before(uint64_t prompt) { end_ = std::min(end_, {prompt}); }
   Cursor end() const { return end_; }
   bool is_late() const { return Clock::now() >= limits_.until; }
-  bool has_enough() const { return output_.has_enough(); }
 
-  bool gives_rows() const { return !output_.schema().empty(); }
+  bool gives_rows() const { return sink_.schema != nullptr; }
   // How many to take on next, of up to `most`. A page that may soon be full starts with few, and doubles
   // them.
   size_t at_once(size_t most, size_t turn) const;
 
-  // Gives the output some results, which are in order. `cursors` are needed only if it gives_rows().
+  // Gives the sink some results, which are in order. `cursors` are needed only if it gives_rows().
   void add(const Tuples& results, std::vector<Cursor> cursors);
 
   // Puts the rows in order, and drops those beyond a full page.
@@ -51,7 +50,7 @@ class Pager {
   size_t fill(std::span<const Cursor> cursors, size_t room);
 
   const PageLimits& limits_;
-  const Output& output_;
+  Sink& sink_;
   const bool has_thirds_;
   const bool has_one_row_each_;  // A prompt has one result at most.
   const size_t most_rows_;

@@ -5,9 +5,9 @@
 
 namespace corrow {
 
-Page find_pairs(const Slice& slice, const PageLimits& limits, Reader& reader, const Output& output) {
-  Pager pager(reader.plan(), slice, limits, output);
-  Judge judge(reader.plan(), output, pager);
+Page find_pairs(const Slice& slice, const PageLimits& limits, Reader& reader, Sink& sink) {
+  Pager pager(reader.plan(), slice, limits, sink);
+  Judge judge(reader.plan(), sink, pager);
   Join join(reader, pager, judge);
   PromptRows scope(reader, {slice.from.prompt, slice.end});
   bool has_begun = false;
@@ -16,7 +16,7 @@ Page find_pairs(const Slice& slice, const PageLimits& limits, Reader& reader, co
     while (row < range->end && pager.wants(row)) {
       // A prompt that an earlier page began is finished on its own.
       const std::optional<uint64_t> delayed = row == slice.from.prompt ? pager.resumed_at() : std::nullopt;
-      if (std::exchange(has_begun, true) && (pager.is_late() || pager.has_enough()))
+      if (std::exchange(has_begun, true) && pager.is_late())
         pager.end_before(row);
       else
         row = join.step({row, delayed ? row + 1 : range->end}, delayed.value_or(row + 1));

@@ -24,22 +24,34 @@ class VariedPairs : public Output {
       : plan_(plan), each_(std::move(each)), cuts_(plan), vetoes_(varied_vetoes(plan, variants)) {
     for (const SearchSpec& variant : variants) tests_.push_back(tests_for(variant));
     windows_vary_ = !std::ranges::all_of(tests_, &std::vector<size_t>::empty, &Tests::window);
-    needs_near_ = each_->needs_near() || std::ranges::any_of(cuts_.programs(), [](const expr::Program& test) {
-                    return std::ranges::contains(test.inputs(), expr::Source::kNear, &expr::Input::source);
-                  });
+    needs_near_ =
+        each_->sink()->needs_near || std::ranges::any_of(cuts_.programs(), [](const expr::Program& test) {
+          return std::ranges::contains(test.inputs(), expr::Source::kNear, &expr::Input::source);
+        });
   }
 
   size_t bins() const override { return each_->bins(); }
 
-  Page run(const Slice& slice, const PageLimits& limits, Reader& reader) const override {
-    Page page = Output::run(slice, limits, reader);
-    if (windows_vary_)
-      std::erase_if(page.tally,
-                    [&](Increment each) { return each.first == window_step_key(plan_.search()); });
-    return page;
-  }
+  std::unique_ptr<Sink> sink() const override { return std::make_unique<Sorter>(*this); }
 
-  void add_unvetoed(Tuples& pairs, Page& page) const override {
+  void report(const Tally& total, Json& report) const override { each_->report(total, report); }
+
+ private:
+  struct Sorter : Sink {
+    explicit Sorter(const VariedPairs& varied) : varied(varied) {}
+    void add(const Tuples& pairs, Page& page) override { varied.sort_out(pairs, *each, page); }
+    void finish(Page& page) override {
+      each->finish(page);
+      if (varied.windows_vary_)
+        std::erase_if(page.tally,
+                      [&](Increment step) { return step.first == window_step_key(varied.plan_.search()); });
+    }
+
+    const VariedPairs& varied;
+    const std::unique_ptr<Sink> each = varied.each_->sink();
+  };
+
+  void sort_out(Tuples pairs, Sink& each, Page& page) const {
     if (needs_near_) pairs.near = near_columns(pairs, plan_);
     const Indices all = all_below(pairs.size());
     RowSets passed(cuts_.programs().size(), pairs.size());
@@ -65,12 +77,9 @@ class VariedPairs : public Output {
       if (is_flow) tally(left, kFirstVetoStepKey + veto, page);
     }
     tally(left, kCountKey, page);
-    each_->add_sets(pairs, left, tests_.size(), page);
+    each.add_sets(pairs, left, tests_.size(), page);
   }
 
-  void report(const Tally& total, Json& report) const override { each_->report(total, report); }
-
- private:
   // What a variant asks beyond the plan, by the step of its cut flow.
   struct Tests {
     std::vector<size_t> window;
