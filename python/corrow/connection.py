@@ -20,6 +20,11 @@ _UNDOABLE = ("drain", "remove_node", "write_off")
 _OVERRULING = ("open_run", "revert")
 
 
+def for_log(message: str | None) -> Json:
+    """The key of a change's `message`, only if it has one: nodes of earlier releases refuse it."""
+    return {} if message is None else {"message": message}
+
+
 class Connection:
     """Safe to share between threads."""
 

@@ -1,21 +1,20 @@
 """A connection to one dataset of a cluster."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from dataclasses import replace
 from functools import partial
 from numbers import Real
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self, overload
 
-import pyarrow as pa
-
 from corrow import friends, published, removal, saved, search_file, times
 from corrow.atomic import PathLike
 from corrow.config import Config, new_token
-from corrow.connection import Connection
+from corrow.connection import Connection, for_log
 from corrow.errors import ConflictError, InputError
 from corrow.named_files import is_url
 from corrow.snapshot import Result, Snapshot
+from corrow.streams import Stream
 from corrow.watch import Watch
 from corrow.wire import Json
 
@@ -116,15 +115,26 @@ class Database(Connection):
         """Each run of the latest snapshot: its version, rows, times and columns."""
         return list(self.read("runs")["runs"])
 
+    def datasets(self) -> list[Json]:
+        """Each one's `name`, `runs`, `entries`, `start`, `end` and `bytes`. A friend has `of` too."""
+        return list(self.read("datasets")["datasets"])
+
+    def log(self) -> list[Json]:
+        """Each change and tag, oldest first: `action`, `user`, `time`, `runs`, `snapshot`, `tag`, `message`.
+
+        Every call that makes one takes a `message`.
+        """
+        return list(self.read("log")["log"])
+
     def tags(self) -> dict[str, str]:
         """The snapshot id of each tag."""
         return dict(self.read("tags")["tags"])
 
-    def fetch(self, addresses: Any) -> Iterator[pa.RecordBatch]:
+    def fetch(self, addresses: Any) -> Stream:
         """Batches of `address` and `raw`, verified, in the order asked. A null address gives a null."""
-        from corrow.fetch import as_addresses, fetch_batches
+        from corrow.fetch import SCHEMA, as_addresses, fetch_batches
 
-        return fetch_batches(self, as_addresses(addresses))
+        return Stream(partial(fetch_batches, self, as_addresses(addresses)), lambda: SCHEMA)
 
     @overload
     def load(self, events: Any, *, dry_run: Literal[True], **options: Any) -> Json: ...
@@ -172,11 +182,18 @@ class Database(Connection):
         name = friends.pinned_name(self, of, "of")
         return Snapshot.after(self, add_columns(self, events, name, replace, **options))
 
-    def revert(self, run: int, version: int) -> Snapshot:
+    def revert(self, run: int, version: int, *, message: str | None = None) -> Snapshot:
         """Makes an earlier version of a run the current one."""
         began = self.read("revision", of_dataset=True).get("dataset_revision")
         with self.new_request() as request:
-            answer = self.action("revert", run=run, version=version, request=request, dataset_revision=began)
+            answer = self.action(
+                "revert",
+                run=run,
+                version=version,
+                request=request,
+                dataset_revision=began,
+                **for_log(message),
+            )
             return Snapshot.after(self, answer)
 
     def vouch(
@@ -192,7 +209,7 @@ class Database(Connection):
         answer = self.action("vouch", run=run, since=since, key=None if key is None else names(key))
         return list(answer["numbered_otherwise"])
 
-    def trim(self, run: int, until: Any) -> Snapshot:
+    def trim(self, run: int, until: Any, *, message: str | None = None) -> Snapshot:
         """Makes a new version of a run that ends at `until`, without the events and recorded time after it.
 
         That undoes a batch with a wrong time. A live run is closed first, which stops its writer.
@@ -202,7 +219,7 @@ class Database(Connection):
         end = times.instant(until, "until")
         live = next((each for each in self.runs() if each["run"] == run and each["live"]), None)
         if not (live and live["rows"] and live["start"] < end < live["end"]):
-            return Snapshot.after(self, trim_run(self, run, end))
+            return Snapshot.after(self, trim_run(self, run, end, message))
         # The cluster would refuse these too, but only once the run is closed for good.
         if not self.snapshot().count(runs=[run], times=[[live["start"], end]]):
             raise InputError(f"run {run} has recorded no event before {end}, so nothing would be left of it")
@@ -213,18 +230,23 @@ class Database(Connection):
             )
         try:
             if usage["quota"]:  # The cluster measures the new index before it asks for the run to be closed.
-                return Snapshot.after(self, trim_run(self, run, end))
+                return Snapshot.after(self, trim_run(self, run, end, message))
         except ConflictError as error:
             if f"run {run} is live" not in str(error):
                 raise
         self.open_run(run).close()
         try:
-            return Snapshot.after(self, trim_run(self, run, end))
+            return Snapshot.after(self, trim_run(self, run, end, message))
         except ConflictError as error:
             raise ConflictError(f"run {run} is now closed, but not trimmed: {error}") from None
 
     def delete(
-        self, runs: int | Iterable[int] | None = None, *, all: bool = False, yes: bool = False
+        self,
+        runs: int | Iterable[int] | None = None,
+        *,
+        all: bool = False,
+        yes: bool = False,
+        message: str | None = None,
     ) -> Json:
         """Reports which `runs` would leave the latest snapshot, and their bytes. With `yes` they do.
 
@@ -233,22 +255,24 @@ class Database(Connection):
         if (runs is None) != all:
             raise InputError("name either the runs to delete, or all (--all)")
         if runs is None:
-            return removal.remove(self, "delete", yes, all=True)
+            return removal.remove(self, "delete", yes, message, all=True)
         listed = list(runs) if isinstance(runs, Iterable) and not isinstance(runs, str | bytes) else [runs]
-        return removal.remove(self, "delete", yes, runs=listed)
+        return removal.remove(self, "delete", yes, message, runs=listed)
 
-    def expire(self, older_than: Any, *, yes: bool = False) -> Json:
+    def expire(self, older_than: Any, *, yes: bool = False, message: str | None = None) -> Json:
         """Reports the untagged snapshots that were superseded that long ago, and what only they hold.
 
         With `yes` they expire for good, and that is freed.
         """
         if isinstance(older_than, Real) and not times.is_timedelta(older_than) and older_than != 0:
             raise InputError(f'older_than needs a unit, as in "90 d"; not {older_than!r}')
-        return removal.remove(self, "expire", yes, older_than=times.duration(older_than, "older_than"))
+        return removal.remove(
+            self, "expire", yes, message, older_than=times.duration(older_than, "older_than")
+        )
 
-    def untag(self, name: str) -> None:
+    def untag(self, name: str, *, message: str | None = None) -> None:
         """Removes a tag, so that its snapshot can expire. Its name is never used again."""
-        self.action("untag", name=name)
+        self.action("untag", name=name, **for_log(message))
 
     def publish(self, name: str, what: Any, /, message: str = "") -> str:
         """Saves the next version of `name`, and returns it as "NAME@VERSION". That never changes.

@@ -144,7 +144,7 @@ def spread(addresses: pa.Array, records: pa.Array) -> pa.RecordBatch:
     return pa.RecordBatch.from_arrays([addresses, records], schema=SCHEMA)
 
 
-def fetch_batches(db: Connection, addresses: pa.Array) -> Iterator[pa.RecordBatch]:
+def fetch_batches(db: Connection, addresses: pa.Array) -> Generator[pa.RecordBatch, None, None]:
     sizes = lengths(addresses)
     size = int(sizes.sum())
     # A record can't be cut, so large ones start with fewer requests.

@@ -2,13 +2,17 @@
 
 from itertools import pairwise, product
 from math import inf
+from pathlib import Path
 from typing import Any
 
 import pyarrow as pa
 
 from corrow import times
+from corrow.atomic import PathLike, replacing
 from corrow.errors import InputError
 from corrow.extras import require
+from corrow.origin import Origin
+from corrow.saved import save_table
 from corrow.wire import Json
 
 
@@ -57,6 +61,34 @@ def to_table(found: Json) -> pa.Table:
             f"by: a histogram's table has a column `{taken[0]}` of its own. Use `histogram`, which gives axes"
         )
     return pa.table(dict(columns))
+
+
+def save(path: PathLike, found: Json, table: pa.Table, origin: Origin) -> None:
+    """`table` has its bins. A ROOT histogram has one to three axes, each with a bin at least."""
+    if (
+        Path(path).suffix.lower() != ".root"
+        or len([*found.get("groups", ()), *found["axes"]]) > 3
+        or not table
+    ):
+        return save_table(path, table, origin)
+    from corrow.saved.root import write
+
+    with replacing(path) as draft:
+        write(draft, iter([table]), origin.to_json, _for_root(found))
+
+
+def _for_root(found: Json) -> Any:
+    """uproot would drop all flow bins unless each axis has both, so the categories get empty ones."""
+    import numpy as np
+
+    histogram = require("hist", "root").Hist(to_hist(found))  # Only that class keeps its labels.
+    margins = [(1, 1)] * len(found.get("groups", ())) + [(0, 0)] * len(found["axes"])
+
+    def padded(moment: Any) -> Any:
+        return lambda flow=False: np.pad(moment(flow=True), margins) if flow else moment()
+
+    histogram.values, histogram.variances = padded(histogram.values), padded(histogram.variances)
+    return histogram
 
 
 def _categories(hist: Any, group: Json) -> Any:

@@ -11,7 +11,7 @@ from typing import Any
 import pyarrow as pa
 
 from corrow import times, workers
-from corrow.connection import Connection
+from corrow.connection import Connection, for_log
 from corrow.errors import DeniedError, Error, InputError, consent
 from corrow.gateways import Patience
 from corrow.progress import Progress
@@ -53,6 +53,7 @@ def load_runs(
     drop_events: bool = False,
     trust_numbers: bool = False,
     key: str | Iterable[str] | None = None,
+    message: str | None = None,
     **reading: Any,
 ) -> Json:
     """Loads or reprocesses, and returns the cluster's answer."""
@@ -65,7 +66,7 @@ def load_runs(
         "drop_events": consent(drop_events, "drop_events"),
         "trust_numbers": consent(trust_numbers, "trust_numbers"),
     }
-    request |= accepting(time_step)
+    request |= accepting(time_step) | for_log(message)
     if key is not None:
         request["key"] = names(key)
     if live is not None:
@@ -93,13 +94,21 @@ def _with_notes_told(answer: Json) -> Json:
     return answer
 
 
-def add_columns(db: Connection, events: Any, of: str, replace: bool, set: Steps = (), **reading: Any) -> Json:
+def add_columns(
+    db: Connection,
+    events: Any,
+    of: str,
+    replace: bool,
+    set: Steps = (),
+    message: str | None = None,
+    **reading: Any,
+) -> Json:
     """One upload, so that the call is atomic."""
     options = ReadOptions.of(set, **reading)
     if _ROW_LABELS not in options.inputs():
         options = dataclasses.replace(options, skip=[*options.skip, _ROW_LABELS])
     request: Json = {"op": "add_columns", "dataset": db.dataset, "of": of, "set": options.steps}
-    request["replace"] = consent(replace, "replace")
+    request |= {"replace": consent(replace, "replace"), **for_log(message)}
     events = read_once(events)
     while True:
         with suppress(WidenedError):
@@ -115,9 +124,16 @@ def accepting(time_step: Any) -> Json:
     return {} if time_step is None else {"time_step": times.duration(time_step, "time_step")}
 
 
-def trim_run(db: Connection, run: int, until: int) -> Json:
+def trim_run(db: Connection, run: int, until: int, message: str | None = None) -> Json:
     """An upload without rows, since only an upload hears that the work goes on."""
-    request = {"op": "trim", "dataset": db.dataset, "run": run, "until": until, **_revision(db)}
+    request = {
+        "op": "trim",
+        "dataset": db.dataset,
+        "run": run,
+        "until": until,
+        **_revision(db),
+        **for_log(message),
+    }
     return send(db, request, pa.schema([]), [])
 
 

@@ -1,7 +1,7 @@
 """The rows that a search found, and what can be done with them."""
 
 import pickle
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import replace
 from functools import cached_property, partial
 from typing import TYPE_CHECKING, Any, Self
@@ -11,10 +11,11 @@ import pyarrow as pa
 from corrow import display, saved, seal
 from corrow.atomic import PathLike
 from corrow.connection import Connection
-from corrow.errors import InputError
+from corrow.errors import InputError, consent
 from corrow.extras import require
 from corrow.marks import Given, Mark
 from corrow.origin import ORIGIN_KEY, Origin
+from corrow.streams import Stream
 from corrow.times import Around
 from corrow.wire import Json
 
@@ -88,6 +89,9 @@ class Pairs:
     def __len__(self) -> int:
         return int(self.table.num_rows)
 
+    def __arrow_c_stream__(self, requested_schema: object = None) -> object:
+        return self.table.__arrow_c_stream__(requested_schema)
+
     def __repr__(self) -> str:
         return display.result_text(self.table, self.origin)
 
@@ -121,15 +125,20 @@ class Pairs:
         part._earlier_rows = [*self._earlier_rows, self.table[:first]]
         return part
 
-    def fetch(self, around: Around | None = None) -> Iterator[pa.RecordBatch]:
+    def fetch(self, around: Around | None = None, *, with_pairs: bool = False) -> Stream:
         """Batches of `run`, `event`, `time` and `raw`: the members, and all events within `around` of one.
 
         `around` is a time, or a window such as `["-1 ms", "5 ms"]`. Each event comes once, in event order.
-        One without a raw record has a null.
+        One without a raw record has a null. `with_pairs` gives the result's own rows instead, each with
+        `prompt_raw` and `delayed_raw`.
         """
-        from corrow.records import fetch_records
+        from corrow.records import fetch_records, fetch_with_rows
 
-        return fetch_records(self._db, self.origin, self._to_fetch(around), around)
+        if not consent(with_pairs, "with_pairs"):
+            return fetch_records(self._db, self.origin, self._to_fetch(around), around)
+        if around is not None:
+            raise InputError("the events `around` the members belong to no row: leave out `with_pairs`")
+        return fetch_with_rows(self._db, self.origin, self._to_fetch(None), self._members().own, self.table)
 
     def save_records(self, path: PathLike, around: Around | None = None) -> int:
         """Streams `fetch` into a .parquet, .arrow or .root file. If interrupted, the same call resumes."""

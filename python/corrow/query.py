@@ -24,7 +24,7 @@ _SCOPE_HINTS = {
 
 
 class Query:
-    """To be read once, by `batches` or `finish`. After that, `report` is the cluster's."""
+    """To be read by `batches` or `finish`. After that, `report` is the cluster's."""
 
     def __init__(
         self, db: Connection, snapshot_id: str, search: Json, output: str = "rows", **options: object
@@ -87,6 +87,13 @@ class Query:
         causes = [hint for key, hint in _SCOPE_HINTS.items() if key in self.search]
         if hints and causes and _nothing_in_scope(self.report):
             warnings.warn("; ".join(["no event is in scope", *causes]), stacklevel=3)
+
+    def find_schema(self) -> pa.Schema:
+        """An empty batch comes first, so this need not wait for the search."""
+        if not self.schema:
+            with closing(parts.messages(self._db.gateways, self._request)) as stream:
+                self.schema = next(stream)[0].schema
+        return self.schema
 
     def finish(self, *, hints: bool = True) -> Json:
         """Runs a search whose answer is all in its report."""

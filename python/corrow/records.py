@@ -10,10 +10,11 @@ from corrow import event_numbers, fetch, saved, times
 from corrow.atomic import PathLike
 from corrow.connection import Connection
 from corrow.lookup import EVENTS, TRUST, Lookup
-from corrow.members import Members
+from corrow.members import Members, places
 from corrow.origin import Origin
 from corrow.same_events import require_same_events
 from corrow.saved import no_rows, save_records_file
+from corrow.streams import Batches, Stream
 
 SCHEMA = EVENTS.set(3, pa.field("raw", pa.binary()))
 
@@ -33,11 +34,33 @@ def named_in(
     return Members(lookup.located(own, found), named.earlier.drop_columns("time"))
 
 
-def fetch_records(
-    db: Connection, origin: Origin, members: Members, around: object
-) -> Iterator[pa.RecordBatch]:
+def fetch_records(db: Connection, origin: Origin, members: Members, around: object) -> Stream:
     events = _events(db, origin, members, around)
-    return _labelled(events, fetch.fetch_batches(db, events["address"]))
+    return Stream(lambda: _labelled(events, fetch.fetch_batches(db, events["address"])), lambda: SCHEMA)
+
+
+def fetch_with_rows(
+    db: Connection, origin: Origin, members: Members, numbers: pa.Table, rows: pa.Table
+) -> Stream:
+    """`numbers` has the `run` and `event` of all rows, for one of `origin.named` after another."""
+    events = _events(db, origin, Members(members.own, members.earlier[:0]), None)
+    keys = ["run", "event"]
+    place, firsts = places(pa.concat_tables([pa.table(events).select(keys), numbers.select(keys)]))
+    count = len(origin.named)
+    addresses = events["address"].take(firsts[place[len(events) :]].reshape(count, len(rows)).T.ravel())
+    fields = [pa.field(f"{member}_raw", pa.binary()) for member in origin.named]
+    schema = pa.schema([*rows.schema, *fields], rows.schema.metadata)
+
+    def batches() -> Batches:
+        done, waiting = 0, pa.array([], pa.binary())
+        for batch in fetch.fetch_batches(db, addresses):
+            waiting = pa.concat_arrays([waiting, batch["raw"]]) if len(waiting) else batch["raw"]
+            whole = len(waiting) // count
+            records = [waiting[member : whole * count : count] for member in range(count)]
+            yield from pa.table([*rows.slice(done, whole).columns, *records], schema=schema).to_batches()
+            done, waiting = done + whole, waiting[whole * count :]
+
+    return Stream(batches, lambda: schema)
 
 
 def save_records(db: Connection, origin: Origin, members: Members, around: object, path: PathLike) -> int:
@@ -61,7 +84,7 @@ def save_records(db: Connection, origin: Origin, members: Members, around: objec
     return int(events.num_rows)
 
 
-def _labelled(events: pa.RecordBatch, records: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
+def _labelled(events: pa.RecordBatch, records: Iterator[pa.RecordBatch]) -> Batches:
     done = 0
     for batch in records:
         labels = events.slice(done, batch.num_rows)

@@ -6,7 +6,7 @@ from fractions import Fraction
 from numbers import Integral
 from typing import Any
 
-from corrow.connection import Connection
+from corrow.connection import Connection, for_log
 from corrow.errors import InputError
 from corrow.wire import Json
 
@@ -29,10 +29,11 @@ def size_in_bytes(value: Any, what: str) -> int:
     return int(Fraction(match[1]) * _UNITS[match[2]])
 
 
-def remove(db: Connection, action: str, yes: bool, **request: Any) -> Json:
+def remove(db: Connection, action: str, yes: bool, message: str | None, **request: Any) -> Json:
     """Asks what would go. With `yes` that then goes, and nothing else."""
     if not isinstance(yes, bool):
         raise InputError(f"yes must be True or False, not {yes!r}")
+    request |= for_log(message)
     report = db.read(action, **request)
     shown = {key: report.pop(key) for key in ("dataset_revision", "expiry") if key in report}
     if yes:

@@ -11,7 +11,7 @@ import pyarrow as pa
 from corrow import friends, histograms, picks, published, summaries, sweeps
 from corrow.atomic import PathLike
 from corrow.changes import revision_of
-from corrow.connection import Connection
+from corrow.connection import Connection, for_log
 from corrow.errors import InputError
 from corrow.good_runs import GoodRunLists, narrowed
 from corrow.includes import Resolver
@@ -21,6 +21,7 @@ from corrow.pairs import Pairs
 from corrow.query import Query, event_columns
 from corrow.saved import no_rows, save_result, save_table
 from corrow.spans import Span
+from corrow.streams import Stream
 from corrow.times import Around
 from corrow.wire import Json
 
@@ -115,9 +116,9 @@ class Snapshot:
             if any((lost := self.db.action("losses", snapshot=self.id, run=run)).values()):
                 yield {"run": run, **lost}
 
-    def tag(self, name: str) -> None:
+    def tag(self, name: str, *, message: str | None = None) -> None:
         """Names this snapshot, and keeps it from expiring."""
-        self.db.action("tag", snapshot=self.id, name=name)
+        self.db.action("tag", snapshot=self.id, name=name, **for_log(message))
 
     def search(self, /, **search: Any) -> Result:
         """Every pair that qualifies. More than `max_rows` (100 million) is an error."""
@@ -139,14 +140,16 @@ class Snapshot:
         """The search's report with no event in scope, which costs nothing."""
         return self._query(search | {"times": []}, "count").finish(hints=False)
 
-    def stream(self, /, **search: Any) -> Iterator[pa.RecordBatch]:
+    def stream(self, /, **search: Any) -> Stream:
         """The same rows in batches, however many. Leaving the loop cancels the search."""
-        return self._query(search).batches(limited="max_rows" in search)
+        query = self._query(search)
+        return Stream(partial(query.batches, limited="max_rows" in search), query.find_schema)
 
     def save(self, path: PathLike, /, output: str = "rows", **search: Any) -> int:
         """Streams the result into a .parquet, .arrow, .root or .csv file, and returns the number of rows.
 
         With an `output` of "cut_flow", "live_time", "rates" or "histogram" it saves that table instead.
+        In a .root file, a histogram of up to three dimensions is a TH1, TH2 or TH3.
         """
         if output != "rows" and search.get("sweep") is not None:
             search = self._resolved([friends.pinned(self.db, search)])[0]
@@ -162,7 +165,11 @@ class Snapshot:
         if output != "rows":
             query, table = self._summary(search, output)
             options = summaries.split_options(search, output)[1]
-            save_table(path, table, replace(self._origin(query), output=output, options=options or None))
+            origin = replace(self._origin(query), output=output, options=options or None)
+            if output == "histogram":
+                histograms.save(path, query.report[output], table, origin)
+            else:
+                save_table(path, table, origin)
             return len(table)
         query = self._query(search)
 
@@ -181,7 +188,7 @@ class Snapshot:
         *,
         part: Sequence[int] | None = None,
         trust_numbers: bool = False,
-    ) -> Iterator[pa.RecordBatch]:
+    ) -> Stream:
         """As `Result.fetch`, for any table or file that `Database.load` could read.
 
         It needs `run` and `event`, bare or after `prompt_` and `delayed_`. `part=(3, 200)` is as

@@ -15,6 +15,8 @@
 #include "recovery/recovery.h"
 #include "removal/actions.h"
 #include "removal/collector.h"
+#include "snapshots/authors.h"
+#include "snapshots/overview.h"
 #include "snapshots/request.h"
 #include "snapshots/snapshots.h"
 #include "writing/notes.h"
@@ -124,32 +126,42 @@ void Datasets::add_operations(Api& api) {
       return noted(request, [&] { return run(context, request); });
     });
   };
-  change("revert", &dataset::revert);
+  const auto signed_change = [&](const char* name, auto run) {
+    write(api.actions, name, [name, run, noted, &context](const Caller& caller, const Json& request) {
+      const dataset::pb::Author author = author_of(context, caller, name, request);
+      return noted(request, [&] { return run(context, author, request); });
+    });
+  };
+  signed_change("revert", &dataset::revert);
   write(api.actions, "vouch", std::bind_front(&dataset::vouch, std::ref(context)));
   change("open_run", &dataset::open_run);
   change("close_run", &dataset::close_run);
-  change("tag", [&state](dataset::Context& shared, const Json& request) {
-    note_tag(shared, state.snapshots.tag(request));
-    return Json::object();
-  });
+  signed_change("tag",
+                [&state](dataset::Context& shared, const dataset::pb::Author& author, const Json& request) {
+                  note_tag(shared, state.snapshots.tag(author, request));
+                  return Json::object();
+                });
   write(api.actions, "trim", std::bind_front(&dataset::Loads::trim, &state.loads));
   write(api.uploads, "trim", [&state](const Caller& caller, const Json& request, const Upload& upload) {
     if (upload()) fail(Fault::kInput, "the upload 'trim' takes no rows");
     return state.loads.trim(caller, request);
   });
   change("abandon", &dataset::abandon);
-  change("untag", &dataset::untag);
-  change("delete", &dataset::delete_runs);
+  signed_change("untag", &dataset::untag);
+  signed_change("delete", &dataset::delete_runs);
   write(api.actions, "expire", [noted, &context](const Caller& caller, const Json& request) {
     return noted(request, [&] {
       if (dataset::flag_of(request, "yes"))
         check_runs_with_friends(context, dataset::dataset_of(request), caller.working);
-      return expire(context, request);
+      return expire(context, author_of(context, caller, "expire", request), request);
     });
   });
-  change("unpublish", &dataset::unpublish);
+  signed_change("unpublish", &dataset::unpublish);
   for (const char* name : {"untag", "delete", "expire", "unpublish"})
     api.actions.at(name).needs = Role::kAdmin;
+  api.actions["log"] = {Role::kRead, std::bind_front(&dataset::report_log, std::ref(context))};
+  api.actions["datasets"] = {Role::kRead,
+                             [&context](const Caller&, const Json&) { return list_datasets(context); }};
   api.actions["usage"] = {Role::kRead, std::bind_front(&dataset::report_usage, std::ref(context))};
   write(api.uploads, "load", std::bind_front(&dataset::Loads::load, &state.loads),
         &dataset::MemoWriter::confirm_load);

@@ -11,6 +11,7 @@
 #include "friends/merge_check.h"
 #include "load/late_checks.h"
 #include "load/publication.h"
+#include "snapshots/authors.h"
 #include "snapshots/expiry.h"
 #include "snapshots/request.h"
 #include "snapshots/usage.h"
@@ -39,6 +40,7 @@ class Addition {
         caller_(caller),
         dataset_(dataset_of(request)),
         receipt_(receipt_key_of(request)),
+        author_(author_of(context, caller, "add_columns", request)),
         replaces_(flag_of(request, "replace")),
         of_name_(SnapshotName::parse(request.value("of", Json()), "of")),
         of_(snapshots.resolve(of_name_.dataset, of_name_.snapshot)) {
@@ -501,6 +503,7 @@ class Addition {
         repeat.mutable_runs()->Assign(unchanged.begin(), unchanged.end());
         put_repeat(transaction, dataset_, *table, time, std::move(repeat), changes);
       }
+      sign_change(transaction, dataset_, *table, author_);
       put_receipt(transaction, receipt_, staging.write());
     });
     for (Run* run : written) run->is_recorded = true;
@@ -510,6 +513,7 @@ class Addition {
   const Caller& caller_;
   const std::string dataset_;
   const std::string receipt_;
+  const pb::Author author_;
   const bool replaces_;
   const SnapshotName of_name_;
   const Snapshot of_;

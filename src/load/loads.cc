@@ -7,6 +7,7 @@
 #include "load/publication.h"
 #include "load/saved_time.h"
 #include "load/trim.h"
+#include "snapshots/authors.h"
 #include "snapshots/expiry.h"
 #include "snapshots/request.h"
 #include "writing/notes.h"
@@ -122,7 +123,8 @@ Json Loads::trim(const Caller& caller, const Json& request) {
     const auto slot = take_slot();
     check_live_trim(context_, caller, request);
   }
-  const Trimming trimming = plan_trim(context_, request);
+  Trimming trimming = plan_trim(context_, request);
+  trimming.request["message"] = request.value("message", Json());
   return run(caller, trimming.request, trimming.upload, true, trimming.base);
 }
 
@@ -155,7 +157,12 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
                          revision_of(request),
                          dataset_revision_of(request),
                          runs_beside(request),
-                         has(request, "key") ? std::optional(texts_of(request, "key")) : std::nullopt};
+                         has(request, "key") ? std::optional(texts_of(request, "key")) : std::nullopt,
+                         author_of(context_, caller,
+                                   base        ? "trim"
+                                   : reprocess ? "reprocess"
+                                               : "load",
+                                   request)};
   const std::optional<Nanos> time_step = optional_time_of(request, "time_step");
   const bool survey = flag_of(request, "survey");
   const bool dry_run = survey || flag_of(request, "dry_run");

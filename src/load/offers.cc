@@ -111,6 +111,7 @@ void publish_offers(Context& context, Transaction& transaction, const std::strin
       continue;
     const std::vector runs(std::from_range, offer.runs());
     put_change(transaction, dataset, added, time, runs);
+    sign_change(transaction, dataset, added, offer.author());
     put_receipt(transaction, offer.receipt(), next->write);
     size += end_staging(transaction, next->write, published(*staging, runs));
     ++added.revision;

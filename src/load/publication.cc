@@ -336,6 +336,7 @@ bool Publication::offer(Transaction& transaction, uint64_t write) const {
   offer.set_dataset(request_.dataset);
   offer.set_receipt(request_.receipt);
   offer.set_revision(table->revision);
+  *offer.mutable_author() = request_.author;
   offer.mutable_runs()->Add(decided.changes.begin(), decided.changes.end());
   put_offer(transaction, write, std::move(offer));
   return true;
@@ -392,6 +393,7 @@ void Publication::publish_alone(Staging& staging, const AgreedTime& time) {
     } else if (!decided.changes.empty()) {
       put_change(transaction, request_.dataset, *table, time, decided.changes);
     }
+    sign_change(transaction, request_.dataset, *table, request_.author);
     put_receipt(transaction, request_.receipt, staging.write());
   });
   const auto receipt = context_.catalog.view().get<pb::Receipt>(request_.receipt);
@@ -415,7 +417,7 @@ Json published(Context& context, const std::string& dataset, const std::string& 
   return answer;
 }
 
-Json revert(Context& context, const Json& request) {
+Json revert(Context& context, const pb::Author& author, const Json& request) {
   const std::string dataset = dataset_of(request);
   const uint32_t run = number_of(request, "run");
   const uint32_t version = number_of(request, "version");
@@ -454,6 +456,7 @@ Json revert(Context& context, const Json& request) {
     check_placement(transaction, *table, changes);
     check_reverted_types(transaction.unguarded(), *table, {wanted->write(), run});
     put_change(transaction, dataset, *table, time, changes);
+    sign_change(transaction, dataset, *table, author);
   });
   if (!overtaken.is_null()) return overtaken;
   const CatalogView view = context.catalog.view();

@@ -19,6 +19,7 @@ struct LoadRequest {
   std::optional<uint64_t> seen;     // The dataset's revision then, which counts instead.
   std::vector<UploadedRun> beside;  // Runs that other uploads bring along with these: only their times.
   std::optional<Key> key;           // If it declares the dataset's.
+  pb::Author author;
 };
 
 // Decides what an upload does to the run table, and makes that one change.
@@ -83,6 +84,6 @@ Json published(Context& context, const std::string& dataset, const std::string& 
                std::span<const uint32_t> runs);
 
 // The action "revert".
-Json revert(Context& context, const Json& request);
+Json revert(Context& context, const pb::Author& author, const Json& request);
 
 }  // namespace corrow::dataset

@@ -438,7 +438,7 @@ void Reinstatement::put_tags(std::span<const pb::Note::NamedTag> tags) const {
         return;
       const RunTable table = replay(view, named.dataset(), {}, id.revision);
       if (!holds_snapshot(view, table, id)) return;
-      put_tag(transaction, named.dataset(), named.name(), id, table);
+      put_tag(transaction, named, table);
     });
   }
   for (const pb::Note::NamedTag& named : tags) {

@@ -210,7 +210,7 @@ void require_dataset(const std::string& dataset, const RunTable& table) {
 
 // `plan` gives nullopt if an earlier try has landed, though a restore has taken its receipt.
 template <class Planner>
-Json carry_out(Context& context, const Json& request, const Planner& plan) {
+Json carry_out(Context& context, const pb::Author& author, const Json& request, const Planner& plan) {
   const std::string dataset = dataset_of(request);
   const std::string receipt = receipt_key_of(request);
   const bool acts = flag_of(request, "yes");
@@ -232,6 +232,7 @@ Json carry_out(Context& context, const Json& request, const Planner& plan) {
     put_receipt(transaction, receipt, kNoVersion);
     if (planned->removal.has_expiry() || !planned->runs.empty())
       put_removal(transaction, dataset, *table, time, std::move(planned->removal), planned->runs);
+    sign_change(transaction, dataset, *table, author);
   };
   with_usage(context, [&] { context.catalog.transact(decide); });
   return answer;
@@ -267,7 +268,7 @@ Json usage_report(const Context& context, const Caller& caller, const std::strin
 
 }  // namespace
 
-Json untag(Context& context, const Json& request) {
+Json untag(Context& context, const pb::Author& author, const Json& request) {
   const std::string dataset = dataset_of(request);
   const std::string name = text_of(request, "name");
   context.catalog.transact([&](Transaction& transaction) {
@@ -278,13 +279,14 @@ Json untag(Context& context, const Json& request) {
     pb::Removal removal;
     removal.set_tag(name);
     put_removal(transaction, dataset, *table, AgreedTime(), std::move(removal));
+    sign_change(transaction, dataset, *table, author);
   });
   return Json::object();
 }
 
-Json delete_runs(Context& context, const Json& request) {
+Json delete_runs(Context& context, const pb::Author& author, const Json& request) {
   const std::set<uint32_t> runs = runs_in(request);
-  return carry_out(context, request,
+  return carry_out(context, author, request,
                    [&](const CatalogView& view, const std::string& dataset, const RunTable& table,
                        uint64_t seen) -> std::optional<Plan> {
                      if (was_deleted(view, dataset, table, runs, seen)) return std::nullopt;
@@ -294,7 +296,7 @@ Json delete_runs(Context& context, const Json& request) {
                    });
 }
 
-Json expire(Context& context, const Json& request) {
+Json expire(Context& context, const pb::Author& author, const Json& request) {
   const Json age = request.value("older_than", Json());
   if (!age.is_number_integer() || age < 0 || age > INT64_MAX)
     fail(Fault::kInput, "'older_than' must be a whole number of nanoseconds, and not negative; not {:.60}",
@@ -305,7 +307,7 @@ Json expire(Context& context, const Json& request) {
                           : std::optional(Age{age.get<Nanos>(), std::min(context.options.cluster_clock(),
                                                                          context.options.agreed_clock())});
   return carry_out(
-      context, request,
+      context, author, request,
       [&](const CatalogView& view, const std::string& dataset, const RunTable& table, uint64_t seen) {
         require_dataset(dataset, table);
         return plan_expiry(view, dataset, wanted, holders_of(context, view, dataset), expiry_in(request),
@@ -313,11 +315,11 @@ Json expire(Context& context, const Json& request) {
       });
 }
 
-Json unpublish(Context& context, const Json& request) {
+Json unpublish(Context& context, const pb::Author& author, const Json& request) {
   const uint32_t version = number_of(request, "version");
   Json confirmed = request;
   confirmed["yes"] = true;
-  return carry_out(context, confirmed,
+  return carry_out(context, author, confirmed,
                    [&](const CatalogView& view, const std::string& name, const RunTable& table, uint64_t) {
                      require_level(view, kLevel8, "publishing");
                      return plan_unpublishing(view, name, table, holders_of(context, view, name), version);

@@ -178,6 +178,8 @@ pb::Note::NamedTag named_tag(const std::string& dataset, const std::string& name
   named.set_name(name);
   named.set_snapshot(tag.snapshot());
   named.set_holds_until(tag.holds_until());
+  *named.mutable_author() = tag.author();
+  named.set_follows(tag.follows());
   return named;
 }
 

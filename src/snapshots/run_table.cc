@@ -36,8 +36,8 @@ void put_effects(Transaction& transaction, const std::string& dataset, uint64_t 
                  const pb::Removal& removal) {
   if (!removal.tag().empty()) {
     pb::Tag removed;
-    if (const auto tag = transaction.get<pb::Tag>(key::tags(dataset) + removal.tag()))
-      removed.set_snapshot(tag->snapshot());
+    if (const auto tag = transaction.get<pb::Tag>(key::tags(dataset) + removal.tag())) removed = *tag;
+    removed.clear_holds();
     transaction.erase(key::tags(dataset) + removal.tag());
     transaction.put(key::untagged(dataset, removal.tag()), std::move(removed));
   }

@@ -227,7 +227,7 @@ Json Snapshots::losses(const Json& request) {
   return {{"events", lost.events}, {"records", lost.records}};
 }
 
-pb::Note::NamedTag Snapshots::tag(const Json& request) {
+pb::Note::NamedTag Snapshots::tag(const pb::Author& author, const Json& request) {
   const std::string dataset = dataset_of(request);
   const std::string name = text_of(request, "name");
   check_tag_name(name);
@@ -246,7 +246,9 @@ pb::Note::NamedTag Snapshots::tag(const Json& request) {
            saved->snapshot());
     }
     if (!saved) require_holdable(transaction.unguarded(), dataset, *snapshot.table);
-    put_tag(transaction, dataset, name, snapshot.id, *snapshot.table);
+    *tag.mutable_author() = saved ? saved->author() : author;
+    tag.set_follows(saved ? saved->follows() : latest_revision(transaction.unguarded(), dataset));
+    put_tag(transaction, named_tag(dataset, name, tag), *snapshot.table);
   });
   return named_tag(dataset, name, tag);
 }

@@ -20,7 +20,7 @@ class Snapshots {
   Json describe(const Json& request);
   Json runs(const Caller& caller, const Json& request);
   Json losses(const Json& request);
-  pb::Note::NamedTag tag(const Json& request);
+  pb::Note::NamedTag tag(const pb::Author& author, const Json& request);
   Json tags(const Json& request);
   Json status();
 

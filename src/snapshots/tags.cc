@@ -160,12 +160,15 @@ void require_holdable(const CatalogView& view, const std::string& dataset, const
   }
 }
 
-void put_tag(Transaction& transaction, const std::string& dataset, const std::string& name,
-             const SnapshotId& id, const RunTable& table) {
+void put_tag(Transaction& transaction, const pb::Note::NamedTag& named, const RunTable& table) {
   const CatalogView& view = transaction.unguarded();
-  const auto saved = transaction.get<pb::Tag>(key::tags(dataset) + name);
+  const std::string& dataset = named.dataset();
+  const std::string key = key::tags(dataset) + named.name();
+  const auto saved = transaction.get<pb::Tag>(key);
   pb::Tag tag = saved ? *saved : pb::Tag();
-  tag.set_snapshot(id.text());
+  tag.set_snapshot(named.snapshot());
+  *tag.mutable_author() = named.author();
+  tag.set_follows(named.follows());
   if (const auto addition = an_addition_in(view, table)) {
     std::set held(std::from_range, tag.holds() | std::views::transform(&pb::Tag::Hold::revision));
     for (const Call& call : calls_in(view, dataset, table)) {
@@ -180,7 +183,7 @@ void put_tag(Transaction& transaction, const std::string& dataset, const std::st
   }
   if (saved && saved->holds_size() == tag.holds_size()) return;
   write_head(transaction, dataset);
-  transaction.put(key::tags(dataset) + name, std::move(tag));
+  transaction.put(key, std::move(tag));
 }
 
 void extend_hold(Transaction& transaction, const pb::Note::NamedTag& named) {

@@ -12,8 +12,7 @@ void require_holdable(const CatalogView& view, const std::string& dataset, const
 // Makes the tag, or has it hold what was added to since. The snapshot has not expired, and `table` is its.
 // This writes the head of each dataset in which it holds something, so it can't commit beside a change that
 // has not seen it.
-void put_tag(Transaction& transaction, const std::string& dataset, const std::string& name,
-             const SnapshotId& id, const RunTable& table);
+void put_tag(Transaction& transaction, const pb::Note::NamedTag& named, const RunTable& table);
 
 // Raises the `holds_until` of that tag, if the catalog has it.
 void extend_hold(Transaction& transaction, const pb::Note::NamedTag& named);

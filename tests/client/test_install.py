@@ -69,7 +69,8 @@ def installed_with(requirements, extras=()):
 
 USES_OF_EXTRA = {
     None: "result.save('a.csv'); repr(corrow.read_result('a.csv', db)); list(result.fetch('1 ms'))",
-    "root": "result.to_awkward(); result.save('a.root'); result.save_records('b.root'); other.load('b.root')",
+    "root": "result.to_awkward(); result.save('a.root'); result.save_records('b.root'); other.load('b.root');"
+    "db.snapshot().save('c.root', 'histogram', axes={'of': 'dt', 'edges': [0, '1 ms']}, **search)",
     "hdf5": "db.load('events.h5')",
     "plot": "result.plot('a.png'); db.snapshot().histogram({'of': 'dt', 'edges': [0, '1 ms']}, **search)",
     "pandas": "result.to_pandas()",

@@ -9,11 +9,11 @@ from collections.abc import Sequence
 from typing import NoReturn
 
 from corrow import __version__
-from corrow.cli import catalog, cluster, data, operating, publishing, quality, removing, searching
+from corrow.cli import catalog, cluster, data, operating, overview, publishing, quality, removing, searching
 from corrow.cli.commands import Commands
 from corrow.errors import Error
 
-GROUPS = (cluster, data, removing, searching, quality, publishing, operating, catalog)
+GROUPS = (cluster, data, overview, removing, searching, quality, publishing, operating, catalog)
 
 
 def run(arguments: Sequence[str]) -> int:

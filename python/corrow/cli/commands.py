@@ -43,6 +43,10 @@ class Commands:
         return Commands(parser)
 
 
+def add_message(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("-m", "--message", metavar="TEXT", help="why, for `corrow log`")
+
+
 def connect(options: Options) -> "Database":
     from corrow import database
 

@@ -7,10 +7,10 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
-from corrow.cli.commands import Commands, Options, comma_list, connect, instant
+from corrow.cli.commands import Commands, Options, add_message, comma_list, connect, instant
 from corrow.errors import InputError
 
-_READING = ("set", "columns", "skip", "decimal", "standard_units")
+_OF_UPLOADS = ("set", "columns", "skip", "decimal", "standard_units", "message")
 
 
 def register(commands: Commands) -> None:
@@ -44,6 +44,7 @@ def register(commands: Commands) -> None:
     parser.add_argument("--replace", action="store_true", help="values may change")
 
     parser = commands.add("revert", revert)
+    add_message(parser)
     parser.add_argument("run", type=int)
     parser.add_argument("version", type=int)
 
@@ -53,10 +54,12 @@ def register(commands: Commands) -> None:
     _add_key(parser)
 
     parser = commands.add("trim", trim)
+    add_message(parser)
     parser.add_argument("run", type=int)
     parser.add_argument("until", type=instant, metavar="TIME", help="ISO 8601, or nanoseconds")
 
     parser = commands.add("snapshot", snapshot)
+    add_message(parser)
     parser.add_argument("--snapshot", metavar="S", help="an id or a tag (default: the latest)")
     parser.add_argument("--tag", metavar="NAME", help="name it, and keep it from expiring")
     parser.add_argument("--json", action="store_true")
@@ -70,6 +73,7 @@ def register(commands: Commands) -> None:
 
 
 def _add_reading(parser: argparse.ArgumentParser) -> None:
+    add_message(parser)
     parser.add_argument("files", nargs="+", metavar="FILE[:TREE]", help="Parquet, Arrow, ROOT, HDF5 or CSV")
     parser.add_argument(
         "--set",
@@ -127,13 +131,13 @@ def reprocess(options: Options) -> None:
 
 def add_columns(options: Options) -> None:
     """Add columns of your own to another dataset's events."""
-    chosen = {key: getattr(options, key) for key in ("of", "replace", *_READING)}
+    chosen = {key: getattr(options, key) for key in ("of", "replace", *_OF_UPLOADS)}
     _print_written(connect(options).add_columns(options.files, **chosen))
 
 
 def revert(options: Options) -> None:
     """Make an earlier version of a run the current one."""
-    print(connect(options).revert(options.run, options.version).id)
+    print(connect(options).revert(options.run, options.version, message=options.message).id)
 
 
 def vouch(options: Options) -> None:
@@ -146,14 +150,14 @@ def vouch(options: Options) -> None:
 
 def trim(options: Options) -> None:
     """End a run at an earlier time, as a new version."""
-    print(connect(options).trim(options.run, options.until).id)
+    print(connect(options).trim(options.run, options.until, message=options.message).id)
 
 
 def snapshot(options: Options) -> None:
     """Print the latest snapshot's id."""
     found = connect(options).snapshot(options.snapshot)
     if options.tag is not None:
-        found.tag(options.tag)
+        found.tag(options.tag, message=options.message)
     print(
         json.dumps({"id": found.id, "watermark": found.watermark, "runs": found.runs})
         if options.json
@@ -198,7 +202,7 @@ def _write(write: Callable[..., Any], options: Options, *more: str) -> None:
 
     chosen = {
         key: getattr(options, key)
-        for key in ("live", "future", "time_step", "key", "dry_run", *_READING, *more)
+        for key in ("live", "future", "time_step", "key", "dry_run", *_OF_UPLOADS, *more)
     }
     answer = write(options.files, **chosen)
     if options.dry_run:

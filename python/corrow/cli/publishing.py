@@ -1,11 +1,11 @@
 """Commands that give a result or a file a name in the cluster, for everyone to use."""
 
-import json
 import shutil
 import sys
 
 from corrow.atomic import replacing
 from corrow.cli.commands import Commands, Options, connect
+from corrow.cli.overview import show, to_the_second
 from corrow.errors import InputError
 
 
@@ -32,17 +32,12 @@ def publish(options: Options) -> None:
 
 def published(options: Options) -> None:
     """List what is published, or save a copy of one version."""
-    from corrow import times
-    from corrow.display import size, text_table
+    from corrow.display import size
 
     if options.output:
         return _save_copy(options)
-    versions = connect(options).published(options.pattern)
-    if options.json:
-        return print(json.dumps(versions, indent=2))
-    keys = ["name", "version", "kind", "user", "time", "bytes", "message"]
-    shown = (row | {"time": times.iso(row["time"]), "bytes": size(row["bytes"])} for row in versions)
-    print(text_table(keys, ([row[key] for key in keys] for row in shown)))
+    shown = {"name": str, "version": int, "kind": str, "user": str, "time": to_the_second, "bytes": size}
+    show(options, connect(options).published(options.pattern), shown | {"message": str})
 
 
 def unpublish(options: Options) -> None:

@@ -3,7 +3,7 @@
 import json
 from typing import TYPE_CHECKING
 
-from corrow.cli.commands import Commands, Options, connect
+from corrow.cli.commands import Commands, Options, add_message, connect
 
 if TYPE_CHECKING:
     from corrow.wire import Json
@@ -20,13 +20,18 @@ def register(commands: Commands) -> None:
     for parser in (deleting, expiring):
         parser.add_argument("--yes", action="store_true", help="do it; otherwise only show what would go")
         parser.add_argument("--json", action="store_true")
-    commands.add("untag", untag).add_argument("name", metavar="NAME")
+    untagging = commands.add("untag", untag)
+    untagging.add_argument("name", metavar="NAME")
+    for parser in (deleting, expiring, untagging):
+        add_message(parser)
     commands.add("usage", usage).add_argument("--json", action="store_true")
 
 
 def delete(options: Options) -> None:
     """Take runs out of the latest snapshot, or remove the dataset."""
-    report = connect(options).delete(options.runs or None, all=options.all, yes=options.yes)
+    report = connect(options).delete(
+        options.runs or None, all=options.all, yes=options.yes, message=options.message
+    )
     if options.all:
         _show(options, report, f"The dataset, with {report['snapshots']:,} snapshots: {_bytes(report)}.")
     else:
@@ -35,7 +40,7 @@ def delete(options: Options) -> None:
 
 def expire(options: Options) -> None:
     """Free what only older snapshots hold, but for those that a tag or a published result keeps."""
-    report = connect(options).expire(options.older_than, yes=options.yes)
+    report = connect(options).expire(options.older_than, yes=options.yes, message=options.message)
     lines = [f"{report['snapshots']:,} snapshots, which alone hold {_bytes(report)}."]
     lines += [f"What {holder} holds stays." for holder in report.get("held_by", [])]
     _show(options, report, "\n".join(lines))
@@ -43,7 +48,7 @@ def expire(options: Options) -> None:
 
 def untag(options: Options) -> None:
     """Remove a tag, so that its snapshot can expire. Its name is never used again."""
-    connect(options).untag(options.name)
+    connect(options).untag(options.name, message=options.message)
 
 
 def usage(options: Options) -> None:

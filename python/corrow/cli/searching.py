@@ -27,6 +27,8 @@ from corrow.named_files import SCHEME, is_url
 if TYPE_CHECKING:
     from corrow.snapshot import Snapshot
 
+_HOW_TO_NAME_EVENTS = "name each event as RUN:EVENT, such as 4100:17, or give one file that lists them"
+
 
 class _Once(argparse.Action):
     """For an option whose second use could be meant to add to the first."""
@@ -86,9 +88,16 @@ def register(commands: Commands) -> None:
 
     parser = commands.add("fetch", fetch)
     parser.add_argument(
-        "file", metavar="FILE", nargs="?", help="a saved result; with --snapshot, any file of runs and events"
+        "names",
+        metavar="FILE",
+        nargs="*",
+        help="a saved result; RUN:EVENT ...; or with --snapshot, any file of runs and events",
     )
-    parser.add_argument("--snapshot", metavar="S", help="an id or a tag (default: a saved result's own)")
+    parser.add_argument(
+        "--snapshot",
+        metavar="S",
+        help="an id or a tag (default: a saved result's own, or for RUN:EVENT the latest)",
+    )
     parser.add_argument(
         "--around",
         nargs="+",
@@ -229,13 +238,9 @@ def why(options: Options) -> None:
     from corrow.display import text_table
     from corrow.saved import save_table
 
-    numbers = [re.fullmatch(r"([0-9]+):([0-9]+)", each) for each in options.events]
-    if all(numbers):
-        events = [[int(each[1]), int(each[2])] for each in numbers if each]
-    elif len(numbers) == 1 and (is_url(options.events[0]) or _file_of(options.events[0]).is_file()):
-        events = options.events[0]
-    else:
-        raise InputError("name each event as RUN:EVENT, such as 4100:17, or give one file that lists them")
+    events = _events_or_file(options.events)
+    if isinstance(events, str) and not (is_url(events) or _file_of(events).is_file()):
+        raise InputError(_HOW_TO_NAME_EVENTS)
     for file in (options.file, options.events[0]) if options.output else ():
         _refuse_to_overwrite(file, options.output)
     arguments, own_snapshot = _read_search(options)
@@ -292,11 +297,18 @@ def _finishing() -> Iterator[None]:
 
 
 def fetch(options: Options) -> None:
-    """Save the raw records of a file's events. Run it again to resume."""
+    """Save the raw records of some events, or of a file's. Run it again to resume."""
     from corrow.database import read_result
     from corrow.saved import names_its_origin, read_origin
 
-    file, around = _file_and_around(options)
+    names, around = _names_and_around(options)
+    if not isinstance(file := _events_or_file(names), str):
+        snapshot = connect(options).snapshot(options.snapshot)
+        events = {"run": [run for run, _ in file], "event": [event for _, event in file]}
+        records = snapshot.save_records(options.output, events, around, part=options.part, trust_numbers=True)
+        return print(
+            f"{records:,} records from snapshot {snapshot.id} are in {options.output}", file=sys.stderr
+        )
     file = local_file(options, file, "result", "table")
     _refuse_a_search(file)
     _refuse_to_overwrite(file, options.output)
@@ -600,14 +612,23 @@ def _part(text: str) -> tuple[int, int]:
     return int(match[1]), int(match[2])
 
 
-def _file_and_around(options: Options) -> tuple[str, str | list[str] | None]:
-    """--around takes one word or two, so argparse gives it a FILE that follows them too."""
-    file, around = options.file, options.around or []
-    if file is None and len(around) > 1 and not re.match(r"[-+]?[0-9.]+ *[a-zµ]*$", around[-1]):
-        *around, file = around
-    if file is None:
-        raise InputError("name the FILE whose events to fetch")
-    return file, around[0] if len(around) == 1 else around or None
+def _events_or_file(words: list[str]) -> list[list[int]] | str:
+    if all(re.fullmatch(r"[0-9]+:[0-9]+", word) for word in words):
+        return [[*map(int, word.split(":"))] for word in words]
+    if len(words) > 1:
+        raise InputError(_HOW_TO_NAME_EVENTS)
+    return words[0]
+
+
+def _names_and_around(options: Options) -> tuple[list[str], str | list[str] | None]:
+    """--around takes one word or two, so argparse gives it the names that follow them too."""
+    names, around = list(options.names), options.around or []
+    while not options.names and len(around) > 1 and not re.match(r"[-+]?[0-9.]+ *[a-zµ]*$", around[-1]):
+        *around, last = around
+        names.insert(0, last)
+    if not names:
+        raise InputError("name the FILE whose events to fetch, or each as RUN:EVENT")
+    return names, around[0] if len(around) == 1 else around or None
 
 
 def _refuse_a_search(path: str) -> None:

@@ -21,9 +21,10 @@ from corrow.origin import ORIGIN_KEY, Origin
 from corrow.sources.root import open_root
 
 _TYPES_KEY = "corrow_types"
+_BINS = "bins"  # The tree beside a TH1, TH2 or TH3.
 
 
-def write(draft: Path, tables: Iterator[pa.Table], origin: Callable[[], str]) -> None:
+def write(draft: Path, tables: Iterator[pa.Table], origin: Callable[[], str], histogram: Any = None) -> None:
     first = next(tables)
     if "raw" in first.column_names:
         _write_tree(draft, chain([first], tables), first.schema, [], origin)
@@ -40,23 +41,28 @@ def write(draft: Path, tables: Iterator[pa.Table], origin: Callable[[], str]) ->
                 writer.write_table(table.combine_chunks())
         waiting.seek(0)
         doubles = [name for name in integers if name in with_nulls - too_long]
-        _write_tree(draft, pa.ipc.open_stream(waiting), first.schema, doubles, origin)
+        _write_tree(draft, pa.ipc.open_stream(waiting), first.schema, doubles, origin, histogram)
 
 
 def _write_tree(
-    draft: Path, parts: Iterable[Any], schema: pa.Schema, doubles: list[str], origin: Callable[[], str]
+    draft: Path,
+    parts: Iterable[Any],
+    schema: pa.Schema,
+    doubles: list[str],
+    origin: Callable[[], str],
+    histogram: Any = None,
 ) -> None:
     uproot = require("uproot", "root")
     has_records = "raw" in schema.names
     said = Origin.from_json(origin())
-    output = said.output
+    name = "records" if has_records else _tree_name(said) if histogram is None else _BINS
     with (
         draft.open("r+b") as sink,
         uproot.recreate(sink, compression=None if has_records else uproot.ZLIB(1)) as file,
     ):
         types = {field.name: _branch_type(field.type) for field in schema}
         types |= dict.fromkeys(doubles, np.dtype(np.float64))
-        tree = file.mktree("records" if has_records else "pairs" if output == "rows" else output, types)
+        tree = file.mktree(name, types)
         for part in parts:
             # uproot copies a basket several times, which is slow once malloc takes fresh pages for each.
             for batch in pa.table(part).to_batches():
@@ -64,6 +70,8 @@ def _write_tree(
                     tree.extend(
                         {name: _branch(name, batch[name], name in doubles) for name in batch.schema.names}
                     )
+        if histogram is not None:
+            file["histogram"] = histogram
         file[ORIGIN_KEY] = origin()
         if doubles or _near_columns(said):
             file[_TYPES_KEY] = json.dumps({name: str(schema.field(name).type) for name in doubles})
@@ -89,8 +97,9 @@ def read_table(path: Path) -> pa.Table:
     with open_root(path) as file:
         if "records" in file:
             raise InputError(f"{path} holds fetched records, not pairs: give the file that the search saved")
-        branches = file["pairs"].arrays(library="np")
-        nears = _near_columns(Origin.from_json(str(file[ORIGIN_KEY])))
+        origin = Origin.from_json(str(file[ORIGIN_KEY]))
+        branches = file[_BINS if _BINS in file else _tree_name(origin)].arrays(library="np")
+        nears = _near_columns(origin)
         is_old = _TYPES_KEY not in file
         types = {} if is_old else json.loads(str(file[_TYPES_KEY]))
     for name, kind in types.items():
@@ -103,6 +112,10 @@ def read_table(path: Path) -> pa.Table:
             for name, values in branches.items()
         }
     )
+
+
+def _tree_name(origin: Origin) -> str:
+    return "pairs" if origin.output == "rows" else origin.output
 
 
 def _near_columns(origin: Origin) -> dict[str, str]:

@@ -1,0 +1,59 @@
+"""Commands that show what there is, and how it came about."""
+
+import json
+from collections.abc import Iterable
+from itertools import groupby
+from typing import Any
+
+from corrow.cli.commands import Commands, Options, connect
+
+_MOST_RANGES = 5
+
+
+def register(commands: Commands) -> None:
+    for name, handler in ("datasets", datasets), ("log", log):
+        commands.add(name, handler).add_argument("--json", action="store_true")
+
+
+def datasets(options: Options) -> None:
+    """List the datasets, with their runs, entries, times and bytes."""
+    from corrow.display import size
+
+    shown = {
+        "name": str,
+        "runs": int,
+        "entries": int,
+        "start": to_the_second,
+        "end": to_the_second,
+        "bytes": size,
+        "of": str,
+    }
+    show(options, connect(options).datasets(), shown)
+
+
+def log(options: Options) -> None:
+    """List each change and tag of the dataset: who made it, when and why."""
+    shown = {"time": to_the_second, "user": str, "action": str, "runs": _ranges, "snapshot": str}
+    show(options, connect(options).log(), shown | {"tag": str, "message": str})
+
+
+def show(options: Options, rows: list[dict[str, Any]], shown: dict[str, Any]) -> None:
+    """`shown` has the function that makes each key's cell."""
+    from corrow.display import text_table
+
+    cells = ([None if row[key] is None else cell(row[key]) for key, cell in shown.items()] for row in rows)
+    print(json.dumps(rows, indent=2) if options.json else text_table([*shown], cells))
+
+
+def to_the_second(nanos: int) -> str:
+    from corrow.times import iso
+
+    return iso(nanos).partition(".")[0] + "Z"
+
+
+def _ranges(runs: Iterable[int]) -> str:
+    spans = [
+        [run for _, run in some] for _, some in groupby(enumerate(sorted(runs)), lambda at: at[1] - at[0])
+    ]
+    texts = [f"{span[0]}-{span[-1]}" if len(span) > 1 else str(span[0]) for span in spans]
+    return ",".join(texts[:_MOST_RANGES]) + ",..." * (len(texts) > _MOST_RANGES)
