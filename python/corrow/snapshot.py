@@ -11,6 +11,7 @@ import pyarrow as pa
 from corrow import friends, histograms, picks, published, summaries, sweeps
 from corrow.atomic import PathLike
 from corrow.changes import revision_of
+from corrow.columns import described
 from corrow.connection import Connection, for_log
 from corrow.errors import InputError
 from corrow.good_runs import GoodRunLists, narrowed
@@ -100,6 +101,10 @@ class Snapshot:
     def describe_runs(self) -> list[Json]:
         """Each run's version, rows, times and columns."""
         return list(self.db.read("runs", snapshot=self.id)["runs"])
+
+    def describe(self) -> list[Json]:
+        """Each column's `name`, `type`, `min` and `max`, and the runs that it is `missing_in`."""
+        return described(self.db, self.id, self.describe_runs())
 
     def taken_back(self) -> list[int]:
         """The times before its watermark to which the runs have since been cut back, as by a trim.

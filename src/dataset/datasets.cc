@@ -9,6 +9,7 @@
 #include "load/late_checks.h"
 #include "load/loads.h"
 #include "load/publication.h"
+#include "load/stored_ranges.h"
 #include "membership/order.h"
 #include "publishing/names.h"
 #include "recovery/memo_writer.h"
@@ -159,6 +160,8 @@ void Datasets::add_operations(Api& api) {
   signed_change("unpublish", &dataset::unpublish);
   for (const char* name : {"untag", "delete", "expire", "unpublish"})
     api.actions.at(name).needs = Role::kAdmin;
+  api.actions["ranges"] = {
+      Role::kRead, std::bind_front(&dataset::stored_ranges, std::ref(context), std::ref(state.snapshots))};
   api.actions["log"] = {Role::kRead, std::bind_front(&dataset::report_log, std::ref(context))};
   api.actions["datasets"] = {Role::kRead,
                              [&context](const Caller&, const Json&) { return list_datasets(context); }};

@@ -24,6 +24,7 @@ Keys own_keys(const std::string& operation) {
   static const std::map<std::string, Keys> kKeys{
       {"snapshot", {"snapshot", "brief", "after"}},
       {"runs", {"snapshot", "brief", "taken_back", "changed_since"}},
+      {"ranges", {"snapshot", "from", "until"}},
       {"losses", {"snapshot", "run"}},
       {"tag", {"snapshot", "name", "message"}},
       {"untag", {"name", "message"}},

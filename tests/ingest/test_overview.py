@@ -6,11 +6,15 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import corrow
+import numpy as np
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from corrow import columns
 
 from tests.catalog.test_recovery import lose_the_catalog, restore
 from tests.friends.events import CALIBRATE, MS, events, scores
+from tests.waiting import eventually
 
 
 def time_of(run, row):
@@ -96,3 +100,37 @@ def test_datasets_and_friends_are_listed(cluster, db, dataset, cli, tmp_path):
     assert f"{dataset}.psd" in cli("datasets").stdout
     assert "first?[2J" in cli("log").stdout
     assert json.loads(cli("log", "--json").stdout) == db.log()
+
+
+def test_columns_are_described_as_their_snapshot_has_them(cluster, db, dataset, cli, monkeypatch):
+    def with_columns(run, **more):
+        return pa.table(events(run).to_pydict() | {"run": np.full(100, run)} | more)
+
+    monkeypatch.setattr(columns, "_ROWS_IN_STRETCH", 70)
+    count = np.arange(100)
+    db.load(with_columns(1, hits=count.astype(np.int16) - 5, psd=np.full(100, np.nan), tagged=count > 9))
+    db.load(with_columns(2, hits=count * 1.5, score=np.where(count == 3, -np.inf, count / 4)))
+    live = with_columns(3, energy=count * 1.0)
+    with db.open_run(3) as run:
+        early = run.append(live[:50], until=time_of(3, 50))
+        described = early.describe()
+        run.append(live[50:], until=time_of(3, 99) + 1)
+    assert {each["name"]: [*each.values()][1:] for each in described if each["name"] not in "xyz"} == {
+        "time": ["int64", time_of(1, 0), time_of(3, 49), []],
+        "run": ["uint32", 1, 3, []],
+        "event": ["uint64", 0, 99, []],
+        "energy": ["float64", 0, 49, []],
+        "hits": ["int16, float64", -5, 148.5, [3]],
+        "psd": ["float64", None, None, [2, 3]],
+        "tagged": ["bool", 0, 1, [2, 3]],
+        "score": ["float64", -np.inf, 24.75, [1, 3]],
+    }
+    eventually(
+        lambda: [each["segments"] for each in db.status()["datasets"] if each["name"] == dataset] == [3]
+    )
+    assert early.describe() == described  # Though its last segment now goes on beyond it.
+    assert "2-3" in cli("describe").stdout
+
+    with cluster.connect(f"{dataset}.own") as friend:
+        added = friend.add_columns(scores(1, range(7), own=1.0), of=early).describe()
+    assert added[-1] == {"name": "own", "type": "float64", "min": None, "max": None, "missing_in": []}

@@ -13,6 +13,9 @@ _MOST_RANGES = 5
 def register(commands: Commands) -> None:
     for name, handler in ("datasets", datasets), ("log", log):
         commands.add(name, handler).add_argument("--json", action="store_true")
+    parser = commands.add("describe", describe)
+    parser.add_argument("--snapshot", metavar="S", help="an id or a tag (default: the latest)")
+    parser.add_argument("--json", action="store_true")
 
 
 def datasets(options: Options) -> None:
@@ -29,6 +32,16 @@ def datasets(options: Options) -> None:
         "of": str,
     }
     show(options, connect(options).datasets(), shown)
+
+
+def describe(options: Options) -> None:
+    """List the columns of a snapshot, with their types and ranges, and the runs that lack them."""
+    columns = connect(options).snapshot(options.snapshot).describe()
+    for column in () if options.json else columns:
+        if column["name"] == "time":
+            column |= {end: to_the_second(column[end]) for end in ("min", "max")}
+    ends = dict.fromkeys(["min", "max"], lambda value: value)
+    show(options, columns, {"name": str, "type": str, **ends, "missing_in": _ranges})
 
 
 def log(options: Options) -> None:
