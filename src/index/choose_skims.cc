@@ -1,7 +1,179 @@
 #include "index/choose_skims.h"
 
-namespace corrow {
+#include <algorithm>
+#include <numeric>
+#include <ranges>
 
-ChosenSkims choose_skims(const Table& /*segment*/, ThreadPool* /*helpers*/) { return {}; }
+#include "index/skim_pairs.h"
+#include "index/skim_rows.h"
+#include "index/timeline.h"
+
+namespace corrow {
+namespace {
+
+// These are shares of a segment's rows.
+constexpr double kRoomOfSkims = 0.5;
+constexpr std::array kRoomOfPairs = {0.22, 0.04};  // By ladder.
+constexpr double kLongestList = 0.2;
+constexpr double kShortList = 1.0 / 24;  // Up to this, a list has the first claim on the room.
+constexpr double kShortestList = 1.0 / 4096;
+constexpr double kMostParents = 1.0 / 90;
+
+constexpr double kListStep = 0.35;  // Each list of a column has at most this share of the last.
+constexpr size_t kMostSkimsOfSegment = 64;
+constexpr Nanos kFollowingSpan = 3'000'000;
+
+// Proposes rules from a sample, each with a price. The cheapest get the room.
+class RuleChooser {
+ public:
+  RuleChooser(const Table& segment, SkimRules& rules)
+      : sample_(segment),
+        ladders_(find_ladders(sample_, rules.bounds)),
+        flags_(find_rare_bits(sample_, rules.bounds, ladders_)),
+        rules_(rules) {}
+
+  void choose() {
+    if (ladders_.empty()) ladders_.emplace_back();
+    for (const auto& [place, ladder] : std::views::enumerate(ladders_)) {
+      const bool is_likely = place == 0 || ladder.is_eventful;
+      add_lists(ladder, place == 0 ? 1 : is_likely ? 2 : 64);
+      if (is_likely && std::cmp_less(place, kRoomOfPairs.size())) add_pairs(ladder, kRoomOfPairs[place], place);
+    }
+    for (const RareBits& flags : flags_) add_lists(flags);
+    if (ladders_[0].levels() > 1) add_followers(ladders_[0]);
+
+    std::ranges::stable_sort(proposals_, {}, &Proposal::price);
+    double listed = 0;
+    for (Proposal& proposal : proposals_) {
+      if (rules_.all.size() == kMostSkimsOfSegment || listed + proposal.share > kRoomOfSkims) continue;
+      listed += proposal.share;
+      SkimRule& rule = rules_.all.emplace_back(proposal.rule);
+      rule.rows = set_without(proposal.rows), rule.prompts = set_without(proposal.prompts);
+      rule.delayed = set_without(proposal.delayed);
+    }
+  }
+
+ private:
+  using Boxes = std::vector<Box>;
+  struct Proposal {
+    double price;
+    double share;  // Or 0, if that is not known.
+    Boxes rows, prompts, delayed;
+    SkimRule rule;
+  };
+
+  static Boxes under(const SizeLadder& ladder, size_t level, bool or_huge = false) {
+    Boxes boxes;
+    if (level > 0) boxes.push_back(ladder.below(level));
+    if (or_huge && ladder.huge) boxes.push_back(ladder.huge_rows());
+    return boxes;
+  }
+
+  RowSet set_without(const Boxes& boxes) {
+    RowSet set;
+    for (auto [number, box] : std::views::zip(set.without, boxes)) {
+      number = std::ranges::find(rules_.boxes, box) - rules_.boxes.begin();
+      if (number == rules_.boxes.size()) rules_.boxes.push_back(box);
+    }
+    return set;
+  }
+
+  // `doubt` multiplies its price. `last` is the share of the column's last list.
+  void add_list(Boxes without, double share, double doubt, double& last) {
+    const double shortest = std::max(kShortestList, 64 / static_cast<double>(sample_.segment.rows));
+    if (share > std::min(kLongestList, last * kListStep) || last < shortest) return;
+    proposals_.emplace_back((share + shortest) * doubt, last = share, std::move(without));
+  }
+
+  void add_lists(const SizeLadder& ladder, double doubt) {
+    double last = 1, last_band = 1;
+    for (size_t level = 1; level < ladder.levels(); ++level) {
+      add_list(under(ladder, level), ladder.shares[level], doubt, last);
+      if (level < ladder.huge && ladder.band_shares[level] < ladder.shares[level] * kListStep)
+        add_list(under(ladder, level, /*or_huge=*/true), ladder.band_shares[level], doubt, last_band);
+    }
+  }
+
+  void add_lists(const RareBits& flags) {
+    double last = 1;
+    for (const auto& [bits, share] : flags.steps | std::views::reverse)
+      add_list({{flags.usual_in(bits)}}, share, 1.5, last);
+  }
+
+  void add_pairs(const SizeLadder& ladder, double room, ptrdiff_t place) {
+    for (const PairSkim& skim : choose_pair_skims(sample_, ladder, find_key(sample_, ladder), room))
+      proposals_.emplace_back(kShortList * static_cast<double>(place + 1), 0, under(ladder, skim.around_level),
+                              under(ladder, skim.prompt_level), under(ladder, skim.delayed_level, /*or_huge=*/true),
+                              skim.rule);
+  }
+
+  // The rows that are not like muons. Those are the largest, and what has a flag or another size that mostly
+  // comes with them.
+  Box unlike_muons(const SizeLadder& main) const {
+    auto top_of = [](const SizeLadder& ladder) -> size_t {
+      const auto top = std::ranges::find_if(ladder.shares, [](double share) { return share <= kMostParents; });
+      return std::min<size_t>(top - ladder.shares.begin(), ladder.levels() - 1);
+    };
+    const std::vector<SizeLadder::Rank> ranks = main.ranks(sample_, sample_.calm);
+    auto comes_with_largest = [&, top = top_of(main)](auto has) {
+      size_t rows = 0, largest = 0;
+      for (size_t at = 0; at < ranks.size(); ++at)
+        if (has(at)) ++rows, largest += ranks[at].level >= top;
+      return 4 * largest >= rows && static_cast<double>(rows) < kMostParents * static_cast<double>(ranks.size());
+    };
+    Box box = main.below(top_of(main));
+    for (const SizeLadder& other : ladders_ | std::views::drop(1)) {
+      const std::vector<SizeLadder::Rank> own = other.ranks(sample_, sample_.calm);
+      if (comes_with_largest([&, top = top_of(other)](size_t at) { return own[at].level >= top; }))
+        box.append_range(other.below(top_of(other)));
+    }
+    for (const RareBits& flags : flags_) {
+      const std::vector<uint64_t> words = sample_.words(flags.column, sample_.calm);
+      uint64_t bits = 0;
+      for (uint64_t left = flags.steps.back().bits; left != 0; left &= left - 1) {
+        const uint64_t bit = left & -left;
+        auto has = [&](size_t at) { return ((words[at] ^ flags.usual) & bit) != 0; };
+        if (std::ranges::any_of(std::views::iota(0UZ, words.size()), has) && comes_with_largest(has)) bits |= bit;
+      }
+      if (bits != 0) box.push_back(flags.usual_in(bits));
+    }
+    return box;
+  }
+
+  // Muons and what follows them at any distance, such as neutrons.
+  void add_followers(const SizeLadder& ladder) {
+    const Box others = unlike_muons(ladder);
+    const SkimRule rule{.span = kFollowingSpan};
+    proposals_.emplace_back(kShortList, 0, Boxes{}, Boxes{others}, Boxes{}, rule);
+  }
+
+  RowSample sample_;
+  std::vector<SizeLadder> ladders_;
+  std::vector<RareBits> flags_;
+  SkimRules& rules_;
+  std::vector<Proposal> proposals_;
+};
+
+}  // namespace
+
+ChosenSkims choose_skims(const Table& segment, ThreadPool* helpers) {
+  ChosenSkims chosen{{.bounds = bounds_of(segment, helpers)}};
+  if (segment.rows < kLeastSkimmedRows) return chosen;
+  RuleChooser(segment, chosen.rules).choose();
+  std::vector<std::vector<uint32_t>> rows = rows_by_rules(segment, chosen.rules, helpers);
+
+  // A burst makes a skim far longer than the sample foretold.
+  std::vector<size_t> kept;
+  auto room = static_cast<size_t>(kRoomOfSkims * static_cast<double>(segment.rows));
+  for (size_t skim = 0; skim < rows.size(); ++skim)
+    if (rows[skim].size() <= room) kept.push_back(skim), room -= rows[skim].size();
+  std::ranges::stable_sort(kept, {}, [&](size_t skim) { return rows[skim].size(); });
+  const std::vector<SkimRule> proposed = std::exchange(chosen.rules.all, {});
+  for (const size_t skim : kept) {
+    chosen.rules.all.push_back(proposed[skim]);
+    chosen.rows.push_back(std::move(rows[skim]));
+  }
+  return chosen;
+}
 
 }  // namespace corrow

@@ -36,17 +36,17 @@ struct RowSet {
   auto operator<=>(const RowSet&) const = default;
 };
 
-// A list has all the segment's rows that lie in `rows`. A skim of pairs has these of its rows, for each pair:
-// both members, and those in `rows` from `around` before the prompt to `around` after the delayed event.
+// A list has all the segment's rows that lie in `rows`. A skim of pairs has those of them that lie from
+// `around` before some pair's prompt to `around` after its delayed event.
 //
 // A pair is an event in `prompts`, and a later one in `delayed` that follows within `span`, lies within
-// `reach` and has an equal `key`. They may lie in any segments, so all rows near the ends are there too.
+// `reach` and has an equal `key`. If either lies in another segment, only `span` matters.
 struct SkimRule {
   static constexpr uint32_t kNoKey = UINT32_MAX;
   static constexpr Nanos kNone = -1;
 
-  Nanos span = kNone;    // In a list.
-  Nanos around = kNone;  // If it has only the members.
+  Nanos span = kNone;  // In a list.
+  Nanos around = 0;
   double reach = std::numeric_limits<double>::infinity();
   uint32_t key = kNoKey;
   uint32_t nan_is_close = 1;  // Whether a distance of NaN lies within `reach`.

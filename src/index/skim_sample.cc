@@ -1,0 +1,318 @@
+#include "index/skim_sample.h"
+
+#include <hwy/contrib/sort/vqsort.h>
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <map>
+#include <numeric>
+#include <ranges>
+
+#include "index/footer.h"
+#include "index/skim_rows.h"
+
+namespace corrow {
+namespace {
+
+constexpr size_t kRowsPerSample = 64;
+constexpr size_t kLeastSample = 1024;
+// A stretch of so many rows lies in a burst if it passes this many times as fast as usual.
+constexpr size_t kPacedRows = 512;
+constexpr uint64_t kBurstPace = 3;
+constexpr double kHastyGap = 1.0 / 16;  // Of the mean.
+
+// A size has a long tail: from its upper quartile, one value in 1,024 is this many times as far as the median.
+// A normal distribution has 3.6, and an exponential one 8.
+constexpr double kLongTail = 6;
+constexpr size_t kLeastSizeValues = 32;
+constexpr size_t kLeastRowsInLevel = 8;  // Of the sample.
+constexpr size_t kMostSizes = 6;         // In a ladder.
+constexpr double kAlike = 1.6;           // One more size may lengthen a ladder's levels so much.
+constexpr double kLeastHugeShare = 1.0 / 512;
+constexpr size_t kMostKeyValues = 256;
+
+template <class Out>
+std::vector<Out> sampled(const Column& column, std::span<const uint32_t> rows) {
+  std::vector<Out> values(rows.size());
+  visit_type(column.field.type, [&]<class T>(T) {
+    if constexpr (std::is_arithmetic_v<T> && (std::is_integral_v<T> || std::is_floating_point_v<Out>))
+      std::ranges::transform(rows, values.begin(),
+                             [all = column.values<T>()](uint32_t row) { return static_cast<Out>(+all[row]); });
+  });
+  return values;
+}
+
+std::vector<uint32_t> varying_columns(const RowSample& sample, std::span<const ValueLimits> bounds) {
+  const Positions positions(sample.segment);
+  std::vector<uint32_t> columns;
+  for (uint32_t column = kFirstSelectionColumn; column < bounds.size(); ++column) {
+    const Column& values = sample.segment.columns[column];
+    const ValueLimits& all = bounds[column];
+    if (values.field.type != Type::kAddress && !positions.has_column(values) &&
+        (is_float(values.field.type) ? all.low < all.high : ~(all.ones | all.zeros) != 0))
+      columns.push_back(column);
+  }
+  return columns;
+}
+
+// A column's values in the calm rows, the largest first.
+struct Spectrum {
+  Spectrum(const RowSample& sample, uint32_t its_column)
+      : column(its_column), values(sample.values(column, sample.calm)) {
+    hwy::VQSort(values.data(), values.size(), hwy::SortDescending());
+  }
+
+  double at(double share) const { return values[static_cast<size_t>(share * static_cast<double>(values.size()))]; }
+  size_t above(double limit) const {
+    return std::ranges::lower_bound(values, limit, std::greater()) - values.begin();
+  }
+
+  bool is_size(Type type) const {
+    size_t distinct = 1, run = 1, longest = 1;
+    for (size_t at = 1; at < values.size(); ++at) {
+      run = values[at] == values[at - 1] ? run + 1 : 1;
+      distinct += run == 1, longest = std::max(longest, run);
+    }
+    if (!is_float(type) && (distinct < kLeastSizeValues || 2 * longest > values.size())) return false;
+    const auto numbers = static_cast<double>(above(-INFINITY)) / static_cast<double>(values.size());
+    const double quartile = at(numbers / 4), tail = at(numbers / 1024);
+    return tail > 0 && tail - quartile > kLongTail * (quartile - at(numbers / 2));
+  }
+
+  // The share of a second population, far above the first and beyond a valley. A few of its rows are left
+  // out, so that its limit lies well above the first.
+  double huge_share() const {
+    std::vector<size_t> tails;  // By octaves.
+    for (double limit = at(1.0 / 8); limit > 0 && limit < values[0]; limit *= 2) tails.push_back(above(limit));
+    tails.push_back(0);
+    size_t valley = 0;
+    double deepest = 4;
+    for (size_t octave = 1; octave + 2 < tails.size(); ++octave) {
+      const double depth = static_cast<double>(tails[octave + 1]) /
+                           static_cast<double>(tails[octave] - tails[octave + 1] + kLeastRowsInLevel);
+      if (depth > deepest) deepest = depth, valley = octave;
+    }
+    if (valley == 0) return 0;
+    return static_cast<double>(std::min(tails[valley + 2], tails[valley + 1] * 19 / 20)) /
+           static_cast<double>(values.size());
+  }
+
+  uint32_t column;
+  std::vector<double> values;
+};
+
+void count_levels(const RowSample& sample, std::span<const uint32_t> rows, SizeLadder& ladder) {
+  const size_t levels = ladder.sizes[0].limits.size() + 1;
+  ladder.shares = ladder.band_shares = std::vector<double>(levels);
+  const double each = 1 / static_cast<double>(rows.size());
+  for (const auto [level, is_huge] : ladder.ranks(sample, rows))
+    ladder.shares[level] += each, ladder.band_shares[level] += is_huge ? 0 : each;
+  for (std::vector<double>* shares : {&ladder.shares, &ladder.band_shares})
+    std::partial_sum(shares->rbegin(), shares->rend(), shares->rbegin());
+}
+
+// A ladder, and the shares of rows by which each of its sizes has its limits.
+struct Family {
+  Family(const RowSample& sample, const Spectrum& first) {
+    const double least = kLeastRowsInLevel / static_cast<double>(first.values.size());
+    double huge = first.huge_share();
+    if (huge < kLeastHugeShare) huge = 0;
+    for (double share = (1 - huge) / 2; share > std::max(least, huge / 64); share /= 2) steps.push_back(huge + share);
+    if (huge > 0) ladder.huge = steps.size() + 1;
+    for (; huge > least; huge /= 4) steps.push_back(huge);
+    if (ladder.huge > steps.size()) ladder.huge.reset();
+    ladder = with(sample, first);
+    alone = ladder.band_shares;
+  }
+
+  SizeLadder with(const RowSample& sample, const Spectrum& spectrum) const {
+    SizeLadder wider = ladder;
+    wider.sizes.emplace_back(spectrum.column);
+    for (const double share : steps) wider.sizes.back().limits.push_back(spectrum.at(share));
+    count_levels(sample, sample.calm, wider);
+    return wider;
+  }
+
+  // By a few rows, whether the two columns have their largest values together.
+  bool may_take(const RowSample& sample, const Spectrum& spectrum) const {
+    const std::span rows = std::span(sample.calm).first(std::min(sample.calm.size(), kLeastSample));
+    const size_t level = std::min<size_t>(4, ladder.levels() - 1);
+    size_t large = 0, both = 0;
+    for (const auto [rank, value] : std::views::zip(ladder.ranks(sample, rows), sample.values(spectrum.column, rows)))
+      if (rank.level >= level) ++large, both += value > spectrum.at(steps[level - 1]);
+    return ladder.sizes.size() < kMostSizes && 3 * both > large;
+  }
+
+  bool take(const RowSample& sample, const Spectrum& spectrum) {
+    if (!may_take(sample, spectrum)) return false;
+    SizeLadder wider = with(sample, spectrum);
+    const size_t levels = std::min<size_t>(ladder.huge.value_or(ladder.levels()), 9);
+    double growth = 0;
+    for (size_t level = 1; level < levels; ++level) growth += (wider.band_shares[level] + 1e-4) / (alone[level] + 1e-4);
+    if (growth > kAlike * static_cast<double>(levels - 1)) return false;
+    ladder = std::move(wider);
+    return true;
+  }
+
+  SizeLadder ladder;
+  std::vector<double> steps;
+  std::vector<double> alone;  // The first size's `band_shares`.
+};
+
+bool is_eventful(const RowSample& sample, const SizeLadder& ladder) {
+  if (sample.hasty.empty()) return false;
+  SizeLadder hasty = ladder;
+  count_levels(sample, sample.hasty, hasty);
+  const double rows = static_cast<double>(std::min(sample.hasty.size(), sample.calm.size()));
+  for (size_t level = 1; level < ladder.levels(); ++level) {
+    const double usual = ladder.shares[level] * rows, seen = hasty.shares[level] * rows;
+    if (seen - usual > 5 * std::sqrt(seen + usual)) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+RowSample::RowSample(const Table& its_segment) : segment(its_segment) {
+  const std::span<const Nanos> times = this->times();
+  std::vector<uint64_t> lengths(times.size() / kPacedRows);
+  for (size_t at = 0; at < lengths.size(); ++at)
+    lengths[at] = time_between(times[at * kPacedRows], times[(at + 1) * kPacedRows - 1]);
+  // Most of a segment's rows may lie in a burst, and few stretches span a pause.
+  std::vector<uint64_t> sorted = lengths;
+  const auto usual = sorted.begin() + std::ssize(sorted) * 7 / 8;
+  std::ranges::nth_element(sorted, usual);
+  gap = static_cast<double>(*usual) / kPacedRows;
+
+  const size_t step = std::clamp<size_t>(times.size() / kLeastSample, 1, kRowsPerSample);
+  for (size_t first = 0; first + step <= times.size(); first += step) {
+    // Not evenly spaced, since a column may have a period.
+    const auto row = static_cast<uint32_t>(first + (first * 0x9E37'79B9'7F4A'7C15 >> 40) % step);
+    all.push_back(row);
+    if (lengths[std::min<size_t>(row / kPacedRows, lengths.size() - 1)] < *usual / kBurstPace) continue;
+    calm.push_back(row);
+    for (size_t next = std::max<size_t>(first, 1); next < first + step; ++next) {
+      if (static_cast<double>(time_between(times[next - 1], times[next])) > kHastyGap * gap) continue;
+      hasty.push_back(next);
+      break;
+    }
+  }
+}
+
+std::span<const Nanos> RowSample::times() const { return segment.columns[kTimeColumn].values<Nanos>(); }
+
+std::vector<double> RowSample::values(uint32_t column, std::span<const uint32_t> rows) const {
+  std::vector<double> values = sampled<double>(segment.columns[column], rows);
+  for (double& value : values) value = std::isnan(value) ? -INFINITY : value;
+  return values;
+}
+
+std::vector<uint64_t> RowSample::words(uint32_t column, std::span<const uint32_t> rows) const {
+  return sampled<uint64_t>(segment.columns[column], rows);
+}
+
+std::vector<SizeLadder::Rank> SizeLadder::ranks(const RowSample& sample, std::span<const uint32_t> rows) const {
+  std::vector<Rank> ranks(rows.size(), {.is_huge = huge.has_value()});
+  for (const auto& [column, limits] : sizes) {
+    for (auto [rank, value] : std::views::zip(ranks, sample.values(column, rows))) {
+      uint8_t level = 0;
+      for (const double limit : limits) level += value > limit;
+      rank.level = std::max(rank.level, level);
+      rank.is_huge = rank.is_huge && (level >= huge || value == -INFINITY);
+    }
+  }
+  return ranks;
+}
+
+Box SizeLadder::below(size_t level) const {
+  Box box;
+  for (const auto& [column, limits] : sizes) box.push_back({.high = limits[level - 1], .column = column});
+  return box;
+}
+
+Box SizeLadder::huge_rows() const {
+  Box box;
+  for (const auto& [column, limits] : sizes) box.push_back({.low = limits[huge.value() - 1], .column = column});
+  return box;
+}
+
+std::vector<SizeLadder> find_ladders(const RowSample& sample, std::span<const ValueLimits> bounds) {
+  std::vector<Family> families;
+  for (const uint32_t column : varying_columns(sample, bounds)) {
+    const Spectrum spectrum(sample, column);
+    if (spectrum.is_size(sample.segment.columns[column].field.type) &&
+        std::ranges::none_of(families, [&](Family& family) { return family.take(sample, spectrum); }))
+      families.emplace_back(sample, spectrum);
+  }
+  std::vector<SizeLadder> ladders;
+  for (Family& family : families) {
+    family.ladder.is_eventful = is_eventful(sample, family.ladder);
+    ladders.push_back(std::move(family.ladder));
+  }
+  std::ranges::stable_partition(ladders, &SizeLadder::is_eventful);
+  return ladders;
+}
+
+std::vector<RareBits> find_rare_bits(const RowSample& sample, std::span<const ValueLimits> bounds,
+                                     std::span<const SizeLadder> ladders) {
+  std::vector<RareBits> found;
+  for (const uint32_t column : varying_columns(sample, bounds)) {
+    auto has_column = [&](const SizeLadder& ladder) {
+      return std::ranges::contains(ladder.sizes, column, &SizeLadder::Size::column);
+    };
+    if (is_float(sample.segment.columns[column].field.type) || std::ranges::any_of(ladders, has_column)) continue;
+    const size_t bits = 8 * width(sample.segment.columns[column].field.type) - (bounds[column].low < 0);
+    std::vector<uint64_t> words = sample.words(column, sample.all);
+    RareBits rare{column};
+    std::vector<std::pair<size_t, uint64_t>> counts;
+    for (size_t place = 0; place < bits; ++place) {
+      const uint64_t bit = uint64_t{1} << place;
+      if (((bounds[column].ones | bounds[column].zeros) & bit) != 0) continue;
+      const size_t set = std::ranges::count_if(words, [&](uint64_t word) { return (word & bit) != 0; });
+      if (2 * set > words.size()) rare.usual |= bit;
+      counts.emplace_back(std::min(set, words.size() - set), bit);
+    }
+    std::ranges::sort(counts);
+    for (uint64_t so_far = 0; const auto& [count, bit] : counts) {
+      if (count > sample.all.size() / 4) break;
+      so_far |= bit;
+      std::erase_if(words, [&](uint64_t word) { return ((word ^ rare.usual) & bit) != 0; });
+      rare.steps.emplace_back(so_far, 1 - static_cast<double>(words.size()) / static_cast<double>(sample.all.size()));
+    }
+    if (!rare.steps.empty()) found.push_back(std::move(rare));
+  }
+  return found;
+}
+
+uint32_t find_key(const RowSample& sample, const SizeLadder& ladder) {
+  std::vector<uint32_t> earlier, later;
+  for (const uint32_t row : sample.hasty) earlier.push_back(row - 1);
+  const auto firsts = ladder.ranks(sample, earlier), seconds = ladder.ranks(sample, sample.hasty);
+  earlier.clear();
+  for (const auto [row, first, second] : std::views::zip(sample.hasty, firsts, seconds))
+    if (std::min(first.level, second.level) >= std::min<size_t>(2, ladder.levels() - 1) && !second.is_huge)
+      earlier.push_back(row - 1), later.push_back(row);
+  if (later.empty()) return SkimRule::kNoKey;
+
+  // Without positions, a key is all that can make pairs rare, so any will do.
+  const double each = 1 / static_cast<double>(later.size());
+  double best = Positions(sample.segment).exist() ? 0.05 + 4 * std::sqrt(each) : -1;
+  uint32_t key = SkimRule::kNoKey;
+  for (uint32_t column = kFirstSelectionColumn; column < sample.segment.columns.size(); ++column) {
+    const Type type = sample.segment.columns[column].field.type;
+    if (is_float(type) || type == Type::kAddress) continue;
+    std::map<uint64_t, std::array<double, 2>> shares;
+    double equal = 0, by_chance = 0;
+    for (const auto [first, second] : std::views::zip(sample.words(column, earlier), sample.words(column, later))) {
+      shares[first][0] += each, shares[second][1] += each, equal += first == second ? each : 0;
+      if (shares.size() > kMostKeyValues) break;
+    }
+    for (const auto [first, second] : shares | std::views::values) by_chance += first * second;
+    if (shares.size() > kMostKeyValues || by_chance > 0.6) continue;
+    if (const double excess = (equal - by_chance) / (1 - by_chance); excess > best) best = excess, key = column;
+  }
+  return key;
+}
+
+}  // namespace corrow

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <optional>
+
+#include "index/skim_rules.h"
+
+// What sort each of a segment's columns is, by a sample of its values. A wrong guess only costs time.
+namespace corrow {
+
+struct RowSample {
+  explicit RowSample(const Table& its_segment);
+
+  std::span<const Nanos> times() const;
+  // NaN counts as -infinity.
+  std::vector<double> values(uint32_t column, std::span<const uint32_t> rows) const;
+  std::vector<uint64_t> words(uint32_t column, std::span<const uint32_t> rows) const;
+
+  const Table& segment;
+  std::vector<uint32_t> all;
+  std::vector<uint32_t> calm;   // Those that lie in no burst.
+  std::vector<uint32_t> hasty;  // Another sample of calm rows: each follows the row before it very soon.
+  double gap = 0;               // The mean time between calm rows.
+};
+
+// Ever higher limits on some sizes that go together, such as an energy and a number of hits. A row's level
+// is the most limits that any of its sizes exceeds. Each level has about half the rows of the last.
+struct SizeLadder {
+  struct Size {
+    uint32_t column;
+    std::vector<double> limits;
+  };
+  struct Rank {
+    uint8_t level = 0;
+    bool is_huge = false;
+  };
+
+  size_t levels() const { return shares.size(); }
+  std::vector<Rank> ranks(const RowSample& sample, std::span<const uint32_t> rows) const;
+  Box below(size_t level) const;
+  Box huge_rows() const;
+
+  std::vector<Size> sizes;
+  // Muons may be many, and far larger than what a search takes for a delayed event. They begin at this level.
+  std::optional<size_t> huge;
+  std::vector<double> shares{1};       // Of the calm rows, at each level or above.
+  std::vector<double> band_shares{1};  // The same without the huge.
+  bool is_eventful = false;            // Its large events come soon after others more often than by chance.
+};
+
+// The eventful first.
+std::vector<SizeLadder> find_ladders(const RowSample& sample, std::span<const ValueLimits> bounds);
+
+// A column of integers, and its bits that seldom differ from their usual value.
+struct RareBits {
+  struct Step {
+    uint64_t bits;
+    double share;  // Of the rows in which any of them differs.
+  };
+
+  ValueLimits usual_in(uint64_t bits) const {
+    return {.ones = usual & bits, .zeros = ~usual & bits, .column = column};
+  }
+
+  uint32_t column = 0;
+  uint64_t usual = 0;
+  std::vector<Step> steps;  // Ever more of them, from the rarest.
+};
+
+std::vector<RareBits> find_rare_bits(const RowSample& sample, std::span<const ValueLimits> bounds,
+                                     std::span<const SizeLadder> ladders);
+
+// A column of few values, such as a module, that is equal in large events which come together.
+uint32_t find_key(const RowSample& sample, const SizeLadder& ladder);
+
+}  // namespace corrow
