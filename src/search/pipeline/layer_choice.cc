@@ -1,16 +1,178 @@
+// A role may take a skim in place of all rows only by this argument.
+//
+// 1. A set of rows is all but one or two boxes. If interval arithmetic shows that a cut fails throughout each
+//    box, every event that passes lies in the set. The segment's bounds go into that, so tables by run and by
+//    time are seen at this segment's own values.
+// 2. So a list has all the role's events if they lie in its set.
+// 3. A skim of pairs has the rows of its set around each of its pairs. Each pair of the search is one of those
+//    if the members lie in the rule's sets, the window within its span, and `where` demands its reach and
+//    key. That is only asked where both members lie in this segment: the rule covers all others by its span.
+//    Then the skim serves each role that lies in its set, and is looked at no further from a pair than
+//    `around`. Nothing but the search's own pairs may be judged by it, which rules out live time and shifts.
+// 4. An event of a class is one of a pair too, with the event that puts it there. So a skim of those pairs
+//    has all the events of a role that demands the class.
 #include "search/pipeline/layer_choice.h"
 
+#include <algorithm>
+
+#include "search/pipeline/cut_proof.h"
 #include "search/pipeline/plan.h"
 
 namespace corrow {
+namespace {
 
-struct LayerChooser::Demands {};
+constexpr Nanos kAnywhere = std::numeric_limits<Nanos>::max();
+// A veto's own layer is at hand unless it is this many times as long as the members'.
+constexpr uint64_t kHandyRatio = 4;
 
-LayerChooser::LayerChooser(const Plan& plan) : plan_(plan) {}
+// The column in which a test asks the members to be equal, if it does just that.
+std::optional<size_t> equal_column(const expr::Node& test, const Schema& schema) {
+  auto is_column = [](const expr::NodePtr& node) {
+    return node->op == expr::Op::kInput && node->input.source == expr::Source::kColumn;
+  };
+  if (test.op != expr::Op::kEqual || !std::ranges::all_of(test.operands, is_column)) return std::nullopt;
+  const expr::Input &one = test.operands[0]->input, &other = test.operands[1]->input;
+  const auto found = std::ranges::find(schema, one.name, &Field::name);
+  if (one.name != other.name || one.subject == other.subject || found == schema.end()) return std::nullopt;
+  return found - schema.begin();
+}
+
+}  // namespace
+
+struct LayerChooser::Demands {
+  struct OfRole {
+    CutProof cut;
+    Nanos around = kAnywhere;           // How far from a pair its events may bear on that.
+    std::vector<const Look*> partners;  // Of the classes that it demands.
+  };
+
+  explicit Demands(const Plan& plan) {
+    for (const Role& role : plan.roles) {
+      OfRole& own = roles.emplace_back(CutProof(role.cut, plan, columns));
+      for (const ClassPlan& each : plan.classes)
+        if (!own.cut.may_pass_with(expr::Source::kClass, each.name, {{0, 0}, false}, nullptr))
+          own.partners.push_back(&each.look);
+    }
+    const SearchSpec& search = plan.search();
+    if (!search.window || search.shifts || plan.request.output == SearchOutput::kLiveTime) return;
+    note_distances_from_pairs(plan);
+    // A cut flow counts the pairs that fail `where` too.
+    const expr::Expression asked = plan.request.output == SearchOutput::kCutFlow ? expr::Expression() : search.where;
+    where.emplace(asked, plan, columns);
+    for (const expr::Expression& test : asked.conjuncts())
+      if (const auto column = equal_column(test.root(), plan.schema())) keys.push_back(*column);
+    if (plan.position_columns) columns.append_range(*plan.position_columns);
+  }
+
+  void note_distances_from_pairs(const Plan& plan) {
+    roles[Plan::kPromptRole].around = roles[Plan::kDelayedRole].around = 0;
+    auto note = [&, least_dt = plan.search().window->low](const Look& look) {
+      const Nanos before = -look.from.offset - (look.from.anchor == expr::Subject::kDelayed ? least_dt : 0);
+      const Nanos after = look.to.offset - (look.to.anchor == expr::Subject::kPrompt ? least_dt : 0);
+      Nanos& around = roles[look.role].around;
+      around = std::max({around == kAnywhere ? 0 : around, before, after});
+    };
+    for (const VetoPlan& veto : plan.vetoes) std::ranges::for_each(veto.looks, note);
+    for (const NearPlan& near : plan.near) std::ranges::for_each(near.looks, note);
+  }
+
+  std::vector<uint32_t> columns;  // Of the plan, that any proof reads.
+  std::vector<OfRole> roles;
+  std::optional<CutProof> where;  // If skims of pairs may serve.
+  std::vector<uint32_t> keys;
+};
+
+// The proofs for one segment, each made once.
+class LayerChooser::Prover {
+ public:
+  Prover(const Plan& plan, const Demands& demands, const Schema& schema, const SkimRules& rules)
+      : plan_(plan),
+        demands_(demands),
+        rules_(rules),
+        known_(plan, demands.columns, schema, rules),
+        avoids_(demands.roles.size() * rules.boxes.size()),
+        has_pairs_(rules.all.size()) {}
+
+  bool has_events(size_t role) const { return demands_.roles[role].cut.may_pass(known_); }
+
+  bool serves(size_t skim, size_t role) {
+    const SkimRule& rule = rules_.all[skim];
+    if (rule.is_list()) return lies_in(role, rule.rows);
+    const Demands::OfRole& own = demands_.roles[role];
+    auto has_class = [&](const Look* look) { return has_class_pairs(rule, role, *look); };
+    return ((own.around <= rule.around && has_search_pairs(skim)) || std::ranges::any_of(own.partners, has_class)) &&
+           lies_in(role, rule.rows);
+  }
+
+ private:
+  bool lies_in(size_t role, const RowSet& set) {
+    return std::ranges::all_of(set.without, [&](uint16_t box) {
+      if (box == RowSet::kNoBox) return true;
+      std::optional<bool>& avoids = avoids_[role * rules_.boxes.size() + box];
+      if (!avoids) avoids = !demands_.roles[role].cut.may_pass_in(rules_.boxes[box], known_);
+      return *avoids;
+    });
+  }
+
+  bool has_search_pairs(size_t skim) {
+    const SkimRule& rule = rules_.all[skim];
+    std::optional<bool>& has = has_pairs_[skim];
+    if (!has)
+      has = demands_.where && plan_.search().window->high <= rule.span && demands_key(rule) &&
+            lies_in(Plan::kPromptRole, rule.prompts) && lies_in(Plan::kDelayedRole, rule.delayed) &&
+            demands_reach(rule);
+    return *has;
+  }
+
+  bool demands_key(const SkimRule& rule) const {
+    return rule.key == SkimRule::kNoKey ||
+           std::ranges::any_of(demands_.keys, [&](uint32_t key) { return known_.stored(key) == rule.key; });
+  }
+
+  bool demands_reach(const SkimRule& rule) const {
+    if (rule.reach == INFINITY) return true;
+    auto is_known = [&](size_t axis) { return known_.stored(axis) != KnownColumns::kUnknown; };
+    return plan_.position_columns && std::ranges::all_of(*plan_.position_columns, is_known) &&
+           !demands_.where->may_pass_with(expr::Source::kDistance, "", {{rule.reach, INFINITY}, !rule.nan_is_close},
+                                          &known_);
+  }
+
+  // At the same time, either may be the later.
+  bool has_class_pairs(const SkimRule& rule, size_t role, const Look& look) {
+    auto has = [&](Nanos span, size_t prompt, size_t delayed) {
+      return span < 0 || (span <= rule.span && lies_in(prompt, rule.prompts) && lies_in(delayed, rule.delayed));
+    };
+    return rule.reach == INFINITY && rule.key == SkimRule::kNoKey && has(-look.from.offset, look.role, role) &&
+           has(look.to.offset, role, look.role);
+  }
+
+  const Plan& plan_;
+  const Demands& demands_;
+  const SkimRules& rules_;
+  const KnownColumns known_;
+  std::vector<std::optional<bool>> avoids_;     // By role, then box.
+  std::vector<std::optional<bool>> has_pairs_;  // By skim.
+};
+
+LayerChooser::LayerChooser(const Plan& plan)
+    : plan_(plan), demands_(plan.request.skims ? std::make_unique<const Demands>(plan) : nullptr) {}
 LayerChooser::~LayerChooser() = default;
 
-std::vector<RoleLayers> LayerChooser::choose(const SegmentIndex& /*index*/) const {
-  return std::vector<RoleLayers>(plan_.roles.size());
+std::vector<RoleLayers> LayerChooser::choose(const SegmentIndex& index) const {
+  std::vector<RoleLayers> chosen(plan_.roles.size());
+  if (!demands_ || index.skims.bounds.empty()) return chosen;
+  Prover prover(plan_, *demands_, index.schema, index.skims);
+  uint32_t of_members = 0;
+  for (size_t role = 0; role < chosen.size(); ++role) {
+    RoleLayers& own = chosen[role];
+    own.has_events = prover.has_events(role);
+    for (size_t skim = 0; skim < index.skims.all.size() && own.layer == 0; ++skim)
+      if (!own.has_events || prover.serves(skim, role)) own.layer = skim + 1;
+    const uint64_t entries = index.layers[own.layer].entries;
+    if (plan_.is_member(role) && (role == 0 || entries > index.layers[of_members].entries)) of_members = own.layer;
+    own.at_hand = entries > kHandyRatio * index.layers[of_members].entries ? of_members : own.layer;
+  }
+  return chosen;
 }
 
 }  // namespace corrow

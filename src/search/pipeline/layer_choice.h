@@ -31,6 +31,7 @@ class LayerChooser {
 
  private:
   struct Demands;
+  class Prover;
 
   const Plan& plan_;
   std::unique_ptr<const Demands> demands_;

@@ -1,0 +1,133 @@
+#include "search/pipeline/cut_proof.h"
+
+#include <algorithm>
+
+#include "expr/function_ranges.h"
+#include "index/joined.h"
+#include "search/pipeline/plan.h"
+#include "search/spec/implication.h"
+
+namespace corrow {
+namespace {
+
+bool keeps_values(Type planned, Type stored, const ValueLimits& bounds) {
+  if (planned == stored || is_float(stored)) return true;
+  return bounds.high < expr::kExactInFloat && bounds.low > (planned == Type::kUInt64 ? -1 : -expr::kExactInFloat);
+}
+
+// A calibration may hold only within the volume, as `energy / (1 - (r / 20 m)**2)` does. Where `r < 5 m` must
+// hold too, `r` is `min(r, 5 m)`, and in that form interval arithmetic sees the limit.
+std::vector<expr::Expression> with_lengths_limited(std::vector<expr::Expression> conjuncts) {
+  using enum expr::Op;
+  for (size_t place = 0; place < conjuncts.size(); ++place) {
+    const expr::Expression limit = conjuncts[place];
+    const expr::Node& test = limit.root();
+    if ((test.op != kLess && test.op != kLessEqual) || test.operands[1]->op != kNumber) continue;
+    const expr::Expression length(test.operands[0]);
+    const expr::Node& root = length.root();
+    if (root.op != kSqrt &&
+        (root.op != kInput || (root.input.source != expr::Source::kR && root.input.source != expr::Source::kRho)))
+      continue;
+    auto is_length = [&](const expr::NodePtr& node) {
+      return node->op == root.op && node->size == root.size && is_same(expr::Expression(node), length);
+    };
+    auto has_length = [&](this auto self, const expr::NodePtr& node) -> bool {
+      return is_length(node) || std::ranges::any_of(node->operands, self);
+    };
+    for (expr::Expression& other : conjuncts) {
+      if (&other == &conjuncts[place] || !has_length(other.shared_root())) continue;
+      other = expr::with_parts_replaced(other, [&](const expr::Expression& part) {
+        return !is_length(part.shared_root())
+                   ? std::nullopt
+                   : std::optional(expr::Expression::of(kMin, {part, expr::Expression(test.operands[1])}));
+      });
+    }
+    break;
+  }
+  return conjuncts;
+}
+
+}  // namespace
+
+KnownColumns::KnownColumns(const Plan& plan, std::span<const uint32_t> wanted, const Schema& stored,
+                           const SkimRules& rules)
+    : schema_(stored), rules_(rules), stored_(plan.schema().size(), kUnknown) {
+  for (const uint32_t column : wanted) {
+    const Field& field = plan.schema()[column];
+    if (plan.is_nullable(column) || (plan.timeline->joined && plan.timeline->joined->shown(field.name) != field.name))
+      continue;
+    const size_t own = column < stored.size() && stored[column].name == field.name
+                           ? column
+                           : std::ranges::find(stored, field.name, &Field::name) - stored.begin();
+    if (own < stored.size() && keeps_values(field.type, stored[own].type, rules.bounds[own])) stored_[column] = own;
+  }
+}
+
+expr::Estimate KnownColumns::within(uint32_t stored_column, const Box& box) const {
+  ValueLimits all = rules_.bounds[stored_column];
+  for (const ValueLimits& limits : box) {
+    if (limits.column != stored_column) continue;
+    all.low = std::max(all.low, limits.low), all.high = std::min(all.high, limits.high);
+    all.ones |= limits.ones, all.zeros |= limits.zeros, all.has_nan &= limits.has_nan;
+  }
+  if (all.ones == 0 && all.zeros == 0) return {expr::widened({all.low, all.high}), all.has_nan != 0};
+  // It is an integer, and not negative.
+  const Type type = schema_[stored_column].type;
+  const uint64_t bits = ~all.zeros & ~uint64_t{0} >> (64 - 8 * width(type));
+  return {.range = expr::widened({std::max(all.low, static_cast<double>(all.ones)),
+                                  std::min(all.high, static_cast<double>(bits))}),
+          .nan = false,
+          .is_no_bool = type != Type::kBool,
+          .ones = all.ones,
+          .bits = bits};
+}
+
+CutProof::CutProof(const expr::Expression& cut, const Plan& plan, std::vector<uint32_t>& wanted) {
+  for (expr::Expression& part : with_lengths_limited(cut.conjuncts())) {
+    Conjunct& conjunct = conjuncts_.emplace_back(expr::Estimator(std::move(part)));
+    for (const expr::Input& input : conjunct.estimator.inputs()) {
+      const size_t column = std::ranges::find(plan.schema(), input.name, &Field::name) - plan.schema().begin();
+      const bool is_column = input.source == expr::Source::kColumn && column < plan.schema().size();
+      conjunct.columns.push_back(is_column ? column : KnownColumns::kUnknown);
+      if (is_column && !std::ranges::contains(wanted, column)) wanted.push_back(column);
+    }
+  }
+}
+
+expr::Estimate CutProof::value_of(const Conjunct& conjunct, size_t input, const Box& box,
+                                  const KnownColumns* known) {
+  const uint32_t column = known ? known->stored(conjunct.columns[input]) : KnownColumns::kUnknown;
+  if (column != KnownColumns::kUnknown) return known->within(column, box);
+  const expr::Input& unknown = conjunct.estimator.inputs()[input];
+  expr::Estimate value = expr::possible_values(unknown);
+  if (unknown == expr::Input::dt()) value.range.low = 0;
+  return value;
+}
+
+bool CutProof::may_pass(const KnownColumns& known) const {
+  return std::ranges::all_of(conjuncts_, [&](const Conjunct& conjunct) {
+    return conjunct.estimator([&](size_t input) { return value_of(conjunct, input, {}, &known); }).can_be(true);
+  });
+}
+
+bool CutProof::may_pass_in(const Box& box, const KnownColumns& known) const {
+  return std::ranges::all_of(conjuncts_, [&](const Conjunct& conjunct) {
+    auto is_limited = [&](uint32_t column) {
+      return std::ranges::contains(box, known.stored(column), &ValueLimits::column);
+    };
+    return std::ranges::none_of(conjunct.columns, is_limited) ||
+           conjunct.estimator([&](size_t input) { return value_of(conjunct, input, box, &known); }).can_be(true);
+  });
+}
+
+bool CutProof::may_pass_with(expr::Source source, std::string_view name, const expr::Estimate& value,
+                             const KnownColumns* known) const {
+  auto is_given = [&](const expr::Input& input) { return input.source == source && input.name == name; };
+  return std::ranges::all_of(conjuncts_, [&](const Conjunct& conjunct) {
+    const std::vector<expr::Input>& inputs = conjunct.estimator.inputs();
+    auto given = [&](size_t input) { return is_given(inputs[input]) ? value : value_of(conjunct, input, {}, known); };
+    return std::ranges::none_of(inputs, is_given) || conjunct.estimator(given).can_be(true);
+  });
+}
+
+}  // namespace corrow

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <span>
+#include <vector>
+
+#include "expr/estimate.h"
+#include "index/skim_rules.h"
+
+namespace corrow {
+
+struct Plan;
+
+// What a segment's rules say of the columns that a plan reads. It says nothing of a friend's column, of a
+// moved position, or of values that the plan's type would change.
+class KnownColumns {
+ public:
+  static constexpr uint32_t kUnknown = UINT32_MAX;
+
+  // `wanted` are columns of the plan.
+  KnownColumns(const Plan& plan, std::span<const uint32_t> wanted, const Schema& stored, const SkimRules& rules);
+
+  // Its number in the segment, or kUnknown.
+  uint32_t stored(uint32_t column) const { return column == kUnknown ? kUnknown : stored_[column]; }
+  // Holds its value in each row of the box. The column is known.
+  expr::Estimate within(uint32_t stored_column, const Box& box) const;
+
+ private:
+  const Schema& schema_;
+  const SkimRules& rules_;
+  absl::InlinedVector<uint32_t, 32> stored_;
+};
+
+// A cut, made ready to be tried on boxes by interval arithmetic. It errs only toward "may pass".
+class CutProof {
+ public:
+  // Adds the columns that it reads to `wanted`.
+  CutProof(const expr::Expression& cut, const Plan& plan, std::vector<uint32_t>& wanted);
+
+  bool may_pass(const KnownColumns& known) const;
+  // These two are asked only if it may pass at all, and try just the conjuncts that they bear on.
+  bool may_pass_in(const Box& box, const KnownColumns& known) const;
+  bool may_pass_with(expr::Source source, std::string_view name, const expr::Estimate& value,
+                     const KnownColumns* known) const;
+
+ private:
+  struct Conjunct {
+    expr::Estimator estimator;
+    absl::InlinedVector<uint32_t, 4> columns;  // In the plan, for each input.
+  };
+
+  static expr::Estimate value_of(const Conjunct& conjunct, size_t input, const Box& box, const KnownColumns* known);
+
+  std::vector<Conjunct> conjuncts_;
+};
+
+}  // namespace corrow
