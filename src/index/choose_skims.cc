@@ -13,7 +13,7 @@ namespace {
 
 // These are shares of a segment's rows.
 constexpr double kRoomOfSkims = 0.5;
-constexpr std::array kRoomOfPairs = {0.22, 0.04};  // By ladder.
+constexpr std::array kRoomOfPairs = {0.28, 0.04};  // By ladder.
 constexpr double kLongestList = 0.2;
 constexpr double kShortList = 1.0 / 24;  // Up to this, a list has the first claim on the room.
 constexpr double kShortestList = 1.0 / 4096;
@@ -36,7 +36,7 @@ class RuleChooser {
     if (ladders_.empty()) ladders_.emplace_back();
     for (const auto& [place, ladder] : std::views::enumerate(ladders_)) {
       const bool is_likely = place == 0 || ladder.is_eventful;
-      add_lists(ladder, place == 0 ? 1 : is_likely ? 2 : 64);
+      add_lists(ladder, place == 0 ? 1 : is_likely ? 12 : 64);
       if (is_likely && std::cmp_less(place, kRoomOfPairs.size())) add_pairs(ladder, kRoomOfPairs[place], place);
     }
     for (const RareBits& flags : flags_) add_lists(flags);
@@ -102,7 +102,7 @@ class RuleChooser {
 
   void add_pairs(const SizeLadder& ladder, double room, ptrdiff_t place) {
     for (const PairSkim& skim : choose_pair_skims(sample_, ladder, find_key(sample_, ladder), room))
-      proposals_.emplace_back(kShortList * static_cast<double>(place + 1), 0, under(ladder, skim.around_level),
+      proposals_.emplace_back((place == 0 ? kShortList : 4 * kLongestList), 0, under(ladder, skim.around_level),
                               under(ladder, skim.prompt_level), under(ladder, skim.delayed_level, /*or_huge=*/true),
                               skim.rule);
   }
@@ -114,17 +114,19 @@ class RuleChooser {
       const auto top = std::ranges::find_if(ladder.shares, [](double share) { return share <= kMostParents; });
       return std::min<size_t>(top - ladder.shares.begin(), ladder.levels() - 1);
     };
+    const std::vector<double>& limits = main.sizes[0].limits;
+    const size_t top = std::max<size_t>(top_of(main), std::ranges::upper_bound(limits, 2.5 * main.scale) - limits.begin());
     const std::vector<SizeLadder::Rank> ranks = main.ranks(sample_, sample_.calm);
-    auto comes_with_largest = [&, top = top_of(main)](auto has) {
+    auto comes_with_largest = [&](auto has) {
       size_t rows = 0, largest = 0;
       for (size_t at = 0; at < ranks.size(); ++at)
         if (has(at)) ++rows, largest += ranks[at].level >= top;
       return 4 * largest >= rows && static_cast<double>(rows) < kMostParents * static_cast<double>(ranks.size());
     };
-    Box box = main.below(top_of(main));
+    Box box = main.below(top);
     for (const SizeLadder& other : ladders_ | std::views::drop(1)) {
       const std::vector<SizeLadder::Rank> own = other.ranks(sample_, sample_.calm);
-      if (comes_with_largest([&, top = top_of(other)](size_t at) { return own[at].level >= top; }))
+      if (comes_with_largest([&, least = top_of(other)](size_t at) { return own[at].level >= least; }))
         box.append_range(other.below(top_of(other)));
     }
     for (const RareBits& flags : flags_) {
@@ -144,7 +146,9 @@ class RuleChooser {
   void add_followers(const SizeLadder& ladder) {
     const Box others = unlike_muons(ladder);
     const SkimRule rule{.span = kFollowingSpan};
-    proposals_.emplace_back(kShortList, 0, Boxes{}, Boxes{others}, Boxes{}, rule);
+    for (const size_t level : {ladder.level_with(1.0 / 8), 0UZ})
+      proposals_.emplace_back(kShortList / 2, 0, under(ladder, level), Boxes{others},
+                              under(ladder, level), rule);
   }
 
   RowSample sample_;

@@ -16,41 +16,56 @@ namespace pair_cells {
 namespace {
 
 constexpr size_t kLevels = 10;
-// As shares of the median distance between two events. After these comes any distance.
-constexpr std::array kReaches = {0.045, 0.07, 0.1, 0.15, 0.23, 0.34, 0.5, 0.77};
+// A usual limit on the distance is so many mm, or in a small detector this share of that between any two events.
+constexpr double kUsualReach = 1500, kUsualShare = 0.4;
+// In multiples of it. After these comes any distance.
+constexpr std::array kReaches = {0.25, 0.42, 0.65, 0.9, 1.2, 1.5, 2.1, 3.2};
 constexpr std::array<Nanos, 8> kSpans = {8'000,   64'000,    160'000,   320'000,
                                          720'000, 1'500'000, 3'000'000, 6'500'000};
-constexpr Nanos kUsualVeto = 3'000'000;  // Vetoes on common events seldom reach further from a pair.
+// How far from a pair vetoes on common events look: 1.5 times its span, within these. Those on all events, as
+// after an outer detector's triggers, look for at least the first.
+constexpr Nanos kShortVeto = 1'500'000, kLongVeto = 3'000'000;
 
-enum Axis : uint8_t { kPrompt, kDelayed, kKey, kReach, kSpan, kAxes };
+enum Axis : uint8_t { kPrompt, kDelayed, kKey, kReach, kSpan, kAround, kAxes };
+// What a skim has beside the members: nothing, the events that are nearly as large, or all.
+enum Around : uint8_t { kNone, kLarge, kAll, kArounds };
 using Corner = std::array<size_t, kAxes>;
-constexpr Corner kExtents = {kLevels, kLevels, 2, kReaches.size() + 1, kSpans.size()};
+constexpr Corner kExtents = {kLevels, kLevels, 2, kReaches.size() + 1, kSpans.size(), kArounds};
 constexpr size_t kClosenesses = kExtents[kKey] * kExtents[kReach];
 constexpr Corner kStrides = {kLevels * kClosenesses * kSpans.size(), kClosenesses* kSpans.size(),
-                             kExtents[kReach] * kSpans.size(), kSpans.size(), 1};
-constexpr size_t kCells = kLevels * kStrides[kPrompt];
+                             kExtents[kReach] * kSpans.size(), kSpans.size(), 1, kLevels * kLevels * kClosenesses * kSpans.size()};
+constexpr size_t kCells = kArounds * kStrides[kAround];
 using Cells = std::vector<float>;
 
 constexpr size_t kSamplesOfLevel = 768;
 constexpr size_t kMostNeighbours = 48;
 
-// How likely a search is to have each limit, by level or as above.
-constexpr std::array<float, kLevels> kByPrompt = {0.1, 0.4, 1, 1.5, 1.5, 1, 0.6, 0.3, 0.15, 0.1};
-constexpr std::array<float, kLevels> kByDelayed = {0.05, 0.3, 0.7, 1, 1.5, 1.5, 1.5, 1.2, 0.7, 0.3};
-constexpr std::array<float, kExtents[kReach]> kByReach = {0.4, 0.8, 1, 1, 1, 1, 1, 0.6, 0.5};
-constexpr std::array<float, kSpans.size()> kBySpan = {0.3, 0.15, 0.4, 0.7, 0.7, 2, 0.7, 0.15};
+double P(const char* n, double v) { return getenv(n) ? atof(getenv(n)) : v; }
+const size_t kMostSkims = P("MOST", 8);
+// A skim must lower the mean root of a search's cost by this, for each share of the rows that it takes.
+const float kLeastGain = P("GAIN", 0.1);
+const float kPriceOfPlace = P("PRICE", 0.1);  // As a share of the rows. So the first skims are wide.
 
+// How likely a search is to have each limit.
+const std::array<float, kArounds> kByAround = {1, 2, (float)P("AROUND", 1)};
+// What it costs a search to look elsewhere for the events around its pairs, in rows of a skim.
+const float kCostOfLooks = P("LOOKS", 0.3);
+constexpr std::array<float, kExtents[kReach]> kByReach = {0.3, 0.5, 0.8, 1.3, 1.6, 1.3, 0.7, 0.2, 0.4};
+constexpr std::array<float, kSpans.size()> kBySpan = {0.25, 0.1, 0.4, 0.7, 0.6, 2.2, 0.5, 0.1};
+
+const float kEx = P("EX", 0.5);
+float root(float v) { return std::pow(v, kEx); }
 size_t along(Axis axis, size_t cell) { return cell / kStrides[axis] % kExtents[axis]; }
 size_t level_of(Axis member, size_t cell) { return kLevels - 1 - along(member, cell); }
 size_t place_of(SizeLadder::Rank rank) { return kLevels - 1 - std::min<size_t>(rank.level, kLevels - 1); }
 
 void add_up(Axis axis, Cells& cells) {
   const size_t stride = kStrides[axis], whole = stride * kExtents[axis];
-  for (size_t first = 0; first < kCells; first += whole)
+  for (size_t first = 0; first < cells.size(); first += whole)
     for (size_t cell = first + stride; cell < first + whole; ++cell) cells[cell] += cells[cell - stride];
 }
 
-// Calls `visit` with the first cell of each run of spans within the corner.
+// Calls `visit` with the first cell of each run of spans within the corner, at kNone.
 void for_runs(size_t corner, auto visit) {
   for (size_t prompt = 0; prompt <= along(kPrompt, corner); ++prompt)
     for (size_t delayed = 0; delayed <= along(kDelayed, corner); ++delayed)
@@ -67,22 +82,25 @@ class Chooser {
         ladder_(ladder),
         positions_(sample.segment),
         key_(key),
+        levels_(std::min(kLevels, ladder.huge.value_or(ladder.levels()))),
+        by_prompt_(threshold_weights(P("PC", 0.33), P("PS", 0.55))),
+        by_delayed_(threshold_weights(P("DC", 0.7), P("DS", 0.7))),
         ranks_(ladder.ranks(sample, sample.calm)),
         fixed_cost_(1.0F / 1024 + 512 / static_cast<float>(sample.segment.rows)) {
     if (positions_.exist()) measure_distances();
     for (const Axis member : {kPrompt, kDelayed}) count_members(member);
   }
 
-  // With the events around them that are nearly as large as the members, or else with all.
-  void choose(bool with_all_around, size_t most, double room, std::vector<PairSkim>& chosen) const {
+  std::vector<PairSkim> choose(double room) const {
     Cells shares(kCells), weights(kCells), costs(kCells);
     for (size_t cell = 0; cell < kCells; ++cell) {
       if (weights[cell] = weight_of(cell); weights[cell] == 0) continue;
-      shares[cell] = share_of(cell, skim_at(cell, with_all_around));
-      costs[cell] = std::sqrt(with_all_around ? 0.3F : cost_without(cell));
+      shares[cell] = share_of(cell);
+      costs[cell] = root(cost_without(cell) + (along(kAround, cell) == kNone ? 0 : kCostOfLooks));
     }
+    const float all_weight = std::reduce(weights.begin(), weights.end());
     // A gain only falls as others are chosen, so one that is still the best when it is worked out again is.
-    std::vector<std::pair<float, size_t>> gains;
+    std::vector<std::pair<float, size_t>> worths;
     for (size_t cell = 0; cell < kCells; ++cell) {
       auto has_hardly_fewer = [&](Axis axis) {
         const size_t wider = cell + kStrides[axis];
@@ -90,45 +108,65 @@ class Chooser {
                shares[wider] + fixed_cost_ < 1.2F * (shares[cell] + fixed_cost_);
       };
       if (weights[cell] > 0 && shares[cell] < room &&
-          std::ranges::none_of(std::array{kPrompt, kDelayed, kKey, kReach, kSpan}, has_hardly_fewer))
-        gains.emplace_back(INFINITY, cell);
+          std::ranges::none_of(std::array{kAround, kPrompt, kDelayed, kKey, kReach, kSpan}, has_hardly_fewer))
+        worths.emplace_back(INFINITY, cell);
     }
-    std::ranges::make_heap(gains);
-    while (!gains.empty() && most > 0) {
-      std::ranges::pop_heap(gains);
-      const size_t corner = gains.back().second, spans = along(kSpan, corner) + 1;
-      gains.pop_back();
+    std::ranges::make_heap(worths);
+    std::vector<PairSkim> chosen;
+    while (!worths.empty() && chosen.size() < kMostSkims) {
+      std::ranges::pop_heap(worths);
+      const size_t corner = worths.back().second, spans = along(kSpan, corner) + 1;
+      worths.pop_back();
       if (shares[corner] > room) continue;
-      const float own = std::sqrt(shares[corner] + fixed_cost_);
+      auto for_served = [&](auto visit) {
+        for (size_t around = 0; around < kArounds; ++around) {
+          const float own = root(shares[corner] + fixed_cost_ + (around > along(kAround, corner) ? kCostOfLooks : 0));
+          for_runs(corner, [&](size_t first) { visit(first + around * kStrides[kAround], own); });
+        }
+      };
       std::array<float, kSpans.size()> by_span{};  // All of them, since that takes vectors.
-      for_runs(corner, [&](size_t first) {
+      for_served([&](size_t first, float own) {
         for (size_t span = 0; span < by_span.size(); ++span)
           by_span[span] += weights[first + span] * std::max(costs[first + span] - own, 0.0F);
       });
-      // It takes rows, and one of the places that are left.
-      const float worth = std::reduce(by_span.begin(), by_span.begin() + static_cast<ptrdiff_t>(spans)) /
-                          (shares[corner] + price_(with_all_around));
-      if (worth == 0) continue;
-      if (!gains.empty() && worth < gains.front().first) {
-        gains.emplace_back(worth, corner);
-        std::ranges::push_heap(gains);
+      const float gain = std::reduce(by_span.begin(), by_span.begin() + static_cast<ptrdiff_t>(spans)) / all_weight;
+      if (gain < kLeastGain * (shares[corner] + 2 * fixed_cost_)) continue;
+      const float worth = gain / (shares[corner] + kPriceOfPlace);
+      if (!worths.empty() && worth < worths.front().first) {
+        worths.emplace_back(worth, corner);
+        std::ranges::push_heap(worths);
         continue;
       }
-      chosen.push_back(skim_at(corner, with_all_around));
-      room -= shares[corner], --most;
-      for_runs(corner, [&](size_t first) {
+      chosen.push_back(skim_at(corner));
+      room -= shares[corner];
+      for_served([&](size_t first, float own) {
         for (float& cost : std::span(costs).subspan(first, spans)) cost = std::min(cost, own);
       });
     }
+    return chosen;
   }
 
  private:
-  static float price_(bool with_all_around) { return with_all_around ? 0.08F : 0.08F; }
+  // How likely a member's threshold is to lie in each level: about `usual` times the ladder's scale, to
+  // within a factor of e to the `spread`, or now and then anywhere. Some cuts prove none.
+  std::array<float, kLevels> threshold_weights(double usual, double spread) const {
+    auto chance_below = [&](size_t level) {
+      if (level == 0) return 0.0;
+      if (level >= levels_) return 1.0;
+      const double ratio = ladder_.sizes[0].limits[level - 1] / (usual * ladder_.scale);
+      const double likely = ratio > 0 ? 1 / (1 + std::pow(ratio, -1.7 / spread)) : 0;
+      return P("Z", 0.06) + (1 - P("Z", 0.06)) * (0.92 * likely + 0.08 * static_cast<double>(level) / static_cast<double>(levels_));
+    };
+    std::array<float, kLevels> weights{};
+    for (size_t level = 0; level < levels_; ++level)
+      weights[level] = static_cast<float>(chance_below(level + 1) - chance_below(level));
+    return weights;
+  }
 
   void measure_distances() {
     std::vector<uint32_t> rows;
-    for (const auto [row, rank] : std::views::zip(sample_.calm, ranks_))
-      if (rank.level >= std::min<size_t>(3, ladder_.levels() - 1) && !rank.is_huge) rows.push_back(row);
+    for (const size_t least = ladder_.level_with(1.0 / 8); const auto [row, rank] : std::views::zip(sample_.calm, ranks_))
+      if (rank.level >= least && !rank.is_huge) rows.push_back(row);
     std::vector<double> squares;
     size_t nans = 0;
     for (size_t at = 1; at < std::min<size_t>(rows.size(), 2048); ++at) {
@@ -139,14 +177,14 @@ class Chooser {
     if (squares.empty()) return;
     const auto median = squares.begin() + std::ssize(squares) / 2;
     std::ranges::nth_element(squares, median);
-    usual_distance_ = std::sqrt(*median);
-    nan_is_close_ = nans < squares.size() / 256;
+    usual_reach_ = std::min(kUsualReach, kUsualShare * std::sqrt(*median));
+    nan_is_close_ = nans < squares.size() / 24;
   }
 
   size_t closeness_of(uint32_t row, uint32_t other) const {
     size_t reach = kReaches.size();
-    if (usual_distance_ > 0) {
-      const double share = std::sqrt(positions_.squared_distance(row, other)) / usual_distance_;
+    if (usual_reach_ > 0) {
+      const double share = std::sqrt(positions_.squared_distance(row, other)) / usual_reach_;
       if (!std::isnan(share) || nan_is_close_) reach = std::ranges::lower_bound(kReaches, share) - kReaches.begin();
     }
     const bool has_key = key_ != SkimRule::kNoKey && are_equal(sample_.segment.columns[key_], row, other);
@@ -193,7 +231,7 @@ class Chooser {
     std::array<std::vector<uint32_t>, kLevels> by_level;
     for (const auto [row, rank] : std::views::zip(sample_.calm, ranks_))
       if (member == kPrompt || !rank.is_huge) by_level[place_of(rank)].push_back(row);
-    Cells& cells = members_[member] = Cells(kCells);
+    Cells& cells = members_[member] = Cells(kStrides[kAround]);
     const size_t most = std::min(kSamplesOfLevel, ranks_.size() / 32 + 1);
     for (const auto& [own, rows] : std::views::enumerate(by_level)) {
       const size_t step = rows.size() / most + 1;
@@ -214,11 +252,11 @@ class Chooser {
   float weight_of(size_t cell) const {
     const size_t prompt = level_of(kPrompt, cell), delayed = level_of(kDelayed, cell);
     const bool by_key = along(kKey, cell) == 0, by_reach = along(kReach, cell) < kReaches.size();
-    if (std::max(prompt, delayed) >= ladder_.huge.value_or(ladder_.levels()) ||
-        (by_key && key_ == SkimRule::kNoKey) || (by_reach && usual_distance_ == 0))
+    if (std::max(prompt, delayed) >= levels_ ||
+        (by_key && key_ == SkimRule::kNoKey) || (by_reach && usual_reach_ == 0))
       return 0;
     const float closeness = by_key ? by_reach ? 8 * kByReach[along(kReach, cell)] : 60 : kByReach[along(kReach, cell)];
-    return kByPrompt[prompt] * kByDelayed[delayed] * kBySpan[along(kSpan, cell)] * closeness;
+    return by_prompt_[prompt] * by_delayed_[delayed] * kByAround[along(kAround, cell)] * kBySpan[along(kSpan, cell)] * closeness;
   }
 
   // Of a search that takes its members from lists, or from all rows, in rows of a skim.
@@ -229,21 +267,24 @@ class Chooser {
     return rarer + other / 2 + fixed_cost_;
   }
 
-  PairSkim skim_at(size_t cell, bool with_all_around) const {
+  PairSkim skim_at(size_t cell) const {
+    const size_t around = along(kAround, cell);
     const size_t prompt = level_of(kPrompt, cell), delayed = level_of(kDelayed, cell);
     const Nanos span = kSpans[along(kSpan, cell)];
     const size_t reach = along(kReach, cell);
     return {prompt,
             delayed,
-            with_all_around ? 0 : std::max<size_t>(std::min(prompt, delayed), 1) - 1,
+            around == kAll ? 0 : std::max(std::min(prompt, delayed), around) - around,
             {.span = span,
-             .around = with_all_around ? kUsualVeto : std::min(span * 3 / 2, kUsualVeto),
-             .reach = reach < kReaches.size() ? kReaches[reach] * usual_distance_ : INFINITY,
+             .around = around == kNone ? 0 : std::clamp(span * 3 / 2, around == kAll ? kShortVeto : 0, kLongVeto),
+             .reach = reach < kReaches.size() ? kReaches[reach] * usual_reach_ : INFINITY,
              .key = along(kKey, cell) == 0 ? key_ : SkimRule::kNoKey,
              .nan_is_close = reach == kReaches.size() || nan_is_close_}};
   }
 
-  float share_of(size_t cell, const PairSkim& skim) const {
+  float share_of(size_t cell) const {
+    const PairSkim skim = skim_at(cell);
+    cell %= kStrides[kAround];
     const auto [fewer, more] = std::minmax(members_[kPrompt][cell], members_[kDelayed][cell]);
     const double all = ladder_.shares[skim.around_level];
     const double around = all * static_cast<double>(2 * skim.rule.around + skim.rule.span / 2) / (sample_.gap + 1);
@@ -254,9 +295,11 @@ class Chooser {
   const SizeLadder& ladder_;
   Positions positions_;
   uint32_t key_;
+  size_t levels_;
+  std::array<float, kLevels> by_prompt_, by_delayed_;
   std::vector<SizeLadder::Rank> ranks_;  // Of the calm rows.
   float fixed_cost_;                     // Searching a skim costs its share of the rows, and this.
-  double usual_distance_ = 0;
+  double usual_reach_ = 0;
   bool nan_is_close_ = false;
   std::array<Cells, 2> members_;
 };
@@ -266,11 +309,7 @@ class Chooser {
 
 std::vector<PairSkim> choose_pair_skims(const RowSample& sample, const SizeLadder& ladder, uint32_t key,
                                         double room) {
-  const pair_cells::Chooser chooser(sample, ladder, key);
-  std::vector<PairSkim> chosen;
-  chooser.choose(/*with_all_around=*/false, 10, room * 0.65, chosen);
-  chooser.choose(/*with_all_around=*/true, 3, room * 0.35, chosen);
-  return chosen;
+  return pair_cells::Chooser(sample, ladder, key).choose(room);
 }
 
 }  // namespace corrow

@@ -29,8 +29,10 @@ constexpr size_t kLeastSizeValues = 32;
 constexpr size_t kLeastRowsInLevel = 8;  // Of the sample.
 constexpr size_t kMostSizes = 6;         // In a ladder.
 constexpr double kAlike = 1.6;           // One more size may lengthen a ladder's levels so much.
-constexpr double kLeastHugeShare = 1.0 / 512;
+constexpr double kLeastHugeShare = 1.0 / 100;
 constexpr size_t kMostKeyValues = 256;
+constexpr size_t kKeyPairs = 8192;
+constexpr uint64_t kOneTrigger = 1000;  // Rows that are closer in time may be one event, seen by several parts.
 
 template <class Out>
 std::vector<Out> sampled(const Column& column, std::span<const uint32_t> rows) {
@@ -118,7 +120,11 @@ struct Family {
     const double least = kLeastRowsInLevel / static_cast<double>(first.values.size());
     double huge = first.huge_share();
     if (huge < kLeastHugeShare) huge = 0;
-    for (double share = (1 - huge) / 2; share > std::max(least, huge / 64); share /= 2) steps.push_back(huge + share);
+    for (double share = 0.6 * (1 - huge), last = 0; share > std::max(least, huge / 64); share *= 0.9) {
+      const double limit = first.at(huge + share), fall = steps.empty() ? INFINITY : (steps.back() - huge) / share;
+      if (fall > 4 || (fall > 1.3 && limit > 1.25 * last)) steps.push_back(huge + share), last = limit;
+    }
+    ladder.scale = first.at(huge + (1 - huge) / 64);
     if (huge > 0) ladder.huge = steps.size() + 1;
     for (; huge > least; huge /= 4) steps.push_back(huge);
     if (ladder.huge > steps.size()) ladder.huge.reset();
@@ -130,6 +136,7 @@ struct Family {
     SizeLadder wider = ladder;
     wider.sizes.emplace_back(spectrum.column);
     for (const double share : steps) wider.sizes.back().limits.push_back(spectrum.at(share));
+    wider.nan_share += 1 - static_cast<double>(spectrum.above(-INFINITY)) / static_cast<double>(spectrum.values.size());
     count_levels(sample, sample.calm, wider);
     return wider;
   }
@@ -137,7 +144,7 @@ struct Family {
   // By a few rows, whether the two columns have their largest values together.
   bool may_take(const RowSample& sample, const Spectrum& spectrum) const {
     const std::span rows = std::span(sample.calm).first(std::min(sample.calm.size(), kLeastSample));
-    const size_t level = std::min<size_t>(4, ladder.levels() - 1);
+    const size_t level = ladder.level_with(1.0 / 12);
     size_t large = 0, both = 0;
     for (const auto [rank, value] : std::views::zip(ladder.ranks(sample, rows), sample.values(spectrum.column, rows)))
       if (rank.level >= level) ++large, both += value > spectrum.at(steps[level - 1]);
@@ -219,21 +226,29 @@ std::vector<SizeLadder::Rank> SizeLadder::ranks(const RowSample& sample, std::sp
       uint8_t level = 0;
       for (const double limit : limits) level += value > limit;
       rank.level = std::max(rank.level, level);
-      rank.is_huge = rank.is_huge && (level >= huge || value == -INFINITY);
+      rank.is_huge = rank.is_huge && level >= huge;
     }
   }
   return ranks;
 }
 
+size_t SizeLadder::level_with(double share) const {
+  const auto found = std::ranges::find_if(band_shares, [&](double own) { return own <= share; });
+  return std::min<size_t>(found - band_shares.begin(), levels() - 1);
+}
+
 Box SizeLadder::below(size_t level) const {
   Box box;
-  for (const auto& [column, limits] : sizes) box.push_back({.high = limits[level - 1], .column = column});
+  // A cut such as `not energy < 1` passes NaN, so a level has those rows too if that hardly lengthens it.
+  const bool has_nan = nan_share > shares[level] / 2 || nan_share > 0.02;
+  for (const auto& [column, limits] : sizes)
+    box.push_back({.high = limits[level - 1], .column = column, .has_nan = has_nan});
   return box;
 }
 
 Box SizeLadder::huge_rows() const {
   Box box;
-  for (const auto& [column, limits] : sizes) box.push_back({.low = limits[huge.value() - 1], .column = column});
+  for (const auto& [column, limits] : sizes) box.push_back({.low = limits[huge.value() - 1], .column = column, .has_nan = 0});
   return box;
 }
 
@@ -287,30 +302,43 @@ std::vector<RareBits> find_rare_bits(const RowSample& sample, std::span<const Va
 
 uint32_t find_key(const RowSample& sample, const SizeLadder& ladder) {
   std::vector<uint32_t> earlier, later;
+  std::vector<uint8_t> levels;  // Of the later.
   for (const uint32_t row : sample.hasty) earlier.push_back(row - 1);
   const auto firsts = ladder.ranks(sample, earlier), seconds = ladder.ranks(sample, sample.hasty);
   earlier.clear();
-  for (const auto [row, first, second] : std::views::zip(sample.hasty, firsts, seconds))
-    if (std::min(first.level, second.level) >= std::min<size_t>(2, ladder.levels() - 1) && !second.is_huge)
-      earlier.push_back(row - 1), later.push_back(row);
+  const size_t least = ladder.level_with(1.0 / 4);
+  for (const auto [row, first, second] : std::views::zip(sample.hasty, firsts, seconds)) {
+    if (std::min(first.level, second.level) < least || first.is_huge ||
+        second.is_huge || later.size() == kKeyPairs ||
+        time_between(sample.times()[row - 1], sample.times()[row]) < kOneTrigger)
+      continue;
+    earlier.push_back(row - 1), later.push_back(row), levels.push_back(second.level);
+  }
   if (later.empty()) return SkimRule::kNoKey;
+  std::vector<double> in_level(ladder.levels());
+  for (const uint8_t level : levels) ++in_level[level];
 
-  // Without positions, a key is all that can make pairs rare, so any will do.
-  const double each = 1 / static_cast<double>(later.size());
-  double best = Positions(sample.segment).exist() ? 0.05 + 4 * std::sqrt(each) : -1;
+  const auto pairs = static_cast<double>(later.size());
+  double best = 0;
   uint32_t key = SkimRule::kNoKey;
   for (uint32_t column = kFirstSelectionColumn; column < sample.segment.columns.size(); ++column) {
     const Type type = sample.segment.columns[column].field.type;
     if (is_float(type) || type == Type::kAddress) continue;
-    std::map<uint64_t, std::array<double, 2>> shares;
+    const std::vector<uint64_t> before = sample.words(column, earlier), after = sample.words(column, later);
+    // Chance is taken level by level, since a trigger's type, say, follows from the size.
+    std::map<uint64_t, std::vector<double>> shares;
+    for (size_t at = 0; at < after.size() && shares.size() <= kMostKeyValues; ++at)
+      shares.try_emplace(after[at], ladder.levels()).first->second[levels[at]] += 1 / in_level[levels[at]];
+    if (shares.size() > kMostKeyValues) continue;
     double equal = 0, by_chance = 0;
-    for (const auto [first, second] : std::views::zip(sample.words(column, earlier), sample.words(column, later))) {
-      shares[first][0] += each, shares[second][1] += each, equal += first == second ? each : 0;
-      if (shares.size() > kMostKeyValues) break;
+    for (const auto [first, second, level] : std::views::zip(before, after, levels)) {
+      equal += first == second ? 1 / pairs : 0;
+      if (const auto found = shares.find(first); found != shares.end()) by_chance += found->second[level] / pairs;
     }
-    for (const auto [first, second] : shares | std::views::values) by_chance += first * second;
-    if (shares.size() > kMostKeyValues || by_chance > 0.6) continue;
-    if (const double excess = (equal - by_chance) / (1 - by_chance); excess > best) best = excess, key = column;
+    // The one that leaves the fewest pairs. Without positions nothing else can make pairs rare, so any will do.
+    const bool is_evident = equal - by_chance > 3 * std::sqrt((by_chance + 1 / pairs) / pairs);
+    const double merit = is_evident ? 2 - by_chance : Positions(sample.segment).exist() ? 0 : 0.5 + equal - by_chance;
+    if (by_chance < 0.6 && merit > best) best = merit, key = column;
   }
   return key;
 }

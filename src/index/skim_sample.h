@@ -23,7 +23,7 @@ struct RowSample {
 };
 
 // Ever higher limits on some sizes that go together, such as an energy and a number of hits. A row's level
-// is the most limits that any of its sizes exceeds. Each level has about half the rows of the last.
+// is the most limits that any of its sizes exceeds. From level to level, both limit and rows change by a quarter or more.
 struct SizeLadder {
   struct Size {
     uint32_t column;
@@ -36,6 +36,8 @@ struct SizeLadder {
 
   size_t levels() const { return shares.size(); }
   std::vector<Rank> ranks(const RowSample& sample, std::span<const uint32_t> rows) const;
+  // The first with at most this share of the rows, without the huge; or else the last.
+  size_t level_with(double share) const;
   Box below(size_t level) const;
   Box huge_rows() const;
 
@@ -44,6 +46,8 @@ struct SizeLadder {
   std::optional<size_t> huge;
   std::vector<double> shares{1};       // Of the calm rows, at each level or above.
   std::vector<double> band_shares{1};  // The same without the huge.
+  double scale = 0;  // One in 64 of the rows that are not huge has a larger first size.
+  double nan_share = 0;
   bool is_eventful = false;            // Its large events come soon after others more often than by chance.
 };
 

@@ -111,13 +111,25 @@ bool CutProof::may_pass(const KnownColumns& known) const {
 }
 
 bool CutProof::may_pass_in(const Box& box, const KnownColumns& known) const {
-  return std::ranges::all_of(conjuncts_, [&](const Conjunct& conjunct) {
-    auto is_limited = [&](uint32_t column) {
-      return std::ranges::contains(box, known.stored(column), &ValueLimits::column);
-    };
-    return std::ranges::none_of(conjunct.columns, is_limited) ||
-           conjunct.estimator([&](size_t input) { return value_of(conjunct, input, box, &known); }).can_be(true);
-  });
+  auto is_limited = [&](uint32_t column) {
+    return std::ranges::contains(box, known.stored(column), &ValueLimits::column);
+  };
+  // One column is tried as a number and as NaN in turn, or `not e < 1 and e < 5` would pass in part by each.
+  uint32_t split = KnownColumns::kUnknown;
+  bool had_nan = false;
+  auto may_pass_as = [&](bool is_nan) {
+    return std::ranges::all_of(conjuncts_, [&](const Conjunct& conjunct) {
+      auto value = [&](size_t input) {
+        expr::Estimate all = value_of(conjunct, input, box, &known);
+        const uint32_t column = conjunct.columns[input];
+        if (all.nan && !had_nan && is_limited(column)) split = column, had_nan = true;
+        if (!had_nan || column != split) return all;
+        return expr::Estimate{is_nan ? expr::Range{INFINITY, -INFINITY} : all.range, is_nan};
+      };
+      return std::ranges::none_of(conjunct.columns, is_limited) || conjunct.estimator(value).can_be(true);
+    });
+  };
+  return may_pass_as(false) || (had_nan && may_pass_as(true));
 }
 
 bool CutProof::may_pass_with(expr::Source source, std::string_view name, const expr::Estimate& value,

@@ -26,11 +26,13 @@ constexpr Nanos kAnywhere = std::numeric_limits<Nanos>::max();
 constexpr uint64_t kHandyRatio = 4;
 
 // The column in which a test asks the members to be equal, if it does just that.
-std::optional<size_t> equal_column(const expr::Node& test, const Schema& schema) {
+std::optional<size_t> equal_column(const expr::Node& whole, const Schema& schema) {
+  const bool is_negated = whole.op == expr::Op::kNot;
+  const expr::Node& test = is_negated ? *whole.operands[0] : whole;
   auto is_column = [](const expr::NodePtr& node) {
     return node->op == expr::Op::kInput && node->input.source == expr::Source::kColumn;
   };
-  if (test.op != expr::Op::kEqual || !std::ranges::all_of(test.operands, is_column)) return std::nullopt;
+  if (test.op != (is_negated ? expr::Op::kNotEqual : expr::Op::kEqual) || !std::ranges::all_of(test.operands, is_column)) return std::nullopt;
   const expr::Input &one = test.operands[0]->input, &other = test.operands[1]->input;
   const auto found = std::ranges::find(schema, one.name, &Field::name);
   if (one.name != other.name || one.subject == other.subject || found == schema.end()) return std::nullopt;
