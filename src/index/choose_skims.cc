@@ -17,6 +17,7 @@ constexpr std::array kRoomOfPairs = {0.28, 0.04};  // By ladder.
 constexpr double kLongestList = 0.2;
 constexpr double kShortList = 1.0 / 24;  // Up to this, a list has the first claim on the room.
 constexpr double kShortestList = 1.0 / 4096;
+constexpr double kFewNans = 0.02;
 constexpr double kMostParents = 1.0 / 90;
 
 constexpr double kListStep = 0.35;  // Each list of a column has at most this share of the last.
@@ -37,7 +38,8 @@ class RuleChooser {
     for (const auto& [place, ladder] : std::views::enumerate(ladders_)) {
       const bool is_likely = place == 0 || ladder.is_eventful;
       add_lists(ladder, place == 0 ? 1 : is_likely ? 12 : 64);
-      if (is_likely && std::cmp_less(place, kRoomOfPairs.size())) add_pairs(ladder, kRoomOfPairs[place], place);
+      if (is_likely && std::cmp_less(place, kRoomOfPairs.size()))
+        add_pairs(ladder, kRoomOfPairs[place], place == 0 ? kShortList : 4 * kLongestList);
     }
     for (const RareBits& flags : flags_) add_lists(flags);
     if (ladders_[0].levels() > 1) add_followers(ladders_[0]);
@@ -100,28 +102,39 @@ class RuleChooser {
       add_list({{flags.usual_in(bits)}}, share, 1.5, last);
   }
 
-  void add_pairs(const SizeLadder& ladder, double room, ptrdiff_t place) {
+  void add_pairs(const SizeLadder& ladder, double room, double price) {
+    const size_t first = proposals_.size();
     for (const PairSkim& skim : choose_pair_skims(sample_, ladder, find_key(sample_, ladder), room))
-      proposals_.emplace_back((place == 0 ? kShortList : 4 * kLongestList), 0, under(ladder, skim.around_level),
-                              under(ladder, skim.prompt_level), under(ladder, skim.delayed_level, /*or_huge=*/true),
-                              skim.rule);
+      proposals_.emplace_back(price, 0, under(ladder, skim.around_level), under(ladder, skim.prompt_level),
+                              under(ladder, skim.delayed_level, /*or_huge=*/true), skim.rule);
+    if (proposals_.size() == first || ladder.nan_share > kFewNans) return;
+    // A cut such as `not energy < 1` passes NaN, so the most useful one comes again with those rows.
+    Proposal lenient = proposals_[first];
+    lenient.price = std::max(price, kLongestList), lenient.rule.nan_is_close = 1;
+    for (Boxes* boxes : {&lenient.rows, &lenient.prompts, &lenient.delayed})
+      for (ValueLimits& limits : *boxes | std::views::join) limits.has_nan = 0;
+    if (ladder.nan_share > 0 || proposals_[first].rule.nan_is_close == 0)
+      proposals_.push_back(std::move(lenient));
   }
 
   // The rows that are not like muons. Those are the largest, and what has a flag or another size that mostly
   // comes with them.
   Box unlike_muons(const SizeLadder& main) const {
     auto top_of = [](const SizeLadder& ladder) -> size_t {
-      const auto top = std::ranges::find_if(ladder.shares, [](double share) { return share <= kMostParents; });
+      const auto top =
+          std::ranges::find_if(ladder.shares, [](double share) { return share <= kMostParents; });
       return std::min<size_t>(top - ladder.shares.begin(), ladder.levels() - 1);
     };
     const std::vector<double>& limits = main.sizes[0].limits;
-    const size_t top = std::max<size_t>(top_of(main), std::ranges::upper_bound(limits, 2.5 * main.scale) - limits.begin());
+    const size_t top =
+        std::max<size_t>(top_of(main), std::ranges::upper_bound(limits, 2.5 * main.scale) - limits.begin());
     const std::vector<SizeLadder::Rank> ranks = main.ranks(sample_, sample_.calm);
     auto comes_with_largest = [&](auto has) {
       size_t rows = 0, largest = 0;
       for (size_t at = 0; at < ranks.size(); ++at)
         if (has(at)) ++rows, largest += ranks[at].level >= top;
-      return 4 * largest >= rows && static_cast<double>(rows) < kMostParents * static_cast<double>(ranks.size());
+      return 4 * largest >= rows &&
+             static_cast<double>(rows) < kMostParents * static_cast<double>(ranks.size());
     };
     Box box = main.below(top);
     for (const SizeLadder& other : ladders_ | std::views::drop(1)) {
@@ -135,7 +148,8 @@ class RuleChooser {
       for (uint64_t left = flags.steps.back().bits; left != 0; left &= left - 1) {
         const uint64_t bit = left & -left;
         auto has = [&](size_t at) { return ((words[at] ^ flags.usual) & bit) != 0; };
-        if (std::ranges::any_of(std::views::iota(0UZ, words.size()), has) && comes_with_largest(has)) bits |= bit;
+        if (std::ranges::any_of(std::views::iota(0UZ, words.size()), has) && comes_with_largest(has))
+          bits |= bit;
       }
       if (bits != 0) box.push_back(flags.usual_in(bits));
     }
@@ -147,8 +161,8 @@ class RuleChooser {
     const Box others = unlike_muons(ladder);
     const SkimRule rule{.span = kFollowingSpan};
     for (const size_t level : {ladder.level_with(1.0 / 8), 0UZ})
-      proposals_.emplace_back(kShortList / 2, 0, under(ladder, level), Boxes{others},
-                              under(ladder, level), rule);
+      proposals_.emplace_back(kShortList / 2, 0, under(ladder, level), Boxes{others}, under(ladder, level),
+                              rule);
   }
 
   RowSample sample_;

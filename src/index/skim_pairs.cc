@@ -15,8 +15,9 @@ namespace corrow {
 namespace pair_cells {
 namespace {
 
-constexpr size_t kLevels = 10;
-// A usual limit on the distance is so many mm, or in a small detector this share of that between any two events.
+constexpr size_t kLevels = 12;
+// A usual limit on the distance is so many mm, or in a small detector this share of that between any two
+// events.
 constexpr double kUsualReach = 1500, kUsualShare = 0.4;
 // In multiples of it. After these comes any distance.
 constexpr std::array kReaches = {0.25, 0.42, 0.65, 0.9, 1.2, 1.5, 2.1, 3.2};
@@ -32,29 +33,32 @@ enum Around : uint8_t { kNone, kLarge, kAll, kArounds };
 using Corner = std::array<size_t, kAxes>;
 constexpr Corner kExtents = {kLevels, kLevels, 2, kReaches.size() + 1, kSpans.size(), kArounds};
 constexpr size_t kClosenesses = kExtents[kKey] * kExtents[kReach];
-constexpr Corner kStrides = {kLevels * kClosenesses * kSpans.size(), kClosenesses* kSpans.size(),
-                             kExtents[kReach] * kSpans.size(), kSpans.size(), 1, kLevels * kLevels * kClosenesses * kSpans.size()};
+constexpr Corner kStrides = {kLevels * kClosenesses * kSpans.size(),
+                             kClosenesses* kSpans.size(),
+                             kExtents[kReach] * kSpans.size(),
+                             kSpans.size(),
+                             1,
+                             kLevels * kLevels * kClosenesses* kSpans.size()};
 constexpr size_t kCells = kArounds * kStrides[kAround];
 using Cells = std::vector<float>;
 
 constexpr size_t kSamplesOfLevel = 768;
 constexpr size_t kMostNeighbours = 48;
 
-double P(const char* n, double v) { return getenv(n) ? atof(getenv(n)) : v; }
-const size_t kMostSkims = P("MOST", 8);
 // A skim must lower the mean root of a search's cost by this, for each share of the rows that it takes.
-const float kLeastGain = P("GAIN", 0.1);
-const float kPriceOfPlace = P("PRICE", 0.1);  // As a share of the rows. So the first skims are wide.
+constexpr float kLeastGain = 0.2;
+// Each in turn is the skim that gains the most for its share of the rows plus a price. A low price gets a
+// narrow skim that speeds up the commonest searches, and a high one a wide skim that leaves few to all rows.
+constexpr auto kPrices =
+    std::to_array<float>({0.02, 0.06, 0.06, 0.06, 0.02, 0.02, 0.01, 0.005, 0.005, 0.005, 0.005});
 
 // How likely a search is to have each limit.
-const std::array<float, kArounds> kByAround = {1, 2, (float)P("AROUND", 1)};
+constexpr std::array<float, kArounds> kByAround = {1, 2, 1};
 // What it costs a search to look elsewhere for the events around its pairs, in rows of a skim.
-const float kCostOfLooks = P("LOOKS", 0.3);
+constexpr float kCostOfLooks = 0.3;
 constexpr std::array<float, kExtents[kReach]> kByReach = {0.3, 0.5, 0.8, 1.3, 1.6, 1.3, 0.7, 0.2, 0.4};
 constexpr std::array<float, kSpans.size()> kBySpan = {0.25, 0.1, 0.4, 0.7, 0.6, 2.2, 0.5, 0.1};
 
-const float kEx = P("EX", 0.5);
-float root(float v) { return std::pow(v, kEx); }
 size_t along(Axis axis, size_t cell) { return cell / kStrides[axis] % kExtents[axis]; }
 size_t level_of(Axis member, size_t cell) { return kLevels - 1 - along(member, cell); }
 size_t place_of(SizeLadder::Rank rank) { return kLevels - 1 - std::min<size_t>(rank.level, kLevels - 1); }
@@ -83,8 +87,8 @@ class Chooser {
         positions_(sample.segment),
         key_(key),
         levels_(std::min(kLevels, ladder.huge.value_or(ladder.levels()))),
-        by_prompt_(threshold_weights(P("PC", 0.33), P("PS", 0.55))),
-        by_delayed_(threshold_weights(P("DC", 0.7), P("DS", 0.7))),
+        by_prompt_(threshold_weights(0.33, 0.55)),
+        by_delayed_(threshold_weights(0.7, 0.7)),
         ranks_(ladder.ranks(sample, sample.calm)),
         fixed_cost_(1.0F / 1024 + 512 / static_cast<float>(sample.segment.rows)) {
     if (positions_.exist()) measure_distances();
@@ -96,11 +100,11 @@ class Chooser {
     for (size_t cell = 0; cell < kCells; ++cell) {
       if (weights[cell] = weight_of(cell); weights[cell] == 0) continue;
       shares[cell] = share_of(cell);
-      costs[cell] = root(cost_without(cell) + (along(kAround, cell) == kNone ? 0 : kCostOfLooks));
+      costs[cell] = std::sqrt(cost_without(cell) + (along(kAround, cell) == kNone ? 0 : kCostOfLooks));
     }
     const float all_weight = std::reduce(weights.begin(), weights.end());
     // A gain only falls as others are chosen, so one that is still the best when it is worked out again is.
-    std::vector<std::pair<float, size_t>> worths;
+    std::vector<std::pair<float, size_t>> gains;
     for (size_t cell = 0; cell < kCells; ++cell) {
       auto has_hardly_fewer = [&](Axis axis) {
         const size_t wider = cell + kStrides[axis];
@@ -109,38 +113,49 @@ class Chooser {
       };
       if (weights[cell] > 0 && shares[cell] < room &&
           std::ranges::none_of(std::array{kAround, kPrompt, kDelayed, kKey, kReach, kSpan}, has_hardly_fewer))
-        worths.emplace_back(INFINITY, cell);
+        gains.emplace_back(INFINITY, cell);
     }
-    std::ranges::make_heap(worths);
-    std::vector<PairSkim> chosen;
-    while (!worths.empty() && chosen.size() < kMostSkims) {
-      std::ranges::pop_heap(worths);
-      const size_t corner = worths.back().second, spans = along(kSpan, corner) + 1;
-      worths.pop_back();
-      if (shares[corner] > room) continue;
-      auto for_served = [&](auto visit) {
-        for (size_t around = 0; around < kArounds; ++around) {
-          const float own = root(shares[corner] + fixed_cost_ + (around > along(kAround, corner) ? kCostOfLooks : 0));
-          for_runs(corner, [&](size_t first) { visit(first + around * kStrides[kAround], own); });
-        }
-      };
+    auto for_served = [&](size_t corner, auto visit) {
+      for (size_t around = 0; around < kArounds; ++around) {
+        const float own =
+            std::sqrt(shares[corner] + fixed_cost_ + (around > along(kAround, corner) ? kCostOfLooks : 0));
+        for_runs(corner, [&](size_t first) { visit(first + around * kStrides[kAround], own); });
+      }
+    };
+    auto gain_of = [&](size_t corner) {
       std::array<float, kSpans.size()> by_span{};  // All of them, since that takes vectors.
-      for_served([&](size_t first, float own) {
+      for_served(corner, [&](size_t first, float own) {
         for (size_t span = 0; span < by_span.size(); ++span)
           by_span[span] += weights[first + span] * std::max(costs[first + span] - own, 0.0F);
       });
-      const float gain = std::reduce(by_span.begin(), by_span.begin() + static_cast<ptrdiff_t>(spans)) / all_weight;
-      if (gain < kLeastGain * (shares[corner] + 2 * fixed_cost_)) continue;
-      const float worth = gain / (shares[corner] + kPriceOfPlace);
-      if (!worths.empty() && worth < worths.front().first) {
-        worths.emplace_back(worth, corner);
-        std::ranges::push_heap(worths);
-        continue;
+      return std::ranges::fold_left(std::span(by_span).first(along(kSpan, corner) + 1), 0.0F, std::plus()) /
+             all_weight;
+    };
+    std::vector<PairSkim> chosen;
+    for (const float price : kPrices) {
+      auto worth = [&](const std::pair<float, size_t>& each) {
+        return each.first / (shares[each.second] + price);
+      };
+      std::erase_if(gains, [&](const auto& each) {
+        return shares[each.second] > room ||
+               each.first < kLeastGain * (shares[each.second] + 2 * fixed_cost_);
+      });
+      if (gains.empty()) break;
+      std::ranges::make_heap(gains, {}, worth);
+      while (true) {
+        std::ranges::pop_heap(gains, {}, worth);
+        gains.back().first = gain_of(gains.back().second);
+        if (worth(gains.back()) >= worth(gains.front())) break;
+        std::ranges::push_heap(gains, {}, worth);
       }
+      const auto [gain, corner] = gains.back();
+      gains.pop_back();
+      if (gain < kLeastGain * (shares[corner] + 2 * fixed_cost_)) continue;
       chosen.push_back(skim_at(corner));
       room -= shares[corner];
-      for_served([&](size_t first, float own) {
-        for (float& cost : std::span(costs).subspan(first, spans)) cost = std::min(cost, own);
+      for_served(corner, [&](size_t first, float own) {
+        for (float& cost : std::span(costs).subspan(first, along(kSpan, corner) + 1))
+          cost = std::min(cost, own);
       });
     }
     return chosen;
@@ -155,7 +170,7 @@ class Chooser {
       if (level >= levels_) return 1.0;
       const double ratio = ladder_.sizes[0].limits[level - 1] / (usual * ladder_.scale);
       const double likely = ratio > 0 ? 1 / (1 + std::pow(ratio, -1.7 / spread)) : 0;
-      return P("Z", 0.06) + (1 - P("Z", 0.06)) * (0.92 * likely + 0.08 * static_cast<double>(level) / static_cast<double>(levels_));
+      return 0.06 + 0.86 * likely + 0.08 * static_cast<double>(level) / static_cast<double>(levels_);
     };
     std::array<float, kLevels> weights{};
     for (size_t level = 0; level < levels_; ++level)
@@ -165,7 +180,8 @@ class Chooser {
 
   void measure_distances() {
     std::vector<uint32_t> rows;
-    for (const size_t least = ladder_.level_with(1.0 / 8); const auto [row, rank] : std::views::zip(sample_.calm, ranks_))
+    for (const size_t least = ladder_.level_with(1.0 / 8);
+         const auto [row, rank] : std::views::zip(sample_.calm, ranks_))
       if (rank.level >= least && !rank.is_huge) rows.push_back(row);
     std::vector<double> squares;
     size_t nans = 0;
@@ -178,14 +194,15 @@ class Chooser {
     const auto median = squares.begin() + std::ssize(squares) / 2;
     std::ranges::nth_element(squares, median);
     usual_reach_ = std::min(kUsualReach, kUsualShare * std::sqrt(*median));
-    nan_is_close_ = nans < squares.size() / 24;
+    nan_is_close_ = nans < squares.size() / 256;
   }
 
   size_t closeness_of(uint32_t row, uint32_t other) const {
     size_t reach = kReaches.size();
     if (usual_reach_ > 0) {
       const double share = std::sqrt(positions_.squared_distance(row, other)) / usual_reach_;
-      if (!std::isnan(share) || nan_is_close_) reach = std::ranges::lower_bound(kReaches, share) - kReaches.begin();
+      if (!std::isnan(share) || nan_is_close_)
+        reach = std::ranges::lower_bound(kReaches, share) - kReaches.begin();
     }
     const bool has_key = key_ != SkimRule::kNoKey && are_equal(sample_.segment.columns[key_], row, other);
     return (has_key ? 0 : kExtents[kReach]) + reach;
@@ -201,14 +218,17 @@ class Chooser {
     };
     std::vector<uint32_t> others;
     const uint32_t step = member == kPrompt ? 1 : -1;
-    for (uint32_t other = row + step;
-         other < times.size() && others.size() < kMostNeighbours && std::cmp_less_equal(apart(other), kSpans.back()); other += step)
+    for (uint32_t other = row + step; other < times.size() && others.size() < kMostNeighbours &&
+                                      std::cmp_less_equal(apart(other), kSpans.back());
+         other += step)
       others.push_back(other);
     auto span_to = [&](uint32_t other) {
-      return static_cast<uint8_t>(std::ranges::lower_bound(kSpans, static_cast<Nanos>(apart(other))) - kSpans.begin());
+      return static_cast<uint8_t>(std::ranges::lower_bound(kSpans, static_cast<Nanos>(apart(other))) -
+                                  kSpans.begin());
     };
     FirstSpans first;
-    for (auto& of_level : first) of_level.fill(others.size() < kMostNeighbours ? kSpans.size() : span_to(others.back()));
+    for (auto& of_level : first)
+      of_level.fill(others.size() < kMostNeighbours ? kSpans.size() : span_to(others.back()));
     for (const auto [other, rank] : std::views::zip(others, ladder_.ranks(sample_, others))) {
       if (member == kPrompt && rank.is_huge) continue;
       uint8_t& own = first[place_of(rank)][closeness_of(row, other)];
@@ -252,11 +272,13 @@ class Chooser {
   float weight_of(size_t cell) const {
     const size_t prompt = level_of(kPrompt, cell), delayed = level_of(kDelayed, cell);
     const bool by_key = along(kKey, cell) == 0, by_reach = along(kReach, cell) < kReaches.size();
-    if (std::max(prompt, delayed) >= levels_ ||
-        (by_key && key_ == SkimRule::kNoKey) || (by_reach && usual_reach_ == 0))
+    if (std::max(prompt, delayed) >= levels_ || (by_key && key_ == SkimRule::kNoKey) ||
+        (by_reach && usual_reach_ == 0))
       return 0;
-    const float closeness = by_key ? by_reach ? 8 * kByReach[along(kReach, cell)] : 60 : kByReach[along(kReach, cell)];
-    return by_prompt_[prompt] * by_delayed_[delayed] * kByAround[along(kAround, cell)] * kBySpan[along(kSpan, cell)] * closeness;
+    const float closeness =
+        by_key ? by_reach ? 8 * kByReach[along(kReach, cell)] : 60 : kByReach[along(kReach, cell)];
+    return by_prompt_[prompt] * by_delayed_[delayed] * kByAround[along(kAround, cell)] *
+           kBySpan[along(kSpan, cell)] * closeness;
   }
 
   // Of a search that takes its members from lists, or from all rows, in rows of a skim.
@@ -272,14 +294,15 @@ class Chooser {
     const size_t prompt = level_of(kPrompt, cell), delayed = level_of(kDelayed, cell);
     const Nanos span = kSpans[along(kSpan, cell)];
     const size_t reach = along(kReach, cell);
-    return {prompt,
-            delayed,
-            around == kAll ? 0 : std::max(std::min(prompt, delayed), around) - around,
-            {.span = span,
-             .around = around == kNone ? 0 : std::clamp(span * 3 / 2, around == kAll ? kShortVeto : 0, kLongVeto),
-             .reach = reach < kReaches.size() ? kReaches[reach] * usual_reach_ : INFINITY,
-             .key = along(kKey, cell) == 0 ? key_ : SkimRule::kNoKey,
-             .nan_is_close = reach == kReaches.size() || nan_is_close_}};
+    return {
+        prompt,
+        delayed,
+        around == kAll ? 0 : std::max(std::min(prompt, delayed), around) - around,
+        {.span = span,
+         .around = around == kNone ? 0 : std::clamp(span * 3 / 2, around == kAll ? kShortVeto : 0, kLongVeto),
+         .reach = reach < kReaches.size() ? kReaches[reach] * usual_reach_ : INFINITY,
+         .key = along(kKey, cell) == 0 ? key_ : SkimRule::kNoKey,
+         .nan_is_close = reach == kReaches.size() || nan_is_close_}};
   }
 
   float share_of(size_t cell) const {
@@ -287,7 +310,8 @@ class Chooser {
     cell %= kStrides[kAround];
     const auto [fewer, more] = std::minmax(members_[kPrompt][cell], members_[kDelayed][cell]);
     const double all = ladder_.shares[skim.around_level];
-    const double around = all * static_cast<double>(2 * skim.rule.around + skim.rule.span / 2) / (sample_.gap + 1);
+    const double around =
+        all * static_cast<double>(2 * skim.rule.around + skim.rule.span / 2) / (sample_.gap + 1);
     return static_cast<float>(-all * std::expm1(-(more + fewer * (1 + around)) / (all + 1e-9)));
   }
 

@@ -50,7 +50,8 @@ void bound(std::span<const T> values, ValueLimits& limits) {
 template <std::integral T>
 void bound(std::span<const T> values, ValueLimits& limits) {
   T low = values[0], high = low, all = low, any = low;
-  for (const T value : values) low = std::min(low, value), high = std::max(high, value), all &= value, any |= value;
+  for (const T value : values)
+    low = std::min(low, value), high = std::max(high, value), all &= value, any |= value;
   limits.low = static_cast<double>(low), limits.high = static_cast<double>(high), limits.has_nan = 0;
   if (low >= 0) limits.ones = static_cast<uint64_t>(all), limits.zeros = ~static_cast<uint64_t>(any);
 }
@@ -91,7 +92,9 @@ void mark_outside(std::span<const T> values, const ValueLimits& limits, RowBits&
   }
 }
 
-bool is_marked(const RowBits& marks, uint32_t row) { return (marks[row / kRowsInWord] >> row % kRowsInWord & 1) != 0; }
+bool is_marked(const RowBits& marks, uint32_t row) {
+  return (marks[row / kRowsInWord] >> row % kRowsInWord & 1) != 0;
+}
 
 size_t count_marked(const RowBits& marks) {
   return std::transform_reduce(marks.begin(), marks.end(), size_t{0}, std::plus(), std::popcount<uint64_t>);
@@ -175,7 +178,8 @@ class RuleFollower {
           return other <= last && (kStep > 0 ? times_[other] <= limit : times_[other] >= limit);
         };
         uint32_t farthest = row;
-        if (is_within(row + kStep * kCrowdedRows)) return add(row, std::min(time, limit), std::max(time, limit));
+        if (is_within(row + kStep * kCrowdedRows))
+          return add(row, std::min(time, limit), std::max(time, limit));
         for (uint32_t other = row + kStep; is_within(other); other += kStep)
           if (is_marked(partners, other) && are_close(rule, row, other)) farthest = other;
         if (farthest != row) add(row, times_[std::min(row, farthest)], times_[std::max(row, farthest)]);

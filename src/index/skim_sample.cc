@@ -22,8 +22,8 @@ constexpr size_t kPacedRows = 512;
 constexpr uint64_t kBurstPace = 3;
 constexpr double kHastyGap = 1.0 / 16;  // Of the mean.
 
-// A size has a long tail: from its upper quartile, one value in 1,024 is this many times as far as the median.
-// A normal distribution has 3.6, and an exponential one 8.
+// A size has a long tail: from its upper quartile, one value in 1,024 is this many times as far as the
+// median. A normal distribution has 3.6, and an exponential one 8.
 constexpr double kLongTail = 6;
 constexpr size_t kLeastSizeValues = 32;
 constexpr size_t kLeastRowsInLevel = 8;  // Of the sample.
@@ -32,15 +32,17 @@ constexpr double kAlike = 1.6;           // One more size may lengthen a ladder'
 constexpr double kLeastHugeShare = 1.0 / 100;
 constexpr size_t kMostKeyValues = 256;
 constexpr size_t kKeyPairs = 8192;
-constexpr uint64_t kOneTrigger = 1000;  // Rows that are closer in time may be one event, seen by several parts.
+constexpr uint64_t kOneTrigger =
+    1000;  // Rows that are closer in time may be one event, seen by several parts.
 
 template <class Out>
 std::vector<Out> sampled(const Column& column, std::span<const uint32_t> rows) {
   std::vector<Out> values(rows.size());
   visit_type(column.field.type, [&]<class T>(T) {
     if constexpr (std::is_arithmetic_v<T> && (std::is_integral_v<T> || std::is_floating_point_v<Out>))
-      std::ranges::transform(rows, values.begin(),
-                             [all = column.values<T>()](uint32_t row) { return static_cast<Out>(+all[row]); });
+      std::ranges::transform(rows, values.begin(), [all = column.values<T>()](uint32_t row) {
+        return static_cast<Out>(+all[row]);
+      });
   });
   return values;
 }
@@ -65,7 +67,9 @@ struct Spectrum {
     hwy::VQSort(values.data(), values.size(), hwy::SortDescending());
   }
 
-  double at(double share) const { return values[static_cast<size_t>(share * static_cast<double>(values.size()))]; }
+  double at(double share) const {
+    return values[static_cast<size_t>(share * static_cast<double>(values.size()))];
+  }
   size_t above(double limit) const {
     return std::ranges::lower_bound(values, limit, std::greater()) - values.begin();
   }
@@ -86,7 +90,8 @@ struct Spectrum {
   // out, so that its limit lies well above the first.
   double huge_share() const {
     std::vector<size_t> tails;  // By octaves.
-    for (double limit = at(1.0 / 8); limit > 0 && limit < values[0]; limit *= 2) tails.push_back(above(limit));
+    for (double limit = at(1.0 / 8); limit > 0 && limit < values[0]; limit *= 2)
+      tails.push_back(above(limit));
     tails.push_back(0);
     size_t valley = 0;
     double deepest = 4;
@@ -121,7 +126,8 @@ struct Family {
     double huge = first.huge_share();
     if (huge < kLeastHugeShare) huge = 0;
     for (double share = 0.6 * (1 - huge), last = 0; share > std::max(least, huge / 64); share *= 0.9) {
-      const double limit = first.at(huge + share), fall = steps.empty() ? INFINITY : (steps.back() - huge) / share;
+      const double limit = first.at(huge + share),
+                   fall = steps.empty() ? INFINITY : (steps.back() - huge) / share;
       if (fall > 4 || (fall > 1.3 && limit > 1.25 * last)) steps.push_back(huge + share), last = limit;
     }
     ladder.scale = first.at(huge + (1 - huge) / 64);
@@ -136,7 +142,8 @@ struct Family {
     SizeLadder wider = ladder;
     wider.sizes.emplace_back(spectrum.column);
     for (const double share : steps) wider.sizes.back().limits.push_back(spectrum.at(share));
-    wider.nan_share += 1 - static_cast<double>(spectrum.above(-INFINITY)) / static_cast<double>(spectrum.values.size());
+    wider.nan_share +=
+        1 - static_cast<double>(spectrum.above(-INFINITY)) / static_cast<double>(spectrum.values.size());
     count_levels(sample, sample.calm, wider);
     return wider;
   }
@@ -146,7 +153,8 @@ struct Family {
     const std::span rows = std::span(sample.calm).first(std::min(sample.calm.size(), kLeastSample));
     const size_t level = ladder.level_with(1.0 / 12);
     size_t large = 0, both = 0;
-    for (const auto [rank, value] : std::views::zip(ladder.ranks(sample, rows), sample.values(spectrum.column, rows)))
+    for (const auto [rank, value] :
+         std::views::zip(ladder.ranks(sample, rows), sample.values(spectrum.column, rows)))
       if (rank.level >= level) ++large, both += value > spectrum.at(steps[level - 1]);
     return ladder.sizes.size() < kMostSizes && 3 * both > large;
   }
@@ -156,7 +164,8 @@ struct Family {
     SizeLadder wider = with(sample, spectrum);
     const size_t levels = std::min<size_t>(ladder.huge.value_or(ladder.levels()), 9);
     double growth = 0;
-    for (size_t level = 1; level < levels; ++level) growth += (wider.band_shares[level] + 1e-4) / (alone[level] + 1e-4);
+    for (size_t level = 1; level < levels; ++level)
+      growth += (wider.band_shares[level] + 1e-4) / (alone[level] + 1e-4);
     if (growth > kAlike * static_cast<double>(levels - 1)) return false;
     ladder = std::move(wider);
     return true;
@@ -219,7 +228,8 @@ std::vector<uint64_t> RowSample::words(uint32_t column, std::span<const uint32_t
   return sampled<uint64_t>(segment.columns[column], rows);
 }
 
-std::vector<SizeLadder::Rank> SizeLadder::ranks(const RowSample& sample, std::span<const uint32_t> rows) const {
+std::vector<SizeLadder::Rank> SizeLadder::ranks(const RowSample& sample,
+                                                std::span<const uint32_t> rows) const {
   std::vector<Rank> ranks(rows.size(), {.is_huge = huge.has_value()});
   for (const auto& [column, limits] : sizes) {
     for (auto [rank, value] : std::views::zip(ranks, sample.values(column, rows))) {
@@ -239,16 +249,14 @@ size_t SizeLadder::level_with(double share) const {
 
 Box SizeLadder::below(size_t level) const {
   Box box;
-  // A cut such as `not energy < 1` passes NaN, so a level has those rows too if that hardly lengthens it.
-  const bool has_nan = nan_share > shares[level] / 2 || nan_share > 0.02;
-  for (const auto& [column, limits] : sizes)
-    box.push_back({.high = limits[level - 1], .column = column, .has_nan = has_nan});
+  for (const auto& [column, limits] : sizes) box.push_back({.high = limits[level - 1], .column = column});
   return box;
 }
 
 Box SizeLadder::huge_rows() const {
   Box box;
-  for (const auto& [column, limits] : sizes) box.push_back({.low = limits[huge.value() - 1], .column = column, .has_nan = 0});
+  for (const auto& [column, limits] : sizes)
+    box.push_back({.low = limits[huge.value() - 1], .column = column, .has_nan = 0});
   return box;
 }
 
@@ -276,7 +284,8 @@ std::vector<RareBits> find_rare_bits(const RowSample& sample, std::span<const Va
     auto has_column = [&](const SizeLadder& ladder) {
       return std::ranges::contains(ladder.sizes, column, &SizeLadder::Size::column);
     };
-    if (is_float(sample.segment.columns[column].field.type) || std::ranges::any_of(ladders, has_column)) continue;
+    if (is_float(sample.segment.columns[column].field.type) || std::ranges::any_of(ladders, has_column))
+      continue;
     const size_t bits = 8 * width(sample.segment.columns[column].field.type) - (bounds[column].low < 0);
     std::vector<uint64_t> words = sample.words(column, sample.all);
     RareBits rare{column};
@@ -293,7 +302,8 @@ std::vector<RareBits> find_rare_bits(const RowSample& sample, std::span<const Va
       if (count > sample.all.size() / 4) break;
       so_far |= bit;
       std::erase_if(words, [&](uint64_t word) { return ((word ^ rare.usual) & bit) != 0; });
-      rare.steps.emplace_back(so_far, 1 - static_cast<double>(words.size()) / static_cast<double>(sample.all.size()));
+      rare.steps.emplace_back(so_far,
+                              1 - static_cast<double>(words.size()) / static_cast<double>(sample.all.size()));
     }
     if (!rare.steps.empty()) found.push_back(std::move(rare));
   }
@@ -308,9 +318,8 @@ uint32_t find_key(const RowSample& sample, const SizeLadder& ladder) {
   earlier.clear();
   const size_t least = ladder.level_with(1.0 / 4);
   for (const auto [row, first, second] : std::views::zip(sample.hasty, firsts, seconds)) {
-    if (std::min(first.level, second.level) < least || first.is_huge ||
-        second.is_huge || later.size() == kKeyPairs ||
-        time_between(sample.times()[row - 1], sample.times()[row]) < kOneTrigger)
+    if (std::min(first.level, second.level) < least || first.is_huge || second.is_huge ||
+        later.size() == kKeyPairs || time_between(sample.times()[row - 1], sample.times()[row]) < kOneTrigger)
       continue;
     earlier.push_back(row - 1), later.push_back(row), levels.push_back(second.level);
   }
@@ -333,11 +342,15 @@ uint32_t find_key(const RowSample& sample, const SizeLadder& ladder) {
     double equal = 0, by_chance = 0;
     for (const auto [first, second, level] : std::views::zip(before, after, levels)) {
       equal += first == second ? 1 / pairs : 0;
-      if (const auto found = shares.find(first); found != shares.end()) by_chance += found->second[level] / pairs;
+      if (const auto found = shares.find(first); found != shares.end())
+        by_chance += found->second[level] / pairs;
     }
-    // The one that leaves the fewest pairs. Without positions nothing else can make pairs rare, so any will do.
+    // The one that leaves the fewest pairs. Without positions nothing else can make pairs rare, so any will
+    // do.
     const bool is_evident = equal - by_chance > 3 * std::sqrt((by_chance + 1 / pairs) / pairs);
-    const double merit = is_evident ? 2 - by_chance : Positions(sample.segment).exist() ? 0 : 0.5 + equal - by_chance;
+    const double merit = is_evident                          ? 2 - by_chance
+                         : Positions(sample.segment).exist() ? 0
+                                                             : 0.5 + equal - by_chance;
     if (by_chance < 0.6 && merit > best) best = merit, key = column;
   }
   return key;

@@ -23,7 +23,8 @@ struct RowSample {
 };
 
 // Ever higher limits on some sizes that go together, such as an energy and a number of hits. A row's level
-// is the most limits that any of its sizes exceeds. From level to level, both limit and rows change by a quarter or more.
+// is the most limits that any of its sizes exceeds. From level to level, both limit and rows change by a
+// quarter or more.
 struct SizeLadder {
   struct Size {
     uint32_t column;
@@ -46,9 +47,9 @@ struct SizeLadder {
   std::optional<size_t> huge;
   std::vector<double> shares{1};       // Of the calm rows, at each level or above.
   std::vector<double> band_shares{1};  // The same without the huge.
-  double scale = 0;  // One in 64 of the rows that are not huge has a larger first size.
+  double scale = 0;                    // One in 64 of the rows that are not huge has a larger first size.
   double nan_share = 0;
-  bool is_eventful = false;            // Its large events come soon after others more often than by chance.
+  bool is_eventful = false;  // Its large events come soon after others more often than by chance.
 };
 
 // The eventful first.

@@ -12,7 +12,8 @@ namespace {
 
 bool keeps_values(Type planned, Type stored, const ValueLimits& bounds) {
   if (planned == stored || is_float(stored)) return true;
-  return bounds.high < expr::kExactInFloat && bounds.low > (planned == Type::kUInt64 ? -1 : -expr::kExactInFloat);
+  return bounds.high < expr::kExactInFloat &&
+         bounds.low > (planned == Type::kUInt64 ? -1 : -expr::kExactInFloat);
 }
 
 // A calibration may hold only within the volume, as `energy / (1 - (r / 20 m)**2)` does. Where `r < 5 m` must
@@ -25,8 +26,8 @@ std::vector<expr::Expression> with_lengths_limited(std::vector<expr::Expression>
     if ((test.op != kLess && test.op != kLessEqual) || test.operands[1]->op != kNumber) continue;
     const expr::Expression length(test.operands[0]);
     const expr::Node& root = length.root();
-    if (root.op != kSqrt &&
-        (root.op != kInput || (root.input.source != expr::Source::kR && root.input.source != expr::Source::kRho)))
+    if (root.op != kSqrt && (root.op != kInput || (root.input.source != expr::Source::kR &&
+                                                   root.input.source != expr::Source::kRho)))
       continue;
     auto is_length = [&](const expr::NodePtr& node) {
       return node->op == root.op && node->size == root.size && is_same(expr::Expression(node), length);
@@ -54,12 +55,14 @@ KnownColumns::KnownColumns(const Plan& plan, std::span<const uint32_t> wanted, c
     : schema_(stored), rules_(rules), stored_(plan.schema().size(), kUnknown) {
   for (const uint32_t column : wanted) {
     const Field& field = plan.schema()[column];
-    if (plan.is_nullable(column) || (plan.timeline->joined && plan.timeline->joined->shown(field.name) != field.name))
+    if (plan.is_nullable(column) ||
+        (plan.timeline->joined && plan.timeline->joined->shown(field.name) != field.name))
       continue;
     const size_t own = column < stored.size() && stored[column].name == field.name
                            ? column
                            : std::ranges::find(stored, field.name, &Field::name) - stored.begin();
-    if (own < stored.size() && keeps_values(field.type, stored[own].type, rules.bounds[own])) stored_[column] = own;
+    if (own < stored.size() && keeps_values(field.type, stored[own].type, rules.bounds[own]))
+      stored_[column] = own;
   }
 }
 
@@ -86,7 +89,8 @@ CutProof::CutProof(const expr::Expression& cut, const Plan& plan, std::vector<ui
   for (expr::Expression& part : with_lengths_limited(cut.conjuncts())) {
     Conjunct& conjunct = conjuncts_.emplace_back(expr::Estimator(std::move(part)));
     for (const expr::Input& input : conjunct.estimator.inputs()) {
-      const size_t column = std::ranges::find(plan.schema(), input.name, &Field::name) - plan.schema().begin();
+      const size_t column =
+          std::ranges::find(plan.schema(), input.name, &Field::name) - plan.schema().begin();
       const bool is_column = input.source == expr::Source::kColumn && column < plan.schema().size();
       conjunct.columns.push_back(is_column ? column : KnownColumns::kUnknown);
       if (is_column && !std::ranges::contains(wanted, column)) wanted.push_back(column);
@@ -106,7 +110,8 @@ expr::Estimate CutProof::value_of(const Conjunct& conjunct, size_t input, const 
 
 bool CutProof::may_pass(const KnownColumns& known) const {
   return std::ranges::all_of(conjuncts_, [&](const Conjunct& conjunct) {
-    return conjunct.estimator([&](size_t input) { return value_of(conjunct, input, {}, &known); }).can_be(true);
+    return conjunct.estimator([&](size_t input) { return value_of(conjunct, input, {}, &known); })
+        .can_be(true);
   });
 }
 
@@ -137,7 +142,9 @@ bool CutProof::may_pass_with(expr::Source source, std::string_view name, const e
   auto is_given = [&](const expr::Input& input) { return input.source == source && input.name == name; };
   return std::ranges::all_of(conjuncts_, [&](const Conjunct& conjunct) {
     const std::vector<expr::Input>& inputs = conjunct.estimator.inputs();
-    auto given = [&](size_t input) { return is_given(inputs[input]) ? value : value_of(conjunct, input, {}, known); };
+    auto given = [&](size_t input) {
+      return is_given(inputs[input]) ? value : value_of(conjunct, input, {}, known);
+    };
     return std::ranges::none_of(inputs, is_given) || conjunct.estimator(given).can_be(true);
   });
 }

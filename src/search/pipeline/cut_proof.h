@@ -19,7 +19,8 @@ class KnownColumns {
   static constexpr uint32_t kUnknown = UINT32_MAX;
 
   // `wanted` are columns of the plan.
-  KnownColumns(const Plan& plan, std::span<const uint32_t> wanted, const Schema& stored, const SkimRules& rules);
+  KnownColumns(const Plan& plan, std::span<const uint32_t> wanted, const Schema& stored,
+               const SkimRules& rules);
 
   // Its number in the segment, or kUnknown.
   uint32_t stored(uint32_t column) const { return column == kUnknown ? kUnknown : stored_[column]; }
@@ -50,7 +51,8 @@ class CutProof {
     absl::InlinedVector<uint32_t, 4> columns;  // In the plan, for each input.
   };
 
-  static expr::Estimate value_of(const Conjunct& conjunct, size_t input, const Box& box, const KnownColumns* known);
+  static expr::Estimate value_of(const Conjunct& conjunct, size_t input, const Box& box,
+                                 const KnownColumns* known);
 
   std::vector<Conjunct> conjuncts_;
 };

@@ -4,7 +4,8 @@
 //    box, every event that passes lies in the set. The segment's bounds go into that, so tables by run and by
 //    time are seen at this segment's own values.
 // 2. So a list has all the role's events if they lie in its set.
-// 3. A skim of pairs has the rows of its set around each of its pairs. Each pair of the search is one of those
+// 3. A skim of pairs has the rows of its set around each of its pairs. Each pair of the search is one of
+// those
 //    if the members lie in the rule's sets, the window within its span, and `where` demands its reach and
 //    key. That is only asked where both members lie in this segment: the rule covers all others by its span.
 //    Then the skim serves each role that lies in its set, and is looked at no further from a pair than
@@ -32,7 +33,9 @@ std::optional<size_t> equal_column(const expr::Node& whole, const Schema& schema
   auto is_column = [](const expr::NodePtr& node) {
     return node->op == expr::Op::kInput && node->input.source == expr::Source::kColumn;
   };
-  if (test.op != (is_negated ? expr::Op::kNotEqual : expr::Op::kEqual) || !std::ranges::all_of(test.operands, is_column)) return std::nullopt;
+  if (test.op != (is_negated ? expr::Op::kNotEqual : expr::Op::kEqual) ||
+      !std::ranges::all_of(test.operands, is_column))
+    return std::nullopt;
   const expr::Input &one = test.operands[0]->input, &other = test.operands[1]->input;
   const auto found = std::ranges::find(schema, one.name, &Field::name);
   if (one.name != other.name || one.subject == other.subject || found == schema.end()) return std::nullopt;
@@ -59,7 +62,8 @@ struct LayerChooser::Demands {
     if (!search.window || search.shifts || plan.request.output == SearchOutput::kLiveTime) return;
     note_distances_from_pairs(plan);
     // A cut flow counts the pairs that fail `where` too.
-    const expr::Expression asked = plan.request.output == SearchOutput::kCutFlow ? expr::Expression() : search.where;
+    const expr::Expression asked =
+        plan.request.output == SearchOutput::kCutFlow ? expr::Expression() : search.where;
     where.emplace(asked, plan, columns);
     for (const expr::Expression& test : asked.conjuncts())
       if (const auto column = equal_column(test.root(), plan.schema())) keys.push_back(*column);
@@ -102,7 +106,8 @@ class LayerChooser::Prover {
     if (rule.is_list()) return lies_in(role, rule.rows);
     const Demands::OfRole& own = demands_.roles[role];
     auto has_class = [&](const Look* look) { return has_class_pairs(rule, role, *look); };
-    return ((own.around <= rule.around && has_search_pairs(skim)) || std::ranges::any_of(own.partners, has_class)) &&
+    return ((own.around <= rule.around && has_search_pairs(skim)) ||
+            std::ranges::any_of(own.partners, has_class)) &&
            lies_in(role, rule.rows);
   }
 
@@ -135,17 +140,18 @@ class LayerChooser::Prover {
     if (rule.reach == INFINITY) return true;
     auto is_known = [&](size_t axis) { return known_.stored(axis) != KnownColumns::kUnknown; };
     return plan_.position_columns && std::ranges::all_of(*plan_.position_columns, is_known) &&
-           !demands_.where->may_pass_with(expr::Source::kDistance, "", {{rule.reach, INFINITY}, !rule.nan_is_close},
-                                          &known_);
+           !demands_.where->may_pass_with(expr::Source::kDistance, "",
+                                          {{rule.reach, INFINITY}, !rule.nan_is_close}, &known_);
   }
 
   // At the same time, either may be the later.
   bool has_class_pairs(const SkimRule& rule, size_t role, const Look& look) {
     auto has = [&](Nanos span, size_t prompt, size_t delayed) {
-      return span < 0 || (span <= rule.span && lies_in(prompt, rule.prompts) && lies_in(delayed, rule.delayed));
+      return span < 0 ||
+             (span <= rule.span && lies_in(prompt, rule.prompts) && lies_in(delayed, rule.delayed));
     };
-    return rule.reach == INFINITY && rule.key == SkimRule::kNoKey && has(-look.from.offset, look.role, role) &&
-           has(look.to.offset, role, look.role);
+    return rule.reach == INFINITY && rule.key == SkimRule::kNoKey &&
+           has(-look.from.offset, look.role, role) && has(look.to.offset, role, look.role);
   }
 
   const Plan& plan_;
@@ -171,7 +177,8 @@ std::vector<RoleLayers> LayerChooser::choose(const SegmentIndex& index) const {
     for (size_t skim = 0; skim < index.skims.all.size() && own.layer == 0; ++skim)
       if (!own.has_events || prover.serves(skim, role)) own.layer = skim + 1;
     const uint64_t entries = index.layers[own.layer].entries;
-    if (plan_.is_member(role) && (role == 0 || entries > index.layers[of_members].entries)) of_members = own.layer;
+    if (plan_.is_member(role) && (role == 0 || entries > index.layers[of_members].entries))
+      of_members = own.layer;
     own.at_hand = entries > kHandyRatio * index.layers[of_members].entries ? of_members : own.layer;
   }
   return chosen;
