@@ -41,7 +41,7 @@ inline const std::map<std::string_view, std::string_view> kGauges = {
 };
 
 inline const std::map<std::string_view, std::string_view> kTotals = {
-    {"exact_rows_searched", "Rows whose exact values searches read."},
+    {"exact_rows_searched", "Rows that searches tested outside skims."},
     {"fragments_lost", "Fragments found lost or damaged on this node."},
     {"hedged_bytes", "Bytes asked for a second time."},
     {"index_bytes_read", "Index read from this node's disks."},
@@ -63,7 +63,7 @@ inline const std::map<std::string_view, std::string_view> kTotals = {
     {"searches", "Searches that this node took as a gateway."},
     {"searches_refused", "Searches that this node turned away as overloaded."},
     {"segments_compacted", "The inputs of this node's merges."},
-    {"sketch_rows_searched", "Rows that searches tested in whole sketches."},
+    {"sketch_rows_searched", "Rows that searches tested because no skim served."},
     {"skim_rows_searched", "Rows that searches tested in skims."},
     {"slice_calls", "Calls from gateways to work on a search."},
     {"slice_calls_hedged", "Calls that this gateway also offered to other holders."},

@@ -4,7 +4,7 @@ namespace corrow {
 
 SegmentCache::SegmentCache(ByteSource& source, size_t capacity, Counters& counters, IsHere is_here)
     : is_stored_here(std::move(is_here)),
-      sketch_rows(counters["sketch_rows_searched"]),
+      unskimmed_rows(counters["sketch_rows_searched"]),
       skim_rows(counters["skim_rows_searched"]),
       exact_rows(counters["exact_rows_searched"]),
       source_(source),

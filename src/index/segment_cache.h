@@ -48,9 +48,9 @@ class SegmentCache {
   const IsHere is_stored_here;
 
   // For searches to add to.
-  Counter& sketch_rows;  // That they tested in whole sketches.
-  Counter& skim_rows;    // The same, in skims.
-  Counter& exact_rows;   // Whose exact values they read.
+  Counter& unskimmed_rows;  // Those of `exact_rows` for which no skim served, though skims were on.
+  Counter& skim_rows;       // That they tested in skims.
+  Counter& exact_rows;      // The same, among all of a segment's rows.
 
  private:
   ByteSource& source_;

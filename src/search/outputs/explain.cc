@@ -1,43 +1,47 @@
-#include "search/pipeline/prompt_rows.h"
 #include "search/outputs/output.h"
+#include "search/pipeline/prompt_rows.h"
 
 namespace corrow {
 namespace {
 
-// What a role reads in a segment. The numbers are in the keys of a tally, where release 0.4.0 has their like.
-enum Layer : uint8_t { kSkim, kPairSkim, kSketch, kOnlySketch, kExact, kLayers };
+// What a role reads in a segment. The numbers are in the keys of a tally, which older releases read too.
+enum Reading : uint8_t { kList, kPairSkim, kUnserved, kNoSkims, kSkimsOff, kReadings };
 
 struct Words {
-  Layer layer;
-  const char* name;
+  const char* layer;
   std::string_view reason;
 };
-constexpr std::array<Words, kLayers> kWords = {{
-    {kSkim, "skim", "its cut passes only large, flagged or following events, so it tests a skim of those"},
-    {kPairSkim, "skim", "a skim holds all pairs that are so close and so rare, and it tests that"},
-    {kSketch, "sketch",
-     "no skim holds events so common, or their pairs at such a distance and time, so it tests the whole "
-     "sketch"},
-    {kOnlySketch, "sketch",
-     "their segments are too short or too old for skims, so it tests the whole sketch"},
-    {kExact, "exact", "it reads exact values, since skims are off or few rows are in scope"},
+constexpr std::array<Words, kReadings> kWords = {{
+    {"skim", "its cut passes only large or flagged events, or none, so it tests a skim of those"},
+    {"skim", "a skim holds all pairs that are so close and so rare, and it tests that"},
+    {"exact",
+     "no skim holds events so common, or their pairs at such a distance and time, so it tests all rows"},
+    {"exact", "their segments are too short or too old for skims, so it tests all rows"},
+    {"exact", "skims are off, so it tests all rows"},
 }};
 
-// Reads footers and books only. Tallies, for each role and layer, the rows that it would test.
+// Reads only the segments' rules. Tallies, for each role and way of reading, the rows that it would test.
 class Explain : public Output {
  public:
   explicit Explain(const Plan& plan) : plan_(plan) {}
 
   Page run(const Slice& slice, const PageLimits& /*limits*/, Reader& reader) const override {
+    const Timeline::Segment& segment = reader.segment_at(slice.from.prompt);
+    const std::shared_ptr<const SegmentIndex> index = reader.cache().index(segment.stored);
     Page page;
     PromptRows scope(reader, {slice.from.prompt, slice.end});
     while (const std::optional<RowRange> range = scope.next()) {
       page.count(kEntriesKey, range->end - range->first);
       for (size_t role = 0; role < plan_.roles.size(); ++role) {
-        const Layer layer = kExact;
-        page.count(key(role, layer), range->end - range->first);
-        page.count(key(role, layer) + kEntries, range->end - range->first);
-        page.count(key(role, kSkim) + kPassing, range->end - range->first);
+        const RoleLayers chosen = reader.layers(segment, role);
+        // Shares that add up to the whole, however the segment is sliced.
+        auto before = [&, whole = chosen.has_events ? index->layers[chosen.layer].entries : 0](uint64_t row) {
+          return (row - segment.first_row) * whole / segment.stored.rows;
+        };
+        const uint64_t own = key(role, reading_of(chosen, index->skims));
+        page.count(own, before(range->end) - before(range->first));
+        page.count(own + kEntries, range->end - range->first);
+        page.count(key(role, kList) + kPassing, before(range->end) - before(range->first));
       }
     }
     return page;
@@ -58,17 +62,25 @@ class Explain : public Output {
   static constexpr uint64_t kEntries = kFirstOutputKey;
   static constexpr uint64_t kPassing = 2 * kFirstOutputKey;
 
-  static uint64_t key(size_t role, Layer layer) { return kFirstOutputKey + role * kLayers + layer; }
+  static uint64_t key(size_t role, size_t reading) { return kFirstOutputKey + role * kReadings + reading; }
+
+  Reading reading_of(const RoleLayers& chosen, const SkimRules& rules) const {
+    if (!plan_.request.skims) return kSkimsOff;
+    if (!chosen.has_events) return kList;
+    if (chosen.layer == 0) return rules.all.empty() ? kNoSkims : kUnserved;
+    return rules.all[chosen.layer - 1].is_list() ? kList : kPairSkim;
+  }
 
   Json describe(size_t role, const Tally& total) const {
     Json layers = Json::object();
     int64_t rows = 0;
     std::string why;
-    for (const auto& [layer, name, reason] : kWords) {
-      const int64_t entries = total.at(key(role, layer) + kEntries);
+    for (size_t reading = 0; reading < kReadings; ++reading) {
+      const auto [name, reason] = kWords[reading];
+      const int64_t entries = total.at(key(role, reading) + kEntries);
       if (entries == 0) continue;
-      layers[name] = layers.value(name, int64_t{0}) + total.at(key(role, layer));
-      rows += total.at(key(role, layer));
+      layers[name] = layers.value(name, int64_t{0}) + total.at(key(role, reading));
+      rows += total.at(key(role, reading));
       if (!why.empty()) why += "; ";
       if (entries < total.at(kEntriesKey)) why += std::format("for {} entries, ", entries);
       why += reason;
@@ -77,7 +89,7 @@ class Explain : public Output {
             {"skim", layers.contains("skim") ? Json("skim") : Json()},
             {"why", why.empty() ? "no event is in scope" : why},
             {"rows", rows},
-            {"leaves", total.at(key(role, kSkim) + kPassing)},
+            {"leaves", total.at(key(role, kList) + kPassing)},
             {"layers", layers}};
   }
 

@@ -50,23 +50,24 @@ std::vector<expr::Expression> with_lengths_limited(std::vector<expr::Expression>
 
 }  // namespace
 
-KnownColumns::KnownColumns(const Plan& plan, std::span<const uint32_t> wanted, const Schema& stored,
-                           const SkimRules& rules)
-    : schema_(stored), rules_(rules), stored_(plan.schema().size(), kUnknown) {
+KnownColumns::KnownColumns(const Plan& plan, std::span<const uint32_t> wanted, const Footer& segment,
+                           uint32_t run)
+    : schema_(segment.schema), rules_(segment.skims), run_(run), stored_(plan.schema().size(), kUnknown) {
   for (const uint32_t column : wanted) {
     const Field& field = plan.schema()[column];
     if (plan.is_nullable(column) ||
         (plan.timeline->joined && plan.timeline->joined->shown(field.name) != field.name))
       continue;
-    const size_t own = column < stored.size() && stored[column].name == field.name
+    const size_t own = column < schema_.size() && schema_[column].name == field.name
                            ? column
-                           : std::ranges::find(stored, field.name, &Field::name) - stored.begin();
-    if (own < stored.size() && keeps_values(field.type, stored[own].type, rules.bounds[own]))
+                           : std::ranges::find(schema_, field.name, &Field::name) - schema_.begin();
+    if (own < schema_.size() && keeps_values(field.type, schema_[own].type, rules_.bounds[own]))
       stored_[column] = own;
   }
 }
 
 expr::Estimate KnownColumns::within(uint32_t stored_column, const Box& box) const {
+  if (stored_column == kRunColumn) return {{run_, run_}, false};
   ValueLimits all = rules_.bounds[stored_column];
   for (const ValueLimits& limits : box) {
     if (limits.column != stored_column) continue;

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "expr/estimate.h"
-#include "index/skim_rules.h"
+#include "index/footer.h"
 
 namespace corrow {
 
@@ -19,8 +19,7 @@ class KnownColumns {
   static constexpr uint32_t kUnknown = UINT32_MAX;
 
   // `wanted` are columns of the plan.
-  KnownColumns(const Plan& plan, std::span<const uint32_t> wanted, const Schema& stored,
-               const SkimRules& rules);
+  KnownColumns(const Plan& plan, std::span<const uint32_t> wanted, const Footer& segment, uint32_t run);
 
   // Its number in the segment, or kUnknown.
   uint32_t stored(uint32_t column) const { return column == kUnknown ? kUnknown : stored_[column]; }
@@ -30,6 +29,7 @@ class KnownColumns {
  private:
   const Schema& schema_;
   const SkimRules& rules_;
+  double run_;
   absl::InlinedVector<uint32_t, 32> stored_;
 };
 

@@ -91,13 +91,13 @@ struct LayerChooser::Demands {
 // The proofs for one segment, each made once.
 class LayerChooser::Prover {
  public:
-  Prover(const Plan& plan, const Demands& demands, const Schema& schema, const SkimRules& rules)
+  Prover(const Plan& plan, const Demands& demands, const SegmentIndex& index, uint32_t run)
       : plan_(plan),
         demands_(demands),
-        rules_(rules),
-        known_(plan, demands.columns, schema, rules),
-        avoids_(demands.roles.size() * rules.boxes.size()),
-        has_pairs_(rules.all.size()) {}
+        rules_(index.skims),
+        known_(plan, demands.columns, index, run),
+        avoids_(demands.roles.size() * rules_.boxes.size()),
+        has_pairs_(rules_.all.size()) {}
 
   bool has_events(size_t role) const { return demands_.roles[role].cut.may_pass(known_); }
 
@@ -166,10 +166,10 @@ LayerChooser::LayerChooser(const Plan& plan)
     : plan_(plan), demands_(plan.request.skims ? std::make_unique<const Demands>(plan) : nullptr) {}
 LayerChooser::~LayerChooser() = default;
 
-std::vector<RoleLayers> LayerChooser::choose(const SegmentIndex& index) const {
+std::vector<RoleLayers> LayerChooser::choose(const SegmentIndex& index, uint32_t run) const {
   std::vector<RoleLayers> chosen(plan_.roles.size());
   if (!demands_ || index.skims.bounds.empty()) return chosen;
-  Prover prover(plan_, *demands_, index.schema, index.skims);
+  Prover prover(plan_, *demands_, index, run);
   uint32_t of_members = 0;
   for (size_t role = 0; role < chosen.size(); ++role) {
     RoleLayers& own = chosen[role];

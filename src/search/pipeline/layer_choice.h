@@ -26,8 +26,9 @@ class LayerChooser {
   explicit LayerChooser(const Plan& plan);
   ~LayerChooser();
 
-  // For each of Plan::roles. It takes some microseconds and reads nothing.
-  std::vector<RoleLayers> choose(const SegmentIndex& index) const;
+  // For each of Plan::roles, in a segment of the run with that number. It takes some microseconds and reads
+  // nothing.
+  std::vector<RoleLayers> choose(const SegmentIndex& index, uint32_t run) const;
 
  private:
   struct Demands;

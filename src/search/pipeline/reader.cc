@@ -43,7 +43,8 @@ Reader::Open& Reader::open(const Timeline::Segment& segment) {
 
 RoleLayers Reader::layers(const Timeline::Segment& segment, size_t role) {
   Open& opened = open(segment);
-  if (opened.roles.empty()) opened.roles = plan_.layer_chooser->choose(*opened.index);
+  if (opened.roles.empty())
+    opened.roles = plan_.layer_chooser->choose(*opened.index, plan_.timeline->runs[segment.run].number);
   return opened.roles[role];
 }
 

@@ -243,6 +243,8 @@ void Scan::test(Filter::Rows rows) {
   binder.clear();
   (source_->has_all_rows() ? reader_.cache().exact_rows : reader_.cache().skim_rows) +=
       static_cast<int64_t>(rows.count);
+  if (source_->has_all_rows() && plan.request.skims)
+    reader_.cache().unskimmed_rows += static_cast<int64_t>(rows.count);
 }
 
 // A class takes a look around each event, which is dear, so it is spared those outside the windows.
