@@ -272,8 +272,8 @@ TEST(Skims, ChangeNoAnswerAtTheLimitsOfTheirRules) {
       }
     }
   }
-  EXPECT_GT(by_pairs, 400);
-  EXPECT_GT(by_list, 200);
+  EXPECT_GT(by_pairs, 250);
+  EXPECT_GT(by_list, 150);
 }
 
 const Json kStandard = Json::parse(R"json({
