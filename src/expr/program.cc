@@ -109,6 +109,11 @@ void Program::select(std::span<const Values> inputs, size_t rows, std::vector<ui
 }
 
 void Program::evaluate(std::span<const Values> inputs, std::span<double> out) const {
+  if (code_->rep == Rep::kReal && !code_->valid) {
+    return run(*code_, inputs, out.size(), [&](const Frame& frame) {
+      std::copy_n(frame.read<double>(code_->result), frame.rows, &out[frame.first]);
+    });
+  }
   if (code_->valid) std::ranges::fill(out, NAN);
   for_each_value(*code_, inputs, out.size(),
                  [&](size_t row, auto value) { out[row] = static_cast<double>(value); });

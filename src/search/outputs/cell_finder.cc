@@ -1,7 +1,8 @@
 // Highway compiles this file once for each instruction set, and picks one when the program runs.
 #include "search/outputs/cell_finder.h"
 
-#include <array>
+#include <algorithm>
+#include <bit>
 #include <cmath>
 
 #define HWY_DISABLED_TARGETS (HWY_SSSE3 | HWY_SSE4 | HWY_AVX3_DL | HWY_AVX3_ZEN4 | HWY_AVX3_SPR | HWY_AVX10_2)
@@ -15,48 +16,58 @@ namespace corrow::HWY_NAMESPACE {
 
 namespace hn = hwy::HWY_NAMESPACE;
 
-// Each value finds an edge such that it lies in one of the two cells beside it, and that edge decides.
-void refine_cells(std::span<const double> edges, double bins_per_unit, std::span<const double> values,
-                  uint32_t* cells) {
-  constexpr size_t kAtOnce = 4;  // Vectors, so that their bisections overlap.
-  const hn::ScalableTag<double> d;
-  const hn::RebindToSigned<decltype(d)> wide;
-  const hn::Rebind<uint32_t, decltype(d)> narrow;
-  const size_t lanes = hn::Lanes(d);
-  const auto last = hn::Set(d, static_cast<double>(edges.size() - 1));
-  for (size_t first = 0; first < values.size(); first += kAtOnce * lanes) {
-    std::array<hn::Vec<decltype(d)>, kAtOnce> value;
-    std::array<hn::Vec<decltype(wide)>, kAtOnce> edge;
-    auto start = [&](size_t vector) { return std::min(first + vector * lanes, values.size()); };
-    auto step_up = [&](size_t vector, size_t tried, size_t step) HWY_ATTR {
-      const auto is_below = hn::Lt(value[vector], hn::GatherIndex(d, edges.data() + tried, edge[vector]));
-      edge[vector] = hn::IfThenElse(hn::RebindMask(wide, is_below), edge[vector],
-                                    hn::Add(edge[vector], hn::Set(wide, static_cast<int64_t>(step))));
-    };
-    HWY_UNROLL(4)
-    for (size_t vector = 0; vector < kAtOnce; ++vector) {
-      value[vector] = hn::LoadN(d, values.data() + start(vector), values.size() - start(vector));
-      const auto guess = hn::MulAdd(hn::Sub(value[vector], hn::Set(d, edges.front())),
-                                    hn::Set(d, bins_per_unit), hn::Set(d, 0.5));
-      edge[vector] = bins_per_unit == 0
-                         ? hn::Zero(wide)
-                         : hn::ConvertInRangeTo(
-                               wide, hn::Max(hn::IfThenElse(hn::Lt(guess, last), guess, last), hn::Zero(d)));
-    }
-    for (size_t left = bins_per_unit == 0 ? edges.size() : 1; left > 1; left -= left / 2) {
-      HWY_UNROLL(4)
-      for (size_t vector = 0; vector < kAtOnce; ++vector) step_up(vector, left / 2, left / 2);
-    }
-    HWY_UNROLL(4)
-    for (size_t vector = 0; vector < kAtOnce; ++vector) {
-      step_up(vector, 0, 1);
-      const size_t count = values.size() - start(vector);
-      const auto own = hn::TruncateTo(narrow, hn::BitCast(hn::RebindToUnsigned<decltype(d)>(), edge[vector]));
-      hn::StoreN(hn::MulAdd(hn::LoadN(narrow, cells + start(vector), count),
-                            hn::Set(narrow, static_cast<uint32_t>(edges.size() + 1)), own),
-                 narrow, cells + start(vector), count);
-    }
-  }
+using Reals = hn::ScalableTag<double>;
+using Values = hn::Vec<Reals>;
+
+// Counts are floats here. Gathers are slow, so both ways take few.
+HWY_INLINE Values up_by(double step, Values count, Values value, Values edge) {
+  return hn::IfThenElse(hn::Lt(value, edge), count, hn::Add(count, hn::Set(Reals(), step)));
+}
+
+HWY_INLINE Values edges_at(const double* edges, Values indices) {
+  return hn::GatherIndex(Reals(), edges, hn::ConvertInRangeTo(hn::RebindToSigned<Reals>(), indices));
+}
+
+// Only a value that lies close to an edge is held against it.
+HWY_INLINE Values among_even(const CellFinder& finder, Values value) {
+  const Reals d;
+  const Values beyond = hn::Set(d, static_cast<double>(finder.edges.size()) - 0.75);
+  Values place = hn::Mul(hn::Sub(value, hn::Set(d, finder.edges.front())), hn::Set(d, finder.bins_per_unit));
+  place = hn::Max(hn::IfThenElse(hn::Lt(place, beyond), place, beyond), hn::Set(d, -0.25));
+  const Values nearest = hn::Round(place);
+  if (hn::AllFalse(d, hn::Lt(hn::AbsDiff(place, nearest), hn::Set(d, finder.off_by))))
+    return up_by(1, nearest, place, nearest);
+  return up_by(1, nearest, value, edges_at(finder.edges.data(), nearest));
+}
+
+HWY_INLINE Values among_uneven(const CellFinder& finder, Values value) {
+  constexpr size_t kFirstParts = 16;
+  const Reals d;
+  const size_t part = std::max<size_t>(finder.padded.size() / kFirstParts, 1);
+  Values count = hn::Zero(d);
+  for (size_t end = part; end <= finder.edges.size(); end += part)
+    count = up_by(static_cast<double>(part), count, value, hn::Set(d, finder.edges[end - 1]));
+  for (size_t step = part / 2; step > 0; step /= 2)
+    count = up_by(static_cast<double>(step), count, value, edges_at(&finder.padded[step - 1], count));
+  return hn::Min(count, hn::Set(d, static_cast<double>(finder.edges.size())));
+}
+
+void refine_cells(const CellFinder& finder, std::span<const double> values, uint32_t* __restrict cells) {
+  const Reals d;
+  const hn::Rebind<uint32_t, Reals> narrow;
+  const auto own_cells = hn::Set(narrow, static_cast<uint32_t>(finder.edges.size() + 1));
+  auto refined = [&](Values value, auto before) HWY_ATTR {
+    const Values own = finder.padded.empty() ? among_even(finder, value) : among_uneven(finder, value);
+    return hn::MulAdd(before, own_cells,
+                      hn::BitCast(narrow, hn::DemoteInRangeTo(hn::Rebind<int32_t, Reals>(), own)));
+  };
+  size_t first = 0;
+  for (; first + hn::Lanes(d) <= values.size(); first += hn::Lanes(d))
+    hn::StoreU(refined(hn::LoadU(d, &values[first]), hn::LoadU(narrow, cells + first)), narrow,
+               cells + first);
+  if (const size_t left = values.size() - first; left > 0)
+    hn::StoreN(refined(hn::LoadN(d, &values[first], left), hn::LoadN(narrow, cells + first, left)), narrow,
+               cells + first, left);
 }
 
 }  // namespace corrow::HWY_NAMESPACE
@@ -67,17 +78,21 @@ namespace corrow {
 
 HWY_EXPORT(refine_cells);
 
-CellFinder::CellFinder(std::span<const double> edges)
-    : edges_(edges), bins_per_unit_(static_cast<double>(edges.size() - 1) / (edges.back() - edges.front())) {
-  constexpr double kMostOffBy = 0.25;  // Of a bin.
-  for (size_t index = 0; index < edges.size(); ++index)
-    if (!(std::abs((edges[index] - edges.front()) * bins_per_unit_ - static_cast<double>(index)) <
-          kMostOffBy))
-      bins_per_unit_ = 0;
+CellFinder::CellFinder(std::span<const double> its_edges)
+    : edges(its_edges),
+      bins_per_unit(static_cast<double>(edges.size() - 1) / (edges.back() - edges.front())) {
+  constexpr double kRounding = 1e-6, kMostOffBy = 0.2;
+  for (size_t index = 0; index < edges.size() && off_by < kMostOffBy; ++index)
+    off_by = std::max(
+        std::abs((edges[index] - edges.front()) * bins_per_unit - static_cast<double>(index)) + kRounding,
+        off_by);
+  if (off_by < kMostOffBy) return;
+  padded.assign_range(edges);
+  padded.resize(std::bit_ceil(edges.size() + 1), INFINITY);
 }
 
 void CellFinder::refine(std::span<const double> values, std::span<uint32_t> cells) const {
-  HWY_DYNAMIC_DISPATCH(refine_cells)(edges_, bins_per_unit_, values, cells.data());
+  HWY_DYNAMIC_DISPATCH(refine_cells)(*this, values, cells.data());
 }
 
 }  // namespace corrow

@@ -50,7 +50,10 @@ size_t count_while(const Events& events, auto passes) {
 
 uint64_t Join::step(RowRange rows, uint64_t first_delayed) {
   began_ = Clock::now(), leeway_.reset();
-  const size_t most = pager_.at_once(kMostPrompts, steps_++);
+  // Events that look at no others go a block at a time, which is lent and stays in the processor's cache.
+  const bool streams =
+      !plan_.search().window && plan_.vetoes.empty() && plan_.near.empty() && plan_.classes.empty();
+  const size_t most = pager_.at_once(streams ? kBlockRows / 2 : kMostPrompts, steps_++);
   const bool is_long = rows.end - rows.first > kBlockRows && !plan_.search().events;
   std::optional<Members> delayed;
   if (is_long && plan_.search().window) delayed = delayed_first(rows);
@@ -68,7 +71,8 @@ uint64_t Join::step(RowRange rows, uint64_t first_delayed) {
       pair_up(prompts, *delayed, true);
     else
       pair_up(std::move(prompts), first_delayed);
-  } while (delayed && !scan.done() && pager_.wants(scan.row()) && !is_out_of_time());
+  } while ((delayed || (streams && !pager_.is_late())) && !scan.done() && pager_.wants(scan.row()) &&
+           !is_out_of_time());
   return scan.done() ? rows.end : scan.row();
 }
 
