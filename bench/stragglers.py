@@ -256,15 +256,17 @@ def flood(site: Observatory, times: int) -> None:
         if site.try_once(random.choice(flooders), OFF_TIME):
             answered.append(time.monotonic())
 
+    began = time.monotonic()
     with meanwhile(ask, threads=8):
         time.sleep(site.seconds / 3)
-    best, began = len(answered) / (site.seconds / 3), time.monotonic()
+    best, began = len(answered) / (time.monotonic() - began), time.monotonic()
+    answered.clear()
     with ThreadPoolExecutor(1) as pool:
         flooding = pool.submit(open_loop, ask, times * best, site.seconds)
         site.light_searches(f"{times} times {best:.1f} a second", site.seconds)
     flooding.result()
-    rate = sum(began < when < began + site.seconds for when in answered) / site.seconds
-    report.at_least("  answered meanwhile", [100 * rate / best], 80, "%")
+    rate = len(answered) / (max(answered) - began)
+    report.at_least("  of the best rate", [100 * rate / best], 80, "%")
     time.sleep(max(0, began + site.seconds + 5 - time.monotonic()))
     report.latencies("  5 s later", open_loop(partial(site.count, OFF_TIME), 0.4 * site.capacity, 3))
 

@@ -33,6 +33,8 @@ constexpr Duration kWorkAheadOfAnswer = 40ms;
 constexpr int kWaitsInAnswer = 16;
 // Bytes come from a disk about this many times slower than they are searched in memory.
 constexpr int kColdToWarm = 100;
+// A node with this slowness is put on probation, whatever it does for this search.
+constexpr float kOutlier = 2.5;
 // A head speaks by twice the time that half its leaves took.
 constexpr int kLateBranch = 3;
 
@@ -90,9 +92,13 @@ void Scatter::judge(std::span<const Answer> answers, std::span<const Word> words
   std::vector<Paces::Outlook> outlooks;
   auto attention_in = [&](const auto& reply, Duration took, NodeId node) {
     Attention attention{.took = took, .work = reply.work, .disk = reply.disk};
-    if (reply.busy && attention.may_be_poor() && outlooks.empty())
-      outlooks = context_.paces.outlook(lane_, *roster_);
-    attention.busy = reply.busy && (node >= outlooks.size() || outlooks[node].slowness == 1);
+    attention.busy = reply.busy;
+    if (took < kWorthAMove) return attention;
+    if (outlooks.empty()) outlooks = context_.paces.outlook(lane_, *roster_);
+    const float slowness = node < outlooks.size() ? outlooks[node].slowness : 1;
+    attention.busy &= slowness == 1;
+    // Where few nodes have a search's data, their queues may be its own doing.
+    if (slowness >= kOutlier && first_round_ > 2 * kMostInTrouble) context_.probation.accuse(node, took);
     return attention;
   };
 
