@@ -1,7 +1,7 @@
 """Searches that don't wait for answers, at 40% of the capacity, while machines are slow, stop, or are flooded.
 
 Of `--cores`, the last is the clients', and the one before it is for the nodes that are made slow.
-A live run is recorded throughout, and every count is checked.
+Nodes share the rest, unless each can have one. A live run is recorded throughout, and every count is checked.
 """
 
 import os
@@ -137,7 +137,8 @@ class Observatory:
     def settle(self) -> None:
         self.cluster.start()
         for node in self.cluster.nodes:
-            pin(node.pid, self.cores)
+            has_its_own = len(self.cluster.nodes) <= len(self.cores)
+            pin(node.pid, [self.cores[node.id]] if has_its_own else self.cores)
         time.sleep(3)
 
     def append(self) -> None:

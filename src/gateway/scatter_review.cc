@@ -118,7 +118,7 @@ void Scatter::judge(std::span<const Answer> answers, std::span<const Word> words
     if (2 * ++replies_ <= first_round_ + 1) half_answered_after_ = std::max(half_answered_after_, took);
     // This node's forecast must also know the searches that have nothing for it.
     if (id == 0 && !(workers_.contains(peers_.self()) && worker(peers_.self()).called) && !reply->declined)
-      context_.forecast.learn(query_.shape, reply->work);
+      context_.forecast.learn(query_.user, query_.shape, reply->work);
   }
   const Norm norm = in_doubt.empty() ? Norm() : norm_of_replies();
   for (const auto& [node, attention] : in_doubt) {

@@ -312,7 +312,7 @@ std::unique_ptr<Download> Searches::start(const Caller& caller, Json request) {
   // A resumed search has work to lose, so only new ones are turned away.
   Admission::Ticket unanswered;
   if (!request.contains("cursor")) {
-    const size_t lane = lane_of(context_.forecast.work(shape));
+    const size_t lane = lane_of(context_.forecast.work(caller.user, shape));
     unanswered = door_.let_in(caller.user, paces_.outlook(lane, *context_.roster()), [&] {
       return is_inquiry(output) ? std::vector<Holders>() : holders_of(request, timeline);
     });

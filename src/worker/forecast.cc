@@ -12,11 +12,15 @@ namespace {
 constexpr Duration kProvedLong = 2s;
 // Each call counts as at least so long a wait, which bounds their number, and so a node's threads.
 constexpr Duration kLeastWait = 5ms;
-constexpr size_t kMostShapes = 4096;
+constexpr size_t kMostShapes = 1 << 16;
 constexpr size_t kTellingBytes = 8 << 10;  // Beyond that a request is mostly lists.
 // Of the calls over which a mean is taken, roughly.
 constexpr int kMemoryOfShape = 4;
 constexpr int kMemoryOfAll = 32;
+
+std::array<uint64_t, 2> keys_of(const std::string& user, uint64_t shape) {
+  return {shape ^ std::hash<std::string>()(user), shape};
+}
 
 }  // namespace
 
@@ -29,27 +33,30 @@ uint64_t shape_of_text(std::string_view request) {
   return mix(shape) | 1;
 }
 
-Forecast::Ticket Forecast::take(uint64_t shape, Clock::time_point began, std::function<Duration()> had) {
-  const Duration expected = work(shape);
+Forecast::Ticket Forecast::take(Duration work, Clock::time_point began, std::function<Duration()> had) {
   std::lock_guard lock(mutex_);
-  return {this, [this, call = calls_.emplace(calls_.end(), expected, began, std::move(had))](void*) {
+  return {this, [this, call = calls_.emplace(calls_.end(), work, began, std::move(had))](void*) {
             std::lock_guard ended(mutex_);
             calls_.erase(call);
           }};
 }
 
-void Forecast::learn(uint64_t shape, Duration work) {
+void Forecast::learn(const std::string& user, uint64_t shape, Duration work) {
   std::lock_guard lock(mutex_);
   if (work_.size() >= kMostShapes) work_.clear();
-  Duration& known = work_.try_emplace(shape, work).first->second;
-  known += (work - known) / kMemoryOfShape;
+  for (const uint64_t key : keys_of(user, shape)) {
+    Duration& known = work_.try_emplace(key, work).first->second;
+    known += (work - known) / kMemoryOfShape;
+  }
   mean_work_ += (work - mean_work_) / kMemoryOfAll;
 }
 
-Duration Forecast::work(uint64_t shape) const {
+Duration Forecast::work(const std::string& user, uint64_t shape) const {
   std::lock_guard lock(mutex_);
-  const auto found = work_.find(shape);
-  return found == work_.end() ? mean_work_ : found->second;
+  for (const uint64_t key : keys_of(user, shape)) {
+    if (const auto found = work_.find(key); found != work_.end()) return found->second;
+  }
+  return mean_work_;
 }
 
 Pace Forecast::pace(float stretch) const {

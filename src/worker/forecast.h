@@ -13,8 +13,8 @@ namespace corrow {
 uint64_t shape_of_text(std::string_view request);
 
 // Tells how long a new search would wait for this node's cores. A node sees nearly every search, so it knows
-// what one of each shape has lately cost it, and takes a new shape to cost the mean. Safe to use from many
-// threads.
+// what one of each shape has lately cost it: from this user, or else from any. A new shape costs the mean.
+// Safe to use from many threads.
 class Forecast {
  public:
   using Ticket = std::shared_ptr<void>;
@@ -23,11 +23,11 @@ class Forecast {
 
   // The call counts as in hand for as long as the ticket lives. `began` is when its search did, and `had`
   // gives the work that it has had on this node.
-  Ticket take(uint64_t shape, Clock::time_point began, std::function<Duration()> had);
+  Ticket take(Duration work, Clock::time_point began, std::function<Duration()> had);
   // The processor time of a search's first call.
-  void learn(uint64_t shape, Duration work);
+  void learn(const std::string& user, uint64_t shape, Duration work);
 
-  Duration work(uint64_t shape) const;
+  Duration work(const std::string& user, uint64_t shape) const;
   // Searches that have proved long don't count: they only take turns, and would keep others out for hours.
   // Age alone proves nothing, since in a long queue all are old.
   Pace pace(float stretch) const;
@@ -42,7 +42,7 @@ class Forecast {
   const unsigned cores_;
   mutable std::mutex mutex_;
   std::list<Call> calls_;
-  std::unordered_map<uint64_t, Duration> work_;  // By shape.
+  std::unordered_map<uint64_t, Duration> work_;  // By shape, and by that and the user.
   Duration mean_work_{};
 };
 

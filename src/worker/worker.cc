@@ -36,11 +36,11 @@ Bytes Worker::work(const Bytes& request, const std::stop_token& abandoned) {
   const Admission::Ticket counted = backlog_.admit(call.query.user);
   const auto effort = new_effort(call);
   const Duration before = call.long_running ? kShortWork : call.work_before;
-  Forecast::Ticket foreseen =
-      forecast_.take(call.query.shape, call.began, [&] { return before + effort->spent(); });
+  const Duration expected = forecast_.work(call.query.user, call.query.shape);
+  Forecast::Ticket foreseen = forecast_.take(expected, call.began, [&] { return before + effort->spent(); });
   // Less work goes first, but only by so much that none waits for ever.
-  const Duration expected = std::min(forecast_.work(call.query.shape), kShortWork);
-  call.began += duration_cast<Duration>(kYieldsToHalf * std::log2(1 + expected / 1.0ms));
+  call.began +=
+      duration_cast<Duration>(kYieldsToHalf * std::log2(1 + std::min(expected, kShortWork) / 1.0ms));
   auto timeline = datasets_.resolve(call.query.dataset, call.query.snapshot);
   if (const DiskWork disk = effort->disk_work(); disk.slowness > call.most_slowness)
     return encode(handed_back(call, disk));
@@ -53,7 +53,7 @@ Bytes Worker::work(const Bytes& request, const std::stop_token& abandoned) {
   std::ranges::inplace_merge(reply.spans, reply.spans.end() - std::ssize(declined), {}, &Span::from);
   if (call.may_leave_out) leave_out_empty(reply, asked);
   if (!call.long_running && declined.empty() && !abandoned.stop_requested())
-    forecast_.learn(call.query.shape, reply.work);
+    forecast_.learn(call.query.user, call.query.shape, reply.work);
   foreseen.reset();
   reply.pace = pace();
   reply.busy = effort->is_amid_work(scheduler_.cores(), reply.pace.stretch);

@@ -20,7 +20,7 @@ class DoorTest : public testing::Test {
 
   Answer knock(const std::string& user, uint64_t shape = 1) {
     try {
-      const auto outlooks = paces.outlook(lane_of(forecast.work(shape)), roster, now);
+      const auto outlooks = paces.outlook(lane_of(forecast.work(user, shape)), roster, now);
       tickets.push_back(door.let_in(user, outlooks, [this] { return ++plans, holders; }));
       return kLetIn;
     } catch (const Overloaded&) {
@@ -32,9 +32,9 @@ class DoorTest : public testing::Test {
   }
 
   void queue(int count, Duration work, Duration age = -1h, Duration had = 0s, uint64_t shape = 1) {
-    forecast.learn(shape, work);
+    forecast.learn("flooder", shape, work);
     for (; count > 0; --count)
-      calls.push_back(forecast.take(shape, Clock::now() - age, [had] { return had; }));
+      calls.push_back(forecast.take(work, Clock::now() - age, [had] { return had; }));
   }
 
   void hear(NodeId node, Duration wait) {
@@ -110,10 +110,17 @@ TEST_F(DoorTest, OneUsersFloodShutsNobodyElseOut) {
 }
 
 TEST_F(DoorTest, DearSearchesAreRefusedWhileCheapOnesGetIn) {
-  forecast.learn(shape_of_text("event in (1, 2)"), 2ms);
+  forecast.learn("someone", shape_of_text("event in (1, 2)"), 2ms);
   queue(500, 20ms, -1h, 0s, shape_of_text("energy ** 1.1 > 2"));
   EXPECT_EQ(knock("first", shape_of_text("energy ** 0.95 > 12")), kOverloaded);
   EXPECT_EQ(knock("second", shape_of_text("event in (10, 20, 30)")), kLetIn);
+}
+
+TEST_F(DoorTest, AlsoIfTheyLookAlike) {
+  forecast.learn("analyst", 1, 2ms);
+  queue(500, 200ms);
+  EXPECT_EQ(knock("flooder"), kOverloaded);
+  EXPECT_EQ(knock("analyst"), kLetIn);
 }
 
 TEST_F(DoorTest, SearchesOfHoursShutNobodyOut) {

@@ -250,6 +250,12 @@ TEST_F(ProbationTest, ANodeThatIsBusyForWantOfACoreIsLeftOut) {
   expect_all_to_leave_it_out();
 }
 
+TEST_F(ProbationTest, SoIsOneWithALongQueueThoughItWorksOnTheCall) {
+  effort = 1h;
+  pace_of = [](NodeId node) { return Pace{.waits = {node == 5 ? 3s : 0s}}; };
+  expect_all_to_leave_it_out();
+}
+
 TEST_F(ProbationTest, SoIsOneWithASlowDisk) {
   disk_of = [](NodeId node) { return DiskWork{.slowness = node == 5 ? 50.0F : 1.0F}; };
   expect_all_to_leave_it_out();
