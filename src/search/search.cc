@@ -100,8 +100,7 @@ Page Search::run(const Slice& slice, const PageLimits& limits, SegmentCache& cac
   check(slice.end <= state_->plan.timeline->rows(), "a slice lies within its snapshot");
   const Timeline& timeline = *state_->plan.timeline;
   const Timeline::Segment& home = timeline.segments[timeline.segment_of(slice.from.prompt)];
-  PageReads reads(cache, timeline, home);
-  Reader reader(state_->plan, reads, limits);
+  Reader reader(state_->plan, cache, home, limits);
   return state_->output->run(slice, limits, reader);
 }
 

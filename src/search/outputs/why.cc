@@ -389,8 +389,8 @@ class Why : public Output {
  private:
   Answers answers_in(const Slice& rows, Reader& outer) const {
     const Timeline& timeline = *whole_->timeline;
-    PageReads reads(outer.cache(), timeline, timeline.segments[timeline.segment_of(rows.from.prompt)]);
-    Reader with_friends(*whole_, reads, outer.limits());
+    Reader with_friends(*whole_, outer.cache(), timeline.segments[timeline.segment_of(rows.from.prompt)],
+                        outer.limits());
     Answers answers;
     auto examine = [&](const Stage& stage, std::vector<EventId> prompts, const Piece& piece) {
       if (prompts.empty()) return;

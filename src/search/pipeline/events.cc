@@ -203,14 +203,6 @@ void Events::refuse_misfit(size_t index, size_t column) const {
   source->refuse_misfit(column, entry);
 }
 
-size_t Events::first_after(uint64_t after, size_t end) const {
-  size_t first = end;
-  for (size_t step = 2; first > 0 && row(first - 1) > after; step *= 2) first -= std::min(first, step);
-  const auto indices = std::views::iota(first, end);
-  return first + (std::ranges::upper_bound(indices, after, {}, std::bind_front(&Events::row, this)) -
-                  indices.begin());
-}
-
 const void* Events::read(Aspect aspect) const { return list_->all(aspect).get(); }
 
 template <class Out>

@@ -55,8 +55,6 @@ class Events {
   size_t size() const { return size_; }
   // In the snapshot.
   uint64_t row(size_t index) const;
-  // In a list in event order, the index of the first event after `row`, which is at most `end`.
-  size_t first_after(uint64_t row, size_t end) const;
   // In any order, and with repeats.
   Events take(std::span<const uint32_t> indices) const;
   Events part(size_t first, size_t count) const;
@@ -88,7 +86,6 @@ class Events {
   // Appends the column's values. Returns a byte for each, 0 where the event or its run lacks the column; or
   // none, if no event can. Throws kInput for a value that the column's type can't hold.
   Bytes append_to(Bytes& out, size_t column) const;
-  void load(std::span<const size_t> /*columns*/) const {}
 
  private:
   struct List;

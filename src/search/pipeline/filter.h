@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include <atomic>
@@ -21,7 +22,8 @@ class Filter {
   struct Part {
     expr::Program program;
     std::vector<size_t> columns;  // For each input that is a column, its index in the plan's schema.
-    double read_cost;             // In nanoseconds a row, beside the program's own.
+    double cost;                  // In nanoseconds a row.
+    double listed_cost;           // The same where the rows are listed.
   };
 
   // The rows from `first` on, unless `listed` has them.
@@ -45,6 +47,8 @@ class Filter {
   Filter(const expr::Expression& cut, const Plan& plan);
 
   bool passes_all() const { return parts_.empty(); }
+  // About how many nanoseconds it costs to be given one more row, by what its parts have dropped so far.
+  double cost() const;
   // Those that pass, in `room`.
   std::span<const uint32_t> select(Rows rows, Bind bind, Room& room) const;
 
@@ -52,7 +56,12 @@ class Filter {
   struct Yield {
     std::atomic<uint64_t> tried = 0;
     std::atomic<uint64_t> dropped = 0;
+
+    double share_dropped() const;
   };
+
+  // The parts' indices, each after a number that they are sorted by.
+  absl::InlinedVector<std::pair<double, size_t>, 16> order() const;
 
   std::vector<Part> parts_;
   std::shared_ptr<std::vector<Yield>> yields_;  // For each part.

@@ -41,8 +41,7 @@ std::vector<double> sample_of(const expr::Program& program, const Plan& plan, Se
   std::vector<double> values;
   for (const Timeline::Segment& segment : plan.timeline->segments) {
     if (values.size() == kSampleEvents) break;
-    PageReads reads(cache, *plan.timeline, segment);
-    Reader reader(plan, reads, limits);
+    Reader reader(plan, cache, segment, limits);
     PromptRows scope(reader, {segment.first_row, segment.first_row + segment.rows});
     Indices rows;
     for (std::optional<RowRange> range;

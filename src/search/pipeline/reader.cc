@@ -5,7 +5,8 @@
 namespace corrow {
 namespace {
 
-constexpr size_t kMostRecent = 8;
+constexpr size_t kMostRecent = 8;  // Segments.
+constexpr size_t kMostRecentLayers = 16;
 
 // About how many lie before `time`, if each block's are evenly spread.
 double entries_before(const SegmentIndex::Layer& layer, Nanos time) {
@@ -41,6 +42,20 @@ Reader::Open& Reader::open(const Timeline::Segment& segment) {
   return opened;
 }
 
+std::shared_ptr<LayerReader> Reader::open_layer(const std::shared_ptr<const SegmentIndex>& index,
+                                                size_t number) {
+  Layers& recent = *recent_layers_;
+  const auto known = std::ranges::find_if(recent, [&](const auto& each) {
+    return each->index().address == index->address && each->number() == number;
+  });
+  if (known != recent.end()) {
+    std::rotate(known, known + 1, recent.end());
+    return recent.back();
+  }
+  if (recent.size() == kMostRecentLayers) recent.erase(recent.begin());
+  return recent.emplace_back(std::make_shared<LayerReader>(cache_, index, number));
+}
+
 RoleLayers Reader::layers(const Timeline::Segment& segment, size_t role) {
   Open& opened = open(segment);
   if (opened.roles.empty())
@@ -52,7 +67,7 @@ std::shared_ptr<LayerSource> Reader::source(const Timeline::Segment& segment, si
   Open& opened = open(segment);
   std::shared_ptr<LayerSource>& source = opened.sources[layer];
   if (!source)
-    source = std::make_shared<LayerSource>(plan_, segment, reads_.layer(opened.index, layer), cache());
+    source = std::make_shared<LayerSource>(plan_, segment, open_layer(opened.index, layer), cache());
   return source;
 }
 

@@ -5,7 +5,6 @@
 #include "search/class_memo.h"
 #include "search/pipeline/layer_choice.h"
 #include "search/pipeline/layer_source.h"
-#include "search/pipeline/page_reads.h"
 #include "search/search.h"
 
 namespace corrow {
@@ -14,23 +13,20 @@ namespace corrow {
 // each role. It costs no read to make.
 class Reader {
  public:
-  struct Scope {
-    explicit Scope(Reader& /*reader*/) {}
-  };
-
-  // Keeps references to its arguments.
-  Reader(const Plan& plan, PageReads& reads, const PageLimits& limits)
-      : plan_(plan), reads_(reads), limits_(limits) {}
-  // For other work within the same page.
-  Reader(const Plan& plan, Reader& outer) : Reader(plan, outer.reads_, outer.limits_) {}
+  // Keeps references to its arguments. The page's prompts lie in `home`.
+  Reader(const Plan& plan, SegmentCache& cache, const Timeline::Segment& home, const PageLimits& limits)
+      : plan_(plan), cache_(cache), home_(home), limits_(limits) {}
+  // For another plan within the same page. They share what has lately been read.
+  Reader(const Plan& plan, Reader& outer) : Reader(plan, outer.cache_, outer.home_, outer.limits_) {
+    recent_layers_ = outer.recent_layers_;
+  }
 
   const Plan& plan() const { return plan_; }
   const PageLimits& limits() const { return limits_; }
-  const Timeline::Segment& home() const { return reads_.home(); }
-  SegmentCache& cache() { return reads_.cache(); }
+  const Timeline::Segment& home() const { return home_; }
+  SegmentCache& cache() { return cache_; }
   // Any loop that may be long calls this. Throws kRetry if the search was abandoned.
   void pause_point() const;
-  Duration shared_work{};
   ClassMemo class_memo;  // By the snapshot's rows.
 
   // The segment that holds `row`.
@@ -59,11 +55,15 @@ class Reader {
   };
   // Valid until the next call.
   Open& open(const Timeline::Segment& segment);
+  std::shared_ptr<LayerReader> open_layer(const std::shared_ptr<const SegmentIndex>& index, size_t number);
 
   const Plan& plan_;
-  PageReads& reads_;
+  SegmentCache& cache_;
+  const Timeline::Segment& home_;
   const PageLimits& limits_;
-  std::list<Open> recent_;  // The latest first.
+  std::list<Open> recent_;                                   // The latest first.
+  using Layers = std::vector<std::shared_ptr<LayerReader>>;  // The latest last.
+  std::shared_ptr<Layers> recent_layers_ = std::make_shared<Layers>();
   size_t held_events_ = 0;
 };
 

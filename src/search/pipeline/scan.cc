@@ -12,9 +12,10 @@ using Block = SegmentIndex::Layer::Block;
 // holds memory for as long as its events last.
 constexpr size_t kMostSteps = 512;
 constexpr size_t kSegmentSteps = 8;
-// Finding a window and gathering what is in it cost as much as testing so many entries in a row.
-constexpr size_t kEntriesPerWindow = 64;
-constexpr size_t kEntriesPerGathered = 4;
+// In nanoseconds: to find a window, and to gather an entry's values where they would be lent.
+constexpr double kSeekCost = 40;
+constexpr double kListedCost = 2;
+constexpr size_t kLeastLent = 64;  // Fewer entries wait for more.
 // For so few windows, reading all the times of a block of layer 0 does not pay.
 constexpr size_t kFewWindows = 2;
 
@@ -205,13 +206,14 @@ void Scan::read_block(size_t block, uint32_t end) {
   if (picked_) return picked_->append(block, entry_, end, listed_);
   const Block& bounds = source_->layer().blocks[block];
   const std::span windows = reaching(times_, bounds.first_time, bounds.last_time);
-  const bool are_many = windows.size() * kEntriesPerWindow > kBlockRows;
-  TimeFinder finder(*source_, block, are_many || windows.size() <= kFewWindows);
+  const double each = windows.size() > 1 ? reader_.plan().roles[role_].own_cut.cost() : 0;
+  const double saved = (end - entry_) * each - static_cast<double>(windows.size()) * kSeekCost;
+  TimeFinder finder(*source_, block, saved <= 0 || windows.size() <= kFewWindows);
   auto entry_at = [&](Nanos time) { return std::clamp(finder.entries_before(time), entry_, end); };
   const uint32_t first = entry_at(windows.front().start);
-  if (!are_many && windows.size() > 1) {
+  if (saved > 0) {
     const size_t before = listed_.size();
-    const size_t most = before + (end - first) / kEntriesPerGathered;
+    const size_t most = before + static_cast<size_t>(saved / (each + kListedCost));
     for (const Interval& window : windows) {
       const uint32_t start = entry_at(window.start);
       listed_.append_range(std::views::iota(start, entry_at(window.end)));
@@ -221,7 +223,7 @@ void Scan::read_block(size_t block, uint32_t end) {
     listed_.resize(before);
   }
   const uint32_t last = entry_at(windows.back().end);
-  if (last - first < kEntriesPerWindow) return listed_.append_range(std::views::iota(first, last));
+  if (last - first < kLeastLent) return listed_.append_range(std::views::iota(first, last));
   test_listed();
   test({.first = first, .count = last - first});
 }
