@@ -16,7 +16,7 @@ A value that is the same in every lane is worked out once for the batch. So a ta
 
 ## What it gained
 
-Nanoseconds for one case, by `experiments/estimates`: the least of nine turns on one Zen 4 core of a busy machine, with random codes in the processor's cache. It includes fetching the ranges, but a distance counts as one input.
+Nanoseconds for one case, by `experiments/estimates` at `d7885fde`: the least of nine turns on one Zen 4 core of a busy machine, with random codes in the processor's cache. It includes fetching the ranges, but a distance counts as one input.
 
 | Formula | Steps | Before | Alone | In batches of 64 | And remembered by code |
 |---|---|---|---|---|---|
