@@ -22,7 +22,7 @@ def private_bytes(node: LocalNode) -> int:
 
 def cpu_seconds(cluster: LocalCluster, leave_out: LocalNode | None = None) -> float:
     """Of every `corrowd` since it started."""
-    return sum(time.clock_gettime(_cpu_clock(node)) for node in cluster.nodes if node is not leave_out)
+    return sum(time.clock_gettime(cpu_clock(node.pid)) for node in cluster.nodes if node is not leave_out)
 
 
 def disk_bytes(cluster: LocalCluster) -> int:
@@ -64,10 +64,10 @@ def restart(cluster: LocalCluster, node: LocalNode) -> float:
     return time.perf_counter() - start
 
 
-def _cpu_clock(node: LocalNode) -> int:
+def cpu_clock(pid: int | None) -> int:
     clock = ctypes.c_int()
-    if error := _LIBC.clock_getcpuclockid(node.pid, ctypes.byref(clock)):
-        raise OSError(error, f"node {node.id}: {os.strerror(error)}")
+    if error := _LIBC.clock_getcpuclockid(pid, ctypes.byref(clock)):
+        raise OSError(error, f"process {pid}: {os.strerror(error)}")
     return clock.value
 
 

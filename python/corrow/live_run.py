@@ -4,7 +4,7 @@ import math
 import os
 import threading
 import time
-from collections import deque
+from collections import Counter, deque
 from concurrent.futures import Future, wait
 from contextlib import suppress
 from dataclasses import dataclass
@@ -29,6 +29,7 @@ from corrow.wire import Call, Json, encode
 _NO_EVENTS = pa.schema({"time": pa.int64(), "run": pa.uint32(), "event": pa.uint64()})
 _MOST_IN_FLIGHT = 8
 _MOST_BYTES_IN_FLIGHT = 256 << 20
+_BYTES_IN_LANE = 1 << 20
 
 
 @dataclass(frozen=True)
@@ -101,9 +102,11 @@ class LiveRun:
         self._wait_until(_MOST_IN_FLIGHT - 1, _MOST_BYTES_IN_FLIGHT - share.size)
         ends = [self.watermark, *(earlier.until for earlier in self._in_flight)]
         after = max((end for end in ends if end is not None), default=None)
-        # A writer that keeps up stays with one node. One that falls behind spreads over several.
-        busy = [earlier.lane for earlier in self._in_flight]
-        lane = next(lane for lane in count() if lane not in busy)
+        # Small batches go to one node, which commits them together. Large ones spread over several.
+        held: Counter[int] = Counter()
+        for earlier in self._in_flight:
+            held[earlier.lane] += earlier.size
+        lane = next(lane for lane in count() if held[lane] < _BYTES_IN_LANE)
 
         def send() -> Snapshot:
             try:

@@ -1,5 +1,6 @@
 #include "base/threads.h"
 
+#include <pthread.h>
 #include <sched.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
@@ -10,6 +11,8 @@
 
 namespace corrow {
 namespace {
+
+constexpr size_t kLongestThreadName = 15;
 
 thread_local bool has_left_pool = false;
 
@@ -46,6 +49,7 @@ bool sleep_for(Duration duration, const std::stop_token& stop) {
 std::jthread run_periodically(std::string name, Duration period,
                               std::function<void(const std::stop_token&)> step) {
   return std::jthread([name = std::move(name), period, step = std::move(step)](const std::stop_token& stop) {
+    pthread_setname_np(pthread_self(), name.substr(0, kLongestThreadName).c_str());
     std::string last_failure;
     do {
       try {

@@ -13,6 +13,7 @@ namespace corrow {
 namespace {
 
 constexpr Duration kLookEvery = 50ms;
+constexpr uint64_t kMostBytesInNanosecond = 4;  // Of fresh pages that a core can touch.
 
 uint64_t resident_bytes() {
   uint64_t mapped = 0;
@@ -36,9 +37,13 @@ void keep_freed_stretches() {
 }
 
 std::jthread return_freed_memory_beyond(uint64_t bytes) {
-  return run_periodically("memory", kLookEvery, [bytes](const std::stop_token&) {
-    if (resident_bytes() > bytes)
+  return run_periodically("memory", kLookEvery, [bytes](const std::stop_token& stop) {
+    if (const uint64_t resident = resident_bytes(); resident > bytes) {
       mallctl(std::format("arena.{}.purge", MALLCTL_ARENAS_ALL).c_str(), nullptr, nullptr, nullptr, 0);
+    } else {
+      sleep_for(static_cast<int64_t>((bytes - resident) / (kMostBytesInNanosecond * core_count())) * 1ns,
+                stop);
+    }
   });
 }
 

@@ -1,5 +1,7 @@
 #include "live/appends.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "catalog/restore.h"
@@ -12,6 +14,7 @@
 #include "snapshots/usage.h"
 #include "snapshots/write_limits.h"
 #include "writing/digest.h"
+#include "writing/event_numbers.h"
 #include "writing/notes.h"
 #include "writing/receipts.h"
 #include "writing/task_window.h"
@@ -41,9 +44,21 @@ struct Appends::Stored {
   std::vector<ObjectId> objects;  // Packs, then segments; or just the note of a batch without rows.
 };
 
+// A batch that is stored, and waits for its turn. `mutex_` guards the flags.
+struct Appends::Early {
+  const LiveBatch& batch;
+  const Stored* stored;
+  bool is_held = false;  // By a batch that is about to commit.
+  bool is_saved = false;
+};
+
 namespace {
 
 constexpr Duration kLongestWaitForPredecessor = 5s;
+constexpr Duration kWaitBeforeSync = 100ms;
+// A copy of the catalog that has not changed for longer may be cut off, and then nothing should be stored.
+constexpr Duration kFreshFor = 2s;
+constexpr size_t kMostObjectsOfFollowers = 64;
 constexpr size_t kParallelWrites = 8;
 // A batch commits in one transaction, however small the setting makes segments.
 constexpr size_t kMostSegmentsInBatch = 1000;
@@ -147,11 +162,86 @@ void note_refusal(Context& context, const std::string& dataset, const pb::Note::
 
 }  // namespace
 
+// A batch, and the early ones on this node that follow it without a break, to be committed together. One that
+// fails a check is left to be judged in its turn, and so are those after it.
+class Appends::Group {
+ public:
+  // `version` is the run with `first` in it.
+  Group(Appends& appends, const Stored& first, pb::Version version)
+      : appends_(appends), version_(std::move(version)), batches_{&first} {}
+  Group(const Group&) = delete;
+  ~Group() {
+    std::lock_guard lock(appends_.mutex_);
+    for (Early* early : held_) {
+      early->is_held = false;
+      early->is_saved = are_saved_ && std::ranges::contains(batches_, early->stored);
+    }
+    appends_.version_changed_.notify_all();
+  }
+
+  void gather(const LiveWriter& who, const Saved& saved) {
+    try {
+      while (const Early* next = hold_next(who, saved.id)) {
+        if (!fits(*next, saved)) break;
+        pb::Version longer = version_;
+        add_step(longer, from_record(next->stored->label.step()), appends_.process_);
+        add_rows(longer, next->stored->label.added());
+        version_ = std::move(longer);
+        batches_.push_back(next->stored);
+      }
+    } catch (const Error& error) {
+      spdlog::debug("a batch waits for its own turn: {}", error.what());
+    }
+  }
+
+  const pb::Version& version() const { return version_; }
+  // The first too.
+  std::span<const Stored* const> batches() const { return batches_; }
+  void set_saved() { are_saved_ = true; }
+
+ private:
+  const Early* hold_next(const LiveWriter& who, VersionId run) {
+    std::lock_guard lock(appends_.mutex_);
+    const auto next = std::ranges::find_if(appends_.early_, [&](const Early* early) {
+      return early->stored && !early->is_held && !early->is_saved && early->batch.who.writer == who.writer &&
+             early->stored->label.write() == run.write && early->batch.after == watermark_of(version_);
+    });
+    if (next == appends_.early_.end()) return nullptr;
+    held_.push_back(*next);
+    (*next)->is_held = true;
+    return *next;
+  }
+
+  bool fits(const Early& next, const Saved& saved) {
+    const Stored& stored = *next.stored;
+    objects_ += stored.objects.size();
+    if (objects_ > kMostObjectsOfFollowers ||
+        step_of(next.batch, version_) != from_record(stored.label.step()))
+      return false;
+    const EventNumbers numbers(stored.rows);
+    for (const Stored* earlier : batches_) {
+      if (std::ranges::any_of(earlier->segments, std::bind_front(&EventNumbers::meets, &numbers)))
+        return false;
+    }
+    appends_.numbers_.check_new(saved.id, saved.segments, stored.rows);
+    return true;
+  }
+
+  Appends& appends_;
+  pb::Version version_;
+  std::vector<const Stored*> batches_;
+  std::vector<Early*> held_;
+  size_t objects_ = 0;
+  bool are_saved_ = false;
+};
+
 Appends::Appends(Context& context)
     : context_(context),
       memory_(context.options.append_bytes, [this] { wake_waiting(); }),
-      subscription_(
-          context.catalog.subscribe(std::string(key::kVersions), [this](const auto&) { wake_waiting(); })) {}
+      subscription_(context.catalog.subscribe(std::string(key::kVersions), [this](const auto&) {
+        last_change_ = Clock::now();
+        wake_waiting();
+      })) {}
 
 void Appends::wake_waiting() {
   std::lock_guard lock(mutex_);
@@ -163,6 +253,18 @@ bool Appends::is_early(const LiveBatch& batch) {
   const CatalogView view = context_.catalog.view();
   const auto table = context_.tables.latest(view, batch.who.dataset);
   return table->is_live(batch.who.run) && watermark_of(*version_of(view, table->live->id)) < batch.after;
+}
+
+// Such a batch needs no sync. If the copy lags, the batch fares as if it had come that much sooner and been
+// slow: its commit is refused, and it is judged again on a synced view.
+bool Appends::goes_on_from_view(const LiveBatch& batch) {
+  if (!batch.after || batch.until <= batch.after || Clock::now() > last_change_.load() + kFreshFor)
+    return false;
+  const CatalogView view = context_.catalog.view();
+  const auto table = context_.tables.latest(view, batch.who.dataset);
+  if (!table->is_live(batch.who.run) || pending_recovery(view)) return false;
+  const auto version = version_of(view, table->live->id);
+  return version->live().writer() == batch.who.writer && watermark_of(*version) <= batch.after;
 }
 
 Appends::Saved Appends::read_saved(const LiveBatch& batch) {
@@ -235,17 +337,27 @@ std::optional<Appends::Stored> Appends::store_ahead(const LiveBatch& batch) {
   return store(batch, saved, after, step, batch.rows_to_store(*saved.version, 0, batch.events.rows), 0);
 }
 
-void Appends::wait_for_predecessor(const LiveBatch& batch) {
+bool Appends::wait_for_predecessor(const LiveBatch& batch, const Stored* ahead) {
   const auto deadline = Clock::now() + kLongestWaitForPredecessor;
-  std::unique_lock lock(mutex_);
-  while (read_saved(batch).watermark() < batch.after) {
-    memory_.yield_if_wanted();
-    if (version_changed_.wait_until(lock, deadline) == std::cv_status::timeout) {
-      fail(Fault::kRetry,
-           "run {} has not reached {}, where the batch before this one ends; send that one first",
-           batch.who.run, *batch.after);
+  Early own{batch, ahead};
+  for (Duration patience = kWaitBeforeSync; Clock::now() < deadline; patience *= 2) {
+    {
+      std::unique_lock lock(mutex_);
+      early_.push_back(&own);
+      const std::shared_ptr<void> leave(nullptr, [&](void*) { early_.remove(&own); });
+      const auto until = std::min(Clock::now() + patience, deadline);
+      for (bool is_late = false; !is_late;) {
+        is_late = Clock::now() >= until;
+        version_changed_.wait(lock, [&] { return !own.is_held; });
+        if (own.is_saved || read_saved(batch).watermark() >= batch.after) return own.is_saved;
+        memory_.yield_if_wanted();
+        if (!is_late) version_changed_.wait_until(lock, until);
+      }
     }
+    context_.catalog.sync();  // It may be this node's copy that is late.
   }
+  fail(Fault::kRetry, "run {} has not reached {}, where the batch before this one ends; send that one first",
+       batch.who.run, *batch.after);
 }
 
 bool Appends::extend(const Caller& caller, const LiveBatch& batch, const Saved& saved, size_t first_new_row,
@@ -270,10 +382,19 @@ bool Appends::extend(const Caller& caller, const LiveBatch& batch, const Saved& 
   if (!precheck_quota(context_, caller, batch.who, saved.watermark())) return false;
   if (!saved.watermark() && rewind_for(context_, batch.who, step)) return false;
   note_changes(context_, batch.who.dataset, saved.opened);
+  std::optional<Group> group;
   const auto write = [&] {
+    // The volume that was sealed may be a follower's, so a further try goes alone.
+    const bool goes_alone = group.has_value();
+    group.reset();
     if (!std::exchange(is_stored, false))
       stored = store(batch, saved, saved.watermark(), step, std::move(stored.rows), first_new_row);
-    return stored.objects;
+    pb::Version next = stepped;
+    add_rows(next, stored.label.added());
+    group.emplace(*this, stored, std::move(next));
+    if (!goes_alone) group->gather(batch.who, saved);
+    return std::vector(std::from_range,
+                       group->batches() | std::views::transform(&Stored::objects) | std::views::join);
   };
   bool committed = false;
   bool is_uncharged = false;
@@ -290,18 +411,18 @@ bool Appends::extend(const Caller& caller, const LiveBatch& batch, const Saved& 
     is_uncharged = true;
     charge(context_, transaction, caller, batch.who.dataset, id.write);
     is_uncharged = false;
-    pb::Version next = stepped;
-    add_rows(next, stored.label.added());
     if (rows.rows == 0) put_run_note(transaction, id, stored.objects.front());
-    put_live_version(transaction, batch.who.dataset, id, std::move(next));
-    put_lead_in(transaction, batch.who.dataset, id, step,
-                rows.rows > 0 ? std::optional(times_of(rows).front()) : std::nullopt);
-    for (const pb::Object& pack : stored.label.packs())
-      put_use(transaction, id.write, pack.volume(), {id.run});
+    put_live_version(transaction, batch.who.dataset, id, group->version());
     uint64_t first_row = version->rows();
-    for (const SegmentInfo& segment : stored.segments) {
-      transaction.put(key::segment(id, first_row), to_record(segment, first_row));
-      first_row += segment.rows;
+    for (const Stored* each : group->batches()) {
+      put_lead_in(transaction, batch.who.dataset, id, from_record(each->label.step()),
+                  each->rows.rows > 0 ? std::optional(times_of(each->rows).front()) : std::nullopt);
+      for (const pb::Object& pack : each->label.packs())
+        put_use(transaction, id.write, pack.volume(), {id.run});
+      for (const SegmentInfo& segment : each->segments) {
+        transaction.put(key::segment(id, first_row), to_record(segment, first_row));
+        first_row += segment.rows;
+      }
     }
     claim_compaction(transaction, batch.who.dataset, id, context_.options.self);
     return true;
@@ -314,24 +435,28 @@ bool Appends::extend(const Caller& caller, const LiveBatch& batch, const Saved& 
     throw;
   }
   if (!committed) return false;
-  if (rows.rows > 0) numbers_.committed(saved.id, saved.version->rows(), rows);
-  context_.counters["rows_appended"] += static_cast<int64_t>(rows.rows);
+  group->set_saved();
+  uint64_t end_row = saved.version->rows();
+  for (const Stored* each : group->batches()) {
+    if (each->rows.rows > 0) numbers_.committed(saved.id, end_row, each->rows);
+    end_row += each->rows.rows;
+  }
+  context_.counters["rows_appended"] += static_cast<int64_t>(end_row - saved.version->rows());
   return true;
 }
 
 Json Appends::run(const Caller& caller, const Json& request, const Upload& upload) {
   const LiveBatch batch(request, upload, memory_, std::bind_front(&Appends::is_early, this));
-  context_.catalog.sync();
-  if (flag_of(request, "confirm")) return confirm(context_, batch);
-  std::optional<Stored> ahead;
-  if (batch.after) {
-    // Whether a quota has room for it depends on the batches before it.
-    if (caller.quota == 0) ahead = store_ahead(batch);
-    wait_for_predecessor(batch);
-  }
-  uint64_t revision = 0;
+  const bool confirms = flag_of(request, "confirm");
+  // Whether a quota has room for it depends on other commits, and on the batches before it.
+  const bool is_free = caller.quota == 0;
+  if (confirms || !is_free || !goes_on_from_view(batch)) context_.catalog.sync();
+  if (confirms) return confirm(context_, batch);
+  std::optional<Stored> ahead = batch.after && is_free ? store_ahead(batch) : std::nullopt;
+  uint64_t revision = latest_revision(context_.catalog.view(), batch.who.dataset);
+  bool is_saved = batch.after && wait_for_predecessor(batch, ahead ? &*ahead : nullptr);
   // Another try of this batch, here or on another node, may commit first. Then this one is a resend.
-  while (true) {
+  while (!is_saved) {
     const Saved saved = read_saved(batch);
     revision = saved.revision;
     size_t resent = 0;
@@ -341,12 +466,10 @@ Json Appends::run(const Caller& caller, const Json& request, const Upload& uploa
       compare_resent_time(batch, *watermark, saved.recorded, saved.earlier);
       if (batch.until <= *watermark) break;
     }
-    bool is_saved = false;
     with_usage(
         context_,
         [&] { is_saved = extend(caller, batch, saved, resent, std::exchange(ahead, std::nullopt)); },
         caller.working);
-    if (is_saved) break;
   }
   const CatalogView view = context_.catalog.view();
   return written(view, *context_.tables.holding(view, batch.who.dataset, revision, {&batch.who.run, 1}));

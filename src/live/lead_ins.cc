@@ -9,7 +9,8 @@ void put_lead_in(Transaction& transaction, const std::string& dataset, VersionId
   if (lead_in.start >= lead_in.end || lead_in.start + 1 == lead_in.end) return;
   const CatalogView& view = transaction.unguarded();
   pb::LeadIns latest;
-  if (const auto saved = view.read<pb::LeadIns>(key::lead_ins(dataset)); saved && saved->write() == run.write)
+  if (const auto saved = transaction.get<pb::LeadIns>(key::lead_ins(dataset));
+      saved && saved->write() == run.write)
     latest = *saved;
   latest.set_write(run.write);
   *latest.add_lead_ins() = to_record(lead_in);

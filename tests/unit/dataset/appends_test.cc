@@ -2,6 +2,7 @@
 
 #include "index/segment_writer.h"
 #include "snapshots/run_table.h"
+#include "support/errors.h"
 #include "writer.h"
 
 namespace corrow::dataset {
@@ -25,6 +26,65 @@ TEST(Appends, ABatchThatWaitsYieldsItsMemoryToTheOneBeforeIt) {
   until_answered([&] { return writer.append(large(15), 20); });
   third.get();
   EXPECT_EQ(site[1].read().size(), 3U);
+}
+
+// Sends batch N with one event of that number at 10 N + 5, and returns once it waits for the one before.
+std::future<Json> send_early(const Writer& writer, Nanos place, uint64_t number) {
+  std::promise<void> stored;
+  writer.site[0].writer.after_next_segment([&] { stored.set_value(); });
+  auto answer = std::async(std::launch::async, [&writer, place, number] {
+    return until_answered([&] {
+      return writer.append({{10 * place + 5, 1, number, 0, "raw"}}, 10 * place + 10, {{"after", 10 * place}});
+    });
+  });
+  stored.get_future().wait();
+  return answer;
+}
+
+// The revisions in which the run's segments were committed.
+std::set<Kv::Revision> commits_of_segments(Site& site) {
+  const CatalogView view = site[0].catalog.view();
+  const std::string prefix = key::segments(RunTables().latest(view, "main")->live->id);
+  std::set<Kv::Revision> revisions;
+  for (const auto& record : view.from(prefix)) {
+    if (record->key().starts_with(prefix)) revisions.insert(record->changed());
+  }
+  return revisions;
+}
+
+TEST(Appends, BatchesThatWaitOnOneNodeAreCommittedTogether) {
+  Site site({.upkeep_period = 1h});
+  const Writer writer{site, 1};
+  writer.open();
+  writer.append({{5, 1, 0, 0, "raw"}}, 10);
+  std::vector<std::future<Json>> early;
+  for (Nanos place = 6; place > 1; --place) early.push_back(send_early(writer, place, place));
+  writer.append({{15, 1, 1, 0, "raw"}}, 20, {{"after", 10}});
+  for (auto& answer : early) EXPECT_GE(answer.get()["snapshot"]["watermark"], 30);
+  EXPECT_LT(commits_of_segments(site).size(), 7U);
+  const Events saved = site[1].read();
+  EXPECT_TRUE(std::ranges::equal(saved | std::views::transform(&Event::event), std::views::iota(0U, 7U)));
+  // Each keeps its own start, so a resend is still compared with it.
+  EXPECT_NO_THROW(writer.append({{35, 1, 3, 0, "raw"}}, 40, {{"since", 30}}));
+  EXPECT_EQ(fault_of([&] { writer.append({{45, 1, 4, 0, "raw"}}, 50, {{"since", 42}}); }), Fault::kConflict);
+}
+
+TEST(Appends, ABatchThatRepeatsANumberEndsItsGroup) {
+  for (const uint64_t repeated : {0, 1, 2}) {
+    Site site;
+    const Writer writer{site, 1};
+    writer.open();
+    writer.append({{5, 1, 0, 0, "raw"}}, 10);
+    auto stranded = send_early(writer, 4, 4);
+    auto spoiled = send_early(writer, 3, repeated);
+    auto sound = send_early(writer, 2, 2);
+    writer.append({{15, 1, 1, 0, "raw"}}, 20, {{"after", 10}});
+    EXPECT_EQ(sound.get()["snapshot"]["watermark"], 30);
+    EXPECT_EQ(fault_of([&] { spoiled.get(); }), Fault::kConflict);
+    Writer{site, 1, "another"}.open();
+    EXPECT_EQ(fault_of([&] { stranded.get(); }), Fault::kConflict);
+    EXPECT_EQ(site[1].read().size(), 3U);
+  }
 }
 
 TEST(Appends, ARunThatWasSavedWithANameInLatin1CanBeReadAndClosed) {
