@@ -151,6 +151,7 @@ Config read_config(const std::filesystem::path& file) {
   if (const toml::table* settings = own["settings"].as_table()) {
     for (const auto& [name, value] : *settings) apply_setting(config, name.str(), value.value<double>());
   }
+  config.etcd.cores = config.node.cores;
   const MemoryPlan for_own_cores(usable_memory(), config.node.cores);
   config.memory.arriving = for_own_cores.arriving;
   config.memory.arrived = for_own_cores.arrived;

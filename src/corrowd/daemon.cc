@@ -89,8 +89,11 @@ void Daemon::load_catalog() {
   relay_.emplace(kv_.upstream(), catalog_.emplace(kv_), etcd_, *transport_);
   const auto pass_on = [this](const std::string& key) {
     const CatalogView view = catalog_->view();
-    etcd_.set_down(leading_number<NodeId>(key.substr(cluster::kAlivePrefix.size())),
-                   view.find(key) == nullptr);
+    const auto node = leading_number<NodeId>(key.substr(cluster::kAlivePrefix.size()));
+    etcd_.set_down(node, view.find(key) == nullptr);
+    // A node enrols before it comes up.
+    if (const auto member = view.get<cluster::Member>(cluster::member_key(node)))
+      etcd_.set_cores(node, member->cores());
   };
   liveness_watch_ = catalog_->subscribe(std::string(cluster::kAlivePrefix), pass_on);
   for (const NodeAddress& node : directory_.all()) pass_on(cluster::alive_key(node.id));

@@ -35,6 +35,7 @@ constexpr Duration kAskStrangersAfter = 2s;
 constexpr size_t kStrangersPerDiscovery = 8;
 constexpr Duration kStrangersPause = 200ms;
 constexpr int kMostStrangersPauses = 25;  // Unless the crowd is larger still.
+constexpr int kWindowBytes = 1 << 20;
 constexpr size_t kNodesInSmallCluster = 10;
 constexpr std::string_view kStartingAfresh = "this node is starting afresh";
 constexpr std::string_view kNoSpace = "database space exceeded";  // Its status code has other uses too.
@@ -45,6 +46,10 @@ std::shared_ptr<grpc::Channel> connect(const std::string& address,
   grpc::ChannelArguments arguments;
   arguments.SetMaxReceiveMessageSize(-1);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  // gRPC would size its window by pings, which double the packets of a watch.
+  arguments.SetInt(GRPC_ARG_HTTP2_BDP_PROBE, 0);
+  arguments.SetInt(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, kWindowBytes);
+  arguments.SetInt(GRPC_ARG_ENABLE_CHANNELZ, 0);
   arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
   arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 200 * std::min(crowd * crowd, 10));
   arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 3000);  // Despite its name, the time to connect in.

@@ -322,6 +322,8 @@ void Etcd::set_retired(std::set<NodeId> nodes) { state_->steward.set_retired(std
 
 void Etcd::set_down(NodeId node, bool down) { state_->steward.set_down(node, down); }
 
+void Etcd::set_cores(NodeId node, unsigned cores) { state_->steward.set_cores(node, cores); }
+
 void Etcd::add_operations(Api& api) {
   api.actions["found"] = {Role::kAdmin, [this](const Caller&, const Json&) {
                             state_->starter.found();

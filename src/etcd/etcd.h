@@ -45,6 +45,8 @@ class Etcd : public relay::Guide {
   void set_retired(std::set<NodeId> nodes);
   // The member of a node that is down, and does not answer, loses the lead.
   void set_down(NodeId node, bool down);
+  // Seats move to the larger machines. 0 if the node has not said.
+  void set_cores(NodeId node, unsigned cores);
 
   // Adds the operators' actions. They work without a quorum where that makes sense.
   void add_operations(Api& api);

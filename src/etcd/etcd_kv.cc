@@ -148,7 +148,10 @@ bool EtcdKv::comes_to_follow(Revision revision) {
 Kv::Revision EtcdKv::revision() {
   const Revision followed = followed_;
   const std::optional<Revision> called = call_roll();
-  if (called && *called >= followed && comes_to_follow(*called)) return *called;
+  if (called && *called >= followed && comes_to_follow(*called)) {
+    confirmed_at_ = Clock::now();
+    return *called;
+  }
   const Revision revision = ask_leader();
   if (called > revision) {
     std::lock_guard lock(roll_mutex_);

@@ -36,7 +36,8 @@ class EtcdKv : public relay::Store {
 
   Client& client_;
   std::atomic<Revision> latest_ = 0;  // The highest that any member has shown, unless the witnesses deny it.
-  std::atomic<Revision> followed_ = 0;  // The highest that a listing or a watch has passed on.
+  std::atomic<Revision> followed_ = 0;             // The highest that a listing or a watch has passed on.
+  std::atomic<Clock::time_point> confirmed_at_{};  // When a roll last showed the watch to be current.
   std::mutex mutex_;
   std::condition_variable has_followed_;
 

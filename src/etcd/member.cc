@@ -220,7 +220,7 @@ void Member::start(const Order& order) {
     if (!Process(restore_command(options_, directory_, data_, order, taken_backup_), {}).wait())
       fail(Fault::kRetry, "can't restore {}", taken_backup_.string());
   }
-  process_.emplace(command, member_environment());
+  process_.emplace(command, member_environment(options_));
   runs_ = true;
   led_at_ = Clock::now();
   ++starts_;

@@ -1,5 +1,6 @@
 #include "etcd/member_command.h"
 
+#include <algorithm>
 #include <format>
 
 #include "catalog/kv.h"
@@ -69,9 +70,10 @@ std::vector<std::string> member_command(const EtcdOptions& options, const Direct
   return command;
 }
 
-std::vector<std::string> member_environment() {
+std::vector<std::string> member_environment(const EtcdOptions& options) {
   return {
-      "GOMAXPROCS=4",
+      // With more, each message wakes threads that find nothing to do.
+      std::format("GOMAXPROCS={}", std::clamp(options.cores / 4, 1U, 4U)),
       "GODEBUG=madvdontneed=1",  // Or memory that it has freed still counts as its own.
       // A peer's certificate must come from the authority, but need not name the address that it dials from.
       // This is no flag because its name changes between releases, and only an unknown flag is an error.

@@ -10,7 +10,7 @@ namespace corrow::etcd {
 // The command line of a member that starts, as `order` says, in the folder `data`.
 std::vector<std::string> member_command(const EtcdOptions& options, const Directory& directory,
                                         const std::filesystem::path& data, const Order& order);
-std::vector<std::string> member_environment();
+std::vector<std::string> member_environment(const EtcdOptions& options);
 
 // The command line that shrinks the database of a stopped member.
 std::vector<std::string> defragment_command(const EtcdOptions& options, const std::filesystem::path& data);

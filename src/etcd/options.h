@@ -22,6 +22,7 @@ struct EtcdOptions {
   std::string generation_file;   // Outside `directory`; see generations.h. If empty, there is none.
   std::string program = "etcd";  // Restoring and defragmenting run this name with "ctl" added.
   uint32_t series = 0;           // See version.h.
+  unsigned cores = 1;            // Of the node.
   TlsFiles tls;
   std::string revoked;  // A file that lists the certificates which the member refuses, if there is one.
   std::string listen;   // The IP address that the member binds; if empty, the node's host.

@@ -1,5 +1,6 @@
 #include "etcd/spread.h"
 
+#include <bit>
 #include <ranges>
 
 #include "membership/machines.h"
@@ -12,8 +13,12 @@ size_t seats_wanted(size_t founders, std::span<const NodeAddress> eligible) {
   return machines >= kMostSeats ? std::max(founders, kMostSeats) : founders;
 }
 
-Crowding crowding_of(NodeId node, const std::vector<Seat>& seats, const Directory& directory) {
+Crowding crowding_of(NodeId node, const std::vector<Seat>& seats, const Directory& directory,
+                     const Cores& cores) {
+  constexpr unsigned kPlenty = 8;
   Crowding crowding;
+  if (const auto own = cores.find(node); own != cores.end() && own->second > 0)
+    crowding.smallness = std::bit_width(kPlenty) - std::bit_width(std::min(own->second, kPlenty));
   const auto own = directory.find(node);
   for (const Seat& seat : seats) {
     const auto other = directory.find(seat.node());
@@ -24,11 +29,11 @@ Crowding crowding_of(NodeId node, const std::vector<Seat>& seats, const Director
   return crowding;
 }
 
-bool would_spread(NodeId node, std::vector<Seat> seats, const Directory& directory) {
+bool would_spread(NodeId node, std::vector<Seat> seats, const Directory& directory, const Cores& cores) {
   seats.emplace_back().set_node(node);
-  const Crowding own = crowding_of(node, seats, directory);
+  const Crowding own = crowding_of(node, seats, directory, cores);
   return std::ranges::any_of(
-      seats, [&](const Seat& seat) { return crowding_of(seat.node(), seats, directory) > own; });
+      seats, [&](const Seat& seat) { return crowding_of(seat.node(), seats, directory, cores) > own; });
 }
 
 }  // namespace corrow::etcd

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <span>
 
 #include "base/directory.h"
@@ -16,16 +17,21 @@ static_assert(!needs_absent(kMostSeats - 1, 2, 0, failures_tolerated(kMostSeats)
 // kMostSeats if the nodes that may vote have a machine for each. Otherwise as many as there were founders.
 size_t seats_wanted(size_t founders, std::span<const NodeAddress> eligible);
 
-// The other seats that fail together with a node. Machines matter most.
+// By node. One that is left out, or has 0, counts as having plenty.
+using Cores = std::map<NodeId, unsigned>;
+
+// What speaks against a seat on a node: the other seats that fail together with it, and then its size.
 struct Crowding {
   int on_machine = 0;
   int in_rack = 0;
+  int smallness = 0;  // How often its cores would have to double before it has some to spare.
   auto operator<=>(const Crowding&) const = default;
 };
 
-Crowding crowding_of(NodeId node, const std::vector<Seat>& seats, const Directory& directory);
+Crowding crowding_of(NodeId node, const std::vector<Seat>& seats, const Directory& directory,
+                     const Cores& cores = {});
 
 // Whether the seats would be better spread if this node got one, and the most crowded then left.
-bool would_spread(NodeId node, std::vector<Seat> seats, const Directory& directory);
+bool would_spread(NodeId node, std::vector<Seat> seats, const Directory& directory, const Cores& cores = {});
 
 }  // namespace corrow::etcd

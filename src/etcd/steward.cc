@@ -19,7 +19,9 @@ constexpr Duration kSpreadingPause = 5s;
 constexpr Duration kShortestSlowDiskPause = 1s;
 constexpr Duration kLongestSlowDiskPause = 60s;
 constexpr size_t kCandidatesPerStep = 8;
-constexpr Duration kComparisonPause = 2s;
+constexpr Duration kSeatsHoldFor = 2s;
+constexpr Duration kComparisonPause = 2s;  // While some member has not been checked.
+constexpr Duration kLeastUsualComparisonPause = 5s;
 // Commits wait while the databases are hashed, which takes some 3 ns for each byte.
 constexpr Duration kComparisonPausePerByte = 1500ns;
 constexpr int kFailedComparisonsToWarn = 30;
@@ -69,9 +71,17 @@ bool Steward::step(const Report& own) {
   std::vector<NodeId> spares = candidates(wants_spares);
   const Reports reports = hear_from(spares);
 
-  // The membership must be no older than the reports, or a member that has just joined could be erased.
-  const std::vector<Seat> before = std::exchange(seats_, read_seats());
-  if (!std::ranges::equal(before, seats_, {}, &Seat::member, &Seat::member)) return true;
+  // The membership must be no older than the reports, or a member that has just joined could be erased. But
+  // nothing is changed while all follow and none wants a seat, and each reading costs all members.
+  const auto follows = [&](const Seat& seat) {
+    return state_of(seat, reports) == State::kFollowing && !reports.at(seat.node()).leaving();
+  };
+  auto hold_until = std::exchange(seats_hold_until_, {});
+  if (Clock::now() > hold_until || !spares.empty() || !std::ranges::all_of(seats_, follows)) {
+    hold_until = Clock::now() + kSeatsHoldFor;
+    const std::vector<Seat> before = std::exchange(seats_, read_seats());
+    if (!std::ranges::equal(before, seats_, {}, &Seat::member, &Seat::member)) return true;
+  }
 
   const std::vector<SeatHealth> health = assess(seats_, reports);
   Reports following;
@@ -123,6 +133,7 @@ bool Steward::step(const Report& own) {
     if (std::ranges::none_of(seats_, &Seat::learner)) unpark(*parked);
   } else if (all_following) {
     free_space(own, following);
+    seats_hold_until_ = hold_until;
   }
   if (change) seats_ = read_seats();
   return change || std::ranges::any_of(seats_, &Seat::learner);
@@ -181,20 +192,36 @@ void Steward::record_change() { client_.prove_quorum(client_.link(options_.self)
 
 // A member may go on voting, and even be elected, though its node can't look after any other: the node hangs,
 // or is retired, and a key is checked only on the calls that a node makes. One that is down but answers is
-// starting.
+// starting. Nor would a slow one be quick to give up the lead.
 void Steward::follow(const Report& own) {
   rest();
   const std::vector<NodeId> voters = client_.voters();
-  const auto is_suspect = [this](NodeId node) { return is_retired(node) || is_down(node); };
-  if (!std::ranges::contains(voters, options_.self) || std::ranges::none_of(voters, is_suspect)) return;
-  if (!std::ranges::contains(seats_, own.leader(), &Seat::member)) seats_ = read_seats();
+  if (!std::ranges::contains(voters, options_.self)) return;
+  if (!std::ranges::contains(seats_, own.leader(), &Seat::member))
+    seats_ = client_.read_seats(client_.link(options_.self), kChangeTimeout);
   const auto leader = std::ranges::find(seats_, own.leader(), &Seat::member);
-  if (leader == seats_.end() || !is_suspect(leader->node())) return;
+  if (leader == seats_.end() || leader->node() == kUnknownNode) return;
   const NodeId node = leader->node();
-  if (!is_retired(node) && !supervisors_.survey({node}).empty()) return;
-  spdlog::warn("catalog: node {} leads though it is {}, so this node asks for the lead", node,
-               is_retired(node) ? "retired" : "down");
-  move_lead(node, own.member());
+  const auto ask_for_lead = [&](std::string_view why) {
+    spdlog::warn("catalog: node {} leads though it is {}, so this node asks for the lead", node, why);
+    move_lead(node, own.member());
+  };
+  if (is_retired(node)) return ask_for_lead("retired");
+  if (is_down(node) && supervisors_.survey({node}).empty()) return ask_for_lead("down");
+  const bool is_fit = own.disk() == Report::QUICK && !own.leaving() && !own.log_damaged();
+  if (is_fit && lead_timer_.finds_slow(options_.self, node, voters)) ask_for_lead("slow");
+}
+
+void Steward::set_cores(NodeId node, unsigned cores) {
+  std::lock_guard lock(mutex_);
+  cores_[node] = cores;
+}
+
+// None while a node of an earlier release runs, which may have any number.
+Cores Steward::cores() const {
+  std::lock_guard lock(mutex_);
+  const auto is_untold = [this](const auto& node) { return node.second == 0 && !down_.contains(node.first); };
+  return std::ranges::any_of(cores_, is_untold) ? Cores() : cores_;
 }
 
 void Steward::set_down(NodeId node, bool down) {
@@ -263,13 +290,14 @@ std::vector<SeatHealth> Steward::assess(const std::vector<Seat>& seats, const Re
   const auto now = Clock::now();
   std::map<uint64_t, Clock::time_point> following_at;
   std::vector<SeatHealth> health;
+  const Cores cores = this->cores();
   for (const Seat& seat : seats) {
     const State state = state_of(seat, reports);
     const bool starts_afresh = state == State::kFollowing || !following_at_.contains(seat.member());
     const auto since = following_at[seat.member()] = starts_afresh ? now : following_at_[seat.member()];
     health.push_back({seat, state, now - since,
                       state == State::kFollowing && reports.at(seat.node()).leaving(),
-                      crowding_of(seat.node(), seats, directory_)});
+                      crowding_of(seat.node(), seats, directory_, cores)});
   }
   following_at_ = std::move(following_at);
   return health;
@@ -325,13 +353,14 @@ std::vector<NodeId> Steward::candidates(bool any) {
   if (!any && Clock::now() < next_spreading_) return {};
   if (!any) next_spreading_ = Clock::now() + kSpreadingPause;
   refresh_eligible();
+  const Cores cores = this->cores();
   std::vector<NodeId> free(std::from_range, eligible_ | std::views::transform(&NodeAddress::id));
   std::erase_if(free, [&](NodeId node) {
     return std::ranges::contains(seats_, node, &Seat::node) || Clock::now() <= shunned_until_[node] ||
-           (!any && (is_down(node) || is_retired(node) || !would_spread(node, seats_, directory_)));
+           (!any && (is_down(node) || is_retired(node) || !would_spread(node, seats_, directory_, cores)));
   });
   std::ranges::sort(free, {}, [&](NodeId node) {
-    return std::tuple(failed_at_[node], crowding_of(node, seats_, directory_), node);
+    return std::tuple(failed_at_[node], crowding_of(node, seats_, directory_, cores), node);
   });
   free.resize(std::min(free.size(), kCandidatesPerStep));
   return free;
@@ -440,8 +469,8 @@ void Steward::compare_voters(const Report& own, const Reports& following, bool a
       return compared_.sound.contains(member) || compared_.diverged.contains(member);
     });
   };
-  const Duration usual =
-      std::min(options_.comparison_period, kComparisonPause + own.bytes() * kComparisonPausePerByte);
+  const Duration usual = std::min(options_.comparison_period,
+                                  kLeastUsualComparisonPause + own.bytes() * kComparisonPausePerByte);
   if (!at_once && Clock::now() < compared_at_ + (all_checked() ? usual : kComparisonPause)) return;
   compared_ = compare_databases(client_, voters, own.bytes());
   compared_at_ = Clock::now();
@@ -517,6 +546,7 @@ void Steward::free_space(const Report& own, const Reports& following) {
 
 void Steward::rest() {
   following_at_.clear();
+  seats_hold_until_ = {};
   compared_ = {};
   unseated_.reset();
   has_fenced_ = false;

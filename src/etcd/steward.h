@@ -4,6 +4,7 @@
 #include "etcd/client.h"
 #include "etcd/compactor.h"
 #include "etcd/comparison.h"
+#include "etcd/lead_timer.h"
 #include "etcd/orders.h"
 #include "etcd/starter.h"
 #include "etcd/upkeep.h"
@@ -28,6 +29,8 @@ class Steward {
   bool is_retired(NodeId node) const;
   // As the catalog has it. Safe to call from any thread.
   void set_down(NodeId node, bool down);
+  // Likewise. 0 if the node has not said.
+  void set_cores(NodeId node, unsigned cores);
   // As of the last step; none while resting. Safe to call from any thread.
   std::set<NodeId> voters_following() const;
   // The seats that it would fill. Safe to call from any thread.
@@ -40,6 +43,7 @@ class Steward {
  private:
   std::vector<Seat> read_seats();
   bool is_down(NodeId node) const;
+  Cores cores() const;
   Reports hear_from(std::vector<NodeId>& spares);
   size_t seats_for_now(std::vector<NodeId>& spares) const;
   void drop_spares(std::vector<NodeId>& spares, const std::function<bool(NodeId)>& unfit);
@@ -71,11 +75,13 @@ class Steward {
   Client& client_;
   Starter& starter_;
   Compactor compactor_;
+  LeadTimer lead_timer_{client_};
   std::vector<NodeAddress> eligible_;
   size_t wanted_;
   std::atomic<size_t> wanted_now_ = wanted_;
   std::vector<Seat> seats_;                             // As of the last step.
   bool all_staying_ = false;                            // Every seat follows, and none is leaving.
+  Clock::time_point seats_hold_until_;                  // Set by a step that found nothing to do.
   std::map<uint64_t, Clock::time_point> following_at_;  // By member.
   std::map<NodeId, Clock::time_point> failed_at_;       // When a node last failed to answer or to join.
   std::map<NodeId, Clock::time_point> shunned_until_;
@@ -97,6 +103,7 @@ class Steward {
   std::set<NodeId> voters_following_;
   std::set<NodeId> retired_;
   std::set<NodeId> down_;
+  Cores cores_;
 };
 
 }  // namespace corrow::etcd

@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kGuardPeriod = 50ms;
 constexpr Duration kShortestLag = 300ms;
 constexpr Duration kLongestLag = 10s;
-constexpr Duration kQuietProbePeriod = 2s;
+constexpr Duration kQuietProbePeriod = 3s;
 constexpr size_t kDigestsKept = 4096;
 
 using Changes = std::vector<Kv::Change>;
@@ -291,7 +291,7 @@ class EtcdKv::Watch {
         kept_up_at = Clock::now();
       }
       lock.unlock();
-      if (Clock::now() - heard_at > kQuietProbePeriod) {
+      if (Clock::now() - std::max(heard_at, kv_.confirmed_at_.load()) > kQuietProbePeriod) {
         // Each in turn, since one of them might lack commits and not know it.
         const std::vector<Link*> members = client_.best_few(witnesses_.size());
         probe(*members[probes++ % members.size()]);

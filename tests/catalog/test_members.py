@@ -9,7 +9,6 @@ import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
-import pytest
 from corrow.text_files import write_toml
 
 from tests.catalog import probes
@@ -106,18 +105,18 @@ def test_the_status_knows_who_follows_though_the_leaders_corrowd_hangs(make_clus
         eventually(lambda: other.status(counters=False)["catalog"]["following"], 8)
 
 
-@pytest.mark.xfail(reason="seats don't go by cores", raises=pytest.fail.Exception, strict=False)
-def test_a_restart_moves_no_seat_to_a_smaller_machine(make_cluster):
+def test_a_seat_goes_back_from_a_smaller_machine_after_a_restart(make_cluster):
     cluster = make_cluster(5, cores=2)
     cluster.configure(6)
     settings = cluster.nodes[5].folder / "node.toml"
-    write_toml(settings, tomllib.loads(settings.read_text()) | {"cores": 1})
+    write_toml(
+        settings, (own := tomllib.loads(settings.read_text())) | {"settings": own["settings"] | {"cores": 1}}
+    )
     cluster.start()
     cluster.nodes[0].stop()
+    probes.wait_for_voters(cluster, range(1, 6))
     cluster.start()
-    status = probes.wait_for(cluster, lambda now: len(now["voters"]) == len(now["following"]) == 5)
-    if 5 in status["voters"]:
-        pytest.fail("the machine with one core votes")
+    probes.wait_for_voters(cluster, range(5))
 
 
 def test_nodes_that_cannot_join_do_not_keep_a_restarted_voter_out(make_cluster, tmp_path):

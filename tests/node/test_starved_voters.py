@@ -1,4 +1,4 @@
-"""Open bugs, where the catalog's voters get next to no processor time.
+"""The catalog's voters get next to no processor time.
 
 Each is let run only for moments, which starves it as a shared core would, but loads no other test.
 """
@@ -13,6 +13,7 @@ import numpy as np
 import pytest
 
 from tests.catalog import probes
+from tests.waiting import eventually
 
 
 @contextmanager
@@ -44,6 +45,23 @@ def expect_quick_appends(live, seconds):
         now = time.time_ns()
         live.append({"event": [now], "time": [now]}, now + 1)
         assert time.monotonic() - began < 2
+
+
+def test_a_starved_leader_loses_the_lead_and_no_append(make_cluster):
+    """Its heartbeats still come often enough to prevent an election."""
+    cluster = make_cluster(5, cores=1, election_timeout_seconds=1)
+    leader = probes.catalog(cluster)["leader"]
+    with cluster.connect() as db, db.through((leader + 1) % 5) as other:
+        live, saved = other.open_run(1), []
+
+        def appends_under_another_leader():
+            saved.append(now := time.time_ns())
+            live.append({"event": [now], "time": [now]}, now + 1)
+            return other.status(counters=False)["catalog"]["leader"] not in (leader, None)
+
+        with starved([cluster.nodes[leader]]):
+            eventually(appends_under_another_leader)
+        assert db.snapshot().search().table["prompt_event"].to_pylist() == saved
 
 
 @pytest.mark.xfail(strict=False, reason="appends wait behind the searches that were let in as a flood began")

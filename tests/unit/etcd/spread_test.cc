@@ -13,14 +13,14 @@ namespace {
 constexpr size_t kWanted = 7;
 
 // False if the steward would leave the seats as they are.
-bool change(std::vector<Seat>& seats, const Directory& directory) {
+bool change(std::vector<Seat>& seats, const Directory& directory, const Cores& cores = {}) {
   std::vector<SeatHealth> health;
   health.reserve(seats.size());
   for (const Seat& seat : seats)
-    health.push_back({.seat = seat, .crowding = crowding_of(seat.node(), seats, directory)});
+    health.push_back({.seat = seat, .crowding = crowding_of(seat.node(), seats, directory, cores)});
   std::optional<NodeId> spreader;
   for (const NodeAddress& node : directory.all()) {
-    if (!std::ranges::contains(seats, node.id, &Seat::node) && would_spread(node.id, seats, directory))
+    if (!std::ranges::contains(seats, node.id, &Seat::node) && would_spread(node.id, seats, directory, cores))
       spreader = node.id;
   }
   const auto next = next_change(health, {}, kWanted, 30s, spreader);
@@ -51,6 +51,21 @@ TEST(Spread, SeatsComeToRestOnSevenMachinesAndEvenlyInTheRacks) {
     ASSERT_EQ(seats.size(), kWanted);
     for (const Seat& seat : seats) ASSERT_LE(crowding_of(seat.node(), seats, directory), (Crowding{0, 1}));
   }
+}
+
+TEST(Spread, SeatsMoveToTheMachinesWithCoresToSpareAndThenRest) {
+  std::vector<NodeAddress> nodes;
+  nodes.reserve(12);
+  for (NodeId id = 0; id < 12; ++id) nodes.push_back({.id = id, .host = std::format("host-{}", id)});
+  const Directory directory(nodes);
+  const Cores cores{{0, 1}, {1, 2}, {2, 8},  {3, 8},  {4, 8},  {5, 8},
+                    {6, 7}, {7, 1}, {8, 64}, {9, 16}, {10, 4}, {11, 3}};
+  std::vector<Seat> seats(kWanted);
+  for (size_t seat = 0; seat < kWanted; ++seat) seats[seat].set_node(seat);
+  for (int changes = 0; change(seats, directory, cores); ++changes) ASSERT_LT(changes, 20);
+  const std::set seated(std::from_range, seats | std::views::transform(&Seat::node));
+  EXPECT_TRUE(std::ranges::includes(seated, std::set<NodeId>{2, 3, 4, 5, 8, 9}));
+  EXPECT_EQ(seated.count(6) + seated.count(10), 1U);
 }
 
 }  // namespace

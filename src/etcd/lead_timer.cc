@@ -1,0 +1,47 @@
+#include "etcd/lead_timer.h"
+
+#include <algorithm>
+
+namespace corrow::etcd {
+namespace {
+
+constexpr int kTimers = 2;  // One of them may have failed.
+constexpr int kTimesSlower = 4;
+constexpr int kLateAnswers = 3;  // Before as many that are not.
+constexpr Duration kShortestGrace = 500ms;
+constexpr Duration kLongestGrace = 60s;
+
+}  // namespace
+
+Duration LeadTimer::time_answer(NodeId node) {
+  const auto start = Clock::now();
+  Context context(client_.election_timeout());
+  api::StatusResponse status;
+  std::ignore = client_.link(node).maintenance.Status(&context, {}, &status);
+  return Clock::now() - start;
+}
+
+bool LeadTimer::finds_slow(NodeId self, NodeId leader, std::vector<NodeId> voters) {
+  if (std::exchange(leader_, leader) != leader) {
+    const bool was_lasting = Clock::now() - std::exchange(leading_since_, Clock::now()) > 2 * kLongestGrace;
+    grace_ = was_lasting ? kShortestGrace : std::clamp(2 * grace_, kShortestGrace, kLongestGrace);
+  }
+  std::erase(voters, leader);
+  std::ranges::sort(voters, {}, [&](NodeId node) { return std::pair(node < leader, node); });
+  const bool is_timer = std::ranges::contains(voters | std::views::take(kTimers), self);
+  std::erase(voters, self);
+  if (!is_timer || voters.empty() || Clock::now() < leading_since_ + grace_) return false;
+
+  const Duration harmless = client_.election_timeout() / 20;
+  int late = 0;
+  for (int early = 0; late < kLateAnswers && early < (late > 0 ? kLateAnswers : 1);) {
+    const Duration took = time_answer(leader);
+    // Another voter is as far away, so a slow link or core of this node's own shows in both.
+    const bool is_late =
+        took > harmless && took > kTimesSlower * time_answer(voters[comparisons_++ % voters.size()]);
+    ++(is_late ? late : early);
+  }
+  return late == kLateAnswers;
+}
+
+}  // namespace corrow::etcd

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "etcd/client.h"
+
+namespace corrow::etcd {
+
+// Finds a leader that answers far more slowly than other voters do, whether it lacks a core or a sound link.
+// etcd keeps such a leader, and its own node would be slow to act. Call from one thread.
+class LeadTimer {
+ public:
+  explicit LeadTimer(Client& client) : client_(client) {}
+
+  // For each step of a follower. Only the two voters after the leader time it. Where all machines are short
+  // of cores any leader is slow, so each change of leader doubles the time for which the next is left alone.
+  bool finds_slow(NodeId self, NodeId leader, std::vector<NodeId> voters);
+
+ private:
+  Duration time_answer(NodeId node);
+
+  Client& client_;
+  std::optional<NodeId> leader_;
+  Clock::time_point leading_since_;
+  Duration grace_{};
+  size_t comparisons_ = 0;
+};
+
+}  // namespace corrow::etcd
