@@ -322,6 +322,16 @@ class Database(Connection):
         """Ends a running search, named as in `status()["searches"]`."""
         self.action("cancel", id=search_id)
 
+    def hold(self, node: int, duration: Any = None, *, undo: bool = False) -> None:
+        """Keeps the node's absence from starting a repair, for up to a `duration` such as "30 min".
+
+        The node still counts as one failure, and the hold ends if another fails.
+        """
+        if undo == (duration is not None):
+            raise InputError('give either the duration of the hold, such as "30 min", or undo=True')
+        length = {} if undo else {"for": times.duration(duration, "the duration of a hold")}
+        self.action("hold", node=node, undo=undo, **length)
+
     def users(self) -> dict[str, str]:
         """The role of each user."""
         return dict(self.read("users")["users"])

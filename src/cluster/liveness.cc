@@ -6,6 +6,7 @@
 #include "catalog/urgent.h"
 #include "cluster/address_check.h"
 #include "membership/calls.h"
+#include "membership/hold.h"
 #include "membership/node_state.h"
 
 namespace corrow::cluster {
@@ -112,7 +113,10 @@ void mark_down(Catalog& catalog, std::span<const Process> processes, Kv::Revisio
   const Urgent urgent;
   catalog.transact([&](Transaction& transaction) {
     nodes = still_up(transaction.unguarded());
-    for (const NodeId node : nodes) transaction.erase(alive_key(node));
+    for (const NodeId node : nodes) {
+      transaction.erase(alive_key(node));
+      end_hold_unless_of(transaction, node);
+    }
   });
   if (!nodes.empty()) spdlog::warn("{}", std::format("nodes {} do not answer, and are now down", nodes));
 }

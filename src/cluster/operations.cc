@@ -2,6 +2,8 @@
 
 #include "base/text.h"
 #include "catalog/node_keys.h"
+#include "membership/hold.h"
+#include "membership/upgrade.h"
 #include "repair/write_off.h"
 
 namespace corrow::cluster {
@@ -10,6 +12,7 @@ namespace {
 constexpr size_t kFailures = 2;
 constexpr size_t kFewestMachines = 3 + kFailures;
 constexpr size_t kMostSerialDigits = 40;
+constexpr Duration kLongestHold = 24h;
 
 // What the volumes add up to that have live objects, or are open: a paused writer may yet commit one there.
 struct Census {
@@ -141,6 +144,29 @@ void drain(Transaction& transaction, NodeId node, bool draining, const Roster& r
   transaction.put(member_key(node), std::move(member));
 }
 
+Duration length_of_hold(const Json& request) {
+  const Json length = request.value("for", Json());
+  if (!length.is_number_integer() || length <= 0 || length > kLongestHold / 1ns) {
+    fail(Fault::kInput,
+         "a hold lasts up to {} hours, and `for` is {:.50} ns; drain a node that is away for longer",
+         kLongestHold / 1h, length.dump());
+  }
+  return length.get<int64_t>() * 1ns;
+}
+
+void hold(Catalog& catalog, const Json& request) {
+  const NodeId node = node_in(request);
+  const Order order(catalog, request, "hold/" + std::to_string(node));
+  require_level(catalog.view(), kLevel8, "`hold`");
+  order.carry_out([&](Transaction& transaction) {
+    const Member member = member_of(transaction, node);
+    if (order.undoes()) return release_node(transaction, node);
+    if (member.draining())
+      fail(Fault::kConflict, "node {} is drained, so its data moves whatever is held", node);
+    hold_node(transaction, node, length_of_hold(request));
+  });
+}
+
 void remove_node(Transaction& transaction, NodeId node, const Roster& roster) {
   Member member = member_of(transaction, node);
   if (member.removed()) return;
@@ -177,7 +203,9 @@ Json storage_status(Context context, const Directory& directory, const std::set<
                      {"disks", disks_on_record(context.catalog, id)}});
     if (state.unwritable) nodes.back()["disk_trouble"] = state.disk_trouble;
   }
+  const auto held = held_node(context.catalog.view());
   return {{"nodes", std::move(nodes)},
+          {"hold", held ? Json{{"node", held->node}, {"until", held->until}} : Json()},
           {"redundancy",
            {{"tolerates", census.tolerates.value_or(2)},
             {"volumes", census.volumes},
@@ -217,6 +245,10 @@ void add_node_operations(Context context, Api& api) {
         order.carry_out([&](Transaction& in) { drain(in, node, !order.undoes(), *roster); });
         return Json::object();
       }};
+  api.actions["hold"] = {Role::kAdmin, [context](const Caller&, const Json& request) {
+                           hold(context.catalog, request);
+                           return Json::object();
+                         }};
   api.actions["write_off"] = {Role::kAdmin, [context](const Caller&, const Json& request) {
                                 write_off(context, Order(context.catalog, request, "write_off"));
                                 return Json::object();

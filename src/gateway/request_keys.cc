@@ -49,6 +49,7 @@ Keys own_keys(const std::string& operation) {
       {"cancel", {"id"}},
       {"revision", {"of_dataset"}},
       {"drain", {"node", "undo"}},
+      {"hold", {"node", "for", "undo"}},
       {"write_off", {"undo"}},
       {"remove_node", {"node", "serial"}},
       {"finalise", {"release"}},

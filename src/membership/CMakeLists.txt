@@ -1,1 +1,1 @@
-corrow_library(membership PROTOS cluster.proto liveness.proto LINKS corrow_catalog)
+corrow_library(membership PROTOS cluster.proto hold.proto liveness.proto LINKS corrow_catalog)

@@ -92,6 +92,8 @@ bool RepairPlanner::needs_successor(const Roster& roster, const Volume& volume, 
   const NodeState& holder = roster[slot.node()];
   if (is_leaving(roster, slot)) return true;
   if (awaited_.contains(slot.node())) return false;
+  const auto is_spared = [&](const Slot& other) { return &other == &slot || roster.is_whole(volume, other); };
+  if (!holder.up && slot.node() == held_ && std::ranges::all_of(volume.slots(), is_spared)) return false;
   if (!holder.up)
     return absence(roster, slot.node(), now) >= (roster.tolerance(volume) > 0 ? delay_ : delay_ / 4);
   if (roster.is_whole(volume, slot)) return holder.unwritable && is_offered_remains(roster, volume, slot);
@@ -151,8 +153,9 @@ bool RepairPlanner::is_own_turn(const Roster& roster, uint64_t id, const Volume&
   return own && (!own->crowds || waited >= kWaitBeforeCrowding);
 }
 
-std::vector<Job> RepairPlanner::plan(const Roster& roster, const VolumeList& unsettled,
-                                     Clock::time_point now) {
+std::vector<Job> RepairPlanner::plan(const Roster& roster, const VolumeList& unsettled, Clock::time_point now,
+                                     std::optional<NodeId> held) {
+  held_ = held;
   for (const NodeId node : std::exchange(awaited_, find_awaited(roster, unsettled, now)))
     last_awaited_[node] = now;
   if (!roster[self_].up) return {};

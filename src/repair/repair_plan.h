@@ -48,8 +48,10 @@ class RepairPlanner {
   RepairPlanner(
       NodeId self, Duration delay, std::function<bool(uint64_t)> is_here = [](uint64_t) { return false; })
       : self_(self), delay_(delay), is_here_(std::move(is_here)) {}
-  // The most endangered volume first. None while this node counts as down.
-  std::vector<Job> plan(const Roster& roster, const VolumeList& unsettled, Clock::time_point now);
+  // The most endangered volume first. None while this node counts as down. A `held` node keeps its slot in
+  // each volume that lacks nothing else.
+  std::vector<Job> plan(const Roster& roster, const VolumeList& unsettled, Clock::time_point now,
+                        std::optional<NodeId> held = {});
   // The nodes whose repair the last plan held back, because too many went down at once.
   const std::set<NodeId>& awaited() const { return awaited_; }
 
@@ -67,6 +69,7 @@ class RepairPlanner {
   const NodeId self_;
   const Duration delay_;
   const std::function<bool(uint64_t)> is_here_;
+  std::optional<NodeId> held_;
   std::set<NodeId> awaited_;
   std::map<NodeId, Clock::time_point> last_awaited_;
   Clock::time_point last_plan_;

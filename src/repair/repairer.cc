@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "membership/hold.h"
 #include "repair/reshape.h"
 #include "volumes/placement.h"
 
@@ -75,10 +76,17 @@ std::optional<Job> Repairer::find_rebalance(const Roster& roster) {
   return job;
 }
 
+std::optional<NodeId> Repairer::find_held() {
+  const auto held = held_node(context_.catalog.view());
+  if (!held) return std::nullopt;
+  if (hold_seen_.first != held->until) hold_seen_ = {held->until, Clock::now()};
+  return Clock::now() < hold_seen_.second + held->length ? std::optional(held->node) : std::nullopt;
+}
+
 std::vector<Job> Repairer::find_jobs() {
   const auto roster = context_.map.roster();
   const auto unsettled = find_unsettled(roster);
-  std::vector<Job> jobs = planner_.plan(*roster, unsettled, Clock::now());
+  std::vector<Job> jobs = planner_.plan(*roster, unsettled, Clock::now(), find_held());
   const int64_t awaited = std::ssize(planner_.awaited());
   if (context_.counters["repair_nodes_awaited"].exchange(awaited) == 0 && awaited > 0)
     spdlog::warn("{} nodes went down together; repair waits longer for them to return", awaited);

@@ -23,6 +23,7 @@ class Repairer {
   static constexpr unsigned kWorkers = 4;
 
   std::vector<Job> find_jobs();
+  std::optional<NodeId> find_held();
   VolumeList find_unsettled(const std::shared_ptr<const Roster>& roster);
   std::optional<Job> find_rebalance(const Roster& roster);
   void work(const std::stop_token& stop);
@@ -39,6 +40,7 @@ class Repairer {
   Rebalancer rebalancer_{context_.self};
   std::shared_ptr<const Roster> reviewed_roster_;
   Clock::time_point next_review_;
+  std::pair<Nanos, Clock::time_point> hold_seen_;  // The end of the last hold, and when it was first seen.
 
   std::mutex mutex_;
   std::set<uint64_t> to_review_;                   // Unsettled at the last review, or changed since.

@@ -86,6 +86,30 @@ def nodes_of(cluster):
         return {node["id"]: node for node in db.status(counters=False)["nodes"]}
 
 
+def test_a_held_node_reboots_without_a_repair(make_cluster, capsys):
+    cluster = make_cluster(5, down_after_seconds=2, repair_delay_seconds=0.1)
+    with cluster.connect() as db:
+        db.load(events(1, 0, 100))
+        held = max(nodes_of(cluster).values(), key=lambda node: node["volumes"])
+        for mistake in [(9, "--for", "1 min"), (0, "--for", "30"), (0, "--for", "25 h"), (0, "--for", "0")]:
+            assert operate(cluster, "hold", *mistake) != 0
+        assert db.status()["hold"] is None
+        assert operate(cluster, "hold", held["id"], "--for", "30 min") == 0
+        assert f"Held: node {held['id']} starts no repair until 20" in report(db.status())
+
+        cluster.nodes[held["id"]].kill()
+        eventually(lambda: nodes_of(cluster)[held["id"]]["state"] == "down")
+        assert operate(cluster, "hold", (held["id"] + 1) % 5, "--for", "1 min") != 0
+        assert "is held and still down" in capsys.readouterr().err
+        probes.wait_for(cluster, lambda status: held["id"] not in status["following"])
+        assert check_latest(db) == 100
+        assert nodes_of(cluster)[held["id"]]["volumes"] == held["volumes"]
+
+        db.hold(held["id"], undo=True)
+        eventually(lambda: nodes_of(cluster)[held["id"]]["volumes"] == 0)
+        assert "Held" not in report(db.status())
+
+
 def test_a_node_is_replaced_by_one_added_later(make_cluster, capsys):
     cluster = make_cluster(5, segment_rows=500, down_after_seconds=3)
     with at_work(cluster):

@@ -23,6 +23,11 @@ def register(commands: Commands) -> None:
     commands.add("cancel", cancel).add_argument("search", metavar="ID", help="as `corrow status` shows it")
 
     commands.add("wait", wait).add_argument("node", type=int, metavar="NODE")
+    parser = commands.add("hold", hold)
+    parser.add_argument("node", type=int, metavar="NODE")
+    way = parser.add_mutually_exclusive_group(required=True)
+    way.add_argument("--for", dest="duration", metavar="TIME", help='such as "30 min"')
+    way.add_argument("--undo", action="store_true", help="end the hold now")
     parser = commands.add("drain", drain)
     parser.add_argument("node", type=int, metavar="NODE")
     way = parser.add_mutually_exclusive_group()
@@ -87,6 +92,11 @@ def wait(options: Options) -> None:
         return None
 
     await_status(connect(options).through(options.node), obstacle, options.timeout, check_disks=True)
+
+
+def hold(options: Options) -> None:
+    """Keep a planned reboot from starting a repair."""
+    connect(options).hold(options.node, options.duration, undo=options.undo)
 
 
 def drain(options: Options) -> None:

@@ -33,6 +33,9 @@ def report(status: Json, all_disks: bool = False) -> str:
         _redundancy(status["redundancy"]),
         *release_report.lines(status),
     ]
+    if hold := status.get("hold"):
+        until = times.iso(hold["until"])
+        summary.append(f"Held: node {hold['node']} starts no repair until {until}, unless another fails")
     if status.get("restore"):
         summary.append(_restore(status["restore"]))
     sections = [

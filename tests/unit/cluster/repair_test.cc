@@ -1,3 +1,4 @@
+#include "membership/upgrade.h"
 #include "repair/leeway.h"
 #include "test_cluster.h"
 
@@ -59,6 +60,37 @@ TEST(Repair, WaitsForACrowdOfNodesButNotForOneThatIsDrained) {
   EXPECT_TRUE(eventually([&] { return cluster.total("repair_bytes_written") > 0; }));
   for (const NodeId node : {6, 7}) cluster.start(node);
   EXPECT_TRUE(eventually([&] { return cluster.healed() && cluster.total("repair_nodes_awaited") == 0; }));
+}
+
+// Node 1 is down, and each other node has had the time to claim its slots.
+void expect_no_repair_of_held(TestCluster& cluster) {
+  cluster.crash(1);
+  ASSERT_TRUE(eventually([&] { return cluster.is_down(1); }));
+  // A drain is planned in the same reviews, and takes longer than a claim.
+  act(cluster, "drain", {{"node", 6}});
+  ASSERT_TRUE(eventually([&] { return cluster.status()["nodes"][6]["volumes"] == 0; }));
+  EXPECT_GT(cluster.status()["nodes"][1]["volumes"], 0);
+  EXPECT_EQ(cluster.status()["redundancy"]["tolerates"], 1);
+  EXPECT_EQ(cluster.status()["hold"]["node"], 1);
+}
+
+TEST(Repair, AHeldNodeIsLeftAloneUntilAnotherFailsOrTheHoldIsUndoneOrOver) {
+  const std::vector<std::function<void(TestCluster&)>> endings = {
+      [](TestCluster& cluster) { cluster.crash(2); },
+      [](TestCluster& cluster) { act(cluster, "hold", {{"node", 1}, {"undo", true}}); },
+      [](TestCluster& cluster) { act(cluster, "hold", {{"node", 1}, {"for", 1'000'000}}); }};
+  for (const auto& end_hold : endings) {
+    TestCluster cluster(7, prompt_repair());
+    const Upgrade upgrade(cluster.catalog);
+    cluster.fill(0, 14);
+    act(cluster, "hold", {{"node", 1}, {"for", 1h / 1ns}});
+    expect_no_repair_of_held(cluster);
+    EXPECT_EQ(fault_of([&] { act(cluster, "hold", {{"node", 2}, {"for", 1h / 1ns}}); }), Fault::kConflict);
+    end_hold(cluster);
+    ASSERT_TRUE(eventually([&] { return cluster.healed(); }));
+    EXPECT_EQ(cluster.status()["hold"], nullptr);
+    EXPECT_TRUE(cluster.read_back(0));
+  }
 }
 
 TEST(Repair, ANodeOnAnOldDiskDoesNotCountUntilItHasCaughtUp) {
