@@ -10,6 +10,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from itertools import count
+from statistics import median
 from typing import Any, Self
 
 import pyarrow as pa
@@ -47,6 +48,27 @@ class _InFlight:
     saved: Future[Snapshot]
 
 
+class _Pace:
+    """Tells when small batches have come to take far longer than they did, so that another node is tried."""
+
+    _KEPT, _LATE, _TIMES_SLOWER, _HARMLESS_SECONDS = 100, 4, 4, 0.1
+
+    def __init__(self) -> None:
+        self._seconds: deque[float] = deque(maxlen=self._KEPT)
+        self._late, self._moved = 0, 0.0
+
+    def calls_for_a_move(self, began: float) -> bool:
+        """For each batch that is saved. Those that had begun before the last move say nothing."""
+        self._seconds.append(seconds := time.monotonic() - began)
+        if began > self._moved:
+            is_late = seconds > self._TIMES_SLOWER * median(self._seconds) + self._HARMLESS_SECONDS
+            self._late = self._late + 1 if is_late else 0
+        if self._late < self._LATE:
+            return False
+        self._late, self._moved = 0, time.monotonic()
+        return True
+
+
 class LiveRun:
     """The writer of the live run. A clean exit from `with` ends the run; an exception leaves it live."""
 
@@ -64,6 +86,7 @@ class LiveRun:
         self._last_until: int | None = None  # Of the batch that was acknowledged last.
         self._last_saved = 0.0  # By time.monotonic.
         self._transfer, self._places = Transfer(_MOST_IN_FLIGHT), count()
+        self._pace = _Pace()
         self._lock = threading.Lock()
         # Everything before it is saved. None until the first batch is.
         self.watermark: int | None = db.action("open_run", **self._names)["watermark"]
@@ -177,7 +200,7 @@ class LiveRun:
         if "since" in batch.request and (batch.request["since"], after) == (self._last_until, self.watermark):
             after = self._last_until  # Where saved time is sent again, this shows that `since` means no gap.
         request = batch.request if after is None else batch.request | {"after": after}
-        tries = count()
+        tries, began = count(), time.monotonic()
         furthest, moved = 0, 0.0  # The most pieces that a try has sent, and when.
 
         def send(command: bytes, call: Call) -> Json:
@@ -214,6 +237,8 @@ class LiveRun:
         with self._lock:
             self._last_until, self._last_saved = until, time.monotonic()
             self.watermark = until if self.watermark is None else max(self.watermark, until)
+            if share.size < _BYTES_IN_LANE and self._pace.calls_for_a_move(began):
+                gateways.move_on()
         return Snapshot.after(self._db, answer)
 
     def __enter__(self) -> Self:

@@ -12,6 +12,7 @@ namespace corrow::cluster {
 namespace {
 
 constexpr size_t kPartsAtOnce = 3;
+constexpr size_t kSmallBytes = 1 << 20;
 constexpr Duration kTick = 10ms;
 constexpr int kMostTriesCounted = 8;
 constexpr Duration kLongestUsualPart = 1250ms;
@@ -68,8 +69,9 @@ Duration usual_among(std::vector<Duration> took) {
   return took.at(std::min((took.size() - 1) / 2, took.size() - 3));
 }
 
-std::optional<UploadFailure> upload(Peers& peers, std::string_view method, const Place& place,
-                                    std::span<const std::string_view> fragments, int tries) {
+std::optional<UploadFailure> upload(Peers& peers, Stragglers& stragglers, std::string_view method,
+                                    const Place& place, std::span<const std::string_view> fragments,
+                                    int tries) {
   Health& health = peers.health();
   const WritePatience patience(health, tries, fragments.back().size());
   std::vector<Stream> streams;
@@ -116,7 +118,12 @@ std::optional<UploadFailure> upload(Peers& peers, std::string_view method, const
       if (*answer.reply != std::to_string(stream->incarnation))
         return failure(*stream, "another process answered in its place");
       health.learn(Work::kWrite, answer.arrived - began);
-      if (++stream->synced == stream->parts()) health.answered(stream->node, Work::kWrite, waited, usual);
+      if (++stream->synced < stream->parts()) continue;
+      if (stream->bytes.size() <= kSmallBytes && stragglers.note(stream->node, waited, usual)) {
+        health.overdue(stream->node, Work::kWrite, waited);
+      } else {
+        health.answered(stream->node, Work::kWrite, waited, usual);
+      }
     }
     const Duration late_by = waited - Health::late_after(Work::kWrite, usual);
     if (late_by <= 0s) continue;

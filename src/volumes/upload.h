@@ -2,6 +2,7 @@
 
 #include "membership/peers.h"
 #include "volumes/objects.h"
+#include "volumes/stragglers.h"
 
 namespace corrow::cluster {
 
@@ -42,7 +43,8 @@ struct UploadFailure {
 // health. Returns nullopt once all have synced. Gives up as soon as one fails, or outlasts the patience of
 // try number `tries`; a small write also once it would gain by using the spare. A part for which its node has
 // no room is sent again, within the same patience.
-std::optional<UploadFailure> upload(Peers& peers, std::string_view method, const Place& place,
-                                    std::span<const std::string_view> fragments, int tries);
+std::optional<UploadFailure> upload(Peers& peers, Stragglers& stragglers, std::string_view method,
+                                    const Place& place, std::span<const std::string_view> fragments,
+                                    int tries);
 
 }  // namespace corrow::cluster

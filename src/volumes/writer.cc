@@ -49,8 +49,9 @@ ObjectId Writer::write(OpenVolumes& volumes, Code code, std::span<const std::str
       persistence.urgent ? 0s : WritePatience(context_.peers.health(), tries, 0).silence;
   const Place place =
       volumes.reserve(code, fragments.back().size() * code.data, persistence.steady, least_silence);
-  if (const auto failure = upload(context_.peers, persistence.urgent ? kPutMethod : kPutPatientMethod, place,
-                                  fragments, tries)) {
+  if (const auto failure =
+          upload(context_.peers, stragglers_, persistence.urgent ? kPutMethod : kPutPatientMethod, place,
+                 fragments, tries)) {
     ++context_.counters["writes_moved"];
     if (context_.peers.stalled(failure->node)) call_rack_of(context_, failure->node);
     spdlog::info("a write leaves node {}: {}", failure->node, failure->reason);

@@ -21,6 +21,7 @@ class Writer : public ObjectWriter {
                  const Persistence& persistence);
 
   Context context_;
+  Stragglers stragglers_;
   OpenVolumes segments_{context_, kIndex};
   OpenVolumes packs_{context_, kRaw};
 };
