@@ -4,6 +4,7 @@
 #include <array>
 #include <iterator>
 #include <memory>
+#include <span>
 #include <vector>
 
 namespace corrow {
@@ -68,17 +69,35 @@ class SharedList {
     auto chunk = std::make_shared<Chunk>();
     std::ranges::move(own_, chunk->begin());
     own_.clear();
-    auto chunks = chunks_ ? std::make_shared<Chunks>(*chunks_) : std::make_shared<Chunks>();
-    chunks->push_back(std::move(chunk));
-    chunks_ = std::move(chunks);
+    add_chunks(Chunks{std::move(chunk)});
   }
 
-  // The first `count` elements, which is at most size().
-  SharedList first(size_t count) const {
-    SharedList list;
-    if (chunks_) list.chunks_ = std::make_shared<Chunks>(chunks_->begin(), chunks_->begin() + count / kChunk);
-    list.own_.assign(begin() + list.shared_size(), begin() + count);
-    return list;
+  // Adds the elements [first, end) of `other`. If they keep their indexes, nearly all are shared.
+  void append(const SharedList& other, size_t first, size_t end) {
+    while (first < end) {
+      if (const size_t whole = own_.empty() && first % kChunk == 0 ? (end - first) / kChunk : 0) {
+        add_chunks(std::span(*other.chunks_).subspan(first / kChunk, whole));
+        first += whole * kChunk;
+      } else {
+        push_back(other[first++]);
+      }
+    }
+  }
+
+  // How many elements from `index` on are the very ones that `other` has there.
+  size_t shared_from(size_t index, const SharedList& other) const {
+    size_t chunk = index / kChunk;
+    const size_t both = std::min(shared_size(), other.shared_size()) / kChunk;
+    while (chunk < both && (*chunks_)[chunk] == (*other.chunks_)[chunk]) ++chunk;
+    return std::max(chunk * kChunk, index) - index;
+  }
+
+  // Roughly, the memory that it takes beside `other`.
+  size_t bytes_beside(const SharedList& other) const {
+    size_t own = own_.capacity();
+    for (size_t index = 0; (index += shared_from(index, other)) < shared_size(); index += kChunk)
+      own += kChunk;
+    return own * sizeof(T) + shared_size() / kChunk * sizeof(typename Chunks::value_type);
   }
 
  private:
@@ -87,6 +106,13 @@ class SharedList {
   using Chunks = std::vector<std::shared_ptr<const Chunk>>;
 
   size_t shared_size() const { return chunks_ ? chunks_->size() * kChunk : 0; }
+  void add_chunks(std::span<const std::shared_ptr<const Chunk>> more) {
+    auto chunks = std::make_shared<Chunks>();
+    chunks->reserve(shared_size() / kChunk + more.size());
+    if (chunks_) chunks->append_range(*chunks_);
+    chunks->append_range(more);
+    chunks_ = std::move(chunks);
+  }
 
   std::shared_ptr<const Chunks> chunks_;
   std::vector<T> own_;  // Less than a chunk.

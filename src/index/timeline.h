@@ -25,7 +25,7 @@ struct SegmentInfo {
   uint64_t max_event = 0;
   Address footer;  // Every other piece of the segment lies in the same object, and the footer addresses it.
   uint8_t format = kStoredFormat;
-  float event_hz = 0;        // The rate around an event, as a mean over them. 0 if from before 0.7.0.
+  float event_hz = 0;  // The rate around an event, as a mean over them. 0 if from before 0.7.0.
 };
 
 class Joined;
@@ -60,7 +60,9 @@ struct Timeline {
   std::shared_ptr<const Joined> joined;  // Null unless a search has `friends` or `position`.
 
   void add(Run run) {
-    run.like_before = !runs.empty() && runs.back().schema == run.schema ? runs.back().like_before + 1 : 0;
+    constexpr size_t kMostAlike = 1024;  // So that a run with other columns changes few of those after it.
+    const bool is_alike = runs.size() % kMostAlike != 0 && runs.back().schema == run.schema;
+    run.like_before = is_alike ? runs.back().like_before + 1 : 0;
     runs.push_back(std::move(run));
   }
 

@@ -169,7 +169,7 @@ Intake::Run& Intake::run_for(uint32_t number) {
          runs_.size(), given_.size());
   }
   using enum Inheritance::Records;
-  const std::span<const pb::Change::Run> history = replaced_.history[number];
+  const auto history = replaced_.history ? replaced_.history(number) : std::vector<pb::Change::Run>();
   std::vector<Ancestor> ancestors;
   if (!uploaded_.has_raw) ancestors = ancestors_of(context_, scratch_, history);
   const bool inherits = !ancestors.empty();

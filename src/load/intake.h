@@ -29,7 +29,7 @@ struct Uploaded {
 
 // What the runs of a reprocessing are compared with.
 struct Replaced {
-  History history;
+  std::function<std::vector<pb::Change::Run>(uint32_t run)> history;
   Key key;
   bool trusts_numbers = false;
 };

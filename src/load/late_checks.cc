@@ -29,7 +29,7 @@ void if_possible(const std::function<void()>& use_catalog) {
 Numberings numberings_of(Context& context, const std::string& dataset, uint32_t run,
                          const Numberings::Checks& checks = {}) {
   const CatalogView view = context.catalog.view();
-  return {view, whole_history(view, dataset)[run], checks};
+  return {view, context.histories.whole(view, dataset, run), checks};
 }
 
 std::optional<Ancestor> readable(const CatalogView& view, VersionId id) {
@@ -142,9 +142,8 @@ void check_runs_with_friends(Context& context, const std::string& dataset,
       if (!version->freed() && version->addition().of_dataset() == dataset)
         runs.insert(leading_number<uint32_t>(key.substr(key.rfind('/') + 1), 10));
     });
-    History history = runs.empty() ? History() : whole_history(view, dataset);
     std::erase_if(runs, [&](uint32_t run) {
-      return std::ranges::all_of(Numberings(view, history[run]).versions(),
+      return std::ranges::all_of(Numberings(view, context.histories.whole(view, dataset, run)).versions(),
                                  [](const Version& each) { return each.stated.has_value(); });
     });
   }
@@ -190,7 +189,6 @@ Json renumbered_runs(Context& context, Snapshots& snapshots, const Caller& calle
   if (id && id->revision > latest_revision(context.catalog.view(), dataset)) context.catalog.sync();
   const bool is_known = id && came_from_history(context.catalog.view(), dataset, *id);
   const RunTable origin = is_known ? replay(context.catalog.view(), dataset, {}, id->revision) : RunTable();
-  History history = whole_history(context.catalog.view(), dataset);
   Json renumbered = Json::array(), foreign = Json::array();
   for (const Json& each : request.at("runs").get_ref<const Json::array_t&>()) {
     const uint32_t run = number_of({{"runs", each}}, "runs");
@@ -199,7 +197,7 @@ Json renumbered_runs(Context& context, Snapshots& snapshots, const Caller& calle
     const auto is_plain = [&](const Numberings& all) {
       return own == 0 || (all.all_agree_with(own) && (theirs == 0 || all.agree(own, theirs)));
     };
-    if (is_plain(Numberings(context.catalog.view(), history[run]))) continue;
+    if (is_plain(numberings_of(context, dataset, run))) continue;
     const Numberings all = checked_numberings(context, dataset, run, caller.working);
     if (is_plain(all)) continue;
     const uint64_t other = theirs != 0 ? theirs : all.versions().front().id.write;

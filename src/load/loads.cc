@@ -175,9 +175,12 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
   if (load.trims) staging.allow_the_reserve();
   // A trim's events are the run's own, so their numbers are right.
   const Key key = load.trims ? Key{"event"} : load.key.value_or(base->key);
-  Replaced replaced{
-      reprocess && !survey ? kept_history(context_.catalog.view(), dataset, base->revision) : History(), key,
-      load.consent.trust_numbers};
+  Replaced replaced{.key = key, .trusts_numbers = load.consent.trust_numbers};
+  if (reprocess && !survey) {
+    replaced.history = [this, dataset, revision = base->revision](uint32_t run) {
+      return context_.histories.kept(context_.catalog.view(), dataset, run, revision);
+    };
+  }
   // A try that follows a saved one is only compared with that, and needs no room.
   const bool is_repeat = context_.catalog.view().find(load.receipt) != nullptr;
   Intake intake(context_, pool_, memory_, staging, dry_run || is_repeat, std::move(replaced));

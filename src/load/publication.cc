@@ -96,7 +96,6 @@ Publication::Publication(Context& context, const Caller& caller, const LoadReque
   check_disjoint(all, &UploadedRun::events, &UploadedRun::number);
   std::vector<std::vector<Interval>> shares;
   if (request.live) shares = share_recorded(*request.live, all);
-  History history = request.reprocess ? whole_history(context.catalog.view(), request.dataset) : History();
   for (const UploadedRun& run : uploaded.runs) {
     const size_t index = std::ranges::lower_bound(all, run.events, {}, &UploadedRun::events) - all.begin();
     std::optional<std::vector<Interval>> declared;
@@ -125,7 +124,8 @@ Publication::Publication(Context& context, const Caller& caller, const LoadReque
     version.set_raw_bytes(run.raw_bytes);
     version.set_inherits_from(old != nullptr && !has_raw_ ? old->id.write : 0);
     const bool is_renumbered = replaced && request.reprocess &&
-                               set_numbering(view, history[run.number], run, old->id, request.trims, version);
+                               set_numbering(view, context.histories.whole(view, request.dataset, run.number),
+                                             run, old->id, request.trims, version);
     const Interval span{std::min(run.events.start, recorded.front().start),
                         std::max(run.events.end, recorded.back().end)};
     candidates_.push_back({run, std::move(version), recorded, span, is_renumbered});
@@ -222,11 +222,11 @@ void Publication::check_edges(const CatalogView& view, const RunTable& table, co
 // The records that the upload has inherited may be freed with the versions that it took them from.
 void Publication::check_ancestors(const CatalogView& view, const RunTable& table) const {
   if (!request_.reprocess || has_raw_ || table.last_removal <= base_.revision) return;
-  History then = kept_history(view, request_.dataset, base_.revision);
-  History now = kept_history(view, request_.dataset, table.revision);
   for (const Candidate& candidate : candidates_) {
     const uint32_t run = candidate.run.number;
-    if (!std::ranges::starts_with(now[run], then[run], {}, &pb::Change::Run::write, &pb::Change::Run::write))
+    const auto then = context_.histories.kept(view, request_.dataset, run, base_.revision);
+    const auto now = context_.histories.kept(view, request_.dataset, run, table.revision);
+    if (!std::ranges::starts_with(now, then, {}, &pb::Change::Run::write, &pb::Change::Run::write))
       fail(Fault::kRetry, "an earlier version of run {} has expired during this upload", run);
   }
 }
@@ -446,10 +446,9 @@ Json revert(Context& context, const pb::Author& author, const Json& request) {
         return;
       }
     }
-    const History history = kept_history(transaction.unguarded(), dataset, table->revision);
-    const auto wanted = std::ranges::find(history.at(run), version, &pb::Change::Run::version);
-    if (wanted == history.at(run).end())
-      fail(Fault::kInput, "version {} of run {} has expired", version, run);
+    const auto history = context.histories.kept(transaction.unguarded(), dataset, run, table->revision);
+    const auto wanted = std::ranges::find(history, version, &pb::Change::Run::version);
+    if (wanted == history.end()) fail(Fault::kInput, "version {} of run {} has expired", version, run);
     const std::vector changes{*wanted};
     put_receipt(transaction, receipt_key, changes[0].write());
     if (version == saved->version) return;

@@ -173,7 +173,7 @@ Json versions_matching(Context& context, const Caller& caller, const std::string
     const CatalogView view = context.catalog.view();
     const auto table = context.tables.latest(view, name);
     if (!table->is_published) continue;
-    std::vector entries = table->closed;
+    std::vector entries(std::from_range, table->closed);
     std::ranges::sort(entries, {}, &RunTable::Entry::version);
     for (const RunTable::Entry& entry : entries) versions.push_back(describe_version(view, name, entry));
   }

@@ -5,7 +5,7 @@
 #include "base/threads.h"
 #include "snapshots/old_segments.h"
 #include "snapshots/options.h"
-#include "snapshots/run_table.h"
+#include "snapshots/run_histories.h"
 #include "snapshots/shared_records.h"
 #include "snapshots/writer_clocks.h"
 
@@ -19,6 +19,7 @@ struct Context {
   ObjectReader& reader;
   Counters& counters;
   RunTables tables;
+  RunHistories histories{};
   OldSegments old_segments{catalog, options.upkeep_period};
   // What most nodes' clocks said when they were last asked. No earlier time is in the future.
   mutable std::atomic<Nanos> last_present = kNoWatermark;

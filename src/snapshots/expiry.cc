@@ -16,6 +16,11 @@ bool has_expired(const CatalogView& view, const std::string& dataset, uint64_t r
   return expiry && has_expired(*expiry, revision);
 }
 
+bool leaves_any(const pb::Expiry& expiry, uint64_t first, uint64_t end) {
+  const auto spared = std::ranges::lower_bound(expiry.spared(), first);
+  return end > expiry.before() || (spared != expiry.spared().end() && *spared < end);
+}
+
 void fail_expired(const std::string& dataset, const std::string& snapshot) {
   fail(Fault::kInput, "snapshot {} of dataset '{}' has expired; only a tag keeps a snapshot for good",
        snapshot, dataset);
@@ -77,9 +82,7 @@ std::vector<std::vector<VersionId>> Lifetimes::lines() const {
 std::set<VersionId> Lifetimes::shown(const pb::Expiry& expiry) const {
   std::set<VersionId> versions;
   for (const Stay& stay : stays_) {
-    const auto spared = std::ranges::lower_bound(expiry.spared(), stay.first);
-    if (stay.end > expiry.before() || (spared != expiry.spared().end() && *spared < stay.end))
-      versions.insert(stay.id);
+    if (leaves_any(expiry, stay.first, stay.end)) versions.insert(stay.id);
   }
   return versions;
 }
@@ -93,17 +96,6 @@ std::set<VersionId> Lifetimes::kept(const CatalogView& view, const pb::Expiry& e
     for (const uint64_t write : version->addition().earlier()) versions.insert({write, id.run});
   }
   return versions;
-}
-
-History kept_history(const CatalogView& view, const std::string& dataset, uint64_t revision) {
-  History history = read_history(view, dataset, revision);
-  if (view.find(key::expiry(dataset)) == nullptr) return history;
-  const Lifetimes lifetimes(view, dataset, revision);
-  const std::set<VersionId> shown = lifetimes.shown(lifetimes.expiry());
-  for (auto& changes : history | std::views::values)
-    std::erase_if(changes,
-                  [&](const pb::Change::Run& each) { return !shown.contains({each.write(), each.run()}); });
-  return history;
 }
 
 }  // namespace corrow::dataset

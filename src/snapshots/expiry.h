@@ -9,6 +9,8 @@ namespace corrow::dataset {
 bool has_expired(const pb::Expiry& expiry, uint64_t revision);
 // As of the view's latest change.
 bool has_expired(const CatalogView& view, const std::string& dataset, uint64_t revision);
+// Whether it leaves any of the revisions [first, end).
+bool leaves_any(const pb::Expiry& expiry, uint64_t first, uint64_t end);
 
 [[noreturn]] void fail_expired(const std::string& dataset, const std::string& snapshot);
 
@@ -56,8 +58,5 @@ class Lifetimes {
   std::vector<std::pair<Nanos, size_t>> dates_;
   pb::Expiry expiry_;
 };
-
-// As read_history(), without the versions that had expired by then.
-History kept_history(const CatalogView& view, const std::string& dataset, uint64_t revision);
 
 }  // namespace corrow::dataset

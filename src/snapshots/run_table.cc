@@ -110,10 +110,14 @@ RunTable replay(const CatalogView& view, const std::string& dataset, const RunTa
       changed[run.run()] = entry;
     }
   }
-  // A union takes equal elements from its first range.
-  std::ranges::set_union(changed | std::views::values, from.closed, std::back_inserter(table.closed), {},
-                         run_of, run_of);
-  std::erase_if(table.closed, [](const RunTable::Entry& entry) { return entry.version == 0; });
+  size_t next = 0;
+  for (const auto& [run, entry] : changed) {
+    const size_t place = std::ranges::lower_bound(from.closed, run, {}, run_of) - from.closed.begin();
+    table.closed.append(from.closed, next, place);
+    if (entry.version != 0) table.closed.push_back(entry);
+    next = place + (from.find(run) != nullptr ? 1 : 0);
+  }
+  table.closed.append(from.closed, next, from.closed.size());
   return table;
 }
 

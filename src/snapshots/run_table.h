@@ -4,6 +4,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/shared_list.h"
 #include "snapshots/agreed_time.h"
 #include "snapshots/records.h"
 
@@ -24,7 +25,7 @@ struct RunTable {
   uint64_t revision = 0;           // 0: the dataset does not exist.
   uint64_t secret = 0;             // Of the last change, so it tells this history from any other.
   Nanos watermark = kNoWatermark;  // Leaving out the live run.
-  std::vector<Entry> closed;       // By run number.
+  SharedList<Entry> closed;        // By run number.
   std::optional<Entry> live;
   // The last change that made other snapshots, and its secret. Their ids outlast one that only takes away a
   // tag or old data.

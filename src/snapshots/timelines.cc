@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "catalog/restore.h"
 #include "snapshots/events.h"
@@ -10,7 +11,7 @@ namespace corrow::dataset {
 namespace {
 
 // Bounds their number, since the cache is searched in order.
-constexpr size_t kLeastClosedBytes = 128 << 10;
+constexpr size_t kLeastClosedBytes = 64 << 10;
 
 bool has_schema(const pb::Version& version, const Schema& schema) {
   return std::ranges::equal(
@@ -50,37 +51,54 @@ void add_run(Timeline& timeline, const CatalogView& view, const RunTable::Entry&
   timeline.add(std::move(run));
 }
 
-std::optional<ClosedRuns::Place> settled_place(const ClosedRuns& known, const RunTable::Entry& entry) {
-  const RunTable::Entry* same = known.table->find(entry.id.run);
-  if (same == nullptr || same->id != entry.id || same->span != entry.span) return std::nullopt;
-  return known.settled[same - known.table->closed.data()];
+// Adds the runs [first, end) of `from`. They are shared if they keep their places and their rows' numbers.
+void copy_runs(Timeline& timeline, const Timeline& from, size_t first, size_t end) {
+  if (first >= end) return;
+  const auto first_segment_of = [&](size_t run) -> size_t {
+    return std::ranges::lower_bound(from.segments, run, {}, &Timeline::Segment::run) - from.segments.begin();
+  };
+  const size_t first_segment = first_segment_of(first);
+  const size_t end_segment = first_segment_of(end);
+  const uint64_t row_shift = timeline.rows() - from.runs[first].first_row;
+  const auto run_shift = static_cast<uint32_t>(timeline.runs.size() - first);
+  const bool stay = row_shift == 0 && run_shift == 0;
+  while (first < end) {
+    Timeline::Run run = from.runs[first++];
+    const uint32_t like_before = run.like_before;
+    run.first_row += row_shift;
+    timeline.add(std::move(run));
+    if (stay && timeline.runs.back().like_before == like_before) break;
+  }
+  timeline.runs.append(from.runs, first, end);
+  if (stay) return timeline.segments.append(from.segments, first_segment, end_segment);
+  for (size_t index = first_segment; index < end_segment; ++index) {
+    Timeline::Segment segment = from.segments[index];
+    segment.first_row += row_shift;
+    segment.run += run_shift;
+    timeline.segments.push_back(segment);
+  }
 }
 
-void copy_run(Timeline& timeline, const Timeline& from, const ClosedRuns::Place& place) {
-  for (size_t index = place.first_segment; index < place.end_segment; ++index) {
-    const Timeline::Segment& segment = from.segments[index];
-    timeline.segments.push_back(
-        {timeline.rows(), segment.rows, static_cast<uint32_t>(timeline.runs.size()), segment.stored});
+// The runs that are not the same in the two tables. It skips what they share.
+std::set<uint32_t> differing_runs(const SharedList<RunTable::Entry>& a,
+                                  const SharedList<RunTable::Entry>& b) {
+  std::set<uint32_t> runs;
+  for (size_t in_a = 0, in_b = 0; in_a < a.size() || in_b < b.size();) {
+    if (const size_t shared = in_a == in_b ? a.shared_from(in_a, b) : 0) {
+      in_b = in_a += shared;
+    } else if (in_b == b.size() || (in_a < a.size() && a[in_a].id.run < b[in_b].id.run)) {
+      runs.insert(runs.end(), a[in_a++].id.run);
+    } else if (in_a == a.size() || b[in_b].id.run < a[in_a].id.run) {
+      runs.insert(runs.end(), b[in_b++].id.run);
+    } else {
+      if (a[in_a].id != b[in_b].id || a[in_a].span != b[in_b].span) runs.insert(runs.end(), a[in_a].id.run);
+      ++in_a, ++in_b;
+    }
   }
-  Timeline::Run run = from.runs[place.run];
-  run.first_row = timeline.rows() - run.rows;
-  timeline.add(std::move(run));
+  return runs;
 }
 
-// Shares with `known` the runs that both begin with. `in_time` orders the entries of `closed`'s table.
-void share_first_runs(ClosedRuns& closed, const ClosedRuns& known, std::span<const size_t> in_time) {
-  size_t runs = 0;
-  size_t segments = 0;
-  for (const size_t index : in_time) {
-    const auto place = settled_place(known, closed.table->closed[index]);
-    if (!place || place->run != runs) break;
-    closed.settled[index] = place;
-    ++runs;
-    segments = place->end_segment;
-  }
-  closed.timeline.runs = known.timeline.runs.first(runs);
-  closed.timeline.segments = known.timeline.segments.first(segments);
-}
+auto order_in_time(const RunTable::Entry* entry) { return std::pair(entry->span, entry->id.run); }
 
 std::shared_ptr<const Timeline> lay_out_whole(const CatalogView& view, const RunTable& table,
                                               const Timeline& closed, const SnapshotId& id) {
@@ -92,34 +110,45 @@ std::shared_ptr<const Timeline> lay_out_whole(const CatalogView& view, const Run
   return timeline;
 }
 
-// Fills in `closed` from its table. `known` may be null.
-void lay_out_closed(const CatalogView& view, ClosedRuns& closed, const ClosedRuns* known) {
-  const std::vector<RunTable::Entry>& entries = closed.table->closed;
-  Timeline& timeline = closed.timeline;
-  closed.settled.resize(entries.size());
-  auto in_time = std::views::iota(size_t{0}, entries.size()) | std::ranges::to<std::vector>();
-  std::ranges::stable_sort(in_time, {}, [&](size_t index) { return entries[index].span; });
-  if (known != nullptr) share_first_runs(closed, *known, in_time);
-  const size_t shared_runs = timeline.runs.size();
-  const size_t shared_segments = timeline.segments.size();
-  for (const size_t index : in_time | std::views::drop(timeline.runs.size())) {
-    const RunTable::Entry& entry = entries[index];
-    const size_t first_segment = timeline.segments.size();
-    if (const auto place = known != nullptr ? settled_place(*known, entry) : std::nullopt) {
-      copy_run(timeline, known->timeline, *place);
-    } else {
-      const auto version = view.read<pb::Version>(key::version(entry.id));
-      check(version != nullptr, "a run in the run table has its version's record");
-      add_run(timeline, view, entry, *version, version->rows(), entry.span.end);
-      closed.lacks_freed_runs |= version->freed();
-      // A run without rows borrows its neighbour's schema, so it is not copied either.
-      if (version->rows() == 0 || view.find(key::untidy(entry.id)) != nullptr) continue;
-    }
-    closed.settled[index] = {timeline.runs.size() - 1, first_segment, timeline.segments.size()};
+// Fills in `closed` from its table. It reads only the runs that `known` can't give.
+void lay_out_closed(const CatalogView& view, ClosedRuns& closed, const ClosedRuns& known) {
+  const auto place_in_known = [&](const RunTable::Entry* entry) -> size_t {
+    const auto order = [&](const Timeline::Run& run) { return order_in_time(known.table->find(run.number)); };
+    return std::ranges::lower_bound(known.timeline.runs, order_in_time(entry), {}, order) -
+           known.timeline.runs.begin();
+  };
+  std::set<uint32_t> changed = differing_runs(known.table->closed, closed.table->closed);
+  changed.insert_range(known.unsettled);
+  std::set<size_t> dropped;  // Places in `known`.
+  std::vector<const RunTable::Entry*> fresh;
+  for (const uint32_t run : changed) {
+    if (const RunTable::Entry* old = known.table->find(run)) dropped.insert(place_in_known(old));
+    if (const RunTable::Entry* entry = closed.table->find(run)) fresh.push_back(entry);
   }
-  closed.own_bytes = kLeastClosedBytes + entries.size() * (sizeof entries[0] + sizeof closed.settled[0]) +
-                     (timeline.runs.size() - shared_runs) * sizeof(Timeline::Run) +
-                     (timeline.segments.size() - shared_segments) * sizeof(Timeline::Segment);
+  std::ranges::sort(fresh, {}, order_in_time);
+
+  Timeline& timeline = closed.timeline;
+  size_t next = 0;
+  const auto copy_until = [&](size_t end) {
+    for (; !dropped.empty() && *dropped.begin() < end; dropped.erase(dropped.begin()))
+      copy_runs(timeline, known.timeline, std::exchange(next, *dropped.begin() + 1), *dropped.begin());
+    copy_runs(timeline, known.timeline, std::exchange(next, end), end);
+  };
+  for (const RunTable::Entry* entry : fresh) {
+    copy_until(place_in_known(entry));
+    const auto version = view.read<pb::Version>(key::version(entry->id));
+    check(version != nullptr, "a run in the run table has its version's record");
+    add_run(timeline, view, *entry, *version, version->rows(), entry->span.end);
+    closed.lacks_freed_runs |= version->freed();
+    // A run without rows borrows its neighbour's schema, so it is not copied either.
+    if (version->rows() == 0 || view.find(key::untidy(entry->id)) != nullptr)
+      closed.unsettled.push_back(entry->id.run);
+  }
+  copy_until(known.timeline.runs.size());
+  closed.is_settled = !pending_recovery(view);
+  closed.own_bytes = kLeastClosedBytes + closed.table->closed.bytes_beside(known.table->closed) +
+                     timeline.runs.bytes_beside(known.timeline.runs) +
+                     timeline.segments.bytes_beside(known.timeline.segments);
 }
 
 }  // namespace
@@ -156,10 +185,11 @@ Timelines::Closed Timelines::make_closed(const CatalogView& view, const std::str
   const auto closed =
       std::make_shared<ClosedRuns>(dataset, seen, table_at(view, dataset, id.revision, nearest));
   if (!holds_snapshot(view, *closed->table, id)) return nullptr;
-  const auto known =
-      std::ranges::find(nearest, seen.conversions, [](const Closed& each) { return each->seen.conversions; });
-  lay_out_closed(view, *closed, known == nearest.end() ? nullptr : known->get());
-  if (pending_recovery(view)) std::ranges::fill(closed->settled, std::nullopt);  // It may swap any segment.
+  const auto known = std::ranges::find_if(nearest, [&](const Closed& each) {
+    return each->is_settled && each->seen.conversions == seen.conversions;
+  });
+  const ClosedRuns nothing{.table = std::make_shared<RunTable>()};
+  lay_out_closed(view, *closed, known == nearest.end() ? nothing : **known);
   lock.lock();
   closed_.insert(secret, closed, closed->own_bytes);
   return closed;

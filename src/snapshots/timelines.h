@@ -28,13 +28,9 @@ struct ClosedRuns {
   Rewrites seen;
   std::shared_ptr<const RunTable> table;
   Timeline timeline;
-  // For each entry of the table, its place in the timeline if only a conversion can change its segments.
-  struct Place {
-    size_t run;
-    size_t first_segment;
-    size_t end_segment;
-  };
-  std::vector<std::optional<Place>> settled;
+  // The runs whose segments more than a conversion may change. Only the others go into another timeline.
+  std::vector<uint32_t> unsettled;
+  bool is_settled = true;  // False if it was made during a recovery, which may swap any segment.
   bool lacks_freed_runs = false;
   size_t own_bytes = 0;  // Roughly, beside what it shares with the one that it was made from.
 };
@@ -52,7 +48,7 @@ class Timelines {
   using Closed = std::shared_ptr<const ClosedRuns>;
   // The secret of the revision, the id, the rewrites, and the count of compactions of the live run.
   using WholeKey = std::tuple<uint64_t, SnapshotId, Rewrites, uint64_t>;
-  static constexpr size_t kClosedBytes = 64 << 20;
+  static constexpr size_t kClosedBytes = 128 << 20;
 
   Closed known_closed(uint64_t secret, Rewrites seen);
   // Null if `view` does not hold that snapshot.

@@ -111,10 +111,12 @@ BUGS = {
     "tears_a_swap": Bug(
         "src/snapshots/timelines.cc",
         "// A run without rows borrows",
-        """if (const auto* old = known ? known->table->find(entry.id.run) : nullptr) {
+        """if (const auto* old = known.table->find(entry->id.run)) {
+             const size_t first_segment = timeline.segments.size() - segments_of(view, entry->id).size();
              for (const SegmentInfo& stored : segments_of(view, old->id) | std::views::take(1)) {
                const auto whole = timeline.segments;
-               timeline.segments = whole.first(first_segment);
+               timeline.segments = {};
+               timeline.segments.append(whole, 0, first_segment);
                for (Timeline::Segment segment : whole | std::views::drop(first_segment)) {
                  if (timeline.segments.size() == first_segment && stored.rows == segment.rows)
                    segment.stored = stored;
@@ -127,8 +129,8 @@ BUGS = {
     ),
     "saves_batches_out_of_turn": Bug(
         "src/live/appends.cc",
-        "wait_for_predecessor(batch);",
-        "",
+        "batch.after && wait_for_predecessor(batch, ahead ? &*ahead : nullptr);",
+        "false;",
         EXACT,
         ["pause"],
         replaces=True,
