@@ -37,7 +37,7 @@ class Filler {
  public:
   Filler(const Options& options, Catalog& catalog) : options_(options), catalog_(catalog) {
     const CatalogView view = catalog.view();
-    const RunTable::Entry real = RunTables().latest(view, kDataset)->closed.at(0);
+    const RunTable::Entry real = RunTables().latest(view, kDataset)->closed.front();
     model_ = *version_of(view, real.id);
     start_ = real.span.start - (options.runs + 1) * kRunLength;
   }
