@@ -114,7 +114,7 @@ Json report_log(Context& context, const Caller& caller, const Json& request) {
     std::string action = change->author().action();
     if (action.empty()) action = unsigned_action(*change, table);
     table = replay(view, dataset, table, revision);
-    table.closed.clear();  // A snapshot's id needs none, and each step would copy them all.
+    table.closed = {};  // A snapshot's id needs none, and each step would copy them all.
     if (!action.empty()) {
       // No change says how far the live run had got.
       const std::string snapshot = table.exists() ? snapshot_with(nullptr, table).text() : "";
