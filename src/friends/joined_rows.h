@@ -23,12 +23,23 @@ class JoinedRows : public JoinedLayer {
   void gather_given(size_t column, std::span<const uint32_t> entries, uint8_t* out) override;
 
  private:
-  void look_up(const Source& source, std::span<const uint32_t> entries, char* values, uint8_t* given);
+  // One column of a friend, for one block of the layer. The cache keeps it, so it then costs what a stored one does.
+  struct Block {
+    Buffer values;
+    Buffer given;
+    size_t bytes() const { return values.bytes() + given.bytes(); }
+  };
+
+  void gather_added(const Source& source, std::span<const uint32_t> entries, Buffer Block::* what, char* out);
+  // Null if a value is lost or does not fit, which must refuse only a search that asks for it.
+  std::shared_ptr<const Block> joined(const Source& source, size_t block);
+  void look_up(const Source& source, std::span<const uint64_t> events, char* values, uint8_t* given);
 
   const std::vector<Source> sources_;
   LayerReader& stored_;
   SegmentCache& cache_;
   std::map<const Part*, PartReader> readers_;  // By their first part.
+  bool has_failed_ = false;
 };
 
 }  // namespace corrow::dataset

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 #include <optional>
+#include <ranges>
 
 #include "index/directory.h"
 #include "index/old_formats.h"
@@ -18,6 +19,10 @@ constexpr size_t kWidestGap = 8 << 10;
 // Reads that follow each other grow from the first length to the second, which stays in the processor's cache.
 constexpr size_t kLeastGrowingRead = 4;
 constexpr size_t kLongestRead = 2 * kChunkTiles;
+
+// Each role of a search passes over the same rows, so a column's latest reads are held.
+constexpr size_t kMostHeldTiles = 16 * kLongestRead;  // Of all columns.
+constexpr size_t kMostHeldReads = 32;
 
 size_t shortcuts_per_column(const Footer::Layer& layer) { return 1 + parts_for(layer.entries, kChunkRows); }
 
@@ -110,7 +115,7 @@ class LayerReader::State {
     size_t width;
     std::shared_ptr<const Directory> directory;
     Stretch values;
-    Stretch tiles;
+    std::vector<Stretch> tiles;  // The latest last.
   };
 
   bool is_implied(size_t column) const { return number_ == 0 && column == index_.schema.size(); }
@@ -197,9 +202,8 @@ class LayerReader::State {
 
   Lent read_in_passing(Open& own, size_t first_entry, size_t end_entry) {
     const size_t first = first_entry / kTileRows, end = parts_for(end_entry, kTileRows);
-    const char* const stored = tiles(own, first, end);
-    return own.directory->are_plain(first, end) ? Lent(own.tiles.bytes, stored)
-                                                : lend(own.directory->decode(first, end, stored));
+    const Lent stored = tiles(own, first, end);
+    return own.directory->are_plain(first, end) ? stored : lend(own.directory->decode(first, end, bytes_in(stored)));
   }
 
   // `some` lie in one tile, and are the first of `all`. The tiles of the others come with it while they lie near.
@@ -207,33 +211,46 @@ class LayerReader::State {
     const Directory& places = directory(own);
     const size_t tile = some.front() / kTileRows;
     size_t end = tile + 1;
-    for (auto next = all.begin() + std::ssize(some); !own.tiles.has(tile, end) && next != all.end();
+    const bool is_held = held(own, tile, end) != nullptr;
+    for (auto next = all.begin() + std::ssize(some); !is_held && next != all.end();
          next = std::lower_bound(next, all.end(), end * kTileRows)) {
       const size_t other = *next / kTileRows;
       if (other >= tile + kLongestRead || places.place(other).offset - places.place(end).offset > kWidestGap) break;
       end = other + 1;
     }
-    pick_from_tile(places.tile(tile), {tiles(own, tile, end), places.place(tile).length}, some, out);
+    pick_from_tile(places.tile(tile), {bytes_in(tiles(own, tile, end)), places.place(tile).length}, some, out);
   }
 
-  // Where the first of them starts in memory.
-  const char* tiles(Open& own, size_t first, size_t end) {
+  static const Stretch* held(const Open& own, size_t first, size_t end) {
+    for (const Stretch& read : own.tiles | std::views::reverse)
+      if (read.has(first, end)) return &read;
+    return nullptr;
+  }
+
+  // As they are stored.
+  Lent tiles(Open& own, size_t first, size_t end) {
+    const Stretch* known = held(own, first, end);
+    const Stretch& read = known ? *known : read_tiles(own, first, end);
+    return {read.bytes,
+            bytes_in(read.bytes) + (own.directory->place(first).offset - own.directory->place(read.first).offset)};
+  }
+
+  const Stretch& read_tiles(Open& own, size_t first, size_t end) {
     const Directory& places = directory(own);
-    if (!own.tiles.has(first, end)) {
-      if (const size_t before = own.tiles.end - own.tiles.first;
-          before >= kLeastGrowingRead && own.tiles.has(first, first))
-        end = std::clamp(first + std::min(2 * before, kLongestRead), end, places.tiles());
-      own.tiles = {};
-      // Blank tiles at either end take no room, and so the others fill all of it.
-      absl::InlinedVector<Address, 8> ranges;
-      for (size_t tile = first; tile < end; ++tile)
-        if (const PiecePlace place = places.place(tile); place.length > 0) ranges.push_back(index_.address_of(place));
-      const PiecePlace last = places.place(end - 1);
-      Buffer stored(last.offset + last.length - places.place(first).offset);
-      if (!ranges.empty()) cache_.read_together(ranges, stored.as<char>(), session());
-      own.tiles = {first, end, lend(std::move(stored))};
+    if (const Stretch* before = held(own, first, first); before && before->end - before->first >= kLeastGrowingRead)
+      end = std::clamp(first + std::min(2 * (before->end - before->first), kLongestRead), end, places.tiles());
+    auto oldest_kept = own.tiles.end();
+    for (size_t count = end - first; oldest_kept != own.tiles.begin(); --oldest_kept) {
+      count += oldest_kept[-1].end - oldest_kept[-1].first;
+      if (count > kMostHeldTiles / std::max<size_t>(open_.size(), 4) || std::cmp_equal(own.tiles.end() - oldest_kept, kMostHeldReads)) break;
     }
-    return bytes_in(own.tiles.bytes) + (places.place(first).offset - places.place(own.tiles.first).offset);
+    own.tiles.erase(own.tiles.begin(), oldest_kept);
+    absl::InlinedVector<Address, 8> ranges;
+    for (size_t tile = first; tile < end; ++tile)
+      if (const PiecePlace place = places.place(tile); place.length > 0) ranges.push_back(index_.address_of(place));
+    Buffer stored(ranges.empty() ? 0 : ranges.back().offset + ranges.back().length - ranges.front().offset);
+    if (!ranges.empty()) cache_.read_together(ranges, stored.as<char>(), session());
+    return own.tiles.emplace_back(first, end, lend(std::move(stored)));
   }
 
   SegmentCache& cache_;

@@ -20,16 +20,6 @@ bool MemoryCache::has(const Key& key) {
   return found != entries_.end() && found->second->kept;
 }
 
-void MemoryCache::resize(const Key& key, size_t bytes) {
-  const std::lock_guard lock(mutex_);
-  const auto entry = entry_of(key);
-  const size_t before = std::exchange(entry->bytes, bytes + kEntryBytes);
-  if (!entry->kept) return;
-  held_ -= static_cast<int64_t>(before);
-  gone_.splice(gone_.end(), kept_, entry);
-  note_use(entry, std::exchange(entry->kept, nullptr), Use::kWanted);
-}
-
 MemoryCache::Entries::iterator MemoryCache::entry_of(const Key& key) {
   if (const auto found = entries_.find(key); found != entries_.end()) return found->second;
   for (; gone_.size() >= kMostGone; gone_.pop_front()) entries_.erase(gone_.front().key);

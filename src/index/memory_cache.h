@@ -57,8 +57,6 @@ class MemoryCache {
     shortcut.good_at.store(now, std::memory_order_relaxed);
     return value;
   }
-  // For a value that has grown or shrunk in use.
-  void resize(const Key& key, size_t bytes);
   bool has(const Key& key);
   size_t capacity() const { return capacity_; }
   size_t room() const { return capacity_ - std::min<size_t>(capacity_, held_); }

@@ -15,8 +15,7 @@ class SegmentCache {
     kRowsBefore,
     kColumnPart,
     kPresences,
-    kFriendEvents,
-    kFriendWork,
+    kFriendValues,
     kRoster,
     kTurn,
     kGrid

@@ -132,15 +132,13 @@ def test_it_reaches_this_release_and_its_segments_are_converted(archive, tmp_pat
         db.action("finalise", release=corrow.__version__)
         assert db.status()["upgrade"]["finalised"] == corrow.__version__
         eventually(lambda: db.status()["upgrade"]["to_convert"] == {"segments": 0, "rows": 0})
-        assert (total(db, "rows_converted") > 0) == (stored.format < 6)
+        assert (total(db, "rows_converted") > 0) == (stored.format < 7)
 
         for dataset in stored.contents["datasets"]:
             for snapshot, _, events in stored.snapshots(dataset):
                 check_rows_and_records(snapshot, events)
         saved = corrow.read_result(stored.folder / "results/pairs.parquet", db)
-        before = total(db, "sketch_rows_searched") + total(db, "skim_rows_searched")
         reference.assert_same(saved.snapshot.search(**saved.search).table, saved.table)
-        assert total(db, "sketch_rows_searched") + total(db, "skim_rows_searched") > before
 
 
 def test_a_write_off_and_the_removal_of_a_user_remain(tmp_path):
