@@ -4,15 +4,18 @@ import shutil
 
 import corrow
 import numpy as np
+import pyarrow as pa
 import pytest
 from corrow.cli.status_report import report
 
-from tests.friends.events import MS, START, events, scores
+from tests.counters import total
+from tests.extents import fragments
+from tests.friends.events import MS, PAIRS, START, events, scores
 from tests.waiting import eventually
 
 from . import previous_release
 from .machines import faulty_cluster
-from .test_upgrade import NEW, finalise, load_one_event, restart
+from .test_upgrade import NEW, finalise, load_one_event, restart, rows_left
 from .transitions import PATIENCE
 
 pytestmark = pytest.mark.timeout(900, func_only=True)  # The build has no limit.
@@ -76,6 +79,50 @@ def test_rows_resume_on_the_other_release(mixed, first, then):
         mixed[first].node.kill()
         numbers = np.concatenate([begun, *(batch["prompt_event"].to_numpy().copy() for batch in batches)])
     assert np.array_equal(numbers, np.repeat(np.arange(0, COUNT, 2), np.arange(COUNT)[::-2]))
+
+
+def test_either_release_reads_what_this_one_wrote_until_it_is_converted(old_program, tmp_path):
+    count, program = 100_000, shutil.which("corrowd")
+    sample, scored = range(0, count, 9973), range(0, count, 2)
+
+    def move_all_to(release):
+        for machine in machines:
+            restart(machine, release)
+            machines.recover(PATIENCE)
+
+    def check():
+        assert snapshot.count(**PAIRS) == count // 10
+        assert snapshot.count(prompt="psd > 0 and late > 0", friends=["mine"]) == count // 10
+        rows = snapshot.search(events=[[1, event] for event in sample]).table
+        records = pa.Table.from_batches(db.fetch(rows["prompt_address"]))["raw"]
+        assert records.to_pylist() == [b"record %d" % event for event in sample]
+
+    def objects():
+        return {(each.volume, each.object) for each in fragments(machines.cluster.folder) if not each.is_raw}
+
+    with (
+        faulty_cluster(tmp_path / "cluster", 5, program=old_program, segment_rows=count) as machines,
+        machines.cluster.connect(timeout=PATIENCE) as db,
+        machines.cluster.connect("mine", timeout=PATIENCE) as mine,
+    ):
+        move_all_to(program)
+        snapshot = db.load(events(1, count, raw=True))
+        mine.add_columns(scores(1, scored, psd=0.5), of=snapshot)
+        mine.add_columns(scores(1, range(0, count, 5), late=1), of=snapshot)
+        check()
+        move_all_to(old_program)
+        check()
+        eventually(lambda: rows_left(db) == 0, PATIENCE)  # It has made its own sketch.
+        check()
+        move_all_to(program)
+        check()
+        assert rows_left(db) == 0
+
+        old = {(each.volume, each.object) for each in fragments(machines.cluster.folder) if each.size > 10**6}
+        finalise(machines.cluster)
+        eventually(lambda: total(db, "rows_converted") >= count + len(scored) + count // 5, PATIENCE)
+        eventually(lambda: rows_left(db) == 0 and objects().isdisjoint(old), PATIENCE)
+        check()
 
 
 def draw_search(rng):

@@ -34,13 +34,13 @@ class Stored:
         self.contents = json.loads((folder / "contents.json").read_text())
 
     @contextmanager
-    def running(self, has_backup=True):
+    def running(self, has_backup=True, **settings):
         """On new ports, with new keys."""
         with ExitStack() as leaving, LocalCluster(self.folder) as cluster:
             disks = list(self.folder.glob("node-*"))
             for disk in disks:
                 (disk / "data").rename(disk / "stored")
-            cluster.configure(len(disks), SETTINGS)
+            cluster.configure(len(disks), SETTINGS | settings)
             for node in cluster.nodes:
                 config = node.folder / "node.toml"
                 write_toml(config, read_toml(config) | {"cluster": self.contents["cluster"]})

@@ -1,18 +1,22 @@
 """Friends and tags that release 0.7.0 stored, without the records of their types, calls and descent."""
 
 import json
+import re
 from contextlib import ExitStack
 from pathlib import Path
 
+import corrow
 import pytest
 from corrow import InputError
 from corrow.config import Config
 from corrow.wire import Node
 from pyarrow import flight
 
+from tests.extents import fragments
 from tests.formats.test_formats import Stored
 from tests.friends.events import START, events, scores, values
 from tests.friends.test_following import TIMES, followed
+from tests.waiting import eventually
 
 ARCHIVE = Path(__file__).with_name("friends-7.tar.xz")
 
@@ -35,6 +39,20 @@ def test_values_come_back_and_more_can_be_added(stored):
     expected = {"psd": [0.5, 0.5, 0.5, 0.1], "ticks": [START + 1] * 3, "label": [1, 1, 1, 1, -1]}
     expected["broken"] = expected["label"]
     assert {name: list(values(snapshot, mended, name).values()) for name in expected} == expected
+
+
+def test_parts_are_converted_and_a_friend_in_use_follows_them(tmp_path):
+    with Stored(ARCHIVE, tmp_path).running(sweep_grace_seconds=1, cache_bytes=1) as stored:
+        db = stored.cluster.connect("types")
+        snapshot = db.snapshot()
+        cuts = {"psd > 0": 4, "(ticks & 1) == 1": 3, "label < 0": 1}
+        assert {cut: snapshot.count(prompt=cut, friends=["types.mine"]) for cut in cuts} == cuts
+        old = {each for each in fragments(tmp_path) if re.search(b"has\t0.*CRWS", each.read(), re.DOTALL)}
+        assert old
+        db.action("finalise", release=corrow.__version__)
+        eventually(lambda: db.status()["upgrade"]["to_convert"]["segments"] == 0)
+        eventually(lambda: old.isdisjoint(fragments(tmp_path)))
+        assert {cut: snapshot.count(prompt=cut, friends=["types.mine"]) for cut in cuts} == cuts
 
 
 @pytest.mark.parametrize("has_backup", [True, False])

@@ -65,10 +65,10 @@ TEST(Segment, ThreadsThatShareTheEncodingGiveTheSameBytes) {
   EXPECT_TRUE(encode_segment(rows, &helpers).bytes == without_records);
 }
 
-// The file is encode_segment(hostile_rows(250, 3)) as the first release wrote it. Never write it again.
-SegmentInfo add_version_one(MemorySegments& store) {
+// Each file is encode_segment(hostile_rows(250, 3)) as a release wrote it. Never write one again.
+SegmentInfo add_old(MemorySegments& store, int version) {
   Table rows = hostile_rows(250, 3);
-  std::ifstream file(CORROW_TESTS_FOLDER "/data/segment-v1.bin", std::ios::binary);
+  std::ifstream file(std::format(CORROW_TESTS_FOLDER "/data/segment-v{}.bin", version), std::ios::binary);
   const Bytes& bytes =
       store.objects.emplace_back(std::istreambuf_iterator(file), std::istreambuf_iterator<char>());
   std::span<const Nanos> times = rows.columns[0].values<Nanos>();
@@ -78,9 +78,12 @@ SegmentInfo add_version_one(MemorySegments& store) {
           .footer = {.length = static_cast<uint32_t>(bytes.size()), .checksum = checksum(bytes)}};
 }
 
-TEST(Segment, VersionOneStillOpens) {
+class OldSegment : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(BandsAndUnits, OldSegment, testing::Values(1, 3));
+
+TEST_P(OldSegment, StillOpens) {
   MemorySegments store;
-  const SegmentInfo info = add_version_one(store);
+  const SegmentInfo info = add_old(store, GetParam());
   expect_same(read_rows(store, info, 0, info.rows), hostile_rows(250, 3));
 }
 
@@ -119,10 +122,10 @@ TEST(Segment, DecoderSurvivesMalformedBytes) {
   EXPECT_GT(refused, 2000);
 }
 
-TEST(Segment, VersionOneSurvivesMalformedBytes) {
+TEST_P(OldSegment, SurvivesMalformedBytes) {
   MemorySegments store;
   store.verify = false;
-  const SegmentInfo info = add_version_one(store);
+  const SegmentInfo info = add_old(store, GetParam());
   const Bytes sound = store.objects[0];
   const size_t contents = sound.size() - read_footer(store, info).tail.size();
   std::mt19937_64 random(1);
