@@ -2,7 +2,7 @@
 
 from tests.waiting import eventually
 
-LATE_COUNTERS = {"runs_merged", "rows_loaded"}  # A node shows these from their first use.
+LATE_COUNTERS = {"runs_merged", "rows_loaded", "rows_converted"}  # Shown from their first use.
 
 
 def by_node(db, name):

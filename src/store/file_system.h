@@ -16,6 +16,8 @@ class File {
   virtual ~File() = default;
   // Fills `out`. Throws kMissing if the file ends first or the disk can't read it.
   virtual void read(uint64_t offset, std::span<char> out) = 0;
+  // The same, if the kernel has all the bytes at hand. It waits for no disk.
+  virtual bool read_if_cached(uint64_t /*offset*/, std::span<char> /*out*/) { return false; }
   virtual void write(uint64_t offset, std::string_view bytes) = 0;
   // After a failure the file's contents are unknown, whatever a second try says.
   virtual void sync() = 0;

@@ -60,6 +60,10 @@ class FragmentFile {
 
   // For a caller that checks what it makes of the bytes. Past the end it gives zeros.
   void read_unchecked(uint32_t offset, std::span<char> out) const;
+  // The same within the fragment, but false where that might wait for the disk.
+  bool read_if_cached(uint32_t offset, std::span<char> out) const {
+    return offset + out.size() <= length_ && file_->read_if_cached(start_ + kHeader + offset, out);
+  }
 
   // What those read. Unless read_blocks() reaches the fragment's end, it reads checksums elsewhere too.
   Span span_of_read(uint32_t offset, size_t size) const;

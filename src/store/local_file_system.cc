@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -80,6 +81,11 @@ class LocalFile : public File {
       out = out.subspan(count);
       offset += count;
     }
+  }
+
+  bool read_if_cached(uint64_t offset, std::span<char> out) override {
+    const iovec room{out.data(), out.size()};
+    return ::preadv2(descriptor_, &room, 1, offset, RWF_NOWAIT) == std::ssize(out);
   }
 
   void write(uint64_t offset, std::string_view bytes) override {

@@ -120,6 +120,15 @@ ssize_t pread(int fd, void* bytes, size_t size, off_t offset) {
   return on_dead_disk(fd) ? -1 : real(fd, bytes, size, offset);
 }
 
+// Nothing is cached while any disk is faulty, so that every read meets the fault.
+ssize_t preadv2(int fd, const iovec* parts, int count, off_t offset, int flags) {
+  REAL(preadv2);
+  if (controls().read_delay_ms == 0 && !controls().dead_disks && !controls().hanging_disks)
+    return real(fd, parts, count, offset, flags);
+  errno = EAGAIN;
+  return -1;
+}
+
 ssize_t write(int fd, const void* bytes, size_t size) {
   REAL(write);
   return out_of_space(fd) ? -1 : real(fd, bytes, size);

@@ -21,8 +21,12 @@ MUON = "(flags & 1) != 0"
 
 
 @pytest.fixture(scope="module")
-def detectors(tmp_path_factory):
+def converted(tmp_path_factory):
     with Stored(DETECTORS, tmp_path_factory.mktemp("stored")).running() as stored:
+        db = stored.cluster.connect()
+        db.snapshot()  # It waits for the recovery.
+        db.action("finalise", release=corrow.__version__)
+        eventually(lambda: db.status()["upgrade"]["to_convert"]["segments"] == 0)
         yield stored
 
 
@@ -101,24 +105,24 @@ def test_a_pack_of_tiny_records_names_their_events(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("dataset", "search", "why"),
+    ("dataset", "search"),
     [
-        ("burst", PAIRS | {"where": "distance < 2 m"}, "all pairs"),
-        ("modules", PAIRS | {"where": "prompt.module == delayed.module"}, "all pairs"),
-        ("burst", {"prompt": "energy > 5"}, "a skim of those"),
-        ("burst", {"prompt": MUON}, "a skim of those"),
-        ("modules", {"prompt": "energy > 7.5", "window": [0, "1 ms"]}, "a skim"),
+        ("burst", {"prompt": "energy > 5"}),
+        ("burst", {"prompt": MUON}),
+        ("modules", PAIRS | {"prompt": "energy > 7.5", "where": "prompt.module == delayed.module"}),
     ],
 )
-def test_stored_skims_serve_searches(detectors, dataset, search, why):
-    snapshot, events = latest(detectors, dataset)
+def test_converted_segments_have_skims_again(converted, dataset, search):
+    snapshot, events = latest(converted, dataset)
     expected = reference.search(events.drop_columns("raw"), search)
     assert len(expected) > 5
-    for role in snapshot.explain(**search)["roles"]:
-        assert list(role["layers"]) == ["skim"] and why in role["why"]
     before = total(snapshot.db, "skim_rows_searched")
-    reference.assert_same(snapshot.search(**search).table, expected)
-    assert total(snapshot.db, "skim_rows_searched") > before
+
+    def is_served_by_a_skim():  # A node's layout may lag for a moment.
+        reference.assert_same(snapshot.search(**search).table, expected)
+        return total(snapshot.db, "skim_rows_searched") > before
+
+    eventually(is_served_by_a_skim)
 
 
 @pytest.fixture

@@ -13,6 +13,7 @@ from tests.formats.stored import Stored, check_rows_and_records
 from tests.waiting import eventually
 
 ARCHIVES = sorted(Path(__file__).parent.glob("format-*.tar.xz"))
+LAST_RELEASE = Path(__file__).with_name("by_0.8.0-6.tar.xz")
 ON_TIME = {
     "window": [0, "1 ms"],
     "vetoes": [{"events": "(flags & 1) != 0", "window": ["prompt - 50 ms", "prompt"]}],
@@ -28,7 +29,7 @@ SEARCH_BY_SKIM = {
 }
 
 
-@pytest.fixture(scope="module", params=ARCHIVES, ids=lambda path: path.name)
+@pytest.fixture(scope="module", params=[*ARCHIVES, LAST_RELEASE], ids=lambda path: path.name)
 def stored(request, tmp_path_factory):
     with Stored(request.param, tmp_path_factory.mktemp("stored")).running() as opened:
         yield opened
@@ -123,7 +124,7 @@ def test_parity_rebuilds_the_records_and_writing_goes_on(archive, tmp_path):
         assert unfinished.load({"time": [1], "run": [1], "event": [1]}, set="time = time * 1 ns").count() == 1
 
 
-@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
+@pytest.mark.parametrize("archive", [*ARCHIVES, LAST_RELEASE], ids=lambda path: path.name)
 def test_it_reaches_this_release_and_its_segments_are_converted(archive, tmp_path):
     with Stored(archive, tmp_path).running() as stored:
         db = stored.cluster.connect()

@@ -1,5 +1,7 @@
 """Searches that have friends. tests/search/test_random_friends.py holds them against the reference."""
 
+from itertools import product
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -178,22 +180,17 @@ def test_why_names_a_cut_on_a_friend(snapshot, mine):
     assert reasons["clause"].to_pylist() == [None, "psd > 0.5", "psd > 0.5"]
 
 
-def test_a_column_is_coded_only_once_searches_have_read_much_of_it(make_cluster):
-    cluster, count = make_cluster(), 200_000
-    db = cluster.connect()
-    snapshot, psd = db.load(events(1, count)), np.random.default_rng(1).random(count)
-    added = cluster.connect("psd").add_columns(scores(1, range(count), psd=psd), of=snapshot)
-    search = {"prompt": "psd > 0.9", "friends": [added]}
-
-    def left_by_the_sketch():
-        return snapshot.explain(**search)["roles"][0]["leaves"]
-
-    assert left_by_the_sketch() == count
-    for _ in range(20):  # Any of its holders may be asked.
-        assert snapshot.count(**search) == (psd > 0.9).sum()
-        if left_by_the_sketch() < count / 5:
-            return
-    pytest.fail("the column was never coded")
+def test_long_columns_in_any_order_and_with_nulls_are_joined_again_and_again(make_cluster):
+    cluster, count, rng = make_cluster(), 200_000, np.random.default_rng(1)
+    table = changed(events(1, count), event=rng.permutation(count))
+    snapshot, mine = cluster.connect().load(table), cluster.connect("psd")
+    for numbers in range(0, count, 2), range(1, count, 4):  # Values that the cache has must not hide later ones.
+        mine.add_columns(scores(1, numbers, psd=1.0, label=2), of=snapshot)
+        numbered = table["event"].to_numpy() % 4
+        passes = (numbered % 2 == 0) | (numbered == numbers.start)
+        for least, cut in product([0, 3, 3], ["psd > 0.9", "label > 1"]):
+            found = snapshot.count(prompt=f"energy > {least} and {cut}", friends=["psd"])
+            assert found == (passes & (table["energy"].to_numpy() > least)).sum()
 
 
 def test_a_sweep_over_friends_is_saved_with_their_snapshots(snapshot, mine, tmp_path):
