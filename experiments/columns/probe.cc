@@ -60,7 +60,8 @@ int main(int count, char** words) {
 #ifdef UNITS
   time("encode", kRows, [&] { segment = encode_segment(table, kLevel7, nullptr, std::move(segment.bytes)); });
 #else
-  time("encode, bare", kRows, [&] { segment = encode_bare_segment(table, nullptr, std::move(segment.bytes)); });
+  time("encode, bare", kRows,
+       [&] { segment = encode_bare_segment(table, nullptr, std::move(segment.bytes)); });
   std::println("{:.1f} bytes a row", 1.0 * segment.bytes.size() / kRows);
   time("encode", kRows, [&] { segment = encode_segment(table, nullptr, std::move(segment.bytes)); });
 #endif
@@ -80,7 +81,8 @@ int main(int count, char** words) {
 #ifdef UNITS
     const auto footer = cache.footer(segment.info);
     const auto source = unit_source(
-        *footer, [&](const PiecePlace& piece) { return std::make_shared<const Buffer>(cache.read(*footer, piece)); },
+        *footer,
+        [&](const PiecePlace& piece) { return std::make_shared<const Buffer>(cache.read(*footer, piece)); },
         {[&](const PiecePlace& piece) { return cache.piece(*footer, piece); },
          [&](auto ranges, auto room) { file.read_together(ranges, room); }});
     std::vector<WantedColumn> wanted;

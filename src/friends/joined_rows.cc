@@ -16,7 +16,8 @@ Lent JoinedRows::lend(size_t column, uint32_t first, uint32_t count) {
     return is_as_stored ? stored_.values(*source.stored, first, count) : nullptr;
   }
   // Of all rows, a few are not worth their block.
-  const auto block = stored_.number() > 0 || count >= kTileRows ? joined(source, first / kBlockRows) : nullptr;
+  const auto block =
+      stored_.number() > 0 || count >= kTileRows ? joined(source, first / kBlockRows) : nullptr;
   return block ? Lent(block, block->values.data() + first % kBlockRows * width(source.field.type)) : nullptr;
 }
 
@@ -42,12 +43,14 @@ void JoinedRows::gather_added(const Source& source, std::span<const uint32_t> en
   while (!entries.empty()) {
     const uint32_t number = entries.front() / kBlockRows;
     const std::span some(entries.begin(), std::ranges::lower_bound(entries, (number + 1) * kBlockRows));
-    if (const auto block = stored_.number() > 0 || some.size() >= kTileRows ? joined(source, number) : nullptr) {
+    if (const auto block =
+            stored_.number() > 0 || some.size() >= kTileRows ? joined(source, number) : nullptr) {
       pick_values(bytes, (*block.*what).data(), number * kBlockRows, some, out);
     } else {
       std::vector<uint64_t> events(some.size());
       stored_.gather(kEventColumn, some, events.data());
-      look_up(source, events, of_values ? out : nullptr, of_values ? nullptr : reinterpret_cast<uint8_t*>(out));
+      look_up(source, events, of_values ? out : nullptr,
+              of_values ? nullptr : reinterpret_cast<uint8_t*>(out));
     }
     out += some.size() * bytes;
     entries = entries.subspan(some.size());
@@ -67,8 +70,9 @@ std::shared_ptr<const JoinedRows::Block> JoinedRows::joined(const Source& source
     return made;
   };
   try {
-    return cache_.memory().get({stored_.index().address, SegmentCache::kFriendValues, what}, make,
-                               stored_.number() > 0 ? MemoryCache::Use::kWanted : MemoryCache::Use::kInPassing);
+    return cache_.memory().get(
+        {stored_.index().address, SegmentCache::kFriendValues, what}, make,
+        stored_.number() > 0 ? MemoryCache::Use::kWanted : MemoryCache::Use::kInPassing);
   } catch (const Error& error) {
     if (error.fault() == Fault::kRetry) throw;
     has_failed_ = true;
@@ -76,7 +80,8 @@ std::shared_ptr<const JoinedRows::Block> JoinedRows::joined(const Source& source
   }
 }
 
-void JoinedRows::look_up(const Source& source, std::span<const uint64_t> events, char* values, uint8_t* given) {
+void JoinedRows::look_up(const Source& source, std::span<const uint64_t> events, char* values,
+                         uint8_t* given) {
   PartReader& reader = readers_.try_emplace(source.parts.data(), source.parts, cache_).first->second;
   reader.read(reader.find(events), events.size(), {{source.field.name, {&source.field, values, given}}});
 }

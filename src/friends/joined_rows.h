@@ -23,7 +23,8 @@ class JoinedRows : public JoinedLayer {
   void gather_given(size_t column, std::span<const uint32_t> entries, uint8_t* out) override;
 
  private:
-  // One column of a friend, for one block of the layer. The cache keeps it, so it then costs what a stored one does.
+  // One column of a friend, for one block of the layer. The cache keeps it, so it then costs what a stored
+  // one does.
   struct Block {
     Buffer values;
     Buffer given;

@@ -79,7 +79,9 @@ PartReader::Hits PartReader::find_in(const Part& part, const SegmentInfo& segmen
     const size_t end = std::ranges::upper_bound(events, bounds->max_event) - events.begin();
     at = std::ranges::lower_bound(events, bounds->min_event) - events.begin();
     if (is_consecutive(*bounds, block, segment.rows)) {
-      const auto row_of = [from = bounds->min_event - first](uint64_t event) -> uint32_t { return event - from; };
+      const auto row_of = [from = bounds->min_event - first](uint64_t event) -> uint32_t {
+        return event - from;
+      };
       hits.rows.append_range(events.subspan(at, end - at) | std::views::transform(row_of));
       hits.indices.append_range(std::views::iota(static_cast<uint32_t>(at), static_cast<uint32_t>(end)));
       at = end;

@@ -11,8 +11,7 @@ namespace corrow::dataset {
 class PartReader {
  public:
   // Keeps references to `parts` and `cache`.
-  PartReader(std::span<const Part> parts, SegmentCache& cache)
-      : parts_(parts), cache_(cache) {}
+  PartReader(std::span<const Part> parts, SegmentCache& cache) : parts_(parts), cache_(cache) {}
 
   // Whether any part has an event with such a number.
   bool has_any(uint64_t least, uint64_t greatest);

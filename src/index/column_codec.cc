@@ -68,7 +68,8 @@ void decode_addresses(WireReader& in, std::span<Address> addresses) {
   for (const auto field : {&Address::object, &Address::fragment, &Address::offset, &Address::length,
                            &Address::checksum, &Address::seal})
     fill(field);
-  for (size_t i = 1; i < words.size(); ++i) addresses[i].offset += expected_offset(addresses[i], addresses[i - 1]);
+  for (size_t i = 1; i < words.size(); ++i)
+    addresses[i].offset += expected_offset(addresses[i], addresses[i - 1]);
 }
 
 Buffer decode_packed(Type type, size_t rows, const Buffer& piece) {

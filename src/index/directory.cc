@@ -35,15 +35,16 @@ void Directory::begin_with(const char* value) {
 Bytes Directory::encode_chunk(size_t chunk, const char* values) {
   const size_t first = chunk * kChunkTiles, end = end_of(chunk);
   Bytes stored;
-  stored.resize_and_overwrite((end - first) * tile(first).plain_bytes() + kTileSlack, [&](char* start, size_t) {
-    char* out = start;
-    for (size_t number = first; number < end; values += tile(number++).plain_bytes()) {
-      const char* const own = std::exchange(out, encode_tile(tile(number), values, out));
-      tiles_[number] = {static_cast<uint32_t>(out - own), checksum({own, out})};
-      if (!first_times_.empty()) std::memcpy(&first_times_[number], values, sizeof(Nanos));
-    }
-    return out - start;
-  });
+  stored.resize_and_overwrite(
+      (end - first) * tile(first).plain_bytes() + kTileSlack, [&](char* start, size_t) {
+        char* out = start;
+        for (size_t number = first; number < end; values += tile(number++).plain_bytes()) {
+          const char* const own = std::exchange(out, encode_tile(tile(number), values, out));
+          tiles_[number] = {static_cast<uint32_t>(out - own), checksum({own, out})};
+          if (!first_times_.empty()) std::memcpy(&first_times_[number], values, sizeof(Nanos));
+        }
+        return out - start;
+      });
   chunk_checksums_[chunk] = checksum(stored);
   return stored;
 }
@@ -57,7 +58,8 @@ PiecePlace Directory::finish(Bytes& object, uint32_t offset) {
   uint32_t length = 0;
   for (Entry& entry : tiles_) entry.end = length += entry.end;  // Until now it was the tile's length.
   Bytes stored;
-  put(stored, usual_), put_all(stored, tiles_), put_all(stored, chunk_checksums_), put_all(stored, first_times_);
+  put(stored, usual_), put_all(stored, tiles_), put_all(stored, chunk_checksums_),
+      put_all(stored, first_times_);
   stored.copy(&object[offset], stored.size());
   // A short column is one read.
   const uint32_t start = entries_ <= kChunkRows ? offset - length : offset;

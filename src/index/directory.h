@@ -29,7 +29,9 @@ class Directory {
     const uint32_t first = number * kTileRows;
     return {type_, counts_up_, usual_, first, std::min(kTileRows, entries_ - first)};
   }
-  PiecePlace place(size_t tile) const { return {start(tile), start(tile + 1) - start(tile), tiles_[tile].checksum}; }
+  PiecePlace place(size_t tile) const {
+    return {start(tile), start(tile + 1) - start(tile), tiles_[tile].checksum};
+  }
   PiecePlace place_of_chunk(size_t chunk) const;
   // Only `time` has them.
   std::span<const Nanos> first_times() const { return first_times_; }

@@ -16,12 +16,13 @@ namespace {
 
 // A read costs as much as copying so many bytes between two tiles. See journal/columns.md.
 constexpr size_t kWidestGap = 8 << 10;
-// Reads that follow each other grow from the first length to the second, which stays in the processor's cache.
+// Reads that follow each other grow from the first length to the second, which stays in the processor's
+// cache.
 constexpr size_t kLeastGrowingRead = 4;
-constexpr size_t kLongestRead = 2 * kChunkTiles;
+constexpr size_t kLongestRead = kChunkTiles;
 
 // Each role of a search passes over the same rows, so a column's latest reads are held.
-constexpr size_t kMostHeldTiles = 16 * kLongestRead;  // Of all columns.
+constexpr size_t kMostHeldTiles = 32 * kLongestRead;  // Of all columns.
 constexpr size_t kMostHeldReads = 32;
 
 size_t shortcuts_per_column(const Footer::Layer& layer) { return 1 + parts_for(layer.entries, kChunkRows); }
@@ -124,7 +125,8 @@ class LayerReader::State {
   }
   bool keeps() {
     if (!keeps_)
-      keeps_ = number_ > 0 || layer_.entries <= kChunkRows || !cache_.is_stored_here({.footer = index_.address});
+      keeps_ =
+          number_ > 0 || layer_.entries <= kChunkRows || !cache_.is_stored_here({.footer = index_.address});
     return *keeps_;
   }
   ByteSource* session() {
@@ -170,7 +172,8 @@ class LayerReader::State {
       const auto chunk = kept(own, 1 + first / grain, [&] { return read_chunk(own, first, end); });
       own.values = {first, end, {chunk, chunk->data()}};
     } else {
-      own.values = {first, end, index_.old ? lend(read_old(own, first, end)) : read_in_passing(own, first, end)};
+      own.values = {first, end,
+                    index_.old ? lend(read_old(own, first, end)) : read_in_passing(own, first, end)};
     }
   }
 
@@ -203,10 +206,12 @@ class LayerReader::State {
   Lent read_in_passing(Open& own, size_t first_entry, size_t end_entry) {
     const size_t first = first_entry / kTileRows, end = parts_for(end_entry, kTileRows);
     const Lent stored = tiles(own, first, end);
-    return own.directory->are_plain(first, end) ? stored : lend(own.directory->decode(first, end, bytes_in(stored)));
+    return own.directory->are_plain(first, end) ? stored
+                                                : lend(own.directory->decode(first, end, bytes_in(stored)));
   }
 
-  // `some` lie in one tile, and are the first of `all`. The tiles of the others come with it while they lie near.
+  // `some` lie in one tile, and are the first of `all`. The tiles of the others come with it while they lie
+  // near.
   void pick_in_passing(Open& own, std::span<const uint32_t> some, std::span<const uint32_t> all, char* out) {
     const Directory& places = directory(own);
     const size_t tile = some.front() / kTileRows;
@@ -215,10 +220,12 @@ class LayerReader::State {
     for (auto next = all.begin() + std::ssize(some); !is_held && next != all.end();
          next = std::lower_bound(next, all.end(), end * kTileRows)) {
       const size_t other = *next / kTileRows;
-      if (other >= tile + kLongestRead || places.place(other).offset - places.place(end).offset > kWidestGap) break;
+      if (other >= tile + kLongestRead || places.place(other).offset - places.place(end).offset > kWidestGap)
+        break;
       end = other + 1;
     }
-    pick_from_tile(places.tile(tile), {bytes_in(tiles(own, tile, end)), places.place(tile).length}, some, out);
+    pick_from_tile(places.tile(tile), {bytes_in(tiles(own, tile, end)), places.place(tile).length}, some,
+                   out);
   }
 
   static const Stretch* held(const Open& own, size_t first, size_t end) {
@@ -231,23 +238,28 @@ class LayerReader::State {
   Lent tiles(Open& own, size_t first, size_t end) {
     const Stretch* known = held(own, first, end);
     const Stretch& read = known ? *known : read_tiles(own, first, end);
-    return {read.bytes,
-            bytes_in(read.bytes) + (own.directory->place(first).offset - own.directory->place(read.first).offset)};
+    return {read.bytes, bytes_in(read.bytes) +
+                            (own.directory->place(first).offset - own.directory->place(read.first).offset)};
   }
 
   const Stretch& read_tiles(Open& own, size_t first, size_t end) {
     const Directory& places = directory(own);
-    if (const Stretch* before = held(own, first, first); before && before->end - before->first >= kLeastGrowingRead)
-      end = std::clamp(first + std::min(2 * (before->end - before->first), kLongestRead), end, places.tiles());
+    if (const Stretch* before = held(own, first, first);
+        before && before->end - before->first >= kLeastGrowingRead)
+      end =
+          std::clamp(first + std::min(2 * (before->end - before->first), kLongestRead), end, places.tiles());
     auto oldest_kept = own.tiles.end();
     for (size_t count = end - first; oldest_kept != own.tiles.begin(); --oldest_kept) {
       count += oldest_kept[-1].end - oldest_kept[-1].first;
-      if (count > kMostHeldTiles / std::max<size_t>(open_.size(), 4) || std::cmp_equal(own.tiles.end() - oldest_kept, kMostHeldReads)) break;
+      if (count > kMostHeldTiles / std::max<size_t>(open_.size(), 4) ||
+          std::cmp_equal(own.tiles.end() - oldest_kept, kMostHeldReads))
+        break;
     }
     own.tiles.erase(own.tiles.begin(), oldest_kept);
     absl::InlinedVector<Address, 8> ranges;
     for (size_t tile = first; tile < end; ++tile)
-      if (const PiecePlace place = places.place(tile); place.length > 0) ranges.push_back(index_.address_of(place));
+      if (const PiecePlace place = places.place(tile); place.length > 0)
+        ranges.push_back(index_.address_of(place));
     Buffer stored(ranges.empty() ? 0 : ranges.back().offset + ranges.back().length - ranges.front().offset);
     if (!ranges.empty()) cache_.read_together(ranges, stored.as<char>(), session());
     return own.tiles.emplace_back(first, end, lend(std::move(stored)));

@@ -36,8 +36,8 @@ using Lent = std::shared_ptr<const void>;
 
 // One thread's reader of one layer. It costs next to nothing to make, and keeps what it has lately read, so
 // it is quickest going forward. Columns are numbered as in the index's schema, and every layer has them all.
-// Skims, short segments and those of other nodes stay in the cache. All else passes through, and evicts nothing.
-// Throws kInternal if the segment is malformed, and kRetry if it is out of reach.
+// Skims, short segments and those of other nodes stay in the cache. All else passes through, and evicts
+// nothing. Throws kInternal if the segment is malformed, and kRetry if it is out of reach.
 class LayerReader {
  public:
   LayerReader(SegmentCache& cache, std::shared_ptr<const SegmentIndex> index, size_t layer);

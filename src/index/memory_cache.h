@@ -51,7 +51,8 @@ class MemoryCache {
   std::shared_ptr<const T> get(Shortcut& shortcut, const Key& key, Make make) {
     const uint64_t now = intakes_.load(std::memory_order_relaxed);
     if (shortcut.good_at.load(std::memory_order_relaxed) == now)
-      if (auto value = shortcut.value.load().lock()) return std::static_pointer_cast<const T>(std::move(value));
+      if (auto value = shortcut.value.load().lock())
+        return std::static_pointer_cast<const T>(std::move(value));
     std::shared_ptr<const T> value = get(key, make);
     shortcut.value = value;
     shortcut.good_at.store(now, std::memory_order_relaxed);

@@ -184,7 +184,8 @@ void OldReader::decode(size_t column, size_t block, char* out) {
   footer_.old->bands.empty() ? decode_units(column, block, out) : decode_bands(column, block, out);
   const size_t rows = footer_.layers.front().entries_in(block);
   if (footer_.schema[column].type == Type::kBool)
-    require_well_formed(std::all_of(out, out + rows, [](uint8_t byte) { return byte <= 1; }), "a bool is 0 or 1");
+    require_well_formed(std::all_of(out, out + rows, [](uint8_t byte) { return byte <= 1; }),
+                        "a bool is 0 or 1");
   for (size_t row = 0; column == kEventColumn && row < rows; ++row)
     reinterpret_cast<uint64_t*>(out)[row] += block * kBlockRows + row;
 }
@@ -193,7 +194,8 @@ void OldReader::decode_bands(size_t column, size_t block, char* out) {
   const uint32_t first = block * kBlockRows, rows = footer_.layers.front().entries_in(block);
   std::bitset<kBlockRows> found;
   for (const Band& band : footer_.old->bands) {
-    for (size_t own = std::ranges::lower_bound(band.blocks, first, {}, &Band::Block::last_row) - band.blocks.begin();
+    for (size_t own =
+             std::ranges::lower_bound(band.blocks, first, {}, &Band::Block::last_row) - band.blocks.begin();
          own < band.blocks.size() && band.blocks[own].first_row < first + rows; ++own) {
       const size_t count = std::min<size_t>(kBlockRows, band.rows - own * kBlockRows);
       const auto read = [&](size_t which, Type type) {
@@ -219,8 +221,10 @@ void OldReader::decode_units(size_t column, size_t block, char* out) {
   const size_t stride = width(footer_.schema[column].type), word = word_bytes(footer_.schema[column].type);
   std::vector<size_t> words_before;
   for (const Field& field : std::span(footer_.schema).first(column))
-    words_before.insert(words_before.end(), width(field.type) / word_bytes(field.type), word_bytes(field.type));
-  for (size_t left = footer_.layers.front().entries_in(block), rows = 0; left > 0; left -= rows, out += rows * stride) {
+    words_before.insert(words_before.end(), width(field.type) / word_bytes(field.type),
+                        word_bytes(field.type));
+  for (size_t left = footer_.layers.front().entries_in(block), rows = 0; left > 0;
+       left -= rows, out += rows * stride) {
     rows = std::min<size_t>(left, kUnitRows);
     WireReader unit(units.bytes(units.get<uint32_t>() - sizeof(uint32_t)));
     for (const size_t other : words_before) const UnitLane passed(unit, other, rows);
@@ -243,7 +247,8 @@ Address append_banded(const Table& rows, std::span<const BlockBounds> blocks, By
   put(contents, band.entries);
   contents.append(rows.columns.size() * kSummaryBytes, 0);
   for (uint32_t block = 0; block < blocks.size(); ++block)
-    put(contents, Band::Block{blocks[block], block * kBlockRows, block * kBlockRows + band.entries_in(block) - 1});
+    put(contents,
+        Band::Block{blocks[block], block * kBlockRows, block * kBlockRows + band.entries_in(block) - 1});
   const Column numbers{{"", Type::kUInt32}};
   for (size_t index = 0; index <= rows.columns.size(); ++index) {
     const Column& column = index < rows.columns.size() ? rows.columns[index] : numbers;

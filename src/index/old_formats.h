@@ -40,7 +40,8 @@ class OldReader {
   size_t held_bytes_ = 0;
 };
 
-// Appends a segment of stored format 3, the plainest that release 0.8.0 reads, and returns its footer's range.
+// Appends a segment of stored format 3, the plainest that release 0.8.0 reads, and returns its footer's
+// range.
 Address append_banded(const Table& rows, std::span<const BlockBounds> blocks, Bytes& object);
 
 }  // namespace corrow

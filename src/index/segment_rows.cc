@@ -31,7 +31,9 @@ Table read_rows(ByteSource& source, const SegmentInfo& segment, uint32_t first, 
     if (foresee && !addresses.empty()) foresee(addresses);
   };
   const auto read = [&](const PiecePlace& piece) { return footer.read(source, piece); };
-  const auto parts = [&](size_t rows) { return std::views::iota(first / rows, parts_for(first + count, rows)); };
+  const auto parts = [&](size_t rows) {
+    return std::views::iota(first / rows, parts_for(first + count, rows));
+  };
   Table table = Table::zeros(footer.schema, count);
   if (count == 0) return table;
 
@@ -42,7 +44,8 @@ Table read_rows(ByteSource& source, const SegmentInfo& segment, uint32_t first, 
     for (const size_t block : parts(kBlockRows)) {
       for (auto&& [index, column] : std::views::enumerate(table.columns)) {
         reader.decode(index, block, values.as<char>().data());
-        take_rows(values.view().substr(0, kBlockRows * width(column.field.type)), block * kBlockRows, first, column);
+        take_rows(values.view().substr(0, kBlockRows * width(column.field.type)), block * kBlockRows, first,
+                  column);
       }
     }
     return table;
@@ -62,8 +65,8 @@ Table read_rows(ByteSource& source, const SegmentInfo& segment, uint32_t first, 
   tell_of(chunks);
   for (auto&& [directory, column] : std::views::zip(directories, table.columns))
     for (const size_t chunk : parts(kChunkRows))
-      take_rows(directory.decode_chunk(chunk, read(directory.place_of_chunk(chunk))).view(), chunk * kChunkRows,
-                first, column);
+      take_rows(directory.decode_chunk(chunk, read(directory.place_of_chunk(chunk))).view(),
+                chunk * kChunkRows, first, column);
   return table;
 }
 

@@ -70,14 +70,17 @@ void write_parts(std::span<Part> parts, Bytes& object, ThreadPool* helpers) {
 }
 
 // Makes `object` as long as these layers may be, without clearing it.
-void make_room(const Table& table, std::span<const Footer::Layer> layers, Bytes& object, ThreadPool* helpers) {
+void make_room(const Table& table, std::span<const Footer::Layer> layers, Bytes& object,
+               ThreadPool* helpers) {
   constexpr size_t kEntryBytes = 24;  // For each tile in a directory, at most.
   size_t row_bytes = sizeof(uint32_t), most = 0;
   for (const Column& column : table.columns) row_bytes += width(column.field.type);
   for (const Footer::Layer& layer : layers)
-    most += layer.entries * row_bytes + (layer.entries / kTileRows + 2) * kEntryBytes * (table.columns.size() + 1);
+    most += layer.entries * row_bytes +
+            (layer.entries / kTileRows + 2) * kEntryBytes * (table.columns.size() + 1);
   if (most > UINT32_MAX)
-    fail(Fault::kInput, "a segment of {} columns would exceed 4 GiB: lower segment_rows", table.columns.size());
+    fail(Fault::kInput, "a segment of {} columns would exceed 4 GiB: lower segment_rows",
+         table.columns.size());
   object.clear();
   if (object.capacity() < most) {
     reserve_large(object, most + most / 8);  // A slightly longer segment can then reuse it.
@@ -151,7 +154,8 @@ Address append_columns(const Table& table, std::span<const BlockBounds> blocks, 
     layer.columns.resize(table.columns.size() + (number > 0));
     const auto rows = number > 0 ? std::span(skims.rows[number - 1]) : std::span<uint32_t>();
     for (size_t column = 0; column < layer.columns.size() && layer.entries > 0; ++column) {
-      Written& own = columns.emplace_back(ColumnWriter(table, footer.schema, column, rows), &layer.columns[column]);
+      Written& own =
+          columns.emplace_back(ColumnWriter(table, footer.schema, column, rows), &layer.columns[column]);
       for (size_t chunk = 0; chunk * kChunkRows < layer.entries; ++chunk)
         parts.emplace_back([&own, chunk] { return own.writer.encode(chunk); });
       own.last_part = parts.size();

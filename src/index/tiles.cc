@@ -198,14 +198,15 @@ void decode(const Tile& tile, std::string_view stored, char* out) {
   if (stored.size() == tile.plain_bytes()) {
     stored.copy(out, stored.size());
   } else {
-    for_each_lane(tile, stored, [&]<class Word>(const Lane<Word>& lane, size_t number, size_t lanes) HWY_ATTR {
-      Word* const words = reinterpret_cast<Word*>(out);
-      std::array<Word, kTileRows> room;
-      lane.decode(lanes == 1 ? words : room.data());
-      if (tile.counts_up) add_entry_numbers(tile, 1, words, words);
-      for (size_t index = 0; lanes > 1 && index < tile.count; ++index)
-        words[index * lanes + number] = room[index];
-    });
+    for_each_lane(tile, stored,
+                  [&]<class Word>(const Lane<Word>& lane, size_t number, size_t lanes) HWY_ATTR {
+                    Word* const words = reinterpret_cast<Word*>(out);
+                    std::array<Word, kTileRows> room;
+                    lane.decode(lanes == 1 ? words : room.data());
+                    if (tile.counts_up) add_entry_numbers(tile, 1, words, words);
+                    for (size_t index = 0; lanes > 1 && index < tile.count; ++index)
+                      words[index * lanes + number] = room[index];
+                  });
   }
   check_bools(tile.type, out, tile.count);
 }

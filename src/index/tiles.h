@@ -32,6 +32,7 @@ void decode_tile(const Tile& tile, std::string_view stored, char* out);
 void pick_from_tile(const Tile& tile, std::string_view stored, std::span<const uint32_t> entries, char* out);
 
 // Copies the plain values at these indices, of which `values` has that of `first` first.
-void pick_values(size_t width, const char* values, uint32_t first, std::span<const uint32_t> indices, char* out);
+void pick_values(size_t width, const char* values, uint32_t first, std::span<const uint32_t> indices,
+                 char* out);
 
 }  // namespace corrow

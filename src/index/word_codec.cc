@@ -202,7 +202,9 @@ void decode_words(WireReader& in, std::span<T> out) {
   out.front() = static_cast<T>(sum);
   std::span<T> rest = out.subspan(1);
   if (mode == kDifferences)
-    return Packed(in, rest.size()).for_each([rest, sum](size_t i, uint64_t step) mutable { rest[i] = sum += step; });
+    return Packed(in, rest.size()).for_each([rest, sum](size_t i, uint64_t step) mutable {
+      rest[i] = sum += step;
+    });
   decode_exceptions(in, rest);
   for (T& value : rest) value = sum += value;
 }

@@ -7,9 +7,9 @@
 
 namespace corrow::dataset {
 
-// The segments in the catalog of an earlier stored format. It follows the catalog's changes, since more may come at
-// any time: from a load that began before the upgrade was finalised, or from a restore. Safe to use from many
-// threads.
+// The segments in the catalog of an earlier stored format. It follows the catalog's changes, since more may
+// come at any time: from a load that began before the upgrade was finalised, or from a restore. Safe to use
+// from many threads.
 class OldSegments {
  public:
   struct Entry {

@@ -107,9 +107,9 @@ SegmentInfo from_record(const pb::Segment& segment) {
                    .min_event = segment.min_event(),
                    .max_event = segment.max_event(),
                    .format = segment.format() != 0 ? static_cast<uint8_t>(segment.format())
-                             : segment.skimmed()  ? kSkimmedFormat
-                             : segment.sketched() ? kSketchedFormat
-                                                  : kBandedFormat,
+                             : segment.skimmed()   ? kSkimmedFormat
+                             : segment.sketched()  ? kSketchedFormat
+                                                   : kBandedFormat,
                    .event_hz = segment.event_hz()};
   check(segment.footer().size() == sizeof(Address), "a segment's record holds an address");
   std::memcpy(&info.footer, segment.footer().data(), sizeof(Address));

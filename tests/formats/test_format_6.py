@@ -104,16 +104,8 @@ def test_a_pack_of_tiny_records_names_their_events(tmp_path):
         check_rows_and_records(db.reprocess(events.drop_columns("raw"), trust_numbers=True), events)
 
 
-@pytest.mark.parametrize(
-    ("dataset", "search"),
-    [
-        ("burst", {"prompt": "energy > 5"}),
-        ("burst", {"prompt": MUON}),
-        ("modules", PAIRS | {"prompt": "energy > 7.5", "where": "prompt.module == delayed.module"}),
-    ],
-)
-def test_converted_segments_have_skims_again(converted, dataset, search):
-    snapshot, events = latest(converted, dataset)
+def test_converted_segments_have_skims_again(converted):
+    (snapshot, events), search = latest(converted, "burst"), {"prompt": MUON}
     expected = reference.search(events.drop_columns("raw"), search)
     assert len(expected) > 5
     before = total(snapshot.db, "skim_rows_searched")

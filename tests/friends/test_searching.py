@@ -184,7 +184,10 @@ def test_long_columns_in_any_order_and_with_nulls_are_joined_again_and_again(mak
     cluster, count, rng = make_cluster(), 200_000, np.random.default_rng(1)
     table = changed(events(1, count), event=rng.permutation(count))
     snapshot, mine = cluster.connect().load(table), cluster.connect("psd")
-    for numbers in range(0, count, 2), range(1, count, 4):  # Values that the cache has must not hide later ones.
+    for numbers in (
+        range(0, count, 2),
+        range(1, count, 4),
+    ):  # Values that the cache has must not hide later ones.
         mine.add_columns(scores(1, numbers, psd=1.0, label=2), of=snapshot)
         numbered = table["event"].to_numpy() % 4
         passes = (numbered % 2 == 0) | (numbered == numbers.start)

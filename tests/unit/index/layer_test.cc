@@ -49,7 +49,8 @@ void expect_layer(LayerReader reader, const Table& want, std::mt19937_64& random
     const size_t column = number == reader.index().schema.size() ? kRowColumn : number;
     const size_t bytes = width(want.columns[number].field.type);
     const std::string_view all = want.columns[number].data;
-    for (uint32_t first = random() % want.rows, count = 0; first < want.rows && random() % 8; first += count) {
+    for (uint32_t first = random() % want.rows, count = 0; first < want.rows && random() % 8;
+         first += count) {
       count = std::min<size_t>(kBlockRows - first % kBlockRows, want.rows - first);
       if (random() % 3 == 0) count = random() % count;
       lent.emplace_back(reader.values(column, first, count), all.substr(first * bytes, count * bytes));
@@ -76,7 +77,8 @@ TEST(Layer, GivesTheValuesThatWereStored) {
   for (uint64_t seed = 0; seed < 40; ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937_64 random(seed);
-    const size_t count = seed % 2 ? kChunkRows - 1 + random() % (seed % 4 == 1 ? 3 : 150'000) : 1 + random() % 9000;
+    const size_t count =
+        seed % 2 ? kChunkRows - 1 + random() % (seed % 4 == 1 ? 3 : 150'000) : 1 + random() % 9000;
     const bool is_old = seed % 5 == 0;
     Stored stored(seed % 3 ? hostile_rows(count, seed) : detector_rows(count, seed), random() % 3 << 20,
                   random() % 4 > 0, is_old ? kLevel7 : kLevel8);

@@ -10,9 +10,10 @@
 
 namespace corrow {
 
-inline const Schema kStandard = {{"time", Type::kInt64},     {"run", Type::kUInt32},   {"event", Type::kUInt64},
-                          {"energy", Type::kFloat32}, {"x", Type::kFloat32},    {"y", Type::kFloat32},
-                          {"z", Type::kFloat32},      {"flags", Type::kUInt32}, {"address", Type::kAddress}};
+inline const Schema kStandard = {
+    {"time", Type::kInt64},     {"run", Type::kUInt32},   {"event", Type::kUInt64},
+    {"energy", Type::kFloat32}, {"x", Type::kFloat32},    {"y", Type::kFloat32},
+    {"z", Type::kFloat32},      {"flags", Type::kUInt32}, {"address", Type::kAddress}};
 
 // 1 kHz in a cube of 30 m, with a few flagged rows and raw records of 55 to 71 kB in packs of 64 MiB.
 inline Table detector_rows(size_t count, uint64_t seed) {
