@@ -66,7 +66,7 @@ def _ways(snapshot: Snapshot, config: Path) -> dict[str, Callable[[Search], obje
     return {
         "count": lambda search: snapshot.count(**search),
         "rows": lambda search: snapshot.search(**search),
-        "count without sketches": lambda search: snapshot.count(**search, skims=False),
+        "count without skims": lambda search: snapshot.count(**search, skims=False),
         "count by the command": lambda search: search_by_command(config, snapshot, search, "--count"),
     }
 

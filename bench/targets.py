@@ -31,7 +31,7 @@ from bench.harness.readings import Reading
 _ROWS = ["nothing", "standard", "faults", "rows", "mixed", "overload", "hog"]
 _SLOW_RATE = 5
 _RECOVERY_SECONDS = 5
-# Ten thousand pairs for each event, none of which a sketch can judge.
+# Ten thousand pairs for each event.
 _ENDLESS = {"window": ["1 ns", "10 s"], "where": "(prompt.energy * delayed.energy * 1e6) % 2 < 1"}
 
 

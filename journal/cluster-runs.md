@@ -132,7 +132,7 @@ It costs something. In a pause's first seconds searches took up to 1.8 s in plac
 | Mixed traffic, 5 a second | p99 1 s | 3.3 s; 28 s (73) | |
 
 No rate holds a p99 of 0.25 s. A standard search costs a node about 110 ms of CPU for its 79 million entries. Under load, work moves from slow nodes to
-spares, which must first read its [sketches](../docs/sketches.md#memory). Those then outgrow the cache, and are read again and again.
+spares, which must first read its [sketches](../docs/skims.md). Those then outgrow the cache, and are read again and again.
 Since these runs, searches wait longer before they move work. On 30 machines at two searches a second, that [took the median](../journal/cluster-runs.md#how-long-to-wait-before-a-hedge) from 0.36 and 0.54 s to 0.25 s.
 
 ## Failures

@@ -297,7 +297,7 @@ class Snapshot:
         return sweeps.table(whole, reports, output, sweeps.labels(searches, len(whole)))
 
     def explain(self, /, **search: Any) -> Json:
-        """For each role, whether it would test a skim, the sketch or exact values, why, and how many rows."""
+        """For each role, whether it would test a skim or all rows, why, and how many rows."""
         return dict(self._query(search, "explain").finish()["explain"])
 
     def why(self, events: Any, /, **search: Any) -> pa.Table:

@@ -60,11 +60,12 @@ Node::Node(const NodeOptions& options, FileSystem& files, Catalog& catalog, Peer
                 .ranks = [this] { return storage_.ranks(); },
                 .cache_bytes = options.cache_bytes,
                 .read_ahead = std::bind_front(read_ahead, std::ref(cache_)),
-                .is_home =
+                .is_own =
                     [this, self = peers.self()](const SegmentInfo& segment) {
                       const Holders holders = storage_.all_holders({&segment.footer.volume, 1}).front();
-                      return !holders.empty() &&
-                             home_first(segment.footer, holders, *storage_.roster()).front() == self;
+                      return std::ranges::contains(
+                          home_first(segment.footer, holders, *storage_.roster()) | std::views::take(2),
+                          self);
                     }},
                counters),
       worker_(datasets_, cache_, disk_pace_, warming_, peers, Seal(options.storage.cluster_id), options.cores,

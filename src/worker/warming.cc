@@ -20,23 +20,19 @@ constexpr Duration kBetweenRenewals = 60s;
 constexpr int kRestPerRenewal = 30;
 constexpr double kShareOfCache = 0.75;
 
-// A spare's part is wanted only after a failure, so it comes after one of the same use at home. See
-// journal/reading-ahead.md.
+// Searches go to a segment's first two holders, whose own it is. Another is asked only after both have
+// failed, so it keeps no more than the short skims.
 struct Step {
   bool is_own;
   Depth depth;
 };
 using enum Depth;
-constexpr auto kSteps = std::to_array<Step>({{true, kBooks},
+constexpr auto kSteps = std::to_array<Step>({{true, kRules},
                                              {true, kShortSkims},
-                                             {false, kBooks},
-                                             {false, kShortSkims},
+                                             {false, kRules},
                                              {true, kLongSkims},
-                                             {false, kLongSkims},
-                                             {true, kLongestSkims},
-                                             {true, kSketch},
-                                             {false, kLongestSkims},
-                                             {false, kSketch}});
+                                             {false, kShortSkims},
+                                             {true, kLongestSkims}});
 
 }  // namespace
 
@@ -71,8 +67,7 @@ std::vector<Warming::Held*> Warming::find_segments(bool anew) {
       const SegmentInfo& stored = segment.stored;
       if (!ranks.contains(stored.footer.volume) || kept.contains(stored.footer)) continue;
       if (anew || !kept.insert(held_.extract(stored.footer)).inserted) kept[stored.footer] = {stored};
-      // Homes are dealt anew as segments come.
-      found.emplace_back(&kept.at(stored.footer))->is_own = sources_.is_home(stored);
+      found.emplace_back(&kept.at(stored.footer))->is_own = sources_.is_own(stored);
     }
   }
   held_ = std::move(kept);
@@ -95,13 +90,13 @@ void Warming::take_round(const std::stop_token& stop) {
       if (segment->is_own != is_own) continue;
       if (room > 0 && !segment->bytes[std::to_underlying(depth)]) read.emplace_back(segment, depth);
       if (room > 0) room -= std::min(room, bytes_of(*segment, depth));
-      if (depth == kSketch) left_ -= static_cast<int64_t>(fresh.erase(segment));
+      if (depth == (is_own ? kLongestSkims : kShortSkims))
+        left_ -= static_cast<int64_t>(fresh.erase(segment));
       if (depth != kShortSkims) continue;
       std::lock_guard lock(mutex_);
       segment->was_reached = true;
     }
   }
-  has_all_ = room > 0;
   // The cache drops first what was used longest ago, which would be the most useful.
   for (const auto& [segment, depth] : read | std::views::reverse) {
     if (std::optional<size_t>& bytes = segment->bytes[std::to_underlying(depth)];

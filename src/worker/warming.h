@@ -22,7 +22,7 @@ class Warming {
     std::function<std::map<uint64_t, size_t>()> ranks;                        // As Storage::ranks.
     size_t cache_bytes;
     std::function<size_t(const SegmentInfo&, Depth)> read_ahead;
-    std::function<bool(const SegmentInfo&)> is_home;  // Whether this node is, of a segment that it holds.
+    std::function<bool(const SegmentInfo&)> is_own;  // Whether this node is its home or its first spare.
   };
 
   Warming(Sources sources, Counters& counters);
@@ -31,15 +31,13 @@ class Warming {
   // have been doing them, and can go on with that.
   std::vector<Slice> take_cold(std::vector<Slice>& slices, const Timeline& timeline) const;
 
-  // Whether all that it holds fits in memory, as a spare too.
-  bool has_all() const { return has_all_; }
-
  private:
   struct Held {
     SegmentInfo stored;
     bool is_own = false;
     bool was_reached = false;
-    std::array<std::optional<size_t>, std::to_underlying(Depth::kSketch) + 1> bytes;  // Once it has tried.
+    std::array<std::optional<size_t>, std::to_underlying(Depth::kLongestSkims) + 1>
+        bytes;  // Once it has tried.
   };
 
   void take_round(const std::stop_token& stop);
@@ -50,7 +48,6 @@ class Warming {
   const Sources sources_;
   Counter& left_;
   std::atomic<bool> first_round_ = true;
-  std::atomic<bool> has_all_ = false;
   Clock::time_point next_renewal_;
   mutable std::mutex mutex_;      // For what take_cold() reads.
   std::map<Address, Held> held_;  // By their footers.

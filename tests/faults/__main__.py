@@ -18,7 +18,7 @@ from . import (
     report,
     restores,
     schedule,
-    sketch_faults,
+    skim_faults,
     statuses,
     transitions,
     write_off,
@@ -47,10 +47,10 @@ def local(arguments):
     return judge(arguments, schedule.run(arguments.folder, *plan, **options, **settings(arguments)))
 
 
-def sketches(arguments):
-    """Damage sketches, interrupt their reading and overload a local cluster, and check the record."""
+def skims(arguments):
+    """Damage skims, interrupt their reading and overload a local cluster, and check the record."""
     trial = [arguments.folder, arguments.seed, arguments.nodes]
-    problems, refused = sketch_faults.run(*trial, **settings(arguments))
+    problems, refused = skim_faults.run(*trial, **settings(arguments))
     print(f"at least {refused} searches were refused for overload")
     return judge(arguments, problems) or not refused
 
@@ -156,7 +156,7 @@ def parse():
         return options.add_argument
 
     def node_settings(option):
-        option("--cache-bytes", type=int, help="each node's; a few million make it evict sketches")
+        option("--cache-bytes", type=int, help="each node's; a few million make it evict skims")
 
     for run, kinds, flag, meaning in [
         (local, schedule.KINDS, "--large", "large runs and segments too, instead of many small segments"),
@@ -172,11 +172,11 @@ def parse():
             option("--harsh", action="store_true", help=HARSH)
             option("--owners", action="store_true", help=OWNERS)
             node_settings(option)
-    for run in [sketches, upgrade]:
+    for run in [skims, upgrade]:
         option = command(run)
         option("--seed", type=int, default=1)
         option("--nodes", type=int, default=7)
-        if run is sketches:
+        if run is skims:
             node_settings(option)
     option("--old-program", help=f"corrowd of {previous_release.NAME}; by default it is built")
     for option in [command(full), command(workload)]:

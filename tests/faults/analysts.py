@@ -133,7 +133,7 @@ def columns(rng, spec):
 
 
 def live_time(snapshot, spec, skims):
-    """A short run may have no event of a veto. That is rightly refused, with sketches as without."""
+    """A short run may have no event of a veto. That is rightly refused, with skims as without."""
     options = {"skims": skims, "probes": 2000, "volume": "r < 17 m", "scope_of": "prompt", "quality": STEADY}
     options["dt"], named = spec.get("window", [0])[0], []
     while True:

@@ -355,10 +355,10 @@ class Checker:
                 yield Violation(EXACT, call, f"run {run} has {got.get(run)}, not {expected.get(run)}")
 
     def listed_vetoes(self):
-        """Live time is the same with sketches as without."""
+        """Live time is the same with skims as without."""
         for call in self.record.answered("live_time_both_ways"):
             if call["answer"]["listed"] != call["answer"]["plain"]:
-                yield Violation(EXACT, call, f"sketches change the live time: {call['answer']}")
+                yield Violation(EXACT, call, f"skims change the live time: {call['answer']}")
 
     def records_around(self, call, pairs, events):
         """Every event that is near enough to a member comes once, in event order, with its own record."""

@@ -75,7 +75,7 @@ class Readers:
         sample = np.random.default_rng(self.runs.seed).permutation(self.tuned)[:ASKED_AGAIN]
         for each in sample:
             if each.digest != digest_of(each.snapshot.search(**each.search, skims=False).table.columns):
-                yield f"{each.snapshot.id}: without sketches the answer differs: {each.search}"
+                yield f"{each.snapshot.id}: without skims the answer differs: {each.search}"
         for each in sample[:BY_REFERENCE]:
             expected = reference.search(self.events(each.run, each.snapshot.runs[each.run]), each.search)
             if each.digest != digest_of(expected.select(each.search["columns"]).columns):

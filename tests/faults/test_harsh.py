@@ -24,7 +24,7 @@ def assert_falsifications_are_noticed(record):
     assert list(judge.listed_vetoes())
 
 
-def test_changing_segments_and_evicted_sketches_change_no_answer(tmp_path):
+def test_changing_segments_and_evicted_skims_change_no_answer(tmp_path):
     settings = {"segment_rows": 20_000, "cache_bytes": 1_000_000}
     with faulty_cluster(tmp_path / "cluster", **settings) as machines:
         workload = HarshWorkload(machines.cluster.config, tmp_path / "record", seed=0)

@@ -43,8 +43,8 @@ def test_promises_hold_for_large_runs(tmp_path):
     assert any(call["request"]["reach"] == large_runs.REACH for call in searches)
 
 
-def test_the_large_runs_are_searched_through_skims_and_sketches(db):
+def test_the_large_runs_are_searched_through_skims_and_all_rows(db):
     snapshot = db.load(large_runs.events(np.random.default_rng(0), large_runs.RUNS[0], 1, with_records=False))
 
     roles = [role for spec in large_runs.SEARCHES for role in snapshot.explain(**spec)["roles"]]
-    assert {layer for role in roles for layer in role["layers"]} == {"skim", "sketch"}
+    assert {layer for role in roles for layer in role["layers"]} == {"skim", "exact"}

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "index/read_ahead.h"
 #include "snapshot.h"
 #include "support/detector_events.h"
 
@@ -292,6 +293,21 @@ TEST(Skims, SpareAStandardSearchMostRows) {
   EXPECT_GT(snapshot.search({{"search", kStandard}}).rows.rows, 10);
   EXPECT_EQ(snapshot.counters["exact_rows_searched"], 0);
   EXPECT_LT(snapshot.counters["skim_rows_searched"], kQuietRows / 8);
+}
+
+TEST(Skims, ThatWereReadAheadSpareAStandardSearchMostReads) {
+  std::array<int64_t, 2> read{};
+  for (const bool ahead : {false, true}) {
+    TestSnapshot snapshot({quiet_events()}, [] { return SIZE_MAX; });
+    size_t bytes = 0;
+    for (const Depth depth : {Depth::kRules, Depth::kShortSkims, Depth::kLongSkims})
+      bytes += ahead ? read_ahead(snapshot.cache(), snapshot.timeline()->segments[0].stored, depth) : 0;
+    EXPECT_NEAR(snapshot.counters["index_cache_bytes"], bytes, bytes / 4);
+    read[ahead] = -snapshot.counters["index_bytes_searched"];
+    answer(snapshot, kStandard, "count", true);
+    read[ahead] += snapshot.counters["index_bytes_searched"];
+  }
+  EXPECT_LT(read[true], read[false] / 2);
 }
 
 TEST(Skims, OfASegmentWithABurstStillSpareItsOtherRows) {

@@ -14,7 +14,7 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-// Segment N has row N and lies in volume N. The even ones are at home here, and it is a spare for 7 and 9.
+// Segment N has row N and lies in volume N. The even ones are its own, and it is the last spare of 7 and 9.
 class WarmingTest : public testing::Test {
  protected:
   ~WarmingTest() override { may_read.release(100); }
@@ -36,7 +36,7 @@ class WarmingTest : public testing::Test {
     EXPECT_LE(++uses[part], 2) << "a part is read once, and touched once";
     last_used = part;
     if (segment.footer.volume == unreadable) fail(Fault::kRetry, "out of reach");
-    return depth == Depth::kBooks ? 1 : part_bytes.load();
+    return depth == Depth::kRules ? 1 : part_bytes.load();
   }
 
   std::vector<uint64_t> read() {
@@ -73,7 +73,7 @@ class WarmingTest : public testing::Test {
                        },
                    .cache_bytes = 1000,
                    .read_ahead = std::bind_front(&WarmingTest::read_ahead, this),
-                   .is_home = [](const SegmentInfo& segment) { return segment.footer.volume % 2 == 0; }},
+                   .is_own = [](const SegmentInfo& segment) { return segment.footer.volume % 2 == 0; }},
                   counters};
 };
 
@@ -84,31 +84,31 @@ TEST_F(WarmingTest, ANodeTakesEachSegmentBackOnceItHasReadItAndInTheEndAnyWork) 
   EXPECT_THAT(declined(), ElementsAre(1, 2, 4));
   EXPECT_EQ(counters["segments_to_warm"], 3);
   may_read.release(2);
-  ASSERT_TRUE(has_read(15));
+  ASSERT_TRUE(has_read(12));
   EXPECT_THAT(declined(), IsEmpty());
-  EXPECT_THAT(read(), ElementsAre(0, 20, 40, 1, 21, 41, 2, 22, 42, 3, 23, 43, 4, 24, 44));
+  EXPECT_THAT(read(), ElementsAre(0, 20, 40, 1, 21, 41, 2, 22, 42, 3, 23, 43));
   EXPECT_TRUE(eventually([&] { return last_used == 0; }));
 }
 
 TEST_F(WarmingTest, LaterSegmentsAreReadOnceAndNeverDeclined) {
   may_read.release(3);
-  ASSERT_TRUE(has_read(15));
+  ASSERT_TRUE(has_read(12));
   segments = 7;
   ASSERT_TRUE(eventually([&] { return counters["segments_to_warm"] == 1; }));
   EXPECT_THAT(declined(), IsEmpty());
   may_read.release();
-  ASSERT_TRUE(has_read(20));
-  EXPECT_THAT(std::vector(std::from_range, read() | std::views::drop(15)), ElementsAre(60, 61, 62, 63, 64));
+  ASSERT_TRUE(has_read(16));
+  EXPECT_THAT(std::vector(std::from_range, read() | std::views::drop(12)), ElementsAre(60, 61, 62, 63));
 }
 
-TEST_F(WarmingTest, WhereMemoryIsTightTheSparesShortSkimsComeBeforeItsOwnLongOnes) {
+TEST_F(WarmingTest, WhereMemoryIsTightItsOwnSkimsComeBeforeThoseOfALastSpare) {
   may_read.release(100);
-  ASSERT_TRUE(has_read(15));
+  ASSERT_TRUE(has_read(12));
   part_bytes = 200;
   segments = 9;
-  ASSERT_TRUE(has_read(22));
-  EXPECT_THAT(std::vector(std::from_range, read() | std::views::drop(15)),
-              ElementsAre(60, 80, 61, 81, 70, 71, 62));
+  ASSERT_TRUE(has_read(19));
+  EXPECT_THAT(std::vector(std::from_range, read() | std::views::drop(12)),
+              ElementsAre(60, 80, 61, 81, 70, 62, 82));
 }
 
 TEST_F(WarmingTest, NeitherAFullCacheNorALostSegmentKeepsANodeCold) {

@@ -1,4 +1,4 @@
-"""The harsh workload while sketches are damaged or half read, and while searches overload the cluster."""
+"""The harsh workload while skims are damaged or half read, and while searches overload the cluster."""
 
 import os
 import threading
@@ -21,11 +21,11 @@ from .transitions import PATIENCE, destroy_two
 ALL_FOOTER_BYTES, FLOODERS = 64 << 10, 64
 
 
-def flip_sketches(path, file, rng):
-    """One byte in each segment's first sixth, so that some of its sketch can be read and some can't."""
+def flip_skims(path, file, rng):
+    """One byte in each segment's last quarter, so that some of its skims can be read and some can't."""
     for each in fragments_in(path):
         if not each.is_raw and each.size > ALL_FOOTER_BYTES:
-            place = each.start + HEADER.size + rng.randrange(each.size // 6)
+            place = each.start + HEADER.size + rng.randrange(each.size * 3 // 4, each.size)
             before = os.pread(file, 1, place)
             os.pwrite(file, flipped(before, rng), place)
             yield partial(os.pwrite, file, before, place)
@@ -38,18 +38,18 @@ def restart(machines, victims):
 
 
 @contextmanager
-def damaged_sketches(machines, workload, rng):
-    """Two machines start with no sketch in memory, and none whole on disk."""
+def damaged_skims(machines, workload, rng):
+    """Two machines start with no skim in memory, and none whole on disk."""
     with ExitStack() as mend:
         for victim in rng.sample(machines, 2):
             restart(machines, [victim])
-            mend.enter_context(rot(victim, flip_sketches, rng))
+            mend.enter_context(rot(victim, flip_skims, rng))
         yield
 
 
 @contextmanager
-def half_read_sketches(machines, workload, rng):
-    """Two machines read slowly, and lose power three times before they have read their sketches."""
+def half_read_skims(machines, workload, rng):
+    """Two machines read slowly, and lose power three times before they have read their skims."""
     with ExitStack() as mend:
         for victim in (victims := rng.sample(machines, 2)):
             mend.enter_context(controlled(victim, "read_delay_ms", 20))
@@ -101,7 +101,7 @@ def run(folder, seed, nodes=7, rounds=2, **settings):
         def strike():
             workload.await_batches(60)
             for _ in range(rounds):
-                for fault in [damaged_sketches, half_read_sketches, overload]:
+                for fault in [damaged_skims, half_read_skims, overload]:
                     workload.note("fault", kind=fault.__name__)
                     with fault(machines, workload, Random(rng.random())):
                         time.sleep(8)
