@@ -3,6 +3,7 @@
 #include <fstream>
 #include <print>
 
+#include "base/parse_json.h"
 #include "search/search.h"
 
 using namespace corrow;
@@ -14,7 +15,7 @@ double cpu_us() {
 }
 
 [[gnu::noinline]] void plan_one(const std::string& request, const std::shared_ptr<const Timeline>& timeline) {
-  Search(Json::parse(request), timeline);
+  Search(parse_json(request), timeline);
 }
 
 int main(int count, char** arguments) {

@@ -155,7 +155,11 @@ NodePtr Builder::apply(Op op, std::vector<NodePtr> operands, Span span) const {
   bool constant =
       std::ranges::all_of(node->operands, [](const NodePtr& operand) { return operand->op == Op::kNumber; });
   if (!constant || loading_ || node->is_condition()) return node;
-  Number value = Program::constant(Expression(node));
+  const Number& first = node->operands[0]->number;
+  const bool is_minus = node->op == Op::kNegate && std::abs(first.real) < kExactInFloat;
+  const Number value = !is_minus       ? Program::constant(Expression(node))
+                       : first.integer ? Number::of(-first.whole())
+                                       : Number::of(-first.real);
   if (std::isnan(value.real)) node->span.refuse(std::format("{} is not a number.", quote(node->span.text())));
   return std::make_shared<Node>(
       Node{.op = Op::kNumber, .number = value, .kind = node->kind, .span = node->span});

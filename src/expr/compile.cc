@@ -1,4 +1,6 @@
 // What each operator means, for each type of operand.
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <cmath>
 #include <format>
@@ -55,7 +57,7 @@ bool add_listed(const Node& test, const Node*& tested, std::vector<Wide>& number
 class Compiler {
  public:
   Compiler(const Expression& expression, const Layout& layout)
-      : layout_(layout), emitter_(expression.inputs()) {}
+      : layout_(layout), emitter_(expression.inputs(), memory_) {}
 
   Code finish(const Node& root) && {
     Operand result = value(root);
@@ -76,7 +78,7 @@ class Compiler {
   Operand value(const Node& node) {
     if (auto known = values_.find(&node); known != values_.end()) return known->second;
     if (const std::optional<Operand> found = membership(node)) return values_[&node] = *found;
-    std::vector<Operand> operands;
+    absl::InlinedVector<Operand, 2> operands;
     for (const NodePtr& operand : node.operands) operands.push_back(value(*operand));
     const Operand& result = values_[&node] = apply(node, operands);
     if (!needs_every_digit(node.op)) return result;
@@ -125,7 +127,7 @@ class Compiler {
     conversions_.append_range(factors);
   }
 
-  void note_conversion(const Node& node, const std::vector<Operand>& operands) {
+  void note_conversion(const Node& node, Operands operands) {
     const size_t side = operands.size() - (operands.back().real() ? 2 : 1);
     const Operand& integer = operands[side];
     // A constant limit, as in `min(energy, 2**63 - 1)`, stands for none.
@@ -133,7 +135,7 @@ class Compiler {
     conversions_.push_back({Expression(node.operands[side]), node.span});
   }
 
-  Operand apply(const Node& node, const std::vector<Operand>& operands) {
+  Operand apply(const Node& node, Operands operands) {
     using enum Op;
     switch (node.op) {
       case kNumber:
@@ -203,7 +205,7 @@ class Compiler {
   }
 
   Operand input(const Node& node) {
-    std::vector<Operand> parts;
+    absl::InlinedVector<Operand, 3> parts;
     for (const Input& part : node.input.supplied())
       parts.push_back(emitter_.input(part, type_of(part, node),
                                      layout_.nullable && layout_.nullable->contains(part.name)));
@@ -246,7 +248,7 @@ class Compiler {
   }
 
   // Cells are numbered in floats, so that NaN stands for none.
-  Operand table_value(const Node& lookup, const std::vector<Operand>& place) {
+  Operand table_value(const Node& lookup, Operands place) {
     const std::shared_ptr<const Lookup>& table = lookup.table;
     const size_t keys = table->keys.size();
     auto as_int64 = [&](const Operand& value) {
@@ -277,11 +279,11 @@ class Compiler {
     return emitter_.restricted(whole, compare(Op::kEqual, real, real));
   }
 
-  Operand logic(Op op, const std::vector<Operand>& operands) {
+  Operand logic(Op op, Operands operands) {
     return emitter_.emit(kernels_.apply(op, Rep::kBool), operands, Rep::kBool, Rep::kBool);
   }
 
-  Operand on_reals(Op op, const std::vector<Operand>& operands) {
+  Operand on_reals(Op op, Operands operands) {
     extra_cost_ += extra_cost_of(op);
     return emitter_.emit(kernels_.apply(op, Rep::kReal), operands, Rep::kReal, Rep::kReal);
   }
@@ -385,7 +387,7 @@ class Compiler {
   // Null only where the value that is chosen is.
   Operand chosen(const Operand& test, Operand yes, Operand no) {
     const bool may_be_null = yes.valid || no.valid;
-    const std::vector validities{test, Emitter::validity(yes), Emitter::validity(no)};
+    const std::array validities{test, Emitter::validity(yes), Emitter::validity(no)};
     yes.valid = no.valid = std::nullopt;
     const Bounds bounds = yes.bounds.joined(no.bounds);
     const Rep rep = yes.real() || no.real() ? Rep::kReal : bounds.rep();
@@ -419,7 +421,8 @@ class Compiler {
   }
 
   // As on Python's integers: a negative number has endless ones to its left.
-  Operand bits(const Node& node, std::vector<Operand> operands) {
+  Operand bits(const Node& node, Operands given) {
+    absl::InlinedVector<Operand, 2> operands(given.begin(), given.end());
     for (size_t i = 0; i < operands.size(); ++i) {
       const Span& span = node.operands[i]->span;
       if (operands[i].real())
@@ -455,8 +458,10 @@ class Compiler {
 
   const Layout& layout_;
   const Kernels& kernels_ = Kernels::best();
+  std::array<std::byte, 8192> room_;
+  std::pmr::monotonic_buffer_resource memory_{room_.data(), room_.size()};
   Emitter emitter_;
-  std::map<const Node*, Operand> values_;
+  std::pmr::map<const Node*, Operand> values_{&memory_};
   std::vector<Conversion> conversions_;
   double extra_cost_ = 0;
 };

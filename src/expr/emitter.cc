@@ -39,8 +39,7 @@ Operand Emitter::input(const Input& input, Type type, bool is_nullable) {
   return value;
 }
 
-Operand Emitter::emit(Kernel kernel, const std::vector<Operand>& operands, Rep rep, Rep result,
-                      Bounds bounds) {
+Operand Emitter::emit(Kernel kernel, Operands operands, Rep rep, Rep result, Bounds bounds) {
   Step step{.kernel = kernel};
   Operand value{.rep = result, .bounds = bounds};
   for (size_t i = 0; i < operands.size(); ++i) {

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <absl/types/span.h>
+
 #include <map>
+#include <memory_resource>
 
 #include "expr/bounds.h"
 #include "expr/kernels.h"
@@ -31,18 +34,21 @@ struct Operand {
   bool real() const { return rep == Rep::kReal; }
 };
 
+using Operands = absl::Span<const Operand>;
+
 // Appends steps to code, and finds room for their values. Knows nothing of what operators mean.
 class Emitter {
  public:
-  explicit Emitter(std::vector<Input> inputs) : input_types_(inputs.size()) {
+  Emitter(std::vector<Input> inputs, std::pmr::memory_resource& memory)
+      : input_types_(inputs.size()), appended_(&memory) {
+    code_.steps.reserve(8);
     code_.inputs = std::move(inputs);
   }
 
   // `input` must be one of the constructor's.
   Operand input(const Input& input, Type type, bool is_nullable);
   // Runs `kernel` on `operands`, each converted to `rep`. The result is null wherever one of them is.
-  Operand emit(Kernel kernel, const std::vector<Operand>& operands, Rep rep, Rep result,
-               Bounds bounds = {0, 1});
+  Operand emit(Kernel kernel, Operands operands, Rep rep, Rep result, Bounds bounds = {0, 1});
   // Runs a kernel that reads `table`, or one of its axes, on `operand` as a `rep`.
   Operand consult(Kernel kernel, const std::shared_ptr<const Lookup>& table, uint32_t axis,
                   const Operand& operand, Rep rep, Rep result = Rep::kReal);
@@ -73,7 +79,7 @@ class Emitter {
   Code code_;
   std::vector<Type> input_types_;
   // A defined name is written out at each use, and still worked out once.
-  std::map<
+  std::pmr::map<
       std::tuple<uintptr_t, uint32_t, const Lookup*, decltype(Step::constants), decltype(Step::operands)>,
       Slot>
       appended_;

@@ -124,10 +124,10 @@ class Searches::Result : public Download {
         timeline_(std::move(timeline)),
         stretch_(stretch),
         gives_rows_(gives_rows(request)),
-        search_(plan_search(request, timeline_)),
+        search_(owner.plans_.begin(query_, request, timeline_)),
         unanswered_(std::move(unanswered)),
         ticket_(std::move(ticket)),
-        bins_ticket_(owner.bins_.admit(caller_.user, search_.bins())) {
+        bins_ticket_(owner.bins_.admit(caller_.user, search_->bins())) {
     set_request(std::move(request));
   }
 
@@ -136,7 +136,7 @@ class Searches::Result : public Download {
     // The first batch goes out before any work: it pins the snapshot, and shows the client that this node is
     // alive.
     if (!std::exchange(started_, true)) {
-      Batch first = batch(Table::zeros(search_.schema()), stretch_.from);
+      Batch first = batch(Table::zeros(search_->schema()), stretch_.from);
       if (owner_.probation_.holds(owner_.context_.peers.self())) first.note["slow"] = true;
       return first;
     }
@@ -144,14 +144,14 @@ class Searches::Result : public Download {
     if (ticket_->cancel.stop_requested()) fail(Fault::kConflict, "the search was cancelled");
 
     if (!scatter_) {
-      if (!is_checked(until)) return batch(Table::zeros(search_.schema()), stretch_.from);
+      if (!is_checked(until)) return batch(Table::zeros(search_->schema()), stretch_.from);
       scatter();
     }
     const size_t window = std::min(kAllWindowsBytes / owner_.admission_.count(), kMostWindowBytes);
     scatter_->advance(window, until, caller_.gone);
     Ledger& ledger = scatter_->ledger();
-    search_.check_so_far(ledger.tally());
-    Table rows = ledger.take(search_.schema(), kBatchBytes);
+    search_->check_so_far(ledger.tally());
+    Table rows = ledger.take(search_->schema(), kBatchBytes);
     // A tally can't be resumed, since it covers slices beyond the ledger's cursor.
     Batch next = batch(std::move(rows), gives_rows_ ? ledger.cursor() : Cursor{});
     if (next.table.rows > 0) next.note["end"] = end_;
@@ -163,20 +163,20 @@ class Searches::Result : public Download {
                     planned_in_ / 1.0ms, scatter_->account());
     }
     next.note["done"] = done_ = true;
-    next.note["report"] = search_.report(ledger.tally());
+    next.note["report"] = search_->report(ledger.tally());
     return next;
   }
 
  private:
   // Of long lists, each node hears only what its slices need.
   void set_request(Json request) {
-    const Search::PutTables put_tables = search_.take_tables(request, kShortTable);
-    if (search_.has_long_scope()) {
-      search_.take_scope(request);
+    const Search::PutTables put_tables = search_->take_tables(request, kShortTable);
+    if (search_->has_long_scope()) {
+      search_->take_scope(request);
       query_.request_for = [this, put_tables, rest = std::make_shared<Json>(std::move(request))](
                                std::span<const Slice> slices) {
         Json narrowed = *rest;
-        narrowed.update(search_.scope_of(slices), /*merge_objects=*/true);
+        narrowed.update(search_->scope_of(slices), /*merge_objects=*/true);
         return put_tables ? put_tables(narrowed.dump(), slices) : narrowed.dump();
       };
     } else if (put_tables) {
@@ -188,7 +188,7 @@ class Searches::Result : public Download {
 
   // For a friend, whole versions of runs may have to be compared. The client must hear from us meanwhile.
   bool is_checked(Clock::time_point until) {
-    const auto check_rows = [this] { search_.check_sample(owner_.cache_); };
+    const auto check_rows = [this] { search_->check_sample(owner_.cache_); };
     if (timeline_->joined && !timeline_->joined->admits_all()) {
       if (!check_.valid()) check_ = std::async(std::launch::async, check_rows);
       if (check_.wait_until(until) != std::future_status::ready) return false;
@@ -200,10 +200,10 @@ class Searches::Result : public Download {
   }
 
   void scatter() {
-    std::vector<Slice> slices = search_.slices(stretch_.from);
+    std::vector<Slice> slices = search_->slices(stretch_.from);
     std::erase_if(slices, [&](const Slice& slice) { return slice.from.prompt >= stretch_.until; });
     if (!slices.empty()) end_ = slices.back().end = std::min(slices.back().end, stretch_.until);
-    scatter_.emplace(std::move(query_), timeline_, search_.schema(), slices,
+    scatter_.emplace(std::move(query_), timeline_, search_->schema(), slices,
                      Ledger(stretch_.until, stretch_.density), owner_.context_);
     planned_in_ = Clock::now() - began_;
   }
@@ -223,7 +223,7 @@ class Searches::Result : public Download {
   const std::shared_ptr<const Timeline> timeline_;
   const Stretch stretch_;
   const bool gives_rows_;
-  const Search search_;
+  const std::shared_ptr<const Search> search_;
   Admission::Ticket unanswered_;
   const Admission::Ticket ticket_;
   const Admission::Ticket bins_ticket_;
@@ -239,6 +239,7 @@ Searches::Searches(const Catalog& catalog, Datasets& datasets, ObjectReader& rea
     : catalog_(catalog),
       datasets_(datasets),
       cache_(worker.cache()),
+      plans_(worker.plans()),
       probation_(peers, roster, counters),
       paces_(
           [this, &worker, self = peers.self()] { return probation_.holds(self) ? Pace() : worker.pace(); }),

@@ -32,6 +32,7 @@ class Searches {
   const Catalog& catalog_;
   Datasets& datasets_;
   SegmentCache& cache_;
+  Plans& plans_;
   Probation probation_;
   Paces paces_;
   Door door_;

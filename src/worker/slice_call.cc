@@ -28,6 +28,7 @@ proto::SliceCall to_message(const Query& query) {
   message.set_level(query.level | kNotFor070);
   message.set_is_after_070(true);
   message.set_shape(query.shape);
+  message.set_search_id(query.id);
   return message;
 }
 
@@ -108,7 +109,7 @@ SliceCall decode_call(const Bytes& bytes) {
     fail(Fault::kRetry, "release {} shares no search with release 0.7.0; upgrade that node",
          this_release().name);
   SliceCall call{.query = {message.user(), message.dataset(), message.snapshot(), message.request(),
-                           static_cast<Level>(level), message.shape()},
+                           static_cast<Level>(level), message.shape(), message.search_id()},
                  .id = message.id(),
                  .began = Clock::now() - message.age_ns() * 1ns,
                  .long_running = message.long_running(),

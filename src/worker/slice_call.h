@@ -28,6 +28,7 @@ struct Query {
   // The cluster's when the search began. Each node plans for itself, and all must plan as this level does.
   Level level = this_release().level;
   uint64_t shape = 0;  // For the Forecast.
+  uint64_t id = 0;     // For Plans.
   // If set, it makes the request of each call instead, for just those slices. It does not travel.
   std::function<std::string(std::span<const Slice>)> request_for;
 };

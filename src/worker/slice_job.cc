@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "worker/plan_query.h"
 
 namespace corrow {
 namespace {
@@ -27,10 +26,11 @@ struct Dropped : std::exception {};
 // meanwhile.
 class Job : public std::enable_shared_from_this<Job> {
  public:
-  Job(const SliceCall& call, std::shared_ptr<const Timeline> timeline, SegmentCache& cache,
+  Job(const SliceCall& call, std::shared_ptr<const Timeline> timeline, Plans& plans, SegmentCache& cache,
       Scheduler& scheduler, SearchBudget& budget, std::shared_ptr<Effort> effort, std::stop_token abandoned)
       : call_(call),
         timeline_(std::move(timeline)),
+        plans_(plans),
         cache_(cache),
         scheduler_(scheduler),
         budget_(budget),
@@ -114,7 +114,7 @@ class Job : public std::enable_shared_from_this<Job> {
   // The first runner plans, so that a call which only waits costs nothing.
   const Search& search() {
     if (!search_) {
-      search_.emplace(plan_query(call_.query, timeline_));
+      search_ = plans_.of(call_.query, timeline_);
       std::lock_guard lock(mutex_);
       bins_ = budget_.admit_bins(call_.query.user, search_->bins());
       alone_until_ = Clock::now() + kWorthHelp;
@@ -228,6 +228,7 @@ class Job : public std::enable_shared_from_this<Job> {
 
   const SliceCall& call_;
   const std::shared_ptr<const Timeline> timeline_;
+  Plans& plans_;
   SegmentCache& cache_;
   Scheduler& scheduler_;
   SearchBudget& budget_;
@@ -236,7 +237,7 @@ class Job : public std::enable_shared_from_this<Job> {
   size_t page_bytes_ = 0;
 
   // These are set while there is only one runner.
-  std::optional<Search> search_;
+  std::shared_ptr<const Search> search_;
   bool alone_ = true;
   Clock::time_point alone_until_ = Clock::time_point::max();
 
@@ -261,11 +262,11 @@ class Job : public std::enable_shared_from_this<Job> {
 
 }  // namespace
 
-SliceReply run_slices(const SliceCall& call, std::shared_ptr<const Timeline> timeline, SegmentCache& cache,
-                      Scheduler& scheduler, SearchBudget& budget, std::shared_ptr<Effort> effort,
-                      const std::stop_token& abandoned) {
-  auto job = std::make_shared<Job>(call, std::move(timeline), cache, scheduler, budget, std::move(effort),
-                                   abandoned);
+SliceReply run_slices(const SliceCall& call, std::shared_ptr<const Timeline> timeline, Plans& plans,
+                      SegmentCache& cache, Scheduler& scheduler, SearchBudget& budget,
+                      std::shared_ptr<Effort> effort, const std::stop_token& abandoned) {
+  auto job = std::make_shared<Job>(call, std::move(timeline), plans, cache, scheduler, budget,
+                                   std::move(effort), abandoned);
   job->start();
   return job->finish();
 }

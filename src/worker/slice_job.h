@@ -1,6 +1,7 @@
 #pragma once
 
 #include "worker/effort.h"
+#include "worker/plans.h"
 #include "worker/scheduler.h"
 #include "worker/search_budget.h"
 #include "worker/slice_call.h"
@@ -16,8 +17,8 @@ inline constexpr Duration kLongestPage = 10min;
 
 // Works through the call's slices on this node's cores, earliest first, until they are done, the call's time
 // or bytes are spent, or it is abandoned. The segments of `timeline` may differ from the gateway's.
-SliceReply run_slices(const SliceCall& call, std::shared_ptr<const Timeline> timeline, SegmentCache& cache,
-                      Scheduler& scheduler, SearchBudget& budget, std::shared_ptr<Effort> effort,
-                      const std::stop_token& abandoned);
+SliceReply run_slices(const SliceCall& call, std::shared_ptr<const Timeline> timeline, Plans& plans,
+                      SegmentCache& cache, Scheduler& scheduler, SearchBudget& budget,
+                      std::shared_ptr<Effort> effort, const std::stop_token& abandoned);
 
 }  // namespace corrow

@@ -47,7 +47,8 @@ Bytes Worker::work(const Bytes& request, const std::stop_token& abandoned) {
   const std::vector<Slice> asked = call.slices;
   const std::vector<Slice> declined =
       call.may_decline ? warming_.take_cold(call.slices, *timeline) : std::vector<Slice>();
-  SliceReply reply = run_slices(call, std::move(timeline), cache_, scheduler_, budget_, effort, abandoned);
+  SliceReply reply =
+      run_slices(call, std::move(timeline), plans_, cache_, scheduler_, budget_, effort, abandoned);
   reply.declined = !declined.empty();
   for (const Slice& slice : declined) reply.spans.push_back({slice.from});
   std::ranges::inplace_merge(reply.spans, reply.spans.end() - std::ssize(declined), {}, &Span::from);

@@ -5,6 +5,7 @@
 #include "worker/admission.h"
 #include "worker/effort.h"
 #include "worker/forecast.h"
+#include "worker/plans.h"
 #include "worker/scheduler.h"
 #include "worker/seal.h"
 #include "worker/search_budget.h"
@@ -26,6 +27,7 @@ class Worker {
   SegmentCache& cache() const { return cache_; }
   // The calls that this node has in hand.
   const Admission& backlog() const { return backlog_; }
+  Plans& plans() const { return plans_; }
   Forecast& forecast() const { return forecast_; }
 
  private:
@@ -41,6 +43,7 @@ class Worker {
   Counter& slice_calls_;
   const DiskPace& disk_;
   Admission backlog_{"calls for slices", {.each_user = 256, .all = 768}};
+  mutable Plans plans_;
   mutable Forecast forecast_;
   SearchBudget budget_;
   mutable std::mutex mutex_;

@@ -56,7 +56,7 @@ void refine_cells(const CellFinder& finder, std::span<const double> values, uint
   const Reals d;
   const hn::Rebind<uint32_t, Reals> narrow;
   const auto own_cells = hn::Set(narrow, static_cast<uint32_t>(finder.edges.size() + 1));
-  auto refined = [&](Values value, auto before) HWY_ATTR {
+  auto refined = [&](Values value, auto before) HWY_ATTR __attribute__((always_inline)) {
     const Values own = finder.padded.empty() ? among_even(finder, value) : among_uneven(finder, value);
     return hn::MulAdd(before, own_cells,
                       hn::BitCast(narrow, hn::DemoteInRangeTo(hn::Rebind<int32_t, Reals>(), own)));

@@ -169,6 +169,7 @@ Plan::Plan(SearchRequest parsed, std::shared_ptr<const Timeline> snapshot, const
   picks = Picks(search().events, roles[kPromptRole].cut);
   plan_event_checks(*this);
   layer_chooser.emplace(*this);
+  compiled_.reset();
 }
 
 Plan::~Plan() = default;
@@ -177,7 +178,16 @@ bool Plan::is_nullable(size_t column) const {
   return timeline->joined && timeline->joined->nullable().contains(schema()[column].name);
 }
 
+// Roles often share a class, and with it the nodes of its cut.
 expr::Program Plan::compile(const Expression& expression) const {
+  if (!compiled_) return compile_anew(expression);
+  const auto known = compiled_->find(expression.shared_root());
+  return known != compiled_->end()
+             ? known->second
+             : compiled_->emplace(expression.shared_root(), compile_anew(expression)).first->second;
+}
+
+expr::Program Plan::compile_anew(const Expression& expression) const {
   auto layout_of = [&](const Schema& schema, std::string origin) {
     auto layout = expr::Layout::of(schema, std::move(origin), &near_schema);
     if (timeline->joined) layout.nullable = &timeline->joined->nullable();
@@ -190,14 +200,16 @@ expr::Program Plan::compile(const Expression& expression) const {
   auto in_run = [&](const Timeline::Run* run, const Schema& own) {
     return expr::Program(expression, layout_of(own, "run " + std::to_string(run->number)));
   };
-  if (columns.variants.size() == 1) return in_run(columns.variants.front(), *columns.variants.front()->schema);
+  if (columns.variants.size() == 1)
+    return in_run(columns.variants.front(), *columns.variants.front()->schema);
   for (const Timeline::Run* run : columns.in_scope) in_run(run, *run->schema);
   // Other runs have no prompts, so they may lack what is read of those alone.
   for (const Timeline::Run* run : columns.variants) {
     if (std::ranges::contains(columns.in_scope, run)) continue;
     Schema own = *run->schema;
     for (const Field& field : schema())
-      if (needs.columns.contains(field.name) && !needs.columns_beyond.contains(field.name)) own.push_back(field);
+      if (needs.columns.contains(field.name) && !needs.columns_beyond.contains(field.name))
+        own.push_back(field);
     in_run(run, own);
   }
 

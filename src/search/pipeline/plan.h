@@ -134,6 +134,12 @@ struct Plan {
   mutable std::array<std::vector<Yield>, 2> thinning_yields;
   mutable std::array<MemberShare, 2> member_shares;
   mutable std::atomic<size_t> batch = 1 << 12;  // Pairs to judge at once.
+
+ private:
+  expr::Program compile_anew(const expr::Expression& expression) const;
+
+  mutable std::optional<std::map<expr::NodePtr, expr::Program>> compiled_{
+      std::in_place};  // While it is made.
 };
 
 }  // namespace corrow

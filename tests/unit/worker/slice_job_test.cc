@@ -19,8 +19,9 @@ class WideWindows : public testing::Test {
     Tally total;
     for (std::vector<Slice> left = search.slices(); !left.empty();) {
       call.slices = std::exchange(left, {});
-      const SliceReply reply = run_slices(call, snapshot.timeline(), snapshot.cache(), scheduler, budget,
-                                          std::make_shared<Effort>(pace), abandoned);
+      Plans plans;
+      const SliceReply reply = run_slices(call, snapshot.timeline(), plans, snapshot.cache(), scheduler,
+                                          budget, std::make_shared<Effort>(pace), abandoned);
       add(total, reply.tally);
       for (auto span = reply.spans.begin(); span != reply.spans.end(); ++span) {
         if (span->rows) continue;
