@@ -1,7 +1,8 @@
 """The histogram in a search's report, as an object and as rows."""
 
-from itertools import pairwise, product
-from math import inf
+from array import array
+from itertools import pairwise
+from math import inf, prod
 from pathlib import Path
 from typing import Any
 
@@ -29,7 +30,7 @@ def to_hist(found: Json) -> Any:
         view.value.flat[:] = [*map(float, found["sums"])]
         view.variance.flat[:] = [*map(float, found["squares"])]
     else:
-        view.flat[:] = found["counts"]
+        view.flat[:] = array("d", found["counts"])
     return histogram
 
 
@@ -45,11 +46,11 @@ def to_table(found: Json) -> pa.Table:
         ([f"{name}_low", f"{name}_high"], [*pairwise([-inf, *map(float, axis["edges"]), inf])])
         for name, axis in zip("xyzw", found["axes"], strict=False)
     ]
-    bins = [*product(*(values for _, values in along))]
+    sizes = [len(values) for _, values in along]
     kinds = [pa.int64()] * len(found.get("groups", ())) + [pa.float64()] * len(found["axes"])
     columns = [
-        (name, pa.array([each[axis][part] for each in bins], kinds[axis]))
-        for axis, (names, _) in enumerate(along)
+        (name, _along(axis, sizes, pa.array([each[part] for each in values], kinds[axis])))
+        for axis, (names, values) in enumerate(along)
         for part, name in enumerate(names)
     ]
     columns.append(("count", pa.array(found["counts"], pa.int64())))
@@ -61,6 +62,15 @@ def to_table(found: Json) -> pa.Table:
             f"by: a histogram's table has a column `{taken[0]}` of its own. Use `histogram`, which gives axes"
         )
     return pa.table(dict(columns))
+
+
+def _along(axis: int, sizes: list[int], values: pa.Array) -> pa.Array:
+    """For each bin in row-major order, the value of its place on this axis."""
+    if 0 in sizes:
+        return values[:0]
+    if (inner := prod(sizes[axis + 1 :])) > 1:
+        values = pa.concat_arrays([pa.repeat(value, inner) for value in values])
+    return pa.concat_arrays([values] * prod(sizes[:axis]))
 
 
 def save(path: PathLike, found: Json, table: pa.Table, origin: Origin) -> None:
