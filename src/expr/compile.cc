@@ -434,11 +434,32 @@ class Compiler {
       for (Operand& flag : operands) flag = false_if_null(flag);
       return logic(node.op == Op::kBitAnd ? Op::kAnd : node.op == Op::kBitOr ? Op::kOr : Op::kNot, operands);
     }
-    if (node.op == Op::kBitNot) return arithmetic(Op::kSubtract, Operand::of(-1), operands[0]);
-    Operand result = arithmetic(node.op, operands[0], operands[1]);
-    if (operands[0].constant) std::swap(operands[0], operands[1]);
-    if (node.op == Op::kBitAnd && operands[0].input && operands[1].constant)
-      result.masked = {*operands[0].input, operands[1].constant->whole()};
+    if (node.op == Op::kBitNot) return inverted(operands[0]);
+    return node.op == Op::kBitAnd ? masked(operands[0], operands[1])
+                                  : arithmetic(node.op, operands[0], operands[1]);
+  }
+
+  Operand on_words(Op op, std::vector<Operand> operands, const Bounds& bounds) {
+    for (Operand& each : operands)
+      if (each.low_word) each = {.rep = Rep::kUInt, .slot = *each.low_word, .valid = each.valid};
+    return emitter_.emit(kernels_.apply(op, Rep::kUInt), operands, Rep::kUInt, bounds.rep(), bounds);
+  }
+
+  Operand inverted(const Operand& value) {
+    Operand result = arithmetic(Op::kSubtract, Operand::of(-1), value);
+    if (!result.real())
+      result.low_word = on_words(Op::kSubtract, {Operand::of(-1), value}, Bounds::of(Type::kUInt64)).slot;
+    return result;
+  }
+
+  // A mask of 64 bits needs no more of the other operand.
+  Operand masked(Operand value, Operand mask) {
+    if (value.constant) std::swap(value, mask);
+    const std::optional<Bounds> bounds = result_bounds(Op::kBitAnd, value.bounds, mask.bounds);
+    Operand result = bounds && bounds->within(Bounds::of(Type::kUInt64))
+                         ? on_words(Op::kBitAnd, {value, mask}, *bounds)
+                         : arithmetic(Op::kBitAnd, value, mask);
+    if (value.input && mask.constant) result.masked = {*value.input, mask.constant->whole()};
     return result;
   }
 

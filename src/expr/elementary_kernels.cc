@@ -49,6 +49,7 @@ struct Estimate {
   Sum value;
   Flags is_usual;
   Reals more_error = hn::Zero(kReals);
+  Flags is_nan = hn::MaskFalse(kReals);
 };
 
 HWY_INLINE Sum all(Precise value) { return {real(value.high), real(value.low)}; }
@@ -137,7 +138,7 @@ HWY_INLINE Estimate logarithm(Reals x, const Tables& tables) {
   const Sum known = plus(times(all(tables.log_of_two), hn::ConvertTo(kReals, exponent)),
                          negated(entry(tables.logarithms, hn::ConvertInRangeTo(kIntegers, factor))));
   const Sum sum = plus(known, {first.high, rest});
-  return {ordered_sum_of(sum.high, sum.low), is_usual};
+  return {.value = ordered_sum_of(sum.high, sum.low), .is_usual = is_usual, .is_nan = x < real(0)};
 }
 
 HWY_INLINE Estimate power(Reals x, Reals y, const Tables& tables) {
@@ -147,8 +148,12 @@ HWY_INLINE Estimate power(Reals x, Reals y, const Tables& tables) {
     for (auto left = static_cast<int>(first); left > 1; --left) product = times(product, x);
     return {product, between(0x1p-900, hn::Abs(product.high), 0x1p900)};
   }
-  const Estimate log = logarithm(x, tables), result = exponential(times(log.value, y), tables);
-  return {result.value, hn::And(hn::And(log.is_usual, result.is_usual), between(-64, y, 64))};
+  const Estimate log = logarithm(hn::Abs(x), tables), result = exponential(times(log.value, y), tables);
+  const Flags is_negative = hn::And(x < real(0), log.is_usual),
+              is_odd = y * real(0.5) != hn::Round(y * real(0.5));
+  return {.value = pick(hn::And(is_negative, is_odd), negated(result.value), result.value),
+          .is_usual = hn::And(hn::And(log.is_usual, result.is_usual), between(-64, y, 64)),
+          .is_nan = hn::And(is_negative, y != hn::Round(y))};
 }
 
 // Of x plus so many quarters of a turn.
@@ -209,7 +214,7 @@ HWY_INLINE Estimate estimate(Reals a, Reals b, const Tables& tables) {
   if constexpr (kOp == kLog) return logarithm(a, tables);
   if constexpr (kOp == kLog10) {
     const Estimate log = logarithm(a, tables);
-    return {times(log.value, all(tables.log10_of_e)), log.is_usual};
+    return {times(log.value, all(tables.log10_of_e)), log.is_usual, real(0), log.is_nan};
   }
   if constexpr (kOp == kPower) return power(a, b, tables);
   if constexpr (kOp == kSin || kOp == kCos) return sine(a, kOp == kCos, tables);
@@ -231,22 +236,30 @@ HWY_FLATTEN void apply(const Step& step, const Frame& frame) {
   for (size_t i = 0; i < frame.rows; i += hn::Lanes(kReals)) {
     Flags is_settled = hn::MaskFalse(kReals);
     if constexpr (HWY_NATIVE_FMA) {
-      const auto [value, is_usual, more_error] =
+      const auto [value, is_usual, more_error, is_nan] =
           estimate<kOp>(hn::Load(kReals, a + i), hn::Load(kReals, b + i), tables);
       const Reals error = MulAdd(hn::Abs(value.high), real(kError), more_error);
       const Reals result = value.high + (value.low - error);
-      is_settled = hn::And(is_usual, result == value.high + (value.low + error));
-      hn::Store(result, kReals, out + i);
+      is_settled = hn::Or(is_nan, hn::And(is_usual, result == value.high + (value.low + error)));
+      hn::Store(IfThenElse(is_nan, hn::NaN(kReals), result), kReals, out + i);
     }
     open[i] = hn::BitsFromMask(kReals, hn::AndNot(is_settled, hn::FirstN(kReals, frame.rows - i)));
   }
+  // Most are the same few, such as what a failed fit leaves.
+  std::optional<size_t> last;
+  auto is_as_last = [&](const double* values, size_t row) {
+    return std::bit_cast<uint64_t>(values[row]) == std::bit_cast<uint64_t>(values[*last]);
+  };
   for (size_t i = 0; i < frame.rows; i += hn::Lanes(kReals)) {
     for (unsigned lanes = open[i]; lanes != 0; lanes &= lanes - 1) {
       const size_t row = i + std::countr_zero(lanes);
-      if constexpr (kHasTwo)
+      if (last && is_as_last(a, row) && is_as_last(b, row))
+        out[row] = out[*last];
+      else if constexpr (kHasTwo)
         out[row] = kOneByOne(a[row], b[row]);
       else
         out[row] = kOneByOne(a[row]);
+      last = row;
     }
   }
 }

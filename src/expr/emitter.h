@@ -27,6 +27,7 @@ struct Operand {
   };
   std::optional<Masked> masked;
   std::optional<Slot> square;
+  std::optional<Slot> low_word;  // Its lowest 64 bits, where those are cheaper than all.
 
   static Operand of(const Number& number);
   static Operand of(Wide value) { return of(Number::of(value)); }

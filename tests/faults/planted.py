@@ -94,8 +94,8 @@ BUGS = {
     ),
     "drops_edge_pairs": Bug(
         "src/search/pipeline/scan.cc",
-        "const auto next = std::ranges::partition_point(segments, is_passed);",
-        "if (segment_ && role_ == Plan::kDelayedRole) break;",
+        "source_ = nullptr;",
+        "done_ = role_ == Plan::kDelayedRole;",
         EXACT,
         ["clock_jump"],
     ),
@@ -238,7 +238,7 @@ BUGS = {
     ),
     "searches_a_run_that_lacks_a_column": Bug(
         "src/search/pipeline/plan.cc",
-        "for (const Timeline::Run* run : columns.variants) in_run(run);",
+        "for (const Timeline::Run* run : columns.in_scope) in_run(run, *run->schema);",
         "",
         HONEST,
         [],

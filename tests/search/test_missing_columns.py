@@ -26,7 +26,7 @@ def run_of(number, **more):
 def test_a_cut_on_the_prompt_needs_no_column_outside_the_scope(db):
     snapshot = db.load([run_of(1), run_of(2, psd=[0.1] * 5)])
     found = snapshot.search(**SEARCH)
-    assert found.count() == 1
+    assert snapshot.count(**SEARCH) == 1
     assert found.table["prompt_event"].to_pylist() == [2]
 
 
@@ -41,4 +41,4 @@ def test_a_cut_on_the_prompt_needs_no_column_outside_the_scope(db):
 def test_a_run_that_a_cut_may_be_put_to_needs_its_column(db, change):
     snapshot = db.load([run_of(1), run_of(2, psd=[0.1] * 5)])
     with pytest.raises(corrow.InputError, match="run 1 has no column `psd`"):
-        snapshot.search(**SEARCH | change).count()
+        snapshot.count(**SEARCH | change)

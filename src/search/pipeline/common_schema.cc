@@ -134,7 +134,8 @@ CommonSchema common_schema(const Timeline& timeline, const PromptScope& scope, O
   const Variants all = all_variants(timeline);
   if (all.size() <= 1 || scope.is_everything()) return {schema_of(all), all, all};
   const Variants reached = variants_among(runs_in_reach(timeline, scope, reach));
-  return {schema_of(reached.empty() ? all : reached), reached, variants_among(runs_in_reach(timeline, scope, {}))};
+  return {schema_of(reached.empty() ? all : reached), reached,
+          variants_among(runs_in_reach(timeline, scope, {}))};
 }
 
 CommonSchema common_schema(const Timeline& timeline, std::span<const uint32_t> variants) {

@@ -154,6 +154,8 @@ struct Events::List {
 
 void Events::Found::add(const std::shared_ptr<LayerSource>& source, std::span<const uint32_t> more) {
   if (more.empty()) return;
+  if (const size_t size = entries.size() + more.size(); size > entries.capacity() && !entries.empty())
+    entries.reserve(4 * size);
   entries.append_range(more);
   if (stretches.empty() || stretches.back().source != source) stretches.push_back({source});
   stretches.back().end = entries.size();

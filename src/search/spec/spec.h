@@ -204,7 +204,7 @@ struct Needs {
   std::vector<Offsets> table_reaches;  // The same for those that are looked up in each of SearchSpec::tables.
   std::set<std::string> columns;       // That its expressions read.
   std::set<std::string> columns_beyond;  // Those that it reads of any event but a prompt.
-  std::vector<expr::Expression> sums;  // Their outermost parts whose operator needs every digit.
+  std::vector<expr::Expression> sums;    // Their outermost parts whose operator needs every digit.
 
   // Makes these the needs of both. They have the same tables.
   void join(const Needs& other);

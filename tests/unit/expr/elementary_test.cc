@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "expr/real_division.h"
 #include "fixtures.h"
 #include "support/dice.h"
 
@@ -95,6 +96,16 @@ TEST(Elementary, ManyAtOnceGiveWhatEachDoesAlone) {
                              hwy::TargetName(target));
       }
     }
+  }
+}
+
+TEST(Elementary, ARestIsThatOfTheCLibrary) {
+  Dice dice(1);
+  for (int round = 0; round < 300'000; ++round) {
+    const double b = drawn_argument(dice);
+    const double a = dice.one_in(2) ? drawn_argument(dice) : b * std::round(std::exp2(dice.between(0, 54)));
+    const double want = std::fmod(a, b), got = rest_of(a, b);
+    ASSERT_TRUE(got == want || (std::isnan(got) && std::isnan(want))) << std::format("{:a} % {:a}", a, b);
   }
 }
 
