@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "search/pipeline/prompt_rows.h"
 #include "search/pipeline/shifted_pairs.h"
 #include "search/spec/shifts.h"
 
@@ -63,7 +64,7 @@ uint64_t Join::step(RowRange rows, uint64_t first_delayed) {
 
   Scan scan(reader_, Plan::kPromptRole, std::move(times), rows);
   do {
-    Members prompts{scan.next(most)};
+    Members prompts{in_scope(scan.next(most))};
     if (prompts.events.size() == 0) continue;
     if (!plan_.search().window)
       take_singles(prompts.events);

@@ -23,7 +23,8 @@ PromptRows::PromptRows(Reader& reader, RowRange rows)
     : reader_(reader),
       rows_(rows),
       segment_(reader.segment_at(rows.first)),
-      times_(times_within(reader.plan(), segment_)) {
+      times_(times_within(reader.plan(), segment_)),
+      are_many_(times_.size() > parts_for(segment_.rows, kBlockRows)) {
   check(rows.end <= segment_.first_row + segment_.rows, "a slice's prompts lie in one segment");
   if (rows.first == segment_.first_row) return;
   auto passed = [&](const Interval& times) { return row_at(times.end) <= rows.first; };
@@ -31,6 +32,7 @@ PromptRows::PromptRows(Reader& reader, RowRange rows)
 }
 
 std::optional<RowRange> PromptRows::next() {
+  if (ahead_) return std::exchange(ahead_, std::nullopt);
   while (!times_.empty()) {
     const Interval times = times_.front();
     times_ = times_.subspan(1);
@@ -41,11 +43,28 @@ std::optional<RowRange> PromptRows::next() {
   return std::nullopt;
 }
 
+std::vector<RowRange> PromptRows::next_group() {
+  constexpr size_t kMostRanges = 4096;
+  std::vector<RowRange> group;
+  while (group.size() < kMostRanges && (ahead_ = next()) &&
+         (group.empty() || ahead_->first - group.back().end < kBlockRows))
+    group.push_back(*std::exchange(ahead_, std::nullopt));
+  return group;
+}
+
+// Many times are quicker to read than to remember.
 uint64_t PromptRows::row_at(Nanos time) {
   const SegmentInfo& stored = segment_.stored;
   if (const auto rows = rows_before_by_ends(stored, time)) return segment_.first_row + *rows;
-  return segment_.first_row +
-         reader_.cache().rows_before(stored, time, [&] { return reader_.rows_before(segment_, time); });
+  auto count = [&] { return reader_.rows_before(segment_, time); };
+  return segment_.first_row + (are_many_ ? count() : reader_.cache().rows_before(stored, time, count));
+}
+
+Events in_scope(Events events) {
+  if (events.size() == 0) return events;
+  const Reader& reader = events.reader();
+  const std::span times = times_within(reader.plan(), reader.segment_at(events.row(0)));
+  return times.size() == 1 ? events : within(events, times);
 }
 
 }  // namespace corrow

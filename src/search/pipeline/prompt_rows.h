@@ -15,6 +15,8 @@ class PromptRows {
 
   // They ascend, and none is empty.
   std::optional<RowRange> next();
+  // Some of those, with so few rows between them that they are best searched as one. Empty at the end.
+  std::vector<RowRange> next_group();
 
  private:
   // The first row from that time on.
@@ -24,6 +26,11 @@ class PromptRows {
   const RowRange rows_;
   const Timeline::Segment& segment_;
   std::span<const Interval> times_;  // Those not yet passed.
+  std::optional<RowRange> ahead_;    // Found, and not yet given.
+  const bool are_many_;
 };
+
+// Those of some events of one segment, in event order, whose times are in the search's scope.
+Events in_scope(Events events);
 
 }  // namespace corrow

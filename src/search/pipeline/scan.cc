@@ -13,60 +13,29 @@ using Block = SegmentIndex::Layer::Block;
 constexpr size_t kMostSteps = 512;
 constexpr size_t kSegmentSteps = 8;
 // In nanoseconds: to find a window, and to gather an entry's values where they would be lent.
-constexpr double kSeekCost = 40;
+constexpr double kSeekCost = 20;
 constexpr double kListedCost = 2;
 constexpr size_t kLeastLent = 64;  // Fewer entries wait for more.
-// For so few windows, reading all the times of a block of layer 0 does not pay.
+// For so few windows, reading all the times of a block does not pay.
 constexpr size_t kFewWindows = 2;
 
 uint64_t end_row(const Timeline::Segment& segment) { return segment.first_row + segment.rows; }
 
-// The index of the first of `times` that is not before `time`. It takes fewer steps the better the `guess`.
-uint32_t gallop(std::span<const Nanos> times, Nanos time, size_t guess) {
-  size_t low = std::min(guess, times.size()), high = low;
-  for (size_t step = 1; low > 0 && times[low - 1] >= time; step *= 4)
-    high = std::exchange(low, low - std::min(low, step));
-  for (size_t step = 1; high < times.size() && times[high] < time; step *= 4)
-    low = std::exchange(high, std::min(high + step, times.size()));
-  return std::lower_bound(times.begin() + low, times.begin() + high, time) - times.begin();
-}
-
-// Finds ascending times among the entries of one block.
-class TimeFinder {
- public:
-  TimeFinder(LayerSource& source, size_t block, bool for_few)
-      : source_(source),
-        bounds_(source.layer().blocks[block]),
-        first_(block * kBlockRows),
-        count_(source.layer().entries_in(block)),
-        for_few_(for_few),
-        per_nanosecond_(count_ /
-                        (static_cast<double>(time_between(bounds_.first_time, bounds_.last_time)) + 1)),
-        last_time_(bounds_.first_time) {}
-
-  uint32_t entries_before(Nanos time) {
-    if (time <= bounds_.first_time) return first_;
-    if (time > bounds_.last_time) return first_ + count_;
-    if (for_few_ && source_.has_all_rows()) return source_.entries_before(time);
-    if (!times_) times_ = source_.lend({.index = kTimeColumn}, first_, count_);
-    const double further =
-        static_cast<double>(time_between(std::exchange(last_time_, time), time)) * per_nanosecond_;
-    last_ =
-        gallop({static_cast<const Nanos*>(times_.get()), count_}, time, last_ + static_cast<size_t>(further));
-    return first_ + last_;
+// Appends the `count` numbers that lie from each even one of `ends` to before the next. Most ranges are
+// short, so it writes several at a time, whether they belong or not.
+void list_ranges(const Indices& ends, size_t count, Indices& out) {
+  constexpr uint32_t kAtOnce = 8;
+  const size_t size = out.size() + count;
+  out.resize(size + kAtOnce);
+  uint32_t* next = &out[size - count];
+  for (size_t at = 0; at < ends.size(); at += 2) {
+    const uint32_t first = ends[at], length = ends[at + 1] - first;
+    for (uint32_t done = 0; done == 0 || done < length; done += kAtOnce)
+      for (uint32_t lane = 0; lane < kAtOnce; ++lane) next[done + lane] = first + done + lane;
+    next += length;
   }
-
- private:
-  LayerSource& source_;
-  const Block bounds_;
-  const uint32_t first_;
-  const uint32_t count_;
-  const bool for_few_;
-  const double per_nanosecond_;
-  Lent times_;
-  Nanos last_time_;
-  uint32_t last_ = 0;
-};
+  out.resize(size);
+}
 
 // Gives the parts of a cut their columns for at most a block of entries. Each thread reuses one.
 class Binder {
@@ -117,6 +86,17 @@ class Binder {
 std::span<const Interval> reaching(std::span<const Interval> times, Nanos first, Nanos last) {
   auto from = std::ranges::upper_bound(times, first, {}, &Interval::end);
   return {from, std::ranges::upper_bound(from, times.end(), last, {}, &Interval::start)};
+}
+
+Events within(const Events& events, std::span<const Interval> times) {
+  if (events.size() == 0) return events;
+  const std::span<const Nanos> own = events.times();
+  times = reaching(times, own.front(), own.back());
+  if (times.size() == 1 && times[0].start <= own.front() && own.back() < times[0].end) return events;
+  return events.take(indices_where(own.size(), [&](uint32_t index) {
+    while (!times.empty() && times.front().end <= own[index]) times = times.subspan(1);
+    return !times.empty() && times.front().start <= own[index];
+  }));
 }
 
 Scan::Scan(Reader& reader, size_t role, std::vector<Interval> times, RowRange rows, Layer layer)
@@ -206,23 +186,29 @@ void Scan::read_block(size_t block, uint32_t end) {
   if (picked_) return picked_->append(block, entry_, end, listed_);
   const Block& bounds = source_->layer().blocks[block];
   const std::span windows = reaching(times_, bounds.first_time, bounds.last_time);
+  auto entry_at = [&](Nanos time) {
+    return time <= bounds.first_time ? entry_
+           : time > bounds.last_time ? end
+                                     : std::clamp(source_->entries_before(time), entry_, end);
+  };
   const double each = windows.size() > 1 ? reader_.plan().roles[role_].own_cut.cost() : 0;
-  const double saved = (end - entry_) * each - static_cast<double>(windows.size()) * kSeekCost;
-  TimeFinder finder(*source_, block, saved <= 0 || windows.size() <= kFewWindows);
-  auto entry_at = [&](Nanos time) { return std::clamp(finder.entries_before(time), entry_, end); };
-  const uint32_t first = entry_at(windows.front().start);
-  if (saved > 0) {
-    const size_t before = listed_.size();
-    const size_t most = before + static_cast<size_t>(saved / (each + kListedCost));
-    for (const Interval& window : windows) {
-      const uint32_t start = entry_at(window.start);
-      listed_.append_range(std::views::iota(start, entry_at(window.end)));
-      if (listed_.size() > most) break;
+  if (static_cast<double>(windows.size()) * kSeekCost < (end - entry_) * each) {
+    static_assert(sizeof(Interval) == 2 * sizeof(Nanos));
+    const std::span ends(reinterpret_cast<const Nanos*>(windows.data()), 2 * windows.size());
+    ends_.resize(ends.size());
+    if (windows.size() <= kFewWindows) {
+      std::ranges::transform(ends, ends_.begin(), entry_at);
+    } else {
+      const Lent times = source_->lend({.index = kTimeColumn}, entry_, end - entry_);
+      kernels::locate({static_cast<const Nanos*>(times.get()), end - entry_}, ends, ends_.data());
+      for (uint32_t& entry : ends_) entry += entry_;
     }
-    if (listed_.size() <= most) return;
-    listed_.resize(before);
+    size_t inside = 0;
+    for (size_t at = 0; at < ends_.size(); at += 2) inside += ends_[at + 1] - ends_[at];
+    if (static_cast<double>(inside) * (each + kListedCost) < (end - entry_) * each)
+      return list_ranges(ends_, inside, listed_);
   }
-  const uint32_t last = entry_at(windows.back().end);
+  const uint32_t first = entry_at(windows.front().start), last = entry_at(windows.back().end);
   if (last - first < kLeastLent) return listed_.append_range(std::views::iota(first, last));
   test_listed();
   test({.first = first, .count = last - first});
@@ -251,11 +237,7 @@ void Scan::test(Filter::Rows rows) {
 
 // A class takes a look around each event, which is dear, so it is spared those outside the windows.
 Events Scan::of_classes(const Events& events, std::span<const Interval> times) const {
-  const std::span<const Nanos> own = events.times();
-  const Tuples inside(expr::Subject::kEvent, events.take(indices_where(own.size(), [&](uint32_t index) {
-    while (!times.empty() && times.front().end <= own[index]) times = times.subspan(1);
-    return !times.empty() && times.front().start <= own[index];
-  })));
+  const Tuples inside(expr::Subject::kEvent, within(events, times));
   return inside[expr::Subject::kEvent].take(inside.select(reader_.plan().roles[role_].class_cut));
 }
 

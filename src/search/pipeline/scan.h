@@ -56,6 +56,7 @@ class Scan {
   uint32_t entry_ = 0;  // The next to look at.
   uint32_t end_ = 0;
   Indices listed_;  // Scattered entries that wait to be tested together.
+  Indices ends_;    // Of the windows in a block.
 
   // Of the chunk in the making.
   Events::Found found_;
@@ -64,5 +65,7 @@ class Scan {
 
 // Those of `times`, which are ascending and disjoint, that hold any time from `first` to `last`.
 std::span<const Interval> reaching(std::span<const Interval> times, Nanos first, Nanos last);
+// Those of `events`, which are in event order, that lie in such times.
+Events within(const Events& events, std::span<const Interval> times);
 
 }  // namespace corrow
