@@ -8,7 +8,7 @@ from typing import Any
 
 from corrow import workers
 from corrow.config import Config
-from corrow.errors import RetryableError
+from corrow.errors import InputError, RetryableError
 from corrow.gateways import Gateways, Patience
 from corrow.wire import Call, Json, encode
 
@@ -18,11 +18,18 @@ _HARMLESS_IF_LATE = ("open_run", "close_run", "revert", "tag", "abandon")
 _UNDOABLE = ("drain", "hold", "remove_node", "write_off")
 # These overrule whatever they find, but only while their caller waits. So each try says when it was made.
 _OVERRULING = ("open_run", "revert")
+_MOST_MESSAGE_BYTES = 1000  # The cluster's limit, which a call of several steps would meet too late.
 
 
 def for_log(message: str | None) -> Json:
     """The key of a change's `message`, only if it has one: nodes of earlier releases refuse it."""
-    return {} if message is None else {"message": message}
+    if message is None:
+        return {}
+    if not isinstance(message, str) or len(message.encode(errors="replace")) > _MOST_MESSAGE_BYTES:
+        raise InputError(
+            f"a message must be text of at most {_MOST_MESSAGE_BYTES} bytes, not {message!r:.60}"
+        )
+    return {"message": message}
 
 
 class Connection:

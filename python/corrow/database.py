@@ -180,6 +180,7 @@ class Database(Connection):
         from corrow.loading import add_columns
 
         name = friends.pinned_name(self, of, "of")
+        events = published.local_events(self, events)
         return Snapshot.after(self, add_columns(self, events, name, replace, **options))
 
     def revert(self, run: int, version: int, *, message: str | None = None) -> Snapshot:
@@ -216,10 +217,10 @@ class Database(Connection):
         """
         from corrow.loading import trim_run
 
-        end = times.instant(until, "until")
+        end, said = times.instant(until, "until"), for_log(message)
         live = next((each for each in self.runs() if each["run"] == run and each["live"]), None)
         if not (live and live["rows"] and live["start"] < end < live["end"]):
-            return Snapshot.after(self, trim_run(self, run, end, message))
+            return Snapshot.after(self, trim_run(self, run, end, said))
         # The cluster would refuse these too, but only once the run is closed for good.
         if not self.snapshot().count(runs=[run], times=[[live["start"], end]]):
             raise InputError(f"run {run} has recorded no event before {end}, so nothing would be left of it")
@@ -230,13 +231,13 @@ class Database(Connection):
             )
         try:
             if usage["quota"]:  # The cluster measures the new index before it asks for the run to be closed.
-                return Snapshot.after(self, trim_run(self, run, end, message))
+                return Snapshot.after(self, trim_run(self, run, end, said))
         except ConflictError as error:
             if f"run {run} is live" not in str(error):
                 raise
         self.open_run(run).close()
         try:
-            return Snapshot.after(self, trim_run(self, run, end, message))
+            return Snapshot.after(self, trim_run(self, run, end, said))
         except ConflictError as error:
             raise ConflictError(f"run {run} is now closed, but not trimmed: {error}") from None
 
@@ -274,7 +275,7 @@ class Database(Connection):
         """Removes a tag, so that its snapshot can expire. Its name is never used again."""
         self.action("untag", name=name, **for_log(message))
 
-    def publish(self, name: str, what: Any, /, message: str = "") -> str:
+    def publish(self, name: str, what: Any, message: str | None = None) -> str:
         """Saves the next version of `name`, and returns it as "NAME@VERSION". That never changes.
 
         `what` is a result, or the path of a search, quality, good-run list, table or saved result. Everyone
@@ -374,5 +375,5 @@ class Database(Connection):
     def _upload(self, operation: str, events: Any, dry_run: bool, options: dict[str, Any]) -> Snapshot | Json:
         from corrow.loading import load_runs
 
-        answer = load_runs(self, operation, events, dry_run=dry_run, **options)
+        answer = load_runs(self, operation, published.local_events(self, events), dry_run=dry_run, **options)
         return answer if dry_run else Snapshot.after(self, answer)

@@ -82,19 +82,19 @@ class Resolver:
         for key, sort in _SORTS.items():
             known: dict[Any, tuple[str, Any]] = {}
             for place, part in parts:
-                for name, value in _by_name(key, part.get(key), place).items():
-                    first, other = known.setdefault(name, (place, value))
-                    if other is not value and self._content(key, name, other) != self._content(
-                        key, name, value
-                    ):
+                own = _by_name(key, part.get(key), place)
+                for name in filter(known.__contains__, own):
+                    if self._content(key, name, known[name][1]) != self._content(key, name, own[name]):
                         raise InputError(
-                            f"include: the {sort} `{name}` is defined in {first}, and differently in "
-                            f"{place}: rename one, or leave it out"
+                            f"include: the {sort} `{name}` is defined in {known[name][0]}, and differently "
+                            f"in {place}: rename one, or leave it out"
                         )
-            if key == "vetoes" and known:
-                joined[key] = [veto for _, vetoes in known.values() for veto in vetoes]
-            elif known:
-                joined[key] = {name: value for name, (_, value) in known.items()}
+                new = {name: value for name, value in own.items() if name not in known}
+                known |= {name: (place, value) for name, value in new.items()}
+                if new and key == "vetoes":
+                    joined.setdefault(key, []).extend(veto for veto in part[key] if _name_of(veto) in new)
+                elif new:
+                    joined.setdefault(key, {}).update(new)
         return joined
 
     def _content(self, key: str, name: str, value: Any) -> Any:
@@ -104,7 +104,7 @@ class Resolver:
 
 
 def _by_name(key: str, given: Any, place: str) -> Mapping[Any, Any]:
-    """Vetoes may share a name within one search. One without a name is known by what it says."""
+    """Vetoes may share a name within one search."""
     if given is None:
         return {}
     if key != "vetoes":
@@ -115,5 +115,10 @@ def _by_name(key: str, given: Any, place: str) -> Mapping[Any, Any]:
         raise InputError(f"{place}: `vetoes` must be a list of dicts, each under [[vetoes]]")
     named: dict[str, list[Any]] = {}
     for veto in given:
-        named.setdefault(str(veto.get("name") or encode(dict(sorted(veto.items())))), []).append(veto)
+        named.setdefault(_name_of(veto), []).append(veto)
     return named
+
+
+def _name_of(veto: Mapping[str, Any]) -> str:
+    """One without a name is known by what it says."""
+    return str(veto.get("name") or encode(dict(sorted(veto.items()))))

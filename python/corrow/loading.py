@@ -124,7 +124,7 @@ def accepting(time_step: Any) -> Json:
     return {} if time_step is None else {"time_step": times.duration(time_step, "time_step")}
 
 
-def trim_run(db: Connection, run: int, until: int, message: str | None = None) -> Json:
+def trim_run(db: Connection, run: int, until: int, said: Json) -> Json:
     """An upload without rows, since only an upload hears that the work goes on."""
     request = {
         "op": "trim",
@@ -132,7 +132,7 @@ def trim_run(db: Connection, run: int, until: int, message: str | None = None) -
         "run": run,
         "until": until,
         **_revision(db),
-        **for_log(message),
+        **said,
     }
     return send(db, request, pa.schema([]), [])
 

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 import pyarrow as pa
 
 from corrow import good_runs, loading, published, quality, saved, sweeps, table_files, tables
-from corrow.connection import Connection
+from corrow.connection import Connection, for_log
 from corrow.errors import InputError
 from corrow.includes import Resolver
 from corrow.named_files import SCHEME, files_in, is_url
@@ -35,15 +35,14 @@ class _Content(NamedTuple):
     holds: tuple[str, ...] = ()
 
 
-def publish(db: Connection, name: str, what: Any, message: str) -> str:
+def publish(db: Connection, name: str, what: Any, message: str | None) -> str:
     own, version = published.name_and_version(name)
     if version is not None:
         raise InputError(f"a version gets the next number by itself: publish as {own!r}")
-    if not isinstance(message, str):
-        raise InputError(f"the message must be text, not {message!r:.80}")
+    said = for_log(message)
     content = _content_of(db, what)
     request: Json = {"op": "publish", "dataset": own, "kind": content.kind, "suffix": content.suffix}
-    request |= {"holds": content.holds, "message": message}
+    request |= {"holds": content.holds, **said}
     starts = range(0, len(content.data), _PIECE_BYTES)
 
     def pieces() -> Iterator[pa.RecordBatch]:

@@ -89,6 +89,8 @@ class NewVersion {
     version.set_raw_bytes(run.raw_bytes);
     version.set_inherits_from(0);
     staging.record(std::array{Staging::Run{run_, &version, run.segments}}, [](Transaction&) {});
+    for (const std::string& dataset : std::set(std::from_range, held_ | std::views::keys))
+      note_snapshots(context_, dataset);
     const AgreedTime time(context_.options);
     uint32_t number = 0;
     const auto commit = [&](Transaction& transaction) {

@@ -160,6 +160,13 @@ void note_tag(Context& context, const pb::Note::NamedTag& tag) {
   keep_note(context, note);
 }
 
+void note_snapshots(Context& context, const std::string& dataset) {
+  pb::Note note;
+  describe_live_run(context, dataset, note);
+  note_changes(context, dataset);
+  if (!note.runs().empty()) keep_note(context, note);
+}
+
 void keep_note(Context& context, const pb::Note& note, const Persistence& persistence) {
   write_and_commit(
       context, [&] { return std::vector{write_note(context, note, persistence)}; },

@@ -32,6 +32,8 @@ void note_run(
 
 // The note also has the live run, so that the tag's snapshot comes back just as it was. Throws kRetry.
 void note_tag(Context& context, const pb::Note::NamedTag& tag);
+// The same for any snapshot so far, which something other than a tag is to hold.
+void note_snapshots(Context& context, const std::string& dataset);
 
 // Stores and commits it. Throws kRetry.
 void keep_note(Context& context, const pb::Note& note, const Persistence& persistence = {});

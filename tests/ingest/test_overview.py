@@ -73,13 +73,18 @@ def test_loads_that_commit_together_keep_their_own_authors(db, dataset):
 
 
 def test_a_wrong_message_changes_nothing(db):
-    first = db.load(events(1))
+    db.load(events(1))
+    first = db.open_run(3).append(events(3), until=time_of(3, 99) + 1)
     for message, cause in ("x" * 1001, "at most 1000 bytes"), (7, "must be text"):
         with pytest.raises(corrow.InputError, match=cause):
             db.load(events(2), message=message)
         with pytest.raises(corrow.InputError, match=cause):
             db.delete(1, yes=True, message=message)
-    assert db.snapshot() == first
+        with pytest.raises(corrow.InputError, match=cause):
+            db.trim(3, time_of(3, 50), message=message)
+        with pytest.raises(corrow.InputError, match=cause):
+            db.action("tag", name="paper", message=message)
+    assert db.snapshot() == first and not db.tags()
 
 
 def test_datasets_and_friends_are_listed(cluster, db, dataset, cli, tmp_path):

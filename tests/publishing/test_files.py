@@ -59,6 +59,13 @@ def test_each_kind_of_file_gives_what_it_gives_from_the_disk(snapshot, url, tmp_
         assert snapshot.db.published(published)[0]["kind"] == kind, name
 
 
+def test_a_table_may_be_loaded_and_added(db, snapshot, url):
+    own, friend = (db._for_dataset(f"{db.dataset}.{name}") for name in ("own", "friend"))
+    assert own.load(url("events.csv", "run,event,time\n1,0,1700000000000000001\n")).count() == 1
+    friend.add_columns([url("psd.csv", "run,event,psd\n1,0,0.5\n")], of=snapshot)
+    assert snapshot.count(prompt="psd > 0", friends=[friend.dataset]) == 1
+
+
 @pytest.mark.parametrize("suffix", [None, "parquet", "arrow", "root", "csv"])
 def test_a_result_stays_a_result(db, snapshot, dataset, tmp_path, suffix):
     what = part = snapshot.search(**PAIRS).part(1, 3)

@@ -51,6 +51,12 @@ def test_it_gives_what_the_same_keys_in_one_search_give(snapshot, shared, url):
     assert "include" not in result.search and result.search["published"] == [f"{published}@1"]
 
 
+def test_vetoes_keep_their_order(snapshot, shared):
+    own = [VETO | {"name": name} for name in "aba"]
+    steps = snapshot.cut_flow(**PAIRS, vetoes=own, include=[shared, shared])
+    assert [*steps][-4:] == ["early", "a", "b", "a (2)"]
+
+
 def test_two_files_may_include_a_third(snapshot, shared, file, cli):
     file("a.toml", 'include = "shared.toml"\n[classes]\na = "e > 3"\n')
     file("b.toml", 'include = ["shared.toml"]\n[classes]\nb = "e > 0"\n')

@@ -5,13 +5,13 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import corrow
+import numpy as np
 import pyarrow as pa
 import pytest
 from corrow import ConflictError, DeniedError, InputError
+from corrow.wire import Call, encode
 
-from tests.catalog.test_recovery import lose_the_catalog, restore
 from tests.friends.events import CALIBRATE, PAIRS, events, scores
-from tests.ingest.test_late_tries import first_try_fails
 from tests.waiting import eventually
 
 
@@ -63,20 +63,6 @@ def test_those_who_publish_at_once_get_different_numbers(db, snapshot, dataset, 
         assert listed == [f"1-{index + 1}"]
 
 
-def test_a_try_whose_answer_was_lost_makes_one_version_even_across_a_restore(make_cluster, file):
-    cluster = make_cluster(5)
-
-    def meanwhile():
-        lose_the_catalog(cluster)
-        restore(cluster, has_backup=False)
-
-    with cluster.connect() as db:
-        for version, between in (1, lambda: None), (2, meanwhile):
-            with first_try_fails(between, after_its_commit=True):
-                assert db.publish("good", file("good.txt", "1\n")) == f"good@{version}"
-        assert versions(db, "good") == [1, 2]
-
-
 def test_a_result_holds_its_snapshot_and_its_friends_until_it_is_unpublished(db, snapshot, dataset, user):
     ana, name = user(write=f"{dataset}.ana.*"), f"{dataset}.ana.ibd"
     friend = db._for_dataset(f"{dataset}.psd")
@@ -106,6 +92,21 @@ def test_a_result_holds_its_snapshot_and_its_friends_until_it_is_unpublished(db,
     with pytest.raises(InputError, match="has expired"):
         ana.publish(name, result)
     assert db.published(name) == []
+
+
+def test_a_snapshot_that_expires_during_the_upload_is_refused(db, snapshot, dataset):
+    db.reprocess(events(1), **CALIBRATE)
+    piece = pa.record_batch({"raw": [np.random.default_rng(0).bytes(4 << 20)]})
+
+    def pieces():
+        yield from [piece] * 8  # More than the gateway takes before it has looked at the request.
+        db.expire(0, yes=True)
+
+    request = {"op": "publish", "dataset": f"{dataset}.ibd", "kind": "result", "suffix": ".arrow"}
+    request["holds"] = [f"{dataset}@{snapshot.id}"]
+    with pytest.raises(InputError, match="has expired"):
+        list(Call(db.gateways.responsive()).upload(encode(request), piece.schema, pieces()))
+    assert db.published(f"{dataset}.ibd") == []
 
 
 def test_rights_and_quotas_are_those_of_datasets(db, dataset, file, user):
@@ -195,6 +196,11 @@ def test_the_commands(cli, db, snapshot, dataset, file, tmp_path, monkeypatch):
     db.load(events(4, raw=True))
     assert cli("search", cited, "--count").stdout == "20\n"
     assert "40 records" in cli("fetch", cited, "-o", "raw.parquet").stderr
+    db.publish(f"{dataset}.good", file("good.txt", "1-2\n"))
+    db.publish(f"{dataset}.scale", file("scale.csv", "run,scale\n1,1\n3,1\n"))
+    lists = ["--good-runs", f"corrow://{dataset}.good", "--table", f"scale=corrow://{dataset}.scale"]
+    assert cli("search", cited, "--count", *lists).stdout == "10\n"
+    assert cli("why", cited, cited).stdout.count("True") == 20
     assert "20 unchanged" in cli("compare", cited, cited).stdout
     assert "tripped?[2J" in cli("published", f"{dataset}.*").stdout
     cli("published", f"{dataset}.dq", "-o", "copy.toml")

@@ -15,7 +15,7 @@ def register(commands: Commands) -> None:
     parser.add_argument(
         "file", metavar="FILE", help="a saved result, search, quality, good-run list or table"
     )
-    parser.add_argument("-m", "--message", default="", metavar="TEXT", help="what it is, or what has changed")
+    parser.add_argument("-m", "--message", metavar="TEXT", help="what it is, or what has changed")
 
     parser = commands.add("published", published)
     parser.add_argument("pattern", metavar="PATTERN", nargs="?", default="*", help='such as "ana.*"')
