@@ -12,7 +12,7 @@ namespace {
 constexpr std::string_view kProbationMethod = "probation";
 constexpr Duration kFirstTerm = 500ms;
 constexpr Duration kLongestTerm = 32 * kFirstTerm;
-constexpr size_t kNodesForEachPlace = 16;
+constexpr size_t kNodesForEachPlace = 12;
 
 }  // namespace
 
@@ -32,7 +32,7 @@ std::optional<NodeId> Probation::in_the_way(size_t nodes) const {
   for (const auto& [node, term] : terms_) {
     if (holds(node)) held.emplace_back(term.began, node);
   }
-  if (held.size() <= kMostInTrouble + nodes / kNodesForEachPlace) return std::nullopt;
+  if (held.size() < kMostInTrouble + nodes / kNodesForEachPlace) return std::nullopt;
   return std::ranges::min(held).second;
 }
 

@@ -11,7 +11,7 @@ namespace {
 
 // A search counts as so much younger for each doubling of the work that it is expected to need. That is about
 // the longest queue that a search is let into.
-constexpr Duration kYieldsToHalf = 1500ms;
+constexpr Duration kYieldsToHalf = 2s;
 
 }  // namespace
 
