@@ -21,7 +21,8 @@ from corrow.local import LocalCluster
 from tests import counters
 
 CLIENTS = 4  # Processes.
-COUNTERS = "searches searches_refused slice_calls slice_calls_lost search_calls_repeated search_questions"
+COUNTERS = "searches searches_refused slice_calls slice_calls_hedged slice_calls_lost search_calls_repeated"
+COUNTERS += " search_questions branches_bypassed probations"
 now = time.monotonic
 
 

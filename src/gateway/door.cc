@@ -29,8 +29,10 @@ Admission::Ticket Door::let_in(const std::string& user, std::span<const Paces::O
   const size_t full = std::ranges::count_if(std::views::iota(NodeId{0}, NodeId(outlooks.size())), is_full);
   if (2 * full > outlooks.size() || (full > 0 && std::ranges::any_of(holders(), are_full))) {
     ++refused_;
-    // Under overload a sound node may be silent for as long.
-    health_.excuse_silence(4 * longest);
+    // Under overload a sound node may be silent for longer than the usual wait.
+    std::vector<Duration> waits(std::from_range, outlooks | std::views::transform(&Paces::Outlook::wait));
+    std::ranges::sort(waits);
+    health_.excuse_silence(2 * std::max(waits[waits.size() / 2], 2 * kLongestWait));
     throw Overloaded(
         std::format("the cluster is overloaded: a search would wait {:.1f} s or more", longest / 1.0s));
   }

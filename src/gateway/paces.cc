@@ -28,6 +28,14 @@ void Paces::hear(std::span<const Word> words, Clock::time_point now) {
   }
 }
 
+std::shared_ptr<void> Paces::note_waiting(size_t lane, Clock::time_point since) {
+  std::lock_guard lock(mutex_);
+  return {this, [this, lane, entry = waiting_[lane].insert(since)](void*) {
+            std::lock_guard ended(mutex_);
+            waiting_[lane].erase(entry);
+          }};
+}
+
 std::vector<Paces::Outlook> Paces::outlook(size_t lane, const cluster::Roster& roster,
                                            Clock::time_point now) const {
   const Duration own_wait = own_().waits[lane];
@@ -43,7 +51,12 @@ std::vector<Paces::Outlook> Paces::outlook(size_t lane, const cluster::Roster& r
     wait = std::max<Duration>(wait, 0s);
     times.emplace_back(pace.stretch + wait / kYardstick, node);
   }
+  Duration least{};
+  for (const auto& since : waiting_ | std::views::take(lane + 1)) {
+    if (!since.empty()) least = std::max(least, now - *since.begin());
+  }
   lock.unlock();
+  for (Outlook& outlook : outlooks) outlook.wait = std::max(outlook.wait, least);
   if (times.empty()) return outlooks;
   const auto middle = times.begin() + (std::ssize(times) - 1) / 2;
   std::ranges::nth_element(times, middle);

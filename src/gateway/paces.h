@@ -1,6 +1,7 @@
 #pragma once
 
 #include <mutex>
+#include <set>
 #include <vector>
 
 #include "volumes/roster.h"
@@ -26,6 +27,9 @@ class Paces {
   explicit Paces(std::function<Pace()> own) : own_(std::move(own)) {}
 
   void hear(std::span<const Word> words, Clock::time_point now = Clock::now());
+  // For as long as the result lives, a search of this gateway waits, whatever for. The next one, if it is no
+  // cheaper, is taken to wait at least as long everywhere. That shows the queues that no node can see.
+  std::shared_ptr<void> note_waiting(size_t lane, Clock::time_point since);
   // For a call in that lane, by node.
   std::vector<Outlook> outlook(size_t lane, const cluster::Roster& roster,
                                Clock::time_point now = Clock::now()) const;
@@ -39,6 +43,7 @@ class Paces {
   const std::function<Pace()> own_;
   mutable std::mutex mutex_;
   std::vector<Known> known_;  // By node.
+  std::array<std::multiset<Clock::time_point>, kLanes> waiting_;
 };
 
 }  // namespace corrow

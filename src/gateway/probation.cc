@@ -38,14 +38,11 @@ std::optional<NodeId> Probation::in_the_way(size_t nodes) const {
 
 void Probation::accuse(NodeId node, Duration lag) {
   if (holds(node) || holds(peers_.self())) return;
-  const size_t nodes = roster_()->nodes.size();
   const auto now = Clock::now();
   std::unique_lock lock(mutex_);
-  if (const auto other = in_the_way(nodes); other && now - terms_[*other].began < 2 * kFirstTerm) return;
   const Term last = terms_[node];
   const bool is_relapse = now < last.began + last.time + kLongestTerm / 2;
   lock.unlock();
-  ++begun_;
   begin(node, lag, is_relapse ? std::clamp(4 * last.time, kFirstTerm, kLongestTerm) : kFirstTerm,
         /*tells_heads=*/true, /*tells_branch=*/true);
 }
@@ -53,8 +50,11 @@ void Probation::accuse(NodeId node, Duration lag) {
 void Probation::begin(NodeId node, Duration lag, Duration time, bool tells_heads, bool tells_branch) {
   const auto roster = roster_();
   std::unique_lock lock(mutex_);
-  if (const auto other = in_the_way(roster->nodes.size()); other && !holds(node))
+  if (const auto other = in_the_way(roster->nodes.size()); other && !holds(node)) {
+    if (Clock::now() - terms_[*other].began < 2 * kFirstTerm) return;
     peers_.health().put_on_probation(*other, {}, {});
+  }
+  begun_ += tells_heads;
   terms_[node] = {Clock::now(), time};
   peers_.health().put_on_probation(node, lag, time);
   lock.unlock();

@@ -139,7 +139,8 @@ void Scatter::advance(size_t window_bytes, Clock::time_point until, const std::f
     if (gone()) fail(Fault::kRetry, "the client has gone");
     dispatch();
     review();
-    if (ledger_.has_rows() || ledger_.complete() || Clock::now() >= until) return;
+    if (ledger_.has_rows() || ledger_.complete()) return is_waiting_.reset();
+    if (Clock::now() >= until) return;
     receive(std::min(until, next_review_));
   }
 }

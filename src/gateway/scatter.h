@@ -198,6 +198,8 @@ class Scatter {
   const Clock::time_point started_ = Clock::now();
   const uint64_t first_id_ = random_id();  // Nodes know a call by this plus its number.
 
+  // Until it has a result, or has proved long.
+  std::shared_ptr<void> is_waiting_ = context_.paces.note_waiting(lane_, started_);
   Ledger ledger_;
   size_t window_bytes_ = 0;
   std::unordered_map<uint64_t, uint32_t> volumes_;  // Their places in `holders_`.

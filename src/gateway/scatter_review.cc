@@ -4,7 +4,8 @@
 // 2. If a node is silent, or gives its call far less than the others give theirs, the slices go to their
 // other
 //    holders as well, if there is room. The first reply counts. The node is put on probation.
-// 3. If a node is on probation or lost, they go whether there is room or not.
+// 3. If a node is lost, they go whether there is room or not. So they do if it is on probation, but for
+// overload.
 #include <algorithm>
 #include <ranges>
 #include <utility>
@@ -55,10 +56,11 @@ std::string Scatter::account() const {
 }
 
 // What a move costs, if the spare has to read what the search looks at. That is little if it looks at little.
+// Under load a move also costs handshakes that the cluster can't afford.
 Duration Scatter::patience() const {
-  if (slices_done_ == 0) return cold_patience_;
-  const Duration each = std::min<Duration>(work_done_ / slices_done_, cold_patience_);
-  return std::clamp(kColdToWarm * each, kWorthAMove, cold_patience_);
+  const Duration cold =
+      slices_done_ == 0 ? cold_patience_ : Duration(kColdToWarm * work_done_ / slices_done_);
+  return std::max(std::clamp(cold, kWorthAMove, cold_patience_), excused_ / 2);
 }
 
 Duration Scatter::time_for_answer() const { return kSliceWorkTime + 2 * excused_; }
@@ -69,7 +71,11 @@ void Scatter::allow_for_load() {
   excused_ = peers_.health().excused_silence();
 }
 
-bool Scatter::is_lost(NodeId node) { return worker(node).stalled && peers_.stalled(node, kOutOfReach); }
+// The first few that fall silent are late, and put on probation. So this need not be quick under load.
+bool Scatter::is_lost(NodeId node) {
+  return worker(node).stalled &&
+         peers_.stalled(node, std::max(kOutOfReach, 3 * std::max(excused_, half_answered_after_)));
+}
 
 // By its node's word, or by the lack of one for as long as most took over all their work.
 bool Scatter::is_late(const Call& call, const Norm& norm, Clock::time_point now) {
@@ -93,6 +99,7 @@ void Scatter::judge(std::span<const Answer> answers, std::span<const Word> words
   auto attention_in = [&](const auto& reply, Duration took, NodeId node) {
     Attention attention{.took = took, .work = reply.work, .disk = reply.disk};
     attention.busy = reply.busy;
+    if (worker(node).work + reply.work + reply.disk.delivered > kShortWork) is_waiting_.reset();
     if (took < kWorthAMove) return attention;
     if (outlooks.empty()) outlooks = context_.paces.outlook(lane_, *roster_);
     const float slowness = node < outlooks.size() ? outlooks[node].slowness : 1;
@@ -190,10 +197,10 @@ Norm Scatter::norm_at(Clock::time_point now) const {
 void Scatter::review() {
   const auto now = Clock::now();
   if (now < next_review_) return;
-  // The thread's count is older than the search, but it can't have waited for longer than it is late.
+  // The thread's count is older than the search, but it can't have waited for longer than that has run.
   const Duration explained =
-      std::min(kWaitsInAnswer * std::min(take_wait_for_core(), now - next_review_), kOverdue / 2);
-  const Duration period = std::max(patience(), excused_ / 2) / 4;
+      std::min(kWaitsInAnswer * std::min(take_wait_for_core(), now - started_), kOverdue / 2);
+  const Duration period = patience() / 4;
   least_silence_ = std::max(least_silence_ - period / 4, explained);
   allow_for_load();
   next_review_ = now + period;
@@ -236,15 +243,16 @@ void Scatter::review_call(uint32_t id, const Norm& norm, Clock::time_point now) 
   // answered.
   const bool is_slow = is_late(call, norm, now);
   const bool is_left_out = worker(call.node).lagging && !call.known.busy;
+  const bool is_free = is_left_out && excused_ < kOutOfReach;
   if (!is_silent && (call.hedged ? !call.told : !is_overdue && !is_slow && !is_left_out)) return;
   const bool has_room = context_.allowance.has_room();
   const bool is_gone = is_overdue || is_lost(call.node);
-  if (!has_room && !is_gone && !is_left_out) return;
+  if (!has_room && !is_gone && !is_free) return;
   call.told = false;
   if (!std::exchange(call.hedged, true)) {
     has_hedged_ = true;
     ++context_.counts.hedged;
-    context_.counts.lost += !has_room && !is_left_out;
+    context_.counts.lost += !has_room && !is_free;
     if (is_slow || is_overdue) blame(call.node, now - call.sent, norm);
   }
   requeue(call);

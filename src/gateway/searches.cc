@@ -27,6 +27,8 @@ constexpr size_t kBatchBytes = 2 << 20;
 constexpr size_t kMostDirectCalls = 24;
 // A connection that a node's restart has ended is made again within this time, and not by a search.
 constexpr Duration kGreetingPeriod = 10s;
+// The times that a search waits for a node to take up a message, by way of a head and back.
+constexpr int kHops = 4;
 constexpr size_t kShortTable = 64;  // Runs.
 
 std::string to_text(Cursor cursor) { return std::format("{}.{}", cursor.prompt, cursor.delayed); }
@@ -243,6 +245,7 @@ Searches::Searches(const Catalog& catalog, Datasets& datasets, ObjectReader& rea
       probation_(peers, roster, counters),
       paces_(
           [this, &worker, self = peers.self()] { return probation_.holds(self) ? Pace() : worker.pace(); }),
+      lag_(peers.self(), peers.unjudged()),
       door_(peers.health(), worker.backlog(), counters["searches_refused"]),
       branches_(peers.self(), peers.unjudged(), counters),
       counts_(counters),
@@ -278,6 +281,14 @@ void Searches::greet_neighbours(const std::stop_token& stop) {
   }
 }
 
+Admission::Ticket Searches::let_in(const std::string& user, uint64_t shape,
+                                   const std::function<std::vector<Holders>()>& holders) {
+  const Duration on_the_way = probation_.holds(context_.peers.self()) ? 0s : kHops * lag_.measure();
+  auto outlooks = paces_.outlook(lane_of(context_.forecast.work(user, shape)), *context_.roster());
+  for (Paces::Outlook& outlook : outlooks) outlook.wait += on_the_way;
+  return door_.let_in(user, outlooks, holders);
+}
+
 std::vector<Holders> Searches::holders_of(const Json& request,
                                           const std::shared_ptr<const Timeline>& timeline) {
   std::set<uint64_t> volumes;
@@ -296,29 +307,28 @@ std::unique_ptr<Download> Searches::start(const Caller& caller, Json request) {
   if (gives(request, "delayed_scope"))
     require_level(catalog_.view(), kLevel8, "a search for pairs with `good_runs`");
   const uint64_t shape = shape_of(request);
-  const std::string dataset = request.value("dataset", "main");
-  auto timeline = datasets_.resolve_search(request);
-  const Stretch stretch = parse_stretch(request, timeline->rows());
-  request.erase(kVariantsKey);
-  condense_shifts(request);
-  mark_by_class(request, *timeline);
-  Query query{.user = caller.user,
-              .dataset = dataset,
-              .snapshot = timeline->snapshot + (timeline->joined ? timeline->joined->name() : ""),
-              .level = level_in_force(catalog_.view())};
   const std::string output = request.value("output", "rows");
-  if (is_inquiry(output)) require_level(query.level, kLevel8, std::format("`{}`", output));
-  request[kLevelKey] = query.level;
-  query.shape = shape;
+  Query query{.user = caller.user, .dataset = request.value("dataset", "main"), .shape = shape};
+  std::shared_ptr<const Timeline> timeline;
+  // Most refusals must come before this, which may ask the catalog.
+  auto resolve = [&] {
+    if (timeline) return;
+    timeline = datasets_.resolve_search(request);
+    request.erase(kVariantsKey);
+    condense_shifts(request);
+    mark_by_class(request, *timeline);
+    query.snapshot = timeline->snapshot + (timeline->joined ? timeline->joined->name() : "");
+    request[kLevelKey] = query.level = level_in_force(catalog_.view());
+  };
+  auto holders = [&] {
+    return is_inquiry(output) ? std::vector<Holders>() : (resolve(), holders_of(request, timeline));
+  };
   // A resumed search has work to lose, so only new ones are turned away.
-  Admission::Ticket unanswered;
-  if (!request.contains("cursor")) {
-    const size_t lane = lane_of(context_.forecast.work(caller.user, shape));
-    unanswered = door_.let_in(caller.user, paces_.outlook(lane, *context_.roster()), [&] {
-      return is_inquiry(output) ? std::vector<Holders>() : holders_of(request, timeline);
-    });
-  }
+  Admission::Ticket unanswered = request.contains("cursor") ? nullptr : let_in(caller.user, shape, holders);
   ++searches_;
+  resolve();
+  const Stretch stretch = parse_stretch(request, timeline->rows());
+  if (is_inquiry(output)) require_level(query.level, kLevel8, std::format("`{}`", output));
   const Admission::Ticket ticket = admission_.admit(caller.user);
   if (!is_inquiry(output))
     return std::make_unique<Result>(*this, caller, std::move(query), std::move(timeline), std::move(request),

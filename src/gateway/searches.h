@@ -3,6 +3,7 @@
 #include "base/api.h"
 #include "dataset/datasets.h"
 #include "gateway/door.h"
+#include "gateway/own_lag.h"
 #include "gateway/scatter.h"
 #include "live_time/inquiry.h"
 #include "membership/peers.h"
@@ -26,6 +27,8 @@ class Searches {
   class Result;
 
   std::unique_ptr<Download> start(const Caller& caller, Json request);
+  Admission::Ticket let_in(const std::string& user, uint64_t shape,
+                           const std::function<std::vector<Holders>()>& holders);
   std::vector<Holders> holders_of(const Json& request, const std::shared_ptr<const Timeline>& timeline);
   void greet_neighbours(const std::stop_token& stop);
 
@@ -35,6 +38,7 @@ class Searches {
   Plans& plans_;
   Probation probation_;
   Paces paces_;
+  OwnLag lag_;
   Door door_;
   Branches branches_;
   Allowance allowance_;

@@ -3,7 +3,9 @@
 #include <gtest/gtest.h>
 
 #include "base/overloaded.h"
+#include "gateway/own_lag.h"
 #include "support/eventually.h"
+#include "support/lossy_network.h"
 #include "worker/forecast.h"
 
 namespace corrow {
@@ -148,6 +150,20 @@ TEST_F(DoorTest, NodesThatGetLessOfTheirCoresLetFewerIn) {
   stretch = 6;
   EXPECT_EQ(knock("second"), kOverloaded);
   EXPECT_GT(health.excused_silence(), 0s);
+}
+
+TEST(OwnLag, GrowsForAsLongAsAMessageIsNotTakenUp) {
+  LossyNetwork network;
+  const auto here = network.attach(0);
+  std::promise<void> taken_up;
+  here->serve("ping", [done = taken_up.get_future().share()](const Bytes&, const std::stop_token&) {
+    return done.wait(), Bytes();
+  });
+  OwnLag own(0, *here);
+  EXPECT_TRUE(eventually([&] { return own.measure() > 300ms; }));
+  taken_up.set_value();
+  EXPECT_TRUE(eventually([&] { return own.measure() < 100ms; }));
+  here->close();
 }
 
 }  // namespace
