@@ -23,7 +23,7 @@ constexpr size_t kLongestRead = kChunkTiles;
 
 // Each role of a search passes over the same rows, so a column's latest reads are held.
 constexpr size_t kMostHeldTiles = 32 * kLongestRead;  // Of all columns.
-constexpr size_t kMostHeldReads = 32;
+constexpr size_t kMostHeldReads = 8;
 
 size_t shortcuts_per_column(const Footer::Layer& layer) { return 1 + parts_for(layer.entries, kChunkRows); }
 
