@@ -16,6 +16,12 @@
 #include "index/units.h"
 #endif
 
+#ifdef UNITS
+#define INDEX footer
+#else
+#define INDEX index
+#endif
+
 using namespace corrow;
 
 struct File : ByteSource {
@@ -72,7 +78,7 @@ int main(int count, char** words) {
   unlink(words[1]);
   Counters counters;
   SegmentCache cache(file, 40 << 20, counters), none(file, 0, counters);
-  time("footer", 1, [&] { none.footer(segment.info); });
+  time("footer", 1, [&] { none.INDEX(segment.info); });
 
   Buffer out(kRows * 32);
   std::vector<size_t> all(table.columns.size());

@@ -16,9 +16,6 @@ class SegmentCache {
     kColumnPart,
     kPresences,
     kFriendValues,
-    kRoster,
-    kTurn,
-    kGrid
   };
 
   using IsHere = std::function<bool(const SegmentInfo&)>;  // And so small reads of it are quick.
@@ -28,7 +25,6 @@ class SegmentCache {
       IsHere is_here = [](const SegmentInfo&) { return true; });
 
   std::shared_ptr<const SegmentIndex> index(const SegmentInfo& segment);
-  std::shared_ptr<const Footer> footer(const SegmentInfo& segment) { return index(segment); }
   // For the reads below: see ByteSource::session().
   std::unique_ptr<ByteSource> session() { return source_.session(); }
   // The first keeps nothing.

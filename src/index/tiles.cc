@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <optional>
 
 #include "index/wire.h"
 
@@ -19,6 +20,9 @@ namespace {
 
 // A lane is one word of each entry: its value, or an eighth of its address.
 constexpr size_t kAddressLanes = sizeof(Address) / sizeof(uint32_t);
+// Records mostly follow each other, so an offset is stored less the end of the record in the entry before.
+constexpr size_t kOffsetLane = offsetof(Address, offset) / sizeof(uint32_t);
+constexpr size_t kLengthLane = offsetof(Address, length) / sizeof(uint32_t);
 
 struct LaneHead {
   uint64_t base = 0;
@@ -147,23 +151,36 @@ char* encode_addresses(const Tile& tile, const uint32_t* values, char* out) {
   const std::span words = std::span(room).first(tile.count);
   for (size_t lane = 0; lane < kAddressLanes; ++lane) {
     for (size_t index = 0; index < words.size(); ++index) words[index] = values[index * kAddressLanes + lane];
+    for (size_t index = 1; lane == kOffsetLane && index < words.size(); ++index)
+      words[index] -= values[(index - 1) * kAddressLanes + kOffsetLane] +
+                      values[(index - 1) * kAddressLanes + kLengthLane];
     out = write_lane<uint32_t>(shortest_form<uint32_t>(words, false), words, out);
   }
   return out;
 }
 
-// Calls visit(lane, its number, how many there are) for each of a tile that is not plain.
-template <class Visit>
-HWY_INLINE void for_each_lane(const Tile& tile, std::string_view stored, Visit visit) {
-  WireReader in(stored);
-  visit_word(width(tile.type), [&]<class Word>(Word) HWY_ATTR {
-    for (size_t number = 0, lanes = width(tile.type) / sizeof(Word); number < lanes; ++number)
-      visit(Lane<Word>(in, tile, stored.empty()), number, lanes);
-  });
-  require_well_formed(in.done(), "a tile ends with its values");
+// Those of all the tile's entries, or else of some.
+void decode_addresses(const Tile& tile, WireReader& in, std::optional<std::span<const uint32_t>> entries,
+                      uint32_t* out) {
+  if (in.done()) return void(std::fill_n(out, (entries ? entries->size() : tile.count) * kAddressLanes, 0));
+  std::array<std::array<uint32_t, kTileRows>, kAddressLanes> lanes;
+  for (auto& words : lanes) Lane<uint32_t>(in, tile, false).decode(words.data());
+  for (uint32_t index = 0, end = 0, count = entries ? entries->back() + 1 - tile.first : tile.count;
+       index < count; ++index) {
+    const uint32_t gap = std::exchange(lanes[kOffsetLane][index], lanes[kOffsetLane][index] + end);
+    end += gap + lanes[kLengthLane][index];
+  }
+  const auto put = [&](size_t index) HWY_ATTR {
+    for (const auto& words : lanes) *out++ = words[index];
+  };
+  if (entries)
+    for (const uint32_t entry : *entries) put(entry - tile.first);
+  else
+    for (size_t index = 0; index < tile.count; ++index) put(index);
 }
 
-void check_bools(Type type, const char* values, size_t count) {
+void check_end(const WireReader& in, Type type, const char* values, size_t count) {
+  require_well_formed(in.done(), "a tile ends with its values");
   uint8_t bits = 0;
   if (type == Type::kBool)
     for (size_t index = 0; index < count; ++index) bits |= values[index];
@@ -195,33 +212,36 @@ char* encode(const Tile& tile, const char* values, char* out) {
 }
 
 void decode(const Tile& tile, std::string_view stored, char* out) {
+  WireReader in(stored);
   if (stored.size() == tile.plain_bytes()) {
-    stored.copy(out, stored.size());
+    in.bytes(stored.size()).copy(out, stored.size());
+  } else if (tile.type == Type::kAddress) {
+    decode_addresses(tile, in, std::nullopt, reinterpret_cast<uint32_t*>(out));
   } else {
-    for_each_lane(tile, stored,
-                  [&]<class Word>(const Lane<Word>& lane, size_t number, size_t lanes) HWY_ATTR {
-                    Word* const words = reinterpret_cast<Word*>(out);
-                    std::array<Word, kTileRows> room;
-                    lane.decode(lanes == 1 ? words : room.data());
-                    if (tile.counts_up) add_entry_numbers(tile, 1, words, words);
-                    for (size_t index = 0; lanes > 1 && index < tile.count; ++index)
-                      words[index * lanes + number] = room[index];
-                  });
+    visit_word(width(tile.type), [&]<class Word>(Word) HWY_ATTR {
+      Word* const words = reinterpret_cast<Word*>(out);
+      Lane<Word>(in, tile, stored.empty()).decode(words);
+      if (tile.counts_up) add_entry_numbers(tile, 1, words, words);
+    });
   }
-  check_bools(tile.type, out, tile.count);
+  check_end(in, tile.type, out, tile.count);
 }
 
 void pick(const Tile& tile, std::string_view stored, std::span<const uint32_t> entries, char* out) {
+  WireReader in(stored);
   if (stored.size() == tile.plain_bytes()) {
-    pick_values(width(tile.type), stored.data(), tile.first, entries, out);
+    pick_values(width(tile.type), in.bytes(stored.size()).data(), tile.first, entries, out);
+  } else if (tile.type == Type::kAddress) {
+    decode_addresses(tile, in, entries, reinterpret_cast<uint32_t*>(out));
   } else {
-    for_each_lane(tile, stored, [&]<class Word>(Lane<Word> lane, size_t number, size_t lanes) HWY_ATTR {
-      Word* word = reinterpret_cast<Word*>(out) + number;
+    visit_word(width(tile.type), [&]<class Word>(Word) HWY_ATTR {
+      Lane<Word> lane(in, tile, stored.empty());
+      Word* word = reinterpret_cast<Word*>(out);
       for (const uint32_t first = tile.first, step = tile.counts_up; const uint32_t entry : entries)
-        *std::exchange(word, word + lanes) = lane.at(entry - first) + step * entry;
+        *word++ = lane.at(entry - first) + step * entry;
     });
   }
-  check_bools(tile.type, out, entries.size());
+  check_end(in, tile.type, out, entries.size());
 }
 
 }  // namespace

@@ -5,7 +5,7 @@
 
 #include "base/table.h"
 
-// A tile is one column's values for kTileRows entries, without loss. Any value is found without decoding the
+// A tile is one column's values for kTileRows entries, without loss. Any number is found without decoding the
 // others. docs/formats/segment.md describes what is stored.
 namespace corrow {
 

@@ -92,7 +92,7 @@ TEST(Segment, StandardColumnsFitTheirBudget) {
   MemorySegments store;
   store.add(encode_bare_segment(detector_rows(kRows, 1)));
   store.add(detector_rows(kRows, 1));
-  EXPECT_LE(static_cast<double>(store.objects[0].size()) / kRows, 32);
+  EXPECT_LE(static_cast<double>(store.objects[0].size()) / kRows, 28);
   EXPECT_LE(static_cast<double>(store.objects[1].size()) / kRows, 48);
 }
 
