@@ -27,8 +27,9 @@ constexpr int kWorkPerStart = 4;
 // Which member is the rarer is told by so many entries, in every so many steps.
 constexpr uint64_t kSampleEntries = 1024, kStepsPerSample = 8;
 constexpr double kLeadEntries = 1 << 20;  // One chunk of a scan can take so many.
-// Seeking a member's window costs about as much as scanning so many entries.
-constexpr double kEntriesPerSeek = 32;
+// What a member costs beside the scans, in nanoseconds.
+constexpr double kPerLead = 10;
+constexpr Nanos kLongestTail = 1'000'000'000;  // A longer window is likely to reach the next segment anyway.
 // Members are thinned if they have so many pairs each, by a sample of so many prompts.
 constexpr double kPairsWorthThinning = 2;
 constexpr size_t kSamplePrompts = 256, kSampleTries = 256;
@@ -82,21 +83,20 @@ Interval Join::times_around(RowRange rows) const {
   const auto index = reader_.footer(segment);
   const auto& blocks = index->layers[0].blocks;
   return {blocks[(rows.first - segment.first_row) / kBlockRows].first_time,
-          blocks[(rows.end - 1 - segment.first_row) / kBlockRows].last_time + 1};
+          shifted(blocks[(rows.end - 1 - segment.first_row) / kBlockRows].last_time, 1)};
 }
 
-Join::Expected Join::expected(size_t role, Interval times) const {
-  const double entries = reader_.entries(role, times);
+double Join::expected_events(size_t role, Interval times, double entries) const {
   MemberShare& share = plan_.member_shares[role];
   if (entries >= 1 && share.steps++ % kStepsPerSample == 0) {
     const uint64_t parts = parts_for(static_cast<uint64_t>(entries), kSampleEntries),
                    length = time_between(times.start, times.end) / parts;
     const Nanos start = times.start + static_cast<Nanos>(length * (parts / 2));
     const Events some =
-        Scan(reader_, role, {{start, start + static_cast<Nanos>(length + 1)}}).next(kSampleEntries);
+        Scan(reader_, role, {{start, std::min(shifted(start, std::min<uint64_t>(length, kMaxOffset) + 1), times.end)}}).next(kSampleEntries);
     share.of_entries = std::min(static_cast<double>(some.size() * parts) / entries, 1.0);
   }
-  return {entries, entries * share.of_entries};
+  return entries * share.of_entries;
 }
 
 std::optional<Members> Join::delayed_first(RowRange& rows) {
@@ -108,22 +108,45 @@ std::optional<Members> Join::delayed_first(RowRange& rows) {
   };
   // The times of the delayed events are taken to be like the prompts' own.
   const Interval times = times_around(rows);
-  const double spread = static_cast<double>(total_time(later_than(times))) /
-                        static_cast<double>(time_between(times.start, times.end));
-  const Expected own = expected(Plan::kPromptRole, times), other = expected(Plan::kDelayedRole, times);
-  if (spread * (other.entries + kEntriesPerSeek * other.events) >= own.entries + kEntriesPerSeek * own.events)
+  const double spread = length_of(later_than(times)) / length_of({{times}});
+  const ScanCost prompts(reader_, Plan::kPromptRole, times), later(reader_, Plan::kDelayedRole, times);
+  const double own = expected_events(Plan::kPromptRole, times, prompts.entries()),
+               others = spread * expected_events(Plan::kDelayedRole, times, later.entries());
+  if (spread * later.of_all() + cost_of_partners(prompts, others) >= prompts.of_all() + spread * cost_of_partners(later, own))
     return std::nullopt;
-  const double chunks =
-      spread * std::max(other.entries / kLeadEntries,
-                        other.events / static_cast<double>(pager_.at_once(kMostPrompts, steps_)));
+  const double chunks = std::max(spread * later.entries() / kLeadEntries,
+                                 others / static_cast<double>(pager_.at_once(kMostPrompts, steps_)));
   rows.end = rows.first + std::max<uint64_t>(
                               parts_for(rows.end - rows.first, static_cast<size_t>(chunks) + 1), kBlockRows);
+
+  // The next segment is left alone, unless some prompt's window reaches it.
   TimeSet live;
-  for (const Interval each : later_than(times_around(rows)))
-    live.append_range(live_times(reader_, Plan::kDelayedRole, each));
-  Scan scan(reader_, Plan::kDelayedRole, std::move(live));
+  const Timeline::Segment& segment = reader_.segment_at(rows.first);
+  const Nanos end = shifted(segment.stored.last_time, 1);
+  Scan last(reader_, Plan::kPromptRole, {{shifted(end, -plan_.span().high - 1), end}}, rows);
+  const bool stays = plan_.span().high < kLongestTail && last.next(1).size() == 0 && last.done();
+  for (const auto [start, stop] : later_than(times_around(rows)))
+    if (const Interval each{start, stays ? std::min(stop, end) : stop}; each.start < each.end)
+      live.append_range(live_times(reader_, Plan::kDelayedRole, each));
+  Scan scan(reader_, Plan::kDelayedRole, std::move(live), {rows.first, stays ? segment.first_row + segment.rows : UINT64_MAX});
   Members delayed{scan.next(kWindowChunk)};
-  return scan.done() ? std::optional(std::move(delayed)) : std::nullopt;
+  if (!scan.done()) return std::nullopt;
+  thin_lead(delayed, Plan::kDelayedRole);
+  return delayed;
+}
+
+double Join::cost_of_partners(const ScanCost& partners, double members) const {
+  const SearchSpec& search = plan_.search();
+  const double shifts = search.shifts ? static_cast<double>(search.shifts->all().size()) : 1;
+  return members * kPerLead + partners.of_windows(members * shifts, search.window->high - search.window->low);
+}
+
+// A member is worth what its partners cost at the margin.
+void Join::thin_lead(Members& members, size_t role) const {
+  if (members.events.size() == 0 || plan_.thinnings[role].empty()) return;
+  const ScanCost partners(reader_, 1 - role, hull_of(members.events));
+  const auto count = static_cast<double>(members.events.size());
+  thin(members, role, (cost_of_partners(partners, count) - cost_of_partners(partners, count / 2)) / (count / 2));
 }
 
 std::vector<Offsets> Join::stretches_for(size_t events, Interval times) const {
@@ -163,6 +186,7 @@ void Join::take_singles(const Events& singles) {
 }
 
 void Join::pair_up(Members prompts, uint64_t first_delayed) {
+  thin_lead(prompts, Plan::kPromptRole);
   Scan scan(reader_, Plan::kDelayedRole, times_of_partners(prompts.events, Plan::kPromptRole),
             {first_delayed});
   for (size_t turn = 0; !scan.done();) {
@@ -212,7 +236,7 @@ void Join::pair_up(Members& prompts, Members& delayed, bool at_first) {
 // Each try in the spans lies in about `share` windows.
 void Join::thin_crowd(Members& prompts, Members& delayed, const Spans& spans, double share) const {
   auto is_open = [&](const Members& members, size_t role) {
-    return !members.is_thinned && !plan_.thinnings[role].empty();
+    return members.applied.size() < plan_.thinnings[role].size();
   };
   if (!is_open(prompts, Plan::kPromptRole) && !is_open(delayed, Plan::kDelayedRole)) return;
   double pairs = share * static_cast<double>(spans.total());
@@ -239,7 +263,6 @@ void Join::thin_crowd(Members& prompts, Members& delayed, const Spans& spans, do
     if (!is_open(members, role) || !is_crowded(members)) continue;
     const auto before = static_cast<double>(members.events.size());
     thin(members, role, INFINITY);
-    members.is_thinned = true;
     pairs *= static_cast<double>(members.events.size()) / before;
   }
 }

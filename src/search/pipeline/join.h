@@ -20,11 +20,6 @@ class Join {
   uint64_t step(RowRange prompts, uint64_t first_delayed);
 
  private:
-  struct Expected {
-    double entries;
-    double events;
-  };
-
   Interval times_around(RowRange rows) const;
   // The times from a prompt at which delayed events are tried, where so many lie in `times`.
   std::vector<Offsets> stretches_for(size_t events, Interval times) const;
@@ -32,7 +27,9 @@ class Join {
   TimeSet times_of_partners(const Events& members, size_t role) const;
   // The delayed events of these prompts, or of as many as it leaves in `rows`, if they are the rarer member.
   std::optional<Members> delayed_first(RowRange& rows);
-  Expected expected(size_t role, Interval times) const;
+  double expected_events(size_t role, Interval times, double entries) const;
+  double cost_of_partners(const ScanCost& partners, double members) const;
+  void thin_lead(Members& members, size_t role) const;
 
   void take_singles(const Events& singles);
   void pair_up(Members prompts, uint64_t first_delayed);

@@ -7,11 +7,6 @@
 namespace corrow {
 namespace {
 
-// Scanning so many entries costs less than merging a window with the others, and seeking it.
-constexpr size_t kEntriesPerWindow = 8;
-constexpr ptrdiff_t kMostSegmentsScanned = 2;  // Shifts may leave thousands between two windows.
-constexpr double kLeastGainAtHand = 4;
-
 Reader& reader_of(const Tuples& anchors) { return own_parts(anchors).front()->reader(); }
 
 Interval hull_of(const Tuples& anchors, const Looks& looks) {
@@ -39,24 +34,6 @@ Looks looks_of(const VetoPlan& veto, const Looks& settled) {
   for (const Look& look : veto.looks)
     if (!std::ranges::contains(settled, &look)) open.push_back(&look);
   return open;
-}
-
-bool is_worth_seeking(Reader& reader, size_t role, Interval times, size_t windows, bool at_hand) {
-  const auto& segments = reader.plan().timeline->segments;
-  auto first_from = [&](Nanos time) {
-    return std::ranges::lower_bound(segments, time, {},
-                                    [](const auto& each) { return each.stored.last_time; });
-  };
-  return !reader.plan().roles[role].class_cut.passes_all() ||
-         first_from(times.end) - first_from(times.start) > kMostSegmentsScanned ||
-         reader.entries(role, times, at_hand) > static_cast<double>(kEntriesPerWindow * windows);
-}
-
-bool is_cheaper_at_hand(Reader& reader, size_t role, Interval times) {
-  const SegmentInfo& home = reader.home().stored;
-  times = {std::max(times.start, home.first_time), std::min(times.end, home.last_time + 1)};
-  const double at_hand = reader.entries(role, times, true);
-  return at_hand > 0 && at_hand * kLeastGainAtHand < reader.entries(role, times);
 }
 
 void for_each_chunk(const Tuples& anchors, const Looks& looks, VisitChunk visit, bool at_hand) {

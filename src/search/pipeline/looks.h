@@ -4,6 +4,7 @@
 
 #include "search/pipeline/matcher.h"
 #include "search/pipeline/scan.h"
+#include "search/pipeline/scan_cost.h"
 
 // The one look: what a veto, a class or a near asks of the events around some anchors.
 namespace corrow {
@@ -33,11 +34,5 @@ std::vector<uint8_t> matched(const Tuples& anchors, const Looks& looks);
 
 // For each of `events`, 1 if it is in the plan's class `index`, and otherwise 0.
 std::vector<uint8_t> class_flags(Events events, size_t index);
-
-// Whether it is cheaper to seek the events of a role in so many windows than to scan all `times`.
-bool is_worth_seeking(Reader& reader, size_t role, Interval times, size_t windows, bool at_hand = false);
-// Whether a layer at hand has far fewer entries in these times of the page's segment than the one with all
-// the role's events.
-bool is_cheaper_at_hand(Reader& reader, size_t role, Interval times);
 
 }  // namespace corrow

@@ -9,6 +9,7 @@ namespace {
 
 using expr::Subject;
 
+constexpr double kPerMember = 5;  // What a look costs beside its scan, in nanoseconds.
 // Dead time is looked for where each stretch of it holds so many of the members' entries, and the vetoing
 // events' are so many times fewer.
 constexpr double kLeastEntriesInDeadTime = 16, kLeastGainOfDeadTime = 8;
@@ -125,30 +126,46 @@ void thin(Members& members, size_t role, double worth) {
   for (const uint32_t index : by_yield(plan.thinning_yields[role])) {
     const Thinning& thinning = plan.thinnings[role][index];
     if (members.events.size() == 0) return;
-    if (std::ranges::contains(members.settled, thinning.whole)) continue;
-    const auto began = Clock::now();
-    const Tuples anchors(subject, members.events);
-    const std::vector<int64_t> doubts = doubts_of(anchors, thinning, plan.roles[1 - role], false);
-    if (thinning.whole && !std::ranges::contains(doubts, 1)) members.settled.push_back(thinning.whole);
-    const Indices kept = indices_where(doubts.size(), [&](uint32_t at) { return doubts[at] < 2; });
-    plan.thinning_yields[role][index].note(Clock::now() - began, doubts.size() - kept.size());
-    if (kept.size() < doubts.size()) members.events = members.events.take(kept);
+    if (std::ranges::contains(members.applied, &thinning)) continue;
+    Yield& yield = plan.thinning_yields[role][index];
+    const Look& look = thinning.look;
+    const auto count = static_cast<double>(members.events.size());
+    const Interval times{members.events.times().front(), members.events.times().back() + 1};
+    auto pays = [&](bool at_hand) {
+      const ScanCost cost(reader, look.role, times, at_hand);
+      return count * kPerMember + cost.of_windows(count, look.to.offset - look.from.offset) <
+             count * yield.share() * worth;
+    };
+    for (const bool at_hand : {true, false}) {
+      if ((at_hand && !is_cheaper_at_hand(reader, look.role, times)) || !pays(at_hand)) continue;
+      const auto began = Clock::now();
+      const std::vector<int64_t> doubts =
+          doubts_of({subject, members.events}, thinning, plan.roles[1 - role], at_hand);
+      const Indices kept = indices_where(doubts.size(), [&](uint32_t at) { return doubts[at] < 2; });
+      yield.note(Clock::now() - began, doubts.size(), kept.size());
+      if (kept.size() < doubts.size()) members.events = members.events.take(kept);
+      if (at_hand) continue;
+      members.applied.push_back(&thinning);
+      if (thinning.whole && !std::ranges::contains(doubts, 1)) members.settled.push_back(thinning.whole);
+    }
   }
-  (void)worth;
 }
 
 TimeSet live_times(Reader& reader, size_t role, Interval hull) {
   TimeSet times{hull};
+  const SegmentInfo& home = reader.home().stored;
+  const double length = length_of(times);
   for (const Thinning& thinning : reader.plan().thinnings[role]) {
     if (!thinning.dead || times.empty()) continue;
     const auto [low, high] = thinning.dead->window;
-    const Interval reach{shifted(hull.start, low), shifted(hull.end, high)};
-    const double length = static_cast<double>(time_between(hull.start, hull.end)),
-                 entries = reader.entries(role, hull);
+    const Interval reach{std::max(shifted(hull.start, low), home.first_time),
+                         std::min(shifted(hull.end, high), shifted(home.last_time, 1))};
+    const ScanCost own(reader, role, hull);
+    if (reach.start >= reach.end || own.entries() * static_cast<double>(high - low) < kLeastEntriesInDeadTime * length)
+      continue;
     const bool at_hand = is_cheaper_at_hand(reader, thinning.look.role, reach);
-    if (entries * static_cast<double>(high - low) < kLeastEntriesInDeadTime * length ||
-        kLeastGainOfDeadTime * reader.entries(thinning.look.role, reach, at_hand) >
-            entries * static_cast<double>(total_time(times)) / length)
+    if (kLeastGainOfDeadTime * ScanCost(reader, thinning.look.role, reach, at_hand).of_all() >
+        own.of_all() * length_of(times) / length)
       continue;
     TimeSet dead;
     for (Scan scan(reader, thinning.look.role, {reach}, {}, at_hand ? Scan::kAtHand : Scan::kComplete);

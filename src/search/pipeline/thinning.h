@@ -12,11 +12,11 @@ void plan_thinnings(Plan& plan);
 struct Members {
   Events events;
   Looks settled;  // These would drop none of their pairs.
-  bool is_thinned = false;
+  std::vector<const Thinning*> applied;
 };
 
-// Drops the members of `role` all of whose pairs some veto would. It leaves out the thinnings that are not
-// expected to drop one for less than `worth`, in units of an entry scanned.
+// Drops the members of `role` all of whose pairs some veto would. Each that it drops is `worth` so many
+// nanoseconds, and it leaves out the thinnings that are not expected to pay.
 void thin(Members& members, size_t role, double worth);
 
 // Those of `times` in which no veto is found to drop every member of `role`. It reads none of the members,

@@ -62,6 +62,12 @@ uint64_t Spans::total() const {
 
 Spans Spans::take(const Indices& anchors) const { return {picked(first, anchors), picked(end, anchors)}; }
 
+double length_of(std::span<const Interval> times) {
+  uint64_t sum = 0;
+  for (const auto [start, end] : times) sum += time_between(start, end);
+  return static_cast<double>(sum);
+}
+
 Indices locate(std::span<const int64_t> ascending, std::span<const int64_t> keys) {
   Indices found(keys.size());
   kernels::locate(ascending, keys, found.data());

@@ -32,6 +32,9 @@ struct Spans {
   Spans take(const Indices& anchors) const;
 };
 
+// In nanoseconds, of which there may be more than 2^63.
+double length_of(std::span<const Interval> times);
+
 // For each key, the index of the first of `ascending` that is not below it. Fastest if the keys ascend too.
 Indices locate(std::span<const int64_t> ascending, std::span<const int64_t> keys);
 Spans locate(const Events& events, const Windows& windows);
