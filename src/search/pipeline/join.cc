@@ -24,6 +24,11 @@ constexpr Duration kQuickBatch = 250ms, kSlowBatch = 2s;
 // A step goes on for so many times as long as it took to get going, since the next must start anew.
 constexpr int kWorkPerStart = 4;
 
+// A step's roles pass over the same rows in turn, so it is short enough for the caches to hold those. But it
+// has more rows than its looks need beside them, and none both of a burst and of the time around that.
+constexpr double kStepNanoseconds = 700'000;
+constexpr double kLeastStepRows = 4 * kBlockRows, kRowsPerLookedAt = 4, kBurstRatio = 8;
+
 // Which member is the rarer is told by so many entries, in every so many steps.
 constexpr uint64_t kSampleEntries = 1024, kStepsPerSample = 8;
 constexpr double kLeadEntries = 1 << 20;  // One chunk of a scan can take so many.
@@ -52,11 +57,36 @@ size_t count_while(const Events& events, auto passes) {
 
 uint64_t Join::step(RowRange rows, uint64_t first_delayed) {
   began_ = Clock::now(), leeway_.reset();
+  const bool is_long = rows.end - rows.first > kBlockRows && !plan_.search().events;
+  if (!is_long) return step(rows, first_delayed, false);
+  const uint64_t end = step({rows.first, end_of_step(rows)}, first_delayed, true);
+  plan_.nanoseconds_per_row = static_cast<double>((Clock::now() - began_) / 1ns + 1) / static_cast<double>(end - rows.first + 1);
+  return end;
+}
+
+uint64_t Join::end_of_step(RowRange rows) const {
+  const Timeline::Segment& segment = reader_.segment_at(rows.first);
+  const auto index = reader_.footer(segment);
+  const std::span blocks = index->layers[0].blocks;
+  auto length = [&](size_t block) {
+    return static_cast<double>(time_between(blocks[block].first_time, blocks[block].last_time)) + 1;
+  };
+  const size_t first = (rows.first - segment.first_row) / kBlockRows;
+  const double looked_at = static_cast<double>(plan_.longest_window) / length(first) * kBlockRows;
+  const double wanted = std::max({kStepNanoseconds / plan_.nanoseconds_per_row, kLeastStepRows,
+                                  kRowsPerLookedAt * looked_at});
+  size_t end = first + 1;
+  while (end + 1 < blocks.size() && static_cast<double>((end - first) * kBlockRows) < wanted &&
+         length(end) < kBurstRatio * length(first) && length(first) < kBurstRatio * length(end))
+    ++end;
+  return end + 1 >= blocks.size() ? rows.end : std::min<uint64_t>(rows.end, segment.first_row + end * kBlockRows);
+}
+
+uint64_t Join::step(RowRange rows, uint64_t first_delayed, bool is_long) {
   // Events that look at no others go a block at a time, which is lent and stays in the processor's cache.
   const bool streams =
       !plan_.search().window && plan_.vetoes.empty() && plan_.near.empty() && plan_.classes.empty();
   const size_t most = pager_.at_once(streams ? kBlockRows / 2 : kMostPrompts, steps_++);
-  const bool is_long = rows.end - rows.first > kBlockRows && !plan_.search().events;
   std::optional<Members> delayed;
   if (is_long && plan_.search().window) delayed = delayed_first(rows);
   TimeSet times = delayed   ? times_of_partners(delayed->events, Plan::kDelayedRole)
@@ -116,15 +146,16 @@ std::optional<Members> Join::delayed_first(RowRange& rows) {
     return std::nullopt;
   const double chunks = std::max(spread * later.entries() / kLeadEntries,
                                  others / static_cast<double>(pager_.at_once(kMostPrompts, steps_)));
-  rows.end = rows.first + std::max<uint64_t>(
-                              parts_for(rows.end - rows.first, static_cast<size_t>(chunks) + 1), kBlockRows);
+  rows.end = std::min(rows.end, rows.first + std::max<uint64_t>(
+                              parts_for(rows.end - rows.first, static_cast<size_t>(chunks) + 1), kBlockRows));
 
   // The next segment is left alone, unless some prompt's window reaches it.
   TimeSet live;
   const Timeline::Segment& segment = reader_.segment_at(rows.first);
   const Nanos end = shifted(segment.stored.last_time, 1);
   Scan last(reader_, Plan::kPromptRole, {{shifted(end, -plan_.span().high - 1), end}}, rows);
-  const bool stays = plan_.span().high < kLongestTail && last.next(1).size() == 0 && last.done();
+  const bool stays = shifted(times.end, plan_.span().high) >= end && plan_.span().high < kLongestTail &&
+ last.next(1).size() == 0 && last.done();
   for (const auto [start, stop] : later_than(times_around(rows)))
     if (const Interval each{start, stays ? std::min(stop, end) : stop}; each.start < each.end)
       live.append_range(live_times(reader_, Plan::kDelayedRole, each));

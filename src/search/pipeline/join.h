@@ -20,6 +20,9 @@ class Join {
   uint64_t step(RowRange prompts, uint64_t first_delayed);
 
  private:
+  uint64_t end_of_step(RowRange rows) const;
+  // Only one that `is_long` repays any planning.
+  uint64_t step(RowRange rows, uint64_t first_delayed, bool is_long);
   Interval times_around(RowRange rows) const;
   // The times from a prompt at which delayed events are tried, where so many lie in `times`.
   std::vector<Offsets> stretches_for(size_t events, Interval times) const;

@@ -49,6 +49,8 @@ class Planner {
     const SearchSpec& search = plan_.search();
     const Offsets window = search.window.value_or(Offsets{});
     plan_.stretches = search.shifts ? search.shifts->stretches(window) : std::vector{window};
+    for (const auto [low, high] : plan_.stretches)
+      plan_.longest_window = std::max(plan_.longest_window, high - low);
     const bool needs_all =
         plan_.request.output == SearchOutput::kCutFlow || plan_.request.output == SearchOutput::kLiveTime;
     add_role("prompt", needs_all ? search.prompt : member_cut(search, Subject::kPrompt));
@@ -80,6 +82,7 @@ class Planner {
 
   Look look(size_t role, WindowEnd from, WindowEnd to, const Expression& where,
             Subject visitor = Subject::kEvent) const {
+    plan_.longest_window = std::max(plan_.longest_window, to.offset - from.offset);
     return {role, from, to, where, Condition(plan_, where, visitor)};
   }
 

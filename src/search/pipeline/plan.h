@@ -128,11 +128,14 @@ struct Plan {
 
   std::optional<LayerChooser> layer_chooser;
 
+  Nanos longest_window = 0;  // Of its pairs, with shifts that lie close, or of a look.
+
   // What the search has learnt so far. Only its speed depends on these.
   static constexpr size_t kWhereCheck = 0, kNearCheck = 1, kFirstVetoCheck = 2;
   mutable std::vector<Yield> check_yields;
   mutable std::array<std::vector<Yield>, 2> thinning_yields;
   mutable std::array<MemberShare, 2> member_shares;
+  mutable std::atomic<double> nanoseconds_per_row = 1;  // In the last step.
   mutable std::atomic<size_t> batch = 1 << 12;  // Pairs to judge at once.
 
  private:

@@ -10,9 +10,13 @@ namespace {
 using expr::Subject;
 
 constexpr double kPerMember = 5;  // What a look costs beside its scan, in nanoseconds.
-// Dead time is looked for where each stretch of it holds so many of the members' entries, and the vetoing
-// events' are so many times fewer.
+// Dead time is looked for where each stretch of it holds so many of the members' entries, and finding it costs
+// so many times less than reading them.
 constexpr double kLeastEntriesInDeadTime = 16, kLeastGainOfDeadTime = 8;
+// Where each holds so many of the veto's own entries, a few of those will do, in two slices. So many stretches
+// are tried first, and must be mostly dead.
+constexpr double kLeastEntriesToSlice = 48, kSliceEntries = 8;
+constexpr Nanos kTrialStretches = 8;
 
 bool overlap(Offsets one, Offsets other) { return one.low <= other.high && other.low <= one.high; }
 
@@ -87,13 +91,27 @@ std::vector<int64_t> doubts_of(const Tuples& members, const Thinning& thinning, 
   return counts;
 }
 
-// Any `spared` + 1 of the events drop a member whose window holds them all.
-void add_dead_times(std::span<const Nanos> events, const Thinning::Dead& dead, TimeSet& times) {
-  for (size_t first = 0; first + dead.spared < events.size(); ++first) {
-    const Interval killed{shifted(events[first + dead.spared], -dead.window.high),
-                          shifted(events[first], 1 - dead.window.low)};
-    if (killed.start < killed.end) extend(times, killed);
+// What the thinning's events in these times make dead.
+TimeSet dead_times(Reader& reader, const Thinning& thinning, TimeSet times, bool at_hand) {
+  const auto [window, spared] = thinning.dead.value();
+  TimeSet dead;
+  for (Scan scan(reader, thinning.look.role, std::move(times), {}, at_hand ? Scan::kAtHand : Scan::kComplete);
+       !scan.done();) {
+    const Events events = scan.next(kWindowChunk);
+    const std::span<const Nanos> own = events.times();
+    for (size_t first = 0; first + spared < own.size(); ++first)
+      if (const Interval killed{shifted(own[first + spared], -window.high), shifted(own[first], 1 - window.low)};
+          killed.start < killed.end)
+        extend(dead, killed);
   }
+  return dead;
+}
+
+TimeSet slices_of(Interval times, Nanos period, Nanos length) {
+  TimeSet slices;
+  for (Nanos start = times.start; start < times.end; start = shifted(start, period))
+    slices.push_back({start, shifted(start, length)});
+  return slices;
 }
 
 }  // namespace
@@ -164,14 +182,21 @@ TimeSet live_times(Reader& reader, size_t role, Interval hull) {
     if (reach.start >= reach.end || own.entries() * static_cast<double>(high - low) < kLeastEntriesInDeadTime * length)
       continue;
     const bool at_hand = is_cheaper_at_hand(reader, thinning.look.role, reach);
-    if (kLeastGainOfDeadTime * ScanCost(reader, thinning.look.role, reach, at_hand).of_all() >
-        own.of_all() * length_of(times) / length)
+    const ScanCost cost(reader, thinning.look.role, reach, at_hand);
+    const double at_stake = own.of_all() * length_of(times) / length;
+    if (kLeastGainOfDeadTime * cost.of_all() <= at_stake) {
+      times = times_without(times, dead_times(reader, thinning, {reach}, at_hand));
       continue;
-    TimeSet dead;
-    for (Scan scan(reader, thinning.look.role, {reach}, {}, at_hand ? Scan::kAtHand : Scan::kComplete);
-         !scan.done();)
-      add_dead_times(scan.next(kWindowChunk).times(), *thinning.dead, dead);
-    times = times_without(times, dead);
+    }
+    const Nanos stretch = high - low;
+    const double stretches = length_of({{reach}}) / static_cast<double>(stretch), each = cost.entries() / stretches;
+    const auto slice = static_cast<Nanos>(static_cast<double>(stretch) * kSliceEntries / std::max(each, kSliceEntries));
+    if (each < kLeastEntriesToSlice || stretches < kTrialStretches || slice == 0 ||
+        cost.of_windows(2 * stretches, slice) > at_stake + own.entries() * kPerMember)
+      continue;
+    const Interval trial{reach.start, shifted(reach.start, kTrialStretches * std::min(stretch, kMaxOffset / 2))};
+    if (2 * length_of(dead_times(reader, thinning, slices_of(trial, stretch / 2, slice), at_hand)) > length_of({{trial}}))
+      times = times_without(times, dead_times(reader, thinning, slices_of(reach, stretch / 2, slice), at_hand));
   }
   return times;
 }
