@@ -66,7 +66,7 @@ void Probes::for_each_match(Reader& reader, const Look& look, Offsets dt, const 
   for (Scan scan(reader, look.role, windows.united()); !scan.done();) {
     Events events = scan.next(kWindowChunk);
     if (events.size() == 0) continue;
-    Spans spans = locate(events, windows);
+    const Spans spans{{}, locate(events.times(), windows.start), locate(events.times(), windows.end)};
     Matches candidates;
     auto test = [&] {
       reader.pause_point();

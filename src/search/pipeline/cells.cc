@@ -106,7 +106,7 @@ std::optional<Cells> cells_in(const kernels::Walk& walk, size_t events, const Bo
 
   const Indices strays = strays_of(walk.events, events);
   Indices scratch(2 * (events + kernels::kSlack));
-  Cells cells{{}, {Indices(cube_of.size()), Indices(cube_of.size())}};
+  Cells cells{{}, Indices(cube_of.size()), Indices(cube_of.size())};
   for (Cube& cube : cubes) {
     const size_t before = cells.events.size();
     if (cube.first < cube.end) pause_point(), list_near(cube, walk, strays, scratch, cells.events);
@@ -121,7 +121,7 @@ std::optional<Cells> cells_in(const kernels::Walk& walk, size_t events, const Bo
       first += half & -uint32_t{cells.events[first + half - 1] < walk.first[anchor]};
       end += half & -uint32_t{cells.events[end + half - 1] < walk.end[anchor]};
     }
-    cells.spans.first[anchor] = first, cells.spans.end[anchor] = end;
+    cells.first[anchor] = first, cells.end[anchor] = end;
   }
   return cells;
 }
@@ -133,7 +133,8 @@ std::optional<Cells> cells_for(const kernels::Walk& walk, size_t events,
   uint64_t sum = 0;
   for (const auto [first, end] : std::views::zip(walk.first, walk.end)) sum += end - first;
   const auto tries = static_cast<double>(sum), per_event = tries / static_cast<double>(events);
-  if (tries < kLeastSpan * static_cast<double>(walk.first.size()) || per_event < kLeastTriesPerEvent)
+  if (walk.nan_is_close || tries < kLeastSpan * static_cast<double>(walk.first.size()) ||
+      per_event < kLeastTriesPerEvent)
     return std::nullopt;
   const Bounds box = usual_places(walk);
   const double extent = std::ranges::max(std::views::zip_transform(std::minus(), box.high, box.low));

@@ -10,7 +10,8 @@ namespace corrow {
 // cube gets a list of the events that come near any of its anchors.
 struct Cells {
   Indices events;  // The lists, one after another. Each ascends.
-  Spans spans;     // For each anchor, what its cube's list has of its span.
+  Indices first;   // For each anchor, what its cube's list has of its span.
+  Indices end;
 };
 
 // Nullopt unless they would pay for a walk that compares places, and has yet to start. It has so many

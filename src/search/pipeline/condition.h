@@ -18,6 +18,8 @@ struct Condition {
   struct Reach {
     expr::Subject centre;
     double radius;
+    double squared;  // The limit on the sum of squares, whose root is `radius`.
+    bool nan_is_close = false;
     std::vector<expr::Program> line;  // Of the event alone: a point and a direction. Empty for a sphere.
   };
 

@@ -1,6 +1,7 @@
 #include "search/pipeline/join.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "search/pipeline/prompt_rows.h"
 #include "search/pipeline/shifted_pairs.h"
@@ -41,16 +42,31 @@ constexpr size_t kSamplePrompts = 256, kSampleTries = 256;
 
 Interval hull_of(const Events& events) { return {events.times().front(), events.times().back() + 1}; }
 
-Indices each_repeated(size_t count, size_t times) {
-  Indices all(count * times);
-  for (size_t index = 0; index < count; ++index) std::fill_n(&all[index * times], times, index);
-  return all;
+// How many of the first pass a test, which passes no later one once it has failed.
+size_t count_while(size_t count, auto passes) {
+  return *std::ranges::partition_point(std::views::iota(size_t{0}, count), passes);
 }
 
-// How many of the first events pass a test of their row, which passes no later one once it has failed.
-size_t count_while(const Events& events, auto passes) {
-  return *std::ranges::partition_point(std::views::iota(size_t{0}, events.size()),
-                                       [&](size_t at) { return passes(events.row(at)); });
+// The delayed events at these times from each prompt. Of those at its own time, only the later ones count.
+Spans later_events(const Events& prompts, const Events& delayed, Offsets window) {
+  const kernels::Ends to{delayed.times(), prompts.times(), window.high + 1};
+  if (window.low > 0) return Spans::between({delayed.times(), prompts.times(), window.low}, to);
+  return Spans::between({{delayed.rows(), delayed.size()}, {prompts.rows(), prompts.size()}, 1}, to);
+}
+
+Spans later_events(const Events& prompts, const Events& delayed, std::span<const Offsets> stretches) {
+  Spans all;
+  Indices starts(prompts.size() + 1);
+  for (const Offsets stretch : stretches) {
+    const Spans some = later_events(prompts, delayed, stretch);
+    all.anchors.append_range(some.anchors), all.first.append_range(some.first),
+        all.end.append_range(some.end);
+  }
+  for (const uint32_t prompt : all.anchors) ++starts[prompt + 1];
+  std::partial_sum(starts.begin(), starts.end(), starts.begin());
+  Indices order(all.size());
+  for (uint32_t span = 0; span < all.size(); ++span) order[starts[all.anchors[span]]++] = span;
+  return all.take(order);
 }
 
 }  // namespace
@@ -60,7 +76,8 @@ uint64_t Join::step(RowRange rows, uint64_t first_delayed) {
   const bool is_long = rows.end - rows.first > kBlockRows && !plan_.search().events;
   if (!is_long) return step(rows, first_delayed, false);
   const uint64_t end = step({rows.first, end_of_step(rows)}, first_delayed, true);
-  plan_.nanoseconds_per_row = static_cast<double>((Clock::now() - began_) / 1ns + 1) / static_cast<double>(end - rows.first + 1);
+  plan_.nanoseconds_per_row =
+      static_cast<double>((Clock::now() - began_) / 1ns + 1) / static_cast<double>(end - rows.first + 1);
   return end;
 }
 
@@ -73,13 +90,14 @@ uint64_t Join::end_of_step(RowRange rows) const {
   };
   const size_t first = (rows.first - segment.first_row) / kBlockRows;
   const double looked_at = static_cast<double>(plan_.longest_window) / length(first) * kBlockRows;
-  const double wanted = std::max({kStepNanoseconds / plan_.nanoseconds_per_row, kLeastStepRows,
-                                  kRowsPerLookedAt * looked_at});
+  const double wanted =
+      std::max({kStepNanoseconds / plan_.nanoseconds_per_row, kLeastStepRows, kRowsPerLookedAt * looked_at});
   size_t end = first + 1;
   while (end + 1 < blocks.size() && static_cast<double>((end - first) * kBlockRows) < wanted &&
          length(end) < kBurstRatio * length(first) && length(first) < kBurstRatio * length(end))
     ++end;
-  return end + 1 >= blocks.size() ? rows.end : std::min<uint64_t>(rows.end, segment.first_row + end * kBlockRows);
+  return end + 1 >= blocks.size() ? rows.end
+                                  : std::min<uint64_t>(rows.end, segment.first_row + end * kBlockRows);
 }
 
 uint64_t Join::step(RowRange rows, uint64_t first_delayed, bool is_long) {
@@ -123,7 +141,9 @@ double Join::expected_events(size_t role, Interval times, double entries) const 
                    length = time_between(times.start, times.end) / parts;
     const Nanos start = times.start + static_cast<Nanos>(length * (parts / 2));
     const Events some =
-        Scan(reader_, role, {{start, std::min(shifted(start, std::min<uint64_t>(length, kMaxOffset) + 1), times.end)}}).next(kSampleEntries);
+        Scan(reader_, role,
+             {{start, std::min(shifted(start, std::min<uint64_t>(length, kMaxOffset) + 1), times.end)}})
+            .next(kSampleEntries);
     share.of_entries = std::min(static_cast<double>(some.size() * parts) / entries, 1.0);
   }
   return entries * share.of_entries;
@@ -142,12 +162,14 @@ std::optional<Members> Join::delayed_first(RowRange& rows) {
   const ScanCost prompts(reader_, Plan::kPromptRole, times), later(reader_, Plan::kDelayedRole, times);
   const double own = expected_events(Plan::kPromptRole, times, prompts.entries()),
                others = spread * expected_events(Plan::kDelayedRole, times, later.entries());
-  if (spread * later.of_all() + cost_of_partners(prompts, others) >= prompts.of_all() + spread * cost_of_partners(later, own))
+  if (spread * later.of_all() + cost_of_partners(prompts, others) >=
+      prompts.of_all() + spread * cost_of_partners(later, own))
     return std::nullopt;
   const double chunks = std::max(spread * later.entries() / kLeadEntries,
                                  others / static_cast<double>(pager_.at_once(kMostPrompts, steps_)));
-  rows.end = std::min(rows.end, rows.first + std::max<uint64_t>(
-                              parts_for(rows.end - rows.first, static_cast<size_t>(chunks) + 1), kBlockRows));
+  rows.end = std::min(rows.end, rows.first + std::max<uint64_t>(parts_for(rows.end - rows.first,
+                                                                          static_cast<size_t>(chunks) + 1),
+                                                                kBlockRows));
 
   // The next segment is left alone, unless some prompt's window reaches it.
   TimeSet live;
@@ -155,11 +177,12 @@ std::optional<Members> Join::delayed_first(RowRange& rows) {
   const Nanos end = shifted(segment.stored.last_time, 1);
   Scan last(reader_, Plan::kPromptRole, {{shifted(end, -plan_.span().high - 1), end}}, rows);
   const bool stays = shifted(times.end, plan_.span().high) >= end && plan_.span().high < kLongestTail &&
- last.next(1).size() == 0 && last.done();
+                     last.next(1).size() == 0 && last.done();
   for (const auto [start, stop] : later_than(times_around(rows)))
     if (const Interval each{start, stays ? std::min(stop, end) : stop}; each.start < each.end)
       live.append_range(live_times(reader_, Plan::kDelayedRole, each));
-  Scan scan(reader_, Plan::kDelayedRole, std::move(live), {rows.first, stays ? segment.first_row + segment.rows : UINT64_MAX});
+  Scan scan(reader_, Plan::kDelayedRole, std::move(live),
+            {rows.first, stays ? segment.first_row + segment.rows : UINT64_MAX});
   Members delayed{scan.next(kWindowChunk)};
   if (!scan.done()) return std::nullopt;
   thin_lead(delayed, Plan::kDelayedRole);
@@ -177,7 +200,8 @@ void Join::thin_lead(Members& members, size_t role) const {
   if (members.events.size() == 0 || plan_.thinnings[role].empty()) return;
   const ScanCost partners(reader_, 1 - role, hull_of(members.events));
   const auto count = static_cast<double>(members.events.size());
-  thin(members, role, (cost_of_partners(partners, count) - cost_of_partners(partners, count / 2)) / (count / 2));
+  thin(members, role,
+       (cost_of_partners(partners, count) - cost_of_partners(partners, count / 2)) / (count / 2));
 }
 
 std::vector<Offsets> Join::stretches_for(size_t events, Interval times) const {
@@ -206,6 +230,12 @@ TimeSet Join::times_of_partners(const Events& members, size_t role) const {
   return united(std::move(times));
 }
 
+size_t Join::count_wanted(const Events& prompts, uint64_t delayed) const {
+  auto is_wanted = [&](size_t at) { return pager_.wants(prompts.row(at), delayed); };
+  return prompts.size() == 0 || is_wanted(prompts.size() - 1) ? prompts.size()
+                                                              : count_while(prompts.size(), is_wanted);
+}
+
 void Join::take_singles(const Events& singles) {
   for (size_t first = 0; first < singles.size() && pager_.wants(singles.row(first));) {
     if (is_out_of_time()) return pager_.end_before(singles.row(first));
@@ -221,8 +251,7 @@ void Join::pair_up(Members prompts, uint64_t first_delayed) {
   Scan scan(reader_, Plan::kDelayedRole, times_of_partners(prompts.events, Plan::kPromptRole),
             {first_delayed});
   for (size_t turn = 0; !scan.done();) {
-    const size_t wanted =
-        count_while(prompts.events, [&](uint64_t row) { return pager_.wants(row, scan.row()); });
+    const size_t wanted = count_wanted(prompts.events, scan.row());
     if (wanted == 0 || shifted(prompts.events.times()[wanted - 1], plan_.span().high) < scan.time()) return;
     if (wanted < prompts.events.size()) prompts.events = prompts.events.part(0, wanted);
     Members delayed{scan.next(pager_.at_once(kWindowChunk, steps_ + turn + 2))};
@@ -232,117 +261,93 @@ void Join::pair_up(Members prompts, uint64_t first_delayed) {
 
 void Join::pair_up(Members& prompts, Members& delayed, bool at_first) {
   const std::vector<Offsets> stretches = stretches_for(delayed.events.size(), hull_of(delayed.events));
-  const Offsets span = plan_.span();
-  Spans spans = later_events(prompts.events, delayed.events, {&span, 1});
-  if (const uint64_t before = prompts.events.size() + delayed.events.size(); true) {
-    const SearchSpec& search = plan_.search();
-    const double windows = search.shifts ? static_cast<double>(search.shifts->all().size()) : 1;
-    thin_crowd(prompts, delayed, spans,
-               windows * static_cast<double>(search.window->high - search.window->low + 1) /
-                   static_cast<double>(span.high - span.low + 1));
-    if (prompts.events.size() + delayed.events.size() < before)
-      spans = later_events(prompts.events, delayed.events, {&span, 1});
-  }
+  Spans spans = later_events(prompts.events, delayed.events, plan_.span());
+  if (thin_crowd(prompts, delayed, spans)) spans = later_events(prompts.events, delayed.events, plan_.span());
   Looks settled = prompts.settled;
   settled.insert(settled.end(), delayed.settled.begin(), delayed.settled.end());
 
-  const Indices open =
-      indices_where(spans.size(), [&](uint32_t at) { return spans.first[at] < spans.end[at]; });
-  for (size_t first = 0, end = 0; first < open.size(); first = end) {
-    const uint64_t row = prompts.events.row(open[first]);
+  if (stretches.size() == 1 && spans.size() * delayed.events.size() <= kMostTriesAtOnce)
+    return match(prompts.events, delayed.events, std::move(spans), settled, at_first);
+  for (size_t first = 0, end = 0; first < spans.size(); first = end) {
+    const uint64_t row = prompts.events.row(spans.anchors[first]);
     if (at_first && is_out_of_time()) pager_.end_before(row);
     if (!pager_.wants(row)) return;
-    const size_t last = std::min(open.size(), first + kMostWindows / stretches.size() + 1);
-    for (uint64_t tries = 0; end < last && tries < kMostTriesAtOnce;) tries += spans.length(open[end++]);
-    const Indices some(&open[first], open.data() + end);
-    const Events group = prompts.events.take(some);
-    if (stretches.size() == 1)
-      match(group, delayed.events, spans.take(some), settled, at_first);
-    else
-      match(group.take(each_repeated(some.size(), stretches.size())), delayed.events,
-            later_events(group, delayed.events, stretches), settled, at_first);
+    const size_t last = std::min(spans.size(), first + kMostWindows / stretches.size() + 1);
+    for (uint64_t tries = 0; end < last && tries < kMostTriesAtOnce;) tries += spans.length(end++);
+    auto part = [&](const Indices& all) { return Indices(all.data() + first, all.data() + end); };
+    if (stretches.size() == 1) {
+      match(prompts.events, delayed.events, {part(spans.anchors), part(spans.first), part(spans.end)},
+            settled, at_first);
+    } else {
+      const Events group = prompts.events.take(part(spans.anchors));
+      match(group, delayed.events, later_events(group, delayed.events, stretches), settled, at_first);
+    }
   }
 }
 
-// Each try in the spans lies in about `share` windows.
-void Join::thin_crowd(Members& prompts, Members& delayed, const Spans& spans, double share) const {
-  auto is_open = [&](const Members& members, size_t role) {
-    return members.applied.size() < plan_.thinnings[role].size();
-  };
-  if (!is_open(prompts, Plan::kPromptRole) && !is_open(delayed, Plan::kDelayedRole)) return;
-  double pairs = share * static_cast<double>(spans.total());
-  auto is_crowded = [&](const Members& members) {
-    return pairs > kPairsWorthThinning * static_cast<double>(members.events.size());
-  };
-  if (!is_crowded(prompts) && !is_crowded(delayed)) return;
-
+double Join::matching_share(const Events& prompts, const Events& delayed, const Spans& spans) const {
   Indices chosen;
   for (size_t at = 0; at < spans.size(); at += spans.size() / kSamplePrompts + 1) chosen.push_back(at);
   Spans sample = spans.take(chosen);
-  std::vector<int64_t> counts(chosen.size());
   for (const auto [first, end] : std::views::zip(sample.first, sample.end))
     first = std::max(first, end - std::min<uint32_t>(end, kSampleTries));
-  Matcher(Tuples(Subject::kPrompt, prompts.events.take(chosen)), delayed.events, sample, plan_.pair_condition,
-          Matcher::kJoin)
-      .count(INT64_MAX, counts);
-  pairs *= static_cast<double>(std::reduce(counts.begin(), counts.end()) + 1) /
-           static_cast<double>(sample.total() + 1);
+  const uint64_t tries = sample.total();
+  Matcher matcher(Tuples(Subject::kPrompt, prompts), delayed, std::move(sample), plan_.pair_condition,
+                  Matcher::kJoin);
+  return static_cast<double>(matcher.count_all() + 1) / static_cast<double>(tries + 1);
+}
 
-  const size_t fewer = delayed.events.size() < prompts.events.size();
+bool Join::thin_crowd(Members& prompts, Members& delayed, const Spans& spans) const {
+  const std::array members{&prompts, &delayed};
+  auto is_open = [&](size_t role) { return members[role]->applied.size() < plan_.thinnings[role].size(); };
+  if (!is_open(Plan::kPromptRole) && !is_open(Plan::kDelayedRole)) return false;
+  const SearchSpec& search = plan_.search();
+  const double windows = search.shifts ? static_cast<double>(search.shifts->all().size()) : 1;
+  double pairs = static_cast<double>(spans.total()) * windows *
+                 static_cast<double>(search.window->high - search.window->low + 1) /
+                 static_cast<double>(plan_.span().high - plan_.span().low + 1);
+  auto size_of = [&](size_t role) { return static_cast<double>(members[role]->events.size()); };
+  auto pays = [&](size_t role) { return is_open(role) && pairs > kPairsWorthThinning * size_of(role); };
+  if (!pays(Plan::kPromptRole) && !pays(Plan::kDelayedRole)) return false;
+  pairs *= matching_share(prompts.events, delayed.events, spans);
+
+  const double all = pairs;
+  const size_t fewer = size_of(Plan::kDelayedRole) < size_of(Plan::kPromptRole);
   for (const size_t role : {fewer, 1 - fewer}) {
-    Members& members = role == Plan::kPromptRole ? prompts : delayed;
-    if (!is_open(members, role) || !is_crowded(members)) continue;
-    const auto before = static_cast<double>(members.events.size());
-    thin(members, role, INFINITY);
-    pairs *= static_cast<double>(members.events.size()) / before;
+    if (!pays(role)) continue;
+    const double before = size_of(role);
+    thin(*members[role], role, INFINITY);
+    if (size_of(role) < before) pairs *= size_of(role) / before;
   }
+  return pairs < all;
 }
 
-Spans Join::later_events(const Events& prompts, const Events& delayed,
-                         std::span<const Offsets> stretches) const {
-  Spans spans = locate(delayed, Windows::of(prompts.times(), stretches));
-  if (stretches[0].low > 0) return spans;
-  // Of the events at a prompt's own time, only those after it in event order count.
-  const Indices after = locate({delayed.rows(), delayed.size()}, {prompts.rows(), prompts.size()});
-  for (size_t prompt = 0; prompt < after.size(); ++prompt)
-    spans.first[prompt * stretches.size()] =
-        after[prompt] +
-        (after[prompt] < delayed.size() && delayed.rows()[after[prompt]] == prompts.rows()[prompt]);
-  return spans;
-}
-
-void Join::match(const Events& anchors, const Events& delayed, Spans spans, const Looks& settled,
+void Join::match(const Events& events, const Events& delayed, Spans spans, const Looks& settled,
                  bool at_first) {
-  const Tuples prompts(Subject::kPrompt, anchors);
-  const Condition& condition = plan_.pair_condition;
-  if (judge_.only_counts(settled)) {
-    std::vector<int64_t> counts(anchors.size());
-    if (condition.program)
-      Matcher(prompts, delayed, spans, condition, Matcher::kJoin).count(INT64_MAX, counts);
-    judge_.take_count(condition.program ? std::reduce(counts.begin(), counts.end()) : spans.total());
-  } else {
-    for (Matcher matcher(prompts, delayed, spans, condition, Matcher::kJoin); !matcher.done();) {
-      const Matches matches = matcher.next(batch());
-      if (matches.size() > 0) {
-        judge(joined(prompts, delayed, matches, Subject::kDelayed), settled);
-        if (!pager_.wants(anchors.row(matches.anchors.back()), delayed.row(matches.events.back()))) break;
-      }
-      if (matcher.done()) break;
-      if (at_first && is_out_of_time()) pager_.end_before(anchors.row(matcher.anchor()) + 1);
-      spans.first.resize(count_while(anchors, [&](uint64_t row) { return pager_.wants(row); }));
-      matcher.stop_at(spans.size());
+  const Tuples prompts(Subject::kPrompt, events);
+  const bool is_flow = plan_.request.output == SearchOutput::kCutFlow;
+  Spans in_window = is_flow ? spans : Spans();
+  Matcher matcher(prompts, delayed, std::move(spans), plan_.pair_condition, Matcher::kJoin);
+  if (judge_.only_counts(settled)) judge_.take_count(matcher.count_all());
+  while (!matcher.done()) {
+    if (const Matches matches = matcher.next(batch()); matches.size() > 0) {
+      judge(joined(prompts, delayed, matches, Subject::kDelayed), settled);
+      if (!pager_.wants(events.row(matches.anchors.back()), delayed.row(matches.events.back()))) break;
     }
+    if (matcher.done()) break;
+    if (at_first && is_out_of_time()) pager_.end_before(events.row(matcher.anchor()) + 1);
+    matcher.stop_at(count_wanted(events, 0));
   }
   got_going();
-  if (plan_.request.output == SearchOutput::kCutFlow)
-    pager_.page.count(window_step_key(plan_.search()), pairs_in_window(anchors, delayed, spans));
+  if (!is_flow) return;
+  in_window = in_window.take(all_below(std::ranges::lower_bound(in_window.anchors, count_wanted(events, 0)) -
+                                       in_window.anchors.begin()));
+  pager_.page.count(window_step_key(plan_.search()), pairs_in_window(events, delayed, in_window));
 }
 
 size_t Join::batch() {
-  const SearchSpec& search = plan_.search();
-  const size_t shifts =
-      search.shifts ? search.shifts->most_within(search.window->high - search.window->low) : 1;
-  return parts_for(pager_.at_once(std::max<size_t>(plan_.batch, kSmallestBatch), batches_++), shifts);
+  return parts_for(pager_.at_once(std::max<size_t>(plan_.batch, kSmallestBatch), batches_++),
+                   plan_.most_shifts_of_pair);
 }
 
 void Join::judge(Tuples pairs, const Looks& settled) {

@@ -34,14 +34,17 @@ class Join {
   double cost_of_partners(const ScanCost& partners, double members) const;
   void thin_lead(Members& members, size_t role) const;
 
+  // How many of the first prompts the pager wants with a delayed event from this row on.
+  size_t count_wanted(const Events& prompts, uint64_t delayed) const;
   void take_singles(const Events& singles);
   void pair_up(Members prompts, uint64_t first_delayed);
   // The page may run out of time only `at_first`, in the first chunk that these prompts meet.
   void pair_up(Members& prompts, Members& delayed, bool at_first);
-  void thin_crowd(Members& prompts, Members& delayed, const Spans& spans, double share) const;
-  Spans later_events(const Events& prompts, const Events& delayed, std::span<const Offsets> stretches) const;
-  // Each prompt is an anchor once for each of its spans.
-  void match(const Events& anchors, const Events& delayed, Spans spans, const Looks& settled, bool at_first);
+  // Of the events in the spans, by a sample.
+  double matching_share(const Events& prompts, const Events& delayed, const Spans& spans) const;
+  // Thins those of the members that have many pairs each. Returns whether it dropped any.
+  bool thin_crowd(Members& prompts, Members& delayed, const Spans& spans) const;
+  void match(const Events& events, const Events& delayed, Spans spans, const Looks& settled, bool at_first);
 
   size_t batch();
   void judge(Tuples pairs, const Looks& settled);

@@ -20,49 +20,89 @@ constexpr hn::Rebind<uint32_t, decltype(kReals)> kIndices;
 using Reals = hn::Vec<decltype(kReals)>;
 
 // Halves the range of every key in step, so that the processor overlaps their cache misses.
-void bisect_all(const int64_t* values, size_t first, size_t end, std::span<const int64_t> keys,
-                uint32_t* out) {
-  std::fill_n(out, keys.size(), first);
-  for (size_t length = end - first; length > 0; length /= 2) {
+void bisect_all(std::span<const int64_t> values, std::span<const int64_t> keys, uint32_t* out) {
+  std::fill_n(out, keys.size(), 0);
+  for (size_t length = values.size(); length > 0; length /= 2) {
     const size_t half = length - length / 2;
     for (size_t i = 0; i < keys.size(); ++i) out[i] += half & -size_t{values[out[i] + half - 1] < keys[i]};
   }
 }
 
-// A vector of keys counts the values below each of them as they go by, with no branch for each key to
-// mispredict. Keys that lie far apart are found by bisection.
-void locate(std::span<const int64_t> ascending, std::span<const int64_t> keys, uint32_t* out) {
-  constexpr size_t kRound = 8, kSparse = 24, kFar = 256;
-  const int64_t* values = ascending.data();
-  const size_t size = ascending.size();
-  if (size > keys.size() * kSparse) return bisect_all(values, 0, size, keys, out);
-  size_t at = 0;
-  for (size_t first = 0; first < keys.size(); first += hn::Lanes(kWholes)) {
-    const size_t count = std::min(hn::Lanes(kWholes), keys.size() - first);
-    const auto key = hn::LoadNOr(hn::Set(kWholes, keys[first]), kWholes, &keys[first], count);
-    auto above = [&](size_t index) HWY_ATTR { return key > hn::Set(kWholes, values[index]); };
-    for (size_t leap = kRound; at > 0 && !hn::AllTrue(kWholes, above(at - 1)); leap *= 2)
-      at -= std::min(at, leap);
+using Wholes = hn::Vec<decltype(kWholes)>;
+constexpr size_t kSparseKeys = 24;  // With more values than this for each key, all are found by bisection.
+
+// Goes through ascending values with keys that nearly ascend. A vector of keys counts the values below each
+// of them as they go by, with no branch for each key to mispredict. Keys that lie far apart are bisected.
+class Merger {
+ public:
+  explicit Merger(std::span<const int64_t> ascending) : values_(ascending.data()), size_(ascending.size()) {}
+
+  HWY_INLINE Wholes find(Wholes key) {
+    constexpr size_t kRound = 8, kFar = 256;
+    auto above = [&](size_t index) HWY_ATTR { return key > hn::Set(kWholes, values_[index]); };
     auto any_above = [&](size_t index)
-                         HWY_ATTR { return index < size && !hn::AllFalse(kWholes, above(index)); };
-    if (size_t far = kFar; any_above(at + far)) {
-      while (any_above(at + far)) far *= 4;
-      bisect_all(values, at, std::min(at + far, size), keys.subspan(first, count), out + first);
-    } else {
-      auto below = hn::Set(kWholes, at);
-      auto count_in = [&](size_t index) HWY_ATTR {
-        below = hn::MaskedAddOr(below, above(index), below, hn::Set(kWholes, 1));
-      };
-      for (; at + kRound <= size && any_above(at); at += kRound) {
-        HWY_UNROLL(8)
-        for (size_t i = 0; i < kRound; ++i) count_in(at + i);
+                         HWY_ATTR { return index < size_ && !hn::AllFalse(kWholes, above(index)); };
+    for (size_t leap = kRound; at_ > 0 && !hn::AllTrue(kWholes, above(at_ - 1)); leap *= 2)
+      at_ -= std::min(at_, leap);
+    Wholes below = hn::Set(kWholes, at_);
+    if (!any_above(at_)) return below;
+    auto add_where = [&](auto mask, size_t count)
+                         HWY_ATTR { below = hn::MaskedAddOr(below, mask, below, hn::Set(kWholes, count)); };
+    if (size_t far = kFar; any_above(at_ + far)) {
+      while (any_above(at_ + far)) far *= 4;
+      for (size_t length = std::min(far, size_ - at_); length > 0; length /= 2) {
+        const size_t half = length - length / 2;
+        add_where(key > hn::GatherIndex(kWholes, values_ + half - 1, below), half);
       }
-      for (; any_above(at); ++at) count_in(at);
-      hn::StoreN(hn::TruncateTo(kIndices, hn::BitCast(hn::RebindToUnsigned<decltype(kWholes)>(), below)),
-                 kIndices, out + first, count);
+    } else {
+      size_t at = at_;
+      for (; at + kRound <= size_ && any_above(at); at += kRound) {
+        HWY_UNROLL(8)
+        for (size_t i = 0; i < kRound; ++i) add_where(above(at + i), 1);
+      }
+      for (; any_above(at); ++at) add_where(above(at), 1);
     }
-    at = out[first + count - 1];
+    at_ = hn::GetLane(hn::Reverse(kWholes, below));
+    return below;
   }
+
+ private:
+  const int64_t* values_;
+  size_t size_;
+  size_t at_ = 0;
+};
+
+// Beyond the end, the last is repeated.
+HWY_INLINE Wholes load_from(std::span<const int64_t> all, size_t first) {
+  return hn::LoadNOr(hn::Set(kWholes, all.back()), kWholes, &all[first], all.size() - first);
+}
+
+HWY_INLINE auto narrowed(Wholes indices) {
+  return hn::TruncateTo(kIndices, hn::BitCast(hn::RebindToUnsigned<decltype(kWholes)>(), indices));
+}
+
+void locate(std::span<const int64_t> ascending, std::span<const int64_t> keys, uint32_t* out) {
+  if (ascending.size() > keys.size() * kSparseKeys) return bisect_all(ascending, keys, out);
+  Merger merger(ascending);
+  for (size_t at = 0; at < keys.size(); at += hn::Lanes(kWholes))
+    hn::StoreN(narrowed(merger.find(load_from(keys, at))), kIndices, out + at, keys.size() - at);
+}
+
+size_t find_spans(const Ends& from, const Ends& to, uint32_t* anchors, uint32_t* first, uint32_t* end) {
+  Merger starts(from.ascending), ends(to.ascending);
+  const std::span<const int64_t> lows = from.keys, highs = to.keys;
+  const Wholes low = hn::Set(kWholes, from.offset), high = hn::Set(kWholes, to.offset);
+  size_t found = 0;
+  for (size_t at = 0; at < lows.size(); at += hn::Lanes(kWholes)) {
+    const auto start = narrowed(starts.find(hn::SaturatedAdd(load_from(lows, at), low))),
+               stop = narrowed(ends.find(hn::SaturatedAdd(load_from(highs, at), high)));
+    const auto open = hn::And(start < stop, hn::FirstN(kIndices, lows.size() - at));
+    hn::StoreU(hn::Compress(hn::Iota(kIndices, at), open), kIndices, anchors + found);
+    hn::StoreU(hn::Compress(start, open), kIndices, first + found);
+    hn::StoreU(hn::Compress(stop, open), kIndices, end + found);
+    found += hn::CountTrue(kIndices, open);
+  }
+  return found;
 }
 
 void shift_all(std::span<const int64_t> times, int64_t offset, int64_t* out) {
@@ -96,6 +136,7 @@ size_t walk_on(Walk& walk, size_t enough, size_t most, uint32_t* anchors_out, ui
   // Wider than any rounding or underflow, so that few lines need the roots.
   const Reals wide = hn::Set(kReals, std::max(walk.squared, 1e-100) * (1 + 1e-9)),
               tiny = hn::Set(kReals, 1e-300);
+  const bool nan_is_close = walk.nan_is_close;
   size_t anchor = walk.anchor, found = 0;
   for (size_t tried = 0; anchor < walk.first.size() && tried < kMostTried; ++anchor) {
     auto own = [&](const int64_t* all) HWY_ATTR { return hn::Set(kWholes, all ? all[anchor] : 0); };
@@ -115,7 +156,8 @@ size_t walk_on(Walk& walk, size_t enough, size_t most, uint32_t* anchors_out, ui
         const Reals dx = x - its(events.at[0]), dy = y - its(events.at[1]), dz = z - its(events.at[2]);
         auto close = hn::RebindMask(kReals, open);
         if constexpr (kShape == kSphere) {
-          close = hn::MaskedLe(close, squared(dx, dy, dz), limit);
+          const Reals apart = squared(dx, dy, dz);
+          close = nan_is_close ? hn::AndNot(apart > limit, close) : hn::MaskedLe(close, apart, limit);
           if (is_long && hn::AllFalse(kReals, close)) continue;
         } else {
           const Reals ux = its(events.along[0]), uy = its(events.along[1]), uz = its(events.along[2]);
@@ -170,6 +212,7 @@ HWY_AFTER_NAMESPACE();
 namespace corrow::kernels {
 
 HWY_EXPORT(locate);
+HWY_EXPORT(find_spans);
 HWY_EXPORT(shift_all);
 HWY_EXPORT(extremes);
 HWY_EXPORT(find_matches);
@@ -177,6 +220,10 @@ HWY_EXPORT(count_matches);
 
 void locate(std::span<const int64_t> ascending, std::span<const int64_t> keys, uint32_t* out) {
   HWY_DYNAMIC_DISPATCH(locate)(ascending, keys, out);
+}
+
+size_t find_spans(const Ends& from, const Ends& to, uint32_t* anchors, uint32_t* first, uint32_t* end) {
+  return HWY_DYNAMIC_DISPATCH(find_spans)(from, to, anchors, first, end);
 }
 
 void shift_all(std::span<const int64_t> times, int64_t offset, int64_t* out) {

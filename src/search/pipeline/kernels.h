@@ -14,6 +14,16 @@ inline constexpr size_t kSlack = 64;
 // ascend.
 void locate(std::span<const int64_t> ascending, std::span<const int64_t> keys, uint32_t* out);
 
+// One end of some anchors' spans: the first of `ascending` that is not below a key, shifted() by the offset.
+struct Ends {
+  std::span<const int64_t> ascending;
+  std::span<const int64_t> keys;
+  int64_t offset = 0;
+};
+
+// Writes each anchor whose span is not empty, with its ends, and returns their number.
+size_t find_spans(const Ends& from, const Ends& to, uint32_t* anchors, uint32_t* first, uint32_t* end);
+
 // shifted() of each.
 void shift_all(std::span<const int64_t> times, int64_t offset, int64_t* out);
 
@@ -38,10 +48,11 @@ struct Walk {
   Points anchors;
   Points events;
   double radius = 0;
-  double squared = 0;  // The largest float64 whose square root is at most `radius`.
+  double squared = 0;  // A sphere goes by this limit on the sum of squares, whose root is `radius`.
   std::span<uint32_t> first;
   std::span<const uint32_t> end;
   size_t anchor = 0;
+  bool nan_is_close = false;  // Of a sphere.
 
   bool done() const { return anchor >= first.size(); }
 };

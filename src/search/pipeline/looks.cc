@@ -20,7 +20,8 @@ Interval hull_of(const Tuples& anchors, const Looks& looks) {
   return hull;
 }
 
-TimeSet either_of(const TimeSet& some, const TimeSet& others) {
+TimeSet either_of(const TimeSet& some, TimeSet others) {
+  if (some.empty()) return others;
   TimeSet merged, all;
   std::ranges::merge(some, others, std::back_inserter(merged), {}, &Interval::start, &Interval::start);
   for (const Interval& each : merged) extend(all, each);
@@ -42,28 +43,27 @@ void for_each_chunk(const Tuples& anchors, const Looks& looks, VisitChunk visit,
   if (hull.start >= hull.end) return;
   Reader& reader = reader_of(anchors);
   const size_t role = looks.front()->role;
-  std::vector<Windows> windows;
-  auto windows_of = [&](size_t look) -> const Windows& {
-    if (look == windows.size()) windows.push_back(Windows::of(anchors, looks[look]->from, looks[look]->to));
-    return windows[look];
-  };
   TimeSet times{hull};
   if (is_worth_seeking(reader, role, hull, anchors.size(), at_hand)) {
-    times = windows_of(0).united();
-    for (size_t look = 1; look < looks.size(); ++look) times = either_of(times, windows_of(look).united());
+    times.clear();
+    for (const Look* look : looks)
+      times = either_of(times, Windows::of(anchors, look->from, look->to).united());
   }
   for (Scan scan(reader, role, std::move(times), {}, at_hand ? Scan::kAtHand : Scan::kComplete);
        !scan.done();) {
     const Events events = scan.next(std::min(kWindowChunk, room_for_look(reader.held_events())));
-    for (size_t look = 0; look < looks.size() && events.size() > 0; ++look)
-      if (!visit(*looks[look], events, locate(events, windows_of(look)))) return;
+    if (events.size() == 0) continue;
+    for (const Look* look : looks)
+      if (Spans spans = Spans::of(anchors, events, look->from, look->to);
+          spans.size() > 0 && !visit(*look, events, std::move(spans)))
+        return;
   }
 }
 
 void for_each_match(const Tuples& anchors, const Look& look,
                     absl::FunctionRef<void(const Events&, const Matches&)> visit) {
-  for_each_chunk(anchors, {&look}, [&](const Look&, const Events& events, const Spans& spans) {
-    for (Matcher matcher(anchors, events, spans, look.condition); !matcher.done();)
+  for_each_chunk(anchors, {&look}, [&](const Look&, const Events& events, Spans spans) {
+    for (Matcher matcher(anchors, events, std::move(spans), look.condition); !matcher.done();)
       if (const Matches matches = matcher.next(kMatchBatch); matches.size() > 0) visit(events, matches);
     return true;
   });
@@ -71,12 +71,12 @@ void for_each_match(const Tuples& anchors, const Look& look,
 
 std::vector<int64_t> count_matches(const Tuples& anchors, const Looks& looks, int64_t enough, bool at_hand) {
   std::vector<int64_t> counts(anchors.size());
-  auto add = [&](const Look& look, const Events& events, Spans spans) {
-    for (size_t at = 0; at < counts.size(); ++at) spans.end[at] *= counts[at] < enough;
-    Matcher(anchors, events, spans, look.condition).count(enough, counts);
+  auto add = [&, is_first = true](const Look& look, const Events& events, Spans spans) mutable {
+    if (!std::exchange(is_first, false)) spans.drop_counted(counts, enough);
+    Matcher(anchors, events, std::move(spans), look.condition).count(enough, counts);
     return std::ranges::any_of(counts, [&](int64_t count) { return count < enough; });
   };
-  for_each_chunk(anchors, looks, add, at_hand);
+  for_each_chunk(anchors, looks, std::ref(add), at_hand);
   return counts;
 }
 

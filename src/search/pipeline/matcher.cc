@@ -1,7 +1,7 @@
 #include "search/pipeline/matcher.h"
 
 #include <algorithm>
-#include <cstring>
+#include <numeric>
 
 #include "search/pipeline/cells.h"
 
@@ -12,15 +12,14 @@ constexpr size_t kMatchesAtOnce = 1 << 13;
 
 }  // namespace
 
-Matcher::Matcher(const Tuples& anchors, const Events& events, const Spans& spans, const Condition& condition,
+Matcher::Matcher(const Tuples& anchors, const Events& events, Spans spans, const Condition& condition,
                  Purpose purpose)
     : condition_(condition),
       rest_(purpose == kLook && !condition.rest.passes_all() ? &condition.rest : nullptr),
-      anchor_of_(indices_where(spans.size(), [&](uint32_t at) { return spans.first[at] < spans.end[at]; })),
-      anchors_(anchor_of_.size() == anchors.size() ? anchors : anchors.take(anchor_of_)),
-      events_(events),
-      spans_(spans.take(anchor_of_)) {
-  if (anchor_of_.empty()) return;
+      spans_(std::move(spans)),
+      anchors_(anchors.take(spans_.anchors)),
+      events_(events) {
+  if (spans_.size() == 0) return;
   if (purpose == kLook || condition.reach || condition.same) leave_out_idle_events();
   walk_.first = spans_.first, walk_.end = spans_.end;
   fetch_columns(purpose);
@@ -28,7 +27,7 @@ Matcher::Matcher(const Tuples& anchors, const Events& events, const Spans& spans
 }
 
 void Matcher::leave_out_idle_events() {
-  if (spans_.total() >= events_.size()) return;
+  if (2 * spans_.total() >= events_.size()) return;
   // First how far the spans reach that start at each event, and then how many events are kept before it.
   Indices marks(events_.size() + 1);
   for (const auto [first, end] : std::views::zip(spans_.first, spans_.end))
@@ -42,12 +41,12 @@ void Matcher::leave_out_idle_events() {
   }
   event_of_.resize(kept);
   events_ = events_.take(event_of_);
-  spans_ = {picked(marks, spans_.first), picked(marks, spans_.end)};
+  spans_.first = picked(marks, spans_.first), spans_.end = picked(marks, spans_.end);
 }
 
 void Matcher::fetch_columns(Purpose purpose) {
   if (const auto& reach = condition_.reach) {
-    walk_.radius = reach->radius, walk_.squared = largest_square_within(reach->radius);
+    walk_.radius = reach->radius, walk_.squared = reach->squared, walk_.nan_is_close = reach->nan_is_close;
     walk_.anchors.at = anchors_[reach->centre].positions();
     if (reach->line.empty()) walk_.events.at = events_.positions();
     const Tuples lines(condition_.visitor, events_);
@@ -72,7 +71,7 @@ void Matcher::sort_into_cells() {
   std::optional<Cells> cells = cells_for(walk_, events_.size(), [&] { events_.reader().pause_point(); });
   if (!cells) return;
   by_cell_ = std::move(cells->events);
-  spans_ = std::move(cells->spans);
+  spans_.first = std::move(cells->first), spans_.end = std::move(cells->end);
   walk_.first = spans_.first, walk_.end = spans_.end;
   auto arrange = [&]<class T>(const T*& column) {
     if (!column) return;
@@ -85,7 +84,7 @@ void Matcher::sort_into_cells() {
 }
 
 void Matcher::stop_at(size_t anchor) {
-  const size_t count = std::ranges::lower_bound(anchor_of_, anchor) - anchor_of_.begin();
+  const size_t count = std::ranges::lower_bound(spans_.anchors, anchor) - spans_.anchors.begin();
   walk_.first = walk_.first.first(std::min(count, walk_.first.size()));
 }
 
@@ -99,16 +98,27 @@ Matches Matcher::next(size_t most, size_t enough) {
   if (!by_cell_.empty()) found.events = picked(by_cell_, found.events);
   if (rest_ && count > 0)
     found = found.take(joined(anchors_, events_, found, condition_.visitor).select(*rest_));
-  for (uint32_t& anchor : found.anchors) anchor = anchor_of_[anchor];
+  for (uint32_t& anchor : found.anchors) anchor = spans_.anchors[anchor];
   if (!event_of_.empty()) found.events = picked(event_of_, found.events);
   return found;
 }
 
+int64_t Matcher::count_all() {
+  if (!condition_.reach && !condition_.same) return walk_.anchor = spans_.size(), spans_.total();
+  const std::vector<int64_t> counts = walk_and_count(INT64_MAX);
+  return std::reduce(counts.begin(), counts.end());
+}
+
+std::vector<int64_t> Matcher::walk_and_count(int64_t enough) {
+  std::vector<int64_t> counts(spans_.size());
+  for (; !done(); events_.reader().pause_point()) kernels::count_matches(walk_, enough, counts.data());
+  return counts;
+}
+
 void Matcher::count(int64_t enough, std::span<int64_t> counts, std::span<uint32_t> witnesses) {
   if (!rest_ && witnesses.empty()) {
-    std::vector<int64_t> own(anchor_of_.size());
-    for (; !done(); events_.reader().pause_point()) kernels::count_matches(walk_, enough, own.data());
-    for (size_t at = 0; at < own.size(); ++at) counts[anchor_of_[at]] += own[at];
+    const std::vector<int64_t> own = walk_and_count(enough);
+    for (size_t at = 0; at < own.size(); ++at) counts[spans_.anchors[at]] += own[at];
     return;
   }
   // An anchor's first few events may settle it, so the rest is tried in rounds of growing length.
@@ -119,7 +129,7 @@ void Matcher::count(int64_t enough, std::span<int64_t> counts, std::span<uint32_
       for (size_t at = 0; !witnesses.empty() && at < matches.size(); ++at)
         witnesses[matches.anchors[at]] = matches.events[at];
     }
-    for (size_t at = 0; at < spans_.size(); ++at) spans_.end[at] *= counts[anchor_of_[at]] < enough;
+    for (size_t at = 0; at < spans_.size(); ++at) spans_.end[at] *= counts[spans_.anchors[at]] < enough;
     left = spans_.total();
   }
 }

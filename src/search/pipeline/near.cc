@@ -91,10 +91,11 @@ class NearFinder {
 
   // Picks the first or the last too, which for the closest is a start.
   void count_spans(Chunk& chunk) {
-    for (size_t pair = 0; pair < pairs_.size(); ++pair) {
-      const uint32_t first = chunk.spans.first[pair], end = chunk.spans.end[pair];
-      const auto own = chunk.own->among(pair, chunk.spans);
-      const size_t count = chunk.spans.length(pair) - own.size();
+    for (size_t span = 0; span < chunk.spans.size(); ++span) {
+      const uint32_t pair = chunk.spans.anchors[span], first = chunk.spans.first[span],
+                     end = chunk.spans.end[span];
+      const auto own = chunk.own->among(chunk.spans, span);
+      const size_t count = chunk.spans.length(span) - own.size();
       counts_[pair] += chunk.sign * static_cast<int64_t>(count);
       if (count == 0 || chunk.best.empty()) continue;
       const bool forward = near_.pick == Pick::kFirst;
@@ -109,23 +110,25 @@ class NearFinder {
     ExactSums running(terms.size());
     for (size_t event = 0; event < terms.size(); ++event) running.add(event, terms[event]);
     running.accumulate();
-    for (size_t pair = 0; pair < pairs_.size(); ++pair) {
-      const uint32_t first = chunk.spans.first[pair], end = chunk.spans.end[pair];
+    for (size_t span = 0; span < chunk.spans.size(); ++span) {
+      const uint32_t pair = chunk.spans.anchors[span], first = chunk.spans.first[span],
+                     end = chunk.spans.end[span];
       sums_[sum].add_stretch(pair, running, first, end, chunk.sign);
-      for (uint32_t own : chunk.own->among(pair, chunk.spans))
+      for (uint32_t own : chunk.own->among(chunk.spans, span))
         sums_[sum].add_stretch(pair, running, own, own + 1, -chunk.sign);
     }
   }
 
   void pick_by_tree(Chunk& chunk) const {
     const NearestTree tree(chunk.events.positions(), chunk.events.size(),
-                           chunk.spans.total() / pairs_.size());
+                           chunk.spans.total() / chunk.spans.size());
     const auto [xs, ys, zs] = pairs_[*near_.nearest_to].positions();
-    for (size_t pair = 0; pair < pairs_.size(); ++pair) {
-      if (pair % kBlockRows == 0) chunk.events.reader().pause_point();
-      const uint32_t first = chunk.spans.first[pair], end = chunk.spans.end[pair];
+    for (size_t span = 0; span < chunk.spans.size(); ++span) {
+      if (span % kBlockRows == 0) chunk.events.reader().pause_point();
+      const uint32_t pair = chunk.spans.anchors[span], first = chunk.spans.first[span],
+                     end = chunk.spans.end[span];
       if (chunk.best[pair].order >= 0)
-        tree.improve({{xs[pair], ys[pair], zs[pair]}, first, end, chunk.own->among(pair, chunk.spans)},
+        tree.improve({{xs[pair], ys[pair], zs[pair]}, first, end, chunk.own->among(chunk.spans, span)},
                      chunk.best[pair]);
     }
   }
@@ -159,8 +162,7 @@ class NearFinder {
     Matches picks;
     for (uint32_t pair = 0; pair < chunk.best.size(); ++pair) {
       const auto [distance, event] = chunk.best[pair];
-      if (event < 0 || !offer({distance, static_cast<int64_t>(chunk.events.row(event))}, picked_[pair]))
-        continue;
+      if (event < 0 || !offer({distance, chunk.events.rows()[event]}, picked_[pair])) continue;
       picks.anchors.push_back(pair);
       picks.events.push_back(event);
     }

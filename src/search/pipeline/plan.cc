@@ -49,6 +49,7 @@ class Planner {
     const SearchSpec& search = plan_.search();
     const Offsets window = search.window.value_or(Offsets{});
     plan_.stretches = search.shifts ? search.shifts->stretches(window) : std::vector{window};
+    if (search.shifts) plan_.most_shifts_of_pair = search.shifts->most_within(window.high - window.low);
     for (const auto [low, high] : plan_.stretches)
       plan_.longest_window = std::max(plan_.longest_window, high - low);
     const bool needs_all =

@@ -128,6 +128,7 @@ struct Plan {
 
   std::optional<LayerChooser> layer_chooser;
 
+  size_t most_shifts_of_pair = 1;
   Nanos longest_window = 0;  // Of its pairs, with shifts that lie close, or of a look.
 
   // What the search has learnt so far. Only its speed depends on these.
@@ -136,7 +137,7 @@ struct Plan {
   mutable std::array<std::vector<Yield>, 2> thinning_yields;
   mutable std::array<MemberShare, 2> member_shares;
   mutable std::atomic<double> nanoseconds_per_row = 1;  // In the last step.
-  mutable std::atomic<size_t> batch = 1 << 12;  // Pairs to judge at once.
+  mutable std::atomic<size_t> batch = 1 << 12;          // Pairs to judge at once.
 
  private:
   expr::Program compile_anew(const expr::Expression& expression) const;

@@ -34,14 +34,15 @@ double ScanCost::of_windows(double count, Nanos length) const {
 
 bool is_cheaper_at_hand(Reader& reader, size_t role, Interval times) {
   const RoleLayers layers = reader.layers(reader.home(), role);
-  return layers.at_hand != layers.layer &&
-         ScanCost(reader, role, times, true).of_all() * kLeastGainAtHand < ScanCost(reader, role, times).of_all();
+  return layers.at_hand != layers.layer && ScanCost(reader, role, times, true).of_all() * kLeastGainAtHand <
+                                               ScanCost(reader, role, times).of_all();
 }
 
 bool is_worth_seeking(Reader& reader, size_t role, Interval times, size_t windows, bool at_hand) {
   const auto& segments = reader.plan().timeline->segments;
   auto first_from = [&](Nanos time) {
-    return std::ranges::lower_bound(segments, time, {}, [](const auto& each) { return each.stored.last_time; });
+    return std::ranges::lower_bound(segments, time, {},
+                                    [](const auto& each) { return each.stored.last_time; });
   };
   return !reader.plan().roles[role].class_cut.passes_all() ||
          first_from(times.end) - first_from(times.start) > kMostSegmentsScanned ||

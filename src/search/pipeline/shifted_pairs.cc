@@ -19,7 +19,8 @@ uint64_t pairs_in_window(const Events& prompts, const Events& delayed, const Spa
   const size_t anchors = spans.size();
   const uint64_t tries = spans.total();
   if (!search.shifts || tries == 0) return tries;
-  const std::span<const Nanos> own = prompts.times().first(anchors), times = delayed.times();
+  const Events repeated = prompts.take(spans.anchors);
+  const std::span<const Nanos> own = repeated.times(), times = delayed.times();
   uint64_t count = 0;
   if (tries < anchors * search.shifts->all().size()) {
     for (size_t anchor = 0; anchor < anchors; ++anchor) {

@@ -10,11 +10,11 @@ namespace {
 using expr::Subject;
 
 constexpr double kPerMember = 5;  // What a look costs beside its scan, in nanoseconds.
-// Dead time is looked for where each stretch of it holds so many of the members' entries, and finding it costs
-// so many times less than reading them.
+// Dead time is looked for where each stretch of it holds so many of the members' entries, and finding it
+// costs so many times less than reading them.
 constexpr double kLeastEntriesInDeadTime = 16, kLeastGainOfDeadTime = 8;
-// Where each holds so many of the veto's own entries, a few of those will do, in two slices. So many stretches
-// are tried first, and must be mostly dead.
+// Where each holds so many of the veto's own entries, a few of those will do, in two slices. So many
+// stretches are tried first, and must be mostly dead.
 constexpr double kLeastEntriesToSlice = 48, kSliceEntries = 8;
 constexpr Nanos kTrialStretches = 8;
 
@@ -76,9 +76,9 @@ std::vector<int64_t> doubts_of(const Tuples& members, const Thinning& thinning, 
   }
   std::vector<int64_t> counts(members.size());
   auto add = [&](const Look& look, const Events& events, Spans spans) {
-    for (size_t at = 0; at < counts.size(); ++at) spans.end[at] *= counts[at] < 2;
+    spans.drop_counted(counts, 2);
     Indices witnesses(counts.size(), UINT32_MAX);
-    Matcher(members, events, spans, look.condition).count(2, counts, witnesses);
+    Matcher(members, events, std::move(spans), look.condition).count(2, counts, witnesses);
     const Indices lone = indices_where(
         counts.size(), [&](uint32_t at) { return (counts[at] == 1) & (witnesses[at] != UINT32_MAX); });
     for (const uint32_t at : lone) counts[at] = 2;
@@ -100,7 +100,8 @@ TimeSet dead_times(Reader& reader, const Thinning& thinning, TimeSet times, bool
     const Events events = scan.next(kWindowChunk);
     const std::span<const Nanos> own = events.times();
     for (size_t first = 0; first + spared < own.size(); ++first)
-      if (const Interval killed{shifted(own[first + spared], -window.high), shifted(own[first], 1 - window.low)};
+      if (const Interval killed{shifted(own[first + spared], -window.high),
+                                shifted(own[first], 1 - window.low)};
           killed.start < killed.end)
         extend(dead, killed);
   }
@@ -179,7 +180,8 @@ TimeSet live_times(Reader& reader, size_t role, Interval hull) {
     const Interval reach{std::max(shifted(hull.start, low), home.first_time),
                          std::min(shifted(hull.end, high), shifted(home.last_time, 1))};
     const ScanCost own(reader, role, hull);
-    if (reach.start >= reach.end || own.entries() * static_cast<double>(high - low) < kLeastEntriesInDeadTime * length)
+    if (reach.start >= reach.end ||
+        own.entries() * static_cast<double>(high - low) < kLeastEntriesInDeadTime * length)
       continue;
     const bool at_hand = is_cheaper_at_hand(reader, thinning.look.role, reach);
     const ScanCost cost(reader, thinning.look.role, reach, at_hand);
@@ -189,14 +191,19 @@ TimeSet live_times(Reader& reader, size_t role, Interval hull) {
       continue;
     }
     const Nanos stretch = high - low;
-    const double stretches = length_of({{reach}}) / static_cast<double>(stretch), each = cost.entries() / stretches;
-    const auto slice = static_cast<Nanos>(static_cast<double>(stretch) * kSliceEntries / std::max(each, kSliceEntries));
+    const double stretches = length_of({{reach}}) / static_cast<double>(stretch),
+                 each = cost.entries() / stretches;
+    const auto slice =
+        static_cast<Nanos>(static_cast<double>(stretch) * kSliceEntries / std::max(each, kSliceEntries));
     if (each < kLeastEntriesToSlice || stretches < kTrialStretches || slice == 0 ||
         cost.of_windows(2 * stretches, slice) > at_stake + own.entries() * kPerMember)
       continue;
-    const Interval trial{reach.start, shifted(reach.start, kTrialStretches * std::min(stretch, kMaxOffset / 2))};
-    if (2 * length_of(dead_times(reader, thinning, slices_of(trial, stretch / 2, slice), at_hand)) > length_of({{trial}}))
-      times = times_without(times, dead_times(reader, thinning, slices_of(reach, stretch / 2, slice), at_hand));
+    const Interval trial{reach.start,
+                         shifted(reach.start, kTrialStretches * std::min(stretch, kMaxOffset / 2))};
+    if (2 * length_of(dead_times(reader, thinning, slices_of(trial, stretch / 2, slice), at_hand)) >
+        length_of({{trial}}))
+      times =
+          times_without(times, dead_times(reader, thinning, slices_of(reach, stretch / 2, slice), at_hand));
   }
   return times;
 }

@@ -60,7 +60,27 @@ uint64_t Spans::total() const {
   return sum;
 }
 
-Spans Spans::take(const Indices& anchors) const { return {picked(first, anchors), picked(end, anchors)}; }
+Spans Spans::between(const kernels::Ends& from, const kernels::Ends& to) {
+  const size_t room = from.keys.size() + kernels::kSlack;
+  Buffer scratch(3 * room * sizeof(uint32_t));
+  uint32_t *anchors = scratch.as<uint32_t>().data(), *first = anchors + room, *end = first + room;
+  const size_t count = kernels::find_spans(from, to, anchors, first, end);
+  return {{anchors, anchors + count}, {first, first + count}, {end, end + count}};
+}
+
+Spans Spans::of(const Tuples& anchors, const Events& events, WindowEnd from, WindowEnd to) {
+  return between({events.times(), anchors[from.anchor].times(), from.offset},
+                 {events.times(), anchors[to.anchor].times(), to.offset + 1});
+}
+
+Spans Spans::take(const Indices& spans) const {
+  return {picked(anchors, spans), picked(first, spans), picked(end, spans)};
+}
+
+void Spans::drop_counted(std::span<const int64_t> counts, int64_t enough) {
+  const Indices open = indices_where(size(), [&](uint32_t at) { return counts[anchors[at]] < enough; });
+  if (open.size() < size()) *this = take(open);
+}
 
 double length_of(std::span<const Interval> times) {
   uint64_t sum = 0;
@@ -72,10 +92,6 @@ Indices locate(std::span<const int64_t> ascending, std::span<const int64_t> keys
   Indices found(keys.size());
   kernels::locate(ascending, keys, found.data());
   return found;
-}
-
-Spans locate(const Events& events, const Windows& windows) {
-  return {locate(events.times(), windows.start), locate(events.times(), windows.end)};
 }
 
 absl::InlinedVector<const Events*, 2> own_parts(const Tuples& anchors) {

@@ -20,16 +20,24 @@ struct Windows {
   TimeSet united() const;
 };
 
-// For each anchor, the indices [first, end) of a list of events. It is empty if first >= end.
+// For some anchors, in order, the indices [first, end) of a list of events. An anchor may have several.
 struct Spans {
+  Indices anchors;
   Indices first;
   Indices end;
 
+  // Of those anchors whose span is not empty.
+  static Spans between(const kernels::Ends& from, const kernels::Ends& to);
+  // The events from `from` to `to`, both included.
+  static Spans of(const Tuples& anchors, const Events& events, WindowEnd from, WindowEnd to);
+
   size_t size() const { return first.size(); }
-  size_t length(size_t anchor) const { return std::max(first[anchor], end[anchor]) - first[anchor]; }
+  size_t length(size_t span) const { return std::max(first[span], end[span]) - first[span]; }
   // The sum of their lengths.
   uint64_t total() const;
-  Spans take(const Indices& anchors) const;
+  Spans take(const Indices& spans) const;
+  // Drops those of the anchors that have `enough`.
+  void drop_counted(std::span<const int64_t> counts, int64_t enough);
 };
 
 // In nanoseconds, of which there may be more than 2^63.
@@ -37,18 +45,18 @@ double length_of(std::span<const Interval> times);
 
 // For each key, the index of the first of `ascending` that is not below it. Fastest if the keys ascend too.
 Indices locate(std::span<const int64_t> ascending, std::span<const int64_t> keys);
-Spans locate(const Events& events, const Windows& windows);
 
 // Where a list in event order has each anchor's own events, which never count for it.
 class OwnEvents {
  public:
   OwnEvents(const Tuples& anchors, const Events& events);
 
-  // Those in the anchor's span.
-  absl::InlinedVector<uint32_t, 2> among(size_t anchor, const Spans& spans) const {
+  // Those in one of the spans.
+  absl::InlinedVector<uint32_t, 2> among(const Spans& spans, size_t span) const {
     absl::InlinedVector<uint32_t, 2> found;
-    for (const Indices& own : members_)
-      if (spans.first[anchor] <= own[anchor] && own[anchor] < spans.end[anchor]) found.push_back(own[anchor]);
+    for (const Indices& all : members_)
+      if (const uint32_t own = all[spans.anchors[span]]; spans.first[span] <= own && own < spans.end[span])
+        found.push_back(own);
     return found;
   }
 

@@ -36,6 +36,14 @@ TEST_P(Kernels, LocateIsLowerBoundForKeysInAnyOrder) {
     kernels::locate(values, keys, found.data());
     for (size_t i = 0; i < keys.size(); ++i)
       ASSERT_EQ(found[i], std::ranges::lower_bound(values, keys[i]) - values.begin());
+
+    Spans expected;
+    for (uint32_t i = 0; i < keys.size(); ++i)
+      if (const uint32_t end = std::ranges::lower_bound(values, keys[i] + 7) - values.begin(); found[i] < end)
+        expected.anchors.push_back(i), expected.first.push_back(found[i]), expected.end.push_back(end);
+    const Spans spans = Spans::between({values, keys}, {values, keys, 7});
+    ASSERT_EQ(std::tie(spans.anchors, spans.first, spans.end),
+              std::tie(expected.anchors, expected.first, expected.end));
   }
 }
 
@@ -117,7 +125,7 @@ TEST_P(Kernels, CellsKeepEveryMatchAndFewOtherEvents) {
       first[anchor] = random() % 200, end[anchor] = kEvents - random() % 200;
     const kernels::Walk walk{anchors.points(false), events.points(lines), 3, 9, first, end};
     const Cells cells = cells_for(walk, kEvents, [] {}).value();
-    EXPECT_LT(cells.spans.total(), Spans(first, end).total() / 3);
+    EXPECT_LT(Spans({}, cells.first, cells.end).total(), Spans({}, first, end).total() / 3);
     size_t count = 0;
     for (uint32_t anchor = 0; anchor < kAnchors; ++anchor) {
       auto matching = [&](auto&& some) {
@@ -127,7 +135,8 @@ TEST_P(Kernels, CellsKeepEveryMatchAndFewOtherEvents) {
       };
       const Indices expected = matching(std::views::iota(first[anchor], end[anchor]));
       ASSERT_EQ(
-          matching(std::span(cells.events).subspan(cells.spans.first[anchor], cells.spans.length(anchor))),
+          matching(
+              std::span(cells.events).subspan(cells.first[anchor], cells.end[anchor] - cells.first[anchor])),
           expected);
       count += expected.size();
     }
