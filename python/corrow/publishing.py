@@ -58,7 +58,9 @@ def _content_of(db: Connection, what: Any) -> _Content:
         return _of_pairs(what)
     if is_url(what):
         with published.brief_copy_of(db, what) as copy:
-            return _content_of(db, copy.path)
+            if copy.kind == "result":
+                return _of_result(copy.path, saved.read_origin(copy.path))
+            return _Content(copy.kind, copy.path.suffix, copy.path.read_bytes())  # Only its kind was checked.
     if not isinstance(what, str | os.PathLike):
         raise InputError(
             "publish a result, or the path of a search, quality, good-run list, table or saved result; "
@@ -136,13 +138,16 @@ def _is_list(path: Path, ignore_remarks: bool) -> bool:
 
 
 def _kind_of_keys(path: Path) -> str:
-    said = (parse_json if path.suffix.lower() == ".json" else parse_toml)(read_text(path), path)
-    keys = {key.lower() for key in said} if isinstance(said, dict) else set()
-    if keys & _OF_A_SEARCH and not keys & set(quality.KEYS):
-        return "search"
-    if keys & set(quality.KEYS):
-        quality.prepared(path)
+    try:
+        quality.prepared(path)  # First, since only a quality takes long to read.
         return "quality"
+    except InputError:
+        said = (parse_json if path.suffix.lower() == ".json" else parse_toml)(read_text(path), path)
+        keys = {key.lower() for key in said} if isinstance(said, dict) else set()
+        if keys & set(quality.KEYS):
+            raise
+    if keys & _OF_A_SEARCH:
+        return "search"
     if path.suffix.lower() == ".toml" or not all(key.strip()[:1].isdecimal() for key in keys):
         raise InputError(f"{path} has none of the keys of a search, a quality or a good-run list")
     good_runs.check(path, ignore_remarks=False)

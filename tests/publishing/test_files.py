@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import uproot
-from corrow import InputError, publishing, saved
+from corrow import InputError, published, publishing, saved
 
 from tests.friends.events import PAIRS, events
 
@@ -53,10 +53,10 @@ def test_each_kind_of_file_gives_what_it_gives_from_the_disk(snapshot, url, tmp_
         ("table", "g.txt", SCALE.replace(",", " "), lambda it: SCALED | {"tables": {"scale": {"file": it}}}),
         ("table", "h.csv", "run,event\n1,0\n3,10\n", lambda it: PAIRS | {"events": it}),
     ]:
-        published = url(name, text)
-        result = snapshot.search(**use(published))
+        shared = url(name, text)
+        result = snapshot.search(**use(shared))
         assert result.table == snapshot.search(**use(tmp_path / name)).table and runs_of(result) == [1, 3]
-        assert snapshot.db.published(published)[0]["kind"] == kind, name
+        assert snapshot.db.published(shared)[0]["kind"] == kind, name
 
 
 def test_a_table_may_be_loaded_and_added(db, snapshot, url):
@@ -183,3 +183,11 @@ def test_what_another_client_has_stored_leads_to_no_local_file(db, snapshot, dat
             snapshot.count(tables={"t": store(kind, suffix, b"1")})
     with pytest.raises(InputError, match="is a quality, and here it takes a search"):
         snapshot.count(include=store("quality", ".json", json.dumps(naming("private.txt")[0]).encode()))
+
+    # Taken for a search, it would be published with what the reader's file holds.
+    disguised = store(
+        "quality", ".json", json.dumps({"good_runs": str(file("private.txt", "4711\n"))}).encode()
+    )
+    monkeypatch.undo()
+    with published.brief_copy_of(db, db.publish(f"{dataset}.copy", disguised)) as copy:
+        assert copy.kind == "quality" and "4711" not in copy.path.read_text()
