@@ -138,14 +138,13 @@ def _is_list(path: Path, ignore_remarks: bool) -> bool:
 
 
 def _kind_of_keys(path: Path) -> str:
-    try:
-        quality.prepared(path)  # First, since only a quality takes long to read.
-        return "quality"
-    except InputError:
-        said = (parse_json if path.suffix.lower() == ".json" else parse_toml)(read_text(path), path)
-        keys = {key.lower() for key in said} if isinstance(said, dict) else set()
-        if keys & set(quality.KEYS):
-            raise
+    with suppress(InputError):
+        if quality.prepared(path)[0]:  # First, since only a quality takes long to read.
+            return "quality"
+    said = (parse_json if path.suffix.lower() == ".json" else parse_toml)(read_text(path), path)
+    keys = {key.lower() for key in said} if isinstance(said, dict) else set()
+    if keys & set(quality.KEYS):
+        quality.prepared(path)  # For its error.
     if keys & _OF_A_SEARCH:
         return "search"
     if path.suffix.lower() == ".toml" or not all(key.strip()[:1].isdecimal() for key in keys):
