@@ -37,6 +37,7 @@ inline const std::map<std::string_view, std::string_view> kGauges = {
     {"restore_unknown_files", "Unknown files that this node would delete if a restore were agreed."},
     {"search_stretch_percent", "How much longer its searches have lately taken for want of a core."},
     {"segments_to_warm", "Segments whose skims this node has yet to read ahead of searches."},
+    {"slice_calls_running", "Calls of searches that this node has in hand."},
     {"volumes_with_last_spares", "Volumes of which this node has spare files that no holder can replace."},
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "catalog/restore.h"
+#include "repair/courtesy.h"
 #include "repair/throttle.h"
 #include "volumes/label.h"
 #include "volumes/stripe_map.h"
@@ -114,6 +115,7 @@ class RecodeJob {
     gather(wants);
     done_ += size;
     throttle_.pay(size, stop_);
+    courtesy_.give_way(stop_);
     return cell;
   }
 
@@ -160,6 +162,7 @@ class RecodeJob {
   const std::stop_token stop_;
   const uint64_t attempt_ = random_id() | 1;
   Throttle throttle_{context_.options.repair_bytes_per_second};
+  Courtesy courtesy_{context_.counters};
   Stripes stripes_;
   std::vector<uint32_t> objects_;
   int next_ = 0;  // Of `objects_`: the one that is being read, and how far.

@@ -10,8 +10,8 @@ namespace {
 
 class JobRun {
  public:
-  JobRun(Context context, Reader& reader, Throttle& throttle, const Job& job, std::stop_token stop)
-      : context_(context), reader_(reader), throttle_(throttle), job_(job), stop_(std::move(stop)) {}
+  JobRun(Context context, Reader& reader, const Pacing& pacing, const Job& job, std::stop_token stop)
+      : context_(context), reader_(reader), pacing_(pacing), job_(job), stop_(std::move(stop)) {}
 
   void mend() {
     const VolumePtr before = context_.map.volume(job_.volume);
@@ -95,6 +95,7 @@ class JobRun {
 
  private:
   void edit(const std::function<bool(Volume&)>& change) {
+    give_way();
     context_.catalog.transact(
         [&](Transaction& transaction) { edit_volume(transaction, job_.volume, change); });
   }
@@ -170,39 +171,37 @@ class JobRun {
     return claimed;
   }
 
-  // A coded fragment is rebuilt from several times its bytes, and moving those comes before searches. So they
-  // count too, as far as searches lack cores. The two then settle at about half the cores each.
-  size_t cost_of(size_t bytes) const {
-    const VolumePtr volume = context_.map.volume(job_.volume);
-    const size_t stretched = bytes + bytes * context_.counters["search_stretch_percent"] / 100;
-    return std::min(stretched, volume ? bytes * volume->data_fragments() : bytes);
+  void give_way() {
+    if (!job_.is_pressing) pacing_.courtesy.give_way(stop_);
   }
 
   NumberSet copy(const NumberSet& objects) {
     const bool as_heir = job_.kind == Job::kTakeOver || job_.kind == Job::kRebalance;
     const auto pace = [this, as_heir](size_t bytes) {
-      throttle_.pay(cost_of(bytes), stop_);
+      pacing_.throttle.pay(bytes, stop_);
+      if (bytes > 0) give_way();
       const VolumePtr volume = context_.map.volume(job_.volume);
       if (!volume || !is_needed(*context_.map.roster(), *volume) ||
           (as_heir && !is_mine_to_take(volume->slots(job_.slot)))) {
         fail(Fault::kRetry, "it is no longer needed");
       }
     };
-    return SlotCopy(context_, reader_, job_.volume, job_.slot, pace).run(objects, job_.kind != Job::kMend);
+    return SlotCopy(context_, reader_, job_.volume, job_.slot, pace, pacing_.takes_small_steps)
+        .run(objects, job_.kind != Job::kMend);
   }
 
   Context context_;
   Reader& reader_;
-  Throttle& throttle_;
+  const Pacing pacing_;
   const Job job_;
   const std::stop_token stop_;
 };
 
 }  // namespace
 
-void run_job(Context context, Reader& reader, Throttle& throttle, const Job& job,
+void run_job(Context context, Reader& reader, const Pacing& pacing, const Job& job,
              const std::stop_token& stop) {
-  JobRun run(context, reader, throttle, job, stop);
+  JobRun run(context, reader, pacing, job, stop);
   switch (job.kind) {
     case Job::kMend:
       return run.mend();

@@ -163,8 +163,11 @@ std::vector<Job> RepairPlanner::plan(const Roster& roster, const VolumeList& uns
   waits_before_ = std::exchange(waits_, {});
   std::multimap<int, Job> by_tolerance;
   for (const auto& [id, volume] : unsettled) {
-    if (const auto job = job_for(roster, id, *volume, now))
-      by_tolerance.emplace(roster.tolerance(*volume), *job);
+    std::optional<Job> job = job_for(roster, id, *volume, now);
+    if (!job) continue;
+    const int tolerance = roster.tolerance(*volume);
+    job->is_pressing = tolerance <= 0;
+    by_tolerance.emplace(tolerance, *job);
   }
   return {std::from_range, by_tolerance | std::views::values};
 }

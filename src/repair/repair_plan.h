@@ -20,6 +20,7 @@ struct Job {
   uint64_t volume;
   int slot;
   NodeId holder;
+  bool is_pressing = false;  // The volume can lose no more machines, so the job gives way to nothing.
 };
 
 // Some node is copying the slot, and seems able to finish.

@@ -11,6 +11,7 @@ namespace {
 
 // After a failed job; long enough for the next choices of successor to have their turn.
 constexpr Duration kRest = 5s;
+constexpr Duration kInUseFor = 10s;  // After a search.
 // A look at the balance reads every volume, so a large cluster takes fewer.
 constexpr double kFillingGrowth = 1.02;
 constexpr Duration kRebalancePauseForEachVolume = 1ms;
@@ -111,20 +112,28 @@ void Repairer::tick(const std::stop_token& stop) {
   context_.counters["repair_jobs_left"] = std::ssize(jobs);
 
   std::lock_guard lock(mutex_);
+  if (const int64_t calls = context_.counters["slice_calls"]; std::exchange(slice_calls_, calls) != calls)
+    searched_until_ = start + kInUseFor;
   std::erase_if(resting_, [](const auto& rest) { return rest.second < Clock::now(); });
   std::erase_if(jobs,
                 [&](const Job& job) { return job.kind != Job::kGiveUp && resting_.contains(job.volume); });
   queue_.assign_range(jobs);
-  for (size_t more = std::min<size_t>(kWorkers - working_, jobs.size()); more > 0; --more) {
+  for (size_t next = 0; next < jobs.size() && working_ < workers_for(jobs[next]); ++next) {
     ++working_;
     workers_.post([this, stop] { work(stop); });
   }
 }
 
+// What is under way when a search comes must leave it cores.
+unsigned Repairer::workers_for(const Job& job) const {
+  const bool is_gentle = !job.is_pressing && Clock::now() < searched_until_.load();
+  return is_gentle ? std::clamp(context_.options.cores / 2, 1U, kWorkers) : kWorkers;
+}
+
 // With the lock on its volume. After nullopt the caller no longer counts as a worker.
 std::optional<std::pair<Job, std::shared_ptr<void>>> Repairer::next_job() {
   std::lock_guard lock(mutex_);
-  while (!queue_.empty()) {
+  while (!queue_.empty() && working_ <= workers_for(queue_.front())) {
     const Job job = queue_.front();
     queue_.pop_front();
     if (auto held = locks_.try_lock(job.volume)) return std::pair(job, std::move(held));
@@ -134,11 +143,12 @@ std::optional<std::pair<Job, std::shared_ptr<void>>> Repairer::next_job() {
 }
 
 void Repairer::work(const std::stop_token& stop) {
+  Courtesy courtesy(context_.counters);
   while (const auto next = next_job()) {
     const Job& job = next->first;
     if (stop.stop_requested()) continue;
     try {
-      run_job(context_, reader_, throttle_, job, stop);
+      run_job(context_, reader_, {throttle_, courtesy, workers_for(job) < kWorkers}, job, stop);
     } catch (const std::exception& error) {
       if (stop.stop_requested()) continue;
       spdlog::info("left off repair of volume {:016x}: {}", job.volume, error.what());

@@ -26,6 +26,7 @@ class Repairer {
   std::optional<NodeId> find_held();
   VolumeList find_unsettled(const std::shared_ptr<const Roster>& roster);
   std::optional<Job> find_rebalance(const Roster& roster);
+  unsigned workers_for(const Job& job) const;
   void work(const std::stop_token& stop);
   std::optional<std::pair<Job, std::shared_ptr<void>>> next_job();
 
@@ -49,6 +50,8 @@ class Repairer {
   uint64_t bytes_at_last_look_ = 0;                // Only the thread that finds jobs uses it.
   Clock::time_point next_rebalance_ = Clock::now() + context_.options.rebalance_pause;
   unsigned working_ = 0;
+  int64_t slice_calls_ = 0;  // As of the last review.
+  std::atomic<Clock::time_point> searched_until_{};
 
   std::shared_ptr<void> subscription_;
   ThreadPool workers_{kWorkers};

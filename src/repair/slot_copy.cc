@@ -1,9 +1,11 @@
 #include "repair/slot_copy.h"
 
+#include <bit>
 #include <deque>
 #include <future>
 
 #include "base/plain.h"
+#include "store/erasure.h"
 
 namespace corrow::cluster {
 namespace {
@@ -14,6 +16,8 @@ constexpr size_t kObjectsAtOnce = 256;
 constexpr uint32_t kStepBytes = 4 << 20;
 // The holders read the next while one is on the wire, or being synced.
 constexpr size_t kStepsAtOnce = 2;
+// Read for a small step: some tens of milliseconds of a core.
+constexpr uint32_t kSmallStepBytes = 2 << 20;
 // A step comes down to blocks in two cuts.
 constexpr size_t kPiecesInCut = 32;
 
@@ -23,12 +27,13 @@ NumberSet SlotCopy::run(const NumberSet& objects, bool all_or_none) {
   const std::vector<uint32_t> numbers = numbers_in(objects);
   for (const auto some : std::span(numbers) | std::views::chunk(kObjectsAtOnce)) {
     const std::vector<Part> parts = measure(some);
+    const uint32_t step = step_bytes();
     std::deque<std::future<Step>> ahead;
     for (auto next = parts.begin();
          (next != parts.end() || !ahead.empty()) && (failed_.empty() || !all_or_none);) {
-      while (next != parts.end() && ahead.size() < kStepsAtOnce) {
+      while (next != parts.end() && ahead.size() < (in_small_steps_ ? 1 : kStepsAtOnce)) {
         const auto first = next;
-        for (size_t bytes = 0; next != parts.end() && bytes < kStepBytes; ++next) bytes += next->range.length;
+        for (size_t bytes = 0; next != parts.end() && bytes < step; ++next) bytes += next->range.length;
         ahead.push_back(
             std::async(std::launch::async, &SlotCopy::read, this, std::span(first, next), all_or_none));
       }
@@ -46,6 +51,12 @@ VolumePtr SlotCopy::volume() const {
   return volume;
 }
 
+// A coded fragment is rebuilt from several times its bytes.
+uint32_t SlotCopy::step_bytes() const {
+  static_assert(kSmallStepBytes / kMostFragments >= FragmentFile::kBlock);
+  return in_small_steps_ ? std::bit_floor(kSmallStepBytes / volume()->data_fragments()) : kStepBytes;
+}
+
 // Cuts into parts the fragments that are not here already, as some are after an interrupted copy.
 std::vector<SlotCopy::Part> SlotCopy::measure(std::span<const uint32_t> objects) {
   pace_(0);
@@ -61,15 +72,16 @@ std::vector<SlotCopy::Part> SlotCopy::measure(std::span<const uint32_t> objects)
   }
   reader_.gather(wants);
 
+  const uint32_t step = step_bytes();
   std::vector<Part> parts;
   for (const Want& want : wants) {
     if (want.outcome == kUnreadable) failed_.insert(want.range.id.object);
     const auto length = static_cast<uint32_t>(want.outcome);
     // An empty fragment has one part, and an unreadable one has none.
-    for (int64_t offset = 0; offset < (want.outcome == 0 ? 1 : want.outcome); offset += kStepBytes) {
+    for (int64_t offset = 0; offset < (want.outcome == 0 ? 1 : want.outcome); offset += step) {
       Range range = want.range;
       range.offset = offset;
-      range.length = std::min(kStepBytes, length - range.offset);
+      range.length = std::min(step, length - range.offset);
       parts.push_back({range, length});
     }
   }

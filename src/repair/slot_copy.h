@@ -9,8 +9,14 @@ namespace corrow::cluster {
 class SlotCopy {
  public:
   // `pace` is called with the bytes of each step, and may throw to end the work.
-  SlotCopy(Context context, Reader& reader, uint64_t id, int slot, std::function<void(size_t)> pace)
-      : context_(context), reader_(reader), id_(id), slot_(slot), pace_(std::move(pace)) {}
+  SlotCopy(Context context, Reader& reader, uint64_t id, int slot, std::function<void(size_t)> pace,
+           bool in_small_steps = false)
+      : context_(context),
+        reader_(reader),
+        id_(id),
+        slot_(slot),
+        pace_(std::move(pace)),
+        in_small_steps_(in_small_steps) {}
 
   // Returns those of `objects` that are now whole and synced here; the rest were released or out of reach.
   // With `all_or_none` it ends early once one is out of reach.
@@ -34,12 +40,14 @@ class SlotCopy {
   bool read_in_pieces(Want& want) const;
   void write(const Step& step);
   VolumePtr volume() const;
+  uint32_t step_bytes() const;
 
   Context context_;
   Reader& reader_;
   const uint64_t id_;
   const int slot_;
   const std::function<void(size_t)> pace_;
+  const bool in_small_steps_;
   std::vector<uint32_t> whole_;
   std::set<uint32_t> failed_;
 };

@@ -13,6 +13,7 @@ namespace {
 
 constexpr size_t kPartsAtOnce = 3;
 constexpr size_t kSmallBytes = 1 << 20;
+constexpr Duration kLongerThanAHiccup = 2s;
 constexpr Duration kTick = 10ms;
 constexpr int kMostTriesCounted = 8;
 constexpr Duration kLongestUsualPart = 1250ms;
@@ -81,8 +82,9 @@ std::optional<UploadFailure> upload(Peers& peers, Stragglers& stragglers, std::s
     streams.push_back({place.nodes[slot], place.incarnations[slot], id, fragments[index]});
   }
   std::vector<Part> parts;  // By tag.
-  const bool may_leave =
-      place.spare_lag && tries <= kTriesThatLeaveLaggards && fragments.back().size() <= kCallBytes;
+  const bool is_hasty = tries <= kTriesThatLeaveLaggards;
+  bool may_leave = place.spare_lag && tries <= 2 * kTriesThatLeaveLaggards &&
+                   fragments.back().size() <= (is_hasty ? kCallBytes : kSmallBytes);
   const auto start = Clock::now();
   const auto failure = [&](const Stream& stream, std::string reason) {
     health.failed(stream.node, Work::kWrite, Clock::now() - start);
@@ -111,6 +113,7 @@ std::optional<UploadFailure> upload(Peers& peers, Stragglers& stragglers, std::s
     for (const Calls::Answer& answer : answers) {
       auto& [stream, number, began, due] = parts[answer.tag];
       if (!answer.reply && is_no_room(answer.reply.error())) {
+        may_leave &= is_hasty;  // A node that is busy with loads is not slow.
         due = answer.arrived + std::clamp<Duration>((answer.arrived - began) / 2, kLeastPause, kLongestPause);
         continue;
       }
@@ -129,7 +132,7 @@ std::optional<UploadFailure> upload(Peers& peers, Stragglers& stragglers, std::s
     if (late_by <= 0s) continue;
     auto laggards = streams | std::views::filter(std::not_fn(&Stream::done));
     for (const Stream& stream : laggards) health.overdue(stream.node, Work::kWrite, waited);
-    if (may_leave && late_by > *place.spare_lag && !laggards.empty())
+    if (may_leave && late_by > *place.spare_lag + (is_hasty ? 0s : kLongerThanAHiccup) && !laggards.empty())
       return UploadFailure{laggards.front().node, "it is far slower than the others"};
   }
   return std::nullopt;

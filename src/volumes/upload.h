@@ -6,7 +6,7 @@
 
 namespace corrow::cluster {
 
-// Enough to get round two, and one more that has a hiccup.
+// Enough to get round two, and one more that has a hiccup. As many again leave one only after seconds.
 inline constexpr int kTriesThatLeaveLaggards = 3;
 
 // Where an object goes.

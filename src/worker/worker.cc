@@ -22,6 +22,7 @@ Worker::Worker(Datasets& datasets, SegmentCache& cache, const DiskPace& disk, co
       warming_(warming),
       seal_(seal),
       slice_calls_(counters["slice_calls"]),
+      running_(counters["slice_calls_running"]),
       disk_(disk),
       forecast_(cores),
       budget_(cores),
@@ -32,6 +33,8 @@ Worker::Worker(Datasets& datasets, SegmentCache& cache, const DiskPace& disk, co
 
 Bytes Worker::work(const Bytes& request, const std::stop_token& abandoned) {
   ++slice_calls_;
+  ++running_;
+  const std::shared_ptr<void> ended(nullptr, [this](void*) { --running_; });
   SliceCall call = decode_call(request);
   const Admission::Ticket counted = backlog_.admit(call.query.user);
   const auto effort = new_effort(call);

@@ -41,6 +41,7 @@ class Worker {
   const Warming& warming_;
   const Seal seal_;
   Counter& slice_calls_;
+  Counter& running_;  // Repair gives way to them.
   const DiskPace& disk_;
   Admission backlog_{"calls for slices", {.each_user = 256, .all = 768}};
   mutable Plans plans_;

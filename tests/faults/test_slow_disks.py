@@ -92,7 +92,6 @@ def test_coded_appends_go_round_two_slow_disks_after_a_third_was_slow(tmp_path):
         assert appends_that_waited(30, slow=[10, 11]) < 10
 
 
-@pytest.mark.xfail(reason="only its part's time-out makes a load leave a node", strict=False)
 def test_loads_go_round_two_slow_disks(tmp_path):
     settings = {"cores": 1, "cache_bytes": 50 << 20, "down_after_seconds": 10}
     with faulty_cluster(tmp_path / "cluster", 7, **settings) as machines:

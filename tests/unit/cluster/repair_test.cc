@@ -1,4 +1,5 @@
 #include "membership/upgrade.h"
+#include "repair/courtesy.h"
 #include "repair/leeway.h"
 #include "test_cluster.h"
 
@@ -159,25 +160,33 @@ TEST(Repair, TheScrubberFindsFlippedAndTruncatedFilesThatNoOneReads) {
   EXPECT_TRUE(cluster.read_back(1, held));
 }
 
-TEST(Repair, ARebuildPaysForWhatItReadsWhileSearchesLackCores) {
-  StorageOptions options = TestCluster::quiet();
-  options.repair_delay = 0s;
+TEST(Repair, GoesOnInSmallStepsBesideSearchesThatNeverEnd) {
+  StorageOptions options = prompt_repair();
   options.raw_data_fragments = 4;
   options.raw_parity_fragments = 2;
-  options.repair_bytes_per_second = 200'000;
   TestCluster cluster(9, options);
-  do cluster.saved = cluster.write_pack(0, 60, 40'000);
+  do cluster.saved = cluster.write_pack(0, 60, 200'000);
   while (cluster.volume(cluster.saved[0].address.volume)->data_fragments() == 1 ||
          cluster.commit(cluster.saved[0].object()) == Commit::kSealed);
-  for (const NodeId node : cluster.running()) cluster[node].counters["search_stretch_percent"] = 1'000'000;
-  const uint64_t volume = cluster.saved[0].address.volume;
-  const NodeId lost = cluster.nodes_of(volume).back();
-  size_t bytes = 0;
-  for (const Saved& record : cluster.saved) bytes += record.bytes.size();
+  for (const NodeId node : cluster.running()) {
+    ++cluster[node].counters["slice_calls"];
+    ++cluster[node].counters["slice_calls_running"];
+  }
+  const auto nodes = cluster.nodes_of(cluster.saved[0].address.volume);
+  cluster.destroy(nodes[0]);
+  ASSERT_TRUE(eventually([&] { return cluster.healed(); }));
+  for (const int slot : {1, 2}) cluster.destroy(nodes[slot]);
+  EXPECT_TRUE(cluster.read_back(cluster.any()));
+}
+
+TEST(Repair, GivesWayToSearchesForLongerThanItsLastStepTookButNotForEver) {
+  Counters counters;
+  Courtesy courtesy(counters);
+  ++counters["slice_calls_running"];
+  std::this_thread::sleep_for(20ms);
   const auto start = Clock::now();
-  cluster.destroy(lost);
-  ASSERT_TRUE(eventually([&] { return !std::ranges::contains(cluster.nodes_of(volume), lost); }));
-  EXPECT_GE(Clock::now() - start, 1.0s * bytes / options.repair_bytes_per_second);
+  courtesy.give_way({});
+  EXPECT_GE(Clock::now() - start, 80ms);
 }
 
 TEST(Repair, TheScrubberStandsAsideForALargeFetchAndThenGoesOn) {
