@@ -43,7 +43,7 @@ class Gauge {
 Balance weigh(const Roster& roster, const VolumeWalk& volumes) {
   Balance balance;
   for (const auto& [node, state] : roster.nodes) {
-    if (state.takes_data()) balance.loads[kIndex][node] = balance.loads[kRaw][node] = balance.homes[node] = 0;
+    if (state.takes_data()) balance.loads[kIndex][node] = balance.loads[kRaw][node] = 0;
   }
   volumes([&](uint64_t id, const VolumePtr& volume) {
     ++balance.volumes;
@@ -51,10 +51,7 @@ Balance weigh(const Roster& roster, const VolumeWalk& volumes) {
     auto& loads = balance.loads[tier_of(id)];
     for (const Slot& slot : volume->slots()) {
       const auto load = loads.find(has_able_heir(roster, slot) ? slot.heir() : slot.node());
-      if (load == loads.end()) continue;
-      load->second += volume->slot_bytes();
-      if (tier_of(id) == kIndex && &slot == &volume->slots(0))
-        balance.homes[load->first] += volume->slot_bytes();
+      if (load != loads.end()) load->second += volume->slot_bytes();
     }
   });
   return balance;
@@ -63,12 +60,11 @@ Balance weigh(const Roster& roster, const VolumeWalk& volumes) {
 std::optional<Job> Rebalancer::choose(const Roster& roster, const Balance& balance,
                                       const VolumeWalk& volumes) {
   if (!roster[self_].takes_data()) return std::nullopt;
-  const Gauge homes(roster, kIndex, balance.homes);
   for (const Tier tier : {kIndex, kRaw}) {
     const Gauge all(roster, tier, balance.loads[tier]);
     is_catching_up_[tier] = all.is_below(self_, is_catching_up_[tier] ? 1 : kShortOfOpen);
     if (!is_catching_up_[tier] && !all.is_below(self_, kShortOfSealed)) continue;
-    std::array<std::vector<Job>, 2> moves;  // Homes come first, and the other slots make up the rest.
+    std::vector<Job> moves;
     volumes([&](uint64_t id, const VolumePtr& volume) {
       if (tier_of(id) != tier || (!is_catching_up_[tier] && !volume->sealed()) || volume->slot_bytes() == 0 ||
           slot_of(*volume, self_) || is_unsettled(roster, *volume)) {
@@ -76,17 +72,14 @@ std::optional<Job> Rebalancer::choose(const Roster& roster, const Balance& balan
       }
       for (int slot = 0; slot < volume->slots_size(); ++slot) {
         const NodeId holder = volume->slots(slot).node();
-        const bool is_home = tier == kIndex && slot == 0;
-        if ((is_home ? homes : all).evens_out(holder, self_, volume->slot_bytes()) &&
+        if (all.evens_out(holder, self_, volume->slot_bytes()) &&
             roster.crowding(*volume, slot, self_) <= roster.crowding(*volume, slot, holder)) {
-          moves[is_home ? 0 : 1].push_back({Job::kRebalance, id, slot, holder});
+          moves.push_back({Job::kRebalance, id, slot, holder});
         }
       }
     });
     // At random, so that several new nodes don't all take from the same one.
-    for (const std::vector<Job>& some : moves) {
-      if (!some.empty()) return some[random_id() % some.size()];
-    }
+    if (!moves.empty()) return moves[random_id() % moves.size()];
   }
   return std::nullopt;
 }

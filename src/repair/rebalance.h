@@ -8,7 +8,6 @@ struct Balance {
   // Bytes, for each node that takes data, counting moves under way as made.
   using Loads = std::unordered_map<NodeId, double>;
   std::array<Loads, 2> loads;  // By tier.
-  Loads homes;                 // Of the index, in the first slots, whose holders do the searching.
   uint64_t bytes = 0;          // Of one slot of each volume.
   int64_t volumes = 0;
 };

@@ -19,7 +19,6 @@ Code code_for(const Roster& roster, const StorageOptions& options) {
 
 void Seats::add(std::span<const NodeId> holders) {
   for (const NodeId node : holders) ++slots[node];
-  if (!holders.empty()) ++firsts[holders.front()];
 }
 
 std::vector<NodeId> Dealer::deal(const Roster& roster, std::vector<NodeId> candidates, size_t count,
@@ -58,8 +57,7 @@ std::vector<NodeId> Dealer::deal(const Roster& roster, std::vector<NodeId> candi
     candidates.erase(best);
   }
   std::ranges::shuffle(hand, random_);
-  std::ranges::stable_sort(hand, {},
-                           [&](NodeId node) { return std::pair(taken.firsts[node], -leads_owed_[node]); });
+  std::ranges::stable_sort(hand, {}, [&](NodeId node) { return -leads_owed_[node]; });
   for (const NodeId node : hand) leads_owed_[node] += static_cast<int64_t>(leading);
   for (const NodeId node : std::span(hand).first(leading)) leads_owed_[node] -= std::ssize(hand);
   std::ranges::shuffle(std::span(hand).subspan(leading), random_);

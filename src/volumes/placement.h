@@ -12,11 +12,10 @@ namespace corrow::cluster {
 // parity fragment, and one more.
 Code code_for(const Roster& roster, const StorageOptions& options);
 
-// In how many of some volumes each node has a slot, and the first one.
+// In how many of some volumes each node has a slot.
 struct Seats {
   void add(std::span<const NodeId> holders);
   std::unordered_map<NodeId, size_t> slots;
-  std::unordered_map<NodeId, size_t> firsts;
 };
 
 // Chooses the nodes of one writer's new volumes as if dealing cards: each node has its turn before any has
@@ -26,10 +25,9 @@ class Dealer {
  public:
   explicit Dealer(Tier tier = kIndex) : tier_(tier) {}
   // `count` of `candidates`, which has at least that many. Each node is among the `leading` ones in its share
-  // of its hands, since those get the work: the first slot of a volume of segments is the home of its
-  // searches, and only the data slots of a coded volume are fetched from. A writer with few volumes can't be
-  // fair by itself, so it also goes by the seats that all writers have `taken`. `own` gets a slot regardless,
-  // if it is a candidate.
+  // of its hands, since only the data slots of a coded volume are fetched from. A writer with few volumes
+  // can't be fair by itself, so it also goes by the seats that all writers have `taken`. `own` gets a slot
+  // regardless, if it is a candidate.
   std::vector<NodeId> deal(const Roster& roster, std::vector<NodeId> candidates, size_t count,
                            size_t leading = 1, Seats taken = {}, std::optional<NodeId> own = {});
 

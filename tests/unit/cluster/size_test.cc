@@ -28,18 +28,13 @@ class Size : public testing::TestWithParam<NodeId> {
     cluster.sync();
   }
 
-  // Segments by node: all that it holds, and those that it is the home of.
-  struct Shares {
-    std::vector<size_t> held;
-    std::vector<size_t> homes;
-  };
-  static Shares shares(TestCluster& cluster) {
-    Shares found{std::vector<size_t>(cluster.running().size()), found.held};
+  // The segments that each node holds.
+  static std::vector<size_t> shares(TestCluster& cluster) {
+    std::vector<size_t> found(cluster.running().size());
     cluster.catalog.sync();
     all_volumes(cluster.catalog.view())([&](uint64_t, const VolumePtr& volume) {
       const size_t segments = numbers_in(volume->committed()).size();
-      found.homes[volume->slots(0).node()] += segments;
-      for (const Slot& slot : volume->slots()) found.held[slot.node()] += segments;
+      for (const Slot& slot : volume->slots()) found[slot.node()] += segments;
     });
     return found;
   }
@@ -74,8 +69,7 @@ TEST_P(Size, LeavesTheCostOfALoadAFailureAndAStartAlone) {
   for (NodeId node = 0; node < nodes; ++node) load(cluster, node, 100);
   const size_t volumes = cluster.status()["redundancy"]["volumes"];
   EXPECT_LT(volumes, 15 * nodes);
-  const auto [held, homes] = shares(cluster);
-  EXPECT_LT(std::ranges::max(homes), 150U);
+  const std::vector<size_t> held = shares(cluster);
   EXPECT_LT(std::ranges::max(held), 500U);
   ASSERT_TRUE(eventually([&] { return are_measured(cluster); }));
 
@@ -97,9 +91,8 @@ TEST_P(Size, LeavesTheCostOfALoadAFailureAndAStartAlone) {
   EXPECT_LE(starts.commits, 2 * nodes);  // It enrols, and comes up.
   EXPECT_LE(starts.keys, 2 * nodes);
   std::cout << std::format(
-      "{} volumes; homes {} to {}; held {} to {}; a failure changes {} keys, with {} heirs; all starts {}\n",
-      volumes, std::ranges::min(homes), std::ranges::max(homes), std::ranges::min(held),
-      std::ranges::max(held), failure.keys, heirs, starts.keys);
+      "{} volumes; held {} to {}; a failure changes {} keys, with {} heirs; all starts {}\n", volumes,
+      std::ranges::min(held), std::ranges::max(held), failure.keys, heirs, starts.keys);
 }
 
 TEST_P(Size, HasEachNodeRecordItsVolumesSizesInOneCommit) {
@@ -128,11 +121,11 @@ TEST_P(Size, HasEachNodeRecordItsVolumesSizesInOneCommit) {
 TEST_P(Size, LetsOneWriterUseAllNodesAlike) {
   TestCluster cluster(nodes, options());
   load(cluster, 0, 10 * nodes);
-  const Shares first = shares(cluster);
-  for (const size_t held : first.held) EXPECT_NEAR(held, 40, 10);
+  const std::vector<size_t> first = shares(cluster);
+  for (const size_t held : first) EXPECT_NEAR(held, 40, 10);
   // The volumes of the first don't confine the next.
   load(cluster, 1, 10 * nodes);
-  for (const auto [before, held] : std::views::zip(first.held, shares(cluster).held))
+  for (const auto [before, held] : std::views::zip(first, shares(cluster)))
     EXPECT_NEAR(held - before, 40, 20);
 }
 
@@ -148,7 +141,7 @@ TEST_P(Size, LetsEachWriterKeepACopyWhenAllLoad) {
     own += slot_of(*find_volume(cluster.catalog.view(), object.volume), turn % nodes).has_value();
   }
   EXPECT_GE(own, (kRounds - 2) * nodes);
-  for (const size_t held : shares(cluster).held) EXPECT_NEAR(held, 4 * kRounds, 2 * kRounds);
+  for (const size_t held : shares(cluster)) EXPECT_NEAR(held, 4 * kRounds, 2 * kRounds);
 }
 
 // It takes hundreds of moves, so under a sanitizer only a standstill is a failure.
@@ -168,9 +161,9 @@ TEST_P(Size, GivesNewNodesAnEvenShareWhenItDoubles) {
     return std::ranges::fold_left(all.subspan(nodes / 2), 0.0, std::plus()) /
            std::ranges::fold_left(all, 0.0, std::plus());
   };
-  Shares now = shares(cluster);
-  const auto is_even = [&] { return share_of_new(now.held) > 0.475 && share_of_new(now.homes) > 0.45; };
-  const auto progress = [&] { return share_of_new(now.held) + share_of_new(now.homes); };
+  std::vector<size_t> now = shares(cluster);
+  const auto is_even = [&] { return share_of_new(now) > 0.475; };
+  const auto progress = [&] { return share_of_new(now); };
   const auto deadline = Clock::now() + kTimeToRebalance;
   while (!is_even()) {
     ASSERT_TRUE(Clock::now() < deadline) << progress();
@@ -178,8 +171,7 @@ TEST_P(Size, GivesNewNodesAnEvenShareWhenItDoubles) {
     ASSERT_TRUE(eventually([&] {
       now = shares(cluster);
       return is_even() || progress() > before;
-    })) << share_of_new(now.held)
-        << " " << share_of_new(now.homes);
+    })) << progress();
   }
 }
 
