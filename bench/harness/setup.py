@@ -16,7 +16,7 @@ from corrow.local import LocalCluster
 
 from bench.harness.detector import Detector
 
-NO_HOUSEKEEPING = {"scrub_pause_seconds": 86_400, "rebalance_pause_seconds": 86_400}
+NO_HOUSEKEEPING: dict[str, float] = {"scrub_pause_seconds": 86_400, "rebalance_pause_seconds": 86_400}
 
 
 def add_arguments(parser: ArgumentParser, cores: int, entries: float | None = None) -> None:
