@@ -39,7 +39,7 @@ int main(int count, char** arguments) {
     }
     std::vector<std::string> requests;
     for (const Json& each : given["searches"])
-      requests.push_back(Json{{"search", each}, {"output", "count"}, {"skims", !getenv("PLAIN")}}.dump());
+      requests.push_back(Json{{"search", each}, {"output", "count"}, {"sweep", given.value("sweep", Json())}}.dump());
     std::vector<double> turns;
     while (turns.size() < (getenv("TURNS") ? atoi(getenv("TURNS")) : 30)) {
       double sum = 0;

@@ -1,6 +1,5 @@
 """The histogram in a search's report, as an object and as rows."""
 
-from array import array
 from itertools import pairwise
 from math import inf, prod
 from pathlib import Path
@@ -30,7 +29,7 @@ def to_hist(found: Json) -> Any:
         view.value.flat[:] = [*map(float, found["sums"])]
         view.variance.flat[:] = [*map(float, found["squares"])]
     else:
-        view.flat[:] = array("d", found["counts"])
+        view.flat[:] = found["counts"]
     return histogram
 
 

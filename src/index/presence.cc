@@ -90,19 +90,29 @@ void add_events(Presences& presences, std::span<const Nanos> times, std::span<co
     add_all(of({}), times);
     return;
   }
+  constexpr size_t kRecentBits = 8, kLongStretch = 64;
   std::unordered_map<uint64_t, Presence*> known;
+  std::array<std::pair<uint64_t, Presence*>, 1 << kRecentBits> recent{};
   std::vector<uint64_t> marks;
   for (size_t first = 0; first < times.size(); first += kBlockRows) {
     marks.resize(std::min<size_t>(kBlockRows, times.size() - first));
     mark(marks, columns, first);
-    for (size_t row = 0, end = 0; row < marks.size(); row = end) {
-      while (end < marks.size() && marks[end] == marks[row]) ++end;
-      const auto [entry, is_new] = known.try_emplace(marks[row]);
-      if (is_new) [[unlikely]] {
-        entry->second = &of(label_at(columns, first + row));
+    for (size_t row = 0; row < marks.size(); ++row) {
+      auto& [its_mark, presence] = recent[marks[row] >> (64 - kRecentBits)];
+      if (its_mark != marks[row] || !presence) [[unlikely]] {
+        const auto [entry, is_new] = known.try_emplace(marks[row]);
+        if (is_new) entry->second = &of(label_at(columns, first + row));
         if (presences->size() > most_labels) return presences.reset();
+        its_mark = entry->first, presence = entry->second;
       }
-      add_all(*entry->second, times.subspan(first + row, end - row));
+      size_t end = row + kLongStretch;
+      if (row % kLongStretch > 0 || end > marks.size() ||
+          !std::all_of(&marks[row], &marks[end - 1] + 1, [&](uint64_t each) { return each == its_mark; })) {
+        presence->add(times[first + row]);
+        continue;
+      }
+      add_all(*presence, times.subspan(first + row, kLongStretch));
+      row = end - 1;
     }
   }
 }

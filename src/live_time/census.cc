@@ -10,6 +10,7 @@
 #include "search/outputs/output.h"
 #include "search/pipeline/scan.h"
 #include "search/spec/friends.h"
+#include "search/spec/implication.h"
 
 namespace corrow {
 namespace {
@@ -84,17 +85,44 @@ class Taking {
       : rows_(rows), reader_(reader), segment_(reader.segment_at(rows.first)) {}
 
   // Gaps are looked for only where the summary has a long one.
-  std::shared_ptr<const Encoded> of(const CensusSpec::Column& column) {
-    const auto summary = remembered({column.need, column.parts});
-    return summary->longest > column.listed_over ? remembered(column) : summary;
+  std::vector<std::shared_ptr<const Encoded>> of(std::span<const CensusSpec::Column> columns) const {
+    std::vector<CensusSpec::Column> asked;
+    for (const CensusSpec::Column& column : columns) asked.push_back({column.need, column.parts});
+    const std::vector<std::shared_ptr<const Encoded>> summaries = remembered(asked);
+    for (const auto [column, summary, again] : std::views::zip(columns, summaries, asked))
+      if (summary->longest > column.listed_over) again = column;
+    const bool lists_any =
+        std::ranges::any_of(asked, [](const auto& each) { return each.listed_over < UINT64_MAX; });
+    return lists_any ? remembered(asked) : summaries;
   }
 
  private:
-  std::shared_ptr<const Encoded> remembered(const CensusSpec::Column& column) {
-    auto make = [&] { return encoded(take(column)); };
-    const std::optional<MemoryCache::Key> key = key_of(column);
-    return key ? reader_.cache().memory().get(*key, make, MemoryCache::Use::kInPassing)
-               : std::make_shared<const Encoded>(make());
+  struct Scanned {
+    const CensusSpec::Column* column;
+    Presences presences{std::in_place};
+  };
+
+  std::vector<std::shared_ptr<const Encoded>> remembered(std::span<const CensusSpec::Column> columns) const {
+    MemoryCache& memory = reader_.cache().memory();
+    std::vector<std::optional<MemoryCache::Key>> keys;
+    std::vector<Scanned> scans;
+    for (const CensusSpec::Column& column : columns)
+      if (const auto& key = keys.emplace_back(key_of(column)); !(key && memory.has(*key)) && !stored(column))
+        scans.push_back({&column});
+    scan(scans);
+    std::vector<std::shared_ptr<const Encoded>> all;
+    for (const auto [column, key] : std::views::zip(columns, keys)) {
+      auto make = [&] {
+        if (const auto own = std::ranges::find(scans, &column, &Scanned::column); own != scans.end())
+          return encoded(own->presences);
+        Scanned late{&column, stored(column)};
+        if (!late.presences) scan({&(late = {&column}), 1});  // It was forgotten meanwhile.
+        return encoded(late.presences);
+      };
+      all.push_back(key ? memory.get(*key, make, MemoryCache::Use::kInPassing)
+                        : std::make_shared<const Encoded>(make()));
+    }
+    return all;
   }
 
   // Those whose names mean in this search what they do in the segment. A friend or `position` may take some.
@@ -122,14 +150,10 @@ class Taking {
     return column.need ? reader_.plan().vetoes[*column.need].looks.front().role : Plan::kPromptRole;
   }
 
-  Presences take(const CensusSpec::Column& column) const {
-    if (!column.need && column.listed_over == UINT64_MAX)
-      if (Presences presences = stored(column.parts)) return presences;
-    return scanned(column);
-  }
-
   // Nullopt if the segment has no summary of these rows by those columns.
-  Presences stored(const std::vector<std::string>& parts) const {
+  Presences stored(const CensusSpec::Column& column) const {
+    if (column.need || column.listed_over < UINT64_MAX) return std::nullopt;
+    const std::vector<std::string>& parts = column.parts;
     const std::shared_ptr<const Footer> footer = reader_.footer(segment_);
     if (footer->presences.length == 0 || rows_.end - rows_.first != segment_.stored.rows ||
         !has_columns(own_columns(*footer), parts))
@@ -143,21 +167,28 @@ class Taking {
     return std::nullopt;
   }
 
-  Presences scanned(const CensusSpec::Column& column) const {
-    const Schema& schema = reader_.plan().schema();
-    Presences presences(std::in_place);
-    for (Scan scan(reader_, role_of(column), {kAllTime}, rows_); presences && !scan.done();) {
-      const Events events = scan.next(kWindowChunk);
-      if (events.size() == 0) continue;
-      std::vector<std::vector<int64_t>> labels;
-      std::vector<ColumnValues> values;
-      for (const std::string& name : column.parts) {
-        const size_t index = index_of(schema, name);
-        values.push_back({Type::kInt64, labels.emplace_back(labels_in(events, schema[index], index)).data()});
-      }
-      add_events(presences, events.times(), values, Quality::kMostParts, column.listed_over);
+  // All roles go through the same rows in turn, so that a column is read once.
+  void scan(std::span<Scanned> all) const {
+    constexpr uint64_t kRowsAtOnce = 1 << 16;
+    auto share_role = [&](const Scanned& a, const Scanned& b) { return a.column->need == b.column->need; };
+    for (uint64_t first = rows_.first; first < rows_.end && !all.empty(); first += kRowsAtOnce) {
+      const RowRange rows{first, std::min(first + kRowsAtOnce, rows_.end)};
+      for (const auto some : all | std::views::chunk_by(share_role))
+        for (Scan scan(reader_, role_of(*some.front().column), {kAllTime}, rows); !scan.done();)
+          if (const Events events = scan.next(kWindowChunk); events.size() > 0)
+            for (Scanned& each : some) add(events, each);
     }
-    return presences;
+  }
+
+  void add(const Events& events, Scanned& to) const {
+    const Schema& schema = reader_.plan().schema();
+    std::vector<std::vector<int64_t>> labels;
+    std::vector<ColumnValues> values;
+    for (const std::string& name : to.column->parts) {
+      const size_t index = index_of(schema, name);
+      values.push_back({Type::kInt64, labels.emplace_back(labels_in(events, schema[index], index)).data()});
+    }
+    add_events(to.presences, events.times(), values, Quality::kMostParts, to.column->listed_over);
   }
 
   const RowRange rows_;
@@ -176,8 +207,8 @@ class Census : public Output {
     Page page{Table::zeros(kBytes)};
     Bytes& bytes = page.rows.columns[0].data;
     put(bytes, reader.segment_at(slice.from.prompt).run);
-    Taking taking({slice.from.prompt, slice.end}, reader);
-    for (const CensusSpec::Column& column : spec_.columns) bytes += taking.of(column)->presences;
+    for (const auto& each : Taking({slice.from.prompt, slice.end}, reader).of(spec_.columns))
+      bytes += each->presences;
     page.rows.rows = bytes.size();
     return page;
   }
@@ -203,9 +234,11 @@ Search census_search(const Json& request, const std::shared_ptr<const Timeline>&
   for (const Json& each : request[kCensusKey]) {
     spec.columns.push_back({std::nullopt, each.at(1), each.at(2)});
     if (each.at(0).is_null()) continue;
-    spec.columns.back().need = census.search.vetoes.size();
     const Need& need = needs.at(each.at(0));
-    census.search.vetoes.push_back({.name = need.name, .events = need.watched});
+    std::vector<LookSpec>& vetoes = census.search.vetoes;
+    if (vetoes.empty() || !is_same(vetoes.back().events, need.watched))
+      vetoes.push_back({.name = need.name, .events = need.watched});
+    spec.columns.back().need = vetoes.size() - 1;
   }
   return {std::move(census), timeline,
           [&](const Plan&, std::span<const SearchSpec>) { return std::make_unique<Census>(spec); }};

@@ -79,6 +79,16 @@ class BothPlaces {
   Nanos total(const TimeSet& prompts) const {
     return exposure_ ? exposure_->of(prompts) : total_time(common_times(prompts, delayed_));
   }
+  // The same without shifts, for the prompts that are not `dead`, which it need not list.
+  Nanos total_without(const TimeSet& prompts, const TimeSet& dead) const {
+    Nanos total = 0;
+    for (const auto [start, end] : common_times(prompts, delayed_)) {
+      total += end - start;
+      for (const Interval each : reaching(dead, start, end - 1))
+        total -= std::min(each.end, end) - std::max(each.start, start);
+    }
+    return total;
+  }
   bool allow(Nanos prompt, Nanos shift) const { return holds(delayed_, shifted(prompt, shift)); }
 
  private:
@@ -347,7 +357,12 @@ class LiveTime : public Output {
       placed.clear();
     };
     for (const Cell& cell : cells) {
-      const TimeSet own = live_in(common_times(cell.times, heard), dead[trial.at_prompt]);
+      const TimeSet open = common_times(cell.times, heard);
+      if (!shifts_ && !is_probed(trial)) {
+        page.count(trial.key(cell, kExactlyLive), places.total_without(open, dead[trial.at_prompt]));
+        continue;
+      }
+      const TimeSet own = live_in(open, dead[trial.at_prompt]);
       page.count(trial.key(cell, kExactlyLive), places.total(own));
       if (!is_probed(trial)) continue;
       const size_t before = placed.size();

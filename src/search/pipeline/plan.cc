@@ -149,7 +149,7 @@ Plan::Plan(const Json& json, std::shared_ptr<const Timeline> snapshot)
 Plan::Plan(SearchRequest parsed, std::shared_ptr<const Timeline> snapshot, const Json& variants)
     : timeline(std::move(snapshot)),
       request(std::move(parsed)),
-      needs(request.needs ? *request.needs : needs_of(request, search())) {
+      needs(request.needs ? *request.needs : needs_of(request, {&search(), 1})) {
   scope = prompt_scope(search(), *timeline);
   columns = variants.is_null() ? common_schema(*timeline, scope, needs.reach)
                                : common_schema(*timeline, variants.get<std::vector<uint32_t>>());

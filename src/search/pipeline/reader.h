@@ -1,5 +1,6 @@
 #pragma once
 
+#include <any>
 #include <list>
 
 #include "search/class_memo.h"
@@ -19,6 +20,7 @@ class Reader {
   // For another plan within the same page. They share what has lately been read.
   Reader(const Plan& plan, Reader& outer) : Reader(plan, outer.cache_, outer.home_, outer.limits_) {
     recent_layers_ = outer.recent_layers_;
+    common = outer.common ? outer.common : &outer.of_others_;
   }
 
   const Plan& plan() const { return plan_; }
@@ -27,7 +29,8 @@ class Reader {
   SegmentCache& cache() { return cache_; }
   // Any loop that may be long calls this. Throws kRetry if the search was abandoned.
   void pause_point() const;
-  ClassMemo class_memo;  // By the snapshot's rows.
+  ClassMemo class_memo;        // By the snapshot's rows.
+  std::any* common = nullptr;  // What the plans of one page leave for each other, if it has several.
 
   // The segment that holds `row`.
   const Timeline::Segment& segment_at(uint64_t row) const;
@@ -65,6 +68,7 @@ class Reader {
   using Layers = std::vector<std::shared_ptr<LayerReader>>;  // The latest last.
   std::shared_ptr<Layers> recent_layers_ = std::make_shared<Layers>();
   size_t held_events_ = 0;
+  std::any of_others_;
 };
 
 }  // namespace corrow

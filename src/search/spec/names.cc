@@ -150,13 +150,12 @@ std::vector<std::string> SearchNames::names_used(Name& name) const {
   using Token = expr::Token;
   const SpecEntry& entry = name.entry;
   std::vector<expr::Text> texts;
-  if (name.sort == Sort::kQuantity)
-    texts.push_back(quantity_of(entry));
-  else
-    for (const SpecEntry& part : name.sort == Sort::kTable
-                                     ? table_axes(entry)
-                                     : std::vector{events_of(entry), entry["with"], entry["where"]})
-      if (part.given()) texts.push_back(part.expression());
+  auto add = [&](const SpecEntry& part) {
+    if (part.given()) texts.push_back(part.expression());
+  };
+  if (name.sort == Sort::kQuantity) texts.push_back(quantity_of(entry));
+  if (name.sort == Sort::kTable) std::ranges::for_each(table_axes(entry), add);
+  if (name.sort == Sort::kClass) add(events_of(entry)), add(entry["with"]), add(entry["where"]);
 
   std::vector<std::string> used;
   for (const expr::Text& text : texts) {

@@ -1,7 +1,10 @@
 #include "search/spec/reach.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 #include "expr/program.h"
 #include "search/spec/quality.h"
@@ -32,7 +35,7 @@ class Reaches {
   Offsets of(const expr::Expression& expression, const Positions& positions) const {
     Offsets reach;
     for (const auto& [subject, position] : positions) reach = hull(reach, position);
-    if (!expression.reads(expr::Source::kClass)) return reach;
+    if (classes_.empty() || !expression.reads(expr::Source::kClass)) return reach;
     for (const expr::Input& input : expression.inputs())
       if (input.source == expr::Source::kClass)
         reach = hull(reach, sum(positions.at(input.subject), classes_.at(input.name)));
@@ -52,10 +55,31 @@ bool looks_beyond(const expr::NodePtr& node, const expr::Lookup& table) {
                              [&](const expr::NodePtr& operand) { return looks_beyond(operand, table); });
 }
 
-void add_sums(const expr::NodePtr& node, std::vector<expr::Expression>& sums) {
-  if (expr::needs_every_digit(node->op)) return sums.push_back(expr::Expression(node));
-  for (const expr::NodePtr& operand : node->operands) add_sums(operand, sums);
-}
+// Goes through each node once, however many expressions share it.
+class Walk {
+ public:
+  explicit Walk(Needs& needs) : needs_(needs) {}
+
+  // Those that are `beyond` the prompt go first, and those without `sums` last.
+  void add(const expr::NodePtr& node, bool beyond, bool sums) {
+    if (!seen_.insert(node.get()).second) return;
+    if (sums && expr::needs_every_digit(node->op)) {
+      needs_.sums.emplace_back(node);
+      sums = false;
+    }
+    for (const expr::NodePtr& operand : node->operands) add(operand, beyond, sums);
+    if (node->op != expr::Op::kInput) return;
+    for (const expr::Input& input : node->input.supplied()) {
+      if (input.source != expr::Source::kColumn) continue;
+      needs_.columns.insert(input.name);
+      if (beyond && input.subject != Subject::kPrompt) needs_.columns_beyond.insert(input.name);
+    }
+  }
+
+ private:
+  Needs& needs_;
+  absl::flat_hash_set<const expr::Node*> seen_;
+};
 
 // All that the search works out, but for what is about its prompt alone.
 std::vector<expr::Expression> beyond_the_prompt(const SearchRequest& request, const SearchSpec& search) {
@@ -116,36 +140,32 @@ Offsets reach_of(const SearchRequest& request, const SearchSpec& search) {
 
 }  // namespace
 
-Needs needs_of(const SearchRequest& request, const SearchSpec& search) {
-  Needs needs{reach_of(request, search)};
-  std::vector<expr::Expression> used = beyond_the_prompt(request, search);
-  for (const expr::Expression& value : search.tables) {
-    const bool beyond = std::ranges::any_of(used, [&](const expr::Expression& each) {
-      return looks_beyond(each.shared_root(), *value.root().table);
-    });
-    needs.table_reaches.push_back(beyond ? needs.reach : Offsets{});
+Needs needs_of(const SearchRequest& request, std::span<const SearchSpec> searches) {
+  Needs needs{.table_reaches = std::vector<Offsets>(searches.front().tables.size())};
+  Walk walk(needs);
+  for (const SearchSpec& search : searches) {
+    const Offsets reach = reach_of(request, search);
+    needs.reach = hull(needs.reach, reach);
+    const std::vector<expr::Expression> used = beyond_the_prompt(request, search);
+    for (const expr::Expression& each : used) walk.add(each.shared_root(), true, true);
+    for (auto [value, own] : std::views::zip(search.tables, needs.table_reaches))
+      if (std::ranges::any_of(used, [&](const expr::Expression& each) {
+            return looks_beyond(each.shared_root(), *value.root().table);
+          }))
+        own = hull(own, reach);
+    if (search.quality)
+      for (const Quality::Column& column : search.quality->columns) needs.columns_beyond.insert(column.name);
   }
-  for (const expr::Input& input : expr::Expression::all_of(used).inputs())
-    if (input.subject != Subject::kPrompt) needs.columns_beyond.insert(input.name);
-  if (search.quality)
-    for (const Quality::Column& column : search.quality->columns) needs.columns_beyond.insert(column.name);
-  used.insert(used.end(), {search.prompt, request.by.value_or(expr::Expression())});
-  if (request.output == SearchOutput::kRows)
-    for (const NamedValue& defined : search.defined) used.push_back(defined.value);
-  for (const expr::Expression& each : used) add_sums(each.shared_root(), needs.sums);
-  used.append_range(search.tables);
-  used.push_back(request.probes.volume);
-  for (const expr::Input& input : expr::Expression::all_of(used).inputs())
-    if (input.source == expr::Source::kColumn) needs.columns.insert(input.name);
+  if (request.by) walk.add(request.by->shared_root(), false, true);
+  for (const SearchSpec& search : searches) {
+    walk.add(search.prompt.shared_root(), false, true);
+    if (request.output == SearchOutput::kRows)
+      for (const NamedValue& defined : search.defined) walk.add(defined.value.shared_root(), false, true);
+  }
+  for (const SearchSpec& search : searches)
+    for (const expr::Expression& table : search.tables) walk.add(table.shared_root(), false, false);
+  walk.add(request.probes.volume.shared_root(), false, false);
   return needs;
-}
-
-void Needs::join(const Needs& other) {
-  reach = hull(reach, other.reach);
-  std::ranges::transform(table_reaches, other.table_reaches, table_reaches.begin(), hull);
-  columns.insert_range(other.columns);
-  columns_beyond.insert_range(other.columns_beyond);
-  sums.append_range(other.sums);
 }
 
 }  // namespace corrow

@@ -5,7 +5,8 @@
 
 namespace corrow {
 
-// Those of the request, with `search` in place of its own. Nested classes add their reaches.
-Needs needs_of(const SearchRequest& request, const SearchSpec& search);
+// Those of the request, with any of `searches` in place of its own. They have the same tables. Nested classes
+// add their reaches.
+Needs needs_of(const SearchRequest& request, std::span<const SearchSpec> searches);
 
 }  // namespace corrow

@@ -205,9 +205,6 @@ struct Needs {
   std::set<std::string> columns;       // That its expressions read.
   std::set<std::string> columns_beyond;  // Those that it reads of any event but a prompt.
   std::vector<expr::Expression> sums;    // Their outermost parts whose operator needs every digit.
-
-  // Makes these the needs of both. They have the same tables.
-  void join(const Needs& other);
 };
 
 struct SearchRequest {

@@ -38,11 +38,10 @@ void widen(Family& family) {
   const std::vector<SearchSpec>& variants = family.variants;
   const Classes classes = hull.classes;
   request.stands_for_several = true;
-  request.needs = needs_of(request, variants.front());
+  request.needs = needs_of(request, variants);
   std::set<const expr::Node*> defined;
   hull.defined.clear();
   for (const SearchSpec& variant : variants) {
-    request.needs->join(needs_of(request, variant));
     for (const NamedValue& each : variant.defined)
       if (defined.insert(&each.value.root()).second) hull.defined.push_back(each);
   }

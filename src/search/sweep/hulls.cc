@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "search/pipeline/role.h"
+#include "search/spec/cut_parts.h"
 
 namespace corrow {
 namespace {
@@ -27,6 +28,22 @@ bool all_same(std::span<const Expression> cuts) {
                              [&](const Expression& cut) { return &cut.root() == &cuts.front().root(); });
 }
 
+// The limits that all the cuts set on their column, if they read just one.
+Cuts common_limits(const Cuts& cuts) {
+  const std::vector<expr::Input> inputs = Expression::any_of(cuts).inputs();
+  if (inputs.size() != 1 || inputs[0].source != expr::Source::kColumn) return {};
+  expr::ValueSet all;
+  for (const Expression& cut : cuts) all = unite(all, implied(cut, inputs[0]));
+  Cuts limits;
+  const auto [low, high] = all.hull();
+  auto number = [](double limit) { return Expression::of(expr::Number::of(limit)); };
+  if (!all.nan && std::abs(low) < expr::kExactInFloat)
+    limits.push_back(Expression::of(expr::Op::kLessEqual, {number(low), expression_of(inputs[0])}));
+  if (!all.nan && std::abs(high) < expr::kExactInFloat)
+    limits.push_back(Expression::of(expr::Op::kLessEqual, {expression_of(inputs[0]), number(high)}));
+  return limits;
+}
+
 // `earlier` orders the starts of windows so that the one to take comes first.
 template <class Join, class Order>
 LookSpec joined_look(std::span<const LookSpec* const> looks, Classes classes, Join join, Order earlier) {
@@ -43,7 +60,7 @@ LookSpec joined_look(std::span<const LookSpec* const> looks, Classes classes, Jo
 }  // namespace
 
 // Keeps the conjuncts that every cut implies. Where those lose a limit altogether, as when a scale factor
-// varies, it adds that the rest of some one cut must hold.
+// varies, it adds the widest limits of their rests, or else that the rest of some one cut must hold.
 Expression loosest(std::span<const Expression> cuts, Classes classes) {
   const Proofs proves{classes};
   Expression hull = split_by(cuts.front(), expr::Source::kNear).first;
@@ -67,7 +84,8 @@ Expression loosest(std::span<const Expression> cuts, Classes classes) {
     std::erase_if(rest, [&](const Expression& part) { return proves.implies_any(part, kept); });
     rests.push_back(Expression::all_of(rest));
   }
-  return Expression::all_of({hull, Expression::any_of(rests)});
+  const Cuts limits = common_limits(rests);
+  return Expression::all_of({hull, limits.empty() ? Expression::any_of(rests) : Expression::all_of(limits)});
 }
 
 Expression strictest(std::span<const Expression> cuts, Classes classes) {

@@ -137,7 +137,7 @@ bool agrees(const Variant& variant, const SearchRequest& request, const Family& 
   if (reach_picks_schema &&
       (request.search.runs || request.search.times || request.search.events ||
        request.search.gap_margin > 0 || request.search.quality) &&
-      needs_of(request, search).reach != needs_of(request, first).reach)
+      needs_of(request, {&search, 1}).reach != needs_of(request, {&first, 1}).reach)
     return false;
   return request.output != SearchOutput::kLiveTime || differ_only_in_efficiencies(search, first);
 }

@@ -380,7 +380,8 @@ TEST(LiveTime, ReadsNoEventWhereFootersShowNoSilence) {
         {with_outages()[0].slice(15'000, 30'000)}, [] { return 10'000; }, kAllTime.end, 256 << 20,
         [&] { return level; });
     EXPECT_EQ(inquired(snapshot, with_quality("live_time", kThreeParts))["live_time"].size(), 1);
-    EXPECT_EQ(snapshot.counters["index_bytes_searched"] > 30'000, level < kLevel8);
+    EXPECT_EQ(snapshot.counters["exact_rows_searched"] + snapshot.counters["skim_rows_searched"] > 0,
+              level < kLevel8);
   }
 }
 
