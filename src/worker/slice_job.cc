@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/threads.h"
 
 namespace corrow {
 namespace {
@@ -10,6 +11,8 @@ namespace {
 constexpr Duration kUnitTime = 3ms;
 // The first runner works alone for this long: about what it costs to wake the others.
 constexpr Duration kWorthHelp = 300us;
+// The next call must plan again, so this one works at least so many times as long as that took.
+constexpr int kWorkPerPlanning = 4;
 // For a place in the budget. The gateway takes a call for lost when it has had no work for somewhat longer.
 constexpr Duration kLongestWait = 10s;
 constexpr size_t kLeastPageBytes = 64 << 10;
@@ -102,10 +105,11 @@ class Job : public std::enable_shared_from_this<Job> {
   void await_pages(std::unique_lock<std::mutex>& lock) {
     auto over = [this] { return running_ == 0 && !wants_work(); };
     if (!rested_.wait_for(lock, abandoned_, kSliceWorkTime, over)) {
-      rested_.wait(lock, abandoned_, [&] { return first_turn_ || over(); });
+      rested_.wait(lock, abandoned_, [&] { return (first_turn_ && plan_repaid_) || over(); });
       // Short work takes one call, however scarce the cores are.
       const auto time = std::max(kSliceWorkTime, duration_cast<Duration>(kShortWork * call_.stretch));
-      if (first_turn_) rested_.wait_until(lock, abandoned_, *first_turn_ + time, over);
+      if (first_turn_ && plan_repaid_)
+        rested_.wait_until(lock, abandoned_, std::max(*first_turn_ + time, *plan_repaid_), over);
     }
     closed_ = true;
     rested_.wait(lock, [this] { return running_ == 0; });
@@ -114,8 +118,12 @@ class Job : public std::enable_shared_from_this<Job> {
   // The first runner plans, so that a call which only waits costs nothing.
   const Search& search() {
     if (!search_) {
+      const Duration before = thread_time();
       search_ = plans_.of(call_.query, timeline_);
+      const Duration planning = thread_time() - before;
       std::lock_guard lock(mutex_);
+      plan_repaid_ = Clock::now() + kWorkPerPlanning * planning;
+      if (Clock::now() - arrival_ >= kSliceWorkTime) rested_.notify_all();
       bins_ = budget_.admit_bins(call_.query.user, search_->bins());
       alone_until_ = Clock::now() + kWorthHelp;
     }
@@ -253,6 +261,7 @@ class Job : public std::enable_shared_from_this<Job> {
   size_t placed_pages_ = 0;
   Clock::time_point arrival_ = Clock::now();  // Or when its wait for a place ended.
   std::optional<Clock::time_point> first_turn_;
+  std::optional<Clock::time_point> plan_repaid_;
   size_t most_runners_ = scheduler_.cores() + 1;
   size_t runners_ = 0;  // Waiting in the scheduler, or running.
   size_t running_ = 0;  // Inside a page.

@@ -8,9 +8,9 @@
 
 namespace corrow {
 
-// The longest that a node works on a call, from its first turn. What is not done by then goes back to the
-// gateway, so a search whose gateway has gone stops by itself. A call is never handed back before its first
-// turn: it would lose its place in the queue, and in a long queue do so for ever.
+// The longest that a node works on a call, from its first turn, unless planning is slow. What is not done by
+// then goes back to the gateway, so a search whose gateway has gone stops by itself. A call is never handed
+// back before its first turn: it would lose its place in the queue, and in a long queue do so for ever.
 inline constexpr Duration kSliceWorkTime = 500ms;
 // A page that has begun is finished, since it has no result before then. One that takes this long is refused.
 inline constexpr Duration kLongestPage = 10min;
