@@ -15,6 +15,7 @@
 #include "search/pipeline/layer_choice.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "search/pipeline/cut_proof.h"
 #include "search/pipeline/plan.h"
@@ -141,7 +142,7 @@ class LayerChooser::Prover {
     auto is_known = [&](size_t axis) { return known_.stored(axis) != KnownColumns::kUnknown; };
     return plan_.position_columns && std::ranges::all_of(*plan_.position_columns, is_known) &&
            !demands_.where->may_pass_with(expr::Source::kDistance, "",
-                                          {{rule.reach, INFINITY}, !rule.nan_is_close}, &known_);
+                                          {{std::nextafter(rule.reach, INFINITY), INFINITY}, !rule.nan_is_close}, &known_);
   }
 
   // At the same time, either may be the later.
