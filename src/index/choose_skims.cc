@@ -12,8 +12,8 @@ namespace corrow {
 namespace {
 
 // These are shares of a segment's rows.
-constexpr double kRoomOfSkims = 0.5;
-constexpr std::array kRoomOfPairs = {0.28, 0.04};  // By ladder.
+constexpr double kRoomOfSkims = 0.56;
+constexpr std::array kRoomOfPairs = {0.24, 0.04};  // By ladder.
 constexpr double kLongestList = 0.2;
 constexpr double kShortList = 1.0 / 24;  // Up to this, a list has the first claim on the room.
 constexpr double kShortestList = 1.0 / 4096;
@@ -34,10 +34,17 @@ class RuleChooser {
         rules_(rules) {}
 
   void choose() {
+    rules_.edges = sample_.edges;
     if (ladders_.empty()) ladders_.emplace_back();
     for (const auto& [place, ladder] : std::views::enumerate(ladders_)) {
       const bool is_likely = place == 0 || ladder.is_eventful;
-      add_lists(ladder, place == 0 ? 1 : is_likely ? 12 : 64);
+      const double doubt = place == 0 ? 0.5 : is_likely ? 12 : 64;
+      add_lists(ladder, doubt, place == 0 ? SkimRule::kCalm : SkimRule::kAll);
+      if (!sample_.in_bursts.empty() && place == 0 && ladder.levels() > 1) {
+        SizeLadder in_bursts = ladder;
+        in_bursts.count_levels(sample_, sample_.in_bursts);
+        add_lists(in_bursts, doubt, SkimRule::kBursts);
+      }
       if (is_likely && std::cmp_less(place, kRoomOfPairs.size()))
         add_pairs(ladder, kRoomOfPairs[place], place == 0 ? kShortList : 4 * kLongestList);
     }
@@ -80,26 +87,34 @@ class RuleChooser {
     return set;
   }
 
-  // `doubt` multiplies its price. `last` is the share of the column's last list.
-  void add_list(Boxes without, double share, double doubt, double& last) {
-    const double shortest = std::max(kShortestList, 64 / static_cast<double>(sample_.segment.rows));
+  // `share` is among the rows of `part`, and `last` is that of the column's last list. `doubt` multiplies its
+  // price.
+  void add_list(Boxes without, SkimRule::Part part, double share, double doubt, double& last) {
+    const size_t sampled = std::array{&sample_.all, &sample_.calm, &sample_.in_bursts}[part]->size();
+    const double of_all = static_cast<double>(sampled) / static_cast<double>(sample_.all.size());
+    const double shortest =
+        std::max(kShortestList, 64 / (of_all * static_cast<double>(sample_.segment.rows)));
     if (share > std::min(kLongestList, last * kListStep) || last < shortest) return;
-    proposals_.emplace_back((share + shortest) * doubt, last = share, std::move(without));
+    proposals_.push_back({.price = (share + shortest) * doubt,
+                          .share = share * of_all,
+                          .rows = std::move(without),
+                          .rule = {.part = part}});
+    last = share;
   }
 
-  void add_lists(const SizeLadder& ladder, double doubt) {
+  void add_lists(const SizeLadder& ladder, double doubt, SkimRule::Part part) {
     double last = 1, last_band = 1;
     for (size_t level = 1; level < ladder.levels(); ++level) {
-      add_list(under(ladder, level), ladder.shares[level], doubt, last);
+      add_list(under(ladder, level), part, ladder.shares[level], doubt, last);
       if (level < ladder.huge && ladder.band_shares[level] < ladder.shares[level] * kListStep)
-        add_list(under(ladder, level, /*or_huge=*/true), ladder.band_shares[level], doubt, last_band);
+        add_list(under(ladder, level, /*or_huge=*/true), part, ladder.band_shares[level], doubt, last_band);
     }
   }
 
   void add_lists(const RareBits& flags) {
     double last = 1;
     for (const auto& [bits, share] : flags.steps | std::views::reverse)
-      add_list({{flags.usual_in(bits)}}, share, 1.5, last);
+      add_list({{flags.usual_in(bits)}}, SkimRule::kAll, share, 1.5, last);
   }
 
   void add_pairs(const SizeLadder& ladder, double room, double price) {
@@ -110,7 +125,7 @@ class RuleChooser {
     if (proposals_.size() == first || ladder.nan_share > kFewNans) return;
     // A cut such as `not energy < 1` passes NaN, so the most useful one comes again with those rows.
     Proposal lenient = proposals_[first];
-    lenient.price = std::max(price, kLongestList), lenient.rule.nan_is_close = 1;
+    lenient.price = 2 * price, lenient.rule.nan_is_close = 1;
     for (Boxes* boxes : {&lenient.rows, &lenient.prompts, &lenient.delayed})
       for (ValueLimits& limits : *boxes | std::views::join) limits.has_nan = 0;
     if (ladder.nan_share > 0 || proposals_[first].rule.nan_is_close == 0)
@@ -159,7 +174,7 @@ class RuleChooser {
   // Muons and what follows them at any distance, such as neutrons.
   void add_followers(const SizeLadder& ladder) {
     const Box others = unlike_muons(ladder);
-    const SkimRule rule{.span = kFollowingSpan};
+    const SkimRule rule{.span = kFollowingSpan, .part = SkimRule::kCalm};
     for (const size_t level : {ladder.level_with(1.0 / 8), 0UZ})
       proposals_.emplace_back(kShortList / 2, 0, under(ladder, level), Boxes{others}, under(ladder, level),
                               rule);
@@ -180,7 +195,6 @@ ChosenSkims choose_skims(const Table& segment, ThreadPool* helpers) {
   RuleChooser(segment, chosen.rules).choose();
   std::vector<std::vector<uint32_t>> rows = rows_by_rules(segment, chosen.rules, helpers);
 
-  // A burst makes a skim far longer than the sample foretold.
   std::vector<size_t> kept;
   auto room = static_cast<size_t>(kRoomOfSkims * static_cast<double>(segment.rows));
   for (size_t skim = 0; skim < rows.size(); ++skim)

@@ -56,7 +56,7 @@ constexpr auto kPrices =
 constexpr std::array<float, kArounds> kByAround = {1, 2, 1};
 // What it costs a search to look elsewhere for the events around its pairs, in rows of a skim.
 constexpr float kCostOfLooks = 0.3;
-constexpr std::array<float, kExtents[kReach]> kByReach = {0.3, 0.5, 0.8, 1.3, 1.6, 1.3, 0.7, 0.2, 0.4};
+constexpr std::array<float, kExtents[kReach]> kByReach = {0.3, 0.5, 0.8, 1.3, 1.6, 1.3, 0.7, 0.2, 0.8};
 constexpr std::array<float, kSpans.size()> kBySpan = {0.25, 0.1, 0.4, 0.7, 0.6, 2.2, 0.5, 0.1};
 
 size_t along(Axis axis, size_t cell) { return cell / kStrides[axis] % kExtents[axis]; }
@@ -302,7 +302,8 @@ class Chooser {
          .around = around == kNone ? 0 : std::clamp(span * 3 / 2, around == kAll ? kShortVeto : 0, kLongVeto),
          .reach = reach < kReaches.size() ? kReaches[reach] * usual_reach_ : INFINITY,
          .key = along(kKey, cell) == 0 ? key_ : SkimRule::kNoKey,
-         .nan_is_close = reach == kReaches.size() || nan_is_close_}};
+         .nan_is_close = reach == kReaches.size() || nan_is_close_,
+         .part = SkimRule::kCalm}};
   }
 
   float share_of(size_t cell) const {

@@ -96,6 +96,13 @@ bool is_marked(const RowBits& marks, uint32_t row) {
   return (marks[row / kRowsInWord] >> row % kRowsInWord & 1) != 0;
 }
 
+void unmark(RowBits& marks, size_t first, size_t end) {
+  for (size_t count = 0; first < end; first += count) {
+    count = std::min(end - first, kRowsInWord - first % kRowsInWord);
+    marks[first / kRowsInWord] &= ~(~uint64_t{0} >> (kRowsInWord - count) << first % kRowsInWord);
+  }
+}
+
 size_t count_marked(const RowBits& marks) {
   return std::transform_reduce(marks.begin(), marks.end(), size_t{0}, std::plus(), std::popcount<uint64_t>);
 }
@@ -108,20 +115,25 @@ void for_marked(const RowBits& marks, auto visit) {
 
 class RuleFollower {
  public:
-  RuleFollower(const Table& segment, std::span<const Box> boxes, ThreadPool* helpers)
+  RuleFollower(const Table& segment, const SkimRules& rules, ThreadPool* helpers)
       : segment_(segment),
         times_(segment.columns[kTimeColumn].values<Nanos>()),
         positions_(segment),
-        outside_(boxes.size(), RowBits(parts_for(segment.rows, kRowsInWord))) {
-    for_each_index(helpers, boxes.size(), [&](size_t box) {
-      for (const ValueLimits& limits : boxes[box])
+        edges_(rules.edges),
+        outside_(rules.boxes.size(), RowBits(parts_for(segment.rows, kRowsInWord))) {
+    for_each_index(helpers, rules.boxes.size(), [&](size_t box) {
+      for (const ValueLimits& limits : rules.boxes[box])
         with_numbers(segment.columns[limits.column],
                      [&](auto values) { mark_outside(values, limits, outside_[box]); });
     });
   }
 
   std::vector<uint32_t> rows_of(const SkimRule& rule) const {
-    const RowBits marks = marks_of(rule.rows);
+    RowBits marks = marks_of(rule.rows);
+    for (size_t stretch = 0; stretch <= edges_.size(); ++stretch)
+      if (!rule.covers(stretch % 2 == 1))
+        unmark(marks, stretch > 0 ? edges_[stretch - 1].row : 0,
+               stretch < edges_.size() ? edges_[stretch].row : segment_.rows);
     std::vector<uint32_t> rows;
     if (rule.is_list()) {
       rows.reserve(count_marked(marks));
@@ -195,6 +207,7 @@ class RuleFollower {
   const Table& segment_;
   std::span<const Nanos> times_;
   Positions positions_;
+  std::span<const SkimRules::Edge> edges_;
   std::vector<RowBits> outside_;  // By box.
 };
 
@@ -217,7 +230,7 @@ std::vector<ValueLimits> bounds_of(const Table& segment, ThreadPool* helpers) {
 
 std::vector<std::vector<uint32_t>> rows_by_rules(const Table& segment, const SkimRules& rules,
                                                  ThreadPool* helpers) {
-  const RuleFollower follower(segment, rules.boxes, helpers);
+  const RuleFollower follower(segment, rules, helpers);
   std::vector<std::vector<uint32_t>> rows(rules.all.size());
   for_each_index(helpers, rows.size(), [&](size_t skim) { rows[skim] = follower.rows_of(rules.all[skim]); });
   return rows;

@@ -1,6 +1,7 @@
 #include "index/skim_rules.h"
 
 #include <algorithm>
+#include <ranges>
 #include <span>
 
 #include "index/wire.h"
@@ -34,6 +35,10 @@ SkimRules SkimRules::parse(std::string_view stored, const Schema& schema) {
   for (uint32_t left = in.get<uint32_t>(); left > 0; --left)
     rules.boxes.push_back(get_counted<ValueLimits>(in));
   rules.all = get_counted<SkimRule>(in);
+  rules.edges = get_counted<Edge>(in);
+  require_well_formed(std::ranges::is_sorted(rules.edges, {}, &Edge::row) &&
+                          std::ranges::is_sorted(rules.edges, {}, &Edge::time),
+                      "bursts are in order");
   require_well_formed(in.done(), "nothing follows the rules of skims");
   require_well_formed(rules.bounds.size() == schema.size() || (rules.bounds.empty() && rules.all.empty()),
                       "each column has bounds");
@@ -42,6 +47,7 @@ SkimRules SkimRules::parse(std::string_view stored, const Schema& schema) {
       require_well_formed(limits.column < schema.size(), "a box limits columns that exist");
   for (const SkimRule& rule : rules.all) {
     require_well_formed(rule.key == SkimRule::kNoKey || rule.key < schema.size(), "a key is a column");
+    require_well_formed(rule.part <= SkimRule::kBursts, "a rule is for calm rows, bursts or both");
     for (const RowSet& set : {rule.rows, rule.prompts, rule.delayed})
       for (const uint16_t box : set.without)
         require_well_formed(box == RowSet::kNoBox || box < rules.boxes.size(),
@@ -56,11 +62,19 @@ Bytes SkimRules::encode() const {
   put<uint32_t>(stored, boxes.size());
   for (const Box& box : boxes) put_counted(stored, box);
   put_counted(stored, all);
+  put_counted(stored, edges);
   return stored;
 }
 
+uint64_t SkimRules::rows_in_bursts(uint64_t segment_rows) const {
+  uint64_t rows = 0;
+  for (const auto burst : edges | std::views::chunk(2))
+    rows += (burst.size() == 2 ? burst[1].row : segment_rows) - burst[0].row;
+  return rows;
+}
+
 size_t SkimRules::bytes() const {
-  size_t sum = std::span(bounds).size_bytes() + std::span(all).size_bytes();
+  size_t sum = std::span(bounds).size_bytes() + std::span(all).size_bytes() + std::span(edges).size_bytes();
   for (const Box& box : boxes) sum += sizeof(Box) + std::span(box).size_bytes();
   return sum;
 }

@@ -44,6 +44,8 @@ struct RowSet {
 struct SkimRule {
   static constexpr uint32_t kNoKey = UINT32_MAX;
   static constexpr Nanos kNone = -1;
+  // Of the segment's stretches. It promises nothing in the others.
+  enum Part : uint32_t { kAll, kCalm, kBursts };
 
   Nanos span = kNone;  // In a list.
   Nanos around = 0;
@@ -53,20 +55,30 @@ struct SkimRule {
   RowSet rows;
   RowSet prompts;
   RowSet delayed;
-  uint32_t unused = 0;
+  Part part = kAll;
 
   bool is_list() const { return span == kNone; }
+  bool covers(bool burst) const { return part != (burst ? kCalm : kBursts); }
 };
 
 struct SkimRules {
+  // The first row of a stretch, and its time.
+  struct Edge {
+    uint64_t row;
+    Nanos time;
+  };
+
   // Throws kInternal if it is malformed.
   static SkimRules parse(std::string_view stored, const Schema& schema);
   Bytes encode() const;
   size_t bytes() const;
+  uint64_t rows_in_bursts(uint64_t segment_rows) const;
 
   std::vector<ValueLimits> bounds;  // By column: they hold every row. Empty if they are not known.
   std::vector<Box> boxes;
   std::vector<SkimRule> all;  // Of layers 1 and up, which have ever more rows.
+  // Ascending. They part the rows into stretches that are calm and bursts in turn. The first is calm.
+  std::vector<Edge> edges;
 };
 
 }  // namespace corrow

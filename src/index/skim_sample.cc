@@ -17,9 +17,11 @@ namespace {
 
 constexpr size_t kRowsPerSample = 64;
 constexpr size_t kLeastSample = 1024;
-// A stretch of so many rows lies in a burst if it passes this many times as fast as usual.
+// In a burst, each piece of so many rows passes this many times as fast as usual. The few hundred neutrons
+// after a muon are none.
 constexpr size_t kPacedRows = 512;
-constexpr uint64_t kBurstPace = 3;
+constexpr uint64_t kBurstPace = 5;
+constexpr size_t kLeastBurstRows = 4096;
 constexpr double kHastyGap = 1.0 / 16;  // Of the mean.
 
 // A size has a long tail: from its upper quartile, one value in 1,024 is this many times as far as the
@@ -109,16 +111,6 @@ struct Spectrum {
   std::vector<double> values;
 };
 
-void count_levels(const RowSample& sample, std::span<const uint32_t> rows, SizeLadder& ladder) {
-  const size_t levels = ladder.sizes[0].limits.size() + 1;
-  ladder.shares = ladder.band_shares = std::vector<double>(levels);
-  const double each = 1 / static_cast<double>(rows.size());
-  for (const auto [level, is_huge] : ladder.ranks(sample, rows))
-    ladder.shares[level] += each, ladder.band_shares[level] += is_huge ? 0 : each;
-  for (std::vector<double>* shares : {&ladder.shares, &ladder.band_shares})
-    std::partial_sum(shares->rbegin(), shares->rend(), shares->rbegin());
-}
-
 // A ladder, and the shares of rows by which each of its sizes has its limits.
 struct Family {
   Family(const RowSample& sample, const Spectrum& first) {
@@ -144,7 +136,7 @@ struct Family {
     for (const double share : steps) wider.sizes.back().limits.push_back(spectrum.at(share));
     wider.nan_share +=
         1 - static_cast<double>(spectrum.above(-INFINITY)) / static_cast<double>(spectrum.values.size());
-    count_levels(sample, sample.calm, wider);
+    wider.count_levels(sample, sample.calm);
     return wider;
   }
 
@@ -179,7 +171,7 @@ struct Family {
 bool is_eventful(const RowSample& sample, const SizeLadder& ladder) {
   if (sample.hasty.empty()) return false;
   SizeLadder hasty = ladder;
-  count_levels(sample, sample.hasty, hasty);
+  hasty.count_levels(sample, sample.hasty);
   const double rows = static_cast<double>(std::min(sample.hasty.size(), sample.calm.size()));
   for (size_t level = 1; level < ladder.levels(); ++level) {
     const double usual = ladder.shares[level] * rows, seen = hasty.shares[level] * rows;
@@ -195,18 +187,28 @@ RowSample::RowSample(const Table& its_segment) : segment(its_segment) {
   std::vector<uint64_t> lengths(times.size() / kPacedRows);
   for (size_t at = 0; at < lengths.size(); ++at)
     lengths[at] = time_between(times[at * kPacedRows], times[(at + 1) * kPacedRows - 1]);
-  // Most of a segment's rows may lie in a burst, and few stretches span a pause.
+  // Most of a segment's rows may lie in a burst, and few pieces span a pause.
   std::vector<uint64_t> sorted = lengths;
-  const auto usual = sorted.begin() + std::ssize(sorted) * 7 / 8;
+  const auto usual = sorted.begin() + (std::ssize(sorted) - 1) * 15 / 16;
   std::ranges::nth_element(sorted, usual);
   gap = static_cast<double>(*usual) / kPacedRows;
+  for (size_t first = 0, end = 0; first < lengths.size(); first = end + 1) {
+    for (end = first; end < lengths.size() && lengths[end] < *usual / kBurstPace;) ++end;
+    if (end - first < kLeastBurstRows / kPacedRows) continue;
+    edges.emplace_back(first * kPacedRows, times[first * kPacedRows]);
+    if (end < lengths.size()) edges.emplace_back(end * kPacedRows, times[end * kPacedRows]);
+  }
 
   const size_t step = std::clamp<size_t>(times.size() / kLeastSample, 1, kRowsPerSample);
-  for (size_t first = 0; first + step <= times.size(); first += step) {
+  for (size_t first = 0, stretch = 0; first + step <= times.size(); first += step) {
     // Not evenly spaced, since a column may have a period.
     const auto row = static_cast<uint32_t>(first + (first * 0x9E37'79B9'7F4A'7C15 >> 40) % step);
     all.push_back(row);
-    if (lengths[std::min<size_t>(row / kPacedRows, lengths.size() - 1)] < *usual / kBurstPace) continue;
+    while (stretch < edges.size() && edges[stretch].row <= row) ++stretch;
+    if (stretch % 2 == 1) {
+      in_bursts.push_back(row);
+      continue;
+    }
     calm.push_back(row);
     for (size_t next = std::max<size_t>(first, 1); next < first + step; ++next) {
       if (static_cast<double>(time_between(times[next - 1], times[next])) > kHastyGap * gap) continue;
@@ -240,6 +242,16 @@ std::vector<SizeLadder::Rank> SizeLadder::ranks(const RowSample& sample,
     }
   }
   return ranks;
+}
+
+void SizeLadder::count_levels(const RowSample& sample, std::span<const uint32_t> rows) {
+  const size_t levels = sizes[0].limits.size() + 1;
+  shares = band_shares = std::vector<double>(levels);
+  const double each = 1 / static_cast<double>(rows.size());
+  for (const auto [level, is_huge] : ranks(sample, rows))
+    shares[level] += each, band_shares[level] += is_huge ? 0 : each;
+  for (std::vector<double>* each_level : {&shares, &band_shares})
+    std::partial_sum(each_level->rbegin(), each_level->rend(), each_level->rbegin());
 }
 
 size_t SizeLadder::level_with(double share) const {

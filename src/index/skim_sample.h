@@ -16,8 +16,10 @@ struct RowSample {
   std::vector<uint64_t> words(uint32_t column, std::span<const uint32_t> rows) const;
 
   const Table& segment;
+  std::vector<SkimRules::Edge> edges;
   std::vector<uint32_t> all;
-  std::vector<uint32_t> calm;   // Those that lie in no burst.
+  std::vector<uint32_t> in_bursts;
+  std::vector<uint32_t> calm;   // The others.
   std::vector<uint32_t> hasty;  // Another sample of calm rows: each follows the row before it very soon.
   double gap = 0;               // The mean time between calm rows.
 };
@@ -37,6 +39,8 @@ struct SizeLadder {
 
   size_t levels() const { return shares.size(); }
   std::vector<Rank> ranks(const RowSample& sample, std::span<const uint32_t> rows) const;
+  // Makes the shares those among `rows`.
+  void count_levels(const RowSample& sample, std::span<const uint32_t> rows);
   // The first with at most this share of the rows, without the huge; or else the last.
   size_t level_with(double share) const;
   Box below(size_t level) const;

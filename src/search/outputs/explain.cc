@@ -20,6 +20,15 @@ constexpr std::array<Words, kReadings> kWords = {{
     {"exact", "skims are off, so it tests all rows"},
 }};
 
+// About how many of a layer's entries lie among some rows. The shares add up to the same, however it is
+// sliced.
+uint64_t share_of(const SegmentIndex& index, size_t layer, uint64_t first, uint64_t end) {
+  const SkimRule::Part part = layer == 0 ? SkimRule::kAll : index.skims.all[layer - 1].part;
+  const uint64_t in_bursts = index.skims.rows_in_bursts(index.rows);
+  const uint64_t covered = std::array<uint64_t, 3>{index.rows, index.rows - in_bursts, in_bursts}[part];
+  return end * index.layers[layer].entries / covered - first * index.layers[layer].entries / covered;
+}
+
 // Reads only the segments' rules. Tallies, for each role and way of reading, the rows that it would test.
 class Explain : public Output {
  public:
@@ -28,20 +37,24 @@ class Explain : public Output {
   Page run(const Slice& slice, const PageLimits& /*limits*/, Reader& reader) const override {
     const Timeline::Segment& segment = reader.segment_at(slice.from.prompt);
     const std::shared_ptr<const SegmentIndex> index = reader.cache().index(segment.stored);
+    const std::vector<SkimRules::Edge>& edges = index->skims.edges;
     Page page;
     PromptRows scope(reader, {slice.from.prompt, slice.end});
     while (const std::optional<RowRange> range = scope.next()) {
       page.count(kEntriesKey, range->end - range->first);
-      for (size_t role = 0; role < plan_.roles.size(); ++role) {
-        const RoleLayers chosen = reader.layers(segment, role);
-        // Shares that add up to the whole, however the segment is sliced.
-        auto before = [&, whole = chosen.has_events ? index->layers[chosen.layer].entries : 0](uint64_t row) {
-          return (row - segment.first_row) * whole / segment.stored.rows;
-        };
-        const uint64_t own = key(role, reading_of(chosen, index->skims));
-        page.count(own, before(range->end) - before(range->first));
-        page.count(own + kEntries, range->end - range->first);
-        page.count(key(role, kList) + kPassing, before(range->end) - before(range->first));
+      for (size_t stretch = 0; stretch <= edges.size(); ++stretch) {
+        const uint64_t from = stretch > 0 ? edges[stretch - 1].row : 0;
+        const uint64_t to = stretch < edges.size() ? edges[stretch].row : index->rows;
+        const uint64_t first = std::clamp(range->first - segment.first_row, from, to);
+        const uint64_t end = std::clamp(range->end - segment.first_row, from, to);
+        for (size_t role = 0; first < end && role < plan_.roles.size(); ++role) {
+          const RoleLayers chosen = reader.layers(segment, role);
+          const uint64_t own = key(role, reading_of(chosen, stretch, index->skims));
+          const uint64_t rows = chosen.has_events ? share_of(*index, chosen.in(stretch), first, end) : 0;
+          page.count(own, rows);
+          page.count(own + kEntries, end - first);
+          page.count(key(role, kList) + kPassing, rows);
+        }
       }
     }
     return page;
@@ -64,11 +77,11 @@ class Explain : public Output {
 
   static uint64_t key(size_t role, size_t reading) { return kFirstOutputKey + role * kReadings + reading; }
 
-  Reading reading_of(const RoleLayers& chosen, const SkimRules& rules) const {
+  Reading reading_of(const RoleLayers& chosen, size_t stretch, const SkimRules& rules) const {
     if (!plan_.request.skims) return kSkimsOff;
     if (!chosen.has_events) return kList;
-    if (chosen.layer == 0) return rules.all.empty() ? kNoSkims : kUnserved;
-    return rules.all[chosen.layer - 1].is_list() ? kList : kPairSkim;
+    if (chosen.in(stretch) == 0) return rules.all.empty() ? kNoSkims : kUnserved;
+    return rules.all[chosen.in(stretch)-1].is_list() ? kList : kPairSkim;
   }
 
   Json describe(size_t role, const Tally& total) const {

@@ -12,6 +12,7 @@
 //    `around`. Nothing but the search's own pairs may be judged by it, which rules out live time and shifts.
 // 4. An event of a class is one of a pair too, with the event that puts it there. So a skim of those pairs
 //    has all the events of a role that demands the class.
+// 5. A skim may leave out the bursts, or all else. A role then takes another layer for those rows.
 #include "search/pipeline/layer_choice.h"
 
 #include <algorithm>
@@ -26,6 +27,7 @@ namespace {
 constexpr Nanos kAnywhere = std::numeric_limits<Nanos>::max();
 // A veto's own layer is at hand unless it is this many times as long as the members'.
 constexpr uint64_t kHandyRatio = 4;
+constexpr uint64_t kBurstToHandy = 12;
 
 // The column in which a test asks the members to be equal, if it does just that.
 std::optional<size_t> equal_column(const expr::Node& whole, const Schema& schema) {
@@ -141,8 +143,9 @@ class LayerChooser::Prover {
     if (rule.reach == INFINITY) return true;
     auto is_known = [&](size_t axis) { return known_.stored(axis) != KnownColumns::kUnknown; };
     return plan_.position_columns && std::ranges::all_of(*plan_.position_columns, is_known) &&
-           !demands_.where->may_pass_with(expr::Source::kDistance, "",
-                                          {{std::nextafter(rule.reach, INFINITY), INFINITY}, !rule.nan_is_close}, &known_);
+           !demands_.where->may_pass_with(
+               expr::Source::kDistance, "",
+               {{std::nextafter(rule.reach, INFINITY), INFINITY}, !rule.nan_is_close}, &known_);
   }
 
   // At the same time, either may be the later.
@@ -171,16 +174,27 @@ std::vector<RoleLayers> LayerChooser::choose(const SegmentIndex& index, uint32_t
   std::vector<RoleLayers> chosen(plan_.roles.size());
   if (!demands_ || index.skims.bounds.empty()) return chosen;
   Prover prover(plan_, *demands_, index, run);
-  uint32_t of_members = 0;
+  const std::vector<SkimRule>& rules = index.skims.all;
+  auto entries = [&](uint32_t layer) -> uint64_t { return index.layers[layer].entries; };
+  // In a burst even the larger events are so many that they veto most of it.
+  uint32_t for_bursts = 0, for_members = 0;
+  for (size_t skim = 0; skim < rules.size(); ++skim)
+    if (rules[skim].part == SkimRule::kBursts &&
+        entries(skim + 1) * kBurstToHandy <= index.skims.rows_in_bursts(index.rows))
+      for_bursts = skim + 1;
   for (size_t role = 0; role < chosen.size(); ++role) {
     RoleLayers& own = chosen[role];
     own.has_events = prover.has_events(role);
-    for (size_t skim = 0; skim < index.skims.all.size() && own.layer == 0; ++skim)
-      if (!own.has_events || prover.serves(skim, role)) own.layer = skim + 1;
-    const uint64_t entries = index.layers[own.layer].entries;
-    if (plan_.is_member(role) && (role == 0 || entries > index.layers[of_members].entries))
-      of_members = own.layer;
-    own.at_hand = entries > kHandyRatio * index.layers[of_members].entries ? of_members : own.layer;
+    for (const bool burst : {false, true}) {
+      if (!own.has_events || (burst && index.skims.edges.empty())) break;
+      auto& [layer, at_hand] = own.choices[burst];
+      for (size_t skim = 0; skim < rules.size() && layer == 0; ++skim)
+        if (rules[skim].covers(burst) && prover.serves(skim, role)) layer = skim + 1;
+      if (!burst && plan_.is_member(role) && (role == 0 || entries(layer) > entries(for_members)))
+        for_members = layer;
+      const uint32_t other = burst ? for_bursts : for_members;
+      at_hand = entries(layer) > kHandyRatio * entries(other) ? other : layer;
+    }
   }
   return chosen;
 }

@@ -11,12 +11,21 @@ struct Plan;
 
 // Where one role's events are looked for in one segment.
 struct RoleLayers {
-  // It has each of the role's events that bears on one of the plan's own pairs, in whichever segments those
-  // lie. It may lack others: a prompt with no partner, or a veto's event that is near no pair.
-  uint32_t layer = 0;
-  // It is cheap to look in, and may lack any. So it can prove a veto, but not clear it.
-  uint32_t at_hand = 0;
-  bool has_events = true;  // If not, none of the segment's rows passes the role's cut.
+  struct Choice {
+    // It has each of the role's events that bears on one of the plan's own pairs, in whichever segments those
+    // lie. It may lack others: a prompt with no partner, or a veto's event that is near no pair.
+    uint32_t layer = 0;
+    // It is cheap to look in, and may lack any. So it can prove a veto, but not clear it.
+    uint32_t at_hand = 0;
+  };
+
+  // Stretches are numbered as in SkimRules::edges.
+  uint32_t in(size_t stretch, bool at_hand = false) const {
+    return at_hand ? choices[stretch % 2].at_hand : choices[stretch % 2].layer;
+  }
+
+  std::array<Choice, 2> choices;  // For calm stretches, and for bursts.
+  bool has_events = true;         // If not, none of the segment's rows passes the role's cut.
 };
 
 // Proves which layers serve a plan. Safe to use from many threads.

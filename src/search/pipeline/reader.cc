@@ -88,8 +88,14 @@ double Reader::entries(size_t role, Interval times, bool at_hand) {
   for (auto segment = std::ranges::partition_point(segments, is_before);
        segment != segments.end() && segment->stored.first_time < times.end; ++segment) {
     const RoleLayers chosen = layers(*segment, role);
-    const SegmentIndex::Layer& layer = open(*segment).index->layers[at_hand ? chosen.at_hand : chosen.layer];
-    if (chosen.has_events) entries += entries_before(layer, times.end) - entries_before(layer, times.start);
+    const SegmentIndex& index = *open(*segment).index;
+    const std::vector<SkimRules::Edge>& edges = index.skims.edges;
+    for (size_t stretch = 0; chosen.has_events && stretch <= edges.size(); ++stretch) {
+      const Nanos from = stretch > 0 ? std::max(times.start, edges[stretch - 1].time) : times.start;
+      const Nanos to = stretch < edges.size() ? std::min(times.end, edges[stretch].time) : times.end;
+      const SegmentIndex::Layer& layer = index.layers[chosen.in(stretch, at_hand)];
+      if (from < to) entries += entries_before(layer, to) - entries_before(layer, from);
+    }
   }
   return std::max(entries, 0.0);
 }

@@ -166,18 +166,31 @@ void Scan::enter(const Timeline::Segment& segment) {
     rows_.first = end_row(segment);
     return;
   }
+  // The first of its stretches that has rows to come, and does not end before the next window.
+  const std::shared_ptr<const SegmentIndex> index = reader_.footer(segment);
+  const std::vector<SkimRules::Edge>& edges = index->skims.edges;
+  const auto end = std::ranges::partition_point(edges, [&](const SkimRules::Edge& edge) {
+    return segment.first_row + edge.row <= rows_.first || edge.time < times_.front().start;
+  });
+  end_row_ = std::min(rows_.end, end_row(segment));
+  end_time_ = time_;
+  if (end != edges.begin())
+    rows_.first = std::max(rows_.first, std::min(end_row_, segment.first_row + end[-1].row));
+  if (end != edges.end() && segment.first_row + end->row < end_row_)
+    end_row_ = segment.first_row + end->row, end_time_ = end->time;
   steps_ += kSegmentSteps;
   picked_.reset();
   if (role_ == Plan::kPromptRole && !reader_.plan().picks.is_everything())
     if (!picked_.emplace(reader_, segment).serve()) picked_.reset();
-  source_ = reader_.source(segment, picked_ ? 0 : layer_ == kAtHand ? layers.at_hand : layers.layer);
+  source_ = reader_.source(segment, picked_ ? 0 : layers.in(end - edges.begin(), layer_ == kAtHand));
   entry_ = source_->entries_before_row(rows_.first);
-  end_ = source_->entries_before_row(std::min(rows_.end, end_row(segment)));
+  end_ = source_->entries_before_row(end_row_);
 }
 
 void Scan::leave() {
   test_listed();
-  rows_.first = std::min(rows_.end, end_row(source_->segment()));
+  rows_.first = end_row_;
+  time_ = std::max(time_, end_time_);
   source_ = nullptr;
 }
 

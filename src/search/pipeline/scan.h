@@ -50,13 +50,15 @@ class Scan {
   Nanos time_ = kAllTime.start;
   bool done_ = false;
 
-  // Of the segment that it is in, if any.
+  // Of the stretch of a segment that it is in, if any.
   std::shared_ptr<LayerSource> source_;
   std::optional<PickedRows> picked_;
   uint32_t entry_ = 0;  // The next to look at.
   uint32_t end_ = 0;
-  Indices listed_;  // Scattered entries that wait to be tested together.
-  Indices ends_;    // Of the windows in a block.
+  uint64_t end_row_ = 0;
+  Nanos end_time_ = 0;  // No later row is earlier.
+  Indices listed_;      // Scattered entries that wait to be tested together.
+  Indices ends_;        // Of the windows in a block.
 
   // Of the chunk in the making.
   Events::Found found_;

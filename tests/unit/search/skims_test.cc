@@ -23,13 +23,20 @@ class EdgyEvents {
  public:
   static constexpr size_t kSegmentRows = 30'000;
 
-  explicit EdgyEvents(uint64_t seed) : dice_(seed), has_many_muons_(seed % 2 == 1) {
+  explicit EdgyEvents(uint64_t seed)
+      : dice_(seed), has_many_muons_(seed % 2 == 1), fails_often_(seed % 4 >= 2) {
     for (double time = 1.8e12; events_.size() < 4 * kSegmentRows; time += dice_.exponential() * 4e6) {
       events_.push_back(drawn(static_cast<Nanos>(time)));
       if (dice_.one_in(has_many_muons_ ? 25 : 300)) add_muon(events_.back());
       if (dice_.one_in(120)) add_pair(drawn(events_.back().time + 1));
     }
-    for (size_t added = 0; added < 200; ++added) add_pair(drawn(events_[50'000].time + 20'000 * added));
+    // A crowd, and two bursts, of which the longer spans the end of a segment.
+    for (const auto& [row, count] : {std::pair(20'000, 200), {8000, 7000}, {34'000, 16'000}}) {
+      for (Nanos added = 0, start = events_[row].time; added < count; ++added) {
+        events_.push_back(drawn(start + 40'000 * added));
+        if (dice_.one_in(count > 200 ? 100 : 1)) add_pair(Event(events_.back()));
+      }
+    }
     std::ranges::stable_sort(events_, {}, &Event::time);
     // Each segment ends within a pair.
     for (size_t row = 0, last = 0; row < events_.size(); ++row)
@@ -69,7 +76,7 @@ class EdgyEvents {
         .module = static_cast<uint8_t>(dice_.below(6))};
     for (float& axis : event.place) axis = static_cast<float>(std::round(dice_.between(-8000, 8000)));
     if (dice_.one_in(300)) event.energy = NAN;
-    if (dice_.one_in(has_many_muons_ ? 100 : 2000)) event.place[dice_.below(3)] = NAN;
+    if (dice_.one_in(fails_often_ ? 15 : 2000)) event.place[dice_.below(3)] = NAN;
     return event;
   }
   Event notable(Nanos time) {
@@ -130,6 +137,7 @@ class EdgyEvents {
 
   Dice dice_;
   const bool has_many_muons_;
+  const bool fails_often_;
   std::vector<Event> events_;
 };
 
@@ -224,7 +232,7 @@ class RuleTester {
     // The first run's limit for the scale of the second, or the other way round.
     const double scaled = limits.high * dice_.pick({2.0, 0.5});
     return std::vformat(dice_.pick({"{0} > {1}", "{0} > {1}", "{0} > {1}", "{0} > {1}", "not {0} <= {1}",
-                                    "{0} * scale > {2}", "{0} / (1 + 0 * r / 1 m) > {1} and r < 12 m"}),
+                                    "{0} * scale > {2}", "{0} / (1 - r / 24 m) > {2} and r < 12 m"}),
                         std::make_format_args(name, limits.high, scaled));
   }
 
@@ -254,7 +262,14 @@ TEST(Skims, ChangeNoAnswerAtTheLimitsOfTheirRules) {
       const SkimRule* rule = &rules[dice.below(rules.size())];
       if (rule->is_list()) rule = &rules[dice.below(rules.size())];
       Json search = RuleTester(dice.bits(), *index).search(*rule);
-      search["times"] = {{segment.stored.first_time - 100'000'000, segment.stored.last_time + 100'000'000}};
+      // Pairs in a burst are so many that only its ends are searched for them.
+      Nanos from = segment.stored.first_time - 5'000'000;
+      for (const auto& [place, edge] : std::views::enumerate(index->skims.edges)) {
+        if (!search.contains("window")) break;
+        if (place % 2 == 0) search["times"].push_back({from, edge.time + 1'000'000});
+        from = place % 2 == 0 ? kAllTime.end : edge.time - 1'000'000;
+      }
+      if (from < kAllTime.end) search["times"].push_back({from, segment.stored.last_time + 5'000'000});
       SCOPED_TRACE(std::format("seed {}: {}", seed, search.dump()));
 
       const Table want = snapshot.search({{"search", search}, {"skims", false}}).rows;
