@@ -15,13 +15,14 @@ namespace {
 constexpr double kRoomOfSkims = 0.56;
 constexpr std::array kRoomOfPairs = {0.24, 0.04};  // By ladder.
 constexpr double kLongestList = 0.2;
-constexpr double kShortList = 1.0 / 24;  // Up to this, a list has the first claim on the room.
+constexpr double kShortList =
+    1.0 / 24;  // The price of the likeliest size's pairs. Other columns' lists cost more.
 constexpr double kShortestList = 1.0 / 4096;
 constexpr double kFewNans = 0.02;
 constexpr double kMostParents = 1.0 / 90;
 
 constexpr double kListStep = 0.35;  // Each list of a column has at most this share of the last.
-constexpr size_t kMostSkimsOfSegment = 64;
+constexpr size_t kMostSkimsOfSegment = 96;
 constexpr Nanos kFollowingSpan = 3'000'000;
 
 // Proposes rules from a sample, each with a price. The cheapest get the room.
@@ -95,7 +96,7 @@ class RuleChooser {
     const double shortest =
         std::max(kShortestList, 64 / (of_all * static_cast<double>(sample_.segment.rows)));
     if (share > std::min(kLongestList, last * kListStep) || last < shortest) return;
-    proposals_.push_back({.price = (share + shortest) * doubt,
+    proposals_.push_back({.price = (doubt > 1 ? kShortList : 0) + (share + shortest) * doubt,
                           .share = share * of_all,
                           .rows = std::move(without),
                           .rule = {.part = part}});

@@ -359,7 +359,7 @@ uint32_t find_key(const RowSample& sample, const SizeLadder& ladder) {
     }
     // The one that leaves the fewest pairs. Without positions nothing else can make pairs rare, so any will
     // do.
-    const bool is_evident = equal - by_chance > 3 * std::sqrt((by_chance + 1 / pairs) / pairs);
+    const bool is_evident = equal - by_chance > 4 * std::sqrt((by_chance + 1 / pairs) / pairs);
     const double merit = is_evident                          ? 2 - by_chance
                          : Positions(sample.segment).exist() ? 0
                                                              : 0.5 + equal - by_chance;

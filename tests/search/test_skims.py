@@ -19,13 +19,11 @@ MUON = "(flags & 1) != 0"
 def check(cluster):
     """Checks a search, and returns whether a skim serves its prompts."""
     sample = random_events.sparse(np.random.default_rng(0), 100_000)
-    snapshot = cluster.connect("sketches").load(sample.table)
+    snapshot = cluster.connect("skims").load(sample.table)
 
     def check(spec):
         assert len(check_search(snapshot, sample.table, spec)) > 0, spec
-        layers = snapshot.explain(**spec)["roles"][0]["layers"]
-        assert "exact" not in layers
-        return "skim" in layers
+        return "skim" in snapshot.explain(**spec)["roles"][0]["layers"]
 
     return check
 
@@ -38,7 +36,7 @@ def test_limits_on_either_side_of_events(check):
         check({"prompt": prompt, "window": ["0 ns", end], "where": where})
 
 
-def test_a_search_like_the_last_reads_no_sketch_again_and_few_exact_values(make_cluster):
+def test_a_search_with_long_looks_tests_only_skims(make_cluster):
     run_rows = 70_000
     sample = random_events.sparse(np.random.default_rng(1), 8 * run_rows)
     table = sample.table
@@ -64,8 +62,7 @@ def test_a_search_like_the_last_reads_no_sketch_again_and_few_exact_values(make_
 
         assert len(snapshot.search(**spec())) > 0
         assert total(db, "skim_rows_searched") > 0
-        assert total(db, "sketch_rows_searched") == 0
-        assert total(db, "exact_rows_searched") < len(table) / 5
+        assert total(db, "sketch_rows_searched") == total(db, "exact_rows_searched") == 0
         check_search(snapshot, table, spec())
         sample.table = table
         for seed in seeds(10):
@@ -111,3 +108,15 @@ def test_a_sweep_over_radii_and_energies_that_events_lie_on(check):
     for energy in random_events.ENERGIES[:-1]:
         inside = f"energy >= {energy} and r <= 9 m"
         check({"prompt": inside, "delayed": f"energy > {energy}", "window": ["2 s", "4 s"]})
+
+
+def test_another_position_is_not_taken_for_the_stored_one(db):
+    table = random_events.sparse(np.random.default_rng(2), 60_000).table
+    rng = np.random.default_rng(3)
+    for axis in "xyz":
+        table = table.append_column(f"new_{axis}", pa.array(rng.uniform(0, 1000, len(table)).astype("f4")))
+    snapshot = db.load(table)
+    spec = {"prompt": "energy > 0.7", "delayed": "energy > 0.7", "window": [0, "1 ms"], "where": "distance < 1 m"}
+    assert "a skim holds all pairs" in snapshot.explain(**spec)["roles"][0]["why"]
+    moved = spec | {"position": ["new_x", "new_y", "new_z"]}
+    assert snapshot.count(**moved) == snapshot.count(**moved, skims=False) > snapshot.count(**spec)

@@ -334,6 +334,30 @@ TEST(Skims, OfASegmentWithABurstStillSpareItsOtherRows) {
   EXPECT_EQ(answer(snapshot, kStandard, "count", true), answer(snapshot, kStandard, "count", false));
 }
 
+TEST(Skims, AreNoLongerForColumnsThatNoSearchReads) {
+  Table wide = quiet_events();
+  Dice dice(0);
+  for (int added = 0; added < 60; ++added) {
+    Column column{{std::format("unused{}", added), added % 2 ? Type::kFloat32 : Type::kUInt32},
+                  Bytes(4 * wide.rows, '\0')};
+    for (size_t row = 0; row < wide.rows; ++row) {
+      if (added % 2)
+        column.values<float>()[row] = static_cast<float>(std::pow(dice.exponential(), 2));
+      else
+        column.values<uint32_t>()[row] = added % 4         ? dice.below(5)
+                                         : dice.one_in(20) ? 1 << dice.below(32)
+                                                           : 0;
+    }
+    wide.columns.insert(wide.columns.begin() + kFirstSelectionColumn, std::move(column));
+  }
+  auto tested = [](const Table& rows) {
+    TestSnapshot snapshot({rows}, [] { return SIZE_MAX; });
+    answer(snapshot, kStandard, "count", true);
+    return snapshot.counters["skim_rows_searched"] + snapshot.counters["exact_rows_searched"];
+  };
+  EXPECT_LT(tested(wide), tested(quiet_events()) * 6 / 5);
+}
+
 TEST(Skims, ExplainSaysWhatEachRoleTests) {
   TestSnapshot snapshot({quiet_events()}, [] { return SIZE_MAX; });
   for (const auto& [cut, layer] :
