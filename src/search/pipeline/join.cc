@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 
 #include "search/pipeline/prompt_rows.h"
 #include "search/pipeline/shifted_pairs.h"
@@ -17,6 +18,7 @@ constexpr size_t kMostPrompts = 1 << 17;
 constexpr size_t kMostWindows = 1 << 17;
 // And this the time for which a page can't end while it only counts.
 constexpr uint64_t kMostTriesAtOnce = 1 << 30;
+constexpr double kMostPairsByFates = 1 << 22;
 
 // A batch of pairs grows while it takes less than the first of these, and shrinks if it takes more than the
 // second. It is large, since a long window's events are listed for each.
@@ -260,27 +262,90 @@ void Join::pair_up(Members prompts, uint64_t first_delayed) {
 }
 
 void Join::pair_up(Members& prompts, Members& delayed, bool at_first) {
-  const std::vector<Offsets> stretches = stretches_for(delayed.events.size(), hull_of(delayed.events));
   Spans spans = later_events(prompts.events, delayed.events, plan_.span());
-  if (thin_crowd(prompts, delayed, spans)) spans = later_events(prompts.events, delayed.events, plan_.span());
-  Looks settled = prompts.settled;
-  settled.insert(settled.end(), delayed.settled.begin(), delayed.settled.end());
+  const std::array members{&prompts, &delayed};
+  auto size_of = [&](size_t role) { return static_cast<double>(members[role]->events.size()); };
+  const SearchSpec& search = plan_.search();
+  const double windows = search.shifts ? static_cast<double>(search.shifts->all().size()) : 1;
+  double pairs = static_cast<double>(spans.total()) * windows *
+                 static_cast<double>(search.window->high - search.window->low + 1) /
+                 static_cast<double>(plan_.span().high - plan_.span().low + 1);
+  auto is_crowded = [&](size_t role) {
+    return members[role]->applied.size() < plan_.thinnings[role].size() &&
+           pairs > kPairsWorthThinning * size_of(role);
+  };
+  if (is_crowded(Plan::kPromptRole) || is_crowded(Plan::kDelayedRole))
+    pairs *= matching_share(prompts.events, delayed.events, spans);
 
-  if (stretches.size() == 1 && spans.size() * delayed.events.size() <= kMostTriesAtOnce)
-    return match(prompts.events, delayed.events, std::move(spans), settled, at_first);
+  if (plan_.request.output == SearchOutput::kCutFlow) {
+    if ((is_crowded(Plan::kPromptRole) || is_crowded(Plan::kDelayedRole)) &&
+        pairs > kPairsWorthThinning * (size_of(Plan::kPromptRole) + size_of(Plan::kDelayedRole)))
+      return pair_up_by_fates(prompts.events, delayed.events, pairs, at_first);
+  } else {
+    const double all = pairs;
+    const size_t fewer = size_of(Plan::kDelayedRole) < size_of(Plan::kPromptRole);
+    for (const size_t role : {fewer, 1 - fewer}) {
+      if (!is_crowded(role)) continue;
+      const double before = size_of(role);
+      thin(*members[role], role, INFINITY);
+      if (size_of(role) < before) pairs *= size_of(role) / before;
+    }
+    if (pairs < all) spans = later_events(prompts.events, delayed.events, plan_.span());
+  }
+  Known known{prompts.settled};
+  known.settled.insert(known.settled.end(), delayed.settled.begin(), delayed.settled.end());
+  match_in_groups(prompts.events, delayed.events, std::move(spans), known, at_first);
+}
+
+// The pairs of each fate are taken together, so most need only be counted.
+void Join::pair_up_by_fates(const Events& prompts, const Events& delayed, double pairs, bool at_first) {
+  const std::vector<Fate> own = fates_of(prompts, Plan::kPromptRole),
+                          others = fates_of(delayed, Plan::kDelayedRole);
+  std::set<Fate> present(std::from_range, own);
+  present.insert_range(others);
+  auto those = [](const Events& events, std::span<const Fate> fates, auto compare, Fate fate) {
+    return events.take(indices_where(fates.size(), [&](uint32_t at) { return compare(fates[at], fate); }));
+  };
+  const size_t at_once = parts_for(prompts.size(), static_cast<size_t>(pairs / kMostPairsByFates) + 1);
+  for (size_t first = 0; first < prompts.size(); first += at_once) {
+    if (at_first && is_out_of_time()) return pager_.end_before(prompts.row(first));
+    const Events group = prompts.part(first, std::min(at_once, prompts.size() - first));
+    const std::span fates = std::span(own).subspan(first, group.size());
+    for (const Fate fate : present) {
+      Known known{.dropped_by = fate.verdict == Fate::kDrops ? &plan_.vetoes[fate.veto] : nullptr};
+      for (const VetoPlan& veto : plan_.vetoes | std::views::take(fate.veto))
+        std::ranges::copy(looks_of(veto), std::back_inserter(known.settled));
+      auto take = [&](auto of_prompt, auto of_delayed) {
+        const Events some = those(group, fates, of_prompt, fate);
+        if (some.size() == 0) return;
+        const Events later = those(delayed, others, of_delayed, fate);
+        match_in_groups(some, later, later_events(some, later, plan_.span()), known, false);
+      };
+      take(std::equal_to(), std::greater_equal());
+      take(std::greater(), std::equal_to());
+    }
+    got_going();
+  }
+}
+
+void Join::match_in_groups(const Events& prompts, const Events& delayed, Spans spans, const Known& known,
+                           bool at_first) {
+  if (spans.size() == 0) return;
+  const std::vector<Offsets> stretches = stretches_for(delayed.size(), hull_of(delayed));
+  if (stretches.size() == 1 && spans.size() * delayed.size() <= kMostTriesAtOnce)
+    return match(prompts, delayed, std::move(spans), known, at_first);
   for (size_t first = 0, end = 0; first < spans.size(); first = end) {
-    const uint64_t row = prompts.events.row(spans.anchors[first]);
+    const uint64_t row = prompts.row(spans.anchors[first]);
     if (at_first && is_out_of_time()) pager_.end_before(row);
     if (!pager_.wants(row)) return;
     const size_t last = std::min(spans.size(), first + kMostWindows / stretches.size() + 1);
     for (uint64_t tries = 0; end < last && tries < kMostTriesAtOnce;) tries += spans.length(end++);
     auto part = [&](const Indices& all) { return Indices(all.data() + first, all.data() + end); };
     if (stretches.size() == 1) {
-      match(prompts.events, delayed.events, {part(spans.anchors), part(spans.first), part(spans.end)},
-            settled, at_first);
+      match(prompts, delayed, {part(spans.anchors), part(spans.first), part(spans.end)}, known, at_first);
     } else {
-      const Events group = prompts.events.take(part(spans.anchors));
-      match(group, delayed.events, later_events(group, delayed.events, stretches), settled, at_first);
+      const Events group = prompts.take(part(spans.anchors));
+      match(group, delayed, later_events(group, delayed, stretches), known, at_first);
     }
   }
 }
@@ -297,41 +362,16 @@ double Join::matching_share(const Events& prompts, const Events& delayed, const 
   return static_cast<double>(matcher.count_all() + 1) / static_cast<double>(tries + 1);
 }
 
-bool Join::thin_crowd(Members& prompts, Members& delayed, const Spans& spans) const {
-  const std::array members{&prompts, &delayed};
-  auto is_open = [&](size_t role) { return members[role]->applied.size() < plan_.thinnings[role].size(); };
-  if (!is_open(Plan::kPromptRole) && !is_open(Plan::kDelayedRole)) return false;
-  const SearchSpec& search = plan_.search();
-  const double windows = search.shifts ? static_cast<double>(search.shifts->all().size()) : 1;
-  double pairs = static_cast<double>(spans.total()) * windows *
-                 static_cast<double>(search.window->high - search.window->low + 1) /
-                 static_cast<double>(plan_.span().high - plan_.span().low + 1);
-  auto size_of = [&](size_t role) { return static_cast<double>(members[role]->events.size()); };
-  auto pays = [&](size_t role) { return is_open(role) && pairs > kPairsWorthThinning * size_of(role); };
-  if (!pays(Plan::kPromptRole) && !pays(Plan::kDelayedRole)) return false;
-  pairs *= matching_share(prompts.events, delayed.events, spans);
-
-  const double all = pairs;
-  const size_t fewer = size_of(Plan::kDelayedRole) < size_of(Plan::kPromptRole);
-  for (const size_t role : {fewer, 1 - fewer}) {
-    if (!pays(role)) continue;
-    const double before = size_of(role);
-    thin(*members[role], role, INFINITY);
-    if (size_of(role) < before) pairs *= size_of(role) / before;
-  }
-  return pairs < all;
-}
-
-void Join::match(const Events& events, const Events& delayed, Spans spans, const Looks& settled,
+void Join::match(const Events& events, const Events& delayed, Spans spans, const Known& known,
                  bool at_first) {
   const Tuples prompts(Subject::kPrompt, events);
   const bool is_flow = plan_.request.output == SearchOutput::kCutFlow;
   Spans in_window = is_flow ? spans : Spans();
   Matcher matcher(prompts, delayed, std::move(spans), plan_.pair_condition, Matcher::kJoin);
-  if (judge_.only_counts(settled)) judge_.take_count(matcher.count_all());
+  if (judge_.only_counts(known)) judge_.take_count(matcher.count_all(), known);
   while (!matcher.done()) {
     if (const Matches matches = matcher.next(batch()); matches.size() > 0) {
-      judge(joined(prompts, delayed, matches, Subject::kDelayed), settled);
+      judge(joined(prompts, delayed, matches, Subject::kDelayed), known);
       if (!pager_.wants(events.row(matches.anchors.back()), delayed.row(matches.events.back()))) break;
     }
     if (matcher.done()) break;
@@ -350,10 +390,10 @@ size_t Join::batch() {
                    plan_.most_shifts_of_pair);
 }
 
-void Join::judge(Tuples pairs, const Looks& settled) {
+void Join::judge(Tuples pairs, const Known& known) {
   const auto began = Clock::now();
   const size_t size = pairs.size();
-  judge_.take(std::move(pairs), settled);
+  judge_.take(std::move(pairs), known);
   const auto now = Clock::now();
   if (now - began < kQuickBatch)
     plan_.batch = std::clamp(16 * size, plan_.batch.load(), kLargestBatch);

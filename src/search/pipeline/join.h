@@ -42,12 +42,15 @@ class Join {
   void pair_up(Members& prompts, Members& delayed, bool at_first);
   // Of the events in the spans, by a sample.
   double matching_share(const Events& prompts, const Events& delayed, const Spans& spans) const;
-  // Thins those of the members that have many pairs each. Returns whether it dropped any.
-  bool thin_crowd(Members& prompts, Members& delayed, const Spans& spans) const;
-  void match(const Events& events, const Events& delayed, Spans spans, const Looks& settled, bool at_first);
+  // For a cut flow with about so many `pairs`.
+  void pair_up_by_fates(const Events& prompts, const Events& delayed, double pairs, bool at_first);
+  // The spans are those of Plan::span().
+  void match_in_groups(const Events& prompts, const Events& delayed, Spans spans, const Known& known,
+                       bool at_first);
+  void match(const Events& events, const Events& delayed, Spans spans, const Known& known, bool at_first);
 
   size_t batch();
-  void judge(Tuples pairs, const Looks& settled);
+  void judge(Tuples pairs, const Known& known);
   void got_going();
   bool is_out_of_time() const;
 

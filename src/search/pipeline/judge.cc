@@ -8,19 +8,23 @@
 
 namespace corrow {
 
-bool Judge::only_counts(const Looks& settled) const {
+bool Judge::only_counts(const Known& known) const {
   return (plan_.request.output == SearchOutput::kCount || is_flow()) && !plan_.request.stands_for_several &&
          plan_.pair_condition.rest.passes_all() && !plan_.near_where && !plan_.search().shifts &&
-         std::ranges::all_of(plan_.vetoes,
-                             [&](const VetoPlan& veto) { return looks_of(veto, settled).empty(); });
+         (known.dropped_by || std::ranges::all_of(plan_.vetoes, [&](const VetoPlan& veto) {
+            return looks_of(veto, known.settled).empty();
+          }));
 }
 
-void Judge::take_count(int64_t pairs) {
-  pager_.page.count(kCountKey, pairs);
-  if (is_flow()) pager_.page.count(kWhereStepKey, pairs);
+void Judge::take_count(int64_t pairs, const Known& known) {
+  if (!known.dropped_by) pager_.page.count(kCountKey, pairs);
+  if (!is_flow()) return;
+  pager_.page.count(kWhereStepKey, pairs);
+  for (size_t veto = 0; veto < plan_.vetoes.size() && &plan_.vetoes[veto] != known.dropped_by; ++veto)
+    pager_.page.count(kFirstVetoStepKey + veto, pairs);
 }
 
-std::optional<Indices> Judge::passing(size_t check, Tuples& pairs, const Looks& settled) const {
+std::optional<Indices> Judge::passing(size_t check, Tuples& pairs, const Known& known) const {
   if (const Filter& rest = plan_.pair_condition.rest; check == Plan::kWhereCheck)
     return rest.passes_all() ? std::nullopt : std::optional(pairs.select(rest));
   if (check == Plan::kNearCheck) {
@@ -29,7 +33,8 @@ std::optional<Indices> Judge::passing(size_t check, Tuples& pairs, const Looks& 
     return pairs.select(*plan_.near_where);
   }
   const VetoPlan& veto = plan_.vetoes[check - Plan::kFirstVetoCheck];
-  const Looks looks = looks_of(veto, settled);
+  if (&veto == known.dropped_by) return Indices();
+  const Looks looks = looks_of(veto, known.settled);
   if (looks.empty()) return std::nullopt;
   const std::vector<uint8_t> dropped = veto.place == expr::Subject::kDelayed
                                            ? matched(pairs.in_delayed_place(), looks)
@@ -37,11 +42,11 @@ std::optional<Indices> Judge::passing(size_t check, Tuples& pairs, const Looks& 
   return indices_where(pairs.size(), [&](uint32_t pair) { return !dropped[pair]; });
 }
 
-void Judge::apply(std::span<const uint32_t> checks, Tuples& pairs, const Looks& settled) {
+void Judge::apply(std::span<const uint32_t> checks, Tuples& pairs, const Known& known) {
   for (const uint32_t check : checks) {
     if (pairs.size() == 0) return;
     const auto began = Clock::now();
-    if (const std::optional<Indices> kept = passing(check, pairs, settled)) {
+    if (const std::optional<Indices> kept = passing(check, pairs, known)) {
       plan_.check_yields[check].note(Clock::now() - began, pairs.size(), kept->size());
       if (kept->size() < pairs.size()) pairs = pairs.take(*kept);
     }
@@ -52,11 +57,11 @@ void Judge::apply(std::span<const uint32_t> checks, Tuples& pairs, const Looks& 
   }
 }
 
-void Judge::take(Tuples pairs, const Looks& settled) {
+void Judge::take(Tuples pairs, const Known& known) {
   if (plan_.search().shifts) pairs = under_shifts(pairs);
   Indices checks = is_flow() ? all_below(plan_.check_yields.size()) : by_yield(plan_.check_yields);
   if (plan_.request.stands_for_several) {
-    apply({{Plan::kWhereCheck}}, pairs, settled);
+    apply({{Plan::kWhereCheck}}, pairs, known);
     if (pairs.size() > 0) sink_.add(pairs, pager_.page);
     return;
   }
@@ -65,10 +70,10 @@ void Judge::take(Tuples pairs, const Looks& settled) {
     const auto of_rows = std::ranges::stable_partition(checks, [&](uint32_t check) {
       return check == Plan::kWhereCheck || (check != Plan::kNearCheck && !is_flow());
     });
-    apply({checks.begin(), of_rows.begin()}, pairs, settled);
-    return add_third_events(std::move(pairs), pager_, [&](Tuples& rows) { apply(of_rows, rows, settled); });
+    apply({checks.begin(), of_rows.begin()}, pairs, known);
+    return add_third_events(std::move(pairs), pager_, [&](Tuples& rows) { apply(of_rows, rows, known); });
   }
-  apply(checks, pairs, settled);
+  apply(checks, pairs, known);
   if (pairs.size() == 0) return;
   if (sink_.needs_near && pairs.near.columns.empty()) pairs.near = near_columns(pairs, plan_);
   pager_.add(pairs, pager_.gives_rows() ? pager_.cursors_of(pairs) : std::vector<Cursor>());

@@ -48,6 +48,7 @@ struct Thinning {
     size_t spared = 0;
   };
 
+  size_t veto;
   Look look;
   const Look* whole = nullptr;  // The veto's look, if this is all of it.
   bool sees_partner = false;    // The other member may lie in the window.
@@ -125,6 +126,10 @@ struct Plan {
   Condition pair_condition;                        // The part of `where` that needs no near output.
   std::optional<expr::Program> near_where;         // The rest.
   std::array<std::vector<Thinning>, 2> thinnings;  // By the member's role.
+  // Likewise, for a cut flow. Each is a veto's number, and a look from the member that has a match if one of
+  // the veto's might for any of its pairs. Together with the whole thinnings, they stand for all the vetoes'
+  // looks.
+  std::array<std::vector<std::pair<size_t, Look>>, 2> suspicions;
 
   std::optional<LayerChooser> layer_chooser;
 

@@ -38,25 +38,51 @@ Thinning::Dead dead_part(Offsets window, std::optional<Offsets> partner) {
   return free.high - free.low >= (window.high - window.low) / 2 ? Thinning::Dead{free} : whole;
 }
 
+Subject member_of(size_t role) { return role == Plan::kPromptRole ? Subject::kPrompt : Subject::kDelayed; }
+Subject other_than(Subject member) {
+  return member == Subject::kPrompt ? Subject::kDelayed : Subject::kPrompt;
+}
+
+// Where the end of a window can lie, from one member.
+Offsets from_member(const Plan& plan, Subject member, WindowEnd end) {
+  const Offsets apart = end.anchor == member ? Offsets{} : to_partner(member, plan.search().window.value());
+  return {end.offset + apart.low, end.offset + apart.high};
+}
+
+// The same for any pair, with this member's key in place of the other's.
+expr::Expression with_own_key(const Plan& plan, const expr::Expression& where, Subject member) {
+  const std::optional<Same>& same = plan.pair_condition.same;
+  if (!same) return where;
+  const auto key = expr::Input::column(plan.schema()[same->column].name, other_than(member));
+  return with_parts_replaced(where, [&](const expr::Expression& part) {
+    const bool is_key = part.root().op == expr::Op::kInput && part.root().input == key;
+    return is_key ? std::optional(part.with_subject(key.subject, member)) : std::nullopt;
+  });
+}
+
+Look suspicion_of(const Plan& plan, const Look& look, Subject member) {
+  std::vector<expr::Expression> parts = with_own_key(plan, look.where, member).conjuncts();
+  std::erase_if(parts, [&](const expr::Expression& part) { return part.uses(other_than(member)); });
+  const expr::Expression where = expr::Expression::all_of(parts);
+  return {look.role,
+          {member, from_member(plan, member, look.from).low},
+          {member, from_member(plan, member, look.to).high},
+          where,
+          Condition(plan, where, Subject::kEvent)};
+}
+
 // `side` is `planned`, or in a sweep one that sees no more than any of the searches'.
-std::optional<Thinning> thinning_of(const Plan& plan, const LookSpec& side, const Look& planned,
+std::optional<Thinning> thinning_of(const Plan& plan, size_t veto, const LookSpec& side, const Look& planned,
                                     Subject member) {
-  const Subject other = member == Subject::kPrompt ? Subject::kDelayed : Subject::kPrompt;
-  const Offsets apart = to_partner(member, plan.search().window.value_or(Offsets{}));
-  const Offsets shared{side.from.offset + (side.from.anchor == member ? 0 : apart.high),
-                       side.to.offset + (side.to.anchor == member ? 0 : apart.low)};
-  expr::Expression where = side.where;
-  if (const std::optional<Same>& same = plan.pair_condition.same; same && where.uses(other))
-    where = with_parts_replaced(where, [&](const expr::Expression& part) {
-      const bool is_key = part.root().op == expr::Op::kInput &&
-                          part.root().input == expr::Input::column(plan.schema()[same->column].name, other);
-      return is_key ? std::optional(part.with_subject(other, member)) : std::nullopt;
-    });
+  const Subject other = other_than(member);
+  const Offsets shared{from_member(plan, member, side.from).high, from_member(plan, member, side.to).low};
+  const expr::Expression where = with_own_key(plan, side.where, member);
   if (shared.low > shared.high || where.uses(other)) return std::nullopt;
 
   const bool is_own = !plan.request.stands_for_several;
   const auto partner = plan.search().window ? std::optional(to_partner(member, plan.span())) : std::nullopt;
-  return {{{planned.role,
+  return {{veto,
+           {planned.role,
             {member, shared.low},
             {member, shared.high},
             where,
@@ -119,7 +145,10 @@ TimeSet slices_of(Interval times, Nanos period, Nanos length) {
 
 void plan_thinnings(Plan& plan) {
   const SearchSpec& search = plan.search();
-  if (plan.request.output == SearchOutput::kCutFlow || plan.request.output == SearchOutput::kLiveTime) return;
+  const bool is_flow = plan.request.output == SearchOutput::kCutFlow;
+  if (plan.request.output == SearchOutput::kLiveTime ||
+      (is_flow && (plan.request.stands_for_several || !search.window)))
+    return;
   for (size_t index = 0; index < plan.vetoes.size(); ++index) {
     const VetoPlan& veto = plan.vetoes[index];
     LookSpec spec = search.sure_vetoes.empty() ? search.vetoes[index] : search.sure_vetoes[index];
@@ -127,11 +156,19 @@ void plan_thinnings(Plan& plan) {
       spec.where = expr::Expression::all_of({spec.events, spec.where});
     const std::vector<LookSpec> sides = sides_of(spec);
     for (size_t role = 0; role < (search.window ? 2 : 1); ++role) {
-      const Subject member = role == Plan::kPromptRole ? Subject::kPrompt : Subject::kDelayed;
+      const Subject member = member_of(role);
       const size_t side = std::min(role, sides.size() - 1);
       if (search.shifts && veto.place != member) continue;
-      if (std::optional<Thinning> thinning = thinning_of(plan, sides[side], veto.looks[side], member))
+      if (std::optional<Thinning> thinning = thinning_of(plan, index, sides[side], veto.looks[side], member))
         plan.thinnings[role].push_back(*std::move(thinning));
+    }
+    for (const Look& look : veto.looks) {
+      if (!is_flow || std::ranges::contains(plan.thinnings | std::views::join, &look, &Thinning::whole))
+        continue;
+      const bool by_delayed =
+          search.shifts ? veto.place == Subject::kDelayed
+                        : look.where.uses(Subject::kDelayed) || look.from.anchor == Subject::kDelayed;
+      plan.suspicions[by_delayed].emplace_back(index, suspicion_of(plan, look, member_of(by_delayed)));
     }
   }
   for (const auto [yields, all] : std::views::zip(plan.thinning_yields, plan.thinnings))
@@ -141,7 +178,7 @@ void plan_thinnings(Plan& plan) {
 void thin(Members& members, size_t role, double worth) {
   Reader& reader = members.events.reader();
   const Plan& plan = reader.plan();
-  const Subject subject = role == Plan::kPromptRole ? Subject::kPrompt : Subject::kDelayed;
+  if (plan.request.output == SearchOutput::kCutFlow) return;
   for (const uint32_t index : by_yield(plan.thinning_yields[role])) {
     const Thinning& thinning = plan.thinnings[role][index];
     if (members.events.size() == 0) return;
@@ -159,7 +196,7 @@ void thin(Members& members, size_t role, double worth) {
       if ((at_hand && !is_cheaper_at_hand(reader, look.role, times)) || !pays(at_hand)) continue;
       const auto began = Clock::now();
       const std::vector<int64_t> doubts =
-          doubts_of({subject, members.events}, thinning, plan.roles[1 - role], at_hand);
+          doubts_of({member_of(role), members.events}, thinning, plan.roles[1 - role], at_hand);
       const Indices kept = indices_where(doubts.size(), [&](uint32_t at) { return doubts[at] < 2; });
       yield.note(Clock::now() - began, doubts.size(), kept.size());
       if (kept.size() < doubts.size()) members.events = members.events.take(kept);
@@ -170,8 +207,35 @@ void thin(Members& members, size_t role, double worth) {
   }
 }
 
+std::vector<Fate> fates_of(const Events& members, size_t role) {
+  const Plan& plan = members.reader().plan();
+  const Fate untouched{static_cast<uint16_t>(plan.vetoes.size()), Fate::kMayDrop};
+  std::vector<Fate> fates(members.size(), untouched);
+  Indices open = all_below(members.size());
+  for (uint16_t veto = 0; veto < plan.vetoes.size() && !open.empty(); ++veto) {
+    const Tuples anchors(member_of(role), members.take(open));
+    auto note = [&](size_t at, Fate::Verdict verdict) {
+      fates[open[at]] = std::min(fates[open[at]], {veto, verdict});
+    };
+    for (const Thinning& thinning : plan.thinnings[role]) {
+      if (thinning.veto != veto) continue;
+      for (size_t at = 0; const int64_t doubt : doubts_of(anchors, thinning, plan.roles[1 - role], false)) {
+        if (doubt > 1 || (doubt == 1 && thinning.whole)) note(at, doubt > 1 ? Fate::kDrops : Fate::kMayDrop);
+        ++at;
+      }
+    }
+    for (const auto& [number, look] : plan.suspicions[role])
+      if (number == veto)
+        for (const auto [at, is_matched] : std::views::enumerate(matched(anchors, {&look})))
+          if (is_matched) note(at, Fate::kMayDrop);
+    std::erase_if(open, [&](uint32_t member) { return fates[member] != untouched; });
+  }
+  return fates;
+}
+
 TimeSet live_times(Reader& reader, size_t role, Interval hull) {
   TimeSet times{hull};
+  if (reader.plan().request.output == SearchOutput::kCutFlow) return times;
   const SegmentInfo& home = reader.home().stored;
   const double length = length_of(times);
   for (const Thinning& thinning : reader.plan().thinnings[role]) {

@@ -19,6 +19,20 @@ struct Members {
 // nanoseconds, and it leaves out the thinnings that are not expected to pay.
 void thin(Members& members, size_t role, double worth);
 
+// The first veto that bears on any of a member's pairs, or the number of vetoes. A pair's is the lesser of
+// two.
+struct Fate {
+  enum Verdict : uint16_t { kDrops, kMayDrop };
+
+  uint16_t veto;
+  Verdict verdict;
+
+  auto operator<=>(const Fate&) const = default;
+};
+
+// A cut flow counts the pairs of members that others would drop, so it only learns their fates.
+std::vector<Fate> fates_of(const Events& members, size_t role);
+
 // Those of `times` in which no veto is found to drop every member of `role`. It reads none of the members,
 // and looks only where that is far cheaper than reading them.
 TimeSet live_times(Reader& reader, size_t role, Interval times);

@@ -51,7 +51,7 @@ class PlainSearch {
     auto ticks = [&](uint64_t most) { return kTick * static_cast<Nanos>(dice.below(most)); };
     least_ = {dice.pick({0.3, 0.7, 3.0}), dice.pick({0.3, 0.7, 3.0})};
     window_.low = dice.pick({Nanos{0}, Nanos{1}, ticks(50), ticks(4000)});
-    window_.high = window_.low + ticks(dice.pick({20, 300}));
+    window_.high = window_.low + ticks(dice.pick({20, 300, 1000}));
     relation_ = relation();
     if (dice.one_in(4)) shifts_ = {ticks(100), 100 * kTick + ticks(dice.pick({100, 100'000}))};
     json = {{"prompt", std::format("energy > {}", least_[0])},
