@@ -22,7 +22,7 @@ def main(arguments: list[str]) -> None:
         about = module.__doc__ or ""
         command = commands.add_parser(
             found.name.replace("_", "-"),
-            help=about.splitlines()[0],
+            help=about.splitlines()[0].replace("%", "%%"),
             description=about,
             formatter_class=argparse.ArgumentDefaultsHelpFormatter,
         )

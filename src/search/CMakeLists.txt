@@ -1,5 +1,5 @@
 corrow_library(search FOLDERS spec pipeline outputs sweep SHARDS 22 SERIAL PRECOMPILED plain
                LINKS corrow_index corrow_expr hwy::hwy hwy::hwy_contrib absl::inlined_vector absl::strings
-                     absl::hash absl::flat_hash_map absl::flat_hash_set absl::function_ref PkgConfig::xxhash
+                     absl::hash absl::function_ref PkgConfig::xxhash
                TEST_LINKS corrow_live_time)
 target_compile_definitions(search_test PRIVATE CORROW_TESTS_FOLDER="${PROJECT_SOURCE_DIR}/tests")

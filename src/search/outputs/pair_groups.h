@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <unordered_map>
 
 #include "search/outputs/output.h"
 
@@ -20,7 +20,7 @@ class PairGroups {
   // The groups that a page has met, in that order.
   struct Numbers {
     std::vector<uint64_t> all;
-    absl::flat_hash_map<uint64_t, uint32_t> of_group;
+    std::unordered_map<uint64_t, uint32_t> of_group;
   };
   // Gives each pair its group's number. `numbers` are 0 beforehand. Throws kInput.
   void number(const Tuples& pairs, Numbers& met, std::span<uint32_t> numbers) const;

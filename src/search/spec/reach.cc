@@ -1,10 +1,9 @@
 #include "search/spec/reach.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 #include <map>
 #include <ranges>
+#include <unordered_set>
 
 #include "expr/program.h"
 #include "search/spec/quality.h"
@@ -78,7 +77,7 @@ class Walk {
 
  private:
   Needs& needs_;
-  absl::flat_hash_set<const expr::Node*> seen_;
+  std::unordered_set<const expr::Node*> seen_;
 };
 
 // All that the search works out, but for what is about its prompt alone.
