@@ -35,6 +35,11 @@ void pick(const void* values, size_t width, std::span<const uint32_t> indices, v
                 : pick<sizeof(Address)>)(static_cast<const char*>(values), indices, static_cast<char*>(out));
 }
 
+template <class In, class Out>
+void widen(const In* __restrict values, size_t count, Out* __restrict out) {
+  for (size_t i = 0; i < count; ++i) out[i] = static_cast<Out>(+values[i]);
+}
+
 }  // namespace
 
 // Either what a scan found, or some of the events of a parent.
@@ -212,7 +217,7 @@ const Out* Events::converted(Aspect aspect) const {
   auto convert = [&](void* out) {
     visit_type(reader_->plan().schema()[aspect.index].type, [&]<class T>(T) {
       if constexpr (std::is_integral_v<T> || (std::is_floating_point_v<T> && std::is_floating_point_v<Out>))
-        std::copy_n(read<T>({.index = aspect.index}), size(), static_cast<Out*>(out));
+        widen(read<T>({.index = aspect.index}), size(), static_cast<Out*>(out));
     });
   };
   return static_cast<const Out*>(list_->remembered(aspect, convert).get());

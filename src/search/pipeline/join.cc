@@ -114,6 +114,7 @@ uint64_t Join::step(RowRange rows, uint64_t first_delayed, bool is_long) {
                             : TimeSet{kAllTime};
 
   Scan scan(reader_, Plan::kPromptRole, std::move(times), rows);
+  if (plan_.search().window) scan.only_near_partners();
   do {
     Members prompts{in_scope(scan.next(most))};
     if (prompts.events.size() == 0) continue;
@@ -185,6 +186,7 @@ std::optional<Members> Join::delayed_first(RowRange& rows) {
       live.append_range(live_times(reader_, Plan::kDelayedRole, each));
   Scan scan(reader_, Plan::kDelayedRole, std::move(live),
             {rows.first, stays ? segment.first_row + segment.rows : UINT64_MAX});
+  scan.only_near_partners();
   Members delayed{scan.next(kWindowChunk)};
   if (!scan.done()) return std::nullopt;
   thin_lead(delayed, Plan::kDelayedRole);

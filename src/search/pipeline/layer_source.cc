@@ -4,6 +4,13 @@
 #include <ranges>
 
 namespace corrow {
+namespace {
+
+void add_first_row(const uint32_t* __restrict rows, size_t count, uint64_t first, uint64_t* __restrict out) {
+  for (size_t i = 0; i < count; ++i) out[i] = first + rows[i];
+}
+
+}  // namespace
 
 size_t Aspect::width(const Plan& plan) const {
   if (kind == kValue) return corrow::width(plan.schema()[index].type);
@@ -42,8 +49,8 @@ void LayerSource::gather(Aspect aspect, std::span<const uint32_t> entries, void*
   } else if (aspect.kind == Aspect::kRow) {
     Buffer rows(entries.size() * sizeof(uint32_t));
     reader_->gather(kRowColumn, entries, rows.as<char>().data());
-    std::ranges::transform(rows.as<uint32_t>(), static_cast<uint64_t*>(out),
-                           [first = segment_.first_row](uint32_t row) { return first + row; });
+    add_first_row(rows.as<uint32_t>().data(), entries.size(), segment_.first_row,
+                  static_cast<uint64_t*>(out));
   } else if (const size_t own = own_column(aspect.index); aspect.kind == Aspect::kFits) {
     std::ranges::fill(flags, 1);
     if (own == schema_.size() || schema_[own].type == plan_.schema()[aspect.index].type) return;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "expr/marks.h"
+
 namespace corrow {
 namespace {
 
@@ -15,6 +17,7 @@ constexpr size_t kSegmentSteps = 8;
 // In nanoseconds: to find a window, and to gather an entry's values where they would be lent.
 constexpr double kSeekCost = 20;
 constexpr double kListedCost = 2;
+constexpr double kGapCost = 0.4;   // To test the time from one entry to the next.
 constexpr size_t kLeastLent = 64;  // Fewer entries wait for more.
 // For so few windows, reading all the times of a block does not pay.
 constexpr size_t kFewWindows = 2;
@@ -182,7 +185,9 @@ void Scan::enter(const Timeline::Segment& segment) {
   picked_.reset();
   if (role_ == Plan::kPromptRole && !reader_.plan().picks.is_everything())
     if (!picked_.emplace(reader_, segment).serve()) picked_.reset();
-  source_ = reader_.source(segment, picked_ ? 0 : layers.in(end - edges.begin(), layer_ == kAtHand));
+  const size_t stretch = end - edges.begin();
+  source_ = reader_.source(segment, picked_ ? 0 : layers.in(stretch, layer_ == kAtHand));
+  has_both_members_ = needs_partner_ && reader_.layers(segment, 1 - role_).in(stretch) == layers.in(stretch);
   entry_ = source_->entries_before_row(rows_.first);
   end_ = source_->entries_before_row(end_row_);
 }
@@ -223,8 +228,42 @@ void Scan::read_block(size_t block, uint32_t end) {
   }
   const uint32_t first = entry_at(windows.front().start), last = entry_at(windows.back().end);
   if (last - first < kLeastLent) return listed_.append_range(std::views::iota(first, last));
+  if (needs_partner_ && list_near_partners(bounds, first, last)) return;
   test_listed();
   test({.first = first, .count = last - first});
+}
+
+// If the layer has both members, the entry after a prompt is no later than its partner, and likewise before a
+// delayed event. So in a short window the times alone rule out most. False unless that pays.
+bool Scan::list_near_partners(const Block& bounds, uint32_t first, uint32_t end) {
+  const Plan& plan = reader_.plan();
+  const double each = plan.roles[role_].own_cut.cost();
+  auto pays = [&](double share) { return kGapCost + share * (each + kListedCost) < each; };
+  const double mean_gap = static_cast<double>(time_between(bounds.first_time, bounds.last_time)) /
+                          source_->layer().entries_in(first / kBlockRows);
+  if (!pays(static_cast<double>(plan.span().high) / mean_gap) ||
+      (!source_->has_all_rows() && !has_both_members_))
+    return false;
+
+  if (!is_near_) is_near_ = plan.compile(SearchSpec{.window = Offsets{0, plan.span().high}}.window_cut());
+  const Lent lent = source_->lend({.index = kTimeColumn}, first, end - first);
+  std::array<expr::Values, 2> inputs;
+  for (const auto [values, input] : std::views::zip(inputs, is_near_->inputs()))
+    values.data = static_cast<const Nanos*>(lent.get()) + (input.subject == expr::Subject::kDelayed);
+  const uint32_t gaps = end - first - 1;
+  std::array<uint64_t, expr::words_for(kBlockRows)> room;
+  const std::span marks = std::span(room).first(expr::words_for(gaps));
+  expr::mark_all(marks, gaps);
+  const size_t near = is_near_->keep_passing(inputs, gaps, marks);
+  if (!pays(static_cast<double>(near) / gaps)) return false;
+
+  const bool is_delayed = role_ == Plan::kDelayedRole;
+  if (is_delayed) listed_.push_back(first);
+  const size_t before = listed_.size();
+  listed_.resize(before + near + expr::kRowsPerWord);
+  listed_.resize(before + expr::list_marked(marks, nullptr, first + is_delayed, &listed_[before]));
+  if (!is_delayed) listed_.push_back(end - 1);
+  return true;
 }
 
 void Scan::test_listed() {

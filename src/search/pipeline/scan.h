@@ -23,6 +23,10 @@ class Scan {
   // `times` are ascending and disjoint. Events between them may come too; events outside `rows` never do.
   Scan(Reader& reader, size_t role, std::vector<Interval> times, RowRange rows = {}, Layer layer = kComplete);
 
+  // For a member of a pair: it may then leave out events that no other follows, or precedes, within the
+  // window.
+  void only_near_partners() { needs_partner_ = true; }
+
   // It ends with the block in which it has found `most_events` or `room`, or when it has worked for some
   // milliseconds. So it may be empty before the scan is done.
   Events next(size_t most_events, size_t room = SIZE_MAX);
@@ -37,6 +41,7 @@ class Scan {
   void enter(const Timeline::Segment& segment);
   void leave();
   void read_block(size_t block, uint32_t end);
+  bool list_near_partners(const SegmentIndex::Layer::Block& bounds, uint32_t first, uint32_t end);
   void test_listed();
   void test(Filter::Rows rows);
   Events of_classes(const Events& events, std::span<const Interval> times) const;
@@ -49,10 +54,13 @@ class Scan {
   RowRange rows_;
   Nanos time_ = kAllTime.start;
   bool done_ = false;
+  bool needs_partner_ = false;
+  std::optional<expr::Program> is_near_;  // Of two entries, once it is needed.
 
   // Of the stretch of a segment that it is in, if any.
   std::shared_ptr<LayerSource> source_;
   std::optional<PickedRows> picked_;
+  bool has_both_members_ = false;
   uint32_t entry_ = 0;  // The next to look at.
   uint32_t end_ = 0;
   uint64_t end_row_ = 0;
