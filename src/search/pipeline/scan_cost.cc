@@ -23,7 +23,7 @@ ScanCost::ScanCost(Reader& reader, size_t role, Interval times, bool at_hand) {
   length_ = static_cast<double>(time_between(times.start, times.end));
   entries_ = reader.entries(role, times, at_hand);
   const RoleLayers layers = reader.layers(reader.home(), role);
-  const bool is_skim = (at_hand ? layers.at_hand : layers.layer) > 0;
+  const bool is_skim = layers.in(0, at_hand) > 0;
   per_entry_ = is_skim ? kPerSkimEntry : kPerStoredEntry;
   per_window_ = is_skim ? kPerSkimWindow : kPerStoredWindow;
 }
@@ -34,8 +34,9 @@ double ScanCost::of_windows(double count, Nanos length) const {
 
 bool is_cheaper_at_hand(Reader& reader, size_t role, Interval times) {
   const RoleLayers layers = reader.layers(reader.home(), role);
-  return layers.at_hand != layers.layer && ScanCost(reader, role, times, true).of_all() * kLeastGainAtHand <
-                                               ScanCost(reader, role, times).of_all();
+  return layers.in(0, true) != layers.in(0) &&
+         ScanCost(reader, role, times, true).of_all() * kLeastGainAtHand <
+             ScanCost(reader, role, times).of_all();
 }
 
 bool is_worth_seeking(Reader& reader, size_t role, Interval times, size_t windows, bool at_hand) {
