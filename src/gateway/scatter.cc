@@ -55,7 +55,9 @@ void Scatter::open(std::span<const Slice> slices) {
   uint32_t most_rows = 0;
   auto segment = timeline_->segments.begin();
   for (const Slice& slice : slices) {
-    while (segment->first_row + segment->rows <= slice.from.prompt) ++segment;
+    const auto is_passed = [&] { return segment->first_row + segment->rows <= slice.from.prompt; };
+    if (is_passed()) ++segment;
+    if (is_passed()) segment = timeline_->segments.begin() + timeline_->segment_of(slice.from.prompt);
     const Address& footer = segment->stored.footer;
     const auto volume = volumes_.try_emplace(footer.volume, volumes_.size()).first;
     places.emplace_back(&*segment, volume->second);

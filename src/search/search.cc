@@ -18,12 +18,18 @@ struct Search::State {
   std::unique_ptr<const Output> output;
   bool may_narrow = false;
 
+  // Whether only segments with prompts have work.
+  bool follows_prompts() const {
+    using enum SearchOutput;
+    return own_plan &&
+           std::ranges::contains(std::array{kRows, kCount, kCutFlow, kHistogram}, plan.request.output);
+  }
+
   // Whether the prompt's cut on `run` and `event` rules out a segment that lies wholly in scope. Its rows are
   // then entries that no node need look at.
   bool passes_over(const Timeline::Segment& segment) const {
-    using enum SearchOutput;
-    if (!lacks_picks(plan, segment) || !own_plan || plan.search().events || !plan.event_checks.empty() ||
-        !std::ranges::contains(std::array{kRows, kCount, kCutFlow, kHistogram}, plan.request.output))
+    if (!lacks_picks(plan, segment) || !follows_prompts() || plan.search().events ||
+        !plan.event_checks.empty())
       return false;
     const SegmentInfo& stored = segment.stored;
     const std::span times =
@@ -71,10 +77,22 @@ size_t Search::bins() const { return state_->output->bins(); }
 std::vector<Slice> Search::slices(Cursor from) const {
   const Plan& plan = state_->plan;
   std::vector<Slice> slices;
-  for (const Timeline::Segment& segment : plan.timeline->segments) {
-    uint64_t end = segment.first_row + segment.rows;
-    if (from.prompt < end && state_->output->has_work(plan, segment) && !state_->passes_over(segment))
-      slices.push_back({std::max(from, {segment.first_row}), end});
+  const Timeline& timeline = *plan.timeline;
+  const TimeSet& runs = plan.scope.runs;
+  const Interval numbers =
+      state_->follows_prompts() && !runs.empty() ? Interval{runs.front().start, runs.back().end} : kAllTime;
+  const auto last = timeline.segments.end();
+  auto next = timeline.segments.begin();
+  for (uint32_t run = 0; run < timeline.runs.size() && next != last; ++run) {
+    if (const Nanos number = timeline.runs[run].number; number < numbers.start || number >= numbers.end)
+      continue;
+    if (next->run < run) next = std::ranges::lower_bound(next, last, run, {}, &Timeline::Segment::run);
+    for (; next != last && next->run == run; ++next) {
+      const Timeline::Segment& segment = *next;
+      const uint64_t end = segment.first_row + segment.rows;
+      if (from.prompt < end && state_->output->has_work(plan, segment) && !state_->passes_over(segment))
+        slices.push_back({std::max(from, {segment.first_row}), end});
+    }
   }
   return slices;
 }

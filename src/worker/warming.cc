@@ -11,8 +11,10 @@
 namespace corrow {
 namespace {
 
-// A round with nothing new walks the timeline, for about 10 ns a segment.
 constexpr Duration kPeriod = 1s;
+// Each round goes through all the node's segments, so one that holds many rests for longer.
+constexpr int kRestPerWalk = 400;
+constexpr Duration kLongestRest = 30s;
 // So often it marks all as used, or no spare would outlast what searches use once.
 constexpr Duration kBetweenRenewals = 60s;
 // Where searches need the whole cache, a renewal reads much again in vain. So it waits this many times as
@@ -77,7 +79,9 @@ std::vector<Warming::Held*> Warming::find_segments(bool anew) {
 void Warming::take_round(const std::stop_token& stop) {
   const auto began = Clock::now();
   const bool renews = began >= next_renewal_;
+  const Duration before = thread_time();
   const std::vector<Held*> segments = find_segments(renews);
+  const Duration walk = thread_time() - before;
   std::set<const Held*> fresh(
       std::from_range, segments | std::views::filter([](const Held* each) { return !each->bytes.front(); }));
   left_ = std::ssize(fresh);
@@ -105,6 +109,7 @@ void Warming::take_round(const std::stop_token& stop) {
   }
   if (renews)
     next_renewal_ = Clock::now() + std::max(kBetweenRenewals, kRestPerRenewal * (Clock::now() - began));
+  sleep_for(std::min(kRestPerWalk * walk, kLongestRest) - kPeriod, stop);
 }
 
 // A search reads whatever is missing, and reports what can't be read.
