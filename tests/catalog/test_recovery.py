@@ -2,6 +2,7 @@
 
 import re
 import shutil
+from itertools import combinations
 
 import numpy as np
 import pytest
@@ -10,7 +11,7 @@ from corrow.cli import run as command
 from corrow.text_files import read_toml, write_toml
 
 from tests.catalog import probes
-from tests.extents import extents, volume_of
+from tests.extents import extents, fragments, volume_of
 from tests.waiting import eventually
 
 START = 1_600_000_000 * 10**9
@@ -111,6 +112,24 @@ def test_a_catalog_whose_disks_are_gone_loses_no_event(make_cluster, nodes, has_
         assert db.snapshot().count() == 15
 
 
+def holders_of_stripes_to_shelve(cluster):
+    """They put most stripes out of reach, but no segment, whose batches would then be late writes."""
+    holders = {}
+    for node in cluster.nodes:
+        for each in fragments(node.data):
+            holders.setdefault(each.volume, set()).add(node)
+
+    def hidden(nodes):
+        left = [
+            (volume % 2, len(held.difference(nodes))) for volume, held in holders.items() if len(held) > 2
+        ]
+        return 0 if (0, 0) in left else sum(is_raw and count < 2 for is_raw, count in left)
+
+    shelved = max((some for count in (3, 4, 5) for some in combinations(cluster.nodes, count)), key=hidden)
+    assert hidden(shelved)
+    return shelved
+
+
 @pytest.mark.parametrize(("has_backup", "late"), [(True, False), (False, False), (True, True)])
 def test_records_that_were_recoded_after_the_backup_are_found_again(make_cluster, has_backup, late):
     settings = {"sweep_grace_seconds": 1, "raw_data_fragments": 2, "raw_parity_fragments": 2}
@@ -124,9 +143,8 @@ def test_records_that_were_recoded_after_the_backup_are_found_again(make_cluster
         eventually(lambda: copies.isdisjoint(extents(cluster.folder)))
         assert answers(db, "latest") == expected["latest"]
     lose_the_catalog(cluster)
-    stripes = [path for path in extents(cluster.folder) if volume_of(path) % 2]
-    shelved = [node for node in cluster.nodes if late and any(node.data in path.parents for path in stripes)]
-    for node in shelved[1:]:
+    shelved = holders_of_stripes_to_shelve(cluster) if late else []
+    for node in shelved:
         (node.data / "objects").rename(node.folder / "objects")
         (node.data / "label").rename(node.folder / "label")
 
@@ -135,7 +153,7 @@ def test_records_that_were_recoded_after_the_backup_are_found_again(make_cluster
         with cluster.connect() as db:
             eventually(lambda: agree_to_doubts(db))
         cluster.down()
-        for node in shelved[1:]:
+        for node in shelved:
             shutil.rmtree(node.data / "objects")
             for name in ("objects", "label"):
                 (node.folder / name).replace(node.data / name)

@@ -23,6 +23,12 @@ METRICS = {
 READS = {"reads": r'grpc_server_started_total\{grpc_method="Range".*\}'}
 
 
+def seats_of(cluster):
+    """The voters and the other nodes. A node that is slow to start leaves its seat to the next."""
+    voters = probes.wait_for(cluster, lambda now: len(now["voters"]) == VOTERS)["voters"]
+    return voters, [node.id for node in cluster.nodes if node.id not in voters]
+
+
 def etcd_counts(cluster, metrics=METRICS):
     """Summed over the members."""
     own = cluster.nodes[0].folder
@@ -64,10 +70,11 @@ def test_a_start_costs_etcd_no_more_in_a_larger_cluster(make_cluster):
 @pytest.mark.parametrize("fault", ["pause", "kill"])
 def test_a_node_is_current_at_once_when_its_first_two_relays_fail(make_cluster, fault):
     cluster = make_cluster(13, **SMALL)
-    probes.wait_for_voters(cluster, range(VOTERS))
-    with cluster.connect() as db, db.through(12) as far, db.through(0) as voter:
+    voters, others = seats_of(cluster)
+    *relays, spared = [voters[(others[-1] + place) % VOTERS] for place in range(3)]
+    with cluster.connect() as db, db.through(others[-1]) as far, db.through(spared) as voter:
         far.add_user("before")
-        for relay in 12 % VOTERS, 13 % VOTERS:
+        for relay in relays:
             getattr(cluster.nodes[relay], fault)()
         names, until = {"admin", "before"}, time.monotonic() + 8  # By then they have lost their seats.
         while time.monotonic() < until:
@@ -80,19 +87,19 @@ def test_a_node_is_current_at_once_when_its_first_two_relays_fail(make_cluster, 
 @pytest.mark.timed
 def test_reads_wait_for_no_election(make_cluster):
     cluster = make_cluster(11, election_timeout_seconds=3, **SMALL)
-    probes.wait_for_voters(cluster, range(VOTERS))
+    voters, _ = seats_of(cluster)
     with cluster.connect() as db:
 
         def read_spares_the_leader():
             before = etcd_counts(cluster, READS)["reads"]
-            for node in list(range(VOTERS)) * 30:
+            for node in voters * 30:
                 gateways[node].users()
             return etcd_counts(cluster, READS)["reads"] - before < 90
 
         gateways = [db.through(node.id) for node in cluster.nodes]
         eventually(read_spares_the_leader)
         leader = probes.catalog(cluster)["leader"]
-        paused = {leader, (leader + 1) % VOTERS}
+        paused = {leader, voters[(voters.index(leader) + 1) % VOTERS]}
         db.add_user("last")
         for node in paused:
             cluster.nodes[node].pause()

@@ -54,6 +54,7 @@ def test_later_files_stay_whole_until_their_deletion_is_agreed(make_cluster, tmp
         known = files(*cluster.nodes)
         db.load(events(2))
     assert awaited(cluster) is None
+    cluster.down()  # On a slow machine a node may still be writing another note.
     # The recovery has no further use for the note of the second load.
     later = {
         each: content
