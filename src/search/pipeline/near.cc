@@ -16,6 +16,7 @@ using Pick = NearSpec::Pick;
 // Running sums pay where each event is in this many spans, and a tree where it is in this many.
 constexpr uint64_t kSpansForRunningSums = 2;
 constexpr uint64_t kSpansForTree = 32;
+constexpr size_t kFirstRound = 8;
 
 bool reads_only_the_event(const expr::Program& program) {
   return std::ranges::all_of(program.inputs(),
@@ -37,6 +38,7 @@ class NearFinder {
         picked_(pairs.size()) {}
 
   void run() && {
+    if (near_.enough == 0 && outputs_.empty() && sums_.empty()) return;
     for (Column& output : outputs_) output.valid.assign(pairs_.size(), '\0');
     for (const Look& look : near_.looks) take(look, 1);
     if (near_.overlap) take(*near_.overlap, -1);
@@ -59,8 +61,8 @@ class NearFinder {
   };
 
   void take(const Look& look, int sign) {
-    if (look.condition.program && outputs_.empty() && sums_.empty()) {
-      for (auto [total, count] : std::views::zip(counts_, count_matches(pairs_, {&look}, INT64_MAX)))
+    if (outputs_.empty() && sums_.empty() && (look.condition.program || near_.enough < INT64_MAX)) {
+      for (auto [total, count] : std::views::zip(counts_, count_matches(pairs_, {&look}, near_.enough)))
         total += sign * count;
       return;
     }
@@ -80,7 +82,9 @@ class NearFinder {
         pick_by_tree(chunk);
       else
         chunk.to_pick = !chunk.best.empty() && (chunk.to_count || near_.pick == Pick::kClosest);
-      if (chunk.to_count || chunk.to_pick || !chunk.to_sum.empty())
+      if (chunk.to_count && chunk.to_sum.empty() && near_.pick != Pick::kClosest)
+        count_and_pick_end(chunk, look);
+      else if (chunk.to_count || chunk.to_pick || !chunk.to_sum.empty())
         for (Matcher matcher(pairs_, events, spans, look.condition); !matcher.done();)
           take(chunk, matcher.next(kMatchBatch));
       for (ExactSums& sums : sums_) sums.carry();
@@ -102,6 +106,30 @@ class NearFinder {
       uint32_t pick = forward ? first : end - 1;
       while (std::ranges::contains(own, pick)) pick += forward ? 1 : -1;
       chunk.best[pair].order = pick;
+    }
+  }
+
+  // The first or last match is sought from that end of each span, in rounds of growing length.
+  void count_and_pick_end(Chunk& chunk, const Look& look) {
+    if (near_.enough > 0) {
+      std::vector<int64_t> counts(pairs_.size());
+      Matcher(pairs_, chunk.events, chunk.spans, look.condition).count(near_.enough, counts);
+      for (auto [total, count] : std::views::zip(counts_, counts)) total += chunk.sign * count;
+    }
+    chunk.to_count = false;
+    Spans left = chunk.best.empty() ? Spans() : chunk.spans;
+    for (size_t length = kFirstRound; left.size() > 0; length *= 4) {
+      Spans round = left;
+      for (size_t span = 0; span < left.size(); ++span)
+        if (const size_t some = std::min(length, left.length(span)); near_.pick == Pick::kFirst)
+          round.end[span] = left.first[span] += some;
+        else
+          round.first[span] = left.end[span] -= some;
+      for (Matcher matcher(pairs_, chunk.events, std::move(round), look.condition); !matcher.done();)
+        take(chunk, matcher.next(kMatchBatch));
+      left = left.take(indices_where(left.size(), [&](uint32_t span) {
+        return (left.length(span) > 0) & (chunk.best[left.anchors[span]].order < 0);
+      }));
     }
   }
 

@@ -157,6 +157,46 @@ void spell_out_empty_nears(SearchSpec& search) {
   }
 }
 
+void move_own_tests(SearchSpec& search) {
+  auto move = [](Expression& where, Subject event, Expression& cut) {
+    std::vector<Expression> own{cut}, rest;
+    for (const Expression& part : where.conjuncts()) {
+      const bool is_own = std::ranges::all_of(part.inputs(), [&](const Input& input) { return input.subject == event; });
+      is_own ? own.push_back(part.with_subject(event, Subject::kEvent)) : rest.push_back(part);
+    }
+    if (own.size() > 1) cut = Expression::all_of(own), where = Expression::all_of(rest);
+  };
+  for (ClassSpec& each : search.classes) move(each.where, Subject::kOther, each.with);
+  for (LookSpec& veto : search.vetoes) move(veto.where, Subject::kEvent, veto.events);
+  for (NearSpec& near : search.near) move(near.look.where, Subject::kEvent, near.look.events);
+}
+
+bool is_shown(const SearchRequest& request, const std::string& column) {
+  auto reads = [&](const Expression& used) {
+    return std::ranges::contains(used.inputs(), Input{.source = Source::kNear, .name = column});
+  };
+  const std::vector<std::string>& chosen = request.search.columns;
+  return (request.output == SearchOutput::kRows && (chosen.empty() || std::ranges::contains(chosen, column))) ||
+         (request.weight && reads(*request.weight)) || std::ranges::any_of(request.axes, reads, &AxisSpec::of);
+}
+
+int64_t largest_count_needed(const SearchRequest& request, const NearSpec& near) {
+  const Input count{.source = Source::kNear, .name = near.look.name + "_count"};
+  if (near.pick == NearSpec::Pick::kAll || is_shown(request, count.name)) return INT64_MAX;
+  constexpr int64_t kLargestTried = 64;
+  int64_t enough = 0;
+  for (const Expression& test : tests_in(request.search.where)) {
+    if (!std::ranges::contains(test.inputs(), count)) continue;
+    auto is_settled = [&] {
+      const expr::Assumptions known{{count, ValueSet::between(static_cast<double>(enough), kInfinity)}};
+      return !can_pass(test, known) || !can_fail(test, known);
+    };
+    for (; !is_settled(); enough = 2 * enough + 1)
+      if (enough > kLargestTried) return INT64_MAX;
+  }
+  return enough;
+}
+
 std::optional<double> proved_radius(const Expression& where, const Input& distance,
                                     const expr::Assumptions& known) {
   if (std::ranges::none_of(where.inputs(), is_position)) return std::nullopt;

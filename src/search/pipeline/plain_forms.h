@@ -21,6 +21,14 @@ std::optional<Same> same_in(const expr::Expression& test, expr::Subject visitor,
 // would change.
 void spell_out_empty_nears(SearchSpec& search);
 
+// Moves each test in a look's `where` that reads only the event into the cut on its events.
+void move_own_tests(SearchSpec& search);
+
+// Whether the request's answer depends on this column of a near, other than through `where`.
+bool is_shown(const SearchRequest& request, const std::string& column);
+// A count of the near's events beyond which the answer is the same. It is 0 if nothing reads the count.
+int64_t largest_count_needed(const SearchRequest& request, const NearSpec& near);
+
 // A distance beyond which `where` fails, as it does for NaN. Nullopt if none is found.
 std::optional<double> proved_radius(const expr::Expression& where, const expr::Input& distance,
                                     const expr::Assumptions& known);

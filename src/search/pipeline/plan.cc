@@ -165,11 +165,15 @@ Plan::Plan(SearchRequest parsed, std::shared_ptr<const Timeline> snapshot, const
       *cut = Expression::all_of({*cut, time_lies_in(times).negated()});
   spell_out_equalities(request.search, schema());
   using enum SearchOutput;
-  if (request.skims && !request.stands_for_several &&
-      std::ranges::contains(std::array{kRows, kCount, kHistogram}, request.output))
-    spell_out_empty_nears(request.search);
+  // Otherwise the search is read as it was written, or for more than its own answer.
+  const bool may_reword = request.skims && !request.stands_for_several &&
+                          std::ranges::contains(std::array{kRows, kCount, kHistogram, kCutFlow}, request.output);
+  if (may_reword && request.output != kCutFlow) spell_out_empty_nears(request.search);
+  if (may_reword) move_own_tests(request.search);
   Planner planner(*this);
   planner.plan_search();
+  for (size_t index = 0; may_reword && index < near.size(); ++index)
+    if (!near[index].overlap) near[index].enough = largest_count_needed(request, search().near[index]);
   picks = Picks(search().events, roles[kPromptRole].cut);
   plan_event_checks(*this);
   layer_chooser.emplace(*this);

@@ -64,6 +64,7 @@ struct NearPlan {
   std::vector<expr::Program> outputs;
   std::vector<expr::Program> sums;
   expr::Subject place = expr::Subject::kPrompt;
+  int64_t enough = INT64_MAX;  // Any greater count would give the same answer.
   size_t first_column = 0;  // In Plan::near_schema.
 };
 

@@ -15,14 +15,8 @@ constexpr size_t kMostThirdsAtOnce = 1 << 16;
 
 // Whether anything uses this near column. The others are left unfilled.
 bool is_read(const SearchRequest& request, const std::string& column) {
-  auto reads = [&](const expr::Expression& used) {
-    return std::ranges::contains(used.inputs(), expr::Input{.source = expr::Source::kNear, .name = column});
-  };
-  if (request.output == SearchOutput::kRows &&
-      (request.search.columns.empty() || std::ranges::contains(request.search.columns, column)))
-    return true;
-  return reads(request.search.where) || (request.weight && reads(*request.weight)) ||
-         std::ranges::any_of(request.axes, reads, &AxisSpec::of);
+  return is_shown(request, column) ||
+         std::ranges::contains(request.search.where.inputs(), expr::Input{.source = expr::Source::kNear, .name = column});
 }
 
 // Fills in the columns of the third events, which `seen` has as kEvent.
