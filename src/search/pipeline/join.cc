@@ -30,7 +30,7 @@ constexpr int kWorkPerStart = 4;
 // A step's roles pass over the same rows in turn, so it is short enough for the caches to hold those. But it
 // has more rows than its looks need beside them, and none both of a burst and of the time around that.
 constexpr double kStepNanoseconds = 700'000;
-constexpr double kLeastStepRows = 4 * kBlockRows, kRowsPerLookedAt = 4, kBurstRatio = 8;
+constexpr double kLeastStepRows = 4 * kBlockRows, kRowsPerLookedAt = 4;
 
 // Which member is the rarer is told by so many entries, in every so many steps.
 constexpr uint64_t kSampleEntries = 1024, kStepsPerSample = 8;
@@ -86,20 +86,16 @@ uint64_t Join::step(RowRange rows, uint64_t first_delayed) {
 uint64_t Join::end_of_step(RowRange rows) const {
   const Timeline::Segment& segment = reader_.segment_at(rows.first);
   const auto index = reader_.footer(segment);
-  const std::span blocks = index->layers[0].blocks;
-  auto length = [&](size_t block) {
-    return static_cast<double>(time_between(blocks[block].first_time, blocks[block].last_time)) + 1;
-  };
-  const size_t first = (rows.first - segment.first_row) / kBlockRows;
-  const double looked_at = static_cast<double>(plan_.longest_window) / length(first) * kBlockRows;
+  const uint64_t first = rows.first - segment.first_row;
+  const auto edge = std::ranges::upper_bound(index->skims.edges, first, {}, &SkimRules::Edge::row);
+  if (edge != index->skims.edges.end()) rows.end = std::min(rows.end, segment.first_row + edge->row);
+  const auto count = static_cast<double>(rows.end - rows.first);
+  const double looked_at =
+      count * static_cast<double>(plan_.longest_window) / length_of({{times_around(rows)}});
   const double wanted =
       std::max({kStepNanoseconds / plan_.nanoseconds_per_row, kLeastStepRows, kRowsPerLookedAt * looked_at});
-  size_t end = first + 1;
-  while (end + 1 < blocks.size() && static_cast<double>((end - first) * kBlockRows) < wanted &&
-         length(end) < kBurstRatio * length(first) && length(first) < kBurstRatio * length(end))
-    ++end;
-  return end + 1 >= blocks.size() ? rows.end
-                                  : std::min<uint64_t>(rows.end, segment.first_row + end * kBlockRows);
+  if (2 * wanted > count) return rows.end;
+  return segment.first_row + (first + static_cast<uint64_t>(wanted)) / kBlockRows * kBlockRows;
 }
 
 uint64_t Join::step(RowRange rows, uint64_t first_delayed, bool is_long) {
@@ -133,8 +129,13 @@ Interval Join::times_around(RowRange rows) const {
   const Timeline::Segment& segment = reader_.segment_at(rows.first);
   const auto index = reader_.footer(segment);
   const auto& blocks = index->layers[0].blocks;
-  return {blocks[(rows.first - segment.first_row) / kBlockRows].first_time,
-          shifted(blocks[(rows.end - 1 - segment.first_row) / kBlockRows].last_time, 1)};
+  Interval times{blocks[(rows.first - segment.first_row) / kBlockRows].first_time,
+                 shifted(blocks[(rows.end - 1 - segment.first_row) / kBlockRows].last_time, 1)};
+  for (const auto [row, time] : index->skims.edges) {
+    if (segment.first_row + row <= rows.first) times.start = std::max(times.start, time);
+    if (segment.first_row + row >= rows.end) times.end = std::min(times.end, shifted(time, 1));
+  }
+  return times;
 }
 
 double Join::expected_events(size_t role, Interval times, double entries) const {

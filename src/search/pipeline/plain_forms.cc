@@ -161,7 +161,8 @@ void move_own_tests(SearchSpec& search) {
   auto move = [](Expression& where, Subject event, Expression& cut) {
     std::vector<Expression> own{cut}, rest;
     for (const Expression& part : where.conjuncts()) {
-      const bool is_own = std::ranges::all_of(part.inputs(), [&](const Input& input) { return input.subject == event; });
+      const bool is_own =
+          std::ranges::all_of(part.inputs(), [&](const Input& input) { return input.subject == event; });
       is_own ? own.push_back(part.with_subject(event, Subject::kEvent)) : rest.push_back(part);
     }
     if (own.size() > 1) cut = Expression::all_of(own), where = Expression::all_of(rest);
@@ -176,8 +177,10 @@ bool is_shown(const SearchRequest& request, const std::string& column) {
     return std::ranges::contains(used.inputs(), Input{.source = Source::kNear, .name = column});
   };
   const std::vector<std::string>& chosen = request.search.columns;
-  return (request.output == SearchOutput::kRows && (chosen.empty() || std::ranges::contains(chosen, column))) ||
-         (request.weight && reads(*request.weight)) || std::ranges::any_of(request.axes, reads, &AxisSpec::of);
+  return (request.output == SearchOutput::kRows &&
+          (chosen.empty() || std::ranges::contains(chosen, column))) ||
+         (request.weight && reads(*request.weight)) ||
+         std::ranges::any_of(request.axes, reads, &AxisSpec::of);
 }
 
 int64_t largest_count_needed(const SearchRequest& request, const NearSpec& near) {

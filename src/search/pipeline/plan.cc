@@ -166,8 +166,9 @@ Plan::Plan(SearchRequest parsed, std::shared_ptr<const Timeline> snapshot, const
   spell_out_equalities(request.search, schema());
   using enum SearchOutput;
   // Otherwise the search is read as it was written, or for more than its own answer.
-  const bool may_reword = request.skims && !request.stands_for_several &&
-                          std::ranges::contains(std::array{kRows, kCount, kHistogram, kCutFlow}, request.output);
+  const bool may_reword =
+      request.skims && !request.stands_for_several &&
+      std::ranges::contains(std::array{kRows, kCount, kHistogram, kCutFlow}, request.output);
   if (may_reword && request.output != kCutFlow) spell_out_empty_nears(request.search);
   if (may_reword) move_own_tests(request.search);
   Planner planner(*this);

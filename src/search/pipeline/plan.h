@@ -65,7 +65,7 @@ struct NearPlan {
   std::vector<expr::Program> sums;
   expr::Subject place = expr::Subject::kPrompt;
   int64_t enough = INT64_MAX;  // Any greater count would give the same answer.
-  size_t first_column = 0;  // In Plan::near_schema.
+  size_t first_column = 0;     // In Plan::near_schema.
 };
 
 // Events that the search can't judge. None may lie within `reach` of a prompt in scope.

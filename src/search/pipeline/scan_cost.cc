@@ -1,6 +1,7 @@
 #include "search/pipeline/scan_cost.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace corrow {
 namespace {
@@ -22,8 +23,11 @@ ScanCost::ScanCost(Reader& reader, size_t role, Interval times, bool at_hand) {
   if (times.start >= times.end) times = {home.first_time, shifted(home.last_time, 1)};
   length_ = static_cast<double>(time_between(times.start, times.end));
   entries_ = reader.entries(role, times, at_hand);
-  const RoleLayers layers = reader.layers(reader.home(), role);
-  const bool is_skim = layers.in(0, at_hand) > 0;
+  const auto index = reader.footer(reader.home());
+  const std::vector<SkimRules::Edge>& edges = index->skims.edges;
+  const auto next =
+      std::ranges::upper_bound(edges, std::midpoint(times.start, times.end), {}, &SkimRules::Edge::time);
+  const bool is_skim = reader.layers(reader.home(), role).in(next - edges.begin(), at_hand) > 0;
   per_entry_ = is_skim ? kPerSkimEntry : kPerStoredEntry;
   per_window_ = is_skim ? kPerSkimWindow : kPerStoredWindow;
 }
@@ -33,8 +37,8 @@ double ScanCost::of_windows(double count, Nanos length) const {
 }
 
 bool is_cheaper_at_hand(Reader& reader, size_t role, Interval times) {
-  const RoleLayers layers = reader.layers(reader.home(), role);
-  return layers.in(0, true) != layers.in(0) &&
+  auto differ = [](RoleLayers::Choice each) { return each.at_hand != each.layer; };
+  return std::ranges::any_of(reader.layers(reader.home(), role).choices, differ) &&
          ScanCost(reader, role, times, true).of_all() * kLeastGainAtHand <
              ScanCost(reader, role, times).of_all();
 }

@@ -16,7 +16,8 @@ constexpr size_t kMostThirdsAtOnce = 1 << 16;
 // Whether anything uses this near column. The others are left unfilled.
 bool is_read(const SearchRequest& request, const std::string& column) {
   return is_shown(request, column) ||
-         std::ranges::contains(request.search.where.inputs(), expr::Input{.source = expr::Source::kNear, .name = column});
+         std::ranges::contains(request.search.where.inputs(),
+                               expr::Input{.source = expr::Source::kNear, .name = column});
 }
 
 // Fills in the columns of the third events, which `seen` has as kEvent.
