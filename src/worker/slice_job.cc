@@ -9,8 +9,8 @@ namespace corrow {
 namespace {
 
 constexpr Duration kUnitTime = 3ms;
-// The first runner works alone for this long: about what it costs to wake the others.
-constexpr Duration kWorthHelp = 300us;
+// The first runner works alone for this long: ten times what it costs to wake another.
+constexpr Duration kWorthHelp = 1ms;
 // The next call must plan again, so this one works at least so many times as long as that took.
 constexpr int kWorkPerPlanning = 4;
 // For a place in the budget. The gateway takes a call for lost when it has had no work for somewhat longer.

@@ -1,6 +1,7 @@
 #include "search/outputs/cell_finder.h"
 
 #include <gtest/gtest.h>
+#include <hwy/targets.h>
 
 #include <algorithm>
 #include <cmath>
@@ -9,10 +10,10 @@
 namespace corrow {
 namespace {
 
-TEST(CellFinder, CountsTheEdgesUpToEachValue) {
+void expect_edges_counted() {
   std::mt19937 random(1);
   std::uniform_real_distribution<double> share;
-  for (int trial = 0; trial < 600; ++trial) {
+  for (int trial = 0; trial < 300; ++trial) {
     const double first = std::array{0.0, -3.3, 1e9, -1e300}[random() % 4];
     const double width = std::array{0.1, 1.0, 1e-3, 1e299}[first == -1e300 ? 3 : random() % 3];
     const double jitter = std::array{0.0, 0.0, 0.05, 0.19, 0.9}[random() % 5];
@@ -36,6 +37,14 @@ TEST(CellFinder, CountsTheEdgesUpToEachValue) {
                     std::ranges::count_if(edges, [&](double edge) { return !(values[index] < edge); }))
           << "trial " << trial << ", value " << values[index];
   }
+}
+
+TEST(CellFinder, CountsTheEdgesUpToEachValueOnEveryProcessor) {
+  for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    expect_edges_counted();
+  }
+  hwy::SetSupportedTargetsForTest(0);
 }
 
 }  // namespace
