@@ -55,9 +55,9 @@ spend 2 ms, for one more round trip of 2 ms. That would gain about 35 ms a searc
 would take the finished work of 22 nodes with it, and each level needs its own ledger and hedging. More than half of the gain is the walk, which
 could be kept from search to search without a tree. Try that first, if a run at full size shows the gateway in the way.
 
-## Planning
+## Planning, after 0.7.0
 
-*This was written for [the patches that followed 0.7.0](../experiments/after-0.7.0/README.md), which are not applied.*
+*This was written for [the patches that followed 0.7.0](../experiments/after-0.7.0/README.md). Only their changes to the lexer and to an expression's inputs were taken over, in 0.9.0.*
 
 On 18 million entries, making and freeing plans was a third of a standard search's CPU. A plan took 0.75 ms, or 1.15 ms from cold caches. By `experiments/index/plan_bench` under Callgrind,
 for ten standard searches of detector 58206, seed 851628745:
@@ -82,3 +82,62 @@ and it charged 25 of 150 calls that did nothing with 34 ms or more. The meter wa
 |---|---|
 | Compiling each role's cut at its first use | A fifth of what is left, but compiling is also what refuses a bad cut |
 | JSON objects that move their members when they grow | Each growth now copies all that lies below, a third of reading 1,000 picks. That is 0.3 ms |
+
+## With the one pipeline (0.9.0)
+
+A standard search of 100 million entries on five nodes should cost 5 ms, and 12 ms were fixed. The targets were 0.2 ms a node and 0.02 ms a segment.
+
+`experiments/gateway/small_costs.py` times whole nodes on tiny segments of the balloon and modules detectors: six segments, or 126. Five nodes and the client shared two cores, on a machine at a load of 20 before and 120 after,
+so each call starts on cold caches and times move by a quarter. Idle work is subtracted. CPU ms for one count:
+
+| The search | A node: before | After | The gateway: before | After | All: before | After |
+|---|---|---|---|---|---|---|
+| No run in scope | | | 1.0 | 0.8 to 1.1 | 1.0 | 0.6 to 1.2 |
+| One cut that passes nothing | 0.35 | 0.29 to 0.34 | 2.3 | 1.7 to 2.2 | 3.7 | 2.9 to 3.6 |
+| Standard ones of modules, made to pass nothing | 1.17 | 0.67 | 4.7 | 2.8 | 9.4 | 5.5 |
+| The same on balloon | 2.0 | 1.0 | 5.9 | 2.7 to 3.4 | 13.9 | 6.9 to 7.4 |
+| Each further segment: one cut; a standard search | 0.011; 0.107 | 0.005 to 0.013; 0.020 to 0.032 | | | | |
+
+**The segment's target is about met, and the node's is missed.** A call that plans next to nothing already costs 0.3 ms here. The gain for a segment is the pipeline's, which makes no tables of verdicts.
+
+### Send the plan, or make it cheap?
+
+A plan took 2.5 million instructions without the coarse pass (`experiments/index/plan_bench` under Callgrind, on 47 standard searches). Of those:
+
+| Share | Was | Now |
+|---|---|---|
+| 22% | Compiling | A cut that roles share is compiled once. Operands and maps lie on the stack |
+| 17% | Bracketing each calibrated limit by plain ones, with four bisections of interval estimates | Gone, with its operator. `implied()` works back through sums, factors, squares and roots in one pass, when asked |
+| 14% | Limits that `where` sets on one member, by bisection, even for `prompt.module == delayed.module` | The same one pass |
+| 13%, within the others | Sets of strings, to list an expression's inputs or ask whose they are | Walks of the tree |
+| 7% | JSON. An ordered object that grows copies all below it | The port's own parser, which moves |
+| 4% | Copying a class's tree for each use | Unchanged parts are shared |
+
+Rows two to four and the last brought it to 1.29 million. The first and fifth came later, and were not counted apart. The gateway's own node now uses the gateway's plan, which is one plan in six on five nodes.
+It is found by a random id and lives only as long as its search, so no search gains from another.
+
+Sending the compiled plan was not built, so this is an estimate. It would spare a node all but about a sixth of what is left, or 0.3 to 0.5 ms here. At full size a node has 40 segments and 8 ms of work, so that is 5%.
+For it, every type in a plan would need an encoding: kernels by name and instruction set, trees for the proofs of skims, tables, scopes and shifts. And the JSON path would stay, for mixed releases. Sending the parsed search would gain half as much.
+
+Removing the brackets briefly broke sweeps, and the drawn test of shared sweeps showed it. A ladder had relied on the rule that one plain limit implies another only if both hold the same term.
+
+A call that plans slowly, as for a million intervals, used to spend its whole time on that and do one step. It now works for at least four times as long as it planned.
+
+### The rest is flat
+
+No function has over 2% of an empty search, but for the kernel's switches at 13 to 18%. Of the gateway's millisecond with nothing in scope, gRPC, the kernel and Corrow's own code each take a quarter.
+
+| Found by `strace` | Done |
+|---|---|
+| The door called its own node, and waited, before each search: three hand-offs | Gone with the new admission |
+| Each call read the process's CPU clock twice, which walks all threads | Likewise |
+| The watcher of arriving messages woke every 5 ms for a second after any call | It sleeps unless a call waits for a message |
+| Four writes to the client: the schema, an empty batch, the report and the status | The last two are one. The empty batch is promised, and is the client's sign of life |
+| A second runner was woken after 0.3 ms, at about 0.1 ms each time | After 1 ms. The gain is below this machine's noise |
+
+| Tried | Effect |
+|---|---|
+| gRPC without its event engine, in the nodes alone | None: 1.19 against 1.13 ms, twice |
+| Linking jemalloc statically, since finding its thread's cache is 4% of planning | conda-forge has no static build |
+
+A page's reader is still made anew, since it costs no read. What a search has learnt stays in its plan from page to page: the order of its tests, and the size of its batches. Choosing a segment's layers takes 15 us a page.

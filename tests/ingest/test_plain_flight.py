@@ -228,6 +228,8 @@ def test_drawn_uploads_are_saved_whole_if_they_are_answered_and_else_not_at_all(
         script = "R" * rng.randint(1, 3) + rng.choice(["", "E", "E", "E", "ER", "EE", "ERE", "ERRE"])
         sizes = [rng.choice([1, 100, 300_000]) * (step == "R") for step in script]
         ends = list(accumulate(sizes))
+        # Long enough for a commit to get ahead. They are drawn here, since a refusal may come at any step.
+        pauses = [rng.choice([0, 0, 0.03]) for _ in script]
         with cluster.connect(f"{dataset}.{trial}") as db:
             db.load(one_row(-1).set_column(1, "run", [[0]]).set_column(2, "event", [[0]]))
             request = {"op": operation, "dataset": db.dataset}
@@ -237,11 +239,11 @@ def test_drawn_uploads_are_saved_whole_if_they_are_answered_and_else_not_at_all(
             writer, answers = begin_upload(config, request, one_row(0).schema, rng.randrange(5))
             try:
                 with writer:
-                    for step, size, end in zip(script, sizes, ends, strict=True):
+                    for step, size, end, pause in zip(script, sizes, ends, pauses, strict=True):
                         rows = np.arange(end - size, end)
                         table = pa.table({"time": EPOCH + rows, "run": rows * 0 + 1, "event": rows})
                         writer.write_table(table) if step == "R" else writer.write_metadata(END)
-                        time.sleep(rng.choice([0, 0, 0.03]))  # Long enough for a commit to get ahead.
+                        time.sleep(pause)
                     writer.done_writing()
                     answer = answers.read()
             except (flight.FlightError, pa.ArrowException):
