@@ -6,7 +6,7 @@
 namespace corrow {
 
 std::shared_ptr<const Search> Plans::begin(Query& query, const Json& request,
-                                           std::shared_ptr<const Timeline> timeline) {
+                                           const std::shared_ptr<const Timeline>& timeline) {
   auto search = std::make_shared<const Search>(plan_search(request, timeline));
   query.id = random_id();
   const std::lock_guard lock(mutex_);

@@ -14,7 +14,7 @@ class Plans {
   // Plans a search of this node's gateway, and gives `query` its id. While the result lives, the calls with
   // that id need no plan of their own. Throws kInput.
   std::shared_ptr<const Search> begin(Query& query, const Json& request,
-                                      std::shared_ptr<const Timeline> timeline);
+                                      const std::shared_ptr<const Timeline>& timeline);
 
   // Throws kRetry if the query's gateway plans it by other rules, which then asks another node, or itself.
   std::shared_ptr<const Search> of(const Query& query, const std::shared_ptr<const Timeline>& timeline);
