@@ -28,14 +28,6 @@ inline std::span<char> ask_for_huge_pages(std::span<char> room) {
   return room;
 }
 
-// For memory that is scanned again and again. It shares the first and last with whatever lies beside it.
-inline void share_huge_pages(std::span<char> room) {
-  const size_t before = reinterpret_cast<uintptr_t>(room.data()) % kHugePage;
-  // NOLINTNEXTLINE(performance-no-int-to-ptr): it may lie before the allocation, where no pointer may go.
-  madvise(reinterpret_cast<void*>(reinterpret_cast<uintptr_t>(room.data()) - before),
-          (before + room.size() + kHugePage - 1) / kHugePage * kHugePage, MADV_HUGEPAGE);
-}
-
 // As bytes.reserve(size), for megabytes that will be written from start to end. It asks for huge pages,
 // because a fault for each small page costs more than filling it.
 inline void reserve_large(Bytes& bytes, size_t size) {

@@ -23,7 +23,7 @@ Directory::Directory(const Footer& footer, size_t layer, size_t column, std::str
     length = entry.end;
   }
   const size_t end = footer.layers[layer].columns[column].offset + before;
-  require_well_formed(length <= end && before == (entries_ <= kChunkRows ? length : 0),
+  require_well_formed(length <= end && before == (is_one_piece(entries_) ? length : 0),
                       "a directory follows its tiles");
   offset_ = end - length;
 }
@@ -61,8 +61,7 @@ PiecePlace Directory::finish(Bytes& object, uint32_t offset) {
   put(stored, usual_), put_all(stored, tiles_), put_all(stored, chunk_checksums_),
       put_all(stored, first_times_);
   stored.copy(&object[offset], stored.size());
-  // A short column is one read.
-  const uint32_t start = entries_ <= kChunkRows ? offset - length : offset;
+  const uint32_t start = is_one_piece(entries_) ? offset - length : offset;
   const std::string_view piece(&object[start], offset - start + stored.size());
   return {start, static_cast<uint32_t>(piece.size()), checksum(piece)};
 }

@@ -10,6 +10,9 @@ namespace corrow {
 inline constexpr uint32_t kChunkTiles = 64;
 inline constexpr uint32_t kChunkRows = kChunkTiles * kTileRows;
 
+// The footer's place for such a column takes in its tiles too, so that it is one read.
+constexpr bool is_one_piece(uint32_t entries) { return entries <= kBlockRows; }
+
 class Directory {
  public:
   // Of a column with nothing encoded yet. The row numbers follow the schema's columns.

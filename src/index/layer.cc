@@ -188,7 +188,7 @@ class LayerReader::State {
   Buffer read_chunk(Open& own, size_t first, size_t end) {
     if (index_.old) return read_old(own, first, end);
     Buffer values = [&] {
-      if (const size_t chunk = first / kChunkRows; layer_.entries > kChunkRows)
+      if (const size_t chunk = first / kChunkRows; !is_one_piece(layer_.entries))
         return directory(own).decode_chunk(chunk, read(directory(own).place_of_chunk(chunk)));
       Buffer all = read(layer_.columns[own.column]);
       const Directory directory(index_, number_, own.column, all.view());

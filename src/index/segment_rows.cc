@@ -51,22 +51,35 @@ Table read_rows(ByteSource& source, const SegmentInfo& segment, uint32_t first, 
     return table;
   }
 
-  const bool is_short = footer.rows <= kChunkRows;
   tell_of(footer.layers.front().columns);
   std::vector<Directory> directories;
-  std::vector<PiecePlace> chunks;
   for (auto&& [index, column] : std::views::enumerate(table.columns)) {
     Buffer piece = read(footer.layers.front().columns[index]);
     const Directory& directory = directories.emplace_back(footer, 0, index, piece.view());
-    if (is_short) take_rows(directory.decode_chunk(0, std::move(piece)).view(), 0, first, column);
-    for (const size_t chunk : parts(kChunkRows)) chunks.push_back(directory.place_of_chunk(chunk));
+    if (is_one_piece(footer.rows))
+      take_rows(directory.decode_chunk(0, std::move(piece)).view(), 0, first, column);
   }
-  if (is_short) return table;
-  tell_of(chunks);
-  for (auto&& [directory, column] : std::views::zip(directories, table.columns))
-    for (const size_t chunk : parts(kChunkRows))
-      take_rows(directory.decode_chunk(chunk, read(directory.place_of_chunk(chunk))).view(),
-                chunk * kChunkRows, first, column);
+  if (is_one_piece(footer.rows)) return table;
+
+  // Whole chunks, and single tiles at either end.
+  const auto for_each_piece = [&, tiles = parts(kTileRows)](auto visit) {
+    for (auto&& [directory, column] : std::views::zip(directories, table.columns)) {
+      for (size_t tile = tiles.front(), end = 0; tile <= tiles.back(); tile = end) {
+        end = std::min(tile + kChunkTiles, directory.tiles());
+        const bool is_chunk = tile % kChunkTiles == 0 && end <= tiles.back() + 1;
+        if (!is_chunk) end = tile + 1;
+        visit(is_chunk ? directory.place_of_chunk(tile / kChunkTiles) : directory.place(tile), directory,
+              tile, end, column);
+      }
+    }
+  };
+  std::vector<PiecePlace> pieces;
+  for_each_piece([&](const PiecePlace& piece, auto&&...) { pieces.push_back(piece); });
+  tell_of(pieces);
+  for_each_piece(
+      [&](const PiecePlace& piece, const Directory& directory, size_t tile, size_t end, Column& column) {
+        take_rows(directory.decode(tile, end, read(piece).data()).view(), tile * kTileRows, first, column);
+      });
   return table;
 }
 

@@ -41,6 +41,17 @@ TEST(Segment, AnyRangeOfAnyValuesComesBackUnchanged) {
   }
 }
 
+TEST(Segment, AFewRowsCostLittleMoreThanTheirTiles) {
+  for (const size_t count : {50'000, 200'000}) {
+    MemorySegments store;
+    const SegmentInfo info = store.add(detector_rows(count, 1));
+    size_t bytes = 0;
+    store.before_read = [&](const Address& piece) { bytes += piece.length; };
+    read_rows(store, info, 20'000, 1000);
+    EXPECT_LT(bytes, 100'000);
+  }
+}
+
 TEST(Segment, EveryProcessorWritesAndReadsTheSame) {
   const Table rows = hostile_rows(5000, 7);
   const Bytes best = encode_segment(rows).bytes;
