@@ -46,14 +46,21 @@ It is the mean over a detector's standard searches, and the table has the geomet
 | A burst lies whole in each skim | With 8% of a segment of `balloon` in a burst, only four skims of pairs fitted. The measure was 21.9, against 2.6 to 3.7 in its neighbours |
 | The same, with more room | 16.6, with skims of 95% of the rows |
 | A burst as a segment of its own | Not built. Compaction and conversion replace segments by exactly one, and would merge it again. Each writer would need the rule |
-| **A burst as a stretch of its segment, with its own lists** | BURST. A scan changes its layer at the stretch's edges, in 15 lines, and every writer has it |
+| **A burst as a stretch of its segment, with its own lists** | 2.6 outside the burst, as in its neighbours. A scan changes its layer at the stretch's edges, in 15 lines, and every writer has it |
 
 A burst is therefore still placed with its segment.
+
+## What it costs
+
+Choosing and following the rules took 140 to 190 ns a row at first, on a busy machine. Half of it was a walk from each member to its partners, once for each rule.
+It now takes 64 prompts at a time, lag by lag, and tests the boxes a piece of the segment at a time: COST. Both ways gave skims of the same lengths.
+A segment also costs some milliseconds however short it is, so one under 8,192 rows has no skims of pairs but the followers.
 
 ## Tests
 
 `Skims.ChangeNoAnswerAtTheLimitsOfTheirRules` reads each segment's rules, and writes searches that fit one exactly or miss it by a nanosecond, a millimetre or one value. The events lie on the same limits.
-MUTANTS
+With the tests of live time and of neighbours it caught all 30 planted mistakes: each limit off by one, each condition of the proof left out, the wrong run, the wrong column, and the edges of words, stretches and segments.
+Its first form missed two real ones, NaN in a distance and the run's number.
 
 ## What is left
 

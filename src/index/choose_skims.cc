@@ -4,15 +4,14 @@
 #include <numeric>
 #include <ranges>
 
+#include "index/footer.h"
 #include "index/skim_pairs.h"
 #include "index/skim_rows.h"
-#include "index/timeline.h"
 
 namespace corrow {
 namespace {
 
 // These are shares of a segment's rows.
-constexpr double kRoomOfSkims = 0.56;
 constexpr std::array kRoomOfPairs = {0.24, 0.04};  // By ladder.
 constexpr double kLongestList = 0.2;
 constexpr double kShortList =
@@ -24,6 +23,14 @@ constexpr double kMostParents = 1.0 / 90;
 constexpr double kListStep = 0.35;  // Each list of a column has at most this share of the last.
 constexpr size_t kMostSkimsOfSegment = 96;
 constexpr Nanos kFollowingSpan = 3'000'000;
+
+// For all skims. They may take a quarter of the segment's bytes, and 20 more for each row.
+double room_in(const Table& segment) {
+  size_t row_bytes = 4;  // Its number.
+  for (const Column& column : segment.columns | std::views::drop(kFirstSelectionColumn))
+    row_bytes += column.field.type == Type::kAddress ? 0 : width(column.field.type);
+  return std::min(0.56, 0.25 + 20 / static_cast<double>(row_bytes));
+}
 
 // Proposes rules from a sample, each with a price. The cheapest get the room.
 class RuleChooser {
@@ -53,9 +60,10 @@ class RuleChooser {
     if (ladders_[0].levels() > 1) add_followers(ladders_[0]);
 
     std::ranges::stable_sort(proposals_, {}, &Proposal::price);
+    const double room = room_in(sample_.segment);
     double listed = 0;
     for (Proposal& proposal : proposals_) {
-      if (rules_.all.size() == kMostSkimsOfSegment || listed + proposal.share > kRoomOfSkims) continue;
+      if (rules_.all.size() == kMostSkimsOfSegment || listed + proposal.share > room) continue;
       listed += proposal.share;
       SkimRule& rule = rules_.all.emplace_back(proposal.rule);
       rule.rows = set_without(proposal.rows), rule.prompts = set_without(proposal.prompts);
@@ -197,7 +205,7 @@ ChosenSkims choose_skims(const Table& segment, ThreadPool* helpers) {
   std::vector<std::vector<uint32_t>> rows = rows_by_rules(segment, chosen.rules, helpers);
 
   std::vector<size_t> kept;
-  auto room = static_cast<size_t>(kRoomOfSkims * static_cast<double>(segment.rows));
+  auto room = static_cast<size_t>(room_in(segment) * static_cast<double>(segment.rows));
   for (size_t skim = 0; skim < rows.size(); ++skim)
     if (rows[skim].size() <= room) kept.push_back(skim), room -= rows[skim].size();
   std::ranges::stable_sort(kept, {}, [&](size_t skim) { return rows[skim].size(); });

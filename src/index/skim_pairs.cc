@@ -42,6 +42,7 @@ constexpr Corner kStrides = {kLevels * kClosenesses * kSpans.size(),
 constexpr size_t kCells = kArounds * kStrides[kAround];
 using Cells = std::vector<float>;
 
+constexpr size_t kLeastRows = 8192;  // Choosing takes some milliseconds, however few they are.
 constexpr size_t kSamplesOfLevel = 768;
 constexpr size_t kMostNeighbours = 48;
 
@@ -105,11 +106,12 @@ class Chooser {
     const float all_weight = std::reduce(weights.begin(), weights.end());
     // A gain only falls as others are chosen, so one that is still the best when it is worked out again is.
     std::vector<std::pair<float, size_t>> gains;
+    const float hardly_more = 1.2F + 8 * fixed_cost_;  // A short segment is worth less effort.
     for (size_t cell = 0; cell < kCells; ++cell) {
       auto has_hardly_fewer = [&](Axis axis) {
         const size_t wider = cell + kStrides[axis];
         return along(axis, cell) + 1 < kExtents[axis] && weights[wider] > 0 &&
-               shares[wider] + fixed_cost_ < 1.2F * (shares[cell] + fixed_cost_);
+               shares[wider] + fixed_cost_ < hardly_more * (shares[cell] + fixed_cost_);
       };
       if (weights[cell] > 0 && shares[cell] < room &&
           std::ranges::none_of(std::array{kAround, kPrompt, kDelayed, kKey, kReach, kSpan}, has_hardly_fewer))
@@ -334,6 +336,7 @@ class Chooser {
 
 std::vector<PairSkim> choose_pair_skims(const RowSample& sample, const SizeLadder& ladder, uint32_t key,
                                         double room) {
+  if (sample.segment.rows < pair_cells::kLeastRows) return {};
   return pair_cells::Chooser(sample, ladder, key).choose(room);
 }
 

@@ -21,6 +21,7 @@ class Positions {
   explicit Positions(const Table& segment);
 
   bool exist() const { return axes_[0] != nullptr; }
+  const std::array<const Column*, 3>& axes() const { return axes_; }
   bool has_column(const Column& column) const { return std::ranges::contains(axes_, &column); }
   double squared_distance(uint32_t row, uint32_t other) const {
     double sum = 0;
