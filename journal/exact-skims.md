@@ -35,6 +35,7 @@ It is the mean over a detector's standard searches, and the table has the geomet
 | Narrow and wide skims in turn | 4.9 to 5.4 |
 
 - **A fall to all rows costs as much as fifty served searches,** so the mean is set by the few that fall. The first choice minimised the logarithm of the cost and spent its places on near-twins. It now minimises the root. Powers of 0.7 and 0.9 were no better.
+- **The choice is touchy.** A small change to a weight moves one detector's measure by two to four times, as one wide skim gives way to another. More weight on long windows, a dearer fall, another scale for the thresholds and spare room for short skims each gained nothing overall.
 - **Likely limits are physics, and are not hidden.** A prompt's threshold is taken to lie near a third of the size that one event in 64 exceeds, and a delayed event's near 0.7 of it. Windows go up to 6.5 ms. A wrong guess costs only time.
 - **Muons may be 6% of the rows.** On `modules` the rarest sixteenth by energy starts at 24 MeV, so no tail of the spectrum serves a capture at 8 MeV. A valley in the spectrum sets an upper limit, and the list falls from 12% to 1.8%.
 - **The key** is the column that is equal more often than by chance in large events that come together. It first picked the trigger's type, which follows from the energy; and a muon seen in two modules at once hid `module`.
@@ -53,7 +54,7 @@ A burst is therefore still placed with its segment.
 ## What it costs
 
 Choosing and following the rules took 140 to 190 ns a row at first, on a busy machine. Half of it was a walk from each member to its partners, once for each rule.
-It now takes 64 prompts at a time, lag by lag, and tests the boxes a piece of the segment at a time: COST. Both ways gave skims of the same lengths.
+It now takes 64 prompts at a time, lag by lag, and tests the boxes a piece of the segment at a time: about 0.6 of that, in runs side by side on three detectors. Both ways gave skims of the same lengths.
 A segment also costs some milliseconds however short it is, so one under 8,192 rows has no skims of pairs but the followers.
 
 ## Tests
@@ -67,6 +68,7 @@ Its first form missed two real ones, NaN in a distance and the run's number.
 | Gap | Evidence | Idea |
 |---|---|---|
 | A capture at 0.55 MeV, told by its pulse shape | Most standard searches of detector 767003 fall to all rows | A limit on a shape, chosen by which column marks the delayed events of true pairs |
+| The wide skims of a segment hold much the same rows | On `modules`, 4 skims of 3 to 9% leave no room for a window of 2 ms, which then tests all rows | One skim for several rules |
 | Isolation in small, dirty detectors | Skims with surroundings would have 10 to 25% of the rows, so that veto looks in all rows | Leave out pairs near the wall |
 | Pairs that follow a muon | They are most of `modules`' skims, and every search vetoes them | Leave them out, where a veto provably covers them |
 | Cut flows | They count pairs at any distance, so they use lists | |

@@ -1,4 +1,10 @@
-import json, sys, os, random, numpy as np, pyarrow.parquet as pq
+import json
+import os
+import random
+import sys
+from pathlib import Path
+
+import pyarrow.parquet as pq
 
 sys.path.insert(0, ".")
 from bench.harness.detector import Detector
@@ -19,7 +25,7 @@ def dump(name, t, searches):
     for s in searches:
         for k in ("runs", "times"):
             s[1].pop(k, None)
-    json.dump({"columns": cols, "searches": searches}, open(T + name + "/meta.json", "w"))
+    Path(T, name, "meta.json").write_text(json.dumps({"columns": cols, "searches": searches}))
 
 
 for n in sys.argv[1:]:
@@ -29,7 +35,7 @@ for n in sys.argv[1:]:
         dump(
             n,
             pq.read_table(d + f),
-            [[s["kind"], s["arguments"]] for s in json.load(open(d + "searches.json"))],
+            [[s["kind"], s["arguments"]] for s in json.loads(Path(d, "searches.json").read_text())],
         )
     else:
         det = Detector(detector=n)
