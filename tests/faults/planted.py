@@ -384,6 +384,34 @@ BUGS |= {
 }
 
 
+def in_the_pipeline(tests, file, before, code):
+    return by_test("search_test", tests, f"src/search/pipeline/{file}", before, code, EXACT)
+
+
+def in_the_proof(before, code):
+    return in_the_pipeline("Skims.Change*", "layer_choice.cc", before, code)
+
+
+BUGS |= {
+    "takes_a_skim_of_shorter_windows": in_the_proof(
+        "window->high <= rule.span", "window->high / 2 <= rule.span"
+    ),
+    "takes_a_skim_of_rarer_prompts": in_the_proof("lies_in(Plan::kPromptRole, rule.prompts)", "true"),
+    "takes_a_skim_of_closer_pairs": in_the_proof("rule.reach == INFINITY)", "rule.reach > 0)"),
+    "looks_beyond_what_a_skim_has_around_pairs": in_the_proof("own.around <= rule.around", "true"),
+    "ends_a_dead_time_late": in_the_pipeline("Scans.*", "thinning.cc", "1 - window.low", "2 - window.low"),
+    "lets_a_partner_veto_its_pair": in_the_pipeline(
+        "Crowds.*", "thinning.cc", "doubts[at] < 2", "doubts[at] < 1"
+    ),
+    "seeks_a_window_late": in_the_pipeline(
+        "Scans.*", "scan.cc", "entry += entry_", "entry += entry_ + (entry < 9)"
+    ),
+    "loses_a_partner_in_the_next_block": in_the_pipeline(
+        "Scans.*", "scan.cc", "if (!is_delayed) listed_", "if (false) listed_"
+    ),
+}
+
+
 def in_liveness(program, tests, file, before, code):
     return by_test(program, tests, f"src/{file}", before, code, "about which nodes are up")
 

@@ -104,5 +104,39 @@ TEST(Scans, GiveEachEventInTheirWindowsOnceAndInOrder) {
   EXPECT_GT(found, 100'000);
 }
 
+// Each pair lies across the edge of a block, or of a segment, and all other events are far apart.
+TEST(Scans, LeaveOutOnlyEventsWithoutAPartner) {
+  std::vector<TestEvent> events(10 * kBlockRows);
+  for (size_t row = 1; row < events.size(); ++row) {
+    const bool is_delayed = row % kBlockRows == 0, is_prompt = (row + 1) % kBlockRows == 0;
+    events[row] = {events[row - 1].time + (is_delayed ? 1000 : 1'000'000), 1, row,
+                   is_prompt    ? 5.0F
+                   : is_delayed ? 2.0F
+                                : 3.0F};
+  }
+  TestSnapshot snapshot(runs_of(events), [] { return 5 * kBlockRows; });
+  for (const auto& [prompt, delayed] :
+       {std::pair("energy > 1", "energy > 1"), {"energy > 1", "energy < 2.5"}}) {
+    const Json search = {{"prompt", prompt}, {"delayed", delayed}, {"window", {0, 1000}}};
+    EXPECT_EQ(snapshot.search({{"search", search}, {"output", "count"}, {"skims", false}}).report["count"],
+              9);
+  }
+}
+
+// An event lies a nanosecond beyond each end of each dead time.
+TEST(Scans, PassOverDeadTimeToTheNanosecond) {
+  constexpr size_t kEvents = 200'000, kMuonEvery = 5000;
+  std::vector<TestEvent> events = random_events({kEvents, 1e6, 20000}, 1);
+  for (size_t row = 0; row < kEvents; ++row) {
+    events[row].run = 1, events[row].time = static_cast<Nanos>(row) * 1'000'000;
+    if (row % kMuonEvery == 0) events[row].energy = 500;
+  }
+  TestSnapshot snapshot(runs_of(events), [] { return kEvents; });
+  const Json search = {{"vetoes", {{{"events", "energy > 100"}, {"window", {"-4000999999 ns", "-10000001 ns"}}}}}};
+  EXPECT_EQ(snapshot.search({{"search", search}, {"output", "count"}}).report["count"],
+            kEvents / kMuonEvery * (kMuonEvery - 3990));
+  EXPECT_LT(snapshot.counters["exact_rows_searched"], kEvents / 2);
+}
+
 }  // namespace
 }  // namespace corrow
