@@ -23,7 +23,7 @@ example search uses anything else. Its result is defined by arithmetic rather th
 snapshot keeps its answer through upgrades. It changes under 0.4% of earlier last bits, but for `log10`. With openlibm's
 long doubles in place of glibc's, all seven million results were again the nearest.
 
-openlibm is the one to take if these functions ever matter for speed. It is one more package, its version becomes part of
+They did come to matter, and pipeline.md makes them quicker with the same results. openlibm was the other way. It is one more package, its version becomes part of
 the answer, and it changes up to a quarter of earlier last bits.
 
 ## Nulls in a TTree
