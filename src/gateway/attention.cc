@@ -11,10 +11,10 @@ constexpr double kPoorPart = 0.25;
 // Eight bytes, at the 50 MB/s that a machine of one core reads and checks. See journal/cluster-runs.md.
 constexpr Duration kReadOfRow = 160ns;
 
-// The median, but better than those in trouble.
+// A quarter are worse, and at least those in trouble. Under load many are far worse than the median.
 template <class T, class Worse>
 T usual_of(std::vector<T> values, Worse worse) {
-  const auto middle = values.begin() + std::max(values.size() / 2, kMostInTrouble);
+  const auto middle = values.begin() + std::max(values.size() / 4, kMostInTrouble);
   std::ranges::nth_element(values, middle, worse);
   return *middle;
 }

@@ -171,6 +171,7 @@ class Scatter {
 
   Duration patience() const;
   void allow_for_load();
+  void note_delay(NodeId node, Duration delay);
   Duration time_for_answer() const;
   void judge(std::span<const Answer> answers, std::span<const Word> words);
   void take_word(uint32_t id, const Attention& known);
@@ -217,6 +218,7 @@ class Scatter {
   float stretch_ = 1;
   bool has_hedged_ = false;
   size_t replies_ = 0;
+  std::array<std::pair<Duration, NodeId>, kMostInTrouble + 1> latest_{};  // Of the nodes that spoke, latest first.
   Duration half_answered_after_{};  // Of the first round.
   Duration work_done_{};
   size_t slices_done_ = 0;

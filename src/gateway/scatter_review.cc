@@ -71,6 +71,15 @@ void Scatter::allow_for_load() {
   excused_ = peers_.health().excused_silence();
 }
 
+// If more nodes than may be in trouble have answered so late, then it is load, and the rest are not lost.
+void Scatter::note_delay(NodeId node, Duration delay) {
+  const auto its = std::ranges::find(latest_.begin(), latest_.end() - 1, node, &std::pair<Duration, NodeId>::second);
+  if (!is_waiting_ || delay <= its->first) return;
+  *its = {delay, node};
+  std::ranges::sort(latest_, std::greater());
+  peers_.health().excuse_silence(latest_.back().first);
+}
+
 // The first few that fall silent are late, and put on probation. So this need not be quick under load.
 bool Scatter::is_lost(NodeId node) {
   return worker(node).stalled &&
@@ -116,6 +125,7 @@ void Scatter::judge(std::span<const Answer> answers, std::span<const Word> words
     const Attention attention = attention_in(*reply, took, call.node);
     // A head that is slow makes its leaves seem so.
     if (attention.may_be_poor() && !call.branch) in_doubt.emplace_back(call.node, attention);
+    note_delay(call.node, took - reply->work);
     Worker& judged = worker(call.node);
     judged.share = attention.share();
     judged.work += attention.work;
@@ -132,8 +142,11 @@ void Scatter::judge(std::span<const Answer> answers, std::span<const Word> words
     if (attention.is_poor(norm) && context_.allowance.has_room()) blame(node, attention.took, norm);
   }
   for (const auto& [id, reply, took] : words) {
-    if (calls_.contains(id))
-      take_word(id, attention_in(reply.value_or(EffortReply()), took, calls_.at(id).node));
+    if (!calls_.contains(id)) continue;
+    const NodeId node = calls_.at(id).node;
+    const Attention attention = attention_in(reply.value_or(EffortReply()), took, node);
+    if (reply && reply->busy) note_delay(node, took - reply->work);
+    take_word(id, attention);
   }
 }
 
