@@ -1,4 +1,4 @@
-"""Searches that don't wait for answers, at 40% of the capacity, while machines are slow, stop, or are flooded.
+"""Searches at two fifths of the capacity, while machines are slow, stop, or are flooded.
 
 Of `--cores`, the last is the clients', and the one before it is for the nodes that are made slow.
 Nodes share the rest, unless each can have one. A live run is recorded throughout, and every count is checked.

@@ -39,7 +39,13 @@ std::optional<NodeId> Probation::in_the_way(size_t nodes) const {
 void Probation::accuse(NodeId node, Duration lag) {
   if (holds(node) || holds(peers_.self())) return;
   const auto now = Clock::now();
+  // Under overload news is slow, and all gateways would accuse at once. Together they have a turn in each
+  // term.
+  const bool is_overloaded = peers_.health().excused_silence() > 2 * kFirstTerm;
+  const Duration between_turns = kFirstTerm * std::ssize(roster_()->nodes);
   std::unique_lock lock(mutex_);
+  if (is_overloaded && now < last_accused_ + between_turns) return;
+  last_accused_ = now;
   const Term last = terms_[node];
   const bool is_relapse = now < last.began + last.time + kLongestTerm / 2;
   lock.unlock();

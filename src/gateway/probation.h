@@ -39,6 +39,7 @@ class Probation {
   const RosterNow roster_;
   Counter& begun_;
   std::mutex mutex_;
+  Clock::time_point last_accused_ = Clock::time_point::min();
   std::map<NodeId, Term> terms_;  // The last of each.
 };
 

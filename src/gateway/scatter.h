@@ -218,7 +218,8 @@ class Scatter {
   float stretch_ = 1;
   bool has_hedged_ = false;
   size_t replies_ = 0;
-  std::array<std::pair<Duration, NodeId>, kMostInTrouble + 1> latest_{};  // Of the nodes that spoke, latest first.
+  std::array<std::pair<Duration, NodeId>, kMostInTrouble + 1>
+      latest_{};                    // Of the nodes that spoke, latest first.
   Duration half_answered_after_{};  // Of the first round.
   Duration work_done_{};
   size_t slices_done_ = 0;

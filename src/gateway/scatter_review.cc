@@ -68,16 +68,17 @@ Duration Scatter::time_for_answer() const { return kSliceWorkTime + 2 * excused_
 void Scatter::allow_for_load() {
   stretch_ = context_.stretch();
   peers_.health().excuse_silence(duration_cast<Duration>((stretch_ - 1) * kWorkAheadOfAnswer));
+  if (is_waiting_) peers_.health().excuse_silence(latest_.back().first);
   excused_ = peers_.health().excused_silence();
 }
 
 // If more nodes than may be in trouble have answered so late, then it is load, and the rest are not lost.
 void Scatter::note_delay(NodeId node, Duration delay) {
-  const auto its = std::ranges::find(latest_.begin(), latest_.end() - 1, node, &std::pair<Duration, NodeId>::second);
+  const auto its =
+      std::ranges::find(latest_.begin(), latest_.end() - 1, node, &std::pair<Duration, NodeId>::second);
   if (!is_waiting_ || delay <= its->first) return;
   *its = {delay, node};
   std::ranges::sort(latest_, std::greater());
-  peers_.health().excuse_silence(latest_.back().first);
 }
 
 // The first few that fall silent are late, and put on probation. So this need not be quick under load.
@@ -108,7 +109,9 @@ void Scatter::judge(std::span<const Answer> answers, std::span<const Word> words
   auto attention_in = [&](const auto& reply, Duration took, NodeId node) {
     Attention attention{.took = took, .work = reply.work, .disk = reply.disk};
     attention.busy = reply.busy;
-    if (worker(node).work + reply.work + reply.disk.delivered > kShortWork) is_waiting_.reset();
+    // Reads also take long for want of a core.
+    const Duration read = reply.pace.stretch < kOutlier ? reply.disk.delivered : 0s;
+    if (worker(node).work + reply.work + read > kShortWork) is_waiting_.reset();
     if (took < kWorthAMove) return attention;
     if (outlooks.empty()) outlooks = context_.paces.outlook(lane_, *roster_);
     const float slowness = node < outlooks.size() ? outlooks[node].slowness : 1;
@@ -143,10 +146,10 @@ void Scatter::judge(std::span<const Answer> answers, std::span<const Word> words
   }
   for (const auto& [id, reply, took] : words) {
     if (!calls_.contains(id)) continue;
-    const NodeId node = calls_.at(id).node;
-    const Attention attention = attention_in(reply.value_or(EffortReply()), took, node);
-    if (reply && reply->busy) note_delay(node, took - reply->work);
-    take_word(id, attention);
+    const Call& call = calls_.at(id);
+    if (reply)
+      note_delay(call.node, took - (reply->busy ? reply->work : call.asked.value_or(call.sent) - call.sent));
+    take_word(id, attention_in(reply.value_or(EffortReply()), took, call.node));
   }
 }
 

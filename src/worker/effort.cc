@@ -7,6 +7,9 @@
 namespace corrow {
 namespace {
 
+// The process's clock is slow to read, and nobody asks why a younger call is late.
+constexpr Duration kWorthAsking = 4ms;
+
 clockid_t own_clock() {
   clockid_t clock{};
   pthread_getcpuclockid(pthread_self(), &clock);
@@ -31,7 +34,8 @@ void Effort::end() {
 bool Effort::is_amid_work(unsigned cores, float stretch) const {
   const float usable = cores / std::min(stretch, gateways_stretch_);
   const std::chrono::duration<double> since = Clock::now() - arrival_;
-  return of_all_() - of_all_before_ >= kBusyShare * usable * since ||
+  if (since < kWorthAsking) return false;
+  return thread_time(CLOCK_PROCESS_CPUTIME_ID) - process_time_ >= kBusyShare * usable * since ||
          disk_work().delivered >= kBusyShare * since;
 }
 

@@ -14,10 +14,8 @@ namespace corrow {
 // threads.
 class Effort {
  public:
-  // `of_all` gives the work that this node has done for all searches. `stretch` is that of the call.
-  explicit Effort(
-      const DiskPace& pace, std::function<Duration()> of_all = [] { return 0s; }, float stretch = 1)
-      : pace_(pace), of_all_(std::move(of_all)), gateways_stretch_(stretch) {}
+  // `stretch` is that of the call.
+  explicit Effort(const DiskPace& pace, float stretch = 1) : pace_(pace), gateways_stretch_(stretch) {}
 
   // The calling thread works for the call between these.
   void begin();
@@ -25,8 +23,8 @@ class Effort {
 
   Duration spent() const;
   DiskWork disk_work() const { return {pace_.delivered() - delivered_before_, pace_.slowness()}; }
-  // Whether this node's cores or its disk have been at work on searches since the call came. The call then
-  // waits for its turn, and not for a disk that is failing.
+  // Whether this node's cores or its disk have been at work since the call came. The call then waits for its
+  // turn, and not for a disk that is failing.
   //
   // A node with a `stretch` can get only a part of its cores, and is judged by that part. But only as far as
   // the gateway's node is no better off, since work should leave a node that alone is starved.
@@ -37,11 +35,10 @@ class Effort {
   std::map<clockid_t, Duration> begun_;  // By each thread's own clock.
   Duration ended_{};
   const DiskPace& pace_;
-  const std::function<Duration()> of_all_;
   const float gateways_stretch_;
   const Duration delivered_before_ = pace_.delivered();
   const Clock::time_point arrival_ = Clock::now();
-  const Duration of_all_before_ = of_all_();
+  const Duration process_time_ = thread_time(CLOCK_PROCESS_CPUTIME_ID);
 };
 
 }  // namespace corrow

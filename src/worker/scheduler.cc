@@ -205,7 +205,6 @@ void Scheduler::settle(Turn& turn, std::unique_lock<std::mutex>& lock) {
   const Duration work = turn.charged_until - before;
   const Duration waited = take_wait_for_core();
   lock.lock();
-  work_ = work_.load() + work;
   pace_.note_work(work, waited, Clock::now());
   turn.account->usage.add(work, Clock::now());
   if (turn.loan) return;  // The lender counts as running.

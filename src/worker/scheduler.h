@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <atomic>
 #include <map>
 #include <stop_token>
 
@@ -39,8 +38,6 @@ class Scheduler {
   unsigned cores() const { return cores_; }
   // As CorePace gives it.
   float stretch() const;
-  // Of all turns that have ended.
-  Duration work() const { return work_; }
 
   // `unit` must not throw. `began` is when its search did.
   void post(const std::string& user, bool long_running, Clock::time_point began, Unit unit);
@@ -93,7 +90,6 @@ class Scheduler {
   const unsigned cores_;
   const Admission& calls_;
   const WorkClock work_clock_;
-  std::atomic<Duration> work_;
   mutable std::mutex mutex_;
   CorePace pace_{cores_};
   std::array<unsigned, kSets> running_{};  // Units.

@@ -69,8 +69,7 @@ Bytes Worker::work(const Bytes& request, const std::stop_token& abandoned) {
 std::shared_ptr<Effort> Worker::new_effort(const SliceCall& call) {
   std::lock_guard lock(mutex_);
   const auto entry =
-      efforts_.emplace(std::piecewise_construct, std::tuple(call.id),
-                       std::forward_as_tuple(disk_, [this] { return scheduler_.work(); }, call.stretch));
+      efforts_.emplace(std::piecewise_construct, std::tuple(call.id), std::tie(disk_, call.stretch));
   return {&entry->second, [this, entry](Effort*) {
             std::lock_guard lock(mutex_);
             efforts_.erase(entry);

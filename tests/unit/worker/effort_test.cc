@@ -71,11 +71,9 @@ TEST(Effort, AStarvedNodeIsBusyOnlyIfItsGatewayIsStarvedToo) {
   constexpr unsigned kManyCores = 1'000'000;
   constexpr float kStarved = 1e15;
   const DiskPace pace;
-  Duration of_all{};
-  const Effort alone(pace, [&] { return of_all; });
-  const Effort among_many(pace, [&] { return of_all; }, kStarved);
-  std::this_thread::sleep_for(1ms);
-  of_all = 5ms;
+  const Effort alone(pace);
+  const Effort among_many(pace, kStarved);
+  for (const Duration start = thread_time(); thread_time() < start + 5ms;) continue;
   EXPECT_FALSE(alone.is_amid_work(kManyCores, kStarved));
   EXPECT_FALSE(among_many.is_amid_work(kManyCores));
   EXPECT_TRUE(among_many.is_amid_work(kManyCores, kStarved));
