@@ -95,6 +95,7 @@ so each call starts on cold caches and times move by a quarter. Idle work is sub
 | No run in scope | | | 1.0 | 0.8 to 1.1 | 1.0 | 0.6 to 1.2 |
 | One cut that passes nothing | 0.35 | 0.29 to 0.34 | 2.3 | 1.7 to 2.2 | 3.7 | 2.9 to 3.6 |
 | Standard ones of modules, made to pass nothing | 1.17 | 0.67 | 4.7 | 2.8 | 9.4 | 5.5 |
+| The same with the last skims and joins, at a load of 300 | | 1.08 | | 3.3 | | 7.6 |
 | The same on balloon | 2.0 | 1.0 | 5.9 | 2.7 to 3.4 | 13.9 | 6.9 to 7.4 |
 | Each further segment: one cut; a standard search | 0.011; 0.107 | 0.005 to 0.013; 0.020 to 0.032 | | | | |
 

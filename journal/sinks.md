@@ -7,7 +7,7 @@ Now the pipeline knows only a `Sink`, which belongs to one page: `add`, `add_set
 
 ## Figures
 
-The nodes' CPU on 20 million entries, by `experiments/gateway/small_costs.py`. Five nodes and the client shared two cores, at loads of 60 to 200, so the same run moved by up to a factor of two.
+The nodes' CPU on 20 million entries, by drafts of `experiments/gateway/small_costs.py`. Five nodes and the client shared two cores, at loads of 60 to 300, so the same run moved by up to a factor of two.
 "Before" is the new pipeline with the old sinks, not 0.8.0. These were asked more than once, and checked only by the tests.
 
 | | Before | After | Target |
@@ -19,7 +19,7 @@ The nodes' CPU on 20 million entries, by `experiments/gateway/small_costs.py`. F
 | A row of 15 columns | | 0.95 to 1.35 us, and 0.25 in the client | 0.3 |
 | A row of two columns | | 0.13 to 0.35 us | |
 | A cut flow | | 0.9 to 14 counts; the median of ten 6 | 2 |
-| Live time on modules | 250 ns an entry | 52 to 75, or 26 counts | 5 |
+| Live time on modules | 250 ns an entry | 52 to 90, or 26 to 60 counts | 5 |
 | A sweep of 1,000 thresholds, windows or vetoes | | 5 to 22 counts | 30 |
 | A sweep of 1,000 energy scales | | 27 to 110 counts | 30 |
 

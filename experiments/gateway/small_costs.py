@@ -52,7 +52,7 @@ def fixed_costs(cluster, files, standard):
     many, row = first_rows(files[0], 126 * 4000), np.arange(126 * 4000)
     many = many.set_column(many.column_names.index("run"), "run", pa.array(row // 4000 + 1, pa.uint32()))
     few = pa.concat_tables([first_rows(file, 8000) for file in files])
-    nothing = [each | {"prompt": f"({each['prompt']}) and energy < -1e6"} for each in standard]
+    nothing = [each | {"prompt": f"({each['prompt']}) and energy < -1e6", "runs": None} for each in standard]
     for name, events in ("few", few), ("many", many.filter(row % 4000 > 20)):
         count = loaded(cluster, name, events).count
         measure(cluster, f"{name}: no scope", [partial(count, runs=[])])

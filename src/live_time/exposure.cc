@@ -140,6 +140,7 @@ Nanos Exposure::of(const TimeSet& times) const {
   };
   const std::vector<Nanos>& all = shifts_.all();
   const Nanos start = shifted(times.front().start, all.front()), end = shifted(times.back().end, all.back());
+  if (start == end) return 0;  // All lie beyond the last time there is.
   size_t passed = edges_up_to(start);
   const size_t reached = edges_up_to(end) - passed;
   const auto among =

@@ -61,6 +61,12 @@ TEST(LiveTime, IsExactForWholeDetectorVetoesHoweverRowsAreSplit) {
   }
 }
 
+TEST(LiveTime, NothingIsExposedBeyondTheLastTime) {
+  const Json one = Json::array({100});
+  const Shifts shifts({one, "shifts"});
+  EXPECT_EQ(Exposure(shifts, {{0, kAllTime.end}}).of({{kAllTime.end - 50, kAllTime.end - 10}}), 0);
+}
+
 TEST(LiveTime, ExposureIsTheSumOverEachShift) {
   std::mt19937_64 random(1);
   for (int round = 0; round < 300; ++round) {
