@@ -108,7 +108,8 @@ bool FlightCall::receive(const std::function<void(grpc::ByteBuffer&)>& take) {
 }
 
 bool FlightCall::send(std::span<const grpc::Slice> slices, bool is_last) {
-  constexpr size_t kMostUnaccountedBytes = 64 << 10;  // The last waits for its client after the work has ended.
+  constexpr size_t kMostUnaccountedBytes = 64
+                                           << 10;  // The last waits for its client after the work has ended.
   const grpc::ByteBuffer message(slices.data(), slices.size());
   grpc::WriteOptions options;
   if (is_last && message.Length() <= kMostUnaccountedBytes) options.set_last_message();
