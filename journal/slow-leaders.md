@@ -10,7 +10,8 @@
 | A node whose commit was slow looks into it | Dropped on paper. That node may be the slow one itself |
 | The two voters after the leader time an answer from it at each step. If it takes over 25 ms, they time another voter too | Chosen. Three answers that are four times slower than the other's move the lead |
 
-A leader does more work than a follower, so on a machine that is short of cores every leader looks slow. Each change of leader therefore doubles the time for which the next is left alone, up to a minute.
+A leader does more work than a follower, so on a machine that is short of cores every leader looks slow. Each change of leader therefore quadruples the time for which the next is left alone, up to a minute.
+Doubling it let the lead move seven times in a minute, with 48 nodes loading on two cores.
 
 ## The other two
 

@@ -54,6 +54,11 @@ The roll call alone was 140 of etcd's switches, and 35 of `corrowd`'s. A node wi
 
 A quarter needs fewer parties to each append: small records inside the segment, and one message that is both the commit's witness and the memo.
 
+## Many nodes
+
+48 nodes on about two free cores loaded 4,821 segments in 59 and 62 s, for 132 s of CPU. Before, that took 108 s and 249 s of CPU. The quorum held, and no node was marked down. The new homes and format have their
+part in that, and it was not measured apart. 200 nodes were not run.
+
 ## The fault tests' writer
 
 It is one closed loop beside ten others, and makes about two calls for each batch that it counts. Each call is a chain of wake-ups that all queue for a core, so only the CPU bounds it.

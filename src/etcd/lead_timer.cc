@@ -24,7 +24,7 @@ Duration LeadTimer::time_answer(NodeId node) {
 bool LeadTimer::finds_slow(NodeId self, NodeId leader, std::vector<NodeId> voters) {
   if (std::exchange(leader_, leader) != leader) {
     const bool was_lasting = Clock::now() - std::exchange(leading_since_, Clock::now()) > 2 * kLongestGrace;
-    grace_ = was_lasting ? kShortestGrace : std::clamp(2 * grace_, kShortestGrace, kLongestGrace);
+    grace_ = was_lasting ? kShortestGrace : std::clamp(4 * grace_, kShortestGrace, kLongestGrace);
   }
   std::erase(voters, leader);
   std::ranges::sort(voters, {}, [&](NodeId node) { return std::pair(node < leader, node); });

@@ -11,7 +11,8 @@ class LeadTimer {
   explicit LeadTimer(Client& client) : client_(client) {}
 
   // For each step of a follower. Only the two voters after the leader time it. Where all machines are short
-  // of cores any leader is slow, so each change of leader doubles the time for which the next is left alone.
+  // of cores any leader is slow, so each change of leader quadruples the time for which the next is left
+  // alone.
   bool finds_slow(NodeId self, NodeId leader, std::vector<NodeId> voters);
 
  private:

@@ -1,0 +1,22 @@
+# 100,000 runs, with 400 snapshots in use
+
+**The problem.** A count of one run took 2 ms among 2,000 runs, and 127 ms among 100,000 with 25 snapshots in use.
+
+| Cause | Fix |
+|---|---|
+| Each revision had its own table of all runs, and a list of their places: 9 MB, so a node kept seven | The table is a `SharedList`, and places are found by binary search |
+| A timeline shared only the runs before its first change | It also shares those after a change that keeps the rows' numbers. The tables' differences are found by skipping what they share |
+| A run with other columns changed `like_before` in every later run | That count starts again at each 1,024 runs |
+| A reprocessing read all the dataset's changes twice, for one run's history | A node indexes them by run, once |
+| The gateway asked of every segment whether it is in scope, and walked to the first | It looks only at the runs' numbers |
+| Reading ahead went through all a node's segments each second, for a tenth of a core | It rests 400 times as long as that takes |
+
+The last two showed only once the others were mended. `./dev bench many-runs`, five nodes on three cores of a loaded machine, one run each. Half the snapshots differ by a last run, and half by a reprocessing.
+
+| Median ms; all nodes' CPU | 2,000 runs | 100,000, with the first four fixes | With all |
+|---|---|---|---|
+| A count of one run | 3.7; 2.2 | 11.9; 13.4 | @S@ |
+| A reprocessing of one | 105; 65 | 82; 92 | @R@ |
+
+**What remains.** Row numbers are absolute. So a reprocessing that changes a run's number of rows, or a run that is loaded before others, still copies all later runs: about 20 MB and some tens of ms at 100,000, by arithmetic.
+A node keeps 128 MB of those. Numbers that count from each chunk would end that, but every reader of a timeline takes them as they are. After an expiry or a deletion, and for tags of friends, some calls still read all changes.
