@@ -49,7 +49,9 @@ It is the mean over a detector's standard searches, and the table has the geomet
 | A burst as a segment of its own | Not built. Compaction and conversion replace segments by exactly one, and would merge it again. Each writer would need the rule |
 | **A burst as a stretch of its segment, with its own lists** | 2.6 outside the burst, as in its neighbours. A scan changes its layer at the stretch's edges, in 15 lines, and every writer has it |
 
-A burst is therefore still placed with its segment.
+On `balloon` a burst of 1.5% of the rows then cost as much as the rest of a standard search: its prompts are too common for a list. But four fifths of it fails one check that every search makes, so a burst also has a list of the rows without each such flag.
+
+A burst is still placed with its segment.
 
 ## What it costs
 

@@ -57,6 +57,7 @@ class RuleChooser {
         add_pairs(ladder, kRoomOfPairs[place], place == 0 ? kShortList : 4 * kLongestList);
     }
     for (const RareBits& flags : flags_) add_lists(flags);
+    for (const RareBits& flags : flags_) add_unflagged_in_bursts(flags.column);
     if (ladders_[0].levels() > 1) add_followers(ladders_[0]);
 
     std::ranges::stable_sort(proposals_, {}, &Proposal::price);
@@ -103,8 +104,9 @@ class RuleChooser {
     const double of_all = static_cast<double>(sampled) / static_cast<double>(sample_.all.size());
     const double shortest =
         std::max(kShortestList, 64 / (of_all * static_cast<double>(sample_.segment.rows)));
-    if (share > std::min(kLongestList, last * kListStep) || last < shortest) return;
-    proposals_.push_back({.price = (doubt > 1 ? kShortList : 0) + (share + shortest) * doubt,
+    if (share > std::min(part == SkimRule::kBursts ? 1 : kLongestList, last * kListStep) || last < shortest)
+      return;
+    proposals_.push_back({.price = (doubt > 1 ? kShortList : 0) + (share + shortest) * of_all * doubt,
                           .share = share * of_all,
                           .rows = std::move(without),
                           .rule = {.part = part}});
@@ -124,6 +126,28 @@ class RuleChooser {
     double last = 1;
     for (const auto& [bits, share] : flags.steps | std::views::reverse)
       add_list({{flags.usual_in(bits)}}, SkimRule::kAll, share, 1.5, last);
+  }
+
+  // A source or a sparking tube sets some flag in most of its burst, and most searches reject that flag.
+  void add_unflagged_in_bursts(uint32_t column) {
+    if (sample_.in_bursts.empty()) return;
+    const std::vector<uint64_t> calm = sample_.words(column, sample_.calm),
+                                in_bursts = sample_.words(column, sample_.in_bursts);
+    const ValueLimits& all = rules_.bounds[column];
+    for (uint64_t left = all.low < 0 ? 0 : ~(all.ones | all.zeros); left != 0; left &= left - 1) {
+      const uint64_t bit = left & -left;
+      auto share_set = [&](std::span<const uint64_t> words) {
+        return static_cast<double>(
+                   std::ranges::count_if(words, [&](uint64_t word) { return (word & bit) != 0; })) /
+               static_cast<double>(words.size());
+      };
+      const double usually = share_set(calm), in_burst = share_set(in_bursts);
+      if (std::abs(usually - in_burst) < 1 - kListStep) continue;
+      const bool is_set = in_burst > usually;
+      double last = 1;
+      add_list({{{.ones = is_set ? bit : 0, .zeros = is_set ? 0 : bit, .column = column}}}, SkimRule::kBursts,
+               is_set ? 1 - in_burst : in_burst, 1, last);
+    }
   }
 
   void add_pairs(const SizeLadder& ladder, double room, double price) {

@@ -29,6 +29,13 @@ constexpr Nanos kAnywhere = std::numeric_limits<Nanos>::max();
 constexpr uint64_t kHandyRatio = 4;
 constexpr uint64_t kBurstToHandy = 12;
 
+bool is_by_size(const SkimRule& list, const SkimRules& rules) {
+  const uint16_t box = list.rows.without[0];
+  return box != RowSet::kNoBox && std::ranges::all_of(rules.boxes[box], [](const ValueLimits& limits) {
+           return limits.high < INFINITY;
+         });
+}
+
 // The column in which a test asks the members to be equal, if it does just that.
 std::optional<size_t> equal_column(const expr::Node& whole, const Schema& schema) {
   const bool is_negated = whole.op == expr::Op::kNot;
@@ -179,7 +186,7 @@ std::vector<RoleLayers> LayerChooser::choose(const SegmentIndex& index, uint32_t
   // In a burst even the larger events are so many that they veto most of it.
   uint32_t for_bursts = 0, for_members = 0;
   for (size_t skim = 0; skim < rules.size(); ++skim)
-    if (rules[skim].part == SkimRule::kBursts &&
+    if (rules[skim].part == SkimRule::kBursts && is_by_size(rules[skim], index.skims) &&
         entries(skim + 1) * kBurstToHandy <= index.skims.rows_in_bursts(index.rows))
       for_bursts = skim + 1;
   for (size_t role = 0; role < chosen.size(); ++role) {

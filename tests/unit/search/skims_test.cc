@@ -334,6 +334,25 @@ TEST(Skims, OfASegmentWithABurstStillSpareItsOtherRows) {
   EXPECT_EQ(answer(snapshot, kStandard, "count", true), answer(snapshot, kStandard, "count", false));
 }
 
+TEST(Skims, SpareASearchThatRejectsItsFlagTheBurst) {
+  DetectorEvents events(1, kQuietRows, true);
+  events.add_shower(60'000);
+  Table rows = events.table();
+  const std::span<const Nanos> times = rows.columns[kTimeColumn].values<Nanos>();
+  for (size_t row = 100; row < rows.rows; ++row)
+    if (times[row] - times[row - 100] < 30'000'000 && row % 20 > 0)
+      rows.find("flags")->values<uint32_t>()[row] |= 16;
+  TestSnapshot snapshot({rows}, [] { return SIZE_MAX; });
+  for (const char* cut : {"energy > 0.1 and not flags & 16", "energy > 0.1 and not flags & 2"}) {
+    const Json search = {{"prompt", cut},
+                         {"times", {{times[kQuietRows / 2 + 2000], times[kQuietRows / 2 + 50'000]}}}};
+    const int64_t before = snapshot.counters["exact_rows_searched"];
+    const Json got = answer(snapshot, search, "count", true);
+    EXPECT_EQ(snapshot.counters["exact_rows_searched"] == before, std::string_view(cut).ends_with("16"));
+    EXPECT_EQ(got, answer(snapshot, search, "count", false));
+  }
+}
+
 TEST(Skims, AreNoLongerForColumnsThatNoSearchReads) {
   Table wide = quiet_events();
   Dice dice(0);
