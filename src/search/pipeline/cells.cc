@@ -13,7 +13,7 @@ constexpr double kLeastSpan = 192;  // On average.
 constexpr double kLeastTriesPerEvent = 512;
 constexpr double kLeastSide = 3, kMostSide = 24;  // Of the lattice, in cubes.
 constexpr size_t kMostListed = 1 << 20;
-constexpr size_t kPlaceSample = 256;
+constexpr size_t kPlaceSample = 256, kTrialAnchors = 32;
 
 // Rounding moves a distance by far less than this share of the coordinates. A line through a point that is
 // farther out than kStray is on every list.
@@ -43,6 +43,18 @@ Bounds usual_places(const kernels::Walk& walk) {
     box.low[axis] = low - (high - low) / 4, box.high[axis] = high + (high - low) / 4;
   }
   return box;
+}
+
+// Of the first anchors' spans, until each has enough matches.
+double share_tried(kernels::Walk walk, size_t enough) {
+  const std::span<const uint32_t> starts = walk.first.first(std::min(walk.first.size(), kTrialAnchors));
+  Indices reached(std::from_range, starts);
+  std::array<int64_t, kTrialAnchors> counts{};
+  for (walk.first = reached; !walk.done();) kernels::count_matches(walk, enough, counts.data());
+  double tried = 0, all = 0;
+  for (const auto [first, last, end] : std::views::zip(starts, reached, walk.end))
+    tried += last - first, all += end - first;
+  return tried / all;
 }
 
 Indices strays_of(const kernels::Points& events, size_t count) {
@@ -128,14 +140,19 @@ std::optional<Cells> cells_in(const kernels::Walk& walk, size_t events, const Bo
 
 }  // namespace
 
-std::optional<Cells> cells_for(const kernels::Walk& walk, size_t events,
+std::optional<Cells> cells_for(const kernels::Walk& walk, size_t events, size_t enough,
                                absl::FunctionRef<void()> pause_point) {
   uint64_t sum = 0;
   for (const auto [first, end] : std::views::zip(walk.first, walk.end)) sum += end - first;
-  const auto tries = static_cast<double>(sum), per_event = tries / static_cast<double>(events);
-  if (walk.nan_is_close || tries < kLeastSpan * static_cast<double>(walk.first.size()) ||
-      per_event < kLeastTriesPerEvent)
-    return std::nullopt;
+  auto tries = static_cast<double>(sum);
+  auto pays = [&] {
+    return tries >= kLeastSpan * static_cast<double>(walk.first.size()) &&
+           tries >= kLeastTriesPerEvent * static_cast<double>(events);
+  };
+  if (walk.nan_is_close || !pays()) return std::nullopt;
+  if (enough < events) tries *= share_tried(walk, enough);
+  if (!pays()) return std::nullopt;
+  const double per_event = tries / static_cast<double>(events);
   const Bounds box = usual_places(walk);
   const double extent = std::ranges::max(std::views::zip_transform(std::minus(), box.high, box.low));
   // Each cube tries all events, and each anchor then tries those of about three cubes.

@@ -15,8 +15,8 @@ struct Cells {
 };
 
 // Nullopt unless they would pay for a walk that compares places, and has yet to start. It has so many
-// `events`.
-std::optional<Cells> cells_for(const kernels::Walk& walk, size_t events,
+// `events`, and leaves an anchor after `enough` matches.
+std::optional<Cells> cells_for(const kernels::Walk& walk, size_t events, size_t enough,
                                absl::FunctionRef<void()> pause_point);
 
 }  // namespace corrow

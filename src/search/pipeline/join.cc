@@ -29,8 +29,8 @@ constexpr int kWorkPerStart = 4;
 
 // A step's roles pass over the same rows in turn, so it is short enough for the caches to hold those. But it
 // has more rows than its looks need beside them, and none both of a burst and of the time around that.
-constexpr double kStepNanoseconds = 700'000;
-constexpr double kLeastStepRows = 4 * kBlockRows, kRowsPerLookedAt = 4;
+constexpr double kStepNanoseconds = 1'200'000;
+constexpr double kLeastStepRows = 8 * kBlockRows, kRowsPerLookedAt = 4;
 
 // Which member is the rarer is told by so many entries, in every so many steps.
 constexpr uint64_t kSampleEntries = 1024, kStepsPerSample = 8;
@@ -194,19 +194,25 @@ std::optional<Members> Join::delayed_first(RowRange& rows) {
   return delayed;
 }
 
+double Join::windows_length() const {
+  const SearchSpec& search = plan_.search();
+  return static_cast<double>(search.shifts ? search.shifts->all().size() : 1) *
+         static_cast<double>(search.window->high - search.window->low + 1);
+}
+
 double Join::cost_of_partners(const ScanCost& partners, double members) const {
   const SearchSpec& search = plan_.search();
   const double shifts = search.shifts ? static_cast<double>(search.shifts->all().size()) : 1;
   return members * kPerLead + partners.of_windows(members * shifts, search.window->high - search.window->low);
 }
 
-// A member is worth what its partners cost at the margin.
+// Only where their windows overlap. The vetoes may then drop nearly all, and spare the scan for partners.
 void Join::thin_lead(Members& members, size_t role) const {
   if (members.events.size() == 0 || plan_.thinnings[role].empty()) return;
-  const ScanCost partners(reader_, 1 - role, hull_of(members.events));
-  const auto count = static_cast<double>(members.events.size());
-  thin(members, role,
-       (cost_of_partners(partners, count) - cost_of_partners(partners, count / 2)) / (count / 2));
+  const Interval times = hull_of(members.events);
+  if (const auto count = static_cast<double>(members.events.size());
+      count * windows_length() >= length_of({{times}}))
+    thin(members, role, cost_of_partners(ScanCost(reader_, 1 - role, times), count) / count);
 }
 
 std::vector<Offsets> Join::stretches_for(size_t events, Interval times) const {
@@ -268,10 +274,7 @@ void Join::pair_up(Members& prompts, Members& delayed, bool at_first) {
   Spans spans = later_events(prompts.events, delayed.events, plan_.span());
   const std::array members{&prompts, &delayed};
   auto size_of = [&](size_t role) { return static_cast<double>(members[role]->events.size()); };
-  const SearchSpec& search = plan_.search();
-  const double windows = search.shifts ? static_cast<double>(search.shifts->all().size()) : 1;
-  double pairs = static_cast<double>(spans.total()) * windows *
-                 static_cast<double>(search.window->high - search.window->low + 1) /
+  double pairs = static_cast<double>(spans.total()) * windows_length() /
                  static_cast<double>(plan_.span().high - plan_.span().low + 1);
   auto is_crowded = [&](size_t role) {
     return members[role]->applied.size() < plan_.thinnings[role].size() &&

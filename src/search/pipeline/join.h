@@ -31,6 +31,8 @@ class Join {
   // The delayed events of these prompts, or of as many as it leaves in `rows`, if they are the rarer member.
   std::optional<Members> delayed_first(RowRange& rows);
   double expected_events(size_t role, Interval times, double entries) const;
+  // Of one prompt, under all shifts.
+  double windows_length() const;
   double cost_of_partners(const ScanCost& partners, double members) const;
   void thin_lead(Members& members, size_t role) const;
 

@@ -47,7 +47,7 @@ void Judge::apply(std::span<const uint32_t> checks, Tuples& pairs, const Known& 
     if (pairs.size() == 0) return;
     const auto began = Clock::now();
     if (const std::optional<Indices> kept = passing(check, pairs, known)) {
-      plan_.check_yields[check].note(Clock::now() - began, pairs.size(), kept->size());
+      plan_.check_yields[check].note(Clock::now() - began, pairs.size() - kept->size());
       if (kept->size() < pairs.size()) pairs = pairs.take(*kept);
     }
     if (is_flow() && check != Plan::kWhereCheck)

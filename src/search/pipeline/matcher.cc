@@ -23,7 +23,6 @@ Matcher::Matcher(const Tuples& anchors, const Events& events, Spans spans, const
   if (purpose == kLook || condition.reach || condition.same) leave_out_idle_events();
   walk_.first = spans_.first, walk_.end = spans_.end;
   fetch_columns(purpose);
-  if (condition.reach) sort_into_cells();
 }
 
 void Matcher::leave_out_idle_events() {
@@ -67,8 +66,10 @@ void Matcher::fetch_columns(Purpose purpose) {
   walk_.events.rows[0] = events_.rows();
 }
 
-void Matcher::sort_into_cells() {
-  std::optional<Cells> cells = cells_for(walk_, events_.size(), [&] { events_.reader().pause_point(); });
+void Matcher::begin(size_t enough) {
+  if (std::exchange(has_begun_, true) || !condition_.reach || done()) return;
+  std::optional<Cells> cells =
+      cells_for(walk_, events_.size(), rest_ ? SIZE_MAX : enough, [&] { events_.reader().pause_point(); });
   if (!cells) return;
   by_cell_ = std::move(cells->events);
   spans_.first = std::move(cells->first), spans_.end = std::move(cells->end);
@@ -89,6 +90,7 @@ void Matcher::stop_at(size_t anchor) {
 }
 
 Matches Matcher::next(size_t most, size_t enough) {
+  begin(enough);
   events_.reader().pause_point();
   const size_t room = most + kernels::kSlack;
   Buffer scratch(2 * room * sizeof(uint32_t));
@@ -110,6 +112,7 @@ int64_t Matcher::count_all() {
 }
 
 std::vector<int64_t> Matcher::walk_and_count(int64_t enough) {
+  begin(enough);
   std::vector<int64_t> counts(spans_.size());
   for (; !done(); events_.reader().pause_point()) kernels::count_matches(walk_, enough, counts.data());
   return counts;

@@ -24,7 +24,7 @@ class Matcher {
   Matches next(size_t most) { return next(most, SIZE_MAX); }
   // The one that next() is at, unless it is done.
   uint32_t anchor() const { return spans_.anchors[walk_.anchor]; }
-  // Leaves out the anchors from this one on.
+  // After a next(), leaves out the anchors from this one on.
   void stop_at(size_t anchor);
 
   // In place of next(). Adds each anchor's matches to its count, and may stop once that is `enough`. If there
@@ -39,7 +39,8 @@ class Matcher {
   std::vector<int64_t> walk_and_count(int64_t enough);
   void leave_out_idle_events();
   void fetch_columns(Purpose purpose);
-  void sort_into_cells();
+  // Sorts the events into cells, if that pays.
+  void begin(size_t enough);
 
   const Condition& condition_;
   const Filter* const rest_;
@@ -50,6 +51,7 @@ class Matcher {
   Indices by_cell_;   // If there are any, the spans are of these indices of `events_`.
   std::vector<Buffer> columns_;
   kernels::Walk walk_;
+  bool has_begun_ = false;
 };
 
 }  // namespace corrow

@@ -12,11 +12,7 @@ using expr::Subject;
 constexpr double kPerMember = 5;  // What a look costs beside its scan, in nanoseconds.
 // Dead time is looked for where each stretch of it holds so many of the members' entries, and finding it
 // costs so many times less than reading them.
-constexpr double kLeastEntriesInDeadTime = 16, kLeastGainOfDeadTime = 8;
-// Where each holds so many of the veto's own entries, a few of those will do, in two slices. So many
-// stretches are tried first, and must be mostly dead.
-constexpr double kLeastEntriesToSlice = 48, kSliceEntries = 8;
-constexpr Nanos kTrialStretches = 8;
+constexpr double kLeastEntriesInDeadTime = 4, kLeastGainOfDeadTime = 8;
 
 bool overlap(Offsets one, Offsets other) { return one.low <= other.high && other.low <= one.high; }
 
@@ -118,10 +114,10 @@ std::vector<int64_t> doubts_of(const Tuples& members, const Thinning& thinning, 
 }
 
 // What the thinning's events in these times make dead.
-TimeSet dead_times(Reader& reader, const Thinning& thinning, TimeSet times, bool at_hand) {
+TimeSet dead_times(Reader& reader, const Thinning& thinning, Interval times, bool at_hand) {
   const auto [window, spared] = thinning.dead.value();
   TimeSet dead;
-  for (Scan scan(reader, thinning.look.role, std::move(times), {}, at_hand ? Scan::kAtHand : Scan::kComplete);
+  for (Scan scan(reader, thinning.look.role, {times}, {}, at_hand ? Scan::kAtHand : Scan::kComplete);
        !scan.done();) {
     const Events events = scan.next(kWindowChunk);
     const std::span<const Nanos> own = events.times();
@@ -132,13 +128,6 @@ TimeSet dead_times(Reader& reader, const Thinning& thinning, TimeSet times, bool
         extend(dead, killed);
   }
   return dead;
-}
-
-TimeSet slices_of(Interval times, Nanos period, Nanos length) {
-  TimeSet slices;
-  for (Nanos start = times.start; start < times.end; start = shifted(start, period))
-    slices.push_back({start, shifted(start, length)});
-  return slices;
 }
 
 }  // namespace
@@ -189,8 +178,7 @@ void thin(Members& members, size_t role, double worth) {
     const Interval times{members.events.times().front(), members.events.times().back() + 1};
     auto pays = [&](bool at_hand) {
       const ScanCost cost(reader, look.role, times, at_hand);
-      return count * kPerMember + cost.of_windows(count, look.to.offset - look.from.offset) <
-             count * yield.share() * worth;
+      return count * kPerMember + cost.of_windows(count, look.to.offset - look.from.offset) < count * worth;
     };
     for (const bool at_hand : {true, false}) {
       if ((at_hand && !is_cheaper_at_hand(reader, look.role, times)) || !pays(at_hand)) continue;
@@ -198,7 +186,7 @@ void thin(Members& members, size_t role, double worth) {
       const std::vector<int64_t> doubts =
           doubts_of({member_of(role), members.events}, thinning, plan.roles[1 - role], at_hand);
       const Indices kept = indices_where(doubts.size(), [&](uint32_t at) { return doubts[at] < 2; });
-      yield.note(Clock::now() - began, doubts.size(), kept.size());
+      yield.note(Clock::now() - began, doubts.size() - kept.size());
       if (kept.size() < doubts.size()) members.events = members.events.take(kept);
       if (at_hand) continue;
       members.applied.push_back(&thinning);
@@ -248,26 +236,9 @@ TimeSet live_times(Reader& reader, size_t role, Interval hull) {
         own.entries() * static_cast<double>(high - low) < kLeastEntriesInDeadTime * length)
       continue;
     const bool at_hand = is_cheaper_at_hand(reader, thinning.look.role, reach);
-    const ScanCost cost(reader, thinning.look.role, reach, at_hand);
-    const double at_stake = own.of_all() * length_of(times) / length;
-    if (kLeastGainOfDeadTime * cost.of_all() <= at_stake) {
-      times = times_without(times, dead_times(reader, thinning, {reach}, at_hand));
-      continue;
-    }
-    const Nanos stretch = high - low;
-    const double stretches = length_of({{reach}}) / static_cast<double>(stretch),
-                 each = cost.entries() / stretches;
-    const auto slice =
-        static_cast<Nanos>(static_cast<double>(stretch) * kSliceEntries / std::max(each, kSliceEntries));
-    if (each < kLeastEntriesToSlice || stretches < kTrialStretches || slice == 0 ||
-        cost.of_windows(2 * stretches, slice) > at_stake + own.entries() * kPerMember)
-      continue;
-    const Interval trial{reach.start,
-                         shifted(reach.start, kTrialStretches * std::min(stretch, kMaxOffset / 2))};
-    if (2 * length_of(dead_times(reader, thinning, slices_of(trial, stretch / 2, slice), at_hand)) >
-        length_of({{trial}}))
-      times =
-          times_without(times, dead_times(reader, thinning, slices_of(reach, stretch / 2, slice), at_hand));
+    if (kLeastGainOfDeadTime * ScanCost(reader, thinning.look.role, reach, at_hand).of_all() <=
+        own.of_all() * length_of(times) / length)
+      times = times_without(times, dead_times(reader, thinning, reach, at_hand));
   }
   return times;
 }

@@ -15,8 +15,8 @@ struct Members {
   std::vector<const Thinning*> applied;
 };
 
-// Drops the members of `role` all of whose pairs some veto would. Each that it drops is `worth` so many
-// nanoseconds, and it leaves out the thinnings that are not expected to pay.
+// Drops the members of `role` all of whose pairs some veto would. It leaves out the thinnings that would cost
+// more than a member is `worth`, in nanoseconds.
 void thin(Members& members, size_t role, double worth);
 
 // The first veto that bears on any of a member's pairs, or the number of vetoes. A pair's is the lesser of

@@ -13,14 +13,9 @@ namespace corrow {
 // What a veto, or some other test, has done so far.
 struct Yield {
   std::atomic<uint64_t> nanoseconds = 0;
-  std::atomic<uint64_t> tried = 0;
   std::atomic<uint64_t> dropped = 0;
 
-  void note(Duration time, uint64_t before, uint64_t after) {
-    nanoseconds += time / 1ns, tried += before, dropped += before - after;
-  }
-  // What it is expected to drop. At first that is half.
-  double share() const { return static_cast<double>(dropped + 8) / static_cast<double>(tried + 16); }
+  void note(Duration time, uint64_t items) { nanoseconds += time / 1ns, dropped += items; }
 };
 
 // The tests' numbers. Those that have dropped the most for their time come first.

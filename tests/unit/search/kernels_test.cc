@@ -124,7 +124,7 @@ TEST_P(Kernels, CellsKeepEveryMatchAndFewOtherEvents) {
     for (uint32_t anchor = 0; anchor < kAnchors; ++anchor)
       first[anchor] = random() % 200, end[anchor] = kEvents - random() % 200;
     const kernels::Walk walk{anchors.points(false), events.points(lines), 3, 9, first, end};
-    const Cells cells = cells_for(walk, kEvents, [] {}).value();
+    const Cells cells = cells_for(walk, kEvents, SIZE_MAX, [] {}).value();
     EXPECT_LT(Spans({}, cells.first, cells.end).total(), Spans({}, first, end).total() / 3);
     size_t count = 0;
     for (uint32_t anchor = 0; anchor < kAnchors; ++anchor) {
