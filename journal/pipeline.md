@@ -61,7 +61,7 @@ polynomial. If all within 2^-66 of that round alike, it is the result; the rest 
 22 million drawn cases agreed bit for bit on each instruction set. That test found one mistake: large angles were reduced by too few digits of the step.
 
 Failed fits were the surprise. They leave the same zero or negative number in many rows, and each went the slow way. Negative
-numbers are now settled in the vector, and a repeated argument takes the last result. Fetching from the tables is most of what is left.
+numbers are now settled in the vector, and a repeated argument takes the last result.
 
 ## The floor
 

@@ -5,13 +5,12 @@
 // `%` and `//` of floats, as in NumPy.
 namespace corrow::expr {
 
-// std::fmod(), but for the sign of 0, and ten times as quick. The rounded quotient may be one too many.
+// std::fmod(), but for the sign of 0, and quicker. The rounded quotient may be one too many.
 inline double rest_of(double a, double b) {
   const double times = std::trunc(a / b);
-  if (!(std::abs(times) < 0x1p52 && std::isfinite(b))) return std::fmod(a, b);
+  if (!(std::abs(times) < 0x1p52 && std::isfinite(b))) return std::isnan(a) ? a : std::fmod(a, b);
   const double rest = std::fma(-times, b, a);
-  return rest != 0 && rest * std::copysign(1.0, a) < 0 ? std::fma(std::copysign(1.0, times) - times, b, a)
-                                                       : rest;
+  return rest * std::copysign(1.0, a) < 0 ? std::fma(std::copysign(1.0, times) - times, b, a) : rest;
 }
 
 inline double real_modulo(double a, double b) {

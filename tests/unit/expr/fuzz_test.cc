@@ -130,7 +130,7 @@ TEST(Fuzz, AnalysisNeverRulesOutARow) {
   EXPECT_GT(proofs, 10000);
 }
 
-// What a sketch's book would say of a code that has these rows.
+// Holds the values of these rows.
 Estimate estimate_of(const Column& column, std::span<const size_t> rows) {
   const bool is_integer = !is_float(column.field.type);
   Estimate all{{kInfinity, -kInfinity}, false, true, is_integer ? ~uint64_t{0} : 0, is_integer ? 0 : -1};
