@@ -48,10 +48,10 @@ they are many, and a list once gathering is cheaper.
 | `r`, `distance` and `sqrt` are compared as squares | A rounded root never falls, so one largest square passes | The same |
 | What depends only on constants and `run` is worked out once for a block | | The same |
 | `~a & b` stays in 64 bits | A mask hides the rest | 14 to 7 ns |
-| `exp`, `log`, powers and angles by vectors | See below | `energy**1.5`: 129 to 31 ns, with negative energies |
-| `%` of floats by one fused product | The rest is exact, once the quotient is right | **None seen:** 43 ns before and after |
+| `exp`, `log`, powers and angles by vectors | See below | 6 to 18 times, by the table below |
+| `%` of floats by one fused product | The rest is exact, once the quotient is right | 9 to 3 ns alone. In a node it stayed at 43 ns: NaN still took the slow way, and no longer does |
 
-All of evaluation is now 6% of a standard search. The interval arithmetic that is left proves which skim serves, one case at a time, so its vector form went.
+On values in the processor's cache, two limits take 0.2 ns, `r` 0.7 and a ratio 1.0. All of evaluation is now 6% of a standard search. The interval arithmetic that is left proves which skim serves, one case at a time, so its vector form went.
 
 ### Functions
 
@@ -60,8 +60,13 @@ a third have a logarithm, a cube or a track's angles. Each function is now estim
 polynomial. If all within 2^-66 of that round alike, it is the result; the rest go the old way. So no answer changes.
 22 million drawn cases agreed bit for bit on each instruction set. That test found one mistake: large angles were reduced by too few digits of the step.
 
+| ns a value, in the cache; the least of 40 turns | `exp` | `log10` | `sin` | `atan2` | `x**1.5` | `x**3` |
+|---|---|---|---|---|---|---|
+| One by one | 75 | 46 | 77 | 57 | 136 | 123 |
+| By vectors, within a cut | 5.2 | 7.1 | 6.4 | 6.0 | 10.6 | 7.0 |
+
 Failed fits were the surprise. They leave the same zero or negative number in many rows, and each went the slow way. Negative
-numbers are now settled in the vector, and a repeated argument takes the last result.
+numbers are now settled in the vector, and a repeated argument takes the last result. That took `energy**1.5` in a node from 129 to 31 ns.
 
 ## The floor
 

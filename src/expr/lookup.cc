@@ -38,7 +38,7 @@ Expression look_up(std::shared_ptr<const Lookup> table, const std::vector<Expres
 }
 
 Expression lacks_keys(const Node& lookup, size_t sure) {
-  // Plain limits are settled from a sketch, where a look-up needs every event's exact values.
+  // A segment's bounds can settle plain limits, where a look-up must read every event.
   constexpr size_t kMostHoles = 64;
   const Lookup& table = *lookup.table;
   std::vector<Expression> place;

@@ -114,10 +114,15 @@ TEST(MixedIntegers, AValueThatNoCommonTypeHoldsIsRefused) {
               testing::ThrowsMessage<Error>(testing::HasSubstr("can't hold -1")));
 }
 
-TEST_F(MixedSchemas, ACutNeedsItsColumnInEveryRunInReach) {
-  Json search = {{"prompt", "flags == 4"}, {"window", {0, 999}}, {"runs", {1}}};
-  EXPECT_EQ(snapshot.search({{"search", search}}).report["count"], 0);
+TEST_F(MixedSchemas, ACutNeedsItsColumnInEveryRunThatItMayBePutTo) {
+  Json search = {{"delayed", "flags == 4"}, {"window", {0, 999}}, {"runs", {1}}};
+  EXPECT_NO_THROW(snapshot.search({{"search", search}}));
   search["window"] = {0, 1000};
+  EXPECT_THAT([&] { snapshot.search({{"search", search}}); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("run 2")));
+  search = {{"prompt", "flags == 4"}, {"window", {0, 1000}}, {"runs", {1}}};
+  EXPECT_EQ(snapshot.search({{"search", search}}).report["count"], 1);
+  search["runs"] = {1, 2};
   EXPECT_THAT([&] { snapshot.search({{"search", search}}); },
               testing::ThrowsMessage<Error>(testing::HasSubstr("run 2")));
 }
