@@ -3,7 +3,7 @@
 ## The problem
 
 A quality list, a calibration or a group's muon veto had no home but mail, and an analyst who may only read could not keep the snapshot of a thesis from expiring.
-A version had to be as safe as any write, through a restore too. Recovery is 3,400 lines, so a new kind of stored thing would have been the dearest part.
+A version had to be as safe as any write, through a restore too. Recovery is 3,200 lines, so a new kind of stored thing would have been the dearest part.
 
 ## Where the bytes go
 
