@@ -12,6 +12,26 @@
 
 namespace corrow {
 
+namespace {
+
+// Runs' numbers are unique, and mostly ascend with time. If all of `numbers` lie together, no other run has
+// one.
+auto places_to_look_at(const Timeline& timeline, Interval numbers) {
+  const auto& runs = timeline.runs;
+  const auto is_within = [&](const Timeline::Run& run) {
+    return numbers.start <= run.number && run.number < numbers.end;
+  };
+  const size_t first =
+      std::ranges::lower_bound(runs, numbers.start, {}, &Timeline::Run::number) - runs.begin();
+  const uint64_t count = static_cast<uint64_t>(numbers.end) - static_cast<uint64_t>(numbers.start);
+  const bool lie_together =
+      count <= runs.size() - first &&
+      std::ranges::all_of(runs | std::views::drop(first) | std::views::take(count), is_within);
+  return lie_together ? std::views::iota(first, first + count) : std::views::iota(size_t{0}, runs.size());
+}
+
+}  // namespace
+
 struct Search::State {
   std::unique_ptr<const Plan> own_plan;  // A sweep has its own.
   const Plan& plan;
@@ -83,7 +103,8 @@ std::vector<Slice> Search::slices(Cursor from) const {
       state_->follows_prompts() && !runs.empty() ? Interval{runs.front().start, runs.back().end} : kAllTime;
   const auto last = timeline.segments.end();
   auto next = timeline.segments.begin();
-  for (uint32_t run = 0; run < timeline.runs.size() && next != last; ++run) {
+  for (const size_t run : places_to_look_at(timeline, numbers)) {
+    if (next == last) break;
     if (const Nanos number = timeline.runs[run].number; number < numbers.start || number >= numbers.end)
       continue;
     if (next->run < run) next = std::ranges::lower_bound(next, last, run, {}, &Timeline::Segment::run);
