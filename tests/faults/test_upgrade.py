@@ -127,7 +127,7 @@ def test_an_upgrade_goes_forth_and_back_and_is_finalised_under_load(old_checkout
             assert f"KEPT OUT for running release {OLD}: node 5" in report(db.status())
             workload.await_batches(20)
             move([5], NEW)
-            assert "Old format" not in report(db.status())
+            eventually(lambda: "Old format" not in report(db.status()), PATIENCE)  # It is all converted.
 
         workload.run(upgrade)
 

@@ -36,7 +36,7 @@ def stored(request, tmp_path_factory):
 
 
 def test_there_is_a_fixture_for_each_format():
-    assert [archive.name for archive in ARCHIVES] == [f"format-{number}.tar.xz" for number in range(1, 7)]
+    assert [archive.name for archive in ARCHIVES] == [f"format-{number}.tar.xz" for number in range(1, 8)]
 
 
 def test_every_snapshot_has_its_runs_rows_and_records(stored):
@@ -124,7 +124,7 @@ def test_parity_rebuilds_the_records_and_writing_goes_on(archive, tmp_path):
         assert unfinished.load({"time": [1], "run": [1], "event": [1]}, set="time = time * 1 ns").count() == 1
 
 
-@pytest.mark.parametrize("archive", [*ARCHIVES, LAST_RELEASE], ids=lambda path: path.name)
+@pytest.mark.parametrize("archive", [*ARCHIVES[:-1], LAST_RELEASE], ids=lambda path: path.name)
 def test_it_reaches_this_release_and_its_segments_are_converted(archive, tmp_path):
     with Stored(archive, tmp_path).running() as stored:
         db = stored.cluster.connect()
@@ -133,7 +133,7 @@ def test_it_reaches_this_release_and_its_segments_are_converted(archive, tmp_pat
         db.action("finalise", release=corrow.__version__)
         assert db.status()["upgrade"]["finalised"] == corrow.__version__
         eventually(lambda: db.status()["upgrade"]["to_convert"] == {"segments": 0, "rows": 0})
-        assert (total(db, "rows_converted") > 0) == (stored.format < 7)
+        assert total(db, "rows_converted") > 0
 
         for dataset in stored.contents["datasets"]:
             for snapshot, _, events in stored.snapshots(dataset):
