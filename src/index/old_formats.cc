@@ -4,6 +4,7 @@
 #include <bit>
 #include <bitset>
 #include <numeric>
+#include <ranges>
 
 #include "index/column_codec.h"
 
@@ -44,7 +45,6 @@ constexpr uint8_t kHasBase = 16;
 constexpr uint8_t kHasMask = 32;
 
 constexpr size_t kMostHeldBytes = 32 << 20;  // Each column and each veto passes over the same blocks again.
-constexpr size_t kMostHeld = 16;
 
 void validate(const Band& band, const SegmentInfo& segment) {
   require_well_formed(band.rows > 0, "a band has rows");
@@ -172,9 +172,9 @@ std::vector<PiecePlace> old_pieces(const Footer& footer, uint32_t first, uint32_
 }
 
 const Buffer& OldReader::held(const PiecePlace& place) {
-  for (const Held& known : held_)
+  for (const Held& known : held_ | std::views::reverse)
     if (known.place.offset == place.offset && known.place.length == place.length) return known.bytes;
-  for (; held_.size() > (held_bytes_ > kMostHeldBytes ? 0 : kMostHeld); held_.pop_front())
+  for (; held_bytes_ > kMostHeldBytes; held_.pop_front())
     held_bytes_ -= held_.front().bytes.size();
   held_bytes_ += held_.emplace_back(place, read_(place)).bytes.size();
   return held_.back().bytes;
