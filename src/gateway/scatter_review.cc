@@ -230,12 +230,16 @@ void Scatter::review() {
   ask_questions(norm, now);
 }
 
+// To pass over a head takes a handshake with each of its leaves. If many are late, that would add to the
+// cause.
 void Scatter::review_branches(Clock::time_point now) {
+  const size_t unheard = std::ranges::count(branches_ | std::views::values, false, &Branch::heard);
   for (const uint32_t number : std::vector(std::from_range, branches_ | std::views::keys)) {
     const NodeId head = branches_.at(number).head;
     const Duration waited = now - started_;
-    const bool is_late = !branches_.at(number).heard && 2 * replies_ >= first_round_ &&
-                         waited > std::max(patience(), kLateBranch * half_answered_after_);
+    const bool is_late = !branches_.at(number).heard && unheard <= kMostInTrouble &&
+                         2 * replies_ >= first_round_ &&
+                         waited > patience() + kLateBranch * half_answered_after_;
     if (is_late && !std::exchange(branches_.at(number).doubted, true)) ping(head);
     const bool has_failed =
         is_lost(head) || (!branches_.at(number).heard && waited > kOverdue + 2 * excused_);

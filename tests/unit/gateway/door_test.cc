@@ -104,6 +104,16 @@ TEST_F(DoorTest, ALoadThatHasComeSinceTheOthersSpokeIsTakenToBeTheirsToo) {
   EXPECT_EQ(knock("analyst"), kOverloaded);
 }
 
+TEST_F(DoorTest, AWaitThatNoNodeSeesShutsOutSearchesThatAreNoCheaper) {
+  forecast.learn("someone", 1, 10ms);
+  forecast.learn("someone", 2, 1ms);
+  auto waiting = paces.note_waiting(lane_of(10ms), now - 2s);
+  EXPECT_EQ(knock("first", 1), kOverloaded);
+  EXPECT_EQ(knock("second", 2), kLetIn);
+  waiting.reset();
+  EXPECT_EQ(knock("third", 1), kLetIn);
+}
+
 TEST_F(DoorTest, OneUsersFloodShutsNobodyElseOut) {
   for (int call = 0; call < 500; ++call) tickets.push_back(backlog.admit("flooder"));
   EXPECT_EQ(knock("flooder"), kFullShare);
