@@ -117,7 +117,7 @@ struct UnitLane {
     const auto head = in.get<uint8_t>();
     size = head & kSizeBits;
     require_well_formed(size <= word, "a unit holds its lanes");
-    if (head & kHasBase) base = load(in.bytes(word).data(), word);
+    if (head & kHasBase) base = load(in.bytes(word).begin(), word);
     mask = head & kHasMask ? in.get<uint64_t>() : ~uint64_t{0} >> (kUnitRows - rows);
     words = in.bytes(std::popcount(mask) * size).data();
   }
@@ -174,8 +174,7 @@ std::vector<PiecePlace> old_pieces(const Footer& footer, uint32_t first, uint32_
 const Buffer& OldReader::held(const PiecePlace& place) {
   for (const Held& known : held_ | std::views::reverse)
     if (known.place.offset == place.offset && known.place.length == place.length) return known.bytes;
-  for (; held_bytes_ > kMostHeldBytes; held_.pop_front())
-    held_bytes_ -= held_.front().bytes.size();
+  for (; held_bytes_ > kMostHeldBytes; held_.pop_front()) held_bytes_ -= held_.front().bytes.size();
   held_bytes_ += held_.emplace_back(place, read_(place)).bytes.size();
   return held_.back().bytes;
 }

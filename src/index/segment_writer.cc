@@ -109,7 +109,7 @@ class ColumnWriter {
     if (picked_.empty()) return directory.encode_chunk(chunk, &values_[first * width_]);
     const std::span rows = picked_.subspan(first, std::min<size_t>(kChunkRows, picked_.size() - first));
     Buffer values(rows.size() * width_);
-    pick_values(width_, values_.data(), 0, rows, values.as<char>().data());
+    pick_values(width_, values_.begin(), 0, rows, values.as<char>().data());
     return directory.encode_chunk(chunk, values.data());
   }
 

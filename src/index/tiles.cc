@@ -79,7 +79,8 @@ char* write_lane(const LaneHead& head, std::span<const Word> words, char* start)
     for (size_t index = 0; index < words.size(); ++index)
       plane[index] = static_cast<Word>(words[index] - base) >> 8 * offset;
   });
-  for (uint16_t index = 0, found = 0; found < head.exceptions; found += words[index++] != base) {
+  uint16_t index = 0;
+  for (uint32_t found = 0; found < head.exceptions; found += words[index++] != base) {
     std::memcpy(data + found * sizeof(Word), &words[index], sizeof(Word));
     std::memcpy(data + head.exceptions * sizeof(Word) + found * sizeof index, &index, sizeof index);
   }
@@ -230,7 +231,7 @@ void decode(const Tile& tile, std::string_view stored, char* out) {
 void pick(const Tile& tile, std::string_view stored, std::span<const uint32_t> entries, char* out) {
   WireReader in(stored);
   if (stored.size() == tile.plain_bytes()) {
-    pick_values(width(tile.type), in.bytes(stored.size()).data(), tile.first, entries, out);
+    pick_values(width(tile.type), in.bytes(stored.size()).begin(), tile.first, entries, out);
   } else if (tile.type == Type::kAddress) {
     decode_addresses(tile, in, entries, reinterpret_cast<uint32_t*>(out));
   } else {
