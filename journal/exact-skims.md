@@ -50,6 +50,7 @@ It is the mean over a detector's standard searches, and the table has the geomet
 | **A burst as a stretch of its segment, with its own lists** | 2.6 outside the burst, as in its neighbours. A scan changes its layer at the stretch's edges, in 15 lines, and every writer has it |
 
 On `balloon` a burst of 1.5% of the rows then cost as much as the rest of a standard search: its prompts are too common for a list. But four fifths of it fails one check that every search makes, so a burst also has a list of the rows without each such flag.
+That took such a search of 20 million entries from about 26 ms to 17, and what it read from 0.5 bytes an entry to under 0.1, in one run each on a busy machine.
 
 A burst is still placed with its segment.
 
@@ -58,6 +59,8 @@ A burst is still placed with its segment.
 Choosing and following the rules took 140 to 190 ns a row at first, on a busy machine. Half of it was a walk from each member to its partners, once for each rule.
 It now takes 64 prompts at a time, lag by lag, and tests the boxes a piece of the segment at a time: about 0.6 of that, in runs side by side on three detectors. Both ways gave skims of the same lengths.
 A segment also costs some milliseconds however short it is, so one under 8,192 rows has no skims of pairs but the followers.
+
+Through five nodes, a load of `modules` took 1,360 ns and 68 bytes an entry a copy, and one of `balloon` 66 bytes. 0.8.0 took 1,400 to 1,550 ns and 67 to 70 bytes. Loads of `balloon` on a machine at a load of 200 took 1,850 ns.
 
 ## Tests
 
@@ -71,6 +74,8 @@ Its first form missed two real ones, NaN in a distance and the run's number.
 |---|---|---|
 | A capture at 0.55 MeV, told by its pulse shape | Most standard searches of detector 767003 fall to all rows | A limit on a shape, chosen by which column marks the delayed events of true pairs |
 | The wide skims of a segment hold much the same rows | On `modules`, 4 skims of 3 to 9% leave no room for a window of 2 ms, which then tests all rows | One skim for several rules |
+| Long lists | Four of `balloon`'s 30 standard searches find no short skim. Each takes 80 to 110 ms where the others take 11 to 28, and reads 2 to 6 bytes an entry | The same |
+| Single events in the bulk of the spectrum | They test all rows, and read 13 to 34 bytes an entry. That is about six times what the sketch cost | |
 | Isolation in small, dirty detectors | Skims with surroundings would have 10 to 25% of the rows, so that veto looks in all rows | Leave out pairs near the wall |
 | Pairs that follow a muon | They are most of `modules`' skims, and every search vetoes them | Leave them out, where a veto provably covers them |
 | Cut flows | They count pairs at any distance, so they use lists | |

@@ -66,7 +66,9 @@ void bound_values(std::span<const T> values, ValueLimits& limits) {
   for (const T value : values)
     low = std::min(low, value), high = std::max(high, value), all &= value, any |= value;
   limits.low = static_cast<double>(low), limits.high = static_cast<double>(high), limits.has_nan = 0;
-  if (low >= 0) limits.ones = static_cast<uint64_t>(all), limits.zeros = ~static_cast<uint64_t>(any);
+  if (low >= 0)
+    limits.ones = static_cast<std::make_unsigned_t<T>>(all),
+    limits.zeros = ~uint64_t{static_cast<std::make_unsigned_t<T>>(any)};
 }
 
 // The least and greatest value of the type within the limits. The first is the greater if it has none.

@@ -314,7 +314,7 @@ class Chooser {
     const auto [fewer, more] = std::minmax(members_[kPrompt][cell], members_[kDelayed][cell]);
     const double all = ladder_.shares[skim.around_level];
     const double around =
-        all * static_cast<double>(2 * skim.rule.around + skim.rule.span / 2) / (sample_.gap + 1);
+        all * static_cast<double>(4 * skim.rule.around + skim.rule.span) / 2 / (sample_.gap + 1);
     return static_cast<float>(-all * std::expm1(-(more + fewer * (1 + around)) / (all + 1e-9)));
   }
 

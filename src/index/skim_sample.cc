@@ -8,6 +8,7 @@
 #include <map>
 #include <numeric>
 #include <ranges>
+#include <utility>
 
 #include "index/footer.h"
 #include "index/skim_rows.h"
@@ -92,8 +93,9 @@ struct Spectrum {
   // out, so that its limit lies well above the first.
   double huge_share() const {
     std::vector<size_t> tails;  // By octaves.
-    for (double limit = at(1.0 / 8); limit > 0 && limit < values[0]; limit *= 2)
-      tails.push_back(above(limit));
+    const double first = at(1.0 / 8);
+    for (int octave = 0; first > 0 && std::ldexp(first, octave) < values[0]; ++octave)
+      tails.push_back(above(std::ldexp(first, octave)));
     tails.push_back(0);
     size_t valley = 0;
     double deepest = 4;
@@ -117,14 +119,16 @@ struct Family {
     const double least = kLeastRowsInLevel / static_cast<double>(first.values.size());
     double huge = first.huge_share();
     if (huge < kLeastHugeShare) huge = 0;
-    for (double share = 0.6 * (1 - huge), last = 0; share > std::max(least, huge / 64); share *= 0.9) {
+    double share = 0.6 * (1 - huge), last = 0;
+    while (share > std::max(least, huge / 64)) {
       const double limit = first.at(huge + share),
                    fall = steps.empty() ? INFINITY : (steps.back() - huge) / share;
       if (fall > 4 || (fall > 1.3 && limit > 1.25 * last)) steps.push_back(huge + share), last = limit;
+      share *= 0.9;
     }
     ladder.scale = first.at(huge + (1 - huge) / 64);
     if (huge > 0) ladder.huge = steps.size() + 1;
-    for (; huge > least; huge /= 4) steps.push_back(huge);
+    while (huge > least) steps.push_back(std::exchange(huge, huge / 4));
     if (ladder.huge > steps.size()) ladder.huge.reset();
     ladder = with(sample, first);
     alone = ladder.band_shares;

@@ -194,13 +194,13 @@ class RuleTester {
   Nanos misses() { return dice_.one_in(12) ? 1 : 0; }
 
   std::string closeness(const SkimRule& rule) {
+    constexpr const char* kByHand =
+        "(prompt.x - delayed.x)**2 + (prompt.y - delayed.y)**2 + (prompt.z - delayed.z)**2 < ({0} mm)**2";
     std::string where = "true";
     const double reach = rule.reach + static_cast<double>(misses());
     if (rule.reach < INFINITY)
       where = std::vformat(dice_.pick({"distance < {0} mm", "distance <= {0} mm", "distance <= {0} mm",
-                                       "not distance > {0} mm",
-                                       "(prompt.x - delayed.x)**2 + (prompt.y - delayed.y)**2 + (prompt.z - "
-                                       "delayed.z)**2 < ({0} mm)**2"}),
+                                       "not distance > {0} mm", kByHand}),
                            std::make_format_args(reach));
     if (rule.key != SkimRule::kNoKey)
       where += std::vformat(
@@ -317,7 +317,7 @@ TEST(Skims, ThatWereReadAheadSpareAStandardSearchMostReads) {
     size_t bytes = 0;
     for (const Depth depth : {Depth::kRules, Depth::kShortSkims, Depth::kLongSkims})
       bytes += ahead ? read_ahead(snapshot.cache(), snapshot.timeline()->segments[0].stored, depth) : 0;
-    EXPECT_NEAR(snapshot.counters["index_cache_bytes"], bytes, bytes / 4);
+    EXPECT_NEAR(snapshot.counters["index_cache_bytes"], bytes, 0.25 * bytes);
     read[ahead] = -snapshot.counters["index_bytes_searched"];
     answer(snapshot, kStandard, "count", true);
     read[ahead] += snapshot.counters["index_bytes_searched"];
