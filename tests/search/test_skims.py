@@ -116,7 +116,12 @@ def test_another_position_is_not_taken_for_the_stored_one(db):
     for axis in "xyz":
         table = table.append_column(f"new_{axis}", pa.array(rng.uniform(0, 1000, len(table)).astype("f4")))
     snapshot = db.load(table)
-    spec = {"prompt": "energy > 0.7", "delayed": "energy > 0.7", "window": [0, "1 ms"], "where": "distance < 1 m"}
+    spec = {
+        "prompt": "energy > 0.7",
+        "delayed": "energy > 0.7",
+        "window": [0, "1 ms"],
+        "where": "distance < 1 m",
+    }
     assert "a skim holds all pairs" in snapshot.explain(**spec)["roles"][0]["why"]
     moved = spec | {"position": ["new_x", "new_y", "new_z"]}
     assert snapshot.count(**moved) == snapshot.count(**moved, skims=False) > snapshot.count(**spec)
