@@ -1,5 +1,7 @@
 # Accidentals and hours: counting without forming pairs
 
+*0.9.0 replaced this by [one join](one-join.md).*
+
 ## The problem
 
 Off-time windows and shifts cost 3 to 5 times the loop, and windows of hours 5 to 7 times. The dearest had up to four pairs for each member. Each pair went through every veto on the sketch,

@@ -1,5 +1,7 @@
 # Crowded windows: a vector scan, and a grid when that wastes its time
 
+*0.9.0 replaced this by [one join](one-join.md).*
+
 At 100 kHz a 1 ms window holds 100 events, and a 100 ms window 10,000. Testing them all costs the rate squared. A grid
 of cubes costs eight look-ups for each prompt, and then follows the number that are close. Both were built.
 

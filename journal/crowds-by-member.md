@@ -1,5 +1,7 @@
 # Accidentals and bursts: members before pairs
 
+*0.9.0 replaced this by [one join](one-join.md).*
+
 ## The problem
 
 Single events with vetoes cost 280 times the loop, shifts 55 times, and off-time windows 11 times. The first guess was that vetoes were worked out again for each batch. **That was wrong:**

@@ -1,5 +1,7 @@
 # Windows of hours: rosters
 
+*0.9.0 replaced this by [one join](one-join.md).*
+
 ## The problem
 
 A veto, near or class of hours by distance or track cost 100 to 1,600 times the loop. Every batch of some thousand prompts scanned its whole window again,
