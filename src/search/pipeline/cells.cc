@@ -11,7 +11,8 @@ using Point = std::array<double, 3>;
 // See journal/one-join.md.
 constexpr double kLeastSpan = 192;  // On average.
 constexpr double kLeastTriesPerEvent = 512;
-constexpr double kLeastSide = 3, kMostSide = 24;  // Of the lattice, in cubes.
+constexpr int kLeastSide = 3;  // Of the lattice, in cubes.
+constexpr double kMostSide = 24;
 constexpr size_t kMostListed = 1 << 20;
 constexpr size_t kPlaceSample = 256, kTrialAnchors = 32;
 
@@ -156,10 +157,9 @@ std::optional<Cells> cells_for(const kernels::Walk& walk, size_t events, size_t 
   const Bounds box = usual_places(walk);
   const double extent = std::ranges::max(std::views::zip_transform(std::minus(), box.high, box.low));
   // Each cube tries all events, and each anchor then tries those of about three cubes.
-  for (double side = std::min({std::pow(3 * per_event, 1.0 / 6), kMostSide, extent / walk.radius});
-       side >= kLeastSide; side /= 2)
-    if (std::optional<Cells> cells = cells_in(walk, events, box, static_cast<int>(side), pause_point))
-      return cells;
+  const double best = std::min({std::pow(3 * per_event, 1.0 / 6), kMostSide, extent / walk.radius});
+  for (auto side = static_cast<int>(best); side >= kLeastSide; side /= 2)
+    if (std::optional<Cells> cells = cells_in(walk, events, box, side, pause_point)) return cells;
   return std::nullopt;
 }
 
