@@ -135,7 +135,11 @@ Interval Join::times_around(RowRange rows) const {
     if (segment.first_row + row <= rows.first) times.start = std::max(times.start, time);
     if (segment.first_row + row >= rows.end) times.end = std::min(times.end, shifted(time, 1));
   }
-  return times;
+  // So that no member is looked for beyond the search's reach.
+  const std::span scope = reaching(plan_.scope.times_in(plan_.timeline->runs[segment.run]),
+                                   segment.stored.first_time, segment.stored.last_time);
+  return {std::max({times.start, scope.front().start, segment.stored.first_time}),
+          std::min({times.end, scope.back().end, shifted(segment.stored.last_time, 1)})};
 }
 
 double Join::expected_events(size_t role, Interval times, double entries) const {
