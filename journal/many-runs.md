@@ -15,8 +15,8 @@ The last two showed only once the others were mended. `./dev bench many-runs`, f
 
 | Median ms; all nodes' CPU | 2,000 runs | 100,000, with the first four fixes | With all |
 |---|---|---|---|
-| A count of one run | 3.7; 2.2 | 11.9; 13.4 | @S@ |
-| A reprocessing of one | 105; 65 | 82; 92 | @R@ |
+| A count of one run | 3.7; 2.2 | 11.9; 13.4 | 7.9; 6.2 |
+| A reprocessing of one | 105; 65 | 82; 92 | 83; 62 |
 
 **What remains.** Row numbers are absolute. So a reprocessing that changes a run's number of rows, or a run that is loaded before others, still copies all later runs: about 20 MB and some tens of ms at 100,000, by arithmetic.
 A node keeps 128 MB of those. Numbers that count from each chunk would end that, but every reader of a timeline takes them as they are. After an expiry or a deletion, and for tags of friends, some calls still read all changes.

@@ -41,6 +41,8 @@ Two runs of each, in turn. CPU in ms, and switches in brackets.
 | At rest, for each of the twelve nodes and each second: `corrowd` | 22, 21 | 18, 15 | 18, 14 |
 | The same: etcd | 35, 34 | 35, 28 | 25, 22 |
 
+A later run of `./dev bench appends`, on nine cores at a load average of 400, was worse: 51 and 44 ms, or 28 and 19 pipelined.
+
 The roll call alone was 140 of etcd's switches, and 35 of `corrowd`'s. A node without a vote rests at 0.5% of a core, from 0.7%. A voter's takes about 2%, and its etcd 3%.
 
 ## Not done

@@ -56,7 +56,9 @@ def test_appends_go_round_two_slow_disks(tmp_path):
         assert len(db.snapshot().search(window=["0 ns", "1 ns"]).table) == 29
 
 
-def test_the_status_names_a_slow_disk_until_it_is_well_again(tmp_path):
+@pytest.mark.parametrize("delay_ms", [150, 1000 * SYNC_SECONDS])
+def test_the_status_names_a_slow_disk_until_it_is_well_again(tmp_path, delay_ms):
+    """With the shorter delay, no one write is late enough to leave the node."""
     with faulty_cluster(tmp_path / "cluster", 5) as machines, machines.cluster.connect() as db:
         live, events = db.through(0).open_run(1), count()
 
@@ -65,7 +67,7 @@ def test_the_status_names_a_slow_disk_until_it_is_well_again(tmp_path):
             live.append({"event": [event], "time": [event]}, until=event + 1, set=IN_NS)
             return re.search(r"^ +3 +slow +write ", report(db.status()), re.MULTILINE)
 
-        machines[3].control("sync_delay_ms", 1000 * SYNC_SECONDS)
+        machines[3].control("sync_delay_ms", delay_ms)
         eventually(is_named)
         machines[3].control("sync_delay_ms", 0)
         eventually(lambda: not is_named())

@@ -1,8 +1,11 @@
 """The live run, through the Python client."""
 
+from types import SimpleNamespace
+
 import corrow
 import numpy as np
 import pytest
+from corrow import live_run
 
 from tests.ingest.events import EPOCH, SECOND, assert_holds, make_run, shuffled, time_at
 from tests.waiting import eventually
@@ -163,3 +166,21 @@ def test_a_resumed_writer_that_says_it_missed_nothing_leaves_no_gap(db):
     run.append(one_second(1), since=run.watermark, until=EPOCH + 2 * SECOND)
     db.open_run(1).append(one_second(60), since=EPOCH + 2 * SECOND, until=EPOCH + 61 * SECOND)
     assert recorded_seconds(db) == [[0, 61]]
+
+
+def test_a_writer_moves_on_once_four_batches_in_a_row_are_far_slower_than_usual(monkeypatch):
+    clock = SimpleNamespace(now=0.0)
+    monkeypatch.setattr(live_run, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    pace = live_run._Pace()
+
+    def moves_after(*seconds):
+        moves = []
+        for each in seconds:
+            clock.now += 1 + each
+            moves.append(pace.calls_for_a_move(clock.now - each))
+        return moves
+
+    assert not any(moves_after(*[0.01] * 20, 1, 1, 1, 0.01, 1))
+    assert moves_after(1, 1, 1, 1) == [False, False, True, False]
+    moves_after(*[1] * 100)
+    assert not any(moves_after(*[1] * 20))  # All nodes are that slow.
