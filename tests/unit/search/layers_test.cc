@@ -1,5 +1,5 @@
-// Every output of a drawn search on hostile events is the same on skims as on all rows of other segments, in an
-// older format.
+// Every output of a drawn search on hostile events is the same on skims as on all rows of other segments, in
+// an older format.
 
 #include <gmock/gmock.h>
 #include <hwy/highway.h>
@@ -38,10 +38,7 @@ class Trial {
                                      : 1 + dice_.below(conditions.largest_segment);
             },
             watermark_, conditions.cache_bytes,
-            [&] {
-              return conditions.has_old_segments ? dice_.pick<Level>({kLevel7, kLevel8})
-                                                 : kLevel8;
-            }) {}
+            [&] { return conditions.has_old_segments ? dice_.pick<Level>({kLevel7, kLevel8}) : kLevel8; }) {}
 
   // Returns its number of pairs, or nullopt if it is refused. Safe to call from many threads.
   std::optional<int64_t> check(uint64_t number, const std::function<void()>& give_way = {}) {

@@ -132,7 +132,8 @@ TEST(Scans, PassOverDeadTimeToTheNanosecond) {
     if (row % kMuonEvery == 0) events[row].energy = 500;
   }
   TestSnapshot snapshot(runs_of(events), [] { return kEvents; });
-  const Json search = {{"vetoes", {{{"events", "energy > 100"}, {"window", {"-4000999999 ns", "-10000001 ns"}}}}}};
+  const Json search = {
+      {"vetoes", {{{"events", "energy > 100"}, {"window", {"-4000999999 ns", "-10000001 ns"}}}}}};
   EXPECT_EQ(snapshot.search({{"search", search}, {"output", "count"}}).report["count"],
             kEvents / kMuonEvery * (kMuonEvery - 3990));
   EXPECT_LT(snapshot.counters["exact_rows_searched"], kEvents / 2);
