@@ -16,8 +16,9 @@ This entry has the decision, and the first two stages. [experiments/coarse-pass]
 A probe of 480 lines on exact columns about matched both engines, and had no cliff. So the coarse pass was deleted first, and each
 stage of what was left was rewritten in place. The drawn searches that had proved the coarse pass now compare skims with all rows (`layers_test.cc`).
 
-**What is lost:** a search that no skim serves now reads 18 to 50 bytes an entry from the page cache, where it read a few resident codes.
-On the balloon detector, low thresholds and single events were 1.3 to 4 times dearer than in 0.8.0 (one run, under `perf`, before bursts had their own lists).
+**What is lost:** a search that no skim serves now reads 20 to 45 bytes an entry from the page cache, where it read a few resident codes.
+On the balloon detector, in one run, standard searches cost two thirds of what they did in 0.8.0. But Bi-Po-212 cost 2.2 times as much, and single events 2.9 times.
+The dearest search cost 6 loops, where it had cost 72.
 Codes that only exclude could come back as one more source. They were not built.
 
 ## How the figures were taken
@@ -49,7 +50,7 @@ they are many, and a list once gathering is cheaper.
 | What depends only on constants and `run` is worked out once for a block | | The same |
 | `~a & b` stays in 64 bits | A mask hides the rest | 14 to 7 ns |
 | `exp`, `log`, powers and angles by vectors | See below | 6 to 18 times, by the table below |
-| `%` of floats by one fused product | The rest is exact, once the quotient is right | 9 to 3 ns alone. In a node it stayed at 43 ns: NaN still took the slow way, and no longer does |
+| `%` of floats by one fused product | The rest is exact, once the quotient is right | 9 to 3 ns alone. In a node it stayed at 43 ns: NaN still took the slow way. Without that it is 25 |
 
 On values in the processor's cache, two limits take 0.2 ns, `r` 0.7 and a ratio 1.0. All of evaluation is now 6% of a standard search. The interval arithmetic that is left proves which skim serves, one case at a time, so its vector form went.
 
@@ -72,10 +73,10 @@ numbers are now settled in the vector, and a repeated argument takes the last re
 
 | With `skims=False` | 0.8.0 | Now | Target |
 |---|---|---|---|
-| Seven standard searches, ns an entry | 110 to 150 | 10 to 25, for 18 to 50 bytes | 10 |
+| Seven standard searches, ns an entry | 110 to 150 | 11 to 29, for 20 to 45 bytes | 10 |
 | A ratio of two columns | 30 | 5 to 6 | 3 |
 | One limit | | 2.3 to 3 | |
-| 1,000 events by number: a count; one column; all 20, in ms | 80 or more | 6; 10; 40 | 10 |
+| 1,000 events by number: a count; one column; all 20, in ms | 80 or more | 6; 11; 45 | 10 |
 
 Copying from the page cache and checking it are half of the floor, which comes to about half a nanosecond a byte. A cut that leaves
 one row in 300 still touches nearly every tile of its other columns. To read less, those would have to be tested after the join in time. That is not built.
