@@ -1,0 +1,48 @@
+# Fault tests that changed for 0.9.0
+
+A fault test may not be loosened. So a second reader, who wrote none of the code, read each change since `ee9cf272` to the tests of faults, the catalog, nodes and the simulation, and to the unit tests of the cluster's parts. The verdicts come from reading, not from runs. No seed changed. New tests are left out.
+
+## Looser
+
+| Test | What changed |
+|---|---|
+| `DoorTest.ABurstIsBounded...`, `TheBusiestNodesRoom...` | Deleted with the bound, which let in 100 of 1,000 users who came at once. Now the age of the oldest wait ends a burst, and `AWaitThatNoNodeSees...` tests that |
+| `DoorTest.AGatewayThatHasNeverSearched...` | Deleted with `LongestQueue`. No successor |
+| `DoorTest.DearSearchesAreRefused...` | The queue that must refuse has 10 s of work, not 1 s. It no longer checks that a shorter queue lets in again |
+| `Homes.NoNodeHasMuchMore...`, now in `Deal` | On 900 nodes the limit is 1.09, not 1.06. On 12 and 240 it is the same |
+| `Homes.ManyBursts...`, `NewNodesThatHoldLittle...` | Deleted with the prices. No successor |
+| `Repair.ARebuildPaysForWhatItReads...` | Its two successors test giving way to searches. No test holds a rebuild to `repair_bytes_per_second` |
+| `test_records_that_were_recoded...`, with late disks | It hid all holders of stripes but one. Now it hides the 3 to 5 nodes that put most stripes out of reach, and no segment. The assertions are the same |
+| `Conversion.GivesLongSegmentsTheirSkims` | Deleted. No test checks that a converted segment has skims |
+| The planted bugs of the search | 8 replace 15. None reads past the watermark, misjudges a window's end, misses the segment before, or builds a skim wrongly |
+
+## As strict
+
+| Test | What changed |
+|---|---|
+| The other `DoorTest`s | They give the door its nodes' waits and its time. A node that has drained is believed full for up to 1 s, not 0.5 s, and the cheapest searches are tried at 200, not 100: both follow the new design. `OwnLag` is now tested without the door |
+| `Attention.WhereAllDisksAreSlow...` | Its times halved with `kWorthAMove`, and their ratios stand |
+| `Tolls`, `LongestQueue`, and `ScatterTest`'s tests of tolls and homes | Deleted with their code. `DealTest` and `ProbationTest` ask for more |
+| `SlowDisksTest.NorDoLaterSearchesStartThere` | A call is really slow now. It checks that the node is not on probation, not where the next search goes |
+| `Homes.AFewSegmentsMoreOrLess...`, `AFewHeavyBursts...` | A home is a hash of its own segment, so no other moves it. A burst is now cut up for its holders alone |
+| `Size` | The limits on what nodes hold stand. Those on homes went, since a slot makes no home |
+| `WarmingTest`, `SliceCall`, `WideWindows`, `Spread`, the other `Conversion` tests | They follow the new interfaces, and four depths in place of five |
+| `test_relays.py` | It finds the voters and no longer assumes them. Same faults and times |
+| `test_later_files_stay_whole...` | It stops the cluster before it lists the files |
+| `test_an_upgrade_goes_forth_and_back...` | It waits for "Old format" to go, since this upgrade converts data. So it now requires that conversion ends |
+| `skim_faults.py` | It flips a byte in a segment's last quarter, where the skims now lie. As before, nothing checks that it hits one |
+| `shim.cc` | The new reads from the kernel's cache can't pass a faulty disk |
+| `old_segments.cc`, `test_harsh.py`, `test_schedules.py`, the checker, four other planted bugs | New names and places |
+
+`test_loads_go_round_two_slow_disks` and `test_a_seat_goes_back...` are stricter: they were expected to fail, and now must pass.
+
+## Appends that are committed together
+
+The reader found no way to lose, double or reorder an acknowledged batch:
+
+- A follower joins only if it is stored, has the same writer and run, and starts at the group's watermark. Its event numbers are checked against the run and the group.
+- Its objects pass the same check for a sealed volume, in the same transaction. After a seal the first batch goes alone.
+- It is acknowledged only after the commit has returned. After any other outcome it is judged in its own turn, perhaps as a resend.
+- A batch that skips the sync may be stored on an old view, but the catalog decides its commit.
+
+No unit test seals a follower's volume, or loses the reply to a group's commit.
