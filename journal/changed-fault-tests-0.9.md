@@ -15,6 +15,7 @@ A fault test may not be loosened. So a second reader, who wrote none of the code
 | `test_records_that_were_recoded...`, with late disks | It hid all holders of stripes but one. Now it hides the 3 to 5 nodes that put most stripes out of reach, and no segment. The assertions are the same |
 | `Conversion.GivesLongSegmentsTheirSkims` | Deleted. No test checks that a converted segment has skims |
 | The planted bugs of the search | 8 replace 15. None reads past the watermark, misjudges a window's end, misses the segment before, or builds a skim wrongly |
+| `tests/search/test_forms.py`, which is no fault test | A cut may leave a quarter of all rows, where it could leave 1.1 to 3 times those that pass. Cuts on position alone are no longer tried, and `where` limits an energy to 10% of the rows, not a position to 6%. That is the price of having no sketches. The checks of answers stand |
 
 ## As strict
 
@@ -32,7 +33,8 @@ A fault test may not be loosened. So a second reader, who wrote none of the code
 | `test_an_upgrade_goes_forth_and_back...` | It waits for "Old format" to go, since this upgrade converts data. So it now requires that conversion ends |
 | `skim_faults.py` | It flips a byte in a segment's last quarter, where the skims now lie. As before, nothing checks that it hits one |
 | `shim.cc` | The new reads from the kernel's cache can't pass a faulty disk |
-| `old_segments.cc`, `test_harsh.py`, `test_schedules.py`, the checker, four other planted bugs | New names and places |
+| `test_schedules.py`, `tests/search/test_skims.py` | What no skim serves now tests all rows, so "exact" stands for "sketch", and is no longer forbidden. The same answers are checked. The search with long looks may test no row outside skims, where it could test a fifth |
+| `old_segments.cc`, `test_harsh.py`, the checker, four other planted bugs | New names and places |
 
 `test_loads_go_round_two_slow_disks` and `test_a_seat_goes_back...` are stricter: they were expected to fail, and now must pass.
 
