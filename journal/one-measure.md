@@ -48,10 +48,10 @@ The p99 in seconds, and the refusals, on twelve nodes:
 | Two have a quarter | 0.23 | 0.55 | 0.27 |
 | Two flap | 5.6; 103 | 0.34 | 0.55 |
 | Two are paused | 1.3; 1 | 0.35 | 0.66 |
-| Two are killed | 0.20 | 0.22 | |
-| They restart in turn | 0.55 | 0.43 | |
+| Two are killed | 0.20 | 0.22 | 0.15 |
+| They restart in turn | 0.55 | 0.43 | 0.56 |
 
-The first column's healthy row was spoilt by a wrong pinning, so it has that of the mildest faults. Each of twelve nodes has only a quarter of a core here on average, so a quarter or a half is hardly a fault.
+The last two of the last column are from a run whose healthy p99 was 0.25. The first column's healthy row was spoilt by a wrong pinning, so it has that of the mildest faults. Each of twelve nodes has only a quarter of a core here on average, so a quarter or a half is hardly a fault.
 The 1.0 s came in a bunch of arrivals, in which load rightly delays any judgement. The gains of probation and of admission are not known apart.
 
 On forty nodes **the target is missed.** With healthy p99s of 0.22 to 0.51 s, one slow node gave 1.1 s and two paused ones 2.3 s. Heads were passed over in bunches, and the handshakes with their leaves made more heads late.
@@ -71,6 +71,11 @@ Three times the best rate, on twelve nodes. Each row adds to the one before.
 
 At rest the two p99s were 0.02 and 0.07 s, so **the target of twice those is missed.** Where nodes share cores, the kernel shares them by node, and no lane inside one can help that.
 With five nodes on a core each, picks had 0.15 and 0.014 s at three and ten times the rate, standard searches 0.36 and 1.6 s, and 94% was answered.
+
+At ten times the rate on twelve nodes they had 0.12 and 1.9 s, for 1.4 and 1.7 before, and 94% was answered in all.
+
+Beside one user's 32 endless scans they had 1.0 and 2.1 s, **as before.** The late ones came in the first two seconds, probably since each scan of an unknown shape has its first 60 ms in the short lane.
+In a live burst they had 0.11 and 0.16 s. The busiest node then had 26% of the work, and 13 and 21% in earlier runs. There is no figure from before for this traffic.
 
 - **Yielding in proportion to work was a wrong guess.** It must exceed the queue's length, or old dear calls still come first.
 - **Admission by the best holder is false unless the work goes there.** Two voters had queues of 3 s while the door saw room at their spares. Their calls were not late enough beside the rest, hence probation by pace.
