@@ -80,4 +80,4 @@ Its first form missed two real ones, NaN in a distance and the run's number.
 | Pairs that follow a muon | They are most of `modules`' skims, and every search vetoes them | Leave them out, where a veto provably covers them |
 | Cut flows | They count pairs at any distance, so they use lists | |
 | A flag with a second column that says whether it was tried | It is not rare in its own column | |
-| A skim that is damaged in all three copies | The search fails. 0.8.0 fell back on the sketch | `skims=False` still answers |
+| A skim that is damaged in all three copies | At first the search failed, though derived data may only save time | The page now runs again on all rows |

@@ -10,6 +10,7 @@
 #include "index/directory.h"
 #include "index/old_formats.h"
 #include "index/segment_cache.h"
+#include "index/skim_lost.h"
 
 namespace corrow {
 namespace {
@@ -133,7 +134,14 @@ class LayerReader::State {
     if (!session_ && index_.address.offset > 0) session_ = cache_.session();
     return session_.get();
   }
-  Buffer read(const PiecePlace& piece) { return cache_.read(index_, piece, session()); }
+  Buffer read(const PiecePlace& piece) {
+    try {
+      return cache_.read(index_, piece, session());
+    } catch (const Error& error) {
+      if (number_ == 0 || error.fault() == Fault::kInternal) throw;
+      throw SkimLost(error);
+    }
+  }
 
   Open& open(size_t column) {
     const auto known = std::ranges::find(open_, column, &Open::column);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "index/skim_lost.h"
 #include "search/outputs/narrowing.h"
 #include "search/outputs/output.h"
 #include "search/outputs/run_tables.h"
@@ -139,8 +140,14 @@ Page Search::run(const Slice& slice, const PageLimits& limits, SegmentCache& cac
   check(slice.end <= state_->plan.timeline->rows(), "a slice lies within its snapshot");
   const Timeline& timeline = *state_->plan.timeline;
   const Timeline::Segment& home = timeline.segments[timeline.segment_of(slice.from.prompt)];
-  Reader reader(state_->plan, cache, home, limits);
-  return state_->output->run(slice, limits, reader);
+  try {
+    Reader reader(state_->plan, cache, home, limits);
+    return state_->output->run(slice, limits, reader);
+  } catch (const SkimLost&) {
+    Reader reader(state_->plan, cache, home, limits);
+    reader.uses_skims = false;
+    return state_->output->run(slice, limits, reader);
+  }
 }
 
 void Search::check_sample(SegmentCache& cache) const {

@@ -59,7 +59,9 @@ std::shared_ptr<LayerReader> Reader::open_layer(const std::shared_ptr<const Segm
 RoleLayers Reader::layers(const Timeline::Segment& segment, size_t role) {
   Open& opened = open(segment);
   if (opened.roles.empty())
-    opened.roles = plan_.layer_chooser->choose(*opened.index, plan_.timeline->runs[segment.run].number);
+    opened.roles = uses_skims
+                       ? plan_.layer_chooser->choose(*opened.index, plan_.timeline->runs[segment.run].number)
+                       : std::vector<RoleLayers>(plan_.roles.size());
   return opened.roles[role];
 }
 

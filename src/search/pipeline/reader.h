@@ -20,6 +20,7 @@ class Reader {
   // For another plan within the same page. They share what has lately been read.
   Reader(const Plan& plan, Reader& outer) : Reader(plan, outer.cache_, outer.home_, outer.limits_) {
     recent_layers_ = outer.recent_layers_;
+    uses_skims = outer.uses_skims;
     common = outer.common ? outer.common : &outer.of_others_;
   }
 
@@ -31,6 +32,7 @@ class Reader {
   void pause_point() const;
   ClassMemo class_memo;        // By the snapshot's rows.
   std::any* common = nullptr;  // What the plans of one page leave for each other, if it has several.
+  bool uses_skims = true;
 
   // The segment that holds `row`.
   const Timeline::Segment& segment_at(uint64_t row) const;

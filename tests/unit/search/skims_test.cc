@@ -422,7 +422,7 @@ TEST(Skims, HoldWhateverANeighbourOrTheWatermarkIs) {
   expect_right();
 }
 
-TEST(Skims, ThatAreDamagedGiveAnErrorAndLeaveAllRows) {
+TEST(Skims, ThatAreDamagedLeaveTheAnswerToAllRows) {
   TestSnapshot snapshot({quiet_events()}, [] { return SIZE_MAX; });
   const Json want = answer(snapshot, kStandard, "count", false);
   const Footer footer = read_footer(snapshot.store(), snapshot.timeline()->segments[0].stored);
@@ -430,8 +430,10 @@ TEST(Skims, ThatAreDamagedGiveAnErrorAndLeaveAllRows) {
     snapshot.store().objects[footer.address.object][skim.columns[kTimeColumn].offset] ^= 1;
   SegmentCache cold(snapshot.store(), 1 << 28, snapshot.counters);
   const Search search = plan_search({{"search", kStandard}, {"output", "count"}}, snapshot.timeline());
-  EXPECT_THROW(search.run(search.slices()[0], {1 << 20, Clock::time_point::max()}, cold), Error);
-  EXPECT_EQ(answer(snapshot, kStandard, "count", false), want);
+  Tally total;
+  add(total, search.run(search.slices()[0], {1 << 20, Clock::time_point::max()}, cold).tally);
+  EXPECT_GT(want["count"], 0);
+  EXPECT_EQ(search.report(total)["count"], want["count"]);
 }
 
 TEST(Skims, AreRightWhileThreadsEvictEachOthers) {
