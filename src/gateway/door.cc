@@ -10,6 +10,8 @@ namespace {
 
 // The searches that one user may have under way.
 constexpr size_t kShare = 16;
+// Through one gateway. They may all come before any wait can show.
+constexpr size_t kMostUnanswered = 100;
 // For a search whose user has others under way. For the rest it is twice that.
 constexpr Duration kLongestWait = 500ms;
 constexpr Duration kLongestPause = 20s;  // Between a client's tries.
@@ -37,6 +39,10 @@ Admission::Ticket Door::let_in(const std::string& user, std::span<const Paces::O
         std::format("the cluster is overloaded: a search would wait {:.1f} s or more", longest / 1.0s));
   }
   std::lock_guard lock(mutex_);
+  if (unanswered_.count() >= kMostUnanswered) {
+    ++refused_;
+    throw Overloaded(std::format("the cluster is overloaded, with {} searches under way", kMostUnanswered));
+  }
   refusals_.erase(user);
   return unanswered_.admit(user);
 }

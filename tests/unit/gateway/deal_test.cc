@@ -51,7 +51,7 @@ Dealt deal_drawn(NodeId nodes, uint32_t segments, const std::function<unsigned(N
 }
 
 TEST(Deal, NoNodeHasMuchMoreThanItsShareAndMostSegmentsStayAtHome) {
-  for (const auto& [nodes, most] : {std::pair<NodeId, double>{12, 1.021}, {240, 1.021}, {900, 1.09}}) {
+  for (const auto& [nodes, most] : {std::pair<NodeId, double>{12, 1.021}, {240, 1.021}, {900, 1.06}}) {
     const Dealt dealt = deal_drawn(nodes, 20'000, [](NodeId) { return 8; });
     EXPECT_LT(dealt.unevenness, most);
     EXPECT_LT(dealt.moved, 0.2);

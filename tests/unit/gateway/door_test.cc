@@ -60,6 +60,14 @@ class DoorTest : public testing::Test {
   std::vector<Forecast::Ticket> calls;
 };
 
+TEST_F(DoorTest, ABurstIsBoundedBeforeAnyOfItReachesTheNodes) {
+  for (int user = 0; user < 1000; ++user) EXPECT_NE(knock(std::to_string(user)), kFullShare);
+  EXPECT_EQ(tickets.size(), 100);
+  EXPECT_EQ(refused, 1000 - 100);
+  tickets.pop_back();
+  EXPECT_EQ(knock("next"), kLetIn);
+}
+
 TEST_F(DoorTest, OtherGatewaysSearchesCountAndUsersWithNoneComeFirst) {
   queue(10, 60ms);
   tickets.push_back(backlog.admit("script"));
@@ -123,9 +131,11 @@ TEST_F(DoorTest, OneUsersFloodShutsNobodyElseOut) {
 
 TEST_F(DoorTest, DearSearchesAreRefusedWhileCheapOnesGetIn) {
   forecast.learn("someone", shape_of_text("event in (1, 2)"), 2ms);
-  queue(500, 20ms, -1h, 0s, shape_of_text("energy ** 1.1 > 2"));
+  queue(5, 200ms, -1h, 0s, shape_of_text("energy ** 1.1 > 2"));
   EXPECT_EQ(knock("first", shape_of_text("energy ** 0.95 > 12")), kOverloaded);
   EXPECT_EQ(knock("second", shape_of_text("event in (10, 20, 30)")), kLetIn);
+  calls.pop_back();
+  EXPECT_EQ(knock("third", shape_of_text("energy ** 0.95 > 12")), kLetIn);
 }
 
 TEST_F(DoorTest, AlsoIfTheyLookAlike) {
