@@ -26,9 +26,10 @@ std::optional<Subject> centre_of_squares(const Plan& plan, Subject visitor, cons
     const Subject own = (one.input.subject == visitor ? other : one).input.subject;
     if (expr::axis_of(one) != axis || expr::axis_of(other) != axis || own != centre.value_or(own) ||
         (one.input.subject == visitor) == (other.input.subject == visitor) ||
-        !is_float(plan.schema()[(*plan.position_columns)[axis++]].type))
+        !is_float(plan.schema()[(*plan.position_columns)[axis]].type))
       return std::nullopt;
     centre = own;
+    ++axis;
   }
   return centre;
 }
