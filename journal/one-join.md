@@ -43,6 +43,23 @@ These were timed before and after the change, so others' work is in them too.
 | Thinning the leading member where its windows overlap | A shower whose vetoes drop every delayed event | 9.2, 1.8 ms |
 | No cells for a look that its first events settle | A near that asks for any event within 6 m and a minute | 264, 66 ms |
 
+## Through a cluster
+
+`bench loops` on 20 million entries, each search asked first. The nodes ran at a load of 180 to 360, where the engine takes up to twice as long as at 60. The loops and 0.8.0 were timed at a lower load.
+**The targets of 10 for the standard search, and of 3 loops at most, are missed.**
+
+| Detector | Kind | Median gain on the loop | Gain on 0.8.0 |
+|---|---|---|---|
+| Balloon | Standard | 3.5 | 1.8 |
+| | Bi-Po 214; 212 | 3.4; 13 | 1.1; 0.5 |
+| | Accidentals; hours; followers | 1.1; 1.0; 1.2 | 3.5; 14; 1.7 |
+| | Singles | 0.4 | 0.35 |
+| Modules | Standard, on gadolinium; on hydrogen | 1.6; 2.2 | 1.5; 0.56 |
+| | Accidentals; Bi-Po; lithium | 2.1; 1.4; 0.9 | 0.33; 0.27; 0.49 |
+| | Singles | 0.5 | 0.38 |
+
+The dearest cost 6.1 and 4.0 loops. Those that lost to 0.8.0 mostly have a role that no skim serves, for which it scanned a sketch in memory. A standard search on modules with `skims=False` took 17 to 30 ns an entry.
+
 ## What failed
 
 - **Thinning the leading member always, by what each veto had dropped so far.** The factors were 0.8 to 1.1 on modules. A look costs about what the search for a partner does, so little is won by doing it first.
