@@ -17,7 +17,7 @@ namespace corrow {
 namespace cluster {
 class Salvage;
 struct Roster;
-}
+}  // namespace cluster
 
 // One node's part in the cluster's storage: it joins, checks its inventory, holds fragments for others,
 // and repairs, scrubs and sweeps. Close `peers` before destroying it.
