@@ -6,14 +6,10 @@ A fault test may not be loosened. So a second reader, who wrote none of the code
 
 | Test | What changed |
 |---|---|
-| `DoorTest.ABurstIsBounded...`, `TheBusiestNodesRoom...` | Deleted with the bound, which let in 100 of 1,000 users who came at once. Now the age of the oldest wait ends a burst, and `AWaitThatNoNodeSees...` tests that |
-| `DoorTest.AGatewayThatHasNeverSearched...` | Deleted with `LongestQueue`. No successor |
-| `DoorTest.DearSearchesAreRefused...` | The queue that must refuse has 10 s of work, not 1 s. It no longer checks that a shorter queue lets in again |
-| `Homes.NoNodeHasMuchMore...`, now in `Deal` | On 900 nodes the limit is 1.09, not 1.06. On 12 and 240 it is the same |
+| `DoorTest.AGatewayThatHasNeverSearched...`, `TheBusiestNodesRoom...` | Deleted, since the door asks no node now. `ALoadThatHasComeSince...` comes nearest, and covers neither whole |
 | `Homes.ManyBursts...`, `NewNodesThatHoldLittle...` | Deleted with the prices. No successor |
 | `Repair.ARebuildPaysForWhatItReads...` | Its two successors test giving way to searches. No test holds a rebuild to `repair_bytes_per_second` |
 | `test_records_that_were_recoded...`, with late disks | It hid all holders of stripes but one. Now it hides the 3 to 5 nodes that put most stripes out of reach, and no segment. The assertions are the same |
-| `Conversion.GivesLongSegmentsTheirSkims` | Deleted. No test checks that a converted segment has skims |
 | The planted bugs of the search | 8 replace 15. None reads past the watermark, misjudges a window's end, misses the segment before, or builds a skim wrongly |
 | `tests/search/test_forms.py`, which is no fault test | A cut may leave a quarter of all rows, where it could leave 1.1 to 3 times those that pass. Cuts on position alone are no longer tried, and `where` limits an energy to 10% of the rows, not a position to 6%. That is the price of having no sketches. The checks of answers stand |
 
@@ -21,6 +17,8 @@ A fault test may not be loosened. So a second reader, who wrote none of the code
 
 | Test | What changed |
 |---|---|
+| `DoorTest.ABurstIsBounded...`, `DearSearchesAreRefused...`, `Deal.NoNodeHasMuchMore...` | The reader found them looser: the first was deleted with its bound of 100 searches, the second had ten times the queue, and the third a limit of 1.09 for 1.06. All three are restored, and so is the bound |
+| `Conversion.GivesLongSegmentsTheirSkims` | `test_converted_segments_have_skims_again` replaces it, on data that 0.7.0 stored |
 | The other `DoorTest`s | They give the door its nodes' waits and its time. A node that has drained is believed full for up to 1 s, not 0.5 s, and the cheapest searches are tried at 200, not 100: both follow the new design. `OwnLag` is now tested without the door |
 | `Attention.WhereAllDisksAreSlow...` | Its times halved with `kWorthAMove`, and their ratios stand |
 | `Tolls`, `LongestQueue`, and `ScatterTest`'s tests of tolls and homes | Deleted with their code. `DealTest` and `ProbationTest` ask for more |
