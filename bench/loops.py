@@ -28,6 +28,7 @@ from bench.harness.answers import require
 
 _NODES = 5
 _COPIES = 3
+_READING_AHEAD = 0.2  # Of a core, for each node. An idle one of 0.8.0 passes the meter's own limit too often.
 
 
 def add_arguments(parser: ArgumentParser) -> None:
@@ -59,7 +60,7 @@ def run(options: Namespace) -> None:
     with _loaded(files, entries, options) as cluster, cluster.connect() as db:
         snapshot = db.snapshot()
         count = partial(snapshot.count, skims=not options.no_skims)
-        meter.measure(cluster, [db.runs], quiet_seconds=2)
+        meter.measure(cluster, [db.runs], quiet_seconds=2, busy=_READING_AHEAD)
         with _profiled(cluster, options.perf):
             for turn in range(options.rounds):
                 seconds, counts = meter.measure(

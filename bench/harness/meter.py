@@ -16,7 +16,10 @@ _LONGEST_WAIT = 120
 
 
 def measure(
-    cluster: LocalCluster, works: Iterable[Callable[[], T]], quiet_seconds: float = 2 * _STEP
+    cluster: LocalCluster,
+    works: Iterable[Callable[[], T]],
+    quiet_seconds: float = 2 * _STEP,
+    busy: float = _BUSY,
 ) -> tuple[list[float], list[T]]:
     """Does them back to back. The last is charged until the nodes have been quiet for `quiet_seconds`."""
     seconds, results = [], []
@@ -30,7 +33,7 @@ def measure(
     while (start := time.monotonic()) - last_busy < quiet_seconds:
         time.sleep(_STEP)
         now = cpu_seconds(cluster)
-        if now - before > _BUSY * len(cluster.nodes) * (time.monotonic() - start):
+        if now - before > busy * len(cluster.nodes) * (time.monotonic() - start):
             seconds[-1] += now - before
             last_busy = time.monotonic()
         before = now
