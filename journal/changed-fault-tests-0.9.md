@@ -46,3 +46,9 @@ The reader found no way to lose, double or reorder an acknowledged batch:
 - A batch that skips the sync may be stored on an old view, but the catalog decides its commit.
 
 No unit test seals a follower's volume, or loses the reply to a group's commit.
+
+## After that reading
+
+`test_a_crowd_that_waits_for_the_catalog_leaves_it_room_to_start` kept nodes 6 to 8 away, as three of the nine voters. In one run the last seat had gone to node 9, so only two were away, and the catalog rightly started.
+The test now keeps the last three real voters away. Its limits are the same, and no second reader has seen the change.
+The likely cause is in the seats' new order by cores: a node that has not yet said how many it has counts as having plenty, and so comes before one that has said 1. `test_relays.py` failed in the same way.

@@ -35,9 +35,10 @@ def test_a_crowd_that_waits_for_the_catalog_leaves_it_room_to_start(make_cluster
     probes.commit(cluster, "before")
     time.sleep(5)
     at_rest = cores_used(cluster)
+    voters = probes.wait_for(cluster, lambda now: len(now["voters"]) == VOTERS)["voters"]
 
     probes.kill(cluster)
-    probes.start(cluster, [node for node in range(NODES) if node not in range(VOTERS - 3, VOTERS)])
+    probes.start(cluster, [node for node in range(NODES) if node not in voters[-3:]])
     probes.wait_for_obstacle(cluster, "do not answer")
     eventually(lambda: cores_used(cluster) < (1 - LEFT_FOR_THE_START) * at_rest, seconds=40)
 
