@@ -36,6 +36,9 @@ bool LeadTimer::finds_slow(NodeId self, NodeId leader, std::vector<NodeId> voter
   int late = 0;
   for (int early = 0; late < kLateAnswers && early < (late > 0 ? kLateAnswers : 1);) {
     const Duration took = time_answer(leader);
+    // One that is cut off is left to an election. A request for its lead would land on its return, and cost
+    // the writes that are under way.
+    if (took >= client_.election_timeout()) return false;
     // Another voter is as far away, so a slow link or core of this node's own shows in both.
     const bool is_late =
         took > harmless && took > kTimesSlower * time_answer(voters[comparisons_++ % voters.size()]);
