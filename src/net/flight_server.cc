@@ -121,7 +121,8 @@ void send(FlightCall& call, const Session& session, Download& download,
                                                 .use_threads = arrow::GetCpuThreadPoolCapacity() > 1};
       arrow::ipc::IpcPayload payload;
       expect_ok(arrow::ipc::GetRecordBatchPayload(*batch, options, &payload));
-      if (!call.write(payload, note.is_null() ? "" : to_text(note), note.contains("done"))) return;
+      const bool is_last = note.is_object() && note.value("done", false);
+      if (!call.write(payload, note.is_null() ? "" : to_text(note), is_last) || is_last) return;
     }
     message = next.get();
   }

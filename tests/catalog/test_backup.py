@@ -57,6 +57,14 @@ def test_a_lost_catalog_is_never_founded_again_but_can_be_restored(make_cluster,
         assert set(db.load(events(2)).runs) == {1, 2}
 
 
+def test_a_backup_that_waits_for_a_silent_voter_ends_no_node(make_cluster, tmp_path):
+    """Its check then outlasts a sign of life, so more batches follow the last of its bytes."""
+    cluster = make_cluster(5)
+    cluster.nodes[4].pause()
+    probes.command(cluster, "backup", tmp_path / "catalog.db")
+    assert all(node.running for node in cluster.nodes)
+
+
 def test_a_surviving_members_database_serves_as_a_backup(make_cluster, tmp_path):
     cluster = make_cluster(5)
     database = cluster.nodes[4].data / "etcd/data/member/snap/db"
