@@ -46,6 +46,8 @@ dependencies:
   - hist=2.9.1
   - h5py
   - hdf5plugin
+  - fsspec
+  - aiohttp
   - pytables  # Writes test files, and is the benchmark's peer.
   - pandas
   - matplotlib-base
