@@ -1,7 +1,6 @@
 """The times and addresses that a fetch needs, from the index."""
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import suppress
 
 import numpy as np
 import pyarrow as pa
@@ -13,7 +12,6 @@ from corrow.errors import InputError
 from corrow.fetch import ADDRESS, same_records
 from corrow.members import Members, Reach
 from corrow.query import Query
-from corrow.same_values import same_values
 from corrow.saved import no_rows
 from corrow.wire import Json
 
@@ -77,25 +75,6 @@ class Lookup:
             self._refuse_others(each, members.take(found, places[: len(each)]))
             places = places[len(each) :]
         return found
-
-    def has_other_values(self, events: pa.Table) -> bool:
-        """Whether a row gives one of the snapshot's events a value that it does not have here."""
-        numbers = events.select(["run", "event"]).cast(event_numbers.SCHEMA)
-        for scope in _picks(members.distinct(numbers)):
-            query = Query(self._connect(), self._snapshot_id, scope)
-            stored = pa.Table.from_batches(list(query.batches(limited=False, hints=False)), query.schema)
-            stored = stored.rename_columns([name.removeprefix("prompt_") for name in stored.column_names])
-            places, firsts = members.places(pa.concat_tables([stored.select(["run", "event"]), numbers]))
-            rows = firsts[places[len(stored) :]]
-            given, stored = events.filter(rows < len(stored)), members.take(stored, rows[rows < len(stored)])
-            for name in {*given.column_names} & {*stored.column_names} - {"run", "event", "time"}:
-                is_given = given[name].is_valid()
-                own, saved = given[name].filter(is_given), stored[name].filter(is_given)
-                with suppress(pa.ArrowException):  # A file may have widened them.
-                    own = own.cast(saved.type)
-                if own.type == saved.type and not same_values(self._connect(), own, saved).all():
-                    return True
-        return False
 
     def with_two_records(self, wanted: Members) -> Json | None:
         """An event to which the rows, with those of earlier parts, give different records."""

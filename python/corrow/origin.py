@@ -28,7 +28,7 @@ class Origin:
     steps: list[str] | None = None  # What chose these rows from the search's, such as "part 3/200".
     # Of a saved part: its number of `rows`, and the `[run, event, time]` of some `members` of earlier parts.
     earlier: Json | None = None
-    # Of rows that name their events by number alone: see `corrow.seal`.
+    # A checksum of the rows' runs and events: see `corrow.seal`.
     numbers: str | None = None
 
     @property

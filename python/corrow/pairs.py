@@ -58,7 +58,7 @@ class Pairs:
         self._saved_earlier = origin.earlier["members"] if origin.earlier and whole else None
         self._earlier_rows: list[pa.Table] = []
         origin = replace(origin, earlier=None)
-        if origin.numbers is None and seal.is_bare(origin, table.column_names):
+        if origin.numbers is None and seal.has_numbers(origin, table.column_names):
             # Only rows from the cluster come with a report.
             origin = seal.sealed(origin, table) if report else replace(origin, numbers=seal.BROKEN)
         self.table = table.replace_schema_metadata({ORIGIN_KEY: origin.to_json()})
@@ -104,6 +104,10 @@ class Pairs:
         if db.dataset != self.origin.dataset:
             raise InputError(f"the result is from the dataset {self.origin.dataset!r}, not {db.dataset!r}")
         return db
+
+    @cached_property
+    def _is_intact(self) -> bool:
+        return seal.is_intact(self.origin, self.table)
 
     def filter(self, mask: Any) -> Self:
         """The rows for which `mask` is true: a column of bools, or an Arrow expression. None may be null."""
@@ -188,7 +192,7 @@ class Pairs:
         origin = replace(self.origin, steps=steps)
         if origin.numbers:
             empty = replace(origin, numbers=seal.BROKEN)
-            origin = seal.sealed(empty, rows) if seal.is_intact(origin, self.table) else empty
+            origin = seal.sealed(empty, rows) if self._is_intact else empty
         chosen = type(self)(rows, origin, self.report, self._connect)
         chosen._saved_earlier, chosen.final_until = earlier, self.final_until
         return chosen
@@ -247,7 +251,7 @@ class Pairs:
             parts.append(part)
         if any(part.num_columns > 2 for part in parts):
             return self._lookup().confirmed(parts)
-        if not seal.is_intact(self.origin, self.table):
+        if not self._is_intact:
             raise InputError(
                 "these rows have neither times nor addresses, and are not known to be just those that one "
                 "search saved. If they were joined from the results of several snapshots, fetch each by "

@@ -1,6 +1,5 @@
 """Whether a table's numbers mean the same events in a snapshot. For `events=`, `why` and `fetch`."""
 
-from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -11,7 +10,7 @@ from numpy.typing import NDArray
 from corrow import members, saved, seal
 from corrow.connection import Connection
 from corrow.errors import InputError
-from corrow.lookup import Lookup
+from corrow.lookup import EVENTS, Lookup
 from corrow.origin import Origin
 from corrow.wire import Json
 
@@ -55,13 +54,13 @@ def require_same_events(
     doubted = [
         run["run"] for run in answer["renumbered"] if run["times_mislead"] or events["time"].null_count
     ]
-    if origin and own_id and doubted and _is_joined(db, origin, source, doubted):
+    lookup = Lookup(lambda: db, snapshot_id)
+    if origin and own_id and doubted and not _is_of_one_snapshot(lookup, origin, source, doubted):
         raise refusal(
             f"run {doubted[0]} may have been renumbered, and the table is not as snapshot {own_id} gave it. "
             "If it was joined from several results, give each by itself. To choose rows, use Result.filter."
         )
 
-    lookup = Lookup(lambda: db, snapshot_id)
     stored = lookup.stored(events)
     left = _without_own_times(events, stored)
     unnamed = events.filter(_in(events["run"], answer["foreign"]))
@@ -113,21 +112,29 @@ def _numberings(db: Connection, snapshot_id: str, other_id: str | None, runs: li
         ) from error
 
 
-def _is_joined(db: Connection, origin: Origin, source: Any, runs: list[int]) -> bool:
-    """Whether rows of these runs show that they are not from the snapshot that the table names."""
+def _is_of_one_snapshot(lookup: Lookup, origin: Origin, source: Any, runs: list[int]) -> bool:
+    """Whether its rows are just those of one search, or those of these runs have their events' records."""
     rows = source if isinstance(source, pa.Table) else saved.read_table(source)
-    if seal.is_bare(origin, rows.column_names):
-        return origin.numbers is not None and not seal.is_intact(origin, rows)
-    for member in origin.members:
-        names = [name for name in rows.column_names if name.startswith(f"{member}_")]
-        given = rows.select(names).rename_columns([name.removeprefix(f"{member}_") for name in names])
-        if {"run", "event"} <= {*given.column_names}:
-            with suppress(InputError):  # It has expired.
-                if Lookup(lambda: db, origin.snapshot).has_other_values(
-                    given.filter(_in(given["run"], runs))
-                ):
-                    return True
-    return False
+    if seal.is_intact(origin, rows):
+        return True
+    parts = []
+    for member in origin.named:
+        fields = {f"{member}_{name}": EVENTS.field(name) for name in ("run", "event", "address")}
+        if f"{member}_event" not in rows.column_names:
+            continue
+        if not {(name, field.type) for name, field in fields.items()} <= {
+            (field.name, field.type) for field in rows.schema
+        }:
+            return False
+        given = rows.select(list(fields)).rename_columns([field.name for field in fields.values()])
+        parts.append(given.filter(_in(given["run"], runs)))
+    if not parts or any(part["address"].null_count for part in parts):
+        return False
+    try:
+        lookup.confirmed(parts)
+    except InputError:
+        return False
+    return True
 
 
 def _not_of(db: Connection, snapshot_id: str, events: pa.Table, renumbered: list[int]) -> pa.Table:

@@ -1,7 +1,7 @@
-"""A checksum that ties a result's rows to its snapshot, where they have neither times nor addresses.
+"""A checksum that ties a result's rows to its snapshot.
 
-Other programs keep the first table's origin when they join several, and numbers alone can't show that a row
-is another snapshot's. The checksum is a sum over the rows, so their order and batches make no difference.
+Other programs keep the first table's origin when they join several, and numbers and times can't show that a
+row is another snapshot's. The checksum is a sum, so the rows' order and batches make no difference.
 """
 
 from dataclasses import replace
@@ -15,28 +15,29 @@ BROKEN = ""  # As `Origin.numbers`: rows from a file that had none, or from rows
 
 def is_bare(origin: Origin, names: list[str]) -> bool:
     """Whether these columns give each event's run and number, and nothing to check them by."""
-    return _has_numbers(origin, names) and not any(
+    return has_numbers(origin, names) and not any(
         f"{member}_{field}" in names for member in origin.members for field in ("time", "address")
     )
 
 
 def sealed(origin: Origin, rows: pa.Table | pa.RecordBatch) -> Origin:
-    """With bare `rows` added to its checksum."""
+    """With `rows` added to its checksum."""
     import numpy as np
 
-    keys = np.zeros(len(rows), np.uint64)
+    keys, upper = np.zeros((2, len(rows)), np.uint64)
     for name in origin.columns_for("a fetch", ["run", "event"], rows.column_names):
         for each in np.asarray(rows[name]).astype(np.uint64), np.uint64(1):
-            keys = (keys + each) * np.uint64(0x9E3779B97F4A7C15)
-            keys ^= keys >> np.uint64(32)
+            keys += each
+            keys *= np.uint64(0x9E3779B97F4A7C15)
+            keys ^= np.right_shift(keys, np.uint64(32), out=upper)
     return replace(origin, numbers=f"{(int(origin.numbers or '0', 16) + int(keys.sum())) % 2**64:016x}")
 
 
 def is_intact(origin: Origin, rows: pa.Table) -> bool:
-    if not origin.numbers or not _has_numbers(origin, rows.column_names):
+    if not origin.numbers or not has_numbers(origin, rows.column_names):
         return False
     return origin.numbers == sealed(replace(origin, numbers=None), rows).numbers
 
 
-def _has_numbers(origin: Origin, names: list[str]) -> bool:
+def has_numbers(origin: Origin, names: list[str]) -> bool:
     return all(f"{member}_{field}" in names for member in origin.named for field in ("run", "event"))

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
 
-from corrow import friends, histograms, picks, published, summaries, sweeps
+from corrow import display, friends, histograms, picks, published, summaries, sweeps
 from corrow.atomic import PathLike
 from corrow.changes import revision_of
 from corrow.columns import described
@@ -128,6 +128,12 @@ class Snapshot:
     def search(self, /, **search: Any) -> Result:
         """Every pair that qualifies. More than `max_rows` (100 million) is an error."""
         return self._result(self._query(search), hints=True)
+
+    def as_text(self, search: Json) -> str:
+        """What its result prints as. A result itself needs NumPy, which a command starts quicker without."""
+        query = self._query(search)
+        rows = pa.Table.from_batches(list(query.batches(limited=True, hints=True)), query.schema)
+        return display.result_text(rows, self._origin(query))
 
     def search_within(self, spans: list[Span], search: Json) -> Result:
         """Those whose prompt also lies in these times, which may hold no event."""

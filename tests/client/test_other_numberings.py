@@ -6,7 +6,7 @@ import pyarrow.parquet as pq
 import pytest
 from corrow import InputError
 
-from tests.formats.make_numberings import ALL, APART, PAIRED, version
+from tests.formats.make_numberings import ALL, APART, PAIRED, expire, version
 
 NUMBERS = ["prompt_run", "prompt_event"]
 SLIPPED = version(APART, ALL[1:], raw=40)
@@ -62,3 +62,24 @@ def test_a_joined_table_does_not_pass_for_its_first_part(db, tmp_path, columns):
     for table in new, new.table.take([1, 0]), *files:
         assert ids(traded.search(events=table)) == [7, 9]
     assert ids(traded.search(events=new.part(1, 2))) == [9]
+
+
+@pytest.mark.parametrize("has_expired", [False, True])
+def test_a_joined_table_does_not_pass_though_no_value_can_show_it(db, has_expired):
+    """Twins are equal in these columns, and an expired snapshot has no values to compare."""
+    columns = [*NUMBERS, "prompt_time", *["prompt_energy"] * has_expired]
+    old = db.load(version(PAIRED)).search(prompt="energy == 24", columns=columns)
+    traded = db.reprocess(version(PAIRED, ALL ^ 1), trust_numbers=True, key="module")
+    new = traded.search(prompt="energy == 7", columns=columns)
+    if has_expired:
+        traded = db.reprocess(version(PAIRED, ALL ^ 1, fit=1))
+        expire(db)
+    with pytest.raises(InputError, match="joined"):
+        traded.search(events=pa.concat_tables([new.table, old.table]))
+    assert ids(traded.search(events=new.table)) == [7]
+
+
+def test_addresses_show_that_a_filtered_table_is_of_its_snapshot(db):
+    db.load(version(PAIRED, raw=40))
+    traded = db.reprocess(version(PAIRED, ALL ^ 1, raw=40))
+    assert ids(traded.search(events=traded.search(prompt="energy == 7 or energy == 9").table[1:])) == [9]

@@ -685,4 +685,4 @@ def _answer(snapshot: "Snapshot", arguments: dict[str, Any], options: Options) -
         return text_table(
             keys, ([role[key] for key in keys] for role in snapshot.explain(**arguments)["roles"])
         )
-    return repr(snapshot.search(**arguments))
+    return snapshot.as_text(arguments)

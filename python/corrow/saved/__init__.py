@@ -48,7 +48,7 @@ def save_result(path: PathLike, batches: Iterator[pa.RecordBatch], origin: Calla
 def _sealing(
     batches: Iterator[pa.RecordBatch], origin: Callable[[], Origin]
 ) -> tuple[Iterator[pa.RecordBatch], Callable[[], Origin]]:
-    """The same, with a checksum of the bare rows that have come so far, unless the origin has its own."""
+    """The same, with a checksum of the rows that have come so far, unless the origin has its own."""
     so_far = origin()
     if so_far.numbers is not None:
         return batches, origin
@@ -56,7 +56,7 @@ def _sealing(
     def summed() -> Iterator[pa.RecordBatch]:
         nonlocal so_far
         for batch in batches:
-            if seal.is_bare(so_far, batch.column_names):
+            if seal.has_numbers(so_far, batch.column_names):
                 so_far = seal.sealed(so_far, batch)
             yield batch
 
