@@ -6,6 +6,7 @@ from pathlib import Path
 
 from corrow.atomic import PRIVATE, PathLike
 from corrow.errors import InputError
+from corrow.raw_roots import checked_roots
 from corrow.text_files import read_toml, write_toml
 
 
@@ -14,6 +15,7 @@ class Config:
     nodes: list[str]
     token: str = field(repr=False)
     authority: str = field(repr=False)
+    raw_roots: dict[str, str] = field(default_factory=dict, repr=False)
 
     @staticmethod
     def find(path: PathLike | None = None) -> Path:
@@ -29,15 +31,16 @@ class Config:
     def read(path: PathLike | None = None) -> "Config":
         """Reads the file that `find` gives."""
         path = Config.find(path)
-        match read_toml(path):
+        match content := read_toml(path):
             case {"nodes": [_, *_] as nodes, "token": str(token), "authority": str(authority)}:
                 if not (token.isascii() and token.isprintable()):
                     raise InputError(f"{path}: the token is damaged")
-                return Config([str(node) for node in nodes], token, authority)
+                roots = checked_roots(content.get("raw_roots", {}), path.parent)
+                return Config([str(node) for node in nodes], token, authority, roots)
         raise InputError(f"{path} is not a client.toml: it needs the keys nodes, token and authority")
 
     def write(self, path: PathLike) -> None:
-        write_toml(path, asdict(self), PRIVATE)
+        write_toml(path, {key: value for key, value in asdict(self).items() if value != {}}, PRIVATE)
 
 
 def new_token() -> str:

@@ -10,6 +10,7 @@ from corrow import workers
 from corrow.config import Config
 from corrow.errors import InputError, RetryableError
 from corrow.gateways import Gateways, Patience
+from corrow.raw_roots import Roots
 from corrow.wire import Call, Json, encode
 
 # A second node may race the first at these. Not so `add_user`, whose loser could undo a later removal.
@@ -38,6 +39,7 @@ class Connection:
     def __init__(self, config: Config, dataset: str, timeout: float) -> None:
         self.dataset = dataset
         self.gateways = Gateways(config, timeout)
+        self.raw_roots = Roots(config.raw_roots, timeout)
         self._config = config
         self._timeout = timeout
 

@@ -1,6 +1,6 @@
 """A connection to one dataset of a cluster."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import replace
 from functools import partial
 from numbers import Real
@@ -13,6 +13,7 @@ from corrow.config import Config, new_token
 from corrow.connection import Connection, for_log
 from corrow.errors import ConflictError, InputError
 from corrow.named_files import is_url
+from corrow.raw_roots import checked_roots
 from corrow.snapshot import Result, Snapshot
 from corrow.streams import Stream
 from corrow.watch import Watch
@@ -26,20 +27,34 @@ _STATUS_TRIES = 3
 
 
 def connect(
-    config: PathLike | None = None, dataset: str = "main", *, timeout: float = DEFAULT_TIMEOUT
+    config: PathLike | None = None,
+    dataset: str = "main",
+    *,
+    timeout: float = DEFAULT_TIMEOUT,
+    raw_roots: Mapping[str, PathLike] | None = None,
 ) -> "Database":
     """Opens `dataset` on the cluster that `config` describes: a client.toml, by default $CORROW_CONFIG.
 
     Each call then retries by itself until `timeout` seconds pass without progress.
+    `raw_roots` adds to the file's: the folder or URL of each root of raw files that lie in place.
     """
     if not timeout > 0:
         raise InputError(f"timeout must be a positive number of seconds, not {timeout}")
-    return Database(Config.read(config), dataset, timeout, Config.find(config).absolute())
+    read, own = Config.read(config), checked_roots({} if raw_roots is None else raw_roots, Path())
+    db = Database(
+        replace(read, raw_roots=read.raw_roots | own), dataset, timeout, Config.find(config).absolute()
+    )
+    db._own_roots = own
+    return db
 
 
-def _reconnect(config: Path | None, dataset: str, timeout: float) -> "Database":
+def _reconnect(
+    config: Path | None, dataset: str, timeout: float, raw_roots: dict[str, str] | None = None
+) -> "Database":
     """On a machine that lacks the file, $CORROW_CONFIG names the cluster."""
-    return connect(config if config and config.exists() else None, dataset, timeout=timeout)
+    return connect(
+        config if config and config.exists() else None, dataset, timeout=timeout, raw_roots=raw_roots
+    )
 
 
 def read_result(path: PathLike, db: "Database | None" = None) -> Result:
@@ -71,6 +86,7 @@ class Database(Connection):
     def __init__(self, config: Config, dataset: str, timeout: float, path: Path | None = None) -> None:
         super().__init__(config, dataset, timeout)
         self._path = path
+        self._own_roots: dict[str, str] = {}  # Those that client.toml does not give.
         self._all_nodes = config.nodes  # Also those that `through` has left out.
 
     def __repr__(self) -> str:
@@ -78,7 +94,7 @@ class Database(Connection):
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A pickle names client.toml, and holds no token."""
-        return _reconnect, (self._path, self.dataset, self._timeout)
+        return _reconnect, (self._path, self.dataset, self._timeout, self._own_roots)
 
     def __enter__(self) -> Self:
         return self
@@ -96,7 +112,7 @@ class Database(Connection):
         single = Database(
             replace(self._config, nodes=[self._config.nodes[node]]), self.dataset, self._timeout, self._path
         )
-        single._all_nodes = self._all_nodes
+        single._all_nodes, single._own_roots = self._all_nodes, self._own_roots
         return single
 
     def snapshot(self, id_or_tag: "str | Snapshot | None" = None) -> Snapshot:

@@ -13,7 +13,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from corrow import crc, memory, workers
+from corrow import crc, memory, pointers, raw_files, workers
 from corrow.connection import Connection
 from corrow.errors import InputError, RetryableError
 from corrow.gateways import LANES, Pace, Work
@@ -67,6 +67,7 @@ def same_records(db: Connection, these: pa.ChunkedArray, those: pa.ChunkedArray)
     """Row for row. A record that is uploaded again gets another address, so some may have to be read.
 
     Equal lengths and checksums prove nothing: all records that end in their own CRC-32 have the same one.
+    Records in the site's files are the same if their pointers are.
     """
     old, new = as_addresses(these), as_addresses(those)
     one, other = fields_or_zeros(old), fields_or_zeros(new)
@@ -75,7 +76,7 @@ def same_records(db: Connection, these: pa.ChunkedArray, those: pa.ChunkedArray)
     rows = np.flatnonzero(same & (one["place"] != other["place"]) & (one["length"] > 0))
     if len(rows):
         pairs = pa.concat_arrays([old, new]).take(np.stack([rows, rows + len(old)], axis=1).ravel())
-        records = (record for batch in fetch_batches(db, pairs) for record in batch["raw"].to_pylist())
+        records = (record for batch in stored_batches(db, pairs) for record in batch["raw"].to_pylist())
         same[rows] = [first == second for first, second in zip(records, records, strict=True)]
     return same
 
@@ -145,12 +146,43 @@ def spread(addresses: pa.Array, records: pa.Array) -> pa.RecordBatch:
 
 
 def fetch_batches(db: Connection, addresses: pa.Array) -> Generator[pa.RecordBatch, None, None]:
+    done = 0
+    with (
+        Progress("fetching", " records", len(addresses)) as progress,
+        closing(stored_batches(db, addresses)) as stored,
+    ):
+        for records in raw_files.resolved(db.raw_roots, (batch["raw"] for batch in stored)):
+            progress.add(len(records))
+            yield pa.RecordBatch.from_arrays([addresses.slice(done, len(records)), records], schema=SCHEMA)
+            done += len(records)
+
+
+def described(db: Connection, addresses: pa.Array) -> pa.Array:
+    """With the length and checksum of what `fetch_batches` gives for each. They can't be fetched."""
+    sizes = lengths(addresses)
+    rows = np.flatnonzero((sizes > len(pointers.MARK)) & (sizes <= pointers.MOST_BYTES))
+    if not (db.raw_roots.places and len(rows)):
+        return addresses
+    changed = fields_or_zeros(addresses).copy()
+    for batch in stored_batches(db, addresses.take(rows)):
+        marked, columns = pointers.found(batch["raw"]), pointers.unpacked(batch["raw"])
+        own, rows = rows[: len(batch)][marked], rows[len(batch) :]
+        changed["length"][own] = columns["raw_length"].drop_null().to_numpy()
+        changed["checksum"][own] = columns["raw_crc32"].drop_null().to_numpy()
+    return pa.Array.from_buffers(
+        ADDRESS, len(changed), [addresses.is_valid().buffers()[1], pa.py_buffer(changed)]
+    )
+
+
+def stored_batches(db: Connection, addresses: pa.Array) -> Generator[pa.RecordBatch, None, None]:
+    """As the cluster has them: a record that lies in the site's files comes as its pointer."""
     sizes = lengths(addresses)
     size = int(sizes.sum())
     # A record can't be cut, so large ones start with fewer requests.
     at_first = int(np.clip(_CHUNK_BYTES // sizes[:LANES].max(initial=1), 1, LANES))
     memory.expect_download(size)
     request = {"op": "fetch", "dataset": db.dataset, "bulk": size > _CHUNK_BYTES}
+    request |= {"pointers": True, "ignorable": ["pointers"]}
     abandoned, started = Event(), time.monotonic()
     patience = Pace(db.gateways.patience("fetch", _LEAST_PATIENCE_SECONDS), _FIRST_PATIENCE_SECONDS)
     transfer, turns = Transfer(_CHUNKS_AT_ONCE), Turns()
@@ -168,11 +200,8 @@ def fetch_batches(db: Connection, addresses: pa.Array) -> Generator[pa.RecordBat
             yield partial(_fetch_chunk, db, request, chunk, wanted, gateway, patience, share, abandoned)
 
     try:
-        with Progress("fetching", " records", len(addresses)) as progress:
-            for batches in workers.in_order(tasks(), _CHUNKS_AT_ONCE, at_first):
-                for batch in batches:
-                    progress.add(batch.num_rows)
-                    yield batch
+        for batches in workers.in_order(tasks(), _CHUNKS_AT_ONCE, at_first):
+            yield from batches
     finally:
         abandoned.set()
 

@@ -18,7 +18,7 @@ import pyarrow as pa
 from corrow import times, workers
 from corrow.connection import Connection
 from corrow.errors import ConflictError, Error, InputError
-from corrow.loading import accepting
+from corrow.loading import accepting, pointing
 from corrow.snapshot import Snapshot
 from corrow.sources import ReadOptions, Steps, WidenedError, common_schema, fit, open_events
 from corrow.sources.narrow_floats import with_widths
@@ -176,7 +176,7 @@ class LiveRun:
         time_step: Any = None,
         standard_units: bool = False,
     ) -> _Batch:
-        options = ReadOptions.of(steps, standard_units=standard_units)
+        options = ReadOptions.of(steps, standard_units=standard_units, roots=self._db.raw_roots)
         request = {"op": "append", "dataset": self._db.dataset, "future": self._future, **self._names}
         request["clock"] = self._clock_offset + time.monotonic_ns()
         request["until"] = times.instant(until, "until")
@@ -190,7 +190,7 @@ class LiveRun:
         give_warnings(sources, stacklevel=4)
         if not pieces:
             return _Batch(request, _NO_EVENTS, [])
-        request |= {"set": options.steps} | accepting(time_step)
+        request |= {"set": options.steps} | accepting(time_step) | pointing(sources)
         return _Batch(*with_widths(request, common_schema(sources), sources), pieces)
 
     def _share(self, batch: _Batch) -> Share:

@@ -57,7 +57,7 @@ def load_runs(
     **reading: Any,
 ) -> Json:
     """Loads or reprocesses, and returns the cluster's answer."""
-    options = ReadOptions.of(set, **reading)
+    options = ReadOptions.of(set, **reading, roots=db.raw_roots)
     request = {"op": operation, "dataset": db.dataset, "set": options.steps, "dry_run": dry_run}
     request |= {
         "future": consent(future, "future"),
@@ -122,6 +122,11 @@ def add_columns(
 def accepting(time_step: Any) -> Json:
     """The keys of a write whose times may be rounded to steps of so much."""
     return {} if time_step is None else {"time_step": times.duration(time_step, "time_step")}
+
+
+def pointing(sources: list[Source]) -> Json:
+    """The key of a write that has pointers, and only of such a one: nodes of earlier releases refuse it."""
+    return {"pointers": True} if any(source.has_pointers for source in sources) else {}
 
 
 def trim_run(db: Connection, run: int, until: int, said: Json) -> Json:
@@ -195,7 +200,7 @@ def _owning_up(earlier: list[Json]) -> Iterator[None]:
 
 
 def _upload(db: Connection, request: Json, sources: list[Source]) -> Json:
-    request, schema = with_widths(request, common_schema(sources), sources)
+    request, schema = with_widths(request | pointing(sources), common_schema(sources), sources)
     with _hinting(sources[0], request):
         return send(db, request, schema, sources)
 

@@ -147,14 +147,14 @@ def _copy_in(folder: Path, found: Json) -> Copy:
 
 
 def _download(db: Connection, found: Json, folder: Path) -> Copy:
-    from corrow.fetch import as_addresses, fetch_batches, record_bytes
+    from corrow.fetch import as_addresses, record_bytes, stored_batches
 
     copy = _copy_in(folder, found)
     answer = db.read("published", dataset=found["name"], version=found["version"], addresses=True)
     joined = bytes.fromhex(answer["addresses"])
     addresses = [joined[at : at + _ADDRESS_BYTES] for at in range(0, len(joined), _ADDRESS_BYTES)]
     with copy.path.open("wb") as file:
-        for batch in fetch_batches(db, as_addresses(addresses)):
+        for batch in stored_batches(db, as_addresses(addresses)):
             file.write(record_bytes(batch["raw"])[1])
     if copy.kind == "search":
         refuse_local_files(read_search(copy.path), copy.url)

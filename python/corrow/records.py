@@ -2,6 +2,7 @@
 
 import warnings
 from collections.abc import Iterator, Sequence
+from functools import partial
 from typing import Any
 
 import pyarrow as pa
@@ -78,7 +79,7 @@ def save_records(db: Connection, origin: Origin, members: Members, around: objec
         yield no_rows(SCHEMA)
         yield from _labelled(events, records(salvaged))
 
-    save_records_file(path, addresses, batches, lambda: origin)
+    save_records_file(path, addresses, partial(fetch.described, db), batches, lambda: origin)
     if addresses.null_count:
         warnings.warn(f"{addresses.null_count:,} of the events have no raw record", stacklevel=3)
     return int(events.num_rows)

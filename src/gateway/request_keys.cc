@@ -20,7 +20,7 @@ constexpr const char* kIgnorable = "ignorable";
 Keys own_keys(const std::string& operation) {
   static const Keys kOfLoads{"set",       "live",         "dry_run",     "expect_dates",  "survey",
                              "beside",    "drop_columns", "drop_events", "trust_numbers", "dataset_revision",
-                             "time_step", "widened",      "key",         "message"};
+                             "time_step", "widened",      "key",         "message",       "pointers"};
   static const std::map<std::string, Keys> kKeys{
       {"snapshot", {"snapshot", "brief", "after"}},
       {"runs", {"snapshot", "brief", "taken_back", "changed_since"}},
@@ -41,10 +41,11 @@ Keys own_keys(const std::string& operation) {
       {"vouch", {"run", "since", "key"}},
       {"renumbered", {"snapshot", "of", "runs"}},
       {"open_run", {"run", "writer"}},
-      {"append", {"run", "writer", "until", "since", "after", "set", "time_step", "widened", "confirm"}},
+      {"append",
+       {"run", "writer", "until", "since", "after", "set", "time_step", "widened", "confirm", "pointers"}},
       {"close_run", {"run", "writer"}},
       {"search", {"snapshot", "search", "output", "options", "sweep", "skims", "cursor", "until", "density"}},
-      {"fetch", {"snapshot", "addresses", "bulk"}},
+      {"fetch", {"snapshot", "addresses", "bulk", "pointers"}},
       {"status", {"counters"}},
       {"cancel", {"id"}},
       {"revision", {"of_dataset"}},

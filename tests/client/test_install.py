@@ -74,6 +74,7 @@ USES_OF_EXTRA = {
     "hdf5": "db.load('events.h5')",
     "plot": "result.plot('a.png'); db.snapshot().histogram({'of': 'dt', 'edges': [0, '1 ms']}, **search)",
     "pandas": "result.to_pandas()",
+    "files": "corrow.connect(config, raw_roots={'a': 'http://127.0.0.1:1'}).raw_roots.open('a')",
 }
 
 

@@ -66,6 +66,7 @@ def _sealing(
 def save_records_file(
     path: PathLike,
     addresses: pa.Array,
+    described: Callable[[pa.Array], pa.Array],
     batches: Callable[[Iterator[pa.RecordBatch]], Iterator[pa.RecordBatch]],
     origin: Callable[[], Origin],
 ) -> None:
@@ -76,7 +77,7 @@ def save_records_file(
         raise InputError(f"{path}: CSV can't hold raw records; use .parquet, .root or .arrow")
     module = _module(path)
     with replacing(path) as draft, Leftover(Path(path), draft) as leftover:
-        salvaged = leftover.records(module.read_draft, addresses)
+        salvaged = leftover.records(module.read_draft, addresses, described)
         module.write(draft, _groups(batches(salvaged)), lambda: origin().to_json())
         with draft.open("rb") as file:
             os.fsync(file.fileno())  # It can take minutes, and here an interruption keeps the draft.

@@ -52,15 +52,19 @@ class Leftover:
         _label_file(self._draft).unlink(missing_ok=True)
 
     def records(
-        self, read_draft: Callable[[Path, pa.Array], Iterator[pa.Array]], addresses: pa.Array
+        self,
+        read_draft: Callable[[Path, pa.Array], Iterator[pa.Array]],
+        addresses: pa.Array,
+        described: Callable[[pa.Array], pa.Array],
     ) -> Iterator[pa.RecordBatch]:
         """Yields its records, if it was for these addresses or their first, as far as they are undamaged.
 
-        Then it deletes it.
+        Then it deletes it. `described` gives addresses their records' own lengths and checksums.
         """
         _label_file(self._draft).write_bytes(_label(addresses))
         if not self._file.exists():
             return
+        expected = described(addresses)  # If the cluster is away, the file must stay.
         with suppress(Exception):  # Whatever a reader makes of a torn file, the rest can be fetched.
             with self._file.open("rb") as file:
                 file.seek(-_COUNT_BYTES - _DIGEST_BYTES, os.SEEK_END)
@@ -68,6 +72,7 @@ class Leftover:
             addresses = addresses[: int.from_bytes(label[:_COUNT_BYTES], "little")]
             if label != _label(addresses):
                 raise LookupError
+            addresses = expected[: len(addresses)]
             for records in read_draft(self._file, addresses):
                 asked, addresses = addresses[: len(records)], addresses[len(records) :]
                 present = records.filter(asked.is_valid()) if asked.null_count else records

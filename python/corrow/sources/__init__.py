@@ -16,6 +16,7 @@ from corrow.errors import Error, InputError
 from corrow.sources import memory
 from corrow.sources.columns import to_events, with_small_offsets
 from corrow.sources.faults import cause_of, reading_column
+from corrow.sources.in_place import is_in_place, with_pointers
 from corrow.sources.meanings import objection, stated_of
 from corrow.sources.narrow_floats import BITS_OF
 from corrow.sources.source import (
@@ -193,7 +194,8 @@ def _prepared(sources: Sequence[Source], index: int, options: ReadOptions) -> So
             for batch in source.batches():
                 for first in range(0, batch.num_rows, _MOST_ROWS):
                     events = to_events(batch.slice(first, _MOST_ROWS), index, options, {})
-                    yield from map(with_small_offsets, _pieces(events))
+                    for some in with_pointers(events, options):
+                        yield from map(with_small_offsets, _pieces(some))
         if at_first != (source.remarks.units(), source.remarks.clock):
             _check_meanings(sources, options)  # A comment may stand anywhere.
 
@@ -201,9 +203,17 @@ def _prepared(sources: Sequence[Source], index: int, options: ReadOptions) -> So
         nothing = pa.RecordBatch.from_arrays(
             [pa.nulls(0, kind) for kind in source.schema.types], schema=source.schema
         )
-        schema = with_small_offsets(to_events(nothing, index, options, source.unreadable)).schema
+        nothing = to_events(nothing, index, options, source.unreadable)
+        schema = with_small_offsets(next(with_pointers(nothing, options))).schema
     stated = {name: own for name, _, own in stated_of(source)}
-    return replace(source, schema=schema, batches=batches, unreadable={}, stated=stated)
+    return replace(
+        source,
+        schema=schema,
+        batches=batches,
+        unreadable={},
+        stated=stated,
+        has_pointers=is_in_place(nothing.schema),
+    )
 
 
 def _check_meanings(sources: Sequence[Source], options: ReadOptions) -> None:

@@ -37,6 +37,12 @@ def to_events(
             raise InputError(f"its values are coded as {extension}")
         if name == options.raw:
             return _records(column)
+        if (
+            name == "raw_file"
+            and options.roots
+            and (column.type in (*_TEXT, pa.null()) or _is_bytes(column.type))
+        ):
+            return column.cast(pa.large_binary()).cast(pa.large_string())
         if types.is_float16(column.type) and name in inputs & options.time_inputs():
             return column  # It is widened once its precision has been checked.
         numbers = _converted(column, name in ("time", "saved_time") or name in inputs)

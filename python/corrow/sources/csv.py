@@ -302,6 +302,8 @@ class _Cells:
         """A column is text only if most of it is; text among numbers is a mistake to point out."""
         if known := self._widened.get((self._file, name)):
             return known
+        if name == "raw_file" and pc.all(pc.match_substring(texts, "/"), min_count=0).as_py():
+            return pa.string()
         if name in _FLOATS or (len(texts) and texts.null_count == len(texts)):
             return pa.float64()
         if _is_hexadecimal(texts):

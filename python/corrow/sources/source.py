@@ -13,6 +13,7 @@ import pyarrow as pa
 
 from corrow import times
 from corrow.errors import Error, InputError, consent
+from corrow.raw_roots import Roots
 from corrow.sources.clocks import in_unix_time
 from corrow.sources.remarks import Remarks
 from corrow.sources.terms import names_in
@@ -40,6 +41,7 @@ class Source:
     warning: str = ""  # For whoever loads it.
     remarks: Remarks = field(default_factory=Remarks)  # Complete once all batches are read.
     stated: Mapping[str, Stated] = field(default_factory=dict)  # By identifier, beyond what `schema` says.
+    has_pointers: bool = False  # Whether `raw` may point into the site's files.
 
 
 class WidenedError(Error):
@@ -58,6 +60,7 @@ class ReadOptions:
     exact: set[str] = field(
         default_factory=set
     )  # Names that a file has, like `q[1]`, and so are no patterns.
+    roots: Roots | None = None  # For the checksums of records that lie in place. Without, none may.
     are_events: ClassVar[bool] = True  # And not a table's rows, or a result's.
 
     @staticmethod
@@ -67,6 +70,7 @@ class ReadOptions:
         skip: Sequence[str] = (),
         decimal: str | None = None,
         standard_units: bool = False,
+        roots: Roots | None = None,
     ) -> "ReadOptions":
         if isinstance(steps, Mapping):
             steps = [f"{name} = {_written(name, value)}" for name, value in steps.items()]
@@ -97,6 +101,7 @@ class ReadOptions:
             _listed(skip, "skip"),
             decimal,
             consent(standard_units, "standard_units"),
+            roots=roots,
         )
 
     def inputs(self) -> set[str]:
