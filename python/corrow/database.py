@@ -7,7 +7,7 @@ from numbers import Real
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self, overload
 
-from corrow import friends, published, removal, saved, search_file, times
+from corrow import friends, published, removal, request_log, saved, search_file, times
 from corrow.atomic import PathLike
 from corrow.config import Config, new_token
 from corrow.connection import Connection, for_log
@@ -334,6 +334,13 @@ class Database(Connection):
             answers.append(status)
             self.gateways.move_on()
         return max(reversed(answers), key=lambda answer: "kept_out" in answer and "nodes" in answer)
+
+    def requests(self, user: str | None = None, since: Any = None) -> list[Json]:
+        """Finished searches, fetches and administrators' actions, in all datasets, oldest first.
+
+        A user sees their own. Without `since` it gives up to the last 1,000. It warns if any may be missing.
+        """
+        return request_log.finished(self, user, since)
 
     def cancel(self, search_id: str) -> None:
         """Ends a running search, named as in `status()["searches"]`."""

@@ -1,6 +1,7 @@
 """Tables for people to read, in a terminal or a notebook."""
 
 import html
+import json
 from collections.abc import Container, Iterable, Sequence
 from typing import Any
 
@@ -10,6 +11,7 @@ from corrow import times
 from corrow.origin import Origin
 
 SHOWN_ROWS = 20
+_SHOWN_LETTERS = 150  # Of a request.
 # The columns of a result that are shown, and their headings.
 _SUMMARY = {
     "prompt_time": "prompt time",
@@ -64,6 +66,14 @@ def size(count: float) -> str:
             return f"{count:.3g} {unit}"
         count /= 1000
     return f"{count:.3g} PB"
+
+
+def request_text(operation: str, request: dict[str, Any]) -> str:
+    """On one line. Of a search, its output and its keys."""
+    if isinstance(request.get("search"), dict):
+        operation, request = f"{request.get('output', 'rows')} of", request["search"]
+    text = " ".join([operation, *(f"{key}={json.dumps(value)}" for key, value in request.items())])
+    return text if len(text) <= _SHOWN_LETTERS else text[:_SHOWN_LETTERS] + "..."
 
 
 def caption(table: pa.Table, origin: Origin) -> str:

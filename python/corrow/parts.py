@@ -41,7 +41,10 @@ def messages(gateways: Gateways, request: Json) -> Generator[Message, None, None
                 break
         else:
             return
-    yield from _in_parts(gateways, request, place, metadata["end"])
+    before, start, end = metadata.get("progress", 0), place.row, metadata["end"]
+    with closing(_in_parts(gateways, request, place, end)) as rest:
+        for batch, metadata in rest:  # A part knows only its own progress.
+            yield batch, metadata | {"progress": before + (1 - before) * (place.row - start) / (end - start)}
 
 
 def _shows_work(message: Message) -> bool:

@@ -5,6 +5,7 @@ import time
 from typing import Any, Self
 
 _DELAY_SECONDS = 1.0
+_PARTS = 1000
 
 
 class Progress:
@@ -29,3 +30,24 @@ class Progress:
     def __exit__(self, *_: object) -> None:
         if self._bar is not None:
             self._bar.close()
+
+
+class SearchProgress(Progress):
+    """By the share of its scope that is done. Live time and rates take several steps, each with its own."""
+
+    def __init__(self) -> None:
+        super().__init__("searching", "", _PARTS)
+        self._settings["bar_format"] = "{l_bar}{bar}| {elapsed}{postfix}"
+        self._step: int | None = None
+
+    def reach(self, share: float, rows: int, step: int | None) -> None:
+        """A search that goes on through another gateway counts anew, so the bar waits for it."""
+        done = round(share * _PARTS)
+        if step == self._step:
+            done = max(done, self._done)
+        self._step = step
+        if self._bar is not None:
+            self._bar.set_postfix_str(
+                f"step {step}" if step else f"{rows:,} rows" * bool(rows), refresh=False
+            )
+        self.add(done - self._done)

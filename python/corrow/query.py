@@ -12,7 +12,7 @@ from corrow.connection import Connection
 from corrow.copies import copied
 from corrow.errors import InputError
 from corrow.named_files import RECORD
-from corrow.progress import Progress
+from corrow.progress import SearchProgress
 from corrow.wire import Json
 
 DEFAULT_MAX_ROWS = 100_000_000
@@ -64,7 +64,7 @@ class Query:
         """Yields the batches that have rows. If `limited`, fails rather than go past `max_rows`."""
         rows = size = 0
         stream = parts.messages(self._db.gateways, self._request)
-        with closing(stream), Progress("searching", " rows") as progress:
+        with closing(stream), SearchProgress() as progress:
             for batch, metadata in stream:
                 self.schema = batch.schema
                 if "report" in metadata:
@@ -77,7 +77,7 @@ class Query:
                         f"the search finds more than max_rows = {self._max_rows:,} rows: "
                         "tighten it, count them, or raise max_rows (--max-rows). stream() has no limit"
                     )
-                progress.add(batch.num_rows)
+                progress.reach(metadata.get("progress", 0), rows, metadata.get("step"))
                 if batch.num_rows:
                     yield batch
         if self._request["output"] == "rows":

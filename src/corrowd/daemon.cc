@@ -71,6 +71,7 @@ Daemon::Daemon(Config config)
                                              credentials_, service(),
                                              PortLimits{config_.memory.arriving, config_.memory.arrived})) {
   serve_release(*transport_);
+  request_log_.serve();
 }
 
 Daemon::~Daemon() {
@@ -102,6 +103,7 @@ void Daemon::load_catalog() {
 void Daemon::join(std::function<void()> replaced) {
   if (Clock::now() < next_try_) std::rethrow_exception(refusal_);
   NodeOptions options = config_.node;
+  options.describe_searches = std::bind_front(&RequestWatch::searches, &request_watch_);
   options.storage.voters = std::bind_front(&Etcd::voters, &etcd_);
   options.storage.note_draining = std::bind_front(&Etcd::set_leaving, &etcd_);
   try {
@@ -140,7 +142,9 @@ void Daemon::join(std::function<void()> replaced) {
       });
   roll_call_ = std::make_unique<RollCall>(peers_, directory_);
   if (!config_.metrics.empty()) {
-    metrics_ = serve_metrics(config_.metrics, counters_, [this] { return status_for_metrics(); });
+    request_metrics_.note_backup(request_log_.last_success("backup"));
+    metrics_ =
+        serve_metrics(config_.metrics, counters_, request_metrics_, [this] { return status_for_metrics(); });
   }
   server_->offer(service());
 }
@@ -184,13 +188,16 @@ Service Daemon::service() {
   Service service{.complete = node != nullptr};
   etcd_.add_operations(service.api);
   if (node) node->add_operations(service.api);
+  if (node) request_log_.add_operations(service.api, std::bind_front(&Daemon::retired, this));
   service.api.actions["status"] = {
-      Role::kRead, [this, node, kept_out = kept_out_](const Caller&, const Json& request) {
+      Role::kRead, [this, node, kept_out = kept_out_](const Caller& caller, const Json& request) {
         Json answer = status(node, request.value("counters", true));
+        hide_others_searches(answer, caller);
         if (kept_out)
           answer["kept_out"].push_back({{"node", config_.etcd.self}, {"release", this_release().name}});
         return answer;
       }};
+  request_watch_.follow(service.api);
   refuse_unknown_keys(service.api);
   service.authenticate = [this, node,
                           why = kept_out_.value_or("this node is starting")](std::string_view token) {
@@ -212,7 +219,7 @@ Json Daemon::status(Node* node, bool activity) {
   if (node) {
     node->catch_up(status["catalog"]["revision"]);
     status.update(node->status(activity));
-    status["retired"] = std::vector(std::from_range, revoked_keys(catalog_->view()) | std::views::keys);
+    status["retired"] = retired();
   }
   if (node && activity) {
     std::set<NodeId> silent;
@@ -231,6 +238,10 @@ Json Daemon::status(Node* node, bool activity) {
   return status;
 }
 
+std::set<NodeId> Daemon::retired() const {
+  return {std::from_range, revoked_keys(catalog_->view()) | std::views::keys};
+}
+
 // Every node is scraped, so this makes only a few calls, and does not wait for a paused node.
 Json Daemon::status_for_metrics() {
   Json status = node_->status(false);
@@ -247,6 +258,9 @@ Json Daemon::status_for_metrics() {
     node["state"] = "silent";
   }
   status["catalog"] = survey.catalog;
+  status["catalog"]["quota_bytes"] = config_.etcd.quota_bytes;
+  status["ready"] = etcd_.settled();
+  status["own_cores"] = config_.node.cores;
   status["own_disks"] = node_->disks();
   count_as_lost(status, *node_, silent);
   add_tolerance(status, directory_);

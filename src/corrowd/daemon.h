@@ -2,6 +2,7 @@
 
 #include "corrowd/config.h"
 #include "corrowd/recent.h"
+#include "corrowd/request_watch.h"
 #include "corrowd/revocation_list.h"
 #include "gateway/roll_call.h"
 #include "net/flight_server.h"
@@ -38,6 +39,7 @@ class Daemon {
   bool is_shut_out();
   Service service();
   Json status(Node* node, bool activity);
+  std::set<NodeId> retired() const;
   Json status_for_metrics();
 
   const Config config_;
@@ -49,6 +51,9 @@ class Daemon {
   Directory directory_;
   std::unique_ptr<Transport> transport_;
   Peers peers_;
+  RequestLog request_log_{config_.node.storage.directory + "/requests", *transport_, directory_};
+  RequestMetrics request_metrics_;
+  RequestWatch request_watch_{config_.etcd.self, request_log_, request_metrics_};
   Etcd etcd_;
   relay::RelayedKv kv_{etcd_.kv(), etcd_, *transport_, config_.nodes.size()};
   std::optional<Catalog> catalog_;  // It outlasts failed tries to join, and other nodes may depend on it.

@@ -7,7 +7,10 @@ namespace corrow {
 
 // What each metric means, as in docs/operations.md. A counter that is not among the gauges is a total.
 inline const std::map<std::string_view, std::string_view> kGauges = {
+    {"catalog_bytes", "The size of the catalog's database; 0 without a quorum."},
+    {"catalog_quota_bytes", "The size at which the catalog takes no more commits."},
     {"catalog_quorum", "1, or 0 while nothing can be committed."},
+    {"cores", "The cores that this node counts as its own."},
     {"dataset_rows", "Events in the dataset."},
     {"dataset_runs", "Runs in the dataset."},
     {"dataset_segments", "Index segments of the dataset."},

@@ -1,11 +1,13 @@
 #include "corrowd/metrics.h"
 
-#include <prometheus/exposer.h>
 #include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
 
 #include <ranges>
 
+#include "base/threads.h"
 #include "corrowd/metric_names.h"
+#include "net/http_pages.h"
 #include "store/bay.h"
 
 namespace corrow {
@@ -20,8 +22,12 @@ class Families {
         {.label = std::move(labels), .gauge = {value}});
   }
 
+  void counter(const std::string& name, const std::string& help, double value) {
+    add(name + "_total", prometheus::MetricType::Counter, help, {.counter = {value}});
+  }
+
   void total(const std::string& name, double value) {
-    add(name + "_total", prometheus::MetricType::Counter, help(kTotals, name), {.counter = {value}});
+    counter(name, help(kTotals, name), value);
     // Dashboards for 0.3.0 use the bare name.
     if (kTotals.contains(name))
       add(name, prometheus::MetricType::Gauge, "The same as corrow_" + name + "_total.", {.gauge = {value}});
@@ -66,56 +72,49 @@ void add_own_disks(Families& families, const Json& disks) {
   }
 }
 
-class Collector : public prometheus::Collectable {
- public:
-  Collector(const Counters& counters, std::function<Json()> status)
-      : counters_(counters), status_(std::move(status)) {}
-
-  std::vector<prometheus::MetricFamily> Collect() const override {
-    Families families;
-    for (const auto& [name, value] : counters_.read())
-      kGauges.contains(name) ? families.gauge(name, value) : families.total(name, value);
-
-    std::lock_guard lock(mutex_);
-    const Json status = status_();
-    families.gauge("catalog_quorum", status["catalog"].value("quorum", false));
-    families.gauge("restore_awaits_review", !status["restore"].is_null());
-    for (const auto& [name, value] : status["redundancy"].items()) {
-      if (value.is_number()) families.gauge("redundancy_" + name, value);
-    }
-    add_states(families, status);
-    add_own_disks(families, status["own_disks"]);
-    for (const Json& dataset : status["datasets"]) {
-      for (const char* name : {"watermark", "runs", "rows", "segments"}) {
-        if (dataset[name].is_number())
-          families.gauge(std::string("dataset_") + name, dataset[name], {{"dataset", dataset["name"]}});
-      }
-    }
-    return families.all();
+std::string metrics_text(const Counters& counters, const RequestMetrics& requests, const Json& status) {
+  Families families;
+  std::map<std::string, int64_t> counts = counters.read();
+  // Prometheus would miss the first increase of a total that appears only then.
+  for (const std::string_view name : kTotals | std::views::keys) counts.try_emplace(std::string(name));
+  for (const auto& [name, value] : counts)
+    kGauges.contains(name) ? families.gauge(name, value) : families.total(name, value);
+  families.counter("cpu_seconds", "Processor time of this node's process.",
+                   thread_time(CLOCK_PROCESS_CPUTIME_ID) / 1.0s);
+  families.gauge("cores", status["own_cores"]);
+  families.gauge("catalog_quorum", status["catalog"].value("quorum", false));
+  families.gauge("catalog_bytes", status["catalog"]["bytes"]);
+  families.gauge("catalog_quota_bytes", status["catalog"]["quota_bytes"]);
+  families.gauge("restore_awaits_review", !status["restore"].is_null());
+  for (const auto& [name, value] : status["redundancy"].items()) {
+    if (value.is_number()) families.gauge("redundancy_" + name, value);
   }
-
- private:
-  const Counters& counters_;
-  mutable std::mutex mutex_;
-  std::function<Json()> status_;
-};
-
-// A connection takes a thread until it has asked, or is dropped for not asking.
-struct Endpoint {
-  Endpoint(const std::string& address, std::shared_ptr<Collector> source)
-      : collector(std::move(source)),
-        exposer({"listening_ports", address, "num_threads", "64", "request_timeout_ms", "2000"}) {
-    exposer.RegisterCollectable(collector);
+  add_states(families, status);
+  add_own_disks(families, status["own_disks"]);
+  for (const Json& dataset : status["datasets"]) {
+    for (const char* name : {"watermark", "runs", "rows", "segments"}) {
+      if (dataset[name].is_number())
+        families.gauge(std::string("dataset_") + name, dataset[name], {{"dataset", dataset["name"]}});
+    }
   }
-  std::shared_ptr<Collector> collector;
-  prometheus::Exposer exposer;
-};
+  std::vector<prometheus::MetricFamily> all = families.all();
+  all.append_range(requests.collect());
+  return prometheus::TextSerializer().Serialize(all);
+}
+
+HttpPage health_page(const Json& status) {
+  if (!status["catalog"].value("quorum", false)) return {false, "no quorum of the catalog is in reach\n"};
+  if (!status["ready"]) return {false, "this node is not ready\n"};
+  return {true, "ok\n"};
+}
 
 }  // namespace
 
 std::shared_ptr<void> serve_metrics(const std::string& address, const Counters& counters,
-                                    std::function<Json()> status) {
-  return std::make_shared<Endpoint>(address, std::make_shared<Collector>(counters, std::move(status)));
+                                    const RequestMetrics& requests, const std::function<Json()>& status) {
+  const auto metrics = [&, status] { return HttpPage{.text = metrics_text(counters, requests, status())}; };
+  return serve_http(address,
+                    {{"/metrics", metrics}, {"/healthz", [status] { return health_page(status()); }}});
 }
 
 }  // namespace corrow

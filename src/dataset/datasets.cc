@@ -18,6 +18,7 @@
 #include "removal/collector.h"
 #include "snapshots/authors.h"
 #include "snapshots/overview.h"
+#include "snapshots/published.h"
 #include "snapshots/request.h"
 #include "snapshots/snapshots.h"
 #include "writing/notes.h"
@@ -226,6 +227,10 @@ std::optional<Nanos> Datasets::writers_clock(const std::string& dataset, uint64_
 }
 
 Json Datasets::status() const { return state_->snapshots.status(); }
+
+Json Datasets::published() const {
+  return dataset::published_totals(state_->context.tables, state_->context.catalog.view());
+}
 
 std::pair<uint64_t, uint64_t> Datasets::rounds() const { return {state_->conversions, state_->freeings}; }
 

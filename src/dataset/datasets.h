@@ -44,6 +44,8 @@ class Datasets {
 
   // The key "datasets" of the status in docs/protocol.md.
   Json status() const;
+  // The status's key of that name.
+  Json published() const;
   // The key "to_convert" of its "upgrade".
   Json to_convert() const;
   // How often conversion, and freeing, have begun to look for work.

@@ -4,6 +4,8 @@
 #include <cstring>
 
 #include "base/hex.h"
+#include "base/threads.h"
+#include "gateway/cost.h"
 
 namespace corrow {
 namespace {
@@ -42,8 +44,10 @@ size_t even_batch_bytes(std::span<const Address> addresses) {
 
 Batch empty_batch() { return {.table = Table::zeros({{"address", Type::kAddress}}), .raw = RawColumn()}; }
 
-Batch read_batch(ObjectReader& reader, std::vector<Address> addresses, size_t bytes,
-                 const ReadManner& manner) {
+Batch read_batch(ObjectReader& reader, std::vector<Address> addresses, size_t bytes, ReadManner manner) {
+  const Duration cpu_before = thread_time();
+  Cost cost;
+  manner.waited = [&cost](NodeId node, Duration time) { cost.waited_for(node, time / 1.0s); };
   Batch batch = empty_batch();
   batch.table.rows = addresses.size();
   batch.table.columns[0].data.assign(reinterpret_cast<const char*>(addresses.data()),
@@ -59,6 +63,8 @@ Batch read_batch(ObjectReader& reader, std::vector<Address> addresses, size_t by
   }
   reader.read_many(addresses, places, manner);
   batch.raw->owner = std::move(buffer);
+  cost.cpu_seconds = (thread_time() - cpu_before) / 1.0s;
+  batch.note = {{"cost", cost.json()}};
   return batch;
 }
 
@@ -86,6 +92,8 @@ class Fetch : public Download {
     }
     Batch batch = ahead_.front().get();
     ahead_.pop_front();
+    cost_ = cost_ + Cost::in(batch.note);
+    batch.note["cost"] = cost_.json();
     return batch;
   }
 
@@ -112,6 +120,7 @@ class Fetch : public Download {
   ThreadPool& threads_;
   Admission::Ticket ticket_;
   size_t asked_ = 0;
+  Cost cost_;
   std::deque<std::future<Batch>> ahead_;
   bool started_ = false;
 };

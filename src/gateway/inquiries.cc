@@ -3,6 +3,8 @@
 #include <atomic>
 #include <future>
 
+#include "base/threads.h"
+#include "gateway/cost.h"
 #include "index/joined.h"
 #include "live_time/inquiry.h"
 
@@ -27,7 +29,10 @@ class InquiryDownload : public Download {
     if (done_) return std::nullopt;
     Batch batch{.note = {{"snapshot", timeline_->snapshot}, {"cursor", "0.0"}}};
     if (timeline_->joined) batch.note["friends"] = timeline_->joined->friends();
-    if (!std::exchange(started_, true)) return batch;
+    if (!std::exchange(started_, true)) {
+      batch.note["id"] = ticket_->id;
+      return batch;
+    }
     if (!report_.valid()) report_ = std::async(std::launch::async, &InquiryDownload::work, this);
     if (report_.wait_for(kHeartbeat) == std::future_status::ready) {
       batch.note["done"] = done_ = true;
@@ -35,6 +40,8 @@ class InquiryDownload : public Download {
     } else if (is_stalled_) {
       batch.note["stalled"] = true;
     }
+    std::lock_guard lock(mutex_);
+    batch.note.update({{"step", step_}, {"progress", done_ ? 1 : progress_}, {"cost", cost_.json()}});
     return batch;
   }
 
@@ -48,11 +55,19 @@ class InquiryDownload : public Download {
   }
 
   Json ask(const Json& request, const std::function<void(const Table&)>& on_rows) {
+    const Cost before = cost_;
+    const Duration own_before = thread_time();
+    const int step = step_ + 1;
     for (const std::unique_ptr<Download> search = start_(request);;) {
       end_if_unwanted();
       Batch batch = search->next().value();
       is_stalled_ = batch.note.contains("stalled");
       if (on_rows) on_rows(batch.table);
+      std::lock_guard lock(mutex_);
+      step_ = step;
+      progress_ = batch.note.value("progress", 0.0);
+      cost_ = before + Cost::in(batch.note);
+      cost_.cpu_seconds += (thread_time() - own_before) / 1.0s;
       if (batch.note.contains("done")) return std::move(batch.note["report"]);
     }
   }
@@ -71,6 +86,10 @@ class InquiryDownload : public Download {
   bool started_ = false;
   bool done_ = false;
   std::atomic<bool> is_stalled_ = false;
+  std::mutex mutex_;  // For the next three, which the work's thread alone changes.
+  int step_ = 0;      // The searches begun. How many there will be is not known.
+  double progress_ = 0;
+  Cost cost_;
   std::stop_source abandoned_;
   std::future<Json> report_;  // Comes last, since its thread uses the others.
 };

@@ -74,6 +74,8 @@ class Ledger {
   // Every pair before it has been taken, and none after it.
   Cursor cursor() const { return entries_.empty() ? Cursor{last_row_, 0} : entries_.begin()->first; }
 
+  // The prompt rows of all that is finished.
+  uint64_t rows_done() const { return rows_seen_; }
   bool complete() const { return entries_.empty(); }
   const Tally& tally() const { return tally_; }
 

@@ -17,9 +17,11 @@ constexpr std::string_view kWritersClock = "writers_clock";
 
 }  // namespace
 
-Monitor::Monitor(const Admission& searches, const Counters& counters, Peers& peers,
-                 const Directory& directory, std::function<Json()> disks, WritersClock own_writers)
+Monitor::Monitor(const Admission& searches, std::function<Json()> describe, const Counters& counters,
+                 Peers& peers, const Directory& directory, std::function<Json()> disks,
+                 WritersClock own_writers)
     : searches_(searches),
+      describe_(std::move(describe)),
       counters_(counters),
       peers_(peers),
       directory_(directory),
@@ -81,10 +83,13 @@ std::optional<Nanos> Monitor::writers_clock(const std::string& dataset, uint64_t
 
 Json Monitor::activity() const {
   Json searches = Json::array();
+  const Json described = describe_();
+  const Json starting = {{"dataset", nullptr}, {"request", nullptr}, {"progress", 0}, {"cpu_seconds", 0}};
   for (const Admission::Call& call : searches_.calls()) {
     const std::chrono::duration<double> age = Clock::now() - call.started;
     searches.push_back(
         {{"id", call.id}, {"user", call.user}, {"node", peers_.self()}, {"seconds", age.count()}});
+    searches.back().update(described.value(call.id, starting));
   }
   Json disks = disks_();  // First, so that the counters cover them.
   Json counters = counters_.read();

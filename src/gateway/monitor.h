@@ -17,8 +17,9 @@ class Monitor {
  public:
   using WritersClock = std::function<std::optional<Nanos>(const std::string& dataset, uint64_t writer)>;
 
-  Monitor(const Admission& searches, const Counters& counters, Peers& peers, const Directory& directory,
-          std::function<Json()> disks, WritersClock own_writers);
+  // `describe` gives further keys for the searches, by their ids.
+  Monitor(const Admission& searches, std::function<Json()> describe, const Counters& counters, Peers& peers,
+          const Directory& directory, std::function<Json()> disks, WritersClock own_writers);
 
   void add_operations(Api& api);
 
@@ -34,6 +35,7 @@ class Monitor {
   bool cancel_here(const Json& request) const;
 
   const Admission& searches_;
+  const std::function<Json()> describe_;
   const Counters& counters_;
   Peers& peers_;
   const Directory& directory_;

@@ -47,6 +47,7 @@ Keys own_keys(const std::string& operation) {
       {"search", {"snapshot", "search", "output", "options", "sweep", "skims", "cursor", "until", "density"}},
       {"fetch", {"snapshot", "addresses", "bulk", "pointers"}},
       {"status", {"counters"}},
+      {"requests", {"user", "since", "until"}},
       {"cancel", {"id"}},
       {"revision", {"of_dataset"}},
       {"drain", {"node", "undo"}},

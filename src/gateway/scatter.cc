@@ -380,6 +380,15 @@ void Scatter::receive(Clock::time_point until) {
   }
 }
 
+Cost Scatter::cost() const {
+  Cost cost;
+  for (const auto& [node, its] : workers_) {
+    cost.cpu_seconds += its.work / 1.0s;
+    cost.waited_for(node, (its.took + its.overtaken) / 1.0s);
+  }
+  return cost;
+}
+
 // Later searches go round it until it answers a ping.
 void Scatter::note_no_answer(NodeId node) {
   if (node == peers_.self()) return;
@@ -400,7 +409,11 @@ void Scatter::accept(uint32_t id, SliceReply reply) {
     return withdraw(id);
   const Call call = end_call(id);
   for (const Part part : call.parts) {
-    while (!part->calls.empty()) withdraw(part->calls.back());
+    while (!part->calls.empty()) {
+      const Call& loser = calls_.at(part->calls.back());
+      worker(loser.node).overtaken += Clock::now() - loser.sent;
+      withdraw(part->calls.back());
+    }
   }
   for (const Part part : call.parts) waiting_.erase(part->slice.from);
   const size_t spans = reply.spans.size() + reply.left_out;

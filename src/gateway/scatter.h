@@ -8,6 +8,7 @@
 #include "gateway/allowance.h"
 #include "gateway/attention.h"
 #include "gateway/branches.h"
+#include "gateway/cost.h"
 #include "gateway/deal.h"
 #include "gateway/ledger.h"
 #include "gateway/paces.h"
@@ -60,6 +61,8 @@ class Scatter {
   Ledger& ledger() { return ledger_; }
   // Whether no node has lately worked on the search, or kept it waiting for other work.
   bool is_stalled() const;
+  // The slowest node is the one whose calls took longest, or were longest out when others overtook them.
+  Cost cost() const;
   // Where the time has gone, for the log.
   std::string account() const;
 
@@ -129,6 +132,7 @@ class Scatter {
     std::optional<double> share;  // Of a core, in its last reply.
     Duration work{};              // In all its replies.
     Duration took{};              // Likewise.
+    Duration overtaken{};         // For how long those calls were out that another holder answered first.
     bool out_of_time = false;     // In one of them.
     std::optional<float> disk_slowness;  // By its last word.
     // The calls to it that dispatch() is putting together: of what it must do, and of what it may hand back.

@@ -139,6 +139,7 @@ class Searches::Result : public Download {
     // alive.
     if (!std::exchange(started_, true)) {
       Batch first = batch(Table::zeros(search_->schema()), stretch_.from);
+      first.note["id"] = ticket_->id;
       if (owner_.probation_.holds(owner_.context_.peers.self())) first.note["slow"] = true;
       return first;
     }
@@ -157,6 +158,8 @@ class Searches::Result : public Download {
     // A tally can't be resumed, since it covers slices beyond the ledger's cursor.
     Batch next = batch(std::move(rows), gives_rows_ ? ledger.cursor() : Cursor{});
     if (next.table.rows > 0) next.note["end"] = end_;
+    next.note["progress"] = ledger.complete() ? 1.0 : std::min(1.0, 1.0 * ledger.rows_done() / rows_to_do_);
+    next.note["cost"] = scatter_->cost().json();
     if (scatter_->is_stalled()) next.note["stalled"] = true;
     if (next.table.rows > 0 || ledger.complete()) unanswered_.reset();
     if (!ledger.complete()) return next;
@@ -205,6 +208,7 @@ class Searches::Result : public Download {
     std::vector<Slice> slices = search_->slices(stretch_.from);
     std::erase_if(slices, [&](const Slice& slice) { return slice.from.prompt >= stretch_.until; });
     if (!slices.empty()) end_ = slices.back().end = std::min(slices.back().end, stretch_.until);
+    for (const Slice& slice : slices) rows_to_do_ += slice.end - slice.from.prompt;
     scatter_.emplace(std::move(query_), timeline_, search_->schema(), slices,
                      Ledger(stretch_.until, stretch_.density), owner_.context_);
     planned_in_ = Clock::now() - began_;
@@ -231,6 +235,7 @@ class Searches::Result : public Download {
   const Admission::Ticket bins_ticket_;
   std::optional<Scatter> scatter_;
   uint64_t end_ = 0;  // Of the last slice.
+  uint64_t rows_to_do_ = 0;
   bool started_ = false;
   bool done_ = false;
   std::future<void> check_;  // Comes last, since its thread uses the others.

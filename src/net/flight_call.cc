@@ -6,6 +6,7 @@
 #include <grpcpp/support/proto_buffer_reader.h>
 #include <spdlog/spdlog.h>
 
+#include "base/fault_kind.h"
 #include "base/threads.h"
 #include "flight.pb.h"
 #include "net/request.h"
@@ -39,21 +40,9 @@ std::string field_prefix(uint32_t field, uint64_t bytes) {
   return prefix;
 }
 
-std::pair<grpc::StatusCode, std::string_view> code_and_kind(Fault fault) {
-  switch (fault) {
-    case Fault::kInput:
-      return {grpc::UNKNOWN, "input"};
-    case Fault::kConflict:
-      return {grpc::UNKNOWN, "conflict"};
-    case Fault::kDenied:
-      return {grpc::PERMISSION_DENIED, "denied"};
-    case Fault::kRetry:
-    case Fault::kMissing:
-      return {grpc::UNAVAILABLE, "retry"};
-    case Fault::kInternal:
-      return {grpc::UNKNOWN, "internal"};
-  }
-  std::unreachable();
+grpc::StatusCode code_of(std::string_view kind) {
+  if (kind == "denied") return grpc::PERMISSION_DENIED;
+  return kind == "retry" ? grpc::UNAVAILABLE : grpc::UNKNOWN;
 }
 
 }  // namespace
@@ -181,7 +170,7 @@ bool FlightCall::write(const arrow::ipc::IpcPayload& payload, std::string metada
 
 grpc::Status FlightCall::refuse(const Error& error, Json info) {
   if (error.fault() == Fault::kInternal) spdlog::error("{}", error.what());
-  const auto [code, kind] = code_and_kind(error.fault());
+  const std::string_view kind = kind_of(error.fault());
   const std::string message = std::string(error.what()).substr(0, kLongestErrorText);
   info.update({{"kind", kind}, {"message", message}});
   // Arrow's clients look for `extra_info` only beside the first two.
@@ -189,7 +178,7 @@ grpc::Status FlightCall::refuse(const Error& error, Json info) {
                                std::to_string(std::to_underlying(arrow::StatusCode::IOError)));
   context_.AddTrailingMetadata("x-arrow-status-message-bin", message);
   context_.AddTrailingMetadata("grpc-status-details-bin", to_text(info));
-  return {code, message};
+  return {code_of(kind), message};
 }
 
 }  // namespace corrow

@@ -78,8 +78,8 @@ Node::Node(const NodeOptions& options, FileSystem& files, Catalog& catalog, Peer
       users_(options.admin_token_sha256, kTrustInOldAccounts, catalog_, peers, directory,
              std::bind_front(&cluster::Departures::member_until, &departures_)),
       monitor_(
-          searches_.running(), counters, peers, directory, [this] { return storage_.disks(); },
-          std::bind_front(&Datasets::writers_clock, &datasets_)) {
+          searches_.running(), options.describe_searches, counters, peers, directory,
+          [this] { return storage_.disks(); }, std::bind_front(&Datasets::writers_clock, &datasets_)) {
   keys_.serve();
 }
 
@@ -146,7 +146,9 @@ Json Node::status(bool activity) {
   status["restore"] = restore_.status(running);
   upgrade_.describe(status);
   status["upgrade"]["to_convert"] = datasets_.to_convert();
-  if (activity) monitor_.add_activity(status);
+  if (!activity) return status;
+  status["published"] = datasets_.published();
+  monitor_.add_activity(status);
   return status;
 }
 

@@ -22,7 +22,8 @@ struct NodeOptions {
   KeyOptions keys;
   std::string admin_token_sha256;
   unsigned cores = core_count();
-  size_t cache_bytes = usable_memory() / 3;  // Loads may take another third.
+  size_t cache_bytes = usable_memory() / 3;                                 // Loads may take another third.
+  std::function<Json()> describe_searches = [] { return Json::object(); };  // See Monitor.
 };
 
 // Everything that a node does, on any file system, catalog store and transport.

@@ -30,6 +30,19 @@ std::map<std::string, std::shared_ptr<const RunTable>> published_names(RunTables
   return names;
 }
 
+Json published_totals(RunTables& tables, const CatalogView& view) {
+  uint64_t names = 0;
+  uint64_t versions = 0;
+  uint64_t bytes = 0;
+  for (const auto& [name, table] : published_names(tables, view)) {
+    names += table->closed.empty() ? 0 : 1;
+    versions += table->closed.size();
+    for (const RunTable::Entry& entry : table->closed)
+      bytes += view.read<pb::Version>(key::version(entry.id))->raw_bytes();
+  }
+  return {{"names", names}, {"versions", versions}, {"bytes", bytes}};
+}
+
 std::multimap<uint64_t, std::string> published_holds(RunTables& tables, const CatalogView& view,
                                                      const std::string& dataset) {
   std::multimap<uint64_t, std::string> held;

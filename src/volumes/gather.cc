@@ -85,6 +85,8 @@ Gather::Result Gather::run() {
     // Only when nothing has arrived, or the time taken here would count against the holders.
     if (answers.empty()) hedge();
   }
+  for (const Call& call : sent_)
+    if (call.under_way) manner_.waited(call.node, Clock::now() - call.sent);
   return unfilled_ == 0 ? Result::kFilled : Result::kLacking;
 }
 
@@ -299,6 +301,7 @@ void Gather::receive(Calls::Answer answer) {
 }
 
 void Gather::conclude(Call& call, Reply answer, Clock::time_point arrived) {
+  manner_.waited(call.node, arrived - call.sent);
   call.under_way = false;
   call.in_backlog.reset();
   --under_way_;

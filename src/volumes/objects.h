@@ -79,6 +79,8 @@ struct ReadManner {
   bool bulk = false;  // It is a part of a large fetch, however small it is itself.
   // Called again and again while the read waits for a disk that is merely busy.
   std::function<void()> queued = [] {};
+  // Called for each call to a holder, with the time that it was out, whether or not it was answered.
+  std::function<void(NodeId, Duration)> waited = [](NodeId, Duration) {};
 };
 
 // Reads committed objects from wherever they can be had: this node's disk, another holder, or rebuilt from

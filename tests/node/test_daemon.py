@@ -172,8 +172,9 @@ def test_metrics_have_types_and_idle_connections_do_not_hold_them_up(make_cluste
         while idle.recv(4096):  # Until the node drops it.
             pass
     types = dict(line.split()[2:] for line in text.splitlines() if line.startswith("# TYPE corrow_"))
+    assert types.pop("corrow_request_seconds") == "histogram"
     assert all(kind == ("counter" if name.endswith("_total") else "gauge") for name, kind in types.items())
-    assert types.keys() == {
+    assert {*types, "corrow_request_seconds"} == {
         line.split()[2] for line in text.splitlines() if line.startswith("# HELP corrow_")
     }
     assert {"corrow_raw_bytes_read_total", "corrow_raw_bytes_stored"} <= types.keys()

@@ -1,11 +1,12 @@
 """Commands that show what there is, and how it came about."""
 
 import json
+import time
 from collections.abc import Iterable
 from itertools import groupby
 from typing import Any
 
-from corrow.cli.commands import Commands, Options, connect
+from corrow.cli.commands import Commands, Options, connect, instant
 
 _MOST_RANGES = 5
 
@@ -13,6 +14,10 @@ _MOST_RANGES = 5
 def register(commands: Commands) -> None:
     for name, handler in ("datasets", datasets), ("log", log):
         commands.add(name, handler).add_argument("--json", action="store_true")
+    parser = commands.add("requests", requests)
+    parser.add_argument("--user", metavar="U", help="default: all whose requests you may see")
+    parser.add_argument("--since", metavar="T", help='a time, or how long ago, as "2 h"')
+    parser.add_argument("--json", action="store_true")
     parser = commands.add("describe", describe)
     parser.add_argument("--snapshot", metavar="S", help="an id or a tag (default: the latest)")
     parser.add_argument("--json", action="store_true")
@@ -48,6 +53,32 @@ def log(options: Options) -> None:
     """List each change and tag of the dataset: who made it, when and why."""
     shown = {"time": to_the_second, "user": str, "action": str, "runs": _ranges, "snapshot": str}
     show(options, connect(options).log(), shown | {"tag": str, "message": str})
+
+
+def requests(options: Options) -> None:
+    """List finished searches, fetches and administrators' actions: whose, how they ended, what they cost."""
+    from corrow.display import request_text, size, text_table
+
+    entries = connect(options).requests(options.user, options.since and _moment(options.since))
+    headings = ["time", "user", "dataset", "outcome", "seconds", "CPU [s]", "sent", "slowest node", "request"]
+    rows = (
+        [
+            to_the_second(entry["time"]),
+            *(entry[key] for key in ("user", "dataset", "outcome", "seconds", "cpu_seconds")),
+            size(entry["bytes"]),
+            entry["slowest_node"],
+            request_text(entry["operation"], entry["request"]),
+        ]
+        for entry in entries
+    )
+    print(json.dumps(entries, indent=2) if options.json else text_table(headings, rows))
+
+
+def _moment(text: str) -> int | str:
+    """Only a duration ends in a small letter."""
+    from corrow.times import duration
+
+    return time.time_ns() - duration(text, "--since") if text[-1:].islower() else instant(text)
 
 
 def show(options: Options, rows: list[dict[str, Any]], shown: dict[str, Any]) -> None:

@@ -5,7 +5,7 @@ from collections import Counter
 
 from corrow import times
 from corrow.cli import release_report
-from corrow.display import size, text_table
+from corrow.display import request_text, size, text_table
 from corrow.wire import Json
 
 _MOST_NODES = 40  # Of a bigger cluster, only the nodes that need attention are listed.
@@ -45,6 +45,7 @@ def report(status: Json, all_disks: bool = False) -> str:
         _health(status.get("health", [])),
         _unwritable(status["nodes"]),
         _datasets(status["datasets"]),
+        _published(status.get("published")),
         _searches(status["searches"]),
     ]
     return "\n\n".join(filter(None, sections))
@@ -187,6 +188,23 @@ def _datasets(datasets: list[Json]) -> str:
     return text_table(headings, rows) if rows else ""
 
 
+def _published(published: Json | None) -> str:
+    if not published or not published["versions"]:
+        return ""
+    names, versions = published["names"], published["versions"]
+    return f"Published: {versions:,} version(s) of {names:,} name(s), {size(published['bytes'])}"
+
+
 def _searches(searches: list[Json]) -> str:
-    rows = [[search[key] for key in ("id", "user", "node", "seconds")] for search in searches]
-    return text_table(["search", "user", "node", "seconds"], rows) if rows else ""
+    """Nodes of 0.8.0 tell only the first four columns."""
+    rows = [
+        [
+            *(search.get(key) for key in ("id", "user", "node", "seconds", "cpu_seconds")),
+            f"{search['progress']:.0%}" if "progress" in search else None,
+            search.get("dataset"),
+            request_text("search", search["request"]) if search.get("request") else None,
+        ]
+        for search in searches
+    ]
+    headings = ["search", "user", "node", "seconds", "CPU [s]", "done", "dataset", "request"]
+    return text_table(headings, rows) if rows else ""
