@@ -8,7 +8,7 @@ A fault test may not be loosened. So a second reader, who wrote none of the code
 |---|---|
 | `DoorTest.AGatewayThatHasNeverSearched...`, `TheBusiestNodesRoom...` | Deleted, since the door asks no node now. `ALoadThatHasComeSince...` comes nearest, and covers neither whole |
 | `Homes.ManyBursts...`, `NewNodesThatHoldLittle...` | Deleted with the prices. No successor |
-| `Repair.ARebuildPaysForWhatItReads...` | Its two successors test giving way to searches. No test holds a rebuild to `repair_bytes_per_second` |
+| `Repair.ARebuildPaysForWhatItReads...` | Its two successors test giving way to searches. `ARebuildWritesNoFasterThanItsRate` has since restored the hold on the rate, for what a rebuild writes |
 | `test_records_that_were_recoded...`, with late disks | It hid all holders of stripes but one. Now it hides the 3 to 5 nodes that put most stripes out of reach, and no segment. The assertions are the same |
 | The planted bugs of the search | 8 replace 15. None reads past the watermark, misjudges a window's end, misses the segment before, or builds a skim wrongly |
 | `tests/search/test_forms.py`, which is no fault test | A cut may leave a quarter of all rows, where it could leave 1.1 to 3 times those that pass. Cuts on position alone are no longer tried, and `where` limits an energy to 10% of the rows, not a position to 6%. That is the price of having no sketches. The checks of answers stand |
@@ -45,12 +45,12 @@ The reader found no way to lose, double or reorder an acknowledged batch:
 - It is acknowledged only after the commit has returned. After any other outcome it is judged in its own turn, perhaps as a resend.
 - A batch that skips the sync may be stored on an old view, but the catalog decides its commit.
 
-No unit test seals a follower's volume, or loses the reply to a group's commit.
+Two tests of `Appends` now seal the followers' volumes, and lose a group's commit or its reply.
 
 ## After that reading
 
 `test_a_crowd_that_waits_for_the_catalog_leaves_it_room_to_start` kept nodes 6 to 8 away, as three of the nine voters. In one run the last seat had gone to node 9, so only two were away, and the catalog rightly started.
-The test now keeps the last three real voters away. Its limits are the same, and no second reader has seen the change.
+The test now keeps the last three real voters away. Its limits are the same, and a second reader found it as strict.
 The likely cause is in the seats' new order by cores: a node that has not yet said how many it has counts as having plenty, and so comes before one that has said 1. `test_relays.py` failed in the same way.
 
 `test_late_orders.py::test_write_off` failed once, because its first late order did not land. The logs show that two voters took the leader, which was cut off, for slow, and asked for its lead.

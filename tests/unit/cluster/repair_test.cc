@@ -179,6 +179,26 @@ TEST(Repair, GoesOnInSmallStepsBesideSearchesThatNeverEnd) {
   EXPECT_TRUE(cluster.read_back(cluster.any()));
 }
 
+TEST(Repair, ARebuildWritesNoFasterThanItsRate) {
+  StorageOptions options = prompt_repair();
+  options.raw_data_fragments = 4;
+  options.raw_parity_fragments = 2;
+  options.repair_bytes_per_second = 100'000;
+  TestCluster cluster(9, options);
+  do cluster.saved = cluster.write_pack(0, 60, 40'000);
+  while (cluster.volume(cluster.saved[0].address.volume)->data_fragments() == 1 ||
+         cluster.commit(cluster.saved[0].object()) == Commit::kSealed);
+  const uint64_t volume = cluster.saved[0].address.volume;
+  const NodeId lost = cluster.nodes_of(volume).back();
+  size_t bytes = 0;
+  for (const Saved& record : cluster.saved) bytes += record.bytes.size();
+  const auto start = Clock::now();
+  cluster.destroy(lost);
+  ASSERT_TRUE(eventually([&] { return !std::ranges::contains(cluster.nodes_of(volume), lost); }));
+  EXPECT_GE(Clock::now() - start,
+            1.0s * bytes / options.raw_data_fragments / options.repair_bytes_per_second - 100ms);
+}
+
 TEST(Repair, GivesWayToSearchesForLongerThanItsLastStepTookButNotForEver) {
   Counters counters;
   Courtesy courtesy(counters);

@@ -69,6 +69,39 @@ TEST(Appends, BatchesThatWaitOnOneNodeAreCommittedTogether) {
   EXPECT_EQ(fault_of([&] { writer.append({{45, 1, 4, 0, "raw"}}, 50, {{"since", 42}}); }), Fault::kConflict);
 }
 
+// Sends batches 6 down to 2, calls `meanwhile`, and lets them go with batch 1.
+void expect_each_once(Site& site, const std::function<void()>& meanwhile) {
+  const Writer writer{site, 1};
+  writer.open();
+  writer.append({{5, 1, 0, 0, "raw"}}, 10);
+  std::vector<std::future<Json>> early;
+  for (Nanos place = 6; place > 1; --place) early.push_back(send_early(writer, place, place));
+  meanwhile();
+  until_answered([&] { return writer.append({{15, 1, 1, 0, "raw"}}, 20, {{"after", 10}}); });
+  for (auto& answer : early) answer.get();
+  EXPECT_TRUE(
+      std::ranges::equal(site[1].read() | std::views::transform(&Event::event), std::views::iota(0U, 7U)));
+}
+
+TEST(Appends, FollowersInASealedVolumeAreWrittenAgain) {
+  Site site({.upkeep_period = 1h});
+  std::vector<ObjectId> sealed;
+  expect_each_once(site, [&] {
+    sealed = site[0].writer.written();
+    seal_written_volumes(site[0]);
+  });
+  const auto timeline = site[1].timeline();
+  for (const auto& segment : timeline->segments | std::views::drop(1))
+    EXPECT_FALSE(std::ranges::contains(sealed, segment.stored.footer.volume, &ObjectId::volume));
+}
+
+TEST(Appends, AGroupWhoseCommitOrItsReplyIsLostIsSavedOnce) {
+  for (const double share : {0.3, 0.5, 0.7}) {
+    Site site({.upkeep_period = 1h});
+    expect_each_once(site, [&] { site[0].link.lose_commits(share); });
+  }
+}
+
 TEST(Appends, ABatchThatRepeatsANumberEndsItsGroup) {
   for (const uint64_t repeated : {0, 1, 2}) {
     Site site;

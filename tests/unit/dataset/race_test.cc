@@ -17,19 +17,6 @@ size_t kept_objects(Gateway& gateway) {
   return count;
 }
 
-// As a sweep or a repair does.
-void seal_written_volumes(Gateway& gateway) {
-  for (const ObjectId& object : gateway.writer.written()) {
-    gateway.catalog.transact([&](Transaction& transaction) {
-      cluster::edit_volume(transaction, object.volume, [](cluster::Volume& volume) {
-        const bool was_open = !volume.sealed();
-        volume.set_sealed(true);
-        return was_open;
-      });
-    });
-  }
-}
-
 TEST(Races, AnUploadThatIsCutOffLeavesNothing) {
   Site site;
   const auto cut_off = [] { fail(Fault::kRetry, "cut off"); };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "site.h"
+#include "volumes/volume.h"
 
 namespace corrow::dataset {
 
@@ -30,6 +31,19 @@ inline Json until_answered(const std::function<Json()>& call) {
     } catch (const Error& error) {
       if (error.fault() != Fault::kRetry) throw;
     }
+  }
+}
+
+// As a sweep or a repair does.
+inline void seal_written_volumes(Gateway& gateway) {
+  for (const ObjectId& object : gateway.writer.written()) {
+    gateway.catalog.transact([&](Transaction& transaction) {
+      cluster::edit_volume(transaction, object.volume, [](cluster::Volume& volume) {
+        const bool was_open = !volume.sealed();
+        volume.set_sealed(true);
+        return was_open;
+      });
+    });
   }
 }
 
