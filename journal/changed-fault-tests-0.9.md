@@ -51,7 +51,7 @@ Two tests of `Appends` now seal the followers' volumes, and lose a group's commi
 
 `test_a_crowd_that_waits_for_the_catalog_leaves_it_room_to_start` kept nodes 6 to 8 away, as three of the nine voters. In one run the last seat had gone to node 9, so only two were away, and the catalog rightly started.
 The test now keeps the last three real voters away. Its limits are the same, and a second reader found it as strict.
-The likely cause is in the seats' new order by cores: a node that has not yet said how many it has counts as having plenty, and so comes before one that has said 1. `test_relays.py` failed in the same way.
+The likely cause is in the seats' new order by cores: a node that has not yet said how many it has counts as having plenty, and so comes before one that has said 1. `test_relays.py` failed in the same way. Such a node now counts as having one.
 
 `test_late_orders.py::test_write_off` failed once, because its first late order did not land. The logs show that two voters took the leader, which was cut off, for slow, and asked for its lead.
 Those requests probably landed on its return, together with the order, and etcd drops a proposal while it moves the lead. A leader that does not answer at all is now left to an election. The test is unchanged.

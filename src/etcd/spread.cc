@@ -17,8 +17,8 @@ Crowding crowding_of(NodeId node, const std::vector<Seat>& seats, const Director
                      const Cores& cores) {
   constexpr unsigned kPlenty = 8;
   Crowding crowding;
-  if (const auto own = cores.find(node); own != cores.end() && own->second > 0)
-    crowding.smallness = std::bit_width(kPlenty) - std::bit_width(std::min(own->second, kPlenty));
+  const unsigned told = cores.contains(node) ? cores.at(node) : 0;
+  crowding.smallness = std::bit_width(kPlenty) - std::bit_width(std::clamp(told, 1U, kPlenty));
   const auto own = directory.find(node);
   for (const Seat& seat : seats) {
     const auto other = directory.find(seat.node());

@@ -17,7 +17,7 @@ static_assert(!needs_absent(kMostSeats - 1, 2, 0, failures_tolerated(kMostSeats)
 // kMostSeats if the nodes that may vote have a machine for each. Otherwise as many as there were founders.
 size_t seats_wanted(size_t founders, std::span<const NodeAddress> eligible);
 
-// By node. One that is left out, or has 0, counts as having plenty.
+// By node. One that is left out, or has 0, counts as having one.
 using Cores = std::map<NodeId, unsigned>;
 
 // What speaks against a seat on a node: the other seats that fail together with it, and then its size.

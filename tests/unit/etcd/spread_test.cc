@@ -68,5 +68,11 @@ TEST(Spread, SeatsMoveToTheMachinesWithCoresToSpareAndThenRest) {
   EXPECT_EQ(seated.count(6) + seated.count(10), 1U);
 }
 
+TEST(Spread, ANodeThatHasNotToldItsCoresComesBeforeNoneThatHas) {
+  const Directory directory({{.id = 0, .host = "a"}, {.id = 1, .host = "b"}});
+  const Cores cores{{1, 1}};
+  EXPECT_GE(crowding_of(0, {}, directory, cores), crowding_of(1, {}, directory, cores));
+}
+
 }  // namespace
 }  // namespace corrow::etcd
