@@ -30,6 +30,7 @@ constexpr int kWorkPerStart = 4;
 // A step's roles pass over the same rows in turn, so it is short enough for the caches to hold those. But it
 // has more rows than its looks need beside them, and none both of a burst and of the time around that.
 constexpr double kStepNanoseconds = 1'200'000;
+constexpr double kStepPerScan = 2;  // A guess at the first step's time, by that of finding its prompts.
 constexpr double kLeastStepRows = 8 * kBlockRows, kRowsPerLookedAt = 4;
 
 // Which member is the rarer is told by so many entries, in every so many steps.
@@ -38,8 +39,8 @@ constexpr double kLeadEntries = 1 << 20;  // One chunk of a scan can take so man
 // What a member costs beside the scans, in nanoseconds.
 constexpr double kPerLead = 10;
 constexpr Nanos kLongestTail = 1'000'000'000;  // A longer window is likely to reach the next segment anyway.
-// Members are thinned if they have so many pairs each, by a sample of so many prompts.
-constexpr double kPairsWorthThinning = 2;
+// Members are thinned if they have so many pairs each and so many more, by a sample of so many prompts.
+constexpr double kPairsWorthThinning = 2, kPairsWorthLook = 64;
 constexpr size_t kSamplePrompts = 256, kSampleTries = 256;
 
 Interval hull_of(const Events& events) { return {events.times().front(), events.times().back() + 1}; }
@@ -71,6 +72,24 @@ Spans later_events(const Events& prompts, const Events& delayed, std::span<const
   return all.take(order);
 }
 
+// Those that lie in no span, or have none. Neither end of the spans ever falls.
+void leave_out_loners(Events& prompts, Events& delayed, Spans& spans) {
+  if (spans.size() < prompts.size())
+    prompts = prompts.take(std::exchange(spans.anchors, all_below(spans.size())));
+  Indices kept(delayed.size());
+  uint32_t count = 0, covered = 0;
+  for (const auto [first, end] : std::views::zip(spans.first, spans.end)) {
+    for (covered = std::max(covered, first); covered < end;) kept[count++] = covered++;
+    first -= covered - count, end -= covered - count;
+  }
+  kept.resize(count);
+  if (count < delayed.size()) delayed = delayed.take(kept);
+}
+
+double share_gone(size_t before, size_t after) {
+  return 1 - static_cast<double>(after) / static_cast<double>(before);
+}
+
 }  // namespace
 
 uint64_t Join::step(RowRange rows, uint64_t first_delayed) {
@@ -92,8 +111,10 @@ uint64_t Join::end_of_step(RowRange rows) const {
   const auto count = static_cast<double>(rows.end - rows.first);
   const double looked_at =
       count * static_cast<double>(plan_.longest_window) / length_of({{times_around(rows)}});
-  const double wanted =
-      std::max({kStepNanoseconds / plan_.nanoseconds_per_row, kLeastStepRows, kRowsPerLookedAt * looked_at});
+  double each = plan_.nanoseconds_per_row;
+  if (each == 0)
+    each = kStepPerScan * (ScanCost(reader_, Plan::kPromptRole, times_around(rows)).of_all() + 1) / count;
+  const double wanted = std::max({kStepNanoseconds / each, kLeastStepRows, kRowsPerLookedAt * looked_at});
   if (2 * wanted > count) return rows.end;
   return segment.first_row + (first + static_cast<uint64_t>(wanted)) / kBlockRows * kBlockRows;
 }
@@ -117,7 +138,7 @@ uint64_t Join::step(RowRange rows, uint64_t first_delayed, bool is_long) {
     if (!plan_.search().window)
       take_singles(prompts.events);
     else if (delayed)
-      pair_up(prompts, *delayed, true);
+      pair_up(std::move(prompts), *delayed, true);
     else
       pair_up(std::move(prompts), first_delayed);
   } while ((delayed || (streams && !pager_.is_late())) && !scan.done() && pager_.wants(scan.row()) &&
@@ -210,13 +231,25 @@ double Join::cost_of_partners(const ScanCost& partners, double members) const {
   return members * kPerLead + partners.of_windows(members * shifts, search.window->high - search.window->low);
 }
 
-// Only where their windows overlap. The vetoes may then drop nearly all, and spare the scan for partners.
+// To spare the scan for partners. Where windows overlap, the members would be thinned for their pairs anyway.
 void Join::thin_lead(Members& members, size_t role) const {
   if (members.events.size() == 0 || plan_.thinnings[role].empty()) return;
   const Interval times = hull_of(members.events);
-  if (const auto count = static_cast<double>(members.events.size());
-      count * windows_length() >= length_of({{times}}))
-    thin(members, role, cost_of_partners(ScanCost(reader_, 1 - role, times), count) / count);
+  const auto count = static_cast<double>(members.events.size());
+  const bool overlap = count * windows_length() >= length_of({{times}});
+  const double worth = cost_of_partners(ScanCost(reader_, 1 - role, times), count) / count;
+  if (!overlap && worth < Yield::kUntriedPrice) return;
+  std::vector<Sieve> sieves;
+  members.add_sieves(role, sieves);
+  std::ranges::sort(sieves, {}, &Sieve::price);
+  for (const Sieve& sieve : sieves) {
+    const size_t before = members.events.size();
+    if (before == 0 || (overlap ? sieve.cost : sieve.price / count) > worth || !members.needs(sieve))
+      continue;
+    const auto began = Clock::now();
+    members.apply(sieve);
+    sieve.yield->note(Clock::now() - began, before, share_gone(before, members.events.size()));
+  }
 }
 
 std::vector<Offsets> Join::stretches_for(size_t events, Interval times) const {
@@ -270,41 +303,61 @@ void Join::pair_up(Members prompts, uint64_t first_delayed) {
     if (wanted == 0 || shifted(prompts.events.times()[wanted - 1], plan_.span().high) < scan.time()) return;
     if (wanted < prompts.events.size()) prompts.events = prompts.events.part(0, wanted);
     Members delayed{scan.next(pager_.at_once(kWindowChunk, steps_ + turn + 2))};
-    if (delayed.events.size() > 0) pair_up(prompts, delayed, turn++ == 0);
+    if (delayed.events.size() > 0) pair_up(prompts, std::move(delayed), turn++ == 0);
   }
 }
 
-void Join::pair_up(Members& prompts, Members& delayed, bool at_first) {
+void Join::pair_up(Members prompts, Members delayed, bool at_first) {
   Spans spans = later_events(prompts.events, delayed.events, plan_.span());
-  const std::array members{&prompts, &delayed};
-  auto size_of = [&](size_t role) { return static_cast<double>(members[role]->events.size()); };
-  double pairs = static_cast<double>(spans.total()) * windows_length() /
-                 static_cast<double>(plan_.span().high - plan_.span().low + 1);
-  auto is_crowded = [&](size_t role) {
-    return members[role]->applied.size() < plan_.thinnings[role].size() &&
-           pairs > kPairsWorthThinning * size_of(role);
-  };
-  if (is_crowded(Plan::kPromptRole) || is_crowded(Plan::kDelayedRole))
-    pairs *= matching_share(prompts.events, delayed.events, spans);
-
-  if (plan_.request.output == SearchOutput::kCutFlow) {
-    if ((is_crowded(Plan::kPromptRole) || is_crowded(Plan::kDelayedRole)) &&
-        pairs > kPairsWorthThinning * (size_of(Plan::kPromptRole) + size_of(Plan::kDelayedRole)))
+  if (plan_.request.output != SearchOutput::kCutFlow) {
+    thin_crowds(prompts, delayed, spans);
+  } else if (const auto members = static_cast<double>(prompts.events.size() + delayed.events.size());
+             !(plan_.thinnings[0].empty() && plan_.thinnings[1].empty()) &&
+             tries_in(spans) > kPairsWorthThinning * members) {
+    const double pairs = tries_in(spans) * matching_share(prompts.events, delayed.events, spans);
+    if (pairs > kPairsWorthThinning * members)
       return pair_up_by_fates(prompts.events, delayed.events, pairs, at_first);
-  } else {
-    const double all = pairs;
-    const size_t fewer = size_of(Plan::kDelayedRole) < size_of(Plan::kPromptRole);
-    for (const size_t role : {fewer, 1 - fewer}) {
-      if (!is_crowded(role)) continue;
-      const double before = size_of(role);
-      thin(*members[role], role, INFINITY);
-      if (size_of(role) < before) pairs *= size_of(role) / before;
-    }
-    if (pairs < all) spans = later_events(prompts.events, delayed.events, plan_.span());
   }
   Known known{prompts.settled};
   known.settled.insert(known.settled.end(), delayed.settled.begin(), delayed.settled.end());
   match_in_groups(prompts.events, delayed.events, std::move(spans), known, at_first);
+}
+
+double Join::tries_in(const Spans& spans) const {
+  return static_cast<double>(spans.total()) * windows_length() /
+         static_cast<double>(plan_.span().high - plan_.span().low + 1);
+}
+
+// One veto often drops all the crowds, as a muon's does its neutrons. The others then see only a few pairs.
+void Join::thin_crowds(Members& prompts, Members& delayed, Spans& spans) const {
+  const std::array members{&prompts, &delayed};
+  double tries = tries_in(spans);
+  auto pays = [](double pairs, size_t count) {
+    return pairs > kPairsWorthThinning * static_cast<double>(count) + kPairsWorthLook;
+  };
+  if ((plan_.thinnings[0].empty() && plan_.thinnings[1].empty()) ||
+      !pays(tries, std::min(spans.size(), delayed.events.size())))
+    return;
+  leave_out_loners(prompts.events, delayed.events, spans);
+  const double share = matching_share(prompts.events, delayed.events, spans);
+  std::vector<Sieve> sieves;
+  for (const auto [role, own] : std::views::enumerate(members))
+    if (pays(tries * share, own->events.size())) own->add_sieves(role, sieves);
+  std::ranges::sort(sieves, {}, &Sieve::price);
+  for (const Sieve& sieve : sieves) {
+    Members& own = *members[sieve.role];
+    const size_t count = own.events.size();
+    if (!own.needs(sieve) || !pays(tries * share, count)) continue;
+    const auto began = Clock::now();
+    const double before = tries;
+    own.apply(sieve);
+    if (own.events.size() < count) {
+      spans = later_events(prompts.events, delayed.events, plan_.span());
+      leave_out_loners(prompts.events, delayed.events, spans);
+      tries = tries_in(spans);
+    }
+    sieve.yield->note(Clock::now() - began, count, 1 - tries / before);
+  }
 }
 
 // The pairs of each fate are taken together, so most need only be counted.

@@ -41,7 +41,11 @@ class Join {
   void take_singles(const Events& singles);
   void pair_up(Members prompts, uint64_t first_delayed);
   // The page may run out of time only `at_first`, in the first chunk that these prompts meet.
-  void pair_up(Members& prompts, Members& delayed, bool at_first);
+  void pair_up(Members prompts, Members delayed, bool at_first);
+  // The pairs in these spans of Plan::span(), if the window or its shifts take an even share of them.
+  double tries_in(const Spans& spans) const;
+  // Applies vetoes to members for as long as those have several pairs each. It keeps up their spans.
+  void thin_crowds(Members& prompts, Members& delayed, Spans& spans) const;
   // Of the events in the spans, by a sample.
   double matching_share(const Events& prompts, const Events& delayed, const Spans& spans) const;
   // For a cut flow with about so many `pairs`.

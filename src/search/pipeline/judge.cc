@@ -47,7 +47,9 @@ void Judge::apply(std::span<const uint32_t> checks, Tuples& pairs, const Known& 
     if (pairs.size() == 0) return;
     const auto began = Clock::now();
     if (const std::optional<Indices> kept = passing(check, pairs, known)) {
-      plan_.check_yields[check].note(Clock::now() - began, pairs.size() - kept->size());
+      plan_.check_yields[check].note(
+          Clock::now() - began, pairs.size(),
+          1 - static_cast<double>(kept->size()) / static_cast<double>(pairs.size()));
       if (kept->size() < pairs.size()) pairs = pairs.take(*kept);
     }
     if (is_flow() && check != Plan::kWhereCheck)
@@ -57,9 +59,26 @@ void Judge::apply(std::span<const uint32_t> checks, Tuples& pairs, const Known& 
   }
 }
 
+Indices Judge::by_price(const Tuples& pairs) const {
+  if (pairs.size() == 0) return {};
+  const Events& prompts = pairs[expr::Subject::kPrompt];
+  const Interval times{prompts.times().front(), prompts.times().back() + 1};
+  std::vector<std::pair<double, uint32_t>> prices;
+  for (uint32_t check = 0; const Yield& yield : plan_.check_yields) {
+    const double cost =
+        check < Plan::kFirstVetoCheck
+            ? 0
+            : cost_of_look(prompts.reader(), plan_.vetoes[check - Plan::kFirstVetoCheck].looks.front(), times,
+                           pairs.size());
+    prices.emplace_back(yield.price(cost), check++);
+  }
+  std::ranges::sort(prices);
+  return {std::from_range, std::views::values(prices)};
+}
+
 void Judge::take(Tuples pairs, const Known& known) {
   if (plan_.search().shifts) pairs = under_shifts(pairs);
-  Indices checks = is_flow() ? all_below(plan_.check_yields.size()) : by_yield(plan_.check_yields);
+  Indices checks = is_flow() ? all_below(plan_.check_yields.size()) : by_price(pairs);
   if (plan_.request.stands_for_several) {
     apply({{Plan::kWhereCheck}}, pairs, known);
     if (pairs.size() > 0) sink_.add(pairs, pager_.page);

@@ -28,6 +28,7 @@ class Judge {
  private:
   bool is_flow() const { return plan_.request.output == SearchOutput::kCutFlow; }
   // Each check is a number in Plan::check_yields.
+  Indices by_price(const Tuples& pairs) const;
   void apply(std::span<const uint32_t> checks, Tuples& pairs, const Known& known);
   // Nullopt if it has nothing to test.
   std::optional<Indices> passing(size_t check, Tuples& pairs, const Known& known) const;

@@ -177,6 +177,11 @@ LayerChooser::LayerChooser(const Plan& plan)
     : plan_(plan), demands_(plan.request.skims ? std::make_unique<const Demands>(plan) : nullptr) {}
 LayerChooser::~LayerChooser() = default;
 
+std::span<const Look* const> LayerChooser::demanded_classes(size_t role) const {
+  if (!demands_) return {};
+  return demands_->roles[role].partners;
+}
+
 std::vector<RoleLayers> LayerChooser::choose(const SegmentIndex& index, uint32_t run) const {
   std::vector<RoleLayers> chosen(plan_.roles.size());
   if (!demands_ || index.skims.bounds.empty()) return chosen;

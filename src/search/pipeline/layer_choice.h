@@ -7,6 +7,7 @@
 
 namespace corrow {
 
+struct Look;
 struct Plan;
 
 // Where one role's events are looked for in one segment.
@@ -38,6 +39,9 @@ class LayerChooser {
   // For each of Plan::roles, in a segment of the run with that number. It takes some microseconds and reads
   // nothing.
   std::vector<RoleLayers> choose(const SegmentIndex& index, uint32_t run) const;
+
+  // The looks of the classes that all the role's events are in. None, for a search without skims.
+  std::span<const Look* const> demanded_classes(size_t role) const;
 
  private:
   struct Demands;

@@ -7,6 +7,9 @@
 namespace corrow {
 namespace {
 
+constexpr double kLeastGainOfCauses = 4;
+constexpr double kPerCondition = 30, kPerClass = 60;  // In nanoseconds for each anchor.
+
 Reader& reader_of(const Tuples& anchors) { return own_parts(anchors).front()->reader(); }
 
 Interval hull_of(const Tuples& anchors, const Looks& looks) {
@@ -28,6 +31,28 @@ TimeSet either_of(const TimeSet& some, TimeSet others) {
   return all;
 }
 
+// An event of a class lies near one that puts it there, as a neutron follows a muon. If those are far cheaper
+// to find than the role's own, it is looked for only around them.
+TimeSet where_classes_allow(Reader& reader, size_t role, TimeSet times, bool at_hand) {
+  for (const Look* look : reader.plan().layer_chooser->demanded_classes(role)) {
+    if (times.empty()) break;
+    const Offsets window{look->from.offset, look->to.offset};
+    const Interval hull{times.front().start, times.back().end};
+    const double causes = reader.entries(look->role, hull);
+    if (causes > kWindowChunk || kLeastGainOfCauses * causes > reader.entries(role, hull, at_hand)) continue;
+    TimeSet around, allowed;
+    for (const auto [start, end] : times)
+      extend(around, {shifted(start, window.low), shifted(end, window.high)});
+    for (Scan scan(reader, look->role, std::move(around)); !scan.done();) {
+      const Events events = scan.next(kWindowChunk);
+      for (const Nanos time : events.times())
+        extend(allowed, {shifted(time, -window.high), shifted(time, 1 - window.low)});
+    }
+    times = common_times(times, allowed);
+  }
+  return times;
+}
+
 }  // namespace
 
 Looks looks_of(const VetoPlan& veto, const Looks& settled) {
@@ -35,6 +60,14 @@ Looks looks_of(const VetoPlan& veto, const Looks& settled) {
   for (const Look& look : veto.looks)
     if (!std::ranges::contains(settled, &look)) open.push_back(&look);
   return open;
+}
+
+double cost_of_look(Reader& reader, const Look& look, Interval times, size_t anchors, bool at_hand) {
+  const auto count = static_cast<double>(anchors);
+  const double scan = ScanCost(reader, look.role, times, at_hand)
+                          .of_windows(count, std::max<Nanos>(look.to.offset - look.from.offset, 0));
+  return scan / count + (look.condition.program ? kPerCondition : 0) +
+         (reader.plan().roles[look.role].class_cut.passes_all() ? 0 : kPerClass);
 }
 
 void for_each_chunk(const Tuples& anchors, const Looks& looks, VisitChunk visit, bool at_hand) {
@@ -49,6 +82,7 @@ void for_each_chunk(const Tuples& anchors, const Looks& looks, VisitChunk visit,
     for (const Look* look : looks)
       times = either_of(times, Windows::of(anchors, look->from, look->to).united());
   }
+  times = where_classes_allow(reader, role, std::move(times), at_hand);
   for (Scan scan(reader, role, std::move(times), {}, at_hand ? Scan::kAtHand : Scan::kComplete);
        !scan.done();) {
     const Events events = scan.next(std::min(kWindowChunk, room_for_look(reader.held_events())));

@@ -16,6 +16,9 @@ using Looks = absl::InlinedVector<const Look*, 2>;
 // The veto's, but for those that are `settled`.
 Looks looks_of(const VetoPlan& veto, const Looks& settled = {});
 
+// About what it costs for each of some anchors in these times, in nanoseconds, beyond what any look does.
+double cost_of_look(Reader& reader, const Look& look, Interval times, size_t anchors, bool at_hand = false);
+
 // Calls `visit` for each chunk of the role's events in the anchors' windows, in event order, and for each of
 // the looks, while it returns true.
 using VisitChunk = absl::FunctionRef<bool(const Look&, const Events&, Spans)>;

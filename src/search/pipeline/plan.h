@@ -140,9 +140,9 @@ struct Plan {
   // What the search has learnt so far. Only its speed depends on these.
   static constexpr size_t kWhereCheck = 0, kNearCheck = 1, kFirstVetoCheck = 2;
   mutable std::vector<Yield> check_yields;
-  mutable std::array<std::vector<Yield>, 2> thinning_yields;
+  mutable std::array<std::vector<std::array<Yield, 2>>, 2> thinning_yields;  // The last is for those at hand.
   mutable std::array<MemberShare, 2> member_shares;
-  mutable std::atomic<double> nanoseconds_per_row = 1;  // In the last step.
+  mutable std::atomic<double> nanoseconds_per_row = 0;  // In the last step, if any.
   mutable std::atomic<size_t> batch = 1 << 12;          // Pairs to judge at once.
 
  private:

@@ -1,6 +1,7 @@
 #include "search/pipeline/thinning.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "search/spec/look_sides.h"
 
@@ -10,9 +11,8 @@ namespace {
 using expr::Subject;
 
 constexpr double kPerMember = 5;  // What a look costs beside its scan, in nanoseconds.
-// Dead time is looked for where each stretch of it holds so many of the members' entries, and finding it
-// costs so many times less than reading them.
-constexpr double kLeastEntriesInDeadTime = 4, kLeastGainOfDeadTime = 8;
+// Dead time is looked for where each stretch of it holds so many of the members' entries.
+constexpr double kLeastEntriesInDeadTime = 4;
 
 bool overlap(Offsets one, Offsets other) { return one.low <= other.high && other.low <= one.high; }
 
@@ -161,38 +161,42 @@ void plan_thinnings(Plan& plan) {
     }
   }
   for (const auto [yields, all] : std::views::zip(plan.thinning_yields, plan.thinnings))
-    yields = std::vector<Yield>(all.size());
+    yields = std::vector<std::array<Yield, 2>>(all.size());
 }
 
-void thin(Members& members, size_t role, double worth) {
-  Reader& reader = members.events.reader();
+void Members::add_sieves(size_t role, std::vector<Sieve>& sieves) const {
+  Reader& reader = events.reader();
   const Plan& plan = reader.plan();
-  if (plan.request.output == SearchOutput::kCutFlow) return;
-  for (const uint32_t index : by_yield(plan.thinning_yields[role])) {
-    const Thinning& thinning = plan.thinnings[role][index];
-    if (members.events.size() == 0) return;
-    if (std::ranges::contains(members.applied, &thinning)) continue;
-    Yield& yield = plan.thinning_yields[role][index];
+  if (plan.request.output == SearchOutput::kCutFlow || events.size() == 0) return;
+  const auto count = static_cast<double>(events.size());
+  const Interval times{events.times().front(), events.times().back() + 1};
+  for (const auto [thinning, yields] : std::views::zip(plan.thinnings[role], plan.thinning_yields[role])) {
     const Look& look = thinning.look;
-    const auto count = static_cast<double>(members.events.size());
-    const Interval times{members.events.times().front(), members.events.times().back() + 1};
-    auto pays = [&](bool at_hand) {
-      const ScanCost cost(reader, look.role, times, at_hand);
-      return count * kPerMember + cost.of_windows(count, look.to.offset - look.from.offset) < count * worth;
-    };
     for (const bool at_hand : {true, false}) {
-      if ((at_hand && !is_cheaper_at_hand(reader, look.role, times)) || !pays(at_hand)) continue;
-      const auto began = Clock::now();
-      const std::vector<int64_t> doubts =
-          doubts_of({member_of(role), members.events}, thinning, plan.roles[1 - role], at_hand);
-      const Indices kept = indices_where(doubts.size(), [&](uint32_t at) { return doubts[at] < 2; });
-      yield.note(Clock::now() - began, doubts.size() - kept.size());
-      if (kept.size() < doubts.size()) members.events = members.events.take(kept);
-      if (at_hand) continue;
-      members.applied.push_back(&thinning);
-      if (thinning.whole && !std::ranges::contains(doubts, 1)) members.settled.push_back(thinning.whole);
+      Sieve sieve{role, &thinning, at_hand, &yields[at_hand]};
+      if (!needs(sieve) || (at_hand && !is_cheaper_at_hand(reader, look.role, times))) continue;
+      const double cost = cost_of_look(reader, look, times, events.size(), at_hand);
+      sieve.cost = kPerMember + cost, sieve.price = count * sieve.yield->price(cost);
+      sieves.push_back(sieve);
     }
   }
+}
+
+bool Members::needs(const Sieve& sieve) const {
+  return std::ranges::none_of(applied, [&](const Sieve& each) {
+    return each.thinning == sieve.thinning && each.at_hand <= sieve.at_hand;
+  });
+}
+
+void Members::apply(const Sieve& sieve) {
+  const Thinning& thinning = *sieve.thinning;
+  const std::vector<int64_t> doubts = doubts_of({member_of(sieve.role), events}, thinning,
+                                                events.reader().plan().roles[1 - sieve.role], sieve.at_hand);
+  const Indices kept = indices_where(doubts.size(), [&](uint32_t at) { return doubts[at] < 2; });
+  if (kept.size() < doubts.size()) events = events.take(kept);
+  applied.push_back(sieve);
+  if (!sieve.at_hand && thinning.whole && !std::ranges::contains(doubts, 1))
+    settled.push_back(thinning.whole);
 }
 
 std::vector<Fate> fates_of(const Events& members, size_t role) {
@@ -236,9 +240,11 @@ TimeSet live_times(Reader& reader, size_t role, Interval hull) {
         own.entries() * static_cast<double>(high - low) < kLeastEntriesInDeadTime * length)
       continue;
     const bool at_hand = is_cheaper_at_hand(reader, thinning.look.role, reach);
-    if (kLeastGainOfDeadTime * ScanCost(reader, thinning.look.role, reach, at_hand).of_all() <=
-        own.of_all() * length_of(times) / length)
-      times = times_without(times, dead_times(reader, thinning, reach, at_hand));
+    // It must cost less than reading the members that it may spare.
+    const ScanCost vetoing(reader, thinning.look.role, reach, at_hand);
+    const double most_dead = -std::expm1(-vetoing.entries() * static_cast<double>(high - low) / length);
+    if (vetoing.of_all() > most_dead * own.of_all() * length_of(times) / length) continue;
+    times = times_without(times, dead_times(reader, thinning, reach, at_hand));
   }
   return times;
 }

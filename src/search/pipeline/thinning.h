@@ -8,16 +8,27 @@ namespace corrow {
 // Fills in Plan::thinnings, once the vetoes and `where` are planned.
 void plan_thinnings(Plan& plan);
 
-// The events of the prompt's role or the delayed event's.
-struct Members {
-  Events events;
-  Looks settled;  // These would drop none of their pairs.
-  std::vector<const Thinning*> applied;
+// One way to drop the members all of whose pairs some veto would.
+struct Sieve {
+  size_t role;
+  const Thinning* thinning;
+  bool at_hand;
+  Yield* yield;  // For its user to keep up.
+  double cost;   // For each member, in nanoseconds.
+  double price;  // For all of them: see Yield.
 };
 
-// Drops the members of `role` all of whose pairs some veto would. It leaves out the thinnings that would cost
-// more than a member is `worth`, in nanoseconds.
-void thin(Members& members, size_t role, double worth);
+// The events of the prompt's role or the delayed event's.
+struct Members {
+  // Those that are still to be applied, in any order.
+  void add_sieves(size_t role, std::vector<Sieve>& sieves) const;
+  bool needs(const Sieve& sieve) const;
+  void apply(const Sieve& sieve);
+
+  Events events;
+  Looks settled;  // These would drop none of their pairs.
+  std::vector<Sieve> applied;
+};
 
 // The first veto that bears on any of a member's pairs, or the number of vetoes. A pair's is the lesser of
 // two.

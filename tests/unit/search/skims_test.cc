@@ -303,6 +303,28 @@ const Json kStandard = Json::parse(R"json({
 constexpr size_t kQuietRows = 300'000;
 Table quiet_events() { return DetectorEvents(1, kQuietRows, true).table(); }
 
+// Followers lie on the ends of the class's window, and a step beyond. No skim holds all of its events.
+TEST(Skims, LookForAClassOnlyAroundWhatCausesIt) {
+  for (const uint64_t seed : seeds(2)) {
+    const EdgyEvents events(2 * seed);
+    TestSnapshot snapshot(events.runs(), [] { return EdgyEvents::kSegmentRows; });
+    Dice dice(seed);
+    for (int turn = 0; turn < 24; ++turn) {
+      const Nanos far = 3'000'000 + dice.pick({-1, 0, 0, 1}), close = dice.pick({0, 20'000, 20'001});
+      const Json window = dice.one_in(5) ? Json{-close, dice.pick({0, 1000})} : Json{-far, -close};
+      const Json search = {
+          {"prompt", "energy > 1"},
+          {"classes", {{"follower", {{"events", "hits != 7"}, {"with", "checks & 1"}, {"window", window}}}}},
+          {"vetoes",
+           {{{"events", dice.pick({"follower", "follower and z > 0", "follower or z > 7900 mm"})},
+             {"window", {-dice.pick<Nanos>({4'000'000, 200'000'000}), dice.pick({0, 5'000'000})}}}}}};
+      EXPECT_EQ(answer(snapshot, search, "count", true)["count"],
+                answer(snapshot, search, "count", false)["count"])
+          << "seed " << seed << ": " << search;
+    }
+  }
+}
+
 TEST(Skims, SpareAStandardSearchMostRows) {
   TestSnapshot snapshot({quiet_events()}, [] { return kQuietRows / 2; });
   EXPECT_GT(snapshot.search({{"search", kStandard}}).rows.rows, 10);
