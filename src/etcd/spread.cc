@@ -18,7 +18,8 @@ Crowding crowding_of(NodeId node, const std::vector<Seat>& seats, const Director
   constexpr unsigned kPlenty = 8;
   Crowding crowding;
   const unsigned told = cores.contains(node) ? cores.at(node) : 0;
-  crowding.smallness = std::bit_width(kPlenty) - std::bit_width(std::clamp(told, 1U, kPlenty));
+  if (!cores.empty())
+    crowding.smallness = std::bit_width(kPlenty) - std::bit_width(std::clamp(told, 1U, kPlenty));
   const auto own = directory.find(node);
   for (const Seat& seat : seats) {
     const auto other = directory.find(seat.node());
