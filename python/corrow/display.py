@@ -71,7 +71,7 @@ def size(count: float) -> str:
 def request_text(operation: str, request: dict[str, Any]) -> str:
     """On one line. Of a search, its output and its keys."""
     if isinstance(request.get("search"), dict):
-        operation, request = f"{request.get('output', 'rows')} of", request["search"]
+        operation, request = f"search ({request.get('output', 'rows')})", request["search"]
     text = " ".join([operation, *(f"{key}={json.dumps(value)}" for key, value in request.items())])
     return text if len(text) <= _SHOWN_LETTERS else text[:_SHOWN_LETTERS] + "..."
 

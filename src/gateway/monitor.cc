@@ -12,6 +12,8 @@ namespace corrow {
 namespace {
 
 constexpr std::string_view kActivity = "activity";
+// A gateway of 0.8.0 does not ask for that, and would show it to every user.
+constexpr std::string_view kDescribed = "described";
 constexpr std::string_view kCancel = "cancel_search";
 constexpr std::string_view kWritersClock = "writers_clock";
 
@@ -26,8 +28,9 @@ Monitor::Monitor(const Admission& searches, std::function<Json()> describe, cons
       peers_(peers),
       directory_(directory),
       disks_(std::move(disks)) {
-  peers.serve(std::string(kActivity),
-              [this](const Bytes&, const std::stop_token&) { return activity().dump(); });
+  peers.serve(std::string(kActivity), [this](const Bytes& request, const std::stop_token&) {
+    return activity(request == kDescribed).dump();
+  });
   peers.serve(std::string(kCancel), [this](const Bytes& request, const std::stop_token&) {
     return Bytes(cancel_here(Json::parse(request)) ? "cancelled" : "");
   });
@@ -54,7 +57,7 @@ void Monitor::add_operations(Api& api) {
 }
 
 void Monitor::add_activity(Json& status) {
-  const std::map<NodeId, Bytes> replies = broadcast(peers_, directory_, kActivity, {});
+  const std::map<NodeId, Bytes> replies = broadcast(peers_, directory_, kActivity, Bytes(kDescribed));
   Json reports = Json::array();
   std::vector<NodeId> running;
   for (Json& node : status["nodes"]) {
@@ -81,9 +84,9 @@ std::optional<Nanos> Monitor::writers_clock(const std::string& dataset, uint64_t
   return latest;
 }
 
-Json Monitor::activity() const {
+Json Monitor::activity(bool describes) const {
   Json searches = Json::array();
-  const Json described = describe_();
+  const Json described = describes ? describe_() : Json::object();
   const Json starting = {{"dataset", nullptr}, {"request", nullptr}, {"progress", 0}, {"cpu_seconds", 0}};
   for (const Admission::Call& call : searches_.calls()) {
     const std::chrono::duration<double> age = Clock::now() - call.started;

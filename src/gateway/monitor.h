@@ -31,7 +31,7 @@ class Monitor {
   std::optional<Nanos> writers_clock(const std::string& dataset, uint64_t writer);
 
  private:
-  Json activity() const;
+  Json activity(bool describes) const;
   bool cancel_here(const Json& request) const;
 
   const Admission& searches_;

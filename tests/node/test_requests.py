@@ -137,7 +137,7 @@ def test_the_status_shows_a_running_search_to_its_user_and_administrators(db):
             assert 0 < shown["progress"] < 1 and shown["cpu_seconds"] > 0
             expected = (None, None) if viewer is other else (db.dataset, {"search": search})
             assert (shown["dataset"], shown["request"]) == expected
-            assert ('rows of prompt="event >= 0"' in report(status)) == (viewer is not other)
+            assert ('search (rows) prompt="event >= 0"' in report(status)) == (viewer is not other)
         call.cancel()
     assert eventually(user.requests)[0]["outcome"] == "abandoned"
 

@@ -64,7 +64,8 @@ def requests(options: Options) -> None:
     rows = (
         [
             to_the_second(entry["time"]),
-            *(entry[key] for key in ("user", "dataset", "outcome", "seconds", "cpu_seconds")),
+            *(entry[key] for key in ("user", "dataset", "outcome")),
+            *(f"{entry[key]:7.3f}" for key in ("seconds", "cpu_seconds")),
             size(entry["bytes"]),
             entry["slowest_node"],
             request_text(entry["operation"], entry["request"]),

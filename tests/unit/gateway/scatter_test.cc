@@ -483,6 +483,17 @@ TEST_F(ScatterTest, APageThatTakesLongOnEveryHolderIsNeverStartedAgain) {
   expect_each_pair_once();
 }
 
+TEST_F(ScatterTest, TheSlowestNodeMayBeOneThatNeverAnswered) {
+  slices.resize(1);
+  std::atomic<NodeId> hung = kNodes;
+  trouble = [&](NodeId node, const std::stop_token& abandoned) {
+    if (NodeId none = kNodes; hung.compare_exchange_strong(none, node)) sleep_for(1h, abandoned);
+  };
+  Scatter scatter({}, timeline, kSchema, slices, Ledger(kSegments), context());
+  while (!scatter.ledger().has_rows()) scatter.advance(1 << 20, Clock::now() + 1s, [] { return false; });
+  EXPECT_EQ(scatter.cost().slowest_node, hung);
+}
+
 TEST_F(ScatterTest, CallsThatNoNodeWorksOnAreGivenUp) {
   slices.resize(1);
   trouble = [](NodeId, const std::stop_token& abandoned) { sleep_for(1h, abandoned); };
