@@ -1,13 +1,14 @@
 """A connection to one dataset of a cluster."""
 
 from collections.abc import Iterable, Mapping
+from contextlib import nullcontext
 from dataclasses import replace
 from functools import partial
 from numbers import Real
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self, overload
 
-from corrow import friends, published, removal, request_log, saved, search_file, times
+from corrow import friends, published, removal, request_log, rights, saved, search_file, times
 from corrow.atomic import PathLike
 from corrow.config import Config, new_token
 from corrow.connection import Connection, for_log
@@ -367,27 +368,52 @@ class Database(Connection):
         *,
         write: str | Iterable[str] = (),
         quota: str | int | None = None,
+        expires: Any = None,
     ) -> Config:
         """Returns the user's credentials, which the cluster does not keep: `write` them to a file.
 
         The user may load, tag, delete and expire in the datasets that `write` names, such as "ana.*".
-        A `quota` ("1 TB") bounds what those hold together.
+        A `quota` ("1 TB") bounds what those hold together. The account ends at the time `expires`.
         """
-        rights: Json = {}
-        if patterns := [write] if isinstance(write, str) else list(write):
-            rights["write"] = patterns
-        if quota is not None:
-            rights["quota"] = removal.size_in_bytes(quota, "quota")
+        given = rights.of_user(write=write, quota=quota, expires=expires)
+        given = {key: value for key, value in given.items() if value not in (None, [])}
         token = new_token()
-        self.action("add_user", name=name, role=role, token=token, **rights)
+        with published.explaining_old_nodes(self, "an expiry") if "expires" in given else nullcontext():
+            self.action("add_user", name=name, role=role, token=token, **given)
         return Config(self._all_nodes, token, self._config.authority)
 
+    def set_user(
+        self, name: str, role: Any = ..., *, write: Any = ..., quota: Any = ..., expires: Any = ...
+    ) -> None:
+        """Changes those of the rights of `add_user` that are given. None clears one. The token stays."""
+        if not (given := rights.of_user(role=role, write=write, quota=quota, expires=expires)):
+            raise InputError("name what is to change: role, write, quota or expires")
+        with published.explaining_old_nodes(self, "changing a user's rights"):
+            self.action("set_user", name=name, account=self._account_of(name), **given)
+
     def remove_user(self, name: str) -> None:
-        """Names the very account, so that a try which is repeated or late removes no later one."""
+        self.action("remove_user", name=name, account=self._account_of(name))
+
+    def restrict(self, readers: str | Iterable[str] | None) -> None:
+        """Hides the dataset, its friends and its published results from all but these and administrators.
+
+        It may come before the first write. Only they can write to it, too. None lifts the restriction.
+        """
+        listed = None if readers is None else rights.names(readers, "readers")
+        with published.explaining_old_nodes(self, "restricting a dataset"):
+            self.action("restrict", readers=listed)
+
+    def readers(self) -> list[str] | None:
+        """Those that `restrict` was given, or None if the dataset has no restriction of its own."""
+        readers = self.read("readers")["readers"]
+        return None if readers is None else list(readers)
+
+    def _account_of(self, name: str) -> str:
+        """Names the very account, so that a try which is repeated or late meets no later one."""
         found = self.read("users")
         if name not in found["users"]:
             raise InputError(f"there is no user {name!r}")
-        self.action("remove_user", name=name, account=found["accounts"].get(name, ""))
+        return str(found["accounts"].get(name, ""))
 
     def _for_dataset(self, dataset: str) -> "Database":
         """It shares this one's connections."""

@@ -52,7 +52,7 @@ def name_and_version(text: object) -> tuple[str, int | None]:
 
 
 @contextmanager
-def explaining_old_nodes(db: Connection) -> Iterator[None]:
+def explaining_old_nodes(db: Connection, feature: str = "publishing") -> Iterator[None]:
     """A node of an earlier release can only say that it lacks the operation."""
     try:
         yield
@@ -62,12 +62,15 @@ def explaining_old_nodes(db: Connection) -> Iterator[None]:
         if db.gateways.read("status", {"counters": False}).get("upgrade", {}).get("level", _LEVEL) >= _LEVEL:
             raise
         raise ConflictError(
-            "publishing needs the upgrade to be finished; an administrator does that with "
+            f"{feature} needs the upgrade to be finished; an administrator does that with "
             "`corrow finalise 0.9.0`"
         ) from None
 
 
 def listed(db: Connection, pattern: str) -> list[Json]:
+    if isinstance(pattern, str) and "@" in pattern:
+        found = _find(db, pattern, SUFFIXES)
+        return [{key: value for key, value in found.items() if key not in ("suffix", "id")}]
     if not isinstance(pattern, str) or not re.fullmatch(r"[A-Za-z0-9_.*-]+", pattern.removeprefix(SCHEME)):
         raise InputError(f'give a name, in which * stands for any text, as in "ana.*"; not {pattern!r:.200}')
     with explaining_old_nodes(db):

@@ -5,12 +5,13 @@
 #include <expected>
 #include <regex>
 
-#include "accounts.pb.h"
+#include "accounts/grants.h"
 #include "base/broadcast.h"
 #include "base/hex.h"
 #include "base/rights.h"
 #include "base/threads.h"
 #include "catalog/restore.h"
+#include "membership/upgrade.h"
 
 namespace corrow {
 namespace {
@@ -41,6 +42,12 @@ std::string removal_key(const proto::User& user) {
 // Tells a user from a later one of the same name, and gives away nothing of the token.
 std::string account_of(const proto::User& user) { return sha256(removal_key(user)).substr(0, 32); }
 
+// As they stand now.
+proto::User rights_of(const CatalogView& view, const proto::User& user) {
+  const auto grant = view.get<proto::Grant>(rights_key(account_of(user)));
+  return grant ? grant->rights() : user;
+}
+
 // The token's user, or why it is refused.
 std::expected<Caller, std::string_view> admit(const CatalogView& view, const std::string& token_key) {
   const Record* record = view.find(token_key);
@@ -51,15 +58,24 @@ std::expected<Caller, std::string_view> admit(const CatalogView& view, const std
         "agreed to `corrow catalog review`");
   }
   const auto user = record->as<proto::User>();
+  const proto::User rights = rights_of(view, *user);
+  if (rights.has_expires() && std::chrono::system_clock::now().time_since_epoch() / 1ns >= rights.expires())
+    return std::unexpected("this account has expired; an administrator can extend it with `corrow user set`");
   return Caller{.user = user->name(),
-                .role = static_cast<Role>(user->role()),
-                .datasets = {std::from_range, user->datasets()},
-                .quota = user->quota()};
+                .role = static_cast<Role>(rights.role()),
+                .datasets = {std::from_range, rights.datasets()},
+                .quota = rights.quota(),
+                .account = account_of(*user)};
 }
 
-// The keys "write" and "quota".
+// Those of the keys "role", "write", "quota" and "expires" that are given. Null clears the last three.
 void set_rights(proto::User& user, const Json& request) {
   constexpr size_t kMostPatterns = 100;
+  if (request.contains("role"))
+    user.set_role(std::to_underlying(parse_role(request["role"].get<std::string>())));
+  if (request.contains("write")) user.clear_datasets();
+  if (request.contains("quota")) user.clear_quota();
+  if (request.contains("expires")) user.clear_expires();
   if (const Json patterns = request.value("write", Json()); !patterns.is_null()) {
     if (!patterns.is_array() || patterns.size() > kMostPatterns ||
         !std::ranges::all_of(patterns, &Json::is_string))
@@ -67,31 +83,60 @@ void set_rights(proto::User& user, const Json& request) {
     for (const Json& pattern : patterns)
       check_dataset_pattern(*user.add_datasets() = pattern.get<std::string>());
   }
-  const Json quota = request.value("quota", Json());
-  if (quota.is_null()) return;
-  if (!quota.is_number_integer() || quota <= 0)
-    fail(Fault::kInput, "quota: it must be a whole number of bytes above 0, not {:.60}", quota.dump());
-  if (user.datasets().empty() || user.role() != std::to_underlying(Role::kRead))
+  if (const Json quota = request.value("quota", Json()); !quota.is_null()) {
+    if (!quota.is_number_integer() || quota <= 0)
+      fail(Fault::kInput, "quota: it must be a whole number of bytes above 0, not {:.60}", quota.dump());
+    user.set_quota(quota.get<uint64_t>());
+  }
+  if (const Json expires = request.value("expires", Json()); !expires.is_null()) {
+    if (!expires.is_number_integer() || expires < 0 || expires.get<uint64_t>() > INT64_MAX)
+      fail(Fault::kInput, "expires: it must be integer nanoseconds since the Unix epoch, not {:.60}",
+           expires.dump());
+    user.set_expires(expires.get<Nanos>());
+  }
+  if (user.quota() > 0 && (user.datasets().empty() || user.role() != std::to_underlying(Role::kRead)))
     fail(Fault::kInput,
          "quota: it bounds a user's own datasets, so it needs 'write', and the role read; any other role may "
          "write everywhere");
-  user.set_quota(quota.get<uint64_t>());
+}
+
+std::shared_ptr<const proto::User> user_named(Transaction& transaction, const std::string& name) {
+  auto user = transaction.get<proto::User>("user/" + name);
+  if (!user) fail(Fault::kInput, "there is no user {:.80?}", name);
+  return user;
 }
 
 }  // namespace
 
 std::optional<Caller> find_admin(std::string_view token, std::string_view admin_token_sha256) {
   if (sha256(token) != admin_token_sha256) return std::nullopt;
-  return Caller{std::string(kAdmin), Role::kAdmin};
+  return Caller{
+      .user = std::string(kAdmin), .role = Role::kAdmin, .may_read = [](const std::string&) { return true; }};
+}
+
+std::set<std::string> accounts_of(Transaction& transaction, std::span<const std::string> names) {
+  std::set<std::string> accounts;
+  for (const std::string& name : names)
+    if (name != kAdmin) accounts.insert(account_of(*user_named(transaction, name)));
+  return accounts;
+}
+
+std::vector<std::string> names_of(const CatalogView& view, const std::set<std::string>& accounts) {
+  std::vector<std::string> names;
+  view.scan<proto::User>("user/", [&](const std::string&, const auto& user) {
+    if (accounts.contains(account_of(*user))) names.push_back(user->name());
+  });
+  return names;
 }
 
 std::vector<std::string> removals_in(const CatalogView& view) {
-  std::vector<std::string> keys;
+  std::vector<std::string> keys = grants_in(view);
   view.scan<proto::User>(kRemovals, [&](const std::string& key, const auto&) { keys.push_back(key); });
   return keys;
 }
 
 void remove_again(Transaction& transaction, const std::string& removal) {
+  if (is_grant(removal)) return grant_again(transaction, removal);
   if (transaction.get<proto::User>(removal)) return;
   transaction.put(removal, proto::User());
   const std::string token_key = "token/" + removal.substr(removal.rfind('/') + 1);
@@ -102,7 +147,7 @@ void remove_again(Transaction& transaction, const std::string& removal) {
 }
 
 void recall_removal(Catalog& catalog, const std::string& removal) {
-  if (catalog.view().find(removal) == nullptr)
+  if (is_grant(removal) ? lacks_grant(catalog.view(), removal) : catalog.view().find(removal) == nullptr)
     catalog.transact([&](Transaction& transaction) { remove_again(transaction, removal); });
 }
 
@@ -141,7 +186,6 @@ Caller Users::authenticate(std::string_view token) {
 
 void Users::add(const Json& request) {
   const std::string name = request.at("name");
-  const std::string role = request.at("role");
   const std::string token = request.at("token");
   if (name.size() > 64 || !std::regex_match(name, std::regex(R"([\w][\w.@-]*)"))) {
     fail(Fault::kInput, "name: a user's name is up to 64 letters, digits and the signs _ . @ -");
@@ -151,10 +195,11 @@ void Users::add(const Json& request) {
   }
   proto::User user;
   user.set_name(name);
-  user.set_role(std::to_underlying(parse_role(role)));
+  user.set_role(std::to_underlying(parse_role(request.at("role").get<std::string>())));
   user.set_token_sha256(sha256(token));
   set_rights(user, request);
   catalog_.transact([&](Transaction& transaction) {
+    if (user.has_expires()) require_level(transaction.unguarded(), kLevel8, "an account that expires");
     auto old = transaction.get<proto::User>("user/" + name);
     if (old && old->SerializeAsString() == user.SerializeAsString()) return;
     if (old || name == kAdmin) fail(Fault::kConflict, "user '{}' exists already", name);
@@ -164,6 +209,24 @@ void Users::add(const Json& request) {
       fail(Fault::kConflict, "user '{}' was removed with this token; add them with a new one", name);
     transaction.put("user/" + name, user);
     transaction.put("token/" + user.token_sha256(), user);
+  });
+}
+
+void Users::set(const Json& request) {
+  const std::string name = request.at("name");
+  if (name == kAdmin) fail(Fault::kInput, "the rights of 'admin' can't be changed");
+  catalog_.transact([&](Transaction& transaction) {
+    require_level(transaction.unguarded(), kLevel8, "changing a user's rights");
+    const auto user = user_named(transaction, name);
+    const std::string account = account_of(*user);
+    if (request.value("account", account) != account)
+      fail(Fault::kConflict, "user '{}' has just been removed, and added again", name);
+    proto::Grant grant;
+    proto::User& rights = *grant.mutable_rights() = rights_of(transaction.unguarded(), *user);
+    rights.clear_name();
+    rights.clear_token_sha256();
+    set_rights(rights, request);
+    put_grant(transaction, rights_key(account), std::move(grant), request);
   });
 }
 
@@ -179,11 +242,15 @@ void Users::remove(const std::string& name, std::string account) {
     transaction.erase("token/" + user->token_sha256());
     transaction.put(removal_key(*user), proto::User());
   });
-  const auto removed_at = Clock::now();
+  spread();
+}
+
+void Users::spread() {
+  const auto changed_at = Clock::now();
   const auto confirmed = broadcast(transport_, directory_, kRefresh, {});
   for (const NodeAddress& node : directory_.all()) {
     if (!confirmed.contains(node.id))
-      std::this_thread::sleep_until(std::min(removed_at, member_until_(node.id)) + trust_);
+      std::this_thread::sleep_until(std::min(changed_at, member_until_(node.id)) + trust_);
   }
 }
 
@@ -192,19 +259,27 @@ Json Users::list() {
   Json users = {{kAdmin, role_name(Role::kAdmin)}};
   Json accounts = Json::object();
   Json rights = Json::object();
-  catalog_.view().scan<proto::User>("user/", [&](const std::string&, const auto& user) {
-    users[user->name()] = role_name(static_cast<Role>(user->role()));
+  Json expiries = Json::object();
+  const CatalogView view = catalog_.view();
+  view.scan<proto::User>("user/", [&](const std::string&, const auto& user) {
+    const proto::User now = rights_of(view, *user);
+    users[user->name()] = role_name(static_cast<Role>(now.role()));
     accounts[user->name()] = account_of(*user);
-    if (user->datasets().empty()) return;
-    rights[user->name()] = {{"write", std::vector(std::from_range, user->datasets())},
-                            {"quota", user->quota() > 0 ? Json(user->quota()) : Json()}};
+    if (now.has_expires()) expiries[user->name()] = now.expires();
+    if (now.datasets().empty()) return;
+    rights[user->name()] = {{"write", std::vector(std::from_range, now.datasets())},
+                            {"quota", now.quota() > 0 ? Json(now.quota()) : Json()}};
   });
-  return {{"users", users}, {"accounts", accounts}, {"rights", rights}};
+  return {{"users", users}, {"accounts", accounts}, {"rights", rights}, {"expires", expiries}};
 }
 
 void Users::add_operations(Api& api) {
   api.actions["add_user"] = {Role::kAdmin, [this](const Caller&, const Json& request) {
                                add(request);
+                               return Json::object();
+                             }};
+  api.actions["set_user"] = {Role::kAdmin, [this](const Caller&, const Json& request) {
+                               set(request);
                                return Json::object();
                              }};
   api.actions["remove_user"] = {Role::kAdmin, [this](const Caller&, const Json& request) {

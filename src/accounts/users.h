@@ -13,7 +13,13 @@ namespace corrow {
 // The user `admin`, if `token` is the one of the node's configuration. Needs no catalog.
 std::optional<Caller> find_admin(std::string_view token, std::string_view admin_token_sha256);
 
-// Names each user who was ever removed, in a way that gives away no token.
+// Of those users, but for `admin`. Throws kInput if one does not exist.
+std::set<std::string> accounts_of(Transaction& transaction, std::span<const std::string> names);
+// Of those that have not been removed.
+std::vector<std::string> names_of(const CatalogView& view, const std::set<std::string>& accounts);
+
+// Names each user who was ever removed, in a way that gives away no token. It has the lines of
+// accounts/grants.h too, since those take rights away as well.
 std::vector<std::string> removals_in(const CatalogView& view);
 // For a restored catalog, which may not know of that one.
 void remove_again(Transaction& transaction, const std::string& removal);
@@ -38,9 +44,12 @@ class Users {
   bool is_cut_off() const { return Clock::now() - refreshed_at_.load() > trust_; }
 
   void add_operations(Api& api);
+  // Returns once no node that has missed a commit so far still serves users.
+  void spread();
 
  private:
   void add(const Json& request);
+  void set(const Json& request);
   // Only that account, unless it is empty.
   void remove(const std::string& name, std::string account);
   Json list();

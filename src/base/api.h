@@ -29,6 +29,10 @@ struct Caller {
   std::function<void(size_t bytes)> make_room = [](size_t) {};
   std::vector<std::string> datasets;  // Patterns for the user's own: see base/rights.h.
   uint64_t quota = 0;                 // In bytes, for those together; 0 for none.
+  std::string account;                // Tells the user from a later one of the same name.
+  // Whether no restriction hides that dataset or published name from them now. It takes a view of the
+  // catalog.
+  std::function<bool(const std::string& dataset)> may_read = [](const std::string&) { return false; };
 };
 
 // Rows travelling between a client and a gateway. Raw records are the column `raw` on the wire.
@@ -62,6 +66,9 @@ struct Api {
     Role needs;
     std::function<Signature> run;
     bool or_owner = false;  // A user with a lesser role may do it in a dataset of their own.
+    // Unless this is set, it is refused if the request's `dataset` is hidden from the caller. If it is, the
+    // operation itself must leave out whatever is hidden.
+    bool hides_itself = false;
   };
   template <class Signature>
   using Operations = std::map<std::string, Operation<Signature>, std::less<>>;

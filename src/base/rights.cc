@@ -24,18 +24,42 @@ bool owns(const Caller& caller, const std::string& dataset) {
   });
 }
 
-void authorise(const Caller& caller, std::string_view operation, Role needs, bool or_owner,
-               const Json& request) {
-  if (caller.role >= needs) return;
-  std::string owning;
-  if (or_owner && !caller.datasets.empty()) {
-    const Json dataset = request.value("dataset", Json());
-    const std::string name = dataset.is_null() ? "main" : dataset.get<std::string>();
-    if (owns(caller, name)) return;
-    owning = std::format("; the dataset {:.200?} is none of their own, which are {}", name, caller.datasets);
+// The operation refuses values of any other form.
+void Claim::take_datasets(const Json& request, bool but_its_own) {
+  const auto part = [](const Json& object, const char* key) -> const Json& {
+    static const Json kNone;
+    return object.contains(key) ? object[key] : kNone;
+  };
+  const Json& own = part(request, "dataset");
+  dataset_ = own.is_string() ? own.get<std::string>() : "main";
+  if (!but_its_own) read_.insert(dataset_);
+  // Each is a "DATASET@SNAPSHOT", or a list of them.
+  for (const Json* others :
+       {&part(request, "of"), &part(request, "holds"), &part(part(request, "search"), "friends")}) {
+    for (const Json& other : *others) {
+      if (!other.is_string()) continue;
+      const auto& text = other.get_ref<const std::string&>();
+      read_.insert(text.substr(0, text.find('@')));
+    }
   }
-  fail(Fault::kDenied, "'{}' needs the role {}, and user '{}' has the role {}{}", operation, role_name(needs),
-       caller.user, role_name(caller.role), owning);
+}
+
+void Claim::authorise(const Caller& caller) const {
+  if (caller.role < needs_ && !(or_owner_ && owns(caller, dataset_))) {
+    const std::string owning = or_owner_ && !caller.datasets.empty()
+                                   ? std::format("; the dataset {:.200?} is none of their own, which are {}",
+                                                 dataset_, caller.datasets)
+                                   : "";
+    fail(Fault::kDenied, "'{}' needs the role {}, and user '{}' has the role {}{}", name_, role_name(needs_),
+         caller.user, role_name(caller.role), owning);
+  }
+  for (const std::string& dataset : read_)
+    if (!caller.may_read(dataset)) fail_as_hidden(caller, dataset);
+}
+
+void fail_as_hidden(const Caller& caller, const std::string& dataset) {
+  fail(Fault::kDenied, "{:.200?} is restricted, or made from what is, and user '{}' is not among the readers",
+       dataset, caller.user);
 }
 
 }  // namespace corrow

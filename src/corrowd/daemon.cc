@@ -193,10 +193,12 @@ Service Daemon::service() {
       Role::kRead, [this, node, kept_out = kept_out_](const Caller& caller, const Json& request) {
         Json answer = status(node, request.value("counters", true));
         hide_others_searches(answer, caller);
+        if (node) node->hide_from(caller, answer);
         if (kept_out)
           answer["kept_out"].push_back({{"node", config_.etcd.self}, {"release", this_release().name}});
         return answer;
       }};
+  service.api.actions["status"].hides_itself = true;
   request_watch_.follow(service.api);
   refuse_unknown_keys(service.api);
   service.authenticate = [this, node,
@@ -245,6 +247,7 @@ std::set<NodeId> Daemon::retired() const {
 // Every node is scraped, so this makes only a few calls, and does not wait for a paused node.
 Json Daemon::status_for_metrics() {
   Json status = node_->status(false);
+  node_->hide_from(Caller(), status);  // Anyone may read the metrics.
   std::vector<NodeId> serving;
   for (const Json& node : status["nodes"]) {
     if (node["state"] != "down") serving.push_back(node["id"]);

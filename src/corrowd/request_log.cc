@@ -47,6 +47,7 @@ void RequestLog::add_operations(Api& api, std::function<std::set<NodeId>()> reti
                              [this, retired = std::move(retired)](const Caller& caller, const Json& request) {
                                return gather(caller, request, retired());
                              }};
+  api.actions["requests"].hides_itself = true;
 }
 
 void RequestLog::add(Kind kind, const Json& entry) {

@@ -1,5 +1,6 @@
 #include "dataset/datasets.h"
 
+#include "base/rights.h"
 #include "catalog/restore.h"
 #include "friends/additions.h"
 #include "friends/joins.h"
@@ -20,6 +21,7 @@
 #include "snapshots/overview.h"
 #include "snapshots/published.h"
 #include "snapshots/request.h"
+#include "snapshots/restricting.h"
 #include "snapshots/snapshots.h"
 #include "writing/notes.h"
 #include "writing/receipts.h"
@@ -92,13 +94,15 @@ void Datasets::add_operations(Api& api) {
       Role::kRead, std::bind_front(&dataset::renumbered_runs, std::ref(context), std::ref(state.snapshots))};
   // Takes the place of the cluster's. A restore numbers the catalog's records anew, but not a dataset's
   // changes.
-  api.actions["revision"] = {Role::kRead, [&context](const Caller&, const Json& request) {
+  api.actions["revision"] = {Role::kRead, [&context](const Caller& caller, const Json& request) {
                                Json answer = {{"revision", cluster::current_revision(context.catalog)}};
                                if (!dataset::flag_of(request, "of_dataset")) return answer;
+                               const std::string name = dataset::dataset_of(request);
                                const CatalogView view = context.catalog.view();
+                               if (!context.readers.may_read(view, caller, name))
+                                 fail_as_hidden(caller, name);
                                require_recovered(view);
-                               answer["dataset_revision"] =
-                                   dataset::latest_revision(view, dataset::dataset_of(request));
+                               answer["dataset_revision"] = dataset::latest_revision(view, name);
                                return answer;
                              }};
 
@@ -150,22 +154,38 @@ void Datasets::add_operations(Api& api) {
   });
   change("abandon", &dataset::abandon);
   signed_change("untag", &dataset::untag);
-  signed_change("delete", &dataset::delete_runs);
+  // These name whatever holds a snapshot, unless it is hidden from the caller.
+  const auto removal = [&](const char* name, auto run) {
+    write(api.actions, name, [name, run, noted, &context](const Caller& caller, const Json& request) {
+      const dataset::pb::Author author = author_of(context, caller, name, request);
+      return noted(request, [&] { return run(context, caller, author, request); });
+    });
+  };
+  removal("delete", &dataset::delete_runs);
   write(api.actions, "expire", [noted, &context](const Caller& caller, const Json& request) {
     return noted(request, [&] {
       if (dataset::flag_of(request, "yes"))
         check_runs_with_friends(context, dataset::dataset_of(request), caller.working);
-      return expire(context, author_of(context, caller, "expire", request), request);
+      return expire(context, caller, author_of(context, caller, "expire", request), request);
     });
   });
-  signed_change("unpublish", &dataset::unpublish);
+  removal("unpublish", &dataset::unpublish);
   for (const char* name : {"untag", "delete", "expire", "unpublish"})
     api.actions.at(name).needs = Role::kAdmin;
   api.actions["ranges"] = {
       Role::kRead, std::bind_front(&dataset::stored_ranges, std::ref(context), std::ref(state.snapshots))};
   api.actions["log"] = {Role::kRead, std::bind_front(&dataset::report_log, std::ref(context))};
-  api.actions["datasets"] = {Role::kRead,
-                             [&context](const Caller&, const Json&) { return list_datasets(context); }};
+  api.actions["datasets"] = {
+      Role::kRead, [&context](const Caller& caller, const Json&) { return list_datasets(context, caller); }};
+  api.actions["restrict"] = {Role::kAdmin,
+                             [&context](const Caller& caller, const Json& request) {
+                               restrict_dataset(context, caller, request);
+                               return Json::object();
+                             },
+                             true};
+  api.actions["readers"] = {Role::kRead, [&context](const Caller&, const Json& request) {
+                              return report_readers(context, request);
+                            }};
   api.actions["usage"] = {Role::kRead, std::bind_front(&dataset::report_usage, std::ref(context))};
   write(api.uploads, "load", std::bind_front(&dataset::Loads::load, &state.loads),
         &dataset::MemoWriter::confirm_load);
@@ -178,6 +198,8 @@ void Datasets::add_operations(Api& api) {
     return publish(state.context, state.loads, state.snapshots, caller, request, upload);
   });
   api.actions["published"] = {Role::kRead, std::bind_front(&dataset::list_published, std::ref(context))};
+  for (const char* name : {"revision", "datasets", "published", "restrict"})
+    api.actions.at(name).hides_itself = true;
   api.uploads["append"] = {Role::kWrite,
                            [noted, &state](const Caller& caller, const Json& request, const Upload& upload) {
                              const auto start = Clock::now();
@@ -208,6 +230,22 @@ void Datasets::note_after(Api& api, const std::string& action) {
     state.memos.write();
     return answer;
   };
+}
+
+void Datasets::note_grants() {
+  if (!state_->memos.write())
+    fail(Fault::kRetry, "the rights are changed, but too few machines have noted that for a restore");
+}
+
+bool Datasets::may_read(const Caller& caller, const std::string& dataset) const {
+  return caller.role == Role::kAdmin ||
+         state_->context.readers.may_read(state_->context.catalog.view(), caller, dataset);
+}
+
+void Datasets::require_records(ThreadPool& threads, const Caller& caller,
+                               std::span<const Address> records) const {
+  const dataset::Context& context = state_->context;
+  context.readers.require_records(context.catalog, context.reader, threads, caller, records);
 }
 
 std::shared_ptr<const Timeline> Datasets::resolve(const std::string& dataset, const std::string& snapshot) {

@@ -4,6 +4,7 @@
 
 #include "base/api.h"
 #include "base/counters.h"
+#include "base/threads.h"
 #include "catalog/catalog.h"
 #include "index/timeline.h"
 #include "snapshots/options.h"
@@ -28,6 +29,13 @@ class Datasets {
   // Has that action of `api` answer only once a recovery would know of it, or would do without what it gave
   // up.
   void note_after(Api& api, const std::string& action);
+
+  // Returns once the disks show every user's rights, and every restriction. Throws kRetry.
+  void note_grants();
+
+  // As Readers::may_read and require_records.
+  bool may_read(const Caller& caller, const std::string& dataset) const;
+  void require_records(ThreadPool& threads, const Caller& caller, std::span<const Address> records) const;
 
   // `snapshot` is "latest" (one linearizable read), an id or a tag. An id or tag that this node's catalog
   // knows needs no quorum. Throws kInput for one that a synced catalog does not know. Cheap when repeated.

@@ -70,13 +70,16 @@ Batch read_batch(ObjectReader& reader, std::vector<Address> addresses, size_t by
 
 class Fetch : public Download {
  public:
-  Fetch(std::vector<Address> addresses, bool bulk, ObjectReader& reader, ThreadPool& threads,
+  using Guard = std::function<void(std::span<const Address>)>;
+
+  Fetch(std::vector<Address> addresses, bool bulk, ObjectReader& reader, ThreadPool& threads, Guard guard,
         Admission::Ticket ticket)
       : addresses_(std::move(addresses)),
         batch_bytes_(even_batch_bytes(addresses_)),
         manner_{bulk, [queued = queued_] { *queued = Clock::now(); }},
         reader_(reader),
         threads_(threads),
+        guard_(std::move(guard)),
         ticket_(std::move(ticket)) {}
 
   std::optional<Batch> next() override {
@@ -85,12 +88,13 @@ class Fetch : public Download {
     while (ahead_.size() < kBatchesAhead && asked_ < addresses_.size()) read_ahead();
     if (ahead_.empty()) return std::nullopt;
     for (const auto start = Clock::now();
-         ahead_.front().wait_for(kQueuedNotice) != std::future_status::ready;) {
+         ahead_.front().batch.wait_for(kQueuedNotice) != std::future_status::ready;) {
       Batch sign = empty_batch();
       if (Clock::now() - queued_->load() < kQueuedFor) sign.note = {{"queued", true}};
       if (!sign.note.is_null() || Clock::now() - start >= kHeartbeat) return sign;
     }
-    Batch batch = ahead_.front().get();
+    guard_(ahead_.front().addresses);  // Again, since a slow client may come long after the read.
+    Batch batch = ahead_.front().batch.get();
     ahead_.pop_front();
     cost_ = cost_ + Cost::in(batch.note);
     batch.note["cost"] = cost_.json();
@@ -98,14 +102,22 @@ class Fetch : public Download {
   }
 
  private:
+  struct Ahead {
+    std::span<const Address> addresses;
+    std::future<Batch> batch;
+  };
+
   void read_ahead() {
     std::vector<Address> addresses;
     size_t bytes = 0;
     while (asked_ < addresses_.size() && bytes < batch_bytes_) {
       bytes += addresses.emplace_back(addresses_[asked_++]).length;
     }
-    ahead_.push_back(threads_.submit(
-        [&reader = reader_, addresses = std::move(addresses), bytes, manner = manner_]() mutable {
+    const auto own = std::span(addresses_).first(asked_).last(addresses.size());
+    ahead_.emplace_back(
+        own, threads_.submit([&reader = reader_, guard = guard_, addresses = std::move(addresses), bytes,
+                              manner = manner_]() mutable {
+          guard(addresses);
           return read_batch(reader, std::move(addresses), bytes, manner);
         }));
   }
@@ -118,10 +130,11 @@ class Fetch : public Download {
   const ReadManner manner_;
   ObjectReader& reader_;
   ThreadPool& threads_;
+  const Guard guard_;
   Admission::Ticket ticket_;
   size_t asked_ = 0;
   Cost cost_;
-  std::deque<std::future<Batch>> ahead_;
+  std::deque<Ahead> ahead_;
   bool started_ = false;
 };
 
@@ -132,8 +145,10 @@ void Fetches::add_operations(Api& api) {
                               const bool bulk = request.value("bulk", false);
                               return std::make_unique<Fetch>(
                                   parse_addresses(request, seal_), bulk, reader_, threads_,
+                                  std::bind_front(std::cref(guard_), std::ref(threads_), caller),
                                   (bulk ? bulk_admission_ : admission_).admit(caller.user));
                             }};
+  api.downloads["fetch"].hides_itself = true;
 }
 
 }  // namespace corrow

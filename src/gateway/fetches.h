@@ -11,13 +11,18 @@ namespace corrow {
 // The operation `fetch`: raw records by address, in the order asked, read a few batches ahead of the client.
 class Fetches {
  public:
-  Fetches(ObjectReader& reader, Seal seal) : reader_(reader), seal_(seal) {}
+  // Throws kDenied if a restriction hides one of the records.
+  using Guard = std::function<void(ThreadPool&, const Caller&, std::span<const Address>)>;
+
+  Fetches(ObjectReader& reader, Seal seal, Guard guard)
+      : reader_(reader), seal_(seal), guard_(std::move(guard)) {}
 
   void add_operations(Api& api);
 
  private:
   ObjectReader& reader_;
   const Seal seal_;
+  const Guard guard_;
   Admission admission_{"fetches", {.each_user = 16, .all = 64}};
   // Apart, so that a user's large fetch leaves room for small ones.
   Admission bulk_admission_{"parts of large fetches", {.each_user = 16, .all = 64}};

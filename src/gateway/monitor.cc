@@ -54,6 +54,7 @@ void Monitor::add_operations(Api& api) {
         }
         return Json::object();
       }};
+  api.actions["cancel"].hides_itself = true;
 }
 
 void Monitor::add_activity(Json& status) {

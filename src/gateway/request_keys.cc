@@ -58,7 +58,9 @@ Keys own_keys(const std::string& operation) {
       {"declare_lost", {"nodes"}},
       // The status's `restore` may be sent back whole.
       {"agree_to_restore", {"id", "users", "nodes", "files", "doubts", "recovery", "progress"}},
-      {"add_user", {"name", "role", "token", "write", "quota"}},
+      {"add_user", {"name", "role", "token", "write", "quota", "expires"}},
+      {"set_user", {"name", "account", "role", "write", "quota", "expires"}},
+      {"restrict", {"readers"}},
       {"remove_user", {"name", "account"}},
   };
   const auto found = kKeys.find(operation);

@@ -31,9 +31,9 @@ void expect_ok(const arrow::Status& status) {
   if (!status.ok()) fail(Fault::kInternal, "{}", status.ToString());
 }
 
-bool is_denied(const Service& service, const std::string& token) {
+bool is_denied(const std::function<void()>& check_rights) {
   try {
-    service.authenticate(token);
+    check_rights();
     return false;
   } catch (const Error& error) {
     return error.fault() == Fault::kDenied;
@@ -53,24 +53,32 @@ class Session {
   const Caller& caller() const { return caller_; }
   void on_working(std::function<void()> tell) { caller_.working = std::move(tell); }
   void on_large_answer(std::function<void(size_t)> make_room) { caller_.make_room = std::move(make_room); }
-  void renew() const { service_->authenticate(token_); }
+  // Throws kDenied if the user has lost a right that the call needs.
+  void renew() const {
+    const Caller now = service_->authenticate(token_);
+    if (claim_) claim_->authorise(now);
+  }
   // A write asks this before it commits, which may be long after its last message.
   void count_removal_as_gone() {
-    caller_.gone = [this, hung_up = caller_.gone] { return hung_up() || is_denied(*service_, token_); };
+    caller_.gone = [this, hung_up = caller_.gone] { return hung_up() || is_denied([this] { renew(); }); };
   }
 
   template <class Signature, class... Arguments>
   auto run(const Api::Operations<Signature>& operations, std::string_view name, const Json& request,
-           const Arguments&... arguments) const {
+           const Arguments&... arguments) {
     auto found = operations.find(name);
     if (found == operations.end()) {
       if (!service_->complete) fail(Fault::kRetry, "this node is starting");
       fail(Fault::kInput, "there is no operation '{}' for this kind of call", name);
     }
-    authorise(caller_, name, found->second.needs, found->second.or_owner, request);
+    claim_.emplace(name, found->second, request).authorise(caller_);
+    // And again before any answer: the operation may have come to see a friend that this node did not know.
     try {
-      return found->second.run(caller_, request, arguments...);
+      auto answer = found->second.run(caller_, request, arguments...);
+      claim_->authorise(caller_);
+      return answer;
     } catch (const Error& error) {
+      claim_->authorise(caller_);
       if (error.fault() == Fault::kRetry && caller_.gone()) renew();
       throw;
     }
@@ -80,6 +88,7 @@ class Session {
   std::shared_ptr<const Service> service_;
   std::string token_;
   Caller caller_;
+  std::optional<Claim> claim_;
 };
 
 // The codec that a download's request names, or null.
@@ -210,7 +219,9 @@ class FlightServer::Server : public grpc::Service {
         memory_(limits.arrived_bytes),
         answers_(limits.answer_bytes),
         arrivals_(limits.arriving_bytes, port, std::bind_front(&PortMemory::excess, &memory_)),
-        watched_([this](const std::string& token) { return is_denied(*service.load(), token); }) {
+        watched_([this](const std::string& token) {
+          return is_denied([&] { service.load()->authenticate(token); });
+        }) {
     route("/arrow.flight.protocol.FlightService/DoAction", &Server::act);
     route("/arrow.flight.protocol.FlightService/DoPut", &Server::upload);
     route("/arrow.flight.protocol.FlightService/DoGet", &Server::download);

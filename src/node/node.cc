@@ -1,5 +1,6 @@
 #include "node/node.h"
 
+#include "accounts/grants.h"
 #include "catalog/urgent.h"
 #include "gateway/clocks.h"
 #include "gateway/pointers.h"
@@ -74,7 +75,8 @@ Node::Node(const NodeOptions& options, FileSystem& files, Catalog& catalog, Peer
       searches_(
           catalog_, datasets_, storage_.reader(), peers, [this] { return storage_.roster(); }, worker_,
           counters),
-      fetches_(storage_.reader(), Seal(options.storage.cluster_id)),
+      fetches_(storage_.reader(), Seal(options.storage.cluster_id),
+               std::bind_front(&Datasets::require_records, &datasets_)),
       users_(options.admin_token_sha256, kTrustInOldAccounts, catalog_, peers, directory,
              std::bind_front(&cluster::Departures::member_until, &departures_)),
       monitor_(
@@ -114,9 +116,38 @@ void Node::add_operations(Api& api) {
   }
   for (const char* action : {"drain", "write_off", "remove_node", "remove_user"})
     datasets_.note_after(api, action);
+  for (const char* action : {"restrict", "set_user"}) {
+    auto& run = api.actions.at(action).run;
+    run = [this, inner = run](const Caller& caller, const Json& request) {
+      Json answer = inner(caller, request);
+      users_.spread();
+      datasets_.note_grants();
+      return answer;
+    };
+  }
   hurry_all_but_loads(api.actions);
   hurry_all_but_loads(api.uploads);
   hurry_all_but_loads(api.downloads);
+}
+
+Caller Node::authenticate(std::string_view token) {
+  Caller caller = users_.authenticate(token);
+  caller.may_read = std::bind_front(&Datasets::may_read, &datasets_,
+                                    Caller{.role = caller.role, .account = caller.account});
+  return caller;
+}
+
+void Node::hide_from(const Caller& caller, Json& status) const {
+  if (barred_to(catalog_.view(), caller).empty()) return;
+  std::erase_if(status["datasets"].get_ref<Json::array_t&>(),
+                [&](const Json& dataset) { return !datasets_.may_read(caller, dataset["name"]); });
+  Json& restore = status["restore"];
+  if (restore.is_null()) return;
+  // These texts name datasets and their runs.
+  const auto blank = [](Json& text) { text = "(shown only to administrators)"; };
+  std::ranges::for_each(restore["doubts"], blank);
+  if (!restore["recovery"].is_null()) std::ranges::for_each(restore["recovery"]["doubts"], blank);
+  if (!restore["progress"].is_null()) blank(restore["progress"]);
 }
 
 void Node::catch_up(Kv::Revision revision) {

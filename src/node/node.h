@@ -38,10 +38,12 @@ class Node {
 
   // Every operation of docs/protocol.md but `status` and those on the catalog's members.
   void add_operations(Api& api);
-  Caller authenticate(std::string_view token) { return users_.authenticate(token); }
+  Caller authenticate(std::string_view token);
   bool is_cut_off_from_catalog() const { return users_.is_cut_off(); }
   // With `activity`, asks every node for its counters and searches.
   Json status(bool activity);
+  // Takes out of a status what restrictions hide from the caller.
+  void hide_from(const Caller& caller, Json& status) const;
   // Gives this node's copy of the catalog a moment to reach `revision`.
   void catch_up(Kv::Revision revision);
   // That key of the status, if the nodes `silent` are lost.

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/hex.h"
+#include "base/rights.h"
 #include "catalog/restore.h"
 #include "friends/friend.h"
 #include "membership/upgrade.h"
@@ -177,7 +178,10 @@ Json versions_matching(Context& context, const Caller& caller, const std::string
     if (!table->is_published) continue;
     std::vector entries(std::from_range, table->closed);
     std::ranges::sort(entries, {}, &RunTable::Entry::version);
-    for (const RunTable::Entry& entry : entries) versions.push_back(describe_version(view, name, entry));
+    for (const RunTable::Entry& entry : entries) {
+      if (context.readers.may_read_write(view, caller, name, entry.id.write))
+        versions.push_back(describe_version(view, name, entry));
+    }
   }
   return versions;
 }
@@ -216,7 +220,15 @@ Json list_published(Context& context, const Caller& caller, const Json& request)
   {
     const CatalogView view = context.catalog.view();
     const auto table = context.tables.latest(view, name);
+    const auto is_open = [&](const RunTable::Entry& each) {
+      return context.readers.may_read_write(view, caller, name, each.id.write);
+    };
+    // Otherwise an error would tell which versions there are.
+    if (!context.readers.may_read(view, caller, name) &&
+        !(table->is_published && std::ranges::any_of(table->closed, is_open)))
+      fail_as_hidden(caller, name);
     const RunTable::Entry& entry = published_version(name, *table, wanted);
+    if (!is_open(entry)) fail_as_hidden(caller, name);
     answer = describe_version(view, name, entry);
     answer["suffix"] = change_at(view, name, entry.changed)->published().suffix();
     answer["id"] = std::format("{:016x}", entry.id.write);

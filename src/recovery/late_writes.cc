@@ -19,10 +19,6 @@ using Entry = pb::Change::Run;
 
 constexpr size_t kMostNamed = 100;
 
-std::string prefix_of_offers(const std::string& dataset) {
-  return dataset.substr(0, kMaxNameBytes - kLateSuffixBytes).append(kLateInfix);
-}
-
 // By their runs or revisions.
 struct Writes {
   void add(uint64_t number, uint64_t which) {

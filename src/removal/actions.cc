@@ -107,9 +107,14 @@ Plan plan_runs(const std::string& dataset, const RunTable& table, const std::set
 // The dataset's revisions that may not expire, with who holds them.
 using Holders = std::multimap<uint64_t, std::string>;
 
-Holders holders_of(Context& context, const CatalogView& view, const std::string& dataset) {
-  Holders held = published_holds(context.tables, view, dataset);
-  held.insert_range(held_revisions(view, dataset));
+Holders holders_of(Context& context, const Caller& caller, const CatalogView& view,
+                   const std::string& dataset) {
+  Holders held = published_holds(context.tables, view, dataset, [&](const std::string& name, uint64_t write) {
+    return context.readers.may_read_write(view, caller, name, write);
+  });
+  held.insert_range(held_revisions(view, dataset, {}, [&](const std::string& owner) {
+    return context.readers.may_read(view, caller, owner);
+  }));
   return held;
 }
 
@@ -284,19 +289,20 @@ Json untag(Context& context, const pb::Author& author, const Json& request) {
   return Json::object();
 }
 
-Json delete_runs(Context& context, const pb::Author& author, const Json& request) {
+Json delete_runs(Context& context, const Caller& caller, const pb::Author& author, const Json& request) {
   const std::set<uint32_t> runs = runs_in(request);
   return carry_out(context, author, request,
                    [&](const CatalogView& view, const std::string& dataset, const RunTable& table,
                        uint64_t seen) -> std::optional<Plan> {
                      if (was_deleted(view, dataset, table, runs, seen)) return std::nullopt;
                      require_dataset(dataset, table);
-                     return runs.empty() ? plan_all(dataset, table, holders_of(context, view, dataset), seen)
-                                         : plan_runs(dataset, table, runs, seen);
+                     return runs.empty()
+                                ? plan_all(dataset, table, holders_of(context, caller, view, dataset), seen)
+                                : plan_runs(dataset, table, runs, seen);
                    });
 }
 
-Json expire(Context& context, const pb::Author& author, const Json& request) {
+Json expire(Context& context, const Caller& caller, const pb::Author& author, const Json& request) {
   const Json age = request.value("older_than", Json());
   if (!age.is_number_integer() || age < 0 || age > INT64_MAX)
     fail(Fault::kInput, "'older_than' must be a whole number of nanoseconds, and not negative; not {:.60}",
@@ -310,19 +316,20 @@ Json expire(Context& context, const pb::Author& author, const Json& request) {
       context, author, request,
       [&](const CatalogView& view, const std::string& dataset, const RunTable& table, uint64_t seen) {
         require_dataset(dataset, table);
-        return plan_expiry(view, dataset, wanted, holders_of(context, view, dataset), expiry_in(request),
-                           seen);
+        return plan_expiry(view, dataset, wanted, holders_of(context, caller, view, dataset),
+                           expiry_in(request), seen);
       });
 }
 
-Json unpublish(Context& context, const pb::Author& author, const Json& request) {
+Json unpublish(Context& context, const Caller& caller, const pb::Author& author, const Json& request) {
   const uint32_t version = number_of(request, "version");
   Json confirmed = request;
   confirmed["yes"] = true;
   return carry_out(context, author, confirmed,
                    [&](const CatalogView& view, const std::string& name, const RunTable& table, uint64_t) {
                      require_level(view, kLevel8, "publishing");
-                     return plan_unpublishing(view, name, table, holders_of(context, view, name), version);
+                     return plan_unpublishing(view, name, table, holders_of(context, caller, view, name),
+                                              version);
                    });
 }
 

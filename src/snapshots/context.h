@@ -5,6 +5,7 @@
 #include "base/threads.h"
 #include "snapshots/old_segments.h"
 #include "snapshots/options.h"
+#include "snapshots/readers.h"
 #include "snapshots/run_histories.h"
 #include "snapshots/shared_records.h"
 #include "snapshots/writer_clocks.h"
@@ -20,6 +21,7 @@ struct Context {
   Counters& counters;
   RunTables tables;
   RunHistories histories{};
+  mutable Readers readers{};
   OldSegments old_segments{catalog, options.upkeep_period};
   // What most nodes' clocks said when they were last asked. No earlier time is in the future.
   mutable std::atomic<Nanos> last_present = kNoWatermark;

@@ -11,11 +11,12 @@
 namespace corrow::dataset {
 namespace {
 
-// Null if there is none, or it is a published name.
-Json summarise_dataset(Context& context, const std::string& name) {
+// Null if there is none, or it is hidden or a published name.
+Json summarise_dataset(Context& context, const Caller& caller, const std::string& name) {
   const CatalogView view = context.catalog.view();
   const auto table = context.tables.latest(view, name);
-  if (!table->exists() || table->is_published) return nullptr;
+  if (!table->exists() || table->is_published || !context.readers.may_read(view, caller, name))
+    return nullptr;
   uint64_t entries = 0;
   std::vector<Interval> spans;
   for (const RunTable::Entry& entry : table->closed) {
@@ -79,7 +80,7 @@ std::map<uint64_t, std::vector<Json>> tag_entries(const CatalogView& view, const
 
 }  // namespace
 
-Json list_datasets(Context& context) {
+Json list_datasets(Context& context, const Caller& caller) {
   context.catalog.sync();
   require_recovered(context.catalog.view());
   std::vector<std::string> names;
@@ -89,7 +90,7 @@ Json list_datasets(Context& context) {
   Json datasets = Json::array();
   for (const std::string& name : names) {
     with_usage(context, [&] {
-      if (Json summary = summarise_dataset(context, name); !summary.is_null())
+      if (Json summary = summarise_dataset(context, caller, name); !summary.is_null())
         datasets.push_back(std::move(summary));
     });
   }

@@ -43,8 +43,9 @@ Json published_totals(RunTables& tables, const CatalogView& view) {
   return {{"names", names}, {"versions", versions}, {"bytes", bytes}};
 }
 
-std::multimap<uint64_t, std::string> published_holds(RunTables& tables, const CatalogView& view,
-                                                     const std::string& dataset) {
+std::multimap<uint64_t, std::string> published_holds(
+    RunTables& tables, const CatalogView& view, const std::string& dataset,
+    const std::function<bool(const std::string&, uint64_t)>& shown) {
   std::multimap<uint64_t, std::string> held;
   for (const auto& [name, table] : published_names(tables, view)) {
     for (const RunTable::Entry& entry : table->closed) {
@@ -52,8 +53,10 @@ std::multimap<uint64_t, std::string> published_holds(RunTables& tables, const Ca
       for (const pb::Tag::Hold& hold : change->published().holds()) {
         // The snapshot of a late write may have expired before that turned up.
         if (hold.dataset() != dataset || has_expired(view, dataset, hold.revision())) continue;
-        held.emplace(hold.revision(), std::format("the published result {}@{} of user '{}'", name,
-                                                  entry.version, change->author().user()));
+        held.emplace(hold.revision(), !shown(name, entry.id.write)
+                                          ? "a published result that is restricted"
+                                          : std::format("the published result {}@{} of user '{}'", name,
+                                                        entry.version, change->author().user()));
       }
     }
   }

@@ -17,8 +17,10 @@ std::map<std::string, std::shared_ptr<const RunTable>> published_names(RunTables
 // The status's `published`: how many `names` and `versions` there are, and their `bytes`.
 Json published_totals(RunTables& tables, const CatalogView& view);
 
-// The dataset's revisions that published results hold, each with its holder, for a person to read.
-std::multimap<uint64_t, std::string> published_holds(RunTables& tables, const CatalogView& view,
-                                                     const std::string& dataset);
+// The dataset's revisions that published results hold, each with its holder, for a person to read. It names
+// only the versions, by their names and writes, that are `shown`.
+std::multimap<uint64_t, std::string> published_holds(
+    RunTables& tables, const CatalogView& view, const std::string& dataset,
+    const std::function<bool(const std::string&, uint64_t)>& shown);
 
 }  // namespace corrow::dataset

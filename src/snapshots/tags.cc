@@ -196,7 +196,8 @@ void extend_hold(Transaction& transaction, const pb::Note::NamedTag& named) {
 }
 
 std::map<uint64_t, std::string> held_revisions(const CatalogView& view, const std::string& dataset,
-                                               const std::set<std::string>& without_own_tags) {
+                                               const std::set<std::string>& without_own_tags,
+                                               const std::function<bool(const std::string&)>& shown) {
   std::map<uint64_t, std::string> held;
   Repeats repeats(view);
   const auto is_loose = [&](uint64_t revision) {
@@ -208,7 +209,9 @@ std::map<uint64_t, std::string> held_revisions(const CatalogView& view, const st
       if (!without_own_tags.contains(tag.name)) held[tag.revision] = std::format("the tag '{}'", tag.name);
       continue;
     }
-    const std::string holder = std::format("the tag '{}' of its friend '{}'", tag.name, tag.owner);
+    const std::string holder = shown(tag.owner)
+                                   ? std::format("the tag '{}' of its friend '{}'", tag.name, tag.owner)
+                                   : "a tag of a friend that is restricted";
     for (const pb::Tag::Hold& hold : tag.record->holds())
       if (hold.dataset() == dataset) held.try_emplace(hold.revision(), holder);
     if (tag.of == dataset && repeats.any_made_to(tag, is_loose)) {

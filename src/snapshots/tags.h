@@ -17,8 +17,10 @@ void put_tag(Transaction& transaction, const pb::Note::NamedTag& named, const Ru
 // Raises the `holds_until` of that tag, if the catalog has it.
 void extend_hold(Transaction& transaction, const pb::Note::NamedTag& named);
 
-// The dataset's revisions that tags hold, each with one such tag, for a person to read.
-std::map<uint64_t, std::string> held_revisions(const CatalogView& view, const std::string& dataset,
-                                               const std::set<std::string>& without_own_tags = {});
+// The dataset's revisions that tags hold, each with one such tag, for a person to read. It names only the
+// friends that are `shown`.
+std::map<uint64_t, std::string> held_revisions(
+    const CatalogView& view, const std::string& dataset, const std::set<std::string>& without_own_tags = {},
+    const std::function<bool(const std::string&)>& shown = [](const std::string&) { return true; });
 
 }  // namespace corrow::dataset

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <string>
 #include <string_view>
 
 #include "base/types.h"
@@ -25,5 +26,9 @@ inline constexpr Nanos kLongestImpliedStep = std::chrono::nanoseconds(1h).count(
 // A write may end this far past the present, unless it says that the future is meant. Time scales such as TAI
 // and GPS lead UTC by less.
 inline constexpr Nanos kLongestLead = std::chrono::nanoseconds(2min).count();
+
+inline std::string prefix_of_offers(const std::string& dataset) {
+  return dataset.substr(0, kMaxNameBytes - kLateSuffixBytes).append(kLateInfix);
+}
 
 }  // namespace corrow::dataset

@@ -37,8 +37,13 @@ def url(db, file):
 
 @pytest.fixture
 def user(db):
-    """`user(write=...)` connects a new user to the dataset of `db`."""
+    """`user(role, write=...)` connects a new user to the dataset of `db`. It has their `name`."""
     with ExitStack() as connections:
-        yield lambda **rights: connections.enter_context(
-            Database(db.add_user(uuid.uuid4().hex, **rights), db.dataset, 60)
-        )
+
+        def add(role="read", name=None, **rights):
+            name = name or uuid.uuid4().hex
+            own = connections.enter_context(Database(db.add_user(name, role, **rights), db.dataset, 60))
+            own.name = name
+            return own
+
+        yield add

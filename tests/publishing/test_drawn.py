@@ -1,11 +1,12 @@
-"""Publishing among loads, reprocessings, friends, deletions and expiries, against a plain model."""
+"""Publishing among loads, reprocessings, friends, deletions, expiries and restrictions, against a model."""
 
 import random
 from dataclasses import dataclass
+from functools import partial
 
 import corrow
 import pytest
-from corrow import ConflictError, InputError
+from corrow import ConflictError, DeniedError, InputError
 
 from tests.friends.events import events, scores
 
@@ -18,14 +19,17 @@ class Found:
     snapshots: frozenset[str]  # The dataset's, and the friend's.
     rows: list[tuple]  # Each one's run, event, energy and score.
     records: list[bytes]
+    datasets: frozenset[str]
 
 
 class Model:
     """Each step makes a call, and checks its outcome. Dicts stand for the cluster."""
 
-    def __init__(self, db, draw, file):
+    def __init__(self, db, draw, file, guest):
         self.db, self.friend, self.draw, self.file = db, db._for_dataset(f"{db.dataset}.psd"), draw, file
         self.step = 0
+        self.guest = guest  # The connection of a user, who may only read.
+        self.barred = set()  # The names whose readers do not include them.
         self.runs = {}  # The steps that gave each its energies and its records.
         self.scores = {}  # By run.
         self.standing = {db: [], self.friend: []}  # The snapshots that have not expired, in order.
@@ -81,7 +85,8 @@ class Model:
             for run, event in each
         ]
         records = [b"%d %d %d" % (self.runs[run][1], run, event) for run, event in each]
-        self.found.append(Found(self.db.snapshot().search(**keys), frozenset(used), rows, records))
+        datasets = frozenset([self.db.dataset, *keys.get("friends", ())])
+        self.found.append(Found(self.db.snapshot().search(**keys), frozenset(used), rows, records, datasets))
         assert rows_of(self.found[-1].result) == rows
 
     def publish_runs(self):
@@ -133,7 +138,40 @@ class Model:
         for name, found in chosen or self.draw.sample(some := self.published(Found), min(len(some), 1)):
             cited = corrow.read_result(f"corrow://{name}", self.db)
             assert rows_of(cited) == rows_of(cited.snapshot.search(**cited.search)) == found.rows
-            assert [raw for batch in cited.fetch() for raw in batch["raw"].to_pylist()] == found.records
+            assert records_of(cited.fetch()) == found.records
+
+    def restrict(self, draw):
+        name = draw.choice([self.db.dataset, self.friend.dataset, *self.versions])
+        readers = draw.choice([None, [], [self.guest.name]])
+        self.db._for_dataset(name).restrict(readers)
+        (self.barred.add if readers == [] else self.barred.discard)(name)
+
+    def is_open(self, name, content):
+        return self.barred.isdisjoint({name.partition("@")[0], *getattr(content, "datasets", ())})
+
+    def peek(self):
+        """The guest gets the right answer, or a refusal, just as the restrictions say."""
+
+        def expect(is_open, call, answer):
+            if is_open:
+                assert call() == answer
+            else:
+                with pytest.raises(DeniedError):
+                    call()
+
+        guest, has_events = self.guest, self.db.dataset not in self.barred
+        has_friend = has_events and self.friend.dataset not in self.barred
+        expect(has_events, lambda: guest.snapshot().count(), COUNT * len(self.runs))
+        expect(
+            has_friend, lambda: guest.snapshot().count(friends=[self.friend.dataset]), COUNT * len(self.runs)
+        )
+        listed = [each["name"] for each in guest.datasets() if each["name"].startswith(self.db.dataset)]
+        assert listed == [self.db.dataset] * has_events + [self.friend.dataset] * has_friend
+        for name, found in self.published(Found)[-2:]:
+            read = partial(corrow.read_result, f"corrow://{name}", guest)
+            expect(self.is_open(name, found), lambda read=read: rows_of(read()), found.rows)
+            fetched = guest.fetch(found.result.table["prompt_address"])
+            expect(has_events or not found.rows, partial(records_of, fetched), found.records)
 
     def published(self, kind):
         return [
@@ -144,19 +182,33 @@ class Model:
         ]
 
 
+def records_of(batches):
+    return [raw for batch in batches for raw in batch["raw"].to_pylist()]
+
+
 def rows_of(result):
     names = [f"prompt_{name}" for name in ("run", "event", "energy", "psd")]
     return [tuple(map(row.get, names)) for row in result.table.to_pylist()]
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_drawn_calls_agree_with_the_model(db, file, seed):
-    model = Model(db, draw := random.Random(seed), file)
+def test_drawn_calls_agree_with_the_model(db, file, user, seed):
+    model = Model(db, draw := random.Random(seed), file, user())
+    aside = random.Random(f"rights {seed}")
+
+    def listed(own):
+        return [f"{each['name']}@{each['version']}" for each in own.published(f"{db.dataset}.*")]
+
     weights = {"load": 3, "reprocess": 4, "delete": 2, "add_scores": 3, "search": 2, "publish_runs": 2}
     weights |= {"publish_result": 5, "unpublish": 5, "delete_name": 0.5, "expire": 5, "cite": 3}
     for model.step, call in enumerate(draw.choices([*weights], [*weights.values()], k=STEPS), 1):
         print(model.step, call)
         getattr(model, call)()
-        listed = [f"{each['name']}@{each['version']}" for each in db.published(f"{db.dataset}.*")]
-        assert listed == [name for name, _ in model.published(Found | list)]
+        if aside.random() < 0.3:
+            model.restrict(aside)
+            model.peek()
+        assert listed(db) == [name for name, _ in model.published(Found | list)]
+        assert listed(model.guest) == [
+            each[0] for each in model.published(Found | list) if model.is_open(*each)
+        ]
     model.cite(model.published(Found))

@@ -35,6 +35,17 @@ def test_the_pairs_rate_and_records_stay_the_same(followed, tmp_path):
                 pa.Table.from_batches(cited.fetch()),
             )
 
+    def blind_sample():
+        with corrow.connect(tmp_path / "ana.toml") as ana, corrow.connect(tmp_path / "bob.toml") as bob:
+            cited = corrow.read_result("corrow://ana.blind@1", ana)
+            with pytest.raises(corrow.DeniedError):
+                corrow.read_result("corrow://ana.blind@1", bob)
+            with pytest.raises(corrow.DeniedError):
+                list(bob.fetch(cited.table["prompt_address"]))
+            return cited.table, pa.Table.from_batches(cited.fetch())
+
+    blind = blind_sample()
+    assert all(map(len, blind))
     pairs, rates, records = expected = analysis("ana")
     assert len(pairs) > 100 and len(rates) == 2 and len(records) > len(pairs)
     back_up(followed)()
@@ -57,7 +68,7 @@ def test_the_pairs_rate_and_records_stay_the_same(followed, tmp_path):
     for node in followed.nodes[:2]:
         node.kill()
         node.wipe()
-    assert analysis("bob") == expected
+    assert analysis("bob") == expected and blind_sample() == blind
 
     followed.down()
     for node in followed.nodes[2:]:
@@ -70,4 +81,4 @@ def test_the_pairs_rate_and_records_stay_the_same(followed, tmp_path):
         with pytest.raises(corrow.InputError, match="unpublished"):
             db.snapshot().count(tables={"scale": "corrow://cal.scale@1"})
         assert db.publish("cal.scale", "corrow://dq.good") == "cal.scale@2"
-    assert analysis("bob") == expected
+    assert analysis("bob") == expected and blind_sample() == blind

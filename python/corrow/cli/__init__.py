@@ -9,11 +9,22 @@ from collections.abc import Sequence
 from typing import NoReturn
 
 from corrow import __version__
-from corrow.cli import catalog, cluster, data, operating, overview, publishing, quality, removing, searching
+from corrow.cli import (
+    catalog,
+    cluster,
+    data,
+    operating,
+    overview,
+    publishing,
+    quality,
+    removing,
+    rights,
+    searching,
+)
 from corrow.cli.commands import Commands
 from corrow.errors import Error
 
-GROUPS = (cluster, data, overview, removing, searching, quality, publishing, operating, catalog)
+GROUPS = (cluster, data, overview, removing, searching, quality, publishing, operating, rights, catalog)
 
 
 def run(arguments: Sequence[str]) -> int:

@@ -2,10 +2,8 @@
 
 import json
 import sys
-from pathlib import Path
 from typing import TYPE_CHECKING
 
-from corrow.atomic import PRIVATE, replacing
 from corrow.cli.commands import Commands, Options, connect
 from corrow.cli.waiting import await_status
 from corrow.errors import InputError
@@ -41,24 +39,6 @@ def register(commands: Commands) -> None:
     )
 
     commands.add("finalise", finalise).add_argument("release", metavar="RELEASE", help="such as 0.8.0")
-
-    users = commands.group("user", "Add, remove and list users.")
-    parser = users.add("add", add_user)
-    parser.add_argument("name", metavar="NAME")
-    parser.add_argument("--role", choices=["read", "write", "admin"], default="read", help="default: read")
-    parser.add_argument(
-        "--write",
-        action="append",
-        default=[],
-        metavar="PATTERN",
-        help='their own datasets, such as "ana.*"; repeatable',
-    )
-    parser.add_argument("--quota", metavar="SIZE", help='for those together, such as "1 TB"')
-    parser.add_argument(
-        "-o", "--output", type=Path, metavar="FILE", help="their client.toml (default: NAME.toml)"
-    )
-    users.add("remove", remove_user).add_argument("name", metavar="NAME")
-    users.add("list", list_users)
 
 
 def status(options: Options) -> None:
@@ -163,28 +143,3 @@ def remove_node(options: Options) -> None:
 def finalise(options: Options) -> None:
     """End an upgrade: let the nodes use the new release's formats. No node can go back afterwards."""
     connect(options).action("finalise", release=options.release)
-
-
-def add_user(options: Options) -> None:
-    """Add a user, and write a client.toml for them."""
-    path = options.output or Path(f"{Path(options.name).name}.toml")
-    if path.exists():
-        raise InputError(f"{path} exists, and may hold someone's credentials: name another file with -o")
-    with replacing(path, PRIVATE) as draft:  # First, so that no user is added whose token can't be written.
-        connect(options).add_user(options.name, options.role, write=options.write, quota=options.quota).write(
-            draft
-        )
-    owning = f", and owns {', '.join(options.write)}" if options.write else ""
-    print(f"{options.name} has the role {options.role}{owning}; give them {path}", file=sys.stderr)
-
-
-def remove_user(options: Options) -> None:
-    """Remove a user, at once."""
-    connect(options).remove_user(options.name)
-
-
-def list_users(options: Options) -> None:
-    """List the users and their roles, own datasets and quotas."""
-    from corrow.cli.user_table import user_table
-
-    print(user_table(connect(options)))

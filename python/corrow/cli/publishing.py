@@ -18,7 +18,9 @@ def register(commands: Commands) -> None:
     parser.add_argument("-m", "--message", metavar="TEXT", help="what it is, or what has changed")
 
     parser = commands.add("published", published)
-    parser.add_argument("pattern", metavar="PATTERN", nargs="?", default="*", help='such as "ana.*"')
+    parser.add_argument(
+        "pattern", metavar="PATTERN", nargs="?", default="*", help='such as "ana.*" or ana.ibd@1'
+    )
     parser.add_argument("--json", action="store_true")
     parser.add_argument("-o", "--output", metavar="FILE", help="save a copy of NAME[@VERSION] instead")
 

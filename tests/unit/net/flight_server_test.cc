@@ -16,6 +16,10 @@
 namespace corrow {
 namespace {
 
+Caller ada(Role role) {
+  return {.user = "ada", .role = role, .may_read = [](const std::string&) { return true; }};
+}
+
 namespace flight = arrow::flight;
 using namespace std::string_view_literals;
 
@@ -62,7 +66,7 @@ std::shared_ptr<arrow::RecordBatch> null_floats(int64_t rows) {
 TEST(FlightServer, ManyThreadsMayAskWhetherTheClientHasGone) {
   constexpr int kBatches = 2000;
   Service service{.complete = true};
-  service.authenticate = [](std::string_view) { return Caller{"ada", Role::kWrite}; };
+  service.authenticate = [](std::string_view) { return ada(Role::kWrite); };
   service.api.uploads["count"] = {Role::kWrite, [](const Caller& caller, const Json&, const Upload& next) {
                                     std::array<std::jthread, 32> writes;
                                     for (std::jthread& write : writes) {
@@ -88,7 +92,7 @@ TEST(FlightServer, AWriteWhoseUserIsRemovedLearnsOfItAtOnce) {
   Service service{.complete = true};
   service.authenticate = [&](std::string_view) {
     if (removed) fail(Fault::kDenied, "removed");
-    return Caller{"ada", Role::kWrite};
+    return ada(Role::kWrite);
   };
   service.api.actions["trim"] = {Role::kWrite, [&](const Caller& caller, const Json&) {
                                    removed = true;
@@ -104,7 +108,7 @@ TEST(FlightServer, AWriteWhoseUserIsRemovedLearnsOfItAtOnce) {
 
 TEST(FlightServer, AClientMustReconnectNowAndThenButItsCallsGoOn) {
   Service service{.complete = true};
-  service.authenticate = [](std::string_view) { return Caller{"ada", Role::kRead}; };
+  service.authenticate = [](std::string_view) { return ada(Role::kRead); };
   service.api.actions["wait"] = {Role::kRead, [](const Caller&, const Json&) {
                                    std::this_thread::sleep_for(2s);
                                    return Json(1);
@@ -173,7 +177,7 @@ TEST(FlightServer, AnUploadGoesOnThroughManyChangesOfKey) {
   constexpr int kBatches = 100;
   constexpr int64_t kRows = 20'000;
   Service service{.complete = true};
-  service.authenticate = [](std::string_view) { return Caller{"ada", Role::kWrite}; };
+  service.authenticate = [](std::string_view) { return ada(Role::kWrite); };
   service.api.uploads["count"] = {Role::kWrite, [](const Caller&, const Json&, const Upload& next) {
                                     size_t rows = 0;
                                     while (const auto batch = next()) rows += batch->table.rows;
@@ -194,7 +198,7 @@ TEST(FlightServer, AClientCannotSendALargeBatchAheadOfItsTurn) {
   constexpr int64_t kRows = 2 << 20;  // 16 MiB. gRPC may grant a window twice.
   std::atomic<int> sent = 0;
   Service service{.complete = true};
-  service.authenticate = [](std::string_view) { return Caller{"ada", Role::kWrite}; };
+  service.authenticate = [](std::string_view) { return ada(Role::kWrite); };
   service.api.uploads["count"] = {Role::kWrite, [&](const Caller&, const Json&, const Upload& next) {
                                     int64_t rows = 0;
                                     while (const auto part = next()) {
