@@ -12,6 +12,8 @@ import pytest
 from corrow.local import LocalCluster
 from corrow.local.node import end_all
 
+from tests.crashes import WATCHED, pytest_runtest_call  # noqa: F401
+
 
 def pytest_configure(config):
     """Linux shares cores by session, so all workers together would get only as much as one node."""
@@ -49,11 +51,13 @@ def host_names(monkeypatch):
 def running_cluster(folder, nodes, settings, disks=None):
     """Ends the nodes whatever happens. Their data is deleted, and their logs stay."""
     cluster = LocalCluster(folder)
+    WATCHED.add(cluster)
     try:
         cluster.configure(nodes, settings, disks)
         cluster.start()
         yield cluster
     finally:
+        WATCHED.remove(cluster)
         end_all(cluster.nodes, signal.SIGKILL)
         cluster.down()
         for node in cluster.nodes:
