@@ -19,7 +19,7 @@ class MemoryFileSystem : public FileSystem {
   struct Inode {
     bool is_directory = false;
     Bytes bytes, synced_bytes;
-    std::map<std::string, std::shared_ptr<Inode>> names, synced_names;
+    std::map<std::string, std::shared_ptr<Inode>, std::less<>> names, synced_names;
     uint64_t identity = random_id();
 
     Stamp stamp() const { return {bytes.size(), identity}; }
@@ -32,6 +32,21 @@ class MemoryFileSystem : public FileSystem {
   std::atomic<int> reads = 0;
   std::atomic<int> prefetches = 0;
   std::function<void()> before_write = [] {};
+
+  // The names from the root on. Not by std::filesystem, whose allocations are dear under a sanitizer.
+  static std::vector<std::string_view> steps(std::string_view path) {
+    std::vector<std::string_view> names;
+    names.reserve(8);
+    for (size_t start = 0, end = 0; start < path.size(); start = end + 1) {
+      end = std::min(path.find('/', start), path.size());
+      if (const std::string_view name = path.substr(start, end - start); name == "..") {
+        if (!names.empty()) names.pop_back();
+      } else if (!name.empty() && name != ".") {
+        names.push_back(name);
+      }
+    }
+    return names;
+  }
 
   // Forgets all that was not synced. Files that are open write to nowhere from then on.
   void cut_power() { restore(image()); }
@@ -98,7 +113,7 @@ class MemoryFileSystem : public FileSystem {
     if (find(path)) return false;
     Inode* at = root_.get();
     for (const auto& name : steps(path)) {
-      auto& next = at->names[name];
+      auto& next = at->names[std::string(name)];
       if (!next) next = std::make_shared<Inode>(true);
       at = next.get();
     }
@@ -172,14 +187,7 @@ class MemoryFileSystem : public FileSystem {
     const std::shared_ptr<Inode> inode_;
   };
 
-  static std::vector<std::string> steps(const std::string& path) {
-    std::vector<std::string> names;
-    for (const auto& name : std::filesystem::path("/" + path).lexically_normal().relative_path()) {
-      if (!name.empty()) names.push_back(name);
-    }
-    return names;
-  }
-  static std::string name_in(const std::string& path) { return steps(path).back(); }
+  static std::string name_in(const std::string& path) { return std::string(steps(path).back()); }
 
   static std::shared_ptr<Inode> survivor(const Inode& inode) {
     auto copy = std::make_shared<Inode>(inode.is_directory, inode.synced_bytes, inode.synced_bytes);

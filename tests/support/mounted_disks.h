@@ -118,7 +118,10 @@ class MountedDisks : public FileSystem {
   };
 
   static std::string normal(const std::string& path) {
-    return (std::filesystem::path("/") / path / "").lexically_normal();
+    std::string full = "/";
+    full.reserve(path.size() + 2);
+    for (const std::string_view name : MemoryFileSystem::steps(path)) full.append(name).push_back('/');
+    return full;
   }
 
   Route route(const std::string& path, Fault fault = Fault::kRetry) {

@@ -6,7 +6,11 @@
 // NOLINTBEGIN(bugprone-reserved-identifier)
 
 // Prebuilt protobuf grows repeated fields without the annotations that its headers make.
-extern "C" const char* __asan_default_options() { return "detect_container_overflow=0"; }
+// The rest saves a quarter of the time: simulated nodes start thousands of threads, and each would touch
+// 11 MiB of stand-in stack frames.
+extern "C" const char* __asan_default_options() {
+  return "detect_container_overflow=0:max_uar_stack_size_log=16:allocator_release_to_os_interval_ms=-1";
+}
 
 // libstdc++ counts the references to an exception, and to its text, itself. Only their freeing is passed
 // over.
