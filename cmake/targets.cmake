@@ -1,10 +1,10 @@
 # corrow_library(NAME [FOLDERS folder...] [PROTOS a.proto...] [LINKS target...] [TEST_LINKS target...] [WITHOUT stem...]
-#                [SHARDS n] [SERIAL] [PRECOMPILED plain|protobuf|OFF])
+#                [SHARDS n] [CORES n] [SERIAL] [PRECOMPILED plain|protobuf|OFF])
 #
 # Makes the library corrow_NAME from the sources of the calling folder and its FOLDERS, and the named files of
 # proto/, and the test program NAME_test from tests/unit/NAME/. It leaves out main.cc, and STEM.cc and STEM_test.cc.
 function(corrow_library name)
-  cmake_parse_arguments(arg "SERIAL" "SHARDS;PRECOMPILED" "FOLDERS;PROTOS;LINKS;TEST_LINKS;WITHOUT" ${ARGN})
+  cmake_parse_arguments(arg "SERIAL" "SHARDS;CORES;PRECOMPILED" "FOLDERS;PROTOS;LINKS;TEST_LINKS;WITHOUT" ${ARGN})
   string(JOIN "|" stems main ${arg_WITHOUT})
   list(TRANSFORM arg_FOLDERS APPEND /*.cc)
   file(GLOB sources CONFIGURE_DEPENDS *.cc ${arg_FOLDERS})
@@ -31,7 +31,8 @@ function(corrow_library name)
   if(arg_SERIAL)
     set(serial SERIAL)
   endif()
-  corrow_test(${name}_test SOURCES ${tests} LINKS corrow_${name} ${arg_TEST_LINKS} SHARDS ${arg_SHARDS} ${serial})
+  corrow_test(${name}_test SOURCES ${tests} LINKS corrow_${name} ${arg_TEST_LINKS} SHARDS ${arg_SHARDS}
+              CORES ${arg_CORES} ${serial})
 endfunction()
 
 add_library(test_support OBJECT tests/support/sanitizers.cc tests/support/serial.cc)
@@ -40,11 +41,12 @@ target_link_libraries(test_support PUBLIC spdlog::spdlog GTest::gmock GTest::gte
 
 cmake_path(GET PROJECT_BINARY_DIR FILENAME kind)
 
-# corrow_test(NAME SOURCES file... LINKS target... [SHARDS n] [SERIAL]). ctest runs the shards side by side.
+# corrow_test(NAME SOURCES file... LINKS target... [SHARDS n] [CORES n] [SERIAL]).
 #
+# ctest runs the shards side by side, and sets aside for each the CORES that it keeps busy under a sanitizer.
 # In a SERIAL program only the tests with "Threads" in their names may start one, and only those run under TSan.
 function(corrow_test name)
-  cmake_parse_arguments(arg "SERIAL" "SHARDS" "SOURCES;LINKS" ${ARGN})
+  cmake_parse_arguments(arg "SERIAL" "SHARDS;CORES" "SOURCES;LINKS" ${ARGN})
   if(arg_SERIAL AND kind STREQUAL tsan)
     foreach(source ${arg_SOURCES})
       file(STRINGS ${source} mentions REGEX Threads)
@@ -71,22 +73,27 @@ function(corrow_test name)
   if(NOT arg_SHARDS)
     set(arg_SHARDS 1)
   endif()
+  if(NOT arg_CORES)
+    set(arg_CORES 1)
+  endif()
   # Linux shares the cores equally among sessions. Tests that wait for other threads get one each, as nodes do.
   if(NOT arg_SERIAL)
-    add_shards(${name} threads ${arg_SHARDS} setsid --wait $<TARGET_FILE:${name}>)
+    add_shards(${name} threads ${arg_SHARDS} ${arg_CORES} setsid --wait $<TARGET_FILE:${name}>)
     return()
   endif()
-  add_shards(${name}/threads threads 1 setsid --wait $<TARGET_FILE:${name}> --gtest_filter=*Threads*)
+  add_shards(${name}/threads threads 1 1 setsid --wait $<TARGET_FILE:${name}> --gtest_filter=*Threads*)
   if(NOT kind STREQUAL tsan)
-    add_shards(${name} serial ${arg_SHARDS} CORROW_SERIAL=1 $<TARGET_FILE:${name}> --gtest_filter=-*Threads*)
+    add_shards(${name} serial ${arg_SHARDS} 1 CORROW_SERIAL=1 $<TARGET_FILE:${name}> --gtest_filter=-*Threads*)
   endif()
 endfunction()
 
-# Programs with more shards start first, and so do the slower kinds of build.
-function(add_shards name label count)
-  set(cost ${count})
-  if(NOT kind STREQUAL release)
-    math(EXPR cost "100 * ${count}")
+# The programs that take the most cores start first, and so do the slower kinds of build.
+function(add_shards name label count cores)
+  math(EXPR cost "${count} * ${cores}")
+  if(kind STREQUAL release)
+    math(EXPR cores "(${cores} + 1) / 2")
+  else()
+    math(EXPR cost "100 * ${cost}")
   endif()
   if(kind STREQUAL asan)
     set(pool ARROW_DEFAULT_MEMORY_POOL=system)
@@ -99,7 +106,8 @@ function(add_shards name label count)
   foreach(shard RANGE ${last})
     add_test(NAME ${kind}/${name}/${shard}
              COMMAND env ${pool} GTEST_TOTAL_SHARDS=${count} GTEST_SHARD_INDEX=${shard} ${ARGN})
-    set_tests_properties(${kind}/${name}/${shard} PROPERTIES LABELS "${label};in_${folder}" COST ${cost} TIMEOUT ${seconds})
+    set_tests_properties(${kind}/${name}/${shard} PROPERTIES LABELS "${label};in_${folder}" COST ${cost}
+                         PROCESSORS ${cores} TIMEOUT ${seconds})
   endforeach()
 endfunction()
 

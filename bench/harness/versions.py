@@ -31,7 +31,7 @@ def baseline_commit() -> str:
 
 
 def built_checkout(commit: str) -> Path:
-    """Kept beside the compiler cache, so only the first use in any checkout waits for the build."""
+    """With its server built. It is kept beside the compiler cache, so only its first use anywhere waits."""
     git = ["git", "-C", str(CHECKOUT)]
     commit = subprocess.check_output([*git, "rev-parse", "--short=12", commit], text=True).strip()
     folder = Path(f"{Path(os.environ['CCACHE_DIR'])}-commits", commit)
@@ -42,7 +42,7 @@ def built_checkout(commit: str) -> Path:
             print(f"building {commit}", flush=True)
             archive = subprocess.check_output([*git, "archive", commit])
             subprocess.run(["tar", "-x", "-C", folder], input=archive, check=True)
-        subprocess.run([folder / "dev", "run", "true"], check=True)
+        subprocess.run([folder / "dev", "build", "release", "corrowd"], check=True)
     return folder
 
 

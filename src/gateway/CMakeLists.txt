@@ -1,1 +1,1 @@
-corrow_library(gateway PROTOS branch.proto LINKS corrow_worker)
+corrow_library(gateway PROTOS branch.proto SHARDS 3 CORES 2 LINKS corrow_worker)
