@@ -1,4 +1,4 @@
-"""A pytest plugin. A node's crash fails the test, and each failure quotes the nodes' logs, which CI deletes."""
+"""A pytest plugin. A node's crash fails the test, and each failure quotes the logs, which CI deletes."""
 
 import re
 import signal
@@ -15,7 +15,7 @@ _MOST_COLUMNS = 220
 
 
 def last_words(folder, since):
-    """Of each node under `folder` that has written since then. The gravest come first, and then the latest."""
+    """Of each node under `folder` that has written since then. The gravest go first, then the latest."""
     found = []
     for log in [*folder.glob("*/node-*/log"), *folder.glob("*/*/node-*/log")]:
         if (written := log.stat().st_mtime) >= since:
