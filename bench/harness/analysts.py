@@ -4,7 +4,7 @@ import multiprocessing
 import os
 import time
 from collections.abc import Callable, Generator, Sequence
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import AbstractContextManager
 from dataclasses import dataclass, replace
 from threading import Barrier
@@ -59,8 +59,12 @@ def send(
     processes: int,
     meanwhile: Callable[[], AbstractContextManager[object]],
     retry: bool = True,
+    patience: float | None = None,
 ) -> list[Outcome]:
-    """`meanwhile` is entered as the first request is due, and left after the last answer."""
+    """`meanwhile` is entered as the first request is due, and left after the last answer.
+
+    Those that have no answer `patience` seconds after their process sent its last count as refused.
+    """
     # Or a process that `meanwhile` starts would keep every core busy for 0.1 s, as it imports NumPy.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     context = multiprocessing.get_context("spawn")
@@ -68,14 +72,15 @@ def send(
     shares: list[list[Request]] = [[] for _ in range(processes + 1)]
     for request in requests:
         shares[processes if request.kind == "big fetch" else request.user % processes].append(request)
-    with context.Manager() as manager, ProcessPoolExecutor(len(shares), context) as pool:
+    with context.Manager() as manager, context.Pool(len(shares)) as pool:
         ready = manager.Barrier(len(shares) + 1, timeout=300)
         futures = [
-            pool.submit(_send_share, history, stretches, users, share, ready, retry) for share in shares
+            pool.apply_async(_send_share, (history, stretches, users, share, ready, retry, patience))
+            for share in shares
         ]
         ready.wait()
         with meanwhile():
-            return [outcome for future in futures for outcome in future.result()]
+            return [outcome for future in futures for outcome in future.get()]
 
 
 def _send_share(
@@ -85,6 +90,7 @@ def _send_share(
     requests: Sequence[Request],
     ready: Barrier,
     retry: bool,
+    patience: float | None,
 ) -> list[Outcome]:
     dbs = {
         user: corrow.Database(users[user], history.dataset, timeout=60)
@@ -98,17 +104,20 @@ def _send_share(
     times_of(pa.table({"prompt_time": [0]}))
     ready.wait()
     start = time.monotonic()
-    with ThreadPoolExecutor(_MOST_IN_FLIGHT) as pool:
-        futures = []
-        for request in requests:
-            due = start + request.at
-            time.sleep(max(0, due - time.monotonic()))
-            db, named = dbs[request.user], snapshots[request.user]
-            futures.append(pool.submit(_ask, history, stretches, db, named, request, due))
-    return [future.result() for future in futures]
+    pool, futures = ThreadPoolExecutor(_MOST_IN_FLIGHT), []  # Its threads end with the process.
+    for request in requests:
+        due = start + request.at
+        time.sleep(max(0, due - time.monotonic()))
+        db, named = dbs[request.user], snapshots[request.user]
+        futures.append(pool.submit(ask, history, stretches, db, named, request, due))
+    wait(futures, patience)
+    return [
+        future.result() if future.done() else Outcome(request, time.monotonic() - start - request.at)
+        for request, future in zip(requests, futures, strict=True)
+    ]
 
 
-def _ask(
+def ask(
     history: History,
     stretches: Stretches,
     db: corrow.Database,

@@ -38,6 +38,7 @@ class Detector:
     calibration: int = 1
     user_columns: bool = False
     raw_bytes: int = 0
+    raw_only_planted: bool = False
 
     def start(self, run: int) -> int:
         return START + (run - 1) * self.run_seconds * SECOND
@@ -94,6 +95,7 @@ class Detector:
 
     def _command(self, runs: range, *outputs: str) -> list[str]:
         options = {**asdict(self), "first_run": runs.start, "runs": len(runs)}
+        options["raw_only_planted"] = self.raw_only_planted or None  # Earlier builds lack it.
         given = [
             f"--{name.replace('_', '-')}={value}" for name, value in options.items() if value is not None
         ]

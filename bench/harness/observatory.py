@@ -8,6 +8,8 @@ from contextlib import AbstractContextManager, ExitStack, closing, contextmanage
 from dataclasses import replace
 from functools import partial
 
+from corrow import Database
+
 from bench.harness import analysts, report, setup
 from bench.harness.analysts import Outcome
 from bench.harness.audit import Audit
@@ -88,7 +90,7 @@ class Observatory:
         drawn = self._mix.requests(
             options.rate, options.seconds, kinds, alone or options.whole_history, alone
         )
-        return [_with_output(request, options.output) for request in drawn]
+        return [with_output(request, options.output) for request in drawn]
 
     def send(
         self,
@@ -105,9 +107,10 @@ class Observatory:
         @contextmanager
         def meanwhile() -> Iterator[None]:
             with ExitStack() as stack:
-                delays = (
-                    None if options.no_ingest else stack.enter_context(self._daq(duration).in_background())
-                )
+                delays = None
+                if not options.no_ingest:
+                    daq = next_live_run(self._history, self._db, options.live_raw_bytes, duration)
+                    delays = stack.enter_context(daq.in_background())
                 stack.enter_context(disturbance())
                 print("  started", flush=True)
                 yield
@@ -119,55 +122,63 @@ class Observatory:
         )
         self.used = Reading.of(self._db) - before
         self.used.show(len(requests))
-        for kind in SHARES:
-            if seconds := seconds_of(outcomes, kind):
-                report.latencies(f"  {kind}", seconds)
-        for name, has in _TRAITS.items():
-            if seconds := [outcome.seconds for outcome in outcomes if has(outcome.request)]:
-                report.latencies(f"  those {name}", seconds)
-        report.latencies("  all of under a million pairs", seconds_of_small(outcomes))
-        if fetches := [outcome.fetch_seconds for outcome in outcomes if outcome.fetch_seconds]:
-            report.latencies("  fetches", fetches)
-        worst = [0.0] * 10
-        for outcome in outcomes:
-            tenth = int(10 * outcome.request.at / duration)
-            worst[tenth] = max(worst[tenth], outcome.seconds)
-        report.note("  the worst in each tenth of the time", f"{'; '.join(map(report.number, worst))} s")
-        self._check([outcome for outcome in outcomes if not outcome.refused], len(outcomes))
+        show(outcomes, duration)
+        check(self._audit, outcomes)
         return outcomes
 
-    def _daq(self, duration: float) -> Daq:
-        history = self._history
-        detector = replace(history.detector, raw_bytes=self._options.live_raw_bytes)
-        latest = self._db.runs()[-1]
-        if latest["live"]:  # An interrupted benchmark left it open.
-            self._db.open_run(latest["run"]).close()
-        seconds = min(duration, detector.run_seconds)
-        return Daq(history.config, history.dataset, detector, latest["run"] + 1, seconds)
 
-    def _check(self, answered: Sequence[Outcome], asked: int) -> None:
-        def compared(outcome: Outcome) -> tuple[int, int]:
-            request, times, audit = outcome.request, outcome.times, self._audit
-            if not request.selection:  # Picks were checked on arrival.
-                return 0, 0
-            if times is None:
-                return audit.check_counts(outcome.counts or [], request.selection, request.scope), 0
-            rows = audit.check_stretches(times, request.selection, request.scope)
-            return rows, audit.check_truth(times, request.cuts, request.scope) if request.cuts else 0
-
-        def gist(outcome: Outcome) -> object:
-            """A search that came again with the same counts needs no second check."""
-            request = outcome.request
-            return repr((request.search, outcome.counts)) if outcome.counts else id(outcome)
-
-        distinct = {gist(outcome): outcome for outcome in answered}.values()
-        with ThreadPoolExecutor(setup.cores()) as pool:
-            rows, planted = map(sum, zip((0, 0), *pool.map(compared, distinct), strict=True))
-        checked = f"{rows:,} rows compared with the C++ loop, {planted:,} with the truth"
-        report.note("  answers", f"{len(answered)} right ({checked}), {asked - len(answered)} refused")
+def show(outcomes: Sequence[Outcome], duration: float) -> None:
+    for kind in SHARES:
+        if seconds := seconds_of(outcomes, kind):
+            report.latencies(f"  {kind}", seconds)
+    for name, has in _TRAITS.items():
+        if seconds := [outcome.seconds for outcome in outcomes if has(outcome.request)]:
+            report.latencies(f"  those {name}", seconds)
+    if small := seconds_of_small(outcomes):
+        report.latencies("  all of under a million pairs", small)
+    if fetches := [outcome.fetch_seconds for outcome in outcomes if outcome.fetch_seconds]:
+        report.latencies("  fetches", fetches)
+    worst = [0.0] * 10
+    for outcome in outcomes:
+        tenth = int(10 * outcome.request.at / duration)
+        worst[tenth] = max(worst[tenth], outcome.seconds)
+    report.note("  the worst in each tenth of the time", f"{'; '.join(map(report.number, worst))} s")
 
 
-def _with_output(request: Request, output: str) -> Request:
+def next_live_run(history: History, db: Database, raw_bytes: int, duration: float) -> Daq:
+    detector = replace(history.detector, raw_bytes=raw_bytes)
+    latest = db.runs()[-1]
+    if latest["live"]:  # An interrupted benchmark left it open.
+        db.open_run(latest["run"]).close()
+    seconds = min(duration, detector.run_seconds)
+    return Daq(history.config, history.dataset, detector, latest["run"] + 1, seconds)
+
+
+def check(audit: Audit, outcomes: Sequence[Outcome]) -> None:
+    answered, asked = [outcome for outcome in outcomes if not outcome.refused], len(outcomes)
+
+    def compared(outcome: Outcome) -> tuple[int, int]:
+        request, times = outcome.request, outcome.times
+        if not request.selection:  # Picks were checked on arrival.
+            return 0, 0
+        if times is None:
+            return audit.check_counts(outcome.counts or [], request.selection, request.scope), 0
+        rows = audit.check_stretches(times, request.selection, request.scope)
+        return rows, audit.check_truth(times, request.cuts, request.scope) if request.cuts else 0
+
+    def gist(outcome: Outcome) -> object:
+        """A search that came again with the same counts needs no second check."""
+        request = outcome.request
+        return (request.selection, request.scope, *outcome.counts) if outcome.counts else id(outcome)
+
+    distinct = {gist(outcome): outcome for outcome in answered}.values()
+    with ThreadPoolExecutor(setup.cores()) as pool:
+        rows, planted = map(sum, zip((0, 0), *pool.map(compared, distinct), strict=True))
+    checked = f"{rows:,} rows compared with the C++ loop, {planted:,} with the truth"
+    report.note("  answers", f"{len(answered)} right ({checked}), {asked - len(answered)} refused")
+
+
+def with_output(request: Request, output: str) -> Request:
     """Picks, and searches whose records are fetched, need their rows."""
     if output == "rows" or request.records or not request.selection:
         return request

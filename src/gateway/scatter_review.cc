@@ -50,9 +50,19 @@ std::string Scatter::account() const {
         *std::ranges::max_element(workers_, {}, [&](const auto& each) { return each.second.*measure; });
     return std::format("node {} (took {:.1f}, worked {:.1f})", node, its.took / 1.0ms, its.work / 1.0ms);
   };
-  return std::format("{} first calls, {} more, work {:.1f}, half answered in {:.1f}, slowest {}, busiest {}",
-                     first_round_, next_call_ - first_round_, work_done_ / 1.0ms,
-                     half_answered_after_ / 1.0ms, most(&Worker::took), most(&Worker::work));
+  std::vector<std::pair<Duration, Duration>> quicker;  // What nine tenths of the nodes took, and worked.
+  for (const auto& [node, its] : workers_) quicker.emplace_back(its.took, its.work);
+  std::ranges::sort(quicker);
+  quicker.resize(quicker.size() - quicker.size() / 10);
+  const auto mean = [&](auto times) {
+    return std::ranges::fold_left(times, Duration{}, std::plus()) / 1.0ms / quicker.size();
+  };
+  return std::format(
+      "{} first calls, {} more, work {:.1f}, half answered in {:.1f}, nine tenths in {:.1f} (took {:.1f}, "
+      "worked {:.1f}), slowest {}, busiest {}",
+      first_round_, next_call_ - first_round_, work_done_ / 1.0ms, half_answered_after_ / 1.0ms,
+      quicker.back().first / 1.0ms, mean(quicker | std::views::keys), mean(quicker | std::views::values),
+      most(&Worker::took), most(&Worker::work));
 }
 
 // What a move costs, if the spare has to read what the search looks at. That is little if it looks at little.

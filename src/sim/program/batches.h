@@ -12,9 +12,13 @@ namespace corrow::sim {
 
 using Batches = std::generator<std::shared_ptr<arrow::RecordBatch>>;
 
-// A run's events in batches of about `batch_bytes`, at least one, with a `raw` column unless `raw_bytes` is
-// 0.
-Batches event_batches(Detector detector, uint32_t run, size_t raw_bytes, size_t batch_bytes);
+struct Records {
+  size_t mean_bytes = 0;      // 0 leaves out the column `raw`.
+  bool only_planted = false;  // It is null but for the members of the run's reactor and Li-9 pairs.
+};
+
+// A run's events in batches of about `batch_bytes`, at least one.
+Batches event_batches(Detector detector, uint32_t run, Records records, size_t batch_bytes);
 
 // One batch for each run.
 Batches truth_batches(Detector detector, std::vector<uint32_t> runs, bool with_bi_po);

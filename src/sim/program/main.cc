@@ -25,7 +25,7 @@ struct Options {
   Detector detector;
   uint32_t first_run = 1;
   uint32_t run_count = 1;
-  size_t raw_bytes = 0;
+  Records records;
   unsigned threads = core_count();
   std::filesystem::path parquet;
   std::filesystem::path truth;
@@ -74,8 +74,9 @@ void declare(CLI::App& app, Options& options) {
   app.option_defaults()->always_capture_default();
   app.add_option("--first-run", options.first_run)->check(CLI::Range(1, 1 << 23));
   app.add_option("--runs", options.run_count, "How many")->check(CLI::Range(1, 1 << 23));
-  app.add_option("--raw-bytes", options.raw_bytes, "Mean size of a raw record; 0 leaves them out")
+  app.add_option("--raw-bytes", options.records.mean_bytes, "Mean size of a raw record; 0 leaves them out")
       ->check(CLI::Range(0, 1 << 23));
+  app.add_flag("--raw-only-planted", options.records.only_planted, "Records only for reactor and Li-9 pairs");
   app.add_option("--threads", options.threads, "Runs made at once")->check(CLI::PositiveNumber);
   app.add_option("--dataset", options.dataset);
   app.add_option("--gateway", options.gateway,
@@ -116,7 +117,7 @@ void in_parallel(const Options& options, uint32_t group, const std::function<voi
 Batches batches_of(const Options& options, Runs runs) {
   for (const uint32_t run : runs)
     co_yield std::ranges::elements_of(
-        event_batches(options.detector, run, options.raw_bytes, options.batch_megabytes << 20));
+        event_batches(options.detector, run, options.records, options.batch_megabytes << 20));
 }
 
 void load(const Options& options, const Runs& runs) {
