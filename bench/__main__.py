@@ -15,13 +15,14 @@ import bench
 def main(arguments: list[str]) -> None:
     parser = argparse.ArgumentParser("./dev bench", description=__doc__.splitlines()[0])
     commands = parser.add_subparsers(title="benchmarks", metavar="NAME")
-    for found in pkgutil.iter_modules(bench.__path__):
-        if found.ispkg or found.name in ("__main__", "demo"):
-            continue
-        module = import_module(f"bench.{found.name}")
+    modules = (found.name for found in pkgutil.iter_modules(bench.__path__) if not found.ispkg)
+    names = [name.replace("_", "-") for name in modules if name not in ("__main__", "demo")]
+    # One that is named needs none of the others' packages.
+    for name in set(arguments[:1]).intersection(names) or names:
+        module = import_module(f"bench.{name.replace('-', '_')}")
         about = module.__doc__ or ""
         command = commands.add_parser(
-            found.name.replace("_", "-"),
+            name,
             help=about.splitlines()[0].replace("%", "%%"),
             description=about,
             formatter_class=argparse.ArgumentDefaultsHelpFormatter,

@@ -24,7 +24,7 @@ from corrow.config import Config
 
 from bench.harness import analysts, observatory, report
 from bench.harness.analysts import Outcome
-from bench.harness.answers import check_records, require, times_of
+from bench.harness.answers import check_records, digest, require, times_of
 from bench.harness.audit import Audit, Stretches
 from bench.harness.detector import FULL_RECORD_BYTES, Detector
 from bench.harness.history import History
@@ -168,9 +168,10 @@ class Steps:
         observatory.show(phase.outcomes, self._options.seconds)
 
     def _write(self, phase: Phase) -> None:
-        for outcome in phase.outcomes:  # Their tables by run are most of the bytes, and can be made again.
-            if outcome.request.selection:
-                outcome.request = replace(outcome.request, search={})
+        for outcome in phase.outcomes:  # Notes must stay small enough to take away.
+            outcome.request = replace(outcome.request, search={})
+            if outcome.times is not None and not outcome.request.cuts:
+                outcome.times, outcome.digest = None, digest(outcome.times)
         (self._options.notes / f"{phase.start:.3f}.phase").write_bytes(pickle.dumps(phase))
 
 

@@ -36,10 +36,11 @@ class Outcome:
     times: Times | None = None  # None if refused. Just those in the stretches, unless the truth judges all.
     counts: list[int] | None = None  # In each span of the stretches, if they were asked for in place of rows.
     fetch_seconds: float | None = None
+    digest: str | None = None  # In place of `times`, for a later audit.
 
     @property
     def refused(self) -> bool:
-        return self.times is None and self.counts is None
+        return self.times is None and self.counts is None and self.digest is None
 
 
 class _SingleTries(Gateways):

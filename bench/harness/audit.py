@@ -8,7 +8,7 @@ from random import Random
 import numpy as np
 from numpy.typing import NDArray
 
-from bench.harness.answers import Times, check_against_truth, require
+from bench.harness.answers import Times, check_against_truth, digest, require
 from bench.harness.detector import SECOND, START
 from bench.harness.event_loop import GeneralLoop, generated
 from bench.harness.history import History
@@ -67,6 +67,12 @@ class Audit:
         expected = self._expected(selection, scope)
         agree = np.array_equal(self.stretches.within(found), expected)
         require(agree, f"{selection.search()} agrees with the C++ loop in {scope}")
+        return len(expected)
+
+    def check_digest(self, found: str, selection: Selection, scope: Span) -> int:
+        """The same, given the `digest` of the rows in the stretches."""
+        expected = self._expected(selection, scope)
+        require(found == digest(expected), f"{selection.search()} has {digest(expected)} in {scope}, not {found}")
         return len(expected)
 
     def check_counts(self, found: list[int], selection: Selection, scope: Span) -> int:

@@ -161,6 +161,8 @@ def check(audit: Audit, outcomes: Sequence[Outcome]) -> None:
         request, times = outcome.request, outcome.times
         if not request.selection:  # Picks were checked on arrival.
             return 0, 0
+        if outcome.digest:
+            return audit.check_digest(outcome.digest, request.selection, request.scope), 0
         if times is None:
             return audit.check_counts(outcome.counts or [], request.selection, request.scope), 0
         rows = audit.check_stretches(times, request.selection, request.scope)

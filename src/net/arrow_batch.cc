@@ -182,16 +182,19 @@ std::shared_ptr<arrow::ArrayData> write_column(Column column, size_t rows) {
 }
 
 std::shared_ptr<arrow::ArrayData> write_raw(const RawColumn& raw) {
-  const char* first = raw.records.empty() ? "" : raw.records.front()->data();
+  auto present = raw.records | std::views::filter([](const auto& record) { return record.has_value(); });
+  const char* first = present.empty() ? "" : present.front()->data();
   std::vector<int32_t> offsets = {0};
-  for (const auto& record : raw.records) {
-    check(record && record->data() == first + offsets.back(), "raw records lie end to end");
-    offsets.push_back(offsets.back() + record->size());
+  std::vector<uint8_t> valid((raw.records.size() + 7) / 8);
+  for (const auto& [i, record] : std::views::enumerate(raw.records)) {
+    check(!record || record->data() == first + offsets.back(), "raw records lie end to end");
+    offsets.push_back(offsets.back() + record.value_or("").size());
+    valid[i / 8] |= record.has_value() << i % 8;
   }
   std::shared_ptr<arrow::Buffer> bytes(new arrow::Buffer(std::string_view(first, offsets.back())),
                                        [owner = raw.owner](arrow::Buffer* buffer) { delete buffer; });
   return arrow::ArrayData::Make(arrow::binary(), raw.records.size(),
-                                {nullptr, arrow::Buffer::FromVector(std::move(offsets)), std::move(bytes)});
+                                {arrow::Buffer::FromVector(std::move(valid)), arrow::Buffer::FromVector(std::move(offsets)), std::move(bytes)});
 }
 
 }  // namespace
