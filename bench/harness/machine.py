@@ -1,6 +1,6 @@
 """What each machine of a large run does beside its node. It needs only Python's own library.
 
-sample FILE [PROGRAM...]   Adds a line to FILE each second: what the machine and these programs have used.
+sample FILE LINK [NAME...] Adds a line to FILE each second: what the machine, LINK and these programs used.
 deal PORT FIRST LAST       Gives one run's number to each caller, so that quick machines load more.
 load HOST PORT MOST CMD... Runs `CMD --first-run N` for up to MOST such numbers, and prints each one's times.
 """
@@ -24,7 +24,7 @@ def _lines(path: str) -> list[list[str]]:
     return [line.replace(":", " ").split() for line in Path(path).read_text().splitlines()]
 
 
-def _totals() -> Counter[str]:
+def _totals(link: str) -> Counter[str]:
     """Since the machine started, in ms and kB."""
     ticks = _lines("/proc/stat")[0][1:]
     totals = Counter({state: int(ticks[k]) * _TICK_MS for k, state in enumerate(STATES)})
@@ -35,21 +35,20 @@ def _totals() -> Counter[str]:
     for disk in _lines("/proc/diskstats"):
         if os.path.exists(f"/sys/block/{disk[2]}/device"):
             totals.update(read=int(disk[5]) // 2, written=int(disk[9]) // 2, disk_busy=int(disk[12]))
-    for link in _lines("/proc/net/dev")[2:]:
-        if os.path.exists(f"/sys/class/net/{link[0]}/device"):
-            totals.update(received=int(link[1]) // 1024, sent=int(link[9]) // 1024)
+    traffic = next(line for line in _lines("/proc/net/dev") if line[0] == link)
+    totals.update(received=int(traffic[1]) // 1024, sent=int(traffic[9]) // 1024)
     return totals
 
 
-def sample(file: str, *others: str) -> None:
-    programs, before = [*_PROGRAMS, *others], _totals()
+def sample(file: str, link: str, *others: str) -> None:
+    programs, before = [*_PROGRAMS, *others], _totals(link)
     names = [*STATES, "wait_cpu", "wait_io", "wait_memory", "read", "written", "disk_busy", "received", "sent"]
     known: dict[str, int | None] = {}  # The CPU of each process, or None if it is not of those programs.
     with open(file, "a", buffering=1) as out:
         print("time", *names, *programs, "node_mb", file=out)
         while True:
             time.sleep(1 - time.time() % 1)
-            now, used = _totals(), Counter[str]()
+            now, used = _totals(link), Counter[str]()
             known = {pid: known.get(pid, 0) for pid in os.listdir("/proc") if pid.isdigit()}
             for pid, earlier in known.items():
                 with suppress(OSError):  # It has ended.
