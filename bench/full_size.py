@@ -43,7 +43,9 @@ def add_arguments(parser: ArgumentParser) -> None:
     parser.add_argument("--seed", type=int, default=7, help="for `prepare`: of the history of `harsh`")
     parser.add_argument("--runs", type=int, default=3243, help="likewise")
     parser.add_argument("--run-seconds", type=int, default=29_300, help="likewise")
-    parser.add_argument("--kinds", nargs="+", choices=SHARES, default=["reactor"], help="for `alone`, in turn")
+    parser.add_argument(
+        "--kinds", nargs="+", choices=SHARES, default=["reactor"], help="for `alone`, in turn"
+    )
     parser.add_argument("--mixed", action="store_true", help="traffic; else standard searches of everything")
     parser.add_argument("--rate", type=float, default=5, help="searches a second")
     parser.add_argument("--seconds", type=float, default=60, help="for which searches are sent")
@@ -143,7 +145,9 @@ class Steps:
         self._write(Phase(f"{self._options.name}: fetch", found, fetched))
         report.note("search", f"{found - began:.2f} s, {len(pairs):,} pairs, {pairs.nbytes / 1e6:.0f} MB")
         size = check_records(batches, runs, events, replace(history.detector, raw_bytes=FULL_RECORD_BYTES))
-        report.note("fetch", f"{fetched - found:.2f} s, {len(addresses):,} right records, {size / 1e6:.0f} MB")
+        report.note(
+            "fetch", f"{fetched - found:.2f} s, {len(addresses):,} right records, {size / 1e6:.0f} MB"
+        )
 
     def audit(self) -> None:
         audit = Audit(self._history)
@@ -171,7 +175,7 @@ class Steps:
         for outcome in phase.outcomes:  # Notes must stay small enough to take away.
             outcome.request = replace(outcome.request, search={})
             if outcome.times is not None and not outcome.request.cuts:
-                outcome.times, outcome.digest = None, digest(outcome.times)
+                outcome.digest, outcome.times = digest(outcome.times), None
         (self._options.notes / f"{phase.start:.3f}.phase").write_bytes(pickle.dumps(phase))
 
 

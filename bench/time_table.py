@@ -23,12 +23,18 @@ from bench.harness.mix import SHARES
 from bench.harness.readings import Reading
 
 _SEARCH = re.compile(
-    r"search of (?P<all>\S+) ms: planned in (?P<planned>\S+), (?P<calls>\d+) first calls, (?P<more>\d+) more, "
-    r"work (?P<work>\S+), half answered in (?P<half>\S+), nine tenths in (?P<most>\S+) "
-    r"\(took (?P<took>\S+), worked (?P<worked>\S+)\), slowest node (?P<last>\d+) "
-    r"\(took (?P<last_took>\S+), worked (?P<last_worked>\S+)\)"
+    r"search of (?P<all>\S+) ms: planned in (?P<planned>\S+), (?P<calls>\d+) first calls, "
+    r"(?P<more>\d+) more, work (?P<work>\S+), half answered in (?P<half>\S+), "
+    r"nine tenths in (?P<most>\S+) \(took (?P<took>\S+), worked (?P<worked>\S+)\), "
+    r"slowest node (?P<last>\d+) \(took (?P<last_took>\S+), worked (?P<last_worked>\S+)\)"
 )
-_COUNTERS = ["index_bytes_searched", "skim_rows_searched", "exact_rows_searched", "searches_refused", "probations"]
+_COUNTERS = [
+    "index_bytes_searched",
+    "skim_rows_searched",
+    "exact_rows_searched",
+    "searches_refused",
+    "probations",
+]
 Values = NDArray[Any]
 
 
@@ -44,7 +50,9 @@ class Machine:
             return gzip.decompress((folder / name).read_bytes()).decode().splitlines()
 
         head, *rows = (line.split() for line in lines("samples.gz"))
-        samples = np.array([tuple(map(int, row)) for row in rows if row != head], [(name, int) for name in head])
+        samples = np.array(
+            [tuple(map(int, row)) for row in rows if row != head], [(name, int) for name in head]
+        )
         searches = [
             {"time": datetime.fromisoformat(line.split()[0]).timestamp()}
             | {name: float(value) for name, value in found.groupdict().items()}
@@ -81,12 +89,15 @@ def _spread(values: Any, shares: tuple[float, ...] = (0.5, 0.9, 1)) -> str:
 def _show_use(machines: dict[int, Machine], start: float, end: float, last: list[int]) -> None:
     uses = {node: machine.use(start, end) for node, machine in machines.items()}
     names = list(next(iter(uses.values())))
-    rows = {"mean": [np.mean([use[name] for use in uses.values()]) for name in names]}
+    rows = {"mean": [sum(use[name] for use in uses.values()) / len(uses) for name in names]}
     rows["most"] = [max(use[name] for use in uses.values()) for name in names]
     rows |= {f"node {node}": list(uses[node].values()) for node in last if node in uses}
     print(" " * 10, *(f"{name:>7}" for name in names))
     for label, row in rows.items():
-        print(f"  {label:8}", *(f"{value:{max(7, len(name))}.1f}" for name, value in zip(names, row, strict=True)))
+        print(
+            f"  {label:8}",
+            *(f"{value:{max(7, len(name))}.1f}" for name, value in zip(names, row, strict=True)),
+        )
 
 
 def _show_load(machines: dict[int, Machine]) -> None:
@@ -100,7 +111,9 @@ def _show_load(machines: dict[int, Machine]) -> None:
     report.note("  runs a machine", str(sorted(Counter(map(len, loads.values())).items())))
     last = sorted(ends, key=ends.__getitem__)[-3:]
     for node in last:
-        report.note(f"  node {node}'s runs, s", "; ".join(f"{end - began:.0f}" for _, began, end, _ in loads[node]))
+        report.note(
+            f"  node {node}'s runs, s", "; ".join(f"{end - began:.0f}" for _, began, end, _ in loads[node])
+        )
     _show_use(machines, start, start + float(np.quantile(list(ends.values()), 0.9)), last)
 
 
@@ -108,10 +121,25 @@ def _show_searches(searches: list[dict[str, float]]) -> list[int]:
     """Returns the nodes that were last most often."""
     of = {name: np.array([search[name] for search in searches]) for name in searches[0]}
     report.note("  the gateways' accounts", f"{len(searches)}: median; p99 ms")
-    for name in ("all", "planned", "half", "most", "last_took", "took", "worked", "last_worked", "calls", "more"):
+    for name in (
+        "all",
+        "planned",
+        "half",
+        "most",
+        "last_took",
+        "took",
+        "worked",
+        "last_worked",
+        "calls",
+        "more",
+    ):
         report.note(f"    {name}", _spread(of[name], (0.5, 0.99)))
-    report.note("    work: mean; median; p99", f"{of['work'].mean():,.0f}; {_spread(of['work'], (0.5, 0.99))}")
-    report.note("    the quicker 90% worked", f"{100 * of['worked'].sum() / of['took'].sum():.0f}% of their time")
+    report.note(
+        "    work: mean; median; p99", f"{of['work'].mean():,.0f}; {_spread(of['work'], (0.5, 0.99))}"
+    )
+    report.note(
+        "    the quicker 90% worked", f"{100 * of['worked'].sum() / of['took'].sum():.0f}% of their time"
+    )
     working = of["last_worked"] > of["last_took"] / 2
     report.note("    the last worked for over half its time", f"in {100 * working.mean():.0f}%")
     last = Counter(of["last"].astype(int).tolist())

@@ -72,7 +72,9 @@ class Audit:
     def check_digest(self, found: str, selection: Selection, scope: Span) -> int:
         """The same, given the `digest` of the rows in the stretches."""
         expected = self._expected(selection, scope)
-        require(found == digest(expected), f"{selection.search()} has {digest(expected)} in {scope}, not {found}")
+        require(
+            found == digest(expected), f"{selection.search()} has {digest(expected)} in {scope}, not {found}"
+        )
         return len(expected)
 
     def check_counts(self, found: list[int], selection: Selection, scope: Span) -> int:

@@ -42,7 +42,17 @@ def _totals(link: str) -> Counter[str]:
 
 def sample(file: str, link: str, *others: str) -> None:
     programs, before = [*_PROGRAMS, *others], _totals(link)
-    names = [*STATES, "wait_cpu", "wait_io", "wait_memory", "read", "written", "disk_busy", "received", "sent"]
+    names = [
+        *STATES,
+        "wait_cpu",
+        "wait_io",
+        "wait_memory",
+        "read",
+        "written",
+        "disk_busy",
+        "received",
+        "sent",
+    ]
     known: dict[str, int | None] = {}  # The CPU of each process, or None if it is not of those programs.
     with open(file, "a", buffering=1) as out:
         print("time", *names, *programs, "node_mb", file=out)

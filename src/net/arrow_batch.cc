@@ -194,7 +194,8 @@ std::shared_ptr<arrow::ArrayData> write_raw(const RawColumn& raw) {
   std::shared_ptr<arrow::Buffer> bytes(new arrow::Buffer(std::string_view(first, offsets.back())),
                                        [owner = raw.owner](arrow::Buffer* buffer) { delete buffer; });
   return arrow::ArrayData::Make(arrow::binary(), raw.records.size(),
-                                {arrow::Buffer::FromVector(std::move(valid)), arrow::Buffer::FromVector(std::move(offsets)), std::move(bytes)});
+                                {arrow::Buffer::FromVector(std::move(valid)),
+                                 arrow::Buffer::FromVector(std::move(offsets)), std::move(bytes)});
 }
 
 }  // namespace

@@ -40,6 +40,18 @@ def test_loads_and_reprocesses_runs_with_their_records_and_recorded_time(cluster
     assert size == pa.compute.sum(pa.compute.binary_length(DETECTOR.events(range(1, 3))["raw"])).as_py()
 
 
+def test_only_planted_events_may_have_records(cluster, db):
+    sparse, runs = replace(DETECTOR, reactor_per_day=1e6, raw_only_planted=True), range(1, 2)
+    sparse.load(cluster.config, runs, db.dataset)
+    events = db.snapshot().search().table
+    kept = events.filter(events["prompt_address"].is_valid())
+    truth = sparse.truth(runs, bi_po=False)
+    planted = sorted([*truth["prompt_time"].to_pylist(), *truth["delayed_time"].to_pylist()])
+    assert kept["prompt_time"].to_pylist() == planted
+    assert 0 < len(kept) < len(events)
+    check_records(db.fetch(kept["prompt_address"]), kept["prompt_run"], kept["prompt_event"], sparse)
+
+
 @pytest.mark.parametrize(
     ("arguments", "cause"),
     [

@@ -15,7 +15,8 @@ constexpr size_t kEntryBytes = 52;
 std::set<Nanos> planted_times(const Detector& detector, uint32_t run) {
   std::set<Nanos> times;
   const Table pairs = planted_pairs(detector, run, /*with_bi_po=*/false);
-  for (const char* name : {"prompt_time", "delayed_time"}) times.insert_range(pairs.find(name)->values<Nanos>());
+  for (const char* name : {"prompt_time", "delayed_time"})
+    times.insert_range(pairs.find(name)->values<Nanos>());
   return times;
 }
 
@@ -44,7 +45,8 @@ RawColumn raw_records(const Table& events, uint32_t run, size_t mean_bytes,
 Batches event_batches(Detector detector, uint32_t run, Records records, size_t batch_bytes) {
   std::optional<std::set<Nanos>> only;
   if (records.only_planted) only = planted_times(detector, run);
-  const size_t batch_rows = std::max<size_t>(1, batch_bytes / (kEntryBytes + (only ? 0 : records.mean_bytes)));
+  const size_t batch_rows =
+      std::max<size_t>(1, batch_bytes / (kEntryBytes + (only ? 0 : records.mean_bytes)));
   const auto seconds = std::max<int64_t>(1, static_cast<int64_t>(0.95 * batch_rows / steady_hz(detector)));
   for (RunGenerator generator(detector, run); !generator.done();) {
     Table events = generator.next(seconds);
