@@ -132,8 +132,9 @@ Json RequestLog::gather(const Caller& caller, const Json& request, const std::se
   if (entries.size() > kPageEntries)
     until = std::max(until, std::next(entries.rbegin(), kPageEntries)->first);
   Json listed = Json::array();
-  for (auto entry = entries.upper_bound(until); entry != entries.end(); ++entry)
-    listed.push_back(std::move(entry->second));
+  for (auto entry = entries.upper_bound(until); entry != entries.end(); ++entry) {
+    if (caller.may_read(entry->second.value("dataset", ""))) listed.push_back(std::move(entry->second));
+  }
   const auto or_null = [](Nanos time) { return time > 0 ? Json(time) : Json(); };
   return {{"requests", std::move(listed)},
           {"silent", silent},

@@ -75,6 +75,19 @@ def test_a_user_sees_only_their_own(db):
         other.requests(user=name)
 
 
+def test_requests_in_a_dataset_are_hidden_while_it_is_restricted(db):
+    db.load(make_run(1, 10))
+    name, user = new_user(db)
+    user.snapshot().count()
+    with pytest.raises(corrow.InputError):
+        list(Call(user.gateways.responsive()).download(encode({"op": "search", "dataset": HOSTILE})))
+    db.restrict([new_user(db)[0]])
+    assert {each["dataset"] for each in user.requests()} == {HOSTILE}
+    assert {each["dataset"] for each in db.requests(name)} == {HOSTILE, db.dataset}
+    db.restrict(None)
+    assert {each["dataset"] for each in user.requests()} == {HOSTILE, db.dataset}
+
+
 def test_text_stays_text_and_no_token_is_kept(cluster, db, cli):
     db.load(make_run(1, 10))
     name, user = new_user(db, "admin")
