@@ -333,7 +333,7 @@ Indices Tuples::select(const Filter& cut) const {
     if (rows.listed && (!left || left->size() > rows.count)) left = take({rows.listed, rows.count});
     return inputs = (left ? *left : *this).bind(part.program);
   };
-  return {std::from_range, cut.select({.count = size_}, bind_part, room)};
+  return {std::from_range, Filter::select(cut.route(Filter::kMemory).steps, {.count = size_}, bind_part, room)};
 }
 
 }  // namespace corrow

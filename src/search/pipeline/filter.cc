@@ -1,9 +1,11 @@
 #include "search/pipeline/filter.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 
 #include "expr/marks.h"
+#include "index/tiles.h"
 #include "search/pipeline/events.h"
 
 namespace corrow {
@@ -15,8 +17,16 @@ constexpr double kGatherCost = 1;  // More, if the rows are listed.
 constexpr double kFriendCost = 5;
 constexpr double kClassCost = 500;
 constexpr double kFoundCost = 3;  // What is then done with a row that passes.
+constexpr double kByteCost = 0.25;  // To copy a byte from the page cache, and check it.
 
+constexpr ptrdiff_t kMostChoices = 8;  // For the next step.
 constexpr auto kRelaxed = std::memory_order_relaxed;
+
+double usual_bytes(size_t column, Type type) {
+  if (column == kRunColumn || column == kEventColumn) return 0;
+  const size_t most = is_float(type) ? sizeof(double) : column == kTimeColumn ? 4 : 2;
+  return static_cast<double>(std::min(width(type), most));
+}
 
 }  // namespace
 
@@ -33,49 +43,79 @@ Filter::Filter(const expr::Expression& cut, const Plan& plan) {
     (is_new ? groups.emplace_back() : groups[group->second]).push_back(conjunct);
   }
   for (const std::vector<expr::Expression>& group : groups) {
-    Part& part = parts_.emplace_back(plan.compile(expr::Expression::all_of(group)));
-    part.cost = part.program.cost();
-    for (const expr::Input& input : part.program.inputs()) {
-      const size_t column = part.columns.emplace_back(index_of(plan.schema(), input.name));
-      part.cost += input.source == expr::Source::kClass                        ? kClassCost
-                   : column < plan.schema().size() && plan.is_nullable(column) ? kFriendCost
-                                                                               : kColumnCost;
+    const auto part = std::make_shared<Part>(plan.compile(expr::Expression::all_of(group)));
+    part->cost = part->program.cost();
+    for (const expr::Input& input : part->program.inputs()) {
+      const size_t column = part->columns.emplace_back(index_of(plan.schema(), input.name));
+      const bool is_column = column < plan.schema().size(), is_friend = is_column && plan.is_nullable(column);
+      part->cost += input.source == expr::Source::kClass ? kClassCost : is_friend ? kFriendCost : kColumnCost;
+      part->bytes.push_back(is_column && !is_friend ? usual_bytes(column, plan.schema()[column].type) : 0);
     }
-    part.listed_cost = part.cost + kGatherCost * static_cast<double>(part.columns.size());
+    part->listed_cost = part->cost + kGatherCost * static_cast<double>(part->columns.size());
+    parts_.push_back(part);
   }
-  yields_ = std::make_shared<std::vector<Yield>>(parts_.size());
 }
 
-double Filter::Yield::share_dropped() const {
-  return static_cast<double>(dropped.load(kRelaxed) + 1) / static_cast<double>(tried.load(kRelaxed) + 2);
+double cost_of_reading(double bytes, double share) {
+  return bytes * kByteCost * std::min(share * kTileRows, 1.0);
 }
 
-absl::InlinedVector<std::pair<double, size_t>, 16> Filter::order() const {
-  absl::InlinedVector<std::pair<double, size_t>, 16> all;
-  for (size_t index = 0; index < parts_.size(); ++index)
-    all.emplace_back(parts_[index].cost / (*yields_)[index].share_dropped(), index);
-  std::ranges::sort(all);
-  return all;
+double Filter::Step::cost(double left) const {
+  return std::min(part->cost, left * part->listed_cost) + cost_of_reading(bytes, left);
 }
 
-double Filter::cost() const {
-  double sum = 0, left = 1;
-  for (const size_t index : order() | std::views::values) {
-    sum += std::min(parts_[index].cost, left * parts_[index].listed_cost);
-    left *= 1 - (*yields_)[index].share_dropped();
+Filter::Route Filter::route(Source source) const {
+  Route route;
+  for (const auto& part : parts_) {
+    const auto& [tried, dropped] = part->yields[source];
+    const uint64_t gone = dropped.load(kRelaxed), all = std::max(tried.load(kRelaxed), gone);
+    route.steps.emplace_back(part.get(), source,
+                             static_cast<double>(all - gone + 1) / static_cast<double>(all + 2));
   }
-  return sum + left * kFoundCost;
+  std::ranges::sort(route.steps, {}, [](const Step& step) { return step.part->cost / (1 - step.passing); });
+  absl::InlinedVector<size_t, 16> read;
+  for (auto next = route.steps.begin(); next != route.steps.end(); ++next) {
+    if (source == kStore) {
+      const std::span choices(next, std::min(kMostChoices, route.steps.end() - next));
+      for (Step& step : choices) {
+        step.bytes = 0;
+        for (const auto [column, bytes] : std::views::zip(step.part->columns, step.part->bytes))
+          step.bytes += std::ranges::contains(read, column) ? 0 : bytes;
+      }
+      // Bytes are saved only once few tiles have a row left, so each halving counts alike.
+      const auto best = std::ranges::min_element(choices, {}, [&](const Step& step) {
+        const double reading = cost_of_reading(step.bytes, route.passing);
+        return (step.cost(route.passing) - reading) / (1 - step.passing) - reading / std::log(step.passing);
+      });
+      std::rotate(choices.begin(), best, best + 1);
+      for (const size_t column : next->part->columns)
+        if (!std::ranges::contains(read, column)) read.push_back(column);
+    }
+    if (next->part->cost <= route.passing * next->part->listed_cost)
+      route.on_blocks = next - route.steps.begin() + 1;
+    route.cost += next->cost(route.passing);
+    route.passing *= next->passing;
+  }
+  route.cost += route.passing * kFoundCost;
+  return route;
 }
 
-std::span<const uint32_t> Filter::select(Rows rows, Bind bind, Room& room) const {
+Filter Filter::only(std::span<const Step> steps) const {
+  Filter some;
+  for (const auto& part : parts_)
+    if (std::ranges::contains(steps, part.get(), &Step::part)) some.parts_.push_back(part);
+  return some;
+}
+
+std::span<const uint32_t> Filter::select(std::span<const Step> steps, Rows rows, Bind bind, Room& room) {
   uint32_t* const listed = room.rows.as<uint32_t>().data();
   if (rows.listed) rows.listed = std::copy_n(rows.listed, rows.count, listed) - rows.count;
   auto marks = [&] { return room.marks.as<uint64_t>().first(expr::words_for(rows.count)); };
   expr::mark_all(marks(), rows.count);
   size_t left = rows.count;
-  for (const size_t index : order() | std::views::values) {
+  for (const Step& step : steps) {
     if (left == 0) return {};
-    const Part& part = parts_[index];
+    const Part& part = *step.part;
     if (rows.listed
             ? left < rows.count
             : static_cast<double>(left) * part.listed_cost < static_cast<double>(rows.count) * part.cost) {
@@ -84,8 +124,8 @@ std::span<const uint32_t> Filter::select(Rows rows, Bind bind, Room& room) const
     }
     const size_t tried =
         std::exchange(left, part.program.keep_passing(bind(part, rows), rows.count, marks()));
-    (*yields_)[index].tried.fetch_add(tried, kRelaxed);
-    (*yields_)[index].dropped.fetch_add(tried - left, kRelaxed);
+    part.yields[step.source].tried.fetch_add(tried, kRelaxed);
+    part.yields[step.source].dropped.fetch_add(tried - left, kRelaxed);
   }
   return {listed, expr::list_marked(marks(), rows.listed, rows.first, listed)};
 }

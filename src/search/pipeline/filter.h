@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
+#include <array>
 #include <atomic>
 #include <memory>
 #include <span>
@@ -19,11 +20,38 @@ struct Plan;
 // dropped the most rows for their cost go first. Safe to use from many threads.
 class Filter {
  public:
+  // All of a segment's rows are read from the store, a tile of a column at a time.
+  enum Source : uint8_t { kMemory, kStore };
+
   struct Part {
+    struct Yield {
+      std::atomic<uint64_t> tried = 0;
+      std::atomic<uint64_t> dropped = 0;
+    };
+
     expr::Program program;
     std::vector<size_t> columns;  // For each input that is a column, its index in the plan's schema.
+    std::vector<double> bytes;    // About what the store has of each for a row.
     double cost;                  // In nanoseconds a row.
     double listed_cost;           // The same where the rows are listed.
+    mutable std::array<Yield, 2> yields;  // By Source.
+  };
+
+  struct Step {
+    const Part* part;
+    Source source;
+    double passing;    // The share of its rows, so far.
+    double bytes = 0;  // For a row, of the columns that no earlier step reads.
+
+    // In nanoseconds for each row of the layer, if this share of them is left for it.
+    double cost(double left) const;
+  };
+  // The parts in the best order, by what they have dropped so far.
+  struct Route {
+    absl::InlinedVector<Step, 8> steps;
+    size_t on_blocks = 0;  // After so many steps the rows that are left are better listed.
+    double passing = 1;
+    double cost = 0;  // About how many nanoseconds it costs to be given one more row.
   };
 
   // The rows from `first` on, unless `listed` has them.
@@ -47,24 +75,18 @@ class Filter {
   Filter(const expr::Expression& cut, const Plan& plan);
 
   bool passes_all() const { return parts_.empty(); }
-  // About how many nanoseconds it costs to be given one more row, by what its parts have dropped so far.
-  double cost() const;
-  // Those that pass, in `room`.
-  std::span<const uint32_t> select(Rows rows, Bind bind, Room& room) const;
+  // It is valid as long as this is.
+  Route route(Source source) const;
+  // With just the parts of these steps. What it learns, this learns too.
+  Filter only(std::span<const Step> steps) const;
+  // Those that pass the steps, in `room`.
+  static std::span<const uint32_t> select(std::span<const Step> steps, Rows rows, Bind bind, Room& room);
 
  private:
-  struct Yield {
-    std::atomic<uint64_t> tried = 0;
-    std::atomic<uint64_t> dropped = 0;
-
-    double share_dropped() const;
-  };
-
-  // The parts' indices, each after a number that they are sorted by.
-  absl::InlinedVector<std::pair<double, size_t>, 16> order() const;
-
-  std::vector<Part> parts_;
-  std::shared_ptr<std::vector<Yield>> yields_;  // For each part.
+  std::vector<std::shared_ptr<const Part>> parts_;
 };
+
+// The nanoseconds for each row of a layer that it takes to read so many bytes of a share of them.
+double cost_of_reading(double bytes, double share);
 
 }  // namespace corrow

@@ -18,7 +18,10 @@ constexpr size_t kSegmentSteps = 8;
 constexpr double kSeekCost = 20;
 constexpr double kListedCost = 2;
 constexpr double kGapCost = 0.4;   // To test the time from one entry to the next.
+constexpr double kMemberCost = 20;  // To look for its partners.
 constexpr size_t kLeastLent = 64;  // Fewer entries wait for more.
+// Listed entries wait for so many blocks at most, while the reader still holds what was read of those.
+constexpr size_t kBlocksAtOnce = 16;
 // For so few windows, reading all the times of a block does not pay.
 constexpr size_t kFewWindows = 2;
 
@@ -106,6 +109,7 @@ Scan::Scan(Reader& reader, size_t role, std::vector<Interval> times, RowRange ro
     : reader_(reader),
       role_(role),
       layer_(layer),
+      cut_(&reader.plan().roles[role].own_cut),
       all_times_(std::move(times)),
       times_(all_times_),
       rows_(rows),
@@ -118,6 +122,7 @@ Events Scan::next(size_t most_events, size_t room) {
   for (; seek() && found_.entries.size() < most && steps_ < kMostSteps; ++steps_) {
     const size_t block = entry_ / kBlockRows;
     const auto end = std::min<uint32_t>(end_, (block + 1) * kBlockRows);
+    if (blocks_left_-- == 0) find_route();
     read_block(block, end);
     entry_ = end;
     if (listed_.size() >= kBlockRows || found_.entries.size() + listed_.size() >= most) test_listed();
@@ -188,6 +193,7 @@ void Scan::enter(const Timeline::Segment& segment) {
   const size_t stretch = end - edges.begin();
   source_ = reader_.source(segment, picked_ ? 0 : layers.in(stretch, layer_ == kAtHand));
   has_both_members_ = needs_partner_ && reader_.layers(segment, 1 - role_).in(stretch) == layers.in(stretch);
+  blocks_left_ = 0;
   entry_ = source_->entries_before_row(rows_.first);
   end_ = source_->entries_before_row(end_row_);
 }
@@ -199,9 +205,16 @@ void Scan::leave() {
   source_ = nullptr;
 }
 
+void Scan::find_route() {
+  test_listed();
+  route_ = cut_->route(source_->has_all_rows() ? Filter::kStore : Filter::kMemory);
+  const bool is_guess = !route_.steps.empty() && route_.steps[0].part->yields[route_.steps[0].source].tried == 0;
+  blocks_left_ = is_guess ? 0 : kBlocksAtOnce - 1;
+}
+
 // From `entry_` to before `end`.
 void Scan::read_block(size_t block, uint32_t end) {
-  if (picked_) return picked_->append(block, entry_, end, listed_);
+  if (picked_) return picked_->append(block, entry_, end, listed_after(0));
   const Block& bounds = source_->layer().blocks[block];
   const std::span windows = reaching(times_, bounds.first_time, bounds.last_time);
   auto entry_at = [&](Nanos time) {
@@ -209,7 +222,7 @@ void Scan::read_block(size_t block, uint32_t end) {
            : time > bounds.last_time ? end
                                      : std::clamp(source_->entries_before(time), entry_, end);
   };
-  const double each = windows.size() > 1 ? reader_.plan().roles[role_].own_cut.cost() : 0;
+  const double each = windows.size() > 1 ? route_.cost : 0;
   if (static_cast<double>(windows.size()) * kSeekCost < (end - entry_) * each) {
     static_assert(sizeof(Interval) == 2 * sizeof(Nanos));
     const std::span ends(reinterpret_cast<const Nanos*>(windows.data()), 2 * windows.size());
@@ -224,20 +237,23 @@ void Scan::read_block(size_t block, uint32_t end) {
     size_t inside = 0;
     for (size_t at = 0; at < ends_.size(); at += 2) inside += ends_[at + 1] - ends_[at];
     if (static_cast<double>(inside) * (each + kListedCost) < (end - entry_) * each)
-      return list_ranges(ends_, inside, listed_);
+      return list_ranges(ends_, inside, listed_after(0));
   }
   const uint32_t first = entry_at(windows.front().start), last = entry_at(windows.back().end);
-  if (last - first < kLeastLent) return listed_.append_range(std::views::iota(first, last));
+  if (last - first < kLeastLent) return listed_after(0).append_range(std::views::iota(first, last));
   if (needs_partner_ && list_near_partners(bounds, first, last)) return;
-  test_listed();
-  test({.first = first, .count = last - first});
+  if (route_.steps.empty()) test_listed();
+  Indices& listed = listed_after(route_.on_blocks);
+  const std::span passed = test({.first = first, .count = last - first}, 0, route_.on_blocks);
+  count_tested(last - first);
+  route_.on_blocks < route_.steps.size() ? listed.append_range(passed) : found_.add(source_, passed);
 }
 
 // If the layer has both members, the entry after a prompt is no later than its partner, and likewise before a
 // delayed event. So in a short window the times alone rule out most. False unless that pays.
 bool Scan::list_near_partners(const Block& bounds, uint32_t first, uint32_t end) {
   const Plan& plan = reader_.plan();
-  const double each = plan.roles[role_].own_cut.cost();
+  const double each = route_.cost + route_.passing * kMemberCost;
   auto pays = [&](double share) { return kGapCost + share * (each + kListedCost) < each; };
   const double mean_gap = static_cast<double>(time_between(bounds.first_time, bounds.last_time)) /
                           source_->layer().entries_in(first / kBlockRows);
@@ -258,6 +274,7 @@ bool Scan::list_near_partners(const Block& bounds, uint32_t first, uint32_t end)
   if (!pays(static_cast<double>(near) / gaps)) return false;
 
   const bool is_delayed = role_ == Plan::kDelayedRole;
+  listed_after(0);
   if (is_delayed) listed_.push_back(first);
   const size_t before = listed_.size();
   listed_.resize(before + near + expr::kRowsPerWord);
@@ -266,25 +283,40 @@ bool Scan::list_near_partners(const Block& bounds, uint32_t first, uint32_t end)
   return true;
 }
 
+// The list to which entries may be added that have passed so many steps.
+Indices& Scan::listed_after(size_t steps) {
+  if (steps != steps_passed_) test_listed();
+  steps_passed_ = steps;
+  return listed_;
+}
+
 void Scan::test_listed() {
-  for (const auto some : listed_ | std::views::chunk(kBlockRows))
-    test({.count = some.size(), .listed = std::to_address(some.begin())});
+  for (const auto some : listed_ | std::views::chunk(kBlockRows)) {
+    const Filter::Rows rows{.count = some.size(), .listed = std::to_address(some.begin())};
+    found_.add(source_, test(rows, steps_passed_, route_.steps.size()));
+    if (steps_passed_ == 0) count_tested(rows.count);
+  }
   listed_.clear();
 }
 
-void Scan::test(Filter::Rows rows) {
+// Those that pass, until the thread's next call.
+std::span<const uint32_t> Scan::test(Filter::Rows rows, size_t first_step, size_t end_step) {
   thread_local Filter::Room room(kBlockRows);
   thread_local Binder binder;
-  const Plan& plan = reader_.plan();
   auto bind = [&](const Filter::Part& part, Filter::Rows left) {
-    return binder.bind(plan, *source_, part, left);
+    return binder.bind(reader_.plan(), *source_, part, left);
   };
-  found_.add(source_, plan.roles[role_].own_cut.select(rows, bind, room));
+  const std::span passed =
+      Filter::select(std::span(route_.steps).subspan(first_step, end_step - first_step), rows, bind, room);
   binder.clear();
+  return passed;
+}
+
+void Scan::count_tested(size_t entries) {
   (source_->has_all_rows() ? reader_.cache().exact_rows : reader_.cache().skim_rows) +=
-      static_cast<int64_t>(rows.count);
-  if (source_->has_all_rows() && plan.request.skims)
-    reader_.cache().unskimmed_rows += static_cast<int64_t>(rows.count);
+      static_cast<int64_t>(entries);
+  if (source_->has_all_rows() && reader_.plan().request.skims)
+    reader_.cache().unskimmed_rows += static_cast<int64_t>(entries);
 }
 
 // A class takes a look around each event, which is dear, so it is spared those outside the windows.

@@ -26,6 +26,8 @@ class Scan {
   // For a member of a pair: it may then leave out events that no other follows, or precedes, within the
   // window.
   void only_near_partners() { needs_partner_ = true; }
+  // Before next(): it tests only these parts of the role's own cut. They outlive it.
+  void test_only(const Filter& parts) { cut_ = &parts; }
 
   // It ends with the block in which it has found `most_events` or `room`, or when it has worked for some
   // milliseconds. So it may be empty before the scan is done.
@@ -42,13 +44,17 @@ class Scan {
   void leave();
   void read_block(size_t block, uint32_t end);
   bool list_near_partners(const SegmentIndex::Layer::Block& bounds, uint32_t first, uint32_t end);
+  Indices& listed_after(size_t steps);
   void test_listed();
-  void test(Filter::Rows rows);
+  std::span<const uint32_t> test(Filter::Rows rows, size_t first_step, size_t end_step);
+  void count_tested(size_t entries);
+  void find_route();
   Events of_classes(const Events& events, std::span<const Interval> times) const;
 
   Reader& reader_;
   const size_t role_;
   const Layer layer_;
+  const Filter* cut_;
   std::vector<Interval> all_times_;
   std::span<const Interval> times_;  // Those not yet passed.
   RowRange rows_;
@@ -65,8 +71,11 @@ class Scan {
   uint32_t end_ = 0;
   uint64_t end_row_ = 0;
   Nanos end_time_ = 0;  // No later row is earlier.
-  Indices listed_;      // Scattered entries that wait to be tested together.
   Indices ends_;        // Of the windows in a block.
+  Filter::Route route_;
+  size_t blocks_left_ = 0;  // Until the route is found anew.
+  Indices listed_;          // Scattered entries that wait to be tested together.
+  size_t steps_passed_ = 0;  // Of the route, by those.
 
   // Of the chunk in the making.
   Events::Found found_;
