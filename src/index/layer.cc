@@ -16,15 +16,17 @@ namespace corrow {
 namespace {
 
 // A read costs as much as copying so many bytes between two tiles. See journal/columns.md.
-constexpr size_t kWidestGap = 8 << 10;
+constexpr size_t kWidestGap = 4 << 10;
 // Reads that follow each other grow from the first length to the second, which stays in the processor's
 // cache.
 constexpr size_t kLeastGrowingRead = 4;
 constexpr size_t kLongestRead = kChunkTiles;
 
-// Each role of a search passes over the same rows, so a column's latest reads are held.
-constexpr size_t kMostHeldTiles = 32 * kLongestRead;  // Of all columns.
-constexpr size_t kMostHeldReads = 8;
+constexpr size_t kDenseEntries = 4;  // In each tile. Only then are scattered entries read ahead.
+
+// Each role of a search passes over the same rows, so the reads near the latest are held.
+constexpr size_t kMostHeldBytes = 8 << 20;
+constexpr size_t kBytesOfRead = 512;  // Beside its tiles.
 
 size_t shortcuts_per_column(const Footer::Layer& layer) { return 1 + parts_for(layer.entries, kChunkRows); }
 
@@ -35,13 +37,32 @@ Lent lend(Buffer values) {
 
 const char* bytes_in(const Lent& lent) { return static_cast<const char*>(lent.get()); }
 
-// Some entries' values, or some tiles as they are stored.
+// Of entries that never fall. It is mostly few of them.
+size_t count_below(std::span<const uint32_t> entries, size_t end) {
+  size_t most = 1;
+  while (most < entries.size() && entries[most] < end) most *= 4;
+  return std::ranges::lower_bound(entries.first(std::min(most, entries.size())), end) - entries.begin();
+}
+
+// Some entries' values.
 struct Stretch {
   size_t first = 0;
   size_t end = 0;
   Lent bytes;
 
   bool has(size_t from, size_t to) const { return first <= from && to <= end; }
+};
+
+// Some tiles as they are stored.
+struct Read {
+  size_t first;
+  size_t end;
+  Lent bytes;
+  PiecePlace place;
+  bool is_plain;
+
+  const char* at(const PiecePlace& tile) const { return bytes_in(bytes) + (tile.offset - place.offset); }
+  size_t distance_from(size_t tile) const { return tile < first ? first - tile : tile - std::min(tile, end); }
 };
 
 }  // namespace
@@ -82,16 +103,16 @@ class LayerReader::State {
     if (is_implied(column)) return void(std::memcpy(out, entries.data(), entries.size_bytes()));
     for (Open& own = open(column); !entries.empty();) {
       const uint32_t next = entries.front();
-      const bool is_held = own.values.has(next, next + 1) || index_.old || keeps();
-      if (is_held) hold(own, next, next + 1);
-      const size_t end = is_held ? own.values.end : (next / kTileRows + 1) * kTileRows;
-      const std::span some(entries.begin(), std::ranges::lower_bound(entries, end));
-      if (is_held)
-        pick_values(own.width, bytes_in(own.values.bytes), own.values.first, some, out);
-      else
-        pick_in_passing(own, some, entries, out);
-      out += some.size() * own.width;
-      entries = entries.subspan(some.size());
+      size_t count = 0;
+      if (own.values.has(next, next + 1) || index_.old || keeps()) {
+        hold(own, next, next + 1);
+        count = count_below(entries, own.values.end);
+        pick_values(own.width, bytes_in(own.values.bytes), own.values.first, entries.first(count), out);
+      } else {
+        count = pick_in_passing(own, entries, out);
+      }
+      out += count * own.width;
+      entries = entries.subspan(count);
     }
   }
 
@@ -117,7 +138,7 @@ class LayerReader::State {
     size_t width;
     std::shared_ptr<const Directory> directory;
     Stretch values;
-    std::vector<Stretch> tiles;  // The latest last.
+    std::vector<Read> reads;  // Ascending and disjoint.
   };
 
   bool is_implied(size_t column) const { return number_ == 0 && column == index_.schema.size(); }
@@ -213,64 +234,92 @@ class LayerReader::State {
 
   Lent read_in_passing(Open& own, size_t first_entry, size_t end_entry) {
     const size_t first = first_entry / kTileRows, end = parts_for(end_entry, kTileRows);
-    const Lent stored = tiles(own, first, end);
-    return own.directory->are_plain(first, end) ? stored
-                                                : lend(own.directory->decode(first, end, bytes_in(stored)));
-  }
-
-  // `some` lie in one tile, and are the first of `all`. The tiles of the others come with it while they lie
-  // near.
-  void pick_in_passing(Open& own, std::span<const uint32_t> some, std::span<const uint32_t> all, char* out) {
     const Directory& places = directory(own);
-    const size_t tile = some.front() / kTileRows;
-    size_t end = tile + 1;
-    const bool is_held = held(own, tile, end) != nullptr;
-    for (auto next = all.begin() + std::ssize(some); !is_held && next != all.end();
-         next = std::lower_bound(next, all.end(), end * kTileRows)) {
-      const size_t other = *next / kTileRows;
-      if (other >= tile + kLongestRead || places.place(other).offset - places.place(end).offset > kWidestGap)
-        break;
-      end = other + 1;
+    const Read* read = &read_from(own, first, end, true);
+    if (read->is_plain && end <= read->end) return {read->bytes, read->at(places.place(first))};
+    Buffer values((end_entry - first_entry) * own.width);
+    for (size_t tile = first; tile < end; ++tile) {
+      if (tile == read->end) read = &read_from(own, tile, end, true);
+      const PiecePlace place = places.place(tile);
+      decode_tile(places.tile(tile), {read->at(place), place.length},
+                  &values.as<char>()[(tile - first) * kTileRows * own.width]);
     }
-    pick_from_tile(places.tile(tile), {bytes_in(tiles(own, tile, end)), places.place(tile).length}, some,
-                   out);
+    return lend(std::move(values));
   }
 
-  static const Stretch* held(const Open& own, size_t first, size_t end) {
-    for (const Stretch& read : own.tiles | std::views::reverse)
-      if (read.has(first, end)) return &read;
-    return nullptr;
-  }
-
-  // As they are stored.
-  Lent tiles(Open& own, size_t first, size_t end) {
-    const Stretch* known = held(own, first, end);
-    const Stretch& read = known ? *known : read_tiles(own, first, end);
-    return {read.bytes, bytes_in(read.bytes) +
-                            (own.directory->place(first).offset - own.directory->place(read.first).offset)};
-  }
-
-  const Stretch& read_tiles(Open& own, size_t first, size_t end) {
+  // Picks the first of the entries, as far as one read goes, and returns how many.
+  size_t pick_in_passing(Open& own, std::span<const uint32_t> entries, char* out) {
     const Directory& places = directory(own);
-    if (const Stretch* before = held(own, first, first);
-        before && before->end - before->first >= kLeastGrowingRead)
-      end =
-          std::clamp(first + std::min(2 * (before->end - before->first), kLongestRead), end, places.tiles());
-    auto oldest_kept = own.tiles.end();
-    for (size_t count = end - first; oldest_kept != own.tiles.begin(); --oldest_kept) {
-      count += oldest_kept[-1].end - oldest_kept[-1].first;
-      if (count > kMostHeldTiles / std::max<size_t>(open_.size(), 4) ||
-          std::cmp_equal(own.tiles.end() - oldest_kept, kMostHeldReads))
-        break;
+    const size_t first = entries.front() / kTileRows;
+    size_t end = first + 1, count = 0;
+    if (const auto next = first_read_beyond(own, first); next == own.reads.end() || next->first > first) {
+      // The tiles of the others come with it while they lie near.
+      for (; count < entries.size(); count += count_below(entries.subspan(count), end * kTileRows)) {
+        const size_t tile = entries[count] / kTileRows;
+        if (tile >= first + kLongestRead ||
+            (tile > end && places.place(tile).offset - places.place(end).offset > kWidestGap))
+          break;
+        end = tile + 1;
+      }
     }
-    own.tiles.erase(own.tiles.begin(), oldest_kept);
-    absl::InlinedVector<Address, 8> ranges;
+    const Read& read =
+        read_from(own, first, end, count == entries.size() && count >= kDenseEntries * (end - first));
+    entries = entries.first(count_below(entries, read.end * kTileRows));
+    if (read.is_plain) {
+      pick_values(own.width, bytes_in(read.bytes), read.first * kTileRows, entries, out);
+      return entries.size();
+    }
+    for (std::span rest = entries; !rest.empty(); rest = rest.subspan(count), out += count * own.width) {
+      const size_t tile = rest.front() / kTileRows;
+      const PiecePlace place = places.place(tile);
+      count = count_below(rest, (tile + 1) * kTileRows);
+      pick_from_tile(places.tile(tile), {read.at(place), place.length}, rest.first(count), out);
+    }
+    return entries.size();
+  }
+
+  static std::vector<Read>::iterator first_read_beyond(Open& own, size_t tile) {
+    return std::ranges::upper_bound(own.reads, tile, {}, &Read::end);
+  }
+
+  // One that has the first of these tiles, until the next call. No tile that is held is read again.
+  const Read& read_from(Open& own, size_t first, size_t end, bool reads_ahead) {
+    auto next = first_read_beyond(own, first);
+    if (next != own.reads.end() && next->first <= first) return *next;
+    while (held_bytes_ > kMostHeldBytes) drop_reads_far_from(first), next = first_read_beyond(own, first);
+    const Directory& places = *own.directory;
+    if (reads_ahead && next != own.reads.begin() && next[-1].end == first &&
+        first - next[-1].first >= kLeastGrowingRead)
+      end = std::max(end, first + std::min(2 * (first - next[-1].first), kLongestRead));
+    end = std::min(end, next == own.reads.end() ? places.tiles() : next->first);
+
+    const PiecePlace last = places.place(end - 1);
+    const uint32_t start = places.place(first).offset;
+    const PiecePlace whole{start, last.offset + last.length - start};
+    const Address address = index_.address_of(whole);
+    absl::InlinedVector<Address, kLongestRead> ranges;
     for (size_t tile = first; tile < end; ++tile)
-      if (const PiecePlace place = places.place(tile); place.length > 0)
-        ranges.push_back(index_.address_of(place));
-    Buffer stored(ranges.empty() ? 0 : ranges.back().offset + ranges.back().length - ranges.front().offset);
+      if (const auto [offset, length, sum] = places.place(tile); length > 0)
+        ranges.push_back({address.volume, address.object, address.fragment, offset, length, sum});
+    Buffer stored(whole.length);
     if (!ranges.empty()) cache_.read_together(ranges, stored.as<char>(), session());
-    return own.tiles.emplace_back(first, end, lend(std::move(stored)));
+    held_bytes_ += whole.length + kBytesOfRead;
+    return *own.reads.emplace(next, first, end, lend(std::move(stored)), whole, places.are_plain(first, end));
+  }
+
+  // The farthest quarter, by distance.
+  void drop_reads_far_from(size_t tile) {
+    size_t reach = 0;
+    for (const Open& each : open_)
+      if (!each.reads.empty())
+        reach = std::max({reach, each.reads.front().distance_from(tile), each.reads.back().distance_from(tile)});
+    for (Open& each : open_) {
+      std::erase_if(each.reads, [&](const Read& read) {
+        const bool goes = 4 * read.distance_from(tile) >= 3 * reach;
+        held_bytes_ -= goes ? read.place.length + kBytesOfRead : 0;
+        return goes;
+      });
+    }
   }
 
   SegmentCache& cache_;
@@ -280,6 +329,7 @@ class LayerReader::State {
   std::optional<bool> keeps_;
   std::unique_ptr<ByteSource> session_;
   absl::InlinedVector<Open, 8> open_;
+  size_t held_bytes_ = 0;  // Of all columns' reads.
   std::optional<OldReader> old_;
 };
 

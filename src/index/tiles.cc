@@ -96,8 +96,10 @@ class Lane {
                             head_.exceptions <= (head_.bytes == 0 ? count_ : 0),
                         "a tile's form is known");
     data_ = in.bytes(head_.length(count_, sizeof(Word))).data();
-    for (size_t which = 0, next = 0; which < head_.exceptions; next = index_of(which++) + 1)
-      require_well_formed(next <= index_of(which) && index_of(which) < count_, "exceptions are in order");
+    if (head_.exceptions == 0) return;
+    uint16_t faults = index_of(head_.exceptions - 1) >= count_;
+    for (size_t which = 1; which < head_.exceptions; ++which) faults |= index_of(which - 1) >= index_of(which);
+    require_well_formed(faults == 0, "exceptions are in order");
   }
 
   void decode(Word* __restrict out) const {
@@ -115,20 +117,21 @@ class Lane {
     for (size_t which = 0; which < head_.exceptions; ++which) out[index_of(which)] = exception(which);
   }
 
-  // The indices never fall from call to call.
-  Word at(size_t index) {
+  Word at(size_t index) const {
     Word word = head_.base;
     for_each_plane(head_.bytes, [&]<class Part>(Part, uint32_t offset) HWY_ATTR {
       word += Word(reinterpret_cast<const Part*>(data_ + offset * count_)[index]) << 8 * offset;
     });
-    for (; next_ < head_.exceptions && index_of(next_) <= index; ++next_)
-      if (index_of(next_) == index) return exception(next_);
-    return word;
+    if (head_.exceptions == 0) return word;
+    size_t last = 0;  // Of those that are not beyond it, if there is one.
+    for (size_t length = head_.exceptions; length > 1; length -= length / 2)
+      last += index_of(last + length / 2) <= index ? length / 2 : 0;
+    return index_of(last) == index ? exception(last) : word;
   }
 
  private:
   Word exception(size_t which) const { return reinterpret_cast<const Word*>(data_)[which]; }
-  size_t index_of(size_t which) const {
+  uint16_t index_of(size_t which) const {
     uint16_t index = 0;
     std::memcpy(&index, data_ + head_.exceptions * sizeof(Word) + which * sizeof index, sizeof index);
     return index;
@@ -137,7 +140,6 @@ class Lane {
   const LaneHead head_;
   const size_t count_;
   const char* data_;
-  size_t next_ = 0;
 };
 
 template <class Word>
@@ -236,8 +238,8 @@ void pick(const Tile& tile, std::string_view stored, std::span<const uint32_t> e
     decode_addresses(tile, in, entries, reinterpret_cast<uint32_t*>(out));
   } else {
     visit_word(width(tile.type), [&]<class Word>(Word) HWY_ATTR {
-      Lane<Word> lane(in, tile, stored.empty());
-      Word* word = reinterpret_cast<Word*>(out);
+      const Lane<Word> lane(in, tile, stored.empty());
+      Word* __restrict word = reinterpret_cast<Word*>(out);
       for (const uint32_t first = tile.first, step = tile.counts_up; const uint32_t entry : entries)
         *word++ = lane.at(entry - first) + step * entry;
     });
