@@ -325,7 +325,7 @@ Indices Tuples::select(const expr::Program& cut) const {
   return passed;
 }
 
-Indices Tuples::select(const Filter& cut) const {
+Indices Tuples::select(const Filter& cut, Filter::Source source) const {
   Filter::Room room(size_);
   std::optional<Tuples> left;
   std::vector<expr::Values> inputs;
@@ -333,7 +333,7 @@ Indices Tuples::select(const Filter& cut) const {
     if (rows.listed && (!left || left->size() > rows.count)) left = take({rows.listed, rows.count});
     return inputs = (left ? *left : *this).bind(part.program);
   };
-  return {std::from_range, Filter::select(cut.route(Filter::kMemory).steps, {.count = size_}, bind_part, room)};
+  return {std::from_range, Filter::select(cut.route(source).steps, {.count = size_}, bind_part, room)};
 }
 
 }  // namespace corrow

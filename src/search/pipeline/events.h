@@ -121,7 +121,7 @@ class Tuples {
   std::vector<expr::Values> bind(const expr::Program& program) const;
   // The rows that pass `cut`.
   Indices select(const expr::Program& cut) const;
-  Indices select(const Filter& cut) const;
+  Indices select(const Filter& cut, Filter::Source source = Filter::kMemory) const;
   // The nearest float64 for each row; NaN for null.
   std::vector<double> evaluate(const expr::Program& value) const;
 

@@ -4,6 +4,7 @@
 #include <numeric>
 #include <set>
 
+#include "search/pipeline/late_tests.h"
 #include "search/pipeline/prompt_rows.h"
 #include "search/pipeline/shifted_pairs.h"
 #include "search/spec/shifts.h"
@@ -132,8 +133,11 @@ uint64_t Join::step(RowRange rows, uint64_t first_delayed, bool is_long) {
 
   Scan scan(reader_, Plan::kPromptRole, std::move(times), rows);
   if (plan_.search().window) scan.only_near_partners();
+  std::optional<LateTests> tests;
+  if (is_long && plan_.search().window && !delayed)
+    scan.test_only(tests.emplace(reader_, Plan::kPromptRole, times_around(rows), windows_length()).early);
   do {
-    Members prompts{in_scope(scan.next(most))};
+    Members prompts{.events = in_scope(scan.next(most)), .untested = tests ? tests->late : Filter()};
     if (prompts.events.size() == 0) continue;
     if (!plan_.search().window)
       take_singles(prompts.events);
@@ -213,7 +217,9 @@ std::optional<Members> Join::delayed_first(RowRange& rows) {
   Scan scan(reader_, Plan::kDelayedRole, std::move(live),
             {rows.first, stays ? segment.first_row + segment.rows : UINT64_MAX});
   scan.only_near_partners();
-  Members delayed{scan.next(kWindowChunk)};
+  const LateTests tests(reader_, Plan::kDelayedRole, times, windows_length());
+  scan.test_only(tests.early);
+  Members delayed{.events = scan.next(kWindowChunk), .untested = tests.late};
   if (!scan.done()) return std::nullopt;
   thin_lead(delayed, Plan::kDelayedRole);
   return delayed;
@@ -309,6 +315,11 @@ void Join::pair_up(Members prompts, uint64_t first_delayed) {
 
 void Join::pair_up(Members prompts, Members delayed, bool at_first) {
   Spans spans = later_events(prompts.events, delayed.events, plan_.span());
+  if (!prompts.untested.passes_all() || !delayed.untested.passes_all()) {
+    leave_out_loners(prompts.events, delayed.events, spans);
+    if (!finish_tests(prompts) || !finish_tests(delayed)) return;
+    spans = later_events(prompts.events, delayed.events, plan_.span());
+  }
   if (plan_.request.output != SearchOutput::kCutFlow) {
     thin_crowds(prompts, delayed, spans);
   } else if (const auto members = static_cast<double>(prompts.events.size() + delayed.events.size());

@@ -11,6 +11,7 @@ class ScanCost {
   ScanCost(Reader& reader, size_t role, Interval times, bool at_hand = false);
 
   double entries() const { return entries_; }
+  bool reads_store() const { return reads_store_; }
   double of_all() const { return entries_ * per_entry_; }
   // In so many windows, each of this length.
   double of_windows(double count, Nanos length) const;
@@ -18,6 +19,7 @@ class ScanCost {
  private:
   double length_;
   double entries_;
+  bool reads_store_;
   double per_entry_;
   double per_window_;
 };

@@ -28,6 +28,7 @@ struct Members {
   Events events;
   Looks settled;  // These would drop none of their pairs.
   std::vector<Sieve> applied;
+  Filter untested;  // The parts of their cut that they may yet fail: see late_tests.h.
 };
 
 // The first veto that bears on any of a member's pairs, or the number of vetoes. A pair's is the lesser of
