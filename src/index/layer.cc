@@ -24,9 +24,10 @@ constexpr size_t kLongestRead = kChunkTiles;
 
 constexpr size_t kDenseEntries = 4;  // In each tile. Only then are scattered entries read ahead.
 
-// Each role of a search passes over the same rows, so the reads near the latest are held.
+// Each role of a search passes over the same rows, so the latest reads are held, side by side in slabs.
 constexpr size_t kMostHeldBytes = 8 << 20;
-constexpr size_t kBytesOfRead = 512;  // Beside its tiles.
+constexpr size_t kSlabBytes = 512 << 10;
+constexpr size_t kLineBytes = 64;
 
 size_t shortcuts_per_column(const Footer::Layer& layer) { return 1 + parts_for(layer.entries, kChunkRows); }
 
@@ -57,12 +58,12 @@ struct Stretch {
 struct Read {
   size_t first;
   size_t end;
-  Lent bytes;
-  PiecePlace place;
+  size_t slab;  // Counted from the reader's first.
+  const char* bytes;
+  uint32_t offset;  // In the segment.
   bool is_plain;
 
-  const char* at(const PiecePlace& tile) const { return bytes_in(bytes) + (tile.offset - place.offset); }
-  size_t distance_from(size_t tile) const { return tile < first ? first - tile : tile - std::min(tile, end); }
+  std::string_view of(const PiecePlace& tile) const { return {bytes + (tile.offset - offset), tile.length}; }
 };
 
 }  // namespace
@@ -104,7 +105,7 @@ class LayerReader::State {
     for (Open& own = open(column); !entries.empty();) {
       const uint32_t next = entries.front();
       size_t count = 0;
-      if (own.values.has(next, next + 1) || index_.old || keeps()) {
+      if (own.values.has(next, next + 1) || !passes_through()) {
         hold(own, next, next + 1);
         count = count_below(entries, own.values.end);
         pick_values(own.width, bytes_in(own.values.bytes), own.values.first, entries.first(count), out);
@@ -121,15 +122,32 @@ class LayerReader::State {
     uint32_t first = (block - layer_.blocks.begin()) * kBlockRows, step = kBlockRows;
     if (block == layer_.blocks.end()) return layer_.entries;
     if (time <= block->first_time) return first;
-    if (!index_.old && !keeps()) {
-      const std::span starts = directory(open(kTimeColumn)).first_times();
-      first = (std::ranges::lower_bound(starts.subspan(1), time) - starts.begin() - 1) * kTileRows;
-      return first + count_before(time, first, std::min(kTileRows, layer_.entries - first));
-    }
+    if (passes_through()) return locate(block - layer_.blocks.begin(), {&time, 1}, &first), first;
     // The oldest segments' bounds are loose.
     for (uint32_t found = step; found == step && first < layer_.entries; first += found)
       found = count_before(time, first, std::min(step, layer_.entries - first));
     return first;
+  }
+
+  bool passes_through() { return !index_.old && !keeps(); }
+
+  void locate(size_t block, std::span<const Nanos> times, uint32_t* out) {
+    constexpr size_t kBlockTiles = kBlockRows / kTileRows;
+    Open& own = open(kTimeColumn);
+    const Directory& places = directory(own);
+    const std::span starts = places.first_times();
+    // Each lies in the last tile that starts before it, or at that tile's end.
+    const size_t last = std::min((block + 1) * kBlockTiles, starts.size()) - 1;
+    for (size_t at = 0, tile = block * kBlockTiles; at < times.size(); ++at) {
+      while (tile < last && starts[tile + 1] < times[at]) ++tile;
+      out[at] = tile * kTileRows;
+    }
+    for (std::span rest(out, times.size()); !rest.empty();) {
+      const size_t tile = rest.front() / kTileRows, count = count_below(rest, (tile + 1) * kTileRows);
+      const std::string_view stored = read_for(own, rest).of(places.place(tile));
+      locate_in_tile(places.tile(tile), stored, times.first(count), rest.data());
+      rest = rest.subspan(count), times = times.subspan(count);
+    }
   }
 
  private:
@@ -138,7 +156,8 @@ class LayerReader::State {
     size_t width;
     std::shared_ptr<const Directory> directory;
     Stretch values;
-    std::vector<Read> reads;  // Ascending and disjoint.
+    std::vector<Read> reads;          // Ascending and disjoint.
+    std::shared_ptr<Buffer> decoded;  // It is used again, unless it is still lent.
   };
 
   bool is_implied(size_t column) const { return number_ == 0 && column == index_.schema.size(); }
@@ -236,44 +255,48 @@ class LayerReader::State {
     const size_t first = first_entry / kTileRows, end = parts_for(end_entry, kTileRows);
     const Directory& places = directory(own);
     const Read* read = &read_from(own, first, end, true);
-    if (read->is_plain && end <= read->end) return {read->bytes, read->at(places.place(first))};
-    Buffer values((end_entry - first_entry) * own.width);
+    if (read->is_plain && end <= read->end)
+      return {slabs_[read->slab - dropped_slabs_], read->of(places.place(first)).data()};
+    if (const size_t bytes = (end_entry - first_entry) * own.width;
+        own.decoded.use_count() != 1 || own.decoded->size() < bytes)
+      own.decoded = std::make_shared<Buffer>(bytes);
     for (size_t tile = first; tile < end; ++tile) {
       if (tile == read->end) read = &read_from(own, tile, end, true);
-      const PiecePlace place = places.place(tile);
-      decode_tile(places.tile(tile), {read->at(place), place.length},
-                  &values.as<char>()[(tile - first) * kTileRows * own.width]);
+      decode_tile(places.tile(tile), read->of(places.place(tile)),
+                  &own.decoded->as<char>()[(tile - first) * kTileRows * own.width]);
     }
-    return lend(std::move(values));
+    return {own.decoded, own.decoded->data()};
+  }
+
+  // One that has the first of these entries' tiles. Those of the others come with it while they lie near.
+  const Read& read_for(Open& own, std::span<const uint32_t> entries) {
+    const Directory& places = directory(own);
+    const size_t first = entries.front() / kTileRows;
+    if (const auto next = first_read_beyond(own, first); next != own.reads.end() && next->first <= first)
+      return *next;
+    size_t end = first + 1, count = 0;
+    for (; count < entries.size(); count += count_below(entries.subspan(count), end * kTileRows)) {
+      const size_t tile = entries[count] / kTileRows;
+      if (tile >= first + kLongestRead ||
+          (tile > end && places.place(tile).offset - places.place(end).offset > kWidestGap))
+        break;
+      end = tile + 1;
+    }
+    return read_from(own, first, end, count == entries.size() && count >= kDenseEntries * (end - first));
   }
 
   // Picks the first of the entries, as far as one read goes, and returns how many.
   size_t pick_in_passing(Open& own, std::span<const uint32_t> entries, char* out) {
-    const Directory& places = directory(own);
-    const size_t first = entries.front() / kTileRows;
-    size_t end = first + 1, count = 0;
-    if (const auto next = first_read_beyond(own, first); next == own.reads.end() || next->first > first) {
-      // The tiles of the others come with it while they lie near.
-      for (; count < entries.size(); count += count_below(entries.subspan(count), end * kTileRows)) {
-        const size_t tile = entries[count] / kTileRows;
-        if (tile >= first + kLongestRead ||
-            (tile > end && places.place(tile).offset - places.place(end).offset > kWidestGap))
-          break;
-        end = tile + 1;
-      }
-    }
-    const Read& read =
-        read_from(own, first, end, count == entries.size() && count >= kDenseEntries * (end - first));
+    const Read& read = read_for(own, entries);
     entries = entries.first(count_below(entries, read.end * kTileRows));
     if (read.is_plain) {
-      pick_values(own.width, bytes_in(read.bytes), read.first * kTileRows, entries, out);
+      pick_values(own.width, read.bytes, read.first * kTileRows, entries, out);
       return entries.size();
     }
-    for (std::span rest = entries; !rest.empty(); rest = rest.subspan(count), out += count * own.width) {
-      const size_t tile = rest.front() / kTileRows;
-      const PiecePlace place = places.place(tile);
-      count = count_below(rest, (tile + 1) * kTileRows);
-      pick_from_tile(places.tile(tile), {read.at(place), place.length}, rest.first(count), out);
+    for (std::span rest = entries; !rest.empty();) {
+      const size_t tile = rest.front() / kTileRows, count = count_below(rest, (tile + 1) * kTileRows);
+      pick_from_tile(own.directory->tile(tile), read.of(own.directory->place(tile)), rest.first(count), out);
+      rest = rest.subspan(count), out += count * own.width;
     }
     return entries.size();
   }
@@ -284,9 +307,8 @@ class LayerReader::State {
 
   // One that has the first of these tiles, until the next call. No tile that is held is read again.
   const Read& read_from(Open& own, size_t first, size_t end, bool reads_ahead) {
-    auto next = first_read_beyond(own, first);
+    const auto next = first_read_beyond(own, first);
     if (next != own.reads.end() && next->first <= first) return *next;
-    while (held_bytes_ > kMostHeldBytes) drop_reads_far_from(first), next = first_read_beyond(own, first);
     const Directory& places = *own.directory;
     if (reads_ahead && next != own.reads.begin() && next[-1].end == first &&
         first - next[-1].first >= kLeastGrowingRead)
@@ -301,25 +323,31 @@ class LayerReader::State {
     for (size_t tile = first; tile < end; ++tile)
       if (const auto [offset, length, sum] = places.place(tile); length > 0)
         ranges.push_back({address.volume, address.object, address.fragment, offset, length, sum});
-    Buffer stored(whole.length);
-    if (!ranges.empty()) cache_.read_together(ranges, stored.as<char>(), session());
-    held_bytes_ += whole.length + kBytesOfRead;
-    return *own.reads.emplace(next, first, end, lend(std::move(stored)), whole, places.are_plain(first, end));
+    const std::span room = room_for(whole.length);
+    if (!ranges.empty()) cache_.read_together(ranges, room, session());
+    return *own.reads.emplace(first_read_beyond(own, first), first, end, dropped_slabs_ + slabs_.size() - 1,
+                              room.data(), start, places.are_plain(first, end));
   }
 
-  // The farthest quarter, by distance.
-  void drop_reads_far_from(size_t tile) {
-    size_t reach = 0;
-    for (const Open& each : open_)
-      if (!each.reads.empty())
-        reach = std::max({reach, each.reads.front().distance_from(tile), each.reads.back().distance_from(tile)});
-    for (Open& each : open_) {
-      std::erase_if(each.reads, [&](const Read& read) {
-        const bool goes = 4 * read.distance_from(tile) >= 3 * reach;
-        held_bytes_ -= goes ? read.place.length + kBytesOfRead : 0;
-        return goes;
-      });
+  // In the last slab. A reader that reads little takes little memory.
+  std::span<char> room_for(size_t bytes) {
+    const size_t taken = (bytes / kLineBytes + 1) * kLineBytes;
+    if (room_.size() < taken) {
+      if (held_bytes_ > kMostHeldBytes) drop_oldest_slabs();
+      const size_t size = std::max(taken, std::min(held_bytes_, kSlabBytes));
+      room_ = slabs_.emplace_back(std::make_shared<Buffer>(size))->as<char>();
+      held_bytes_ += size;
     }
+    return std::exchange(room_, room_.subspan(taken)).first(bytes);
+  }
+
+  void drop_oldest_slabs() {
+    const size_t count = parts_for(slabs_.size(), 8);
+    for (const auto& slab : slabs_ | std::views::take(count)) held_bytes_ -= slab->size();
+    slabs_.erase(slabs_.begin(), slabs_.begin() + static_cast<ptrdiff_t>(count));
+    dropped_slabs_ += count;
+    for (Open& each : open_)
+      std::erase_if(each.reads, [&](const Read& read) { return read.slab < dropped_slabs_; });
   }
 
   SegmentCache& cache_;
@@ -329,7 +357,10 @@ class LayerReader::State {
   std::optional<bool> keeps_;
   std::unique_ptr<ByteSource> session_;
   absl::InlinedVector<Open, 8> open_;
-  size_t held_bytes_ = 0;  // Of all columns' reads.
+  std::vector<std::shared_ptr<Buffer>> slabs_;  // The latest last.
+  size_t dropped_slabs_ = 0;
+  size_t held_bytes_ = 0;
+  std::span<char> room_;  // What is left of the last.
   std::optional<OldReader> old_;
 };
 
@@ -348,5 +379,11 @@ void LayerReader::gather(size_t column, std::span<const uint32_t> entries, void*
 }
 
 uint32_t LayerReader::entries_before(Nanos time) { return state_->entries_before(time); }
+
+bool LayerReader::passes_through() { return state_->passes_through(); }
+
+void LayerReader::locate(size_t block, std::span<const Nanos> times, uint32_t* out) {
+  state_->locate(block, times, out);
+}
 
 }  // namespace corrow

@@ -59,6 +59,11 @@ class LayerReader {
 
   uint32_t entries_before(Nanos time);
 
+  bool passes_through();
+  // Only if it does: entries_before() for times that never fall, but no further than the block's two ends. It
+  // reads only their tiles, and decodes none.
+  void locate(size_t block, std::span<const Nanos> times, uint32_t* out);
+
  private:
   class State;
 

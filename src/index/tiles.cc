@@ -117,7 +117,7 @@ class Lane {
     for (size_t which = 0; which < head_.exceptions; ++which) out[index_of(which)] = exception(which);
   }
 
-  Word at(size_t index) const {
+  HWY_INLINE Word at(size_t index) const {
     Word word = head_.base;
     for_each_plane(head_.bytes, [&]<class Part>(Part, uint32_t offset) HWY_ATTR {
       word += Word(reinterpret_cast<const Part*>(data_ + offset * count_)[index]) << 8 * offset;
@@ -247,6 +247,23 @@ void pick(const Tile& tile, std::string_view stored, std::span<const uint32_t> e
   check_end(in, tile.type, out, entries.size());
 }
 
+// Halves the range of every time in step, so that the processor overlaps their cache misses.
+void locate(const Tile& tile, std::string_view stored, std::span<const Nanos> times, uint32_t* __restrict out) {
+  auto bisect = [&](auto time_at) HWY_ATTR {
+    std::fill_n(out, times.size(), 0);
+    for (uint32_t length = tile.count; length > 0; length /= 2)
+      for (size_t at = 0, half = length - length / 2; at < times.size(); ++at)
+        out[at] += half & -size_t{static_cast<Nanos>(time_at(out[at] + half - 1)) < times[at]};
+    for (uint32_t& entry : std::span(out, times.size())) entry += tile.first;
+  };
+  if (stored.size() == tile.plain_bytes())
+    return bisect([&](size_t index) HWY_ATTR { return reinterpret_cast<const Nanos*>(stored.data())[index]; });
+  WireReader in(stored);
+  const Lane<uint64_t> lane(in, tile, stored.empty());
+  check_end(in, tile.type, nullptr, 0);
+  bisect([&](size_t index) HWY_ATTR { return lane.at(index); });
+}
+
 }  // namespace
 }  // namespace corrow::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -257,6 +274,7 @@ namespace corrow {
 HWY_EXPORT(encode);
 HWY_EXPORT(decode);
 HWY_EXPORT(pick);
+HWY_EXPORT(locate);
 
 char* encode_tile(const Tile& tile, const char* values, char* out) {
   return HWY_DYNAMIC_DISPATCH(encode)(tile, values, out);
@@ -268,6 +286,10 @@ void decode_tile(const Tile& tile, std::string_view stored, char* out) {
 
 void pick_from_tile(const Tile& tile, std::string_view stored, std::span<const uint32_t> entries, char* out) {
   HWY_DYNAMIC_DISPATCH(pick)(tile, stored, entries, out);
+}
+
+void locate_in_tile(const Tile& tile, std::string_view stored, std::span<const Nanos> times, uint32_t* out) {
+  HWY_DYNAMIC_DISPATCH(locate)(tile, stored, times, out);
 }
 
 void pick_values(size_t width, const char* values, uint32_t first, std::span<const uint32_t> indices,

@@ -64,6 +64,12 @@ double Filter::Step::cost(double left) const {
   return std::min(part->cost, left * part->listed_cost) + cost_of_reading(bytes, left);
 }
 
+double Filter::Route::cost_of(double share) const {
+  double sum = 0;
+  for (const Step& step : steps) sum += step.cost(share), share *= step.passing;
+  return sum + share * kFoundCost;
+}
+
 Filter::Route Filter::route(Source source) const {
   Route route;
   for (const auto& part : parts_) {
@@ -93,10 +99,8 @@ Filter::Route Filter::route(Source source) const {
     }
     if (next->part->cost <= route.passing * next->part->listed_cost)
       route.on_blocks = next - route.steps.begin() + 1;
-    route.cost += next->cost(route.passing);
     route.passing *= next->passing;
   }
-  route.cost += route.passing * kFoundCost;
   return route;
 }
 

@@ -51,7 +51,9 @@ class Filter {
     absl::InlinedVector<Step, 8> steps;
     size_t on_blocks = 0;  // After so many steps the rows that are left are better listed.
     double passing = 1;
-    double cost = 0;  // About how many nanoseconds it costs to be given one more row.
+
+    // As Step::cost(), for all.
+    double cost_of(double share) const;
   };
 
   // The rows from `first` on, unless `listed` has them.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "search/pipeline/kernels.h"
+
 namespace corrow {
 namespace {
 
@@ -104,6 +106,18 @@ uint32_t LayerSource::entries_before_row(uint64_t row) {
   const auto entries = std::views::iota(uint32_t{0}, layer().entries);
   return std::ranges::lower_bound(entries, row, {}, std::bind_front(&LayerSource::row_of, this)) -
          entries.begin();
+}
+
+void LayerSource::locate(std::span<const Nanos> times, uint32_t first, uint32_t end, std::span<uint32_t> out) {
+  constexpr size_t kEntriesWorthSeek = 32;  // To decode so many costs as much as to seek one time in a tile.
+  if (reader_->passes_through() && times.size() * kEntriesWorthSeek < end - first) {
+    reader_->locate(first / kBlockRows, times, out.data());
+    for (uint32_t& entry : out) entry = std::clamp(entry, first, end);
+  } else {
+    const Lent own = reader_->values(kTimeColumn, first, end - first);
+    kernels::locate({static_cast<const Nanos*>(own.get()), end - first}, times, out.data());
+    for (uint32_t& entry : out) entry += first;
+  }
 }
 
 void LayerSource::refuse_misfit(size_t column, uint32_t entry) {

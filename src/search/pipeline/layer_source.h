@@ -45,6 +45,8 @@ class LayerSource {
   uint64_t row_of(uint32_t entry);
   uint32_t entries_before_row(uint64_t row);
   uint32_t entries_before(Nanos time) { return reader_->entries_before(time); }
+  // The same for times that never fall, but only from `first` to `end`, which lie in one block.
+  void locate(std::span<const Nanos> times, uint32_t first, uint32_t end, std::span<uint32_t> out);
 
   // For an entry whose value does not fit.
   [[noreturn]] void refuse_misfit(size_t column, uint32_t entry);

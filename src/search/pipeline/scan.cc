@@ -17,13 +17,11 @@ constexpr size_t kSegmentSteps = 8;
 // In nanoseconds: to find a window, and to gather an entry's values where they would be lent.
 constexpr double kSeekCost = 20;
 constexpr double kListedCost = 2;
-constexpr double kGapCost = 0.4;   // To test the time from one entry to the next.
+constexpr double kGapCost = 0.8;   // To test the time from one entry to the next.
 constexpr double kMemberCost = 20;  // To look for its partners.
 constexpr size_t kLeastLent = 64;  // Fewer entries wait for more.
 // Listed entries wait for so many blocks at most, while the reader still holds what was read of those.
 constexpr size_t kBlocksAtOnce = 16;
-// For so few windows, reading all the times of a block does not pay.
-constexpr size_t kFewWindows = 2;
 
 uint64_t end_row(const Timeline::Segment& segment) { return segment.first_row + segment.rows; }
 
@@ -209,6 +207,7 @@ void Scan::find_route() {
   test_listed();
   route_ = cut_->route(source_->has_all_rows() ? Filter::kStore : Filter::kMemory);
   const bool is_guess = !route_.steps.empty() && route_.steps[0].part->yields[route_.steps[0].source].tried == 0;
+  tries_gaps_ = needs_partner_;
   blocks_left_ = is_guess ? 0 : kBlocksAtOnce - 1;
 }
 
@@ -222,18 +221,12 @@ void Scan::read_block(size_t block, uint32_t end) {
            : time > bounds.last_time ? end
                                      : std::clamp(source_->entries_before(time), entry_, end);
   };
-  const double each = windows.size() > 1 ? route_.cost : 0;
+  const double each = windows.size() > 1 ? route_.cost_of(1) : 0;
   if (static_cast<double>(windows.size()) * kSeekCost < (end - entry_) * each) {
     static_assert(sizeof(Interval) == 2 * sizeof(Nanos));
     const std::span ends(reinterpret_cast<const Nanos*>(windows.data()), 2 * windows.size());
     ends_.resize(ends.size());
-    if (windows.size() <= kFewWindows) {
-      std::ranges::transform(ends, ends_.begin(), entry_at);
-    } else {
-      const Lent times = source_->lend({.index = kTimeColumn}, entry_, end - entry_);
-      kernels::locate({static_cast<const Nanos*>(times.get()), end - entry_}, ends, ends_.data());
-      for (uint32_t& entry : ends_) entry += entry_;
-    }
+    source_->locate(ends, entry_, end, ends_);
     size_t inside = 0;
     for (size_t at = 0; at < ends_.size(); at += 2) inside += ends_[at + 1] - ends_[at];
     if (static_cast<double>(inside) * (each + kListedCost) < (end - entry_) * each)
@@ -241,7 +234,7 @@ void Scan::read_block(size_t block, uint32_t end) {
   }
   const uint32_t first = entry_at(windows.front().start), last = entry_at(windows.back().end);
   if (last - first < kLeastLent) return listed_after(0).append_range(std::views::iota(first, last));
-  if (needs_partner_ && list_near_partners(bounds, first, last)) return;
+  if (tries_gaps_ && list_near_partners(bounds, first, last)) return;
   if (route_.steps.empty()) test_listed();
   Indices& listed = listed_after(route_.on_blocks);
   const std::span passed = test({.first = first, .count = last - first}, 0, route_.on_blocks);
@@ -253,8 +246,11 @@ void Scan::read_block(size_t block, uint32_t end) {
 // delayed event. So in a short window the times alone rule out most. False unless that pays.
 bool Scan::list_near_partners(const Block& bounds, uint32_t first, uint32_t end) {
   const Plan& plan = reader_.plan();
-  const double each = route_.cost + route_.passing * kMemberCost;
-  auto pays = [&](double share) { return kGapCost + share * (each + kListedCost) < each; };
+  auto cost_of = [&](double share) { return route_.cost_of(share) + share * route_.passing * kMemberCost; };
+  // Once it has not paid, it is tried again only with the next route.
+  auto pays = [&](double share) {
+    return tries_gaps_ = tries_gaps_ && kGapCost + share * kListedCost + cost_of(share) < cost_of(1);
+  };
   const double mean_gap = static_cast<double>(time_between(bounds.first_time, bounds.last_time)) /
                           source_->layer().entries_in(first / kBlockRows);
   if (!pays(static_cast<double>(plan.span().high) / mean_gap) ||
