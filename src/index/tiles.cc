@@ -117,6 +117,23 @@ class Lane {
     for (size_t which = 0; which < head_.exceptions; ++which) out[index_of(which)] = exception(which);
   }
 
+  void pick(uint32_t first, std::span<const uint32_t> entries, Word* __restrict out) const {
+    constexpr size_t kDecodedForEach = 40;  // So many words cost as much as to seek one among exceptions.
+    if (head_.exceptions == 0) {
+      std::fill_n(out, entries.size(), head_.base);
+      for_each_plane(head_.bytes, [&]<class Part>(Part, uint32_t offset) HWY_ATTR {
+        const Part* const plane = reinterpret_cast<const Part*>(data_ + offset * count_);
+        for (size_t at = 0; at < entries.size(); ++at) out[at] += Word(plane[entries[at] - first]) << 8 * offset;
+      });
+    } else if (entries.size() * kDecodedForEach < count_) {
+      for (const uint32_t entry : entries) *out++ = at(entry - first);
+    } else {
+      std::array<Word, kTileRows> all;
+      decode(all.data());
+      for (const uint32_t entry : entries) *out++ = all[entry - first];
+    }
+  }
+
   HWY_INLINE Word at(size_t index) const {
     Word word = head_.base;
     for_each_plane(head_.bytes, [&]<class Part>(Part, uint32_t offset) HWY_ATTR {
@@ -239,9 +256,10 @@ void pick(const Tile& tile, std::string_view stored, std::span<const uint32_t> e
   } else {
     visit_word(width(tile.type), [&]<class Word>(Word) HWY_ATTR {
       const Lane<Word> lane(in, tile, stored.empty());
-      Word* __restrict word = reinterpret_cast<Word*>(out);
-      for (const uint32_t first = tile.first, step = tile.counts_up; const uint32_t entry : entries)
-        *word++ = lane.at(entry - first) + step * entry;
+      Word* const words = reinterpret_cast<Word*>(out);
+      lane.pick(tile.first, entries, words);
+      if (tile.counts_up)
+        for (size_t at = 0; at < entries.size(); ++at) words[at] += entries[at];
     });
   }
   check_end(in, tile.type, out, entries.size());

@@ -39,6 +39,22 @@ std::vector<uint32_t> some_entries(uint32_t entries, std::mt19937_64& random) {
   return some;
 }
 
+// The times lie on those of entries, or just beside, in one block and beyond it.
+void expect_located(LayerReader& reader, std::span<const Nanos> times, std::mt19937_64& random) {
+  const size_t block = random() % reader.layer().blocks.size(), first = block * kBlockRows;
+  const std::span own = times.subspan(first, reader.layer().entries_in(block));
+  std::vector<Nanos> keys(random() % (1 << random() % 8));
+  for (Nanos& key : keys) {
+    const size_t entry = random() % 2 ? random() % own.size() : random() % 10 * kTileRows - random() % 2;
+    key = shifted(times[std::min(first + entry, times.size() - 1)], static_cast<Nanos>(random() % 3) - 1);
+  }
+  std::ranges::sort(keys);
+  std::vector<uint32_t> got(keys.size());
+  reader.locate(block, keys, got.data());
+  for (const auto [key, entry] : std::views::zip(keys, got))
+    ASSERT_EQ(entry, first + (std::ranges::lower_bound(own, key) - own.begin()));
+}
+
 // Asks for drawn things in a drawn order, and holds on to what was lent.
 void expect_layer(LayerReader reader, const Table& want, std::mt19937_64& random) {
   ASSERT_EQ(reader.layer().entries, want.rows);
@@ -62,6 +78,7 @@ void expect_layer(LayerReader reader, const Table& want, std::mt19937_64& random
     ASSERT_TRUE(got == expected) << "column " << number;
     const Nanos time = shifted(times[random() % want.rows], static_cast<Nanos>(random() % 3) - 1);
     ASSERT_EQ(reader.entries_before(time), std::ranges::lower_bound(times, time) - times.begin());
+    if (reader.passes_through()) expect_located(reader, times, random);
   }
   for (const auto& [values, expected] : lent)
     ASSERT_TRUE(std::string_view(static_cast<const char*>(values.get()), expected.size()) == expected);
@@ -106,6 +123,35 @@ TEST(Layer, AScatteredValueCostsOneTile) {
   const int64_t before = stored.counters["index_bytes_searched"];
   stored.reader().gather(kFirstSelectionColumn, {{150'000U}}, &value);
   EXPECT_EQ(stored.counters["index_bytes_searched"] - before, kTileRows * sizeof value);
+}
+
+TEST(Layer, AReaderHoldsItsLatestReadsAndNoMore) {
+  constexpr uint32_t kRows = 1'000'000, kStep = 100'000;
+  Stored stored(detector_rows(kRows, 1), 64 << 20);
+  LayerReader reader = stored.reader();
+  // Scattered entries, and then their blocks.
+  auto cost_of_step = [&](uint32_t first) {
+    const int64_t before = stored.counters["index_bytes_searched"];
+    for (size_t column = kFirstSelectionColumn; column < kFirstSelectionColumn + 4; ++column) {
+      const std::span all = stored.rows.columns[column].values<uint32_t>();
+      for (uint32_t row = first, value = 0; row < first + kStep; row += 3000) {
+        reader.gather(column, {&row, 1}, &value);
+        EXPECT_EQ(value, all[row]);
+      }
+      for (size_t block = first / kBlockRows; block * kBlockRows < first + kStep; ++block)
+        EXPECT_EQ(std::memcmp(reader.block(column, block).get(), &all[block * kBlockRows],
+                              reader.layer().entries_in(block) * sizeof all[0]),
+                  0);
+    }
+    return stored.counters["index_bytes_searched"] - before;
+  };
+  int64_t cost = 0;
+  for (uint32_t first = 0; first < kRows; first += kStep) {
+    cost += cost_of_step(first);
+    EXPECT_EQ(cost_of_step(first), 0);
+  }
+  EXPECT_LT(cost, kRows * 16 * 101 / 100);
+  EXPECT_GT(cost_of_step(0), 0);
 }
 
 TEST(Layer, AnotherNodesSegmentIsReadOnce) {
