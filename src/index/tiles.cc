@@ -98,7 +98,8 @@ class Lane {
     data_ = in.bytes(head_.length(count_, sizeof(Word))).data();
     if (head_.exceptions == 0) return;
     uint16_t faults = index_of(head_.exceptions - 1) >= count_;
-    for (size_t which = 1; which < head_.exceptions; ++which) faults |= index_of(which - 1) >= index_of(which);
+    for (size_t which = 1; which < head_.exceptions; ++which)
+      faults |= index_of(which - 1) >= index_of(which);
     require_well_formed(faults == 0, "exceptions are in order");
   }
 
@@ -123,7 +124,8 @@ class Lane {
       std::fill_n(out, entries.size(), head_.base);
       for_each_plane(head_.bytes, [&]<class Part>(Part, uint32_t offset) HWY_ATTR {
         const Part* const plane = reinterpret_cast<const Part*>(data_ + offset * count_);
-        for (size_t at = 0; at < entries.size(); ++at) out[at] += Word(plane[entries[at] - first]) << 8 * offset;
+        for (size_t at = 0; at < entries.size(); ++at)
+          out[at] += Word(plane[entries[at] - first]) << 8 * offset;
       });
     } else if (entries.size() * kDecodedForEach < count_) {
       for (const uint32_t entry : entries) *out++ = at(entry - first);
@@ -266,7 +268,8 @@ void pick(const Tile& tile, std::string_view stored, std::span<const uint32_t> e
 }
 
 // Halves the range of every time in step, so that the processor overlaps their cache misses.
-void locate(const Tile& tile, std::string_view stored, std::span<const Nanos> times, uint32_t* __restrict out) {
+void locate(const Tile& tile, std::string_view stored, std::span<const Nanos> times,
+            uint32_t* __restrict out) {
   auto bisect = [&](auto time_at) HWY_ATTR {
     std::fill_n(out, times.size(), 0);
     for (uint32_t length = tile.count; length > 0; length /= 2)
@@ -275,7 +278,8 @@ void locate(const Tile& tile, std::string_view stored, std::span<const Nanos> ti
     for (uint32_t& entry : std::span(out, times.size())) entry += tile.first;
   };
   if (stored.size() == tile.plain_bytes())
-    return bisect([&](size_t index) HWY_ATTR { return reinterpret_cast<const Nanos*>(stored.data())[index]; });
+    return bisect([&](size_t index)
+                      HWY_ATTR { return reinterpret_cast<const Nanos*>(stored.data())[index]; });
   WireReader in(stored);
   const Lane<uint64_t> lane(in, tile, stored.empty());
   check_end(in, tile.type, nullptr, 0);

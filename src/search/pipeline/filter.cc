@@ -16,7 +16,7 @@ constexpr double kColumnCost = 0.15;
 constexpr double kGatherCost = 1;  // More, if the rows are listed.
 constexpr double kFriendCost = 5;
 constexpr double kClassCost = 500;
-constexpr double kFoundCost = 3;  // What is then done with a row that passes.
+constexpr double kFoundCost = 3;    // What is then done with a row that passes.
 constexpr double kByteCost = 0.25;  // To copy a byte from the page cache, and check it.
 
 constexpr ptrdiff_t kMostChoices = 8;  // For the next step.

@@ -30,10 +30,10 @@ class Filter {
     };
 
     expr::Program program;
-    std::vector<size_t> columns;  // For each input that is a column, its index in the plan's schema.
-    std::vector<double> bytes;    // About what the store has of each for a row.
-    double cost;                  // In nanoseconds a row.
-    double listed_cost;           // The same where the rows are listed.
+    std::vector<size_t> columns;          // For each input that is a column, its index in the plan's schema.
+    std::vector<double> bytes;            // About what the store has of each for a row.
+    double cost;                          // In nanoseconds a row.
+    double listed_cost;                   // The same where the rows are listed.
     mutable std::array<Yield, 2> yields;  // By Source.
   };
 

@@ -27,7 +27,8 @@ LateTests::LateTests(Reader& reader, size_t role, Interval times, double windows
   auto cost_with = [&](size_t before) {
     double cost = 0, left = 1;
     for (size_t step = 0; step <= route.steps.size(); ++step) {
-      if (step == before) cost += left * kPerMember + cost_of_reading(kBytesOfTime, left), left *= with_partner;
+      if (step == before)
+        cost += left * kPerMember + cost_of_reading(kBytesOfTime, left), left *= with_partner;
       if (step < route.steps.size()) cost += route.steps[step].cost(left), left *= route.steps[step].passing;
     }
     return cost;
@@ -42,7 +43,8 @@ LateTests::LateTests(Reader& reader, size_t role, Interval times, double windows
 
 bool finish_tests(Members& members) {
   if (const Filter late = std::exchange(members.untested, {}); !late.passes_all())
-    members.events = members.events.take(Tuples(expr::Subject::kEvent, members.events).select(late, Filter::kStore));
+    members.events =
+        members.events.take(Tuples(expr::Subject::kEvent, members.events).select(late, Filter::kStore));
   return members.events.size() > 0;
 }
 

@@ -17,9 +17,9 @@ constexpr size_t kSegmentSteps = 8;
 // In nanoseconds: to find a window, and to gather an entry's values where they would be lent.
 constexpr double kSeekCost = 20;
 constexpr double kListedCost = 2;
-constexpr double kGapCost = 0.8;   // To test the time from one entry to the next.
+constexpr double kGapCost = 0.8;    // To test the time from one entry to the next.
 constexpr double kMemberCost = 20;  // To look for its partners.
-constexpr size_t kLeastLent = 64;  // Fewer entries wait for more.
+constexpr size_t kLeastLent = 64;   // Fewer entries wait for more.
 // Listed entries wait for so many blocks at most, while the reader still holds what was read of those.
 constexpr size_t kBlocksAtOnce = 16;
 
@@ -206,7 +206,8 @@ void Scan::leave() {
 void Scan::find_route() {
   test_listed();
   route_ = cut_->route(source_->has_all_rows() ? Filter::kStore : Filter::kMemory);
-  const bool is_guess = !route_.steps.empty() && route_.steps[0].part->yields[route_.steps[0].source].tried == 0;
+  const bool is_guess =
+      !route_.steps.empty() && route_.steps[0].part->yields[route_.steps[0].source].tried == 0;
   tries_gaps_ = needs_partner_;
   blocks_left_ = is_guess ? 0 : kBlocksAtOnce - 1;
 }

@@ -74,8 +74,8 @@ class Scan {
   Nanos end_time_ = 0;  // No later row is earlier.
   Indices ends_;        // Of the windows in a block.
   Filter::Route route_;
-  size_t blocks_left_ = 0;  // Until the route is found anew.
-  Indices listed_;          // Scattered entries that wait to be tested together.
+  size_t blocks_left_ = 0;   // Until the route is found anew.
+  Indices listed_;           // Scattered entries that wait to be tested together.
   size_t steps_passed_ = 0;  // Of the route, by those.
 
   // Of the chunk in the making.

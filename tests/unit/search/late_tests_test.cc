@@ -23,7 +23,8 @@ const auto kSizes = std::to_array<Cut>({
 const auto kOthers = std::to_array<Cut>({
     {"x + y < 30 m", [](const TestEvent& each) { return double{each.x} + each.y < 30'000; }},
     {"not z > 15 m", [](const TestEvent& each) { return !(each.z > 15'000); }},
-    {"event % 3 > 0 and y <= 18 m", [](const TestEvent& each) { return each.event % 3 > 0 && each.y <= 18'000; }},
+    {"event % 3 > 0 and y <= 18 m",
+     [](const TestEvent& each) { return each.event % 3 > 0 && each.y <= 18'000; }},
 });
 
 struct Member {
@@ -46,7 +47,8 @@ TEST(LateTests, ChangeNoPair) {
     TestSnapshot snapshot(runs_of(events), [&] { return 20'000 + dice.below(120'000); });
     for (int turn = 0; turn < 25 && !HasFailure(); ++turn) {
       const Member prompt(dice), delayed(dice);
-      const Nanos low = dice.pick({0, 1, 250'000, 40'000'000}), high = low + dice.pick({0, 250'000, 2'000'000});
+      const Nanos low = dice.pick({0, 1, 250'000, 40'000'000}),
+                  high = low + dice.pick({0, 250'000, 2'000'000});
       const Nanos dead = dice.pick<Nanos>({0, 3'000'000, 2'000'000'000});
       Json search = {{"prompt", prompt.text()}, {"delayed", delayed.text()}, {"window", {low, high}}};
       if (dead > 0)
@@ -61,7 +63,8 @@ TEST(LateTests, ChangeNoPair) {
         if (!prompt.passes(events[first]) ||
             std::ranges::lower_bound(vetoing, time - dead) != std::ranges::lower_bound(vetoing, time))
           continue;
-        for (size_t second = first + 1; second < events.size() && events[second].time <= time + high; ++second)
+        for (size_t second = first + 1; second < events.size() && events[second].time <= time + high;
+             ++second)
           if (events[second].time >= time + low && delayed.passes(events[second]))
             wanted.emplace_back(first, second);
       }
@@ -73,7 +76,8 @@ TEST(LateTests, ChangeNoPair) {
                                            rows.find("delayed_event")->values<uint64_t>()));
       EXPECT_EQ(got, wanted);
       for (const char* output : {"count", "cut_flow"})
-        EXPECT_EQ(snapshot.search({{"search", search}, {"output", output}, {"skims", false}}, driving).report["count"],
+        EXPECT_EQ(snapshot.search({{"search", search}, {"output", output}, {"skims", false}}, driving)
+                      .report["count"],
                   wanted.size());
       found += std::ssize(wanted);
     }
@@ -93,7 +97,9 @@ TEST(LateTests, SpareTheOtherColumnsOfMembersWithoutPartners) {
                        {"window", {0, 2'000'000}}};
   // Its steps are then short, however fast the machine is.
   const Driving driving{.slice_rows = 100'000};
-  EXPECT_GT(snapshot.search({{"search", search}, {"output", "count"}, {"skims", false}}, driving).report["count"], 0);
+  EXPECT_GT(
+      snapshot.search({{"search", search}, {"output", "count"}, {"skims", false}}, driving).report["count"],
+      0);
   EXPECT_LT(snapshot.counters["index_bytes_searched"], 12 * kRows);
 }
 
