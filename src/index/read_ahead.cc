@@ -1,5 +1,6 @@
 #include "index/read_ahead.h"
 
+#include <ranges>
 #include <set>
 
 namespace corrow {
@@ -24,6 +25,8 @@ std::set<size_t> usual_columns(const Footer& footer, const SkimRule& rule, Depth
   };
   for (const RowSet& set : {rule.rows, rule.prompts, rule.delayed}) add_those_of(set);
   if (rule.is_list()) return columns;
+  for (const ValueLimits& limits : footer.skims.boxes | std::views::join)
+    if ((limits.ones | limits.zeros) != 0) columns.insert(limits.column);  // Most cuts reject some flags.
   if (rule.key != SkimRule::kNoKey) columns.insert(rule.key);
   for (size_t column = kFirstSelectionColumn, others = 0; column < footer.schema.size(); ++column) {
     const auto& [name, type] = footer.schema[column];

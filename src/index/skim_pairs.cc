@@ -5,6 +5,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "index/skim_captures.h"
 #include "index/skim_rows.h"
 #include "index/times.h"
 
@@ -54,11 +55,24 @@ constexpr auto kPrices =
     std::to_array<float>({0.02, 0.06, 0.06, 0.06, 0.02, 0.02, 0.01, 0.005, 0.005, 0.005, 0.005});
 
 // How likely a search is to have each limit.
+constexpr double kAnyThreshold = 0.14;
 constexpr std::array<float, kArounds> kByAround = {1, 2, 1};
 // What it costs a search to look elsewhere for the events around its pairs, in rows of a skim.
 constexpr float kCostOfLooks = 0.3;
 constexpr std::array<float, kExtents[kReach]> kByReach = {0.3, 0.5, 0.8, 1.3, 1.6, 1.3, 0.7, 0.2, 0.8};
 constexpr std::array<float, kSpans.size()> kBySpan = {0.25, 0.1, 0.4, 0.7, 0.6, 2.2, 0.5, 0.1};
+
+// If a segment shows captures, this share of the searches are for those. Their delayed events' threshold is
+// about so much of the peak, and their window so many of its mean delays.
+constexpr double kForCaptures = 0.65, kBelowPeak = 0.8, kDelaysInWindow = 5;
+// All pairs within the shortest span are kept, unless they have more than this share of the rows.
+constexpr float kMostInQuickPairs = 0.04;
+
+// The chance that a limit lies below `ratio` times the usual one, if it is that to within a factor of e to
+// the `spread`.
+double chance_below(double ratio, double spread) {
+  return ratio > 0 ? 1 / (1 + std::pow(ratio, -1.7 / spread)) : 0;
+}
 
 size_t along(Axis axis, size_t cell) { return cell / kStrides[axis] % kExtents[axis]; }
 size_t level_of(Axis member, size_t cell) { return kLevels - 1 - along(member, cell); }
@@ -88,10 +102,10 @@ class Chooser {
         positions_(sample.segment),
         key_(key),
         levels_(std::min(kLevels, ladder.huge.value_or(ladder.levels()))),
-        by_prompt_(threshold_weights(0.33, 0.55)),
-        by_delayed_(threshold_weights(0.7, 0.7)),
+        by_prompt_(threshold_weights(0.33 * ladder.scale, 0.55, kAnyThreshold)),
         ranks_(ladder.ranks(sample, sample.calm)),
         fixed_cost_(1.0F / 1024 + 512 / static_cast<float>(sample.segment.rows)) {
+    weigh_delayed_limits();
     if (positions_.exist()) measure_distances();
     for (const Axis member : {kPrompt, kDelayed}) count_members(member);
   }
@@ -134,6 +148,18 @@ class Chooser {
              all_weight;
     };
     std::vector<PairSkim> chosen;
+    auto take = [&](size_t corner) {
+      chosen.push_back(skim_at(corner));
+      room -= shares[corner];
+      for_served(corner, [&](size_t first, float own) {
+        for (float& cost : std::span(costs).subspan(first, along(kSpan, corner) + 1))
+          cost = std::min(cost, own);
+      });
+    };
+    // Decays within microseconds are sought at the lowest thresholds, and often at any distance.
+    const size_t quick = kStrides[kAround] - kSpans.size();
+    const bool has_quick = shares[quick] < std::min<double>(kMostInQuickPairs, room / 4);
+    if (has_quick) take(quick);
     for (const float price : kPrices) {
       auto worth = [&](const std::pair<float, size_t>& each) {
         return each.first / (shares[each.second] + price);
@@ -153,31 +179,45 @@ class Chooser {
       const auto [gain, corner] = gains.back();
       gains.pop_back();
       if (gain < kLeastGain * (shares[corner] + 2 * fixed_cost_)) continue;
-      chosen.push_back(skim_at(corner));
-      room -= shares[corner];
-      for_served(corner, [&](size_t first, float own) {
-        for (float& cost : std::span(costs).subspan(first, along(kSpan, corner) + 1))
-          cost = std::min(cost, own);
-      });
+      take(corner);
     }
+    if (has_quick) std::ranges::rotate(chosen, chosen.begin() + 1);
     return chosen;
   }
 
  private:
-  // How likely a member's threshold is to lie in each level: about `usual` times the ladder's scale, to
-  // within a factor of e to the `spread`, or now and then anywhere. Some cuts prove none.
-  std::array<float, kLevels> threshold_weights(double usual, double spread) const {
-    auto chance_below = [&](size_t level) {
+  // How likely a member's threshold is to lie in each level: about `usual`, or else anywhere.
+  std::array<float, kLevels> threshold_weights(double usual, double spread, double anywhere) const {
+    auto chance_up_to = [&](size_t level) {
       if (level == 0) return 0.0;
       if (level >= levels_) return 1.0;
-      const double ratio = ladder_.sizes[0].limits[level - 1] / (usual * ladder_.scale);
-      const double likely = ratio > 0 ? 1 / (1 + std::pow(ratio, -1.7 / spread)) : 0;
-      return 0.06 + 0.86 * likely + 0.08 * static_cast<double>(level) / static_cast<double>(levels_);
+      // Some cuts prove none.
+      return std::lerp(chance_below(ladder_.sizes[0].limits[level - 1] / usual, spread),
+                       (3 + 4 * static_cast<double>(level) / static_cast<double>(levels_)) / 7, anywhere);
     };
     std::array<float, kLevels> weights{};
     for (size_t level = 0; level < levels_; ++level)
-      weights[level] = static_cast<float>(chance_below(level + 1) - chance_below(level));
+      weights[level] = static_cast<float>(chance_up_to(level + 1) - chance_up_to(level));
     return weights;
+  }
+
+  void weigh_delayed_limits() {
+    auto add = [&](double weight, const std::array<float, kLevels>& by_level,
+                   std::span<const float> by_span) {
+      const auto each = static_cast<float>(weight) / std::reduce(by_span.begin(), by_span.end());
+      for (size_t level = 0; level < kLevels; ++level)
+        for (size_t span = 0; span < kSpans.size(); ++span)
+          by_delayed_[level][span] += each * by_level[level] * by_span[span];
+    };
+    add(1 - kForCaptures, threshold_weights(0.7 * ladder_.scale, 0.7, kAnyThreshold), kBySpan);
+    for (const auto [size, delay, weight] : find_captures(sample_, ladder_)) {
+      std::array<float, kSpans.size()> by_span{};
+      for (double shorter = 0; const auto [span, own] : std::views::zip(kSpans, by_span)) {
+        const double within = chance_below(static_cast<double>(span) / (kDelaysInWindow * delay), 0.35);
+        own = static_cast<float>(within - std::exchange(shorter, within));
+      }
+      add(kForCaptures * weight, threshold_weights(kBelowPeak * size, 0.2, 0), by_span);
+    }
   }
 
   void measure_distances() {
@@ -279,8 +319,8 @@ class Chooser {
       return 0;
     const float closeness =
         by_key ? by_reach ? 8 * kByReach[along(kReach, cell)] : 60 : kByReach[along(kReach, cell)];
-    return by_prompt_[prompt] * by_delayed_[delayed] * kByAround[along(kAround, cell)] *
-           kBySpan[along(kSpan, cell)] * closeness;
+    return by_prompt_[prompt] * by_delayed_[delayed][along(kSpan, cell)] * kByAround[along(kAround, cell)] *
+           closeness;
   }
 
   // Of a search that takes its members from lists, or from all rows, in rows of a skim.
@@ -323,9 +363,10 @@ class Chooser {
   Positions positions_;
   uint32_t key_;
   size_t levels_;
-  std::array<float, kLevels> by_prompt_, by_delayed_;
-  std::vector<SizeLadder::Rank> ranks_;  // Of the calm rows.
-  float fixed_cost_;                     // Searching a skim costs its share of the rows, and this.
+  std::array<float, kLevels> by_prompt_;
+  std::array<std::array<float, kSpans.size()>, kLevels> by_delayed_{};  // And by span.
+  std::vector<SizeLadder::Rank> ranks_;                                 // Of the calm rows.
+  float fixed_cost_;  // Searching a skim costs its share of the rows, and this.
   double usual_reach_ = 0;
   bool nan_is_close_ = false;
   std::array<Cells, 2> members_;

@@ -120,6 +120,22 @@ void add_limits(const Expression& test, const SearchSpec& search, Subject member
   }
 }
 
+// `max(a, b) < c` passes only if `a < c` and `b < c` do, and likewise `c < min(a, b)`.
+void add_limits_of_each(const Expression& test, std::vector<Expression>& tests) {
+  const Node& node = test.root();
+  if (node.op != Op::kLess && node.op != Op::kLessEqual) return;
+  for (const size_t side : {0, 1}) {
+    if (node.operands[side]->op != (side == 0 ? Op::kMax : Op::kMin) ||
+        node.operands[1 - side]->op != Op::kNumber)
+      continue;
+    for (const expr::NodePtr& each : node.operands[side]->operands) {
+      std::vector sides{Expression(node.operands[0]), Expression(node.operands[1])};
+      sides[side] = Expression(each);
+      tests.push_back(Expression::of(node.op, sides, node.span));
+    }
+  }
+}
+
 }  // namespace
 
 void spell_out_equalities(SearchSpec& search, const Schema& schema) {
@@ -213,7 +229,10 @@ std::optional<double> proved_radius(const Expression& where, const Input& distan
 
 Expression member_cut(const SearchSpec& search, Subject member) {
   std::vector cuts{member == Subject::kPrompt ? search.prompt : search.delayed};
-  for (const Expression& part : search.where.conjuncts()) {
+  std::vector<Expression> parts = search.where.conjuncts();
+  for (size_t at = 0; at < parts.size(); ++at) {
+    const Expression part = parts[at];
+    if (part.uses(Subject::kPrompt) && part.uses(Subject::kDelayed)) add_limits_of_each(part, parts);
     // A shift moves `time`.
     const Expression own = own_cut(part, member).relaxed([&](const Expression& test) {
       return !search.shifts || !std::ranges::contains(test.inputs(), Input::column("time"));

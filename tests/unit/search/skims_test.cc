@@ -332,6 +332,25 @@ TEST(Skims, SpareAStandardSearchMostRows) {
   EXPECT_LT(snapshot.counters["skim_rows_searched"], kQuietRows / 8);
 }
 
+// The limits on the members show only through `max` and `min`.
+TEST(Skims, ServeLimitsOnTheLargerOrSmallerOfTwo) {
+  TestSnapshot snapshot({quiet_events()}, [] { return SIZE_MAX; });
+  auto tests_all_rows = [&](const std::string& where) {
+    const Json search = {{"window", {1000, 1'000'000}},
+                         {"define", {{"e", "energy / (1 - (r / 20 m)**2 / 2)"}}},
+                         {"where", "distance < 1 m and " + where}};
+    const int64_t before = snapshot.counters["exact_rows_searched"];
+    const Json got = answer(snapshot, search, "count", true);
+    const bool did = snapshot.counters["exact_rows_searched"] > before;
+    // A cut flow's members are never narrowed.
+    EXPECT_EQ(got["count"], answer(snapshot, search, "cut_flow", false)["count"]) << where;
+    EXPECT_GT(got["count"], 0) << where;
+    return did;
+  };
+  EXPECT_FALSE(tests_all_rows("min(prompt.e, delayed.e) > 2 and max(prompt.r, delayed.r) <= 15 m"));
+  tests_all_rows("max(prompt.e, delayed.e) > 2 and min(prompt.r, delayed.r) <= 15 m");
+}
+
 TEST(Skims, ThatWereReadAheadSpareAStandardSearchMostReads) {
   std::array<int64_t, 2> read{};
   for (const bool ahead : {false, true}) {
