@@ -56,9 +56,12 @@ class RuleChooser {
       if (is_likely && std::cmp_less(place, kRoomOfPairs.size()))
         add_pairs(ladder, kRoomOfPairs[place], place == 0 ? kShortList : 4 * kLongestList);
     }
-    for (const RareBits& flags : flags_) add_lists(flags);
+    const Box no_muon = ladders_[0].levels() > 1 ? unlike_muons(ladders_[0]) : Box();
+    // Nearly every search has a veto on a muon's flag.
+    for (const RareBits& flags : flags_)
+      add_lists(flags, std::ranges::contains(no_muon, flags.column, &ValueLimits::column) ? 1 : 1.5);
     for (const RareBits& flags : flags_) add_unflagged_in_bursts(flags.column);
-    if (ladders_[0].levels() > 1) add_followers(ladders_[0]);
+    if (ladders_[0].levels() > 1) add_followers(ladders_[0], no_muon);
 
     std::ranges::stable_sort(proposals_, {}, &Proposal::price);
     const double room = room_in(sample_.segment);
@@ -122,10 +125,10 @@ class RuleChooser {
     }
   }
 
-  void add_lists(const RareBits& flags) {
+  void add_lists(const RareBits& flags, double doubt) {
     double last = 1;
     for (const auto& [bits, share] : flags.steps | std::views::reverse)
-      add_list({{flags.usual_in(bits)}}, SkimRule::kAll, share, 1.5, last);
+      add_list({{flags.usual_in(bits)}}, SkimRule::kAll, share, doubt, last);
   }
 
   // A source or a sparking tube sets some flag in most of its burst, and most searches reject that flag.
@@ -191,7 +194,7 @@ class RuleChooser {
         box.append_range(other.below(top_of(other)));
     }
     for (const RareBits& flags : flags_) {
-      const std::vector<uint64_t> words = sample_.words(flags.column, sample_.calm);
+      const std::vector<uint64_t> words = flags.words(sample_, sample_.calm);
       uint64_t bits = 0;
       for (uint64_t left = flags.steps.back().bits; left != 0; left &= left - 1) {
         const uint64_t bit = left & -left;
@@ -205,8 +208,7 @@ class RuleChooser {
   }
 
   // Muons and what follows them at any distance, such as neutrons.
-  void add_followers(const SizeLadder& ladder) {
-    const Box others = unlike_muons(ladder);
+  void add_followers(const SizeLadder& ladder, const Box& others) {
     const SkimRule rule{.span = kFollowingSpan, .part = SkimRule::kCalm};
     for (const size_t level : {ladder.level_with(1.0 / 8), 0UZ})
       proposals_.emplace_back(kShortList / 2, 0, under(ladder, level), Boxes{others}, under(ladder, level),

@@ -108,9 +108,25 @@ class RuleFollower {
 
   void mark_boxes(size_t first) {
     for (auto [box, marks] : std::views::zip(rules_.boxes, outside_))
-      for (const ValueLimits& limits : box)
-        kernels_.mark_outside(segment_.columns[limits.column], first * kRowsInWord, limits,
-                              std::span(marks).subspan(first, std::min(kWordsInPiece, words_ - first)));
+      for (const ValueLimits& limits : box) {
+        const std::span own = std::span(marks).subspan(first, std::min(kWordsInPiece, words_ - first));
+        const Column& column = segment_.columns[limits.column];
+        if (limits.gate == 0) {
+          kernels_.mark_outside(column, first * kRowsInWord, limits, own);
+          continue;
+        }
+        // A check that was not tried counts as the box has it.
+        Column shown{column.field, column.data.substr(first * kRowsInWord * width(column.field.type),
+                                                      own.size() * kRowsInWord * width(column.field.type))};
+        visit_type(column.field.type, [&]<class T>(T) {
+          if constexpr (std::is_integral_v<T>)
+            for (auto [value, tried] :
+                 std::views::zip(shown.values<T>(),
+                                 segment_.columns[limits.gate].values<T>().subspan(first * kRowsInWord)))
+              value = (value & tried) | (limits.ones & ~static_cast<uint64_t>(+tried));
+        });
+        kernels_.mark_outside(shown, 0, limits, own);
+      }
   }
 
   // For a word of prompts at a time, by the lag from their rows to their partners'.

@@ -44,7 +44,8 @@ SkimRules SkimRules::parse(std::string_view stored, const Schema& schema) {
                       "each column has bounds");
   for (const Box& box : rules.boxes)
     for (const ValueLimits& limits : box)
-      require_well_formed(limits.column < schema.size(), "a box limits columns that exist");
+      require_well_formed(limits.column < schema.size() && limits.gate < schema.size(),
+                          "a box limits columns that exist");
   for (const SkimRule& rule : rules.all) {
     require_well_formed(rule.key == SkimRule::kNoKey || rule.key < schema.size(), "a key is a column");
     require_well_formed(rule.part <= SkimRule::kBursts, "a rule is for calm rows, bursts or both");

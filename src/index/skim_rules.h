@@ -19,7 +19,10 @@ struct ValueLimits {
   uint64_t ones = 0;
   uint64_t zeros = 0;
   uint32_t column = 0;
-  uint32_t has_nan = 1;
+  uint16_t has_nan = 1;
+  // Unless it is 0, the limits are just those of `ones` and `zeros` that are set in this other column, which
+  // says whether each check was tried. Both have one type, and neither is negative.
+  uint16_t gate = 0;
 
   bool operator==(const ValueLimits&) const = default;
 };

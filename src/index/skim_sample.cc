@@ -184,6 +184,27 @@ bool is_eventful(const RowSample& sample, const SizeLadder& ladder) {
   return false;
 }
 
+// The column that says which of this one's checks were tried, or 0. A check that was not tried can't have
+// been passed, so it would hide the few that failed.
+uint16_t find_gate(const RowSample& sample, std::span<const ValueLimits> bounds, uint32_t column,
+                   std::span<const uint32_t> others) {
+  const std::span rows = std::span(sample.all).first(std::min(sample.all.size(), kLeastSample));
+  const std::vector<uint64_t> passed = sample.words(column, rows);
+  const uint64_t checks = std::ranges::fold_left(passed, uint64_t{0}, std::bit_or());
+  for (const uint32_t other : others) {
+    if (other == column || other > UINT16_MAX || bounds[column].low < 0 || bounds[other].low < 0 ||
+        sample.segment.columns[other].field.type != sample.segment.columns[column].field.type)
+      continue;
+    size_t seen = 0, untried = 0, failed = 0;
+    for (const auto [own, tried] : std::views::zip(passed, sample.words(other, rows))) {
+      if ((own & ~tried) != 0) break;
+      ++seen, untried += (checks & ~tried) != 0, failed += (checks & tried & ~own) != 0;
+    }
+    if (seen == rows.size() && untried > seen / 128 && failed < seen / 2) return other;
+  }
+  return 0;
+}
+
 }  // namespace
 
 RowSample::RowSample(const Table& its_segment) : segment(its_segment) {
@@ -293,18 +314,31 @@ std::vector<SizeLadder> find_ladders(const RowSample& sample, std::span<const Va
   return ladders;
 }
 
+std::vector<uint64_t> RareBits::words(const RowSample& sample, std::span<const uint32_t> rows) const {
+  std::vector<uint64_t> all = sample.words(column, rows);
+  if (gate != 0)
+    for (auto [word, tried] : std::views::zip(all, sample.words(gate, rows))) word |= ~tried;
+  return all;
+}
+
 std::vector<RareBits> find_rare_bits(const RowSample& sample, std::span<const ValueLimits> bounds,
                                      std::span<const SizeLadder> ladders) {
-  std::vector<RareBits> found;
-  for (const uint32_t column : varying_columns(sample, bounds)) {
+  std::vector<uint32_t> columns = varying_columns(sample, bounds);
+  std::erase_if(columns, [&](uint32_t column) {
     auto has_column = [&](const SizeLadder& ladder) {
       return std::ranges::contains(ladder.sizes, column, &SizeLadder::Size::column);
     };
-    if (is_float(sample.segment.columns[column].field.type) || std::ranges::any_of(ladders, has_column))
-      continue;
+    return is_float(sample.segment.columns[column].field.type) || std::ranges::any_of(ladders, has_column);
+  });
+  std::vector<uint16_t> gates;
+  for (const uint32_t column : columns) gates.push_back(find_gate(sample, bounds, column, columns));
+
+  std::vector<RareBits> found;
+  for (const auto [column, gate] : std::views::zip(columns, gates)) {
+    if (gate == 0 && std::ranges::contains(gates, column)) continue;
     const size_t bits = 8 * width(sample.segment.columns[column].field.type) - (bounds[column].low < 0);
-    std::vector<uint64_t> words = sample.words(column, sample.all);
-    RareBits rare{column};
+    RareBits rare{column, gate};
+    std::vector<uint64_t> words = rare.words(sample, sample.all);
     std::vector<std::pair<size_t, uint64_t>> counts;
     for (size_t place = 0; place < bits; ++place) {
       const uint64_t bit = uint64_t{1} << place;

@@ -67,10 +67,14 @@ struct RareBits {
   };
 
   ValueLimits usual_in(uint64_t bits) const {
-    return {.ones = usual & bits, .zeros = ~usual & bits, .column = column};
+    return {.ones = usual & bits, .zeros = ~usual & bits, .column = column, .gate = gate};
   }
 
+  // Of these rows, with a check that was not tried shown as passed.
+  std::vector<uint64_t> words(const RowSample& sample, std::span<const uint32_t> rows) const;
+
   uint32_t column = 0;
+  uint16_t gate = 0;  // As in ValueLimits.
   uint64_t usual = 0;
   std::vector<Step> steps;  // Ever more of them, from the rarest.
 };

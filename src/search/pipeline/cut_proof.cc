@@ -1,6 +1,7 @@
 #include "search/pipeline/cut_proof.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "expr/function_ranges.h"
 #include "index/joined.h"
@@ -9,6 +10,16 @@
 
 namespace corrow {
 namespace {
+
+constexpr int kMostBitsByCases = 3;
+
+// Those of the whole numbers that it has written out.
+uint64_t bits_named_in(const expr::Node& node) {
+  uint64_t bits =
+      node.op == expr::Op::kNumber && node.number.integer ? static_cast<uint64_t>(node.number.whole()) : 0;
+  for (const expr::NodePtr& operand : node.operands) bits |= bits_named_in(*operand);
+  return bits;
+}
 
 bool keeps_values(Type planned, Type stored, const ValueLimits& bounds) {
   if (planned == stored || is_float(stored)) return true;
@@ -70,7 +81,7 @@ expr::Estimate KnownColumns::within(uint32_t stored_column, const Box& box) cons
   if (stored_column == kRunColumn) return {{run_, run_}, false};
   ValueLimits all = rules_.bounds[stored_column];
   for (const ValueLimits& limits : box) {
-    if (limits.column != stored_column) continue;
+    if (limits.column != stored_column || limits.gate != 0) continue;
     all.low = std::max(all.low, limits.low), all.high = std::min(all.high, limits.high);
     all.ones |= limits.ones, all.zeros |= limits.zeros, all.has_nan &= limits.has_nan;
   }
@@ -88,7 +99,7 @@ expr::Estimate KnownColumns::within(uint32_t stored_column, const Box& box) cons
 
 CutProof::CutProof(const expr::Expression& cut, const Plan& plan, std::vector<uint32_t>& wanted) {
   for (expr::Expression& part : with_lengths_limited(cut.conjuncts())) {
-    Conjunct& conjunct = conjuncts_.emplace_back(expr::Estimator(std::move(part)));
+    Conjunct& conjunct = conjuncts_.emplace_back(expr::Estimator(part), part);
     for (const expr::Input& input : conjunct.estimator.inputs()) {
       const size_t column =
           std::ranges::find(plan.schema(), input.name, &Field::name) - plan.schema().begin();
@@ -116,7 +127,26 @@ bool CutProof::may_pass(const KnownColumns& known) const {
   });
 }
 
+// Interval arithmetic knows each column by itself. So a check that it names is taken as tried, and as not.
+bool CutProof::fails_by_cases(const Conjunct& conjunct, const ValueLimits& gated, const KnownColumns& known) {
+  if (std::ranges::none_of(conjunct.columns,
+                           [&](uint32_t column) { return known.stored(column) == gated.gate; }))
+    return false;
+  const uint64_t bits = bits_named_in(conjunct.test.root()) & (gated.ones | gated.zeros);
+  if (bits == 0 || std::popcount(bits) > kMostBitsByCases) return false;
+  for (uint64_t tried = bits;; tried = (tried - 1) & bits) {
+    const Box box{{.ones = tried, .zeros = bits & ~tried, .column = gated.gate},
+                  {.ones = gated.ones & tried, .zeros = gated.zeros & tried, .column = gated.column}};
+    if (conjunct.estimator([&](size_t input) { return value_of(conjunct, input, box, &known); }).can_be(true))
+      return false;
+    if (tried == 0) return true;
+  }
+}
+
 bool CutProof::may_pass_in(const Box& box, const KnownColumns& known) const {
+  for (const ValueLimits& limits : box)
+    for (const Conjunct& conjunct : conjuncts_)
+      if (limits.gate != 0 && fails_by_cases(conjunct, limits, known)) return false;
   auto is_limited = [&](uint32_t column) {
     return std::ranges::contains(box, known.stored(column), &ValueLimits::column);
   };

@@ -48,11 +48,13 @@ class CutProof {
  private:
   struct Conjunct {
     expr::Estimator estimator;
+    expr::Expression test;
     absl::InlinedVector<uint32_t, 4> columns;  // In the plan, for each input.
   };
 
   static expr::Estimate value_of(const Conjunct& conjunct, size_t input, const Box& box,
                                  const KnownColumns* known);
+  static bool fails_by_cases(const Conjunct& conjunct, const ValueLimits& gated, const KnownColumns& known);
 
   std::vector<Conjunct> conjuncts_;
 };

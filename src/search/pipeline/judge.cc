@@ -60,7 +60,7 @@ void Judge::apply(std::span<const uint32_t> checks, Tuples& pairs, const Known& 
 }
 
 Indices Judge::by_price(const Tuples& pairs) const {
-  if (pairs.size() == 0) return {};
+  if (pairs.size() == 0 || plan_.vetoes.empty()) return all_below(plan_.check_yields.size());
   const Events& prompts = pairs[expr::Subject::kPrompt];
   const Interval times{prompts.times().front(), prompts.times().back() + 1};
   std::vector<std::pair<double, uint32_t>> prices;

@@ -127,6 +127,15 @@ class EdgyEvents {
           std::isnan(event.energy) ? 3 : event.energy * 16 + static_cast<float>(event.time % 2));
     });
     add("checks", Type::kUInt64, [](const Event& event) { return event.checks; });
+    // A set bit means passed. Some checks were not tried, and a few of the others failed.
+    auto tried = [](const Event& event) -> uint16_t {
+      return event.time % 7 == 0 ? event.time / 7 % 16 : 15;
+    };
+    add("fits", Type::kUInt16, [&](const Event& event) -> uint16_t {
+      return tried(event) &
+             ~((event.time % 29 == 0) | (event.time % 211 == 0) << 1 | (event.time % 997 == 0) << 3);
+    });
+    add("fits_tried", Type::kUInt16, tried);
     for (size_t axis = 0; axis < 3; ++axis)
       add(std::array{"x", "y", "z"}[axis], real,
           [&](const Event& event) -> Real { return event.place[axis]; });
@@ -223,6 +232,14 @@ class RuleTester {
 
   std::string beyond(const ValueLimits& limits) {
     const std::string& name = index_.schema[limits.column].name;
+    if (limits.gate != 0) {
+      const uint64_t asked =
+          misses() ? dice_.below(15) + 1 : limits.ones & (dice_.one_in(2) ? -limits.ones : ~0);
+      const char* form =
+          misses() ? dice_.pick({"(~{0} & {2}) != 0", "(~{1} & ~{0} & {2}) != 0", "({1} & {0} & {2}) != {2}"})
+                   : dice_.pick({"({1} & ~{0} & {2}) != 0", "({1} & {0} & {2}) != ({1} & {2})"});
+      return std::vformat(form, std::make_format_args(name, index_.schema[limits.gate].name, asked));
+    }
     if (const uint64_t bits = limits.ones | limits.zeros; bits != 0) {
       const uint64_t asked = bits | (misses() ? 3 : 0);
       return std::format("({} & {}) != {}", name, asked, limits.ones | (asked & ~bits & 2));
@@ -302,6 +319,25 @@ const Json kStandard = Json::parse(R"json({
 
 constexpr size_t kQuietRows = 300'000;
 Table quiet_events() { return DetectorEvents(1, kQuietRows, true).table(); }
+
+TEST(Skims, HoldTheChecksThatWereTriedAndFailed) {
+  TestSnapshot snapshot(EdgyEvents(0).runs(), [] { return SIZE_MAX; });
+  for (uint64_t mask = 1; mask < 16; ++mask) {
+    for (const auto& [form, is_failure] : {std::pair("(fits_tried & ~fits & {0}) != 0", true),
+                                           {"(fits_tried & fits & {0}) != (fits_tried & {0})", true},
+                                           {"(~fits & {0}) != 0", false},
+                                           {"(~fits_tried & {0}) != 0 and (~fits & {0}) != 0", false},
+                                           {"(fits_tried & fits & {0}) != {0}", false}}) {
+      const Json search = {{"prompt", std::vformat(form, std::make_format_args(mask))}};
+      const int64_t before = snapshot.counters["exact_rows_searched"];
+      const Json got = answer(snapshot, search, "count", true);
+      if (is_failure && (mask == 2 || mask == 8 || mask == 10)) {
+        EXPECT_EQ(snapshot.counters["exact_rows_searched"], before) << search;
+      }
+      EXPECT_EQ(got, answer(snapshot, search, "count", false)) << search;
+    }
+  }
+}
 
 // Followers lie on the ends of the class's window, and a step beyond. No skim holds all of its events.
 TEST(Skims, LookForAClassOnlyAroundWhatCausesIt) {
