@@ -4,7 +4,7 @@ import math
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager
-from typing import Any
+from typing import Any, Self
 
 from corrow import workers
 from corrow.config import Config
@@ -60,6 +60,12 @@ class Connection:
     def read(self, name: str, /, **request: Any) -> Json:
         """The same, quicker, for an action that changes nothing."""
         return self.gateways.read(name, {"dataset": self.dataset, **request})
+
+    def _for_dataset(self, dataset: str) -> Self:
+        """It shares this one's connections."""
+        other = object.__new__(type(self))
+        vars(other).update(vars(self), dataset=dataset)
+        return other
 
     @contextmanager
     def new_request(self, dataset: str | None = None) -> Iterator[str]:

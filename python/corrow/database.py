@@ -1,6 +1,6 @@
 """A connection to one dataset of a cluster."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import nullcontext
 from dataclasses import replace
 from functools import partial
@@ -314,6 +314,27 @@ class Database(Connection):
         with published.explaining_old_nodes(self), self.new_request(own) as request:
             self.action("unpublish", dataset=own, version=version, request=request)
 
+    def export(self, folder: PathLike, *, part: Sequence[int] | None = None) -> Json:
+        """Adds what is new of the latest and tagged snapshots to a folder or URL, as Parquet files.
+
+        `part=(3, 200)` is one job's share. Returns the `files` and `bytes` that it wrote, and whether the
+        export is `complete`, as it is once the last job has ended. If interrupted, the same call resumes.
+        """
+        from corrow.second_site.exporting import export
+
+        return export(self, folder, part)
+
+    def import_from(
+        self, folder: PathLike, *, part: Sequence[int] | None = None, name: str | None = None
+    ) -> Json:
+        """Makes this dataset's latest snapshot and tags those of an export. It loads only what is new.
+
+        `name` chooses among several datasets in the folder. The rest is as for `export`.
+        """
+        from corrow.second_site.importing import import_from
+
+        return import_from(self, folder, part, name)
+
     def usage(self) -> Json:
         """The dataset's `index_bytes` and `raw_bytes`, and this user's `owned_bytes` and `quota`."""
         return self.read("usage")
@@ -414,12 +435,6 @@ class Database(Connection):
         if name not in found["users"]:
             raise InputError(f"there is no user {name!r}")
         return str(found["accounts"].get(name, ""))
-
-    def _for_dataset(self, dataset: str) -> "Database":
-        """It shares this one's connections."""
-        other = object.__new__(Database)
-        vars(other).update(vars(self), dataset=dataset)
-        return other
 
     def _upload(self, operation: str, events: Any, dry_run: bool, options: dict[str, Any]) -> Snapshot | Json:
         from corrow.loading import load_runs

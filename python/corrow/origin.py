@@ -2,7 +2,7 @@
 
 import json
 from collections.abc import Sequence
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, fields, replace
 
 from corrow.copies import copied
 from corrow.errors import InputError
@@ -41,6 +41,21 @@ class Origin:
         """The members, and a near that picks all: every event of a row."""
         nears = self.search.get("near") or {}
         return [*self.members, *(name for name, near in nears.items() if near.get("pick") == "all")]
+
+    @property
+    def snapshots(self) -> tuple[str, ...]:
+        """Its own and its friends', each as "DATASET@ID"."""
+        friends = [name for keys in _with_its_sweep(self.search) for name in keys.get("friends") or ()]
+        return tuple(dict.fromkeys([f"{self.dataset}@{self.snapshot}", *friends]))
+
+    def moved(self, snapshots: dict[str, str]) -> "Origin":
+        """The same on another cluster, where its `snapshots` have these names."""
+        search = copied(self.search)
+        for keys in _with_its_sweep(search):
+            if keys.get("friends"):
+                keys["friends"] = [snapshots[name] for name in keys["friends"]]
+        dataset, snapshot = snapshots[self.snapshots[0]].split("@")
+        return replace(self, dataset=dataset, snapshot=snapshot, search=search)
 
     def to_repeat(self) -> Json:
         """A copy of the search, for any snapshot."""

@@ -28,7 +28,7 @@ _OF_A_SEARCH = {"prompt", "delayed", "window", "where", "classes", "define", "ta
 _OF_A_SEARCH |= {"include", "sweep", "runs", "times", "events", "good_runs", "quality", "friends", "columns"}
 
 
-class _Content(NamedTuple):
+class Content(NamedTuple):
     kind: str
     suffix: str
     data: bytes
@@ -40,9 +40,12 @@ def publish(db: Connection, name: str, what: Any, message: str | None) -> str:
     if version is not None:
         raise InputError(f"a version gets the next number by itself: publish as {own!r}")
     said = for_log(message)
-    content = _content_of(db, what)
+    return upload(db, own, _content_of(db, what), said)
+
+
+def upload(db: Connection, own: str, content: Content, more_keys: Json) -> str:
     request: Json = {"op": "publish", "dataset": own, "kind": content.kind, "suffix": content.suffix}
-    request |= {"holds": content.holds, **said}
+    request |= {"holds": content.holds, **more_keys}
     starts = range(0, len(content.data), _PIECE_BYTES)
 
     def pieces() -> Iterator[pa.RecordBatch]:
@@ -53,14 +56,14 @@ def publish(db: Connection, name: str, what: Any, message: str | None) -> str:
     return f"{own}@{answer['version']}"
 
 
-def _content_of(db: Connection, what: Any) -> _Content:
+def _content_of(db: Connection, what: Any) -> Content:
     if isinstance(what, Pairs):
         return _of_pairs(what)
     if is_url(what):
         with published.brief_copy_of(db, what) as copy:
             if copy.kind == "result":
                 return _of_result(copy.path, saved.read_origin(copy.path))
-            return _Content(copy.kind, copy.path.suffix, copy.path.read_bytes())  # Only its kind was checked.
+            return Content(copy.kind, copy.path.suffix, copy.path.read_bytes())  # Only its kind was checked.
     if not isinstance(what, str | os.PathLike):
         raise InputError(
             "publish a result, or the path of a search, quality, good-run list, table or saved result; "
@@ -73,17 +76,17 @@ def _content_of(db: Connection, what: Any) -> _Content:
         return _of_saved(db, path)
     kind, suffix = _kind_of(path)
     if kind == "search" and files_in(search := read_search(path)):
-        return _Content(kind, ".json", encode(_self_contained(db, search, path)))
-    return _Content(kind, suffix, path.read_bytes())
+        return Content(kind, ".json", encode(_self_contained(db, search, path)))
+    return Content(kind, suffix, path.read_bytes())
 
 
-def _of_pairs(pairs: Pairs) -> _Content:
+def _of_pairs(pairs: Pairs) -> Content:
     with TemporaryDirectory(prefix="corrow-") as folder:
         pairs.save(path := Path(folder, "result.parquet"))
         return _of_result(path, pairs.origin)
 
 
-def _of_saved(db: Connection, path: Path) -> _Content:
+def _of_saved(db: Connection, path: Path) -> Content:
     origin = saved.read_origin(path)
     table = saved.read_table(path)  # Also to refuse a damaged one.
     if path.suffix.lower() in published.SUFFIXES["result"]:
@@ -95,13 +98,9 @@ def _of_saved(db: Connection, path: Path) -> _Content:
         return _of_result(path, origin)
 
 
-def _of_result(path: Path, origin: Origin) -> _Content:
+def _of_result(path: Path, origin: Origin) -> Content:
     published.refuse_local_files(origin.search, "the result")
-    sweep = origin.search.get("sweep")
-    searches = [origin.search, *(sweep if isinstance(sweep, list) else ())]
-    friends = [name for search in searches for name in search.get("friends") or ()]
-    holds = dict.fromkeys([f"{origin.dataset}@{origin.snapshot}", *friends])
-    return _Content("result", path.suffix.lower(), path.read_bytes(), tuple(holds))
+    return Content("result", path.suffix.lower(), path.read_bytes(), origin.snapshots)
 
 
 def _kind_of(path: Path) -> tuple[str, str]:

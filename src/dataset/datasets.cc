@@ -2,6 +2,7 @@
 
 #include "base/rights.h"
 #include "catalog/restore.h"
+#include "dataset/copies.h"
 #include "friends/additions.h"
 #include "friends/joins.h"
 #include "live/appends.h"
@@ -140,8 +141,8 @@ void Datasets::add_operations(Api& api) {
   };
   signed_change("revert", &dataset::revert);
   write(api.actions, "vouch", std::bind_front(&dataset::vouch, std::ref(context)));
-  change("open_run", &dataset::open_run);
-  change("close_run", &dataset::close_run);
+  signed_change("open_run", &dataset::open_run);
+  signed_change("close_run", &dataset::close_run);
   signed_change("tag",
                 [&state](dataset::Context& shared, const dataset::pb::Author& author, const Json& request) {
                   note_tag(shared, state.snapshots.tag(author, request));
@@ -170,11 +171,13 @@ void Datasets::add_operations(Api& api) {
     });
   });
   removal("unpublish", &dataset::unpublish);
-  for (const char* name : {"untag", "delete", "expire", "unpublish"})
+  signed_change("arrange", &dataset::arrange);
+  for (const char* name : {"untag", "delete", "expire", "unpublish", "arrange"})
     api.actions.at(name).needs = Role::kAdmin;
   api.actions["ranges"] = {
       Role::kRead, std::bind_front(&dataset::stored_ranges, std::ref(context), std::ref(state.snapshots))};
   api.actions["log"] = {Role::kRead, std::bind_front(&dataset::report_log, std::ref(context))};
+  api.actions["changes"] = {Role::kRead, std::bind_front(&dataset::list_changes, std::ref(context))};
   api.actions["datasets"] = {
       Role::kRead, [&context](const Caller& caller, const Json&) { return list_datasets(context, caller); }};
   api.actions["restrict"] = {Role::kAdmin,

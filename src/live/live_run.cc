@@ -133,7 +133,7 @@ std::optional<VersionId> saved_before_fence(const CatalogView& view, const LiveW
   return view.find(key::version(id)) != nullptr ? std::optional(id) : std::nullopt;
 }
 
-Json open_run(Context& context, const Json& request) {
+Json open_run(Context& context, const pb::Author& author, const Json& request) {
   const LiveWriter who(request);
   const Kv::Revision ordered = revision_of(request);
   const AgreedTime time(context.options);
@@ -152,6 +152,7 @@ Json open_run(Context& context, const Json& request) {
     }
     if (has_opened) fail_fenced(who);
     let_in(transaction, *table, who, ordered, time);
+    if (!author.message().empty()) sign_change(transaction, who.dataset, *table, author);
   });
   note_fences(context, who);
   Json answer = answer_to(context, who, "open");
@@ -159,7 +160,7 @@ Json open_run(Context& context, const Json& request) {
   return answer;
 }
 
-Json close_run(Context& context, const Json& request) {
+Json close_run(Context& context, const pb::Author& author, const Json& request) {
   const LiveWriter who(request);
   const AgreedTime time(context.options);
   Json earlier;
@@ -180,6 +181,7 @@ Json close_run(Context& context, const Json& request) {
     const auto change =
         started ? run_change(id, 1, from_record(version->live().span())) : run_change(id, 0, {});
     put_change(transaction, who.dataset, *table, time, std::vector{change});
+    if (!author.message().empty()) sign_change(transaction, who.dataset, *table, author);
     put_receipt(transaction, receipt_key("close", who), id.write);
     if (started) claim_compaction(transaction, who.dataset, id, context.options.self);
   });

@@ -22,8 +22,8 @@ std::pair<VersionId, std::shared_ptr<const pb::Version>> own_live_run(const Cata
 // The version that a fenced writer had taken at least as far as `until`, unless that has expired.
 std::optional<VersionId> saved_before_fence(const CatalogView& view, const LiveWriter& who, Nanos until);
 
-// The actions of those names.
-Json open_run(Context& context, const Json& request);
-Json close_run(Context& context, const Json& request);
+// The actions of those names. Only an author with a message is logged.
+Json open_run(Context& context, const pb::Author& author, const Json& request);
+Json close_run(Context& context, const pb::Author& author, const Json& request);
 
 }  // namespace corrow::dataset

@@ -162,7 +162,8 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
                                    base        ? "trim"
                                    : reprocess ? "reprocess"
                                                : "load",
-                                   request)};
+                                   request),
+                         Copies(context_.catalog.view(), request)};
   const std::optional<Nanos> time_step = optional_time_of(request, "time_step");
   const bool survey = flag_of(request, "survey");
   const bool dry_run = survey || flag_of(request, "dry_run");
@@ -173,8 +174,9 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
   refuse_friend(context_.catalog.view(), *base);
   Staging staging(stagings_, caller, dataset, load.receipt);
   if (load.trims) staging.allow_the_reserve();
-  // A trim's events are the run's own, so their numbers are right.
-  const Key key = load.trims ? Key{"event"} : load.key.value_or(base->key);
+  // The events of a trim or a copy have been saved before, so their numbers and times are right.
+  const bool are_known = load.trims || load.copies;
+  const Key key = are_known ? Key{"event"} : load.key.value_or(base->key);
   Replaced replaced{.key = key, .trusts_numbers = load.consent.trust_numbers};
   if (reprocess && !survey) {
     replaced.history = [this, dataset, revision = base->revision](uint32_t run) {
@@ -186,7 +188,7 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
   Intake intake(context_, pool_, memory_, staging, dry_run || is_repeat, std::move(replaced));
   receive(upload, [&](Batch batch) {
     Table saved;
-    if (reprocess && !load.trims) {
+    if (reprocess && !are_known) {
       saved = derive_with_saved_times(derivation, batch, !steps.empty());
     } else {
       derivation.apply(batch.table, std::move(batch.decimals), batch.timestamps);
@@ -199,7 +201,7 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
   if (caller.gone()) fail(Fault::kRetry, "the load was cancelled");
   if (load.key) check_key(*load.key, uploaded.schema);
   derivation.refuse_rounded_times(time_step);
-  if (!load.trims && !derivation.knows_time_unit()) {
+  if (!are_known && !derivation.knows_time_unit()) {
     for (const UploadedRun& run : uploaded.runs)
       refuse_undated_events(run.number, run.events.start, load.present.latest());
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "load/copy.h"
 #include "load/intake.h"
 #include "load/replacement.h"
 #include "snapshots/losses.h"
@@ -20,6 +21,7 @@ struct LoadRequest {
   std::vector<UploadedRun> beside;  // Runs that other uploads bring along with these: only their times.
   std::optional<Key> key;           // If it declares the dataset's.
   pb::Author author;
+  Copies copies;
 };
 
 // Decides what an upload does to the run table, and makes that one change.

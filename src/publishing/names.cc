@@ -9,6 +9,7 @@
 #include "base/rights.h"
 #include "catalog/restore.h"
 #include "friends/friend.h"
+#include "load/copy.h"
 #include "membership/upgrade.h"
 #include "snapshots/authors.h"
 #include "snapshots/bulk_read.h"
@@ -46,7 +47,9 @@ class NewVersion {
         caller_(caller),
         name_(dataset_of(request)),
         receipt_(receipt_key_of(request)),
-        author_(author_of(context, caller, "publish", request)) {
+        author_(author_of(context, caller, "publish", request)),
+        copies_(context.catalog.view(), request),
+        run_(copies_ ? copies_.first_run() : static_cast<uint32_t>(random_id())) {
     published_.set_kind(word_of(request, "kind"));
     published_.set_suffix(word_of(request, "suffix"));
     published_.set_request(request_id_of(request));
@@ -101,10 +104,13 @@ class NewVersion {
       if (number != 0) return;
       if (has_receipt) fail_reused();
       check_name(*table);
+      if (copies_ && (copies_.of(run_)->version <= table->last_published || table->find(run_) != nullptr))
+        fail(Fault::kConflict, "'{}' has had a version {} or a later one already", name_,
+             copies_.of(run_)->version);
       if (table->find(run_) != nullptr) fail(Fault::kRetry, "another version has drawn the same run");
       if (caller_.gone()) fail(Fault::kRetry, "the upload was cancelled");
       hold(transaction);
-      number = table->last_published + 1;
+      number = copies_ ? copies_.of(run_)->version : table->last_published + 1;
       const pb::Change::Run entry = run_change({staging.write(), run_}, number, run.events);
       staging.publish(transaction, {&entry, 1});
       put_published(transaction, name_, *table, time, published_, entry);
@@ -145,7 +151,8 @@ class NewVersion {
   const std::string name_;
   const std::string receipt_;
   const pb::Author author_;
-  const uint32_t run_ = static_cast<uint32_t>(random_id());
+  const Copies copies_;
+  const uint32_t run_;
   pb::Published published_;
   std::set<std::pair<std::string, std::string>> held_;  // Each dataset and snapshot.
   Nanos pieces_ = 0;
@@ -231,7 +238,10 @@ Json list_published(Context& context, const Caller& caller, const Json& request)
     if (!is_open(entry)) fail_as_hidden(caller, name);
     answer = describe_version(view, name, entry);
     answer["suffix"] = change_at(view, name, entry.changed)->published().suffix();
-    answer["id"] = std::format("{:016x}", entry.id.write);
+    answer["id"] = version_text(entry.id.write);
+    Json& holds = answer["holds"] = Json::array();
+    for (const pb::Tag::Hold& hold : change_at(view, name, entry.changed)->published().holds())
+      holds.push_back(hold.dataset());
     segments = segments_of(view, entry.id);
   }
   if (flag_of(request, "addresses")) answer["addresses"] = addresses_in(context, segments);

@@ -75,7 +75,15 @@ std::map<VersionId, uint32_t> Lifetimes::all() const {
 
 std::vector<std::vector<VersionId>> Lifetimes::lines() const {
   std::vector<std::vector<VersionId>> lines(lines_);
-  for (const Stay& stay : stays_) lines[stay.line].push_back(stay.id);
+  // A version that is arranged after its run's deletion goes on with its old line.
+  std::map<size_t, size_t> goes_on_as;
+  std::map<VersionId, size_t> line_of;
+  for (const Stay& stay : stays_) {
+    size_t& line = goes_on_as.try_emplace(stay.line, stay.line).first->second;
+    line = line_of.try_emplace(stay.id, line).first->second;
+    lines[line].push_back(stay.id);
+  }
+  std::erase_if(lines, [](const auto& line) { return line.empty(); });
   return lines;
 }
 

@@ -20,11 +20,24 @@ from corrow.cli import (
     removing,
     rights,
     searching,
+    second_site,
 )
 from corrow.cli.commands import Commands
 from corrow.errors import Error
 
-GROUPS = (cluster, data, overview, removing, searching, quality, publishing, operating, rights, catalog)
+GROUPS = (
+    cluster,
+    data,
+    overview,
+    removing,
+    searching,
+    quality,
+    publishing,
+    second_site,
+    operating,
+    rights,
+    catalog,
+)
 
 
 def run(arguments: Sequence[str]) -> int:

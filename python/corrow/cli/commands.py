@@ -81,6 +81,12 @@ def comma_list(text: str) -> list[str]:
     return [item.strip() for item in items]
 
 
+def part_of(text: str) -> tuple[int, int]:
+    if not (match := re.fullmatch(r"([0-9]+)/([0-9]+)", text)):
+        raise argparse.ArgumentTypeError(f"write a part as 3/200, not {text!r}")
+    return int(match[1]), int(match[2])
+
+
 def instant(text: str) -> int | str:
     """Nanoseconds, or ISO 8601."""
     return int(text) if text.removeprefix("-").isdecimal() else text

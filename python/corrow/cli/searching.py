@@ -19,6 +19,7 @@ from corrow.cli.commands import (
     import_arrow_without_numpy,
     instant,
     local_file,
+    part_of,
 )
 from corrow.digits import read_number
 from corrow.errors import InputError
@@ -105,7 +106,10 @@ def register(commands: Commands) -> None:
         help='also every event this near a member, as "1 ms"; or from one time to another, as "-1 ms" "5 ms"',
     )
     parser.add_argument(
-        "--part", type=_part, metavar="K/N", help="one job's share of N, counted from 0; no record is in two"
+        "--part",
+        type=part_of,
+        metavar="K/N",
+        help="one job's share of N, counted from 0; no record is in two",
     )
     parser.add_argument(
         "--trust-numbers",
@@ -604,12 +608,6 @@ def _values(text: str, are_names: bool) -> Any:
 
 def _axis(of: str, bins: str, *limits: str) -> dict[str, Any]:
     return {"of": of, "bins": int(bins) if bins.isdecimal() else bins, "range": [*map(_number, limits)]}
-
-
-def _part(text: str) -> tuple[int, int]:
-    if not (match := re.fullmatch(r"([0-9]+)/([0-9]+)", text)):
-        raise argparse.ArgumentTypeError(f"write a part as 3/200, not {text!r}")
-    return int(match[1]), int(match[2])
 
 
 def _events_or_file(words: list[str]) -> list[list[int]] | str:

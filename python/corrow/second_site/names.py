@@ -1,0 +1,152 @@
+"""Published names. Versions keep their numbers, and a result comes to name the copies of its snapshots."""
+
+import re
+import warnings
+from collections.abc import Callable
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+import pyarrow as pa
+
+from corrow import members, published, publishing, saved
+from corrow.connection import Connection
+from corrow.errors import ConflictError, InputError
+from corrow.lookup import Lookup
+from corrow.origin import Origin
+from corrow.second_site.copies import find_copy, tags_of
+from corrow.second_site.folder import Folder
+from corrow.second_site.history import History
+from corrow.wire import Json
+
+
+def citations(db: Connection, dataset: str, known: Json) -> dict[str, list[str]]:
+    """The dataset's snapshots that each published result holds, by the result's id."""
+    found = {}
+    for each in published.listed(db, "*"):
+        if each["kind"] != "result":
+            continue
+        name = f"{each['name']}@{each['version']}"
+        try:
+            version = db.read("published", dataset=each["name"], version=each["version"])
+            if version["id"] in known:
+                found[version["id"]] = known[version["id"]]
+            elif dataset in version["holds"]:
+                found[version["id"]] = _cited_by(db, name, dataset)
+        except InputError as error:  # Anyone may have published it, and that must not stop an export.
+            warnings.warn(f"what {name} cites is left out: {error}", stacklevel=2)
+    return found
+
+
+def _cited_by(db: Connection, result: str, dataset: str) -> list[str]:
+    with published.brief_copy_of(db, result) as copy:
+        held = [str(name).partition("@") for name in saved.read_origin(copy.path).snapshots]
+    own = [snapshot for name, _, snapshot in held if name == dataset]
+    return [db.read("snapshot", dataset=dataset, snapshot=each, brief=True)["id"] for each in own]
+
+
+def export(history: History, folder: Folder, is_own: Callable[[int], bool]) -> Json | None:
+    """Returns the manifest, unless other jobs have yet to end."""
+    standing = sorted(history.current.values(), key=lambda made: made["version"])
+    versions = [
+        history.read("published", version=made["version"]) | {"run": made["run"]} for made in standing
+    ]
+
+    def whole() -> dict[tuple[str, int], Json]:
+        return {
+            (path.partition(".")[0], entry["bytes"]): entry
+            for path, entry in folder.listed("published").items()
+        }
+
+    def key_of(version: Json) -> tuple[str, int]:
+        return f"published/{version['version']}-{version['id']}", version["bytes"]
+
+    files = whole()
+    for version in versions:
+        if is_own(version["version"]) and key_of(version) not in files:
+            with published.brief_copy_of(history.db, f"{history.dataset}@{version['version']}") as copy:
+                folder.write(key_of(version)[0], version["suffix"], copy.path.read_bytes())
+    files = whole()
+    if not all(key_of(version) in files for version in versions):
+        return None
+    held = sorted({name for version in versions for name in version["holds"]})
+    return {
+        "kind": "published",
+        "versions": [version | files[key_of(version)] for version in versions],
+        "unpublished": [
+            _name(made) for made in history.changes if made["version"] and made["run"] not in history.current
+        ],
+        "origins": {name: History(history.db, name).origin for name in held},
+    }
+
+
+class Import:
+    def __init__(self, db: Connection, folder: Folder, manifest: Json) -> None:
+        self._db, self._folder, self._manifest = db, folder, manifest
+        self._here = History(db, db.dataset)
+        exported = [*map(_name, manifest["versions"]), *manifest["unpublished"]]
+        had = [_name(made) for made in self._here.changes if made["version"]]
+        self._wanted = [version for version in manifest["versions"] if _name(version) not in had]
+        if self._wanted and any(name not in exported for name in had):
+            raise ConflictError(
+                f"{db.dataset!r} has versions or runs that are not from {folder}: import under another name"
+            )
+
+    def run(self, _: Callable[[int], bool]) -> bool:
+        """Versions come in order, so any job loads all that are left."""
+        db = self._db
+        for version in self._wanted:
+            content = publishing.Content(version["kind"], version["suffix"], self._folder.read(version))
+            if content.kind == "result":
+                content = _moved(db, content, self._manifest["origins"])
+            publishing.upload(
+                db, db.dataset, content, {"message": version["message"], "copies": [_name(version)]}
+            )
+        for made in self._here.current.values():
+            if _name(made) in self._manifest["unpublished"]:
+                with db.new_request() as request:
+                    db.action("unpublish", version=made["version"], request=request)
+        return True
+
+
+def _name(version: Json) -> Json:
+    """Its run was drawn at random, and tells it from any other of its number."""
+    return {"version": version["version"], "run": version["run"]}
+
+
+def _moved(db: Connection, result: publishing.Content, origins: Json) -> publishing.Content:
+    if result.suffix not in published.SUFFIXES["result"]:
+        raise InputError(f"a published result is in no {result.suffix!r:.20} file")
+    with TemporaryDirectory(prefix="corrow-") as folder:
+        (path := Path(folder, f"result{result.suffix}")).write_bytes(result.data)
+        origin = saved.read_origin(path)
+        origin = origin.moved({name: _copy_of(db, name, origins) for name in origin.snapshots})
+        table = saved.read_table(path)
+        saved.save_table(
+            path, _with_own_addresses(db, origin, table) if origin.output == "rows" else table, origin
+        )
+        return result._replace(data=path.read_bytes(), holds=origin.snapshots)
+
+
+def _copy_of(db: Connection, name: str, origins: Json) -> str:
+    dataset, snapshot = name.split("@")
+    copy = find_copy(db, dataset, origins[dataset])
+    standing = copy.read("tags")["tags"]
+    for tag, mark in tags_of(copy, origins[dataset]).items():
+        if mark and mark.what == snapshot and tag in standing:
+            return f"{copy.dataset}@{standing[tag]}"
+    raise InputError(f"a result needs the snapshot {name}: export and import {dataset!r} again first")
+
+
+def _with_own_addresses(db: Connection, origin: Origin, table: pa.Table) -> pa.Table:
+    for name in [name for name in table.column_names if table[name].type == pa.binary(32)]:
+        numbers = [re.sub("address$", each, name) for each in ("run", "event")]
+        if not {*numbers} <= {*table.column_names}:
+            warnings.warn(f"a result loses {name}, for want of {' and '.join(numbers)}", stacklevel=2)
+            table = table.drop_columns(name)
+            continue
+        events = table.select(numbers).rename_columns(["run", "event"])
+        stored = Lookup(lambda: db._for_dataset(origin.dataset), origin.snapshot).stored(events)
+        places, firsts = members.places(pa.concat_tables([stored.select(["run", "event"]), events]))
+        addresses = stored["address"].take(firsts[places[len(stored) :]])
+        table = table.set_column(table.column_names.index(name), name, addresses)
+    return table
