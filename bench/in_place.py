@@ -7,9 +7,12 @@ starts from an empty cache, and counts what the disk reads.
 import os
 import zlib
 from argparse import ArgumentParser, Namespace
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from http.client import HTTPConnection
+from itertools import groupby
+from operator import itemgetter
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from unittest.mock import patch
@@ -56,23 +59,25 @@ def make_events(folder: Path, options: Namespace) -> pa.Table:
     return pa.table(columns | {"raw_offset": offsets, "raw_length": lengths, "raw_crc32": checksums})
 
 
-def read_bare(root: str, ranges: list[Range]) -> int:
-    """With no index, no order and no check."""
+def read_bare(root: str, ranges: list[Range]) -> Iterator[bytes]:
+    """With no index, and in no order."""
     if "://" not in root:
-        files = {path: os.open(f"{root}/{path}", os.O_RDONLY) for path in {path for path, _, _ in ranges}}
-        size = sum(len(os.pread(files[path], end - start, start)) for path, start, end in ranges)
-        for file in files.values():
-            os.close(file)
-        return size
-    url, size = urlsplit(root), 0
+        for path, own in groupby(ranges, itemgetter(0)):
+            with open(f"{root}/{path}", "rb", buffering=0) as file:
+                yield from (os.pread(file.fileno(), end - start, start) for _, start, end in own)
+        return
+    url = urlsplit(root)
     server = HTTPConnection(url.netloc)
     for path, start, end in ranges:
         server.request("GET", f"{url.path}/{path}", headers={"Range": f"bytes={start}-{end - 1}"})
-        size += len(server.getresponse().read())
-    return size
+        yield server.getresponse().read()
 
 
-def bare_seconds(root: str, events: pa.Table) -> float:
+def count_bare(root: str, checked: bool, ranges: list[Range]) -> int:
+    return sum((len(each), checked and zlib.crc32(each))[0] for each in read_bare(root, ranges))
+
+
+def bare_seconds(root: str, events: pa.Table, checked: bool) -> float:
     places = zip(
         *(events[name].to_pylist() for name in ("raw_file", "raw_offset", "raw_length")), strict=True
     )
@@ -80,7 +85,7 @@ def bare_seconds(root: str, events: pa.Table) -> float:
     step = -(-len(ranges) // _READERS)
     shares = [ranges[first : first + step] for first in range(0, len(ranges), step)]
     with ThreadPoolExecutor(_READERS) as threads:
-        seconds, size = report.timed(lambda: sum(threads.map(partial(read_bare, root), shares)))
+        seconds, size = report.timed(lambda: sum(threads.map(partial(count_bare, root, checked), shares)))
     require(size == sum(end - start for _, start, end in ranges), "the bare reads are whole")
     return seconds
 
@@ -89,7 +94,7 @@ def fetch_seconds(db: Database, addresses: pa.ChunkedArray, asked: list[int]) ->
     """Adds to `asked` the bytes of each read."""
     read = Roots.read
 
-    def counted(roots: Roots, root: str, ranges: list[Range]) -> list[bytes]:
+    def counted(roots: Roots, root: str, ranges: list[Range]) -> memoryview:
         asked.append(sum(end - start for _, start, end in ranges))
         return read(roots, root, ranges)
 
@@ -120,21 +125,24 @@ def run(options: Namespace) -> None:
         report.note("A pointer, before redundancy", f"{db.usage()['raw_bytes'] / len(events):.0f} bytes")
 
         def measure(label: str, count: int, cold: bool) -> None:
-            ours, bare, asked, disk = [], [], list[int](), 0
+            seconds: dict[str, list[float]] = {"bare reads": [], "with checksums": [], "fetch": []}
+            asked, disk = list[int](), 0
             for _ in range(options.turns):
                 rows = np.sort(random.choice(len(events), count, replace=False))
-                if cold:
-                    forget(folder)
-                bare.append(bare_seconds(root, events.take(rows)))
-                if cold:
-                    forget(folder)
-                disk -= disk_bytes()
-                ours.append(fetch_seconds(db, addresses.take(rows), asked))
-                disk += disk_bytes()
+                for way, own in seconds.items():
+                    if cold:
+                        forget(folder)
+                    if way == "fetch":
+                        disk -= disk_bytes()
+                        own.append(fetch_seconds(db, addresses.take(rows), asked))
+                        disk += disk_bytes()
+                    else:
+                        own.append(bare_seconds(root, events.take(rows), way == "with checksums"))
             size = options.turns * count * options.record_bytes
-            for way, seconds in {"bare reads": bare, "fetch": ours}.items():
-                report.note(f"{count:,} {label}: {way}", ", ".join(map(report.number, seconds)) + " s")
-            report.at_most("  Time", np.divide(ours, bare).tolist(), 1.5, "times")
+            for way, own in seconds.items():
+                report.note(f"{count:,} {label}: {way}", ", ".join(map(report.number, own)) + " s")
+            for way in ("bare reads", "with checksums"):
+                report.at_most(f"  Over {way}", np.divide(seconds["fetch"], seconds[way]).tolist(), 1.5, "times")
             report.at_most("  Bytes asked for", [sum(asked) / size], 1.1, "times")
             if cold:
                 report.at_most("  Bytes from the disk", [disk / size], 1.1, "times")

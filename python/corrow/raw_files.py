@@ -1,14 +1,16 @@
 """Following pointers: records from the site's own files, in order, many reads at once."""
 
+import errno
 import time
 import zlib
 from collections import deque
 from collections.abc import Generator, Iterable, Iterator
 from concurrent.futures import FIRST_COMPLETED, Future, wait
-from dataclasses import dataclass, field
 from functools import partial
+from itertools import accumulate, pairwise
 from typing import NamedTuple
 
+import numpy as np
 import pyarrow as pa
 
 from corrow import pointers, workers
@@ -17,40 +19,43 @@ from corrow.raw_roots import Range, Roots
 
 _PIECE_BYTES = 4 << 20
 _PIECE_RANGES = 64
-_PIECES_AT_ONCE = 32
+_PIECES_AT_FIRST, _PIECES_AT_ONCE = 8, 32  # All at once, none might cross a slow link within the timeout.
 _PATIENCE_SECONDS = 2.0  # Without any answer, before a read is made again. It doubles each time.
 _MOST_FAILURES = 3
 _PAUSE_SECONDS = 0.5
-_FINAL = (FileNotFoundError, PermissionError, IsADirectoryError, NotADirectoryError)
+_FINAL = (Error, PermissionError, IsADirectoryError, NotADirectoryError, FileNotFoundError, EOFError)
 
 
 class _Record(NamedTuple):
-    row: int
+    row: int  # In its piece.
     name: str
     start: int
     length: int
     crc32: int | None
 
 
-@dataclass
-class _Piece:
-    """Rows that follow each other. One read for each root brings all their records."""
+class _Read(NamedTuple):
+    records: list[_Record]  # Of one root.
+    answer: Future[pa.Array]
 
-    rows: list[bytes | memoryview | None]
-    reads: list[tuple[list[_Record], "Future[list[memoryview]]"]] = field(default_factory=list)
+
+class _Piece(NamedTuple):
+    """Rows that follow each other."""
+
+    stored: pa.Array  # The records of those that have no pointer.
+    reads: list[_Read]
 
 
 def resolved(roots: Roots, stored: Iterable[pa.Array]) -> Generator[pa.Array, None, None]:
     """The same rows, cut anew, with its record in the place of each pointer."""
-    return _Reading(roots).of(
-        pointers.unpacked(each) if pointers.found(each).any() else each for each in stored
-    )
+    batches = (pointers.unpacked(each) if pointers.found(each).any() else each for each in stored)
+    return _Reading(roots).of(batches)
 
 
 def checksums(roots: Roots, columns: pa.RecordBatch) -> pa.Array:
     """Of the records that these rows, as `pointers.unpacked` gives them, point to."""
-    records = (record for each in _Reading(roots).of([columns]) for record in each.to_pylist())
-    return pa.array([zlib.crc32(record or b"") for record in records], pa.uint32())
+    records = (record for each in _Reading(roots).of([columns]) for record in each)
+    return pa.array([zlib.crc32(record.as_buffer() or b"") for record in records], pa.uint32())
 
 
 class _Reading:
@@ -59,84 +64,76 @@ class _Reading:
         self._answered = time.monotonic()  # When any read last ended well.
 
     def of(self, batches: Iterable[pa.Array | pa.RecordBatch]) -> Generator[pa.Array, None, None]:
-        ahead: deque[pa.Array | _Piece] = deque()
+        ahead: deque[_Piece] = deque()
+        at_once = _PIECES_AT_FIRST
         for batch in batches:
-            for piece in [batch] if isinstance(batch, pa.Array) else self._started(batch):
+            for piece in [_Piece(batch, [])] if isinstance(batch, pa.Array) else self._started(batch):
                 ahead.append(piece)
-                while ahead and (len(ahead) >= _PIECES_AT_ONCE or _is_ready(ahead[0])):
+                while len(ahead) >= at_once or (ahead and all(read.answer.done() for read in ahead[0].reads)):
                     yield self._finished(ahead.popleft())
+                    at_once = min(at_once + 1, _PIECES_AT_ONCE)
         while ahead:
             yield self._finished(ahead.popleft())
 
     def _started(self, batch: pa.RecordBatch) -> Iterator[_Piece]:
-        piece, size, ranges, last = _Piece([]), 0, 0, None
+        first, size, ranges, last, rows = 0, 0, 0, None, len(batch)
         by_root: dict[str, list[_Record]] = {}
-        columns = (batch[name].to_pylist() for name in ("raw", *pointers.COLUMNS.names))
-        for left, (raw, name, start, length, crc32) in enumerate(zip(*columns, strict=True), 1 - len(batch)):
+        columns = (batch[name].to_pylist() for name in pointers.COLUMNS.names)
+        for row, (name, start, length, crc32) in enumerate(zip(*columns, strict=True)):
             if name is not None:
                 root, _ = pointers.root_and_path(name)
                 self._roots.require(root, name)
-                if length:
-                    by_root.setdefault(root, []).append(_Record(len(piece.rows), name, start, length, crc32))
+                by_root.setdefault(root, []).append(_Record(row - first, name, start, length, crc32))
                 size, ranges, last = size + length, ranges + (last != (name, start)), (name, start + length)
-            piece.rows.append(raw if name is None else b"")
-            if size >= _PIECE_BYTES or ranges >= _PIECE_RANGES or not left:
-                piece.reads = [(records, self._ask(records)) for records in by_root.values()]
-                yield piece
-                piece, size, ranges, by_root = _Piece([]), 0, 0, {}
+            if size >= _PIECE_BYTES or ranges >= _PIECE_RANGES or row + 1 == rows:
+                yield _Piece(batch["raw"][first : row + 1], [*map(self._ask, by_root.values())])
+                first, size, ranges, by_root = row + 1, 0, 0, {}
 
-    def _finished(self, piece: pa.Array | _Piece) -> pa.Array:
-        if not isinstance(piece, _Piece):
-            return piece
-        for records, read in piece.reads:
-            for record, data in self._awaited(records, read):
-                piece.rows[record.row] = data
-        return pa.array(piece.rows, pa.binary())
+    def _finished(self, piece: _Piece) -> pa.Array:
+        reads = [done for read in piece.reads for done in self._awaited(read)]
+        if not reads:
+            return piece.stored
+        if len(reads[0].records) == len(piece.stored):
+            return reads[0].answer.result()
+        rows = [record.row for read in reads for record in read.records]
+        order = np.arange(len(piece.stored))
+        order[rows] = len(piece.stored) + np.arange(len(rows))
+        parts = [piece.stored.cast(pa.binary()), *(read.answer.result() for read in reads)]
+        return pa.concat_arrays(parts).take(order)
 
-    def _awaited(
-        self, records: list[_Record], read: "Future[list[memoryview]]"
-    ) -> Iterator[tuple[_Record, memoryview]]:
+    def _awaited(self, read: _Read) -> list[_Read]:
         """After a failure or a silence each file is read by itself, which shows the one that is at fault."""
-        began = time.monotonic()
-        if (
-            self._wait([read], began, min(_PATIENCE_SECONDS, self._roots.timeout / 2))
-            and not read.exception()
-        ):
-            yield from zip(records, read.result(), strict=True)
-            return
+        began, patience = time.monotonic(), min(_PATIENCE_SECONDS, self._roots.timeout / 2)
+        if self._wait([read.answer], began, patience) and not read.answer.exception():
+            return [read]
         by_file: dict[str, list[_Record]] = {}
-        for record in records:
+        for record in read.records:
             by_file.setdefault(record.name, []).append(record)
-        self._reconnect(records)
-        for own, first in [(own, self._ask(own)) for own in by_file.values()]:
-            yield from zip(own, self._insisting(own, first, began), strict=True)
+        self._reconnect(read)
+        return [self._insisting(each, began) for each in [*map(self._ask, by_file.values())]]
 
-    def _insisting(
-        self, records: list[_Record], first: "Future[list[memoryview]]", began: float
-    ) -> list[memoryview]:
-        """`records` are of one file. The first try that answers counts."""
-        name, timeout = records[0].name, self._roots.timeout
-        tries, failures, patience = [first], 0, _PATIENCE_SECONDS
+    def _insisting(self, read: _Read, began: float) -> _Read:
+        """It is of one file. The first try that answers counts."""
+        name, timeout = read.records[0].name, self._roots.timeout
+        tries, failures, patience = [read.answer], 0, _PATIENCE_SECONDS
         while True:
             patience = min(2 * patience, timeout)
             if not (done := self._wait(tries, began, patience)):
                 if patience == timeout:
                     raise RetryableError(f"the raw file {name!r} gave no answer for {timeout:g} s")
             elif (error := done.exception()) is None:
-                return done.result()
+                return _Read(read.records, done)
             else:
                 tries.remove(done)
                 failures += 1
-                if failures == _MOST_FAILURES or isinstance(error, (Error, EOFError, *_FINAL)):
+                if failures == _MOST_FAILURES or _is_final(error):
                     raise _explained(name, error) from None
                 time.sleep(_PAUSE_SECONDS * failures)
-            self._reconnect(records)
-            tries.append(self._ask(records))
+            self._reconnect(read)
+            tries.append(self._ask(read.records).answer)
 
-    def _wait(
-        self, tries: "list[Future[list[memoryview]]]", began: float, patience: float
-    ) -> "Future[list[memoryview]] | None":
-        """None once no read at all has answered for that long. So a slow link is never asked twice."""
+    def _wait(self, tries: list[Future[pa.Array]], began: float, patience: float) -> Future[pa.Array] | None:
+        """None once no read at all has answered for that long. So a busy link is not asked twice."""
         while True:
             left = max(began, self._answered) + patience - time.monotonic()
             if done := wait(tries, max(left, 0), FIRST_COMPLETED).done:
@@ -144,44 +141,42 @@ class _Reading:
             if left <= 0:
                 return None
 
-    def _reconnect(self, records: list[_Record]) -> None:
-        self._roots.reconnect(pointers.root_and_path(records[0].name)[0])
+    def _reconnect(self, read: _Read) -> None:
+        self._roots.reconnect(pointers.root_and_path(read.records[0].name)[0])
 
-    def _ask(self, records: list[_Record]) -> "Future[list[memoryview]]":
-        return workers.submit(partial(self._read, records))
+    def _ask(self, records: list[_Record]) -> _Read:
+        return _Read(records, workers.submit(partial(self._read, records)))
 
-    def _read(self, records: list[_Record]) -> list[memoryview]:
-        """They have one root. Those that lie end to end are one range."""
+    def _read(self, records: list[_Record]) -> pa.Array:
+        """Those that lie end to end are one range."""
         ranges: list[Range] = []
-        places = []
         for _, name, start, length, _ in records:
             root, path = pointers.root_and_path(name)
             if ranges and ranges[-1][::2] == (path, start):
                 ranges[-1] = (path, ranges[-1][1], start + length)
-            else:
+            elif length:
                 ranges.append((path, start, start + length))
-            places.append((len(ranges) - 1, start - ranges[-1][1]))
-        read = [memoryview(each) for each in self._roots.read(root, ranges)]
-        for data, (_, start, end) in zip(read, ranges, strict=True):
-            if len(data) != end - start:
-                raise (
-                    EOFError if len(data) < end - start else InputError("its server gave more than was asked")
-                )
-        found = [
-            read[at][start : start + each.length] for each, (at, start) in zip(records, places, strict=True)
-        ]
-        for record, data in zip(records, found, strict=True):
-            if record.crc32 is not None and zlib.crc32(data) != record.crc32:
-                raise InputError(
-                    f"its {record.length:,} bytes at {record.start:,} do not match their raw_crc32. "
-                    "It has changed, or is another file"
-                )
+        data = self._roots.read(root, ranges)
+        offsets = [0, *accumulate(record.length for record in records)]
+        if records[0].crc32 is not None:
+            _check(records, data, offsets)
         self._answered = time.monotonic()
-        return found
+        buffers = [None, pa.py_buffer(np.array(offsets, np.int32)), pa.py_buffer(data)]
+        return pa.Array.from_buffers(pa.binary(), len(records), buffers)
 
 
-def _is_ready(piece: pa.Array | _Piece) -> bool:
-    return not isinstance(piece, _Piece) or all(read.done() for _, read in piece.reads)
+def _check(records: list[_Record], data: memoryview, offsets: list[int]) -> None:
+    for record, (start, end) in zip(records, pairwise(offsets), strict=True):
+        if zlib.crc32(data[start:end]) != record.crc32:
+            raise InputError(
+                f"its {record.length:,} bytes at {record.start:,} do not match their raw_crc32. "
+                "It has changed, or is another file"
+            )
+
+
+def _is_final(error: BaseException) -> bool:
+    """S3 calls a range beyond the end invalid."""
+    return isinstance(error, _FINAL) or (isinstance(error, OSError) and error.errno == errno.EINVAL)
 
 
 def _explained(name: str, error: BaseException) -> Error:
@@ -189,5 +184,5 @@ def _explained(name: str, error: BaseException) -> Error:
         return InputError(f"the raw file {name!r} is missing from its root")
     if isinstance(error, EOFError):
         return InputError(f"the raw file {name!r} is too short for its records")
-    kind = InputError if isinstance(error, (Error, *_FINAL)) else RetryableError
+    kind = InputError if _is_final(error) else RetryableError
     return kind(f"can't read the raw file {name!r}: {str(error) or type(error).__name__}")

@@ -1,10 +1,10 @@
 """The folders and servers that the reader has named, and ranges of bytes from them."""
 
 import os
+import sys
 import threading
 from collections.abc import Mapping, Sequence
-from itertools import groupby
-from operator import itemgetter
+from itertools import accumulate, groupby, pairwise
 from pathlib import Path
 from typing import Any
 
@@ -12,6 +12,7 @@ from corrow.errors import InputError
 from corrow.extras import require
 
 Range = tuple[str, int, int]  # A path within a root, and the start and end of some bytes.
+_NO_RANGES = "its server does not give ranges of bytes"
 
 
 def checked_roots(roots: object, base: Path) -> dict[str, str]:
@@ -55,20 +56,46 @@ class Roots:
         with self._lock:
             self._opened.pop(root, None)
 
-    def read(self, root: str, ranges: Sequence[Range]) -> list[bytes]:
-        """The caller must check their lengths."""
-        system, top = self.open(root)
-        paths, starts, ends = zip(*ranges, strict=True)
-        read = system.cat_ranges([f"{top}/{path}" for path in paths], list(starts), list(ends))
-        for each in read:
-            if isinstance(each, BaseException):
-                raise each
-        return list(read)
+    def read(self, root: str, ranges: Sequence[Range]) -> memoryview:
+        """Their bytes end to end, or an EOFError."""
+        import pyarrow as pa
+
+        sizes = [end - start for _, start, end in ranges]
+        whole = memoryview(pa.allocate_buffer(sum(sizes))).cast("B")  # Arrow reuses its pages.
+        rooms = [whole[start:end] for start, end in pairwise(accumulate(sizes, initial=0))]
+        if "://" not in (place := self.places[root].removeprefix("file://")):
+            _read_folder(place, ranges, rooms)
+        elif ranges:
+            _read_url(*self.open(root), ranges, rooms)
+        return whole
+
+
+def _read_folder(folder: str, ranges: Sequence[Range], rooms: list[memoryview]) -> None:
+    """Not by fsspec, which can't turn off the kernel's read-ahead."""
+    for path, own in groupby(zip(ranges, rooms, strict=True), lambda each: each[0][0]):
+        with open(f"{folder}/{path}", "rb", buffering=0) as file:
+            if sys.platform == "linux":
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
+            for (_, start, _), room in own:
+                file.seek(start)
+                while room:
+                    if not (size := file.readinto(room)):
+                        raise EOFError
+                    room = room[size:]
+
+
+def _read_url(system: Any, top: str, ranges: Sequence[Range], rooms: list[memoryview]) -> None:
+    paths, starts, ends = zip(*ranges, strict=True)
+    answers = system.cat_ranges([f"{top}/{path}" for path in paths], list(starts), list(ends))
+    for answer, room in zip(answers, rooms, strict=True):
+        if isinstance(answer, BaseException):
+            raise answer
+        if len(answer) != len(room):
+            raise EOFError if len(answer) < len(room) else InputError(_NO_RANGES)
+        room[:] = answer
 
 
 def _open(root: str, place: str) -> tuple[Any, str]:
-    if "://" not in place or place.startswith("file://"):
-        return _Folder, place.removeprefix("file://")
     options: dict[str, Any] = {"skip_instance_cache": True}
     if place.startswith(("http://", "https://")):
         options["raise_for_status"] = _require_range
@@ -85,22 +112,7 @@ async def _require_range(response: Any) -> None:
     given = response.headers.get("Content-Range", "")
     if response.status == 200 or (response.status == 206 and given.split("-")[0] != asked.split("-")[0]):
         response.close()
-        raise InputError("its server does not give ranges of bytes")
-    if response.status == 416:
+        raise InputError(_NO_RANGES)
+    if response.status in (401, 403, 416):
         response.close()
-        raise EOFError
-
-
-class _Folder:
-    """fsspec would read a local file through a buffer, whose last refill sets off the kernel's read-ahead."""
-
-    @staticmethod
-    def cat_ranges(paths: list[str], starts: list[int], ends: list[int]) -> list[bytes]:
-        read = []
-        for path, ranges in groupby(zip(paths, starts, ends, strict=True), itemgetter(0)):
-            file = os.open(path, os.O_RDONLY)
-            try:
-                read += [os.pread(file, end - start, start) for _, start, end in ranges]
-            finally:
-                os.close(file)
-        return read
+        raise EOFError if response.status == 416 else PermissionError(response.reason)
