@@ -49,18 +49,25 @@ class _Piece(NamedTuple):
 def resolved(roots: Roots, stored: Iterable[pa.Array]) -> Generator[pa.Array, None, None]:
     """The same rows, cut anew, with its record in the place of each pointer."""
     batches = (pointers.unpacked(each) if pointers.found(each).any() else each for each in stored)
-    return _Reading(roots).of(batches)
+    return _Reading(roots, roots.timeout).of(batches)
 
 
 def checksums(roots: Roots, columns: pa.RecordBatch) -> pa.Array:
-    """Of the records that these rows, as `pointers.unpacked` gives them, point to."""
-    records = (record for each in _Reading(roots).of([columns]) for record in each)
-    return pa.array([zlib.crc32(record.as_buffer() or b"") for record in records], pa.uint32())
+    """Of the records that these rows, as `pointers.unpacked` gives them, point to.
+
+    An upload would blame its node for a long silence or a RetryableError, and start again on another.
+    """
+    records = (record for each in _Reading(roots, roots.timeout / 4).of([columns]) for record in each)
+    try:
+        return pa.array([zlib.crc32(record.as_buffer() or b"") for record in records], pa.uint32())
+    except RetryableError as error:
+        raise InputError(str(error)) from None
 
 
 class _Reading:
-    def __init__(self, roots: Roots) -> None:
+    def __init__(self, roots: Roots, timeout: float) -> None:
         self._roots = roots
+        self._timeout = timeout
         self._answered = time.monotonic()  # When any read last ended well.
 
     def of(self, batches: Iterable[pa.Array | pa.RecordBatch]) -> Generator[pa.Array, None, None]:
@@ -103,7 +110,7 @@ class _Reading:
 
     def _awaited(self, read: _Read) -> list[_Read]:
         """After a failure or a silence each file is read by itself, which shows the one that is at fault."""
-        began, patience = time.monotonic(), min(_PATIENCE_SECONDS, self._roots.timeout / 2)
+        began, patience = time.monotonic(), min(_PATIENCE_SECONDS, self._timeout / 2)
         if self._wait([read.answer], began, patience) and not read.answer.exception():
             return [read]
         by_file: dict[str, list[_Record]] = {}
@@ -114,7 +121,7 @@ class _Reading:
 
     def _insisting(self, read: _Read, began: float) -> _Read:
         """It is of one file. The first try that answers counts."""
-        name, timeout = read.records[0].name, self._roots.timeout
+        name, timeout = read.records[0].name, self._timeout
         tries, failures, patience = [read.answer], 0, _PATIENCE_SECONDS
         while True:
             patience = min(2 * patience, timeout)

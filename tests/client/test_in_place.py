@@ -267,7 +267,7 @@ def test_a_file_that_is_not_as_it_was_is_named(request, site, through, harm, sai
 
 
 def test_a_server_gives_only_the_records_bytes(remote, server, site, monkeypatch):
-    monkeypatch.setattr(raw_files, "_PATIENCE_SECONDS", 30)
+    monkeypatch.setattr(raw_files, "_PATIENCE_SECONDS", 600)
     table = events(pairs=40, raw_bytes=1000)
     found = records(remote.load(placed(table, site)).search(**SEARCH).fetch())
     assert found == records([table.filter(np.arange(120) % 3 < 2)])
@@ -292,11 +292,13 @@ def test_a_read_is_made_again(remote, server, site, monkeypatch, manner):
 
 @pytest.mark.parametrize(("manner", "said"), [("fails", "503"), ("hangs", "no answer")])
 def test_a_file_that_never_answers_is_named(remote, server, site, manner, said):
-    remote.load(placed(events(), site))
+    remote.load(given := placed(events(), site))
     server.manners["run 1/0.dat"] = manner
-    remote.raw_roots.timeout = 2
+    remote.raw_roots.timeout = 2 if manner == "hangs" else 600
     with pytest.raises(corrow.RetryableError, match=rf"'site/run 1/0\.dat'.*{said}"):
         everything(remote)
+    with pytest.raises(corrow.InputError, match=r"'site/run 1/0\.dat'"):
+        remote.load(given.drop_columns("raw_crc32"))
 
 
 def test_a_hung_file_holds_up_no_other(remote, server, site):

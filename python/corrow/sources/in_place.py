@@ -10,7 +10,7 @@ from corrow import pointers, raw_files
 from corrow.errors import InputError
 from corrow.sources.source import ReadOptions
 
-_BYTES_AT_ONCE = 128 << 20  # Are read for checksums between two batches, which show the cluster progress.
+_BYTES_AT_ONCE = 64 << 20  # Are read for checksums between two batches, which show the cluster progress.
 _RECORDS_AT_ONCE = 4096
 
 
