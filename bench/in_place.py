@@ -142,7 +142,9 @@ def run(options: Namespace) -> None:
             for way, own in seconds.items():
                 report.note(f"{count:,} {label}: {way}", ", ".join(map(report.number, own)) + " s")
             for way in ("bare reads", "with checksums"):
-                report.at_most(f"  Over {way}", np.divide(seconds["fetch"], seconds[way]).tolist(), 1.5, "times")
+                report.at_most(
+                    f"  Over {way}", np.divide(seconds["fetch"], seconds[way]).tolist(), 1.5, "times"
+                )
             report.at_most("  Bytes asked for", [sum(asked) / size], 1.1, "times")
             if cold:
                 report.at_most("  Bytes from the disk", [disk / size], 1.1, "times")

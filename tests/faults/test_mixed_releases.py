@@ -57,6 +57,19 @@ def test_both_releases_work_on_a_search_with_nulls_and_friends(mixed):
             assert (slices() - before)[others].sum() > 0
 
 
+def test_no_pointer_is_stored_while_a_node_would_give_it_out_as_a_record(mixed):
+    table = pa.table(events(1, 1))
+    for name, value in {"raw_file": "site/a", "raw_offset": 0, "raw_length": 1, "raw_crc32": 0}.items():
+        table = table.append_column(name, pa.array([value]))
+    with mixed.cluster.connect() as db:
+        for node, said in (0, "corrow finalise"), (4, "takes no key `pointers`"):
+            with db.through(node) as one, pytest.raises(corrow.Error, match=said):
+                one.load(table)
+        result = db.load(table.drop_columns("raw_file").append_column("raw", [[b"kept"]])).search()
+        with db.through(4) as old:
+            assert pa.table(old.fetch(result.table["prompt_address"]))["raw"].to_pylist() == [b"kept"]
+
+
 def test_no_histogram_mixes_stored_times_with_those_that_the_old_release_moves(mixed):
     with mixed.cluster.connect() as db, db.through(0) as one:
         db.load(events(1, COUNT))
