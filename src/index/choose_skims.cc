@@ -21,6 +21,7 @@ constexpr double kFewNans = 0.02;
 constexpr double kMostParents = 1.0 / 90;
 
 constexpr double kListStep = 0.35;  // Each list of a column has at most this share of the last.
+constexpr double kUseOfList = 400;  // As in SkimRule::use, if its column is a likely one.
 constexpr size_t kMostSkimsOfSegment = 96;
 constexpr Nanos kFollowingSpan = 3'000'000;
 
@@ -109,10 +110,11 @@ class RuleChooser {
         std::max(kShortestList, 64 / (of_all * static_cast<double>(sample_.segment.rows)));
     if (share > std::min(part == SkimRule::kBursts ? 1 : kLongestList, last * kListStep) || last < shortest)
       return;
-    proposals_.push_back({.price = (doubt > 1 ? kShortList : 0) + (share + shortest) * of_all * doubt,
-                          .share = share * of_all,
-                          .rows = std::move(without),
-                          .rule = {.part = part}});
+    proposals_.push_back(
+        {.price = (doubt > 1 ? kShortList : 0) + (share + shortest) * of_all * doubt,
+         .share = share * of_all,
+         .rows = std::move(without),
+         .rule = {.use = static_cast<uint16_t>(kUseOfList / std::max(doubt * doubt, 1.0)), .part = part}});
     last = share;
   }
 
@@ -156,12 +158,14 @@ class RuleChooser {
   void add_pairs(const SizeLadder& ladder, double room, double price) {
     const size_t first = proposals_.size();
     for (const PairSkim& skim : choose_pair_skims(sample_, ladder, find_key(sample_, ladder), room))
-      proposals_.emplace_back(price, 0, under(ladder, skim.around_level), under(ladder, skim.prompt_level),
-                              under(ladder, skim.delayed_level, /*or_huge=*/true), skim.rule);
+      proposals_
+          .emplace_back(price, 0, under(ladder, skim.around_level), under(ladder, skim.prompt_level),
+                        under(ladder, skim.delayed_level, /*or_huge=*/true), skim.rule)
+          .rule.use /= price > kShortList ? 4 : 1;
     if (proposals_.size() == first || ladder.nan_share > kFewNans) return;
     // A cut such as `not energy < 1` passes NaN, so the most useful one comes again with those rows.
     Proposal lenient = proposals_[first];
-    lenient.price = 2 * price, lenient.rule.nan_is_close = 1;
+    lenient.price = 2 * price, lenient.rule.nan_is_close = 1, lenient.rule.use /= 8;
     for (Boxes* boxes : {&lenient.rows, &lenient.prompts, &lenient.delayed})
       for (ValueLimits& limits : *boxes | std::views::join) limits.has_nan = 0;
     if (ladder.nan_share > 0 || proposals_[first].rule.nan_is_close == 0)
@@ -209,7 +213,7 @@ class RuleChooser {
 
   // Muons and what follows them at any distance, such as neutrons.
   void add_followers(const SizeLadder& ladder, const Box& others) {
-    const SkimRule rule{.span = kFollowingSpan, .part = SkimRule::kCalm};
+    const SkimRule rule{.span = kFollowingSpan, .use = 200, .part = SkimRule::kCalm};
     for (const size_t level : {ladder.level_with(1.0 / 8), 0UZ})
       proposals_.emplace_back(kShortList / 2, 0, under(ladder, level), Boxes{others}, under(ladder, level),
                               rule);

@@ -29,7 +29,16 @@ constexpr size_t kMostHeldBytes = 8 << 20;
 constexpr size_t kSlabBytes = 512 << 10;
 constexpr size_t kLineBytes = 64;
 
-size_t shortcuts_per_column(const Footer::Layer& layer) { return 1 + parts_for(layer.entries, kChunkRows); }
+constexpr size_t kTilesWorthChunk = 16;
+
+// About how many tiles hold those of these entries that lie in the first one's chunk.
+size_t tiles_in_chunk(std::span<const uint32_t> entries) {
+  const size_t count =
+      std::ranges::lower_bound(entries, (entries.front() / kChunkRows + 1) * kChunkRows) - entries.begin();
+  return std::min<size_t>(count / 4, (entries[count - 1] - entries.front()) / kTileRows) + 1;
+}
+
+size_t parts_per_column(const Footer::Layer& layer) { return 1 + parts_for(layer.entries, kChunkRows); }
 
 Lent lend(Buffer values) {
   auto owner = std::make_shared<const Buffer>(std::move(values));
@@ -68,15 +77,22 @@ struct Read {
 
 }  // namespace
 
-SegmentIndex::SegmentIndex(Footer footer) : Footer(std::move(footer)), first_shortcuts_{0} {
+SegmentIndex::SegmentIndex(Footer footer) : Footer(std::move(footer)), first_parts_{0} {
   for (const Layer& layer : layers)
-    first_shortcuts_.push_back(first_shortcuts_.back() + (schema.size() + 1) * shortcuts_per_column(layer));
-  shortcuts_ = std::make_unique<MemoryCache::Shortcut[]>(first_shortcuts_.back());
+    first_parts_.push_back(first_parts_.back() + (schema.size() + 1) * parts_per_column(layer));
+  parts_ = std::make_unique<Part[]>(first_parts_.back());
 }
 
 size_t SegmentIndex::bytes() const {
   return sizeof(SegmentIndex) + schema.size() * sizeof(Field) + address.length + skims.bytes() +
-         blocks.size() * sizeof(Layer::Block) + first_shortcuts_.back() * sizeof(MemoryCache::Shortcut);
+         blocks.size() * sizeof(Layer::Block) + first_parts_.back() * sizeof(Part);
+}
+
+bool SegmentIndex::has_burst_in_chunk(size_t row) const {
+  const size_t middle = row / kChunkRows * kChunkRows + kChunkRows / 2;
+  return (std::ranges::upper_bound(skims.edges, middle, {}, &SkimRules::Edge::row) - skims.edges.begin()) %
+             2 ==
+         1;
 }
 
 class LayerReader::State {
@@ -105,7 +121,7 @@ class LayerReader::State {
     for (Open& own = open(column); !entries.empty();) {
       const uint32_t next = entries.front();
       size_t count = 0;
-      if (own.values.has(next, next + 1) || !passes_through()) {
+      if (own.values.has(next, next + 1) || index_.old || keeps(own, next, tiles_in_chunk(entries))) {
         hold(own, next, next + 1);
         count = count_below(entries, own.values.end);
         pick_values(own.width, bytes_in(own.values.bytes), own.values.first, entries.first(count), out);
@@ -122,14 +138,14 @@ class LayerReader::State {
     uint32_t first = (block - layer_.blocks.begin()) * kBlockRows, step = kBlockRows;
     if (block == layer_.blocks.end()) return layer_.entries;
     if (time <= block->first_time) return first;
-    if (passes_through()) return locate(block - layer_.blocks.begin(), {&time, 1}, &first), first;
+    if (passes_through(first)) return locate(block - layer_.blocks.begin(), {&time, 1}, &first), first;
     // The oldest segments' bounds are loose.
     for (uint32_t found = step; found == step && first < layer_.entries; first += found)
       found = count_before(time, first, std::min(step, layer_.entries - first));
     return first;
   }
 
-  bool passes_through() { return !index_.old && !keeps(); }
+  bool passes_through(size_t entry) { return !index_.old && !keeps(open(kTimeColumn), entry, 1); }
 
   void locate(size_t block, std::span<const Nanos> times, uint32_t* out) {
     constexpr size_t kBlockTiles = kBlockRows / kTileRows;
@@ -164,23 +180,31 @@ class LayerReader::State {
   size_t width_of(size_t column) const {
     return column == index_.schema.size() ? sizeof(uint32_t) : width(index_.schema[column].type);
   }
-  bool keeps() {
-    if (!keeps_)
-      keeps_ =
-          number_ > 0 || layer_.entries <= kChunkRows || !cache_.is_stored_here({.footer = index_.address});
-    return *keeps_;
+  // Whether to keep the entry's chunk, if so many of its tiles would otherwise be read. A long skim's is kept
+  // once its tiles have cost about half as much as it would. So is a burst's, since no skim has its prompts.
+  bool keeps(const Open& own, size_t entry, size_t tiles) {
+    if (!keeps_all_)
+      keeps_all_ = layer_.entries <= kChunkRows || !cache_.is_stored_here({.footer = index_.address});
+    if (*keeps_all_ || (number_ == 0 && !index_.has_burst_in_chunk(entry))) return *keeps_all_;
+    SegmentIndex::Part& chunk = index_.parts_[id_of(own, 1 + entry / kChunkRows)];
+    if (!chunk.shortcut.value.load().expired()) return true;
+    return (chunk.tiles_read += tiles) >= kTilesWorthChunk;
   }
   ByteSource* session() {
     if (!session_ && index_.address.offset > 0) session_ = cache_.session();
     return session_.get();
   }
-  Buffer read(const PiecePlace& piece) {
+  template <class Reading>
+  std::invoke_result_t<Reading> guarded(Reading read) {
     try {
-      return cache_.read(index_, piece, session());
+      return read();
     } catch (const Error& error) {
       if (number_ == 0 || error.fault() == Fault::kInternal) throw;
       throw SkimLost(error);
     }
+  }
+  Buffer read(const PiecePlace& piece) {
+    return guarded([&] { return cache_.read(index_, piece, session()); });
   }
 
   Open& open(size_t column) {
@@ -195,10 +219,17 @@ class LayerReader::State {
   }
 
   // The column's directory is its first part, and the chunks follow.
+  size_t id_of(const Open& own, size_t part) const {
+    return index_.first_parts_[number_] + own.column * parts_per_column(layer_) + part;
+  }
   template <class Make>
   auto kept(const Open& own, size_t part, Make make) {
-    const size_t id = index_.first_shortcuts_[number_] + own.column * shortcuts_per_column(layer_) + part;
-    return cache_.memory().get(index_.shortcuts_[id], {index_.address, SegmentCache::kColumnPart, id}, make);
+    const size_t id = id_of(own, part);
+    return cache_.memory().get(index_.parts_[id].shortcut, {index_.address, SegmentCache::kColumnPart, id},
+                               [&] {
+                                 index_.parts_[id].tiles_read = 0;
+                                 return make();
+                               });
   }
 
   const Directory& directory(Open& own) {
@@ -213,10 +244,12 @@ class LayerReader::State {
   void hold(Open& own, size_t first, size_t end) {
     if (own.values.has(first, end)) return;
     own.values = {};  // Its memory is likely to be used again at once.
-    const size_t grain = keeps() ? kChunkRows : index_.old ? kBlockRows : kTileRows;
+    const bool is_dense = 2 * (end - first) >= layer_.entries_in(first / kBlockRows);
+    const bool is_kept = keeps(own, first, is_dense ? kTilesWorthChunk : parts_for(end - first, kTileRows));
+    const size_t grain = is_kept ? kChunkRows : index_.old ? kBlockRows : kTileRows;
     first = first / grain * grain;
     end = std::min<size_t>(parts_for(end, grain) * grain, layer_.entries);
-    if (keeps()) {
+    if (is_kept) {
       const auto chunk = kept(own, 1 + first / grain, [&] { return read_chunk(own, first, end); });
       own.values = {first, end, {chunk, chunk->data()}};
     } else {
@@ -324,7 +357,7 @@ class LayerReader::State {
       if (const auto [offset, length, sum] = places.place(tile); length > 0)
         ranges.push_back({address.volume, address.object, address.fragment, offset, length, sum});
     const std::span room = room_for(whole.length);
-    if (!ranges.empty()) cache_.read_together(ranges, room, session());
+    if (!ranges.empty()) guarded([&] { cache_.read_together(ranges, room, session()); });
     return *own.reads.emplace(first_read_beyond(own, first), first, end, dropped_slabs_ + slabs_.size() - 1,
                               room.data(), start, places.are_plain(first, end));
   }
@@ -354,7 +387,7 @@ class LayerReader::State {
   const SegmentIndex& index_;
   const size_t number_;
   const Footer::Layer& layer_;
-  std::optional<bool> keeps_;
+  std::optional<bool> keeps_all_;
   std::unique_ptr<ByteSource> session_;
   absl::InlinedVector<Open, 8> open_;
   std::vector<std::shared_ptr<Buffer>> slabs_;  // The latest last.
@@ -380,7 +413,7 @@ void LayerReader::gather(size_t column, std::span<const uint32_t> entries, void*
 
 uint32_t LayerReader::entries_before(Nanos time) { return state_->entries_before(time); }
 
-bool LayerReader::passes_through() { return state_->passes_through(); }
+bool LayerReader::passes_through(uint32_t entry) { return state_->passes_through(entry); }
 
 void LayerReader::locate(size_t block, std::span<const Nanos> times, uint32_t* out) {
   state_->locate(block, times, out);

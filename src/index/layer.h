@@ -21,13 +21,20 @@ class SegmentIndex : public Footer {
  public:
   explicit SegmentIndex(Footer footer);
   size_t bytes() const;
+  // Whether the middle of the row's chunk lies in a burst.
+  bool has_burst_in_chunk(size_t row) const;
 
  private:
   friend class LayerReader;
 
-  // For each column of each layer: to its directory, and then to each of its chunks.
-  std::vector<size_t> first_shortcuts_;  // By layer, and then their end.
-  std::unique_ptr<MemoryCache::Shortcut[]> shortcuts_;
+  struct Part {
+    MemoryCache::Shortcut shortcut;
+    std::atomic<uint32_t> tiles_read = 0;  // In passing, since it was last kept.
+  };
+
+  // For each column of each layer: its directory, and then each of its chunks.
+  std::vector<size_t> first_parts_;  // By layer, and then their end.
+  std::unique_ptr<Part[]> parts_;
 };
 
 // Plain values in their stored type, which stay as they are while any copy of this lives. Buffer::kPadding
@@ -36,7 +43,8 @@ using Lent = std::shared_ptr<const void>;
 
 // One thread's reader of one layer. It costs next to nothing to make, and keeps what it has lately read, so
 // it is quickest going forward. Columns are numbered as in the index's schema, and every layer has them all.
-// Skims, short segments and those of other nodes stay in the cache. All else passes through, and evicts
+// Short layers and those of other nodes stay in the cache, as do the parts of long skims and of bursts that
+// are read much. All else passes through, and evicts
 // nothing. Throws kInternal if the segment is malformed, and kRetry if it is out of reach.
 class LayerReader {
  public:
@@ -59,7 +67,7 @@ class LayerReader {
 
   uint32_t entries_before(Nanos time);
 
-  bool passes_through();
+  bool passes_through(uint32_t entry);  // Its block.
   // Only if it does: entries_before() for times that never fall, but no further than the block's two ends. It
   // reads only their tiles, and decodes none.
   void locate(size_t block, std::span<const Nanos> times, uint32_t* out);

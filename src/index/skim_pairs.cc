@@ -147,9 +147,9 @@ class Chooser {
       return std::ranges::fold_left(std::span(by_span).first(along(kSpan, corner) + 1), 0.0F, std::plus()) /
              all_weight;
     };
-    std::vector<PairSkim> chosen;
+    std::vector<size_t> corners;
     auto take = [&](size_t corner) {
-      chosen.push_back(skim_at(corner));
+      corners.push_back(corner);
       room -= shares[corner];
       for_served(corner, [&](size_t first, float own) {
         for (float& cost : std::span(costs).subspan(first, along(kSpan, corner) + 1))
@@ -181,7 +181,17 @@ class Chooser {
       if (gain < kLeastGain * (shares[corner] + 2 * fixed_cost_)) continue;
       take(corner);
     }
-    if (has_quick) std::ranges::rotate(chosen, chosen.begin() + 1);
+    if (has_quick) std::ranges::rotate(corners, corners.begin() + 1);
+
+    std::vector<PairSkim> chosen;
+    for (const size_t corner : corners) {
+      float served = 0;
+      for_served(corner, [&](size_t first, float own) {
+        for (size_t cell = first; cell <= first + along(kSpan, corner); ++cell)
+          if (own <= costs[cell]) served += std::exchange(weights[cell], 0);
+      });
+      chosen.emplace_back(skim_at(corner)).rule.use = static_cast<uint16_t>(1000 * served / all_weight);
+    }
     return chosen;
   }
 

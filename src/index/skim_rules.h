@@ -54,7 +54,8 @@ struct SkimRule {
   Nanos around = 0;
   double reach = std::numeric_limits<double>::infinity();
   uint32_t key = kNoKey;
-  uint32_t nan_is_close = 1;  // Whether a distance of NaN lies within `reach`.
+  uint16_t nan_is_close = 1;  // Whether a distance of NaN lies within `reach`.
+  uint16_t use = 0;           // Of 1,000 searches, by the writer's guess. It tells what to read ahead.
   RowSet rows;
   RowSet prompts;
   RowSet delayed;

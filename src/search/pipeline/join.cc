@@ -39,6 +39,7 @@ constexpr uint64_t kSampleEntries = 1024, kStepsPerSample = 8;
 constexpr double kLeadEntries = 1 << 20;  // One chunk of a scan can take so many.
 // What a member costs beside the scans, in nanoseconds.
 constexpr double kPerLead = 10;
+constexpr double kPerPartner = 15;  // And what each entry of the other's does, if all lie in windows.
 constexpr Nanos kLongestTail = 1'000'000'000;  // A longer window is likely to reach the next segment anyway.
 // Members are thinned if they have so many pairs each and so many more, by a sample of so many prompts.
 constexpr double kPairsWorthThinning = 2, kPairsWorthLook = 64;
@@ -243,7 +244,9 @@ void Join::thin_lead(Members& members, size_t role) const {
   const Interval times = hull_of(members.events);
   const auto count = static_cast<double>(members.events.size());
   const bool overlap = count * windows_length() >= length_of({{times}});
-  const double worth = cost_of_partners(ScanCost(reader_, 1 - role, times), count) / count;
+  const ScanCost partners(reader_, 1 - role, times);
+  const double worth =
+      (cost_of_partners(partners, count) + (overlap ? kPerPartner * partners.entries() : 0)) / count;
   if (!overlap && worth < Yield::kUntriedPrice) return;
   std::vector<Sieve> sieves;
   members.add_sieves(role, sieves);

@@ -4,6 +4,7 @@
 #include "index/directory.h"
 #include "index/segment_cache.h"
 #include "rows.h"
+#include "support/detector_events.h"
 #include "support/memory_segments.h"
 
 namespace corrow {
@@ -78,7 +79,7 @@ void expect_layer(LayerReader reader, const Table& want, std::mt19937_64& random
     ASSERT_TRUE(got == expected) << "column " << number;
     const Nanos time = shifted(times[random() % want.rows], static_cast<Nanos>(random() % 3) - 1);
     ASSERT_EQ(reader.entries_before(time), std::ranges::lower_bound(times, time) - times.begin());
-    if (reader.passes_through()) expect_located(reader, times, random);
+    if (reader.passes_through(0)) expect_located(reader, times, random);
   }
   for (const auto& [values, expected] : lent)
     ASSERT_TRUE(std::string_view(static_cast<const char*>(values.get()), expected.size()) == expected);
@@ -123,6 +124,31 @@ TEST(Layer, AScatteredValueCostsOneTile) {
   const int64_t before = stored.counters["index_bytes_searched"];
   stored.reader().gather(kFirstSelectionColumn, {{150'000U}}, &value);
   EXPECT_EQ(stored.counters["index_bytes_searched"] - before, kTileRows * sizeof value);
+}
+
+TEST(Layer, ALongSkimOrABurstIsKeptOnceItIsReadMuch) {
+  DetectorEvents events(1, 8 * kChunkRows, true);
+  events.add_shower(4 * kChunkRows);
+  Stored stored(events.table(), 1 << 30);
+  const auto index = stored.cache.index(stored.info);
+  const auto in_burst =
+      static_cast<uint32_t>((index->skims.edges.at(0).row + index->skims.edges.at(1).row) / 2);
+  ASSERT_GT(index->layers.back().entries, kChunkRows);
+  for (const auto& [layer, entry, is_kept] :
+       {std::tuple(index->layers.size() - 1, 5U, true), {0, in_burst, true}, {0, 5, false}}) {
+    std::vector<int64_t> bytes;
+    std::set<float> values;
+    for (int turn = 0; turn < 40; ++turn) {
+      const int64_t before = stored.counters["index_bytes_searched"];
+      float value = 0;
+      stored.reader(layer).gather(kFirstSelectionColumn, {&entry, 1}, &value);
+      bytes.push_back(stored.counters["index_bytes_searched"] - before), values.insert(value);
+    }
+    EXPECT_EQ(values.size(), 1);
+    EXPECT_GT(bytes[1], 0);
+    EXPECT_LE(bytes[1], kTileRows * sizeof(float) + 64);
+    EXPECT_EQ(bytes.back() == 0, is_kept) << layer;
+  }
 }
 
 TEST(Layer, AReaderHoldsItsLatestReadsAndNoMore) {
