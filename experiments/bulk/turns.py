@@ -6,6 +6,7 @@ Each build gets a cluster in FOLDER with the first three runs of DATA. It prints
 """
 
 import json
+import os
 import statistics
 import time
 import warnings
@@ -13,6 +14,7 @@ from argparse import ArgumentParser, Namespace
 from contextlib import ExitStack, suppress
 from fnmatch import fnmatch
 from pathlib import Path
+from subprocess import PIPE, Popen
 
 from bench import loops
 from bench.harness.processes import cpu_seconds
@@ -27,6 +29,9 @@ parser.add_argument("--no-skims", action="store_true")
 parser.add_argument("--rounds", type=int, default=5)
 parser.add_argument("--cache", type=float, default=15, help="three segments lie unevenly on five nodes")
 parser.add_argument("--perf", type=Path, help="of the last build")
+parser.add_argument(
+    "--cold", action="store_true", help="from the disk: prints its reads for a million entries"
+)
 options = parser.parse_args()
 warnings.simplefilter("ignore")
 files = sorted(options.data.glob("run*.parquet"))[:3]
@@ -47,6 +52,31 @@ def scrub_seconds(cluster):
     return scrub / 1e9
 
 
+def reads_of_disk(cluster, work):
+    for path in (path for node in cluster.nodes for path in node.folder.rglob("*") if path.is_file()):
+        with suppress(OSError), path.open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    threads = [thread for node in cluster.nodes for thread in Path(f"/proc/{node.pid}/task").iterdir()]
+    searching = ",".join(thread.name for thread in threads if (thread / "comm").read_text() == "corrowd\n")
+    command = [
+        "perf",
+        "stat",
+        "-x,",
+        "-e",
+        "block:block_bio_queue",
+        "-t",
+        searching,
+        "--",
+        "sh",
+        "-c",
+        "echo; cat",
+    ]
+    with Popen(command, stdin=PIPE, stdout=PIPE, stderr=PIPE, text=True) as perf:
+        if not perf.stdout.readline():  # One of the threads has just ended.
+            return reads_of_disk(cluster, work)
+        return work(), int(perf.communicate()[1].split(",")[0])
+
+
 def ask(cluster, db, snapshot, search):
     arguments = search["arguments"] | {"skims": not options.no_skims}
     arguments.pop("runs", None)
@@ -54,6 +84,13 @@ def ask(cluster, db, snapshot, search):
     before = -scrub_seconds(cluster) + cpu_seconds(cluster)
     if search["id"] == "histogram":
         count = snapshot.histogram({"of": "prompt.energy", "bins": 100, "range": [0, 10]}, **arguments).sum()
+    elif options.cold:
+        count, reads = reads_of_disk(cluster, lambda: snapshot.count(**arguments))
+        return (
+            count,
+            1e6 * (reads + 1) / entries,
+            (counters.total(db, "index_bytes_searched") - read) / entries,
+        )
     else:
         count = snapshot.count(**arguments)
     cost = cpu_seconds(cluster) - scrub_seconds(cluster) - before

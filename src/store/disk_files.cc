@@ -102,10 +102,9 @@ class DiskFiles::GatedFile : public File {
     });
     std::copy_n(bytes.get(), out.size(), out.data());
   }
-  // It spares a change of thread and a copy. Where calls are not isolated, read() has neither.
+  // Where calls are isolated, it spares a change of thread and a copy.
   bool read_if_cached(uint64_t offset, std::span<char> out) override {
-    return gate_->isolated() &&
-           gate_->run_here(Fault::kMissing, [&] { return file_->read_if_cached(offset, out); });
+    return gate_->run_here(Fault::kMissing, [&] { return file_->read_if_cached(offset, out); });
   }
   void write(uint64_t offset, std::string_view bytes) override {
     if (!gate_->isolated()) return gate_->run_here(Fault::kRetry, [&] { file_->write(offset, bytes); });

@@ -64,6 +64,11 @@ class FragmentFile {
   bool read_if_cached(uint32_t offset, std::span<char> out) const {
     return offset + out.size() <= length_ && file_->read_if_cached(start_ + kHeader + offset, out);
   }
+  // Sets the disk reading.
+  void prefetch(uint32_t offset, size_t size) const {
+    if (const auto [begin, end] = span_of_read(offset, size); begin < end)
+      file_->prefetch(begin, end - begin);
+  }
 
   // What those read. Unless read_blocks() reaches the fragment's end, it reads checksums elsewhere too.
   Span span_of_read(uint32_t offset, size_t size) const;

@@ -153,10 +153,14 @@ std::vector<Outcome> Holder::read(std::span<const Range> ranges, std::span<const
   return outcomes;
 }
 
-bool Holder::read(const FragmentFile& frame, std::span<const Address> ranges, std::span<char> out) {
+bool Holder::read(const FragmentFile& frame, std::span<const Address> ranges, std::span<char> out,
+                  const std::function<void()>& on_miss) {
   bool sound = false;
   try {
-    if (!frame.read_if_cached(ranges[0].offset, out)) frame.read_unchecked(ranges[0].offset, out);
+    if (!frame.read_if_cached(ranges[0].offset, out)) {
+      on_miss();
+      frame.read_unchecked(ranges[0].offset, out);
+    }
     sound = std::ranges::all_of(ranges, [&](const Address& range) {
       return checksum(bytes_of(out).substr(range.offset - ranges[0].offset, range.length)) == range.checksum;
     });

@@ -61,8 +61,10 @@ class Holder {
   // Fills `out[i]` with `ranges[i]`, in the order of the disk. It keeps `in_hand` told where it is.
   std::vector<Outcome> read(std::span<const Range> ranges, std::span<const std::span<char>> out, Work work,
                             const std::stop_token& stop = {}, ReadsInHand::Read* in_hand = nullptr);
-  // As ByteSource::read_together(), from a frame that is open already.
-  bool read(const FragmentFile& frame, std::span<const Address> ranges, std::span<char> out);
+  // As ByteSource::read_together(), from a frame that is open already. It calls `on_miss` first if it
+  // must wait for the disk.
+  bool read(const FragmentFile& frame, std::span<const Address> ranges, std::span<char> out,
+            const std::function<void()>& on_miss);
 
  private:
   Bytes answer_put(std::string_view request);

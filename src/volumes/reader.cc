@@ -44,17 +44,50 @@ class Session : public ByteSource {
  public:
   Session(Reader& reader, ReadState& state) : reader_(reader), state_(state) {}
 
-  void read(const Address& address, std::span<char> out) override { read_together({&address, 1}, out); }
+  void read(const Address& address, std::span<char> out) override {
+    read({&address, 1}, out, [] {});
+  }
 
+  // The kernel reads ahead only of reads that touch. One that skips a little would cost a seek each time.
   void read_together(std::span<const Address> ranges, std::span<char> out) override {
+    const uint32_t offset = ranges[0].offset;
+    read(ranges, out, [this, offset] {
+      if (ends_.has(offset, 0) || !ends_.has(offset, kLongestSkip) ||
+          prefetches_.has(offset, kPrefetchBytes - 1))
+        return;
+      file_->prefetch(offset, kPrefetchBytes);
+      prefetches_.add(offset);
+    });
+    ends_.add(offset + out.size());
+  }
+
+ private:
+  // A spinning disk reads as much in the time of a seek. See journal/bulk.md.
+  static constexpr uint32_t kPrefetchBytes = 1 << 20, kLongestSkip = kPrefetchBytes / 4;
+
+  // The latest, which may be those of many columns.
+  class Offsets {
+   public:
+    void add(uint32_t offset) { all_[count_++ % all_.size()] = offset; }
+    // One that lies at most so far before.
+    bool has(uint32_t offset, uint32_t distance) const {
+      return std::ranges::any_of(all_ | std::views::take(count_),
+                                 [&](uint32_t each) { return each <= offset && offset - each <= distance; });
+    }
+
+   private:
+    std::array<uint32_t, 64> all_{};
+    size_t count_ = 0;
+  };
+
+  void read(std::span<const Address> ranges, std::span<char> out, const std::function<void()>& on_miss) {
     const FragmentId id{ranges[0].volume, ranges[0].object, ranges[0].fragment};
-    if (std::exchange(last_, id) != id) file_ = own_copy(id);
-    if (file_ && state_.holder.read(*file_, ranges, out)) return;
+    if (std::exchange(last_, id) != id) file_ = own_copy(id), ends_ = prefetches_ = {};
+    if (file_ && state_.holder.read(*file_, ranges, out, on_miss)) return;
     file_.reset();
     reader_.read_together(ranges, out);
   }
 
- private:
   std::optional<FragmentFile> own_copy(FragmentId id) {
     try {
       return state_.context.store.open(id);
@@ -67,6 +100,8 @@ class Session : public ByteSource {
   ReadState& state_;
   FragmentId last_;
   std::optional<FragmentFile> file_;
+  Offsets ends_;  // Of reads.
+  Offsets prefetches_;
 };
 
 }  // namespace

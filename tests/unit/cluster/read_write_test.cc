@@ -424,6 +424,28 @@ TEST(ReadWrite, EachOfTheRangesThatAreReadTogetherIsChecked) {
   }
 }
 
+TEST(ReadWrite, ASessionSetsTheDiskReadingAheadOfShortSkips) {
+  TestCluster cluster(5);
+  const Saved segment = cluster.write_segment(0, 5 << 20);
+  ASSERT_NE(cluster.commit(segment.object()), Commit::kSealed);
+  const NodeId holder = cluster.nodes_of(segment.address.volume)[0];
+  cluster[holder].catalog.sync();
+  auto prefetches = [&](uint32_t stride) {
+    const auto session = cluster[holder].storage.reader().session();
+    Bytes got(4096, '?');
+    for (uint32_t offset = 0; offset < 4 << 20; offset += stride) {
+      const std::string_view wanted = std::string_view(segment.bytes).substr(offset, got.size());
+      session->read_together(
+          {{{segment.address.volume, segment.address.object, 0, offset, 4096, checksum(wanted)}}}, got);
+      EXPECT_TRUE(got == wanted);
+    }
+    return cluster.disks[holder].prefetches.exchange(0);
+  };
+  EXPECT_EQ(prefetches(4096), 0);
+  EXPECT_EQ(prefetches(64 << 10), 4);
+  EXPECT_EQ(prefetches(500 << 10), 0);
+}
+
 TEST(ReadWrite, AnAddressMustNameCommittedBytes) {
   TestCluster cluster(5);
   Saved record = cluster.write_segment(0, 100);
