@@ -1,7 +1,9 @@
 #pragma once
 
 #include <atomic>
+#include <optional>
 #include <random>
+#include <ranges>
 #include <set>
 #include <utility>
 
@@ -52,11 +54,18 @@ class LossyNetwork {
     std::stop_source closed;
     int busy = 0;  // Handlers and calls under way.
   };
+  struct Call;
+  using Deadlines = std::multimap<Clock::time_point, std::shared_ptr<Call>>;
+  using OnStop = std::optional<std::stop_callback<std::function<void()>>>;
+  // No thread waits for it, since changes of thread are much of what a simulation costs.
   struct Call {
+    std::shared_ptr<Host> caller;
+    OnReply done;
     std::stop_source ended;
-    std::mutex mutex;
-    std::condition_variable_any arrived;
-    std::optional<Reply> reply;
+    std::atomic<bool> settled = false;
+    std::mutex starting;
+    Deadlines::iterator deadline;
+    OnStop on_end, on_cancel, on_close;
   };
 
   class Endpoint : public Transport {
@@ -75,16 +84,11 @@ class LossyNetwork {
     void call(NodeId to, std::string_view method, Bytes request, Duration timeout, std::stop_token cancel,
               OnReply done) override {
       if (!network_.enter(*host_)) return done(refusal("this node is closing"));
-      timeout = std::min(timeout, network_.longest_timeout_.load());
-      auto call = std::make_shared<Call>();
+      const auto call = std::make_shared<Call>(host_, std::move(done));
+      network_.begin(call, std::min(timeout, network_.longest_timeout_.load()), cancel);
       network_.threads_.post([&network = network_, from = self_, to, call, method = std::string(method),
                               request = std::move(request)]() mutable {
         network.exchange(from, to, method, std::move(request), *call);
-      });
-      network_.threads_.post([&network = network_, host = host_, call, timeout, cancel = std::move(cancel),
-                              done = std::move(done)]() mutable {
-        std::exchange(done, nullptr)(await(*call, timeout, cancel, host->closed.get_token()));
-        network.leave(*host);
       });
     }
 
@@ -102,26 +106,54 @@ class LossyNetwork {
 
   static Reply refusal(const char* why) { return std::unexpected(Error(Fault::kRetry, why)); }
 
-  static Reply await(Call& call, Duration timeout, const std::stop_token& cancel,
-                     const std::stop_token& closed) {
-    auto end = [&] { call.ended.request_stop(); };
-    std::stop_callback on_cancel(cancel, end);
-    std::stop_callback on_close(closed, end);
-    std::unique_lock lock(call.mutex);
-    call.arrived.wait_for(lock, call.ended.get_token(), timeout, [&] { return call.reply.has_value(); });
-    Reply reply = call.reply ? *std::move(call.reply) : refusal("the call timed out or was cancelled");
-    lock.unlock();
-    end();
-    return reply;
+  // The call then ends at its reply, its timeout, `cancel` or its caller's close, whichever is first.
+  void begin(const std::shared_ptr<Call>& call, Duration timeout, const std::stop_token& cancel) {
+    std::lock_guard starting(call->starting);
+    call->on_end.emplace(call->ended.get_token(), [this, call] {
+      if (!call->settled.exchange(true))
+        threads_.post([this, call] { finish(*call, refusal("the call timed out or was cancelled")); });
+    });
+    const auto end = [&ended = call->ended] { ended.request_stop(); };
+    call->on_cancel.emplace(cancel, end);
+    call->on_close.emplace(call->caller->closed.get_token(), end);
+    std::lock_guard lock(deadlines_mutex_);
+    call->deadline = deadlines_.emplace(Clock::now() + timeout, call);
+    if (call->deadline->first < alarm_) {
+      alarm_ = call->deadline->first;
+      alarm_moved_.notify_one();
+    }
+  }
+
+  void finish(Call& call, Reply reply) {
+    call.ended.request_stop();
+    {
+      std::lock_guard started(call.starting);
+      for (OnStop* each : {&call.on_cancel, &call.on_close, &call.on_end}) each->reset();
+      std::lock_guard lock(deadlines_mutex_);
+      deadlines_.erase(call.deadline);
+    }
+    std::exchange(call.done, nullptr)(std::move(reply));
+    leave(*std::exchange(call.caller, nullptr));
+  }
+
+  void end_late_calls(const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      std::unique_lock lock(deadlines_mutex_);
+      const Clock::time_point alarm = alarm_;
+      if (alarm_moved_.wait_until(lock, stop, alarm, [&] { return alarm_ < alarm; })) continue;
+      const auto next = deadlines_.upper_bound(Clock::now());
+      const std::vector late(std::from_range,
+                             std::ranges::subrange(deadlines_.begin(), next) | std::views::values);
+      alarm_ = next == deadlines_.end() ? Clock::now() + 1h : next->first;
+      lock.unlock();
+      for (const auto& call : late) call->ended.request_stop();
+    }
   }
 
   void exchange(NodeId from, NodeId to, const std::string& method, Bytes request, Call& call) {
     if (!carry(from, to)) return;
     Reply reply = handle(to, method, std::move(request), call);
-    if (!carry(to, from)) return;
-    std::lock_guard lock(call.mutex);
-    call.reply = std::move(reply);
-    call.arrived.notify_all();
+    if (carry(to, from) && !call.settled.exchange(true)) finish(call, std::move(reply));
   }
 
   Reply handle(NodeId at, const std::string& method, Bytes request, Call& call) {
@@ -165,8 +197,7 @@ class LossyNetwork {
   }
   void leave(Host& host) {
     std::lock_guard lock(mutex_);
-    --host.busy;
-    left_.notify_all();
+    if (--host.busy == 0) left_.notify_all();
   }
 
   std::mutex mutex_;
@@ -178,7 +209,12 @@ class LossyNetwork {
   double loss_ = 0;
   Duration delay_{};
   std::atomic<Duration> longest_timeout_ = Duration::max();
+  std::mutex deadlines_mutex_;
+  std::condition_variable_any alarm_moved_;
+  Deadlines deadlines_;
+  Clock::time_point alarm_ = Clock::now();
   ThreadPool threads_{4096};
+  std::jthread timer_{std::bind_front(&LossyNetwork::end_late_calls, this)};
 };
 
 }  // namespace corrow

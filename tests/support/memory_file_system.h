@@ -21,6 +21,8 @@ class MemoryFileSystem : public FileSystem {
     Bytes bytes, synced_bytes;
     std::map<std::string, std::shared_ptr<Inode>, std::less<>> names, synced_names;
     uint64_t identity = random_id();
+    // Offsets and sizes. A sync copies only these, since an extent has one for each of its fragments.
+    std::vector<std::pair<uint64_t, uint64_t>> unsynced;
 
     Stamp stamp() const { return {bytes.size(), identity}; }
   };
@@ -77,7 +79,9 @@ class MemoryFileSystem : public FileSystem {
     Inode& file = *require(path);
     const Bytes before = file.bytes;
     change(file.bytes);
-    if (file.bytes != before) file.synced_bytes = file.bytes;
+    if (file.bytes == before) return;
+    file.synced_bytes = file.bytes;
+    file.unsynced.clear();
   }
   // The size of every file but the disk's label, by path.
   std::map<std::string, uint64_t> files() const {
@@ -164,21 +168,27 @@ class MemoryFileSystem : public FileSystem {
       if (size - inode_->bytes.size() > disk_.available()) fail(Fault::kRetry, "no space left");
       inode_->bytes.resize(size);
       inode_->bytes.replace(offset, bytes.size(), bytes);
+      inode_->unsynced.emplace_back(offset, bytes.size());
     }
     void prefetch(uint64_t, uint64_t) override { ++disk_.prefetches; }
     // A power cut does not undo it, which is the worse case.
     void discard(uint64_t offset, uint64_t size) override {
       std::lock_guard lock(disk_.mutex_);
-      for (Bytes* bytes : {&inode_->bytes, &inode_->synced_bytes})
-        std::ranges::fill(*bytes | std::views::drop(offset) | std::views::take(size), 0);
+      for (Bytes* bytes : {&inode_->bytes, &inode_->synced_bytes}) {
+        if (offset < bytes->size())
+          std::fill_n(&(*bytes)[offset], std::min(size, bytes->size() - offset), '\0');
+      }
     }
     void sync() override {
       std::lock_guard lock(disk_.mutex_);
+      const auto unsynced = std::exchange(inode_->unsynced, {});
       if (disk_.failing_syncs_) {
         inode_->bytes = inode_->synced_bytes;
         fail(Fault::kRetry, "can't sync a file");
       }
-      inode_->synced_bytes = inode_->bytes;
+      inode_->synced_bytes.resize(inode_->bytes.size());
+      for (const auto& [offset, size] : unsynced)
+        inode_->synced_bytes.replace(offset, size, inode_->bytes, offset, size);
       inode_->synced_names = inode_->names;
     }
 
