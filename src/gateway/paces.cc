@@ -11,8 +11,10 @@ using Seconds = std::chrono::duration<float>;
 
 constexpr Seconds kMemoryOfQueue = 1s;
 constexpr Duration kMemoryOfStretch = 10s;
-// Nodes are compared by their time for so much work. Far shorter queues come and go by chance.
-constexpr Seconds kYardstick = 250ms;
+// Nodes are compared by their time for so much work, or for a dozen calls of the lane if that is more. Far
+// shorter queues come and go by chance.
+Seconds yardstick(size_t lane) { return std::max(250ms, 8ms * (1 << lane)); }
+
 constexpr float kClearlySlower = 1.5;
 
 }  // namespace
@@ -49,7 +51,7 @@ std::vector<Paces::Outlook> Paces::outlook(size_t lane, const cluster::Roster& r
     const auto& [pace, heard] = known_[node];
     wait += duration_cast<Duration>(pace.waits[lane] * std::exp((heard - now) / kMemoryOfQueue));
     wait = std::max<Duration>(wait, 0s);
-    times.emplace_back(pace.stretch + wait / kYardstick, node);
+    times.emplace_back(pace.stretch + wait / yardstick(lane), node);
   }
   Duration least{};
   for (const auto& since : waiting_ | std::views::take(lane + 1)) {

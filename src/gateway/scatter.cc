@@ -283,7 +283,7 @@ Bytes Scatter::own_part_of_request(uint32_t id) {
       .query = {.level = query_.level},
       .id = first_id_ + id,
       .began = started_,
-      .long_running = callee.work > kShortWork || callee.out_of_time,
+      .long_running = callee.work > short_work_ || callee.out_of_time,
       .may_decline = !callee.warming,
       .may_leave_out = true,
       .byte_budget = std::max({2 * call.expected_bytes, window_bytes_ / first_round_, kLeastCallBytes}),
@@ -336,8 +336,7 @@ void Scatter::Inbox::put(uint32_t call, Reply reply, Duration took) {
   } catch (const Error& error) {
     decoded = std::unexpected(Error(error.fault(), error.what()));
   }
-  const bool is_urgent = !decoded || reply->size() >= kLeastCallBytes ||
-                         std::ranges::any_of(decoded->spans, [](const Span& span) { return !span.rows; });
+  const bool is_urgent = !decoded || reply->size() >= kLeastCallBytes || !is_finished(*decoded);
   std::unique_lock lock(mutex);
   replies.emplace_back(call, std::move(decoded), took);
   urgent |= is_urgent;
@@ -419,7 +418,7 @@ void Scatter::accept(uint32_t id, SliceReply reply) {
   const size_t spans = reply.spans.size() + reply.left_out;
   work_done_ += reply.work;
   // A search that only waited for cores is not long. At a low priority it would wait until the load ends.
-  const bool lacked_cores = reply.busy && reply.disk.delivered < kShortWork;
+  const bool lacked_cores = reply.busy && reply.disk.delivered < short_work_;
   const std::vector<Part> left = ledger_.settle(call.parts, std::move(reply));
   slices_done_ += spans - left.size();
   if (worked && !lacked_cores && !left.empty() && Clock::now() - call.sent > kSliceWorkTime)

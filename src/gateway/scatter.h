@@ -199,7 +199,9 @@ class Scatter {
   const Context context_;
   Peers& peers_ = context_.peers;
   const std::shared_ptr<const cluster::Roster> roster_ = context_.roster();
-  const size_t lane_ = lane_of(context_.forecast.work(query_.user, query_.shape));
+  const Duration expected_work_ = context_.forecast.work(query_.user, query_.shape);  // Of each node.
+  const Duration short_work_ = context_.forecast.short_work(expected_work_);
+  const size_t lane_ = lane_of(expected_work_);
   const Clock::time_point started_ = Clock::now();
   const uint64_t first_id_ = random_id();  // Nodes know a call by this plus its number.
 

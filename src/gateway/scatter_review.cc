@@ -121,7 +121,7 @@ void Scatter::judge(std::span<const Answer> answers, std::span<const Word> words
     attention.busy = reply.busy;
     // Reads also take long for want of a core.
     const Duration read = reply.pace.stretch < kOutlier ? reply.disk.delivered : 0s;
-    if (worker(node).work + reply.work + read > kShortWork) is_waiting_.reset();
+    if (worker(node).work + reply.work + read > short_work_) is_waiting_.reset();
     if (took < kWorthAMove) return attention;
     if (outlooks.empty()) outlooks = context_.paces.outlook(lane_, *roster_);
     const float slowness = node < outlooks.size() ? outlooks[node].slowness : 1;
@@ -148,7 +148,7 @@ void Scatter::judge(std::span<const Answer> answers, std::span<const Word> words
     if (2 * ++replies_ <= first_round_ + 1) half_answered_after_ = std::max(half_answered_after_, took);
     // This node's forecast must also know the searches that have nothing for it.
     if (id == 0 && !(workers_.contains(peers_.self()) && worker(peers_.self()).called) && !reply->declined)
-      context_.forecast.learn(query_.user, query_.shape, reply->work);
+      context_.forecast.learn(query_.user, query_.shape, reply->work, is_finished(*reply));
   }
   const Norm norm = in_doubt.empty() ? Norm() : norm_of_replies();
   for (const auto& [node, attention] : in_doubt) {

@@ -1,15 +1,18 @@
 #include "worker/forecast.h"
 
 #include <algorithm>
-#include <numeric>
+#include <ranges>
+#include <set>
 
 #include "base/mix.h"
-#include "worker/scheduler.h"
 
 namespace corrow {
 namespace {
 
-constexpr Duration kProvedLong = 2s;
+// A search is long once it has had so many times the usual work.
+constexpr int kUnusual = 16;
+// So a core takes on the long searches of about a dozen users.
+constexpr Duration kWaitForLongUser = 80ms;
 // Each call counts as at least so long a wait, which bounds their number, and so a node's threads.
 constexpr Duration kLeastWait = 5ms;
 constexpr size_t kMostShapes = 1 << 16;
@@ -33,22 +36,27 @@ uint64_t shape_of_text(std::string_view request) {
   return mix(shape) | 1;
 }
 
-Forecast::Ticket Forecast::take(Duration work, Clock::time_point began, std::function<Duration()> had) {
+Forecast::Ticket Forecast::take(Duration work, Clock::time_point came, std::function<Duration()> had,
+                                std::string user, Duration short_work) {
   std::lock_guard lock(mutex_);
-  return {this, [this, call = calls_.emplace(calls_.end(), work, began, std::move(had))](void*) {
+  return {this, [this, call = calls_.emplace(calls_.end(), work, came, std::move(had), std::move(user),
+                                             short_work)](void*) {
             std::lock_guard ended(mutex_);
             calls_.erase(call);
           }};
 }
 
-void Forecast::learn(const std::string& user, uint64_t shape, Duration work) {
+void Forecast::learn(const std::string& user, uint64_t shape, Duration work, bool is_whole) {
+  if (!is_whole && work < this->work(user, shape) && work < kLongWork) return;
+  // How long a long search is matters to nobody, and cheap ones of its shape must soon outweigh it.
+  if (work >= kLongWork) work = 2 * kLongWork;
   std::lock_guard lock(mutex_);
   if (work_.size() >= kMostShapes) work_.clear();
   for (const uint64_t key : keys_of(user, shape)) {
     Duration& known = work_.try_emplace(key, work).first->second;
     known += (work - known) / kMemoryOfShape;
   }
-  mean_work_ += (work - mean_work_) / kMemoryOfAll;
+  if (is_whole && work < kLongWork) mean_work_ += (work - mean_work_) / kMemoryOfAll;
 }
 
 Duration Forecast::work(const std::string& user, uint64_t shape) const {
@@ -59,18 +67,31 @@ Duration Forecast::work(const std::string& user, uint64_t shape) const {
   return mean_work_;
 }
 
+Duration Forecast::short_work(Duration expected) const {
+  if (expected >= kLongWork) return kShortWork;
+  std::lock_guard lock(mutex_);
+  return std::clamp(kUnusual * std::max(expected, mean_work_), kShortWork, kLongWork);
+}
+
 Pace Forecast::pace(float stretch) const {
   const auto now = Clock::now();
   Pace pace{stretch};
+  std::array<Duration, kLanes> unserved{};
+  std::set<std::pair<size_t, std::string_view>> long_users;
   std::lock_guard lock(mutex_);
   for (const Call& call : calls_) {
-    const Duration ahead =
-        now - call.began < kProvedLong ? call.work : std::min(kShortWork - call.had(), call.work);
-    if (ahead >= 0s)
-      pace.waits[lane_of(call.work)] +=
-          std::max(duration_cast<Duration>(ahead * stretch / cores_), kLeastWait);
+    const Duration had = call.had();
+    const size_t lane = lane_of(std::max(call.work, had));
+    if (had >= call.short_work || call.work >= kLongWork) {
+      if (long_users.emplace(lane, call.user).second) pace.waits[lane] += kWaitForLongUser / cores_;
+      continue;
+    }
+    const Duration ahead = std::max(call.work - had, had / 4);
+    pace.waits[lane] += std::max(duration_cast<Duration>(ahead * stretch / cores_), kLeastWait);
+    if (had == 0s) unserved[lane] = std::max(unserved[lane], now - call.came);
   }
-  std::partial_sum(pace.waits.begin(), pace.waits.end(), pace.waits.begin());
+  for (Duration before{}; auto&& [wait, least] : std::views::zip(pace.waits, unserved))
+    before = wait = std::max(before + wait, least);
   return pace;
 }
 

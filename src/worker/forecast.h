@@ -21,29 +21,35 @@ class Forecast {
 
   explicit Forecast(unsigned cores) : cores_(cores) {}
 
-  // The call counts as in hand for as long as the ticket lives. `began` is when its search did, and `had`
-  // gives the work that it has had on this node.
-  Ticket take(Duration work, Clock::time_point began, std::function<Duration()> had);
-  // The processor time of a search's first call.
-  void learn(const std::string& user, uint64_t shape, Duration work);
+  // The call counts as in hand for as long as the ticket lives. `had` gives the work that its search has had
+  // on this node. From `short_work` on, that has the low priority.
+  Ticket take(Duration work, Clock::time_point came, std::function<Duration()> had, std::string user = {},
+              Duration short_work = kLongWork);
+  // The processor time that a search has had here. Unless that is its whole cost, it can only raise the mean.
+  void learn(const std::string& user, uint64_t shape, Duration work, bool is_whole = true);
 
   Duration work(const std::string& user, uint64_t shape) const;
-  // Searches that have proved long don't count: they only take turns, and would keep others out for hours.
-  // Age alone proves nothing, since in a long queue all are old.
+  // How much work a search may have at the usual priority, if it is expected to need so much. That goes by
+  // what is usual here, since a search that dropped would wait behind all newer ones like it.
+  Duration short_work(Duration expected) const;
+  // Short calls count by the work that they still need. Long ones take turns by user, for hours perhaps, so
+  // each such user counts a little. No wait is shorter than that of a short call which has had no turn yet.
   Pace pace(float stretch) const;
 
  private:
   struct Call {
     Duration work;
-    Clock::time_point began;
+    Clock::time_point came;
     std::function<Duration()> had;
+    std::string user;
+    Duration short_work;
   };
 
   const unsigned cores_;
   mutable std::mutex mutex_;
   std::list<Call> calls_;
   std::unordered_map<uint64_t, Duration> work_;  // By shape, and by that and the user.
-  Duration mean_work_{};
+  Duration mean_work_{};                         // Of all that are not long.
 };
 
 }  // namespace corrow

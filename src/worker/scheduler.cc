@@ -92,12 +92,13 @@ float Scheduler::stretch() const {
   return pace_.stretch(Clock::now());
 }
 
-void Scheduler::post(const std::string& user, bool long_running, Clock::time_point began, Unit unit) {
+void Scheduler::post(const std::string& user, bool long_running, Clock::time_point began, Unit unit,
+                     Duration short_work) {
   std::unique_lock lock(mutex_);
   Account& account = account_of(user, long_running);
   if (!floods(user)) note_analyst(user);
   pace_.count_units(1, Clock::now());
-  const Lane lane = choose_lane(account, long_running);
+  const Lane lane = choose_lane(account, long_running, short_work);
   queues_[lane][&account].emplace(lane == kShort ? began : Clock::now(),
                                   Queued{&account, began, std::move(unit)});
   lock.unlock();
@@ -122,9 +123,10 @@ void Scheduler::note_analyst(const std::string& user) {
   analysts_[0] = {user, Clock::now()};
 }
 
-Scheduler::Lane Scheduler::choose_lane(const Account& account, bool long_running) const {
+Scheduler::Lane Scheduler::choose_lane(const Account& account, bool long_running, Duration short_work) const {
   if (floods(account.user)) return others_search(account.user) ? kFlood : kLong;
-  const Seconds busy_at = std::max(kBusyShare * cores_, kLeastBusyCores) * kMemory;
+  const Seconds busy_at =
+      std::max<Seconds>(std::max(kBusyShare * cores_, kLeastBusyCores) * kMemory, short_work);
   // A thread that one of low priority started would inherit that, and could not raise it.
   const bool from_long = own_niceness == kNiceness[kLong];
   return long_running || from_long || account.usage.at(Clock::now()) > busy_at ? kLong : kShort;

@@ -7,11 +7,9 @@
 #include "base/threads.h"
 #include "worker/admission.h"
 #include "worker/core_pace.h"
+#include "worker/pace.h"
 
 namespace corrow {
-
-// A call that has had this much processor time is no short search, and a unit that has must give way.
-inline constexpr Duration kShortWork = 60ms;
 
 // Shares a node's cores between users, in units of work of a few milliseconds.
 //
@@ -39,8 +37,10 @@ class Scheduler {
   // As CorePace gives it.
   float stretch() const;
 
-  // `unit` must not throw. `began` is when its search did.
-  void post(const std::string& user, bool long_running, Clock::time_point began, Unit unit);
+  // `unit` must not throw. `began` is when its search did. To have had `short_work` does not make a user one
+  // who keeps the node busy.
+  void post(const std::string& user, bool long_running, Clock::time_point began, Unit unit,
+            Duration short_work = kShortWork);
 
   // Runs a short `unit` on the calling thread if it would be next, and fewer units than cores run so.
   // That spares two hand-offs between threads, and gives cheap searches a lane that dear ones can't fill.
@@ -77,7 +77,7 @@ class Scheduler {
   bool floods(const std::string& user) const;
   bool others_search(const std::string& user) const;
   void note_analyst(const std::string& user);
-  Lane choose_lane(const Account& account, bool long_running) const;
+  Lane choose_lane(const Account& account, bool long_running, Duration short_work = kShortWork) const;
   Queued take_next(Lane lane);
 
   // Takes `lock`.

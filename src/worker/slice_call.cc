@@ -63,6 +63,10 @@ SliceReply handed_back(const SliceCall& call, DiskWork disk) {
   return reply;
 }
 
+bool is_finished(const SliceReply& reply) {
+  return std::ranges::all_of(reply.spans, [](const Span& span) { return span.rows.has_value(); });
+}
+
 void leave_out_empty(SliceReply& reply, std::span<const Slice> slices) {
   std::vector<Span> kept;
   auto first = reply.spans.begin();

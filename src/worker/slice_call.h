@@ -45,6 +45,7 @@ struct SliceCall {
   float most_slowness = kAnySlowness;  // A node whose disk is slower hands all slices back.
   Duration work_before{};              // What the node has already done for the search.
   float stretch = 1;                   // Of the gateway's node: see CorePace.
+  Duration short_work = kShortWork;    // As the node's own Forecast gives it. It does not travel.
 };
 
 // A part of a slice, which ends where the next span starts or where the slice does.
@@ -81,6 +82,8 @@ struct EffortReply {
 
 // A reply with all slices still to do.
 SliceReply handed_back(const SliceCall& call, DiskWork disk = {});
+
+bool is_finished(const SliceReply& reply);
 
 // Takes the spans of the slices that are finished and gave no rows out of the reply.
 void leave_out_empty(SliceReply& reply, std::span<const Slice> slices);

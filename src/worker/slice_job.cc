@@ -107,7 +107,7 @@ class Job : public std::enable_shared_from_this<Job> {
     if (!rested_.wait_for(lock, abandoned_, kSliceWorkTime, over)) {
       rested_.wait(lock, abandoned_, [&] { return (first_turn_ && plan_repaid_) || over(); });
       // Short work takes one call, however scarce the cores are.
-      const auto time = std::max(kSliceWorkTime, duration_cast<Duration>(kShortWork * call_.stretch));
+      const auto time = std::max(kSliceWorkTime, duration_cast<Duration>(call_.short_work * call_.stretch));
       if (first_turn_ && plan_repaid_)
         rested_.wait_until(lock, abandoned_, std::max(*first_turn_ + time, *plan_repaid_), over);
     }
@@ -140,8 +140,10 @@ class Job : public std::enable_shared_from_this<Job> {
   void add_runners() {
     while (wants_work() && runners_ < std::min(alone_ ? 1 : most_runners_, running_ + todo_.size())) {
       ++runners_;
-      scheduler_.post(call_.query.user, call_.long_running || effort_->spent() > kShortWork, call_.began,
-                      [job = shared_from_this()] { job->run_unit(); });
+      const bool is_long = call_.long_running || call_.work_before + effort_->spent() > call_.short_work;
+      scheduler_.post(
+          call_.query.user, is_long, call_.began, [job = shared_from_this()] { job->run_unit(); },
+          call_.short_work);
     }
   }
 

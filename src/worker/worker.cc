@@ -38,12 +38,14 @@ Bytes Worker::work(const Bytes& request, const std::stop_token& abandoned) {
   SliceCall call = decode_call(request);
   const Admission::Ticket counted = backlog_.admit(call.query.user);
   const auto effort = new_effort(call);
-  const Duration before = call.long_running ? kShortWork : call.work_before;
   const Duration expected = forecast_.work(call.query.user, call.query.shape);
-  Forecast::Ticket foreseen = forecast_.take(expected, call.began, [&] { return before + effort->spent(); });
+  if (!call.long_running) call.short_work = forecast_.short_work(expected);
+  Forecast::Ticket foreseen = forecast_.take(
+      expected, Clock::now(), [&] { return call.work_before + effort->spent(); }, call.query.user,
+      call.long_running ? 0s : call.short_work);
   // Less work goes first, but only by so much that none waits for ever.
-  call.began +=
-      duration_cast<Duration>(kYieldsToHalf * std::log2(1 + std::min(expected, kShortWork) / 1.0ms));
+  call.began += duration_cast<Duration>(
+      kYieldsToHalf * std::log2(1 + std::min(std::max(expected, call.work_before), kShortWork) / 1.0ms));
   auto timeline = datasets_.resolve(call.query.dataset, call.query.snapshot);
   if (const DiskWork disk = effort->disk_work(); disk.slowness > call.most_slowness)
     return encode(handed_back(call, disk));
@@ -56,8 +58,8 @@ Bytes Worker::work(const Bytes& request, const std::stop_token& abandoned) {
   for (const Slice& slice : declined) reply.spans.push_back({slice.from});
   std::ranges::inplace_merge(reply.spans, reply.spans.end() - std::ssize(declined), {}, &Span::from);
   if (call.may_leave_out) leave_out_empty(reply, asked);
-  if (!call.long_running && declined.empty() && !abandoned.stop_requested())
-    forecast_.learn(call.query.user, call.query.shape, reply.work);
+  if (call.work_before < kLongWork && declined.empty() && !abandoned.stop_requested())
+    forecast_.learn(call.query.user, call.query.shape, call.work_before + reply.work, is_finished(reply));
   foreseen.reset();
   reply.pace = pace();
   reply.busy = effort->is_amid_work(scheduler_.cores(), reply.pace.stretch);
