@@ -172,7 +172,7 @@ def test_threads_that_ask_during_a_count_of_the_sockets_share_it(monkeypatch):
     assert 0 < len(scans) < len(threads) // 2
 
 
-NOT_COUNTED = pytest.mark.xfail(raises=RetryableError, reason="Its bytes are not counted: see the README")
+NOT_COUNTED = pytest.mark.xfail(raises=RetryableError, reason="Its bytes are not counted: a known issue")
 
 
 @pytest.mark.parametrize("write", ["load", pytest.param("append outside Linux", marks=NOT_COUNTED)])
