@@ -138,3 +138,42 @@ Answers about any number of entries are checked without generating them all:
 - On `juno`, one `reactor` search in ten is that of juno-design.toml. Its rows must have each
   planted reactor and Li-9 pair that passes, and no other of them, in its whole scope.
 - The first hundred records of a fetch must be the generator's.
+
+## Details of 0.9.0, moved from docs/benchmarks.md
+
+```sh
+./dev bench detectors                                        # 8 new detectors, 300 million entries each
+./dev bench detectors --detectors harsh --entries 3e7        # about a minute
+./dev bench detectors --baseline OTHER/build/release/bin     # puts the same searches to that build too
+./dev bench detectors --detectors 12 --seed 5 --rows standard --keep kept   # keeps events and searches for a profiler
+```
+
+Each [detector](../docs/detector.md#other-detectors) gets a cluster on ten cores, with 10 bytes of cache an entry. The run needs about 100 bytes of disk and 80 of memory an entry.
+Every search is drawn afresh, with other limits, vetoes and wording, and is asked once, so that remembering searches gains nothing.
+A figure is the mean CPU time of all nodes together. The first search after a start is shown apart.
+A search is cut off after `--give-up` seconds, and its kind then gains 0. One whose loop takes four times that is left out. Both are printed, as is the dearest search.
+A short history seldom has a burst: `--burst 3` adds one.
+
+| `--rows` | The search |
+|---|---|
+| `standard` | A prompt of about 0.7 to 12 MeV and a capture, within 1.5 m and five capture times, with two to eight vetoes |
+| `low-threshold` | Both members from as low as 0.1 MeV, within up to 3 ms |
+| `bi-po` | 1.25 to 3.5 MeV, then an alpha within 1 m and 1 ms |
+| `singles`, `muon-followers` | Events above 4.5 MeV, with two to five vetoes; events within 2 ms of a muon |
+| `li-9` | A pair within 1 s and 3 m of a muon's track |
+| `off-time`, `shifts` | `standard` with a window of 1 or 2 s, or with 100 to 1,000 shifts |
+| `fast`, `slow` | The lowest energies within 1 to 10 µs; a large event, then a decay within up to 20 s |
+| `hours` | Carbon-11: a veto, near or class of up to five hours, by distance or track |
+| `dense`, `burst` | Everything above 0.2 MeV within 1 ms; the first 2 s of a burst |
+| `burst-vetoes`, `burst-off-time`, `burst-shifts` | `standard`, `off-time` and `shifts` in those 2 s |
+| `wordings`, `picks` | A standard search in five wordings; 1 and 1,000 events by number, in six |
+| `rows`, `cut-flow`, `burst-cut-flow`, `histogram`, `live-time`, `sweep`, `many-shifts` | What those outputs cost beyond a count |
+| `traffic`, `memory` | Five searches a second of the traffic; `standard` with a half and a quarter of the cache |
+
+### The loop and the roofline
+
+The peer, which also checks every answer, is a [C++ loop](../bench/event_loop.h) compiled for each form of search, with its events in memory.
+It runs over all events, and over those with a flag or above about 0.5 MeV if the search needs no others. The faster time counts.
+
+The roofline is the time that one core needs to read the least bytes from memory. For each row in scope, those are 2 for the time and 1 for each column
+that is cut on, counting a position as one. Each member of a result adds 64.

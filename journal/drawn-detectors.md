@@ -123,3 +123,37 @@ no position, and `no fit` events have neither.
 
 A capture comes after a mean of 200 us, with 2.22 MeV (99%) or 4.95 MeV. Resolution at 1 MeV is 3% and 100 mm. One
 fit in 1,000 fails and gives a NaN position, and a tenth of those a NaN energy too.
+
+## Details of 0.9.0, moved from docs/detector.md
+
+Real detectors are less kind. `--detector harsh` is a dirty one, and `--detector 12` draws one from the number 12. Some of those add the columns
+`checks` and `quality` (flags), `hits` (tubes fired), or `shape` and `rise` (pulse shapes). [The journal](../journal/drawn-detectors.md) has every range.
+
+| | Drawn from | `harsh` |
+|---|---|---|
+| Size | A radius of 0.5 to 20 m, or 2 to 8 modules without positions | 17.7 m |
+| Capture | 2.22, 8 or 0.55 MeV | 2.22 MeV |
+| Radioactivity | 20 to 500 Hz | 150 Hz |
+| Bi-Po 214, drifting | 0.01 to 100 Hz | 0.1 to 10 Hz |
+| Neutrons of a showering muon | Up to 600 | Up to 400 |
+| Further flags | Up to 35, on up to 20% of events | 12, on 10% |
+| Hot spots | Up to 2, of 1 to 100 Hz | One of 20 Hz |
+| Bursts of 100 kHz | Up to 5 a day, of up to 30 s | One a day, of 10 s |
+| A radon leak | Up to 100 Hz near the top, once a day | None |
+| Carbon-11; pairs of the lowest energies | 0.1 to 0.3 for each neutron; up to 1 Hz | None |
+| Clock | Ticks of 1 to 25 ns. Up to 4% of events trigger twice on one | 1 ns |
+| `energy` | Half of those with `hits` lack it | Present |
+| Muons | Flagged, or known by `outer_hits`. Up to 400 Hz | Flagged |
+| A set bit in `checks` or `quality` | Failed, or passed. `checks_applied` and `quality_applied` may say which were tried | Failed |
+| A failed fit | NaN, a sentinel, the origin or a wild value | NaN |
+| Centre; energy scale | Up to 260 mm and 6% off, changing every 4,000 s | Exact |
+
+`--describe` prints a detector's parameters as JSON, in MeV, mm and ns:
+
+| About | Keys |
+|---|---|
+| Its form | `columns`, `radius`, `length_scale`, `modules` (0 with positions), `capture_energy`, `capture_nanos`, `hits_per_mev` |
+| Rates | `hz`, `low_energy_hz`, `radioactivity_hz`, `outer_hz`, `radon_hz`, `radon_range`, `leak_hz`, `isomer_hz`, `bursts_per_day` |
+| Muons | `neutrons_per_muon`, `showering_share`, `cluster_neutrons`, `cluster_spread`, `boron_per_neutron`, `carbon_per_neutron` |
+| Readout | `run_seconds`, `tick`, `echo_share`, `failed_fit`, `flags_muons`, `set_means_passed`, `drift`, and each run's `corrections` (`run`, `scale`, `x`, `y`, `z`) |
+| Lists | `quality_flags` (`column`, `bit`, `share`, `kind`), `hot_spots` (`at`, `hz`, `mean_energy`, `flag`), and the `bursts` of the runs asked for (`time`, `seconds`, `kind`) |

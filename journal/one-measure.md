@@ -102,3 +102,57 @@ Later floods, with their connections open, did far better in every build that ha
 - A long search keeps its first deal. A node that has finished could take what its neighbour has left.
 - A node's trial after probation is a real search, which pays for a relapse.
 - Slow disks and links were tested for their answers, but not timed. Nor were unequal machines, or the load of 20,000 segments on 200 nodes.
+
+## Details of 0.9.0, moved from docs/architecture.md
+
+### Uneven work
+
+With each reply a node tells its **pace**: how much longer work takes there for want of a core, and how long a new call would wait. Dealing, probation and admission all go by it.
+
+A gateway deals each search anew. A slice stays at home unless that node would finish last and the spare sooner. A node's share goes by its cores, and by its pace if that is 1.5 times the usual or worse.
+The rows of a burst count for more, by their rate. A heavy burst is cut into a piece for each holder.
+
+### Sharing a node
+
+A node remembers what searches of each shape have cost it, for each user. A shape is a search's text without its numbers. Less work goes first, and then the older search.
+After 60 ms on a node a search drops to a low priority, where users take turns. A user with over eight calls on a node, and half as many as all others, gets at most half its cores while others search.
+
+### Overload
+
+A gateway refuses a new search at once, retryably, if it would wait too long at every holder of some slice, or at most nodes. So a slow node shuts nobody out.
+A search waits only for work that is no dearer than its own, so dear searches are refused long before cheap ones. Searches that are over 2 s old and have the low priority don't count.
+The delay of the gateway's messages counts too, and no wait is taken to be shorter than that of its own unanswered searches.
+
+| A search of a user who has | Is refused |
+|---|---|
+| None under way | At a wait of 1 s |
+| Some | At 0.5 s |
+| 16 | Always |
+
+A gateway has at most 100 searches without a first result. A user who has had only refusals may join a queue that is up to 0.5 s longer. The Python client tries again until its `timeout`. When one of its searches ends, the one that has waited longest goes next.
+
+### Slow and lost machines
+
+Slowness makes no more work than a budget allows. A gateway may repeat 5% of its calls and one a second, and can save up those of one search, or 32. A client may put 5% of its searches and one
+a second to a second gateway, and can save up two. It does so after 0.15 s without a first sign of life, or 0.75 s without a later one.
+
+| A node that | Its slices |
+|---|---|
+| Is busy at the usual pace, or whose spares' disks are as slow as its own | Stay |
+| Is silent, or gives its call under a quarter of the work that other nodes give | Go to their spares as well, within the budget. The first answer counts |
+| Is on probation with no overload, has failed the call, has been silent for 0.4 s, or has done nothing for 4 s | Move, whatever the budget |
+
+A search first waits for as long as a spare would take to read what it looks at: 0.1 s for a cheap search, and up to 0.7 s for a scan of all rows. It asks only a few nodes at
+a time how they are doing. A head that is late or silent is passed over by the same rules. If no holder answers, the gateway refuses retryably, and the client resumes on another.
+A search first waits for as long as a spare might take to read what it looks at: 50 ms for a cheap search, and up to 0.7 s for a scan of full segments.
+A head that is late or silent is passed over by the same rules. If no holder answers, the gateway refuses retryably, and the client resumes on another.
+
+**Probation.** A gateway that finds a node late, or its pace 2.5 times the usual, tells all nodes. Their searches and small reads then avoid it, and its clients go to another gateway.
+That lasts 0.5 s, and four times as long at each relapse, up to 16 s. At most two nodes are on probation, and one more for every twelve in the cluster. `corrow status` shows them as `slow` in `search`.
+
+Load keeps sound nodes silent too, so the times for silence grow under overload, and as the gateway has to wait for a core. That is at most 10 s, and fades within seconds.
+A node that has crashed is left at once all the same.
+
+### Cold nodes
+
+After a start, a node [reads ahead](../docs/skims.md#memory) in the background. Until it has a segment's short skims, another holder searches that segment.

@@ -135,3 +135,79 @@ Afterwards 50 of the month's runs were read whole, 250,000 records. The rest of 
 - All this cost 228 core-hours: 19 for the small clusters, and 209 for 37 minutes of the large one. It took 6 minutes to start, and 2.5 to change the program once the disks were capped.
 - Rehearse with as many clients as the real run has, even on few machines.
 - Let one machine's script decide when a step begins. Fixed times spoilt three fetches.
+
+## Details of 0.9.0, moved from docs/sizing.md
+
+These are runs on virtual machines, with records of 63 kB. Each machine had one disk, capped at 150 operations and 150 MB a second, and no record was cached.
+**The cap has no seek time, and no real spinning disk was used.** Index and catalog were in memory. The hosts' speeds vary twofold, and a figure without a range is one run.
+
+### A thousandth of the observatory
+
+320 machines held 95 million events and their 6 TB of records. They had one core, and the voters two. The single client had a link of 1 Gbit/s, and the 50 jobs ran on the nodes' machines.
+Under faults, a month was being reprocessed, one node was paused and two were destroyed. [The journal](../journal/stand-in.md) has every run.
+
+| | Limit | Measured | Under faults |
+|---|---|---|---|
+| **From submit to last raw record:** the standard search, with about 55 pairs | | **0.39 to 0.51 s** | |
+| The same for 50,000 scattered events | 25.2 s, by the link | 31.6 s | |
+| The same for 200,000 | 101 s | | 144 s |
+| 50 jobs fetch 200,000 records: the slowest | 4.2 s, by the seeks | 16.1 s | 25.9 s |
+| The same from submit, when each first searches all event numbers | | 41 s | |
+| Bytes that the disks read for those jobs | 1.065 times the records' | 1.45 times | |
+| 778 searches of the month | | | p99 0.88 s; every run whole |
+| Rebuilding the three machines, 85 GB, from all the others | 14.5 s by the disks; 21 s by the default rate | | 61 to 70 s |
+| Generating and loading it all, onto uncapped disks | | 18 minutes | |
+| Bytes stored straight after that | 1.43 times | 1.47 times | |
+
+### Twelve machines
+
+They held about 22 GB, and had two cores unless marked. The journal has the runs of [the first seven rows](../journal/stand-in.md) and of [the rest](../journal/raw-limits.md).
+
+| | Limit | Measured |
+|---|---|---|
+| 20,000 scattered records | 11.1 s | 14.4 to 16.2 s |
+| The same with one node paused; with two destroyed | 18.2 s; 26.7 s | 20.9 s; 29.5 s |
+| The longest wait for a batch in each of those | | 0.9 to 1.4 s |
+| 40 records beside a bulk fetch and 6 MB/s of ingest | 45 ms; a saturated cap adds up to 100 | Median 0.14 s, worst of 48 0.42 s. The ingest's p99 is then 0.8 s |
+| Reads that holders make for two records side by side | 1, or 2 where a fragment ends between them | 1.05 |
+| 90 MB/s of ingest | | p99 0.38 to 0.48 s; on one core 1.0 to 1.2 s |
+| A hundred times the events for 10 s | | None refused; p99 0.46 s |
+| Ten batches a second at 6 MB/s, on one core, with index and catalog on the capped disk | | p99 0.10 to 0.11 s |
+| Syncs for each of them, on all machines together | 21 with this code and seven voters; 10 by the promises alone | 26, and 97 writes, when etcd saved every 5 s. It now saves every second, which should add one |
+| Their longest wait when two machines are cut off, one of them the catalog's leader | About 1 s to notice and elect | 2.9 s. The backlog then shrinks slowly |
+| Reads for a rebuilt record | 7 | 7 |
+| Repair of a lost machine, on four cores, with no scrub | 206 MB/s | 154 MB/s. One core can't carry that |
+| 8,000 scattered records during a repair, on four cores | 8.2 s without it | 12.4 s |
+
+Twelve nodes on one busy machine had **modelled** disks of that speed, which serve one operation at a time. They held 1.6 GB. [The journal](../journal/counted-fetches.md) has the method.
+
+| | Limit | Measured |
+|---|---|---|
+| 20,000 scattered records | 11.1 s | 12.4 to 13.3 s |
+| The same with one node paused | 18.2 s | 18.4 s |
+| 40 records beside a bulk fetch and 90 MB/s of ingest | 45 ms | Median 0.09 s, worst of 32 0.14 s |
+| Bytes read from the machine's real disk for 4,000 records | 1.065 times theirs | 1.07 times |
+| Bytes stored for a record of 4 | 24.3, with its label | Under 25 |
+
+### On your own disks
+
+```sh
+./dev bench cold-fetch --config client.toml --seed 1 --steps load stored --stored 330000
+./dev bench cold-fetch --config client.toml --seed 1 --steps bulk --records 20000
+./dev bench cold-fetch --config client.toml --seed 1 --steps mixed --records 22000
+./dev bench cold-fetch --config client.toml --seed 1 --steps ingest burst
+./dev bench cold-fetch --config client.toml --seed 1 --steps repair
+```
+
+Empty every machine's page cache before the second, the third and the last. Stop a node for the last.
+
+`stand-in` spreads 95 million events with their records, 6 TB, over a running cluster. On machine `I` of `N`:
+
+```sh
+./dev bench stand-in load verify --config client.toml --part I N --gateway HOST   # every record
+./dev bench stand-in pairs --config client.toml                                   # from submit to last record
+./dev bench stand-in fetch --config client.toml --sample 0                        # one client, 200,000 records
+./dev bench stand-in fetch --config client.toml --sample 1 --part I 50 --start UNIX_TIME
+./dev bench stand-in reprocess --config client.toml --part I N --gateway HOST     # a month
+./dev bench stand-in watch --config client.toml                                   # meanwhile: each run is whole
+```
