@@ -388,6 +388,10 @@ def in_the_pipeline(tests, file, before, code):
     return by_test("search_test", tests, f"src/search/pipeline/{file}", before, code, EXACT)
 
 
+def in_the_skims(before, code):
+    return by_test("search_test", "Skims.Change*", "src/index/skim_rows.cc", before, code, EXACT)
+
+
 def in_the_proof(before, code):
     return in_the_pipeline("Skims.Change*", "layer_choice.cc", before, code)
 
@@ -404,11 +408,26 @@ BUGS |= {
         "Crowds.*", "thinning.cc", "doubts[at] < 2", "doubts[at] < 1"
     ),
     "seeks_a_window_late": in_the_pipeline(
-        "Scans.*", "scan.cc", "entry += entry_", "entry += entry_ + (entry < 9)"
+        "Scans.*", "layer_source.cc", "entry += first", "entry += first + (entry < 9)"
     ),
     "loses_a_partner_in_the_next_block": in_the_pipeline(
         "Scans.*", "scan.cc", "if (!is_delayed) listed_", "if (false) listed_"
     ),
+    "reads_past_the_watermark": in_the_pipeline(
+        "Layers.*", "layer_source.cc", ">= segment_.stored.rows)", ">= segment_.rows)"
+    ),
+    "takes_a_pair_past_the_windows_end": in_the_pipeline(
+        "EdgeCases.*", "join.cc", "prompts.times(), window.high + 1}", "prompts.times(), window.high + 2}"
+    ),
+    "misses_a_veto_at_the_windows_end": in_the_pipeline(
+        "EdgeCases.*", "window.cc", "to.offset + 1});", "to.offset});"
+    ),
+    "misses_the_end_of_the_segment_before": in_the_pipeline(
+        "EdgeCases.*", "scan.cc", "segment.stored.last_time <", "segment.stored.last_time <="
+    ),
+    "skims_no_partner_of_the_segment_before": in_the_skims("shifted(times_[0], rule.span)", "times_[0]"),
+    "skims_nothing_before_a_pair": in_the_skims("from = shifted(from, -rule.around), ", ""),
+    "skims_no_partner_in_a_crowd": in_the_skims("is_marked(pairs.crowded, row) ? rule.span : 0", "0"),
 }
 
 
