@@ -1,12 +1,15 @@
 """Searches while only some nodes have been upgraded, and the refusal of the release before the last."""
 
+import json
 import shutil
+from contextlib import closing
 
 import corrow
 import numpy as np
 import pyarrow as pa
 import pytest
 from corrow.cli.status_report import report
+from corrow.wire import Call, encode
 
 from tests.counters import total
 from tests.extents import fragments
@@ -68,6 +71,21 @@ def test_no_pointer_is_stored_while_a_node_would_give_it_out_as_a_record(mixed):
         result = db.load(table.drop_columns("raw_file").append_column("raw", [[b"kept"]])).search()
         with db.through(4) as old:
             assert pa.table(old.fetch(result.table["prompt_address"]))["raw"].to_pylist() == [b"kept"]
+
+
+def test_the_old_release_shows_nobody_the_text_of_anothers_search(mixed):
+    with mixed.cluster.connect() as db:
+        db.load(events(1, 20_000))
+        ana, bob = (corrow.Database(db.add_user(name, "read"), db.dataset, 60) for name in ["ana", "bob"])
+        search = {"prompt": "event != 987654321", "window": ["1 ns", "1 h"]}
+        ticket = encode({"op": "search", "dataset": db.dataset, "search": search})
+        with ana, bob, ana.through(0) as own, closing(Call(own.gateways.pick([])).download(ticket)) as stream:
+            next(batch for batch, _ in stream if batch.num_rows)  # It has far more than a gateway holds.
+            for viewer, node in (ana, 1), (bob, 1), (bob, 4):
+                with viewer.through(node) as one:
+                    status = one.status()
+                assert [each["user"] for each in status["searches"]] == ["ana"]
+                assert (search["prompt"] in json.dumps(status)) == (viewer is ana)
 
 
 def test_no_histogram_mixes_stored_times_with_those_that_the_old_release_moves(mixed):
