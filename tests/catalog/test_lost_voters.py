@@ -181,7 +181,7 @@ def test_they_do_not_start_it_alone_nor_with_two_empty_disks_and_any_other(clust
     cluster, survivors, later = cluster_without_five
     start_in_turn(cluster, later, [])
     probes.wait_for_obstacle(cluster, "needs 8 of the 13 machines")
-    assert probes.refuses_to_answer(cluster, seconds=5)
+    assert probes.refuses_to_answer(cluster, seconds=60)
 
     for node in survivors[-2:]:
         cluster.nodes[node].wipe()
@@ -197,7 +197,8 @@ def test_they_do_not_start_it_alone_nor_with_two_empty_disks_and_any_other(clust
     assert_all_is_kept(cluster)
 
 
-def test_if_they_never_stopped_the_others_keep_apart_and_lose_nothing(make_cluster):
+@pytest.mark.parametrize("they_start_first", [False, True])
+def test_if_they_never_stopped_the_others_keep_apart_and_lose_nothing(make_cluster, they_start_first):
     cluster, survivors, later = lose_all_voters(make_cluster, pause)
     probes.kill(cluster, survivors)
     for node in later:
@@ -215,7 +216,7 @@ def test_if_they_never_stopped_the_others_keep_apart_and_lose_nothing(make_clust
         cluster.wait_ready(cluster.nodes[node] for node in later)
         assert probes.status_with_leader(db.through(follower))["catalog"]["voters"] == later
 
-    start_in_turn(cluster, later, survivors)
+    start_in_turn(cluster, *((later, survivors) if they_start_first else (survivors, later)))
     cluster.wait_ready(cluster.nodes)
     assert_all_is_kept(cluster)
 

@@ -116,7 +116,7 @@ def test_a_seat_goes_back_from_a_smaller_machine_after_a_restart(make_cluster):
     cluster.nodes[0].stop()
     probes.wait_for_voters(cluster, range(1, 6))
     cluster.start()
-    probes.wait_for_voters(cluster, range(5))
+    probes.wait_for(cluster, lambda now: now["voters"] == now["following"] == [0, 1, 2, 3, 4])
 
 
 def test_nodes_that_cannot_join_do_not_keep_a_restarted_voter_out(make_cluster, tmp_path):

@@ -66,7 +66,7 @@ def agree_to_doubts(db):
     return probes.has_agreed(db, lambda doubt: True)
 
 
-def salvage(db, of="main"):
+def salvage(db, of="main", seconds=60):
     """Agrees to what late disks show, and returns the dataset that they make."""
 
     def offer():
@@ -76,7 +76,7 @@ def salvage(db, of="main"):
         )
         return found and (restore, found[0])
 
-    restore, name = eventually(offer)
+    restore, name = eventually(offer, seconds)
     db.action("agree_to_restore", id=restore["id"], doubts=restore["doubts"])
     eventually(lambda: name in str(db.status()["datasets"]) and db.status()["restore"]["progress"] is None)
     return name
@@ -130,7 +130,9 @@ def holders_of_stripes_to_shelve(cluster):
     return shelved
 
 
-@pytest.mark.parametrize(("has_backup", "late"), [(True, False), (False, False), (True, True)])
+@pytest.mark.parametrize(
+    ("has_backup", "late"), [(True, None), (False, None), (True, "before agreeing"), (True, "after agreeing")]
+)
 def test_records_that_were_recoded_after_the_backup_are_found_again(make_cluster, has_backup, late):
     settings = {"sweep_grace_seconds": 1, "raw_data_fragments": 2, "raw_parity_fragments": 2}
     cluster = make_cluster(5, **settings)
@@ -143,7 +145,10 @@ def test_records_that_were_recoded_after_the_backup_are_found_again(make_cluster
         eventually(lambda: copies.isdisjoint(extents(cluster.folder)))
         assert answers(db, "latest") == expected["latest"]
     lose_the_catalog(cluster)
-    shelved = holders_of_stripes_to_shelve(cluster) if late else []
+    shelved = holders_of_stripes_to_shelve(cluster) if late == "after agreeing" else []
+    if late == "before agreeing":  # Segments may be late too.
+        stripes = [path for path in extents(cluster.folder) if volume_of(path) % 2]
+        shelved = [node for node in cluster.nodes if any(node.data in path.parents for path in stripes)][1:]
     for node in shelved:
         (node.data / "objects").rename(node.folder / "objects")
         (node.data / "label").rename(node.folder / "label")
@@ -151,13 +156,15 @@ def test_records_that_were_recoded_after_the_backup_are_found_again(make_cluster
     restore(cluster, has_backup, agrees=not late)
     if late:
         with cluster.connect() as db:
-            eventually(lambda: agree_to_doubts(db))
+            eventually(lambda: agree_to_doubts(db) if late == "after agreeing" else doubts(db))
         cluster.down()
         for node in shelved:
             shutil.rmtree(node.data / "objects")
             for name in ("objects", "label"):
                 (node.folder / name).replace(node.data / name)
         cluster.start()
+    if late == "before agreeing":
+        probes.agree(cluster)
     with cluster.connect() as db:
         agree_and_expect(db, expected)
         assert not list(db.snapshot().losses())
@@ -285,7 +292,7 @@ def test_disks_that_return_after_their_old_images_stood_in_are_read(make_cluster
         (node.folder / "shelf").rename(node.data)
     cluster.start()
     with cluster.connect() as db:
-        name = salvage(db)
+        name = salvage(db, seconds=20)
         assert answers(db, "latest")[2] == records[:5]
     with cluster.connect(name) as apart:
         assert answers(apart, "latest")[2] == records[5:]

@@ -124,7 +124,8 @@ def test_an_old_disk_holds_up_no_restore_on_founders_that_were_taken_back(cluste
     stale.start()
     probes.wait_for_obstacle(cluster, "do not answer")
     probes.start(cluster, range(9))
-    probes.wait_for(cluster, lambda now: now["quorum"])
+    with cluster.connect() as db:
+        eventually(lambda: db.through(0).status(counters=False)["catalog"]["quorum"])
 
 
 def test_voters_that_all_hung_through_a_restore_come_over_when_they_wake(make_cluster, tmp_path):

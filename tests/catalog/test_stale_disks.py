@@ -141,6 +141,18 @@ def return_the_disks(cluster, repairs=False):
         assert not repairs or operate(cluster, "wait", node.id) == 0
 
 
+def restore_and_return_the_disks_before_agreeing(cluster):
+    restore_without_the_disks(cluster, agrees=False)
+    cluster.down()
+    for node in cluster.nodes:
+        shutil.rmtree(node.folder / "late/etcd")
+        (node.data / "etcd").rename(node.folder / "late/etcd")
+        shutil.rmtree(node.data)
+        (node.folder / "late").rename(node.data)
+    cluster.start()
+    probes.agree(cluster)
+
+
 @pytest.mark.parametrize("remove", [untag, free_a_run_of_the_backup, free_a_later_load])
 def test_disks_that_come_before_the_agreement_bring_their_removals_and_writes(make_cluster, remove):
     cluster = make_cluster(**SETTINGS)
@@ -153,15 +165,7 @@ def test_disks_that_come_before_the_agreement_bring_their_removals_and_writes(ma
         db.load(events(3)).tag("paper")
         expected = answers(db, "paper")
 
-    restore_without_the_disks(cluster, agrees=False)
-    cluster.down()
-    for node in cluster.nodes:
-        shutil.rmtree(node.folder / "late/etcd")
-        (node.data / "etcd").rename(node.folder / "late/etcd")
-        shutil.rmtree(node.data)
-        (node.folder / "late").rename(node.data)
-    cluster.start()
-    probes.agree(cluster)
+    restore_and_return_the_disks_before_agreeing(cluster)
     with cluster.connect(timeout=20) as db:
         assert list(db.tags()) == ["paper"]
         assert answers(db, "latest") == expected
@@ -266,7 +270,7 @@ def test_a_drain_waits_for_late_writes_that_are_in_doubt(make_cluster, capsys):
         assert sorted(each["rows"] for each in db.status()["datasets"]) == [0, ROWS]
 
 
-def miss_scores(make_cluster, of_run):
+def miss_scores(make_cluster, of_run, agrees_first=True):
     """Run 1 is closed. The restore lacks a batch of run 2, and 100 scores that were added after it."""
     cluster = make_cluster(**SETTINGS | {"sweep_grace_seconds": 600})
     db, mine = cluster.connect(), cluster.connect("ana.psd")
@@ -285,10 +289,19 @@ def miss_scores(make_cluster, of_run):
         probes.keep_disk(node)
     scores[2] = record(2, 100)
     mine.add_columns(scores[of_run], of="main")
-    restore_without_the_disks(cluster)
-    record(2, 100, delay=10**9)
-    return_the_disks(cluster, repairs=True)
+    if agrees_first:
+        restore_without_the_disks(cluster)
+        record(2, 100, delay=10**9)
+        return_the_disks(cluster, repairs=True)
+    else:
+        restore_and_return_the_disks_before_agreeing(cluster)
     return db
+
+
+def test_before_the_agreement_a_friends_values_come_back_to_their_events(make_cluster):
+    db = miss_scores(make_cluster, of_run=2, agrees_first=False)
+    assert db.snapshot().count(prompt="psd > 0", friends=["ana.psd"]) == 200
+    assert "ana.psd" not in str(db.status()["restore"]["doubts"])
 
 
 def test_a_friends_late_values_are_salvaged(make_cluster):
