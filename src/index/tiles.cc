@@ -136,6 +136,15 @@ class Lane {
     }
   }
 
+  // Calls `use` with what gives the word at an index, in the usual form without a branch.
+  void visit(auto use) const {
+    const auto* const plane = reinterpret_cast<const uint32_t*>(data_);
+    if (head_.bytes == sizeof *plane)
+      use([plane, base = head_.base](size_t index) HWY_ATTR { return base + plane[index]; });
+    else
+      use([this](size_t index) HWY_ATTR { return at(index); });
+  }
+
   HWY_INLINE Word at(size_t index) const {
     Word word = head_.base;
     for_each_plane(head_.bytes, [&]<class Part>(Part, uint32_t offset) HWY_ATTR {
@@ -283,7 +292,7 @@ void locate(const Tile& tile, std::string_view stored, std::span<const Nanos> ti
   WireReader in(stored);
   const Lane<uint64_t> lane(in, tile, stored.empty());
   check_end(in, tile.type, nullptr, 0);
-  bisect([&](size_t index) HWY_ATTR { return lane.at(index); });
+  lane.visit(bisect);
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include "expr/marks.h"
 #include "index/tiles.h"
 #include "search/pipeline/events.h"
+#include "search/pipeline/screens.h"
 
 namespace corrow {
 namespace {
@@ -18,6 +19,10 @@ constexpr double kFriendCost = 5;
 constexpr double kClassCost = 500;
 constexpr double kFoundCost = 3;    // What is then done with a row that passes.
 constexpr double kByteCost = 0.25;  // To copy a byte from the page cache, and check it.
+
+// Of a part that gets screens: for each row, and for all so far.
+constexpr double kCostWorthScreen = 1, kCostOfScreens = 200'000;
+constexpr double kMostPassingScreen = 0.5;  // That is what an untried one is taken to pass.
 
 constexpr ptrdiff_t kMostChoices = 8;  // For the next step.
 constexpr auto kRelaxed = std::memory_order_relaxed;
@@ -34,7 +39,7 @@ Filter::Room::Room(size_t count)
     : marks(expr::words_for(count) * sizeof(uint64_t)),
       rows(expr::words_for(count) * expr::kRowsPerWord * sizeof(uint32_t)) {}
 
-Filter::Filter(const expr::Expression& cut, const Plan& plan) {
+Filter::Filter(const expr::Expression& cut, const Plan& plan) : plan_(&plan) {
   if (cut.passes_everything()) return;
   std::map<std::vector<expr::Input>, size_t> by_inputs;
   std::vector<std::vector<expr::Expression>> groups;
@@ -42,18 +47,34 @@ Filter::Filter(const expr::Expression& cut, const Plan& plan) {
     const auto [group, is_new] = by_inputs.try_emplace(conjunct.inputs(), groups.size());
     (is_new ? groups.emplace_back() : groups[group->second]).push_back(conjunct);
   }
-  for (const std::vector<expr::Expression>& group : groups) {
-    const auto part = std::make_shared<Part>(plan.compile(expr::Expression::all_of(group)));
-    part->cost = part->program.cost();
-    for (const expr::Input& input : part->program.inputs()) {
-      const size_t column = part->columns.emplace_back(index_of(plan.schema(), input.name));
-      const bool is_column = column < plan.schema().size(), is_friend = is_column && plan.is_nullable(column);
-      part->cost += input.source == expr::Source::kClass ? kClassCost : is_friend ? kFriendCost : kColumnCost;
-      part->bytes.push_back(is_column && !is_friend ? usual_bytes(column, plan.schema()[column].type) : 0);
-    }
-    part->listed_cost = part->cost + kGatherCost * static_cast<double>(part->columns.size());
-    parts_.push_back(part);
+  for (const std::vector<expr::Expression>& group : groups)
+    parts_.push_back(std::make_shared<Part>(expr::Expression::all_of(group), plan));
+}
+
+Filter::Filter(std::span<const Step> steps) {
+  for (const Step& step : steps) parts_.push_back(step.part->shared_from_this());
+}
+
+Filter::Part::Part(expr::Expression its_cut, const Plan& plan)
+    : cut(std::move(its_cut)), program(plan.compile(cut)), cost(program.cost()) {
+  for (const expr::Input& input : program.inputs()) {
+    const size_t column = columns.emplace_back(index_of(plan.schema(), input.name));
+    const bool is_column = column < plan.schema().size(), is_friend = is_column && plan.is_nullable(column);
+    cost += input.source == expr::Source::kClass ? kClassCost : is_friend ? kFriendCost : kColumnCost;
+    bytes.push_back(is_column && !is_friend ? usual_bytes(column, plan.schema()[column].type) : 0);
   }
+  listed_cost = cost + kGatherCost * static_cast<double>(columns.size());
+}
+
+std::span<const std::shared_ptr<const Filter::Part>> Filter::screens_for(const Part& part) const {
+  if (!plan_ || part.cost < kCostWorthScreen ||
+      static_cast<double>(part.yields[kStore].tried.load(kRelaxed)) * part.cost < kCostOfScreens)
+    return {};
+  std::call_once(part.screened, [&] {
+    for (const expr::Expression& screen : screens_of(part.cut, *plan_))
+      part.screens.push_back(std::make_shared<Part>(screen, *plan_));
+  });
+  return part.screens;
 }
 
 double cost_of_reading(double bytes, double share) {
@@ -72,11 +93,16 @@ double Filter::Route::cost_of(double share) const {
 
 Filter::Route Filter::route(Source source) const {
   Route route;
-  for (const auto& part : parts_) {
-    const auto& [tried, dropped] = part->yields[source];
+  auto step_of = [&](const Part& part) {
+    const auto& [tried, dropped] = part.yields[source];
     const uint64_t gone = dropped.load(kRelaxed), all = std::max(tried.load(kRelaxed), gone);
-    route.steps.emplace_back(part.get(), source,
-                             static_cast<double>(all - gone + 1) / static_cast<double>(all + 2));
+    return Step{&part, source, static_cast<double>(all - gone + 1) / static_cast<double>(all + 2)};
+  };
+  for (const auto& part : parts_) {
+    route.steps.push_back(step_of(*part));
+    if (source != kStore) continue;
+    for (const auto& screen : screens_for(*part))
+      if (const Step step = step_of(*screen); step.passing <= kMostPassingScreen) route.steps.push_back(step);
   }
   std::ranges::sort(route.steps, {}, [](const Step& step) { return step.part->cost / (1 - step.passing); });
   absl::InlinedVector<size_t, 16> read;
@@ -102,13 +128,6 @@ Filter::Route Filter::route(Source source) const {
     route.passing *= next->passing;
   }
   return route;
-}
-
-Filter Filter::only(std::span<const Step> steps) const {
-  Filter some;
-  for (const auto& part : parts_)
-    if (std::ranges::contains(steps, part.get(), &Step::part)) some.parts_.push_back(part);
-  return some;
 }
 
 std::span<const uint32_t> Filter::select(std::span<const Step> steps, Rows rows, Bind bind, Room& room) {

@@ -6,6 +6,7 @@
 #include <array>
 #include <atomic>
 #include <memory>
+#include <mutex>
 #include <span>
 #include <vector>
 
@@ -23,18 +24,24 @@ class Filter {
   // All of a segment's rows are read from the store, a tile of a column at a time.
   enum Source : uint8_t { kMemory, kStore };
 
-  struct Part {
+  struct Part : std::enable_shared_from_this<Part> {
     struct Yield {
       std::atomic<uint64_t> tried = 0;
       std::atomic<uint64_t> dropped = 0;
     };
 
+    Part(expr::Expression its_cut, const Plan& plan);
+
+    expr::Expression cut;
     expr::Program program;
     std::vector<size_t> columns;          // For each input that is a column, its index in the plan's schema.
     std::vector<double> bytes;            // About what the store has of each for a row.
     double cost;                          // In nanoseconds a row.
     double listed_cost;                   // The same where the rows are listed.
     mutable std::array<Yield, 2> yields;  // By Source.
+    // Once it has cost more than finding them does: see screens.h.
+    mutable std::once_flag screened;
+    mutable std::vector<std::shared_ptr<const Part>> screens;
   };
 
   struct Step {
@@ -75,16 +82,19 @@ class Filter {
   Filter() = default;
   // Throws kInput if some run in reach lacks a column that the cut uses.
   Filter(const expr::Expression& cut, const Plan& plan);
+  // With just the parts of these steps. What it learns, their own filter learns too.
+  explicit Filter(std::span<const Step> steps);
 
   bool passes_all() const { return parts_.empty(); }
   // It is valid as long as this is.
   Route route(Source source) const;
-  // With just the parts of these steps. What it learns, this learns too.
-  Filter only(std::span<const Step> steps) const;
   // Those that pass the steps, in `room`.
   static std::span<const uint32_t> select(std::span<const Step> steps, Rows rows, Bind bind, Room& room);
 
  private:
+  std::span<const std::shared_ptr<const Part>> screens_for(const Part& part) const;
+
+  const Plan* plan_ = nullptr;  // Null if its parts are to be left as they are.
   std::vector<std::shared_ptr<const Part>> parts_;
 };
 

@@ -37,8 +37,8 @@ LateTests::LateTests(Reader& reader, size_t role, Interval times, double windows
   size_t best = route.steps.size();
   for (size_t before = 1; before < std::min(route.steps.size(), kMostEarly); ++before)
     if (cost_with(before) < cost_with(best)) best = before;
-  late = early.only(std::span(route.steps).subspan(best));
-  early = early.only(std::span(route.steps).first(best));
+  late = Filter(std::span(route.steps).subspan(best));
+  early = Filter(std::span(route.steps).first(best));
 }
 
 bool finish_tests(Members& members) {

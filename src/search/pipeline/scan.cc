@@ -222,16 +222,19 @@ void Scan::read_block(size_t block, uint32_t end) {
            : time > bounds.last_time ? end
                                      : std::clamp(source_->entries_before(time), entry_, end);
   };
-  const double each = windows.size() > 1 ? route_.cost_of(1) : 0;
-  if (static_cast<double>(windows.size()) * kSeekCost < (end - entry_) * each) {
+  // If so many entries are left, each of which costs so much more.
+  auto pays = [&, all = static_cast<double>(end - entry_)](size_t entries, double each) {
+    const double share = static_cast<double>(entries) / all;
+    return share * each + route_.cost_of(share) < route_.cost_of(1);
+  };
+  if (windows.size() > 1 && pays(windows.size(), kSeekCost)) {
     static_assert(sizeof(Interval) == 2 * sizeof(Nanos));
     const std::span ends(reinterpret_cast<const Nanos*>(windows.data()), 2 * windows.size());
     ends_.resize(ends.size());
     source_->locate(ends, entry_, end, ends_);
     size_t inside = 0;
     for (size_t at = 0; at < ends_.size(); at += 2) inside += ends_[at + 1] - ends_[at];
-    if (static_cast<double>(inside) * (each + kListedCost) < (end - entry_) * each)
-      return list_ranges(ends_, inside, listed_after(0));
+    if (pays(inside, kListedCost)) return list_ranges(ends_, inside, listed_after(0));
   }
   const uint32_t first = entry_at(windows.front().start), last = entry_at(windows.back().end);
   if (last - first < kLeastLent) return listed_after(0).append_range(std::views::iota(first, last));
