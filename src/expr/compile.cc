@@ -30,7 +30,7 @@ bool is_small(const Operand& value) {
 }
 
 // See Program::cost().
-constexpr double kStepCost = 0.1;
+constexpr double kStepCost = 0.1, kBinCost = 2;
 double extra_cost_of(Op op) {
   using enum Op;
   if (op == kDivide || op == kLineDistance) return 1;
@@ -262,6 +262,7 @@ class Compiler {
             "this is a float, so a table needs `edges` for it. A key is an integer.");
       if (at < keys) return emitter_.consult(kernels_.find_key(), table, at, as_int64(place[at]), Rep::kInt);
       const uint32_t axis = at - keys;
+      extra_cost_ += kBinCost;
       if (table->axes[axis].whole.empty() || place[at].real())
         return emitter_.consult(kernels_.find_bin(Rep::kReal), table, axis, place[at], Rep::kReal);
       const Rep rep = place[at].bounds.within(Bounds::of(Type::kInt64)) ? Rep::kInt : Rep::kWide;
