@@ -26,13 +26,17 @@ from bench.harness import analysts, observatory, report
 from bench.harness.analysts import Outcome
 from bench.harness.answers import check_records, digest, require, times_of
 from bench.harness.audit import Audit, Stretches
+from bench.harness.cuts import Cut, Range
 from bench.harness.detector import FULL_RECORD_BYTES, Detector
 from bench.harness.history import History
 from bench.harness.mix import SHARES, Mix, Request
 from bench.harness.readings import Reading
-from bench.harness.searches import VETOED
+from bench.harness.searches import MILLISECOND, VETOED
+from bench.harness.selection import Veto
 
 _USERS = 400
+# Without it each shower gives 100,000 pairs.
+_ISOLATION = Veto("isolation", Cut(Range("energy", 0.7, 10**6)), (-MILLISECOND, MILLISECOND), "span")
 
 
 def add_arguments(parser: ArgumentParser) -> None:
@@ -120,9 +124,10 @@ class Steps:
 
     def job(self) -> None:
         """All pairs of the design study's search, and then the records that their events have."""
-        history, cuts = self._history, VETOED.varied(Random())
-        scope = history.start, history.end
-        search = cuts.search() | {"times": [scope]}
+        history, scope = self._history, (self._history.start, self._history.end)
+        selection = VETOED.varied(Random()).selection()
+        selection = replace(selection, vetoes=(*selection.vetoes, _ISOLATION))
+        search = selection.search() | {"times": [scope]}
         with history.connect() as db:
             began = time.time()
             pairs = pa.Table.from_batches(db.snapshot().stream(**search))
@@ -134,13 +139,10 @@ class Steps:
             addresses, runs, events = (column.filter(pc.is_valid(columns[0])) for column in columns)
             batches = list(db.fetch(addresses))
             fetched = time.time()
-        request = Request(0, 0, "reactor", search, scope, cuts.selection(), cuts, False, 0)
+        request = Request(0, 0, "reactor", search, scope, selection, None, False, 0)
         times = times_of(pairs)
         require((np.diff(times[:, 0]) >= 0).all(), "the pairs are in order")
-        # The truth can judge only pairs with a planted event, and those have records.
-        judged = np.isin(times[:, 0], self._stretches.within(times)[:, 0])
-        judged |= np.asarray(pc.is_valid(pairs["prompt_address"]))
-        outcome = Outcome(request, found - began, len(pairs), times[judged])
+        outcome = Outcome(request, found - began, len(pairs), self._stretches.within(times))
         self._write(Phase(f"{self._options.name}: search", began, found, [outcome]))
         self._write(Phase(f"{self._options.name}: fetch", found, fetched))
         report.note("search", f"{found - began:.2f} s, {len(pairs):,} pairs, {pairs.nbytes / 1e6:.0f} MB")
