@@ -75,8 +75,15 @@ def send(
         shares[processes if request.kind == "big fetch" else request.user % processes].append(request)
     with context.Manager() as manager, context.Pool(len(shares)) as pool:
         ready = manager.Barrier(len(shares) + 1, timeout=300)
+
+        def fail(error: BaseException) -> None:
+            print(f"a process of analysts has failed: {error!r}", flush=True)
+            ready.abort()
+
         futures = [
-            pool.apply_async(_send_share, (history, stretches, users, share, ready, retry, patience))
+            pool.apply_async(
+                _send_share, (history, stretches, users, share, ready, retry, patience), error_callback=fail
+            )
             for share in shares
         ]
         ready.wait()
