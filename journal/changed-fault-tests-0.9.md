@@ -4,6 +4,8 @@ A fault test may not be loosened. So a second reader, who wrote none of the code
 
 ## Looser
 
+As they were at that reading. [The next one](#a-third-reader-since-080) restored most.
+
 | Test | What changed |
 |---|---|
 | `DoorTest.AGatewayThatHasNeverSearched...`, `TheBusiestNodesRoom...` | Deleted, since the door asks no node now. `ALoadThatHasComeSince...` comes nearest, and covers neither whole |
@@ -55,3 +57,56 @@ The likely cause is in the seats' new order by cores: a node that has not yet sa
 
 `test_late_orders.py::test_write_off` failed once, because its first late order did not land. The logs show that two voters took the leader, which was cut off, for slow, and asked for its lead.
 Those requests probably landed on its return, together with the order, and etcd drops a proposal while it moves the lead. A leader that does not answer at all is now left to an election. The test is unchanged.
+
+## A third reader, since 0.8.0
+
+This reader wrote none of the code either, and read these differences from `d7885fde`. Most follow the new contracts for starts, restores, live time and keys. What is restored has run and passed, with a load average of about 100 on 32 cores. There it added 150 s of one worker, 55 s of it a wait.
+
+### Restored
+
+| Test | What was lost, and what stands now |
+|---|---|
+| `test_they_do_not_start_it_alone...` | 5 s for 60 s would miss a node that names the obstacle and later starts all the same. It waits 60 s again, and keeps the check of the obstacle |
+| `test_if_they_never_stopped...` | Its last start had the lost voters first, where it had the survivors. Both orders run now |
+| `test_disks_that_return_after_their_old_images...` | Salvage is the contract, and every record is still checked, in one dataset or the other. But the limit had become 60 s. The offer must come within 20 s again |
+| `test_records_that_were_recoded...` | Hiding all holders but one is back as a case. Those disks return before the agreement, since only then may their segments be applied. The narrower case returns after it |
+| `test_a_friends_late_values_come_back...[2-False]` | It had no successor. `test_before_the_agreement_a_friends_values...` has its assertions |
+| `test_an_old_disk_holds_up_no_restore...` | It was allowed to fail, so the wait was stricter than the assertion. But it took 90 s and any node. It asks node 0 within 60 s again |
+| `test_a_seat_goes_back...` | Five voters must follow again. That a restart moves no seat was allowed to fail, and was never promised |
+| `Homes.NewNodesThatHoldLittle...`, `ManyBursts...` | Two tests of `Deal` have their sizes and limits. Heavy bursts no longer stay whole, by design, so only their sharing is checked |
+
+### As strict
+
+| Test | Why |
+|---|---|
+| `test_lost_voters.py`, 13 nodes for 8 | Three of eight may no longer declare five lost: a start needs six, as `test_cold_start.py` checks. Thirteen is the least where the others suffice |
+| The same, a pause for a restart | Restarted, the lost voters now stay down, which the first test above requires. Only voters that never stopped can still have a history of their own. The assertions stand |
+| `test_stale_disks.py`, the two xfails | They checked only that a bug was there. The contract now says that a late removal is listed and that such values are named, and two tests require that |
+| `test_the_move_waits_for_finalise` | It went with its guard, which kept the way back open to 0.7.0, whose nodes refuse etcd 3.5. 0.8.0 accepts it, and an upgrade from earlier ones can't be undone |
+| `analysts.py` | It used to record one refusal in place of an answer. Now it names the veto and must get an answer, the same with skims as without |
+| `live_times.py`, `harsh.py` | They declare what the contracts ask for, and the checker is the same. While releases are mixed, `harsh.py` trusts numbers, since 0.8.0 takes no key |
+| `DoorTest.AGatewayThatHasNeverSearched...` | `OtherGatewaysSearchesCount...` refuses at a gateway that has heard from nobody. That one full node shuts nobody out is the new design, and has its tests |
+
+### Still looser
+
+`DoorTest.TheBusiestNodesRoomIsNotGivenToAllWhoAskAtOnce` has no successor, since the door no longer does that: it charged each search's expected work at once.
+Until their calls reach the nodes, searches are now bounded only in number, 100 a gateway and 16 a user, however dear they are. That can cost time, but no answer.
+
+### Planted bugs
+
+The search has 15 again. Each new one was built, and `search_test` failed within 3 s. Without them the same tests pass.
+
+| Bug | Caught by |
+|---|---|
+| Reads past the watermark | `Layers` |
+| Takes a pair past its window's end; misses the end of the segment before | `EdgeCases` |
+| Misses a veto at its window's end | **At first by neither of those.** `Layers` compares two paths that share the line, and no edge case had a veto there. Now one has |
+| A skim lacks the partners of the segment before, what precedes a pair, or the partners in a crowd | `Skims.ChangeNoAnswer...` |
+
+`seeks_a_window_late` had lost its line, so `test_planted.py` failed. It has a new one, and `Scans` catches it.
+
+### How the tests run
+
+Nothing that changed from `d2f741bb` to `ed5d010b` drops a test, a seed or an assertion. More shards run the same tests, a stage that meets the new deadline fails, and a node's crash now fails its test.
+The simulated network still loses requests and replies, and a simulated disk still keeps only what was synced.
+One thing checks a little less: ASan's stand-in stacks have a sixteenth of the room. So a frame is used again sooner, and a use long after a function's return can be missed.
