@@ -15,11 +15,8 @@ struct Dealt {
 };
 
 // Eight volumes of four copies for each node. Some take four times the segments that others do.
-Dealt deal_drawn(NodeId nodes, uint32_t segments, const std::function<unsigned(NodeId)>& cores) {
+std::vector<Hand> drawn_hands(NodeId nodes, uint32_t segments, const cluster::Roster& roster) {
   std::mt19937_64 random(nodes);
-  cluster::Roster roster;
-  std::vector<double> speeds;
-  for (NodeId node = 0; node < nodes; ++node) speeds.push_back(roster.nodes[node].cores = cores(node));
   std::vector<Holders> volumes;
   std::vector<double> sizes;
   for (NodeId volume = 0; volume < 8 * nodes; ++volume) {
@@ -36,6 +33,14 @@ Dealt deal_drawn(NodeId nodes, uint32_t segments, const std::function<unsigned(N
     const Holders holders = home_first({.volume = volume, .object = object}, volumes[volume], roster);
     hands.push_back({.weight = 1, .node = holders[0], .spare = holders[1]});
   }
+  return hands;
+}
+
+Dealt deal_drawn(NodeId nodes, uint32_t segments, const std::function<unsigned(NodeId)>& cores) {
+  cluster::Roster roster;
+  std::vector<double> speeds;
+  for (NodeId node = 0; node < nodes; ++node) speeds.push_back(roster.nodes[node].cores = cores(node));
+  std::vector<Hand> hands = drawn_hands(nodes, segments, roster);
   const std::vector<Hand> at_home = hands;
   even_out(hands, speeds);
   Dealt dealt;
@@ -65,6 +70,23 @@ TEST(Deal, WithFewSegmentsNoNodeHasTwoMoreThanItsShare) {
 
 TEST(Deal, MachinesThatDifferFourfoldGetWorkByTheirCores) {
   EXPECT_LT(deal_drawn(40, 4000, [](NodeId node) { return node % 2 == 0 ? 8 : 32; }).unevenness, 1.1);
+}
+
+TEST(Deal, NewNodesThatHoldLittleLeaveTheOthersEven) {
+  std::vector<Hand> hands = drawn_hands(12, 2000, {});
+  for (NodeId newcomer = 12; newcomer < 24; ++newcomer) hands[newcomer].spare = newcomer;
+  even_out(hands, std::vector(24, 1.0));
+  for (NodeId node = 0; node < 12; ++node)
+    EXPECT_LT(std::ranges::count(hands | std::views::drop(24), node, &Hand::node), 1.04 * (2000 - 24) / 12);
+}
+
+TEST(Deal, ManyBurstsAreSharedEvenly) {
+  std::vector<Hand> hands = drawn_hands(800, 20'000, {});
+  for (Hand& burst : hands | std::views::stride(20)) burst.weight = 25;
+  even_out(hands, std::vector(800, 1.0));
+  std::vector<int> bursts(800);
+  for (const Hand& burst : hands | std::views::stride(20)) ++bursts[burst.node];
+  EXPECT_LE(std::ranges::max(bursts), 3);
 }
 
 TEST(Bursts, ARateThatOnlyDriftsIsNoBurst) {
