@@ -174,3 +174,31 @@ the same for both.
 |---|---|
 | Ignore what learners say about the leader | Dropped on paper. A report that names a leader has no log, and a learner may already be a voter in the others' logs. It would count as a lost disk. Reading its log for every report would slow its catching up. |
 | A learner's node believes it only while a read through the voters works | Chosen. Everything that uses reports is then right without knowing of learners. The cold start begins 4 s later than it otherwise would. |
+
+## Details of 0.9.0, moved from docs/catalog.md
+
+The catalog records what exists: runs, snapshots, volumes, nodes and users. It lives in [etcd](https://etcd.io) 3.4.16, which `corrowd`
+starts and repairs by itself. Never start etcd by hand, or change its members with `etcdctl`.
+
+Nine nodes vote. A smaller cluster has as many voters as it began with, up to seven. A commit is acknowledged once a majority has synced it, which is at least three disks.
+etcd's database has no checksums, so a listing or a commit is believed only when three members report the same.
+`latest` needs no leader: it asks all members but two, and waits for the highest revision.
+
+| When | Corrow |
+|---|---|
+| The leader fails, is cut off, has a slow disk, or answers far more slowly than other voters | Picks another. Commits wait for about a second. If only its `corrowd` hangs, it does so once that node is down |
+| A voter restarts | Erases its copy, which might be old, and lets it vote again once it has caught up |
+| A voter is away for 5 s, or is drained or removed | Gives its seat to another node that is listed in the leader's `nodes.toml`. With none to spare, the voters shrink to five |
+| A machine or rack has more seats than it need have | Admits a node elsewhere, and then frees the most crowded seat |
+| A seat is on a machine of under eight cores, and a larger one has none | The same, where that crowds no machine or rack. Sizes count as 1, 2, 4 and 8 cores |
+| A copy or a log is damaged | Passes it over, and replaces it once it has been checked: every few seconds, or up to ten minutes for a large catalog. A new member copies only a leader that most voters confirm |
+| A file of a running member is deleted, replaced or cut short | Stops that member within seconds, and gives it a new copy. `marks` is just written again |
+| The catalog is full | Refuses commits retryably, until dropping old history has made room |
+
+The commands below need the administrator's `client.toml`, which works without a quorum. [Backups and restores](../docs/restore.md) have a page of their own.
+
+### Relays
+
+Every node keeps the catalog in memory. The voters' nodes get it from etcd, and each is a *relay* for the others, so etcd's work does not grow with the cluster.
+If a relay is dead, slow or behind, a node also asks the next, after 40 ms for a read or 0.25 s for a commit. It never takes an old copy for the current one.
+While the catalog is busy, appends go ahead of other commits. A node that falls 32 MiB behind lists the catalog again.

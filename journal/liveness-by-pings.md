@@ -52,3 +52,30 @@ A fifth of the cluster goes down in at most 10 commits, and half in at most 20. 
 - One node went down without a fault, in a test with `down_after_seconds` = 2 on 32 cores with a load of about 180. etcd's calls timed out just then too, so the test's network had probably stalled.
 - A machine without power refuses nothing, so it can't be told from a slow one. A starting node therefore marks others down only if no recorded incarnation at all answers.
   That costs a start 2 s, and up to 5 s more if only nodes with high ids return. If even one node survives, the dead go down in the usual time.
+
+## Details of 0.9.0, moved from docs/formats/liveness.md
+
+A node is up while the catalog's `alive/NODE` names its [incarnation](../docs/formats/storage.md). Nodes find out by [pings](../proto/liveness.proto) on the peer port, and commit only changes.
+So etcd has no work while nothing fails, and a busy or absent catalog marks nobody down.
+
+Time is counted in **rounds**: tenths of `down_after_seconds`, and a second at most. Each node counts its own, so a paused node holds nothing against others.
+
+1. The nodes that are up form a ring, round which each rack is spread evenly. Each pings the next three, and three more for each that is silent.
+2. After two rounds of silence it tells the catalog's voters, which then ping that node too.
+3. Once most voters have found it silent for `down_after_seconds`, one of them erases its key, together with all others that are due. Time counts only while a voter hears from most voters.
+4. A node that finds itself down asks the voters to ping it. It writes its key again once most of them reach it.
+
+The voters judge because a commit needs most of them anyway, and because two sides of a cut can't both have a majority.
+
+| A node that | Is |
+|---|---|
+| Is dead or paused, takes no calls, or can make none | Down within twice `down_after_seconds` |
+| Can call others, but no voter | Down within three times that. Its answers say that it is cut off, which counts as silence |
+| Reaches a voter, but gets no answer from the catalog | Up. Its data can be read, and it can't tell its own trouble from the catalog's |
+| Is cut off from some nodes, but not from most voters | Up. Those nodes [go round it](../docs/operations.md#health) |
+
+### Starting
+
+A starting node asks three others whether its address leads to it, and does not enrol if they all say no. It writes its key once it has checked its disks.
+
+If most voters answer it, but none of the incarnations that are up on record does, the whole cluster has been stopped. It then erases all their keys before it serves.

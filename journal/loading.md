@@ -392,3 +392,32 @@ Event numbers that rise with time cost nothing to check. Others, such as hashes,
 Loads take turns to publish, in the order of the revisions of their `version/` records. That only saves refused
 commits: a load goes ahead if the queue stands still. Scratch objects, which hold sorted event numbers, are staged
 like any others, and no published run uses them. A dry run opens a staging only if it needs some.
+
+## Details of 0.9.0, moved from docs/formats/datasets.md
+
+| Step | One transaction | Needs |
+|---|---|---|
+| Store, many times | Commits synced objects, and lists them in `staged/`. The first makes `staging/` | `OPEN`, and not abandoned |
+| Record, many times | Writes `version/` and `segment/`. The last makes `offer/`, if all runs would change | `OPEN` |
+| Publish | Writes the change, head and receipt. Sets `PUBLISHED`, or erases the staging if there is nothing to reclaim | `OPEN`, no overlap, the expected old versions |
+| Note | Commits the change's note, and raises `noted/` | |
+| Abort | Sets `ABORTED` | `OPEN` |
+| Reclaim, many times | Releases what no published run uses, and last erases `staging/` | Not `OPEN` |
+
+The load with the earliest offer publishes and notes the later ones with its own, each as a change of its own. If the queue stands still, the next steps in, and erases the offers that it passes. Their loads offer again.
+
+The load's node keeps raising a `heartbeat`. If that stands still for `abandon_after_seconds`, another node aborts the load.
+
+An append is one transaction, which commits its objects and writes its segments and the `Version`. Batches that wait behind it on the same node may join it. A compaction is one too, and replaces consecutive segments by one.
+
+### Removals
+
+From level 7 a change may have a `time`, which counts only with `time_is_agreed`, and a `Removal`. One that deletes runs gives them version 0. One that only untags, expires or frees has no runs, and changes no snapshot id.
+A tag writes the head of each dataset in which it holds something, so it can't commit beside an expiry.
+A friend's tag holds what its `holds` list, what each `repeat` that counts in its snapshot names, and all up to `holds_until`. Only 0.8.0 set that. If 0.7.0 made the tagged snapshot, the tag also holds every snapshot up to the dataset's last without `time_is_agreed`.
+
+| Step | One transaction | Needs |
+|---|---|---|
+| Expire | A change with the new `Expiry` | No tag holds what it adds |
+| List, many times | A change with the packs that no kept version names, and last the versions. Writes `freeing/` | No late write awaits a review |
+| Release, many times | Releases the packs. Releases and erases the versions' segments, and marks the versions `freed`. Last erases `freeing/` | The change has its note |

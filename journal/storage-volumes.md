@@ -156,3 +156,52 @@ bytes of segments, or of packs, takes over slots from fuller nodes. For packs, i
 `drain` moves all of a node's slots to others, with no loss of redundancy meanwhile. It is refused if fewer than
 five nodes would stay, or fewer than two more than the widest volume has slots. Once the node holds no volumes
 and is stopped, `remove_node` drops it from the status.
+
+## Details of 0.9.0, moved from docs/formats/storage.md
+
+A node opens its own volumes, on different machines and in different racks, and is their only writer. A write returns once every slot has synced. If a holder fails or is slow,
+the writer starts again in another volume, so no write has less than full redundancy. If the holder is silent, the writer also pings the rest of its rack.
+
+A lone writer takes turns on a volume of segments for each node. The more volumes others have made, the more segments it puts in each, eight volumes at a time.
+
+The object exists once a transaction commits it. That fails unless the holders' incarnations still add up to the volume's **fence**, modulo 2⁶⁴, so nothing is committed that a restarted node may have lost.
+A volume made below level 7 has no fence. A commit also fails if the volume has been **sealed**:
+
+| A volume is sealed before | So that |
+|---|---|
+| A starting holder checks its disks, if there is no fence | Nothing that it lost is committed later |
+| A slot is copied or added, or the volume recoded | Nothing is committed that was left behind |
+| It stops counting as data of a holder that is down or draining | A paused writer can't commit a first object whose holders have left |
+| An uncommitted fragment is deleted | A paused writer can't commit what is gone |
+
+### Reading
+
+A node reads from its own disk unless that has been slow, and otherwise from the holder that has been answering best. If that fails or is late, it also asks another,
+or rebuilds the bytes from seven other fragments. A read is not late while its holder has it queued at a disk that is merely busy. Such extra reads are normally kept under 2% of all bytes.
+A batch of a large fetch rebuilds around three late holders at most, or one silent rack and one more. It waits for any others, unless they are down, silent for 4 s, or 16 s late.
+Once only silent holders are left, it waits four times as long as the slowest answer took.
+
+On each disk, writes, searches and small fetches go at once. Large fetches wait for small ones, and then go oldest request first. Repair, scrubbing and recoding also wait, and take at most half the time of a busy disk.
+The scrub stops for large fetches, for up to a quarter of its time.
+
+### Repair
+
+A holder finds what it lacks at each start, by [watching its files](../docs/disks.md#watching-them), by a failed read, or by scrubbing, and fetches it again. If it is down, draining or unable to write, another node claims its slot as
+**heir**, copies or rebuilds the objects, and takes its place. The volumes in most danger go first. Every node has a turn in the end, and a holder that no heir relieves
+mends its slot itself. A fragment that is damaged on every holder is put together block by block.
+
+While a node searches, it repairs in small steps between its searches, with at least a fifth of the time. A volume that can lose no more machines gives way to nothing.
+
+| A node that is down is replaced after | If |
+|---|---|
+| `repair_delay_seconds` | Normally |
+| A quarter of that | The data can lose no more machines |
+| 15 times that | Over two nodes, and over a tenth of all, went down together. The likelier cause is then a broken switch |
+
+A rack and a few nodes elsewhere make no such crowd: each is judged by itself. Once most of a crowd is back, the delay of the rest starts again.
+
+If some objects can't be rebuilt from the nodes that are up, the heir takes the rest. The old holder stays on record as a **former holder**, and keeps its files until the slot is whole.
+Any other node that turns up with such fragments enters itself as the former holder. Otherwise a node deletes a fragment once it has been of no use for `sweep_grace_seconds`.
+
+A node takes over a slot that shares a machine or a rack with more of its volume than it would there, if a quarter of its room is free. A node with under 85% of its share of the data takes over slots of sealed volumes from fuller ones. One with under 60%, such as a new node, takes any until it has its whole share.
+Segments are shared equally, since their holders do the searching, and packs by capacity.
