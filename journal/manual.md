@@ -27,3 +27,18 @@ Rereading found two stale claims: that copied records stay copies when a cluster
 ## What did not shrink
 
 The tutorial and recipes are mostly tested code. The search language lost only a third, since nearly every sentence of it defines an answer.
+
+## The second pass, for 0.9.0
+
+The manual had grown back to 53,780 words with the README. The target was 30,000, and it ended near 35,700. `wc -w` counts each bar of a table as a word: without those it is about 32,500.
+
+| Cut | Now in |
+|---|---|
+| Options of commands, the generator and benchmarks; the meaning of each metric | `--help`; `/metrics` |
+| Single cases of a refusal, and their cures | The message. The manual keeps the rule |
+| Thresholds of scheduling, repair, liveness and recovery; the steps of a load; ranges of drawn detectors; single runs on the raw tier | Journal entries, under "Details of 0.9.0, moved from" |
+| Quality files, told three times; second examples in the recipes | One page; one example |
+
+The same check of words in backticks was made, and a rereading for rules that no message tells. It put back about twenty of them. Neither proves that none was lost.
+
+What is left is mostly definitions: the search language, the protocol and the stored formats have 11,000 words. Moving the formats out of docs/, or closing up the tables' bars, would have met the number and shortened nothing.
