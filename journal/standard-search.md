@@ -23,7 +23,7 @@ All of the first table's detectors were tuned on.
 | Its median search | | 0.74 | 0.27 | 0.23 | | 23 |
 | `modules`: gadolinium; hydrogen | | 0.76; 1.12 | | 0.62; 0.59 | 5% | |
 
-The last column but two also has that day's changes to the reader and the filter. A perfect index would give just the results' members, 2 to 400 rows in a segment of four million.
+"All changes" also has that day's changes to the reader and the filter. A perfect index would give just the results' members, 2 to 400 rows in a segment of four million.
 A skim has 8,000 to 140,000, since it must serve any cuts, and each costs 10 to 25 ns. No function has over a fifth of that.
 
 ## Thinning stops when the crowds are gone
@@ -36,7 +36,7 @@ The same price orders the vetoes of pairs, so one that reads all rows comes last
 
 | Tried | Outcome |
 |---|---|
-| Skipping a thinning whose scan costs more than the pairs would | Showers cost up to twice as much. The pairs then paid for that scan in each batch |
+| Skipping a thinning whose scan costs more than the pairs would | The dearest showers cost 1.7 times as much. The pairs then paid for that scan in each batch |
 | Untried vetoes first, as before | A third of a two-segment search went on trying them. Classes and conditions now start dearer |
 | Dead time for the veto that had dropped the crowds, so that their members are never read | 0.97 to 1.13 times the cost. The part of its window in which no partner can lie is too short |
 | [Plain limits before a power or a table](../experiments/standard/plain-bounds.patch) | 0.93 to 1.02. Not taken |
@@ -78,12 +78,30 @@ Reading ahead went by a skim's length, and filled a tight cache with short skims
 
 ## Whole nodes, on six new detectors
 
-SIX
+`./dev bench detectors --draw 6 --rows standard --searches 5 --entries 2.4e7 --nodes 5 --cores 4`, seed 2122636801, with the day's first build as `--baseline`.
+None had been seen before. One run, at a load of 145 to 220; each of ten searches was asked once and checked. The disk allowed no more entries.
+
+| Detector | Loop, ms | Before: mean | After: mean; median; worst | Gain over the loop |
+|---|---|---|---|---|
+| 765655: modules, 0.55 MeV | 31 | 33 | 25; 22; 55 | 0.96 to 1.2 |
+| 984187: dirty, with a burst | 104 | 121 | 97; 54; 548 | 0.85 to 1.1 |
+| 267706: large, with a burst | 87 | 34 | 32; 22; 87 | 2.6 to 2.7 |
+| 822834: small, 0.55 MeV | 59 | 174 | 58; 42; 193 | 0.34 to 1.0 |
+| 296367: tiny, 0.55 MeV | 35 | 33 | 22; 20; 53 | 1.1 to 1.6 |
+| 483443: modules, with bursts | 60 | 147 | 27; 23; 51 | 0.41 to 2.2 |
+
+**The targets of 10 and 3 are missed: the median is 1.4, and the worst 1.0.** They were 0.9 and 0.34. Loads cost no more CPU, and the disk is within 2.5% either way.
+At this size each node has about one segment, and most of a median search of 20 to 23 ms is planning, calls and cold caches, which do not grow with the entries. So the gain should be higher at 100 million, but that was not measured.
+In the rig afterwards, 822834 gained 3.8. On 984187 the median search gained 10, but one search in ten found no skim and took its mean to 1.7.
+
+## Tests
+
+Six planted mistakes were all caught: each end of a class's window, the times in which its causes are sought, a gate that is ignored, a case that is left out, and `min` for `max`.
 
 ## What is left
 
 | Gap | Idea |
 |---|---|
 | Five nodes spend about 3 ms on a search that passes nothing, and as much again on planning a standard one. Both profiles are flat | Send the compiled plan |
-| One skim in a segment's twelve may be missing, and the search then costs 20 to 50 times as much | One skim for several rules, so that the wide ones take less room |
+| On a dirty detector about one search in ten finds no skim, and costs 20 to 50 times as much | One skim for several rules, so that the wide ones take less room |
 | Most of a skim of pairs follows muons | Leave it out where a veto provably covers it |
