@@ -71,6 +71,20 @@ def test_position_moves_r_and_distance_and_leaves_x(db, mine):
     assert snapshot.count(prompt="r > 40 cm") == 0
 
 
+def test_a_vertex_added_run_by_run_works_beside_another_friend(cluster, snapshot, mine):
+    mine.add_columns([scores(1, [0, 10], psd=1.0), scores(2, [0, 20], psd=1.0)], of=snapshot)
+    with cluster.connect(f"{mine.dataset}.reco") as reco:
+        for run in snapshot.runs:
+            rows = snapshot.search(runs=[run]).table
+            vertex = {f"{axis}2": rows[f"prompt_{axis}"].to_numpy() for axis in "yz"}
+            vertex["x2"] = (rows["prompt_event"].to_numpy() * run).astype(np.float32)
+            reco.add_columns({"run": rows["prompt_run"], "event": rows["prompt_event"]} | vertex, of=snapshot)
+        keys = {"friends": [mine.dataset, reco.dataset], "position": ["x2", "y2", "z2"]}
+    pairs = snapshot.search(**PAIRS | {"prompt": "psd > 0.5 and r > 5 mm"}, **keys).table
+    found = pairs.select(["prompt_run", "prompt_event", "distance"]).to_pydict()
+    assert found == {"prompt_run": [1, 2], "prompt_event": [10, 20], "distance": [1, 2]}
+
+
 @pytest.mark.parametrize(
     ("keys", "cause"),
     [

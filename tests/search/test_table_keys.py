@@ -95,6 +95,11 @@ def test_every_form_gives_the_same_table(snapshot, file):
         assert looked_up(snapshot, table) == [2, 4, 2, 1, 2, 3]
 
 
+def test_a_row_of_a_file_may_have_a_range_of_each_key(snapshot, file):
+    text = "run_first,run_last,module_first,module_last,k\n1,2,0,1,1\n3,3,0,0,2\n3,9,1,4,3\n"
+    assert looked_up(snapshot, file(text)) == [1, 1, 1, 1, 2, 3]
+
+
 def test_a_saved_result_and_a_search_file_hold_keys(snapshot, cli, file, tmp_path):
     file("run_first,run_last,module,gain\n1,3,0,1\n1,2,1,2\n3,3,1,5\n", "gain.csv")
     file('prompt = "gain > 1"\n[tables]\ngain = "gain.csv"\n', "file.toml")
