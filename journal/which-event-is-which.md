@@ -49,8 +49,8 @@ Each gave other events in silence, and has a test in `tests/client/test_other_nu
 - **A result forgot whose numbers its `events` were.** A table is checked and turned into numbers, which the saved search keeps. `corrow search RESULT --snapshot latest` and `search(**result.search)` then took them on trust. They now carry their snapshot.
 - **A joined table passed for its first part.** Arrow keeps the first table's origin, and after a trade the second part's rows have the same numbers and times. Where times can't tell, the rows' values are now compared with the named snapshot's, and bare numbers with their checksum.
   A checksum on every result was the other way, but it would refuse each table that was merely filtered. That comparison still passed twins that are equal in all of a table's columns, and any table whose snapshot had expired. It was one more inference from values, and is deleted.
-  Every result now has the checksum. In a run whose times mislead, a table passes if that is intact, or if each row's address gives its event's record. The price: there, a table without addresses
-  that another program has filtered, or that 0.8.0 saved with times, is refused. Repeating the named search to check the rows would have spared those, but fails once the snapshot has expired.
+  Every result now has the checksum. In a run whose times mislead, a table passes only if that is intact. Addresses [could not stand in for it](second-look-at-0.9.0.md). The price: there, a table
+  that another program has filtered, or that 0.8.0 saved with times or addresses, is refused. Repeating the named search to check the rows would have spared those, but fails once the snapshot has expired.
 
 Nothing was found in live runs, deleting and loading again, changed keys, or three writers that reprocess and revert one run at once.
 A vouch stays in the catalog alone. Losing it brings back a refusal that shows the command, and never another answer, so it has no note on the disks.

@@ -28,6 +28,11 @@ def read(events: Any, named: Sequence[str] = ()) -> list[pa.Table]:
 
     A near's third events count as a member if the near is among `named`, or has its column of addresses.
     """
+    return [*by_prefix(events, named).values()]
+
+
+def by_prefix(events: Any, named: Sequence[str]) -> dict[str, pa.Table]:
+    """The same, by what each member's columns start with."""
     events, options = rereadable(events), _JustNumbers([], "raw", ["run", "event"], (), None, named=named)
     while True:
         try:
@@ -41,7 +46,7 @@ def read(events: Any, named: Sequence[str] = ()) -> list[pa.Table]:
             continue
         if not found or any(each.keys() != found[0].keys() for each in found):
             raise InputError("to fetch from several tables, give one or more that name the same members")
-        return [pa.concat_tables(each[prefix] for each in found) for prefix in found[0]]
+        return {prefix: pa.concat_tables(each[prefix] for each in found) for prefix in found[0]}
 
 
 def sample_step(rows: int) -> int:

@@ -148,7 +148,9 @@ class Pairs:
         """Streams `fetch` into a .parquet, .arrow or .root file. If interrupted, the same call resumes."""
         from corrow.records import save_records
 
-        return save_records(self._db, self.origin, self._to_fetch(around), around, path)
+        members = self._to_fetch(around)
+        origin = replace(self.origin, numbers=None if self._is_intact else seal.BROKEN)
+        return save_records(self._db, origin, members, around, path)
 
     def save(self, path: PathLike) -> None:
         """Writes a .parquet, .arrow, .root or .csv file, which `read_result` reads. A part stays a part."""
@@ -236,8 +238,9 @@ class Pairs:
         return Members(own, named.earlier.select(["run", "event"]))
 
     def _confirmed(self, numbers: pa.Table) -> pa.Table:
-        """Times without addresses, or the reverse, still show if a row is of another snapshot."""
+        """Addresses still show if a row is of another snapshot. So do times, unless a run's mislead."""
         from corrow.lookup import EVENTS
+        from corrow.same_events import with_misleading_times
 
         parts = []
         for index, member in enumerate(self.origin.named):
@@ -250,6 +253,13 @@ class Pairs:
                     part = part.append_column(field, column)
             parts.append(part)
         if any(part.num_columns > 2 for part in parts):
+            is_sure = self._is_intact or all("address" in part.column_names for part in parts)
+            for run in () if is_sure else with_misleading_times(self._db, self.origin.snapshot, numbers):
+                raise InputError(
+                    f"run {run} may have been renumbered, and these rows lack addresses and are not known to "
+                    "be just those that one search saved. If they were joined from the results of several "
+                    "snapshots, fetch each by itself. To choose rows, use Result.filter"
+                )
             return self._lookup().confirmed(parts)
         if not self._is_intact:
             raise InputError(

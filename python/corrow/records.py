@@ -7,7 +7,7 @@ from typing import Any
 
 import pyarrow as pa
 
-from corrow import event_numbers, fetch, saved, times
+from corrow import event_numbers, fetch, saved, seal, times
 from corrow.atomic import PathLike
 from corrow.connection import Connection
 from corrow.lookup import EVENTS, TRUST, Lookup
@@ -65,8 +65,10 @@ def fetch_with_rows(
 
 
 def save_records(db: Connection, origin: Origin, members: Members, around: object, path: PathLike) -> int:
+    """Unless `origin` has its own `numbers`, the file gets those of its events."""
     events = _events(db, origin, members, around)
     addresses = events["address"]
+    origin = seal.sealed(origin, events) if origin.numbers is None else origin
 
     def records(salvaged: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
         done = 0

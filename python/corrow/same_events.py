@@ -7,10 +7,10 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from corrow import members, saved, seal
+from corrow import event_numbers, members, saved, seal
 from corrow.connection import Connection
 from corrow.errors import InputError
-from corrow.lookup import EVENTS, Lookup
+from corrow.lookup import Lookup
 from corrow.origin import Origin
 from corrow.wire import Json
 
@@ -22,6 +22,12 @@ def renumbering(db: Connection, snapshot_id: str, other_id: str, runs: list[int]
             between = f"between the snapshots {other_id} and {snapshot_id}"
             return f"run {run['run']} may have been renumbered {between}.{run['advice']}"
     return None
+
+
+def with_misleading_times(db: Connection, snapshot_id: str, events: pa.Table) -> list[int]:
+    """Their runs in which one number and time may have meant two events."""
+    answer = _numberings(db, snapshot_id, None, np.unique(events["run"].to_numpy()).tolist())
+    return [run["run"] for run in answer["renumbered"] if run["times_mislead"]]
 
 
 def require_same_events(
@@ -54,13 +60,13 @@ def require_same_events(
     doubted = [
         run["run"] for run in answer["renumbered"] if run["times_mislead"] or events["time"].null_count
     ]
-    lookup = Lookup(lambda: db, snapshot_id)
-    if origin and own_id and doubted and not _is_of_one_snapshot(lookup, origin, source, doubted):
+    if origin and own_id and doubted and not _is_intact(origin, source):
         raise refusal(
             f"run {doubted[0]} may have been renumbered, and the table is not as snapshot {own_id} gave it. "
             "If it was joined from several results, give each by itself. To choose rows, use Result.filter."
         )
 
+    lookup = Lookup(lambda: db, snapshot_id)
     stored = lookup.stored(events)
     left = _without_own_times(events, stored)
     unnamed = events.filter(_in(events["run"], answer["foreign"]))
@@ -112,29 +118,11 @@ def _numberings(db: Connection, snapshot_id: str, other_id: str | None, runs: li
         ) from error
 
 
-def _is_of_one_snapshot(lookup: Lookup, origin: Origin, source: Any, runs: list[int]) -> bool:
-    """Whether its rows are just those of one search, or those of these runs have their events' records."""
-    rows = source if isinstance(source, pa.Table) else saved.read_table(source)
-    if seal.is_intact(origin, rows):
-        return True
-    parts = []
-    for member in origin.named:
-        fields = {f"{member}_{name}": EVENTS.field(name) for name in ("run", "event", "address")}
-        if f"{member}_event" not in rows.column_names:
-            continue
-        if not {(name, field.type) for name, field in fields.items()} <= {
-            (field.name, field.type) for field in rows.schema
-        }:
-            return False
-        given = rows.select(list(fields)).rename_columns([field.name for field in fields.values()])
-        parts.append(given.filter(_in(given["run"], runs)))
-    if not parts or any(part["address"].null_count for part in parts):
-        return False
-    try:
-        lookup.confirmed(parts)
-    except InputError:
-        return False
-    return True
+def _is_intact(origin: Origin, source: Any) -> bool:
+    """Addresses could not show that: two numberings may give one number the same record."""
+    found = event_numbers.by_prefix(source, origin.named)
+    numbers = {prefix + name: found[prefix][name] for prefix in found for name in ("run", "event")}
+    return seal.is_intact(origin, pa.table(numbers))
 
 
 def _not_of(db: Connection, snapshot_id: str, events: pa.Table, renumbered: list[int]) -> pa.Table:

@@ -25,7 +25,7 @@ def sealed(origin: Origin, rows: pa.Table | pa.RecordBatch) -> Origin:
     import numpy as np
 
     keys, upper = np.zeros((2, len(rows)), np.uint64)
-    for name in origin.columns_for("a fetch", ["run", "event"], rows.column_names):
+    for name in _numbers_in(origin, rows.column_names):
         for each in np.asarray(rows[name]).astype(np.uint64), np.uint64(1):
             keys += each
             keys *= np.uint64(0x9E3779B97F4A7C15)
@@ -40,4 +40,11 @@ def is_intact(origin: Origin, rows: pa.Table) -> bool:
 
 
 def has_numbers(origin: Origin, names: list[str]) -> bool:
-    return all(f"{member}_{field}" in names for member in origin.named for field in ("run", "event"))
+    return bool(_numbers_in(origin, names))
+
+
+def _numbers_in(origin: Origin, names: list[str]) -> list[str]:
+    """Fetched records have them without a member's name."""
+    prefixes = ["", *(f"{member}_" for member in origin.named)]
+    pairs = ([f"{prefix}run", f"{prefix}event"] for prefix in prefixes)
+    return [name for pair in pairs if {*pair} <= {*names} for name in pair]

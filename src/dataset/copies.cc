@@ -103,7 +103,7 @@ void check_arrangement(Transaction& transaction, RunTable table, Arrangement cha
   }
 }
 
-void join_numberings(Context& context, const std::string& dataset, const Json& request) {
+void state_numbering(Context& context, const std::string& dataset, const Json& request) {
   const VersionId id{version_in(request, "id"), number_of(request, "run")};
   const pb::Numbering numbering = copied_numbering(request);
   context.catalog.transact([&](Transaction& transaction) {
@@ -111,7 +111,10 @@ void join_numberings(Context& context, const std::string& dataset, const Json& r
     const auto place = [&](uint64_t write) {
       return std::ranges::find(history, write, &pb::Change::Run::write);
     };
-    if (place(id.write) == history.end() || place(numbering.same_as()) >= place(id.write))
+    if (place(id.write) == history.end()) fail(Fault::kInput, "'id' must be a version of run {}", id.run);
+    if (has(request, "renumbered") && place(id.write) != history.begin())
+      fail(Fault::kInput, "'renumbered' is said of the first version of run {}", id.run);
+    if (has(request, "numbering") && place(numbering.same_as()) >= place(id.write))
       fail(Fault::kInput, "'numbering' must be an earlier version of run {} than 'id'", id.run);
     transaction.put(key::numbering(id), numbering);
   });
@@ -162,8 +165,9 @@ Json list_changes(Context& context, const Caller& caller, const Json& request) {
 
 Json arrange(Context& context, const pb::Author& author, const Json& request) {
   const std::string dataset = dataset_of(request);
-  if (has(request, "runs") + has(request, "key") + has(request, "numbering") != 1)
-    fail(Fault::kInput, "'arrange' takes one of 'runs', 'key' and 'numbering'");
+  if (has(request, "runs") + has(request, "key") + has(request, "numbering") + has(request, "renumbered") !=
+      1)
+    fail(Fault::kInput, "'arrange' takes one of 'runs', 'key', 'numbering' and 'renumbered'");
   if (has(request, "runs") && (!request["runs"].is_array() || request["runs"].size() > kMaxRunsInLoad))
     fail(Fault::kInput, "'runs' must be a list of at most {} runs", kMaxRunsInLoad);
   const std::vector<std::string> key = texts_of(request, "key");
@@ -172,8 +176,8 @@ Json arrange(Context& context, const pb::Author& author, const Json& request) {
     fail(Fault::kInput, "'key' must list columns");
   context.catalog.sync();
   require_level(context.catalog.view(), kLevel8, "importing");
-  if (has(request, "numbering")) {
-    join_numberings(context, dataset, request);
+  if (has(request, "numbering") || has(request, "renumbered")) {
+    state_numbering(context, dataset, request);
     return Json::object();
   }
   const AgreedTime time(context.options);

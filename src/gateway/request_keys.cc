@@ -42,7 +42,7 @@ Keys own_keys(const std::string& operation) {
       {"vouch", {"run", "since", "key"}},
       {"renumbered", {"snapshot", "of", "runs"}},
       {"changes", {"since"}},
-      {"arrange", {"runs", "dataset_revision", "key", "run", "id", "numbering", "message"}},
+      {"arrange", {"runs", "dataset_revision", "key", "run", "id", "numbering", "renumbered", "message"}},
       {"open_run", {"run", "writer", "message"}},
       {"append",
        {"run", "writer", "until", "since", "after", "set", "time_step", "widened", "confirm", "pointers"}},

@@ -45,7 +45,7 @@ pb::Numbering copied_numbering(const Json& request) {
   pb::Numbering numbering;
   numbering.set_same_as(version_in(request, "numbering"));
   numbering.set_is_vouched(numbering.same_as() != 0);
-  numbering.set_times_mislead(true);
+  numbering.set_times_mislead(flag_of(request, "renumbered"));
   return numbering;
 }
 

@@ -115,6 +115,12 @@ uint64_t write_in(const RunTable& table, uint32_t run) {
   return entry != nullptr ? entry->id.write : 0;
 }
 
+// A copy may lack the versions that had the other numberings.
+bool was_renumbered_elsewhere(const Numberings& all) {
+  if (all.versions().empty()) return false;
+  return all.versions().front().stated.value_or(pb::Numbering()).times_mislead();
+}
+
 }  // namespace
 
 Numberings checked_numberings(Context& context, const std::string& dataset, uint32_t run,
@@ -195,16 +201,18 @@ Json renumbered_runs(Context& context, Snapshots& snapshots, const Caller& calle
     const uint64_t own = write_in(*table, run), theirs = write_in(origin, run);
     if (theirs == 0) foreign.push_back(run);
     const auto is_plain = [&](const Numberings& all) {
-      return own == 0 || (all.all_agree_with(own) && (theirs == 0 || all.agree(own, theirs)));
+      return own == 0 || (!was_renumbered_elsewhere(all) && all.all_agree_with(own) &&
+                          (theirs == 0 || all.agree(own, theirs)));
     };
     if (is_plain(numberings_of(context, dataset, run))) continue;
     const Numberings all = checked_numberings(context, dataset, run, caller.working);
     if (is_plain(all)) continue;
     const uint64_t other = theirs != 0 ? theirs : all.versions().front().id.write;
-    renumbered.push_back({{"run", run},
-                          {"differs", theirs != 0 && !all.agree(own, theirs)},
-                          {"times_mislead", all.times_mislead() || table->is_live(run)},
-                          {"advice", all.how_to_vouch(dataset, own, other)}});
+    renumbered.push_back(
+        {{"run", run},
+         {"differs", theirs != 0 && !all.agree(own, theirs)},
+         {"times_mislead", all.times_mislead() || was_renumbered_elsewhere(all) || table->is_live(run)},
+         {"advice", all.how_to_vouch(dataset, own, other)}});
   }
   return {{"renumbered", std::move(renumbered)}, {"foreign", std::move(foreign)}};
 }

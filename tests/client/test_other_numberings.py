@@ -79,7 +79,51 @@ def test_a_joined_table_does_not_pass_though_no_value_can_show_it(db, has_expire
     assert ids(traded.search(events=new.table)) == [7]
 
 
-def test_addresses_show_that_a_filtered_table_is_of_its_snapshot(db):
+@pytest.mark.parametrize("records", [{}, {"raw": [b"alike"] * 40}], ids=["inherited", "alike"])
+def test_a_joined_table_does_not_pass_by_its_addresses(db, records):
+    old = db.load(version(PAIRED, raw=40) | records).search(prompt="energy == 24")
+    traded = db.reprocess(version(PAIRED, ALL ^ 1) | records, trust_numbers=True, key="module")
+    joined = pa.concat_tables([traded.search(prompt="energy == 7").table, old.table])
+    with pytest.raises(InputError, match="joined"):
+        traded.search(events=joined)
+
+
+@pytest.fixture
+def traded(db):
     db.load(version(PAIRED, raw=40))
-    traded = db.reprocess(version(PAIRED, ALL ^ 1, raw=40))
-    assert ids(traded.search(events=traded.search(prompt="energy == 7 or energy == 9").table[1:])) == [9]
+    return db.reprocess(version(PAIRED, ALL ^ 1, raw=40))
+
+
+def test_a_result_with_only_its_prompts_passes(traded):
+    pairs = traded.search(prompt="energy == 7", window=["0 ns", "10 ms"], columns=NUMBERS)
+    assert ids(traded.search(events=pairs)) == [7]
+
+
+@pytest.mark.parametrize("suffix", ["parquet", "arrow", "root"])
+def test_a_file_of_records_passes_unless_its_result_was_joined(db, traded, tmp_path, suffix):
+    new, file = traded.search(prompt="energy == 7"), tmp_path / f"records.{suffix}"
+    for save in new.save_records, lambda path: traded.save_records(path, new):
+        save(file)
+        assert ids(traded.search(events=file)) == [7]
+
+    old = db.snapshot(db.log()[0]["snapshot"]).search(prompt="energy == 24")
+    pq.write_table(pa.concat_tables([new.table, old.table]), tmp_path / "joined.parquet")
+    corrow.read_result(tmp_path / "joined.parquet", db).save_records(file)
+    with pytest.raises(InputError, match="joined"):
+        traded.search(events=file)
+
+
+def test_a_joined_result_without_addresses_fetches_no_twin(db, traded, tmp_path):
+    old, columns = db.snapshot(db.log()[0]["snapshot"]), [*NUMBERS, "prompt_time"]
+    new = traded.search(prompt="energy == 7", columns=columns)
+    joined = pa.concat_tables([new.table, old.search(prompt="energy == 24", columns=columns).table])
+    pq.write_table(joined, tmp_path / "joined.parquet")
+    with pytest.raises(InputError, match="joined"):
+        corrow.read_result(tmp_path / "joined.parquet", db).fetch()
+    assert pa.table(new.fetch())["raw"].to_pylist() == [b"7"]
+
+
+def test_a_saved_why_passes(traded, cli, tmp_path):
+    traded.search(prompt="energy == 7").save(tmp_path / "a.parquet")
+    cli("why", "a.parquet", "a.parquet", "-o", "why.parquet")
+    assert ids(traded.search(events=tmp_path / "why.parquet")) == [7]

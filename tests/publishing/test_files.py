@@ -165,7 +165,7 @@ def naming(path):
 
 def test_what_another_client_has_stored_leads_to_no_local_file(db, snapshot, dataset, file, monkeypatch):
     def store(*content):
-        monkeypatch.setattr(publishing, "_content_of", lambda *_: publishing._Content(*content))
+        monkeypatch.setattr(publishing, "_content_of", lambda *_: publishing.Content(*content))
         return "corrow://" + db.publish(f"{dataset}.other", "")
 
     result, path = snapshot.search(**PAIRS), file("result.arrow", "")

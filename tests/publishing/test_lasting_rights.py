@@ -1,10 +1,15 @@
 """Rights that were taken away stay away, whatever fails."""
 
+import shutil
+
 import pytest
 from corrow import Database, DeniedError, RetryableError
+from corrow.text_files import read_toml, write_toml
 
-from tests.catalog.test_recovery import back_up, lose_the_catalog, restore
+from tests.catalog import probes
+from tests.catalog.test_recovery import agree_to_doubts, back_up, lose_the_catalog, restore, salvage
 from tests.friends.events import events
+from tests.node.test_daemon import serve_metrics  # noqa: F401
 from tests.waiting import eventually
 
 
@@ -53,3 +58,40 @@ def test_no_gateway_and_no_restore_opens_what_was_restricted(make_cluster):
                 assert [each["name"] for each in bob.datasets()] == ["lifted"]
                 with pytest.raises(DeniedError, match="restricted"):
                     list(bob.fetch(addresses))
+
+
+def test_late_writes_stay_hidden_in_doubts_metrics_and_their_copy(make_cluster, serve_metrics):  # noqa: F811
+    cluster = make_cluster(5, disks=1, sweep_grace_seconds=1)
+    scrape = serve_metrics(cluster)
+    with cluster.connect("blind") as db:
+        db.load(events(1, 5, raw=True))
+        eventually(lambda: "blind" in scrape())
+        db.restrict([])
+        for node in cluster.nodes:
+            probes.keep_disk(node)
+            shutil.copytree(node.folder / "disk-0", node.folder / "image")
+        addresses = db.load(events(2, 5, raw=True)).search(runs=[2]).table["prompt_address"]
+    lose_the_catalog(cluster)
+    for node in cluster.nodes:
+        node.data.rename(node.folder / "shelf")
+        (node.folder / "old").rename(node.data)
+        (node.folder / "disk-0").rename(node.folder / "raw-shelf")
+        (node.folder / "image").rename(node.folder / "disk-0")
+        probes.erase_catalog(node)
+    restore(cluster, has_backup=False, agrees=False)
+
+    with cluster.connect("blind") as db:
+        eventually(lambda: agree_to_doubts(db))
+        db.action("agree_to_restore", **db.status()["restore"])
+        config = db.add_user("bob")
+        for file in (node.folder / "node.toml" for node in cluster.nodes):
+            said = read_toml(file)
+            write_toml(file, said | {"disks": [*said["disks"], "shelf", "raw-shelf"]})
+        with Database(config, "main", 60) as bob:
+            eventually(lambda: "blind.late" in str(db.status()["restore"]))
+            assert "blind" not in str(bob.status()) + scrape()
+            name = salvage(db, "blind")
+            assert "blind" not in str([bob.status(), bob.datasets()]) + scrape()
+            for call in bob._for_dataset(name).snapshot, lambda: list(bob.fetch(addresses)):
+                with pytest.raises(DeniedError, match="restricted"):
+                    call()

@@ -8,6 +8,7 @@ import corrow
 import pyarrow as pa
 import pytest
 from corrow import ConflictError, DeniedError, InputError
+from corrow.wire import Call, encode
 
 from tests.friends.events import PAIRS, START, events, scores
 
@@ -151,6 +152,24 @@ def test_a_call_that_is_under_way_is_ended(db, user):
         bob.load(batches())
     with pytest.raises(InputError, match="no dataset"):
         db.runs()
+
+
+@pytest.mark.parametrize("operation", ["search", "fetch"])
+def test_a_download_that_is_under_way_is_ended(db, user, operation):
+    """Either would give gigabytes, which no buffer holds."""
+    rows = events(1, 10_000)
+    snapshot = db.load(rows.append_column("raw", pa.array([bytes(1 << 20), *[None] * 9_999])))
+    address = snapshot.search(events=[[1, 0]]).table["prompt_address"][0].as_py()
+    keys = {
+        "search": {"search": {"window": ["0 ns", "1000 s"]}},
+        "fetch": {"addresses": address.hex() * 4000},
+    }
+    request = encode({"op": operation, "dataset": db.dataset, **keys[operation]})
+    batches = Call(user().gateways.responsive()).download(request)
+    assert any(len(batch) for batch, _ in batches)
+    db.restrict([])
+    with pytest.raises(DeniedError, match="restricted"):
+        sum(1 for _ in batches)
 
 
 def test_a_new_user_of_the_same_name_is_no_reader(db, user):

@@ -14,7 +14,7 @@ from corrow.atomic import PathLike
 from corrow.connection import Connection
 from corrow.errors import ConflictError
 from corrow.progress import Progress
-from corrow.second_site import names
+from corrow.second_site import names, restrictions
 from corrow.second_site.folder import Folder
 from corrow.second_site.history import History
 from corrow.second_site.pieces import RunFiles, schema_of, stored_rows
@@ -62,9 +62,14 @@ class _Snapshots:
 
     def numbered(self, run: int, numbering: str) -> list[str]:
         """Every version of the run with that numbering, even one that has expired."""
+        return [each["id"] for each in self._ever(run) if each.get("numbering") == numbering]
+
+    def is_renumbered(self, run: int) -> bool:
+        return len({each.get("numbering") for each in self._ever(run)}) > 1
+
+    def _ever(self, run: int) -> list[Json]:
         live = self.history.current.get(run)
-        versions = [*self.history.versions(run), *([live] if live and not live["span"] else [])]
-        return [each["id"] for each in versions if each.get("numbering") == numbering]
+        return [*self.history.versions(run), *([live] if live and not live["span"] else [])]
 
 
 def export(db: Connection, place: PathLike, part: Sequence[int] | None) -> Json:
@@ -83,7 +88,7 @@ def export(db: Connection, place: PathLike, part: Sequence[int] | None) -> Json:
             manifest = {
                 "dataset": db.dataset,
                 "origin": history.origin,
-                "readers": db.read("readers")["readers"],
+                **restrictions.described(db, manifest),
                 **manifest,
             }
             folder.write_manifest(manifest)
@@ -127,6 +132,8 @@ class _Export:
         manifest: Json = {"kind": "friend" if base else "events", "revision": own.history.revision}
         if base:
             manifest["of"] = {"dataset": base.history.dataset, "origin": base.history.origin}
+        else:
+            manifest["renumbered"] = [run for run in sorted(self._entries) if own.is_renumbered(run)]
         manifest |= {"key": own.history.key, "latest": own.latest, "tags": own.tags}
         return manifest | {"citations": own.citations, "snapshots": snapshots, "versions": versions}
 

@@ -12,7 +12,7 @@ from corrow.atomic import PathLike
 from corrow.connection import Connection
 from corrow.errors import ConflictError, DeniedError, InputError
 from corrow.progress import Progress
-from corrow.second_site import names, uploads
+from corrow.second_site import names, restrictions, uploads
 from corrow.second_site.copies import Mark, find_copy, marked, tags_of
 from corrow.second_site.folder import FileError, Folder, datasets_in
 from corrow.second_site.history import History, order_of
@@ -42,7 +42,7 @@ def import_from(db: Connection, place: PathLike, part: Sequence[int] | None, nam
         while True:
             before = _progress_of(db)
             attempt = (names.Import if manifest["kind"] == "published" else _Import)(db, folder, manifest)
-            _restrict(db, manifest["readers"])
+            restrictions.keep(db, manifest)
             try:
                 return folder.report(attempt.run(is_own))
             except (FileError, DeniedError):
@@ -50,20 +50,6 @@ def import_from(db: Connection, place: PathLike, part: Sequence[int] | None, nam
             except (ConflictError, InputError):
                 if _progress_of(db) == before:  # Or else another job may have been quicker.
                     raise
-
-
-def _restrict(db: Connection, readers: list[str] | None) -> None:
-    """Before the first write. A restriction that the dataset has here stays as it is."""
-    if readers is None or db.read("readers")["readers"] is not None:
-        return
-    try:
-        users = db.read("users")["users"]
-    except DeniedError:
-        raise DeniedError(
-            f"the export is restricted, so first say who may read it here: "
-            f"`corrow restrict {db.dataset} --readers USERS`"
-        ) from None
-    db.action("restrict", readers=[name for name in readers if name in users])
 
 
 def _progress_of(db: Connection) -> object:
@@ -80,6 +66,7 @@ class _Import:
         self._origin: str = manifest["origin"]
         self._here = History(db, db.dataset)
         self._entries = {int(run): entries for run, entries in manifest["versions"].items()}
+        self._renumbered = {*manifest.get("renumbered", ())}
         self._base = _Base(db, manifest["of"]) if manifest["kind"] == "friend" else None
         latest = manifest["snapshots"][manifest["latest"]].values()
         self._growing = next((_write_of(each) for each in latest if each.endswith(_LIVE)), None)
@@ -237,6 +224,11 @@ class _Import:
                 for later in same[1:]:
                     if later.get("numbering") != same[0].get("numbering"):
                         self._db.action("arrange", run=run, id=later["id"], numbering=same[0]["id"])
+        runs = [] if self._base else [run for run in self._here.current if self._here.versions(run)]
+        known = {each["run"] for each in self._here.read("renumbered", runs=runs)["renumbered"]}
+        for run in known ^ self._renumbered.intersection(runs):
+            first = self._here.versions(run)[0]["id"]
+            self._db.action("arrange", run=run, id=first, renumbered=run in self._renumbered)
         for tag, mark in self._known_tags.items():
             if mark and tag in self._standing and tag not in self._tags:
                 self._db.action("untag", name=tag, message=self._message(mark.what))
@@ -370,7 +362,8 @@ class _Import:
         return self._live_run().get("end")
 
     def _describe(self, entry: Json) -> Json:
-        return dict(json.loads(self._folder.read(entry, counts=False)))
+        version = dict(json.loads(self._folder.read(entry, counts=False)))
+        return version | {"renumbered": version["run"] in self._renumbered}
 
     def _id_of(self, copy: Json) -> str:
         return mark.what if (mark := marked(copy, self._origin)) else ""

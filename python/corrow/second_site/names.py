@@ -8,7 +8,7 @@ from tempfile import TemporaryDirectory
 
 import pyarrow as pa
 
-from corrow import members, published, publishing, saved
+from corrow import members, published, publishing, saved, seal
 from corrow.connection import Connection
 from corrow.errors import ConflictError, InputError
 from corrow.lookup import Lookup
@@ -138,10 +138,13 @@ def _copy_of(db: Connection, name: str, origins: Json) -> str:
 
 
 def _with_own_addresses(db: Connection, origin: Origin, table: pa.Table) -> pa.Table:
+    is_intact = seal.is_intact(origin, table)  # Or else rows may be another snapshot's, as in a comparison.
     for name in [name for name in table.column_names if table[name].type == pa.binary(32)]:
         numbers = [re.sub("address$", each, name) for each in ("run", "event")]
-        if not {*numbers} <= {*table.column_names}:
-            warnings.warn(f"a result loses {name}, for want of {' and '.join(numbers)}", stacklevel=2)
+        has_numbers = {*numbers} <= {*table.column_names}
+        if not (has_numbers and is_intact):
+            why = "its rows are not just one search's" if has_numbers else f"it lacks {' or '.join(numbers)}"
+            warnings.warn(f"a result loses {name}, since {why}", stacklevel=2)
             table = table.drop_columns(name)
             continue
         events = table.select(numbers).rename_columns(["run", "event"])

@@ -19,9 +19,9 @@ _BATCH_ROWS = 65_536
 
 
 def load(db: Connection, folder: Folder, versions: list[Json], request: Json, inherits: bool = False) -> None:
-    """They have the same columns, and each the `numbering` that it is to get. `request` has the operation."""
+    """They have the same columns, and each its `numbering` and `renumbered`. `request` has the operation."""
     schema = schema_of(versions[0]["columns"])
-    kept = ("run", "version", "declared", "vouched", "numbering")
+    kept = ("run", "version", "declared", "vouched", "numbering", "renumbered")
     copies = [{key: each[key] for key in kept} | {"live": each["recorded"]} for each in versions]
     request = request | {"copies": copies, "trust_numbers": True, "future": True}
     pieces = [piece for each in versions for piece in each["pieces"]]
