@@ -154,3 +154,33 @@ The guess that the first run's CPU times were inflated by its neighbours was wro
 The next run failed in seven fault tests, six of them for too few batches or answers in their time. It was on the same code, but each Python stage took half as much CPU again, so the cores were slower.
 All seven were in the four files that had been moved to the front, where six of them ran at once beside ten other workers. That is the mistake of "Seventeen workers, longest tests first" above, made again.
 The files have their old order back, and the fault tests no longer share the machine with other clusters. No test changed.
+
+## After CI ran out of time
+
+A warm run took 54 minutes, and CI's cores took twice the CPU for it. Its failures were [a bug in the server](bug-backup-ends-nodes.md), so the builds still run beside the clusters.
+Figures are from one run of each, old and new side by side, on eight cores of a machine at a load of 60 to 270.
+
+| Change | CPU-seconds before and after |
+|---|---|
+| A sync on the simulated disk copies only what was written. It had copied the whole file, which since extents holds many fragments | 218 and 18 for `Load.ARunMayHaveMoreSegments...` under TSan, with the third row's changes. Syncs had been 85% of its profile. Tests of few fragments gain little |
+| ASan's stand-in stacks have 64 KiB for each size of frame, not 1 MiB, and it keeps freed memory. Simulations start 300 threads a second | 66 and 49 for two simulations, by the stacks alone. With both, and no interception of TLS (not kept), 184 and 148 for 21 tests of `dataset`, and 70 and 41 for 14 of `cluster` |
+| No thread waits for a simulated call, and paths are split without `std::filesystem` | 121 and 101 for 16 simulations of the release build, with a quarter fewer changes of thread. Not measured apart |
+| Python keeps its bytecode, whatever the environment says | 11.8 and 5.9 for each worker's collection |
+
+The order mattered as much, and none of its gains has been timed in a whole run.
+
+- C++ tests had run ten at once, though a simulation keeps three cores busy and most others under one. Each program now says how many it needs.
+- `test_drawn.py` took 706 s on one worker and began late, so one worker ran on alone for minutes. It now starts first, in two groups.
+- The test of a running cluster's disks took 286 s, and once 573, for its usual 9. It loaded until node 0 had written to both new disks, which probably needs two of only four new volumes. Any node will now do.
+- Release 0.8.0 takes 119 CPU-minutes to build. Only the fault tests need it, so nothing else waits for it.
+- The fault tests keep their six workers, with which they passed on CI's slow cores.
+
+| Not kept | Why |
+|---|---|
+| No stand-in stacks | 66 and 27, but ASan would miss a use after return |
+| TSan at `-O2` | 83 and 101 for three simulations. ASan was not tried |
+| Shorter stacks of allocations, and a smaller quarantine | 148 and 147 |
+| Fewer checks in clang-tidy | All of them are a tenth of its 9 s for a file. The rest is parsing, and a precompiled header would hide missing includes |
+| GCC collects garbage late in the old release too | 12.1 and 11.7 for one file |
+
+The Python tests have no one large cost. Five nodes take 1.9 CPU-seconds to start and a quarter of a core at rest, 60% of it in etcd.

@@ -36,7 +36,7 @@ def pytest_collection_modifyitems(items):
     for item in items:
         if not goes_singly(item):
             item.add_marker(pytest.mark.xdist_group(f"{item.path.parent.name}.{item.path.stem}"))
-    items.sort(key=lambda item: "cluster" in item.fixturenames)
+    items.sort(key=lambda item: (not item.get_closest_marker("early"), "cluster" in item.fixturenames))
 
 
 @pytest.fixture(autouse=True)

@@ -18,7 +18,7 @@ def last_words(folder, since):
     """Of each node under `folder` that has written since then. The gravest go first, then the latest."""
     found = []
     for log in [*folder.glob("*/node-*/log"), *folder.glob("*/*/node-*/log")]:
-        if (written := log.stat().st_mtime) >= since:
+        if log == log.resolve() and (written := log.stat().st_mtime) >= since:  # pytest links to the latest.
             lines = log.read_text(errors="replace").splitlines()
             grave = [*filter(_GRAVE.search, lines)][-2:]
             name = log.parent.relative_to(folder)

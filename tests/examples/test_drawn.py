@@ -18,6 +18,7 @@ from bench.harness.searches import CHECKOUT
 from bench.harness.yardsticks import Yardsticks
 from tests import reference
 
+pytestmark = pytest.mark.early
 RUNS = range(1, 2)
 
 
@@ -59,6 +60,7 @@ def bench(options):
     return subprocess.check_output(command, cwd=CHECKOUT, text=True)
 
 
+@pytest.mark.xdist_group("benchmarks")
 @pytest.mark.timeout(1800)  # Its dearest picks may each take the whole 120 s.
 def test_the_benchmark_measures_every_target_that_needs_no_baseline(tmp_path):
     output = bench(
@@ -76,6 +78,7 @@ def test_the_benchmark_measures_every_target_that_needs_no_baseline(tmp_path):
     assert pq.read_metadata(tmp_path / "8" / "events.parquet").num_rows > 3.9e6
 
 
+@pytest.mark.xdist_group("benchmarks")
 def test_the_audit_checks_counts_of_drawn_searches():
     options = (
         "--entries 1e6 --run-seconds 500 --nodes 5 --rate 5 --seconds 16 --users 4 --processes 1 --phases 1"

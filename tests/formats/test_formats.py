@@ -12,6 +12,7 @@ from tests.formats.make_fixture import total
 from tests.formats.stored import Stored, check_rows_and_records
 from tests.waiting import eventually
 
+pytestmark = pytest.mark.early
 ARCHIVES = sorted(Path(__file__).parent.glob("format-*.tar.xz"))
 LAST_RELEASE = Path(__file__).with_name("by_0.8.0-6.tar.xz")
 ON_TIME = {

@@ -118,23 +118,23 @@ def test_the_peer_port_answers_only_this_clusters_nodes(cluster, make_cluster):
 
 @pytest.fixture
 def serve_metrics():
-    """`serve_metrics(cluster)` returns a function that reads node 0's."""
+    """`serve_metrics(cluster)` returns a function that reads node 0's, unless another is named."""
 
-    def serve(cluster):
-        node = cluster.nodes[0]
+    def serve(cluster, node_id=0):
+        node = cluster.nodes[node_id]
+        address = f"{ports.LOOPBACK}:{ports.claim(1, claim, set())[0]}"
         node.stop()
         edit_config(node.folder, metrics=address)
         cluster.start()
         return lambda: urllib.request.urlopen(f"http://{address}/metrics", timeout=30).read().decode()
 
     with ExitStack() as claim:
-        address = f"{ports.LOOPBACK}:{ports.claim(1, claim, set())[0]}"
         yield serve
 
 
 def test_metrics_count_a_failed_machine_before_it_is_down(make_cluster, serve_metrics):
     cluster = make_cluster(8, down_after_seconds=600)
-    scrape = serve_metrics(cluster)
+    scrapes = [serve_metrics(cluster, node) for node in range(2)]  # A restart may cost either its vote.
     with cluster.connect() as db:
         for run in range(1, 12):
             db.load(pa.table({"time": [run], "run": [run], "event": [0]}), set="time = time * 1 ns")
@@ -143,6 +143,7 @@ def test_metrics_count_a_failed_machine_before_it_is_down(make_cluster, serve_me
     (spare,) = set(range(8)) - set(status["catalog"]["voters"])
     assert status["nodes"][spare]["volumes"] > 0
     cluster.nodes[spare].pause()
+    scrape = scrapes[1 if spare == 0 else 0]
     shown = ['corrow_nodes{state="up"} 7', 'corrow_nodes{state="silent"} 1', "corrow_redundancy_tolerates 1"]
     eventually(lambda: set(shown) <= set(scrape().splitlines()))
 

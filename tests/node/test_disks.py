@@ -20,26 +20,31 @@ def disks_of(db, node):
 
 def test_a_running_cluster_gains_disks_and_loses_and_retires_one(make_cluster, capsys):
     cluster = make_cluster(5, down_after_seconds=2, sweep_grace_seconds=3)
-    db, first = cluster.connect(), cluster.nodes[0]
+    db = cluster.connect()
     db.load(make_run(1, 300))
     processes = [node.pid for node in cluster.nodes]
 
     assert cli.run(["up", str(cluster.folder), "--disks", "2"]) == 0
     for node in range(5):
         eventually(lambda node=node: [disk["state"] for disk in disks_of(db, node).values()] == ["up"] * 3)
+
+    def uses_both(node):
+        return all(disks_of(db, node.id)[name]["stored_bytes"] for name in ["disk-0", "disk-1"])
+
     run = 1
-    while not all(disks_of(db, 0)[name]["stored_bytes"] for name in ["disk-0", "disk-1"]):
+    # Any node. One that holds fewer than two of the new volumes would wait minutes for the next.
+    while not (first := next(filter(uses_both, cluster.nodes), None)):
         run += 1
         db.through(run % 5).load(make_run(run, 300))
 
     (first.folder / "disk-0").rename(first.folder / "pulled")
-    eventually(lambda: disks_of(db, 0)["disk-0"]["state"] == "absent")
+    eventually(lambda: disks_of(db, first.id)["disk-0"]["state"] == "absent")
     capsys.readouterr()
     assert cli.run(["--config", str(cluster.config), "status"]) == 0
     shown = capsys.readouterr().out
     assert "Disks: 14 up, 1 absent" in shown
     assert "no disk is mounted there" in shown and "disk-1" not in shown
-    assert cli.run(["--config", str(cluster.config), "wait", "0"]) == 0
+    assert cli.run(["--config", str(cluster.config), "wait", str(first.id)]) == 0
     assert not (first.folder / "disk-0").exists()
 
     assert cli.run(["up", str(cluster.folder), "--disks", "1"]) == 0
