@@ -173,7 +173,8 @@ void Scatter::take_word(uint32_t id, const Attention& known) {
   if (known.work > call.last_worked.work) call.last_worked = known;
   call.asked.reset();
   call.told = true;
-  if (call.idle() > kLost + 2 * excused_) {
+  // On a busy node long work may wait that long for a turn, and would do so at a spare too.
+  if (call.idle() > (known.busy ? 4 : 1) * kLost + 2 * excused_) {
     call.cancel.request_stop();
     give_up(id, Error(Fault::kRetry, std::format("node {} has stopped working on it", call.node)));
   }
