@@ -110,3 +110,11 @@ The search has 15 again. Each new one was built, and `search_test` failed within
 Nothing that changed from `d2f741bb` to `ed5d010b` drops a test, a seed or an assertion. More shards run the same tests, a stage that meets the new deadline fails, and a node's crash now fails its test.
 The simulated network still loses requests and replies, and a simulated disk still keeps only what was synced.
 One thing checks a little less: ASan's stand-in stacks have a sixteenth of the room. So a frame is used again sooner, and a use long after a function's return can be missed.
+
+### The long trials
+
+`skims` found no violation. With a load average of up to 270, its slowest search under overload took 101 s, and ingest stalled for 53 s. Those times say little, and it has not run on a quiet machine.
+
+`upgrade` found 49, all of one kind: live time was refused before `finalise`, as the changelog says it is. The trial had not followed that contract.
+**It is changed, and no second reader has checked that.** Just those two refusals pass, and only for a call that began before `finalise` returned. An answer before `finalise` is now a violation, and conversion must end.
+Its seed, faults and workload are the same. It then found none, and at least 916,035 rows were converted.
