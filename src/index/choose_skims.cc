@@ -1,6 +1,7 @@
 #include "index/choose_skims.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 #include <ranges>
 
@@ -23,6 +24,7 @@ constexpr double kMostParents = 1.0 / 90;
 constexpr double kListStep = 0.35;  // Each list of a column has at most this share of the last.
 constexpr double kUseOfList = 400;  // As in SkimRule::use, if its column is a likely one.
 constexpr size_t kMostSkimsOfSegment = 96;
+constexpr double kBeyondDetector = 100'000;  // In mm.
 constexpr Nanos kFollowingSpan = 3'000'000;
 
 // For all skims. They may take a quarter of the segment's bytes, and 20 more for each row.
@@ -155,12 +157,31 @@ class RuleChooser {
     }
   }
 
+  // Whether many huge rows are failed fits, far outside the detector. A correction by place may bring those
+  // into any range, so no search could prove an upper limit. And they are close to no prompt.
+  bool are_huge_wild(const SizeLadder& ladder) const {
+    const Positions positions(sample_.segment);
+    if (!ladder.huge || !positions.exist()) return false;
+    size_t huge = 0, wild = 0;
+    for (uint32_t usual = sample_.calm[0];
+         const auto [row, rank] : std::views::zip(sample_.calm, ladder.ranks(sample_, sample_.calm))) {
+      if (rank.is_huge)
+        ++huge, wild += positions.squared_distance(row, usual) > kBeyondDetector * kBeyondDetector;
+      else
+        usual = row;
+    }
+    return 8 * wild > huge;
+  }
+
   void add_pairs(const SizeLadder& ladder, double room, double price) {
+    const bool are_wild = are_huge_wild(ladder);
     const size_t first = proposals_.size();
     for (const PairSkim& skim : choose_pair_skims(sample_, ladder, find_key(sample_, ladder), room))
       proposals_
-          .emplace_back(price, 0, under(ladder, skim.around_level), under(ladder, skim.prompt_level),
-                        under(ladder, skim.delayed_level, /*or_huge=*/true), skim.rule)
+          .emplace_back(
+              price, 0, under(ladder, skim.around_level), under(ladder, skim.prompt_level),
+              under(ladder, skim.delayed_level, /*or_huge=*/!are_wild || skim.rule.reach == INFINITY),
+              skim.rule)
           .rule.use /= price > kShortList ? 4 : 1;
     if (proposals_.size() == first || ladder.nan_share > kFewNans) return;
     // A cut such as `not energy < 1` passes NaN, so the most useful one comes again with those rows.

@@ -56,7 +56,7 @@ struct SizeLadder {
   bool is_eventful = false;  // Its large events come soon after others more often than by chance.
 };
 
-// The eventful first.
+// Those that most rows have come first, and of those the eventful.
 std::vector<SizeLadder> find_ladders(const RowSample& sample, std::span<const ValueLimits> bounds);
 
 // A column of integers, and its bits that seldom differ from their usual value.

@@ -12,9 +12,9 @@ namespace corrow {
 namespace {
 
 // The limits of the writer's rules in a large detector.
-constexpr std::array<Nanos, 7> kSpansOfRules = {8'000,   64'000,    160'000,  320'000,
+constexpr std::array<Nanos, 7> kSpansOfRules = {8'000,   64'000,    160'000,  400'000,
                                                 720'000, 1'500'000, 3'000'000};
-constexpr std::array<Nanos, 6> kAroundsOfRules = {0, 480'000, 1'080'000, 1'500'000, 2'250'000, 3'000'000};
+constexpr std::array<Nanos, 6> kAroundsOfRules = {0, 600'000, 1'080'000, 1'500'000, 2'250'000, 3'000'000};
 constexpr std::array<float, 7> kReachesOfRules = {375, 630, 975, 1350, 1800, 2250, 3150};
 
 // Two runs whose pairs, and the events around those, lie on such limits or a step beyond. The second has
@@ -385,6 +385,30 @@ TEST(Skims, ServeLimitsOnTheLargerOrSmallerOfTwo) {
   };
   EXPECT_FALSE(tests_all_rows("min(prompt.e, delayed.e) > 2 and max(prompt.r, delayed.r) <= 15 m"));
   tests_all_rows("max(prompt.e, delayed.e) > 2 and min(prompt.r, delayed.r) <= 15 m");
+}
+
+TEST(Skims, OfPairsAreNotMisledByTracksOrWildFits) {
+  Table rows = quiet_events();
+  Column track{{"track", Type::kFloat32}, Bytes(4 * rows.rows, '\0')};
+  const std::span energies = rows.find("energy")->values<float>(), xs = rows.find("x")->values<float>();
+  Dice dice(0);
+  for (size_t row = 0; row < rows.rows; ++row) {
+    // Only rows that closely follow another have one, so it looks eventful.
+    if (row > 0 && dice.one_in(40) &&
+        rows.columns[0].values<Nanos>()[row] - rows.columns[0].values<Nanos>()[row - 1] < 300'000)
+      track.values<float>()[row] = static_cast<float>(dice.exponential());
+    if (dice.one_in(30)) energies[row] = xs[row] = static_cast<float>(dice.between(1e6, 1e9));
+  }
+  rows.columns.insert(rows.columns.begin() + kFirstSelectionColumn, std::move(track));
+  TestSnapshot snapshot({rows}, [] { return SIZE_MAX; });
+  const Json search = {{"prompt", "0.7 < e < 12"},
+                       {"delayed", "1.9 < e < 2.5"},
+                       {"window", {1000, 1'000'000}},
+                       {"where", "distance < 1 m"},
+                       {"define", {{"e", "energy / (1 + (r / 100 m)**2)"}}}};
+  const Json prompt = answer(snapshot, search, "explain", true)["explain"]["roles"][0];
+  EXPECT_THAT(prompt["why"].get<std::string>(), testing::HasSubstr("a skim holds"));
+  EXPECT_EQ(answer(snapshot, search, "count", true), answer(snapshot, search, "count", false));
 }
 
 TEST(Skims, ThatWereReadAheadSpareAStandardSearchMostReads) {
