@@ -36,7 +36,7 @@ The switch was made all the same:
 - The standard search, which is most of what analysts ask, is quicker on both, but for the wide windows of hydrogen.
 - To keep the coarse pass for these kinds, each segment would store both sketches and exact skims, and two engines would have to agree.
 
-This is a debt. Two ways to pay it fit the one pipeline: resident codes that only exclude, and testing a cut's later columns after the join in time. Neither is built.
+This is a debt. Two ways to pay it fit the one pipeline: resident codes that only exclude, and testing a cut's later columns after the join in time. [bulk.md](bulk.md) has what came of them.
 Rows of 1,000 events by number also cost 2.3 times what they did, since each column is a read: see [columns.md](columns.md).
 
 A first try at these runs gave no figures. It waited for two seconds in which no node used over 4.5% of a core, and the idle nodes of 0.8.0 never gave it that.
