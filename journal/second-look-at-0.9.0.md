@@ -18,13 +18,14 @@ What an import says later of a renumbering has no note on the disks, like a vouc
 ## Held
 
 - **Restrictions.** A user who is no reader tried each reading action, searches by the hidden snapshot's id, a hidden friend in every form and in a sweep, repeated JSON keys, hidden versions' ids in `arrange` and `copies`, `holds`, earlier addresses, listings, `requests` and export.
-  Running searches and fetches end. Late copies, the doubts in the status and the metrics show nothing.
+  Running searches and fetches end. Late copies, the doubts in the status and the metrics show nothing. Formats 1 and 2 refuse a restriction, and format 3 keeps one.
 - **Raw files in place** gave the same records through a reprocessing, trim, friend, citation, live run, deletion, expiry and import, also a record that starts like a pointer.
 - **A restore** with and without a backup kept runs that `arrange` had brought back.
-- **The request log** kept line ends, terminal codes, NULs and long text as text.
+- **Export and import** gave the same answers after each was killed 18 times, six of them with two nodes. Many of those kills came before the first file.
+- **The request log** kept line ends, terminal codes, NULs and long text as text. No C++ test reaches it or `pointers.cc`, so Python tests drove a `corrowd` under ASan, with `detect_container_overflow=0` as for the C++ tests. It found nothing.
 
 ## Not tried
 
-Data from before format 3, addresses into the stripes of an unfinished recoding, and nodes killed during an export or import.
+Addresses into the stripes of an unfinished recoding, and a resumed fetch of raw files beyond its author's test.
 
 In a renumbered run, the table that `Snapshot.why` returns and a pandas frame name no snapshot. So they are refused as `events`, as the manual says.
