@@ -111,9 +111,12 @@ Nothing that changed from `d2f741bb` to `ed5d010b` drops a test, a seed or an as
 The simulated network still loses requests and replies, and a simulated disk still keeps only what was synced.
 One thing checks a little less: ASan's stand-in stacks have a sixteenth of the room. So a frame is used again sooner, and a use long after a function's return can be missed.
 
+Two tests changed later. `test_metrics_count_a_failed_machine...` now scrapes a node that it has not paused, and is as strict.
+`test_a_running_cluster_gains_disks...` pulls a disk of any node that uses both, in place of node 0. It could then wipe that very node, which would hide a failed repair. It wipes two others again.
+
 ### The long trials
 
-`skims` found no violation. With a load average of up to 270, its slowest search under overload took 101 s, and ingest stalled for 53 s. Those times say little, and it has not run on a quiet machine.
+`skims` found no violation. With a load average of up to 270, its slowest search under overload took 101 s, and ingest stalled for 53 s. At about 100, with later changes to the door, they were 12 s and 6 s, again without a violation. It has not run on a quiet machine.
 
 `upgrade` found 49, all of one kind: live time was refused before `finalise`, as the changelog says it is. The trial had not followed that contract.
 **It is changed, and no second reader has checked that.** Just those two refusals pass, and only for a call that began before `finalise` returned. An answer before `finalise` is now a violation, and conversion must end.

@@ -51,7 +51,7 @@ def test_a_running_cluster_gains_disks_and_loses_and_retires_one(make_cluster, c
     eventually(lambda: all(len(node["disks"]) == 2 for node in db.status()["nodes"]))
     assert [node.pid for node in cluster.nodes] == processes
 
-    for node in cluster.nodes[3:]:
+    for node in [each for each in cluster.nodes if each is not first][-2:]:
         node.wipe()
     assert_holds(db.snapshot(), *(make_run(each, 300) for each in range(1, run + 1)))
 
