@@ -298,8 +298,9 @@ void Scatter::ask_questions(Norm norm, Clock::time_point now) {
   norm.patience /= 2;
   std::vector<std::tuple<bool, Clock::time_point, uint32_t>> due;
   for (const auto& [id, call] : calls_) {
-    const bool stands_out = is_heard(call) && !call.hedged && !call.known.busy &&
-                            call.at_least(now).is_poor(norm) && call.word_is_old(now);
+    const bool may_be_news = call.word_is_old(now) || !call.known.is_poor(norm);
+    const bool stands_out =
+        is_heard(call) && !call.hedged && !call.known.busy && call.at_least(now).is_poor(norm) && may_be_news;
     const Clock::time_point last_word = call.sent + call.known.took;
     const Duration period = is_heard(call) ? std::clamp(call.known.took, kFirstEffortPeriod, kEffortPeriod)
                                            : Branches::kLongestSilence;
