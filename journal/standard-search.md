@@ -94,6 +94,31 @@ None had been seen before. One run, at a load of 145 to 220; each of ten searche
 At this size each node has about one segment, and most of a median search of 20 to 23 ms is planning, calls and cold caches, which do not grow with the entries. So the gain should be higher at 100 million, but that was not measured.
 In the rig afterwards, 822834 gained 3.8. On 984187 the median search gained 10, but one search in ten found no skim and took its mean to 1.7.
 
+## Counting the falls
+
+The worst searches there had found no skim. Such falls need no loop to count, so 80 searches were put to each of twelve detectors. 216 of the 960 fell.
+
+| Cause | Falls | Change |
+|---|---|---|
+| With hits and no energy, a track's direction was taken for the main size | 160: all, on two detectors | A size that most rows have comes first |
+| Failed fits with energies of 10^9 looked like a population of muons, and gave the delayed event an upper limit. But a correction by radius can bring such an event into any range | 48 | No upper limit where many huge events lie far outside the detector |
+| A window of 350 us, between the spans of 320 and 720 | 8 | None. A span of 400 mended these, but tripled the rows that `balloon`'s standard and Bi-Po searches test |
+
+With that span, none of 720 searches of twelve more detectors fell. One of those, 305, still cost 6 ns an entry: its vetoes on neutrons and muons found no list.
+Six more new detectors were then timed as above (seed 1759656153, eight searches, at a load of about 60):
+
+| Detector | Loop, ms | Mean; median; worst | Gain |
+|---|---|---|---|
+| 39679: modules, many outer muons | 79 | 228; 227; 252 | **0.35** |
+| 169113: dirty | 69 | 48; 37; 125 | 1.5 |
+| 511147: with a burst of 9 s | 35 | 37; 24; 83 | 0.93 |
+| 798303: tiny, 0.55 MeV | 51 | 22; 17; 43 | 2.4 |
+| 452401: modules, 8 MeV | 12 | 11; 9; 27 | 1.1 |
+| 736927: large, 0.55 MeV | 43 | 28; 26; 39 | 1.5 |
+
+On 39679 the outer detector's hits were the main size, and every search fell. The rule for that size was changed afterwards, and checked only in the rig.
+**Each set of new detectors has shown one more wrong guess by the writer,** so expect others.
+
 ## Tests
 
 Six planted mistakes were all caught: each end of a class's window, the times in which its causes are sought, a gate that is ignored, a case that is left out, and `min` for `max`.
@@ -103,5 +128,5 @@ Six planted mistakes were all caught: each end of a class's window, the times in
 | Gap | Idea |
 |---|---|
 | Five nodes spend about 3 ms on a search that passes nothing, and as much again on planning a standard one. Both profiles are flat | Send the compiled plan |
-| On a dirty detector about one search in ten finds no skim, and costs 20 to 50 times as much | One skim for several rules, so that the wide ones take less room |
+| A search that finds no skim costs 20 to 50 times as much. Aiming at captures took the skim of one Bi-Po search each on `balloon` and `modules`, which now cost 2.3 and 2.7 times what they did | One skim for several rules, so that the wide ones take less room |
 | Most of a skim of pairs follows muons | Leave it out where a veto provably covers it |

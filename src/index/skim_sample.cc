@@ -33,7 +33,7 @@ constexpr size_t kLeastRowsInLevel = 8;  // Of the sample.
 constexpr size_t kMostSizes = 6;         // In a ladder.
 constexpr double kAlike = 1.6;           // One more size may lengthen a ladder's levels so much.
 constexpr double kLeastHugeShare = 1.0 / 100;
-constexpr double kFewWithSize = 1.0 / 32;
+constexpr double kMostRows = 0.6;
 constexpr size_t kMostKeyValues = 256;
 constexpr size_t kKeyPairs = 8192;
 constexpr uint64_t kOneTrigger =
@@ -139,6 +139,7 @@ struct Family {
     SizeLadder wider = ladder;
     wider.sizes.emplace_back(spectrum.column);
     for (const double share : steps) wider.sizes.back().limits.push_back(spectrum.at(share));
+    wider.is_in_most_rows |= spectrum.at(kMostRows) > 0;
     wider.nan_share +=
         1 - static_cast<double>(spectrum.above(-INFINITY)) / static_cast<double>(spectrum.values.size());
     wider.count_levels(sample, sample.calm);
@@ -312,10 +313,9 @@ std::vector<SizeLadder> find_ladders(const RowSample& sample, std::span<const Va
     ladders.push_back(std::move(family.ladder));
   }
   std::ranges::stable_partition(ladders, &SizeLadder::is_eventful);
-  // A size that only a few rows have, as of a muon's track, can't tell a member from the common events.
-  std::ranges::stable_partition(ladders, [](const SizeLadder& ladder) {
-    return ladder.levels() > 1 && ladder.shares[1] > kFewWithSize;
-  });
+  // A size that many rows lack, as of a muon's track or an outer detector's hits, is not what members are cut
+  // on.
+  std::ranges::stable_partition(ladders, &SizeLadder::is_in_most_rows);
   return ladders;
 }
 

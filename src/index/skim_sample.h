@@ -53,7 +53,8 @@ struct SizeLadder {
   std::vector<double> band_shares{1};  // The same without the huge.
   double scale = 0;                    // One in 64 of the rows that are not huge has a larger first size.
   double nan_share = 0;
-  bool is_eventful = false;  // Its large events come soon after others more often than by chance.
+  bool is_in_most_rows = false;  // One of its sizes is above 0 there.
+  bool is_eventful = false;      // Its large events come soon after others more often than by chance.
 };
 
 // Those that most rows have come first, and of those the eventful.
