@@ -22,7 +22,7 @@ constexpr size_t kLevels = 12;
 constexpr double kUsualReach = 1500, kUsualShare = 0.4;
 // In multiples of it. After these comes any distance.
 constexpr std::array kReaches = {0.25, 0.42, 0.65, 0.9, 1.2, 1.5, 2.1, 3.2};
-constexpr std::array<Nanos, 8> kSpans = {8'000,   64'000,    160'000,   320'000,
+constexpr std::array<Nanos, 8> kSpans = {8'000,   64'000,    160'000,   400'000,
                                          720'000, 1'500'000, 3'000'000, 6'500'000};
 // How far from a pair vetoes on common events look: 1.5 times its span, within these. Those on all events, as
 // after an outer detector's triggers, look for at least the first.

@@ -12,9 +12,9 @@ namespace corrow {
 namespace {
 
 // The limits of the writer's rules in a large detector.
-constexpr std::array<Nanos, 7> kSpansOfRules = {8'000,   64'000,    160'000,  320'000,
+constexpr std::array<Nanos, 7> kSpansOfRules = {8'000,   64'000,    160'000,  400'000,
                                                 720'000, 1'500'000, 3'000'000};
-constexpr std::array<Nanos, 6> kAroundsOfRules = {0, 480'000, 1'080'000, 1'500'000, 2'250'000, 3'000'000};
+constexpr std::array<Nanos, 6> kAroundsOfRules = {0, 600'000, 1'080'000, 1'500'000, 2'250'000, 3'000'000};
 constexpr std::array<float, 7> kReachesOfRules = {375, 630, 975, 1350, 1800, 2250, 3150};
 
 // Two runs whose pairs, and the events around those, lie on such limits or a step beyond. The second has
