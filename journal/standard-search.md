@@ -102,9 +102,9 @@ The worst searches there had found no skim. Such falls need no loop to count, so
 |---|---|---|
 | With hits and no energy, a track's direction was taken for the main size | 160: all, on two detectors | A size that most rows have comes first |
 | Failed fits with energies of 10^9 looked like a population of muons, and gave the delayed event an upper limit. But a correction by radius can bring such an event into any range | 48 | No upper limit where many huge events lie far outside the detector |
-| A window of 350 us, between the spans of 320 and 720 | 8 | None. A span of 400 mended these, but tripled the rows that `balloon`'s standard and Bi-Po searches test |
+| A window of 350 us, between the spans of 320 and 720 | 8 | That span is now 400 |
 
-With that span, none of 720 searches of twelve more detectors fell. One of those, 305, still cost 6 ns an entry: its vetoes on neutrons and muons found no list.
+After that, none of 720 searches of twelve more detectors fell. One of those, 305, still cost 6 ns an entry: its vetoes on neutrons and muons found no list.
 Six more new detectors were then timed as above (seed 1759656153, eight searches, at a load of about 60):
 
 | Detector | Loop, ms | Mean; median; worst | Gain |
@@ -116,7 +116,8 @@ Six more new detectors were then timed as above (seed 1759656153, eight searches
 | 452401: modules, 8 MeV | 12 | 11; 9; 27 | 1.1 |
 | 736927: large, 0.55 MeV | 43 | 28; 26; 39 | 1.5 |
 
-On 39679 the outer detector's hits were the main size, and every search fell. The rule for that size was changed afterwards, and checked only in the rig.
+On 39679 the outer detector's hits were the main size, and every search fell. The rule for that size was changed afterwards, and checked only in the rig, where 8.9 ns an entry became 0.5.
+Putting the lists of muons' flags before the pairs had tripled the rows that `balloon`'s standard searches test. They now come just after.
 **Each set of new detectors has shown one more wrong guess by the writer,** so expect others.
 
 ## Tests
@@ -128,5 +129,5 @@ Six planted mistakes were all caught: each end of a class's window, the times in
 | Gap | Idea |
 |---|---|
 | Five nodes spend about 3 ms on a search that passes nothing, and as much again on planning a standard one. Both profiles are flat | Send the compiled plan |
-| A search that finds no skim costs 20 to 50 times as much. Aiming at captures took the skim of one Bi-Po search each on `balloon` and `modules`, which now cost 2.3 and 2.7 times what they did | One skim for several rules, so that the wide ones take less room |
+| A search that finds no skim costs 20 to 50 times as much. Aiming at captures took the skim of Bi-Po searches: one on `modules` costs 2.7 times what it did, and `balloon`'s test 6% of the rows for 2% | One skim for several rules, so that the wide ones take less room |
 | Most of a skim of pairs follows muons | Leave it out where a veto provably covers it |

@@ -60,9 +60,14 @@ class RuleChooser {
         add_pairs(ladder, kRoomOfPairs[place], place == 0 ? kShortList : 4 * kLongestList);
     }
     const Box no_muon = ladders_[0].levels() > 1 ? unlike_muons(ladders_[0]) : Box();
-    // Nearly every search has a veto on a muon's flag.
-    for (const RareBits& flags : flags_)
-      add_lists(flags, std::ranges::contains(no_muon, flags.column, &ValueLimits::column) ? 1 : 1.5);
+    for (const RareBits& flags : flags_) {
+      const size_t first = proposals_.size();
+      const bool marks_muons = std::ranges::contains(no_muon, flags.column, &ValueLimits::column);
+      add_lists(flags, marks_muons ? 1 : 1.5);
+      // Nearly every search has a veto on these. They come after the pairs, but before other flags.
+      for (Proposal& list : proposals_ | std::views::drop(first))
+        if (marks_muons) list.price = kShortList + list.price * (list.share < kMostParents ? 0.125 : 1.5);
+    }
     for (const RareBits& flags : flags_) add_unflagged_in_bursts(flags.column);
     if (ladders_[0].levels() > 1) add_followers(ladders_[0], no_muon);
 
