@@ -46,6 +46,15 @@ These are single runs of 20 s, on a machine at a load of 70. The best rate is wh
 
 In the last row each node had its own session. The kernel shares cores by session, so one node's low priority yielded nothing to the other on its core. The script now puts all in one.
 It then lost most of its cores to the machine's other work. Of what it got, usual searches had 103% at three times the rate, 80% at ten times (median 4.7 s), and 95% beside dear ones, **which were all refused**.
+A later run had its cores:
+
+| Times the best rate | Of that rate | Median; worst, s | Refused | Dear searches |
+|---|---|---|---|---|
+| 3 | 83% | 2.2; 3.7 | 69%, and 2 of 51 picks | |
+| 2, and dear ones | 66% | 2.2; 2.7 | 60% | 12 refused, 1 answered, 2 given up by the script at 45 s |
+| 0.5, and dear ones | 43% | 0.69; 1.9 | 25% | 5 given up at 45 s, which need 62 s of all cores |
+
+So beside dear searches **80% is missed,** and usual ones are refused though they alone would fit. Our guess is that the low priority's wait for a core counts in the stretch, by which the door multiplies.
 
 `./dev bench stragglers`, in rows of 8 s at a load of 200, shows no difference beyond its noise:
 
@@ -58,5 +67,7 @@ It then lost most of its cores to the machine's other work. Of what it got, usua
 
 - Standard searches are one class. In a flood of them, another user's also waits 2 s or is refused, so twice the p99 is missed.
 - While cheaper searches fill the cores, no dear one gets in. Those under way get about a twentieth of a core.
+- A shape that a node has not seen costs the mean, so in a flood a first pick can be refused.
+- None of this measures 500 machines, where the busiest node has three times the mean work, and one hedge makes dozens of calls. There the old code collapsed at two searches a second.
 - A hedge's first reply cancels the whole call that it relieves, with the work that this has had.
 - A usual search of over 1 s a node is long work, where only the number of users is bounded.
