@@ -16,11 +16,13 @@ class Allowance {
   // What can be saved up, or owed: this, or the calls of the widest search. The slices of one node may have
   // that many spares.
   static constexpr int kBurst = 32;
+  // But no more than this. Where gateways are many, each search may find all of it saved up.
+  static constexpr int kMostSaved = 4 * kBurst;
 
   // Calls are repeated even without room if their node is lost.
   void note_calls(size_t first, size_t repeated) {
     std::lock_guard lock(mutex_);
-    const double growth = std::max<double>(first - burst_, 0);
+    const double growth = std::clamp<double>(first - burst_, 0, kMostSaved - burst_);
     burst_ += growth;
     calls_ = std::clamp(calls_now() + growth + kShare * first - repeated, -burst_, burst_);
   }

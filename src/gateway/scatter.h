@@ -10,6 +10,7 @@
 #include "gateway/branches.h"
 #include "gateway/cost.h"
 #include "gateway/deal.h"
+#include "gateway/few.h"
 #include "gateway/ledger.h"
 #include "gateway/paces.h"
 #include "gateway/probation.h"
@@ -184,6 +185,7 @@ class Scatter {
   void review_call(uint32_t id, const Norm& norm, Clock::time_point now);
   void ask_questions(Norm norm, Clock::time_point now);
   bool is_heard(const Call& call) const { return !call.branch || branches_.at(*call.branch).heard; }
+  bool is_among(Few& few, NodeId node) const;
   bool is_lost(NodeId node);
   bool is_late(const Call& call, const Norm& norm, Clock::time_point now);
   Norm norm_among(std::vector<double> shares, size_t nodes) const;
@@ -191,6 +193,7 @@ class Scatter {
   Norm norm_at(Clock::time_point now) const;
   void ask_effort(uint32_t id);
   void ping(NodeId node);
+  void accuse(NodeId node, Duration took);
   void blame(NodeId node, Duration took, const Norm& norm);
   void refuse_if_cut_off();
 
@@ -223,6 +226,9 @@ class Scatter {
   size_t expected_bytes_ = 0;  // From all calls.
   float stretch_ = 1;
   bool has_hedged_ = false;
+  Few accused_;
+  Few left_out_;  // On probation, so their calls moved whatever the allowance.
+  Few soon_lost_;
   size_t replies_ = 0;
   std::array<std::pair<Duration, NodeId>, kMostInTrouble + 1>
       latest_{};                    // Of the nodes that spoke, latest first.

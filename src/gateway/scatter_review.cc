@@ -2,10 +2,11 @@
 //
 // 1. A search asks about a few calls at a time: those that stand out from its others, then the oldest.
 // 2. If a node is silent, or gives its call far less than the others give theirs, the slices go to their
-// other
-//    holders as well, if there is room. The first reply counts. The node is put on probation.
+//    other holders as well, if there is room. The first reply counts. The node is put on probation.
 // 3. If a node is lost, they go whether there is room or not. So they do if it is on probation, but for
-// overload.
+//    overload.
+// 4. A search by branches accuses only a few nodes, and moves the calls of only a few without room. Any other
+//    is lost only after kOverdue.
 #include <algorithm>
 #include <ranges>
 #include <utility>
@@ -91,10 +92,17 @@ void Scatter::note_delay(NodeId node, Duration delay) {
   std::ranges::sort(latest_, std::greater());
 }
 
+// A search by branches has no line to most nodes, and a new one can be silent for seconds. Each move opens
+// dozens more, so it must not act on every silence. See journal/wide-searches.md.
+bool Scatter::is_among(Few& few, NodeId node) const {
+  return first_round_ <= context_.most_direct || few.admits(node);
+}
+
 // The first few that fall silent are late, and put on probation. So this need not be quick under load.
 bool Scatter::is_lost(NodeId node) {
   return worker(node).stalled &&
-         peers_.stalled(node, std::max(kOutOfReach, 3 * std::max(excused_, half_answered_after_)));
+         peers_.stalled(node, std::max(kOutOfReach, 3 * std::max(excused_, half_answered_after_))) &&
+         (peers_.stalled(node, kOverdue) || is_among(soon_lost_, node));
 }
 
 // By its node's word, or by the lack of one for as long as most took over all their work.
@@ -127,7 +135,7 @@ void Scatter::judge(std::span<const Answer> answers, std::span<const Word> words
     const float slowness = node < outlooks.size() ? outlooks[node].slowness : 1;
     attention.busy &= slowness == 1;
     // Where few nodes have a search's data, their queues may be its own doing.
-    if (slowness >= kOutlier && first_round_ > 2 * kMostInTrouble) context_.probation.accuse(node, took);
+    if (slowness >= kOutlier && first_round_ > 2 * kMostInTrouble) accuse(node, took);
     return attention;
   };
 
@@ -180,13 +188,18 @@ void Scatter::take_word(uint32_t id, const Attention& known) {
   }
 }
 
+// All nodes are told, and all searches move that node's calls.
+void Scatter::accuse(NodeId node, Duration took) {
+  if (!context_.probation.holds(node) && is_among(accused_, node)) context_.probation.accuse(node, took);
+}
+
 // Later searches avoid the node too, unless a cold disk alone could explain it.
 void Scatter::blame(NodeId node, Duration took, const Norm& norm) {
   if (norm.presumed) {
     worker(node).suspect = true;
     return;
   }
-  context_.probation.accuse(node, took);
+  accuse(node, took);
   look_up_health(node, worker(node));
 }
 
@@ -255,7 +268,7 @@ void Scatter::review_branches(Clock::time_point now) {
     const bool has_failed =
         is_lost(head) || (!branches_.at(number).heard && waited > kOverdue + 2 * excused_);
     const bool has_room = context_.allowance.has_room();
-    if (is_late && has_room) context_.probation.accuse(head, waited);
+    if (is_late && has_room) accuse(head, waited);
     if (!has_failed && !((is_late || worker(head).stalled) && has_room)) continue;
     context_.counts.lost += has_failed;
     bypass(number);
@@ -274,9 +287,9 @@ void Scatter::review_call(uint32_t id, const Norm& norm, Clock::time_point now) 
   // answered.
   const bool is_slow = is_late(call, norm, now);
   const bool is_left_out = worker(call.node).lagging && !call.known.busy;
-  const bool is_free = is_left_out && excused_ < kOutOfReach;
   if (!is_silent && (call.hedged ? !call.told : !is_overdue && !is_slow && !is_left_out)) return;
   const bool has_room = context_.allowance.has_room();
+  const bool is_free = !has_room && is_left_out && excused_ < kOutOfReach && is_among(left_out_, call.node);
   const bool is_gone = is_overdue || is_lost(call.node);
   if (!has_room && !is_gone && !is_free) return;
   call.told = false;
