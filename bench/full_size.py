@@ -56,6 +56,7 @@ def add_arguments(parser: ArgumentParser) -> None:
     parser.add_argument("--patience", type=float, default=60, help="seconds to wait after the last")
     parser.add_argument("--output", choices=["rows", "times", "counts"], default="rows", help="to ask for")
     parser.add_argument("--single-tries", action="store_true", help="a refusal ends a search")
+    parser.add_argument("--gateways", type=int, help="users know only the first so many nodes")
     parser.add_argument("--processes", type=int, default=8, help="that the users share")
     parser.add_argument("--live-raw-bytes", type=int, default=6300, help="in the live run; 0 for no such run")
 
@@ -98,7 +99,8 @@ class Steps:
         drawn = self._mix.requests(options.rate, options.seconds, kinds, alone, alone)
         requests = [observatory.with_output(request, options.output) for request in drawn]
         db, phase = history.connect(), Phase(options.name, 0)
-        users, before = self._users(db), Reading.of(db)
+        users = [replace(user, nodes=user.nodes[: options.gateways]) for user in self._users(db)]
+        before = Reading.of(db)
 
         @contextmanager
         def ingest() -> Iterator[None]:
