@@ -170,11 +170,11 @@ def _show_phase(machines: dict[int, Machine], phase: Phase) -> None:
     ]
     last = _show_searches(searches) if searches else []
     end = phase.end
-    if not phase.outcomes:  # A fetch. A machine is done once it has read 95% of what it will.
-        read = {node: machine.during(phase.start, end) for node, machine in machines.items()}
+    if not phase.outcomes:  # A fetch. A machine is done once it has sent 95% of what it will.
+        during = {node: machine.during(phase.start, end) for node, machine in machines.items()}
         ends = {
-            node: its["time"][np.searchsorted(its["read"].cumsum(), 0.95 * its["read"].sum())] - phase.start
-            for node, its in read.items()
+            node: its["time"][np.searchsorted(its["sent"].cumsum(), 0.95 * its["sent"].sum())] - phase.start
+            for node, its in during.items()
             if len(its)
         }
         report.note("  half, 90% and all machines done, s", _spread(list(ends.values())))

@@ -59,6 +59,7 @@ def sample(file: str, link: str, *others: str) -> None:
         while True:
             time.sleep(1 - time.time() % 1)
             now, used = _totals(link), Counter[str]()
+            is_first = not known  # It would count all that the programs have used before.
             known = {pid: known.get(pid, 0) for pid in os.listdir("/proc") if pid.isdigit()}
             for pid, earlier in known.items():
                 with suppress(OSError):  # It has ended.
@@ -72,7 +73,8 @@ def sample(file: str, link: str, *others: str) -> None:
                     used[name] += cpu - earlier
                     used["node_mb"] += (name == "corrowd") * int(fields[21]) * _PAGE_BYTES >> 20
             gains = (now[name] - before[name] for name in names)
-            print(round(time.time()), *gains, *(used[name] for name in [*programs, "node_mb"]), file=out)
+            if not is_first:
+                print(round(time.time()), *gains, *(used[name] for name in [*programs, "node_mb"]), file=out)
             before = now
 
 
