@@ -75,3 +75,5 @@ The voters' processors limit small loads to 210 to 250 a second. Latencies are n
 | etcd's requests and events in that restart, against 50 nodes | 4 times | 3.2 and 3.5 times |
 | 993 listings of ten years' catalog at once: a voter's memory | Under 1 GB | 0.82 GB: 0.46 in etcd, and 0.37 in `corrowd` |
 | 20 nodes become 40: the new ones' share of a search's rows | Even | 51%; the busiest node has 1.2 times the mean |
+
+*The manual of 0.8.0 had the same figures. [The run of 0.9.0](where-the-time-goes.md) replaced them.*
