@@ -1,4 +1,4 @@
-"""Each target of docs/scale.md in turn, during live ingest; here or on any cluster.
+"""Each target for a billion entries in turn, during live ingest; here or on any cluster.
 
 Arrivals don't wait for answers, and every answer is checked. A row of traffic has 1,000 searches, or lasts
 three minutes. With --config the row `faults` causes none itself: the line "started" is the cue for one.

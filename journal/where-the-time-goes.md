@@ -40,7 +40,7 @@ How the limits are counted:
 - **Count:** three round trips of 2.9 ms, as measured, and the 2.0 million rows that a node tests, at 24 bytes each and an assumed 10 GB/s.
 - **Rows and records:** that, and 33 MB and 5.9 GB over a client's link of 660 MB/s. That speed is from [an earlier run](cluster-runs.md).
 
-Shares of time come from each machine's /proc, once a second. A call's time and work come from the gateway's log. Its own figure for half of the nodes is too high, since heads answer in bunches, so the table has the mean of the quicker 90%.
+[The full output](where-the-time-goes.txt) has every row. Shares of time come from each machine's /proc, once a second. A call's time and work come from the gateway's log. Its own figure for half of the nodes is too high, since heads answer in bunches, so the table has the mean of the quicker 90%.
 
 ### The last machine of a search
 
@@ -76,13 +76,13 @@ In the rows at five a second, and perhaps the last, the links of two machines to
 
 **Mixed traffic at five a second breaks it.** Of 256 searches sent in 50 s, 86 were refused for a minute or had not ended 65 s later. Picks took 5.7 s at the median, and appends up to 13 s.
 Five nodes grew by up to 1 GB in a few seconds, to 3.5 GB, and vanished without a line in their logs. That was probably the kernel's killer; we did not read its log. Our cache was 1.4 GB above the default.
-With seven nodes gone the status still allowed two more, and counts were back at 0.4 to 0.8 s within 10 s.
+Counts were back at 0.4 to 0.8 s within 10 s of the end. A minute later the seven lost nodes were repaired.
 
 ## What stands in the way
 
 1. **Gateways that seldom search take sound nodes for slow ones.** The same traffic through a few gateways makes a seventh of the repeated calls, in half the time. A first packet to a peer takes 24 ms here, against 3.
 2. **The slowest machines set the rate.** A search's mean work of 65 ms a node would allow 15 a second. The best was 4.9, with half of all cores idle.
-3. **A fetch floods its gateway.** Holders read 1.4 to 4.7 times what was delivered in tries of 6 to 10 s, also with warm caches. A single gateway was 3% idle, had 431 TCP timeouts in 2 s, and delivered 11 to 37 MB/s.
+3. **A fetch floods its gateway.** For 0.5 GB, holders read 1.5 times as much, and 1.4 times when it was fetched again. A single gateway delivered 11 to 37 MB/s; at worst it was 3% idle, lost 40% to its host, and had 431 TCP timeouts in 2 s.
    It seems to ask for more than its link takes, and then to ask again for what is late. It needs a bound on its bytes under way, and a budget for hedges.
 4. **Off-time searches cost 6.6 s of each node,** a hundred standard ones, and are a tenth of the mix. Five mixed searches a second need several times the cores.
 5. **Searches' memory outside the cache** was not bounded well enough.
@@ -102,7 +102,7 @@ The kernel took as much as `corrowd`, and no function over 4%. A standard search
 
 ## What was checked
 
-AUDIT
+All 1,257 answers on the 499, and 475 on the twelve, passed [the audit](../docs/benchmarks.md#the-audit), whose samples are about an hour of the history. Those of the probes for fetching and for showers were not audited.
 One count had the same 1,000 bins of the whole history with skims, without them, and after two machines were destroyed. Each of the job's records was the generator's.
 
 ## What failed, and what was not run
