@@ -49,10 +49,13 @@ constexpr size_t kMostNeighbours = 48;
 
 // A skim must lower the mean root of a search's cost by this, for each share of the rows that it takes.
 constexpr float kLeastGain = 0.2;
-// Each in turn is the skim that gains the most for its share of the rows plus a price. A low price gets a
-// narrow skim that speeds up the commonest searches, and a high one a wide skim that leaves few to all rows.
-constexpr auto kPrices =
-    std::to_array<float>({0.02, 0.06, 0.06, 0.06, 0.02, 0.02, 0.01, 0.005, 0.005, 0.005, 0.005});
+// Skims are ranked by their gain for their share of the rows plus this.
+constexpr float kPriceOfSkim = 0.005;
+// They first overfill the room by this share of it. Later ones make some earlier ones needless, which then
+// go.
+constexpr double kOverfill = 0.15;
+// The most useful is ranked with a higher price, so that it is a wide one.
+constexpr float kPriceOfFirst = 0.02;
 
 // How likely a search is to have each limit.
 constexpr double kAnyThreshold = 0.14;
@@ -61,10 +64,15 @@ constexpr std::array<float, kArounds> kByAround = {1, 2, 1};
 constexpr float kCostOfLooks = 0.3;
 constexpr std::array<float, kExtents[kReach]> kByReach = {0.3, 0.5, 0.8, 1.3, 1.6, 1.3, 0.7, 0.2, 0.8};
 constexpr std::array<float, kSpans.size()> kBySpan = {0.25, 0.1, 0.4, 0.7, 0.6, 2.2, 0.5, 0.1};
+// But an analyst who loosens one limit tightens another, or chance pairs would drown the real ones. So few
+// searches have limits that give over so many chance pairs for each row.
+constexpr double kMostChancePairs = 0.005;
 
 // If a segment shows captures, this share of the searches are for those. Their delayed events' threshold is
 // about so much of the peak, and their window so many of its mean delays.
 constexpr double kForCaptures = 0.65, kBelowPeak = 0.8, kDelaysInWindow = 5;
+// This share is for decays in a chain. The daughter is radioactivity, and so lies where most rows do.
+constexpr double kForDecays = 0.1;
 // All pairs within the shortest span are kept, unless they have more than this share of the rows.
 constexpr float kMostInQuickPairs = 0.04;
 
@@ -94,6 +102,152 @@ void for_runs(size_t corner, auto visit) {
                 reach * kStrides[kReach]);
 }
 
+// Fills the room with the corners that lower the searches' mean cost the most.
+class Packer {
+ public:
+  struct Packed {
+    size_t corner;
+    float use;  // The share of the searches that take it.
+  };
+
+  // By cell: the share of the rows in its skim, how likely its search is, and the root of what that costs.
+  Packer(Cells shares, Cells weights, Cells costs, float fixed_cost, double room)
+      : shares_(std::move(shares)),
+        weights_(std::move(weights)),
+        first_costs_(std::move(costs)),
+        costs_(first_costs_),
+        all_weight_(std::reduce(weights_.begin(), weights_.end())),
+        fixed_cost_(fixed_cost),
+        room_(room) {}
+
+  // Whatever it gains. Call it before `pack`.
+  void keep(size_t corner) { take(corner), ++kept_; }
+
+  // The most useful come first.
+  std::vector<Packed> pack() {
+    const std::vector<Candidate> candidates = find_candidates();
+    fill(candidates, kOverfill * room_);
+    while (room_ < 0) drop_least_needed();
+    fill(candidates, 0);
+
+    std::ranges::stable_sort(corners_, std::greater(), [&](size_t corner) {
+      return gain_of(corner, first_costs_) / (shares_[corner] + kPriceOfFirst);
+    });
+    std::vector<Packed> packed;
+    for (const size_t corner : corners_) {
+      float served = 0;
+      for_served(corner, [&](size_t cell, float own) {
+        if (own <= costs_[cell]) served += std::exchange(weights_[cell], 0);
+      });
+      packed.emplace_back(corner, served / all_weight_);
+    }
+    return packed;
+  }
+
+ private:
+  struct Candidate {
+    float gain;  // At most.
+    size_t corner;
+  };
+
+  // Calls `visit` with the first cell of each run of spans that the corner serves, and their cost with it.
+  void for_served_runs(size_t corner, auto visit) const {
+    for (size_t around = 0; around < kArounds; ++around) {
+      const float own =
+          std::sqrt(shares_[corner] + fixed_cost_ + (around > along(kAround, corner) ? kCostOfLooks : 0));
+      for_runs(corner, [&](size_t first) { visit(first + around * kStrides[kAround], own); });
+    }
+  }
+
+  void for_served(size_t corner, auto visit) const {
+    for_served_runs(corner, [&](size_t first, float own) {
+      for (size_t cell = first; cell <= first + along(kSpan, corner); ++cell) visit(cell, own);
+    });
+  }
+
+  float gain_of(size_t corner, const Cells& costs) const {
+    std::array<float, kSpans.size()> by_span{};  // All of them, since that takes vectors.
+    for_served_runs(corner, [&](size_t first, float own) {
+      for (size_t span = 0; span < by_span.size(); ++span)
+        by_span[span] += weights_[first + span] * std::max(costs[first + span] - own, 0.0F);
+    });
+    return std::ranges::fold_left(std::span(by_span).first(along(kSpan, corner) + 1), 0.0F, std::plus()) /
+           all_weight_;
+  }
+
+  float worth(const Candidate& each) const { return each.gain / (shares_[each.corner] + kPriceOfSkim); }
+  bool pays(const Candidate& each) const {
+    return each.gain >= kLeastGain * (shares_[each.corner] + 2 * fixed_cost_);
+  }
+
+  std::vector<Candidate> find_candidates() const {
+    std::vector<Candidate> candidates;
+    const float hardly_more = 1.2F + 8 * fixed_cost_;  // A short segment is worth less effort.
+    for (size_t cell = 0; cell < kCells; ++cell) {
+      auto has_hardly_fewer = [&](Axis axis) {
+        const size_t wider = cell + kStrides[axis];
+        return along(axis, cell) + 1 < kExtents[axis] && weights_[wider] > 0 &&
+               shares_[wider] + fixed_cost_ < hardly_more * (shares_[cell] + fixed_cost_);
+      };
+      if (weights_[cell] > 0 && shares_[cell] < room_ &&
+          std::ranges::none_of(std::array{kAround, kPrompt, kDelayed, kKey, kReach, kSpan}, has_hardly_fewer))
+        candidates.emplace_back(gain_of(cell, costs_), cell);
+    }
+    return candidates;
+  }
+
+  void take(size_t corner) {
+    corners_.push_back(corner);
+    room_ -= shares_[corner];
+    for_served(corner, [&](size_t cell, float own) { costs_[cell] = std::min(costs_[cell], own); });
+  }
+
+  // A gain only falls as others are taken, so one that is still the best when it is worked out again is.
+  void fill(std::vector<Candidate> heap, double beyond_room) {
+    auto by_worth = [&](const Candidate& each) { return worth(each); };
+    std::ranges::make_heap(heap, {}, by_worth);
+    while (!heap.empty()) {
+      std::ranges::pop_heap(heap, {}, by_worth);
+      Candidate& best = heap.back();
+      best.gain =
+          pays(best) && shares_[best.corner] <= room_ + beyond_room ? gain_of(best.corner, costs_) : 0;
+      if (pays(best) && worth(best) < worth(heap.front())) {
+        std::ranges::push_heap(heap, {}, by_worth);
+        continue;
+      }
+      if (pays(best)) take(best.corner);
+      heap.pop_back();
+    }
+  }
+
+  void drop_least_needed() {
+    Cells next_best = first_costs_;
+    costs_ = first_costs_;
+    for (const size_t corner : corners_)
+      for_served(corner, [&](size_t cell, float own) {
+        next_best[cell] = std::min(next_best[cell], std::max(costs_[cell], own));
+        costs_[cell] = std::min(costs_[cell], own);
+      });
+    std::vector<Candidate> losses;
+    for (const size_t corner : corners_ | std::views::drop(kept_))
+      losses.emplace_back(gain_of(corner, next_best), corner);
+    const size_t least =
+        std::ranges::min(losses, {}, [&](const Candidate& each) { return worth(each); }).corner;
+    std::erase(corners_, least);
+    room_ += shares_[least];
+    for_served(least, [&](size_t cell, float own) {
+      if (own <= costs_[cell]) costs_[cell] = next_best[cell];
+    });
+  }
+
+  Cells shares_, weights_, first_costs_;
+  Cells costs_;  // With `corners_`.
+  float all_weight_, fixed_cost_;
+  double room_;  // What is left.
+  std::vector<size_t> corners_;
+  size_t kept_ = 0;  // So many of the first stay.
+};
+
 class Chooser {
  public:
   Chooser(const RowSample& sample, const SizeLadder& ladder, uint32_t key)
@@ -104,9 +258,10 @@ class Chooser {
         levels_(std::min(kLevels, ladder.huge.value_or(ladder.levels()))),
         by_prompt_(threshold_weights(0.33 * ladder.scale, 0.55, kAnyThreshold)),
         ranks_(ladder.ranks(sample, sample.calm)),
-        fixed_cost_(1.0F / 1024 + 512 / static_cast<float>(sample.segment.rows)) {
+        fixed_cost_(1.0F / 256 + 512 / static_cast<float>(sample.segment.rows)) {
     weigh_delayed_limits();
     if (positions_.exist()) measure_distances();
+    measure_chance_closeness();
     for (const Axis member : {kPrompt, kDelayed}) count_members(member);
   }
 
@@ -117,81 +272,14 @@ class Chooser {
       shares[cell] = share_of(cell);
       costs[cell] = std::sqrt(cost_without(cell) + (along(kAround, cell) == kNone ? 0 : kCostOfLooks));
     }
-    const float all_weight = std::reduce(weights.begin(), weights.end());
-    // A gain only falls as others are chosen, so one that is still the best when it is worked out again is.
-    std::vector<std::pair<float, size_t>> gains;
-    const float hardly_more = 1.2F + 8 * fixed_cost_;  // A short segment is worth less effort.
-    for (size_t cell = 0; cell < kCells; ++cell) {
-      auto has_hardly_fewer = [&](Axis axis) {
-        const size_t wider = cell + kStrides[axis];
-        return along(axis, cell) + 1 < kExtents[axis] && weights[wider] > 0 &&
-               shares[wider] + fixed_cost_ < hardly_more * (shares[cell] + fixed_cost_);
-      };
-      if (weights[cell] > 0 && shares[cell] < room &&
-          std::ranges::none_of(std::array{kAround, kPrompt, kDelayed, kKey, kReach, kSpan}, has_hardly_fewer))
-        gains.emplace_back(INFINITY, cell);
-    }
-    auto for_served = [&](size_t corner, auto visit) {
-      for (size_t around = 0; around < kArounds; ++around) {
-        const float own =
-            std::sqrt(shares[corner] + fixed_cost_ + (around > along(kAround, corner) ? kCostOfLooks : 0));
-        for_runs(corner, [&](size_t first) { visit(first + around * kStrides[kAround], own); });
-      }
-    };
-    auto gain_of = [&](size_t corner) {
-      std::array<float, kSpans.size()> by_span{};  // All of them, since that takes vectors.
-      for_served(corner, [&](size_t first, float own) {
-        for (size_t span = 0; span < by_span.size(); ++span)
-          by_span[span] += weights[first + span] * std::max(costs[first + span] - own, 0.0F);
-      });
-      return std::ranges::fold_left(std::span(by_span).first(along(kSpan, corner) + 1), 0.0F, std::plus()) /
-             all_weight;
-    };
-    std::vector<size_t> corners;
-    auto take = [&](size_t corner) {
-      corners.push_back(corner);
-      room -= shares[corner];
-      for_served(corner, [&](size_t first, float own) {
-        for (float& cost : std::span(costs).subspan(first, along(kSpan, corner) + 1))
-          cost = std::min(cost, own);
-      });
-    };
     // Decays within microseconds are sought at the lowest thresholds, and often at any distance.
     const size_t quick = kStrides[kAround] - kSpans.size();
     const bool has_quick = shares[quick] < std::min<double>(kMostInQuickPairs, room / 4);
-    if (has_quick) take(quick);
-    for (const float price : kPrices) {
-      auto worth = [&](const std::pair<float, size_t>& each) {
-        return each.first / (shares[each.second] + price);
-      };
-      std::erase_if(gains, [&](const auto& each) {
-        return shares[each.second] > room ||
-               each.first < kLeastGain * (shares[each.second] + 2 * fixed_cost_);
-      });
-      if (gains.empty()) break;
-      std::ranges::make_heap(gains, {}, worth);
-      while (true) {
-        std::ranges::pop_heap(gains, {}, worth);
-        gains.back().first = gain_of(gains.back().second);
-        if (worth(gains.back()) >= worth(gains.front())) break;
-        std::ranges::push_heap(gains, {}, worth);
-      }
-      const auto [gain, corner] = gains.back();
-      gains.pop_back();
-      if (gain < kLeastGain * (shares[corner] + 2 * fixed_cost_)) continue;
-      take(corner);
-    }
-    if (has_quick) std::ranges::rotate(corners, corners.begin() + 1);
-
+    Packer packer(std::move(shares), std::move(weights), std::move(costs), fixed_cost_, room);
+    if (has_quick) packer.keep(quick);
     std::vector<PairSkim> chosen;
-    for (const size_t corner : corners) {
-      float served = 0;
-      for_served(corner, [&](size_t first, float own) {
-        for (size_t cell = first; cell <= first + along(kSpan, corner); ++cell)
-          if (own <= costs[cell]) served += std::exchange(weights[cell], 0);
-      });
-      chosen.emplace_back(skim_at(corner)).rule.use = static_cast<uint16_t>(1000 * served / all_weight);
-    }
+    for (const auto [corner, use] : packer.pack())
+      chosen.emplace_back(skim_at(corner)).rule.use = static_cast<uint16_t>(1000 * use);
     return chosen;
   }
 
@@ -219,7 +307,12 @@ class Chooser {
         for (size_t span = 0; span < kSpans.size(); ++span)
           by_delayed_[level][span] += each * by_level[level] * by_span[span];
     };
-    add(1 - kForCaptures, threshold_weights(0.7 * ladder_.scale, 0.7, kAnyThreshold), kBySpan);
+    std::array<float, kLevels> by_rows{};
+    for (size_t level = 0; level < levels_; ++level)
+      by_rows[level] = static_cast<float>(ladder_.band_shares[level] -
+                                          (level + 1 < levels_ ? ladder_.band_shares[level + 1] : 0));
+    add(kForDecays, by_rows, kBySpan);
+    add(1 - kForCaptures - kForDecays, threshold_weights(0.7 * ladder_.scale, 0.7, kAnyThreshold), kBySpan);
     for (const auto [size, delay, weight] : find_captures(sample_, ladder_)) {
       std::array<float, kSpans.size()> by_span{};
       for (double shorter = 0; const auto [span, own] : std::views::zip(kSpans, by_span)) {
@@ -258,6 +351,17 @@ class Chooser {
     }
     const bool has_key = key_ != SkimRule::kNoKey && are_equal(sample_.segment.columns[key_], row, other);
     return (has_key ? 0 : kExtents[kReach]) + reach;
+  }
+
+  void measure_chance_closeness() {
+    const size_t half = ranks_.size() / 2;
+    for (size_t at = 0; at < half; ++at)
+      ++close_by_chance_[closeness_of(sample_.calm[at], sample_.calm[at + half])];
+    const auto keyed = std::span(close_by_chance_).first<kExtents[kReach]>(),
+               unkeyed = std::span(close_by_chance_).last<kExtents[kReach]>();
+    std::ranges::transform(keyed, unkeyed, unkeyed.begin(), std::plus());
+    for (const auto counts : {keyed, unkeyed}) std::partial_sum(counts.begin(), counts.end(), counts.begin());
+    for (double& count : close_by_chance_) count /= static_cast<double>(half + 1);
   }
 
   // By the partner's level and their closeness: the first span within which the row has such a partner.
@@ -329,8 +433,12 @@ class Chooser {
       return 0;
     const float closeness =
         by_key ? by_reach ? 8 * kByReach[along(kReach, cell)] : 60 : kByReach[along(kReach, cell)];
+    const double chance_pairs = ladder_.shares[prompt] * ladder_.band_shares[delayed] *
+                                close_by_chance_[cell / kSpans.size() % kClosenesses] *
+                                static_cast<double>(kSpans[along(kSpan, cell)]) / (sample_.gap + 1);
+    const auto crowding = static_cast<float>(chance_pairs / kMostChancePairs);
     return by_prompt_[prompt] * by_delayed_[delayed][along(kSpan, cell)] * kByAround[along(kAround, cell)] *
-           closeness;
+           closeness / (1 + crowding * crowding);
   }
 
   // Of a search that takes its members from lists, or from all rows, in rows of a skim.
@@ -376,9 +484,11 @@ class Chooser {
   std::array<float, kLevels> by_prompt_;
   std::array<std::array<float, kSpans.size()>, kLevels> by_delayed_{};  // And by span.
   std::vector<SizeLadder::Rank> ranks_;                                 // Of the calm rows.
-  float fixed_cost_;  // Searching a skim costs its share of the rows, and this.
+  float fixed_cost_;  // A search costs its skim's share of the rows, and this for its plan and vetoes.
   double usual_reach_ = 0;
   bool nan_is_close_ = false;
+  std::array<double, kClosenesses>
+      close_by_chance_{};  // The share of unrelated rows that are at least so close.
   std::array<Cells, 2> members_;
 };
 
