@@ -129,5 +129,5 @@ Six planted mistakes were all caught: each end of a class's window, the times in
 | Gap | Idea |
 |---|---|
 | Five nodes spend about 3 ms on a search that passes nothing, and as much again on planning a standard one. Both profiles are flat | Send the compiled plan |
-| A search that finds no skim costs 20 to 50 times as much. Aiming at captures took the skim of Bi-Po searches: those of `modules` test 90% of the rows for 39%, and `balloon`'s 6% for 2% | One skim for several rules, so that the wide ones take less room |
+| A search that finds no skim costs 20 to 50 times as much. See [room-of-skims.md](room-of-skims.md) | One skim for several rules, so that the wide ones take less room |
 | Most of a skim of pairs follows muons | Leave it out where a veto provably covers it |
