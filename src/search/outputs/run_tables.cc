@@ -29,7 +29,8 @@ std::string packed(const std::vector<T>& values) {
 RunTables::RunTables(const Plan& plan, Json& request, size_t most_rows) : plan_(plan) {
   using enum SearchOutput;
   // The others judge a table as a whole.
-  if (!std::ranges::contains(std::array{kRows, kCount, kCutFlow, kHistogram}, plan.request.output)) return;
+  if (!std::ranges::contains(std::array{kRows, kCount, kCutFlow, kHistogram, kExplain}, plan.request.output))
+    return;
   for (const expr::Expression& value : plan.search().tables) {
     expr::Node lookup = value.root();
     const expr::Lookup& table = *lookup.table;

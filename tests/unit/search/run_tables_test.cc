@@ -51,11 +51,11 @@ Json search_with_tables(uint32_t runs_each) {
 TEST(RunTables, TheRowsOfEachSliceGiveTheSameAnswers) {
   TestSnapshot snapshot = many_runs();
   for (const uint32_t runs_each : {1, 3, 12}) {
-    for (const char* output : {"rows", "count", "cut_flow"}) {
+    for (const char* output : {"rows", "count", "cut_flow", "explain"}) {
       const Json request = {{"output", output}, {"search", search_with_tables(runs_each)}};
       const Answer whole = snapshot.search(request);
       const Answer narrowed = snapshot.search(request, {.narrowed = true});
-      EXPECT_GT(whole.report["count"], 300);
+      EXPECT_GT(whole.report[request["output"] == "explain" ? "entries" : "count"], 300);
       EXPECT_EQ(narrowed.report, whole.report);
       for (const auto& [found, expected] : std::views::zip(narrowed.rows.columns, whole.rows.columns))
         EXPECT_TRUE(found.data == expected.data) << found.field.name;
@@ -64,11 +64,15 @@ TEST(RunTables, TheRowsOfEachSliceGiveTheSameAnswers) {
 }
 
 TEST(RunTables, ASliceHearsOfFewRuns) {
-  Json request = {{"search", search_with_tables(1)}};
-  const size_t whole = request.dump().size();
-  const Search search(request, many_runs().timeline());
-  const Search::PutTables put = search.take_tables(request, 10);
-  EXPECT_LT(put(request.dump(), std::array{search.slices()[50]}).size(), whole / 3);
+  // The client asks for `explain` beside every large result, and a gateway copies the request for each call.
+  for (const char* output : {"rows", "explain"}) {
+    Json request = {{"output", output}, {"search", search_with_tables(1)}};
+    const size_t whole = request.dump().size();
+    const Search search(request, many_runs().timeline());
+    const Search::PutTables put = search.take_tables(request, 10);
+    ASSERT_TRUE(put) << output;
+    EXPECT_LT(put(request.dump(), std::array{search.slices()[50]}).size(), whole / 3) << output;
+  }
 }
 
 }  // namespace
