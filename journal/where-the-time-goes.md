@@ -85,7 +85,7 @@ Counts were back at 0.4 to 0.8 s within 10 s of the end. A minute later the seve
 3. **A fetch floods its gateway.** For 0.5 GB, holders read 1.5 times as much, and 1.4 times when it was fetched again. A single gateway delivered 11 to 37 MB/s; at worst it was 3% idle, lost 40% to its host, and had 431 TCP timeouts in 2 s.
    It seems to ask for more than its link takes, and then to ask again for what is late. It needs a bound on its bytes under way, and a budget for hedges.
 4. **Off-time searches cost 6.6 s of each node,** a hundred standard ones, and are a tenth of the mix. Five mixed searches a second need several times the cores.
-5. **Searches' memory outside the cache** was not bounded well enough.
+5. **Searches' memory outside the cache** was not bounded well enough. It was probably [copies of one request](bug-copied-requests.md).
 
 ## Twelve machines
 
