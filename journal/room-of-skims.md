@@ -28,6 +28,17 @@ Percent of rows tested, in [the rig](../experiments/standard/README.md), on one 
 On 73061 Bi-Po had lived on a skim of 16% of the rows, and now costs twice as much. One search each of `modules` and `balloon` still tests all rows, as it always did:
 a window of 6 ms, and a size with no lower limit.
 
+Whole nodes, by `bench loops` on 20 million entries, with the two builds in turn on four cores of a busy machine. Each search was asked once and checked. Modules had two runs, and balloon one.
+
+| | Before | After |
+|---|---|---|
+| `bipo_0`; `bipo_1`, in CPU ms | 433 to 463; 127 to 145 | 90 to 91; 22 to 26 |
+| `bipo214_3` | 168 | 43 |
+| Gain over the loops: gadolinium; hydrogen | 2.7 to 3.0; 3.3 to 3.7 | 2.6 to 2.7; 4.4 to 4.7 |
+| Standard on balloon: in all; its median search | 5.0; 3.7 | 4.5; 4.2 |
+| A load, in ns an entry: modules; balloon | 1,280 to 1,290; 1,480 | 1,370 to 1,420; 1,370 |
+| Bytes an entry: modules; balloon | 69.6; 66.5 | 69.3; 66.3 |
+
 ## What failed
 
 | Tried | Outcome |
