@@ -23,8 +23,8 @@ constexpr Duration kSilenceWorthRebuilding = 100ms;
 constexpr Duration kLagWorthRebuilding = 500ms;
 constexpr Duration kLongestSilence = 1s;
 constexpr Duration kSilenceWorthGivingUp = 500ms;
-// If more of a bulk read's holders seem slow, the cluster is overloaded, and rebuilding would multiply the
-// load.
+// If more of a bulk read's holders seem slow, the cluster or this node's link is overloaded, and asking
+// others would multiply the load.
 constexpr size_t kMostPassedOver = 3;
 constexpr Duration kLongestInOverload = 16s;
 // Nobody awaits one step of a repair, and a step that is read twice only delays the others.
@@ -163,10 +163,9 @@ size_t Gather::backlog_of(const Ask& ask) {
 bool Gather::may_pass_over(const Ask& ask) const {
   const Volume& volume = *wants_[ask.want].volume;
   const NodeId holder = volume.slots(ask.slot).node();
-  return work_ != Work::kBulkRead || volume.data_fragments() == 1 || !is_direct(ask) ||
-         passed_over_.size() < kMostPassedOver || passed_over_.contains(holder) ||
-         health_.standing(holder, work_, kCallTimeout).silent || is_in_silent_rack(holder) ||
-         is_left_behind(holder);
+  return work_ != Work::kBulkRead || !is_direct(ask) || passed_over_.size() < kMostPassedOver ||
+         passed_over_.contains(holder) || health_.standing(holder, work_, kCallTimeout).silent ||
+         is_in_silent_rack(holder) || is_left_behind(holder);
 }
 
 // Load makes holders late by degrees. Here all have either answered long ago, or answer not even a ping.
@@ -372,6 +371,8 @@ void Gather::hedge() {
     call.hedged = true;
     state_.hedged_bytes += call.bytes;
     for (const Ask& ask : call.asks) {
+      const Volume& volume = *wants_[ask.want].volume;
+      if (volume.data_fragments() == 1) passed_over_.insert(volume.slots(ask.slot).node());
       progress_[ask.want].late |= bit(ask.slot);
       plan(ask.want);
     }

@@ -120,7 +120,7 @@ class Gather {
   size_t unfilled_ = 0;
   std::map<NodeId, Standing> standings_;  // Looked up once between waits.
   std::map<uint64_t, bool> lagging_;      // By volume.
-  std::set<NodeId> passed_over_;          // They are up, yet their fragments are being rebuilt.
+  std::set<NodeId> passed_over_;          // They are up, yet others are asked in their place.
   std::map<NodeId, std::vector<Ask>> unsent_;
   std::vector<Ask> local_;
   std::vector<Call> sent_;
