@@ -72,3 +72,9 @@ In their order, in ms of the nodes' CPU. Other kinds have their gain in brackets
 | 43535 | New | 83.9 | 77.1 | 47.9; 47.8; 72 | 56.9 | 37.4 | 1.19 | 2286 (0.168) | 40.6 (2.34) | 126 (0.434) | 94.4 (0.231) | 31.7 (1.17) | 323 (0.665) | 39.6 |
 | 43535 | New | 77.4 | 73.9 | 41.9; 36.7; 62.2 | 51.9 | 34 | 1.24 | 2449 (0.16) | 45.7 (1.79) | 139 (0.373) | 96.3 (0.223) | 31.4 (1.24) | 374 (0.517) | 39.6 |
 | 43535 | New | 88.4 | 61.2 | 45; 44.1; 69.7 | 56.8 | 41.2 | 1.26 | 2457 (0.168) | 48.7 (2.13) | 134 (0.525) | 107 (0.253) | 31.6 (1.41) | 449 (0.531) | 39.6 |
+
+## Low thresholds are a debt, and not a choice
+
+They cost 15 to 33 ns an entry on all six detectors, which is the cost of all rows: no skim holds their members. 0.8.0 tested resident bytes. Nothing here shows that this is best overall.
+The pipeline stays because the standard search is cheaper on five of the six, because the dearest search of a balloon fell from 99 loops to under 6, and because the old engine can't read format 7.
+Codes that only exclude were [rejected by arithmetic](bulk.md) before this was known, so that sum should be done again, from a profile of detector 370371.
