@@ -184,3 +184,17 @@ The order mattered as much, and none of its gains has been timed in a whole run.
 | GCC collects garbage late in the old release too | 12.1 and 11.7 for one file |
 
 The Python tests have no one large cost. Five nodes take 1.9 CPU-seconds to start and a quarter of a core at rest, 60% of it in etcd.
+
+## The first whole run that passed
+
+`88a6d776`, from nothing, on 32 cores of a Xeon, with some other work beside its first half: 2,552 s, 48,000 CPU-seconds, 28 GB of disk and 45 GB of memory.
+
+| Stage | From, s | Wall, s | CPU, s |
+|---|---|---|---|
+| Release build | 0 | 201 | 3,145 |
+| Python, others; faults | 202; 744 | 542; 591 | 7,962; 5,543 |
+| Beside those, in turn: 0.8.0; ASan; TSan; serial C++; lint | 202 | 1,511 | 5,216; 4,808; 2,057; 612; 4,945 |
+| C++ with threads | 1,713 | 597 | 11,854 |
+| Timed | 2,311 | 241 | 1,720 |
+
+The three stages of clusters, the simulations among them, can't overlap safely and take 33 minutes with the timed tests. So 15 needs an injected clock, or fewer cases.
