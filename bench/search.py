@@ -43,7 +43,9 @@ def add_arguments(parser: ArgumentParser) -> None:
     parser.add_argument(
         "--rivals", nargs="+", choices=RIVALS, default=RIVALS, help="whom to time them against"
     )
-    parser.add_argument("--baseline", metavar="COMMIT", help="instead of the one in journal/baseline.md")
+    parser.add_argument(
+        "--baseline", metavar="COMMIT", help="instead of the one in journal/measurements/baseline.md"
+    )
     parser.add_argument("--turns", type=int, default=5, help="timed, after one to warm up")
     parser.add_argument("--rows", action="store_true", help="time returning the pairs, not counting them")
     parser.add_argument(

@@ -21,12 +21,12 @@ from bench.harness.selection import Search
 
 
 def baseline_commit() -> str:
-    """The first hash in journal/baseline.md."""
+    """The first hash in journal/measurements/baseline.md."""
     found = re.search(
-        r"`([0-9a-f]{7,40})`|\b([0-9a-f]{40})\b", (CHECKOUT / "journal/baseline.md").read_text()
+        r"`([0-9a-f]{7,40})`|\b([0-9a-f]{40})\b", (CHECKOUT / "journal/measurements/baseline.md").read_text()
     )
     if not found:
-        raise SystemExit("journal/baseline.md names no commit")
+        raise SystemExit("journal/measurements/baseline.md names no commit")
     return found[1] or found[2]
 
 

@@ -1,4 +1,6 @@
-"""latest.py FOLDER [ROUNDS]: how long `latest` takes while voters are paused, for journal/roll-call.md.
+"""latest.py FOLDER [ROUNDS]: how long `latest` takes while voters are paused.
+
+See journal/decisions/roll-call.md.
 
 Twelve nodes, beside ten appends a second. Each node that is not paused is asked 20 times a second, and each
 answer must hold the last append that had been acknowledged.

@@ -1,4 +1,6 @@
-"""load_cpu.py FOLDER DETECTOR [RUNS [PERF_FILE]]: the nodes' CPU for each entry, for journal/load-cost.md.
+"""load_cpu.py FOLDER DETECTOR [RUNS [PERF_FILE]]: the nodes' CPU for each entry.
+
+See journal/decisions/load-cost.md.
 
 One generator loads runs of 4,000 s through one of five nodes, after a first run that is not counted.
 """

@@ -1,4 +1,6 @@
-"""observer.py CLIENT_TOML STEP [NUMBER...]: a client's view of a large cluster, for journal/large-runs.md.
+"""observer.py CLIENT_TOML STEP [NUMBER...]: a client's view of a large cluster.
+
+See journal/measurements/large-runs.md.
 
 Runs 1 to 4 must be loaded. Whoever starts this causes the load or the fault; large.py does so on one machine.
 """

@@ -1,4 +1,7 @@
-"""relays.py FOLDER list|flood|stalls: the figures of journal/relays.md. `list` and `flood` need crowd.cc."""
+"""relays.py FOLDER list|flood|stalls: the figures of journal/decisions/relays.md.
+
+`list` and `flood` need crowd.cc.
+"""
 
 import itertools
 import os

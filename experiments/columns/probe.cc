@@ -1,4 +1,4 @@
-// What a segment costs to write, scan and pick from, through pread and the checksum. See journal/columns.md.
+// What a segment costs to write, scan and pick from, through pread and the checksum. See journal/decisions/columns.md.
 // Link it with this tree's libraries, or with -DUNITS and those of 0.8.0.
 //
 //   probe FILE [UNUSED_COLUMNS]

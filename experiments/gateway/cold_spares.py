@@ -1,4 +1,4 @@
-"""Steady searches on nodes whose caches have little room for spares. See journal/bug-k19-cold-spares.md.
+"""Steady searches on nodes whose caches have little room for spares. See journal/bugs/k19-cold-spares.md.
 
 ./dev run python -m experiments.gateway.cold_spares [--read-ms 40] [--cores 4] [--program CORROWD]
 """

@@ -1,4 +1,6 @@
-"""Times the conversion of full segments, and a search before and after it. See journal/conversion.md.
+"""Times the conversion of full segments, and a search before and after it.
+
+See journal/decisions/conversion.md.
 
 ./dev run python -m experiments.upgrade.conversion FOLDER_OF_THE_PROGRAMS_OF_0.4.0
 """

@@ -10,7 +10,7 @@
 namespace corrow {
 
 // The requests that this node has finished, a line of JSON each, and the action `requests`, which gathers
-// those of all nodes. See journal/request-log.md. Safe to use from many threads.
+// those of all nodes. See journal/decisions/request-log.md. Safe to use from many threads.
 class RequestLog {
  public:
   // Each has its own room, so that no flood of searches pushes out what an administrator did.

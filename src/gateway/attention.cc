@@ -8,7 +8,8 @@ namespace {
 // What any call costs beside its work, so that the shares of small calls can be compared.
 constexpr Duration kOverhead = 2ms;
 constexpr double kPoorPart = 0.25;
-// Eight bytes, at the 50 MB/s that a machine of one core reads and checks. See journal/cluster-runs.md.
+// Eight bytes, at the 50 MB/s that a machine of one core reads and checks. See
+// journal/measurements/cluster-runs.md.
 constexpr Duration kReadOfRow = 160ns;
 
 // A quarter are worse, and at least those in trouble. Under load many are far worse than the median.

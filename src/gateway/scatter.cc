@@ -218,7 +218,7 @@ void Scatter::look_up_health(NodeId node, Worker& worker) const {
 //
 // Work leaves a node that answers only for a disk that is quick enough. If all are slow, a spare would be
 // later still, and its reads would hold up its own slices until those moved too. See
-// journal/bug-k19-cold-spares.md.
+// journal/bugs/k19-cold-spares.md.
 std::optional<Scatter::Choice> Scatter::choose(Part part, bool by_rank) {
   std::optional<Choice> best;
   std::tuple<bool, bool, bool, uint64_t> least;

@@ -93,7 +93,7 @@ void Scatter::note_delay(NodeId node, Duration delay) {
 }
 
 // A search by branches has no line to most nodes, and a new one can be silent for seconds. Each move opens
-// dozens more, so it must not act on every silence. See journal/wide-searches.md.
+// dozens more, so it must not act on every silence. See journal/bugs/wide-searches.md.
 bool Scatter::is_among(Few& few, NodeId node) const {
   return first_round_ <= context_.most_direct || few.admits(node);
 }

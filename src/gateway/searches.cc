@@ -23,7 +23,8 @@ namespace {
 constexpr size_t kAllWindowsBytes = 128 << 20;
 constexpr size_t kMostWindowBytes = 32 << 20;
 constexpr size_t kBatchBytes = 2 << 20;
-// With more calls than this, branches save more than their round trip costs. See journal/spreading.md.
+// With more calls than this, branches save more than their round trip costs. See
+// journal/decisions/spreading.md.
 constexpr size_t kMostDirectCalls = 24;
 // A connection that a node's restart has ended is made again within this time, and not by a search.
 constexpr Duration kGreetingPeriod = 10s;

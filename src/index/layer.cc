@@ -15,7 +15,7 @@
 namespace corrow {
 namespace {
 
-// A read costs as much as copying so many bytes between two tiles. See journal/columns.md.
+// A read costs as much as copying so many bytes between two tiles. See journal/decisions/columns.md.
 constexpr size_t kWidestGap = 4 << 10;
 // Reads that follow each other grow from the first length to the second, which stays in the processor's
 // cache.

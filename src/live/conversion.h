@@ -6,7 +6,7 @@ namespace corrow::dataset {
 
 // Rewrites the segments of earlier stored formats in today's. Each falls to
 // one of the nodes that hold it, so there is no leader and nothing to hand over; two nodes that try at once
-// only waste work. See journal/conversion.md.
+// only waste work. See journal/decisions/conversion.md.
 class Converter {
  public:
   explicit Converter(Context& context) : context_(context) {}

@@ -5,7 +5,7 @@
 namespace corrow::dataset {
 
 // Frees what only expired snapshots held: it lists that in changes of the dataset, has those noted, and only
-// then releases it. Two nodes that try at once only waste work. See journal/deleting.md.
+// then releases it. Two nodes that try at once only waste work. See journal/decisions/deleting.md.
 class Collector {
  public:
   explicit Collector(Context& context) : context_(context) {}

@@ -62,7 +62,7 @@ class Session : public ByteSource {
   }
 
  private:
-  // A spinning disk reads as much in the time of a seek. See journal/bulk.md.
+  // A spinning disk reads as much in the time of a seek. See journal/decisions/bulk.md.
   static constexpr uint32_t kPrefetchBytes = 1 << 20, kLongestSkip = kPrefetchBytes / 4;
 
   // The latest, which may be those of many columns.

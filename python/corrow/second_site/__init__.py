@@ -1,1 +1,1 @@
-"""Export and import. docs/second-site.md has the files, and journal/second-site.md the reasons."""
+"""Export and import. docs/second-site.md has the files, and journal/decisions/second-site.md the reasons."""

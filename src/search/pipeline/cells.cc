@@ -8,7 +8,7 @@ namespace {
 
 using Point = std::array<double, 3>;
 
-// See journal/one-join.md.
+// See journal/decisions/one-join.md.
 constexpr double kLeastSpan = 192;  // On average.
 constexpr double kLeastTriesPerEvent = 512;
 constexpr int kLeastSide = 3;  // Of the lattice, in cubes.

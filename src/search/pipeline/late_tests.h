@@ -3,7 +3,7 @@
 #include "search/pipeline/thinning.h"
 
 // Where a cut leaves a row in each tile, its later columns are read whole. So the member that is listed first
-// may put off those parts until it has a partner in time. See journal/bulk.md.
+// may put off those parts until it has a partner in time. See journal/decisions/bulk.md.
 namespace corrow {
 
 // A member's own cut, in two.

@@ -5,7 +5,7 @@
 namespace corrow {
 
 // About what it takes to find a role's events in some times of the page's own segment, in nanoseconds. It
-// reads no column. Only speed depends on it: journal/one-join.md has the measurements.
+// reads no column. Only speed depends on it: journal/decisions/one-join.md has the measurements.
 class ScanCost {
  public:
   ScanCost(Reader& reader, size_t role, Interval times, bool at_hand = false);

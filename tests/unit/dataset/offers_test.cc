@@ -123,7 +123,7 @@ TEST(Memos, AreWrittenAfterALoadOnlyIfItsDatasetHasMovedOn) {
   }
 }
 
-// Prints the figures that journal/publishing-together.md quotes.
+// Prints the figures that journal/decisions/publishing-together.md quotes.
 TEST(ManyLoads, ShareTheirCommitsAndAreNotedBeforeTheyAnswer) {
   constexpr uint32_t kEach = 5;
   for (const NodeId nodes : {24, 48}) {

@@ -63,7 +63,7 @@ void catch_up(Site& site) {
     ASSERT_TRUE(site[node].catalog.wait_past(last - 1, Clock::now() + 10min));
 }
 
-// Prints the times that journal/snapshots.md quotes, and asserts none of them.
+// Prints the times that journal/decisions/snapshots.md quotes, and asserts none of them.
 TEST(Scale, TenYearsOfRunsStaySmallInTheCatalogAndResolve) {
   Site site(kLargeSite);
   for (uint32_t run = 1; run <= kRuns; ++run) site.kv.commit({}, loaded_run(run));
@@ -94,7 +94,7 @@ TEST(Scale, TenYearsOfRunsStaySmallInTheCatalogAndResolve) {
       cold, changed, grown[20], repeated[20]);
 }
 
-// Prints the times that journal/snapshots.md quotes.
+// Prints the times that journal/decisions/snapshots.md quotes.
 TEST(Scale, ManyPinnedSnapshotsResolveInTurn) {
   constexpr uint32_t kApart = 60;
   Site site(kLargeSite);
@@ -122,7 +122,7 @@ TEST(Scale, ManyPinnedSnapshotsResolveInTurn) {
   }
 }
 
-// Prints the figures that journal/loading.md quotes.
+// Prints the figures that journal/decisions/loading.md quotes.
 TEST(Scale, AHundredNodesLoadIntoOneDatasetAtOnce) {
   constexpr NodeId kNodes = 100;
   Site site({.upkeep_period = 1h}, kNodes);
