@@ -5,7 +5,7 @@
 
 namespace corrow {
 
-// What each metric means, as in docs/operations.md. A counter that is not among the gauges is a total.
+// What each metric means. A counter that is not among the gauges is a total.
 inline const std::map<std::string_view, std::string_view> kGauges = {
     {"catalog_bytes", "The size of the catalog's database; 0 without a quorum."},
     {"catalog_quota_bytes", "The size at which the catalog takes no more commits."},
@@ -45,6 +45,8 @@ inline const std::map<std::string_view, std::string_view> kGauges = {
 };
 
 inline const std::map<std::string_view, std::string_view> kTotals = {
+    {"branch_calls", "Calls that this node took to pass on to others."},
+    {"branches_bypassed", "Nodes that were to pass on this gateway's calls, and were passed over."},
     {"exact_rows_searched", "Rows that searches tested outside skims."},
     {"fragments_lost", "Fragments found lost or damaged on this node."},
     {"hedged_bytes", "Bytes asked for a second time."},
@@ -64,6 +66,8 @@ inline const std::map<std::string_view, std::string_view> kTotals = {
     {"rows_loaded", "Rows loaded through this node."},
     {"runs_merged", "Loaded runs that were out of order."},
     {"scrub_bytes_read", "Reread to find rot."},
+    {"search_calls_repeated", "Calls of searches that this gateway made again."},
+    {"search_questions", "Questions of this gateway about late calls."},
     {"searches", "Searches that this node took as a gateway."},
     {"searches_refused", "Searches that this node turned away as overloaded."},
     {"segments_compacted", "The inputs of this node's merges."},
@@ -71,7 +75,9 @@ inline const std::map<std::string_view, std::string_view> kTotals = {
     {"skim_rows_searched", "Rows that searches tested in skims."},
     {"slice_calls", "Calls from gateways to work on a search."},
     {"slice_calls_hedged", "Calls that this gateway also offered to other holders."},
+    {"slice_calls_lost", "Calls that this gateway moved from a lost node."},
     {"swept_bytes", "Deleted from this node's disks."},
+    {"versions_freed", "Expired versions of runs that this node freed."},
     {"writes_moved", "Writes that were begun again on other nodes."},
 };
 

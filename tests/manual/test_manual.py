@@ -84,8 +84,9 @@ def test_every_benchmark_is_listed():
     assert names and not missing_from("docs/benchmarks.md", names)
 
 
-def test_every_counter_is_listed():
-    assert not missing_from("docs/operations.md", in_sources(r'counters_?\["(\w+)"\]'))
+def test_every_counter_has_its_meaning_in_the_metrics():
+    explained = re.findall(r'\{"(\w+)",', (ROOT / "src/corrowd/metric_names.h").read_text())
+    assert in_sources(r'counters_?\["(\w+)"\]') <= {*explained, "cpu_microseconds"}  # As cpu_seconds.
 
 
 def test_every_operation_is_listed():
