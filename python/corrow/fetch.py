@@ -1,11 +1,13 @@
 """Raw records by address: verified, in order, and through several nodes at once."""
 
+import math
 import time
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from concurrent.futures import CancelledError
-from contextlib import AbstractContextManager, closing, contextmanager
+from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from functools import partial
+from itertools import count
 from threading import Event
 from typing import Any
 
@@ -13,7 +15,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from corrow import crc, memory, pointers, raw_files, workers
+from corrow import crc, holders, memory, pointers, raw_files, workers
 from corrow.connection import Connection
 from corrow.errors import InputError, RetryableError
 from corrow.gateways import LANES, Pace, Work
@@ -29,6 +31,8 @@ _CHUNK_BYTES = 8 << 20
 _FIRST_CHUNK_BYTES = 512 << 10
 _CHUNK_RECORDS = 16384
 _CHUNKS_AT_ONCE = 16
+_HOLDERS_AT_ONCE = 128  # On a cluster with as many. Their requests are smaller.
+_SECTION_RECORDS = 65536  # Their holders are looked up together.
 _BYTES_BESIDE_RECORD = 100  # Its address, in the request and in the answer.
 _FIRST_PATIENCE_SECONDS = 0.5  # A second gateway reads every record again.
 _LEAST_PATIENCE_SECONDS = 0.15  # A sound gateway takes 0.1 s to go round a paused holder.
@@ -81,6 +85,10 @@ def same_records(db: Connection, these: pa.ChunkedArray, those: pa.ChunkedArray)
     return same
 
 
+def _grown(before: int, least: int = _FIRST_CHUNK_BYTES, most: float = math.inf) -> int:
+    return int(min(max(least, before // _CHUNKS_AT_ONCE), _CHUNK_BYTES, most))
+
+
 def chunks(addresses: pa.Array) -> Iterator[pa.Array]:
     """Cuts the addresses into requests of bounded size.
 
@@ -92,8 +100,7 @@ def chunks(addresses: pa.Array) -> Iterator[pa.Array]:
     start = 0
     while start < len(addresses):
         before = int(ends[start - 1]) if start else 0
-        size = min(max(least, before // _CHUNKS_AT_ONCE), _CHUNK_BYTES)
-        fitting = int(np.searchsorted(ends, before + size, "right"))
+        fitting = int(np.searchsorted(ends, before + _grown(before, least), "right"))
         end = min(max(fitting, start + 1), start + _CHUNK_RECORDS)
         yield addresses[start:end]
         start = end
@@ -178,62 +185,100 @@ def stored_batches(db: Connection, addresses: pa.Array) -> Generator[pa.RecordBa
     """As the cluster has them: a record that lies in the site's files comes as its pointer."""
     sizes = lengths(addresses)
     size = int(sizes.sum())
-    # A record can't be cut, so large ones start with fewer requests.
-    at_first = int(np.clip(_CHUNK_BYTES // sizes[:LANES].max(initial=1), 1, LANES))
     memory.expect_download(size)
-    request = {"op": "fetch", "dataset": db.dataset, "bulk": size > _CHUNK_BYTES}
-    request |= {"pointers": True, "ignorable": ["pointers"]}
-    abandoned, started = Event(), time.monotonic()
-    patience = Pace(db.gateways.patience("fetch", _LEAST_PATIENCE_SECONDS), _FIRST_PATIENCE_SECONDS)
-    transfer, turns = Transfer(_CHUNKS_AT_ONCE), Turns()
+    # Holders are worth their connections if the usual gateways would not get it all in one go.
+    is_wide = size * min(_SECTION_RECORDS / max(len(sizes), 1), 1) > _CHUNKS_AT_ONCE * _CHUNK_BYTES
+    with closing(_Fetch(db, sizes, is_wide and len(db.gateways) > LANES)) as fetch:
+        if not fetch.asks_holders:
+            for batches in fetch.answers(addresses, ((len(chunk), None) for chunk in chunks(addresses))):
+                yield from batches
+            return
+        for start in range(0, len(addresses), _SECTION_RECORDS):
+            yield from fetch.from_holders(addresses.slice(start, _SECTION_RECORDS))
+
+
+class _Fetch:
+    """What the requests of one fetch share. Closing it abandons them."""
+
+    def __init__(self, db: Connection, sizes: NDArray[np.int64], asks_holders: bool) -> None:
+        self.asks_holders = asks_holders
+        self._db, self._gateways = db, db.gateways
+        self._at_once = _CHUNKS_AT_ONCE
+        if asks_holders:
+            self._at_once = int(np.clip(len(db.gateways) // 2, _CHUNKS_AT_ONCE, _HOLDERS_AT_ONCE))
+        # A record can't be cut, so large ones start with fewer requests, and make no more bytes under way.
+        self._at_first = int(np.clip(_CHUNK_BYTES // sizes[:LANES].max(initial=1), 1, LANES))
+        self._at_once = min(self._at_once, max(holders.REACH_BYTES // sizes.max(initial=1), _CHUNKS_AT_ONCE))
+        self._request = {"op": "fetch", "dataset": db.dataset, "bulk": int(sizes.sum()) > _CHUNK_BYTES}
+        self._request |= {"pointers": True, "ignorable": ["pointers"]}
+        self._abandoned, self._started = Event(), time.monotonic()
+        self._patience = Pace(db.gateways.patience("fetch", _LEAST_PATIENCE_SECONDS), _FIRST_PATIENCE_SECONDS)
+        self._transfer, self._turns = Transfer(self._at_once), Turns()
+        self._places = count()
+
+    def close(self) -> None:
+        self._abandoned.set()
+        if self.asks_holders:
+            self._gateways.release(self._gateways.listed)
+
+    def from_holders(self, addresses: pa.Array) -> Iterator[pa.RecordBatch]:
+        nodes = holders.chosen(self._db, fields_or_zeros(addresses))
+        size_after = partial(_grown, most=holders.REACH_BYTES // self._at_once)
+        requests = list(holders.requests(nodes, lengths(addresses), size_after, _CHUNK_RECORDS))
+        cuts = ((len(rows), self._gateways.listed[nodes[rows[0]]]) for rows in requests)
+        answers = self.answers(addresses.take(np.concatenate(requests)), cuts)
+        return holders.in_order(zip(requests, answers, strict=True), _CHUNK_BYTES // 2)
+
+    def answers(
+        self, addresses: pa.Array, cuts: Iterable[tuple[int, Node | None]]
+    ) -> Iterator[list[pa.RecordBatch]]:
+        """For each request in turn. `cuts` has its number of addresses, and the node that holds them."""
+
+        def tasks() -> Iterator[Callable[[], list[pa.RecordBatch]]]:
+            rest, start = Wanted.of(addresses), 0
+            for rows, holder in cuts:
+                chunk, start = addresses.slice(start, rows), start + rows
+                wanted, rest = rest.split(rows - chunk.null_count)
+                size = int(lengths(chunk).sum()) + _BYTES_BESIDE_RECORD * rows
+                yield partial(
+                    self._ask, chunk, wanted, holder, Share(self._transfer, next(self._places), size)
+                )
+
+        return workers.in_order(tasks(), self._at_once, self._at_first)
 
     @contextmanager
-    def gateway() -> Iterator[Node]:
-        with turns.take([db.gateways.pick([], lane) for lane in range(LANES)]) as lane:
-            yield db.gateways.responsive(lane, since=started)
+    def _gateway(self, holder: Node | None) -> Iterator[Node]:
+        if holder is None or self._gateways.avoids(holder):
+            with self._turns.take([self._gateways.pick([], lane) for lane in range(LANES)]) as lane:
+                yield self._gateways.responsive(lane, since=self._started)
+            return
+        yield holder
+        if not holders.can_stay_connected(len(self._gateways)):
+            self._gateways.release([holder])
 
-    def tasks() -> Iterator[Callable[[], list[pa.RecordBatch]]]:
-        rest = Wanted.of(addresses)
-        for place, chunk in enumerate(chunks(addresses)):
-            wanted, rest = rest.split(len(chunk) - chunk.null_count)
-            share = Share(transfer, place, int(lengths(chunk).sum()) + _BYTES_BESIDE_RECORD * len(chunk))
-            yield partial(_fetch_chunk, db, request, chunk, wanted, gateway, patience, share, abandoned)
+    def _ask(
+        self, addresses: pa.Array, wanted: Wanted, holder: Node | None, share: Share
+    ) -> list[pa.RecordBatch]:
+        batches: list[pa.RecordBatch] = []
+        if len(wanted):
 
-    try:
-        for batches in workers.in_order(tasks(), _CHUNKS_AT_ONCE, at_first):
-            yield from batches
-    finally:
-        abandoned.set()
+            def resume() -> Work[pa.RecordBatch]:
+                if self._abandoned.is_set():
+                    raise CancelledError
+                rest = wanted.split(sum(batch.num_rows for batch in batches))[1]
+                return partial(_download, self._request, rest)
 
-
-def _fetch_chunk(
-    db: Connection,
-    request: Json,
-    addresses: pa.Array,
-    wanted: Wanted,
-    gateway: Callable[[], AbstractContextManager[Node]],
-    patience: Pace,
-    share: Share,
-    abandoned: Event,
-) -> list[pa.RecordBatch]:
-    batches: list[pa.RecordBatch] = []
-    if len(wanted):
-
-        def resume() -> Work[pa.RecordBatch]:
-            if abandoned.is_set():
-                raise CancelledError
-            return partial(_download, request, wanted.split(sum(batch.num_rows for batch in batches))[1])
-
-        ask = partial(db.gateways.stream, moved=lambda: patience.last_answer, share=share)
-        with gateway() as first, closing(ask(resume, patience, _has_rows, first)) as stream:
-            for batch in stream:
-                if abandoned.is_set():
-                    return []
-                if _has_rows(batch):
-                    batches.append(batch)
-    if addresses.null_count:
-        return [spread(addresses, pa.Table.from_batches(batches, SCHEMA)["raw"].combine_chunks())]
-    return batches
+            patience = self._patience
+            ask = partial(self._gateways.stream, moved=lambda: patience.last_answer, share=share)
+            with self._gateway(holder) as first, closing(ask(resume, patience, _has_rows, first)) as stream:
+                for batch in stream:
+                    if self._abandoned.is_set():
+                        return []
+                    if _has_rows(batch):
+                        batches.append(batch)
+        if addresses.null_count:
+            return [spread(addresses, pa.Table.from_batches(batches, SCHEMA)["raw"].combine_chunks())]
+        return batches
 
 
 def _has_rows(batch: pa.RecordBatch) -> bool:

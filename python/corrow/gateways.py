@@ -156,6 +156,7 @@ class Gateways:
     def __init__(self, config: Config, timeout: float) -> None:
         self.timeout = timeout
         self._nodes = [Node(address, config) for address in _in_order_of_choice(config)]
+        self.listed = tuple(self._nodes)  # In an order that does not change.
         self._avoided: dict[Node, tuple[float, float]] = {}
         self._patience: dict[str, Patience] = {}
         self.overload = Overload()
@@ -167,6 +168,14 @@ class Gateways:
     def close(self) -> None:
         for node in self._nodes:
             node.disconnect()
+
+    def release(self, nodes: Iterable[Node]) -> None:
+        """Keeps the connections to the usual ones only."""
+        for node in set(nodes) - set(self._nodes[:LANES]):
+            node.disconnect()
+
+    def avoids(self, node: Node) -> bool:
+        return self._avoided_until(node) >= time.monotonic()
 
     def patience(
         self, kind: str, least: float = 0.02, between_messages: float = 0, policy: type[Patience] = Patience

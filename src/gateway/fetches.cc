@@ -140,7 +140,28 @@ class Fetch : public Download {
 
 }  // namespace
 
+// Only a hint, since any node serves any record. Those of a recoded volume lie all over.
+Json Fetches::holders(const Json& request) const {
+  const auto roster = roster_();
+  Json holders = Json::array();
+  for (const Address& address : parse_addresses(request, seal_)) {
+    Json& nodes = holders.emplace_back(Json::array());
+    const cluster::VolumePtr volume = cluster::find_volume(catalog_.view(), address.volume);
+    if (!volume || cluster::is_recoded(*volume)) continue;
+    for (int slot = 0; slot < volume->slots_size(); ++slot) {
+      const NodeId node = cluster::source_of(volume->slots(slot), address.object);
+      if (cluster::fragment_in_slot(*volume, slot) != address.fragment || !(*roster)[node].up) continue;
+      if (const auto found = directory_.find(node))
+        nodes.push_back(std::format("{}:{}", found->host, found->client_port));
+    }
+  }
+  return {{"holders", std::move(holders)}};
+}
+
 void Fetches::add_operations(Api& api) {
+  api.actions["holders"] = {Role::kRead,
+                            [this](const Caller&, const Json& request) { return holders(request); }};
+  api.actions["holders"].hides_itself = true;
   api.downloads["fetch"] = {Role::kRead, [this](const Caller& caller, const Json& request) {
                               const bool bulk = request.value("bulk", false);
                               return std::make_unique<Fetch>(

@@ -17,7 +17,48 @@ Seconds yardstick(size_t lane) { return std::max(250ms, 8ms * (1 << lane)); }
 
 constexpr float kClearlySlower = 1.5;
 
+// Less work than this is mostly that of any call, whatever its share.
+constexpr Duration kTellingWork = 8ms;
+constexpr Duration kBetweenComparisons = 1s;
+constexpr float kWeightOfComparison = 0.25;
+// So each node keeps a share by which to be judged again.
+constexpr float kMostCost = 4;
+
+template <class T>
+T median(std::vector<T> values) {
+  const auto middle = values.begin() + (std::ssize(values) - 1) / 2;
+  std::ranges::nth_element(values, middle);
+  return *middle;
+}
+
 }  // namespace
+
+void Paces::compare(std::span<const Showing> showings, Clock::time_point now) {
+  auto usual = [&](auto measure) {
+    return median(std::vector(std::from_range, showings | std::views::transform(measure)));
+  };
+  if (showings.empty() || usual(&Showing::work) < kTellingWork) return;
+  std::unique_lock lock(mutex_);
+  if (now - kBetweenComparisons < compared_) return;
+  compared_ = now;
+  costs_.resize(std::max<size_t>(costs_.size(), std::ranges::max(showings, {}, &Showing::node).node + 1), 1);
+  // The nodes of a search of few runs need not be usual ones.
+  auto seen = [](const Showing& its) { return its.work / 1.0s / its.weight; };
+  const double unit = usual(seen) / usual([this](const Showing& its) { return costs_[its.node]; });
+  for (const Showing& its : showings) {
+    const float cost = std::clamp(static_cast<float>(seen(its) / unit), 1 / kMostCost, kMostCost);
+    costs_[its.node] *= std::pow(cost / costs_[its.node], kWeightOfComparison);
+  }
+  const Costs costs = costs_;
+  lock.unlock();
+  tell_all_(costs);
+}
+
+void Paces::adopt(Costs costs, Clock::time_point now) {
+  std::lock_guard lock(mutex_);
+  costs_ = std::move(costs);
+  compared_ = now;
+}
 
 void Paces::hear(std::span<const Word> words, Clock::time_point now) {
   if (words.empty()) return;
@@ -46,6 +87,7 @@ std::vector<Paces::Outlook> Paces::outlook(size_t lane, const cluster::Roster& r
   std::unique_lock lock(mutex_);
   for (const NodeId node : roster.nodes | std::views::keys) {
     outlooks.resize(std::max<size_t>(outlooks.size(), node + 1));
+    if (node < costs_.size()) outlooks[node].cost = costs_[node];
     Duration& wait = outlooks[node].wait = own_wait;
     if (node >= known_.size() || known_[node].heard < now - kMemoryOfStretch) continue;
     const auto& [pace, heard] = known_[node];
@@ -60,10 +102,9 @@ std::vector<Paces::Outlook> Paces::outlook(size_t lane, const cluster::Roster& r
   lock.unlock();
   for (Outlook& outlook : outlooks) outlook.wait = std::max(outlook.wait, least);
   if (times.empty()) return outlooks;
-  const auto middle = times.begin() + (std::ssize(times) - 1) / 2;
-  std::ranges::nth_element(times, middle);
+  const float usual = median(times).first;
   for (const auto& [time, node] : times) {
-    if (time > kClearlySlower * middle->first) outlooks[node].slowness = time / middle->first;
+    if (time > kClearlySlower * usual) outlooks[node].slowness = time / usual;
   }
   return outlooks;
 }

@@ -15,16 +15,34 @@ namespace corrow {
 // With hundreds of gateways, each has few searches, and its last word of a node may be old. But its own node
 // sees nearly every search. So a node's queue is taken to rise and fall with this one's, and a difference
 // that was heard fades as such a queue would drain.
+//
+// No node can tell whether its cores are slower than the others', or its rows dearer. That shows only across
+// a search, and it lasts. So a gateway that has seen it tells all nodes.
 class Paces {
  public:
   struct Outlook {
     Duration wait{};
     float slowness = 1;  // Beside the usual node, with its queue. 1 unless it is clearly slower.
+    float cost = 1;      // See Costs.
   };
   using Word = std::pair<NodeId, Pace>;
+  // By node, the processor time for an equal share of a search, beside the usual node's.
+  using Costs = std::vector<float>;
+  // What a node did for one search.
+  struct Showing {
+    NodeId node = 0;
+    Duration work{};
+    double weight = 0;  // As of a Hand.
+  };
 
-  // `own` gives this node's, or the default while it says nothing of the others.
-  explicit Paces(std::function<Pace()> own) : own_(std::move(own)) {}
+  // `own` gives this node's, or the default while it says nothing of the others. `tell_all` must not block.
+  explicit Paces(
+      std::function<Pace()> own, std::function<void(const Costs&)> tell_all = [](const Costs&) {})
+      : own_(std::move(own)), tell_all_(std::move(tell_all)) {}
+
+  // From a search that has ended, unless some gateway has just done so.
+  void compare(std::span<const Showing> showings, Clock::time_point now = Clock::now());
+  void adopt(Costs costs, Clock::time_point now = Clock::now());
 
   void hear(std::span<const Word> words, Clock::time_point now = Clock::now());
   // For as long as the result lives, a search of this gateway waits, whatever for. The next one, if it is no
@@ -41,9 +59,12 @@ class Paces {
   };
 
   const std::function<Pace()> own_;
+  const std::function<void(const Costs&)> tell_all_;
   mutable std::mutex mutex_;
   std::vector<Known> known_;  // By node.
   std::array<std::multiset<Clock::time_point>, kLanes> waiting_;
+  Costs costs_;
+  Clock::time_point compared_ = Clock::time_point::min();
 };
 
 }  // namespace corrow

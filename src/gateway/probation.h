@@ -4,8 +4,7 @@
 #include <mutex>
 
 #include "base/counters.h"
-#include "membership/peers.h"
-#include "volumes/roster.h"
+#include "gateway/broadcast.h"
 
 namespace corrow {
 
@@ -13,11 +12,9 @@ namespace corrow {
 // tried again, and each relapse lasts longer. Only a few nodes are on probation at a time, so load that slows
 // many takes little away. Close `peers` before destroying it. Safe to use from many threads.
 //
-// The news goes by way of the Grid, and into each node's Health.
+// The news goes into each node's Health.
 class Probation {
  public:
-  using RosterNow = std::function<std::shared_ptr<const cluster::Roster>()>;
-
   Probation(Peers& peers, RosterNow roster, Counters& counters);
 
   // The node has kept a call waiting for `lag`. It is no use to say so of one that is on probation, nor for
@@ -31,7 +28,8 @@ class Probation {
     Duration time{};
   };
 
-  void begin(NodeId node, Duration lag, Duration time, bool tells_heads, bool tells_branch);
+  // False if there is no room for it.
+  bool begin(NodeId node, Duration lag, Duration time);
   // Needs `mutex_`. The node that must leave if one more is to come.
   std::optional<NodeId> in_the_way(size_t nodes) const;
 
@@ -41,6 +39,7 @@ class Probation {
   std::mutex mutex_;
   Clock::time_point last_accused_ = Clock::time_point::min();
   std::map<NodeId, Term> terms_;  // The last of each.
+  const Broadcast news_;
 };
 
 }  // namespace corrow

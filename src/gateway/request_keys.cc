@@ -49,6 +49,7 @@ Keys own_keys(const std::string& operation) {
       {"close_run", {"run", "writer", "message"}},
       {"search", {"snapshot", "search", "output", "options", "sweep", "skims", "cursor", "until", "density"}},
       {"fetch", {"snapshot", "addresses", "bulk", "pointers"}},
+      {"holders", {"addresses"}},
       {"status", {"counters"}},
       {"requests", {"user", "since", "until"}},
       {"cancel", {"id"}},

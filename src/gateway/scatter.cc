@@ -117,9 +117,26 @@ std::vector<double> Scatter::speeds() const {
   for (const NodeId node : workers_ | std::views::keys) {
     speeds.resize(std::max<size_t>(speeds.size(), node + 1));
     speeds[node] = cores_of(node) > 0 ? cores_of(node) : std::max(cores_of(peers_.self()), 1U);
-    if (node < outlooks.size()) speeds[node] /= outlooks[node].slowness;
+    if (node < outlooks.size()) speeds[node] /= outlooks[node].slowness * outlooks[node].cost;
   }
   return speeds;
+}
+
+// A node that did only a part of what it was dealt, or relieved another, is taken to have had like rows.
+void Scatter::compare_nodes() const {
+  std::unordered_map<NodeId, std::pair<double, uint64_t>> dealt;
+  for (const Hand& hand : hands_) {
+    auto& [weight, rows] = dealt[hand.node];
+    weight += hand.weight;
+    rows += hand.slice.end - hand.slice.from.prompt;
+  }
+  std::vector<Paces::Showing> showings;
+  for (const auto& [node, its] : dealt) {
+    const auto& [weight, rows] = its;
+    const Worker& done = workers_.at(node);
+    if (done.rows_done > 0) showings.emplace_back(node, done.work, weight * done.rows_done / rows);
+  }
+  if (showings.size() > kMostInTrouble) context_.paces.compare(showings);
 }
 
 // The node that it was dealt to comes first.
@@ -419,11 +436,14 @@ void Scatter::accept(uint32_t id, SliceReply reply) {
   work_done_ += reply.work;
   // A search that only waited for cores is not long. At a low priority it would wait until the load ends.
   const bool lacked_cores = reply.busy && reply.disk.delivered < short_work_;
+  const uint64_t rows_before = ledger_.rows_done();
   const std::vector<Part> left = ledger_.settle(call.parts, std::move(reply));
+  worker(call.node).rows_done += ledger_.rows_done() - rows_before;
   slices_done_ += spans - left.size();
   if (worked && !lacked_cores && !left.empty() && Clock::now() - call.sent > kSliceWorkTime)
     worker(call.node).out_of_time = true;
   for (const Part part : left) wait_again(part);
+  if (calls_.empty() && waiting_.empty()) compare_nodes();
 }
 
 void Scatter::give_up(uint32_t id, const Error& error) {

@@ -38,7 +38,7 @@ class Scatter {
   struct Context {
     Peers& peers;
     ObjectReader& reader;
-    Probation::RosterNow roster;
+    RosterNow roster;
     Paces& paces;
     Probation& probation;
     Forecast& forecast;
@@ -133,6 +133,7 @@ class Scatter {
     std::optional<double> share;  // Of a core, in its last reply.
     Duration work{};              // In all its replies.
     Duration took{};              // Likewise.
+    uint64_t rows_done = 0;       // Likewise.
     Duration overtaken{};         // For how long those calls were out that another holder answered first.
     bool out_of_time = false;     // In one of them.
     std::optional<float> disk_slowness;  // By its last word.
@@ -148,6 +149,7 @@ class Scatter {
 
   void open(std::span<const Slice> slices);
   std::vector<double> speeds() const;
+  void compare_nodes() const;
   Holders holders_of(Part part);
   void look_up_holders();
   void dispatch();

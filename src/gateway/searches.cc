@@ -6,6 +6,7 @@
 #include <charconv>
 #include <future>
 
+#include "branch.pb.h"
 #include "gateway/grid.h"
 #include "gateway/inquiries.h"
 #include "gateway/scatter.h"
@@ -243,14 +244,25 @@ class Searches::Result : public Download {
 };
 
 Searches::Searches(const Catalog& catalog, Datasets& datasets, ObjectReader& reader, Peers& peers,
-                   Probation::RosterNow roster, const Worker& worker, Counters& counters)
+                   RosterNow roster, const Worker& worker, Counters& counters)
     : catalog_(catalog),
       datasets_(datasets),
       cache_(worker.cache()),
       plans_(worker.plans()),
       probation_(peers, roster, counters),
-      paces_(
-          [this, &worker, self = peers.self()] { return probation_.holds(self) ? Pace() : worker.pace(); }),
+      paces_([this, &worker, self = peers.self()] { return probation_.holds(self) ? Pace() : worker.pace(); },
+             [this](const Paces::Costs& costs) {
+               proto::Costs news;
+               news.mutable_by_node()->Assign(costs.begin(), costs.end());
+               costs_.tell_all(news.SerializeAsString());
+             }),
+      costs_(peers, roster, "costs",
+             [this](const Bytes& bytes) {
+               proto::Costs news;
+               check(news.ParseFromString(bytes), "the nodes' costs parse");
+               paces_.adopt({std::from_range, news.by_node()});
+               return true;
+             }),
       lag_(peers.self(), peers.unjudged()),
       door_(peers.health(), worker.backlog(), counters["searches_refused"]),
       branches_(peers.self(), peers.unjudged(), counters),

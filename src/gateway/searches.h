@@ -15,8 +15,8 @@ namespace corrow {
 // The gateway of this node's clients' searches.
 class Searches {
  public:
-  Searches(const Catalog& catalog, Datasets& datasets, ObjectReader& reader, Peers& peers,
-           Probation::RosterNow roster, const Worker& worker, Counters& counters);
+  Searches(const Catalog& catalog, Datasets& datasets, ObjectReader& reader, Peers& peers, RosterNow roster,
+           const Worker& worker, Counters& counters);
 
   void add_operations(Api& api);
 
@@ -38,6 +38,7 @@ class Searches {
   Plans& plans_;
   Probation probation_;
   Paces paces_;
+  const Broadcast costs_;
   OwnLag lag_;
   Door door_;
   Branches branches_;

@@ -75,8 +75,9 @@ Node::Node(const NodeOptions& options, FileSystem& files, Catalog& catalog, Peer
       searches_(
           catalog_, datasets_, storage_.reader(), peers, [this] { return storage_.roster(); }, worker_,
           counters),
-      fetches_(storage_.reader(), Seal(options.storage.cluster_id),
-               std::bind_front(&Datasets::require_records, &datasets_)),
+      fetches_(
+          catalog_, directory, [this] { return storage_.roster(); }, storage_.reader(),
+          Seal(options.storage.cluster_id), std::bind_front(&Datasets::require_records, &datasets_)),
       users_(options.admin_token_sha256, kTrustInOldAccounts, catalog_, peers, directory,
              std::bind_front(&cluster::Departures::member_until, &departures_)),
       monitor_(

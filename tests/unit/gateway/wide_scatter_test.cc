@@ -4,6 +4,7 @@
 #include "gateway/grid.h"
 #include "gateway/scatter.h"
 #include "support/errors.h"
+#include "support/eventually.h"
 #include "support/lossy_network.h"
 #include "worker/slice_job.h"
 
@@ -115,7 +116,7 @@ class WideScatterTest : public testing::Test {
     if (call.slices.size() > kSlicesOfEach / 2) at_own_slices(node, abandoned);
     SliceReply reply{.tally = {{0, call.slices.size()}},
                      .rows = Table::zeros(kSchema, call.slices.size()),
-                     .work = Clock::now() - began + 20ms};
+                     .work = Clock::now() - began + work_for(node, call.slices.size())};
     for (const auto& [slice, row] : std::views::zip(call.slices, reply.rows.columns[0].values<uint64_t>())) {
       reply.spans.push_back({slice.from, 1});
       row = slice.from.prompt;
@@ -155,12 +156,14 @@ class WideScatterTest : public testing::Test {
   bool was_in_time() const { return Clock::now() - started < kOverdue; }
 
   std::function<void(NodeId, const std::stop_token&)> at_own_slices = [](NodeId, const std::stop_token&) {};
+  std::function<Duration(NodeId, size_t slices)> work_for = [](NodeId, size_t) { return 20ms; };
   Clock::time_point started;
   std::shared_ptr<Timeline> timeline = std::make_shared<Timeline>();
   std::vector<Slice> slices;
   Spread spread;
   std::shared_ptr<cluster::Roster> roster = std::make_shared<cluster::Roster>();
-  Paces paces{[] { return Pace(); }};
+  std::vector<Paces::Costs> told;
+  Paces paces{[] { return Pace(); }, [this](const Paces::Costs& costs) { told.push_back(costs); }};
   Forecast forecast{1};
   Allowance allowance;
   Counters counters;
@@ -199,6 +202,30 @@ TEST_F(WideScatterTest, NorDoManyProbationsByOtherGateways) {
 TEST_F(WideScatterTest, ManyNodesThatAreReallyLostAreStillLeft) {
   for (NodeId node = 10; node < kNodes; node += 30) network.isolate(node, true);
   expect_each_pair_once();
+}
+
+// They never wait for a core and have no queue, so nothing in their own Pace shows it.
+TEST_F(WideScatterTest, MachinesThatAreTwiceAsSlowGetHalfTheWork) {
+  std::array<std::atomic<int>, kNodes> spent{};
+  work_for = [&](NodeId node, size_t count) {
+    const int work = static_cast<int>(count) * (node % 10 == 5 ? 6 : 3);
+    spent[node] += work;
+    return work * 1ms;
+  };
+  auto busiest = [&] {
+    for (std::atomic<int>& work : spent) work = 0;
+    expect_each_pair_once();
+    return std::ranges::max(spent | std::views::transform([](const auto& work) { return work.load(); }));
+  };
+  constexpr int kEven = 3 * kSlicesOfEach;
+  EXPECT_GE(busiest(), 1.9 * kEven);
+  ASSERT_EQ(told.size(), 1);
+  for (int search = 0; search < 8; ++search) {
+    paces.adopt(told.back(), Clock::now() - 1min);
+    expect_each_pair_once();
+  }
+  for (NodeId node = 0; node < kNodes; ++node) EXPECT_NEAR(told.back()[node], node % 10 == 5 ? 2 : 1, 0.3);
+  EXPECT_TRUE(eventually([&] { return busiest() < 1.25 * kEven; }));
 }
 
 }  // namespace
