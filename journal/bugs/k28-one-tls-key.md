@@ -1,6 +1,6 @@
 # A client's connection never changed its TLS key
 
-**Found** in [assumptions.md](../measurements/assumptions.md), by reading.
+**Found** in [assumptions.md](assumptions.md), by reading.
 
 **Cause.** gRPC has no way to update a key, and AES-GCM allows about 390 GB under one.
 

@@ -1,6 +1,6 @@
 # An append stalled for 3 s with two faults
 
-Part of M8 of the list for 0.8. **Found by** [the fault runs](../measurements/checking.md).
+Part of M8 of the list for 0.8. **Found by** [the fault runs](../decisions/checking.md).
 
 `python -m experiments.gateway.two_faults` strikes the catalog's leader and one more of twelve nodes, often the writer's gateway. Of 21 pairs of faults, eleven of them on two cores, 20 cost an append at most 1.9 s.
 With a mute gateway and a deaf leader it took 3.6 s, and a sound node began its write only after 3 s.

@@ -34,4 +34,4 @@ a right detector is refused if all nodes restart with clocks that are behind. Ot
 A loader on a node's own machine shares that node's clock, and so vouched for itself. A load that ends within the last day now asks all nodes. Asking for every load was tried first, and dropped unmeasured:
 it has each of hundreds of loaders call every node. A live writer whose gateway is as fast is still believed, since asking would put the wait for a silent node into a failover.
 
-The choice was [taken back for live writers](../decisions/testing-the-rules.md#clocks).
+The choice was [taken back for live writers](../measurements/testing-the-rules.md#clocks).

@@ -43,7 +43,7 @@ So it gains 1.5 to 2.5 times with modules or rare captures, and **nothing on `ha
 ## Through a cluster
 
 `./dev bench detectors --seed 279547936 --entries 2.5e7 --cores 4 --searches 4`, once, on a seed drawn afterwards, at a load of about 130. Each cell is the nodes' CPU in ms before and after, and then the gain on the loop after.
-"After" also has [cheaper plans](fixed-costs.md#planning) and the others' work on first reads. Every answer was right. **Every target is missed.**
+"After" also has [cheaper plans](fixed-costs.md#planning-after-070) and the others' work on first reads. Every answer was right. **Every target is missed.**
 
 | Detector | Off-time | Shifts | Hours | Singles |
 |---|---|---|---|---|

@@ -45,7 +45,7 @@ A watch starts one revision early. Compaction at revision R removes R's erasures
 
 ## A leader that accepts no new connections
 
-[The check](../measurements/checking.md) found that such a leader took eight of twelve nodes down. Raft runs on long-lived streams, so it saw
+[The check](checking.md) found that such a leader took eight of twelve nodes down. Raft runs on long-lived streams, so it saw
 nothing wrong. But a follower passes a lease's renewal on by HTTP, and closes that connection when the caller gives up. After a few
 short cuts no follower had one left.
 

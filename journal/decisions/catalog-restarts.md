@@ -113,7 +113,7 @@ generation beside its log, and generations rank first.
 
 ### A restore that hung
 
-One of seven restores in [the check](../measurements/checking.md) never finished. Two nodes gave orders at once, and the second one's stop voided all of the
+One of seven restores in [the check](checking.md) never finished. Two nodes gave orders at once, and the second one's stop voided all of the
 first one's orders but one. That founder restored and deleted its `restore.db`, so the others waited for ever for it to have the file. We had
 assumed that tickets made a race harmless. They make it safe, but an order that uses something up could not be given twice. A power cut between
 two founders' orders had the same effect.
@@ -165,7 +165,7 @@ that answered, which costs no timeout.
 
 ## A learner that names a dead leader
 
-A random storm in [the check](../measurements/checking.md) left the catalog without a quorum for nine minutes, with every node running. A cold start begins only
+A random storm in [the check](checking.md) left the catalog without a quorum for nine minutes, with every node running. A cold start begins only
 when no member knows a leader. A voter forgets its leader when it campaigns, but a learner never campaigns. So if the quorum was lost in the half
 second in which some node was a learner, that node held up every cold start, and `declare-lost` too. We had assumed that etcd's `leader` means
 the same for both.

@@ -24,4 +24,4 @@ The client had assumed that a result is whole.
   silence. They now name the columns that they need.
 - `read_result` raised `KeyError` for a ROOT file with a near's column but not its count, or the reverse.
 
-The [checker](../measurements/checking.md) has since named the columns in a quarter of its searches.
+The [checker](checking.md) has since named the columns in a quarter of its searches.

@@ -44,6 +44,6 @@ Which columns are unchanged is known only at the run's end. So each column's own
 
 ## Costs
 
-At first, records were inherited when rows first came by, since the merge of a scattered run had no saved times. That was quadratic, and [has been mended](testing-the-rules.md#a-shuffled-run).
+At first, records were inherited when rows first came by, since the merge of a scattered run had no saved times. That was quadratic, and [has been mended](../measurements/testing-the-rules.md#a-shuffled-run).
 
 A written-off index leaves no columns to compare. An upload with the saved version's digest therefore passes unchecked, and other ones with ties need `trust_numbers`.

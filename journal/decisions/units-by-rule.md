@@ -43,7 +43,7 @@ An HDF5 array's origin is not added unasked, because a step that adds it already
 
 ## What no rule can tell
 
-The first two were [narrowed later](testing-the-rules.md).
+The first two were [narrowed later](../measurements/testing-the-rules.md).
 
 - A sum without any unit, as `1700000000000000000 + t`, is the same as integers that were computed outside.
 - Floats that were printed as decimal text are taken as exact.

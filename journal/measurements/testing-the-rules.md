@@ -1,6 +1,6 @@
 # Testing the rules for files, times and events
 
-The rules of [units](units-by-rule.md), [saved times](saved-time.md) and [clocks](../bugs/w20-fast-clock.md) were tried with about 150 hand-made calls on five nodes:
+The rules of [units](../decisions/units-by-rule.md), [saved times](../decisions/saved-time.md) and [clocks](../bugs/w20-fast-clock.md) were tried with about 150 hand-made calls on five nodes:
 CSV, HDF5, ROOT and Parquet files, frames, good-run lists, tables, scopes and joined results. They were aimed at weak places in the code, so this is no rate of faults.
 None lost data or gave an event another's record.
 

@@ -217,7 +217,7 @@ violation, at most 21.5 s back to full redundancy, and a longest ingest stall of
 **Blaming the harness alone was wrong.** On a fresh cluster of twelve, new connections to the leader's two etcd ports were held
 back while the old ones lived, with eight cuts of 0.33 s. In that one trial eight nodes went down and stayed so until the hold
 ended 40 s later. Raft stays healthy, so there is no election, but lease renewals fail. A full connection-tracking table could do
-this on a real network. The leader now [passes its lead on](../decisions/catalog-client.md#a-leader-that-accepts-no-new-connections).
+this on a real network. The leader now [passes its lead on](catalog-client.md#a-leader-that-accepts-no-new-connections).
 
 ## Closing the harness's holes
 
@@ -273,7 +273,7 @@ last among the clients, so no seed's faults changed.
 | Commit | Real machines | Calls | Violations | Longest stall after one or two failed | With two slow disks |
 |---|---|---|---|---|---|
 | `0caa070` | 26 faults, 21 full-size writes | 48,999 | 0 | 3.1 s | 4.0 s |
-| `a77580e`, [in full](checking-0.4.md#on-real-machines) | 25 faults, 18 full-size writes | 42,463 | 0 | 2.7 s | 5.8 s |
+| `a77580e`, [in full](../measurements/checking-0.4.md#on-real-machines) | 25 faults, 18 full-size writes | 42,463 | 0 | 2.7 s | 5.8 s |
 
 In each run etcd panicked once with `failed to find local ID in cluster members`. We did not look for the cause of the stall with slow disks.
 
@@ -293,7 +293,7 @@ Faults of the whole cluster stalled ingest for up to 24 s, the outage included. 
 In seed 601 a bare quorum had resumed after a power cut, and one node had just joined as a learner, when the leader was restarted. The three
 voters that still ran knew no leader. The learner went on naming the old one, so no node began a cold start.
 `test_learner.py` holds a node as a learner by freezing the leader's `corrowd`. It failed at its first try, and passes since
-[the fix](../decisions/catalog-restarts.md#a-learner-that-names-a-dead-leader). A seed does not fix the timing, so that test is better evidence than seed 601's second run.
+[the fix](catalog-restarts.md#a-learner-that-names-a-dead-leader). A seed does not fix the timing, so that test is better evidence than seed 601's second run.
 
 **Planted bugs:** 11 of 12 were caught on `0caa070`, and 10 of 12 on `a77580e`. The records of the three misses hold no violation.
 
@@ -343,7 +343,7 @@ locally. So the final check is local, on 20 shared cores:
 |---|---|---|---|---|---|---|
 | `fe38c6e` | 401, 601, 701, 702, 703 | 12, 7, 7, 5, 12 | 297 | 173,608 | 0 | 4.3 s |
 | | `status`: 3 (`--empty`), 4, 6 | 7, 5, 12 | 100 | 7,973 statuses | 0 | |
-| `2a54f84`, [in full](checking-0.4.md#on-one-machine) | 401, 601, 704, 705 | 12, 7, 7, 12 | 219 | 120,769 | 0 | 2.3 s |
+| `2a54f84`, [in full](../measurements/checking-0.4.md#on-one-machine) | 401, 601, 704, 705 | 12, 7, 7, 12 | 219 | 120,769 | 0 | 2.3 s |
 | | `status`: 7 | 7 | 32 | 2,882 statuses | 0 | |
 
 The two commits differ in one line. A reading of the code found that live time in a long scope which reaches no event was refused, if runs differ in their columns.
