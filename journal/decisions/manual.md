@@ -42,3 +42,20 @@ The manual had grown back to 53,780 words with the README. The target was 30,000
 The same check of words in backticks was made, and a rereading for rules that no message tells. It put back about twenty of them. Neither proves that none was lost.
 
 What is left is mostly definitions: the search language, the protocol and the stored formats have 11,000 words. Moving the formats out of docs/, or closing up the tables' bars, would have met the number and shortened nothing.
+
+## The third pass
+
+It went from 36,400 words to 29,300. The longer text is at `969b4ada`, and none of it was moved to another folder, but for the columns of `db.requests`, which went to its docstring.
+
+| Cut | Why nothing is lost |
+|---|---|
+| Python's signatures; the list of metrics; the fault harness's commands | `help()`, `/metrics` and `--help` have them. Six counters had no meaning in `/metrics`, and got one. A test now holds the counters to that |
+| What each stored message holds; the steps of a recovery | The `.proto` files' comments; [recovery](recovery.md) |
+| The cures for a lost quorum, and single refusals of files | The messages give them |
+| Thresholds of hedging, and how a writer picks skims | [One measure](one-measure.md), [exact skims](exact-skims.md) |
+| Single figures of the raw tier and of builds | The entries that measured them |
+| Six recipes and three other examples | They showed rules that are stated elsewhere. This is a real loss to a reader who learns by example |
+
+Tables whose cells were sentences became lists. That saved BARS words that were only bars, so without the bars the manual went from OLD words to NEW.
+
+A script listed every word in backticks and every number that a page had lost, and each was looked at. A rereading put back the meaning of `final_until`, and whose clock is believed.

@@ -361,6 +361,9 @@ class Database(Connection):
         """Finished searches, fetches and administrators' actions, in all datasets, oldest first.
 
         A user sees their own. Without `since` it gives up to the last 1,000. It warns if any may be missing.
+        Each try has its `time`, `user`, `node`, `operation`, `dataset`, `request` (cut to 3 kB), `outcome`
+        ("ok", "abandoned", "overloaded" or a kind of error), `error`, `seconds`, `cpu_seconds`
+        (for a search, of all nodes), `bytes` sent, `slowest_node` and `slowest_seconds`.
         """
         return request_log.finished(self, user, since)
 

@@ -1,6 +1,7 @@
 """The analysis of docs/publishing.md outlasts all that may happen to its cluster."""
 
 import shutil
+import subprocess
 
 import corrow
 import pyarrow as pa
@@ -43,6 +44,16 @@ def test_the_pairs_rate_and_records_stay_the_same(followed, tmp_path):
             with pytest.raises(corrow.DeniedError):
                 list(bob.fetch(cited.table["prompt_address"]))
             return cited.table, pa.Table.from_batches(cited.fetch())
+
+    followed.connect("blind").restrict(["ana"])
+    options = "--run-seconds 20 --reactor-per-day 200000 --raw-bytes 100 --dataset blind --config".split()
+    subprocess.run(["corrow-sim", *options, followed.config], check=True)
+    with corrow.connect(tmp_path / "ana.toml", "blind") as ana:
+        search = corrow.read_result("corrow://ana.ibd@1", corrow.connect(tmp_path / "ana.toml")).search
+        ana.publish("ana.blind", ana.snapshot().search(**search))
+    for user, seen in [("ana", "blind main ana.blind ana.ibd"), ("bob", "main ana.ibd")]:
+        with corrow.connect(tmp_path / f"{user}.toml") as db:
+            assert [each["name"] for each in db.datasets() + db.published("ana.*")] == seen.split()
 
     blind = blind_sample()
     assert all(map(len, blind))
