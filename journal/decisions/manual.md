@@ -54,8 +54,8 @@ It went from 36,400 words to 29,300. The longer text is at `969b4ada`, and none 
 | The cures for a lost quorum, and single refusals of files | The messages give them |
 | Thresholds of hedging, and how a writer picks skims | [One measure](one-measure.md), [exact skims](exact-skims.md) |
 | Single figures of the raw tier and of builds | The entries that measured them |
-| Six recipes and three other examples | They showed rules that are stated elsewhere. This is a real loss to a reader who learns by example |
+| Six recipes and several other examples | They showed rules that are stated elsewhere. This is a real loss to a reader who learns by example |
 
-Tables whose cells were sentences became lists. That saved BARS words that were only bars, so without the bars the manual went from OLD words to NEW.
+Tables whose cells were sentences became lists. That saved 1,300 words that were only bars. Without bars and bullets, the manual went from 34,100 words to 28,200.
 
 A script listed every word in backticks and every number that a page had lost, and each was looked at. A rereading put back the meaning of `final_until`, and whose clock is believed.

@@ -46,8 +46,8 @@ def test_the_pairs_rate_and_records_stay_the_same(followed, tmp_path):
             return cited.table, pa.Table.from_batches(cited.fetch())
 
     followed.connect("blind").restrict(["ana"])
-    options = "--run-seconds 20 --reactor-per-day 200000 --raw-bytes 100 --dataset blind --config".split()
-    subprocess.run(["corrow-sim", *options, followed.config], check=True)
+    options = ["--run-seconds=20", "--reactor-per-day=200000", "--raw-bytes=100", "--dataset=blind"]
+    subprocess.run(["corrow-sim", *options, "--config", followed.config], check=True)
     with corrow.connect(tmp_path / "ana.toml", "blind") as ana:
         search = corrow.read_result("corrow://ana.ibd@1", corrow.connect(tmp_path / "ana.toml")).search
         ana.publish("ana.blind", ana.snapshot().search(**search))
