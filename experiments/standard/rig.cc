@@ -118,22 +118,34 @@ int main(int, char** arguments) {
       bytes += read_ahead(cache, segment.stored, Depth(depth));
     std::print("depth {}: {:.2f} B; ", depth, bytes / rows);
   }
+  std::vector<std::pair<Slice, bool>> stretches;  // And whether each is a burst.
+  for (const Timeline::Segment& segment : timeline->segments) {
+    bool is_burst = false;
+    uint64_t first = segment.first_row;
+    for (const auto own = cache.index(segment.stored); const SkimRules::Edge& edge : own->skims.edges) {
+      stretches.push_back({{{first}, segment.first_row + edge.row}, is_burst});
+      first = segment.first_row + edge.row, is_burst = !is_burst;
+    }
+    stretches.push_back({{{first}, segment.first_row + segment.rows}, is_burst});
+  }
+  const auto page_time = std::chrono::milliseconds(int(option("PAGE_MS", 3)));
   const double warmed = counters["index_cache_bytes"];
   std::vector<char> flush(4 << 20);
   struct Sum {
     std::vector<double> ms, gains;
-    double loop = 0, tested = 0, read = 0, first = 0, planning = 0;
+    double loop = 0, tested = 0, read = 0, first = 0, planning = 0, bursts = 0;
   };
   std::map<std::string, Sum> sums;
   double ab[2] = {};
   for (int number = -1; const Json& drawn : meta["searches"]) {
     const std::string kind = drawn[0];
     if (++number != option("ONLY", number) ||
-        (!getenv("ALL") && kind != "standard" && !kind.starts_with("ibd")))
+        (getenv("KINDS") ? !std::string_view(getenv("KINDS")).contains(kind)
+                         : !getenv("ALL") && kind != "standard" && !kind.starts_with("ibd")))
       continue;
-    const Json request = {{"search", drawn[1]}, {"output", "count"}};
+    const Json request = {{"search", drawn[1]}, {"output", getenv("OUTPUT") ? getenv("OUTPUT") : "count"}};
     if (getenv("ONLY")) std::println("{}", drawn[1].dump(1));
-    std::vector<double> times;
+    std::vector<double> times, in_bursts;
     double planning = 1e9;
     Json found;
     try {
@@ -148,13 +160,18 @@ int main(int, char** arguments) {
         if (getenv("TRACE")) std::println("TURN");
         const double start = cpu_ms();
         Tally total;
-        for (const Slice& slice : search.slices())
+        in_bursts.push_back(0);
+        for (const auto& [slice, is_burst] : stretches) {
+          prctl(PR_SET_NAME, turn == 0 ? "first" : is_burst ? "burst" : "timed");
+          in_bursts.back() -= is_burst * cpu_ms();
           for (std::optional<Cursor> from = slice.from; from;) {
-            Page page = search.run({*from, slice.end}, {4 << 20, Clock::now() + 3ms}, cache);
+            Page page = search.run({*from, slice.end}, {4 << 20, Clock::now() + page_time}, cache);
             add(total, page.tally);
             from = page.resume;
           }
-        times.push_back(cpu_ms() - start), planning = std::min(planning, start - began);
+          in_bursts.back() += is_burst * cpu_ms();
+        }
+        times.push_back(cpu_ms() - start - in_bursts.back()), planning = std::min(planning, start - began);
         prctl(PR_SET_NAME, "other");
         found = search.report(total)["count"];
         if (drawn[2] >= 0 && found != drawn[2]) std::println("WRONG: {} for {}", found.dump(), drawn.dump());
@@ -163,10 +180,10 @@ int main(int, char** arguments) {
       std::println("refused: {:.100}", error.what());
       continue;
     }
-    const double ms = std::ranges::min(times), loop = 1e3 * drawn[3].get<double>();
+    const double ms = std::ranges::min(times), bursts = std::ranges::min(in_bursts), loop = 1e3 * drawn[3].get<double>();
     if (getenv("EACH")) {
-      std::print("  {} #{} {:.2f} ms, gain {:.1f}, {} found, skim {:.1f}% all {:.1f}% {:.1f} B |", kind,
-                 number, ms, loop / ms, found.dump(), 100 * counters["skim_rows_searched"] / rows,
+      std::print("  {} #{} {:.2f} ms, bursts {:.2f}, gain {:.1f}, {} found, skim {:.1f}% all {:.1f}% {:.1f} B |", kind,
+                 number, ms, bursts, loop / (ms + bursts), found.dump(), 100 * counters["skim_rows_searched"] / rows,
                  100 * counters["exact_rows_searched"] / rows, source.bytes / rows);
       const Plan plan(request, timeline);
       for (size_t role = 0;
@@ -184,7 +201,7 @@ int main(int, char** arguments) {
       }
     Sum& sum = sums[kind];
     sum.tested += counters["skim_rows_searched"] + counters["exact_rows_searched"], sum.read += source.bytes;
-    sum.ms.push_back(ms), sum.gains.push_back(loop / ms), sum.loop += loop, sum.first += times[0],
+    sum.ms.push_back(ms), sum.gains.push_back(loop / (ms + bursts)), sum.bursts += bursts, sum.loop += loop, sum.first += times[0],
         sum.planning += planning;
   }
   if (getenv("AB"))
@@ -198,10 +215,10 @@ int main(int, char** arguments) {
     std::println(
         "{:9} {:14} ns/row: mean {:6.3f} median {:6.3f} worst {:6.3f} first {:6.3f} loop {:5.2f} | gain "
         "{:5.1f} median {:5.1f} worst {:4.1f} | tested {:5.2f}% read {:5.2f} B | plan {:.2f} ms, {:.1f} B, "
-        "{:.0f} ns",
+        "{:.0f} ns | bursts {:.1f} ms",
         std::filesystem::path(folder).filename().string(), kind, ms / n * 1e6 / rows,
         s.ms[n / 2] * 1e6 / rows, s.ms.back() * 1e6 / rows, s.first / n * 1e6 / rows, s.loop / n * 1e6 / rows,
-        s.loop / ms, s.gains[n / 2], s.gains[0], 100 * s.tested / n / rows, s.read / n / rows, s.planning / n,
-        source.starts.back() / rows, encoding * 1e6 / rows);
+        s.loop / (ms + s.bursts), s.gains[n / 2], s.gains[0], 100 * s.tested / n / rows, s.read / n / rows, s.planning / n,
+        source.starts.back() / rows, encoding * 1e6 / rows, s.bursts / n);
   }
 }
