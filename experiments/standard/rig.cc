@@ -186,6 +186,7 @@ int main(int, char** arguments) {
                  number, ms, bursts, loop / (ms + bursts), found.dump(), 100 * counters["skim_rows_searched"] / rows,
                  100 * counters["exact_rows_searched"] / rows, source.bytes / rows);
       const Plan plan(request, timeline);
+      if (plan.pair_condition.reach) std::print(" within {:.0f}", plan.pair_condition.reach->radius);
       for (size_t role = 0;
            const RoleLayers& each : plan.layer_chooser->choose(*index, timeline->runs[0].number)) {
         std::print(" {:.14}={}", plan.roles[role++].name, each.in(0));

@@ -4,6 +4,7 @@
 #include <numeric>
 #include <set>
 
+#include "search/pipeline/close_members.h"
 #include "search/pipeline/late_tests.h"
 #include "search/pipeline/prompt_rows.h"
 #include "search/pipeline/shifted_pairs.h"
@@ -253,7 +254,7 @@ void Join::thin_lead(Members& members, size_t role) const {
   std::ranges::sort(sieves, {}, &Sieve::price);
   for (const Sieve& sieve : sieves) {
     const size_t before = members.events.size();
-    if (before == 0 || (overlap ? sieve.cost : sieve.price / count) > worth || !members.needs(sieve))
+    if (before == 0 || (overlap && partners.is_of_burst() ? sieve.cost : sieve.price / count) > worth || !members.needs(sieve))
       continue;
     const auto began = Clock::now();
     members.apply(sieve);
@@ -317,6 +318,9 @@ void Join::pair_up(Members prompts, uint64_t first_delayed) {
 }
 
 void Join::pair_up(Members prompts, Members delayed, bool at_first) {
+  if (plan_.request.output != SearchOutput::kCutFlow &&
+      stretches_for(prompts.events.size(), hull_of(prompts.events)).size() == 1)
+    keep_close_members(prompts.events, delayed.events);
   Spans spans = later_events(prompts.events, delayed.events, plan_.span());
   if (!prompts.untested.passes_all() || !delayed.untested.passes_all()) {
     leave_out_loners(prompts.events, delayed.events, spans);

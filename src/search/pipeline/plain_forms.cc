@@ -220,7 +220,7 @@ std::optional<double> proved_radius(const Expression& where, const Input& distan
                                     const expr::Assumptions& known) {
   if (std::ranges::none_of(where.inputs(), is_position)) return std::nullopt;
   // A plain limit is taken to the last bit, so that nothing is left to test within the sphere.
-  const ValueSet plain = implied(where, distance);
+  const ValueSet plain = implied(where, distance, known);
   double radius = plain.nan ? kInfinity : plain.hull().high;
   if (!(radius >= 0 && radius < kFarthest)) radius = reach_of(where, distance, known);
   if (radius >= kFarthest) radius = radius_by_axes(where, distance, known);

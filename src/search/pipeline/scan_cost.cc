@@ -28,7 +28,7 @@ ScanCost::ScanCost(Reader& reader, size_t role, Interval times, bool at_hand) {
   const auto next =
       std::ranges::upper_bound(edges, std::midpoint(times.start, times.end), {}, &SkimRules::Edge::time);
   const bool is_skim = reader.layers(reader.home(), role).in(next - edges.begin(), at_hand) > 0;
-  reads_store_ = !is_skim;
+  reads_store_ = !is_skim, is_of_burst_ = (next - edges.begin()) % 2 == 1;
   per_entry_ = is_skim ? kPerSkimEntry : kPerStoredEntry;
   per_window_ = is_skim ? kPerSkimWindow : kPerStoredWindow;
 }

@@ -12,6 +12,7 @@ class ScanCost {
 
   double entries() const { return entries_; }
   bool reads_store() const { return reads_store_; }
+  bool is_of_burst() const { return is_of_burst_; }  // By the middle of those times.
   double of_all() const { return entries_ * per_entry_; }
   // In so many windows, each of this length.
   double of_windows(double count, Nanos length) const;
@@ -20,6 +21,7 @@ class ScanCost {
   double length_;
   double entries_;
   bool reads_store_;
+  bool is_of_burst_;
   double per_entry_;
   double per_window_;
 };

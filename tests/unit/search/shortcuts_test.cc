@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "random_events.h"
+#include "search/pipeline/plan.h"
 
 namespace corrow {
 namespace {
@@ -37,6 +38,13 @@ TEST_F(Shortcuts, TheGridFindsWhatTheEvaluatorFinds) {
   search["where"] = "not (distance > 0.5 m) and not isnan(distance)";
   EXPECT_GT(by_grid.rows, 1000);
   expect_same_rows(by_grid, crowded().search({{"search", search}}).rows);
+}
+
+TEST_F(Shortcuts, ALimitThatTightensWithTheDelayGivesItsSphere) {
+  const Json search = {{"window", {"0 ns", "1 ms"}}, {"where", "distance + dt * (1 mm / 2000 ns) <= 1.5 m"}};
+  const Plan plan(Json{{"search", search}}, quiet().timeline());
+  EXPECT_NEAR(plan.pair_condition.reach.value().radius, 1500, 1);
+  EXPECT_FALSE(plan.pair_condition.rest.passes_all());
 }
 
 // A near is computed pair by pair, so it checks the vetoes that a crowd decides by member.
