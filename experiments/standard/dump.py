@@ -4,6 +4,7 @@ python experiments/standard/dump.py FOLDER RUNS SEARCHES harsh 767003 path/to/ba
 """
 
 import json
+import os
 import sys
 from pathlib import Path
 from random import Random
@@ -15,6 +16,8 @@ from bench.harness.detector import Detector
 from bench.harness.drawn import KINDS, Analyst
 from bench.harness.event_loop import columns_of
 from bench.harness.yardsticks import Yardsticks
+
+USUAL = "standard low-threshold bi-po singles muon-followers li-9 off-time"
 
 
 def write(folder, table, searches):
@@ -46,12 +49,13 @@ for name in sys.argv[4:]:
     detector = Detector(name, 7, shower=2000 if shower else None)
     described, table = detector.describe(runs), detector.events(runs)
     sticks, random = Yardsticks(columns_of(table.to_batches()), described), Random(name)
-    drawn = [KINDS["standard"](Analyst(described, random)) for _ in range(number)]
+    kinds = [kind for kind in KINDS if kind in os.environ.get("KINDS", USUAL).split() for _ in range(number)]
+    drawn = [KINDS[kind](Analyst(described, random)) for kind in kinds]
     sticks.all_events.compile(drawn)
     answers = [sticks.expect(each, 1e10) for each in drawn]
-    searches = [["standard", each.search(), a.count, a.loop] for each, a in zip(drawn, answers, strict=True)]
-    for kind in ["bi-po", "singles", "muon-followers", "li-9", "off-time", "low-threshold"] * 3:
-        searches.append([kind, KINDS[kind](Analyst(described, random)).search(), -1, 0])
+    searches = [
+        [kind, each.search(), a.count, a.loop] for kind, each, a in zip(kinds, drawn, answers, strict=True)
+    ]
     write(out / (name + "+" * bool(shower)), table, searches)
     keys = "modules radius capture_energy capture_nanos radioactivity_hz outer_hz radon_hz neutrons_per_muon"
     print(name, len(table), {key: described[key] for key in keys.split()}, described["columns"], flush=True)

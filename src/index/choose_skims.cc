@@ -21,8 +21,9 @@ constexpr double kShortestList = 1.0 / 4096;
 constexpr double kFewNans = 0.02;
 constexpr double kMostParents = 1.0 / 90;
 
-constexpr double kListStep = 0.35;  // Each list of a column has at most this share of the last.
-constexpr double kUseOfList = 400;  // As in SkimRule::use, if its column is a likely one.
+constexpr double kListStep = 0.35;         // Each list of a column has at most this share of the last.
+constexpr double kUseOfList = 400;         // As in SkimRule::use, if its column is a likely one.
+constexpr double kDoubtOfNearPairs = 1.5;  // They vie with the lists for what the other pairs leave.
 constexpr size_t kMostSkimsOfSegment = 96;
 constexpr double kBeyondDetector = 100'000;  // In mm.
 constexpr Nanos kFollowingSpan = 3'000'000;
@@ -181,10 +182,12 @@ class RuleChooser {
   void add_pairs(const SizeLadder& ladder, double room, double price) {
     const bool are_wild = are_huge_wild(ladder);
     const size_t first = proposals_.size();
-    for (const PairSkim& skim : choose_pair_skims(sample_, ladder, find_key(sample_, ladder), room))
+    for (const PairSkim& skim :
+         choose_pair_skims(sample_, ladder, find_key(sample_, ladder), room, &ladder == &ladders_[0]))
       proposals_
           .emplace_back(
-              price, 0, under(ladder, skim.around_level), under(ladder, skim.prompt_level),
+              price + kDoubtOfNearPairs * skim.beside_room, 0, under(ladder, skim.around_level),
+              under(ladder, skim.prompt_level),
               under(ladder, skim.delayed_level, /*or_huge=*/!are_wild || skim.rule.reach == INFINITY),
               skim.rule)
           .rule.use /= price > kShortList ? 4 : 1;

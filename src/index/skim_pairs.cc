@@ -73,8 +73,18 @@ constexpr double kMostChancePairs = 0.005;
 constexpr double kForCaptures = 0.65, kBelowPeak = 0.8, kDelaysInWindow = 5;
 // This share is for decays in a chain. The daughter is radioactivity, and so lies where most rows do.
 constexpr double kForDecays = 0.1;
-// All pairs within the shortest span are kept, unless they have more than this share of the rows.
+
+// A search at the lowest thresholds must ask for a short time or a short distance, or chance pairs would
+// drown its own. So pairs of any size are kept whatever the guesses above: those within the shortest span, as
+// far apart as this share of the rows allows,
 constexpr float kMostInQuickPairs = 0.04;
+// and those within up to 3 ms, as far apart as gives so many chance pairs for each row. Real ones don't count
+// against that. See journal/decisions/common-pairs.md.
+constexpr double kMostChanceInNearPairs = 0.025;
+constexpr Nanos kLongestNear = 3'000'000;
+constexpr float kMostInNearPairs = 0.125;  // Of the rows.
+// Unless they fit in this share of the pairs' room, they get only what the lists leave.
+constexpr double kMostOfRoomForNearPairs = 1.0 / 3;
 
 // The chance that a limit lies below `ratio` times the usual one, if it is that to within a factor of e to
 // the `spread`.
@@ -265,25 +275,50 @@ class Chooser {
     for (const Axis member : {kPrompt, kDelayed}) count_members(member);
   }
 
-  std::vector<PairSkim> choose(double room) const {
+  std::vector<PairSkim> choose(double room, bool with_any_size) const {
     Cells shares(kCells), weights(kCells), costs(kCells);
     for (size_t cell = 0; cell < kCells; ++cell) {
       if (weights[cell] = weight_of(cell); weights[cell] == 0) continue;
       shares[cell] = share_of(cell);
       costs[cell] = std::sqrt(cost_without(cell) + (along(kAround, cell) == kNone ? 0 : kCostOfLooks));
     }
-    // Decays within microseconds are sought at the lowest thresholds, and often at any distance.
-    const size_t quick = kStrides[kAround] - kSpans.size();
-    const bool has_quick = shares[quick] < std::min<double>(kMostInQuickPairs, room / 4);
-    Packer packer(std::move(shares), std::move(weights), std::move(costs), fixed_cost_, room);
-    if (has_quick) packer.keep(quick);
+    auto [quick, near] = with_any_size ? corners_of_any_size(shares, weights) : AnySize();
+    Packer packer(shares, std::move(weights), std::move(costs), fixed_cost_, room);
+    if (quick && quick != near) packer.keep(*quick);
+    if (near && shares[*near] < kMostOfRoomForNearPairs * room) packer.keep(*near);
     std::vector<PairSkim> chosen;
-    for (const auto [corner, use] : packer.pack())
+    for (const auto [corner, use] : packer.pack()) {
       chosen.emplace_back(skim_at(corner)).rule.use = static_cast<uint16_t>(1000 * use);
+      if (corner == near) near.reset();
+    }
+    if (near) chosen.emplace_back(skim_at(*near)).beside_room = shares[*near];
     return chosen;
   }
 
  private:
+  struct AnySize {
+    std::optional<size_t> quick, near;
+  };
+
+  // Where there is a key, it alone makes pairs near.
+  AnySize corners_of_any_size(const Cells& shares, const Cells& weights) const {
+    AnySize widest;
+    for (size_t cell = kStrides[kAround] - kStrides[kDelayed]; cell < kStrides[kAround]; ++cell) {
+      if (weights[cell] == 0) continue;
+      const size_t span = along(kSpan, cell), reach = along(kReach, cell);
+      if (span == 0 && shares[cell] < kMostInQuickPairs) widest.quick = cell;
+      const bool is_anywhere = reach == kReaches.size();
+      if (key_ != SkimRule::kNoKey && !(is_anywhere && along(kKey, cell) == 0)) continue;
+      // Failed fits may all lie in one place.
+      const double at_any_reach = is_anywhere ? 0 : chance_pairs(cell - reach * kStrides[kReach]);
+      if (kSpans[span] <= kLongestNear && shares[cell] < kMostInNearPairs &&
+          chance_pairs(cell) - at_any_reach < kMostChanceInNearPairs &&
+          (!widest.near || span >= along(kSpan, *widest.near)))
+        widest.near = cell;
+    }
+    return widest;
+  }
+
   // How likely a member's threshold is to lie in each level: about `usual`, or else anywhere.
   std::array<float, kLevels> threshold_weights(double usual, double spread, double anywhere) const {
     auto chance_up_to = [&](size_t level) {
@@ -329,25 +364,28 @@ class Chooser {
          const auto [row, rank] : std::views::zip(sample_.calm, ranks_))
       if (rank.level >= least && !rank.is_huge) rows.push_back(row);
     std::vector<double> squares;
-    size_t nans = 0;
     for (size_t at = 1; at < std::min<size_t>(rows.size(), 2048); ++at) {
       const double squared = positions_.squared_distance(rows[at - 1], rows[at]);
-      nans += std::isnan(squared);
       if (squared > 0 && squared < INFINITY) squares.push_back(squared);
     }
     if (squares.empty()) return;
     const auto median = squares.begin() + std::ssize(squares) / 2;
     std::ranges::nth_element(squares, median);
     usual_reach_ = std::min(kUsualReach, kUsualShare * std::sqrt(*median));
-    nan_is_close_ = nans < squares.size() / 256;
+
+    std::array<size_t, kLevels> all{}, lost{};
+    for (const auto [row, rank] : std::views::zip(sample_.calm, ranks_))
+      if (!rank.is_huge)
+        ++all[place_of(rank)], lost[place_of(rank)] += std::isnan(positions_.squared_distance(row, row));
+    for (auto* counts : {&all, &lost}) std::partial_sum(counts->begin(), counts->end(), counts->begin());
+    for (size_t place = 0; place < kLevels; ++place) nan_is_rare_[place] = lost[place] <= all[place] / 512;
   }
 
   size_t closeness_of(uint32_t row, uint32_t other) const {
     size_t reach = kReaches.size();
     if (usual_reach_ > 0) {
       const double share = std::sqrt(positions_.squared_distance(row, other)) / usual_reach_;
-      if (!std::isnan(share) || nan_is_close_)
-        reach = std::ranges::lower_bound(kReaches, share) - kReaches.begin();
+      if (!std::isnan(share)) reach = std::ranges::lower_bound(kReaches, share) - kReaches.begin();
     }
     const bool has_key = key_ != SkimRule::kNoKey && are_equal(sample_.segment.columns[key_], row, other);
     return (has_key ? 0 : kExtents[kReach]) + reach;
@@ -424,6 +462,13 @@ class Chooser {
     add_up(member, cells), add_up(kSpan, cells);
   }
 
+  // For each row.
+  double chance_pairs(size_t cell) const {
+    return ladder_.shares[level_of(kPrompt, cell)] * ladder_.band_shares[level_of(kDelayed, cell)] *
+           close_by_chance_[cell / kSpans.size() % kClosenesses] *
+           static_cast<double>(kSpans[along(kSpan, cell)]) / (sample_.gap + 1);
+  }
+
   // 0 if no search can have these limits.
   float weight_of(size_t cell) const {
     const size_t prompt = level_of(kPrompt, cell), delayed = level_of(kDelayed, cell);
@@ -433,10 +478,7 @@ class Chooser {
       return 0;
     const float closeness =
         by_key ? by_reach ? 8 * kByReach[along(kReach, cell)] : 60 : kByReach[along(kReach, cell)];
-    const double chance_pairs = ladder_.shares[prompt] * ladder_.band_shares[delayed] *
-                                close_by_chance_[cell / kSpans.size() % kClosenesses] *
-                                static_cast<double>(kSpans[along(kSpan, cell)]) / (sample_.gap + 1);
-    const auto crowding = static_cast<float>(chance_pairs / kMostChancePairs);
+    const auto crowding = static_cast<float>(chance_pairs(cell) / kMostChancePairs);
     return by_prompt_[prompt] * by_delayed_[delayed][along(kSpan, cell)] * kByAround[along(kAround, cell)] *
            closeness / (1 + crowding * crowding);
   }
@@ -462,7 +504,8 @@ class Chooser {
          .around = around == kNone ? 0 : std::clamp(span * 3 / 2, around == kAll ? kShortVeto : 0, kLongVeto),
          .reach = reach < kReaches.size() ? kReaches[reach] * usual_reach_ : INFINITY,
          .key = along(kKey, cell) == 0 ? key_ : SkimRule::kNoKey,
-         .nan_is_close = reach == kReaches.size() || nan_is_close_,
+         .nan_is_close =
+             reach == kReaches.size() || nan_is_rare_[std::max(along(kPrompt, cell), along(kDelayed, cell))],
          .part = SkimRule::kCalm}};
   }
 
@@ -486,7 +529,7 @@ class Chooser {
   std::vector<SizeLadder::Rank> ranks_;                                 // Of the calm rows.
   float fixed_cost_;  // A search costs its skim's share of the rows, and this for its plan and vetoes.
   double usual_reach_ = 0;
-  bool nan_is_close_ = false;
+  std::array<bool, kLevels> nan_is_rare_{};  // As a position, up to each place on a member's axis.
   std::array<double, kClosenesses>
       close_by_chance_{};  // The share of unrelated rows that are at least so close.
   std::array<Cells, 2> members_;
@@ -496,9 +539,9 @@ class Chooser {
 }  // namespace pair_cells
 
 std::vector<PairSkim> choose_pair_skims(const RowSample& sample, const SizeLadder& ladder, uint32_t key,
-                                        double room) {
+                                        double room, bool with_any_size) {
   if (sample.segment.rows < pair_cells::kLeastRows) return {};
-  return pair_cells::Chooser(sample, ladder, key).choose(room);
+  return pair_cells::Chooser(sample, ladder, key).choose(room, with_any_size);
 }
 
 }  // namespace corrow

@@ -9,12 +9,14 @@ struct PairSkim {
   size_t prompt_level;
   size_t delayed_level;
   size_t around_level;
-  SkimRule rule;  // Without its sets of rows.
+  SkimRule rule;           // Without its sets of rows.
+  double beside_room = 0;  // The share of the rows that it takes beyond the pairs' room.
 };
 
 // Those that should spare searches the most, with about `room` of the calm rows in all. It knows no search,
 // and takes most limits on size, time and distance as about equally likely. The most useful come first.
+// `with_any_size` adds those for members with no threshold, which one ladder of a segment needs.
 std::vector<PairSkim> choose_pair_skims(const RowSample& sample, const SizeLadder& ladder, uint32_t key,
-                                        double room);
+                                        double room, bool with_any_size);
 
 }  // namespace corrow

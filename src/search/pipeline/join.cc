@@ -254,7 +254,8 @@ void Join::thin_lead(Members& members, size_t role) const {
   std::ranges::sort(sieves, {}, &Sieve::price);
   for (const Sieve& sieve : sieves) {
     const size_t before = members.events.size();
-    if (before == 0 || (overlap && partners.is_of_burst() ? sieve.cost : sieve.price / count) > worth || !members.needs(sieve))
+    if (before == 0 || (overlap && partners.is_of_burst() ? sieve.cost : sieve.price / count) > worth ||
+        !members.needs(sieve))
       continue;
     const auto began = Clock::now();
     members.apply(sieve);

@@ -40,7 +40,7 @@ TEST(SkimsOfPairs, ServeASearchThatTradesThresholdsForDistance) {
     const Table table = events_in_cube(hertz);
     const RowSample sample(table);
     const SizeLadder ladder = find_ladders(sample, bounds_of(table, nullptr)).at(0);
-    const auto skims = choose_pair_skims(sample, ladder, SkimRule::kNoKey, 0.24);
+    const auto skims = choose_pair_skims(sample, ladder, SkimRule::kNoKey, 0.24, true);
     auto serves = [&](double prompt, double delayed, Nanos span, double reach) {
       auto holds = [&](size_t level, double size) {
         return level == 0 || ladder.sizes[0].limits[level - 1] <= size;
@@ -52,6 +52,25 @@ TEST(SkimsOfPairs, ServeASearchThatTradesThresholdsForDistance) {
     };
     EXPECT_TRUE(serves(0.5, 0.3, 1'000'000, 600)) << hertz;
     EXPECT_TRUE(serves(0.7, 1.8, 1'000'000, 2000)) << "A standard search, at " << hertz;
+  }
+}
+
+// An outer detector's triggers have no position, and must not count as close to every row.
+TEST(SkimsOfPairs, ServeASearchWithNoThresholds) {
+  for (const bool some_lack_positions : {false, true}) {
+    Table table = events_in_cube(1000);
+    for (size_t row = 0; some_lack_positions && row < table.rows; row += 8)
+      if (table.columns[3].values<float>()[row] < 0.01) table.columns[4].values<float>()[row] = NAN;
+    const RowSample sample(table);
+    const SizeLadder ladder = find_ladders(sample, bounds_of(table, nullptr)).at(0);
+    const auto skims = choose_pair_skims(sample, ladder, SkimRule::kNoKey, 0.24, true);
+    for (const auto& [span, reach] : {std::pair{3'000'000, 600}, {5'000, 4000}})
+      EXPECT_TRUE(std::ranges::any_of(skims,
+                                      [&](const PairSkim& skim) {
+                                        return skim.prompt_level + skim.delayed_level == 0 &&
+                                               skim.rule.span >= span && skim.rule.reach >= reach;
+                                      }))
+          << span << " ns, " << some_lack_positions;
   }
 }
 
