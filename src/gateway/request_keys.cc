@@ -43,7 +43,7 @@ Keys own_keys(const std::string& operation) {
       {"renumbered", {"snapshot", "of", "runs"}},
       {"changes", {"since"}},
       {"arrange", {"runs", "dataset_revision", "key", "run", "id", "numbering", "renumbered", "message"}},
-      {"open_run", {"run", "writer", "message"}},
+      {"open_run", {"run", "writer", "dataset_revision", "message"}},
       {"append",
        {"run", "writer", "until", "since", "after", "set", "time_step", "widened", "confirm", "pointers"}},
       {"close_run", {"run", "writer", "message"}},

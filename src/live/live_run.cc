@@ -151,6 +151,8 @@ Json open_run(Context& context, const pb::Author& author, const Json& request) {
       return;
     }
     if (has_opened) fail_fenced(who);
+    if (dataset_revision_of(request).value_or(table->revision) != table->revision)
+      fail(Fault::kConflict, "dataset '{}' has changed since this 'dataset_revision'", who.dataset);
     let_in(transaction, *table, who, ordered, time);
     if (!author.message().empty()) sign_change(transaction, who.dataset, *table, author);
   });

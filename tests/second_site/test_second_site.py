@@ -1,13 +1,14 @@
 """Export and import: a second cluster gives the first one's answers, whatever the dataset's history."""
 
 import hashlib
+import itertools
 import json
 import os
 import random
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from functools import partial
+from functools import partial, partialmethod
 
 import corrow
 import duckdb
@@ -15,6 +16,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pytest
+from corrow.connection import Connection
 from corrow.second_site import pieces
 from corrow.second_site.folder import Folder
 from corrow.wire import encode
@@ -449,6 +451,42 @@ def test_both_resume_wherever_they_are_cut_off(db, copy, tmp_path, monkeypatch):
     assert cut_off(copy.import_from, corrow.loading, "send") > 3
     assert_same(db, copy)
     assert copy.usage()["raw_bytes"] == db.usage()["raw_bytes"]
+
+
+@pytest.mark.parametrize("history", ["live", "tagged while live", "no runs"])
+def test_another_job_may_take_any_step_first_and_die(second, db, tmp_path, monkeypatch, history):
+    live = db.open_run(1)
+    if history == "no runs":
+        live.close()
+    else:
+        first = live.append(events(1, 5), T0 + 2 * SPAN)
+    if history == "tagged while live":
+        first.tag("first")
+        live.close()
+        db.open_run(2).append(events(2, 5), T0 + 3 * SPAN)
+    db.export(tmp_path)
+
+    def stepwise(write, target, *arguments, **request):
+        if target is rival:
+            write(target, *arguments, **request)
+            raise KeyboardInterrupt
+        if next(steps) == overtaken:
+            with suppress(KeyboardInterrupt):
+                rival.import_from(tmp_path)
+        return write(target, *arguments, **request)
+
+    monkeypatch.setattr(Connection, "action", partialmethod(partial(stepwise, Connection.action)))
+    monkeypatch.setattr(corrow.loading, "send", partial(stepwise, corrow.loading.send))
+    for overtaken in itertools.count():
+        steps, name = itertools.count(), f"{db.dataset}-{overtaken}"
+        with second.connect(name) as copy, second.connect(name) as rival:
+            assert copy.import_from(tmp_path)["complete"]
+            has_met = next(steps) > overtaken
+            assert_same(db, copy)
+            assert copy.import_from(tmp_path)["complete"]
+        if not has_met:
+            break
+    assert overtaken >= 2
 
 
 def test_a_restricted_dataset_is_not_open_at_the_second_site(second, db, copy, tmp_path):

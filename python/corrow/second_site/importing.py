@@ -311,8 +311,9 @@ class _Import:
             self._here.refresh()
 
     def _open(self, run: int, what: str) -> str:
-        message = self._message(what)
-        self._db.action("open_run", run=run, writer=message, message=message)
+        """A conflict if the dataset has changed unseen, or this could fence another job's writer."""
+        message, seen = self._message(what), self._here.revision
+        self._db.action("open_run", run=run, writer=message, message=message, dataset_revision=seen)
         self._here.refresh()
         return message
 
