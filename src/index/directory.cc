@@ -2,7 +2,7 @@
 
 namespace corrow {
 
-Directory::Directory(const Schema& schema, size_t column, uint32_t entries)
+TileDirectory::TileDirectory(const Schema& schema, size_t column, uint32_t entries)
     : type_(column == schema.size() ? Type::kUInt32 : schema[column].type),
       counts_up_(column == kEventColumn),
       entries_(entries),
@@ -10,8 +10,8 @@ Directory::Directory(const Schema& schema, size_t column, uint32_t entries)
       chunk_checksums_(parts_for(entries, kChunkRows)),
       first_times_(column == kTimeColumn ? tiles() : 0) {}
 
-Directory::Directory(const Footer& footer, size_t layer, size_t column, std::string_view piece)
-    : Directory(footer.schema, column, footer.layers[layer].entries) {
+TileDirectory::TileDirectory(const Footer& footer, size_t layer, size_t column, std::string_view piece)
+    : TileDirectory(footer.schema, column, footer.layers[layer].entries) {
   require_well_formed(stored_bytes() <= piece.size(), "a column has a directory");
   const size_t before = piece.size() - stored_bytes();
   WireReader in(piece.substr(before));
@@ -28,11 +28,11 @@ Directory::Directory(const Footer& footer, size_t layer, size_t column, std::str
   offset_ = end - length;
 }
 
-void Directory::begin_with(const char* value) {
+void TileDirectory::begin_with(const char* value) {
   if (type_ != Type::kAddress) std::memcpy(&usual_, value, width(type_));
 }
 
-Bytes Directory::encode_chunk(size_t chunk, const char* values) {
+Bytes TileDirectory::encode_chunk(size_t chunk, const char* values) {
   const size_t first = chunk * kChunkTiles, end = end_of(chunk);
   Bytes stored;
   stored.resize_and_overwrite(
@@ -49,12 +49,12 @@ Bytes Directory::encode_chunk(size_t chunk, const char* values) {
   return stored;
 }
 
-size_t Directory::stored_bytes() const {
+size_t TileDirectory::stored_bytes() const {
   return sizeof usual_ + std::span(tiles_).size_bytes() + std::span(chunk_checksums_).size_bytes() +
          std::span(first_times_).size_bytes();
 }
 
-PiecePlace Directory::finish(Bytes& object, uint32_t offset) {
+PiecePlace TileDirectory::finish(Bytes& object, uint32_t offset) {
   uint32_t length = 0;
   for (Entry& entry : tiles_) entry.end = length += entry.end;  // Until now it was the tile's length.
   Bytes stored;
@@ -66,18 +66,18 @@ PiecePlace Directory::finish(Bytes& object, uint32_t offset) {
   return {start, static_cast<uint32_t>(piece.size()), checksum(piece)};
 }
 
-PiecePlace Directory::place_of_chunk(size_t chunk) const {
+PiecePlace TileDirectory::place_of_chunk(size_t chunk) const {
   const uint32_t first = start(chunk * kChunkTiles);
   return {first, start(end_of(chunk)) - first, chunk_checksums_[chunk]};
 }
 
-bool Directory::are_plain(size_t first, size_t end) const {
+bool TileDirectory::are_plain(size_t first, size_t end) const {
   for (size_t number = first; number < end; ++number)
     if (place(number).length != tile(number).plain_bytes()) return false;
   return type_ != Type::kBool;  // Those are checked as they are decoded.
 }
 
-Buffer Directory::decode(size_t first, size_t end, const char* stored) const {
+Buffer TileDirectory::decode(size_t first, size_t end, const char* stored) const {
   Buffer values((end - 1 - first) * tile(first).plain_bytes() + tile(end - 1).plain_bytes());
   char* out = values.as<char>().data();
   for (size_t number = first; number < end; out += tile(number++).plain_bytes())
@@ -85,7 +85,7 @@ Buffer Directory::decode(size_t first, size_t end, const char* stored) const {
   return values;
 }
 
-Buffer Directory::decode_chunk(size_t chunk, Buffer stored) const {
+Buffer TileDirectory::decode_chunk(size_t chunk, Buffer stored) const {
   const size_t first = chunk * kChunkTiles;
   return are_plain(first, end_of(chunk)) ? std::move(stored) : decode(first, end_of(chunk), stored.data());
 }

@@ -13,12 +13,12 @@ inline constexpr uint32_t kChunkRows = kChunkTiles * kTileRows;
 // The footer's place for such a column takes in its tiles too, so that it is one read.
 constexpr bool is_one_piece(uint32_t entries) { return entries <= kBlockRows; }
 
-class Directory {
+class TileDirectory {
  public:
   // Of a column with nothing encoded yet. The row numbers follow the schema's columns.
-  Directory(const Schema& schema, size_t column, uint32_t entries);
+  TileDirectory(const Schema& schema, size_t column, uint32_t entries);
   // From the piece at the place that the footer gives. Throws kInternal if it is malformed.
-  Directory(const Footer& footer, size_t layer, size_t column, std::string_view piece);
+  TileDirectory(const Footer& footer, size_t layer, size_t column, std::string_view piece);
 
   // For the writer. It gives the first value before all else. Chunks may be encoded at the same time.
   void begin_with(const char* value);
@@ -45,7 +45,7 @@ class Directory {
   // The same for a chunk. It may be given all of the footer's piece, if the column has no other.
   Buffer decode_chunk(size_t chunk, Buffer stored) const;
 
-  size_t bytes() const { return sizeof(Directory) + stored_bytes(); }
+  size_t bytes() const { return sizeof(TileDirectory) + stored_bytes(); }
 
  private:
   struct Entry {

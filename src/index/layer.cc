@@ -150,7 +150,7 @@ class LayerReader::State {
   void locate(size_t block, std::span<const Nanos> times, uint32_t* out) {
     constexpr size_t kBlockTiles = kBlockRows / kTileRows;
     Open& own = open(kTimeColumn);
-    const Directory& places = directory(own);
+    const TileDirectory& places = directory(own);
     const std::span starts = places.first_times();
     // Each lies in the last tile that starts before it, or at that tile's end.
     const size_t last = std::min((block + 1) * kBlockTiles, starts.size()) - 1;
@@ -170,7 +170,7 @@ class LayerReader::State {
   struct Open {
     size_t column;
     size_t width;
-    std::shared_ptr<const Directory> directory;
+    std::shared_ptr<const TileDirectory> directory;
     Stretch values;
     std::vector<Read> reads;          // Ascending and disjoint.
     std::shared_ptr<Buffer> decoded;  // It is used again, unless it is still lent.
@@ -232,10 +232,10 @@ class LayerReader::State {
                                });
   }
 
-  const Directory& directory(Open& own) {
+  const TileDirectory& directory(Open& own) {
     if (!own.directory)
       own.directory = kept(own, 0, [&] {
-        return Directory(index_, number_, own.column, read(layer_.columns[own.column]).view());
+        return TileDirectory(index_, number_, own.column, read(layer_.columns[own.column]).view());
       });
     return *own.directory;
   }
@@ -272,7 +272,7 @@ class LayerReader::State {
       if (const size_t chunk = first / kChunkRows; !is_one_piece(layer_.entries))
         return directory(own).decode_chunk(chunk, read(directory(own).place_of_chunk(chunk)));
       Buffer all = read(layer_.columns[own.column]);
-      const Directory directory(index_, number_, own.column, all.view());
+      const TileDirectory directory(index_, number_, own.column, all.view());
       return directory.decode_chunk(0, std::move(all));
     }();
     if (own.column == index_.schema.size()) {
@@ -286,7 +286,7 @@ class LayerReader::State {
 
   Lent read_in_passing(Open& own, size_t first_entry, size_t end_entry) {
     const size_t first = first_entry / kTileRows, end = parts_for(end_entry, kTileRows);
-    const Directory& places = directory(own);
+    const TileDirectory& places = directory(own);
     const Read* read = &read_from(own, first, end, true);
     if (read->is_plain && end <= read->end)
       return {slabs_[read->slab - dropped_slabs_], read->of(places.place(first)).data()};
@@ -303,7 +303,7 @@ class LayerReader::State {
 
   // One that has the first of these entries' tiles. Those of the others come with it while they lie near.
   const Read& read_for(Open& own, std::span<const uint32_t> entries) {
-    const Directory& places = directory(own);
+    const TileDirectory& places = directory(own);
     const size_t first = entries.front() / kTileRows;
     if (const auto next = first_read_beyond(own, first); next != own.reads.end() && next->first <= first)
       return *next;
@@ -342,7 +342,7 @@ class LayerReader::State {
   const Read& read_from(Open& own, size_t first, size_t end, bool reads_ahead) {
     const auto next = first_read_beyond(own, first);
     if (next != own.reads.end() && next->first <= first) return *next;
-    const Directory& places = *own.directory;
+    const TileDirectory& places = *own.directory;
     if (reads_ahead && next != own.reads.begin() && next[-1].end == first &&
         first - next[-1].first >= kLeastGrowingRead)
       end = std::max(end, first + std::min(2 * (first - next[-1].first), kLongestRead));

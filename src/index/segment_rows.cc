@@ -52,10 +52,10 @@ Table read_rows(ByteSource& source, const SegmentInfo& segment, uint32_t first, 
   }
 
   tell_of(footer.layers.front().columns);
-  std::vector<Directory> directories;
+  std::vector<TileDirectory> directories;
   for (auto&& [index, column] : std::views::enumerate(table.columns)) {
     Buffer piece = read(footer.layers.front().columns[index]);
-    const Directory& directory = directories.emplace_back(footer, 0, index, piece.view());
+    const TileDirectory& directory = directories.emplace_back(footer, 0, index, piece.view());
     if (is_one_piece(footer.rows))
       take_rows(directory.decode_chunk(0, std::move(piece)).view(), 0, first, column);
   }
@@ -77,7 +77,7 @@ Table read_rows(ByteSource& source, const SegmentInfo& segment, uint32_t first, 
   for_each_piece([&](const PiecePlace& piece, auto&&...) { pieces.push_back(piece); });
   tell_of(pieces);
   for_each_piece(
-      [&](const PiecePlace& piece, const Directory& directory, size_t tile, size_t end, Column& column) {
+      [&](const PiecePlace& piece, const TileDirectory& directory, size_t tile, size_t end, Column& column) {
         take_rows(directory.decode(tile, end, read(piece).data()).view(), tile * kTileRows, first, column);
       });
   return table;

@@ -113,7 +113,7 @@ class ColumnWriter {
     return directory.encode_chunk(chunk, values.data());
   }
 
-  Directory directory;
+  TileDirectory directory;
 
  private:
   std::string_view values_;

@@ -120,15 +120,15 @@ void publish_offers(Context& context, Transaction& transaction, const std::strin
   }
 }
 
-Turn::Turn(Context& context, std::string dataset, uint64_t write)
+QueuePlace::QueuePlace(Context& context, std::string dataset, uint64_t write)
     : context_(context), dataset_(std::move(dataset)), write_(write) {}
 
 // Twice as many step in each time, so even a long queue of dead loads is soon passed.
-Duration Turn::patience() const { return std::bit_width(ahead_) * step_; }
+Duration QueuePlace::patience() const { return std::bit_width(ahead_) * step_; }
 
-void Turn::pause() const { std::this_thread::sleep_for(std::min(ahead_, kMostPauses) * kPause); }
+void QueuePlace::pause() const { std::this_thread::sleep_for(std::min(ahead_, kMostPauses) * kPause); }
 
-void Turn::wait(Duration commit_time, const std::function<bool()>& gone) {
+void QueuePlace::wait(Duration commit_time, const std::function<bool()>& gone) {
   step_ = kLeastStep + 2 * commit_time;
   ahead_ = 1;
   std::optional<uint64_t> seen;
@@ -144,7 +144,7 @@ void Turn::wait(Duration commit_time, const std::function<bool()>& gone) {
 }
 
 // A note takes longer than a commit: it is written first, perhaps to a new volume.
-void Turn::wait_for_notes(uint64_t revision) const {
+void QueuePlace::wait_for_notes(uint64_t revision) const {
   const auto deadline = Clock::now() + 3 * patience();
   while (noted_revision(context_.catalog.view(), dataset_) < revision && Clock::now() < deadline) pause();
 }

@@ -20,9 +20,9 @@ void publish_offers(Context& context, Transaction& transaction, const std::strin
                     const AgreedTime& time);
 
 // One load's place in the queue. The order is only advice: a load steps in once the queue stands still.
-class Turn {
+class QueuePlace {
  public:
-  Turn(Context& context, std::string dataset, uint64_t write);
+  QueuePlace(Context& context, std::string dataset, uint64_t write);
 
   // Returns once the offer is gone, or its load is to publish, or `gone` says so. `commit_time` is what the
   // offer took, and tells a busy catalog from a load that has died.

@@ -361,14 +361,14 @@ Json Publication::publish(Staging& staging) {
     runs.push_back({candidate.run.number, &candidate.version, candidate.run.segments});
   }
   const AgreedTime time(context_.options);
-  Turn turn(context_, request_.dataset, write);
+  QueuePlace place(context_, request_.dataset, write);
   std::shared_ptr<const pb::Receipt> receipt;
   bool leads = false;
   // Each offer writes the records again, so that no earlier try of it can land later.
   for (bool offered = true; offered && !receipt;) {
     examine_saved();  // Before it joins the queue.
     offered = false;
-    turn.wait(staging.record(runs, [&](Transaction& transaction) { offered = offer(transaction, write); }),
+    place.wait(staging.record(runs, [&](Transaction& transaction) { offered = offer(transaction, write); }),
               caller_.gone);
     if (caller_.gone())
       context_.catalog.transact([&](Transaction& transaction) { withdraw_offer(transaction, write); });
@@ -387,7 +387,7 @@ Json Publication::publish(Staging& staging) {
   std::optional<uint64_t> shown;
   if (!leads && !is_alone) {
     shown = latest_revision(context_.catalog.view(), request_.dataset);
-    turn.wait_for_notes(*shown);
+    place.wait_for_notes(*shown);
   }
   note_changes(context_, request_.dataset, shown, staging.persistence());
   return answer;

@@ -12,7 +12,7 @@ constexpr double kPerMember = 40, kBytesOfTime = 4;
 
 LateTests::LateTests(Reader& reader, size_t role, Interval times, double windows_length)
     : early(reader.plan().roles[role].own_cut) {
-  const std::vector<Role>& roles = reader.plan().roles;
+  const std::vector<EventRole>& roles = reader.plan().roles;
   if (!ScanCost(reader, role, times).reads_store() || !roles[role].class_cut.passes_all() ||
       !roles[1 - role].class_cut.passes_all())
     return;

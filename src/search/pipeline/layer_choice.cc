@@ -62,7 +62,7 @@ struct LayerChooser::Demands {
   };
 
   explicit Demands(const Plan& plan) {
-    for (const Role& role : plan.roles) {
+    for (const EventRole& role : plan.roles) {
       OfRole& own = roles.emplace_back(CutProof(role.cut, plan, columns));
       for (const ClassPlan& each : plan.classes)
         if (!own.cut.may_pass_with(expr::Source::kClass, each.name, {{0, 0}, false}, nullptr))

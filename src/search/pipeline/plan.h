@@ -116,7 +116,7 @@ struct Plan {
   CommonSchema columns;
   std::optional<std::array<size_t, 3>> position_columns;
 
-  std::vector<Role> roles;
+  std::vector<EventRole> roles;
   std::vector<ClassPlan> classes;
   std::vector<VetoPlan> vetoes;
   std::vector<NearPlan> near;

@@ -16,7 +16,7 @@ std::pair<Expression, Expression> split_by(const Expression& cut, expr::Source s
   return {Expression::all_of(without), Expression::all_of(with)};
 }
 
-Role::Role(std::string role_name, const Expression& whole_cut, const Plan& plan)
+EventRole::EventRole(std::string role_name, const Expression& whole_cut, const Plan& plan)
     : name(std::move(role_name)),
       cut(whole_cut),
       own_cut(split_by(cut, expr::Source::kClass).first, plan),

@@ -14,8 +14,8 @@ struct Plan;
 
 // The events that play one part in a search: its prompts, its delayed events, those of a veto, and so on.
 // Holds their cut in the forms that a scan runs.
-struct Role {
-  Role(std::string role_name, const expr::Expression& whole_cut, const Plan& plan);
+struct EventRole {
+  EventRole(std::string role_name, const expr::Expression& whole_cut, const Plan& plan);
 
   std::string name;
   expr::Expression cut;

@@ -89,7 +89,7 @@ std::optional<Thinning> thinning_of(const Plan& plan, size_t veto, const LookSpe
 }
 
 // For each member: 0 if no event matches; 1 if just one does, which may be its partner; and otherwise more.
-std::vector<int64_t> doubts_of(const Tuples& members, const Thinning& thinning, const Role& partners,
+std::vector<int64_t> doubts_of(const Tuples& members, const Thinning& thinning, const EventRole& partners,
                                bool at_hand) {
   if (!thinning.sees_partner) {
     std::vector<int64_t> counts = count_matches(members, {&thinning.look}, 1, at_hand);
