@@ -73,6 +73,10 @@ class Patience:
         """Whether another node may be asked, since these have not answered in time."""
         return True
 
+    def may_retry(self) -> bool:
+        """Whether work may be begun again that has failed on more nodes than may be down."""
+        return True
+
     def observe(self, seconds: float) -> None:
         self._deviation += (abs(seconds - self._mean) - self._deviation) / 4
         self._mean += (seconds - self._mean) / 8
@@ -84,7 +88,8 @@ class Patience:
 class Thrifty(Patience):
     """For requests that cost the cluster much, which gateways that are merely slow must not multiply.
 
-    Races come out of a budget, as a gateway's hedges do: a twentieth of the requests, and one a second.
+    Races and retries come out of one budget, as a gateway's hedges do: a twentieth of the requests, and one a
+    second.
     """
 
     def __init__(self, least: float, between_messages: float = 0) -> None:
@@ -93,6 +98,9 @@ class Thrifty(Patience):
         self._counted = time.monotonic()
 
     def may_race(self, _silent: list[Node]) -> bool:
+        return self.may_retry()
+
+    def may_retry(self) -> bool:
         now = time.monotonic()
         self._earn(now - self._counted)
         self._counted = now
@@ -325,6 +333,7 @@ class _Race(Generic[T]):
         self._inbox: SimpleQueue[tuple[_Try, Any]] = SimpleQueue()
         self._tries: list[_Try] = []
         self._failures: list[RetryableError] = []  # Since the last progress.
+        self._must_pay = False  # For its next try, unless another request ends first.
         self._silence = 0.0  # Allowed between messages, if more than usual.
         self._untrusted: set[Node] = set()
         self._ping_seconds = PING_SECONDS
@@ -423,10 +432,10 @@ class _Race(Generic[T]):
             return self._inbox.get(timeout=min(overslept, _JUST_NOW_SECONDS))
 
     def _start(self, now: float) -> None:
-        if self._tries and not self._may_race(self.nodes()):
-            self._next_try = now + self._patience.first()
-        else:
+        if self._may_race(self.nodes()) if self._tries else not self._must_pay or self._patience.may_retry():
             self._add_try(now)
+        else:
+            self._next_try = now + self._patience.first()
 
     def _add_try(self, now: float) -> None:
         self._gateways.overload.leave(self)
@@ -482,11 +491,12 @@ class _Race(Generic[T]):
         if overloaded:
             pause = self._gateways.overload.pause(self._last_progress, now)
         self._next_try = now + pause * _RANDOM.uniform(0.5, 1.5)
-        if overloaded and not self._tries:
+        self._must_pay = attempt.answered and excess > 0
+        if (overloaded or self._must_pay) and not self._tries:
             self._gateways.overload.join(self, self._last_progress, lambda: self._wake(attempt))
 
     def _wake(self, ended: _Try) -> None:
-        self._next_try = 0
+        self._next_try, self._must_pay = 0, False
         self._inbox.put((ended, None))
 
     def _give_up(self) -> RetryableError:

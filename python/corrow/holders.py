@@ -16,7 +16,7 @@ from corrow.errors import InputError
 
 Rows = NDArray[np.intp]
 
-# Records come in order, so a request may reach only so far beyond its first. The client holds about that much.
+# Records come in order, so a request reaches only so far beyond its first. The client holds about that much.
 REACH_BYTES = 512 << 20
 _PLACE = np.dtype([("volume", "<u8"), ("object", "<u4"), ("fragment", "<u4"), ("rest", "V16")])
 

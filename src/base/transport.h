@@ -4,6 +4,7 @@
 #include <functional>
 #include <future>
 #include <map>
+#include <memory>
 #include <stop_token>
 
 #include "base/error.h"
@@ -12,6 +13,7 @@
 namespace corrow {
 
 using Reply = std::expected<Bytes, Error>;
+using SharedBytes = std::shared_ptr<const Bytes>;
 using OnReply = std::move_only_function<void(Reply)>;
 
 // Serves one call from another node, on a thread of its own. May block, and may call other nodes.
@@ -32,6 +34,12 @@ class Transport {
   // node can't be reached, `timeout` passes or `cancel` is set.
   virtual void call(NodeId to, std::string_view method, Bytes request, Duration timeout,
                     std::stop_token cancel, OnReply done) = 0;
+
+  // The same for a request that begins with `start`, if there is one. Calls that wait to be sent share it.
+  virtual void call_after(SharedBytes start, NodeId to, std::string_view method, Bytes rest, Duration timeout,
+                          std::stop_token cancel, OnReply done) {
+    call(to, method, start ? *start + rest : std::move(rest), timeout, std::move(cancel), std::move(done));
+  }
 
   // Fails all calls from now on, and returns when every handler and every `done` has finished.
   virtual void close() = 0;

@@ -26,12 +26,18 @@ Branches::Branches(NodeId self, Transport& transport, Counters& counters)
   });
 }
 
-void Branches::call(NodeId head, const Bytes& common, std::vector<Leaf> leaves, Duration timeout,
+// Messages that are laid end to end parse as one.
+SharedBytes Branches::share(Bytes common) {
+  proto::BranchCall call;
+  call.set_common(std::move(common));
+  return std::make_shared<const Bytes>(call.SerializeAsString());
+}
+
+void Branches::call(NodeId head, SharedBytes common, std::vector<Leaf> leaves, Duration timeout,
                     std::stop_token cancel, OnNews on_news) {
   proto::BranchCall call;
   call.set_id(random_id());
   call.set_gateway(self_);
-  call.set_common(common);
   call.set_timeout_ns(timeout / 1ns);
   for (Leaf& leaf : leaves) {
     proto::BranchCall::Leaf& sent = *call.add_leaves();
@@ -41,17 +47,18 @@ void Branches::call(NodeId head, const Bytes& common, std::vector<Leaf> leaves, 
   std::unique_lock lock(mutex_);
   listeners_[call.id()] = on_news;
   lock.unlock();
-  transport_.call(head, kBranchMethod, call.SerializeAsString(), timeout, std::move(cancel),
-                  [this, id = call.id(), on_news = std::move(on_news)](const Reply& reply) {
-                    try {
-                      if (!reply) throw Error(reply.error());
-                      hear(*reply);
-                    } catch (const Error& error) {
-                      on_news(std::unexpected(Error(error.fault(), error.what())));
-                    }
-                    std::lock_guard ended(mutex_);
-                    listeners_.erase(id);
-                  });
+  transport_.call_after(std::move(common), head, kBranchMethod, call.SerializeAsString(), timeout,
+                        std::move(cancel),
+                        [this, id = call.id(), on_news = std::move(on_news)](const Reply& reply) {
+                          try {
+                            if (!reply) throw Error(reply.error());
+                            hear(*reply);
+                          } catch (const Error& error) {
+                            on_news(std::unexpected(Error(error.fault(), error.what())));
+                          }
+                          std::lock_guard ended(mutex_);
+                          listeners_.erase(id);
+                        });
 }
 
 void Branches::hear(const Bytes& news) {
@@ -78,12 +85,13 @@ Bytes Branches::lead(const Bytes& request, const std::stop_token& abandoned) {
   proto::BranchCall call;
   check(call.ParseFromString(request), "a branch's call parses");
   const auto start = Clock::now();
+  const auto common = std::make_shared<const Bytes>(std::move(*call.mutable_common()));
   cluster::Calls calls(transport_);
   // Its own call comes last, since the work on that would hold up the sending of the others.
   for (const bool own : {false, true}) {
     for (const auto& [index, leaf] : call.leaves() | std::views::enumerate) {
       if ((leaf.node() == self_) == own)
-        calls.start(index, leaf.node(), kSliceMethod, call.common() + leaf.rest(), call.timeout_ns() * 1ns);
+        calls.start(index, leaf.node(), kSliceMethod, leaf.rest(), call.timeout_ns() * 1ns, common);
     }
   }
 

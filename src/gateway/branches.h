@@ -32,8 +32,10 @@ class Branches {
 
   Branches(NodeId self, Transport& transport, Counters& counters);
 
-  // Returns at once. Each leaf's request begins with `common`.
-  void call(NodeId head, const Bytes& common, std::vector<Leaf> leaves, Duration timeout,
+  // What the requests of all leaves begin with, in the form that all calls of a search share.
+  static SharedBytes share(Bytes common);
+  // Returns at once.
+  void call(NodeId head, SharedBytes common, std::vector<Leaf> leaves, Duration timeout,
             std::stop_token cancel, OnNews on_news);
 
  private:

@@ -12,7 +12,9 @@ namespace {
 
 constexpr size_t kMaxAddresses = 65536;
 constexpr size_t kBatchBytes = 4 << 20;
+// For one fetch, and for all together. Each may have one all the same.
 constexpr size_t kBatchesAhead = 4;
+constexpr size_t kAllBatchesAhead = 32;
 // Sooner than a client would ask a second gateway, which would read every record again.
 constexpr Duration kQueuedNotice = 50ms;
 constexpr Duration kQueuedFor = 300ms;
@@ -73,19 +75,21 @@ class Fetch : public Download {
   using Guard = std::function<void(std::span<const Address>)>;
 
   Fetch(std::vector<Address> addresses, bool bulk, ObjectReader& reader, ThreadPool& threads, Guard guard,
-        Admission::Ticket ticket)
+        Admission& admission, const std::string& user)
       : addresses_(std::move(addresses)),
         batch_bytes_(even_batch_bytes(addresses_)),
         manner_{bulk, [queued = queued_] { *queued = Clock::now(); }},
         reader_(reader),
         threads_(threads),
         guard_(std::move(guard)),
-        ticket_(std::move(ticket)) {}
+        admission_(admission),
+        ticket_(admission.admit(user)) {}
 
   std::optional<Batch> next() override {
     // The first batch goes out before any work, to show the client that this node is alive.
     if (!std::exchange(started_, true)) return empty_batch();
-    while (ahead_.size() < kBatchesAhead && asked_ < addresses_.size()) read_ahead();
+    const size_t most_ahead = std::clamp<size_t>(kAllBatchesAhead / admission_.count(), 1, kBatchesAhead);
+    while (ahead_.size() < most_ahead && asked_ < addresses_.size()) read_ahead();
     if (ahead_.empty()) return std::nullopt;
     for (const auto start = Clock::now();
          ahead_.front().batch.wait_for(kQueuedNotice) != std::future_status::ready;) {
@@ -131,7 +135,8 @@ class Fetch : public Download {
   ObjectReader& reader_;
   ThreadPool& threads_;
   const Guard guard_;
-  Admission::Ticket ticket_;
+  const Admission& admission_;
+  const Admission::Ticket ticket_;
   size_t asked_ = 0;
   Cost cost_;
   std::deque<Ahead> ahead_;
@@ -167,7 +172,7 @@ void Fetches::add_operations(Api& api) {
                               return std::make_unique<Fetch>(
                                   parse_addresses(request, seal_), bulk, reader_, threads_,
                                   std::bind_front(std::cref(guard_), std::ref(threads_), caller),
-                                  (bulk ? bulk_admission_ : admission_).admit(caller.user));
+                                  bulk ? bulk_admission_ : admission_, caller.user);
                             }};
   api.downloads["fetch"].hides_itself = true;
 }

@@ -277,16 +277,15 @@ void Scatter::send_formed() {
   const size_t repeats = std::ranges::count_if(ids, [this](uint32_t id) { return calls_.at(id).repeats; });
   context_.allowance.note_calls(ids.size() - repeats, repeats);
   context_.counts.repeated += repeats;
-  const Bytes common = encode(query_);
-  if (is_first_round && ids.size() > context_.most_direct) return send_by_branches(common, std::move(ids));
+  if (is_first_round && ids.size() > context_.most_direct) return send_by_branches(std::move(ids));
   for (const uint32_t id : ids) {
-    Bytes request = common + own_part_of_request(id);
+    Bytes request = own_part_of_request(id);
     const Call& call = calls_.at(id);
     Transport& transport = call.repeats ? peers_ : peers_.unjudged();
-    transport.call(call.node, kSliceMethod, std::move(request), kCallTimeout, call.cancel.get_token(),
-                   [inbox = inbox_, id, sent = call.sent](Reply reply) {
-                     inbox->put(id, std::move(reply), Clock::now() - sent);
-                   });
+    transport.call_after(common_, call.node, kSliceMethod, std::move(request), kCallTimeout,
+                         call.cancel.get_token(), [inbox = inbox_, id, sent = call.sent](Reply reply) {
+                           inbox->put(id, std::move(reply), Clock::now() - sent);
+                         });
   }
 }
 
@@ -313,7 +312,8 @@ Bytes Scatter::own_part_of_request(uint32_t id) {
 }
 
 // This node's own branch goes last, since the work on its own slices would hold up the sending of the others.
-void Scatter::send_by_branches(const Bytes& common, std::vector<uint32_t> ids) {
+void Scatter::send_by_branches(std::vector<uint32_t> ids) {
+  const SharedBytes common = Branches::share(*common_);
   const Grid grid(peers_.self(), roster_->nodes.size());
   auto turn = [&](uint32_t id) {
     return grid.branch_of(calls_.at(id).node) - grid.branch_of(peers_.self()) - 1;

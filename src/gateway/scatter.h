@@ -160,7 +160,7 @@ class Scatter {
   void look_up_health(NodeId node, Worker& worker) const;
   void send_formed();
   Bytes own_part_of_request(uint32_t id);
-  void send_by_branches(const Bytes& common, std::vector<uint32_t> ids);
+  void send_by_branches(std::vector<uint32_t> ids);
   size_t replies_to_await();
   void receive(Clock::time_point until);
   void accept(uint32_t id, SliceReply reply);
@@ -200,6 +200,7 @@ class Scatter {
   void refuse_if_cut_off();
 
   const Query query_;
+  const SharedBytes common_ = std::make_shared<const Bytes>(encode(query_));
   const std::shared_ptr<const Timeline> timeline_;
   const Context context_;
   Peers& peers_ = context_.peers;

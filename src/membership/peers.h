@@ -28,7 +28,11 @@ class Peers : public Transport {
 
   void serve(std::string method, Handler handler) override;
   void call(NodeId to, std::string_view method, Bytes request, Duration timeout, std::stop_token cancel,
-            OnReply done) override;
+            OnReply done) override {
+    call_after(nullptr, to, method, std::move(request), timeout, std::move(cancel), std::move(done));
+  }
+  void call_after(SharedBytes start, NodeId to, std::string_view method, Bytes rest, Duration timeout,
+                  std::stop_token cancel, OnReply done) override;
   void close() override;
 
  private:

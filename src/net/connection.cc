@@ -166,14 +166,19 @@ asio::awaitable<void> Connection::write() {
     while (!outgoing_.empty() && frames.size() < kFrameBytes) {
       Partial next = std::move(outgoing_.front());
       outgoing_.pop_front();
-      const Bytes& body = next.message.body;
-      const Frame frame{
-          next.message.head, static_cast<uint32_t>(body.size()), static_cast<uint32_t>(next.done),
-          static_cast<uint32_t>(std::min(body.size() - next.done, kFrameBytes - sizeof(Frame)))};
+      const Message& message = next.message;
+      const size_t size = message.size();
+      const size_t shared = size - message.body.size();
+      const std::string_view bytes =
+          (next.done < shared ? std::string_view(*message.start).substr(next.done)
+                              : std::string_view(message.body).substr(next.done - shared))
+              .substr(0, kFrameBytes - sizeof(Frame));
+      const Frame frame{message.head, static_cast<uint32_t>(size), static_cast<uint32_t>(next.done),
+                        static_cast<uint32_t>(bytes.size())};
       frames += bytes_of(std::span(&frame, 1));
-      frames.append(body, frame.offset, frame.length);
+      frames += bytes;
       next.done += frame.length;
-      if (next.done < body.size()) outgoing_.push_back(std::move(next));
+      if (next.done < size) outgoing_.push_back(std::move(next));
     }
     // Each TLS record is a write of its own, and would be a packet of its own.
     if (frames.size() > kTlsRecordBytes && !std::exchange(corked, true))

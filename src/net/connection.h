@@ -31,7 +31,10 @@ struct Message {
 
   Head head;
   Bytes body;
-  std::shared_ptr<void> room;  // Counts a request against the memory of the node that serves it.
+  std::shared_ptr<void> room;          // Counts a request against the memory of the node that serves it.
+  std::shared_ptr<const Bytes> start;  // If set, it is sent as the first part of the body.
+
+  size_t size() const { return (start ? start->size() : 0) + body.size(); }
 };
 
 // One TLS connection between two nodes. Messages take turns in frames, so a large one does not hold up the

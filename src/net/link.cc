@@ -31,6 +31,7 @@ void Link::start(const NodeAddress& to, Call call) {
     asio::post(executor_, [this, id] { give_up(id, "the call was cancelled"); });
   });
   if (!own_service_) return connection_->send(std::move(call.request));
+  if (const auto start = std::move(call.request.start)) call.request.body.insert(0, *start);
   if (own_service_->admit(call.request, call.request.body.size()))
     own_service_->on_message(std::move(call.request));
 }

@@ -76,11 +76,19 @@ class TlsTransport : public Transport {
 
   void call(NodeId to, std::string_view method, Bytes request, Duration timeout, std::stop_token cancel,
             OnReply done) override {
-    Link::Call call{
-        {{.to = to}, std::move(request)}, Clock::now() + timeout, std::move(cancel), std::move(done)};
-    auto& [head, body, room] = call.request;
+    call_after(nullptr, to, method, std::move(request), timeout, std::move(cancel), std::move(done));
+  }
+
+  void call_after(SharedBytes start, NodeId to, std::string_view method, Bytes rest, Duration timeout,
+                  std::stop_token cancel, OnReply done) override {
+    Link::Call call{{.head = {.to = to}, .body = std::move(rest), .start = std::move(start)},
+                    Clock::now() + timeout,
+                    std::move(cancel),
+                    std::move(done)};
+    Message::Head& head = call.request.head;
     head.level = this_release().level;
-    check(method.size() < head.method.size() && body.size() <= Message::kMostBytes, "a call fits a message");
+    check(method.size() < head.method.size() && call.request.size() <= Message::kMostBytes,
+          "a call fits a message");
     method.copy(head.method.data(), method.size());
     std::optional<NodeAddress> node = directory_.find(to);
     std::unique_lock lock(mutex_);

@@ -220,6 +220,25 @@ def test_gateways_that_are_all_slow_get_few_more_searches(monkeypatch):
     assert searches < len(asked) <= 1.05 * searches + 2 + (time.monotonic() - start)
 
 
+def test_searches_whose_work_always_fails_share_one_budget_of_retries():
+    gateways = Gateways(Config([f"node{number}.invalid:1" for number in range(8)], "token", ""), timeout=1)
+    patience, begun, searches = Thrifty(0.01, between_messages=60), [], 8
+
+    def work(call):
+        begun.append(call)
+        yield "a sign of life"
+        raise corrow.RetryableError("out of reach")
+
+    def search(_):
+        with pytest.raises(corrow.RetryableError, match="no progress"):
+            list(gateways.stream(lambda: work, patience, is_progress=lambda _: False))
+
+    start = time.monotonic()
+    with ThreadPoolExecutor(searches) as pool:
+        list(pool.map(search, range(searches)))
+    assert 0.95 * len(begun) <= 3 * searches + 2 + (time.monotonic() - start)
+
+
 def test_a_silent_gateway_is_left_even_when_no_race_is_to_spare():
     gateways = Gateways(Config(["a.invalid:1", "b.invalid:1"], "token", ""), timeout=30)
     patience, silent, over = Thrifty(0.05), gateways.pick([]), threading.Event()

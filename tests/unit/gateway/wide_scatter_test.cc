@@ -61,6 +61,13 @@ class NewLines : public Transport {
       open_.call(to, method, request, timeout, cancel, std::move(done));
     });
   }
+  void call_after(SharedBytes start, NodeId to, std::string_view method, Bytes rest, Duration timeout,
+                  std::stop_token cancel, OnReply done) override {
+    if (std::lock_guard lock(mutex_); start && starts_.insert(start).second) request_bytes += start->size();
+    request_bytes += rest.size();
+    Transport::call_after(std::move(start), to, method, std::move(rest), timeout, std::move(cancel),
+                          std::move(done));
+  }
   void close() override {
     closed_.request_stop();
     std::unique_lock lock(mutex_);
@@ -71,11 +78,13 @@ class NewLines : public Transport {
   }
 
   Duration opening{};
+  std::atomic<size_t> request_bytes = 0;  // That would be in memory if none could be sent.
 
  private:
   Transport& open_;
   std::mutex mutex_;
   std::map<NodeId, Clock::time_point> opens_;
+  std::set<SharedBytes> starts_;
   std::stop_source closed_;
   std::vector<std::jthread> waiting_;
 };
@@ -110,8 +119,9 @@ class WideScatterTest : public testing::Test {
   }
 
   // One pair in each segment.
-  Bytes work(NodeId node, const Bytes& request, const std::stop_token& abandoned) {
-    const SliceCall call = decode_call(request);
+  Bytes work(NodeId node, const Bytes& bytes, const std::stop_token& abandoned) {
+    const SliceCall call = decode_call(bytes);
+    EXPECT_TRUE(call.query.request == request);
     const auto began = Clock::now();
     if (call.slices.size() > kSlicesOfEach / 2) at_own_slices(node, abandoned);
     SliceReply reply{.tally = {{0, call.slices.size()}},
@@ -125,7 +135,8 @@ class WideScatterTest : public testing::Test {
   }
 
   void search() {
-    Scatter scatter({}, timeline, kSchema, slices, Ledger(kSegments),
+    ++searches;
+    Scatter scatter({.request = request}, timeline, kSchema, slices, Ledger(kSegments),
                     {.peers = *peers,
                      .reader = spread,
                      .roster = [this] { return roster; },
@@ -157,6 +168,8 @@ class WideScatterTest : public testing::Test {
 
   std::function<void(NodeId, const std::stop_token&)> at_own_slices = [](NodeId, const std::stop_token&) {};
   std::function<Duration(NodeId, size_t slices)> work_for = [](NodeId, size_t) { return 20ms; };
+  std::string request;
+  size_t searches = 0;
   Clock::time_point started;
   std::shared_ptr<Timeline> timeline = std::make_shared<Timeline>();
   std::vector<Slice> slices;
@@ -202,6 +215,15 @@ TEST_F(WideScatterTest, NorDoManyProbationsByOtherGateways) {
 TEST_F(WideScatterTest, ManyNodesThatAreReallyLostAreStillLeft) {
   for (NodeId node = 10; node < kNodes; node += 30) network.isolate(node, true);
   expect_each_pair_once();
+}
+
+TEST_F(WideScatterTest, AllCallsShareALongRequest) {
+  request.assign(200'000, 'x');
+  for (NodeId node = 10; node < kNodes; node += 200) network.isolate(node, true);
+  expect_each_pair_once();
+  EXPECT_GT(counts.repeated, 10);
+  EXPECT_GT(lines->request_bytes, request.size());
+  EXPECT_LT(lines->request_bytes, (2 * searches + 2) * request.size());
 }
 
 // They never wait for a core and have no queue, so nothing in their own Pace shows it.

@@ -98,6 +98,20 @@ TEST_P(TlsTransport, MessagesOfAnySizeArriveWholeWhileOthersAreCancelled) {
   }
 }
 
+TEST_P(TlsTransport, CallsThatShareTheirStartArriveWhole) {
+  for (const size_t shared : {0, 1, (128 << 10) - 56, 1 << 20}) {
+    const auto start = std::make_shared<const Bytes>(patterned(shared));
+    for (const size_t own : {0, 7, 300 << 10}) {
+      std::promise<Reply> reply;
+      auto future = reply.get_future();
+      nodes[0]->call_after(
+          start, GetParam(), "echo", patterned(own), 60s, {},
+          [reply = std::move(reply)](Reply got) mutable { reply.set_value(std::move(got)); });
+      EXPECT_TRUE(future.get() == *start + patterned(own)) << shared << " and " << own;
+    }
+  }
+}
+
 TEST_P(TlsTransport, ARevokedCallerLosesItsConnection) {
   ASSERT_TRUE(ask("echo").get());
   revoked = true;
