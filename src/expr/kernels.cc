@@ -352,6 +352,14 @@ class TargetKernels final : public Kernels {
 
   Kernel table_value(Rep rep) const override { return rep == Rep::kInt ? read_whole_table : read_table; }
 
+  void as_reals(Rep rep, const void* values, std::span<double> out) const override {
+    visit_rep(rep, [&]<class T>(T) HWY_ATTR {
+      map_rows(
+          out.data(), out.size(), [](T value) { return static_cast<double>(value); },
+          static_cast<const T*>(values));
+    });
+  }
+
   size_t keep_flagged(std::span<uint64_t> marks, const uint8_t* flags) const override {
     const hn::CappedTag<uint8_t, kRowsPerWord> bytes;
     size_t left = 0;

@@ -36,6 +36,8 @@ class Kernels {
   virtual Kernel find_bin(Rep rep) const = 0;
   virtual Kernel table_value(Rep rep) const = 0;
 
+  // The nearest float64 to each of `values`, which are of `rep`.
+  virtual void as_reals(Rep rep, const void* values, std::span<double> out) const = 0;
   // Clears the marks whose `flags` are 0, and returns how many are left. See marks.h, also for the next.
   virtual size_t keep_flagged(std::span<uint64_t> marks, const uint8_t* flags) const = 0;
   virtual size_t list_marked(std::span<const uint64_t> marks, const uint32_t* numbers, uint32_t first,

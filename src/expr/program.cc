@@ -108,15 +108,22 @@ void Program::select(std::span<const Values> inputs, size_t rows, std::vector<ui
   });
 }
 
+void Program::evaluate(std::span<const Values> inputs, size_t rows, const UseReals& use) const {
+  run(*code_, inputs, rows, [&](const Frame& frame) {
+    if (code_->rep == Rep::kReal && !code_->valid)
+      return use(frame.first, {frame.read<double>(code_->result), frame.rows});
+    std::array<double, kMostChunkRows> room;
+    const std::span values = std::span(room).first(frame.rows);
+    Kernels::best().as_reals(code_->rep, frame.read<std::byte>(code_->result), values);
+    for (size_t row = 0; code_->valid && row < values.size(); ++row)
+      if (!frame.read<uint8_t>(*code_->valid)[row]) values[row] = NAN;
+    use(frame.first, values);
+  });
+}
+
 void Program::evaluate(std::span<const Values> inputs, std::span<double> out) const {
-  if (code_->rep == Rep::kReal && !code_->valid) {
-    return run(*code_, inputs, out.size(), [&](const Frame& frame) {
-      std::copy_n(frame.read<double>(code_->result), frame.rows, &out[frame.first]);
-    });
-  }
-  if (code_->valid) std::ranges::fill(out, NAN);
-  for_each_value(*code_, inputs, out.size(),
-                 [&](size_t row, auto value) { out[row] = static_cast<double>(value); });
+  evaluate(inputs, out.size(),
+           [&](size_t first, std::span<const double> values) { std::ranges::copy(values, &out[first]); });
 }
 
 void Program::evaluate(std::span<const Values> inputs, std::span<Wide> out) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <set>
 #include <span>
 
@@ -78,6 +79,9 @@ class Program {
   void select(std::span<const Values> inputs, size_t rows, std::vector<uint32_t>& out) const;
   // The nearest float64 for each row; NaN for null.
   void evaluate(std::span<const Values> inputs, std::span<double> out) const;
+  // The same a few rows at a time, with the number of the first. `use` may run no program.
+  using UseReals = std::function<void(size_t first, std::span<const double>)>;
+  void evaluate(std::span<const Values> inputs, size_t rows, const UseReals& use) const;
   // Each row's integer, if type() is no float; the greatest there is for null.
   void evaluate(std::span<const Values> inputs, std::span<Wide> out) const;
   // An unnamed column of type(). Throws kInput if an integer doesn't fit it.

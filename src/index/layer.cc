@@ -17,26 +17,19 @@ namespace {
 
 // A read costs as much as copying so many bytes between two tiles. See journal/decisions/columns.md.
 constexpr size_t kWidestGap = 4 << 10;
-// Reads that follow each other grow from the first length to the second, which stays in the processor's
-// cache.
-constexpr size_t kLeastGrowingRead = 4;
+// In tiles. Reads that follow each other grow from the first length to the second, and the end of each page
+// wastes half of one. See journal/decisions/floor.md.
+constexpr size_t kLeastGrowingRead = 4, kLongestGrownRead = 16;
 constexpr size_t kLongestRead = kChunkTiles;
 
 constexpr size_t kDenseEntries = 4;  // In each tile. Only then are scattered entries read ahead.
 
 // Each role of a search passes over the same rows, so the latest reads are held, side by side in slabs.
 constexpr size_t kMostHeldBytes = 8 << 20;
-constexpr size_t kSlabBytes = 512 << 10;
+constexpr size_t kSlabBytes = 256 << 10;
 constexpr size_t kLineBytes = 64;
 
 constexpr size_t kTilesWorthChunk = 16;
-
-// About how many tiles hold those of these entries that lie in the first one's chunk.
-size_t tiles_in_chunk(std::span<const uint32_t> entries) {
-  const size_t count =
-      std::ranges::lower_bound(entries, (entries.front() / kChunkRows + 1) * kChunkRows) - entries.begin();
-  return std::min<size_t>(count / 4, (entries[count - 1] - entries.front()) / kTileRows) + 1;
-}
 
 size_t parts_per_column(const Footer::Layer& layer) { return 1 + parts_for(layer.entries, kChunkRows); }
 
@@ -47,11 +40,21 @@ Lent lend(Buffer values) {
 
 const char* bytes_in(const Lent& lent) { return static_cast<const char*>(lent.get()); }
 
-// Of entries that never fall. It is mostly few of them.
+// Of entries that never fall. It is mostly few of them. The bisection has no branch to mispredict.
 size_t count_below(std::span<const uint32_t> entries, size_t end) {
-  size_t most = 1;
-  while (most < entries.size() && entries[most] < end) most *= 4;
-  return std::ranges::lower_bound(entries.first(std::min(most, entries.size())), end) - entries.begin();
+  size_t most = 1, count = 0;
+  while (most < entries.size() && entries[most] < end) most *= 8;
+  for (size_t length = std::min(most, entries.size()); length > 0; length /= 2) {
+    const size_t half = length - length / 2;
+    count += half & -size_t{entries[count + half - 1] < end};
+  }
+  return count;
+}
+
+// About how many tiles hold those of these entries that lie in the first one's chunk.
+size_t tiles_in_chunk(std::span<const uint32_t> entries) {
+  const size_t count = count_below(entries, (size_t{entries.front()} / kChunkRows + 1) * kChunkRows);
+  return std::min<size_t>(count / 4, (entries[count - 1] - entries.front()) / kTileRows) + 1;
 }
 
 // Some entries' values.
@@ -143,6 +146,18 @@ class LayerReader::State {
     for (uint32_t found = step; found == step && first < layer_.entries; first += found)
       found = count_before(time, first, std::min(step, layer_.entries - first));
     return first;
+  }
+
+  size_t held_bytes() const { return held_bytes_; }
+
+  void forget_before(uint32_t entry) {
+    size_t kept = dropped_slabs_ + slabs_.size();
+    for (Open& own : open_) {
+      if (own.values.end <= entry) own.values = {};
+      for (auto read = first_read_beyond(own, entry / kTileRows); read != own.reads.end(); ++read)
+        kept = std::min(kept, read->slab);
+    }
+    drop_oldest_slabs(kept - dropped_slabs_);
   }
 
   bool passes_through(size_t entry) { return !index_.old && !keeps(open(kTimeColumn), entry, 1); }
@@ -345,7 +360,7 @@ class LayerReader::State {
     const TileDirectory& places = *own.directory;
     if (reads_ahead && next != own.reads.begin() && next[-1].end == first &&
         first - next[-1].first >= kLeastGrowingRead)
-      end = std::max(end, first + std::min(2 * (first - next[-1].first), kLongestRead));
+      end = std::max(end, first + std::min(2 * (first - next[-1].first), kLongestGrownRead));
     end = std::min(end, next == own.reads.end() ? places.tiles() : next->first);
 
     const PiecePlace last = places.place(end - 1);
@@ -366,17 +381,25 @@ class LayerReader::State {
   std::span<char> room_for(size_t bytes) {
     const size_t taken = (bytes / kLineBytes + 1) * kLineBytes;
     if (room_.size() < taken) {
-      if (held_bytes_ > kMostHeldBytes) drop_oldest_slabs();
-      const size_t size = std::max(taken, std::min(held_bytes_, kSlabBytes));
-      room_ = slabs_.emplace_back(std::make_shared<Buffer>(size))->as<char>();
-      held_bytes_ += size;
+      if (held_bytes_ > kMostHeldBytes) drop_oldest_slabs(parts_for(slabs_.size(), 8));
+      const size_t size = std::max(taken, std::min(taken_bytes_, kSlabBytes));
+      if (spare_slabs_.empty() || spare_slabs_.back()->size() < size)
+        spare_slabs_.push_back(std::make_shared<Buffer>(size));
+      room_ = slabs_.emplace_back(std::move(spare_slabs_.back()))->as<char>();
+      spare_slabs_.pop_back();
+      held_bytes_ += room_.size(), taken_bytes_ += room_.size();
     }
     return std::exchange(room_, room_.subspan(taken)).first(bytes);
   }
 
-  void drop_oldest_slabs() {
-    const size_t count = parts_for(slabs_.size(), 8);
-    for (const auto& slab : slabs_ | std::views::take(count)) held_bytes_ -= slab->size();
+  void drop_oldest_slabs(size_t count) {
+    if (count == 0) return;
+    if (count == slabs_.size()) room_ = {};
+    spare_slabs_.clear();
+    for (auto& slab : slabs_ | std::views::take(count)) {
+      held_bytes_ -= slab->size();
+      if (slab.use_count() == 1 && slab->size() >= kSlabBytes) spare_slabs_.push_back(std::move(slab));
+    }
     slabs_.erase(slabs_.begin(), slabs_.begin() + static_cast<ptrdiff_t>(count));
     dropped_slabs_ += count;
     for (Open& each : open_)
@@ -391,9 +414,11 @@ class LayerReader::State {
   std::unique_ptr<ByteSource> session_;
   absl::InlinedVector<Open, 8> open_;
   std::vector<std::shared_ptr<Buffer>> slabs_;  // The latest last.
+  std::vector<std::shared_ptr<Buffer>> spare_slabs_;
   size_t dropped_slabs_ = 0;
   size_t held_bytes_ = 0;
-  std::span<char> room_;  // What is left of the last.
+  size_t taken_bytes_ = 0;  // In all.
+  std::span<char> room_;    // What is left of the last.
   std::optional<OldReader> old_;
 };
 
@@ -412,6 +437,10 @@ void LayerReader::gather(size_t column, std::span<const uint32_t> entries, void*
 }
 
 uint32_t LayerReader::entries_before(Nanos time) { return state_->entries_before(time); }
+
+size_t LayerReader::held_bytes() const { return state_->held_bytes(); }
+
+void LayerReader::forget_before(uint32_t entry) { state_->forget_before(entry); }
 
 bool LayerReader::passes_through(uint32_t entry) { return state_->passes_through(entry); }
 

@@ -6,6 +6,7 @@
 #include <bit>
 #include <optional>
 
+#include "index/times.h"
 #include "index/wire.h"
 
 #define HWY_DISABLED_TARGETS (HWY_SSSE3 | HWY_SSE4 | HWY_AVX3_DL | HWY_AVX3_ZEN4 | HWY_AVX3_SPR | HWY_AVX10_2)
@@ -17,6 +18,8 @@
 HWY_BEFORE_NAMESPACE();
 namespace corrow::HWY_NAMESPACE {
 namespace {
+
+namespace hn = hwy::HWY_NAMESPACE;
 
 // A lane is one word of each entry: its value, or an eighth of its address.
 constexpr size_t kAddressLanes = sizeof(Address) / sizeof(uint32_t);
@@ -48,6 +51,14 @@ HWY_INLINE void for_each_plane(uint32_t bytes, Visit visit) {
   if (bytes & 4) visit(uint32_t{}, 0U);
   if (bytes & 2) visit(uint16_t{}, bytes & 4);
   if (bytes & 1) visit(uint8_t{}, bytes & 6);
+}
+
+// Calls take(at, word) for each index. The loop is bound by memory, so it is left without vectors.
+template <class Word>
+HWY_INLINE void for_each_picked(const Word* words, uint32_t first, std::span<const uint32_t> indices,
+                                auto take) {
+  HWY_UNROLL(4)
+  for (size_t at = 0; at < indices.size(); ++at) take(at, words[indices[at] - first]);
 }
 
 template <class Word>
@@ -121,30 +132,32 @@ class Lane {
   void pick(uint32_t first, std::span<const uint32_t> entries, Word* __restrict out) const {
     constexpr size_t kDecodedForEach = 40;  // So many words cost as much as to seek one among exceptions.
     if (head_.exceptions == 0) {
-      std::fill_n(out, entries.size(), head_.base);
+      const Word base = head_.base;
+      if (head_.bytes == 0) std::fill_n(out, entries.size(), base);
       for_each_plane(head_.bytes, [&]<class Part>(Part, uint32_t offset) HWY_ATTR {
         const Part* const plane = reinterpret_cast<const Part*>(data_ + offset * count_);
-        for (size_t at = 0; at < entries.size(); ++at)
-          out[at] += Word(plane[entries[at] - first]) << 8 * offset;
+        if (offset == 0)
+          for_each_picked(plane, first, entries, [=](size_t at, Word part) { out[at] = base + part; });
+        else
+          for_each_picked(plane, first, entries,
+                          [=](size_t at, Word part) { out[at] += part << 8 * offset; });
       });
     } else if (entries.size() * kDecodedForEach < count_) {
       for (const uint32_t entry : entries) *out++ = at(entry - first);
     } else {
       std::array<Word, kTileRows> all;
       decode(all.data());
-      for (const uint32_t entry : entries) *out++ = all[entry - first];
+      for_each_picked(all.data(), first, entries, [=](size_t at, Word word) { out[at] = word; });
     }
   }
 
-  // Calls `use` with what gives the word at an index, in the usual form without a branch.
-  void visit(auto use) const {
-    const auto* const plane = reinterpret_cast<const uint32_t*>(data_);
-    if (head_.bytes == sizeof *plane)
-      use([plane, base = head_.base](size_t index) HWY_ATTR { return base + plane[index]; });
-    else
-      use([this](size_t index) HWY_ATTR { return at(index); });
+  // Empty unless each word is the base plus one of these.
+  std::span<const uint32_t> offsets() const {
+    return {reinterpret_cast<const uint32_t*>(data_), head_.bytes == sizeof(uint32_t) ? count_ : 0};
   }
+  Word base() const { return head_.base; }
 
+ private:
   HWY_INLINE Word at(size_t index) const {
     Word word = head_.base;
     for_each_plane(head_.bytes, [&]<class Part>(Part, uint32_t offset) HWY_ATTR {
@@ -157,7 +170,6 @@ class Lane {
     return index_of(last) == index ? exception(last) : word;
   }
 
- private:
   Word exception(size_t which) const { return reinterpret_cast<const Word*>(data_)[which]; }
   uint16_t index_of(size_t which) const {
     uint16_t index = 0;
@@ -276,23 +288,55 @@ void pick(const Tile& tile, std::string_view stored, std::span<const uint32_t> e
   check_end(in, tile.type, out, entries.size());
 }
 
-// Halves the range of every time in step, so that the processor overlaps their cache misses.
+// Counts a tile's ascending words that are below a key: first the ends of its parts, and then within one
+// part. No branch depends on the key.
+template <class Word>
+class Counter {
+ public:
+  explicit Counter(const Word* words) : words_(words) {
+    for (size_t part = 0; part < ends_.size(); ++part) ends_[part] = words[(part + 1) * kPart - 1];
+  }
+
+  HWY_INLINE size_t below(Word key) const {
+    const size_t first = std::min(below(key, ends_.data(), ends_.size()), ends_.size() - 1) * kPart;
+    return first + below(key, words_ + first, kPart);
+  }
+
+ private:
+  static constexpr size_t kPart = 64;
+
+  HWY_INLINE static size_t below(Word key, const Word* words, size_t count) {
+    const hn::CappedTag<Word, kTileRows / kPart> lanes;
+    size_t found = 0;
+    for (size_t at = 0; at < count; at += hn::Lanes(lanes))
+      found += hn::CountTrue(lanes, hn::Lt(hn::LoadU(lanes, words + at), hn::Set(lanes, key)));
+    return found;
+  }
+
+  const Word* words_;
+  std::array<Word, kTileRows / kPart> ends_;
+};
+
 void locate(const Tile& tile, std::string_view stored, std::span<const Nanos> times,
             uint32_t* __restrict out) {
-  auto bisect = [&](auto time_at) HWY_ATTR {
-    std::fill_n(out, times.size(), 0);
-    for (uint32_t length = tile.count; length > 0; length /= 2)
-      for (size_t at = 0, half = length - length / 2; at < times.size(); ++at)
-        out[at] += half & -size_t{static_cast<Nanos>(time_at(out[at] + half - 1)) < times[at]};
-    for (uint32_t& entry : std::span(out, times.size())) entry += tile.first;
-  };
-  if (stored.size() == tile.plain_bytes())
-    return bisect([&](size_t index)
-                      HWY_ATTR { return reinterpret_cast<const Nanos*>(stored.data())[index]; });
-  WireReader in(stored);
-  const Lane<uint64_t> lane(in, tile, stored.empty());
-  check_end(in, tile.type, nullptr, 0);
-  lane.visit(bisect);
+  if (stored.size() < tile.plain_bytes()) {
+    WireReader in(stored);
+    const Lane<uint64_t> lane(in, tile, stored.empty());
+    if (in.done() && lane.offsets().size() == kTileRows) {  // The usual form is sought as it is.
+      const Counter counter(lane.offsets().data());
+      const auto base = static_cast<Nanos>(lane.base());
+      for (const Nanos time : times) {
+        const uint64_t offset = time_between(base, std::max(base, time));
+        *out++ = tile.first + (offset > UINT32_MAX ? kTileRows : counter.below(offset));
+      }
+      return;
+    }
+  }
+  std::array<Nanos, kTileRows> all;
+  decode(tile, stored, reinterpret_cast<char*>(all.data()));
+  std::fill(all.begin() + tile.count, all.end(), INT64_MAX);
+  const Counter counter(all.data());
+  for (const Nanos time : times) *out++ = tile.first + counter.below(time);
 }
 
 }  // namespace
@@ -326,6 +370,7 @@ void locate_in_tile(const Tile& tile, std::string_view stored, std::span<const N
 void pick_values(size_t width, const char* values, uint32_t first, std::span<const uint32_t> indices,
                  char* out) {
   auto copy = [=]<size_t kWidth>() mutable {
+#pragma GCC unroll 4
     for (const uint32_t index : indices)
       std::memcpy(std::exchange(out, out + kWidth), values + size_t{index - first} * kWidth, kWidth);
   };

@@ -28,17 +28,33 @@ HWY_INLINE Values edges_at(const double* edges, Values indices) {
   return hn::GatherIndex(Reals(), edges, hn::ConvertInRangeTo(hn::RebindToSigned<Reals>(), indices));
 }
 
-// Only a value that lies close to an edge is held against it.
-HWY_INLINE Values among_even(const CellFinder& finder, Values value) {
-  const Reals d;
-  const Values beyond = hn::Set(d, static_cast<double>(finder.edges.size()) - 0.75);
-  Values place = hn::Mul(hn::Sub(value, hn::Set(d, finder.edges.front())), hn::Set(d, finder.bins_per_unit));
-  place = hn::Max(hn::IfThenElse(hn::Lt(place, beyond), place, beyond), hn::Set(d, -0.25));
-  const Values nearest = hn::Round(place);
-  if (hn::AllFalse(d, hn::Lt(hn::AbsDiff(place, nearest), hn::Set(d, finder.off_by))))
-    return up_by(1, nearest, place, nearest);
-  return up_by(1, nearest, value, edges_at(finder.edges.data(), nearest));
-}
+// Values are held against the edges only once one has lain close to an edge, as integers often do.
+class EvenBins {
+ public:
+  explicit EvenBins(const CellFinder& finder)
+      : edges_(finder.edges.data()),
+        low_(finder.edges.front()),
+        bins_per_unit_(finder.bins_per_unit),
+        beyond_(static_cast<double>(finder.edges.size()) - 0.75),
+        off_by_(finder.off_by) {}
+
+  HWY_INLINE Values operator()(Values value) {
+    const Reals d;
+    const Values beyond = hn::Set(d, beyond_);
+    Values place = hn::Mul(hn::Sub(value, hn::Set(d, low_)), hn::Set(d, bins_per_unit_));
+    place = hn::Max(hn::IfThenElse(hn::Lt(place, beyond), place, beyond), hn::Set(d, -0.25));
+    const Values nearest = hn::Round(place);
+    if (!was_close_ && hn::AllFalse(d, hn::Lt(hn::AbsDiff(place, nearest), hn::Set(d, off_by_))))
+      return up_by(1, nearest, place, nearest);
+    was_close_ = true;
+    return up_by(1, nearest, value, edges_at(edges_, nearest));
+  }
+
+ private:
+  const double* edges_;
+  double low_, bins_per_unit_, beyond_, off_by_;
+  bool was_close_ = false;
+};
 
 HWY_INLINE Values among_uneven(const CellFinder& finder, Values value) {
   constexpr size_t kFirstParts = 16;
@@ -56,8 +72,10 @@ void refine_cells(const CellFinder& finder, std::span<const double> values, uint
   const Reals d;
   const hn::Rebind<uint32_t, Reals> narrow;
   const auto own_cells = hn::Set(narrow, static_cast<uint32_t>(finder.edges.size() + 1));
+  EvenBins among_even(finder);
+  const bool is_even = finder.padded.empty();
   auto refined = [&](Values value, auto before) HWY_ATTR __attribute__((always_inline)) {
-    const Values own = finder.padded.empty() ? among_even(finder, value) : among_uneven(finder, value);
+    const Values own = is_even ? among_even(value) : among_uneven(finder, value);
     return hn::MulAdd(before, own_cells,
                       hn::BitCast(narrow, hn::DemoteInRangeTo(hn::Rebind<int32_t, Reals>(), own)));
   };

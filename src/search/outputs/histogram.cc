@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <cmath>
 #include <format>
+#include <numeric>
 #include <ranges>
 
 #include "base/release.h"
@@ -45,11 +46,12 @@ class Axis {
   size_t cells() const { return spec_.edges.bins() + 2; }
   bool needs_near() const { return reads_near(program_); }
 
-  // Takes each pair's cell among the axes so far to its cell with this one added. `room` is for a value each.
-  void refine(const Tuples& pairs, std::span<double> room, std::span<uint32_t> places) const {
+  // Takes each pair's cell among the axes so far to its cell with this one added.
+  void refine(const Tuples& pairs, std::span<uint32_t> places) const {
     if (spec_.edges.whole.empty() || program_.type() == Type::kFloat64) {
-      program_.evaluate(pairs.bind(program_), room);
-      return finder_.refine(room, places);
+      return program_.evaluate(pairs.bind(program_), pairs.size(), [&](size_t first, auto values) {
+        finder_.refine(values, places.subspan(first, values.size()));
+      });
     }
     std::vector<expr::Wide> values(pairs.size());
     program_.evaluate(pairs.bind(program_), values);
@@ -135,6 +137,21 @@ class WeightSums {
   size_t terms_ = 0;
 };
 
+// A count waits for the last one in its cell, so few cells are counted in several copies.
+void add_counts(std::span<const uint32_t> places, std::span<int64_t> counts) {
+  constexpr size_t kCopies = 4, kMostCells = 512;
+  if (counts.size() <= kMostCells && places.size() >= 2 * kCopies * counts.size()) {
+    std::array<std::array<uint32_t, kCopies>, kMostCells> copies;
+    std::fill_n(copies.begin(), counts.size(), std::array<uint32_t, kCopies>{});
+    for (; places.size() >= kCopies; places = places.subspan(kCopies)) {
+#pragma GCC unroll 4
+      for (size_t copy = 0; copy < kCopies; ++copy) ++copies[places[copy]][copy];
+    }
+    for (auto [count, own] : std::views::zip(counts, copies)) count += std::reduce(own.begin(), own.end());
+  }
+  for (const uint32_t place : places) ++counts[place];
+}
+
 struct Binning {
   std::vector<Axis> axes;
   size_t cells = 1;
@@ -190,9 +207,8 @@ class Filler : public Sink {
  private:
   // Leaves the weights in `values_`.
   void place(const Tuples& pairs) {
-    values_.resize(pairs.size());
-    for (const Axis& axis : binning_.axes) axis.refine(pairs, values_, places_);
-    if (const auto& weight = binning_.weight) weight->evaluate(pairs.bind(*weight), values_);
+    for (const Axis& axis : binning_.axes) axis.refine(pairs, places_);
+    if (binning_.weight) values_ = pairs.evaluate(*binning_.weight);
   }
 
   // Most pages of a large histogram have far fewer pairs than it has cells.
@@ -203,8 +219,7 @@ class Filler : public Sink {
       few_.append_range(places);
     } else {
       counts_.resize(all);
-      int64_t* const counts = counts_.data();
-      for (const uint32_t place : places) ++counts[place];
+      add_counts(places, counts_);
     }
     if (!binning_.weight) return;
     sums_.resize(offsets_.size(), WeightSums(cells_));

@@ -7,6 +7,7 @@
 #include <cstring>
 #include <numeric>
 
+#include "index/tiles.h"
 #include "search/pipeline/looks.h"
 
 namespace corrow {
@@ -20,19 +21,8 @@ std::shared_ptr<uint64_t[]> room_for(size_t bytes) {
   return std::make_shared_for_overwrite<uint64_t[]>(parts_for(bytes + Buffer::kPadding, sizeof(uint64_t)));
 }
 
-template <size_t kWidth>
-void pick(const char* values, std::span<const uint32_t> indices, char* __restrict out) {
-#pragma GCC unroll 4
-  for (size_t i = 0; i < indices.size(); ++i)
-    std::memcpy(out + i * kWidth, values + indices[i] * kWidth, kWidth);
-}
-
 void pick(const void* values, size_t width, std::span<const uint32_t> indices, void* out) {
-  (width == 1   ? pick<1>
-   : width == 2 ? pick<2>
-   : width == 4 ? pick<4>
-   : width == 8 ? pick<8>
-                : pick<sizeof(Address)>)(static_cast<const char*>(values), indices, static_cast<char*>(out));
+  pick_values(width, static_cast<const char*>(values), 0, indices, static_cast<char*>(out));
 }
 
 template <class In, class Out>

@@ -66,9 +66,10 @@ Filter::Part::Part(expr::Expression its_cut, const Plan& plan)
   listed_cost = cost + kGatherCost * static_cast<double>(columns.size());
 }
 
-std::span<const std::shared_ptr<const Filter::Part>> Filter::screens_for(const Part& part) const {
+std::span<const std::shared_ptr<const Filter::Part>> Filter::screens_for(const Part& part,
+                                                                         Source source) const {
   if (!plan_ || part.cost < kCostWorthScreen ||
-      static_cast<double>(part.yields[kStore].tried.load(kRelaxed)) * part.cost < kCostOfScreens)
+      static_cast<double>(part.yields[source].tried.load(kRelaxed)) * part.cost < kCostOfScreens)
     return {};
   std::call_once(part.screened, [&] {
     for (const expr::Expression& screen : screens_of(part.cut, *plan_))
@@ -100,8 +101,7 @@ Filter::Route Filter::route(Source source) const {
   };
   for (const auto& part : parts_) {
     route.steps.push_back(step_of(*part));
-    if (source != kStore) continue;
-    for (const auto& screen : screens_for(*part))
+    for (const auto& screen : screens_for(*part, source))
       if (const Step step = step_of(*screen); step.passing <= kMostPassingScreen) route.steps.push_back(step);
   }
   std::ranges::sort(route.steps, {}, [](const Step& step) { return step.part->cost / (1 - step.passing); });

@@ -92,7 +92,7 @@ class Filter {
   static std::span<const uint32_t> select(std::span<const Step> steps, Rows rows, Bind bind, Room& room);
 
  private:
-  std::span<const std::shared_ptr<const Part>> screens_for(const Part& part) const;
+  std::span<const std::shared_ptr<const Part>> screens_for(const Part& part, Source source) const;
 
   const Plan* plan_ = nullptr;  // Null if its parts are to be left as they are.
   std::vector<std::shared_ptr<const Part>> parts_;

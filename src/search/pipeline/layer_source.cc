@@ -110,8 +110,7 @@ uint32_t LayerSource::entries_before_row(uint64_t row) {
 
 void LayerSource::locate(std::span<const Nanos> times, uint32_t first, uint32_t end,
                          std::span<uint32_t> out) {
-  constexpr size_t kEntriesWorthSeek = 64;  // To decode so many costs as much as to seek one time in a tile.
-  if (reader_->passes_through(first) && times.size() * kEntriesWorthSeek < end - first) {
+  if (reader_->passes_through(first)) {
     reader_->locate(first / kBlockRows, times, out.data());
     for (uint32_t& entry : out) entry = std::clamp(entry, first, end);
   } else {

@@ -41,6 +41,10 @@ class LayerSource {
   // `entries` never fall.
   void gather(Aspect aspect, std::span<const uint32_t> entries, void* out);
 
+  // See LayerReader.
+  size_t held_bytes() const { return reader_->held_bytes(); }
+  void forget_before(uint32_t entry) { reader_->forget_before(entry); }
+
   // In the snapshot.
   uint64_t row_of(uint32_t entry);
   uint32_t entries_before_row(uint64_t row);

@@ -14,6 +14,7 @@ using Block = SegmentIndex::Layer::Block;
 // holds memory for as long as its events last.
 constexpr size_t kMostSteps = 512;
 constexpr size_t kSegmentSteps = 8;
+constexpr size_t kMostBytesOfOnlyPass = 512 << 10;  // They stay in the core's cache.
 // In nanoseconds: to find a window, and to gather an entry's values where they would be lent.
 constexpr double kSeekCost = 20;
 constexpr double kListedCost = 2;
@@ -117,6 +118,9 @@ Events Scan::next(size_t most_events, size_t room) {
   const std::span<const Interval> times = times_;
   steps_ = 0;
   const size_t most = std::max<size_t>(std::min(most_events, room), 1);
+  // If no other role passes over these rows, their bytes need only last for this chunk.
+  const bool is_only_pass = reader_.plan().roles.size() == 1 && !reader_.common;
+  if (is_only_pass && source_) source_->forget_before(entry_);
   for (; seek() && found_.entries.size() < most && steps_ < kMostSteps; ++steps_) {
     const size_t block = entry_ / kBlockRows;
     const auto end = std::min<uint32_t>(end_, (block + 1) * kBlockRows);
@@ -124,6 +128,7 @@ Events Scan::next(size_t most_events, size_t room) {
     read_block(block, end);
     entry_ = end;
     if (listed_.size() >= kBlockRows || found_.entries.size() + listed_.size() >= most) test_listed();
+    if (is_only_pass && source_->held_bytes() > kMostBytesOfOnlyPass) steps_ = kMostSteps;
   }
   test_listed();
   if (source_) rows_.first = std::max(rows_.first, source_->row_of(entry_));

@@ -19,11 +19,12 @@ std::vector<expr::Expression> screens_of(const expr::Expression& cut, const Plan
   std::vector<Expression> screens;
   for (const auto& [input, column] : columns) {
     const size_t index = index_of(plan.schema(), input.name);
-    if (!is_float(plan.schema()[index].type) || plan.is_nullable(index)) continue;
+    const bool is_real = is_float(plan.schema()[index].type);
+    if (index < kFirstSelectionColumn || plan.is_nullable(index)) continue;
     // All below this pass. The powers of minus infinity are positive, which would spoil any lower limit.
     constexpr double kLowest = -0x1p100;
-    const expr::Estimate values =
-        expr::proved_values(cut, input, {{input, expr::ValueSet::between(kLowest, expr::kInfinity, true)}});
+    const expr::Estimate values = expr::proved_values(
+        cut, input, {{input, expr::ValueSet::between(kLowest, expr::kInfinity, is_real)}});
     std::vector<Expression> limits;
     auto add = [&](const Expression& lower, const Expression& upper) {
       limits.push_back(values.nan ? Expression::of(kLess, {upper, lower}).negated()
@@ -33,9 +34,9 @@ std::vector<expr::Expression> screens_of(const expr::Expression& cut, const Plan
     if (std::isfinite(low) && low > kLowest) add(Expression::of(expr::Number{.real = low}), column);
     if (std::isfinite(high)) add(column, Expression::of(expr::Number{.real = high}));
     if (limits.empty()) continue;
-    screens.push_back(
-        Expression::any_of({Expression::all_of(limits),
-                            Expression::of(kLess, {column, Expression::of(expr::Number{.real = kLowest})})}));
+    const Expression lowest = Expression::of(kLess, {column, Expression::of(expr::Number{.real = kLowest})});
+    screens.push_back(is_real ? Expression::any_of({Expression::all_of(limits), lowest})
+                              : Expression::all_of(limits));
   }
   return screens;
 }

@@ -80,6 +80,7 @@ void expect_layer(LayerReader reader, const Table& want, std::mt19937_64& random
     const Nanos time = shifted(times[random() % want.rows], static_cast<Nanos>(random() % 3) - 1);
     ASSERT_EQ(reader.entries_before(time), std::ranges::lower_bound(times, time) - times.begin());
     if (reader.passes_through(0)) expect_located(reader, times, random);
+    if (random() % 4 == 0) reader.forget_before(random() % (want.rows + 1));
   }
   for (const auto& [values, expected] : lent)
     ASSERT_TRUE(std::string_view(static_cast<const char*>(values.get()), expected.size()) == expected);
@@ -178,6 +179,18 @@ TEST(Layer, AReaderHoldsItsLatestReadsAndNoMore) {
   }
   EXPECT_LT(cost, kRows * 16 * 101 / 100);
   EXPECT_GT(cost_of_step(0), 0);
+}
+
+TEST(Layer, AReaderForgetsOnlyWhatLiesBefore) {
+  constexpr int64_t kRows = 500'000;
+  Stored stored(detector_rows(kRows, 1), 64 << 20);
+  LayerReader reader = stored.reader();
+  for (size_t block = 0; block < reader.layer().blocks.size(); ++block) {
+    reader.forget_before(block * kBlockRows);
+    reader.block(kFirstSelectionColumn, block), reader.block(kFirstSelectionColumn + 1, block);
+    ASSERT_LT(reader.held_bytes(), 1 << 20);
+  }
+  EXPECT_LT(stored.counters["index_bytes_searched"], kRows * 8 * 101 / 100);
 }
 
 TEST(Layer, AnotherNodesSegmentIsReadOnce) {

@@ -21,6 +21,9 @@ constexpr auto kQuantities = std::to_array<const char*>({
     "energy / (1 + min(abs(x / 1 m), 20) / 100)",
     "energy / (1 - (x / 19 m)**3)",
     "sqrt(energy) + sin(y / 1 m) / 100",
+    "flags**1.0022",
+    "log(flags + 1) * 3 + min(abs(x / 1 m), 20) / 100",
+    "(2 - flags)**3.0",
 });
 constexpr auto kForms = std::to_array<const char*>({
     "{0} <= {2} <= {1}",
@@ -88,6 +91,13 @@ TEST(Screens, SpareTheOtherColumnsOfACalibration) {
   const Json search = {{"prompt", "20 < (energy / 1 MeV)**1.01 / (1 + min(r / 1 m, 20) / 100) < 99"}};
   EXPECT_GT(snapshot.search({{"search", search}, {"output", "count"}, {"skims", false}}).report["count"], 0);
   EXPECT_LT(snapshot.counters["index_bytes_searched"], 8 * kRows);
+}
+
+TEST(Screens, LimitAColumnOfIntegersToo) {
+  TestSnapshot snapshot(runs_of(random_events({100, 1e6, 20000}, 1)), [] { return 100; });
+  const Plan plan({{"search", {{"prompt", "3 < flags**1.01 < 9"}}}, {"output", "count"}},
+                  snapshot.timeline());
+  EXPECT_EQ(screens_of(plan.roles[0].cut, plan).size(), 1);
 }
 
 }  // namespace
