@@ -134,11 +134,13 @@ int main(int, char** arguments) {
   struct Sum {
     std::vector<double> ms, gains;
     double loop = 0, tested = 0, read = 0, first = 0, planning = 0, bursts = 0;
+    std::array<std::pair<int, double>, 3> by_fate{};  // Served; a veto reads much; no skim of pairs.
   };
   std::map<std::string, Sum> sums;
   double ab[2] = {};
   for (int number = -1; const Json& drawn : meta["searches"]) {
     const std::string kind = drawn[0];
+    if (getenv("KINDS") && !strstr(getenv("KINDS"), kind.c_str())) continue;
     if (++number != option("ONLY", number) ||
         (getenv("KINDS") ? !std::string_view(getenv("KINDS")).contains(kind)
                          : !getenv("ALL") && kind != "standard" && !kind.starts_with("ibd")))
@@ -201,6 +203,12 @@ int main(int, char** arguments) {
         ab[k] += m;
       }
     Sum& sum = sums[kind];
+    const Plan plan(request, timeline);
+    const uint32_t layer = plan.layer_chooser->choose(*index, timeline->runs[0].number)[0].in(0);
+    const int fate = layer == 0 || index->skims.all[layer - 1].is_list() ? 2 : source.bytes > rows;
+    ++sum.by_fate[fate].first, sum.by_fate[fate].second +=
+        getenv("MODEL") ? (0.15 * rows + 12 * counters["skim_rows_searched"] + 2 * counters["exact_rows_searched"] + 0.4 * source.bytes) / 1e6
+                        : ms + bursts;
     sum.tested += counters["skim_rows_searched"] + counters["exact_rows_searched"], sum.read += source.bytes;
     sum.ms.push_back(ms), sum.gains.push_back(loop / (ms + bursts)), sum.bursts += bursts, sum.loop += loop, sum.first += times[0],
         sum.planning += planning;
@@ -221,5 +229,9 @@ int main(int, char** arguments) {
         s.ms[n / 2] * 1e6 / rows, s.ms.back() * 1e6 / rows, s.first / n * 1e6 / rows, s.loop / n * 1e6 / rows,
         s.loop / (ms + s.bursts), s.gains[n / 2], s.gains[0], 100 * s.tested / n / rows, s.read / n / rows, s.planning / n,
         source.starts.back() / rows, encoding * 1e6 / rows, s.bursts / n);
+    if (!getenv("FALLS")) continue;
+    std::print("falls {} {}", std::filesystem::path(folder).filename().string(), kind);
+    for (const auto [searches, own] : s.by_fate) std::print(" {} {:.3f}", searches, own / n * 1e6 / rows);
+    std::println(" {:.1f} {:.0f}", source.starts.back() / rows, encoding * 1e6 / rows);
   }
 }

@@ -22,10 +22,9 @@ constexpr double kFewNans = 0.02;
 constexpr double kMostParents = 1.0 / 90;
 
 constexpr double kListStep = 0.35;         // Each list of a column has at most this share of the last.
-constexpr double kUseOfList = 400;         // As in SkimRule::use, if its column is a likely one.
+constexpr double kUseOfList = 200;         // As in SkimRule::use, if its column is a likely one.
 constexpr double kDoubtOfNearPairs = 1.5;  // They vie with the lists for what the other pairs leave.
 constexpr size_t kMostSkimsOfSegment = 96;
-constexpr double kBeyondDetector = 100'000;  // In mm.
 constexpr Nanos kFollowingSpan = 3'000'000;
 
 // For all skims. They may take a quarter of the segment's bytes, and 20 more for each row.
@@ -67,7 +66,9 @@ class RuleChooser {
       add_lists(flags, marks_muons ? 1 : 1.5);
       // Nearly every search has a veto on these. They come after the pairs, but before other flags.
       for (Proposal& list : proposals_ | std::views::drop(first))
-        if (marks_muons) list.price = kShortList + list.price * (list.share < kMostParents ? 0.125 : 1.5);
+        if (marks_muons)
+          list.price = kShortList + list.price * (list.share < kMostParents ? 0.125 : 1.5),
+          list.rule.use *= 2;
     }
     for (const RareBits& flags : flags_) add_unflagged_in_bursts(flags.column);
     if (ladders_[0].levels() > 1) add_followers(ladders_[0], no_muon);
@@ -166,16 +167,9 @@ class RuleChooser {
   // Whether many huge rows are failed fits, far outside the detector. A correction by place may bring those
   // into any range, so no search could prove an upper limit. And they are close to no prompt.
   bool are_huge_wild(const SizeLadder& ladder) const {
-    const Positions positions(sample_.segment);
-    if (!ladder.huge || !positions.exist()) return false;
     size_t huge = 0, wild = 0;
-    for (uint32_t usual = sample_.calm[0];
-         const auto [row, rank] : std::views::zip(sample_.calm, ladder.ranks(sample_, sample_.calm))) {
-      if (rank.is_huge)
-        ++huge, wild += positions.squared_distance(row, usual) > kBeyondDetector * kBeyondDetector;
-      else
-        usual = row;
-    }
+    for (const auto [row, rank] : std::views::zip(sample_.calm, ladder.ranks(sample_, sample_.calm)))
+      if (rank.is_huge) ++huge, wild += sample_.is_wild(row);
     return 8 * wild > huge;
   }
 
@@ -210,8 +204,9 @@ class RuleChooser {
       return std::min<size_t>(top - ladder.shares.begin(), ladder.levels() - 1);
     };
     const std::vector<double>& limits = main.sizes[0].limits;
-    const size_t top =
-        std::max<size_t>(top_of(main), std::ranges::upper_bound(limits, 2.5 * main.scale) - limits.begin());
+    const bool are_wild = are_huge_wild(main);
+    const size_t top = std::max<size_t>(are_wild ? 1 : top_of(main),
+                                        std::ranges::upper_bound(limits, 2.5 * main.scale) - limits.begin());
     const std::vector<SizeLadder::Rank> ranks = main.ranks(sample_, sample_.calm);
     auto comes_with_largest = [&](auto has) {
       size_t rows = 0, largest = 0;
@@ -220,7 +215,7 @@ class RuleChooser {
       return 4 * largest >= rows &&
              static_cast<double>(rows) < kMostParents * static_cast<double>(ranks.size());
     };
-    Box box = main.below(top);
+    Box box;
     for (const SizeLadder& other : ladders_ | std::views::drop(1)) {
       const std::vector<SizeLadder::Rank> own = other.ranks(sample_, sample_.calm);
       if (comes_with_largest([&, least = top_of(other)](size_t at) { return own[at].level >= least; }))
@@ -237,6 +232,7 @@ class RuleChooser {
       }
       if (bits != 0) box.push_back(flags.usual_in(bits));
     }
+    if (box.empty() || !are_wild) box.append_range(main.below(top));
     return box;
   }
 

@@ -12,7 +12,7 @@ constexpr size_t kMostOtherColumns = 8;
 // By its share of the rows, for each share of the searches that use it.
 Depth depth_of(const Footer::Layer& skim, const SkimRule& rule, const Footer& footer) {
   const double price = 1000.0 * skim.entries / footer.rows / (rule.use + 1);
-  return price < 0.04 ? Depth::kShortSkims : price < 0.3 ? Depth::kLongSkims : Depth::kLongestSkims;
+  return price < 0.04 ? Depth::kShortSkims : price < 0.2 ? Depth::kLongSkims : Depth::kLongestSkims;
 }
 
 // Those that most searches read of it. The rest come when one asks.

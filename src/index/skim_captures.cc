@@ -15,6 +15,7 @@ namespace corrow {
 namespace {
 
 constexpr size_t kRowsPerParent = 256, kMostParents = 16384;
+constexpr double kLargeSize = 8;    // Times the ladder's scale.
 constexpr size_t kMostBefore = 64;  // A parent with more is in a burst, or a follower itself.
 constexpr size_t kMostFollowers = 1 << 17;
 // The electronics ring at first. After that, delays are binned by half octaves, and sizes by quarters.
@@ -23,17 +24,15 @@ constexpr size_t kLeastDelayBins = 5, kDelayBins = 14, kSizeBins = 48;
 constexpr double kDelayBinsInOctave = 2, kSizeBinsInOctave = 4;
 constexpr double kLeastSignificance = 5;
 
-std::vector<uint32_t> largest_rows(const RowSample& sample, uint32_t column) {
-  std::vector<double> values = sample.values(column, sample.calm);
-  const auto least = values.begin() + std::ssize(values) / static_cast<ptrdiff_t>(kRowsPerParent);
-  std::ranges::nth_element(values, least, std::greater());
+std::vector<uint32_t> rows_above(const RowSample& sample, uint32_t column, double limit) {
   constexpr size_t kRowsInWord = SkimKernels::kRowsInWord;
   std::vector<uint64_t> marks(std::min(sample.segment.rows, kRowsPerParent * kMostParents) / kRowsInWord);
-  SkimKernels::best().mark_outside(sample.segment.columns[column], 0, {.high = *least}, marks);
+  SkimKernels::best().mark_outside(sample.segment.columns[column], 0, {.high = limit}, marks);
   std::vector<uint32_t> rows;
   for (size_t word = 0; word < marks.size() && rows.size() < kMostParents; ++word)
     for (uint64_t left = marks[word]; left != 0; left &= left - 1)
-      rows.push_back(word * kRowsInWord + std::countr_zero(left));
+      if (const uint32_t row = word * kRowsInWord + std::countr_zero(left); !sample.is_wild(row))
+        rows.push_back(row);
   return rows;
 }
 
@@ -82,15 +81,12 @@ Capture peak_in(std::span<const SizeBin, 5> bins) {
   return best;
 }
 
-}  // namespace
-
-std::vector<Capture> find_captures(const RowSample& sample, const SizeLadder& ladder) {
-  if (ladder.levels() < 2 || !(ladder.scale > 0)) return {};
+std::vector<Capture> captures_after(double parents_size, const RowSample& sample, const SizeLadder& ladder) {
   const uint32_t column = ladder.sizes[0].column;
   const std::span<const Nanos> times = sample.times();
   std::vector<uint32_t> rows;
   std::vector<Nanos> delays;
-  for (const uint32_t parent : largest_rows(sample, column)) {
+  for (const uint32_t parent : rows_above(sample, column, parents_size)) {
     if (parent < kMostBefore || times[parent - kMostBefore] > shifted(times[parent], -kMostDelay)) continue;
     uint32_t row = parent;
     while (row > 0 && times[row - 1] > shifted(times[parent], -kMostDelay)) --row;
@@ -122,6 +118,20 @@ std::vector<Capture> find_captures(const RowSample& sample, const SizeLadder& la
     all_weight += captures.emplace_back(peak).weight;
   }
   for (Capture& capture : captures) capture.weight /= all_weight;
+  return captures;
+}
+
+}  // namespace
+
+std::vector<Capture> find_captures(const RowSample& sample, const SizeLadder& ladder) {
+  if (ladder.levels() < 2 || !(ladder.scale > 0)) return {};
+  std::vector<double> values = sample.values(ladder.sizes[0].column, sample.tame);
+  const auto least = values.begin() + std::ssize(values) / static_cast<ptrdiff_t>(kRowsPerParent);
+  std::ranges::nth_element(values, least, std::greater());
+  std::vector<Capture> captures = captures_after(*least, sample, ladder);
+  // The very largest may be failed fits, or all saturate at one value.
+  if (const double large = kLargeSize * ladder.scale; captures.empty() && large < *least)
+    captures = captures_after(large, sample, ladder);
   return captures;
 }
 

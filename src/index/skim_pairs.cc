@@ -47,7 +47,10 @@ constexpr size_t kLeastRows = 8192;  // Choosing takes some milliseconds, howeve
 constexpr size_t kSamplesOfLevel = 768;
 constexpr size_t kMostNeighbours = 48;
 
-// A skim must lower the mean root of a search's cost by this, for each share of the rows that it takes.
+// A search's pain is this power of its cost. With 1, the room would go to the searches that are hardest to
+// serve.
+constexpr float kPowerOfPain = 0.7;
+// A skim must lower the mean pain by this, for each share of the rows that it takes.
 constexpr float kLeastGain = 0.2;
 // Skims are ranked by their gain for their share of the rows plus this.
 constexpr float kPriceOfSkim = 0.005;
@@ -58,15 +61,17 @@ constexpr double kOverfill = 0.15;
 constexpr float kPriceOfFirst = 0.02;
 
 // How likely a search is to have each limit.
-constexpr double kAnyThreshold = 0.14;
-constexpr std::array<float, kArounds> kByAround = {1, 2, 1};
-// What it costs a search to look elsewhere for the events around its pairs, in rows of a skim.
-constexpr float kCostOfLooks = 0.3;
-constexpr std::array<float, kExtents[kReach]> kByReach = {0.3, 0.5, 0.8, 1.3, 1.6, 1.3, 0.7, 0.2, 0.8};
+constexpr double kAnyThreshold = 0.14, kAnyOfPrompt = 0.05;
+constexpr std::array<float, kArounds> kByAround = {1, 1, 2};
+constexpr std::array<float, kExtents[kReach]> kByReach = {0.3, 0.5, 0.8, 1.3, 1.6, 1.3, 0.35, 0.1, 0.8};
 constexpr std::array<float, kSpans.size()> kBySpan = {0.25, 0.1, 0.4, 0.7, 0.6, 2.2, 0.5, 0.1};
 // But an analyst who loosens one limit tightens another, or chance pairs would drown the real ones. So few
-// searches have limits that give over so many chance pairs for each row.
-constexpr double kMostChancePairs = 0.005;
+// searches have limits that give over so many chance pairs for each row. Upper limits and a volume then drop
+// most.
+constexpr double kMostChancePairs = 0.03;
+// What it costs a search to look elsewhere for the events around its pairs, in rows of a skim. With no volume
+// to keep it from the walls, it has so many pairs that it reads nearly all tiles.
+constexpr float kCostOfLooks = 0.08, kCostOfLooksWithoutVolume = 0.5;
 
 // If a segment shows captures, this share of the searches are for those. Their delayed events' threshold is
 // about so much of the peak, and their window so many of its mean delays.
@@ -91,6 +96,8 @@ constexpr double kMostOfRoomForNearPairs = 1.0 / 3;
 double chance_below(double ratio, double spread) {
   return ratio > 0 ? 1 / (1 + std::pow(ratio, -1.7 / spread)) : 0;
 }
+
+float pain_of(float cost) { return std::pow(cost, kPowerOfPain); }
 
 size_t along(Axis axis, size_t cell) { return cell / kStrides[axis] % kExtents[axis]; }
 size_t level_of(Axis member, size_t cell) { return kLevels - 1 - along(member, cell); }
@@ -120,14 +127,15 @@ class Packer {
     float use;  // The share of the searches that take it.
   };
 
-  // By cell: the share of the rows in its skim, how likely its search is, and the root of what that costs.
-  Packer(Cells shares, Cells weights, Cells costs, float fixed_cost, double room)
+  // By cell: the share of the rows in its skim, how likely its search is, and the pain of what that costs.
+  Packer(Cells shares, Cells weights, Cells costs, float fixed_cost, float cost_of_looks, double room)
       : shares_(std::move(shares)),
         weights_(std::move(weights)),
         first_costs_(std::move(costs)),
         costs_(first_costs_),
         all_weight_(std::reduce(weights_.begin(), weights_.end())),
         fixed_cost_(fixed_cost),
+        cost_of_looks_(cost_of_looks),
         room_(room) {}
 
   // Whatever it gains. Call it before `pack`.
@@ -164,7 +172,7 @@ class Packer {
   void for_served_runs(size_t corner, auto visit) const {
     for (size_t around = 0; around < kArounds; ++around) {
       const float own =
-          std::sqrt(shares_[corner] + fixed_cost_ + (around > along(kAround, corner) ? kCostOfLooks : 0));
+          pain_of(shares_[corner] + fixed_cost_ + (around > along(kAround, corner) ? cost_of_looks_ : 0));
       for_runs(corner, [&](size_t first) { visit(first + around * kStrides[kAround], own); });
     }
   }
@@ -252,7 +260,7 @@ class Packer {
 
   Cells shares_, weights_, first_costs_;
   Cells costs_;  // With `corners_`.
-  float all_weight_, fixed_cost_;
+  float all_weight_, fixed_cost_, cost_of_looks_;
   double room_;  // What is left.
   std::vector<size_t> corners_;
   size_t kept_ = 0;  // So many of the first stay.
@@ -263,27 +271,27 @@ class Chooser {
   Chooser(const RowSample& sample, const SizeLadder& ladder, uint32_t key)
       : sample_(sample),
         ladder_(ladder),
-        positions_(sample.segment),
         key_(key),
         levels_(std::min(kLevels, ladder.huge.value_or(ladder.levels()))),
-        by_prompt_(threshold_weights(0.33 * ladder.scale, 0.55, kAnyThreshold)),
+        by_prompt_(threshold_weights(0.33 * ladder.scale, 0.35, kAnyOfPrompt)),
         ranks_(ladder.ranks(sample, sample.calm)),
         fixed_cost_(1.0F / 256 + 512 / static_cast<float>(sample.segment.rows)) {
     weigh_delayed_limits();
-    if (positions_.exist()) measure_distances();
+    if (sample_.positions.exist()) measure_distances();
     measure_chance_closeness();
     for (const Axis member : {kPrompt, kDelayed}) count_members(member);
   }
 
   std::vector<PairSkim> choose(double room, bool with_any_size) const {
+    const float looks = usual_reach_ > 0 ? kCostOfLooks : kCostOfLooksWithoutVolume;
     Cells shares(kCells), weights(kCells), costs(kCells);
     for (size_t cell = 0; cell < kCells; ++cell) {
       if (weights[cell] = weight_of(cell); weights[cell] == 0) continue;
       shares[cell] = share_of(cell);
-      costs[cell] = std::sqrt(cost_without(cell) + (along(kAround, cell) == kNone ? 0 : kCostOfLooks));
+      costs[cell] = pain_of(cost_without(cell) + (along(kAround, cell) == kNone ? 0 : looks));
     }
     auto [quick, near] = with_any_size ? corners_of_any_size(shares, weights) : AnySize();
-    Packer packer(shares, std::move(weights), std::move(costs), fixed_cost_, room);
+    Packer packer(shares, std::move(weights), std::move(costs), fixed_cost_, looks, room);
     if (quick && quick != near) packer.keep(*quick);
     if (near && shares[*near] < kMostOfRoomForNearPairs * room) packer.keep(*near);
     std::vector<PairSkim> chosen;
@@ -354,7 +362,7 @@ class Chooser {
         const double within = chance_below(static_cast<double>(span) / (kDelaysInWindow * delay), 0.35);
         own = static_cast<float>(within - std::exchange(shorter, within));
       }
-      add(kForCaptures * weight, threshold_weights(kBelowPeak * size, 0.2, 0), by_span);
+      add(kForCaptures * weight, threshold_weights(kBelowPeak * size, 0.12, 0), by_span);
     }
   }
 
@@ -365,7 +373,7 @@ class Chooser {
       if (rank.level >= least && !rank.is_huge) rows.push_back(row);
     std::vector<double> squares;
     for (size_t at = 1; at < std::min<size_t>(rows.size(), 2048); ++at) {
-      const double squared = positions_.squared_distance(rows[at - 1], rows[at]);
+      const double squared = sample_.positions.squared_distance(rows[at - 1], rows[at]);
       if (squared > 0 && squared < INFINITY) squares.push_back(squared);
     }
     if (squares.empty()) return;
@@ -376,7 +384,8 @@ class Chooser {
     std::array<size_t, kLevels> all{}, lost{};
     for (const auto [row, rank] : std::views::zip(sample_.calm, ranks_))
       if (!rank.is_huge)
-        ++all[place_of(rank)], lost[place_of(rank)] += std::isnan(positions_.squared_distance(row, row));
+        ++all[place_of(rank)],
+            lost[place_of(rank)] += std::isnan(sample_.positions.squared_distance(row, row));
     for (auto* counts : {&all, &lost}) std::partial_sum(counts->begin(), counts->end(), counts->begin());
     for (size_t place = 0; place < kLevels; ++place) nan_is_rare_[place] = lost[place] <= all[place] / 512;
   }
@@ -384,7 +393,7 @@ class Chooser {
   size_t closeness_of(uint32_t row, uint32_t other) const {
     size_t reach = kReaches.size();
     if (usual_reach_ > 0) {
-      const double share = std::sqrt(positions_.squared_distance(row, other)) / usual_reach_;
+      const double share = std::sqrt(sample_.positions.squared_distance(row, other)) / usual_reach_;
       if (!std::isnan(share)) reach = std::ranges::lower_bound(kReaches, share) - kReaches.begin();
     }
     const bool has_key = key_ != SkimRule::kNoKey && are_equal(sample_.segment.columns[key_], row, other);
@@ -521,7 +530,6 @@ class Chooser {
 
   const RowSample& sample_;
   const SizeLadder& ladder_;
-  Positions positions_;
   uint32_t key_;
   size_t levels_;
   std::array<float, kLevels> by_prompt_;

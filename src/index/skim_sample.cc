@@ -11,7 +11,6 @@
 #include <utility>
 
 #include "index/footer.h"
-#include "index/skim_rows.h"
 
 namespace corrow {
 namespace {
@@ -24,6 +23,7 @@ constexpr size_t kPacedRows = 512;
 constexpr uint64_t kBurstPace = 5;
 constexpr size_t kLeastBurstRows = 4096;
 constexpr double kHastyGap = 1.0 / 16;  // Of the mean.
+constexpr double kWildDistance = 8;     // Times the median one.
 
 // A size has a long tail: from its upper quartile, one value in 1,024 is this many times as far as the
 // median. A normal distribution has 3.6, and an exponential one 8.
@@ -34,6 +34,7 @@ constexpr size_t kMostSizes = 6;         // In a ladder.
 constexpr double kAlike = 1.6;           // One more size may lengthen a ladder's levels so much.
 constexpr double kLeastHugeShare = 1.0 / 100;
 constexpr double kMostRows = 0.6;
+constexpr double kWideRange = 10;
 constexpr size_t kMostKeyValues = 256;
 constexpr size_t kKeyPairs = 8192;
 constexpr uint64_t kOneTrigger =
@@ -52,12 +53,11 @@ std::vector<Out> sampled(const Column& column, std::span<const uint32_t> rows) {
 }
 
 std::vector<uint32_t> varying_columns(const RowSample& sample, std::span<const ValueLimits> bounds) {
-  const Positions positions(sample.segment);
   std::vector<uint32_t> columns;
   for (uint32_t column = kFirstSelectionColumn; column < bounds.size(); ++column) {
     const Column& values = sample.segment.columns[column];
     const ValueLimits& all = bounds[column];
-    if (values.field.type != Type::kAddress && !positions.has_column(values) &&
+    if (values.field.type != Type::kAddress && !sample.positions.has_column(values) &&
         (is_float(values.field.type) ? all.low < all.high : ~(all.ones | all.zeros) != 0))
       columns.push_back(column);
   }
@@ -175,13 +175,19 @@ struct Family {
 };
 
 bool is_eventful(const RowSample& sample, const SizeLadder& ladder) {
-  if (sample.hasty.empty()) return false;
-  SizeLadder hasty = ladder;
-  hasty.count_levels(sample, sample.hasty);
-  const double rows = static_cast<double>(std::min(sample.hasty.size(), sample.calm.size()));
-  for (size_t level = 1; level < ladder.levels(); ++level) {
-    const double usual = ladder.shares[level] * rows, seen = hasty.shares[level] * rows;
-    if (seen - usual > 5 * std::sqrt(seen + usual)) return true;
+  SizeLadder usually = ladder, hasty = ladder;
+  usually.count_levels(sample, sample.tame);
+  for (const uint32_t back : {0, 1}) {
+    std::vector<uint32_t> members;
+    for (const uint32_t row : sample.hasty)
+      if (!sample.is_wild(row - back)) members.push_back(row - back);
+    if (members.empty()) continue;
+    hasty.count_levels(sample, members);
+    const double rows = static_cast<double>(std::min(members.size(), sample.tame.size()));
+    for (size_t level = 1; level < ladder.levels(); ++level) {
+      const double usual = usually.shares[level] * rows, seen = hasty.shares[level] * rows;
+      if (seen - usual > 5 * std::sqrt(seen + usual)) return true;
+    }
   }
   return false;
 }
@@ -207,9 +213,24 @@ uint16_t find_gate(const RowSample& sample, std::span<const ValueLimits> bounds,
   return 0;
 }
 
+// Of a few rows, the one from which half of them lie least far.
+void find_centre(RowSample& sample) {
+  constexpr size_t kFewRows = 32;
+  const std::vector few(std::from_range, sample.calm | std::views::stride(sample.calm.size() / kFewRows + 1));
+  for (const uint32_t row : few) {
+    std::vector<double> squares;
+    for (const uint32_t other : few)
+      if (const double square = sample.positions.squared_distance(row, other); square > 0)
+        squares.push_back(square * kWildDistance * kWildDistance);
+    std::ranges::sort(squares);
+    if (!squares.empty() && squares[squares.size() / 2] < sample.widest_square)
+      sample.widest_square = squares[squares.size() / 2], sample.central_row = row;
+  }
+}
+
 }  // namespace
 
-RowSample::RowSample(const Table& its_segment) : segment(its_segment) {
+RowSample::RowSample(const Table& its_segment) : segment(its_segment), positions(segment) {
   const std::span<const Nanos> times = this->times();
   std::vector<uint64_t> lengths(times.size() / kPacedRows);
   for (size_t at = 0; at < lengths.size(); ++at)
@@ -243,6 +264,8 @@ RowSample::RowSample(const Table& its_segment) : segment(its_segment) {
       break;
     }
   }
+  if (positions.exist()) find_centre(*this);
+  std::ranges::copy_if(calm, std::back_inserter(tame), [&](uint32_t row) { return !is_wild(row); });
 }
 
 std::span<const Nanos> RowSample::times() const { return segment.columns[kTimeColumn].values<Nanos>(); }
@@ -312,6 +335,11 @@ std::vector<SizeLadder> find_ladders(const RowSample& sample, std::span<const Va
     family.ladder.is_eventful = is_eventful(sample, family.ladder);
     ladders.push_back(std::move(family.ladder));
   }
+  // An energy spans decades, and a pulse's shape does not.
+  std::ranges::stable_partition(ladders, [](const SizeLadder& ladder) {
+    const std::vector<double>& limits = ladder.sizes[0].limits;
+    return !limits.empty() && limits.back() > kWideRange * limits.front();
+  });
   std::ranges::stable_partition(ladders, &SizeLadder::is_eventful);
   // A size that many rows lack, as of a muon's track or an outer detector's hits, is not what members are cut
   // on.
@@ -403,9 +431,7 @@ uint32_t find_key(const RowSample& sample, const SizeLadder& ladder) {
     // The one that leaves the fewest pairs. Without positions nothing else can make pairs rare, so any will
     // do.
     const bool is_evident = equal - by_chance > 4 * std::sqrt((by_chance + 1 / pairs) / pairs);
-    const double merit = is_evident                          ? 2 - by_chance
-                         : Positions(sample.segment).exist() ? 0
-                                                             : 0.5 + equal - by_chance;
+    const double merit = is_evident ? 2 - by_chance : sample.positions.exist() ? 0 : 0.5 + equal - by_chance;
     if (by_chance < 0.6 && merit > best) best = merit, key = column;
   }
   return key;

@@ -1,8 +1,9 @@
 #pragma once
 
+#include <cmath>
 #include <optional>
 
-#include "index/skim_rules.h"
+#include "index/skim_rows.h"
 
 // What sort each of a segment's columns is, by a sample of its values. A wrong guess only costs time.
 namespace corrow {
@@ -14,14 +15,22 @@ struct RowSample {
   // NaN counts as -infinity.
   std::vector<double> values(uint32_t column, std::span<const uint32_t> rows) const;
   std::vector<uint64_t> words(uint32_t column, std::span<const uint32_t> rows) const;
+  // A failed fit may lie far outside the detector, with any size. It says nothing of the physics.
+  bool is_wild(uint32_t row) const {
+    return positions.exist() && positions.squared_distance(row, central_row) > widest_square;
+  }
 
   const Table& segment;
+  Positions positions;
   std::vector<SkimRules::Edge> edges;
   std::vector<uint32_t> all;
   std::vector<uint32_t> in_bursts;
   std::vector<uint32_t> calm;   // The others.
   std::vector<uint32_t> hasty;  // Another sample of calm rows: each follows the row before it very soon.
-  double gap = 0;               // The mean time between calm rows.
+  std::vector<uint32_t> tame;   // The calm ones that are not wild.
+  uint32_t central_row = 0;
+  double widest_square = INFINITY;
+  double gap = 0;  // The mean time between calm rows.
 };
 
 // Ever higher limits on some sizes that go together, such as an energy and a number of hits. A row's level
@@ -54,7 +63,7 @@ struct SizeLadder {
   double scale = 0;                    // One in 64 of the rows that are not huge has a larger first size.
   double nan_share = 0;
   bool is_in_most_rows = false;  // One of its sizes is above 0 there.
-  bool is_eventful = false;      // Its large events come soon after others more often than by chance.
+  bool is_eventful = false;  // Its large events come soon before or after others more often than by chance.
 };
 
 // Those that most rows have come first, and of those the eventful.
