@@ -43,7 +43,7 @@ void Paces::compare(std::span<const Showing> showings, Clock::time_point now) {
   compared_ = now;
   costs_.resize(std::max<size_t>(costs_.size(), std::ranges::max(showings, {}, &Showing::node).node + 1), 1);
   // The nodes of a search of few runs need not be usual ones.
-  auto seen = [](const Showing& its) { return its.work / 1.0s / its.weight; };
+  auto seen = [](const Showing& its) { return its.work / 1.0s * its.stretch / its.weight; };
   const double unit = usual(seen) / usual([this](const Showing& its) { return costs_[its.node]; });
   for (const Showing& its : showings) {
     const float cost = std::clamp(static_cast<float>(seen(its) / unit), 1 / kMostCost, kMostCost);
@@ -71,12 +71,24 @@ void Paces::hear(std::span<const Word> words, Clock::time_point now) {
   }
 }
 
-std::shared_ptr<void> Paces::note_waiting(size_t lane, Clock::time_point since) {
+std::shared_ptr<void> Paces::note_waiting(const std::string& user, size_t lane, Clock::time_point since) {
   std::lock_guard lock(mutex_);
-  return {this, [this, lane, entry = waiting_[lane].insert(since)](void*) {
+  return {this, [this, entry = waiting_.emplace(since, std::pair(user, lane))](void*) {
             std::lock_guard ended(mutex_);
-            waiting_[lane].erase(entry);
+            waiting_.erase(entry);
           }};
+}
+
+Duration Paces::least_wait(const std::string& user, size_t lane, Clock::time_point now) const {
+  std::lock_guard lock(mutex_);
+  const std::string* first = nullptr;
+  for (const auto& [since, search] : waiting_) {
+    const auto& [its_user, its_lane] = search;
+    if (its_lane > lane) continue;
+    if (its_user == user || (first && *first != its_user)) return now - since;
+    first = &its_user;
+  }
+  return {};
 }
 
 std::vector<Paces::Outlook> Paces::outlook(size_t lane, const cluster::Roster& roster,
@@ -95,12 +107,7 @@ std::vector<Paces::Outlook> Paces::outlook(size_t lane, const cluster::Roster& r
     wait = std::max<Duration>(wait, 0s);
     times.emplace_back(pace.stretch + wait / yardstick(lane), node);
   }
-  Duration least{};
-  for (const auto& since : waiting_ | std::views::take(lane + 1)) {
-    if (!since.empty()) least = std::max(least, now - *since.begin());
-  }
   lock.unlock();
-  for (Outlook& outlook : outlooks) outlook.wait = std::max(outlook.wait, least);
   if (times.empty()) return outlooks;
   const float usual = median(times).first;
   for (const auto& [time, node] : times) {

@@ -1,7 +1,7 @@
 #pragma once
 
+#include <map>
 #include <mutex>
-#include <set>
 #include <vector>
 
 #include "volumes/roster.h"
@@ -26,12 +26,13 @@ class Paces {
     float cost = 1;      // See Costs.
   };
   using Word = std::pair<NodeId, Pace>;
-  // By node, the processor time for an equal share of a search, beside the usual node's.
+  // By node, the time of a core for an equal share of a search, beside the usual node's.
   using Costs = std::vector<float>;
   // What a node did for one search.
   struct Showing {
     NodeId node = 0;
     Duration work{};
+    float stretch = 1;
     double weight = 0;  // As of a Hand.
   };
 
@@ -45,12 +46,15 @@ class Paces {
   void adopt(Costs costs, Clock::time_point now = Clock::now());
 
   void hear(std::span<const Word> words, Clock::time_point now = Clock::now());
-  // For as long as the result lives, a search of this gateway waits, whatever for. The next one, if it is no
-  // cheaper, is taken to wait at least as long everywhere. That shows the queues that no node can see.
-  std::shared_ptr<void> note_waiting(size_t lane, Clock::time_point since);
   // For a call in that lane, by node.
   std::vector<Outlook> outlook(size_t lane, const cluster::Roster& roster,
                                Clock::time_point now = Clock::now()) const;
+
+  // For as long as the result lives, a search of this gateway waits, whatever for.
+  std::shared_ptr<void> note_waiting(const std::string& user, size_t lane, Clock::time_point since);
+  // A new search is taken to wait at least as long as those that are no dearer. That shows the queues that no
+  // node can see. But those of just one other user may wait only because nodes put that user last.
+  Duration least_wait(const std::string& user, size_t lane, Clock::time_point now = Clock::now()) const;
 
  private:
   struct Known {
@@ -61,8 +65,8 @@ class Paces {
   const std::function<Pace()> own_;
   const std::function<void(const Costs&)> tell_all_;
   mutable std::mutex mutex_;
-  std::vector<Known> known_;  // By node.
-  std::array<std::multiset<Clock::time_point>, kLanes> waiting_;
+  std::vector<Known> known_;                                                  // By node.
+  std::multimap<Clock::time_point, std::pair<std::string, size_t>> waiting_;  // Users and lanes.
   Costs costs_;
   Clock::time_point compared_ = Clock::time_point::min();
 };

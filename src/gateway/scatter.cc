@@ -134,7 +134,8 @@ void Scatter::compare_nodes() const {
   for (const auto& [node, its] : dealt) {
     const auto& [weight, rows] = its;
     const Worker& done = workers_.at(node);
-    if (done.rows_done > 0) showings.emplace_back(node, done.work, weight * done.rows_done / rows);
+    if (done.rows_done > 0)
+      showings.emplace_back(node, done.work, done.stretch, weight * done.rows_done / rows);
   }
   if (showings.size() > kMostInTrouble) context_.paces.compare(showings);
 }

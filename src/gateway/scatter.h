@@ -134,6 +134,7 @@ class Scatter {
     Duration work{};              // In all its replies.
     Duration took{};              // Likewise.
     uint64_t rows_done = 0;       // Likewise.
+    float stretch = 1;            // In its last reply.
     Duration overtaken{};         // For how long those calls were out that another holder answered first.
     bool out_of_time = false;     // In one of them.
     std::optional<float> disk_slowness;  // By its last word.
@@ -212,7 +213,7 @@ class Scatter {
   const uint64_t first_id_ = random_id();  // Nodes know a call by this plus its number.
 
   // Until it has a result, or has proved long.
-  std::shared_ptr<void> is_waiting_ = context_.paces.note_waiting(lane_, started_);
+  std::shared_ptr<void> is_waiting_ = context_.paces.note_waiting(query_.user, lane_, started_);
   Ledger ledger_;
   size_t window_bytes_ = 0;
   std::unordered_map<uint64_t, uint32_t> volumes_;  // Their places in `holders_`.

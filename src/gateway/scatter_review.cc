@@ -151,6 +151,7 @@ void Scatter::judge(std::span<const Answer> answers, std::span<const Word> words
     judged.share = attention.share();
     judged.work += attention.work;
     judged.took += took;
+    judged.stretch = reply->pace.stretch;
     judged.disk_slowness = attention.disk.slowness;
     judged.suspect = false;
     if (2 * ++replies_ <= first_round_ + 1) half_answered_after_ = std::max(half_answered_after_, took);

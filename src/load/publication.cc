@@ -369,7 +369,7 @@ Json Publication::publish(Staging& staging) {
     examine_saved();  // Before it joins the queue.
     offered = false;
     place.wait(staging.record(runs, [&](Transaction& transaction) { offered = offer(transaction, write); }),
-              caller_.gone);
+               caller_.gone);
     if (caller_.gone())
       context_.catalog.transact([&](Transaction& transaction) { withdraw_offer(transaction, write); });
     leads = is_offered(context_.catalog.view(), write);

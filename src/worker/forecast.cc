@@ -1,6 +1,7 @@
 #include "worker/forecast.h"
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 #include <set>
 
@@ -73,16 +74,19 @@ Duration Forecast::short_work(Duration expected) const {
   return std::clamp(kUnusual * std::max(expected, mean_work_), kShortWork, kLongWork);
 }
 
-Pace Forecast::pace(float stretch) const {
+Pace Forecast::pace(float stretch, const std::function<bool(const std::string&)>& floods) const {
   const auto now = Clock::now();
   Pace pace{stretch};
   std::array<Duration, kLanes> unserved{};
   std::set<std::pair<size_t, std::string_view>> long_users;
+  std::map<std::string_view, bool> flooding;
   std::lock_guard lock(mutex_);
   for (const Call& call : calls_) {
+    const auto [user, is_new] = flooding.try_emplace(call.user);
+    if (is_new) user->second = floods && floods(call.user);
     const Duration had = call.had();
     const size_t lane = lane_of(std::max(call.work, had));
-    if (had >= call.short_work || call.work >= kLongWork) {
+    if (had >= call.short_work || call.work >= kLongWork || user->second) {
       if (long_users.emplace(lane, call.user).second) pace.waits[lane] += kWaitForLongUser / cores_;
       continue;
     }

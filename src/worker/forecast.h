@@ -34,7 +34,8 @@ class Forecast {
   Duration short_work(Duration expected) const;
   // Short calls count by the work that they still need. Long ones take turns by user, for hours perhaps, so
   // each such user counts a little. No wait is shorter than that of a short call which has had no turn yet.
-  Pace pace(float stretch) const;
+  // All calls of a user who `floods` the node are long ones.
+  Pace pace(float stretch, const std::function<bool(const std::string&)>& floods = {}) const;
 
  private:
   struct Call {

@@ -110,7 +110,8 @@ Scheduler::Account& Scheduler::account_of(const std::string& user, bool long_run
 }
 
 bool Scheduler::floods(const std::string& user) const {
-  return calls_.count(user) > std::max(kMostAnalystCalls, calls_.count_up_to(kMostAnalystCalls) / 2);
+  const size_t calls = calls_.count(user);
+  return calls > kMostAnalystCalls && calls > calls_.count_up_to(kMostAnalystCalls) / 2;
 }
 
 bool Scheduler::others_search(const std::string& user) const {

@@ -36,6 +36,8 @@ class Scheduler {
   unsigned cores() const { return cores_; }
   // As CorePace gives it.
   float stretch() const;
+  // Then all the user's work has a low priority.
+  bool floods(const std::string& user) const;
 
   // `unit` must not throw. `began` is when its search did. To have had `short_work` does not make a user one
   // who keeps the node busy.
@@ -74,7 +76,6 @@ class Scheduler {
 
   // These need `mutex_`.
   Account& account_of(const std::string& user, bool long_running);
-  bool floods(const std::string& user) const;
   bool others_search(const std::string& user) const;
   void note_analyst(const std::string& user);
   Lane choose_lane(const Account& account, bool long_running, Duration short_work = kShortWork) const;

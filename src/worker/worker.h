@@ -23,7 +23,7 @@ class Worker {
          Transport& transport, Seal seal, unsigned cores, Counters& counters);
 
   float stretch() const { return scheduler_.stretch(); }
-  Pace pace() const { return forecast_.pace(stretch()); }
+  Pace pace() const { return forecast_.pace(stretch(), std::bind_front(&Scheduler::floods, &scheduler_)); }
   SegmentCache& cache() const { return cache_; }
   // The calls that this node has in hand.
   const Admission& backlog() const { return backlog_; }

@@ -112,14 +112,25 @@ TEST_F(DoorTest, ALoadThatHasComeSinceTheOthersSpokeIsTakenToBeTheirsToo) {
   EXPECT_EQ(knock("analyst"), kOverloaded);
 }
 
-TEST_F(DoorTest, AWaitThatNoNodeSeesShutsOutSearchesThatAreNoCheaper) {
-  forecast.learn("someone", 1, 10ms);
-  forecast.learn("someone", 2, 1ms);
-  auto waiting = paces.note_waiting(lane_of(10ms), now - 2s);
-  EXPECT_EQ(knock("first", 1), kOverloaded);
-  EXPECT_EQ(knock("second", 2), kLetIn);
-  waiting.reset();
-  EXPECT_EQ(knock("third", 1), kLetIn);
+TEST_F(DoorTest, AWaitThatNoNodeSeesCountsForSearchesThatAreNoCheaper) {
+  const auto first = paces.note_waiting("one", 4, now - 3s);
+  auto second = paces.note_waiting("another", 3, now - 2s);
+  EXPECT_EQ(paces.least_wait("analyst", 4, now), 2s);
+  EXPECT_EQ(paces.least_wait("another", 3, now), 2s);
+  EXPECT_EQ(paces.least_wait("another", 2, now), 0s);
+  second.reset();
+  EXPECT_EQ(paces.least_wait("analyst", 4, now), 0s);
+}
+
+TEST_F(DoorTest, TheWaitsOfOneUsersFloodAreTheirOwn) {
+  for (int search = 0; search < 16; ++search) {
+    calls.push_back(paces.note_waiting("flooder", 4, now - 3s));
+    calls.push_back(forecast.take(10ms, now - 3s, [] { return 0s; }, "flooder"));
+  }
+  EXPECT_EQ(paces.least_wait("flooder", 4, now), 3s);
+  EXPECT_EQ(paces.least_wait("analyst", 4, now), 0s);
+  EXPECT_GE(forecast.pace(1).waits[4], 3s);
+  EXPECT_LT(forecast.pace(1, [](const std::string& user) { return user == "flooder"; }).waits[4], 100ms);
 }
 
 TEST_F(DoorTest, OneUsersFloodShutsNobodyElseOut) {
