@@ -62,8 +62,8 @@ void show_skims(const SegmentIndex& index) {
                set(r.rows));
     std::print(" use {}", r.use);
     if (!r.is_list())
-      std::print(" P {} D {} span {} around {} reach {:.0f} key {}", set(r.prompts), set(r.delayed),
-                 r.span / 1000, r.around / 1000, r.reach,
+      std::print(" P {} D {} span {} around {} reach {:.0f}{} key {}", set(r.prompts), set(r.delayed),
+                 r.span / 1000, r.around / 1000, r.reach, r.nan_is_close ? " or NaN" : "",
                  r.key == SkimRule::kNoKey ? "-" : index.schema[r.key].name);
     std::println(""), ++layer;
   }
@@ -111,7 +111,7 @@ int main(int, char** arguments) {
   Counters counters;
   SegmentCache cache(source, rows * option("BYTES", 10), counters);
   const auto index = cache.index(timeline->segments[0].stored);
-  if (getenv("SKIMS")) show_skims(*index);
+  if (getenv("SKIMS")) show_skims(*cache.index(timeline->segments[option("SKIMS", 0)].stored));
   for (int depth = 0; depth <= option("WARM", -1); ++depth) {
     size_t bytes = 0;
     for (const Timeline::Segment& segment : timeline->segments)

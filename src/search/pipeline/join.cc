@@ -239,13 +239,15 @@ double Join::cost_of_partners(const ScanCost& partners, double members) const {
   return members * kPerLead + partners.of_windows(members * shifts, search.window->high - search.window->low);
 }
 
-// To spare the scan for partners. Where windows overlap, the members would be thinned for their pairs anyway.
+// To spare the scan for partners. Where windows overlap that is seldom spared, so it is done only for members
+// that would be thinned for their pairs anyway: in a burst, or if the last step's had one each.
 void Join::thin_lead(Members& members, size_t role) const {
   if (members.events.size() == 0 || plan_.thinnings[role].empty()) return;
   const Interval times = hull_of(members.events);
   const auto count = static_cast<double>(members.events.size());
   const bool overlap = count * windows_length() >= length_of({{times}});
   const ScanCost partners(reader_, 1 - role, times);
+  if (overlap && !partners.is_of_burst() && plan_.member_shares[role].pairs_each < 1) return;
   const double worth =
       (cost_of_partners(partners, count) + (overlap ? kPerPartner * partners.entries() : 0)) / count;
   if (!overlap && worth < Yield::kUntriedPrice) return;
@@ -254,8 +256,7 @@ void Join::thin_lead(Members& members, size_t role) const {
   std::ranges::sort(sieves, {}, &Sieve::price);
   for (const Sieve& sieve : sieves) {
     const size_t before = members.events.size();
-    if (before == 0 || (overlap && partners.is_of_burst() ? sieve.cost : sieve.price / count) > worth ||
-        !members.needs(sieve))
+    if (before == 0 || (overlap ? sieve.cost : sieve.price / count) > worth || !members.needs(sieve))
       continue;
     const auto began = Clock::now();
     members.apply(sieve);
@@ -319,6 +320,7 @@ void Join::pair_up(Members prompts, uint64_t first_delayed) {
 }
 
 void Join::pair_up(Members prompts, Members delayed, bool at_first) {
+  const std::array sizes{prompts.events.size(), delayed.events.size()};
   if (plan_.request.output != SearchOutput::kCutFlow &&
       stretches_for(prompts.events.size(), hull_of(prompts.events)).size() == 1)
     keep_close_members(prompts.events, delayed.events);
@@ -329,7 +331,9 @@ void Join::pair_up(Members prompts, Members delayed, bool at_first) {
     spans = later_events(prompts.events, delayed.events, plan_.span());
   }
   if (plan_.request.output != SearchOutput::kCutFlow) {
-    thin_crowds(prompts, delayed, spans);
+    const double pairs = thin_crowds(prompts, delayed, spans);
+    for (const auto [share, size] : std::views::zip(plan_.member_shares, sizes))
+      share.pairs_each = pairs / static_cast<double>(size + 1);
   } else if (const auto members = static_cast<double>(prompts.events.size() + delayed.events.size());
              !(plan_.thinnings[0].empty() && plan_.thinnings[1].empty()) &&
              tries_in(spans) > kPairsWorthThinning * members) {
@@ -348,7 +352,7 @@ double Join::tries_in(const Spans& spans) const {
 }
 
 // One veto often drops all the crowds, as a muon's does its neutrons. The others then see only a few pairs.
-void Join::thin_crowds(Members& prompts, Members& delayed, Spans& spans) const {
+double Join::thin_crowds(Members& prompts, Members& delayed, Spans& spans) const {
   const std::array members{&prompts, &delayed};
   double tries = tries_in(spans);
   auto pays = [](double pairs, size_t count) {
@@ -356,12 +360,13 @@ void Join::thin_crowds(Members& prompts, Members& delayed, Spans& spans) const {
   };
   if ((plan_.thinnings[0].empty() && plan_.thinnings[1].empty()) ||
       !pays(tries, std::min(spans.size(), delayed.events.size())))
-    return;
+    return tries;
   leave_out_loners(prompts.events, delayed.events, spans);
   const double share = matching_share(prompts.events, delayed.events, spans);
+  const double pairs = tries * share;
   std::vector<Sieve> sieves;
   for (const auto [role, own] : std::views::enumerate(members))
-    if (pays(tries * share, own->events.size())) own->add_sieves(role, sieves);
+    if (pays(pairs, own->events.size())) own->add_sieves(role, sieves);
   std::ranges::sort(sieves, {}, &Sieve::price);
   for (const Sieve& sieve : sieves) {
     Members& own = *members[sieve.role];
@@ -377,6 +382,7 @@ void Join::thin_crowds(Members& prompts, Members& delayed, Spans& spans) const {
     }
     sieve.yield->note(Clock::now() - began, count, 1 - tries / before);
   }
+  return pairs;
 }
 
 // The pairs of each fate are taken together, so most need only be counted.

@@ -45,7 +45,8 @@ class Join {
   // The pairs in these spans of Plan::span(), if the window or its shifts take an even share of them.
   double tries_in(const Spans& spans) const;
   // Applies vetoes to members for as long as those have several pairs each. It keeps up their spans.
-  void thin_crowds(Members& prompts, Members& delayed, Spans& spans) const;
+  // Returns about how many pairs they had before, or more if those are few.
+  double thin_crowds(Members& prompts, Members& delayed, Spans& spans) const;
   // Of the events in the spans, by a sample.
   double matching_share(const Events& prompts, const Events& delayed, const Spans& spans) const;
   // For a cut flow with about so many `pairs`.

@@ -42,6 +42,7 @@ class Yield {
 struct MemberShare {
   std::atomic<uint64_t> steps = 0;
   std::atomic<double> of_entries = 0;  // In its layer, by the last sample.
+  std::atomic<double> pairs_each = 0;  // In the last step.
 };
 
 }  // namespace corrow
