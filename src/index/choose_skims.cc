@@ -259,9 +259,16 @@ ChosenSkims choose_skims(const Table& segment, ThreadPool* helpers) {
   RuleChooser(segment, chosen.rules).choose();
   std::vector<std::vector<uint32_t>> rows = rows_by_rules(segment, chosen.rules, helpers);
 
-  std::vector<size_t> kept;
+  // Pairs were priced before their rows were known. With NaN one may be as long as a list, and serve far
+  // fewer.
+  std::vector<size_t> by_price(std::from_range, std::views::iota(0UZ, rows.size())), kept;
+  std::ranges::stable_partition(by_price, [&](size_t skim) {
+    const SkimRule& rule = chosen.rules.all[skim];
+    return rule.is_list() || static_cast<double>(rows[skim].size()) / static_cast<double>(segment.rows) <
+                                 std::max(2 * kShortList, rule.use / 1000.0);
+  });
   auto room = static_cast<size_t>(room_in(segment) * static_cast<double>(segment.rows));
-  for (size_t skim = 0; skim < rows.size(); ++skim)
+  for (const size_t skim : by_price)
     if (rows[skim].size() <= room) kept.push_back(skim), room -= rows[skim].size();
   std::ranges::stable_sort(kept, {}, [&](size_t skim) { return rows[skim].size(); });
   const std::vector<SkimRule> proposed = std::exchange(chosen.rules.all, {});

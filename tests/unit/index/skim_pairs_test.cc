@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "index/choose_skims.h"
 #include "index/skim_rows.h"
 #include "support/dice.h"
 
@@ -72,6 +73,16 @@ TEST(SkimsOfPairs, ServeASearchWithNoThresholds) {
                                       }))
           << span << " ns, " << some_lack_positions;
   }
+}
+
+// For a cut that passes NaN, each failed fit is close to all around it.
+TEST(SkimsOfPairs, WithFailedFitsLeaveTheLongestListItsRoom) {
+  Table table = events_in_cube(1600);
+  for (size_t row = 0; row < table.rows; row += 60)
+    for (size_t column = 3; column < 7; ++column) table.columns[column].values<float>()[row] = NAN;
+  const ChosenSkims chosen = choose_skims(table);
+  EXPECT_TRUE(chosen.rules.all.back().is_list());
+  EXPECT_GT(chosen.rows.back().size(), table.rows / 8);
 }
 
 }  // namespace
