@@ -30,6 +30,8 @@ constexpr size_t kSlabBytes = 256 << 10;
 constexpr size_t kLineBytes = 64;
 
 constexpr size_t kTilesWorthChunk = 16;
+// More than one search reads of a chunk, or its own next block would look like a second use to the cache.
+constexpr int32_t kTilesAfterRefusal = 512;
 
 size_t parts_per_column(const Footer::Layer& layer) { return 1 + parts_for(layer.entries, kChunkRows); }
 
@@ -201,9 +203,13 @@ class LayerReader::State {
     if (!keeps_all_)
       keeps_all_ = layer_.entries <= kChunkRows || !cache_.is_stored_here({.footer = index_.address});
     if (*keeps_all_ || (number_ == 0 && !index_.has_burst_in_chunk(entry))) return *keeps_all_;
-    SegmentIndex::Part& chunk = index_.parts_[id_of(own, 1 + entry / kChunkRows)];
+    const size_t id = id_of(own, 1 + entry / kChunkRows);
+    SegmentIndex::Part& chunk = index_.parts_[id];
     if (!chunk.shortcut.value.load().expired()) return true;
-    return (chunk.tiles_read += tiles) >= kTilesWorthChunk;
+    if (std::cmp_less(chunk.tiles_read += static_cast<int32_t>(tiles), kTilesWorthChunk)) return false;
+    if (cache_.memory().admits(key_of(id), kChunkRows * own.width)) return true;
+    chunk.tiles_read = -kTilesAfterRefusal;
+    return false;
   }
   ByteSource* session() {
     if (!session_ && index_.address.offset > 0) session_ = cache_.session();
@@ -237,14 +243,14 @@ class LayerReader::State {
   size_t id_of(const Open& own, size_t part) const {
     return index_.first_parts_[number_] + own.column * parts_per_column(layer_) + part;
   }
+  MemoryCache::Key key_of(size_t id) const { return {index_.address, SegmentCache::kColumnPart, id}; }
   template <class Make>
   auto kept(const Open& own, size_t part, Make make) {
     const size_t id = id_of(own, part);
-    return cache_.memory().get(index_.parts_[id].shortcut, {index_.address, SegmentCache::kColumnPart, id},
-                               [&] {
-                                 index_.parts_[id].tiles_read = 0;
-                                 return make();
-                               });
+    return cache_.memory().get(index_.parts_[id].shortcut, key_of(id), [&] {
+      index_.parts_[id].tiles_read = 0;
+      return make();
+    });
   }
 
   const TileDirectory& directory(Open& own) {

@@ -29,7 +29,7 @@ class SegmentIndex : public Footer {
 
   struct Part {
     MemoryCache::Shortcut shortcut;
-    std::atomic<uint32_t> tiles_read = 0;  // In passing, since it was last kept.
+    std::atomic<int32_t> tiles_read = 0;  // In passing, since it was last kept. Below 0 after a refusal.
   };
 
   // For each column of each layer: its directory, and then each of its chunks.

@@ -53,32 +53,41 @@ std::shared_ptr<const void> MemoryCache::obtain(const Key& key, Use use, const s
   return value;
 }
 
+bool MemoryCache::admits(const Key& key, size_t bytes) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = entry_of(key);
+  if (entry->kept) return true;
+  entry->bytes = bytes + kEntryBytes;
+  if (room_for(*entry, Use::kWanted)) return true;
+  note_use(entry, nullptr, Use::kWanted);
+  return false;
+}
+
 void MemoryCache::note_use(Entries::iterator entry, const std::shared_ptr<const void>& value, Use use) {
   const bool wanted = use == Use::kWanted;
-  const uint64_t before = wanted ? std::exchange(entry->last_use, ++uses_) : 0;
   if (entry->kept) {
     if (wanted) kept_.splice(kept_.end(), kept_, entry);
-  } else if (make_room(entry->bytes, wanted && before == 0 ? uses_ : before)) {
+  } else if (++intakes_; const std::optional<Entries::iterator> end = room_for(*entry, use)) {
+    while (kept_.begin() != end) {
+      held_ -= static_cast<int64_t>(kept_.front().bytes);
+      kept_.front().kept = nullptr;
+      gone_.splice(gone_.end(), kept_, kept_.begin());
+    }
     entry->kept = value;
     held_ += static_cast<int64_t>(entry->bytes);
     kept_.splice(wanted ? kept_.end() : kept_.begin(), gone_, entry);
   } else {
     gone_.splice(gone_.end(), gone_, entry);
   }
+  if (wanted) entry->last_use = ++uses_;
 }
 
-// Drops nothing unless that is enough.
-bool MemoryCache::make_room(size_t bytes, uint64_t unused_since) {
-  ++intakes_;
+std::optional<MemoryCache::Entries::iterator> MemoryCache::room_for(const Entry& entry, Use use) {
+  const uint64_t unused_since = use != Use::kWanted ? 0 : entry.last_use == 0 ? uses_ + 1 : entry.last_use;
   auto end = kept_.begin();
-  for (size_t found = room(); found < bytes; found += end++->bytes)
-    if (end == kept_.end() || end->last_use >= unused_since) return false;
-  while (kept_.begin() != end) {
-    held_ -= static_cast<int64_t>(kept_.front().bytes);
-    kept_.front().kept = nullptr;
-    gone_.splice(gone_.end(), kept_, kept_.begin());
-  }
-  return true;
+  for (size_t found = room(); found < entry.bytes; found += end++->bytes)
+    if (end == kept_.end() || end->last_use >= unused_since) return std::nullopt;
+  return end;
 }
 
 }  // namespace corrow

@@ -5,6 +5,7 @@
 #include <list>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <unordered_map>
 
 #include "base/address.h"
@@ -59,6 +60,8 @@ class MemoryCache {
     return value;
   }
   bool has(const Key& key);
+  // Whether get() would keep such a value. If not, this counts as its use, so the caller need not make it.
+  bool admits(const Key& key, size_t bytes);
   size_t capacity() const { return capacity_; }
   size_t room() const { return capacity_ - std::min<size_t>(capacity_, held_); }
 
@@ -80,7 +83,8 @@ class MemoryCache {
   std::shared_ptr<const void> obtain(const Key& key, Use use, const std::function<Made()>& make);
   Entries::iterator entry_of(const Key& key);
   void note_use(Entries::iterator entry, const std::shared_ptr<const void>& value, Use use);
-  bool make_room(size_t bytes, uint64_t unused_since);
+  // The end of those that must go for it, if they may.
+  std::optional<Entries::iterator> room_for(const Entry& entry, Use use);
 
   const size_t capacity_;
   Counter& held_;

@@ -152,6 +152,18 @@ TEST(Layer, ALongSkimOrABurstIsKeptOnceItIsReadMuch) {
   }
 }
 
+TEST(Layer, AChunkThatTheCacheWouldRefuseIsNotRead) {
+  Stored stored(DetectorEvents(1, 8 * kChunkRows, true).table(), kChunkRows * sizeof(float));
+  const auto index = stored.cache.index(stored.info);
+  ASSERT_GT(index->layers.back().entries, kChunkRows);
+  const int64_t before = stored.counters["index_bytes_searched"];
+  for (int turn = 0; turn < 40; ++turn) {
+    float value = 0;
+    stored.reader(index->layers.size() - 1).gather(kFirstSelectionColumn, {{5}}, &value);
+  }
+  EXPECT_LT(stored.counters["index_bytes_searched"] - before, kChunkRows * sizeof(float));
+}
+
 TEST(Layer, AReaderHoldsItsLatestReadsAndNoMore) {
   constexpr uint32_t kRows = 1'000'000, kStep = 100'000;
   Stored stored(detector_rows(kRows, 1), 64 << 20);

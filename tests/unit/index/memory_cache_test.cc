@@ -61,6 +61,14 @@ TEST_F(Cache, WhatIsWantedAgainReplacesWhatIsNot) {
   EXPECT_EQ(scan(0, 8), 0);
 }
 
+TEST_F(Cache, ARefusalCountsAsAUse) {
+  scan(0, 20);
+  EXPECT_TRUE(cache.admits({.detail = 100}, kUsual));
+  EXPECT_FALSE(cache.admits({.detail = 0}, kUsual));
+  EXPECT_TRUE(cache.admits({.detail = 0}, kUsual));
+  EXPECT_EQ(scan(10, 20), 0);
+}
+
 TEST_F(Cache, AValueInPassingTakesOnlyFreeRoomAndGoesFirst) {
   scan(0, 9);
   use(100, Use::kInPassing), use(101, Use::kInPassing);
