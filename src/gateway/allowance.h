@@ -20,28 +20,29 @@ class Allowance {
   static constexpr int kMostSaved = 4 * kBurst;
 
   // Calls are repeated even without room if their node is lost.
-  void note_calls(size_t first, size_t repeated) {
+  void note_calls(size_t first, size_t repeated, Clock::time_point now = Clock::now()) {
     std::lock_guard lock(mutex_);
-    const double growth = std::clamp<double>(first - burst_, 0, kMostSaved - burst_);
-    burst_ += growth;
-    calls_ = std::clamp(calls_now() + growth + kShare * first - repeated, -burst_, burst_);
+    const double before = calls_now(now) - burst();
+    widest_ = std::max(widest_, first);
+    calls_ = std::clamp(before + burst() + kShare * first - repeated, -burst(), burst());
   }
 
-  bool has_room() {
+  bool has_room(Clock::time_point now = Clock::now()) {
     std::lock_guard lock(mutex_);
-    return calls_now() > 0;
+    return calls_now(now) > 0;
   }
 
  private:
-  // It also earns a call each second, or a gateway with few searches would stay in debt for hours.
-  double calls_now() {
-    const auto now = Clock::now();
-    const double earned = (now - std::exchange(updated_, now)) / 1.0s;
-    return calls_ = std::min(calls_ + earned, burst_);
+  // It also earns a call each second, or a gateway with few searches would stay in debt for hours. But where
+  // searches are wide, gateways are many. All together earn no more than kBurst of them.
+  double calls_now(Clock::time_point now) {
+    const double earned = (now - std::exchange(updated_, now)) / 1.0s * kBurst / widest_;
+    return calls_ = std::min(calls_ + earned, burst());
   }
+  double burst() const { return std::min<double>(widest_, kMostSaved); }
 
   std::mutex mutex_;
-  double burst_ = kBurst;
+  size_t widest_ = kBurst;
   double calls_ = kBurst;
   Clock::time_point updated_ = Clock::now();
 };

@@ -22,6 +22,8 @@ constexpr size_t kLeastCallBytes = 64 << 10;
 // Rows far ahead may fill the window. Those wanted sooner may then take this many windows in all.
 constexpr size_t kMostWindows = 3;
 
+uint64_t rows_of(const Slice& slice) { return slice.end - slice.from.prompt; }
+
 }  // namespace
 
 Scatter::Counts::Counts(Counters& counters)
@@ -86,7 +88,7 @@ void Scatter::open(std::span<const Slice> slices) {
       const uint64_t first = place.first->first_row + piece * rows;
       const Slice part{std::max(slice.from, {first}), std::min(slice.end, first + rows)};
       if (part.from.prompt >= part.end) continue;
-      hands_.emplace_back(part, bursts.weight(stored) * (part.end - part.from.prompt), holders[piece],
+      hands_.emplace_back(part, bursts.weight(stored) * rows_of(part), holders[piece],
                           holders[(piece + 1) % holders.size()]);
     }
   }
@@ -103,7 +105,7 @@ void Scatter::open(std::span<const Slice> slices) {
   }
   for (auto& [node, bundle] : bundles) {
     uint64_t rows = 0;
-    for (const Slice& slice : bundle) rows += slice.end - slice.from.prompt;
+    for (const Slice& slice : bundle) rows += rows_of(slice);
     assign(ledger_.open_bundle(std::move(bundle)), {node}, rows, 0);
     worker(node).forming = {};
   }
@@ -128,7 +130,7 @@ void Scatter::compare_nodes() const {
   for (const Hand& hand : hands_) {
     auto& [weight, rows] = dealt[hand.node];
     weight += hand.weight;
-    rows += hand.slice.end - hand.slice.from.prompt;
+    rows += rows_of(hand.slice);
   }
   std::vector<Paces::Showing> showings;
   for (const auto& [node, its] : dealt) {
@@ -140,14 +142,18 @@ void Scatter::compare_nodes() const {
   if (showings.size() > kMostInTrouble) context_.paces.compare(showings);
 }
 
+std::vector<Hand>::iterator Scatter::hand_of(Part part) {
+  const uint64_t row = part->slice.from.prompt;
+  const auto hand =
+      std::ranges::upper_bound(hands_, row, {}, [](const Hand& each) { return each.slice.end; });
+  return hand != hands_.end() && hand->slice.from.prompt <= row ? hand : hands_.end();
+}
+
 // The node that it was dealt to comes first.
 Holders Scatter::holders_of(Part part) {
   const Address& footer = segment_of(part).stored.footer;
   Holders holders = home_first(footer, holders_[volumes_.at(footer.volume)], *roster_);
-  const uint64_t row = part->slice.from.prompt;
-  const auto hand =
-      std::ranges::upper_bound(hands_, row, {}, [](const Hand& each) { return each.slice.end; });
-  if (hand != hands_.end() && hand->slice.from.prompt <= row)
+  if (const auto hand = hand_of(part); hand != hands_.end())
     std::ranges::stable_partition(holders, [&](NodeId node) { return node == hand->node; });
   return holders;
 }
@@ -192,10 +198,10 @@ void Scatter::dispatch() {
 
     const Slice& slice = part->slice;
     const double density = ledger_.density(part);
-    const bool whole = !idle || density * (slice.end - slice.from.prompt - 1) < 2 * kPieceBytes;
+    const bool whole = !idle || density * (rows_of(slice) - 1) < 2 * kPieceBytes;
     if (!whole) wait_again(ledger_.split(part, std::max(1.0, kPieceBytes / density)));
 
-    const uint64_t rows = slice.end - slice.from.prompt;
+    const uint64_t rows = rows_of(slice);
     if (const std::optional<Choice> choice = choose(part, /*by_rank=*/whole || density < kCrowdDensity))
       assign(part, *choice, rows, density * rows);
   }
@@ -438,13 +444,63 @@ void Scatter::accept(uint32_t id, SliceReply reply) {
   // A search that only waited for cores is not long. At a low priority it would wait until the load ends.
   const bool lacked_cores = reply.busy && reply.disk.delivered < short_work_;
   const uint64_t rows_before = ledger_.rows_done();
+  const double seconds = reply.work / 1.0s / std::max((*roster_)[call.node].cores, 1U);
   const std::vector<Part> left = ledger_.settle(call.parts, std::move(reply));
-  worker(call.node).rows_done += ledger_.rows_done() - rows_before;
+  const uint64_t rows = ledger_.rows_done() - rows_before;
+  worker(call.node).rows_done += rows;
+  worker(call.node).has_more = !left.empty();
   slices_done_ += spans - left.size();
-  if (worked && !lacked_cores && !left.empty() && Clock::now() - call.sent > kSliceWorkTime)
-    worker(call.node).out_of_time = true;
   for (const Part part : left) wait_again(part);
+  if (worked && !left.empty() && Clock::now() - call.sent > kSliceWorkTime) {
+    worker(call.node).out_of_time |= !lacked_cores;
+    share_out(left, seconds / rows);
+  }
   if (calls_.empty() && waiting_.empty()) compare_nodes();
+}
+
+// No deal can foresee where a long search's work lies. So holders that have finished take what a node has
+// left, from the end, as far as they would be done sooner even if they had to read it all.
+void Scatter::share_out(std::span<const Part> left, double seconds_for_row) {
+  const double price = patience() / 1.0s;
+  double kept = 0;
+  for (const Part part : left) kept += seconds_for_row * rows_of(part->slice);
+  std::map<NodeId, double> taken;
+  for (Part part : left | std::views::reverse) {
+    std::optional<NodeId> helper;
+    for (const NodeId node : holders_of(part)) {
+      const Worker& its = worker(node);
+      const bool is_idle = taken.contains(node) || (its.rows == 0 && !its.has_more);
+      if (!is_idle || its.stalled || its.slow() || its.warming || its.disk_slowness > 1) continue;
+      if (const double so_far = taken[node]; !helper || so_far < taken[*helper]) helper = node;
+    }
+    if (!helper) continue;
+    const double even = (kept - taken[*helper] - price) / 2;
+    if (even < price) continue;
+    const uint64_t rows = rows_of(part->slice);
+    const auto moved = static_cast<uint64_t>(std::min<double>(even / seconds_for_row, rows));
+    if (moved == 0) continue;
+    if (moved < rows) wait_again(part = ledger_.split(part, rows - moved));
+    kept -= seconds_for_row * moved;
+    taken[*helper] += price + seconds_for_row * moved;
+    worker(*helper).has_more = true;
+    deal_again(part, *helper);
+  }
+}
+
+// With the rest of its hand.
+void Scatter::deal_again(Part part, NodeId node) {
+  const uint64_t row = part->slice.from.prompt;
+  auto hand = hand_of(part);
+  if (hand == hands_.end()) return;
+  if (hand->slice.from.prompt < row) {
+    Hand before = *hand;
+    before.slice.end = row;
+    before.weight *= 1.0 * rows_of(before.slice) / rows_of(hand->slice);
+    hand->slice.from = {row, 0};
+    hand->weight -= before.weight;
+    hand = std::next(hands_.insert(hand, before));
+  }
+  hand->node = node;
 }
 
 void Scatter::give_up(uint32_t id, const Error& error) {

@@ -130,6 +130,7 @@ class Scatter {
     bool lagging = false;         // It is on probation.
     bool suspect = false;         // It gave poor attention, and there were too few others to compare it with.
     bool warming = false;         // It has declined slices.
+    bool has_more = false;        // Than it has in calls.
     std::optional<double> share;  // Of a core, in its last reply.
     Duration work{};              // In all its replies.
     Duration took{};              // Likewise.
@@ -151,6 +152,7 @@ class Scatter {
   void open(std::span<const Slice> slices);
   std::vector<double> speeds() const;
   void compare_nodes() const;
+  std::vector<Hand>::iterator hand_of(Part part);
   Holders holders_of(Part part);
   void look_up_holders();
   void dispatch();
@@ -165,6 +167,8 @@ class Scatter {
   size_t replies_to_await();
   void receive(Clock::time_point until);
   void accept(uint32_t id, SliceReply reply);
+  void share_out(std::span<const Part> left, double seconds_for_row);
+  void deal_again(Part part, NodeId node);
   void give_up(uint32_t id, const Error& error);
   void note_no_answer(NodeId node);
   Call end_call(uint32_t id);

@@ -410,6 +410,20 @@ TEST_F(ScatterTest, WhatABusyNodeHandsBackStaysAtHome) {
   }
 }
 
+TEST_F(DealTest, HoldersThatHaveFinishedTakeWhatALongSearchHasLeft) {
+  crawler = 5;
+  crawler_work = 1s;
+  work_of_others = 1ms;
+  busy = true;
+  trouble = [&](NodeId node, const std::stop_token& abandoned) {
+    if (node == crawler) sleep_for(kSliceWorkTime, abandoned);
+  };
+  search_without_hedges();
+  int done_at_home = 0;
+  for (uint32_t row = 5; row < kSegments; row += kNodes) done_at_home += asked[row][6] + asked[row][7] == 0;
+  EXPECT_LT(done_at_home, kSegments / kNodes / 2);
+}
+
 TEST_F(ScatterTest, AFurtherCallIsLongOnlyAfterMuchWork) {
   crawler = 5;
   effort = 1h;

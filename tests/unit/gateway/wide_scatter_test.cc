@@ -226,6 +226,19 @@ TEST_F(WideScatterTest, AllCallsShareALongRequest) {
   EXPECT_LT(lines->request_bytes, (2 * searches + 2) * request.size());
 }
 
+TEST(Allowance, GatewaysThatSeldomSearchRepeatLittleMoreThanOthers) {
+  constexpr size_t kSearches = 100;
+  constexpr size_t kHedge = 40;
+  Allowance allowance;
+  size_t repeated = 0;
+  auto now = Clock::now();
+  for (size_t search = 0; search < kSearches; ++search, now += 100s) {
+    allowance.note_calls(kNodes, 0, now);
+    for (; allowance.has_room(now); repeated += kHedge) allowance.note_calls(0, kHedge, now);
+  }
+  EXPECT_NEAR(repeated, 0.07 * kSearches * kNodes, 0.01 * kSearches * kNodes);
+}
+
 // They never wait for a core and have no queue, so nothing in their own Pace shows it.
 TEST_F(WideScatterTest, MachinesThatAreTwiceAsSlowGetHalfTheWork) {
   std::array<std::atomic<int>, kNodes> spent{};
