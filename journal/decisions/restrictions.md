@@ -24,7 +24,7 @@ An address does not name its dataset, and datasets share volumes.
 | Read each pack's label | Two more reads for each pack, for everyone who is barred from anything |
 | Read it only in the volumes that `use/` gives for a hidden write, or a load under way | Chosen. Owners are cached. A reader of everything pays nothing |
 
-The index and recoded stripes have no such label, so a barred user can't address them. Stripes are known only once their recoding has ended; no search shows their volumes' random ids. Packs from before format 3 have no label either, so their dataset can't be restricted.
+The index and recoded stripes have no such label, so a barred user can't address them. An unfinished recoding lists its stripes in its own volume's record, among hundreds of thousands. Those are walked only for an address whose volume no write uses: a stripe's, a made-up one, or one from before format 3. The walk has not been timed. Refusing all such addresses would have cost barred users the oldest packs of open datasets. Packs from before format 3 have no label either, so their dataset can't be restricted.
 
 ## Restores
 

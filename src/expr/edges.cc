@@ -32,9 +32,4 @@ Number Edges::operator[](size_t index) const {
   return size >= kExactInFloat && size < kBeyondWide ? Number::of(whole[index]) : Number::of(real[index]);
 }
 
-bool Edges::part_large_integers() const {
-  return std::ranges::any_of(
-      real, [](double edge) { return kExactInFloat <= std::abs(edge) && std::abs(edge) <= 0x1p64; });
-}
-
 }  // namespace corrow::expr

@@ -17,8 +17,6 @@ struct Edges {
   static Edges of(const std::vector<Number>& edges);
   size_t bins() const { return real.size() - 1; }
   Number operator[](size_t index) const;
-  // Whether one lies among the 64-bit integers that a float64 can't tell apart.
-  bool part_large_integers() const;
 };
 
 // Finds values among edges. It guesses that the bins are even, but lets the edges decide.

@@ -17,10 +17,4 @@ inline double limit_at(Rank rank) {
   return rank < 0 ? -size : size;
 }
 
-inline Rank rank_near(double limit) {
-  const auto size =
-      static_cast<Rank>(std::bit_cast<uint64_t>(std::fmin(std::abs(limit), kExactInFloat)) >> 32);
-  return limit < 0 ? -size : size;
-}
-
 }  // namespace corrow::expr

@@ -146,7 +146,8 @@ class Searches::Result : public Download {
       return first;
     }
     const Clock::time_point until = Clock::now() + kHeartbeat;
-    if (ticket_->cancel.stop_requested()) fail(Fault::kConflict, "the search was cancelled");
+    // Failing would wait for a running check in silence, and so send the client to another node.
+    if (!check_.valid()) end_if_cancelled();
 
     if (!scatter_) {
       if (!is_checked(until)) return batch(Table::zeros(search_->schema()), stretch_.from);
@@ -175,6 +176,10 @@ class Searches::Result : public Download {
   }
 
  private:
+  void end_if_cancelled() const {
+    if (ticket_->cancel.stop_requested()) fail(Fault::kConflict, "the search was cancelled");
+  }
+
   // Of long lists, each node hears only what its slices need.
   void set_request(Json request) {
     const Search::PutTables put_tables = search_->take_tables(request, kShortTable);
@@ -199,6 +204,7 @@ class Searches::Result : public Download {
     if (timeline_->joined && !timeline_->joined->admits_all()) {
       if (!check_.valid()) check_ = std::async(std::launch::async, check_rows);
       if (check_.wait_until(until) != std::future_status::ready) return false;
+      end_if_cancelled();
       check_.get();
     } else if (stretch_.from == Cursor{}) {
       check_rows();

@@ -36,12 +36,15 @@ void add_volumes(const CatalogView& view, uint64_t write, std::set<uint64_t>& vo
 }
 
 // No search gives an address in the index, or in the stripes that packs were recoded into. Those have no
-// label to say whose they are.
-void require_packs(const CatalogView& view, std::span<const Address> records) {
+// label to say whose they are. Finding an unfinished recoding takes a walk through all volumes, but its
+// stripes lie in ones that no write uses.
+void require_packs(const CatalogView& view, std::span<const Address> records, bool are_in_use) {
   std::multimap<uint64_t, cluster::NumberSet> stripes;
-  view.scan<cluster::Volume>(cluster::kRecodedPrefix, [&](const std::string&, const auto& volume) {
+  const auto add_stripes = [&](const auto& /*key*/, const cluster::VolumePtr& volume) {
     stripes.insert(volume->recoding().objects().begin(), volume->recoding().objects().end());
-  });
+  };
+  view.scan<cluster::Volume>(cluster::kRecodedPrefix, add_stripes);
+  if (!are_in_use) cluster::all_volumes(view)(add_stripes);
   for (const Address& record : records) {
     const auto [first, end] = stripes.equal_range(record.volume);
     if (cluster::tier_of(record.volume) != cluster::kRaw || std::any_of(first, end, [&](const auto& each) {
@@ -117,22 +120,25 @@ std::set<ObjectId> Readers::packs_in_doubt(const CatalogView& view, const Caller
                                            std::span<const Address> records) {
   const std::vector<std::string> barred = barred_to(view, caller);
   if (barred.empty()) return {};
-  require_packs(view, records);
   const std::set asked(std::from_range, records | std::views::transform(&Address::volume));
   std::set<uint64_t> doubtful;
   // The catalog does not say whose a load is until it has ended.
   for_each_suffix(view, key::kStagings, [&](std::string_view write) {
     add_volumes(view, leading_number<uint64_t>(write, 16), doubtful);
   });
-  const std::lock_guard lock(mutex_);
+  std::set<uint64_t> used = doubtful;
   for_each_suffix(view, key::kHeads, [&](std::string_view name) {
     const std::string dataset(name);
-    if (are_open(view, barred, {dataset})) return;
+    const std::lock_guard lock(mutex_);
     const Past& past = past_of(view, dataset);
-    add_volumes(view, past.live_write, doubtful);
+    std::set<uint64_t> own;
+    add_volumes(view, past.live_write, own);
     for (const uint64_t volume : asked)
-      if (past.volumes.contains(volume)) doubtful.insert(volume);
+      if (past.volumes.contains(volume)) own.insert(volume);
+    used.insert_range(own);
+    if (!are_open(view, barred, {dataset})) doubtful.merge(own);
   });
+  require_packs(view, records, std::ranges::includes(used, asked));
   std::set<ObjectId> packs;
   for (const Address& record : records) {
     if (doubtful.contains(record.volume)) packs.emplace(record.volume, record.object);

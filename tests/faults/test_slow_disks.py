@@ -1,5 +1,6 @@
 """A disk that is slow, but works, must not set the pace of the cluster."""
 
+import os
 import re
 import time
 from itertools import count, islice
@@ -104,3 +105,15 @@ def test_loads_go_round_two_slow_disks(tmp_path):
                 start = time.monotonic()
                 one.load({"run": [1], "event": [0], "time": [0], "raw": [b"x" * 100]}, set=IN_NS)
                 assert time.monotonic() - start < 10
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a large part gets a long patience")
+def test_a_large_load_goes_round_slow_disks_that_its_gateway_has_not_met(tmp_path):
+    with faulty_cluster(tmp_path / "cluster", 7, cores=1, down_after_seconds=10) as machines:
+        for node in 0, 1:
+            machines[node].control("sync_delay_ms", 8000)
+        for gateway in range(2, 7):
+            with machines.cluster.connect(f"through-{gateway}") as db, db.through(gateway) as one:
+                start = time.monotonic()
+                one.load({"run": [1], "event": [0], "time": [0], "raw": [os.urandom(8 << 20)]}, set=IN_NS)
+                assert time.monotonic() - start < 8

@@ -6,6 +6,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import corrow
+import pyarrow as pa
 import pytest
 from corrow import InputError
 from corrow.config import Config
@@ -87,12 +88,13 @@ def test_a_friend_follows_only_its_own_events(stored, name, expected):
         assert followed(db.snapshot(), f"{name}.mine") == expected
 
 
-def test_a_search_sends_heartbeats_while_old_versions_are_compared(tmp_path):
+def test_a_search_sends_heartbeats_while_old_versions_are_compared_even_if_cancelled(tmp_path):
     with Stored(ARCHIVE, tmp_path).running() as stored:
         cluster, config = stored.cluster, Config.read(stored.cluster.config)
         own, mine = (cluster.connect(name).snapshot().id for name in ("slipped", "slipped.mine"))
         client = Node(cluster.nodes[0].address, config).client
-        options = flight.FlightCallOptions(headers=[(b"authorization", f"Bearer {config.token}".encode())])
+        headers = [(b"authorization", f"Bearer {config.token}".encode())]
+        options = flight.FlightCallOptions(headers=headers, timeout=60)
 
         def search(**scope):
             request = {"op": "search", "dataset": "slipped", "snapshot": own}
@@ -105,6 +107,12 @@ def test_a_search_sends_heartbeats_while_old_versions_are_compared(tmp_path):
                 node.pause()
                 paused.callback(node.resume)
             reader = search()
-            assert [reader.read_chunk().data.num_rows for _ in range(2)] == [0, 0]
-        reader.cancel()
+            first, second = reader.read_chunk(), reader.read_chunk()
+            assert first.data.num_rows == second.data.num_rows == 0
+            order = json.dumps({"id": json.loads(first.app_metadata.to_pybytes())["id"]})
+            list(client.do_action(("cancel", order.encode()), options))
+            # Silence would send a client to another node, which would answer.
+            assert not any(reader.read_chunk().data.num_rows for _ in range(12))
+        with pytest.raises(pa.ArrowException, match="the search was cancelled"):
+            reader.read_all()
         assert followed(cluster.connect("slipped").snapshot(), "slipped.mine") is None
