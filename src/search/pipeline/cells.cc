@@ -24,6 +24,10 @@ Point point_at(const kernels::Positions& all, size_t index) {
   return {all[0][index], all[1][index], all[2][index]};
 }
 
+Point point_at(const kernels::Points& all, size_t index) {
+  return {all.coordinate(0, index), all.coordinate(1, index), all.coordinate(2, index)};
+}
+
 double size_of(const Point& point) { return std::abs(point[0]) + std::abs(point[1]) + std::abs(point[2]); }
 
 struct Bounds {
@@ -37,7 +41,8 @@ Bounds usual_places(const kernels::Walk& walk) {
   for (size_t axis = 0; axis < 3; ++axis) {
     std::vector<double> values;
     for (size_t at = 0; at < walk.first.size(); at += walk.first.size() / kPlaceSample + 1)
-      if (std::isfinite(walk.anchors.at[axis][at])) values.push_back(walk.anchors.at[axis][at]);
+      if (const double value = walk.anchors.coordinate(axis, at); std::isfinite(value))
+        values.push_back(value);
     if (values.empty()) values = {0};
     std::ranges::sort(values);
     const double low = values[values.size() / 8], high = values[values.size() - 1 - values.size() / 8];
@@ -84,7 +89,7 @@ void list_near(const Cube& cube, kernels::Walk walk, const Indices& strays, Indi
   uint32_t first = cube.first;
   walk.squared = walk.radius * walk.radius;
   walk.anchors = {{&centre[0], &centre[1], &centre[2]}};
-  walk.events = {walk.events.at, walk.events.along};
+  walk.events.keys = nullptr, walk.events.rows = {};
   walk.first = {&first, 1}, walk.end = {&cube.end, 1};
   uint32_t* const found = &scratch[scratch.size() / 2];
   const size_t count = kernels::find_matches(walk, SIZE_MAX, SIZE_MAX, scratch.data(), found);
@@ -101,7 +106,7 @@ std::optional<Cells> cells_in(const kernels::Walk& walk, size_t events, const Bo
   std::vector<Cube> cubes(nowhere + 1);
   Indices cube_of(walk.first.size());
   for (size_t anchor = 0; anchor < cube_of.size(); ++anchor) {
-    const Point point = point_at(walk.anchors.at, anchor);
+    const Point point = point_at(walk.anchors, anchor);
     uint32_t number = 0;
     for (size_t axis = 0; axis < 3; ++axis) {
       const double scaled = (point[axis] - box.low[axis]) * per_mm[axis] + 1;

@@ -121,10 +121,25 @@ std::pair<int64_t, int64_t> extremes(std::span<const int64_t> values) {
   return {hn::ReduceMin(kWholes, least), hn::ReduceMax(kWholes, most)};
 }
 
-enum Shape : uint8_t { kAnywhere, kSphere, kTube };
+enum Shape : uint8_t { kAnywhere, kSphere, kNarrowSphere, kTube };
 
 // No fused multiply-add: these are the very roundings of `distance` and `line_distance` in a cut.
 HWY_INLINE Reals squared(Reals x, Reals y, Reals z) { return x * x + y * y + z * z; }
+
+// Passes over events that are surely too far from a point, in float32, which takes twice as many at once. It
+// may stop at any, or go beyond `end`.
+HWY_INLINE size_t skip_far(const std::array<const float*, 3>& at, const std::array<float, 3>& point,
+                           float far, size_t event, size_t end) {
+  constexpr hn::CappedTag<float, 16> kFloats;
+  for (; event < end; event += hn::Lanes(kFloats)) {
+    auto gap = [&](size_t axis)
+                   HWY_ATTR { return hn::Set(kFloats, point[axis]) - hn::LoadU(kFloats, at[axis] + event); };
+    const auto dx = gap(0), dy = gap(1), dz = gap(2);
+    if (!hn::AllFalse(kFloats, hn::MulAdd(dx, dx, hn::MulAdd(dy, dy, dz * dz)) <= hn::Set(kFloats, far)))
+      break;
+  }
+  return event;
+}
 
 // With `counts` it counts, and otherwise it writes.
 template <Shape kShape, bool kCounts>
@@ -137,11 +152,13 @@ size_t walk_on(Walk& walk, size_t enough, size_t most, uint32_t* anchors_out, ui
   const Reals wide = hn::Set(kReals, std::max(walk.squared, 1e-100) * (1 + 1e-9)),
               tiny = hn::Set(kReals, 1e-300);
   const bool nan_is_close = walk.nan_is_close;
+  const bool may_skip = kShape == kNarrowSphere && anchors.narrow[0] && !nan_is_close && walk.squared < 1e30;
+  const auto far = static_cast<float>(std::clamp(walk.squared, 1e-30, 1e30) * (1 + 1e-5));  // Likewise.
   size_t anchor = walk.anchor, found = 0;
   for (size_t tried = 0; anchor < walk.first.size() && tried < kMostTried; ++anchor) {
     auto own = [&](const int64_t* all) HWY_ATTR { return hn::Set(kWholes, all ? all[anchor] : 0); };
     auto centre = [&](size_t axis) HWY_ATTR {
-      return hn::Set(kReals, kShape == kAnywhere ? 0 : anchors.at[axis][anchor]);
+      return hn::Set(kReals, kShape == kAnywhere ? 0 : anchors.coordinate(axis, anchor));
     };
     const auto key = own(anchors.keys), row = own(anchors.rows[0]), other_row = own(anchors.rows[1]);
     const Reals x = centre(0), y = centre(1), z = centre(2);
@@ -150,12 +167,22 @@ size_t walk_on(Walk& walk, size_t enough, size_t most, uint32_t* anchors_out, ui
     const bool is_long = end > first + kShortSpan;
     size_t event = first;
     for (; event < end && found < until; event += hn::Lanes(kReals)) {
+      if (may_skip && is_long) {
+        const std::array point{anchors.narrow[0][anchor], anchors.narrow[1][anchor],
+                               anchors.narrow[2][anchor]};
+        if (event = skip_far(events.narrow, point, far, event, end); event >= end) break;
+      }
       auto its = [&](const double* all) HWY_ATTR { return hn::LoadU(kReals, all + event); };
+      auto place = [&](size_t axis) HWY_ATTR {
+        if constexpr (kShape != kNarrowSphere) return its(events.at[axis]);
+        return hn::PromoteTo(kReals,
+                             hn::LoadU(hn::Rebind<float, decltype(kReals)>(), events.narrow[axis] + event));
+      };
       auto open = hn::FirstN(kWholes, end - event);
       if constexpr (kShape != kAnywhere) {
-        const Reals dx = x - its(events.at[0]), dy = y - its(events.at[1]), dz = z - its(events.at[2]);
+        const Reals dx = x - place(0), dy = y - place(1), dz = z - place(2);
         auto close = hn::RebindMask(kReals, open);
-        if constexpr (kShape == kSphere) {
+        if constexpr (kShape != kTube) {
           const Reals apart = squared(dx, dy, dz);
           close = nan_is_close ? hn::AndNot(apart > limit, close) : hn::MaskedLe(close, apart, limit);
           if (is_long && hn::AllFalse(kReals, close)) continue;
@@ -192,9 +219,10 @@ size_t walk_on(Walk& walk, size_t enough, size_t most, uint32_t* anchors_out, ui
 
 template <bool kCounts>
 auto walker_for(const Walk& walk) {
-  return walk.events.along[0] ? walk_on<kTube, kCounts>
-         : walk.events.at[0]  ? walk_on<kSphere, kCounts>
-                              : walk_on<kAnywhere, kCounts>;
+  return walk.events.along[0]    ? walk_on<kTube, kCounts>
+         : walk.events.narrow[0] ? walk_on<kNarrowSphere, kCounts>
+         : walk.events.at[0]     ? walk_on<kSphere, kCounts>
+                                 : walk_on<kAnywhere, kCounts>;
 }
 
 size_t find_matches(Walk& walk, size_t enough, size_t most, uint32_t* anchors, uint32_t* events) {

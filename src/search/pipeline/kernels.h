@@ -33,13 +33,18 @@ std::pair<int64_t, int64_t> extremes(std::span<const int64_t> values);
 // The x, y and z of some events.
 using Positions = std::array<const double*, 3>;
 
-// What is compared of anchors or of events, by column. A null column is not compared. Eight readable values
+// What is compared of anchors or of events, by column. A null column is not compared. Sixteen readable values
 // follow each column of events.
 struct Points {
   Positions at{};
   Positions along{};  // Of events that are lines, through `at`.
   const int64_t* keys = nullptr;
   std::array<const int64_t*, 2> rows{};  // An event has just the first, and matches no anchor that has it.
+  std::array<const float*, 3> narrow{};  // In place of `at`, unless they are lines.
+
+  double coordinate(size_t axis, size_t index) const {
+    return narrow[0] ? narrow[axis][index] : at[axis][index];
+  }
 };
 
 // A walk over the events from first[a] to before end[a], for each anchor a in turn. It moves `first` on.

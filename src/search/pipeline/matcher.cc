@@ -10,6 +10,17 @@ namespace {
 
 constexpr size_t kMatchesAtOnce = 1 << 13;
 
+void place(const Events& events, kernels::Points& points) {
+  const Plan& plan = events.reader().plan();
+  const std::array columns = *plan.position_columns;
+  if (std::ranges::all_of(columns,
+                          [&](size_t column) { return plan.schema()[column].type == Type::kFloat32; }))
+    std::ranges::transform(columns, points.narrow.begin(),
+                           [&](size_t column) { return static_cast<const float*>(events.values(column)); });
+  else
+    points.at = events.positions();
+}
+
 }  // namespace
 
 Matcher::Matcher(const Tuples& anchors, const Events& events, Spans spans, const Condition& condition,
@@ -46,8 +57,8 @@ void Matcher::leave_out_idle_events() {
 void Matcher::fetch_columns(Purpose purpose) {
   if (const auto& reach = condition_.reach) {
     walk_.radius = reach->radius, walk_.squared = reach->squared, walk_.nan_is_close = reach->nan_is_close;
-    walk_.anchors.at = anchors_[reach->centre].positions();
-    if (reach->line.empty()) walk_.events.at = events_.positions();
+    place(anchors_[reach->centre], walk_.anchors);
+    if (reach->line.empty()) place(events_, walk_.events);
     const Tuples lines(condition_.visitor, events_);
     for (size_t index = 0; const expr::Program& value : reach->line) {
       const std::span<double> values = columns_.emplace_back(lines.size() * sizeof(double)).as<double>();
@@ -80,7 +91,8 @@ void Matcher::begin(size_t enough) {
     for (size_t at = 0; at < out.size(); ++at) out[at] = column[by_cell_[at]];
     column = out.data();
   };
-  auto& [at, along, keys, rows] = walk_.events;
+  auto& [at, along, keys, rows, narrow] = walk_.events;
+  std::ranges::for_each(narrow, arrange);
   std::ranges::for_each(at, arrange), std::ranges::for_each(along, arrange), arrange(keys), arrange(rows[0]);
 }
 

@@ -54,10 +54,13 @@ class Scattered {
     constexpr std::array<double, 7> kWild{NAN, INFINITY, -1e300, 1e17, 1e-170, 1e160, -99999};
     for (size_t index = 0; auto& column : reals_) {
       const int range = index++ < 3 ? side : 5;
-      for (size_t at = 0; at < count + 8; ++at)
+      for (size_t at = 0; at < count + 16; ++at)
         column.push_back(random() % 200 ? random() % range - range / 2.0 : kWild[random() % kWild.size()]);
     }
-    for (size_t at = 0; at < count + 8; ++at) keys_.push_back(random() % 2), rows_.push_back(at / 2);
+    for (auto [narrow, wide] : std::views::zip(narrow_, reals_))
+      for (const double value : wide)
+        narrow.push_back(static_cast<float>(std::clamp(value, -3e38, 3e38) * 0.1));
+    for (size_t at = 0; at < count + 16; ++at) keys_.push_back(random() % 2), rows_.push_back(at / 2);
   }
 
   kernels::Points points(bool are_lines) const {
@@ -67,15 +70,22 @@ class Scattered {
             keys_.data(),
             {rows_.data(), rows_.data() + 3}};
   }
+  // A tenth of the size.
+  kernels::Points narrow_points() const {
+    return {.keys = keys_.data(),
+            .rows = points(false).rows,
+            .narrow = {narrow_[0].data(), narrow_[1].data(), narrow_[2].data()}};
+  }
 
  private:
   std::array<std::vector<double>, 6> reals_;
+  std::array<std::vector<float>, 3> narrow_;
   std::vector<int64_t> keys_, rows_;
 };
 
 bool matches(const kernels::Walk& walk, size_t anchor, size_t event) {
   const auto &own = walk.anchors, &other = walk.events;
-  auto gap = [&](size_t axis) { return own.at[axis][anchor] - other.at[axis][event]; };
+  auto gap = [&](size_t axis) { return own.coordinate(axis, anchor) - other.coordinate(axis, event); };
   auto length = [](double x, double y, double z) { return std::sqrt(x * x + y * y + z * z); };
   double distance = length(gap(0), gap(1), gap(2));
   if (other.along[0]) {
@@ -89,15 +99,17 @@ bool matches(const kernels::Walk& walk, size_t anchor, size_t event) {
 
 TEST_P(Kernels, AWalkFindsAndCountsExactlyTheMatches) {
   constexpr uint32_t kCount = 700;
-  for (const auto [radius, lines] :
-       std::views::cartesian_product(std::array{0.0, 5.0, 13.0}, std::array{0, 1})) {
+  enum Form : uint8_t { kPoints, kLines, kNarrow };
+  for (const auto [radius, form] : std::views::cartesian_product(std::array{0.0, 0.3, 0.5, 5.0, 13.0},
+                                                                 std::array{kPoints, kLines, kNarrow})) {
     const Scattered all(random, kCount, 8);
     Indices first(kCount), end(kCount);
     for (uint32_t anchor = 0; anchor < kCount; ++anchor)
       first[anchor] = random() % kCount, end[anchor] = random() % (kCount + 1);
     Indices moving = first;
     kernels::Walk walk{
-        all.points(false), all.points(lines), radius, largest_square_within(radius), moving, end};
+        all.points(false), all.points(form == kLines), radius, largest_square_within(radius), moving, end};
+    if (form == kNarrow) walk.anchors = walk.events = all.narrow_points();
     std::vector<std::pair<uint32_t, uint32_t>> expected, found;
     std::vector<int64_t> expected_counts(kCount), counts(kCount);
     for (uint32_t anchor = 0; anchor < kCount; ++anchor)
@@ -113,6 +125,27 @@ TEST_P(Kernels, AWalkFindsAndCountsExactlyTheMatches) {
     std::ranges::copy(first, moving.begin());
     for (walk.anchor = 0; !walk.done();) kernels::count_matches(walk, SIZE_MAX, counts.data());
     EXPECT_EQ(counts, expected_counts);
+  }
+}
+
+// Far events are skipped in float32, which rounds about half of these beyond the limit.
+TEST_P(Kernels, AWalkFindsALoneEventJustOnTheLimit) {
+  constexpr uint32_t kEvents = 100, kLone = 70;
+  for (int trial = 0; trial < 300; ++trial) {
+    std::uniform_real_distribution<float> place(0, std::pow(10.0F, static_cast<float>(trial % 50 - 30)));
+    std::array<std::vector<float>, 3> axes;
+    uint32_t first = 1, end = kEvents;
+    kernels::Walk walk{.first = {&first, 1}, .end = {&end, 1}};
+    for (auto [axis, column] : std::views::zip(axes, walk.events.narrow)) {
+      axis.assign(kEvents + 16, 1e30);
+      axis[0] = place(random), axis[kLone] = place(random), column = axis.data();
+      const double gap = static_cast<double>(axis[0]) - axis[kLone];
+      walk.squared += gap * gap;
+    }
+    walk.anchors = walk.events;
+    int64_t count = 0;
+    kernels::count_matches(walk, SIZE_MAX, &count);
+    ASSERT_EQ(count, 1) << trial;
   }
 }
 
