@@ -4,10 +4,10 @@
 #include <numeric>
 #include <set>
 
-#include "search/pipeline/close_members.h"
 #include "search/pipeline/late_tests.h"
 #include "search/pipeline/prompt_rows.h"
 #include "search/pipeline/shifted_pairs.h"
+#include "search/pipeline/walk_back.h"
 #include "search/spec/shifts.h"
 
 namespace corrow {
@@ -16,7 +16,7 @@ namespace {
 using expr::Subject;
 
 // These bound a step's memory.
-constexpr size_t kMostPrompts = 1 << 17;
+constexpr size_t kMostPrompts = 1 << 17, kPromptsInCache = 1 << 14;
 constexpr size_t kMostWindows = 1 << 17;
 // And this the time for which a page can't end while it only counts.
 constexpr uint64_t kMostTriesAtOnce = 1 << 30;
@@ -44,6 +44,7 @@ constexpr double kPerPartner = 15;  // And what each entry of the other's does, 
 constexpr Nanos kLongestTail = 1'000'000'000;  // A longer window is likely to reach the next segment anyway.
 // Members are thinned if they have so many pairs each and so many more, by a sample of so many prompts.
 constexpr double kPairsWorthThinning = 2, kPairsWorthLook = 64;
+constexpr size_t kPromptsWorthWalkingBack = 2;  // For each delayed event.
 constexpr size_t kSamplePrompts = 256, kSampleTries = 256;
 
 Interval hull_of(const Events& events) { return {events.times().front(), events.times().back() + 1}; }
@@ -89,6 +90,20 @@ void leave_out_loners(Events& prompts, Events& delayed, Spans& spans) {
   if (count < delayed.size()) delayed = delayed.take(kept);
 }
 
+Members within_reach(Members delayed, const Events& prompts, Offsets window) {
+  const std::span times = delayed.events.times();
+  const auto first = std::ranges::lower_bound(times, shifted(prompts.times().front(), window.low)),
+             end = std::ranges::upper_bound(times, shifted(prompts.times().back(), window.high));
+  delayed.events = delayed.events.part(first - times.begin(), end - first);
+  return delayed;
+}
+
+Known known_of(const Members& prompts, const Members& delayed) {
+  Known known{prompts.settled};
+  known.settled.insert(known.settled.end(), delayed.settled.begin(), delayed.settled.end());
+  return known;
+}
+
 double share_gone(size_t before, size_t after) {
   return 1 - static_cast<double>(after) / static_cast<double>(before);
 }
@@ -126,9 +141,10 @@ uint64_t Join::step(RowRange rows, uint64_t first_delayed, bool is_long) {
   // Events that look at no others go a block at a time, which is lent and stays in the processor's cache.
   const bool streams =
       !plan_.search().window && plan_.vetoes.empty() && plan_.near.empty() && plan_.classes.empty();
-  const size_t most = pager_.at_once(streams ? kBlockRows / 2 : kMostPrompts, steps_++);
+  size_t most = pager_.at_once(streams ? kBlockRows / 2 : kMostPrompts, steps_++);
   std::optional<Members> delayed;
   if (is_long && plan_.search().window) delayed = delayed_first(rows);
+  if (delayed) most = std::min(most, prompts_at_once(times_around(rows)));
   TimeSet times = delayed   ? times_of_partners(delayed->events, Plan::kDelayedRole)
                   : is_long ? live_times(reader_, Plan::kPromptRole, times_around(rows))
                             : TimeSet{kAllTime};
@@ -144,12 +160,20 @@ uint64_t Join::step(RowRange rows, uint64_t first_delayed, bool is_long) {
     if (!plan_.search().window)
       take_singles(prompts.events);
     else if (delayed)
-      pair_up(std::move(prompts), *delayed, true);
+      pair_up(prompts, within_reach(*delayed, prompts.events, plan_.span()), true);
     else
       pair_up(std::move(prompts), first_delayed);
   } while ((delayed || (streams && !pager_.is_late())) && !scan.done() && pager_.wants(scan.row()) &&
            !is_out_of_time());
   return scan.done() ? rows.end : scan.row();
+}
+
+// Their lists should stay in the processor's cache. But a long window's events are listed for each group.
+size_t Join::prompts_at_once(Interval times) const {
+  const double in_window = reader_.entries(Plan::kPromptRole, times) *
+                           plan_.member_shares[Plan::kPromptRole].of_entries *
+                           static_cast<double>(plan_.longest_window) / length_of({{times}});
+  return static_cast<size_t>(std::clamp<double>(in_window / 2, kPromptsInCache, kMostPrompts));
 }
 
 Interval Join::times_around(RowRange rows) const {
@@ -321,9 +345,18 @@ void Join::pair_up(Members prompts, uint64_t first_delayed) {
 
 void Join::pair_up(Members prompts, Members delayed, bool at_first) {
   const std::array sizes{prompts.events.size(), delayed.events.size()};
-  if (plan_.request.output != SearchOutput::kCutFlow &&
-      stretches_for(prompts.events.size(), hull_of(prompts.events)).size() == 1)
-    keep_close_members(prompts.events, delayed.events);
+  auto note = [&](double pairs) {
+    for (const auto [share, size] : std::views::zip(plan_.member_shares, sizes))
+      share.pairs_each = pairs / static_cast<double>(size + 1);
+  };
+  if (pays_to_walk_back(prompts, delayed)) {
+    if (!finish_tests(delayed)) return;
+    if (const auto matches =
+            walk_back(prompts.events, delayed.events, static_cast<size_t>(kPairsWorthThinning) * sizes[0])) {
+      note(static_cast<double>(matches->size()));
+      return judge_all(prompts.events, delayed.events, *matches, known_of(prompts, delayed), at_first);
+    }
+  }
   Spans spans = later_events(prompts.events, delayed.events, plan_.span());
   if (!prompts.untested.passes_all() || !delayed.untested.passes_all()) {
     leave_out_loners(prompts.events, delayed.events, spans);
@@ -331,9 +364,7 @@ void Join::pair_up(Members prompts, Members delayed, bool at_first) {
     spans = later_events(prompts.events, delayed.events, plan_.span());
   }
   if (plan_.request.output != SearchOutput::kCutFlow) {
-    const double pairs = thin_crowds(prompts, delayed, spans);
-    for (const auto [share, size] : std::views::zip(plan_.member_shares, sizes))
-      share.pairs_each = pairs / static_cast<double>(size + 1);
+    note(thin_crowds(prompts, delayed, spans));
   } else if (const auto members = static_cast<double>(prompts.events.size() + delayed.events.size());
              !(plan_.thinnings[0].empty() && plan_.thinnings[1].empty()) &&
              tries_in(spans) > kPairsWorthThinning * members) {
@@ -341,9 +372,30 @@ void Join::pair_up(Members prompts, Members delayed, bool at_first) {
     if (pairs > kPairsWorthThinning * members)
       return pair_up_by_fates(prompts.events, delayed.events, pairs, at_first);
   }
-  Known known{prompts.settled};
-  known.settled.insert(known.settled.end(), delayed.settled.begin(), delayed.settled.end());
-  match_in_groups(prompts.events, delayed.events, std::move(spans), known, at_first);
+  match_in_groups(prompts.events, delayed.events, std::move(spans), known_of(prompts, delayed), at_first);
+}
+
+bool Join::pays_to_walk_back(const Members& prompts, const Members& delayed) const {
+  const size_t count = prompts.events.size();
+  return plan_.request.output != SearchOutput::kCutFlow && prompts.untested.passes_all() &&
+         count >= kPromptsWorthWalkingBack * delayed.events.size() &&
+         stretches_for(count, hull_of(prompts.events)).size() == 1;
+}
+
+void Join::judge_all(const Events& prompts, const Events& delayed, const Matches& matches, const Known& known,
+                     bool at_first) {
+  if (judge_.only_counts(known)) return judge_.take_count(std::ssize(matches), known), got_going();
+  for (size_t first = 0, end = 0; first < matches.size(); first = end) {
+    if (first > 0 && at_first && is_out_of_time())
+      pager_.end_before(prompts.row(matches.anchors[first - 1]) + 1);
+    if (!pager_.wants(prompts.row(matches.anchors[first]), delayed.row(matches.events[first]))) break;
+    const auto wanted = std::ranges::lower_bound(matches.anchors, count_wanted(prompts, 0));
+    end = std::min<size_t>(first + batch(), wanted - matches.anchors.begin());
+    Tuples pairs(Subject::kPrompt, prompts.take(std::span(matches.anchors).subspan(first, end - first)));
+    pairs.add(Subject::kDelayed, delayed.take(std::span(matches.events).subspan(first, end - first)));
+    judge(std::move(pairs), known);
+  }
+  got_going();
 }
 
 double Join::tries_in(const Spans& spans) const {

@@ -23,6 +23,7 @@ class Join {
   uint64_t end_of_step(RowRange rows) const;
   // Only one that `is_long` repays any planning.
   uint64_t step(RowRange rows, uint64_t first_delayed, bool is_long);
+  size_t prompts_at_once(Interval times) const;
   Interval times_around(RowRange rows) const;
   // The times from a prompt at which delayed events are tried, where so many lie in `times`.
   std::vector<Offsets> stretches_for(size_t events, Interval times) const;
@@ -42,6 +43,9 @@ class Join {
   void pair_up(Members prompts, uint64_t first_delayed);
   // The page may run out of time only `at_first`, in the first chunk that these prompts meet.
   void pair_up(Members prompts, Members delayed, bool at_first);
+  bool pays_to_walk_back(const Members& prompts, const Members& delayed) const;
+  void judge_all(const Events& prompts, const Events& delayed, const Matches& matches, const Known& known,
+                 bool at_first);
   // The pairs in these spans of Plan::span(), if the window or its shifts take an even share of them.
   double tries_in(const Spans& spans) const;
   // Applies vetoes to members for as long as those have several pairs each. It keeps up their spans.
