@@ -11,6 +11,7 @@ import pyarrow as pa
 from corrow.origin import Origin
 
 BROKEN = ""  # As `Origin.numbers`: rows from a file that had none, or from rows that didn't fit theirs.
+_ROWS_AT_ONCE = 1 << 15  # Their keys stay in the processor's cache.
 
 
 def is_bare(origin: Origin, names: list[str]) -> bool:
@@ -24,13 +25,17 @@ def sealed(origin: Origin, rows: pa.Table | pa.RecordBatch) -> Origin:
     """With `rows` added to its checksum."""
     import numpy as np
 
-    keys, upper = np.zeros((2, len(rows)), np.uint64)
-    for name in _numbers_in(origin, rows.column_names):
-        for each in np.asarray(rows[name]).astype(np.uint64), np.uint64(1):
-            keys += each
-            keys *= np.uint64(0x9E3779B97F4A7C15)
-            keys ^= np.right_shift(keys, np.uint64(32), out=upper)
-    return replace(origin, numbers=f"{(int(origin.numbers or '0', 16) + int(keys.sum())) % 2**64:016x}")
+    numbers = rows.select(_numbers_in(origin, rows.column_names))
+    total = int(origin.numbers or "0", 16)
+    for first in range(0, len(rows), _ROWS_AT_ONCE):
+        keys, upper = np.zeros((2, min(len(rows) - first, _ROWS_AT_ONCE)), np.uint64)
+        for column in numbers.slice(first, _ROWS_AT_ONCE).columns:
+            for each in np.asarray(column).astype(np.uint64, copy=False), np.uint64(1):
+                keys += each
+                keys *= np.uint64(0x9E3779B97F4A7C15)
+                keys ^= np.right_shift(keys, np.uint64(32), out=upper)
+        total += int(keys.sum())
+    return replace(origin, numbers=f"{total % 2**64:016x}")
 
 
 def is_intact(origin: Origin, rows: pa.Table) -> bool:

@@ -88,13 +88,20 @@ Buffer decode_packed(Type type, size_t rows, const Buffer& piece) {
 }  // namespace
 
 void encode_piece(Type type, std::string_view values, Bytes& out) {
-  // Plain values are read in place, which is worth more than a saving of under a seventh.
-  const size_t limit = (values.size() * 6 + 6) / 7;
-  const bool packed = visit_type(type, [&]<class T>(T) {
-    return encode_values(std::span(reinterpret_cast<const T*>(values.data()), values.size() / sizeof(T)), out,
-                         limit);
-  });
-  if (!packed) out += values;
+  auto pack = [type](std::string_view some, Bytes& to) {
+    // Plain values are read in place, which is worth more than a saving of under a seventh.
+    const size_t limit = (some.size() * 6 + 6) / 7;
+    return visit_type(type, [&]<class T>(T) {
+      return encode_values(std::span(reinterpret_cast<const T*>(some.data()), some.size() / sizeof(T)), to,
+                           limit);
+    });
+  };
+  // Most floats can't be packed, which a few of them show.
+  constexpr size_t kSampleBytes = 1024;
+  Bytes sample;
+  const bool may_pack =
+      !is_float(type) || values.size() < 8 * kSampleBytes || pack(values.substr(0, kSampleBytes), sample);
+  if (!may_pack || !pack(values, out)) out += values;
 }
 
 Buffer decode_piece(Type type, size_t rows, Buffer piece) {

@@ -82,49 +82,61 @@ struct Events::List {
   bool shares(Aspect aspect, size_t wanted) const { return wanted * kSharedShare > size || find(aspect); }
 
   void fill_all(Aspect aspect, char* out) {
-    if (parent && !indices.empty()) return parent->fill(aspect, indices, out);
-    if (parent)
-      return parent->fill(
-          aspect, Indices(std::from_range, std::views::iota(first, first + static_cast<uint32_t>(size))),
-          out);
-    for (size_t start = 0; const auto& [source, end] : found.stretches) {
-      source->gather(aspect, std::span(found.entries).subspan(start, end - start),
+    if (!parent) return gather(found, aspect, out);
+    const size_t width = aspect.width(reader.plan());
+    List* above = parent.get();
+    while (!above->shares(aspect, size) && above->parent) above = above->parent.get();
+    if (above->shares(aspect, size)) return pick(above->all(aspect).get(), width, indices_in(*above), out);
+    if (own_entries.entries.empty()) find_own_entries(*above);
+    if (places.empty()) return gather(own_entries, aspect, out);
+    Buffer values(size * width);
+    gather(own_entries, aspect, values.as<char>().data());
+    pick(values.data(), width, places, out);
+  }
+
+  void gather(const Found& some, Aspect aspect, char* out) const {
+    for (size_t start = 0; const auto& [source, end] : some.stretches) {
+      source->gather(aspect, std::span(some.entries).subspan(start, end - start),
                      out + start * aspect.width(reader.plan()));
       start = end;
     }
   }
 
-  void fill(Aspect aspect, std::span<const uint32_t> wanted, char* out) {
-    const size_t width = aspect.width(reader.plan());
-    if (shares(aspect, wanted.size())) return pick(all(aspect).get(), width, wanted, out);
-    Indices mapped(wanted.size());
-    if (parent) {
-      std::ranges::transform(wanted, mapped.begin(), std::bind_front(&List::in_parent, this));
-      return parent->fill(aspect, mapped, out);
+  // Until the next call.
+  std::span<const uint32_t> indices_in(const List& above) {
+    if (&above == parent.get() && !indices.empty()) return indices;
+    if (std::exchange(mapped_to, &above) == &above) return mapped;
+    mapped = indices.empty() ? all_below(size) : indices;
+    for (const List* list = this; list != &above; list = list->parent.get()) {
+      if (list->indices.empty())
+        for (uint32_t& index : mapped) index += list->first;
+      else if (list != this)
+        for (uint32_t& index : mapped) index = list->indices[index];
     }
-    if (!std::ranges::is_sorted(wanted)) return fill_unsorted(aspect, wanted, out);
-    pick(found.entries.data(), sizeof(uint32_t), wanted, mapped.data());
-    for (size_t start = 0; const auto& [source, stretch_end] : found.stretches) {
-      const size_t end = std::ranges::lower_bound(wanted, stretch_end) - wanted.begin();
-      if (end > start)
-        source->gather(aspect, std::span(mapped).subspan(start, end - start), out + start * width);
-      start = end;
-    }
+    return mapped;
   }
 
   // A source gives its entries in order.
-  void fill_unsorted(Aspect aspect, std::span<const uint32_t> wanted, char* out) {
-    std::vector<uint64_t> keys(wanted.size());
-    for (size_t at = 0; at < keys.size(); ++at) keys[at] = uint64_t{wanted[at]} << 32 | at;
-    hwy::VQSort(keys.data(), keys.size(), hwy::SortAscending());
-    Indices sorted(keys.size()), places(keys.size());
-    for (uint32_t at = 0; at < keys.size(); ++at) {
-      sorted[at] = keys[at] >> 32;
-      places[static_cast<uint32_t>(keys[at])] = at;
+  void find_own_entries(const List& root) {
+    std::span<const uint32_t> wanted = indices_in(root);
+    Indices sorted;
+    if (!std::ranges::is_sorted(wanted)) {
+      std::vector<uint64_t> keys(size);
+      for (size_t at = 0; at < size; ++at) keys[at] = uint64_t{wanted[at]} << 32 | at;
+      hwy::VQSort(keys.data(), size, hwy::SortAscending());
+      sorted.resize(size), places.resize(size);
+      for (uint32_t at = 0; at < size; ++at) {
+        sorted[at] = keys[at] >> 32;
+        places[static_cast<uint32_t>(keys[at])] = at;
+      }
+      wanted = sorted;
     }
-    Buffer values(keys.size() * aspect.width(reader.plan()));
-    fill(aspect, sorted, values.as<char>().data());
-    pick(values.data(), aspect.width(reader.plan()), places, out);
+    own_entries.entries.resize(size);
+    pick(root.found.entries.data(), sizeof(uint32_t), wanted, own_entries.entries.data());
+    for (size_t start = 0; const auto& [source, root_end] : root.found.stretches) {
+      const size_t end = std::ranges::lower_bound(wanted, root_end) - wanted.begin();
+      if (std::exchange(start, end) < end) own_entries.stretches.push_back({source, end});
+    }
   }
 
   uint32_t in_parent(uint32_t index) const { return indices.empty() ? first + index : indices[index]; }
@@ -145,6 +157,12 @@ struct Events::List {
   uint32_t first = 0;
   std::vector<Nanos> moves;  // Empty if they are not moved.
   absl::InlinedVector<Known, 8> known;
+
+  // What one column's reading has worked out for the next.
+  const List* mapped_to = nullptr;
+  Indices mapped;     // The indices in that list.
+  Found own_entries;  // In order.
+  Indices places;     // Each event's among those; empty if they are the same.
 };
 
 void Events::Found::add(const std::shared_ptr<LayerSource>& source, std::span<const uint32_t> more) {
