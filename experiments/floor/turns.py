@@ -33,6 +33,7 @@ option("--kinds", nargs="+", default=["standard", "singles", "muon-followers", "
 option("--no-skims", action="store_true")
 option("--seed", type=int, default=990813865)
 option("--runs", type=int, default=4)
+option("--cache", type=float, default=12, help="bytes an entry; four segments leave one node idle")
 option("--searches", type=int, default=5)
 option("--only", type=int, help="one search of each kind, which is printed")
 option("--each", action="store_true", help="a line for each search, in place of their mean")
@@ -65,6 +66,8 @@ def searches_of(kind):
         return [(lambda snapshot, **search: str(snapshot.histogram(axis, **search).values()), {})]
     if kind == "picks":
         return [(rows, {"events": [[1, event] for event in random.sample(range(3_000_000), 1000)]})]
+    if kind == "pick":
+        return [(rows, {"prompt": "2000000 <= event <= 2000000 and run == 2"})]
     if kind.startswith("rows:"):
         return [(rows, each) for each in drawn(kind[5:])]
     if kind.startswith("flow:"):
@@ -96,7 +99,7 @@ def ask(cluster, db, snapshot, method, search, is_first):
 
 found = defaultdict(lambda: defaultdict(list))  # By search and build.
 folder = options.folder / options.detector
-settings = {"cores": 2} | setup.cache(4e6 * options.runs, 5, 12) | setup.NO_HOUSEKEEPING
+settings = {"cores": 2} | setup.cache(4e6 * options.runs, 5, options.cache) | setup.NO_HOUSEKEEPING
 for programs in options.programs * options.turns:
     is_new = not folder.exists()
     with setup.on_path(programs.absolute()), LocalCluster.up(folder, 5, settings) as cluster:

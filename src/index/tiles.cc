@@ -369,10 +369,16 @@ void locate_in_tile(const Tile& tile, std::string_view stored, std::span<const N
 
 void pick_values(size_t width, const char* values, uint32_t first, std::span<const uint32_t> indices,
                  char* out) {
-  auto copy = [=]<size_t kWidth>() mutable {
-#pragma GCC unroll 4
-    for (const uint32_t index : indices)
-      std::memcpy(std::exchange(out, out + kWidth), values + size_t{index - first} * kWidth, kWidth);
+  auto copy = [=]<size_t kWidth>() {
+    constexpr size_t kAtOnce = 4, kAhead = 64;
+    auto place = [&](size_t at) { return values + size_t{indices[at] - first} * kWidth; };
+    size_t at = 0;
+    for (; at + kAhead < indices.size(); at += kAtOnce) {
+      __builtin_prefetch(place(at + kAhead));
+#pragma GCC unroll kAtOnce
+      for (size_t own = 0; own < kAtOnce; ++own) std::memcpy(out + (at + own) * kWidth, place(at + own), kWidth);
+    }
+    for (; at < indices.size(); ++at) std::memcpy(out + at * kWidth, place(at), kWidth);
   };
   width == 4   ? copy.operator()<4>()
   : width == 8 ? copy.operator()<8>()
