@@ -1,8 +1,8 @@
 """Several builds in turn on a drawn detector. Their answers must agree.
 
-python experiments/floor/turns.py DETECTOR FOLDER PROGRAMS... [--kinds singles ratio] [--no-skims] [--perf FILE]
+python experiments/floor/turns.py DETECTOR FOLDER PROGRAMS... [--kinds singles ratio] [--no-skims]
 
-They take turns on one cluster in FOLDER, which is kept. It prints the least ns and the bytes read for each entry.
+They take turns on one cluster in FOLDER, which is kept. It prints the least ns and the bytes read an entry.
 """
 
 import json
@@ -39,6 +39,7 @@ option("--only", type=int, help="one search of each kind, which is printed")
 option("--each", action="store_true", help="a line for each search, in place of their mean")
 option("--turns", type=int, default=1, help="starts of each build")
 option("--rounds", type=int, default=3, help="askings after each start")
+option("--memory", action="store_true", help="print what each node holds in the end")
 option("--perf", type=Path, help="of the last build")
 options = parser.parse_args()
 warnings.simplefilter("ignore")
@@ -114,6 +115,9 @@ for programs in options.programs * options.turns:
                         if options.only in (None, number):
                             own = found[kind, number][programs]
                             own.append(ask(cluster, db, snapshot, method, search, is_first=not own))
+            if options.memory:
+                statuses = (Path(f"/proc/{node.pid}/status").read_text() for node in cluster.nodes)
+                print(programs.name, "kB:", *(text.split("RssAnon:")[1].split()[0] for text in statuses))
 
 print(f"{entries:<20,}", *(f"{programs.name:>21}" for programs in options.programs))
 totals = defaultdict(list)

@@ -376,7 +376,8 @@ void pick_values(size_t width, const char* values, uint32_t first, std::span<con
     for (; at + kAhead < indices.size(); at += kAtOnce) {
       __builtin_prefetch(place(at + kAhead));
 #pragma GCC unroll kAtOnce
-      for (size_t own = 0; own < kAtOnce; ++own) std::memcpy(out + (at + own) * kWidth, place(at + own), kWidth);
+      for (size_t own = 0; own < kAtOnce; ++own)
+        std::memcpy(out + (at + own) * kWidth, place(at + own), kWidth);
     }
     for (; at < indices.size(); ++at) std::memcpy(out + at * kWidth, place(at), kWidth);
   };
