@@ -11,7 +11,6 @@ from pathlib import Path
 from random import Random
 
 from . import (
-    checker,
     mixed_releases,
     planted,
     previous_release,
@@ -21,11 +20,14 @@ from . import (
     skim_faults,
     statuses,
     transitions,
+    whole_check,
     write_off,
 )
+from . import together as working_together
 from .full_runs import FullRuns
 from .harsh import HarshWorkload
 from .owners import OwnersWorkload
+from .record import Record
 from .workload import Workload
 
 OWNERS = "an analyst also loads, deletes and expires in a dataset of her own"
@@ -45,6 +47,20 @@ def local(arguments):
     if arguments.owners:
         options["clients"] = OwnersWorkload
     return judge(arguments, schedule.run(arguments.folder, *plan, **options, **settings(arguments)))
+
+
+def together(arguments):
+    """Run slow machines, holds and other faults against clients who also publish, restrict and export."""
+    hands = working_together.plan(Random(arguments.seed), arguments.episodes)
+    problems = working_together.run(arguments.folder, arguments.seed, hands, arguments.nodes, arguments.clients)
+    counts = working_together.coverage(Record(arguments.folder / "record"))
+    print(f"situations: {counts}")
+    return judge(arguments, problems + [f"the trial had no {name}" for name in counts if not counts[name]])
+
+
+def promises(arguments):
+    """The whole check of a release: the trials and old formats that fit in 15 minutes on 8 cores."""
+    return not whole_check.run(arguments.folder, arguments.seed)
 
 
 def skims(arguments):
@@ -123,7 +139,7 @@ def status(arguments):
 
 def check(arguments):
     """Check the record of an earlier run."""
-    return judge(arguments, checker.check(arguments.folder / "record"))
+    return judge(arguments, list(working_together.violations(Record(arguments.folder / "record"))))
 
 
 def plant(arguments):
@@ -172,6 +188,12 @@ def parse():
             option("--harsh", action="store_true", help=HARSH)
             option("--owners", action="store_true", help=OWNERS)
             node_settings(option)
+    option = command(together)
+    option("--seed", type=int, default=1)
+    option("--episodes", type=int, default=15, help="from 5 to 15")
+    option("--nodes", type=int, default=7)
+    option("--clients", choices=working_together.CLIENTS, default="together")
+    command(promises)("--seed", type=int, default=Random().randrange(10**6), help="by default a new one")
     for run in [skims, upgrade]:
         option = command(run)
         option("--seed", type=int, default=1)

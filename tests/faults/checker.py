@@ -22,7 +22,8 @@ QUESTIONS = ["search", "count", "cut_flow", "histogram", "fetch_around"]
 LIVE_TIMES = ["live_time", "live_time_both_ways"]
 EVENT_ORDER = [(name, "ascending") for name in ["time", "run", "event"]]
 MAY_BE_REFUSED = {*QUESTIONS, *LIVE_TIMES, "snapshot", "fetch", "status", "abandoned_swap", "use_token"}
-MAY_BE_REFUSED |= {"search_friend"}
+MAY_BE_REFUSED |= {"search_friend", "read_published", "list_published", "search_with_quality", "rates"}
+MAY_BE_REFUSED |= {"try_right"}
 
 
 @dataclass

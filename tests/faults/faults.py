@@ -3,6 +3,7 @@
 import os
 import resource
 import signal
+import threading
 import time
 from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
@@ -313,6 +314,33 @@ def rot_records(machines, victim, rng):
 
 
 CATALOG_FAULTS = {"rot_records": rot_records}
+
+
+@contextmanager
+def stutter(machines, victim, rng):
+    """The victim gets a small part of the time, and is never silent for long enough to be down."""
+    well, stop = threading.Event(), rng.choice([0.05, 0.3, 0.8])
+
+    def work():
+        while not well.wait(stop / 10):
+            victim.node.pause()
+            time.sleep(stop)
+            victim.node.resume()
+
+    (thread := threading.Thread(target=work)).start()
+    try:
+        yield
+    finally:
+        well.set()
+        thread.join()
+
+
+def slow_link(machines, victim, rng):
+    links = both_ways([(victim.id, other) for other in [None, *others(machines, victim)]])
+    return machines.network.slowed(links)
+
+
+SLOW_FAULTS = {each.__name__: each for each in [stutter, slow_link]}
 
 
 @contextmanager

@@ -79,13 +79,15 @@ class LiveWriter:
         return self.batches[-1]
 
     def send(self, op, writer, table, until):
-        self.workload.write(op, lambda: writer.append(table, until=until), table, run=self.run, until=until)
+        sent = self.workload.as_sent(table)
+        self.workload.write(op, lambda: writer.append(sent, until=until), table, run=self.run, until=until)
 
     def submit(self, op, table, until):
         """The future is done once the outcome is in the record."""
         writer, request = self.writer, {"run": self.run, "until": until, "table": self.record.table(table)}
+        sent = self.workload.as_sent(table)
         recorded = self.record.call_ahead(
-            op, lambda: writer.submit(table, until=until), traffic.written, **request
+            op, lambda: writer.submit(sent, until=until), traffic.written, **request
         )
         time.sleep(self.rng.choice([0, 0, 0.002, 0.02]))
         self.workload.note("progress", run=self.run, watermark=writer.watermark)

@@ -50,6 +50,7 @@ def run(folder, seed, old_program, nodes=7):
             move(order[nodes // 2 :])
             for machine in machines:
                 machine.copy_disk()
+            assert rows_left(db) > 0
             with workload.record.call("finalise"):
                 db.action("finalise", release=corrow.__version__)
             workload.ties = with_key
@@ -58,7 +59,9 @@ def run(folder, seed, old_program, nodes=7):
             destroy_two(machines, workload, rng)
 
         workload.run(strike)
-    return check(folder / "record")
+    problems = check(folder / "record")
+    assert Record(folder / "record").answered(*checker.LIVE_TIMES), "no live time was compared"
+    return problems
 
 
 def check(directory):

@@ -25,7 +25,8 @@ PUBLIC, BEHIND = "127.0.0.1", "127.0.0.2"
 NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY = 4, 20
 ETCD_PORTS = ("etcd_client_port", "etcd_peer_port")
 PORTS = ("client_port", "peer_port", *ETCD_PORTS)
-TABLES = ["links", *(f"{age}-{port}" for age in ["new", "old"] for port in PORTS)]
+TABLES = ["links", "slow", *(f"{age}-{port}" for age in ["new", "old"] for port in PORTS)]
+SLOW_SECONDS = 0.15
 GONE = (FileNotFoundError, ProcessLookupError, PermissionError)  # What /proc says of a process that ends.
 EXHAUSTED = (errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOBUFS, errno.EADDRNOTAVAIL)
 
@@ -110,6 +111,10 @@ class Network:
     def no_connections(self, links, ports=PORTS):
         """The old ones fall silent too, both ways. Those that the node made to the caller still work."""
         return self._blocked(links, [f"{age}-{port}" for age in ["new", "old"] for port in ports])
+
+    def slowed(self, links):
+        """Each piece of up to 256 KiB takes SLOW_SECONDS more on those links (from, to)."""
+        return self._blocked(links, ["slow"])
 
     @contextmanager
     def _blocked(self, links, tables):
@@ -198,6 +203,8 @@ class Relay:
         with suppress(OSError):
             while True:
                 data = await reader.read(1 << 18)
+                if self.tables["slow"].is_cut(link):
+                    await asyncio.sleep(SLOW_SECONDS)
                 while self.tables["links"].is_cut(link) or blocked():
                     await asyncio.sleep(0.05)
                 if not data:

@@ -10,6 +10,7 @@ from .record import Record
 
 WRITES = ["append", "resend", "open_run", "close_run", "trim"]
 NOTES = ["fault", "mend", "calm", "unsettled", "progress", "lanes", "records_saved", "catalog_lost"]
+NOTES += ["probations"]
 
 
 def ingest_stalls(record):

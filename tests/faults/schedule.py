@@ -10,12 +10,12 @@ import time
 from contextlib import ExitStack
 
 from . import checker, friends, large_runs
-from .faults import CATALOG_FAULTS, CLUSTER_FAULTS, DISK_FAULTS, FAULTS, FIREWALL_FAULTS, two_slow_disks
+from .faults import CATALOG_FAULTS, CLUSTER_FAULTS, DISK_FAULTS, FAULTS, FIREWALL_FAULTS, SLOW_FAULTS, two_slow_disks
 from .harsh import HarshWorkload
 from .machines import NoRecovery, faulty_cluster
 from .workload import Workload
 
-OF_ONE = FAULTS | FIREWALL_FAULTS | DISK_FAULTS | CATALOG_FAULTS
+OF_ONE = FAULTS | FIREWALL_FAULTS | DISK_FAULTS | CATALOG_FAULTS | SLOW_FAULTS
 OF_SEVERAL = CLUSTER_FAULTS | {"two_slow_disks": two_slow_disks}
 LAST_KINDS = [*DISK_FAULTS, "two_slow_disks"]
 KINDS = [*FAULTS, *CLUSTER_FAULTS, *FIREWALL_FAULTS, *LAST_KINDS, *CATALOG_FAULTS]

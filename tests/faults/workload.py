@@ -130,7 +130,11 @@ class Workload:
         return snapshot
 
     def upload(self, db, op, run, table, live=None):
-        return self.write(op, lambda: getattr(db, op)(table, live=live, **traffic.REDRAWN), table, run=run)
+        send = getattr(db, op)
+        return self.write(op, partial(send, self.as_sent(table), live=live, **traffic.REDRAWN), table, run=run)
+
+    def as_sent(self, table):
+        return table
 
     def write_live(self, rng):
         write_live_runs(self, rng)
