@@ -14,7 +14,7 @@ from unittest import mock
 
 import corrow
 
-from . import arranged, disks, full_runs, owners, schedule, statuses, write_off
+from . import arranged, disks, full_runs, owners, schedule, statuses, together, write_off
 from .checker import ACCESS, ATOMIC, DURABLE, EXACT, HONEST, RAW, Violation
 
 ROOT = Path(__file__).parents[2]
@@ -51,6 +51,12 @@ def with_a_full_run(folder, bug):
             return runs.audit()
         except corrow.RetryableError as error:
             return [f"the run can't be read back: {error}"]
+
+
+def while_working_together(folder, bug):
+    """Without a promise, the cluster must fail to recover."""
+    problems = together.run(folder, 1, [bug.kinds] * bug.episodes)
+    return breaches(problems, bug) if bug.promise else [each for each in problems if isinstance(each, str)]
 
 
 def in_a_test(folder, bug):
@@ -488,6 +494,26 @@ BUGS["forgets_a_friends_oldest_addition"] = Bug(
     ["clock_jump"],
     episodes=1,
 )
+
+
+def in_joint_work(file, before, code, promise, kind, episodes=1):
+    return Bug(f"src/{file}", before, code, promise, [kind], True, {}, episodes, {}, while_working_together)
+
+
+BUGS |= {
+    "expires_what_is_cited": in_joint_work(
+        "snapshots/published.cc", "published().holds()) {", "published().holds()) { continue;", DURABLE, "kill"
+    ),
+    "restricts_without_telling_the_nodes": in_joint_work(
+        "node/node.cc", "users_.spread();", "", ACCESS, "isolate", episodes=3
+    ),
+    "lets_a_delayed_event_lie_in_off_time": in_joint_work(
+        "search/spec/quality.cc", "if (!search.window) return;", "return;", EXACT, "kill"
+    ),
+    "holds_through_a_second_failure": in_joint_work(
+        "cluster/liveness.cc", "end_hold_unless_of(transaction, node);", "", "", "hold_and_destroy"
+    ),
+}
 BUGS |= by_schedule("counts_a_retried_page_twice", ["kill", "isolate"])
 BUGS |= by_schedule("resumes_a_damaged_file", ["pause"], 6, large=True)
 # These are caught only if a fault falls well, so they run only when they are named.
