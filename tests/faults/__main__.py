@@ -117,7 +117,7 @@ def convert(arguments):
 def restore(arguments):
     """Lose all of a local cluster's catalog under load, recover it from the disks, and check the record."""
     trial = [arguments.folder, arguments.seed, arguments.nodes, arguments.harsh, arguments.changes]
-    return judge(arguments, restores.run(*trial, arguments.owners))
+    return judge(arguments, restores.run(*trial, arguments.owners, arguments.publishing))
 
 
 def grow(arguments):
@@ -139,7 +139,7 @@ def status(arguments):
 
 def check(arguments):
     """Check the record of an earlier run."""
-    return judge(arguments, list(working_together.violations(Record(arguments.folder / "record"))))
+    return judge(arguments, working_together.check(arguments.folder / "record"))
 
 
 def plant(arguments):
@@ -217,6 +217,7 @@ def parse():
     option("--nodes", type=int, default=7)
     option("--harsh", action="store_true", help=HARSH)
     option("--owners", action="store_true", help=OWNERS)
+    option("--publishing", action="store_true", help="users also publish, and most records lie in place")
     option("--changes", action="store_true", help="ten nodes, which join, fail and retire after each backup")
     command(check)
     usual = [name for name in planted.BUGS if name not in planted.BY_CHANCE]

@@ -12,7 +12,7 @@ from .checker import ATOMIC, EVENT_ORDER, EXACT, RAW, Violation
 
 def in_jobs(move, folder, jobs):
     """Runs may have come meanwhile, so a last call without a part completes the work."""
-    with ThreadPoolExecutor(1 if move.__name__ == "import_from" else 2) as pool:
+    with ThreadPoolExecutor() as pool:
         list(pool.map(lambda job: move(folder, part=(job, jobs)), range(jobs)))
     return move(folder)
 
@@ -26,7 +26,8 @@ def move_and_read(workload, rng, is_audit=False):
         manifest = json.loads((folder / workload.dataset / "manifest.json").read_text())
         for tag in [None, *rng.permutation([*manifest["tags"]]).tolist()[: 5 if is_audit else 2]]:
             original = workload.describe(db, tag or manifest["latest"])
-            scope = {} if is_audit and not tag else workload.scope(rng, original)
+            run = rng.choice([each for each in original.describe_runs() if each["rows"]])
+            scope = {} if is_audit and not tag else {"times": [[run["start"], run["end"] + 10**8]]}
             with workload.record.call("read_copy", snapshot=original.id, tag=tag, **scope) as answer:
                 snapshot = copy.snapshot(tag)
                 rows = snapshot.search(**scope).table

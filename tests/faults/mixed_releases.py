@@ -50,10 +50,11 @@ def run(folder, seed, old_program, nodes=7):
             move(order[nodes // 2 :])
             for machine in machines:
                 machine.copy_disk()
-            assert rows_left(db) > 0
+                machine.control("sync_delay_ms", 150)  # Until the power fails, so that it meets the conversion.
             with workload.record.call("finalise"):
                 db.action("finalise", release=corrow.__version__)
             workload.ties = with_key
+            print(f"{eventually(lambda: rows_left(db))} rows are to be converted", flush=True)
             suffer(ONCE_FINALISED)
             eventually(lambda: rows_left(db) == 0, PATIENCE)
             destroy_two(machines, workload, rng)

@@ -6,8 +6,9 @@ import corrow
 import numpy as np
 
 from tests import reference
+from tests.declarations import STEADY
 
-from . import traffic
+from . import analysts, traffic
 from .checker import EXACT, Violation, is_within
 from .live_times import DEAD_TIME, VETO
 from .traffic import FIRST_LIVE_RUN, MS, ORIGIN, REACH
@@ -18,7 +19,7 @@ LONGEST_GAP = 2 * MS
 
 def search(workload, rng, snapshot, url):
     spec = traffic.SEARCHES[rng.integers(len(traffic.SEARCHES))] | workload.scope(rng, snapshot)
-    with workload.record.call("search_with_quality", snapshot=snapshot.id, search=spec) as answer:
+    with workload.record.call("search_with_quality", snapshot=snapshot.id, search=spec, reach=REACH) as answer:
         result = snapshot.search(**spec, quality=url)
         answer |= {"table": workload.record.table(result.table), "used": [*result.search["published"]]}
 
@@ -47,6 +48,22 @@ def read(workload, rng):
                 rates(workload, snapshot, run, {"longest_gap": "1 s", "off": [{"times": times}]})
 
 
+def read_skims(workload, rng):
+    """For the harsh workload. The list is part of the search."""
+    db = workload.connect(traffic.READER_TIMEOUT)
+    while not workload.stopping.wait(0.5):
+        with suppress(corrow.Error):
+            snapshot = workload.some_snapshot(rng, db)
+            end = int(rng.integers(workload.start, snapshot.watermark)) + analysts.SECOND
+            spec = next(analysts.tunings(rng, analysts.KINDS[rng.integers(len(analysts.KINDS))]))
+            spec["times"] = [[start := end - 60 * analysts.SECOND, end]]
+            times = np.sort(rng.integers(start, end, (300, 2)), axis=None).reshape(-1, 2).tolist()
+            request = {"search": spec, "reach": analysts.REACH, "off_times": times, "off_runs": []}
+            with workload.record.call("search_with_quality", snapshot=snapshot.id, **request) as answer:
+                result = snapshot.search(**spec, quality=STEADY | {"off": [{"times": times}]})
+                answer["table"] = workload.record.table(result.table)
+
+
 CLIENTS = [read]
 
 
@@ -54,7 +71,7 @@ def wrong_pairs(record, model, call, listed):
     """No member lies in what is off. Events there still veto."""
     request = call["request"]
     ((start, end),) = request["search"]["times"]
-    table = reference.search(model.events(request["snapshot"], start - REACH, end + REACH), request["search"])
+    table = reference.search(model.events(request["snapshot"], start - request["reach"], end + request["reach"]), request["search"])
     is_off = np.zeros(len(table), bool)
     for member in ["prompt", "delayed"] if "window" in request["search"] else ["prompt"]:
         is_off |= is_within(table[f"{member}_time"].to_numpy(), np.array(listed["off_times"]))
@@ -87,9 +104,10 @@ def violations(record, model):
         for call in record.answered("publish")
     }
     for call in record.answered("search_with_quality"):
-        if len(used := call["answer"]["used"]) != 1 or used[0] not in lists:
+        used = call["answer"].get("used")
+        if not (listed := call["request"] if used is None else lists.get(" ".join(used))):
             yield Violation(EXACT, call, f"it names the lists {used}")
-        elif problem := wrong_pairs(record, model, call, lists[used[0]]):
+        elif problem := wrong_pairs(record, model, call, listed):
             yield Violation(EXACT, call, problem)
     for call in record.answered("rates"):
         if call["answer"] != (expected := true_rates(model, call["request"])):

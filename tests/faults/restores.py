@@ -12,7 +12,7 @@ from corrow.text_files import read_toml, write_toml
 from tests.catalog import probes
 from tests.waiting import eventually
 
-from . import checker, large_runs, owners, write_off
+from . import large_runs, owners, together, write_off
 from .faults import power_cut
 from .harsh import HarshWorkload
 from .machines import faulty_cluster
@@ -162,12 +162,13 @@ class ChangingTrial(Trial):
             write_off.lose_until_written_off(site, db, PATIENCE, note_fault)
 
 
-def run(folder, seed, nodes=7, harsh=False, changes=False, owning=False):
+def run(folder, seed, nodes=7, harsh=False, changes=False, owning=False, publishing=False):
     settings = {"segment_rows": large_runs.SEGMENT_ROWS}
     shape = {"nodes": FOUNDERS + 3, "late": 3} if changes else {"nodes": nodes, "disks": 1}
     with faulty_cluster(folder / "cluster", **shape, **settings) as machines:
         clients = HarshWorkload if harsh else owners.RestoredOwnersWorkload if owning else Workload
+        clients = together.RestoredTogetherWorkload if publishing else clients
         workload = clients(machines.cluster.config, folder / "record", seed, patience=PATIENCE)
         trial = (ChangingTrial if changes else Trial)(machines, workload, Random(seed), folder / "backup.db")
         workload.run(trial.strike, None if harsh else CLIENTS + [owners.own, owners.read] * owning)
-    return checker.check(folder / "record")
+    return together.check(folder / "record")

@@ -2,7 +2,7 @@
 
 import pyarrow as pa
 
-from . import copies, holds, publishers, qualities, rights, together
+from . import copies, holds, publishers, qualities, rights, together, wide_fetches
 from .checker import ACCESS, ATOMIC, DURABLE, EXACT, HONEST, RAW
 from .model import Model
 from .record import Record
@@ -78,7 +78,14 @@ def refuse_beside_a_slow_machine(record):
     add_call(record, "count", 10**9 + 1, {}, error={"kind": "RetryableError", "message": "overloaded"})
 
 
+def fetch_in_another_order(record):
+    record.table = lambda _: pa.table({"raw": ["first", "second"]})
+    add_call(record, "load_wide", 0, {"table": ""})
+    add_call(record, "wide_fetch", 1, {"rows": [1, 0]}, answer={"digests": ["first", "second"]})
+
+
 FALSIFICATIONS = [
+    (wide_fetches.violations, RAW, fetch_in_another_order),
     (publishers.violations, DURABLE, forget_a_cited_snapshot),
     (publishers.violations, DURABLE, read_the_first_version_last(asked=True)),
     (publishers.violations, DURABLE, read_the_first_version_last(asked=None)),
@@ -122,7 +129,7 @@ def test_each_promise_is_checked(cluster, tmp_path):
             workload.await_batches(10)
 
     workload.run(wait)
-    assert not list(together.violations(Record(tmp_path)))
+    assert not together.check(tmp_path)
     for violations, promise, falsify in FALSIFICATIONS:
         model = Model(record := Record(tmp_path))
         falsify(record)

@@ -9,7 +9,7 @@ from random import Random
 
 import corrow
 
-from . import checker, copies, friends, holds, in_place, large_runs, publishers, qualities, report, rights, schedule
+from . import checker, copies, friends, holds, in_place, large_runs, publishers, qualities, report, rights, schedule, wide_fetches
 from .checker import DURABLE, HONEST, QUESTIONS, Violation
 from .faults import FAULTS, SLOW_FAULTS
 from .harsh import HarshWorkload
@@ -18,7 +18,7 @@ from .record import Record
 from .transitions import PATIENCE, destroy_two
 from .workload import Workload
 
-PARTS = [publishers, qualities, rights, copies]
+PARTS = (publishers, qualities, rights, copies, wide_fetches)
 DISKS = ["slow_reads", "slow_disk"]
 SLOW = {*SLOW_FAULTS, *DISKS}
 HOLDS = {"hold": False, "hold_and_destroy": True}
@@ -26,10 +26,12 @@ LOGGED = ["load", "reprocess", "tag"]
 
 
 class TogetherWorkload(Workload):
+    parts = PARTS
+
     def __init__(self, *arguments, **options):
         super().__init__(*arguments, **options)
         self.published = []  # Each name and version so far.
-        self.more_clients += [client for part in PARTS for client in part.CLIENTS]
+        self.more_clients += [client for part in self.parts for client in part.CLIENTS]
         self.files = self.record.directory.absolute() / "files"
         self.files.mkdir()
 
@@ -43,12 +45,24 @@ class TogetherWorkload(Workload):
         super().audit(rng)
         with self.record.call("audit"):
             publishers.audit(self)
-            copies.move_and_read(self, rng, is_audit=True)
+            if copies in self.parts:
+                copies.move_and_read(self, rng, is_audit=True)
             with self.record.call("log") as answer:
                 answer["entries"] = self.connect(self.patience).log()
 
 
-CLIENTS = {"together": TogetherWorkload, "harsh": HarshWorkload, "large": partial(Workload, large=True)}
+class RestoredTogetherWorkload(TogetherWorkload):
+    """A restore suspends accounts or loses them, and may lose a snapshot that an export has begun on."""
+
+    parts = (publishers, qualities)
+
+
+class HarshTogetherWorkload(HarshWorkload):
+    def all_clients(self):
+        return [*super().all_clients(), partial(qualities.read_skims, self), partial(copies.keep_up, self)]
+
+
+CLIENTS = {"together": TogetherWorkload, "harsh": HarshTogetherWorkload, "large": partial(Workload, large=True)}
 
 
 def log_violations(record, _):
@@ -83,6 +97,11 @@ def violations(record):
         yield from part(record, judge.model)
 
 
+def check(directory):
+    """Every violation in the record of any workload."""
+    return list(violations(Record(directory)))
+
+
 def coverage(record):
     """How often each situation came about that a check needs. A trial with a 0 proves too little."""
     held = [call["answer"] for call in record.answered("while_held")]
@@ -91,6 +110,8 @@ def coverage(record):
         "searches beside slow machines": len(while_slow(record)),
         "probations": max((call["request"]["count"] for call in record.sent("probations")), default=0),
     }
+    if record.sent("load_wide"):
+        counts["wide fetches"] = len(record.answered("wide_fetch"))
     if not record.sent("publish"):
         return counts | {"rows searched in skims": report.highest_totals(record)["skim_rows_searched"]}
     batches = Counter(call["answer"]["id"] for call in record.answered("append"))
@@ -148,4 +169,4 @@ def run(folder, seed, hands, nodes=7, clients="together"):
                 destroy_two(machines, workload, rng)
 
         workload.run(strike)
-    return problems + list(violations(Record(folder / "record")))
+    return problems + check(folder / "record")

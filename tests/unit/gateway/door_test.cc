@@ -68,6 +68,14 @@ TEST_F(DoorTest, ABurstIsBoundedBeforeAnyOfItReachesTheNodes) {
   EXPECT_EQ(knock("next"), kLetIn);
 }
 
+TEST_F(DoorTest, TheRoomThatOneSearchTakesIsNotGivenToThoseWhoAskNext) {
+  for (NodeId node = 1; node < 6; ++node) hear(node, 0s);
+  for (int user = 0; user < 50; ++user) {
+    if (knock(std::to_string(user)) == kLetIn) queue(1, 400ms);
+  }
+  EXPECT_EQ(tickets.size(), 3);
+}
+
 TEST_F(DoorTest, OtherGatewaysSearchesCountAndUsersWithNoneComeFirst) {
   queue(10, 60ms);
   tickets.push_back(backlog.admit("script"));
