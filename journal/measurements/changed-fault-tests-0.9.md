@@ -119,5 +119,28 @@ Two tests changed later. `test_metrics_count_a_failed_machine...` now scrapes a 
 `skims` found no violation. With a load average of up to 270, its slowest search under overload took 101 s, and ingest stalled for 53 s. At about 100, with later changes to the door, they were 12 s and 6 s, again without a violation. It has not run on a quiet machine.
 
 `upgrade` found 49, all of one kind: live time was refused before `finalise`, as the changelog says it is. The trial had not followed that contract.
-**It is changed, and no second reader has checked that.** Just those two refusals pass, and only for a call that began before `finalise` returned. An answer before `finalise` is now a violation, and conversion must end.
+It is changed, and [a fourth reader](#a-fourth-reader) has checked that. Just those two refusals pass, and only for a call that began before `finalise` returned. An answer before `finalise` is now a violation, and conversion must end.
 Its seed, faults and workload are the same. It then found none, and at least 916,035 rows were converted.
+
+## A fourth reader
+
+This reader wrote none of the product, and none of the restorations. The verdicts come from the differences to `d7885fde`. `eventually` and the probes that both use are unchanged.
+
+| Restored test | Verdict |
+|---|---|
+| `test_they_do_not_start_it_alone...` | Stricter. It has the 60 s, is no longer allowed to fail, and asks every node for the users and the tag |
+| `test_if_they_never_stopped...` | As strict. The old order is one of its two |
+| `test_disks_that_return_after_their_old_images...` | As strict about the records. **Looser in time:** the 20 s were for the records, and are now for the offer. The dataset then has 60 s more, after an agreement that 0.8.0 did not need |
+| `test_records_that_were_recoded...` | As strict. "Before agreeing" hides the same disks, and has the same assertions |
+| `test_before_the_agreement_a_friends_values...` | As strict: the same two assertions |
+| `test_an_old_disk_holds_up_no_restore...` | Stricter: node 0 within 60 s, and no longer allowed to fail |
+| `test_a_seat_goes_back...` | Stricter: it names the five voters. The old one did not even give the small node one core, since the setting was in the wrong table |
+| The two tests of `Deal` | The same sizes and limits, on **slightly easier data**: four copies for three, and no short segments |
+
+**The upgrade trial's change is right.** The two refusals are the changelog's contract, they are excused only for live time and only until `finalise` returns, and every other check stands. Its reprocessings trust numbers until then, since 0.8.0 takes no key, and the checker still compares each record.
+It had two ways to pass on nothing. No segment counts as old before `finalise`, so "none is left" could hold without a conversion, and no live time had to be answered at all.
+Now syncs are slow from `finalise` until the power fails, rows must be waiting as the faults begin, and a live time must have been compared.
+
+**The door's old promise stands only in part.** The manual promises a refusal where a search would wait long, and no longer that work is charged before it arrives.
+`DoorTest.TheRoomThatOneSearchTakesIsNotGivenToThoseWhoAskNext` holds what stands: of 50 users who ask in turn, with 0.4 s of work each, three get in. With twice the door's limit it fails.
+Those who ask within the same moment are still bounded only in number.

@@ -52,7 +52,9 @@ def local(arguments):
 def together(arguments):
     """Run slow machines, holds and other faults against clients who also publish, restrict and export."""
     hands = working_together.plan(Random(arguments.seed), arguments.episodes)
-    problems = working_together.run(arguments.folder, arguments.seed, hands, arguments.nodes, arguments.clients)
+    problems = working_together.run(
+        arguments.folder, arguments.seed, hands, arguments.nodes, arguments.clients
+    )
     counts = working_together.coverage(Record(arguments.folder / "record"))
     print(f"situations: {counts}")
     return judge(arguments, problems + [f"the trial had no {name}" for name in counts if not counts[name]])
@@ -117,7 +119,7 @@ def convert(arguments):
 def restore(arguments):
     """Lose all of a local cluster's catalog under load, recover it from the disks, and check the record."""
     trial = [arguments.folder, arguments.seed, arguments.nodes, arguments.harsh, arguments.changes]
-    return judge(arguments, restores.run(*trial, arguments.owners, arguments.publishing))
+    return judge(arguments, restores.run(*trial, arguments.owners, arguments.publishing, arguments.rounds))
 
 
 def grow(arguments):
@@ -218,6 +220,7 @@ def parse():
     option("--harsh", action="store_true", help=HARSH)
     option("--owners", action="store_true", help=OWNERS)
     option("--publishing", action="store_true", help="users also publish, and most records lie in place")
+    option("--rounds", type=int, help="only so many of the eight")
     option("--changes", action="store_true", help="ten nodes, which join, fail and retire after each backup")
     command(check)
     usual = [name for name in planted.BUGS if name not in planted.BY_CHANCE]

@@ -1,4 +1,4 @@
-"""An operator who exports the changing dataset, imports it under another name and reads that; and the check."""
+"""An operator who exports the changing dataset and reads its import under another name, and the check."""
 
 import json
 from concurrent.futures import ThreadPoolExecutor
@@ -60,4 +60,6 @@ def violations(record, model):
         elif table["raw"].to_pylist() != events["raw"].to_pylist():
             yield Violation(RAW, call, "a record's bytes are not those written")
         elif not dict(call["answer"]["runs"]).items() <= versions.items():
-            yield Violation(ATOMIC, call, f"the copy has the versions {call['answer']['runs']}, not {versions}")
+            yield Violation(
+                ATOMIC, call, f"the copy has the versions {call['answer']['runs']}, not {versions}"
+            )

@@ -50,7 +50,9 @@ def run(folder, seed, old_program, nodes=7):
             move(order[nodes // 2 :])
             for machine in machines:
                 machine.copy_disk()
-                machine.control("sync_delay_ms", 150)  # Until the power fails, so that it meets the conversion.
+                machine.control(
+                    "sync_delay_ms", 150
+                )  # Until the power fails, so that it meets the conversion.
             with workload.record.call("finalise"):
                 db.action("finalise", release=corrow.__version__)
             workload.ties = with_key

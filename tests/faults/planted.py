@@ -502,7 +502,11 @@ def in_joint_work(file, before, code, promise, kind, episodes=1):
 
 BUGS |= {
     "expires_what_is_cited": in_joint_work(
-        "snapshots/published.cc", "published().holds()) {", "published().holds()) { continue;", DURABLE, "kill"
+        "snapshots/published.cc",
+        "published().holds()) {",
+        "published().holds()) { continue;",
+        DURABLE,
+        "kill",
     ),
     "restricts_without_telling_the_nodes": in_joint_work(
         "node/node.cc", "users_.spread();", "", ACCESS, "isolate", episodes=3

@@ -19,7 +19,9 @@ LONGEST_GAP = 2 * MS
 
 def search(workload, rng, snapshot, url):
     spec = traffic.SEARCHES[rng.integers(len(traffic.SEARCHES))] | workload.scope(rng, snapshot)
-    with workload.record.call("search_with_quality", snapshot=snapshot.id, search=spec, reach=REACH) as answer:
+    with workload.record.call(
+        "search_with_quality", snapshot=snapshot.id, search=spec, reach=REACH
+    ) as answer:
         result = snapshot.search(**spec, quality=url)
         answer |= {"table": workload.record.table(result.table), "used": [*result.search["published"]]}
 
@@ -71,7 +73,9 @@ def wrong_pairs(record, model, call, listed):
     """No member lies in what is off. Events there still veto."""
     request = call["request"]
     ((start, end),) = request["search"]["times"]
-    table = reference.search(model.events(request["snapshot"], start - request["reach"], end + request["reach"]), request["search"])
+    table = reference.search(
+        model.events(request["snapshot"], start - request["reach"], end + request["reach"]), request["search"]
+    )
     is_off = np.zeros(len(table), bool)
     for member in ["prompt", "delayed"] if "window" in request["search"] else ["prompt"]:
         is_off |= is_within(table[f"{member}_time"].to_numpy(), np.array(listed["off_times"]))

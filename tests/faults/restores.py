@@ -27,8 +27,10 @@ class Trial:
     def __init__(self, machines, workload, rng, backup):
         self.machines, self.workload, self.rng, self.backup = machines, workload, rng, backup
 
-    def strike(self):
-        for disks, has_backup in itertools.product(DISKS, [True, False]):
+    def strike(self, count=None):
+        """With a `count`, only so many of the eight rounds."""
+        rounds = list(itertools.product(DISKS, [True, False]))
+        for disks, has_backup in self.rng.sample(rounds, count) if count else rounds:
             print(f"{disks} disks, {'an old' if has_backup else 'no'} backup", flush=True)
             self.round(disks, has_backup)
         self.workload.await_batches(100)  # Long enough for the nodes to delete what they take to be spare.
@@ -162,7 +164,7 @@ class ChangingTrial(Trial):
             write_off.lose_until_written_off(site, db, PATIENCE, note_fault)
 
 
-def run(folder, seed, nodes=7, harsh=False, changes=False, owning=False, publishing=False):
+def run(folder, seed, nodes=7, harsh=False, changes=False, owning=False, publishing=False, rounds=None):
     settings = {"segment_rows": large_runs.SEGMENT_ROWS}
     shape = {"nodes": FOUNDERS + 3, "late": 3} if changes else {"nodes": nodes, "disks": 1}
     with faulty_cluster(folder / "cluster", **shape, **settings) as machines:
@@ -170,5 +172,6 @@ def run(folder, seed, nodes=7, harsh=False, changes=False, owning=False, publish
         clients = together.RestoredTogetherWorkload if publishing else clients
         workload = clients(machines.cluster.config, folder / "record", seed, patience=PATIENCE)
         trial = (ChangingTrial if changes else Trial)(machines, workload, Random(seed), folder / "backup.db")
-        workload.run(trial.strike, None if harsh else CLIENTS + [owners.own, owners.read] * owning)
+        strike = trial.strike if changes else partial(trial.strike, rounds)
+        workload.run(strike, None if harsh else CLIENTS + [owners.own, owners.read] * owning)
     return together.check(folder / "record")

@@ -1,4 +1,4 @@
-"""An administrator who keeps changing who may read and write, users who try through single nodes, and the check.
+"""An administrator who keeps changing rights, users who try them through single nodes, and the check.
 
 `try_right` answers whether the user got through.
 """
@@ -62,13 +62,16 @@ class Blind:
         }
 
     def probe(self, rng):
-        dbs = [
-            (user, node, Database(config, self.workload.dataset, TIMEOUT).through(node))
+        """Half of the tries go to a node that has a fault, since that may not have heard of a change."""
+        nodes = range(len(self.admin.gateways))
+        dbs = {
+            (user, node): Database(config, self.workload.dataset, TIMEOUT).through(node)
             for user, config in self.configs.items()
-            for node in range(len(config.nodes))
-        ]
+            for node in nodes
+        }
         while not self.workload.stopping.wait(0.1):
-            user, node, db = dbs[rng.integers(len(dbs))]
+            node = int(rng.choice((rng.random() < 0.5 and self.workload.struck) or nodes))
+            db = dbs[user := str(rng.choice(USERS)), node]
             way = str(rng.choice([*(ways := self.ways(db))]))
             request = {"right": "write" if way == "write" else "read", "user": user, "node": node, "way": way}
             with suppress(corrow.Error), self.workload.record.call("try_right", **request) as answer:

@@ -10,7 +10,15 @@ import time
 from contextlib import ExitStack
 
 from . import checker, friends, large_runs
-from .faults import CATALOG_FAULTS, CLUSTER_FAULTS, DISK_FAULTS, FAULTS, FIREWALL_FAULTS, SLOW_FAULTS, two_slow_disks
+from .faults import (
+    CATALOG_FAULTS,
+    CLUSTER_FAULTS,
+    DISK_FAULTS,
+    FAULTS,
+    FIREWALL_FAULTS,
+    SLOW_FAULTS,
+    two_slow_disks,
+)
 from .harsh import HarshWorkload
 from .machines import NoRecovery, faulty_cluster
 from .workload import Workload

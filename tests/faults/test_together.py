@@ -91,7 +91,11 @@ FALSIFICATIONS = [
     (publishers.violations, DURABLE, read_the_first_version_last(asked=None)),
     (publishers.violations, DURABLE, use_a_number_again),
     (publishers.violations, DURABLE, set_in("list_published", "versions", lambda listed: listed[:-1])),
-    (publishers.violations, EXACT, set_in("list_published", "versions", lambda listed: [*listed, [999, "1"]])),
+    (
+        publishers.violations,
+        EXACT,
+        set_in("list_published", "versions", lambda listed: [*listed, [999, "1"]]),
+    ),
     (publishers.violations, EXACT, set_in("read_published", "content", str.upper)),
     (qualities.violations, EXACT, ignore_the_list),
     (qualities.violations, EXACT, set_in("search_with_quality", "used", lambda _: [])),

@@ -9,7 +9,20 @@ from random import Random
 
 import corrow
 
-from . import checker, copies, friends, holds, in_place, large_runs, publishers, qualities, report, rights, schedule, wide_fetches
+from . import (
+    checker,
+    copies,
+    friends,
+    holds,
+    in_place,
+    large_runs,
+    publishers,
+    qualities,
+    report,
+    rights,
+    schedule,
+    wide_fetches,
+)
 from .checker import DURABLE, HONEST, QUESTIONS, Violation
 from .faults import FAULTS, SLOW_FAULTS
 from .harsh import HarshWorkload
@@ -31,12 +44,22 @@ class TogetherWorkload(Workload):
     def __init__(self, *arguments, **options):
         super().__init__(*arguments, **options)
         self.published = []  # Each name and version so far.
+        self.struck = []  # The nodes of the faults that are not yet mended.
         self.more_clients += [client for part in self.parts for client in part.CLIENTS]
         self.files = self.record.directory.absolute() / "files"
         self.files.mkdir()
 
     def connect(self, timeout):
-        return corrow.connect(self.config, self.dataset, timeout=timeout, raw_roots={in_place.ROOT: self.files})
+        return corrow.connect(
+            self.config, self.dataset, timeout=timeout, raw_roots={in_place.ROOT: self.files}
+        )
+
+    def note(self, op, **details):
+        super().note(op, **details)
+        if op == "calm":
+            self.struck = []
+        elif op == "fault" and "node" in details:
+            self.struck = [*self.struck, details["node"]]
 
     def as_sent(self, table):
         return in_place.with_pointers(table, self.files)
@@ -62,7 +85,11 @@ class HarshTogetherWorkload(HarshWorkload):
         return [*super().all_clients(), partial(qualities.read_skims, self), partial(copies.keep_up, self)]
 
 
-CLIENTS = {"together": TogetherWorkload, "harsh": HarshTogetherWorkload, "large": partial(Workload, large=True)}
+CLIENTS = {
+    "together": TogetherWorkload,
+    "harsh": HarshTogetherWorkload,
+    "large": partial(Workload, large=True),
+}
 
 
 def log_violations(record, _):
@@ -71,7 +98,9 @@ def log_violations(record, _):
     for call in record.answered("log"):
         entries = [each for each in call["answer"]["entries"] if each["action"] in LOGGED]
         if [[each["action"], each["tag"] or each["runs"]] for each in entries] != made:
-            yield Violation(DURABLE, call, f"its {len(entries)} changes are not the {len(made)} that were made")
+            yield Violation(
+                DURABLE, call, f"its {len(entries)} changes are not the {len(made)} that were made"
+            )
 
 
 def while_slow(record):

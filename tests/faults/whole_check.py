@@ -12,10 +12,11 @@ CORES_FOR_A_TRIAL = 2.6
 # The longest first.
 TRIALS = {
     "together": "together",
-    "upgrade": "upgrade",
+    "restore": "restore --publishing --rounds 3",
     "coded": "together --nodes 12 --episodes 5",
     "harsh": "together --clients harsh --episodes 6",
     "large": "together --clients large --episodes 5",
+    "upgrade": "upgrade",
 }
 FORMATS = "tests/formats/test_formats.py -k every_snapshot or converted"
 

@@ -20,7 +20,9 @@ def read(workload, rng):
     if len(db.gateways) <= LANES:
         return
     numbers, records = np.arange(RECORDS), traffic.records(rng, rng.integers(1, 2 * MEAN_BYTES, RECORDS))
-    table = pa.table({"time": traffic.ORIGIN + numbers, "run": numbers // 200, "event": numbers, "raw": records})
+    table = pa.table(
+        {"time": traffic.ORIGIN + numbers, "run": numbers // 200, "event": numbers, "raw": records}
+    )
     with workload.record.call("load_wide", table=workload.record.table(table)):
         addresses = db.load(table).search().table["prompt_address"]
     while not workload.stopping.wait(3):

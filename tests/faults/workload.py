@@ -131,7 +131,9 @@ class Workload:
 
     def upload(self, db, op, run, table, live=None):
         send = getattr(db, op)
-        return self.write(op, partial(send, self.as_sent(table), live=live, **traffic.REDRAWN), table, run=run)
+        return self.write(
+            op, partial(send, self.as_sent(table), live=live, **traffic.REDRAWN), table, run=run
+        )
 
     def as_sent(self, table):
         return table
