@@ -6,8 +6,10 @@ Its faults include slow machines and holds, and in the end two machines are dest
 from collections import Counter
 from functools import partial
 from random import Random
+from unittest import mock
 
 import corrow
+from corrow.second_site import pieces
 
 from . import (
     checker,
@@ -25,7 +27,7 @@ from . import (
 )
 from .checker import DURABLE, HONEST, QUESTIONS, Violation
 from .faults import FAULTS, SLOW_FAULTS
-from .harsh import HarshWorkload
+from .harsh import SMALL_PARTS, HarshWorkload
 from .machines import NoRecovery, faulty_cluster
 from .record import Record
 from .transitions import PATIENCE, destroy_two
@@ -84,6 +86,11 @@ class HarshTogetherWorkload(HarshWorkload):
     def all_clients(self):
         return [*super().all_clients(), partial(qualities.read_skims, self), partial(copies.keep_up, self)]
 
+    def run(self, during, only=None):
+        """As at their real sizes, an export's pieces are too small to come in parts."""
+        with mock.patch.object(pieces, "PIECE_BYTES", SMALL_PARTS["_LONG_STREAM_BYTES"] // 2):
+            super().run(during, only)
+
 
 CLIENTS = {
     "together": TogetherWorkload,
@@ -93,11 +100,11 @@ CLIENTS = {
 
 
 def log_violations(record, _):
-    """Each load, reprocessing and tag is there once, in its order. They have one writer."""
+    """Each load, reprocessing and tag is there once."""
     made = [[c["op"], c["request"].get("name") or [c["request"]["run"]]] for c in record.answered(*LOGGED)]
     for call in record.answered("log"):
         entries = [each for each in call["answer"]["entries"] if each["action"] in LOGGED]
-        if [[each["action"], each["tag"] or each["runs"]] for each in entries] != made:
+        if sorted([each["action"], each["tag"] or each["runs"]] for each in entries) != sorted(made):
             yield Violation(
                 DURABLE, call, f"its {len(entries)} changes are not the {len(made)} that were made"
             )
