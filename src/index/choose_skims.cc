@@ -32,7 +32,9 @@ double room_in(const Table& segment) {
   size_t row_bytes = 4;  // Its number.
   for (const Column& column : segment.columns | std::views::drop(kFirstSelectionColumn))
     row_bytes += column.field.type == Type::kAddress ? 0 : width(column.field.type);
-  return std::min(0.56, 0.25 + 20 / static_cast<double>(row_bytes));
+  const auto bytes = static_cast<double>(row_bytes);
+  // Rows without positions are narrow, and their skims long.
+  return std::min(std::clamp(13 / bytes, 0.56, 0.75), 0.25 + 20 / bytes);
 }
 
 // Proposes rules from a sample, each with a price. The cheapest get the room.
