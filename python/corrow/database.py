@@ -312,7 +312,8 @@ class Database(Connection):
         if version is None:
             raise InputError(f"name the version to unpublish, as in {own}@1")
         with published.explaining_old_nodes(self), self.new_request(own) as request:
-            self.action("unpublish", dataset=own, version=version, request=request)
+            seen = self.read("revision", dataset=own, of_dataset=True).get("dataset_revision")
+            self.action("unpublish", dataset=own, version=version, request=request, dataset_revision=seen)
 
     def export(self, folder: PathLike, *, part: Sequence[int] | None = None) -> Json:
         """Adds what is new of the latest and tagged snapshots to a folder or URL, as Parquet files.

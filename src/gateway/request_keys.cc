@@ -31,7 +31,7 @@ Keys own_keys(const std::string& operation) {
       {"untag", {"name", "message"}},
       {"publish", {"kind", "suffix", "holds", "message", "copies"}},
       {"published", {"pattern", "version", "addresses"}},
-      {"unpublish", {"version"}},
+      {"unpublish", {"version", "dataset_revision"}},
       {"delete", {"runs", "all", "yes", "dataset_revision", "message"}},
       {"expire", {"older_than", "yes", "dataset_revision", "expiry", "message"}},
       {"load", kOfLoads},

@@ -106,6 +106,12 @@ Level level_in_force(const CatalogView& view) {
   return levels->in_force();
 }
 
+void require_level(const CatalogView& view, Level level, std::string_view feature) {
+  if (may_use(view, level)) return;
+  require_recovered(view);
+  throw NeedsUpgrade(feature);
+}
+
 void finalise_again(Transaction& transaction, uint32_t level) {
   const Release& own = this_release();
   if (level > own.level)

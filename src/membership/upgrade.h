@@ -15,10 +15,8 @@ Level level_in_force(const CatalogView& view);
 // before must understand all that it does. Reading and answering need no gate.
 inline bool may_use(const CatalogView& view, Level level) { return level <= level_in_force(view); }
 
-// The same gate for what a client asks. Throws kConflict.
-inline void require_level(const CatalogView& view, Level level, std::string_view feature) {
-  require_level(level_in_force(view), level, feature);
-}
+// The same gate for what a client asks. Throws kConflict, or kRetry while a recovery may yet raise the level.
+void require_level(const CatalogView& view, Level level, std::string_view feature);
 
 // Thrown at the start of a node that can't work at the cluster's level, before it has changed anything.
 class KeptOut : public Error {

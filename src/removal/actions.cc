@@ -325,12 +325,17 @@ Json unpublish(Context& context, const Caller& caller, const pb::Author& author,
   const uint32_t version = number_of(request, "version");
   Json confirmed = request;
   confirmed["yes"] = true;
-  return carry_out(context, author, confirmed,
-                   [&](const CatalogView& view, const std::string& name, const RunTable& table, uint64_t) {
-                     require_level(view, kLevel8, "publishing");
-                     return plan_unpublishing(view, name, table, holders_of(context, caller, view, name),
-                                              version);
-                   });
+  return carry_out(
+      context, author, confirmed,
+      [&](const CatalogView& view, const std::string& name, const RunTable& table,
+          uint64_t seen) -> std::optional<Plan> {
+        require_level(view, kLevel8, "publishing");
+        const auto has_it = [&](const RunTable& each) {
+          return each.is_published && std::ranges::contains(each.closed, version, &RunTable::Entry::version);
+        };
+        if (!has_it(table) && has_it(replay(view, name, {}, seen))) return std::nullopt;
+        return plan_unpublishing(view, name, table, holders_of(context, caller, view, name), version);
+      });
 }
 
 Json report_usage(Context& context, const Caller& caller, const Json& request) {

@@ -1,9 +1,12 @@
 """What is published comes back from the disks."""
 
+import json
 import re
 import shutil
 
 import corrow
+import pytest
+from corrow.wire import Call
 
 from tests.catalog import probes
 from tests.catalog.test_recovery import agree_to_doubts, lose_the_catalog, restore
@@ -28,6 +31,32 @@ def test_a_try_whose_answer_was_lost_makes_one_version_even_across_a_restore(mak
             with first_try_fails(between, after_its_commit=True):
                 assert db.publish("good", file("good.txt", "1\n")) == f"good@{version}"
         assert names(db) == ["good@1", "good@2"]
+
+
+def test_an_unpublish_whose_answer_was_lost_succeeds_across_a_restore(make_cluster, file, monkeypatch):
+    cluster, real, tries = make_cluster(5), Call.action, []
+
+    def action(call, name, request):
+        answer = real(call, name, request)
+        if name == "unpublish":
+            tries.append(request)
+        return answer
+
+    monkeypatch.setattr(Call, "action", action)
+    with cluster.connect() as db:
+        for _ in range(3):
+            db.publish("good", file("good.txt", "1\n"))
+        for version in 1, 2, 3:  # With the last, the name goes too.
+            db.unpublish(f"good@{version}")
+    lose_the_catalog(cluster)
+    restore(cluster, has_backup=False)
+    with cluster.connect() as db:
+        assert db.publish("good", file("good.txt", "1\n")) == "good@4"
+        for request in [*tries]:
+            db.action("unpublish", **json.loads(request))
+        assert names(db) == ["good@4"]
+        with pytest.raises(corrow.InputError, match="has been unpublished"):
+            db.unpublish("good@1")
 
 
 def test_a_result_of_the_live_run_is_cited_after_a_restore(make_cluster):

@@ -751,5 +751,17 @@ TEST(Tiling, PrefersWhatWasFoundAndThenFewSegments) {
   EXPECT_FALSE(choose_tiles({tile(0, 2, true), tile(3, 2, true)}, 5));
 }
 
+// The recovery may yet find that the upgrade was finalised.
+TEST(RecoveredLevel, AFeatureOfALaterLevelIsNotRefusedForGoodUntilTheRecoveryHasEnded) {
+  Site site;
+  site[0].load(make_run(1, 10));
+  const auto ask = [&] { require_level(site[0].catalog.view(), this_release().level + 1, "this"); };
+  site.restore({});
+  site.start();
+  EXPECT_THAT(ask, Fails(Fault::kRetry, "recovering"));
+  EXPECT_THAT(outcome(site), testing::IsEmpty());
+  EXPECT_THROW(ask(), NeedsUpgrade);
+}
+
 }  // namespace
 }  // namespace corrow::dataset
