@@ -51,7 +51,9 @@ def main() -> None:
 
         for searches in turns:
             before, all_before, start = used(), processes.cpu_seconds(cluster), time.monotonic()
-            gateways = (db.through(turn % options.nodes).snapshot(snapshot.id) for turn in range(searches))
+            gateways = (
+                db.through(turn % (options.nodes - 2)).snapshot(snapshot.id) for turn in range(searches)
+            )
             (count,) = {each.count(**Observatory.fresh(search)) for each in gateways}
             took, spent = time.monotonic() - start, (used() - before) / os.sysconf("SC_CLK_TCK") / searches
             print(

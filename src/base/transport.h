@@ -36,8 +36,8 @@ class Transport {
                     std::stop_token cancel, OnReply done) = 0;
 
   // The same for a request that begins with `start`, if there is one. Calls that wait to be sent share it.
-  virtual void call_after(SharedBytes start, NodeId to, std::string_view method, Bytes rest, Duration timeout,
-                          std::stop_token cancel, OnReply done) {
+  virtual void call_after(const SharedBytes& start, NodeId to, std::string_view method, Bytes rest,
+                          Duration timeout, std::stop_token cancel, OnReply done) {
     call(to, method, start ? *start + rest : std::move(rest), timeout, std::move(cancel), std::move(done));
   }
 

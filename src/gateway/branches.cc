@@ -33,7 +33,7 @@ SharedBytes Branches::share(Bytes common) {
   return std::make_shared<const Bytes>(call.SerializeAsString());
 }
 
-void Branches::call(NodeId head, SharedBytes common, std::vector<Leaf> leaves, Duration timeout,
+void Branches::call(NodeId head, const SharedBytes& common, std::vector<Leaf> leaves, Duration timeout,
                     std::stop_token cancel, OnNews on_news) {
   proto::BranchCall call;
   call.set_id(random_id());
@@ -47,8 +47,7 @@ void Branches::call(NodeId head, SharedBytes common, std::vector<Leaf> leaves, D
   std::unique_lock lock(mutex_);
   listeners_[call.id()] = on_news;
   lock.unlock();
-  transport_.call_after(std::move(common), head, kBranchMethod, call.SerializeAsString(), timeout,
-                        std::move(cancel),
+  transport_.call_after(common, head, kBranchMethod, call.SerializeAsString(), timeout, std::move(cancel),
                         [this, id = call.id(), on_news = std::move(on_news)](const Reply& reply) {
                           try {
                             if (!reply) throw Error(reply.error());

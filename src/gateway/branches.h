@@ -35,7 +35,7 @@ class Branches {
   // What the requests of all leaves begin with, in the form that all calls of a search share.
   static SharedBytes share(Bytes common);
   // Returns at once.
-  void call(NodeId head, SharedBytes common, std::vector<Leaf> leaves, Duration timeout,
+  void call(NodeId head, const SharedBytes& common, std::vector<Leaf> leaves, Duration timeout,
             std::stop_token cancel, OnNews on_news);
 
  private:

@@ -22,8 +22,8 @@ class Calls {
   ~Calls() { cancel_.request_stop(); }
 
   void start(size_t tag, NodeId to, std::string_view method, Bytes request, Duration timeout,
-             SharedBytes before = nullptr) {
-    peers_.call_after(std::move(before), to, method, std::move(request), timeout, cancel_.get_token(),
+             const SharedBytes& before = nullptr) {
+    peers_.call_after(before, to, method, std::move(request), timeout, cancel_.get_token(),
                       [tag, box = box_](Reply reply) {
                         std::lock_guard lock(box->mutex);
                         box->answers.push_back({tag, std::move(reply), Clock::now()});

@@ -27,8 +27,8 @@ void Peers::serve(std::string method, Handler handler) {
   transport_.serve(std::move(method), std::move(handler));
 }
 
-void Peers::call_after(SharedBytes start, NodeId to, std::string_view method, Bytes rest, Duration timeout,
-                       std::stop_token cancel, OnReply done) {
+void Peers::call_after(const SharedBytes& start, NodeId to, std::string_view method, Bytes rest,
+                       Duration timeout, std::stop_token cancel, OnReply done) {
   if (to != self_) {
     health_.call_started(to);
     done = [this, to, sent = Clock::now(), cancel, done = std::move(done)](Reply reply) mutable {
@@ -37,8 +37,7 @@ void Peers::call_after(SharedBytes start, NodeId to, std::string_view method, By
       done(std::move(reply));
     };
   }
-  transport_.call_after(std::move(start), to, method, std::move(rest), timeout, std::move(cancel),
-                        std::move(done));
+  transport_.call_after(start, to, method, std::move(rest), timeout, std::move(cancel), std::move(done));
 }
 
 void Peers::close() {

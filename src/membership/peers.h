@@ -31,7 +31,7 @@ class Peers : public Transport {
             OnReply done) override {
     call_after(nullptr, to, method, std::move(request), timeout, std::move(cancel), std::move(done));
   }
-  void call_after(SharedBytes start, NodeId to, std::string_view method, Bytes rest, Duration timeout,
+  void call_after(const SharedBytes& start, NodeId to, std::string_view method, Bytes rest, Duration timeout,
                   std::stop_token cancel, OnReply done) override;
   void close() override;
 

@@ -79,9 +79,9 @@ class TlsTransport : public Transport {
     call_after(nullptr, to, method, std::move(request), timeout, std::move(cancel), std::move(done));
   }
 
-  void call_after(SharedBytes start, NodeId to, std::string_view method, Bytes rest, Duration timeout,
+  void call_after(const SharedBytes& start, NodeId to, std::string_view method, Bytes rest, Duration timeout,
                   std::stop_token cancel, OnReply done) override {
-    Link::Call call{{.head = {.to = to}, .body = std::move(rest), .start = std::move(start)},
+    Link::Call call{{.head = {.to = to}, .body = std::move(rest), .start = start},
                     Clock::now() + timeout,
                     std::move(cancel),
                     std::move(done)};

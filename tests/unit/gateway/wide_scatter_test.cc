@@ -61,12 +61,11 @@ class NewLines : public Transport {
       open_.call(to, method, request, timeout, cancel, std::move(done));
     });
   }
-  void call_after(SharedBytes start, NodeId to, std::string_view method, Bytes rest, Duration timeout,
+  void call_after(const SharedBytes& start, NodeId to, std::string_view method, Bytes rest, Duration timeout,
                   std::stop_token cancel, OnReply done) override {
     if (std::lock_guard lock(mutex_); start && starts_.insert(start).second) request_bytes += start->size();
     request_bytes += rest.size();
-    Transport::call_after(std::move(start), to, method, std::move(rest), timeout, std::move(cancel),
-                          std::move(done));
+    Transport::call_after(start, to, method, std::move(rest), timeout, std::move(cancel), std::move(done));
   }
   void close() override {
     closed_.request_stop();
