@@ -57,10 +57,12 @@ void show_skims(const SegmentIndex& index) {
     }
     return text.empty() ? "all" : text;
   };
+  if (const auto [length, box] = index.skims.shadow; length > 0)
+    std::println("shadow {} {}", length / 1000, set({{box, RowSet::kNoBox}}));
   for (size_t layer = 1; const SkimRule& r : index.skims.all) {
     std::print("  {:2} {:6.3f}% {} {}", layer, 100. * index.layers[layer].entries / index.rows, "acb"[r.part],
                set(r.rows));
-    std::print(" use {}", r.use);
+    std::print(" use {}{}", r.use, std::array{"", " unshaded P", " unshaded D"}[r.unshaded]);
     if (!r.is_list())
       std::print(" P {} D {} span {} around {} reach {:.0f}{} key {}", set(r.prompts), set(r.delayed),
                  r.span / 1000, r.around / 1000, r.reach, r.nan_is_close ? " or NaN" : "",
@@ -140,7 +142,6 @@ int main(int, char** arguments) {
   double ab[2] = {};
   for (int number = -1; const Json& drawn : meta["searches"]) {
     const std::string kind = drawn[0];
-    if (getenv("KINDS") && !strstr(getenv("KINDS"), kind.c_str())) continue;
     if (++number != option("ONLY", number) ||
         (getenv("KINDS") ? !std::string_view(getenv("KINDS")).contains(kind)
                          : !getenv("ALL") && kind != "standard" && !kind.starts_with("ibd")))

@@ -6,6 +6,8 @@
 #include <ranges>
 
 #include "index/footer.h"
+#include "index/skim_captures.h"
+#include "index/skim_muons.h"
 #include "index/skim_pairs.h"
 #include "index/skim_rows.h"
 
@@ -25,6 +27,12 @@ constexpr double kListStep = 0.35;         // Each list of a column has at most 
 constexpr double kUseOfList = 200;         // As in SkimRule::use, if its column is a likely one.
 constexpr double kDoubtOfNearPairs = 1.5;  // They vie with the lists for what the other pairs leave.
 constexpr size_t kMostSkimsOfSegment = 96;
+// A shadow should hold nearly all captures, and be no longer than a usual veto.
+constexpr Nanos kShortShadow = 300'000, kLongShadow = 1'000'000;
+constexpr double kQuickCapture = 80'000;  // A shorter mean delay takes the first.
+constexpr size_t kMostTwins = 3;
+constexpr double kLongestWithTwins = 0.015;  // A longer one is mostly of other pairs.
+constexpr uint16_t kLeastUseForTwins = 100;
 constexpr Nanos kFollowingSpan = 3'000'000;
 
 // For all skims. They may take a quarter of the segment's bytes, and 20 more for each row.
@@ -73,7 +81,7 @@ class RuleChooser {
           list.rule.use *= 2;
     }
     for (const RareBits& flags : flags_) add_unflagged_in_bursts(flags.column);
-    if (ladders_[0].levels() > 1) add_followers(ladders_[0], no_muon);
+    if (ladders_[0].levels() > 1) add_followers(ladders_[0], no_muon), add_unshaded(ladders_[0], no_muon);
 
     std::ranges::stable_sort(proposals_, {}, &Proposal::price);
     const double room = room_in(sample_.segment);
@@ -178,15 +186,20 @@ class RuleChooser {
   void add_pairs(const SizeLadder& ladder, double room, double price) {
     const bool are_wild = are_huge_wild(ladder);
     const size_t first = proposals_.size();
+    const bool is_main = &ladder == &ladders_[0];
+    const std::vector<Capture> captures = find_captures(sample_, ladder);
+    if (is_main) captures_ = captures;
     for (const PairSkim& skim :
-         choose_pair_skims(sample_, ladder, find_key(sample_, ladder), room, &ladder == &ladders_[0]))
-      proposals_
-          .emplace_back(
-              price + kDoubtOfNearPairs * skim.beside_room, 0, under(ladder, skim.around_level),
-              under(ladder, skim.prompt_level),
-              under(ladder, skim.delayed_level, /*or_huge=*/!are_wild || skim.rule.reach == INFINITY),
-              skim.rule)
-          .rule.use /= price > kShortList ? 4 : 1;
+         choose_pair_skims(sample_, ladder, captures, find_key(sample_, ladder), room, is_main)) {
+      Proposal& own = proposals_.emplace_back(
+          price + kDoubtOfNearPairs * skim.beside_room, 0, under(ladder, skim.around_level),
+          under(ladder, skim.prompt_level),
+          under(ladder, skim.delayed_level, /*or_huge=*/!are_wild || skim.rule.reach == INFINITY), skim.rule);
+      own.rule.use /= price > kShortList ? 4 : 1;
+      if (is_main && twins_.size() < kMostTwins && own.rule.use >= kLeastUseForTwins &&
+          skim.share < kLongestWithTwins)
+        twins_.push_back(own);
+    }
     if (proposals_.size() == first || ladder.nan_share > kFewNans) return;
     // A cut such as `not energy < 1` passes NaN, so the most useful one comes again with those rows.
     Proposal lenient = proposals_[first];
@@ -246,11 +259,32 @@ class RuleChooser {
                               rule);
   }
 
+  // In a clean detector most pairs are of a muon's neutrons, which nearly every search vetoes. So the
+  // likeliest skims come again without those.
+  void add_unshaded(const SizeLadder& ladder, Box marks) {
+    std::erase_if(marks, [&](const ValueLimits& limits) {
+      return limits.gate != 0 ||
+             std::ranges::contains(ladder.sizes, limits.column, &SizeLadder::Size::column);
+    });
+    const Box muons = twins_.empty() ? Box() : find_muons(sample_, rules_.bounds, ladder, marks);
+    if (muons.empty()) return;
+    const bool are_quick =
+        std::ranges::any_of(captures_, [](const Capture& each) { return each.delay < kQuickCapture; });
+    rules_.shadow = {are_quick ? kShortShadow : kLongShadow, set_without({muons}).without[0]};
+    for (Proposal& twin : twins_) {
+      twin.rule.around = 0;  // Or one late capture would bring in its whole shower.
+      for (const SkimRule::Member member : {SkimRule::kPrompt, SkimRule::kDelayed})
+        proposals_.emplace_back(twin).rule.unshaded = member;
+    }
+  }
+
   RowSample sample_;
   std::vector<SizeLadder> ladders_;
   std::vector<RareBits> flags_;
   SkimRules& rules_;
   std::vector<Proposal> proposals_;
+  std::vector<Capture> captures_;  // By the main size.
+  std::vector<Proposal> twins_;    // Those that may come again without shadows.
 };
 
 }  // namespace

@@ -15,7 +15,6 @@ namespace corrow {
 namespace {
 
 constexpr size_t kRowsPerParent = 256, kMostParents = 16384;
-constexpr double kLargeSize = 8;    // Times the ladder's scale.
 constexpr size_t kMostBefore = 64;  // A parent with more is in a burst, or a follower itself.
 constexpr size_t kMostFollowers = 1 << 17;
 // The electronics ring at first. After that, delays are binned by half octaves, and sizes by quarters.
@@ -130,7 +129,7 @@ std::vector<Capture> find_captures(const RowSample& sample, const SizeLadder& la
   std::ranges::nth_element(values, least, std::greater());
   std::vector<Capture> captures = captures_after(*least, sample, ladder);
   // The very largest may be failed fits, or all saturate at one value.
-  if (const double large = kLargeSize * ladder.scale; captures.empty() && large < *least)
+  if (const double large = ladder.least_of_muons(); captures.empty() && large < *least)
     captures = captures_after(large, sample, ladder);
   return captures;
 }

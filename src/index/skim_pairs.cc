@@ -5,7 +5,6 @@
 #include <numeric>
 #include <ranges>
 
-#include "index/skim_captures.h"
 #include "index/skim_rows.h"
 #include "index/times.h"
 
@@ -268,7 +267,7 @@ class Packer {
 
 class Chooser {
  public:
-  Chooser(const RowSample& sample, const SizeLadder& ladder, uint32_t key)
+  Chooser(const RowSample& sample, const SizeLadder& ladder, std::span<const Capture> captures, uint32_t key)
       : sample_(sample),
         ladder_(ladder),
         key_(key),
@@ -276,7 +275,7 @@ class Chooser {
         by_prompt_(threshold_weights(0.33 * ladder.scale, 0.35, kAnyOfPrompt)),
         ranks_(ladder.ranks(sample, sample.calm)),
         fixed_cost_(1.0F / 256 + 512 / static_cast<float>(sample.segment.rows)) {
-    weigh_delayed_limits();
+    weigh_delayed_limits(captures);
     if (sample_.positions.exist()) measure_distances();
     measure_chance_closeness();
     for (const Axis member : {kPrompt, kDelayed}) count_members(member);
@@ -297,6 +296,7 @@ class Chooser {
     std::vector<PairSkim> chosen;
     for (const auto [corner, use] : packer.pack()) {
       chosen.emplace_back(skim_at(corner)).rule.use = static_cast<uint16_t>(1000 * use);
+      chosen.back().share = shares[corner];
       if (corner == near) near.reset();
     }
     if (near) chosen.emplace_back(skim_at(*near)).beside_room = shares[*near];
@@ -342,7 +342,7 @@ class Chooser {
     return weights;
   }
 
-  void weigh_delayed_limits() {
+  void weigh_delayed_limits(std::span<const Capture> captures) {
     auto add = [&](double weight, const std::array<float, kLevels>& by_level,
                    std::span<const float> by_span) {
       const auto each = static_cast<float>(weight) / std::reduce(by_span.begin(), by_span.end());
@@ -356,7 +356,7 @@ class Chooser {
                                           (level + 1 < levels_ ? ladder_.band_shares[level + 1] : 0));
     add(kForDecays, by_rows, kBySpan);
     add(1 - kForCaptures - kForDecays, threshold_weights(0.7 * ladder_.scale, 0.7, kAnyThreshold), kBySpan);
-    for (const auto [size, delay, weight] : find_captures(sample_, ladder_)) {
+    for (const auto [size, delay, weight] : captures) {
       std::array<float, kSpans.size()> by_span{};
       for (double shorter = 0; const auto [span, own] : std::views::zip(kSpans, by_span)) {
         const double within = chance_below(static_cast<double>(span) / (kDelaysInWindow * delay), 0.35);
@@ -546,10 +546,11 @@ class Chooser {
 }  // namespace
 }  // namespace pair_cells
 
-std::vector<PairSkim> choose_pair_skims(const RowSample& sample, const SizeLadder& ladder, uint32_t key,
-                                        double room, bool with_any_size) {
+std::vector<PairSkim> choose_pair_skims(const RowSample& sample, const SizeLadder& ladder,
+                                        std::span<const Capture> captures, uint32_t key, double room,
+                                        bool with_any_size) {
   if (sample.segment.rows < pair_cells::kLeastRows) return {};
-  return pair_cells::Chooser(sample, ladder, key).choose(room, with_any_size);
+  return pair_cells::Chooser(sample, ladder, captures, key).choose(room, with_any_size);
 }
 
 }  // namespace corrow

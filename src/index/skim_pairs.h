@@ -1,6 +1,6 @@
 #pragma once
 
-#include "index/skim_sample.h"
+#include "index/skim_captures.h"
 
 namespace corrow {
 
@@ -11,12 +11,14 @@ struct PairSkim {
   size_t around_level;
   SkimRule rule;           // Without its sets of rows.
   double beside_room = 0;  // The share of the rows that it takes beyond the pairs' room.
+  double share = 0;        // Of the calm rows, by a sample.
 };
 
 // Those that should spare searches the most, with about `room` of the calm rows in all. It knows no search,
 // and takes most limits on size, time and distance as about equally likely. The most useful come first.
 // `with_any_size` adds those for members with no threshold, which one ladder of a segment needs.
-std::vector<PairSkim> choose_pair_skims(const RowSample& sample, const SizeLadder& ladder, uint32_t key,
-                                        double room, bool with_any_size);
+std::vector<PairSkim> choose_pair_skims(const RowSample& sample, const SizeLadder& ladder,
+                                        std::span<const Capture> captures, uint32_t key, double room,
+                                        bool with_any_size);
 
 }  // namespace corrow

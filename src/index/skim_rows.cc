@@ -65,9 +65,12 @@ class RuleFollower {
         pairs_(rules.all.size()) {
     const size_t pieces = parts_for(words_, kWordsInPiece);
     for_each_index(helpers, pieces, [&](size_t piece) { mark_boxes(piece * kWordsInPiece); });
+    if (rules.shadow.length > 0) mark_shadows();
     for (auto [pairs, rule] : std::views::zip(pairs_, rules.all))
       if (!rule.is_list()) pairs = {RowBits(words_), RowBits(words_), RowBits(words_)};
     for_each_index(helpers, pieces, [&](size_t piece) { mark_pairs(piece * kWordsInPiece); });
+    for (auto [pairs, rule] : std::views::zip(pairs_, rules.all))
+      if (rule.unshaded == SkimRule::kDelayed) unmark_idle_crowds(rule, pairs.crowded);
   }
 
   std::vector<uint32_t> rows_of(size_t skim) const {
@@ -104,6 +107,43 @@ class RuleFollower {
     for (const uint16_t box : set.without)
       if (box != RowSet::kNoBox) bits &= outside_[box][word];
     return bits;
+  }
+
+  uint64_t prompts_in(const SkimRule& rule, size_t word) const {
+    uint64_t bits = word_in(rule.prompts, word);
+    if (rule.unshaded != SkimRule::kNeither) bits &= outside_[rules_.shadow.box][word];
+    return rule.unshaded == SkimRule::kPrompt ? bits & unshaded_[word] : bits;
+  }
+  uint64_t delayed_in(const SkimRule& rule, size_t word) const {
+    return word_in(rule.delayed, word) &
+           (rule.unshaded == SkimRule::kDelayed ? unshaded_[word] : ~uint64_t{0});
+  }
+
+  void mark_shadows() {
+    RowBits casting(words_);
+    for (size_t word = 0; word < words_; ++word)
+      casting[word] = word_in({}, word) & ~outside_[rules_.shadow.box][word];
+    unshaded_.assign(words_ + 1, ~uint64_t{0});
+    size_t end = 0;
+    for_marked(casting, [&](uint32_t row) {
+      size_t first = std::max<size_t>(end, row);
+      while (first < times_.size() && times_[first] <= times_[row]) ++first;
+      const Nanos last = shifted(times_[row], rules_.shadow.length);
+      for (end = first; end < times_.size() && times_[end] <= last;) ++end;
+      unmark(unshaded_, first, end);
+    });
+  }
+
+  // A crowd in a shadow may have no delayed event at all.
+  void unmark_idle_crowds(const SkimRule& rule, RowBits& crowded) const {
+    size_t next = 0;
+    for_marked(crowded, [&](uint32_t row) {
+      next = std::max<size_t>(next, row + 1);
+      const Nanos last = shifted(times_[row], rule.span);
+      auto is_within = [&] { return next < times_.size() && times_[next] <= last; };
+      while (is_within() && (delayed_in(rule, next / kRowsInWord) >> next % kRowsInWord & 1) == 0) ++next;
+      if (!is_within()) unmark(crowded, row, row + 1);
+    });
   }
 
   void mark_boxes(size_t first) {
@@ -169,7 +209,7 @@ class RuleFollower {
                                         rule.nan_is_close != 0);
       };
       for (auto [rule, pairs] : std::views::zip(rules_.all, pairs_)) {
-        uint64_t open = rule.is_list() ? 0 : word_in(rule.prompts, word);
+        uint64_t open = rule.is_list() ? 0 : prompts_in(rule, word);
         if (open == 0) continue;
         auto within = [&, &own = *std::ranges::find(by_span, rule.span, &Within::span)](size_t lag) {
           if (is_new(own.known_lags, lag)) own.by_lag[lag] = kernels_.rise_at_most(&times[at], lag, own.span);
@@ -177,7 +217,7 @@ class RuleFollower {
         };
         pairs.crowded[word] = open & within(kCrowdedRows);
         open &= ~pairs.crowded[word];
-        const uint64_t delayed = word_in(rule.delayed, word), next = word_in(rule.delayed, word + 1);
+        const uint64_t delayed = delayed_in(rule, word), next = delayed_in(rule, word + 1);
         for (size_t lag = 1; lag < kCrowdedRows && (open &= within(lag)) != 0; ++lag) {
           const uint64_t found = close(rule, lag, open & (delayed >> lag | next << (kRowsInWord - lag)));
           for (size_t step = 0; found != 0 && step <= lag; ++step)
@@ -218,6 +258,7 @@ class RuleFollower {
   std::span<const Nanos> times_;
   size_t words_;
   std::vector<RowBits> outside_;  // By box.
+  RowBits unshaded_;              // And a word more.
   std::vector<Pairs> pairs_;      // By rule.
 };
 

@@ -39,6 +39,10 @@ SkimRules SkimRules::parse(std::string_view stored, const Schema& schema) {
   require_well_formed(std::ranges::is_sorted(rules.edges, {}, &Edge::row) &&
                           std::ranges::is_sorted(rules.edges, {}, &Edge::time),
                       "bursts are in order");
+  if (!in.done()) {
+    rules.shadow = {in.get<Nanos>(), in.get<uint16_t>()};
+    require_well_formed(rules.shadow.box < rules.boxes.size(), "the box that casts shadows exists");
+  }
   require_well_formed(in.done(), "nothing follows the rules of skims");
   require_well_formed(rules.bounds.size() == schema.size() || (rules.bounds.empty() && rules.all.empty()),
                       "each column has bounds");
@@ -49,6 +53,9 @@ SkimRules SkimRules::parse(std::string_view stored, const Schema& schema) {
   for (const SkimRule& rule : rules.all) {
     require_well_formed(rule.key == SkimRule::kNoKey || rule.key < schema.size(), "a key is a column");
     require_well_formed(rule.part <= SkimRule::kBursts, "a rule is for calm rows, bursts or both");
+    require_well_formed(rule.unshaded == SkimRule::kNeither || (rule.unshaded <= SkimRule::kDelayed &&
+                                                                !rule.is_list() && rules.shadow.length > 0),
+                        "a rule asks for shadows that exist");
     for (const RowSet& set : {rule.rows, rule.prompts, rule.delayed})
       for (const uint16_t box : set.without)
         require_well_formed(box == RowSet::kNoBox || box < rules.boxes.size(),
@@ -64,6 +71,7 @@ Bytes SkimRules::encode() const {
   for (const Box& box : boxes) put_counted(stored, box);
   put_counted(stored, all);
   put_counted(stored, edges);
+  if (shadow.length > 0) put(stored, shadow.length), put(stored, shadow.box);
   return stored;
 }
 

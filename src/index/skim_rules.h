@@ -44,11 +44,13 @@ struct RowSet {
 //
 // A pair is an event in `prompts`, and a later one in `delayed` that follows within `span`, lies within
 // `reach` and has an equal `key`. If either lies in another segment, only `span` matters.
+// With `unshaded`, that member also lies in no shadow, and the prompt casts none: see SkimRules::Shadow.
 struct SkimRule {
   static constexpr uint32_t kNoKey = UINT32_MAX;
   static constexpr Nanos kNone = -1;
   // Of the segment's stretches. It promises nothing in the others.
-  enum Part : uint32_t { kAll, kCalm, kBursts };
+  enum Part : uint16_t { kAll, kCalm, kBursts };
+  enum Member : uint16_t { kNeither, kPrompt, kDelayed };
 
   Nanos span = kNone;  // In a list.
   Nanos around = 0;
@@ -60,6 +62,7 @@ struct SkimRule {
   RowSet prompts;
   RowSet delayed;
   Part part = kAll;
+  Member unshaded = kNeither;
 
   bool is_list() const { return span == kNone; }
   bool covers(bool burst) const { return part != (burst ? kCalm : kBursts); }
@@ -70,6 +73,12 @@ struct SkimRules {
   struct Edge {
     uint64_t row;
     Nanos time;
+  };
+
+  // Each of the segment's rows in a box, such as a muon, casts one from 1 ns to `length` after its time.
+  struct Shadow {
+    Nanos length = 0;  // 0 if no rule asks.
+    uint16_t box = 0;
   };
 
   // Throws kInternal if it is malformed.
@@ -83,6 +92,7 @@ struct SkimRules {
   std::vector<SkimRule> all;  // Of layers 1 and up, which have ever more rows.
   // Ascending. They part the rows into stretches that are calm and bursts in turn. The first is calm.
   std::vector<Edge> edges;
+  Shadow shadow;
 };
 
 }  // namespace corrow

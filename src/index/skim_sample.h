@@ -54,6 +54,8 @@ struct SizeLadder {
   size_t level_with(double share) const;
   Box below(size_t level) const;
   Box huge_rows() const;
+  // Few but muons have a larger first size.
+  double least_of_muons() const { return 8 * scale; }
 
   std::vector<Size> sizes;
   // Muons may be many, and far larger than what a search takes for a delayed event. They begin at this level.

@@ -409,6 +409,9 @@ BUGS |= {
     "takes_a_skim_of_rarer_prompts": in_the_proof("lies_in(Plan::kPromptRole, rule.prompts)", "true"),
     "takes_a_skim_of_closer_pairs": in_the_proof("rule.reach == INFINITY)", "rule.reach > 0)"),
     "looks_beyond_what_a_skim_has_around_pairs": in_the_proof("own.around <= rule.around", "true"),
+    "takes_a_short_veto_for_a_whole_shadow": in_the_pipeline(
+        "Shadows.*", "layer_choice.cc", "dead.length >=", "dead.length + 1 >="
+    ),
     "ends_a_dead_time_late": in_the_pipeline("Scans.*", "thinning.cc", "1 - window.low", "2 - window.low"),
     "lets_a_partner_veto_its_pair": in_the_pipeline(
         "Crowds.*", "thinning.cc", "doubts[at] < 2", "doubts[at] < 1"

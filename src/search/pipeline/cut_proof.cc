@@ -168,6 +168,16 @@ bool CutProof::may_pass_in(const Box& box, const KnownColumns& known) const {
   return may_pass_as(false) || (had_nan && may_pass_as(true));
 }
 
+bool CutProof::passes_throughout(const Box& box, const KnownColumns& known) const {
+  auto is_known = [&](uint32_t column) { return known.stored(column) != KnownColumns::kUnknown; };
+  return std::ranges::all_of(conjuncts_, [&](const Conjunct& conjunct) {
+    if (!std::ranges::all_of(conjunct.columns, is_known)) return false;
+    const expr::Estimate passes =
+        conjunct.estimator([&](size_t input) { return value_of(conjunct, input, box, &known); });
+    return passes.can_be(true) && !passes.can_be(false);
+  });
+}
+
 bool CutProof::may_pass_with(expr::Source source, std::string_view name, const expr::Estimate& value,
                              const KnownColumns* known) const {
   auto is_given = [&](const expr::Input& input) { return input.source == source && input.name == name; };

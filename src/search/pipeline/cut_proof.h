@@ -44,6 +44,8 @@ class CutProof {
   bool may_pass_in(const Box& box, const KnownColumns& known) const;
   bool may_pass_with(expr::Source source, std::string_view name, const expr::Estimate& value,
                      const KnownColumns* known) const;
+  // It errs only toward "no".
+  bool passes_throughout(const Box& box, const KnownColumns& known) const;
 
  private:
   struct Conjunct {

@@ -13,6 +13,11 @@
 // 4. An event of a class is one of a pair too, with the event that puts it there. So a skim of those pairs
 //    has all the events of a role that demands the class.
 // 5. A skim may leave out the bursts, or all else. A role then takes another layer for those rows.
+// 6. A skim of pairs may leave out those whose prompt, or else whose delayed event, lies in a shadow. It
+// serves only
+//    if the search drops them all: by a veto or a class that sees every row which casts one, for that long.
+//    Parts of such a pair may be there, and be judged wrongly by other roles. So that role itself takes no
+//    such skim.
 #include "search/pipeline/layer_choice.h"
 
 #include <algorithm>
@@ -61,6 +66,13 @@ struct LayerChooser::Demands {
     std::vector<const Look*> partners;  // Of the classes that it demands.
   };
 
+  // Any event of the role drops each pair whose `member` follows it within `length`, unless it is the prompt.
+  struct DeadTime {
+    size_t role;
+    SkimRule::Member member;
+    Nanos length;
+  };
+
   explicit Demands(const Plan& plan) {
     for (const EventRole& role : plan.roles) {
       OfRole& own = roles.emplace_back(CutProof(role.cut, plan, columns));
@@ -71,6 +83,8 @@ struct LayerChooser::Demands {
     const SearchSpec& search = plan.search();
     if (!search.window || search.shifts || plan.request.output == SearchOutput::kLiveTime) return;
     note_distances_from_pairs(plan);
+    if (plan.request.output != SearchOutput::kCutFlow && !plan.request.stands_for_several)
+      note_dead_times(plan);
     // A cut flow counts the pairs that fail `where` too.
     const expr::Expression asked =
         plan.request.output == SearchOutput::kCutFlow ? expr::Expression() : search.where;
@@ -92,10 +106,29 @@ struct LayerChooser::Demands {
     for (const NearPlan& near : plan.near) std::ranges::for_each(near.looks, note);
   }
 
+  void note_dead_times(const Plan& plan) {
+    auto note = [&](const Look& look, SkimRule::Member member) {
+      if (look.where.passes_everything() && look.at_least == 1 && look.to.offset >= -1)
+        dead_times.emplace_back(look.role, member, -look.from.offset);
+    };
+    for (const VetoPlan& veto : plan.vetoes) {
+      for (const Look& look : veto.looks) {
+        if (look.from.anchor == expr::Subject::kPrompt) note(look, SkimRule::kPrompt);
+        if (look.to.anchor == expr::Subject::kDelayed) note(look, SkimRule::kDelayed);
+      }
+    }
+    for (const auto [spec, each] : std::views::zip(plan.search().classes, plan.classes))
+      for (const size_t role : {Plan::kPromptRole, Plan::kDelayedRole})
+        if (spec.events.passes_everything() &&
+            !roles[role].cut.may_pass_with(expr::Source::kClass, each.name, {{1, 1}, false}, nullptr))
+          note(each.look, role == Plan::kPromptRole ? SkimRule::kPrompt : SkimRule::kDelayed);
+  }
+
   std::vector<uint32_t> columns;  // Of the plan, that any proof reads.
   std::vector<OfRole> roles;
   std::optional<CutProof> where;  // If skims of pairs may serve.
   std::vector<uint32_t> keys;
+  std::vector<DeadTime> dead_times;
 };
 
 // The proofs for one segment, each made once.
@@ -107,13 +140,19 @@ class LayerChooser::Prover {
         rules_(index.skims),
         known_(plan, demands.columns, index, run),
         avoids_(demands.roles.size() * rules_.boxes.size()),
-        has_pairs_(rules_.all.size()) {}
+        has_pairs_(rules_.all.size()) {
+    for (const Demands::DeadTime& dead : demands.dead_times)
+      if (rules_.shadow.length > 0 && dead.length >= rules_.shadow.length &&
+          demands.roles[dead.role].cut.passes_throughout(rules_.boxes[rules_.shadow.box], known_))
+        covering_.push_back(dead);
+  }
 
   bool has_events(size_t role) const { return demands_.roles[role].cut.may_pass(known_); }
 
   bool serves(size_t skim, size_t role) {
     const SkimRule& rule = rules_.all[skim];
     if (rule.is_list()) return lies_in(role, rule.rows);
+    if (rule.unshaded != SkimRule::kNeither && !may_lack_shaded(rule.unshaded, role)) return false;
     const Demands::OfRole& own = demands_.roles[role];
     auto has_class = [&](const Look* look) { return has_class_pairs(rule, role, *look); };
     return ((own.around <= rule.around && has_search_pairs(skim)) ||
@@ -129,6 +168,12 @@ class LayerChooser::Prover {
       if (!avoids) avoids = !demands_.roles[role].cut.may_pass_in(rules_.boxes[box], known_);
       return *avoids;
     });
+  }
+
+  bool may_lack_shaded(SkimRule::Member member, size_t role) {
+    return std::ranges::contains(covering_, member, &Demands::DeadTime::member) &&
+           !std::ranges::contains(covering_, role, &Demands::DeadTime::role) &&
+           lies_in(Plan::kPromptRole, {{rules_.shadow.box, RowSet::kNoBox}});
   }
 
   bool has_search_pairs(size_t skim) {
@@ -161,7 +206,7 @@ class LayerChooser::Prover {
       return span < 0 ||
              (span <= rule.span && lies_in(prompt, rule.prompts) && lies_in(delayed, rule.delayed));
     };
-    return rule.reach == INFINITY && rule.key == SkimRule::kNoKey &&
+    return rule.reach == INFINITY && rule.key == SkimRule::kNoKey && rule.unshaded == SkimRule::kNeither &&
            has(-look.from.offset, look.role, role) && has(look.to.offset, role, look.role);
   }
 
@@ -171,6 +216,7 @@ class LayerChooser::Prover {
   const KnownColumns known_;
   std::vector<std::optional<bool>> avoids_;     // By role, then box.
   std::vector<std::optional<bool>> has_pairs_;  // By skim.
+  std::vector<Demands::DeadTime> covering_;     // Those that last through every shadow.
 };
 
 LayerChooser::LayerChooser(const Plan& plan)

@@ -41,7 +41,8 @@ TEST(SkimsOfPairs, ServeASearchThatTradesThresholdsForDistance) {
     const Table table = events_in_cube(hertz);
     const RowSample sample(table);
     const SizeLadder ladder = find_ladders(sample, bounds_of(table, nullptr)).at(0);
-    const auto skims = choose_pair_skims(sample, ladder, SkimRule::kNoKey, 0.24, true);
+    const auto skims =
+        choose_pair_skims(sample, ladder, find_captures(sample, ladder), SkimRule::kNoKey, 0.24, true);
     auto serves = [&](double prompt, double delayed, Nanos span, double reach) {
       auto holds = [&](size_t level, double size) {
         return level == 0 || ladder.sizes[0].limits[level - 1] <= size;
@@ -64,7 +65,8 @@ TEST(SkimsOfPairs, ServeASearchWithNoThresholds) {
       if (table.columns[3].values<float>()[row] < 0.01) table.columns[4].values<float>()[row] = NAN;
     const RowSample sample(table);
     const SizeLadder ladder = find_ladders(sample, bounds_of(table, nullptr)).at(0);
-    const auto skims = choose_pair_skims(sample, ladder, SkimRule::kNoKey, 0.24, true);
+    const auto skims =
+        choose_pair_skims(sample, ladder, find_captures(sample, ladder), SkimRule::kNoKey, 0.24, true);
     for (const auto& [span, reach] : {std::pair{3'000'000, 600}, {5'000, 4000}})
       EXPECT_TRUE(std::ranges::any_of(skims,
                                       [&](const PairSkim& skim) {
