@@ -222,12 +222,12 @@ class _Fetch:
             self._gateways.release(self._gateways.listed)
 
     def from_holders(self, addresses: pa.Array) -> Iterator[pa.RecordBatch]:
-        nodes = holders.chosen(self._db, fields_or_zeros(addresses))
+        nodes, sizes = holders.chosen(self._db, fields_or_zeros(addresses)), lengths(addresses)
         size_after = partial(_grown, most=holders.REACH_BYTES // self._at_once)
-        requests = list(holders.requests(nodes, lengths(addresses), size_after, _CHUNK_RECORDS))
+        requests = list(holders.requests(nodes, sizes, size_after, _CHUNK_RECORDS))
         cuts = ((len(rows), self._gateways.listed[nodes[rows[0]]]) for rows in requests)
         answers = self.answers(addresses.take(np.concatenate(requests)), cuts)
-        return holders.in_order(zip(requests, answers, strict=True), _CHUNK_BYTES // 2)
+        return holders.in_order(zip(requests, answers, strict=True), sizes, _CHUNK_BYTES // 2)
 
     def answers(
         self, addresses: pa.Array, cuts: Iterable[tuple[int, Node | None]]

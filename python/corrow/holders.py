@@ -66,10 +66,16 @@ def requests(
             heapq.heappush(queues, (int(rows[count]), rows[count:]))
 
 
-def in_order(answers: Iterable[tuple[Rows, list[pa.RecordBatch]]], size: int) -> Iterator[pa.RecordBatch]:
-    """Batches of about `size` bytes, from answers that together have each row from 0 on once."""
+def in_order(
+    answers: Iterable[tuple[Rows, list[pa.RecordBatch]]], lengths: NDArray[np.int64], size: int
+) -> Iterator[pa.RecordBatch]:
+    """Batches of about `size` bytes, from answers that together have each row once.
+
+    Nothing that is done for each record may give up the interpreter lock, as `nbytes` does.
+    """
     held: dict[int, pa.RecordBatch] = {}  # Consecutive rows, by their first.
-    due, ready, ready_bytes = 0, [], 0
+    before = [0, *np.cumsum(lengths).tolist()]
+    given, due, ready = 0, 0, []
     for rows, batches in answers:
         numbers = iter(rows.tolist())
         for batch in batches:
@@ -80,12 +86,9 @@ def in_order(answers: Iterable[tuple[Rows, list[pa.RecordBatch]]], size: int) ->
         while (run := held.pop(due, None)) is not None:
             due += run.num_rows
             ready.append(run)
-            ready_bytes += run.nbytes
-            if ready_bytes >= size:
+            if before[due] - before[given] >= size or due == len(lengths):
                 yield pa.concat_batches(ready) if len(ready) > 1 else run
-                ready, ready_bytes = [], 0
-    if ready:
-        yield pa.concat_batches(ready)
+                given, ready = due, []
 
 
 def can_stay_connected(nodes: int) -> bool:
