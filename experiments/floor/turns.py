@@ -11,6 +11,7 @@ import warnings
 from argparse import ArgumentParser
 from collections import defaultdict
 from contextlib import suppress
+from fnmatch import fnmatch
 from pathlib import Path
 from random import Random
 
@@ -26,7 +27,7 @@ from tests import counters
 
 parser = ArgumentParser()
 option = parser.add_argument
-option("detector")
+option("detector", help="a drawn one, or a folder as for `bench loops`")
 option("folder", type=Path)
 option("programs", type=Path, nargs="+")
 option("--kinds", nargs="+", default=["standard", "singles", "muon-followers", "ratio", "histogram"])
@@ -44,7 +45,8 @@ option("--perf", type=Path, help="of the last build")
 options = parser.parse_args()
 warnings.simplefilter("ignore")
 detector, runs = Detector(options.detector, options.seed), range(1, 1 + options.runs)
-described = detector.describe(runs)
+files = sorted(Path(options.detector).glob("run*.parquet"))
+described = {"columns": ["energy"], "hits_per_mev": 0} if files else detector.describe(runs)
 size = "energy" if "energy" in described["columns"] else "hits"
 
 
@@ -53,6 +55,9 @@ def searches_of(kind):
     random = Random(f"{options.seed} {options.detector} {kind.split(':')[-1]}")
 
     def drawn(name):
+        if files:
+            given = json.loads((files[0].parent / "searches.json").read_text())
+            return [each["arguments"] for each in given if fnmatch(each["id"], name)][: options.searches]
         return [KINDS[name](Analyst(described, random)).search() for _ in range(options.searches)]
 
     def rows(snapshot, **search):
@@ -99,14 +104,14 @@ def ask(cluster, db, snapshot, method, search, is_first):
 
 
 found = defaultdict(lambda: defaultdict(list))  # By search and build.
-folder = options.folder / options.detector
+folder = options.folder / f"of-{Path(options.detector).name}"
 settings = {"cores": 2} | setup.cache(4e6 * options.runs, 5, options.cache) | setup.NO_HOUSEKEEPING
 for programs in options.programs * options.turns:
     is_new = not folder.exists()
     with setup.on_path(programs.absolute()), LocalCluster.up(folder, 5, settings) as cluster:
-        if is_new:
-            detector.load(cluster.config, runs)
         with cluster.connect() as db:
+            if is_new:
+                db.load(files) if files else detector.load(cluster.config, runs)
             snapshot, entries = db.snapshot(), sum(run["rows"] for run in db.runs())
             time.sleep(1)
             with loops._profiled(cluster, options.perf if programs == options.programs[-1] else None):
