@@ -26,7 +26,7 @@ constexpr size_t kDenseEntries = 4;  // In each tile. Only then are scattered en
 
 // Each role of a search passes over the same rows, so the latest reads are held, side by side in slabs.
 constexpr size_t kMostHeldBytes = 8 << 20;
-constexpr size_t kSlabBytes = 256 << 10;
+constexpr size_t kSlabBytes = 65 << 10;
 constexpr size_t kLineBytes = 64;
 
 constexpr size_t kTilesWorthChunk = 16;
@@ -72,7 +72,7 @@ struct Stretch {
 struct Read {
   size_t first;
   size_t end;
-  size_t slab;  // Counted from the reader's first.
+  std::shared_ptr<const Buffer> slab;
   const char* bytes;
   uint32_t offset;  // In the segment.
   bool is_plain;
@@ -150,16 +150,14 @@ class LayerReader::State {
     return first;
   }
 
-  size_t held_bytes() const { return held_bytes_; }
+  size_t bytes_since_forgetting() const { return bytes_since_forgetting_; }
 
   void forget_before(uint32_t entry) {
-    size_t kept = dropped_slabs_ + slabs_.size();
+    bytes_since_forgetting_ = 0;
     for (Open& own : open_) {
       if (own.values.end <= entry) own.values = {};
-      for (auto read = first_read_beyond(own, entry / kTileRows); read != own.reads.end(); ++read)
-        kept = std::min(kept, read->slab);
+      own.reads.erase(own.reads.begin(), first_read_beyond(own, entry / kTileRows));
     }
-    drop_oldest_slabs(kept - dropped_slabs_);
   }
 
   bool passes_through(size_t entry) { return !index_.old && !keeps(open(kTimeColumn), entry, 1); }
@@ -309,8 +307,7 @@ class LayerReader::State {
     const size_t first = first_entry / kTileRows, end = parts_for(end_entry, kTileRows);
     const TileDirectory& places = directory(own);
     const Read* read = &read_from(own, first, end, true);
-    if (read->is_plain && end <= read->end)
-      return {slabs_[read->slab - dropped_slabs_], read->of(places.place(first)).data()};
+    if (read->is_plain && end <= read->end) return {read->slab, read->of(places.place(first)).data()};
     if (const size_t bytes = (end_entry - first_entry) * own.width;
         own.decoded.use_count() != 1 || own.decoded->size() < bytes)
       own.decoded = std::make_shared<Buffer>(bytes);
@@ -379,37 +376,38 @@ class LayerReader::State {
         ranges.push_back({address.volume, address.object, address.fragment, offset, length, sum});
     const std::span room = room_for(whole.length);
     if (!ranges.empty()) guarded([&] { cache_.read_together(ranges, room, session()); });
-    return *own.reads.emplace(first_read_beyond(own, first), first, end, dropped_slabs_ + slabs_.size() - 1,
-                              room.data(), start, places.are_plain(first, end));
+    bytes_since_forgetting_ += whole.length;
+    return *own.reads.emplace(first_read_beyond(own, first), first, end, slabs_.back(), room.data(), start,
+                              places.are_plain(first, end));
   }
 
-  // In the last slab. A reader that reads little takes little memory.
+  // In the last slab.
   std::span<char> room_for(size_t bytes) {
     const size_t taken = (bytes / kLineBytes + 1) * kLineBytes;
-    if (room_.size() < taken) {
-      if (held_bytes_ > kMostHeldBytes) drop_oldest_slabs(parts_for(slabs_.size(), 8));
-      const size_t size = std::max(taken, std::min(taken_bytes_, kSlabBytes));
-      if (spare_slabs_.empty() || spare_slabs_.back()->size() < size)
-        spare_slabs_.push_back(std::make_shared<Buffer>(size));
-      room_ = slabs_.emplace_back(std::move(spare_slabs_.back()))->as<char>();
-      spare_slabs_.pop_back();
-      held_bytes_ += room_.size(), taken_bytes_ += room_.size();
-    }
+    if (room_.size() < taken) take_slab(taken);
     return std::exchange(room_, room_.subspan(taken)).first(bytes);
   }
 
-  void drop_oldest_slabs(size_t count) {
-    if (count == 0) return;
-    if (count == slabs_.size()) room_ = {};
-    spare_slabs_.clear();
-    for (auto& slab : slabs_ | std::views::take(count)) {
-      held_bytes_ -= slab->size();
-      if (slab.use_count() == 1 && slab->size() >= kSlabBytes) spare_slabs_.push_back(std::move(slab));
+  // The latest that is free is likeliest to be in the core's cache. A reader that reads little takes little.
+  void take_slab(size_t least) {
+    const auto free = std::ranges::find_last_if(
+        slabs_, [&](const auto& slab) { return slab.use_count() == 1 && slab->size() >= least; });
+    if (!free.empty()) {
+      std::rotate(free.begin(), free.begin() + 1, free.end());
+    } else {
+      if (held_bytes_ > kMostHeldBytes) drop_oldest_slabs();
+      slabs_.push_back(std::make_shared<Buffer>(std::max(least, std::min(held_bytes_, kSlabBytes))));
+      held_bytes_ += slabs_.back()->size();
     }
-    slabs_.erase(slabs_.begin(), slabs_.begin() + static_cast<ptrdiff_t>(count));
-    dropped_slabs_ += count;
+    room_ = slabs_.back()->as<char>();
+  }
+
+  void drop_oldest_slabs() {
+    const auto oldest = std::span(slabs_).first(parts_for(slabs_.size(), 8));
+    for (const auto& slab : oldest) held_bytes_ -= slab->size();
     for (Open& each : open_)
-      std::erase_if(each.reads, [&](const Read& read) { return read.slab < dropped_slabs_; });
+      std::erase_if(each.reads, [&](const Read& read) { return std::ranges::contains(oldest, read.slab); });
+    slabs_.erase(slabs_.begin(), slabs_.begin() + std::ssize(oldest));
   }
 
   SegmentCache& cache_;
@@ -420,11 +418,9 @@ class LayerReader::State {
   std::unique_ptr<ByteSource> session_;
   absl::InlinedVector<Open, 8> open_;
   std::vector<std::shared_ptr<Buffer>> slabs_;  // The latest last.
-  std::vector<std::shared_ptr<Buffer>> spare_slabs_;
-  size_t dropped_slabs_ = 0;
   size_t held_bytes_ = 0;
-  size_t taken_bytes_ = 0;  // In all.
-  std::span<char> room_;    // What is left of the last.
+  size_t bytes_since_forgetting_ = 0;
+  std::span<char> room_;  // What is left of the last.
   std::optional<OldReader> old_;
 };
 
@@ -444,7 +440,7 @@ void LayerReader::gather(size_t column, std::span<const uint32_t> entries, void*
 
 uint32_t LayerReader::entries_before(Nanos time) { return state_->entries_before(time); }
 
-size_t LayerReader::held_bytes() const { return state_->held_bytes(); }
+size_t LayerReader::bytes_since_forgetting() const { return state_->bytes_since_forgetting(); }
 
 void LayerReader::forget_before(uint32_t entry) { state_->forget_before(entry); }
 

@@ -67,10 +67,9 @@ class LayerReader {
 
   uint32_t entries_before(Nanos time);
 
-  // Of what it has read in passing.
-  size_t held_bytes() const;
-  // Their memory, which is still in the processor's cache, then serves the next reads.
+  // Of what it has read in passing. That memory, which is still in the core's cache, serves the next reads.
   void forget_before(uint32_t entry);
+  size_t bytes_since_forgetting() const;
 
   bool passes_through(uint32_t entry);  // Its block.
   // Only if it does: entries_before() for times that never fall, but no further than the block's two ends. It

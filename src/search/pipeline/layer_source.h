@@ -42,7 +42,7 @@ class LayerSource {
   void gather(Aspect aspect, std::span<const uint32_t> entries, void* out);
 
   // See LayerReader.
-  size_t held_bytes() const { return reader_->held_bytes(); }
+  size_t bytes_since_forgetting() const { return reader_->bytes_since_forgetting(); }
   void forget_before(uint32_t entry) { reader_->forget_before(entry); }
 
   // In the snapshot.

@@ -18,6 +18,7 @@ Page find_pairs(const Slice& slice, const PageLimits& limits, Reader& reader, Si
     while (row < last && pager.wants(row)) {
       // A prompt that an earlier page began is finished on its own.
       const std::optional<uint64_t> delayed = row == slice.from.prompt ? pager.resumed_at() : std::nullopt;
+      if (has_begun) reader.move_on_to(row);
       if (std::exchange(has_begun, true) && pager.is_late())
         pager.end_before(row);
       else

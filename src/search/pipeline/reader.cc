@@ -73,6 +73,12 @@ std::shared_ptr<LayerSource> Reader::source(const Timeline::Segment& segment, si
   return source;
 }
 
+void Reader::move_on_to(uint64_t row) {
+  if (common) return;  // The next plan passes over the same rows.
+  const Timeline::Segment& segment = segment_at(row);
+  if (const auto& all = open(segment).sources[0]) all->forget_before(row - segment.first_row);
+}
+
 Nanos Reader::time_of(const Timeline::Segment& segment, uint32_t row) {
   Nanos time = 0;
   source(segment, 0)->gather({.index = kTimeColumn}, {&row, 1}, &time);

@@ -46,6 +46,9 @@ class Reader {
   // About how many entries a scan for the role would test in `times`. It reads no column.
   double entries(size_t role, Interval times, bool at_hand = false);
 
+  // The page has done with the rows before this, but for what looks back. Only speed depends on it.
+  void move_on_to(uint64_t row);
+
   // Those that scans have given, and that some list still needs.
   size_t held_events() const { return held_events_; }
 

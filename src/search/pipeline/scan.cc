@@ -128,7 +128,7 @@ Events Scan::next(size_t most_events, size_t room) {
     read_block(block, end);
     entry_ = end;
     if (listed_.size() >= kBlockRows || found_.entries.size() + listed_.size() >= most) test_listed();
-    if (is_only_pass && source_->held_bytes() > kMostBytesOfOnlyPass) steps_ = kMostSteps;
+    if (is_only_pass && source_->bytes_since_forgetting() > kMostBytesOfOnlyPass) steps_ = kMostSteps;
   }
   test_listed();
   if (source_) rows_.first = std::max(rows_.first, source_->row_of(entry_));

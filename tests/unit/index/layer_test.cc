@@ -193,15 +193,17 @@ TEST(Layer, AReaderHoldsItsLatestReadsAndNoMore) {
   EXPECT_GT(cost_of_step(0), 0);
 }
 
-TEST(Layer, AReaderForgetsOnlyWhatLiesBefore) {
+TEST(Layer, AReaderUsesTheMemoryOfWhatItForgetsAgainAndReadsNothingTwice) {
   constexpr int64_t kRows = 500'000;
   Stored stored(detector_rows(kRows, 1), 64 << 20);
   LayerReader reader = stored.reader();
+  std::set<const void*> places;
   for (size_t block = 0; block < reader.layer().blocks.size(); ++block) {
     reader.forget_before(block * kBlockRows);
-    reader.block(kFirstSelectionColumn, block), reader.block(kFirstSelectionColumn + 1, block);
-    ASSERT_LT(reader.held_bytes(), 1 << 20);
+    for (const size_t column : {kFirstSelectionColumn, kFirstSelectionColumn + 1})
+      places.insert(reader.block(column, block).get());
   }
+  EXPECT_LT(places.size(), 20);
   EXPECT_LT(stored.counters["index_bytes_searched"], kRows * 8 * 101 / 100);
 }
 
