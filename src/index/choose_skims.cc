@@ -54,7 +54,8 @@ class RuleChooser {
         flags_(find_rare_bits(sample_, rules.bounds, ladders_)),
         rules_(rules) {}
 
-  void choose() {
+  // Returns the share of the rows that it expects in each skim of pairs.
+  std::vector<double> choose() {
     rules_.edges = sample_.edges;
     if (ladders_.empty()) ladders_.emplace_back();
     for (const auto& [place, ladder] : std::views::enumerate(ladders_)) {
@@ -86,13 +87,16 @@ class RuleChooser {
     std::ranges::stable_sort(proposals_, {}, &Proposal::price);
     const double room = room_in(sample_.segment);
     double listed = 0;
+    std::vector<double> expected;
     for (Proposal& proposal : proposals_) {
       if (rules_.all.size() == kMostSkimsOfSegment || listed + proposal.share > room) continue;
       listed += proposal.share;
+      expected.push_back(proposal.share_of_pairs);
       SkimRule& rule = rules_.all.emplace_back(proposal.rule);
       rule.rows = set_without(proposal.rows), rule.prompts = set_without(proposal.prompts);
       rule.delayed = set_without(proposal.delayed);
     }
+    return expected;
   }
 
  private:
@@ -102,6 +106,7 @@ class RuleChooser {
     double share;  // Or 0, if that is not known.
     Boxes rows, prompts, delayed;
     SkimRule rule;
+    double share_of_pairs = 0;  // By a sample, and so not charged until its rows are known.
   };
 
   static Boxes under(const SizeLadder& ladder, size_t level, bool or_huge = false) {
@@ -194,10 +199,14 @@ class RuleChooser {
       Proposal& own = proposals_.emplace_back(
           price + kDoubtOfNearPairs * skim.beside_room, 0, under(ladder, skim.around_level),
           under(ladder, skim.prompt_level),
-          under(ladder, skim.delayed_level, /*or_huge=*/!are_wild || skim.rule.reach == INFINITY), skim.rule);
+          under(ladder, skim.delayed_level, /*or_huge=*/!are_wild || skim.rule.reach == INFINITY), skim.rule,
+          skim.share);
       own.rule.use /= price > kShortList ? 4 : 1;
+      auto members_of = [](const Proposal& each) {
+        return std::tie(each.prompts, each.delayed, each.rule.span, each.rule.reach, each.rule.key);
+      };
       if (is_main && twins_.size() < kMostTwins && own.rule.use >= kLeastUseForTwins &&
-          skim.share < kLongestWithTwins)
+          skim.share < kLongestWithTwins && !std::ranges::contains(twins_, members_of(own), members_of))
         twins_.push_back(own);
     }
     if (proposals_.size() == first || ladder.nan_share > kFewNans) return;
@@ -224,10 +233,10 @@ class RuleChooser {
                                         std::ranges::upper_bound(limits, 2.5 * main.scale) - limits.begin());
     const std::vector<SizeLadder::Rank> ranks = main.ranks(sample_, sample_.calm);
     auto comes_with_largest = [&](auto has) {
-      size_t rows = 0, largest = 0;
+      size_t rows = 0, largest = 0, wild = 0;
       for (size_t at = 0; at < ranks.size(); ++at)
-        if (has(at)) ++rows, largest += ranks[at].level >= top;
-      return 4 * largest >= rows &&
+        if (has(at)) ++rows, largest += ranks[at].level >= top, wild += sample_.is_wild(sample_.calm[at]);
+      return 4 * largest >= rows && (!are_wild || 8 * wild <= rows) &&
              static_cast<double>(rows) < kMostParents * static_cast<double>(ranks.size());
     };
     Box box;
@@ -292,7 +301,7 @@ class RuleChooser {
 ChosenSkims choose_skims(const Table& segment, ThreadPool* helpers) {
   ChosenSkims chosen{{.bounds = bounds_of(segment, helpers)}};
   if (segment.rows < kLeastSkimmedRows) return chosen;
-  RuleChooser(segment, chosen.rules).choose();
+  const std::vector<double> expected = RuleChooser(segment, chosen.rules).choose();
   std::vector<std::vector<uint32_t>> rows = rows_by_rules(segment, chosen.rules, helpers);
 
   // Pairs were priced before their rows were known. With NaN one may be as long as a list, and serve far
@@ -301,7 +310,7 @@ ChosenSkims choose_skims(const Table& segment, ThreadPool* helpers) {
   std::ranges::stable_partition(by_price, [&](size_t skim) {
     const SkimRule& rule = chosen.rules.all[skim];
     return rule.is_list() || static_cast<double>(rows[skim].size()) / static_cast<double>(segment.rows) <
-                                 std::max(2 * kShortList, rule.use / 1000.0);
+                                 std::max({2 * kShortList, rule.use / 1000.0, 1.5 * expected[skim]});
   });
   auto room = static_cast<size_t>(room_in(segment) * static_cast<double>(segment.rows));
   for (const size_t skim : by_price)

@@ -57,6 +57,9 @@ class Planner {
     add_role("prompt", needs_all ? search.prompt : member_cut(search, Subject::kPrompt));
     if (search.window)
       add_role("delayed", needs_all ? search.delayed : member_cut(search, Subject::kDelayed));
+    if (search.window)
+      plan_.within_span =
+          plan_.compile(SearchSpec{.window = Offsets{0, std::max<Nanos>(plan_.span().high, 0)}}.window_cut());
     for (const ClassSpec& spec : search.classes) add_class(spec);
     for (const LookSpec& spec : search.vetoes) add_veto(spec);
     for (const NearSpec& spec : search.near) add_near(spec);

@@ -124,6 +124,7 @@ struct Plan {
   Schema near_schema;  // For each near, its count, its outputs and its sums. Last, any kThirdEventColumns.
 
   std::vector<Offsets> stretches;                  // The window; with shifts, Shifts::stretches().
+  std::optional<expr::Program> within_span;        // Of two entries, if it has a window.
   Condition pair_condition;                        // The part of `where` that needs no near output.
   std::optional<expr::Program> near_where;         // The rest.
   std::array<std::vector<Thinning>, 2> thinnings;  // By the member's role.

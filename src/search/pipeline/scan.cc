@@ -266,16 +266,16 @@ bool Scan::list_near_partners(const Block& bounds, uint32_t first, uint32_t end)
       (!source_->has_all_rows() && !has_both_members_))
     return false;
 
-  if (!is_near_) is_near_ = plan.compile(SearchSpec{.window = Offsets{0, plan.span().high}}.window_cut());
+  const expr::Program& is_near = plan.within_span.value();
   const Lent lent = source_->lend({.index = kTimeColumn}, first, end - first);
   std::array<expr::Values, 2> inputs;
-  for (const auto [values, input] : std::views::zip(inputs, is_near_->inputs()))
+  for (const auto [values, input] : std::views::zip(inputs, is_near.inputs()))
     values.data = static_cast<const Nanos*>(lent.get()) + (input.subject == expr::Subject::kDelayed);
   const uint32_t gaps = end - first - 1;
   std::array<uint64_t, expr::words_for(kBlockRows)> room;
   const std::span marks = std::span(room).first(expr::words_for(gaps));
   expr::mark_all(marks, gaps);
-  const size_t near = is_near_->keep_passing(inputs, gaps, marks);
+  const size_t near = is_near.keep_passing(inputs, gaps, marks);
   if (!pays(static_cast<double>(near) / gaps)) return false;
 
   const bool is_delayed = role_ == Plan::kDelayedRole;

@@ -62,7 +62,6 @@ class Scan {
   bool done_ = false;
   bool needs_partner_ = false;
   bool tries_gaps_ = false;
-  std::optional<expr::Program> is_near_;  // Of two entries, once it is needed.
 
   // Of the stretch of a segment that it is in, if any.
   std::shared_ptr<LayerSource> source_;
