@@ -35,6 +35,16 @@ from bench.harness.searches import MILLISECOND, VETOED
 from bench.harness.selection import Veto
 
 _USERS = 400
+_COUNTERS = [
+    "cpu_microseconds",
+    "index_bytes_searched",
+    "skim_rows_searched",
+    "exact_rows_searched",
+    "searches_refused",
+    "probations",
+    "raw_bytes_read",
+    "hedged_bytes",
+]
 # Without it each shower gives 100,000 pairs.
 _ISOLATION = Veto("isolation", Cut(Range("energy", 0.7, 10**6)), (-MILLISECOND, MILLISECOND), "span")
 
@@ -48,9 +58,9 @@ def add_arguments(parser: ArgumentParser) -> None:
     parser.add_argument("--runs", type=int, default=3243, help="likewise")
     parser.add_argument("--run-seconds", type=int, default=29_300, help="likewise")
     parser.add_argument(
-        "--kinds", nargs="+", choices=SHARES, default=["reactor"], help="for `alone`, in turn"
+        "--kinds", nargs="+", choices=SHARES, default=["reactor"], help="unless --mixed; `alone` takes them in turn"
     )
-    parser.add_argument("--mixed", action="store_true", help="traffic; else standard searches of everything")
+    parser.add_argument("--mixed", action="store_true", help="traffic; else searches of everything")
     parser.add_argument("--rate", type=float, default=5, help="searches a second")
     parser.add_argument("--seconds", type=float, default=60, help="for which searches are sent")
     parser.add_argument("--patience", type=float, default=60, help="seconds to wait after the last")
@@ -68,6 +78,21 @@ class Phase:
     end: float = 0
     outcomes: list[Outcome] = field(default_factory=list)
     used: dict[int, dict[str, int]] = field(default_factory=dict)  # What each node's counters gained.
+
+    def show(self) -> None:
+        answered = [outcome for outcome in self.outcomes if not outcome.refused]
+        groups = {kind: [each for each in answered if each.request.kind == kind] for kind in SHARES}
+        groups["standard, under a million"] = [each for each in groups["reactor"] if each.pairs < 1e6]
+        groups["all under a million"] = [each for each in answered if each.pairs < 1e6]
+        groups["refused or unfinished"] = [each for each in self.outcomes if each.refused]
+        for name, outcomes in groups.items():
+            if outcomes:
+                report.latencies(f"  {name}", [each.seconds for each in outcomes])
+        if self.used:
+            used, count = Reading(self.used), max(1, len(self.outcomes))
+            used.show(count)
+            totals = (f"{name} {report.number(used.total(name) / count)}" for name in _COUNTERS)
+            report.note("  and", ", ".join(totals))
 
 
 def phases(notes: Path) -> list[Phase]:
@@ -95,7 +120,7 @@ class Steps:
 
     def traffic(self) -> None:
         options, history, alone = self._options, self._history, not self._options.mixed
-        kinds = ["reactor"] if alone else list(SHARES)
+        kinds = options.kinds if alone else list(SHARES)
         drawn = self._mix.requests(options.rate, options.seconds, kinds, alone, alone)
         requests = [observatory.with_output(request, options.output) for request in drawn]
         db, phase = history.connect(), Phase(options.name, 0)
@@ -119,10 +144,9 @@ class Steps:
 
         how = options.processes, ingest, not options.single_tries, options.patience
         phase.outcomes = analysts.send(history, self._stretches, users, requests, *how)
+        self._write(phase)  # An overwhelmed cluster may not give its counters.
+        phase.used = (Reading.of(db) - before).nodes
         self._keep(phase)
-        used = Reading.of(db) - before
-        used.show(len(requests))
-        self._write(replace(phase, used=used.nodes))
 
     def job(self) -> None:
         """All pairs of the design study's search, and then the records that their events have."""
@@ -139,19 +163,22 @@ class Steps:
                 for name in ("address", "run", "event")
             ]
             addresses, runs, events = (column.filter(pc.is_valid(columns[0])) for column in columns)
+            before, asked = Reading.of(db), time.time()
             batches = list(db.fetch(addresses))
-            fetched = time.time()
+            fetch = Phase(f"{self._options.name}: fetch", asked, time.time())
+            fetch.used = (Reading.of(db) - before).nodes
         request = Request(0, 0, "reactor", search, scope, selection, None, False, 0)
         times = times_of(pairs)
         require((np.diff(times[:, 0]) >= 0).all(), "the pairs are in order")
         outcome = Outcome(request, found - began, len(pairs), self._stretches.within(times))
         self._write(Phase(f"{self._options.name}: search", began, found, [outcome]))
-        self._write(Phase(f"{self._options.name}: fetch", found, fetched))
+        self._write(fetch)
         report.note("search", f"{found - began:.2f} s, {len(pairs):,} pairs, {pairs.nbytes / 1e6:.0f} MB")
         size = check_records(batches, runs, events, replace(history.detector, raw_bytes=FULL_RECORD_BYTES))
         report.note(
-            "fetch", f"{fetched - found:.2f} s, {len(addresses):,} right records, {size / 1e6:.0f} MB"
+            "fetch", f"{fetch.end - asked:.2f} s, {len(addresses):,} right records, {size / 1e6:.0f} MB"
         )
+        fetch.show()
 
     def audit(self) -> None:
         audit = Audit(self._history)
@@ -171,9 +198,8 @@ class Steps:
 
     def _keep(self, phase: Phase) -> None:
         self._write(phase)
-        unanswered = sum(outcome.refused for outcome in phase.outcomes)
-        print(f"{phase.name}: {len(phase.outcomes)} searches, {unanswered} refused or unfinished")
-        observatory.show(phase.outcomes, self._options.seconds)
+        print(f"{phase.name}: {len(phase.outcomes)} searches in {phase.end - phase.start:.0f} s")
+        phase.show()
 
     def _write(self, phase: Phase) -> None:
         for outcome in phase.outcomes:  # Notes must stay small enough to take away.

@@ -19,8 +19,6 @@ from numpy.typing import NDArray
 from bench.full_size import Phase, phases
 from bench.harness import report
 from bench.harness.machine import STATES
-from bench.harness.mix import SHARES
-from bench.harness.readings import Reading
 
 _SEARCH = re.compile(
     r"search of (?P<all>\S+) ms: planned in (?P<planned>\S+), (?P<calls>\d+) first calls, "
@@ -28,13 +26,6 @@ _SEARCH = re.compile(
     r"nine tenths in (?P<most>\S+) \(took (?P<took>\S+), worked (?P<worked>\S+)\), "
     r"slowest node (?P<last>\d+) \(took (?P<last_took>\S+), worked (?P<last_worked>\S+)\)"
 )
-_COUNTERS = [
-    "index_bytes_searched",
-    "skim_rows_searched",
-    "exact_rows_searched",
-    "searches_refused",
-    "probations",
-]
 Values = NDArray[Any]
 
 
@@ -149,19 +140,7 @@ def _show_searches(searches: list[dict[str, float]]) -> list[int]:
 
 def _show_phase(machines: dict[int, Machine], phase: Phase) -> None:
     print(f"\n{phase.name}: {phase.end - phase.start:.1f} s")
-    answered = [outcome for outcome in phase.outcomes if not outcome.refused]
-    groups = {kind: [each for each in answered if each.request.kind == kind] for kind in SHARES}
-    groups["standard, under a million"] = [each for each in groups["reactor"] if each.pairs < 1e6]
-    groups["all under a million"] = [each for each in answered if each.pairs < 1e6]
-    groups["refused or unfinished"] = [each for each in phase.outcomes if each.refused]
-    for name, outcomes in groups.items():
-        if outcomes:
-            report.latencies(f"  {name}", [each.seconds for each in outcomes])
-    if phase.used:
-        used, count = Reading(phase.used), len(phase.outcomes)
-        used.show(count)
-        totals = (f"{name} {report.number(used.total(name) / count)}" for name in _COUNTERS)
-        report.note("  and", ", ".join(totals))
+    phase.show()
     searches = [
         search
         for machine in machines.values()
