@@ -1,6 +1,6 @@
 # Gateways died of copies of one request
 
-Under [mixed traffic on 499 machines](../measurements/where-the-time-goes.md), five nodes grew by 1 GB in a few seconds and died. The cause below fits all the samples, and its copying is reproduced. The deaths are not: that takes hundreds of nodes.
+Under [mixed traffic on 499 machines](../measurements/full-size-first-try.md), five nodes grew by 1 GB in a few seconds and died. The cause below fits all the samples, and its copying is reproduced. The deaths are not: that takes hundreds of nodes.
 
 ## What the samples show
 

@@ -1,6 +1,6 @@
 # A fetch that floods its gateway
 
-On [499 machines](../measurements/where-the-time-goes.md), fetching 5.9 GB took 110 s, and holders read at least 1.3 times what was delivered. Their records were copies, not coded.
+On [499 machines](../measurements/full-size-first-try.md), fetching 5.9 GB took 110 s, and holders read at least 1.3 times what was delivered. Their records were copies, not coded.
 
 ## The cause
 
