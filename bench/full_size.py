@@ -58,7 +58,11 @@ def add_arguments(parser: ArgumentParser) -> None:
     parser.add_argument("--runs", type=int, default=3243, help="likewise")
     parser.add_argument("--run-seconds", type=int, default=29_300, help="likewise")
     parser.add_argument(
-        "--kinds", nargs="+", choices=SHARES, default=["reactor"], help="unless --mixed; `alone` takes them in turn"
+        "--kinds",
+        nargs="+",
+        choices=SHARES,
+        default=["reactor"],
+        help="unless --mixed; `alone` takes them in turn",
     )
     parser.add_argument("--mixed", action="store_true", help="traffic; else searches of everything")
     parser.add_argument("--rate", type=float, default=5, help="searches a second")

@@ -52,8 +52,8 @@ Each fault lasted about 45 s of one row, and all 203 searches finished. The one 
 
 1. **Repeats fell,** to a third at two a second and by less at five. B cut them to a third again.
 2. **A fetch no longer floods.** Holders read 1.04 times its size, and 2% was asked twice. Asking the holders gained little, since the client then spent about 20 s of CPU on each GB. With 32, 64 or 128 holders at once it fetched 118 to 138 MB/s.
-3. **No node died,** in three overloads. No kernel's log has a kill, and under B's overload the largest node had 3.0 GB. The cache was also 0.7 GB smaller than in the first try, so this does not show which change helped.
-4. **Every target for traffic is still missed.** Standard counts hold at five a second, and the mix at one.
+3. **No node died,** in three overloads. No kernel's log has a kill, and under B's overload the largest node had 3.1 GB. The cache was also 0.7 GB smaller than in the first try, so this does not show which change helped.
+4. **Every target for traffic is still missed.** On B, standard counts held at five a second for the 30 s tried, and the mix at one.
 
 ## What stands in the way
 

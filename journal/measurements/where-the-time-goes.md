@@ -14,7 +14,7 @@ The load is of `1f23bc50`. The rest is of `7fdcf05a`, on the same data, after tw
 | 90% had | 698 s | 0.23 s | 0.43 s | 40 s | 17 s |
 | The last had | 779 s | 0.48 s | 0.58 s | 43 s | 20 s |
 | A single request: typical; slowest 1% | A run: 101 s; 163 s | 0.74 s; 2.1 s | | | |
-| Computing | 29% in programs, 29% in the kernel | 49% of a call's time | 52% of a call's time | 2% and 6%; the client, 2.7 cores | 23% in programs, 33% in the kernel |
+| Computing | 29% in programs, 29% in the kernel | 49% of a call's time | 52% of a call's time | 2% and 6%; the client, 2.7 cores in a later probe | 23% in programs, 33% in the kernel |
 | Sending: the tunnel's part of that; MB/s | 10%; 20 | 3%; 0.4 | 3%; 0.1 | 3%; 0.4 | 7%; 3.8 |
 | On disk: idle for it; the disk is busy | 0.2%; 2% | 0.1%; 0.9% | 0.1%; 0.4% | 0.1%; 0.3% | 0.6%; 10%, at 178 MB/s |
 | Stolen by the host | 10% | 3% | 3% | 2% | 5% |
