@@ -179,9 +179,8 @@ def _in_parts(gateways: Gateways, request: Json, place: _Place, end: int) -> Gen
             parts.pop().cancel()
 
     # A stream that is left takes its count of entries with it.
-    explained = workers.submit(
-        lambda: list(_stream(gateways, request | {"output": "explain"}))[-1][1]["report"]
-    )
+    explain = {key: value for key, value in request.items() if key != "until"} | {"output": "explain"}
+    explained = workers.submit(lambda: list(_stream(gateways, explain))[-1][1]["report"])
     try:
         while True:
             start_more()

@@ -44,6 +44,21 @@ def test_the_rows_and_the_report_are_those_of_one_stream(db, scope):
     assert result.report == expected.report
 
 
+def test_a_stretch_of_rows_comes_in_parts_too(db):
+    snapshot = db.load(events())
+    request = {"op": "search", "snapshot": snapshot.id, "search": PAIRS, "output": "rows"}
+    request |= {"dataset": db.dataset, "cursor": "9.0", "until": 151_000}
+
+    def read(through):
+        return pa.Table.from_batches([batch for batch, _ in parts.messages(through.gateways, request)])
+
+    with db.through(0) as gateway:
+        expected = read(gateway)
+    before = total(db, "searches")
+    assert read(db).equals(expected)
+    assert total(db, "searches") - before > 10
+
+
 def test_a_reader_too_slow_for_two_streams_keeps_one(db, monkeypatch):
     snapshot = db.load(events())
     monkeypatch.setattr(parts, "_STREAM_BYTES_A_SECOND", 1e12)
