@@ -23,13 +23,16 @@ constexpr auto kOtherNames = std::to_array<std::string_view>({"start", "end", "t
 
 std::vector<int64_t> read_values(const SpecEntry& entry) {
   std::vector<int64_t> values;
-  for (const SpecEntry& item :
-       entry.json().is_array() ? entry.items(Quality::kMostParts) : std::vector{entry}) {
+  const auto add = [&](const SpecEntry& item) {
     const Json& json = item.json();
     if (!json.is_boolean() && (!json.is_number_integer() || as_unsigned(json).value_or(0) >= INT64_MAX))
       item.refuse_sort("a whole number, or a list such as [1, 2, 3, 4]");
     values.push_back(json.is_boolean() ? int64_t{json.get<bool>()} : json.get<int64_t>());
-  }
+  };
+  if (entry.json().is_array())
+    std::ranges::for_each(entry.items(Quality::kMostParts), add);
+  else
+    add(entry);
   if (values.empty()) entry.refuse("this lists no value.");
   std::ranges::sort(values);
   values.erase(std::ranges::unique(values).begin(), values.end());
