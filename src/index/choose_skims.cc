@@ -23,9 +23,8 @@ constexpr double kShortestList = 1.0 / 4096;
 constexpr double kFewNans = 0.02;
 constexpr double kMostParents = 1.0 / 90;
 
-constexpr double kListStep = 0.35;         // Each list of a column has at most this share of the last.
-constexpr double kUseOfList = 200;         // As in SkimRule::use, if its column is a likely one.
-constexpr double kDoubtOfNearPairs = 1.5;  // They vie with the lists for what the other pairs leave.
+constexpr double kListStep = 0.35;  // Each list of a column has at most this share of the last.
+constexpr double kUseOfList = 200;  // As in SkimRule::use, if its column is a likely one.
 constexpr size_t kMostSkimsOfSegment = 96;
 // A shadow should hold nearly all captures, and be no longer than a usual veto.
 constexpr Nanos kShortShadow = 300'000, kLongShadow = 1'000'000;
@@ -45,6 +44,12 @@ double room_in(const Table& segment) {
   return std::min(std::clamp(13 / bytes, 0.56, 0.75), 0.25 + 20 / bytes);
 }
 
+// Of a skim of pairs, which is not charged until its rows are known.
+struct Expected {
+  double share = 0;  // Of the rows, by a sample.
+  bool is_beside_room = false;
+};
+
 // Proposes rules from a sample, each with a price. The cheapest get the room.
 class RuleChooser {
  public:
@@ -54,8 +59,8 @@ class RuleChooser {
         flags_(find_rare_bits(sample_, rules.bounds, ladders_)),
         rules_(rules) {}
 
-  // Returns the share of the rows that it expects in each skim of pairs.
-  std::vector<double> choose() {
+  // Returns one for each rule.
+  std::vector<Expected> choose() {
     rules_.edges = sample_.edges;
     if (ladders_.empty()) ladders_.emplace_back();
     for (const auto& [place, ladder] : std::views::enumerate(ladders_)) {
@@ -87,11 +92,11 @@ class RuleChooser {
     std::ranges::stable_sort(proposals_, {}, &Proposal::price);
     const double room = room_in(sample_.segment);
     double listed = 0;
-    std::vector<double> expected;
+    std::vector<Expected> expected;
     for (Proposal& proposal : proposals_) {
       if (rules_.all.size() == kMostSkimsOfSegment || listed + proposal.share > room) continue;
       listed += proposal.share;
-      expected.push_back(proposal.share_of_pairs);
+      expected.push_back(proposal.pairs);
       SkimRule& rule = rules_.all.emplace_back(proposal.rule);
       rule.rows = set_without(proposal.rows), rule.prompts = set_without(proposal.prompts);
       rule.delayed = set_without(proposal.delayed);
@@ -106,7 +111,7 @@ class RuleChooser {
     double share;  // Or 0, if that is not known.
     Boxes rows, prompts, delayed;
     SkimRule rule;
-    double share_of_pairs = 0;  // By a sample, and so not charged until its rows are known.
+    Expected pairs;
   };
 
   static Boxes under(const SizeLadder& ladder, size_t level, bool or_huge = false) {
@@ -197,10 +202,9 @@ class RuleChooser {
     for (const PairSkim& skim :
          choose_pair_skims(sample_, ladder, captures, find_key(sample_, ladder), room, is_main)) {
       Proposal& own = proposals_.emplace_back(
-          price + kDoubtOfNearPairs * skim.beside_room, 0, under(ladder, skim.around_level),
-          under(ladder, skim.prompt_level),
+          price, 0, under(ladder, skim.around_level), under(ladder, skim.prompt_level),
           under(ladder, skim.delayed_level, /*or_huge=*/!are_wild || skim.rule.reach == INFINITY), skim.rule,
-          skim.share);
+          Expected{skim.share, skim.is_beside_room});
       own.rule.use /= price > kShortList ? 4 : 1;
       auto members_of = [](const Proposal& each) {
         return std::tie(each.prompts, each.delayed, each.rule.span, each.rule.reach, each.rule.key);
@@ -301,7 +305,7 @@ class RuleChooser {
 ChosenSkims choose_skims(const Table& segment, ThreadPool* helpers) {
   ChosenSkims chosen{{.bounds = bounds_of(segment, helpers)}};
   if (segment.rows < kLeastSkimmedRows) return chosen;
-  const std::vector<double> expected = RuleChooser(segment, chosen.rules).choose();
+  const std::vector<Expected> expected = RuleChooser(segment, chosen.rules).choose();
   std::vector<std::vector<uint32_t>> rows = rows_by_rules(segment, chosen.rules, helpers);
 
   // Pairs were priced before their rows were known. With NaN one may be as long as a list, and serve far
@@ -310,11 +314,15 @@ ChosenSkims choose_skims(const Table& segment, ThreadPool* helpers) {
   std::ranges::stable_partition(by_price, [&](size_t skim) {
     const SkimRule& rule = chosen.rules.all[skim];
     return rule.is_list() || static_cast<double>(rows[skim].size()) / static_cast<double>(segment.rows) <
-                                 std::max({2 * kShortList, rule.use / 1000.0, 1.5 * expected[skim]});
+                                 std::max({2 * kShortList, rule.use / 1000.0, 1.5 * expected[skim].share});
   });
   auto room = static_cast<size_t>(room_in(segment) * static_cast<double>(segment.rows));
   for (const size_t skim : by_price)
-    if (rows[skim].size() <= room) kept.push_back(skim), room -= rows[skim].size();
+    if (expected[skim].is_beside_room &&
+        static_cast<double>(rows[skim].size()) < kLongestList * static_cast<double>(segment.rows))
+      kept.push_back(skim);
+    else if (rows[skim].size() <= room)
+      kept.push_back(skim), room -= rows[skim].size();
   std::ranges::stable_sort(kept, {}, [&](size_t skim) { return rows[skim].size(); });
   const std::vector<SkimRule> proposed = std::exchange(chosen.rules.all, {});
   for (const size_t skim : kept) {

@@ -86,8 +86,10 @@ constexpr float kMostInQuickPairs = 0.04;
 // against that. See journal/decisions/common-pairs.md.
 constexpr double kMostChanceInNearPairs = 0.025;
 constexpr Nanos kLongestNear = 3'000'000;
-constexpr float kMostInNearPairs = 0.125;  // Of the rows.
-// Unless they fit in this share of the pairs' room, they get only what the lists leave.
+constexpr std::array kNearReaches = {0.4, 1.25};  // The least and the most, as in kReaches.
+constexpr float kMostInNearPairs = 0.125;         // Of the rows.
+// Radon, or failed fits in one place, can make them over this share of the pairs' room. Then they lie beside
+// it.
 constexpr double kMostOfRoomForNearPairs = 1.0 / 3;
 
 // The chance that a limit lies below `ratio` times the usual one, if it is that to within a factor of e to
@@ -299,7 +301,7 @@ class Chooser {
       chosen.back().share = shares[corner];
       if (corner == near) near.reset();
     }
-    if (near) chosen.emplace_back(skim_at(*near)).beside_room = shares[*near];
+    if (near) chosen.emplace_back(skim_at(*near)).is_beside_room = true;
     return chosen;
   }
 
@@ -308,7 +310,7 @@ class Chooser {
     std::optional<size_t> quick, near;
   };
 
-  // Where there is a key, it alone makes pairs near.
+  // Without positions, the key makes pairs near.
   AnySize corners_of_any_size(const Cells& shares, const Cells& weights) const {
     AnySize widest;
     for (size_t cell = kStrides[kAround] - kStrides[kDelayed]; cell < kStrides[kAround]; ++cell) {
@@ -316,7 +318,10 @@ class Chooser {
       const size_t span = along(kSpan, cell), reach = along(kReach, cell);
       if (span == 0 && shares[cell] < kMostInQuickPairs) widest.quick = cell;
       const bool is_anywhere = reach == kReaches.size();
-      if (key_ != SkimRule::kNoKey && !(is_anywhere && along(kKey, cell) == 0)) continue;
+      if ((along(kKey, cell) == 0) != (key_ != SkimRule::kNoKey && usual_reach_ == 0)) continue;
+      if (usual_reach_ > 0 &&
+          (is_anywhere || kReaches[reach] < kNearReaches[0] || kReaches[reach] > kNearReaches[1]))
+        continue;
       // Failed fits may all lie in one place.
       const double at_any_reach = is_anywhere ? 0 : chance_pairs(cell - reach * kStrides[kReach]);
       if (kSpans[span] <= kLongestNear && shares[cell] < kMostInNearPairs &&
@@ -505,17 +510,19 @@ class Chooser {
     const size_t prompt = level_of(kPrompt, cell), delayed = level_of(kDelayed, cell);
     const Nanos span = kSpans[along(kSpan, cell)];
     const size_t reach = along(kReach, cell);
-    return {
-        prompt,
-        delayed,
-        around == kAll ? 0 : std::max(std::min(prompt, delayed), around) - around,
-        {.span = span,
-         .around = around == kNone ? 0 : std::clamp(span * 3 / 2, around == kAll ? kShortVeto : 0, kLongVeto),
-         .reach = reach < kReaches.size() ? kReaches[reach] * usual_reach_ : INFINITY,
-         .key = along(kKey, cell) == 0 ? key_ : SkimRule::kNoKey,
-         .nan_is_close =
-             reach == kReaches.size() || nan_is_rare_[std::max(along(kPrompt, cell), along(kDelayed, cell))],
-         .part = SkimRule::kCalm}};
+    // Chance pairs of any size have about as many rows between their members.
+    const Nanos alone = prompt + delayed == 0 ? SkimRule::kNone : 0;
+    return {prompt,
+            delayed,
+            around == kAll ? 0 : std::max(std::min(prompt, delayed), around) - around,
+            {.span = span,
+             .around = around == kNone ? alone
+                                       : std::clamp(span * 3 / 2, around == kAll ? kShortVeto : 0, kLongVeto),
+             .reach = reach < kReaches.size() ? kReaches[reach] * usual_reach_ : INFINITY,
+             .key = along(kKey, cell) == 0 ? key_ : SkimRule::kNoKey,
+             .nan_is_close = reach == kReaches.size() ||
+                             nan_is_rare_[std::max(along(kPrompt, cell), along(kDelayed, cell))],
+             .part = SkimRule::kCalm}};
   }
 
   float share_of(size_t cell) const {
@@ -524,7 +531,9 @@ class Chooser {
     const auto [fewer, more] = std::minmax(members_[kPrompt][cell], members_[kDelayed][cell]);
     const double all = ladder_.shares[skim.around_level];
     const double around =
-        all * static_cast<double>(4 * skim.rule.around + skim.rule.span) / 2 / (sample_.gap + 1);
+        skim.rule.around == SkimRule::kNone
+            ? 0
+            : all * static_cast<double>(4 * skim.rule.around + skim.rule.span) / 2 / (sample_.gap + 1);
     return static_cast<float>(-all * std::expm1(-(more + fewer * (1 + around)) / (all + 1e-9)));
   }
 

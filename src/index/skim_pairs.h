@@ -9,9 +9,9 @@ struct PairSkim {
   size_t prompt_level;
   size_t delayed_level;
   size_t around_level;
-  SkimRule rule;           // Without its sets of rows.
-  double beside_room = 0;  // The share of the rows that it takes beyond the pairs' room.
-  double share = 0;        // Of the calm rows, by a sample.
+  SkimRule rule;  // Without its sets of rows.
+  bool is_beside_room = false;
+  double share = 0;  // Of the calm rows, by a sample.
 };
 
 // Those that should spare searches the most, with about `room` of the calm rows in all. It knows no search,

@@ -220,7 +220,7 @@ class RuleFollower {
         const uint64_t delayed = delayed_in(rule, word), next = delayed_in(rule, word + 1);
         for (size_t lag = 1; lag < kCrowdedRows && (open &= within(lag)) != 0; ++lag) {
           const uint64_t found = close(rule, lag, open & (delayed >> lag | next << (kRowsInWord - lag)));
-          for (size_t step = 0; found != 0 && step <= lag; ++step)
+          for (size_t step = 0; found != 0 && step <= lag; step += rule.around == SkimRule::kNone ? lag : 1)
             pairs.spanned[word] |= found << step,
                 pairs.carried[word] |= found >> 1 >> (kRowsInWord - 1 - step);
         }
@@ -232,10 +232,11 @@ class RuleFollower {
   // That one lies no later than the first row, or no earlier than the last.
   void add_around(const SkimRule& rule, const Pairs& pairs, const RowBits& marks,
                   std::vector<uint32_t>& rows) const {
+    const Nanos around = std::max<Nanos>(rule.around, 0);
     uint32_t end = 0;
     // No `from` is earlier than the last.
     auto add = [&](uint32_t row, Nanos from, Nanos to) {
-      from = shifted(from, -rule.around), to = shifted(to, rule.around);
+      from = shifted(from, -around), to = shifted(to, around);
       for (row = std::max(row, end); row > end && times_[row - 1] >= from;) --row;
       for (end = row; end < times_.size() && times_[end] <= to; ++end)
         if (is_marked(marks, end)) rows.push_back(end);

@@ -40,7 +40,7 @@ struct RowSet {
 };
 
 // A list has all the segment's rows that lie in `rows`. A skim of pairs has those of them that lie from
-// `around` before some pair's prompt to `around` after its delayed event.
+// `around` before some pair's prompt to `around` after its delayed event; if that is kNone, just the members.
 //
 // A pair is an event in `prompts`, and a later one in `delayed` that follows within `span`, lies within
 // `reach` and has an equal `key`. If either lies in another segment, only `span` matters.

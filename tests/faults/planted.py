@@ -408,6 +408,9 @@ BUGS |= {
     ),
     "takes_a_skim_of_rarer_prompts": in_the_proof("lies_in(Plan::kPromptRole, rule.prompts)", "true"),
     "takes_a_skim_of_closer_pairs": in_the_proof("rule.reach == INFINITY)", "rule.reach > 0)"),
+    "looks_between_members_that_a_skim_has_alone": in_the_proof(
+        "own.around <= rule.around", "own.around <= std::max<Nanos>(rule.around, 0)"
+    ),
     "looks_beyond_what_a_skim_has_around_pairs": in_the_proof("own.around <= rule.around", "true"),
     "takes_a_short_veto_for_a_whole_shadow": in_the_pipeline(
         "Shadows.*", "layer_choice.cc", "dead.length >=", "dead.length + 1 >="
@@ -435,7 +438,7 @@ BUGS |= {
         "EdgeCases.*", "scan.cc", "segment.stored.last_time <", "segment.stored.last_time <="
     ),
     "skims_no_partner_of_the_segment_before": in_the_skims("shifted(times_[0], rule.span)", "times_[0]"),
-    "skims_nothing_before_a_pair": in_the_skims("from = shifted(from, -rule.around), ", ""),
+    "skims_nothing_before_a_pair": in_the_skims("from = shifted(from, -around), ", ""),
     "skims_no_partner_in_a_crowd": in_the_skims("is_marked(pairs.crowded, row) ? rule.span : 0", "0"),
 }
 

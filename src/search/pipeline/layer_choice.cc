@@ -95,7 +95,7 @@ struct LayerChooser::Demands {
   }
 
   void note_distances_from_pairs(const Plan& plan) {
-    roles[Plan::kPromptRole].around = roles[Plan::kDelayedRole].around = 0;
+    roles[Plan::kPromptRole].around = roles[Plan::kDelayedRole].around = SkimRule::kNone;
     auto note = [&, least_dt = plan.search().window->low](const Look& look) {
       const Nanos before = -look.from.offset - (look.from.anchor == expr::Subject::kDelayed ? least_dt : 0);
       const Nanos after = look.to.offset - (look.to.anchor == expr::Subject::kPrompt ? least_dt : 0);

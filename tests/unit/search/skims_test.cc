@@ -168,8 +168,8 @@ class RuleTester {
       search["prompt"] = misses() ? "follower or " + cut_in(rule.delayed) : "follower";
       return search;
     }
-    const Nanos least = dice_.pick<Nanos>({0, 0, 8000}), before = rule.around + misses(),
-                after = rule.around + misses();
+    const Nanos around = std::max<Nanos>(rule.around, 0), least = dice_.pick<Nanos>({0, 0, 8000}),
+                before = around + misses(), after = around + misses();
     search.update({{"prompt", cut_in(rule.prompts)},
                    {"delayed", cut_in(rule.delayed)},
                    {"window", {least, rule.span + misses()}},
@@ -190,7 +190,7 @@ class RuleTester {
       search["vetoes"].push_back(
           {{"events", dice_.pick({"checks & 1", "(~checks & 2) != 0", "not checks & 0x100"})},
            {"around", "either"},
-           {"window", {-dice_.pick<Nanos>({rule.around, 30'000'000}), 0}}});
+           {"window", {-dice_.pick<Nanos>({around, 30'000'000}), 0}}});
     if (dice_.one_in(6)) {
       search["classes"]["crowded"] = {{"with", "energy > 1"}, {"window", {-4'000'000, 4'000'000}}};
       search["delayed"] = search["delayed"].get<std::string>() + " and not crowded";
