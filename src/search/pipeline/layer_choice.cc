@@ -33,6 +33,7 @@ constexpr Nanos kAnywhere = std::numeric_limits<Nanos>::max();
 // A veto's own layer is at hand unless it is this many times as long as the members'.
 constexpr uint64_t kHandyRatio = 4;
 constexpr uint64_t kBurstToHandy = 12;
+constexpr uint64_t kHardlyLonger = 4;  // By a quarter.
 
 bool is_by_size(const SkimRule& list, const SkimRules& rules) {
   const uint16_t box = list.rows.without[0];
@@ -248,6 +249,13 @@ std::vector<RoleLayers> LayerChooser::choose(const SegmentIndex& index, uint32_t
       auto& [layer, at_hand] = own.choices[burst];
       for (size_t skim = 0; skim < rules.size() && layer == 0; ++skim)
         if (rules[skim].covers(burst) && prover.serves(skim, role)) layer = skim + 1;
+      // The writer could not tell which of two such skims is the shorter, and only its favourite is read
+      // ahead.
+      for (size_t skim = layer, most = entries(layer) + entries(layer) / kHardlyLonger;
+           layer > 0 && skim < rules.size() && entries(skim + 1) <= most; ++skim)
+        if (!rules[skim].is_list() && rules[skim].use > 2 * rules[layer - 1].use &&
+            rules[skim].covers(burst) && prover.serves(skim, role))
+          layer = skim + 1;
       if (!burst && plan_.is_member(role) && (role == 0 || entries(layer) > entries(for_members)))
         for_members = layer;
       const uint32_t other = burst ? for_bursts : for_members;
