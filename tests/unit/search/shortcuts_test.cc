@@ -32,6 +32,19 @@ TEST_F(Shortcuts, LookingBackFromRareDelayedEventsLosesNoPair) {
   }
 }
 
+// Shifts that overlap make the batches of pairs small.
+TEST_F(Shortcuts, APageMayEndAmongThePairsOfAWalkBack) {
+  const Json search = {{"delayed", "energy >= 3.5"},
+                       {"window", {"0 ns", "300 us"}},
+                       {"shifts", {{"from", "1 us"}, {"step", "1 us"}, {"count", 200}}}};
+  auto ask = [&](const char* output, bool hurried) {
+    return crowded().search({{"search", search}, {"output", output}}, {.hurried = hurried}).report["count"];
+  };
+  const Json forward = ask("cut_flow", false);
+  EXPECT_GT(forward, 1'000'000);
+  EXPECT_EQ(ask("count", true), forward);
+}
+
 TEST_F(Shortcuts, TheGridFindsWhatTheEvaluatorFinds) {
   Json search = {{"prompt", "energy > 0.7"}, {"window", {"0 ns", "30 ms"}}, {"where", "distance <= 0.5 m"}};
   Table by_grid = crowded().search({{"search", search}, {"skims", false}}, {.page_bytes = 30'000}).rows;
