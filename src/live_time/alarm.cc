@@ -119,7 +119,10 @@ std::vector<Alarm::Listening> Alarm::listen(const CensusSpec& spec, std::vector<
       if (!is_whole && !part) continue;
       const TimeSet own =
           part && !detector_.off.own.empty() ? times_without(on, detector_.off.own[*part]) : on;
-      const double limit = std::min<double>(kMeanGaps * mean_gap(heard.all, own), kMaxOffset);
+      double limit = std::min<double>(kMeanGaps * mean_gap(heard.all, own), kMaxOffset);
+      // Witnesses don't tell the mean gap. They are held to the least limit, unless chance would break that.
+      if (const Nanos least = spec.columns[column].witnessed; least > 0)
+        limit = static_cast<double>(limit / 2 < static_cast<double>(least) ? least : kMaxOffset);
       all.push_back({column, part, label, &heard,
                      std::max(static_cast<Nanos>(limit), detector_.quality->longest_gap.value())});
     }
@@ -128,7 +131,8 @@ std::vector<Alarm::Listening> Alarm::listen(const CensusSpec& spec, std::vector<
 }
 
 // One census gives the mean gaps. A second finds where the long ones lie, in the runs that have any.
-void Alarm::watch(std::span<const Need> needs, std::span<const size_t> which, const Json& request) {
+void Alarm::watch(std::span<const Need> needs, std::span<const size_t> which, const Json& request,
+                  Nanos witnessed) {
   const size_t first = watched_.size();
   CensusSpec spec;
   std::vector<size_t> owners;  // For each column, its index in `watched_`.
@@ -143,8 +147,8 @@ void Alarm::watch(std::span<const Need> needs, std::span<const size_t> which, co
       watched_.push_back({needs[need].watched, stricter->has_events, true});
       continue;
     }
-    spec.columns.push_back({need});
-    if (detector_.has_parts()) spec.columns.push_back({need, detector_.names});
+    spec.columns.push_back({.need = need, .witnessed = witnessed});
+    if (detector_.has_parts()) spec.columns.emplace_back(spec.columns.back()).parts = detector_.names;
     owners.resize(spec.columns.size(), watched_.size());
     watched_.push_back({needs[need].watched, std::vector<uint8_t>(detector_.labels.size())});
   }
@@ -170,6 +174,9 @@ void Alarm::watch(std::span<const Need> needs, std::span<const size_t> which, co
                  std::vector(std::from_range, all | std::views::filter([&](const Listening& each) {
                                                 return owners[each.column] == index;
                                               })));
+  if (witnessed == 0) return;
+  const auto unproved = std::ranges::remove(watched_ | std::views::drop(first), false, &Watched::is_steady);
+  watched_.erase(unproved.begin(), unproved.end());
 }
 
 void Alarm::add_silences(Watched& watched, std::span<const Listening> all) const {
@@ -223,7 +230,8 @@ void Alarm::require_none(const Plan& plan, const PairParts& pairs, const Json& r
     if (expr::can_fail(need.watched) && expr::can_pass(need.watched) &&
         !std::ranges::contains(named, need.name) && !std::ranges::contains(named, alarm_name(need)))
       which.push_back(index);
-  watch(needs, which, request);
+  for (const Nanos witnessed : {detector_.quality->longest_gap.value(), Nanos{0}})
+    watch(needs, which, request, witnessed);
 
   std::string what;
   std::set<std::string> names;

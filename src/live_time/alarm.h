@@ -33,7 +33,10 @@ class Alarm {
   struct Listening;
 
   const Watched* find(const expr::Expression& cut) const;
-  void watch(std::span<const Need> needs, std::span<const size_t> which, const Json& request);
+  // If `witnessed` is not 0, it is `longest_gap`, and only the cuts that some witnesses prove steady are
+  // learnt.
+  void watch(std::span<const Need> needs, std::span<const size_t> which, const Json& request,
+             Nanos witnessed);
   std::vector<Listening> listen(const CensusSpec& spec, std::vector<Hearing>& hearings) const;
   void add_silences(Watched& watched, std::span<const Listening> all) const;
   std::vector<Silence> without_any(const Need& need, const PairParts& pairs) const;

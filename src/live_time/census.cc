@@ -87,7 +87,7 @@ class Taking {
   // Gaps are looked for only where the summary has a long one.
   std::vector<std::shared_ptr<const Encoded>> of(std::span<const CensusSpec::Column> columns) const {
     std::vector<CensusSpec::Column> asked;
-    for (const CensusSpec::Column& column : columns) asked.push_back({column.need, column.parts});
+    for (const CensusSpec::Column& column : columns) asked.emplace_back(column).listed_over = UINT64_MAX;
     const std::vector<std::shared_ptr<const Encoded>> summaries = remembered(asked);
     for (const auto [column, summary, again] : std::views::zip(columns, summaries, asked))
       if (summary->longest > column.listed_over) again = column;
@@ -109,7 +109,8 @@ class Taking {
     for (const CensusSpec::Column& column : columns)
       if (const auto& key = keys.emplace_back(key_of(column)); !(key && memory.has(*key)) && !stored(column))
         scans.push_back({&column});
-    scan(scans);
+    for (Scanned& each : scans) find_witnesses(each);
+    scan(std::ranges::stable_partition(scans, [](const Scanned& each) { return !each.presences->empty(); }));
     std::vector<std::shared_ptr<const Encoded>> all;
     for (const auto [column, key] : std::views::zip(columns, keys)) {
       auto make = [&] {
@@ -142,8 +143,8 @@ class Taking {
     const std::optional<size_t> cut = hash_of(reader_.plan().roles[role_of(column)].cut.root(), own);
     if (!cut || !has_columns(own, column.parts)) return std::nullopt;
     return {{footer->address, SegmentCache::kPresences,
-             absl::HashOf(column.parts, *cut, column.listed_over, rows_.first - segment_.first_row,
-                          rows_.end - rows_.first)}};
+             absl::HashOf(column.parts, *cut, column.listed_over, column.witnessed,
+                          rows_.first - segment_.first_row, rows_.end - rows_.first)}};
   }
 
   size_t role_of(const CensusSpec::Column& column) const {
@@ -167,16 +168,43 @@ class Taking {
     return std::nullopt;
   }
 
+  // In the shortest list by size that has enough of them, if that is far shorter than the role's own layer.
+  void find_witnesses(Scanned& to) const {
+    constexpr uint64_t kLeastInGap = 24;
+    const auto gap = static_cast<uint64_t>(to.column->witnessed);
+    if (gap == 0 || !reader_.uses_skims || !reader_.plan().request.skims) return;
+    const std::shared_ptr<const Footer> footer = reader_.footer(segment_);
+    const uint32_t most = footer->layers[reader_.layers(segment_, role_of(*to.column)).in(0)].entries / 2;
+    const uint64_t gaps = time_between(segment_.stored.first_time, segment_.stored.last_time) / gap;
+    auto is_dense = [&](const Presence& each) {
+      return each.count / kLeastInGap > gaps && each.longest < gap;
+    };
+    for (uint32_t layer = 1; layer < footer->layers.size() && footer->layers[layer].entries < most; ++layer) {
+      const SkimRule& rule = footer->skims.all[layer - 1];
+      if (!rule.is_list() || rule.part != SkimRule::kCalm ||
+          footer->layers[layer].entries / kLeastInGap <= gaps)
+        continue;
+      scan({&to, 1}, layer);
+      if (to.presences && !to.presences->empty() &&
+          std::ranges::all_of(*to.presences | std::views::values, is_dense))
+        return;
+      to.presences.emplace();
+    }
+  }
+
   // All roles go through the same rows in turn, so that a column is read once.
-  void scan(std::span<Scanned> all) const {
-    constexpr uint64_t kRowsAtOnce = 1 << 16;
+  void scan(std::span<Scanned> all, std::optional<uint32_t> layer = std::nullopt) const {
+    const uint64_t at_once = layer ? rows_.end - rows_.first : 1 << 16;
     auto share_role = [&](const Scanned& a, const Scanned& b) { return a.column->need == b.column->need; };
-    for (uint64_t first = rows_.first; first < rows_.end && !all.empty(); first += kRowsAtOnce) {
-      const RowRange rows{first, std::min(first + kRowsAtOnce, rows_.end)};
-      for (const auto some : all | std::views::chunk_by(share_role))
-        for (Scan scan(reader_, role_of(*some.front().column), {kAllTime}, rows); !scan.done();)
+    for (uint64_t first = rows_.first; first < rows_.end && !all.empty(); first += at_once) {
+      const RowRange rows{first, std::min(first + at_once, rows_.end)};
+      for (const auto some : all | std::views::chunk_by(share_role)) {
+        Scan scan(reader_, role_of(*some.front().column), {kAllTime}, rows);
+        if (layer) scan.only_in(*layer);
+        while (!scan.done())
           if (const Events events = scan.next(kWindowChunk); events.size() > 0)
             for (Scanned& each : some) add(events, each);
+      }
     }
   }
 
@@ -221,8 +249,8 @@ class Census : public Output {
 
 Json CensusSpec::json() const {
   Json all = Json::array();
-  for (const auto& [need, parts, listed_over] : columns)
-    all.push_back(Json::array({need ? Json(*need) : Json(), parts, listed_over}));
+  for (const auto& [need, parts, listed_over, witnessed] : columns)
+    all.push_back(Json::array({need ? Json(*need) : Json(), parts, listed_over, witnessed}));
   return all;
 }
 
@@ -232,7 +260,8 @@ Search census_search(const Json& request, const std::shared_ptr<const Timeline>&
   SearchRequest census{.search = {.runs = whole.search.runs}, .output = whole.output, .skims = whole.skims};
   CensusSpec spec;
   for (const Json& each : request[kCensusKey]) {
-    spec.columns.push_back({std::nullopt, each.at(1), each.at(2)});
+    spec.columns.push_back(
+        {std::nullopt, each.at(1), each.at(2), each.size() > 3 ? each[3].get<Nanos>() : 0});
     if (each.at(0).is_null()) continue;
     const Need& need = needs.at(each.at(0));
     std::vector<LookSpec>& vetoes = census.search.vetoes;

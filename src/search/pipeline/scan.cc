@@ -172,7 +172,8 @@ void Scan::enter(const Timeline::Segment& segment) {
   rows_.first = std::max(rows_.first, segment.first_row);
   time_ = std::max(time_, segment.stored.first_time);
   if (times_.front().end <= time_) return;
-  const RoleLayers layers = reader_.layers(segment, role_);
+  RoleLayers layers = reader_.layers(segment, role_);
+  if (calm_layer_) layers.choices[0].layer = *calm_layer_;
   if (!layers.has_events) {
     rows_.first = end_row(segment);
     return;

@@ -29,6 +29,9 @@ class Scan {
   // Before next(): it tests only these parts of the role's own cut. They outlive it.
   void test_only(const Filter& parts) { cut_ = &parts; }
 
+  // Before next(), for the rows of one segment: outside bursts it finds only the events in this layer.
+  void only_in(uint32_t layer) { calm_layer_ = layer; }
+
   // It ends with the block in which it has found `most_events` or `room`, or when it has worked for some
   // milliseconds. So it may be empty before the scan is done.
   Events next(size_t most_events, size_t room = SIZE_MAX);
@@ -59,6 +62,7 @@ class Scan {
   std::span<const Interval> times_;  // Those not yet passed.
   RowRange rows_;
   Nanos time_ = kAllTime.start;
+  std::optional<uint32_t> calm_layer_;
   bool done_ = false;
   bool needs_partner_ = false;
   bool tries_gaps_ = false;

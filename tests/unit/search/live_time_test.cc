@@ -8,6 +8,7 @@
 #include "live_time/exposure.h"
 #include "live_time/inquiry.h"
 #include "snapshot.h"
+#include "support/dice.h"
 
 namespace corrow {
 namespace {
@@ -292,6 +293,33 @@ TEST(LiveTime, MembersThatFallSilentAreRefusedUntilDeclared) {
     const Json row = inquired(snapshot, request)["rates"][0];
     EXPECT_NEAR(row["rate"].get<double>(), 2e4, 3 * row["error"].get<double>());
   }
+}
+
+// The prompts need all rows, but the larger ones lie in a short list. Either kind may fall silent.
+TEST(LiveTime, WitnessesSpareMostRowsAndChangeNoVerdict) {
+  Dice dice(7);
+  int refused = 0, spared = 0;
+  for (const auto [start, length, least_silent, has_parts] :
+       std::views::cartesian_product(std::array{10'000'000, 49'000'000}, std::array{1'900'000, 2'100'000},
+                                     std::array{0.F, 1.F}, std::array{false, true})) {
+    std::vector<TestEvent> events;
+    for (Nanos time = 0; time < 100'000'000; time += 1000) {
+      TestEvent& event = events.emplace_back(TestEvent{.time = time, .event = events.size()});
+      event.energy = static_cast<float>(dice.exponential() / 2), event.flags = dice.below(2);
+      if (start <= time && time < start + length && event.energy > least_silent &&
+          (event.flags || !has_parts))
+        event.energy = 0;
+    }
+    TestSnapshot snapshot(runs_of(events), [] { return 50'000; });
+    Json request = with_quality("live_time", R"({"longest_gap": "2 ms"})", R"({"prompt": "energy > 0.1"})");
+    if (has_parts) request["search"]["quality"]["parts"]["flags"] = {0, 1};
+    const Json answer = inquired(snapshot, request);
+    refused += answer.is_string(), spared += snapshot.counters["exact_rows_searched"] == 0;
+    request["skims"] = false;
+    EXPECT_EQ(answer, inquired(snapshot, request)) << start << " " << length << " " << least_silent;
+  }
+  EXPECT_EQ(refused, 4);
+  EXPECT_GE(spared, 4);
 }
 
 TEST(LiveTime, ABurstRaisesNoAlarm) {
