@@ -263,15 +263,15 @@ double Join::cost_of_partners(const ScanCost& partners, double members) const {
   return members * kPerLead + partners.of_windows(members * shifts, search.window->high - search.window->low);
 }
 
-// To spare the scan for partners. Where windows overlap that is seldom spared, so it is done only for members
-// that would be thinned for their pairs anyway: in a burst, or if the last step's had one each.
+// To spare the scan for partners. Whatever its yield, a sieve is applied to members that would be thinned for
+// their pairs anyway: their windows overlap, and they lie in a burst or the last step's had a pair each.
 void Join::thin_lead(Members& members, size_t role) const {
   if (members.events.size() == 0 || plan_.thinnings[role].empty()) return;
   const Interval times = hull_of(members.events);
   const auto count = static_cast<double>(members.events.size());
   const bool overlap = count * windows_length() >= length_of({{times}});
   const ScanCost partners(reader_, 1 - role, times);
-  if (overlap && !partners.is_of_burst() && plan_.member_shares[role].pairs_each < 1) return;
+  const bool is_crowd = overlap && (partners.is_of_burst() || plan_.member_shares[role].pairs_each >= 1);
   const double worth =
       (cost_of_partners(partners, count) + (overlap ? kPerPartner * partners.entries() : 0)) / count;
   if (!overlap && worth < Yield::kUntriedPrice) return;
@@ -280,7 +280,7 @@ void Join::thin_lead(Members& members, size_t role) const {
   std::ranges::sort(sieves, {}, &Sieve::price);
   for (const Sieve& sieve : sieves) {
     const size_t before = members.events.size();
-    if (before == 0 || (overlap ? sieve.cost : sieve.price / count) > worth || !members.needs(sieve))
+    if (before == 0 || (is_crowd ? sieve.cost : sieve.price / count) > worth || !members.needs(sieve))
       continue;
     const auto began = Clock::now();
     members.apply(sieve);
