@@ -26,7 +26,11 @@ One search in that phase made 15,577 further calls. At 281 kB, 3,600 are 1 GB.
 | Bytes that the nodes send for a count | 12 kB | 12 to 16 kB |
 | For `explain` | 1,160 kB | 11 to 14 kB |
 
-## Still open
+## Since then
+
+Calls now share the request's bytes, in the gateway and in each head (`Transport::call_after`). On 499 machines no node died under the same traffic, with that or without. The traffic below remains.
+
+## What was open
 
 Sweeps, live time, rates, tables of integers and tables with several keys still travel whole, in a copy for each call.
 

@@ -25,6 +25,8 @@ So a steady link did no harm, and one that slowed down did. The price is that a 
 
 ## What remains
 
+[Large fetches now ask the holders](../decisions/fetching-from-holders.md).
+
 **This was not run on real machines, and can't by itself turn 110 s into 9 s.** The model loses no packets, and its gateway has cores to spare. These were not built:
 
 - **More gateways.** A client uses eight (`LANES`), with 16 requests of 8 MB, whatever the cluster's size. One core delivered 11 to 37 MB/s, so 660 MB/s needs 18 to 60 gateways, and as many requests.

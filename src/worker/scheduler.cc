@@ -34,6 +34,9 @@ constexpr size_t kFavoured = 6;
 constexpr unsigned kOpenTurnEvery = 8;
 // Of each turn after a unit's first. Changing turns takes some microseconds.
 constexpr Duration kLentTime = 10ms;
+// For each doubling of a search's work. That is about the longest queue that a search is let into.
+constexpr Duration kYieldsToHalf = 2s;
+constexpr Duration kLongWorkYields = 10min;
 
 thread_local int own_niceness = 0;
 
@@ -90,6 +93,14 @@ Scheduler::Scheduler(unsigned cores, const Admission& calls, WorkClock work_cloc
 float Scheduler::stretch() const {
   std::lock_guard lock(mutex_);
   return pace_.stretch(Clock::now());
+}
+
+// Less work goes first, but only by so much that none waits for ever. A search may also drop to the long work
+// for a wrong forecast, or for others' reads. It must not then wait for those that have proved long.
+Duration Scheduler::yields(Duration expected, Duration had) {
+  if (had >= kLongWork) return kLongWorkYields;
+  return duration_cast<Duration>(kYieldsToHalf *
+                                 std::log2(1 + std::min(std::max(expected, had), kShortWork) / 1.0ms));
 }
 
 void Scheduler::post(const std::string& user, bool long_running, Clock::time_point began, Unit unit,

@@ -39,6 +39,9 @@ class Scheduler {
   // Then all the user's work has a low priority.
   bool floods(const std::string& user) const;
 
+  // How much younger a search counts for the work that it is expected to need here, and that it has had.
+  static Duration yields(Duration expected, Duration had);
+
   // `unit` must not throw. `began` is when its search did. To have had `short_work` does not make a user one
   // who keeps the node busy.
   void post(const std::string& user, bool long_running, Clock::time_point began, Unit unit,

@@ -1,19 +1,11 @@
 #include "worker/worker.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "base/plain.h"
 #include "worker/slice_job.h"
 
 namespace corrow {
-namespace {
-
-// A search counts as so much younger for each doubling of the work that it is expected to need. That is about
-// the longest queue that a search is let into.
-constexpr Duration kYieldsToHalf = 2s;
-
-}  // namespace
 
 Worker::Worker(Datasets& datasets, SegmentCache& cache, const DiskPace& disk, const Warming& warming,
                Transport& transport, Seal seal, unsigned cores, Counters& counters)
@@ -43,9 +35,7 @@ Bytes Worker::work(const Bytes& request, const std::stop_token& abandoned) {
   Forecast::Ticket foreseen = forecast_.take(
       expected, Clock::now(), [&] { return call.work_before + effort->spent(); }, call.query.user,
       call.long_running ? 0s : call.short_work);
-  // Less work goes first, but only by so much that none waits for ever.
-  call.began += duration_cast<Duration>(
-      kYieldsToHalf * std::log2(1 + std::min(std::max(expected, call.work_before), kShortWork) / 1.0ms));
+  call.began += Scheduler::yields(expected, call.work_before);
   auto timeline = datasets_.resolve(call.query.dataset, call.query.snapshot);
   if (const DiskWork disk = effort->disk_work(); disk.slowness > call.most_slowness)
     return encode(handed_back(call, disk));

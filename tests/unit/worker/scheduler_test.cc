@@ -220,9 +220,11 @@ TEST(Scheduler, WaitingDoesNotUseUpTheFirstTurn) {
   });
 }
 
-TEST(Scheduler, OfManyLongSearchesTheOldestFinishFirstAndNoneStandsStill) {
-  constexpr int kUsers = 60;
-  constexpr int kUnitsEach = 40;
+constexpr int kUsers = 60;
+constexpr int kUnitsEach = 40;
+
+// The users of the first third of all units of long work. `began` is by user.
+std::vector<int> first_long_turns(const std::function<Duration(int)>& began) {
   constexpr int kThreads = 3;
   static thread_local Duration worked;
   std::vector<int> order;
@@ -240,7 +242,7 @@ TEST(Scheduler, OfManyLongSearchesTheOldestFinishFirstAndNoneStandsStill) {
     const auto start = Clock::now();
     for (int unit = 0; unit < kUsers * kUnitsEach; ++unit) {
       const int user = unit % kUsers;
-      scheduler.post(std::to_string(user), true, start + user * 1us, [&, user] {
+      scheduler.post(std::to_string(user), true, start + began(user), [&, user] {
         worked += 100us;
         order.push_back(user);
         finished.count_down();
@@ -248,7 +250,20 @@ TEST(Scheduler, OfManyLongSearchesTheOldestFinishFirstAndNoneStandsStill) {
     }
     queued.count_down();
   }
-  const auto first_third = std::span(order).first(order.size() / 3);
+  order.resize(order.size() / 3);
+  return order;
+}
+
+TEST(Scheduler, ASearchThatIsTakenForLongDoesNotWaitForThoseThatAre) {
+  constexpr int kLast = kUsers - 1;
+  const auto first_third = first_long_turns([](int user) {
+    return user * 1s + Scheduler::yields(2 * kLongWork, user == kLast ? kShortWork : 2 * kLongWork);
+  });
+  EXPECT_EQ(std::ranges::count(first_third, kLast), kUnitsEach);
+}
+
+TEST(Scheduler, OfManyLongSearchesTheOldestFinishFirstAndNoneStandsStill) {
+  const auto first_third = first_long_turns([](int user) { return user * 1us; });
   EXPECT_EQ(std::ranges::count(first_third, 0), kUnitsEach);
   for (int user = 0; user < kUsers; ++user) EXPECT_GT(std::ranges::count(first_third, user), 0) << user;
 }
