@@ -1,4 +1,4 @@
-"""Searches that nodes take for long ones, beside eight users' endless scans of the same shape.
+"""Searches that nodes take for long ones, beside ten users' endless scans of the same shape.
 
 It times the `corrowd` on the PATH. Every count must be the same.
 """
@@ -30,7 +30,7 @@ def main():
         rows = int(options.entries / runs)
         for run in range(runs):
             admin.load(events(run, 0, rows, run * (rows // 1000 + 10) * SECOND, rows / 1000))
-        users = [admin.add_user(f"user-{number}") for number in range(12)]
+        users = [admin.add_user(f"user-{number}") for number in range(14)]
         request = {"op": "search", "snapshot": admin.snapshot().id, "output": "count", "dataset": "main"}
         counts, ended = set(), Event()
 
@@ -60,10 +60,10 @@ def main():
         print(f"alone: {min(usual(admin._config) for _ in range(3)):.2f} s")
         with ThreadPoolExecutor(12) as pool:
             try:
-                for gateway in gateways_of(users[:8]):
+                for gateway in gateways_of(users[:10]):
                     pool.submit(scan, gateway)
                 time.sleep(20)
-                times = list(ThreadPoolExecutor(2).map(usual, users[8:]))
+                times = list(ThreadPoolExecutor(4).map(usual, users[10:]))
             finally:
                 ended.set()
         assert len(counts) == 1

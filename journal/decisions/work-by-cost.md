@@ -46,6 +46,8 @@ By themselves, with `experiments/gateway/uneven.py` on four cores, at a load of 
 
 Among 400 simulated nodes of which a tenth are twice as slow, the busiest goes from twice the usual work to under 1.25 times.
 
+Beside ten users' scans of their own shape (`mistaken.py`), four standard searches took 4.9 to 15 s, and one was given up. Now they take 1.3 to 1.4 s, for 0.2 s alone. With eight users and two at a time, both builds took 0.7 s.
+
 Beside one user's 32 scans of a new shape, the slowest standard search took 7.0 and 5.6 s, and now 1.2 and 0.9 s. With a known shape it took 0.9 and 0.6 s, and now 1.2 and 1.7 s.
 Those are single rows of about 20 searches, with twelve nodes on two cores. At rest it is 0.1 s, so **twice that is still missed.**
 
