@@ -285,7 +285,7 @@ class RuleChooser {
         std::ranges::any_of(captures_, [](const Capture& each) { return each.delay < kQuickCapture; });
     rules_.shadow = {are_quick ? kShortShadow : kLongShadow, set_without({muons}).without[0]};
     for (Proposal& twin : twins_) {
-      twin.rule.around = 0;  // Or one late capture would bring in its whole shower.
+      twin.rule.around = SkimRule::kNone;  // Or one late capture would bring in its whole shower.
       for (const SkimRule::Member member : {SkimRule::kPrompt, SkimRule::kDelayed})
         proposals_.emplace_back(twin).rule.unshaded = member;
     }

@@ -77,6 +77,8 @@ constexpr float kCostOfLooks = 0.08, kCostOfLooksWithoutVolume = 0.5;
 constexpr double kForCaptures = 0.65, kBelowPeak = 0.8, kDelaysInWindow = 5;
 // This share is for decays in a chain. The daughter is radioactivity, and so lies where most rows do.
 constexpr double kForDecays = 0.1;
+// This share has prompts above the radioactivity, as of the isotopes that muons make.
+constexpr float kForIsotopes = 0.1;
 
 // A search at the lowest thresholds must ask for a short time or a short distance, or chance pairs would
 // drown its own. So pairs of any size are kept whatever the guesses above: those within the shortest span, as
@@ -277,6 +279,8 @@ class Chooser {
         by_prompt_(threshold_weights(0.33 * ladder.scale, 0.35, kAnyOfPrompt)),
         ranks_(ladder.ranks(sample, sample.calm)),
         fixed_cost_(1.0F / 256 + 512 / static_cast<float>(sample.segment.rows)) {
+    for (auto [own, high] : std::views::zip(by_prompt_, threshold_weights(1.2 * ladder.scale, 0.35, 0)))
+      own = std::lerp(own, high, kForIsotopes);
     weigh_delayed_limits(captures);
     if (sample_.positions.exist()) measure_distances();
     measure_chance_closeness();
