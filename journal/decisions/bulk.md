@@ -23,6 +23,8 @@ So a column costs its whole length as soon as one row in a thousand needs it. Th
 
 ## What was not built
 
+[floor.md](floor.md) has since timed `mmap`, and done the other sums again.
+
 | Idea | Why not |
 |---|---|
 | Resident codes that only exclude | Single events in the bulk pass about one row in a tile, and Bi-Po candidates as many. Even perfect codes then leave two thirds of each column to be read. They gain only if they also say yes, and bound distances, which was the second engine. And the skims already fill 9 of the 10 bytes |
