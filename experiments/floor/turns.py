@@ -108,21 +108,24 @@ folder = options.folder / f"of-{Path(options.detector).name}"
 settings = {"cores": 2} | setup.cache(4e6 * options.runs, 5, options.cache) | setup.NO_HOUSEKEEPING
 for programs in options.programs * options.turns:
     is_new = not folder.exists()
-    with setup.on_path(programs.absolute()), LocalCluster.up(folder, 5, settings) as cluster:
-        with cluster.connect() as db:
-            if is_new:
-                db.load(files) if files else detector.load(cluster.config, runs)
-            snapshot, entries = db.snapshot(), sum(run["rows"] for run in db.runs())
-            time.sleep(1)
-            with loops._profiled(cluster, options.perf if programs == options.programs[-1] else None):
-                for kind in options.kinds * options.rounds:
-                    for number, (method, search) in enumerate(searches_of(kind)):
-                        if options.only in (None, number):
-                            own = found[kind, number][programs]
-                            own.append(ask(cluster, db, snapshot, method, search, is_first=not own))
-            if options.memory:
-                statuses = (Path(f"/proc/{node.pid}/status").read_text() for node in cluster.nodes)
-                print(programs.name, "kB:", *(text.split("RssAnon:")[1].split()[0] for text in statuses))
+    with (
+        setup.on_path(programs.absolute()),
+        LocalCluster.up(folder, 5, settings) as cluster,
+        cluster.connect() as db,
+    ):
+        if is_new:
+            db.load(files) if files else detector.load(cluster.config, runs)
+        snapshot, entries = db.snapshot(), sum(run["rows"] for run in db.runs())
+        time.sleep(1)
+        with loops._profiled(cluster, options.perf if programs == options.programs[-1] else None):
+            for kind in options.kinds * options.rounds:
+                for number, (method, search) in enumerate(searches_of(kind)):
+                    if options.only in (None, number):
+                        own = found[kind, number][programs]
+                        own.append(ask(cluster, db, snapshot, method, search, is_first=not own))
+        if options.memory:
+            statuses = (Path(f"/proc/{node.pid}/status").read_text() for node in cluster.nodes)
+            print(programs.name, "kB:", *(text.split("RssAnon:")[1].split()[0] for text in statuses))
 
 print(f"{entries:<20,}", *(f"{programs.name:>21}" for programs in options.programs))
 totals = defaultdict(list)

@@ -67,9 +67,9 @@ With skims, off-time searches gained 1.0 to 1.2. No other kind moved beyond the 
 
 **Still missed:**
 
-- Single events and muons' followers on 43535 gain 0.33 and 0.16 on their loops, at 24 million entries. Its muons come at 127 Hz and have no list, so each window reads a tile of `time` and one of `flags`. A follower's search that needs every tile can't cost less than two and a half loops.
-- A row of a result costs 0.6 to 9 us, for a target of 0.3. Zstandard alone takes about that much, and a scattered member costs a read for each column.
-- 1,000 events by number cost 11 to 23 ms with ext4, for a target of 10. Half is the kernel's.
-- A cut flow costs 2.5 counts on 43535. Nothing was changed for it.
+- Single events and muons' followers on 43535 gain 0.29 and 0.28 on their loops, at 24 million entries. These changes gave single events nothing, and followers about 1.1. Its muons come at 127 Hz and have no list, so each window reads a tile of `time` and one of `flags`. A follower's search that needs every tile can't cost less than two and a half loops.
+- A row of a result costs 1.8 to 7 us on 43535, for a target of 0.3. Zstandard alone takes about that much, and a scattered member costs a read for each column.
+- 1,000 events by number cost 20 to 26 ms there as a list, and 42 in the dearest wording, for a target of 10. Half is the kernel's.
+- A cut flow cost 1.8 and 2.5 counts in two runs, for a target of 2. Nothing was changed for it.
 
-The third row's figures are from turns.py, and the others from `./dev bench detectors` with its nodes on tmpfs, where each read takes a second system call. There the dearest wording of 1,000 events cost 30 to 55 ms.
+These four are from `./dev bench detectors --seed 990813865 --detectors 43535 --entries 2.4e7 --nodes 5 --cores 4 --searches 5`.

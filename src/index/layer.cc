@@ -204,7 +204,8 @@ class LayerReader::State {
     const size_t id = id_of(own, 1 + entry / kChunkRows);
     SegmentIndex::Part& chunk = index_.parts_[id];
     if (!chunk.shortcut.value.load().expired()) return true;
-    if (std::cmp_less(chunk.tiles_read += static_cast<int32_t>(tiles), kTilesWorthChunk)) return false;
+    const int32_t read = chunk.tiles_read += static_cast<int32_t>(tiles);
+    if (std::cmp_less(read, kTilesWorthChunk)) return false;
     if (cache_.memory().admits(key_of(id), kChunkRows * own.width)) return true;
     chunk.tiles_read = -kTilesAfterRefusal;
     return false;
