@@ -77,4 +77,4 @@ In their order, in ms of the nodes' CPU. Other kinds have their gain in brackets
 
 They cost 15 to 33 ns an entry on all six detectors, which is the cost of all rows: no skim holds their members. 0.8.0 tested resident bytes. Nothing here shows that this is best overall.
 The pipeline stays because the standard search is cheaper on five of the six, because the dearest search of a balloon fell from 99 loops to under 6, and because the old engine can't read format 7.
-Codes that only exclude were [rejected by arithmetic](../decisions/bulk.md) before this was known, so that sum should be done again, from a profile of detector 370371.
+Codes that only exclude were [rejected by arithmetic](../decisions/bulk.md) before this was known, so that sum should be done again, from a profile of detector 370371. [It has been](../decisions/common-pairs.md), and a skim now holds most of these pairs.
