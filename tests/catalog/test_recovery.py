@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import time
 from itertools import combinations
 
 import numpy as np
@@ -67,7 +68,7 @@ def agree_to_doubts(db):
 
 
 def salvage(db, of="main", seconds=60):
-    """Agrees to what late disks show, and returns the dataset that they make."""
+    """Agrees to what late disks show, and returns the dataset that they make. `seconds` is for both."""
 
     def offer():
         restore = db.status()["restore"]
@@ -76,9 +77,13 @@ def salvage(db, of="main", seconds=60):
         )
         return found and (restore, found[0])
 
+    def is_made():
+        return name in str(db.status()["datasets"]) and db.status()["restore"]["progress"] is None
+
+    deadline = time.monotonic() + seconds
     restore, name = eventually(offer, seconds)
     db.action("agree_to_restore", id=restore["id"], doubts=restore["doubts"])
-    eventually(lambda: name in str(db.status()["datasets"]) and db.status()["restore"]["progress"] is None)
+    eventually(is_made, deadline - time.monotonic())
     return name
 
 

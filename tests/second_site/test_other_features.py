@@ -45,6 +45,22 @@ def test_a_published_comparison_gets_no_other_events_records(db, copy, move, tmp
         corrow.read_result(f"corrow://{name}", copy).fetch()
 
 
+@pytest.mark.filterwarnings("error:what .* cites")
+def test_a_result_that_is_unpublished_during_an_export_is_no_cause_for_a_warning(db, tmp_path, monkeypatch):
+    name = db.publish(f"{db.dataset}.p", db.load(events(1)).search(**PAIRS))
+    listed = corrow.published.listed
+
+    def list_and_unpublish(*arguments):
+        monkeypatch.undo()
+        versions = listed(*arguments)
+        db.unpublish(name)
+        return versions
+
+    monkeypatch.setattr(corrow.published, "listed", list_and_unpublish)
+    db.export(tmp_path / "out")
+    assert not db.published(f"{db.dataset}.p")
+
+
 @pytest.mark.parametrize("is_reverted", [False, True])
 def test_a_renumbering_that_was_not_exported_still_counts(db, copy, move, is_reverted):
     old = db.load(version(PAIRED, raw=40))

@@ -33,7 +33,8 @@ def citations(db: Connection, dataset: str, known: Json) -> dict[str, list[str]]
             elif dataset in version["holds"]:
                 found[version["id"]] = _cited_by(db, name, dataset)
         except InputError as error:  # Anyone may have published it, and that must not stop an export.
-            warnings.warn(f"what {name} cites is left out: {error}", stacklevel=2)
+            if any(each["version"] == now["version"] for now in published.listed(db, each["name"])):
+                warnings.warn(f"what {name} cites is left out: {error}", stacklevel=2)
     return found
 
 

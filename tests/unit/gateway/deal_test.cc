@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
 #include <random>
 
 #include "worker/homes.h"
@@ -14,13 +15,16 @@ struct Dealt {
   double moved = 0;       // The share of the segments that left home.
 };
 
-// Eight volumes of four copies for each node. Some take four times the segments that others do.
-std::vector<Hand> drawn_hands(NodeId nodes, uint32_t segments, const cluster::Roster& roster) {
+// Eight volumes for each node. Some take four times the segments that others do. A volume has four copies,
+// unless `is_harder`: then it has three, and one segment in seven is short.
+std::vector<Hand> drawn_hands(NodeId nodes, uint32_t segments, const cluster::Roster& roster,
+                              bool is_harder) {
   std::mt19937_64 random(nodes);
   std::vector<Holders> volumes;
   std::vector<double> sizes;
   for (NodeId volume = 0; volume < 8 * nodes; ++volume) {
-    for (Holders& holders = volumes.emplace_back(Holders{volume % nodes}); holders.size() < 4;) {
+    for (Holders& holders = volumes.emplace_back(Holders{volume % nodes});
+         holders.size() < (is_harder ? 3 : 4);) {
       if (const NodeId node = random() % nodes; !std::ranges::contains(holders, node))
         holders.push_back(node);
     }
@@ -31,25 +35,28 @@ std::vector<Hand> drawn_hands(NodeId nodes, uint32_t segments, const cluster::Ro
   for (uint32_t object = 0; object < segments; ++object) {
     const uint64_t volume = some_volume(random);
     const Holders holders = home_first({.volume = volume, .object = object}, volumes[volume], roster);
-    hands.push_back({.weight = 1, .node = holders[0], .spare = holders[1]});
+    const double weight = is_harder && object % 7 == 0 ? std::ldexp(1 + random() % (1 << 22), -22) : 1;
+    hands.push_back({.weight = weight, .node = holders[0], .spare = holders[1]});
   }
   return hands;
 }
 
-Dealt deal_drawn(NodeId nodes, uint32_t segments, const std::function<unsigned(NodeId)>& cores) {
+Dealt deal_drawn(NodeId nodes, uint32_t segments, const std::function<unsigned(NodeId)>& cores,
+                 bool is_harder = false) {
   cluster::Roster roster;
   std::vector<double> speeds;
   for (NodeId node = 0; node < nodes; ++node) speeds.push_back(roster.nodes[node].cores = cores(node));
-  std::vector<Hand> hands = drawn_hands(nodes, segments, roster);
+  std::vector<Hand> hands = drawn_hands(nodes, segments, roster, is_harder);
   const std::vector<Hand> at_home = hands;
   even_out(hands, speeds);
   Dealt dealt;
   std::vector<double> times(nodes);
+  double all = 0;
   for (const auto& [hand, before] : std::views::zip(hands, at_home)) {
-    times[hand.node] += 1 / speeds[hand.node];
+    times[hand.node] += hand.weight / speeds[hand.node], all += hand.weight;
     dealt.moved += hand.node == before.node ? 0 : 1.0 / segments;
   }
-  dealt.unevenness = std::ranges::max(times) * std::ranges::fold_left(speeds, 0.0, std::plus()) / segments;
+  dealt.unevenness = std::ranges::max(times) * std::ranges::fold_left(speeds, 0.0, std::plus()) / all;
   testing::Test::RecordProperty(std::format("{}_on_{}", segments, nodes),
                                 std::format("{:.3f}, moved {:.3f}", dealt.unevenness, dealt.moved));
   return dealt;
@@ -60,6 +67,7 @@ TEST(Deal, NoNodeHasMuchMoreThanItsShareAndMostSegmentsStayAtHome) {
     const Dealt dealt = deal_drawn(nodes, 20'000, [](NodeId) { return 8; });
     EXPECT_LT(dealt.unevenness, most);
     EXPECT_LT(dealt.moved, 0.2);
+    EXPECT_LT(deal_drawn(nodes, 20'000, [](NodeId) { return 8; }, /*is_harder=*/true).unevenness, most);
   }
 }
 
@@ -73,16 +81,17 @@ TEST(Deal, MachinesThatDifferFourfoldGetWorkByTheirCores) {
 }
 
 TEST(Deal, NewNodesThatHoldLittleLeaveTheOthersEven) {
-  std::vector<Hand> hands = drawn_hands(12, 2000, {});
+  std::vector<Hand> hands = drawn_hands(12, 2000, {}, /*is_harder=*/true);
   for (NodeId newcomer = 12; newcomer < 24; ++newcomer) hands[newcomer].spare = newcomer;
   even_out(hands, std::vector(24, 1.0));
-  for (NodeId node = 0; node < 12; ++node)
-    EXPECT_LT(std::ranges::count(hands | std::views::drop(24), node, &Hand::node), 1.04 * (2000 - 24) / 12);
+  std::vector<double> loads(12);
+  for (const Hand& hand : hands | std::views::drop(24)) loads.at(hand.node) += hand.weight;
+  EXPECT_LT(std::ranges::max(loads), 1.04 * std::ranges::fold_left(loads, 0.0, std::plus()) / 12);
 }
 
 TEST(Deal, ManyBurstsAreSharedEvenly) {
-  std::vector<Hand> hands = drawn_hands(800, 20'000, {});
-  for (Hand& burst : hands | std::views::stride(20)) burst.weight = 25;
+  std::vector<Hand> hands = drawn_hands(800, 20'000, {}, /*is_harder=*/true);
+  for (const auto [index, hand] : std::views::enumerate(hands)) hand.weight = index % 20 == 0 ? 25 : 1;
   even_out(hands, std::vector(800, 1.0));
   std::vector<int> bursts(800);
   for (const Hand& burst : hands | std::views::stride(20)) ++bursts[burst.node];

@@ -109,6 +109,21 @@ TEST(Layer, GivesTheValuesThatWereStored) {
   }
 }
 
+// A tile's times are stored as offsets of 32 bits, which the next tile's lie beyond.
+TEST(Layer, LocatesATimeInALongGapAfterATile) {
+  constexpr Nanos kWrap = Nanos{1} << 32;
+  Table rows = detector_rows(2 * kChunkRows, 1);
+  const std::span times = rows.columns[kTimeColumn].values<Nanos>();
+  for (Nanos& time : times.subspan(kTileRows)) time += 2 * kWrap;
+  const Nanos key = times[5] + kWrap;
+  Stored stored(std::move(rows), 64 << 20);
+  LayerReader reader = stored.reader();
+  ASSERT_TRUE(reader.passes_through(0));
+  uint32_t entry = 0;
+  reader.locate(0, {&key, 1}, &entry);
+  EXPECT_EQ(entry, kTileRows);
+}
+
 TEST(Layer, AScanOfAllRowsReadsOnlyItsColumnInLargePiecesAndKeepsNone) {
   constexpr int64_t kRows = 500'000;
   Stored stored(detector_rows(kRows, 1), 64 << 20);

@@ -128,10 +128,10 @@ TEST_P(Kernels, AWalkFindsAndCountsExactlyTheMatches) {
   }
 }
 
-// Far events are skipped in float32, which rounds about half of these beyond the limit.
+// Far events are skipped in float32, which rounds about half of these beyond the limit. The last are NaN.
 TEST_P(Kernels, AWalkFindsALoneEventJustOnTheLimit) {
   constexpr uint32_t kEvents = 100, kLone = 70;
-  for (int trial = 0; trial < 300; ++trial) {
+  for (int trial = 0; trial < 350; ++trial) {
     std::uniform_real_distribution<float> place(0, std::pow(10.0F, static_cast<float>(trial % 50 - 30)));
     std::array<std::vector<float>, 3> axes;
     uint32_t first = 1, end = kEvents;
@@ -142,6 +142,7 @@ TEST_P(Kernels, AWalkFindsALoneEventJustOnTheLimit) {
       const double gap = static_cast<double>(axis[0]) - axis[kLone];
       walk.squared += gap * gap;
     }
+    if (walk.nan_is_close = trial >= 300; walk.nan_is_close) axes[0][kLone] = NAN;
     walk.anchors = walk.events;
     int64_t count = 0;
     kernels::count_matches(walk, SIZE_MAX, &count);

@@ -32,6 +32,17 @@ TEST_F(Shortcuts, LookingBackFromRareDelayedEventsLosesNoPair) {
   }
 }
 
+// A cut flow never walks back.
+TEST_F(Shortcuts, AWalkBackTakesNoPromptForTheDelayedEventOfALine) {
+  const Json search = {
+      {"delayed", "energy >= 3.5"},
+      {"window", {"0 ns", "100 ms"}},
+      {"where", "line_distance(prompt, delayed.x, delayed.y, delayed.z, delayed.flags, 1, 0) < 1 m"}};
+  const Json forward = quiet().search({{"search", search}, {"output", "cut_flow"}}).report["count"];
+  EXPECT_GT(forward, 0);
+  EXPECT_EQ(quiet().search({{"search", search}, {"output", "count"}}).report["count"], forward);
+}
+
 // Shifts that overlap make the batches of pairs small.
 TEST_F(Shortcuts, APageMayEndAmongThePairsOfAWalkBack) {
   const Json search = {{"delayed", "energy >= 3.5"},
