@@ -56,8 +56,9 @@ def main() -> None:
             )
             (count,) = {each.count(**Observatory.fresh(search)) for each in gateways}
             took, spent = time.monotonic() - start, (used() - before) / os.sysconf("SC_CLK_TCK") / searches
+            in_all = (processes.cpu_seconds(cluster) - all_before) / searches
             print(
-                f"{count} pairs in {took / searches:.2f} s; CPU {(processes.cpu_seconds(cluster) - all_before) / searches:.2f} s, "
+                f"{count} pairs in {took / searches:.2f} s; CPU {in_all:.2f} s, "
                 f"of the busiest node {spent.max():.2f}, and of the median one {np.median(spent):.2f}"
             )
 

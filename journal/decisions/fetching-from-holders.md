@@ -28,7 +28,7 @@ A gateway now reads at most 32 batches ahead for all large fetches, or one for e
 | Holders | 5.8 to 6.5 | 11 to 13; 0.36 to 0.44 | 8.5 to 10; 2.5 to 2.6 |
 | Holders, with a reach of 64 MB | 8.7 to 9.4 | 14 to 15; 0.47 to 0.49 | 13; 0.9 |
 
-The peaks are far above what the client holds, probably since each thread's arena keeps what it frees.
+The peaks are far above what the client holds, since each thread's arena keeps what it frees. For 9.5 GB from 40 nodes the peak was 3.3 to 3.5 GB, and with `MALLOC_ARENA_MAX=2` 1.7, at about the same speed.
 
 **On 499 machines it took 43 s, for 51 s before, so the limit of 9 s is missed.** That is one run each. The client's link carried only 300 MB/s that day, which makes the limit 19 s.
 The client is now what limits it: its process took about 20 s of CPU for each GB, five times what it takes here. Other numbers of requests, and a reach of 2 GB, changed nothing. It was not profiled there.
