@@ -19,6 +19,9 @@ An entry tells how things stood when it was written, and [the manual](../README.
 - [one-join](decisions/one-join.md): one window join and one look replace ten joins and eleven vetoes.
 - [sinks](decisions/sinks.md): what a search does with its pairs.
 - [bulk](decisions/bulk.md): searches in the bulk of the spectrum.
+- [floor](decisions/floor.md): what reading and filtering all rows costs.
+- [common-pairs](decisions/common-pairs.md): pairs of two common members, as at low thresholds.
+- [mixed-traffic](decisions/mixed-traffic.md): what the analysts' mix costs, and off-time searches.
 - [standard-search](decisions/standard-search.md): the standard search on detectors that it was not tuned to.
 - [fixed-costs](decisions/fixed-costs.md): what a search costs before it tests a row.
 - [forms-of-a-cut](decisions/forms-of-a-cut.md): why equal cuts cost 10 to 50 times more in another form.
@@ -85,6 +88,7 @@ An entry tells how things stood when it was written, and [the manual](../README.
 
 - [scatter](decisions/scatter.md): slices, pages and cursors. **Partly superseded** by [one-measure](decisions/one-measure.md).
 - [one-measure](decisions/one-measure.md): one measure of a node's pace, homes by hash, and probation.
+- [work-by-cost](decisions/work-by-cost.md): dealing work by what each machine has shown.
 - [large-shares](decisions/large-shares.md): overload where each node has a large share.
 - [overload](decisions/overload.md): who is refused, and who goes first. **Partly superseded** by [one-measure](decisions/one-measure.md).
 - [lost-machines](decisions/lost-machines.md): searches while machines are lost, slow or cold. **Partly superseded** by [one-measure](decisions/one-measure.md).
@@ -122,6 +126,7 @@ An entry tells how things stood when it was written, and [the manual](../README.
 - [client-failover](decisions/client-failover.md): going on through another node.
 - [client-speed](decisions/client-speed.md): the client's speed.
 - [fetch-speed](decisions/fetch-speed.md): a large fetch.
+- [fetching-from-holders](decisions/fetching-from-holders.md): a large fetch asks the nodes that hold its records.
 - [offline-cuts](decisions/offline-cuts.md): fetching from any table, and in parts.
 - [raw-files-in-place](decisions/raw-files-in-place.md): records that stay in the site's files.
 
@@ -195,7 +200,9 @@ An entry tells how things stood when it was written, and [the manual](../README.
 
 ### Real machines
 
-- [where-the-time-goes](measurements/where-the-time-goes.md): 96 billion entries on 499 machines.
+- [where-the-time-goes](measurements/where-the-time-goes.md): each step at full size, beside its limit.
+- [full-size-0.9.0](measurements/full-size-0.9.0.md): 96 billion entries on 499 machines.
+- [full-size-first-try](measurements/full-size-first-try.md): the same on earlier builds, and twelve machines. **Partly superseded** by [full-size-0.9.0](measurements/full-size-0.9.0.md).
 - [stand-in](measurements/stand-in.md): 6 TB of raw records on 320 machines.
 - [raw-limits](measurements/raw-limits.md): fetches and appends at the disks' limits.
 - [large-runs](measurements/large-runs.md): the catalog on hundreds of machines.
@@ -207,6 +214,7 @@ An entry tells how things stood when it was written, and [the manual](../README.
 
 ### Checks of the promises
 
+- [checking-0.9](measurements/checking-0.9.md): release 0.9.0.
 - [second-look-at-0.9.0](measurements/second-look-at-0.9.0.md): restrictions, the second site and joined tables.
 - [changed-fault-tests-0.9](measurements/changed-fault-tests-0.9.md): each fault test that changed for 0.9.0.
 - [checking-0.8](measurements/checking-0.8.md): release 0.8.0.

@@ -6,6 +6,7 @@ Each entry says how a bug showed, its cause and its fix. A prefix such as `c1` i
 
 ### Tests and the harness
 
+[classes-with-one-name](classes-with-one-name.md),
 [bloat-test-gave-up](bloat-test-gave-up.md), [harness-live-time-refusal](harness-live-time-refusal.md), [planted-edge-bug-spins](planted-edge-bug-spins.md),
 [power-cut-test-lag](power-cut-test-lag.md), [rebalancing-test-by-chance](rebalancing-test-by-chance.md), [restore-trial-without-verdict](restore-trial-without-verdict.md),
 [rot-records-harness](rot-records-harness.md), [sanitizer-tests-weakened](sanitizer-tests-weakened.md), [stale-plants](stale-plants.md),
@@ -14,6 +15,7 @@ Each entry says how a bug showed, its cause and its fix. A prefix such as `c1` i
 
 ### Restores and recovery
 
+[final-errors-across-a-restore](final-errors-across-a-restore.md),
 [backup-cut-short](backup-cut-short.md), [backup-ends-nodes](backup-ends-nodes.md), [c6-rotten-backup](c6-rotten-backup.md),
 [dead-node-never-joined](dead-node-never-joined.md), [drain-during-recovery](drain-during-recovery.md), [false-other-way](false-other-way.md),
 [files-agreed-unseen](files-agreed-unseen.md), [finalise-during-recovery](finalise-during-recovery.md), [full-disk-forgets-label](full-disk-forgets-label.md),
@@ -73,6 +75,7 @@ Each entry says how a bug showed, its cause and its fix. A prefix such as `c1` i
 
 ### Friends
 
+[cancelled-comparison-answers](cancelled-comparison-answers.md),
 [additions-list-their-square](additions-list-their-square.md), [correction-drops-friends-values](correction-drops-friends-values.md), [example-resumes-without-friends](example-resumes-without-friends.md),
 [friends-follow-events](friends-follow-events.md), [friends-tag](friends-tag.md), [friends-tag-loses-its-hold](friends-tag-loses-its-hold.md),
 [friends-types](friends-types.md), [leads-in-friends](leads-in-friends.md), [saved-sweep-of-friends](saved-sweep-of-friends.md),
@@ -156,6 +159,7 @@ Each entry says how a bug showed, its cause and its fix. A prefix such as `c1` i
 
 ### The client and the protocol
 
+[imports-fence-each-other](imports-fence-each-other.md),
 [awkward-nulls-of-a-part](awkward-nulls-of-a-part.md), [changed-search-spoils-result](changed-search-spoils-result.md), [exports-and-users-names](exports-and-users-names.md),
 [f5-options-not-narrowing](f5-options-not-narrowing.md), [f6-shared-search](f6-shared-search.md), [f7-saved-origin](f7-saved-origin.md),
 [f8-saved-options](f8-saved-options.md), [f19-compare-clock](f19-compare-clock.md), [f20-compare-rounds](f20-compare-rounds.md),
