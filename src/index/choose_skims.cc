@@ -186,10 +186,11 @@ class RuleChooser {
 
   // Whether many huge rows are failed fits, far outside the detector. A correction by place may bring those
   // into any range, so no search could prove an upper limit. And they are close to no prompt.
+  // Any one size counts: the others' limits are set by its shares, and then lie among ordinary events.
   bool are_huge_wild(const SizeLadder& ladder) const {
     size_t huge = 0, wild = 0;
     for (const auto [row, rank] : std::views::zip(sample_.calm, ladder.ranks(sample_, sample_.calm)))
-      if (rank.is_huge) ++huge, wild += sample_.is_wild(row);
+      if (ladder.huge && rank.level >= ladder.huge) ++huge, wild += sample_.is_wild(row);
     return 8 * wild > huge;
   }
 

@@ -411,6 +411,25 @@ TEST(Skims, OfPairsAreNotMisledByTracksOrWildFits) {
   EXPECT_EQ(answer(snapshot, search, "count", true), answer(snapshot, search, "count", false));
 }
 
+// A failed fit spoils the energy, but not the hits.
+TEST(Skims, OfPairsAreNotMisledByWildFitsInOneOfTwoSizes) {
+  Table rows = quiet_events();
+  Column hits{{"light", Type::kFloat32}, rows.find("energy")->data};
+  const std::span energies = rows.find("energy")->values<float>(), xs = rows.find("x")->values<float>();
+  Dice dice(0);
+  for (size_t row = 0; row < rows.rows; ++row)
+    if (dice.one_in(70)) energies[row] = xs[row] = static_cast<float>(dice.between(1e6, 1e9));
+  rows.columns.insert(rows.columns.end() - 1, std::move(hits));
+  TestSnapshot snapshot({rows}, [] { return SIZE_MAX; });
+  const Json search = {{"prompt", "0.7 < light < 12"},
+                       {"delayed", "1.9 < light < 6"},
+                       {"window", {1000, 1'000'000}},
+                       {"where", "distance < 1 m"}};
+  const Json prompt = answer(snapshot, search, "explain", true)["explain"]["roles"][0];
+  EXPECT_THAT(prompt["why"].get<std::string>(), testing::HasSubstr("a skim holds"));
+  EXPECT_EQ(answer(snapshot, search, "count", true), answer(snapshot, search, "count", false));
+}
+
 TEST(Skims, ThatWereReadAheadSpareAStandardSearchMostReads) {
   std::array<int64_t, 2> read{};
   for (const bool ahead : {false, true}) {
