@@ -144,3 +144,23 @@ Now syncs are slow from `finalise` until the power fails, rows must be waiting a
 **The door's old promise stands only in part.** The manual promises a refusal where a search would wait long, and no longer that work is charged before it arrives.
 `DoorTest.TheRoomThatOneSearchTakesIsNotGivenToThoseWhoAskNext` holds what stands: of 50 users who ask in turn, with 0.4 s of work each, three get in. With twice the door's limit it fails.
 Those who ask within the same moment are still bounded only in number.
+
+## A fifth reader
+
+This reader wrote none of the product, and read the changes since `1f23bc50`. No seed or limit changed.
+
+| Test | Verdict |
+|---|---|
+| The upgrade trial | Stricter. Rows must await conversion as the faults begin, and a live time must have been compared. The slow syncs add a fault, and the power cut ends it |
+| The restores' trial, and `check` | Stricter: they run the old checker and then the new ones. All eight rounds are still the default. The whole check draws three |
+| `checker.py` | As strict. Only new kinds of call may now be refused |
+| `workload.py`, `live_writer.py`, `network.py`, `schedule.py` | As strict. The old trials send the same tables, and draw the same faults |
+| `WideScatterTest`, `Scheduler.OfManyLongSearches...`, a planted bug that moved | As strict. The first also checks each call's request |
+| `DoorTest.AWaitThatNoNodeSeesShutsOut...` | **It was looser.** Its successor checked a sum of waits, and no test saw the door refuse for it. It is back with its assertions. It now has two users who wait, since by design one user's waits no longer shut out another |
+
+The fourth reader's two are restored, and pass:
+
+- `test_disks_that_return_after_their_old_images...` has 20 s for the offer, the agreement and the dataset together.
+- The two tests of `Deal`, and the limits on a node's share, have three copies and short segments again. Two limits that 0.8.0 did not have keep their four copies of full segments. On the old data they fail: 23% of the segments leave home where 20% may, and with four segments a node the busiest has 1.32 shares where it may have 1.25.
+
+That reader made these three restorations, which only tighten, and nobody else has read them.

@@ -57,7 +57,7 @@ Of the waits that were looked at, ingest stalled for up to 6.7 s beside two slow
 | In the first moments of a restore without a backup, a write with `raw_file` was told to finalise the upgrade, though its first try was saved | Once in 11 restores. A short test that knocks at every node did not hit it | Mended in `5ddf9cb1` |
 | An `unpublish` that was saved just before the catalog was lost failed on its own retry | 4 times in 11 restores | Mended in `5ddf9cb1` |
 | A result in parts asks `explain` with its `until`, which is refused | An export, with the parts made 250 times smaller. An export's pieces are too small for it at the real sizes | Reported. The trial now shrinks the pieces too |
-| An export warns of a published version that is unpublished meanwhile, though it cites another dataset | In most runs | Harmless, and open |
+| An export warns of a published version that is unpublished meanwhile, though it cites another dataset | In most runs | Mended |
 
 The check had two flaws of its own. It expected the log in the order of the calls, which holds only for one writer. And it expected old segments to be counted before `finalise`.
 

@@ -91,6 +91,15 @@ Duration Paces::least_wait(const std::string& user, size_t lane, Clock::time_poi
   return {};
 }
 
+std::vector<Paces::Outlook> Paces::outlook_of_new(const std::string& user, size_t lane,
+                                                  const cluster::Roster& roster,
+                                                  Clock::time_point now) const {
+  const Duration least = least_wait(user, lane, now);
+  std::vector<Outlook> outlooks = outlook(lane, roster, now);
+  for (Outlook& each : outlooks) each.wait = std::max(each.wait, least);
+  return outlooks;
+}
+
 std::vector<Paces::Outlook> Paces::outlook(size_t lane, const cluster::Roster& roster,
                                            Clock::time_point now) const {
   const Duration own_wait = own_().waits[lane];

@@ -55,6 +55,9 @@ class Paces {
   // A new search is taken to wait at least as long as those that are no dearer. That shows the queues that no
   // node can see. But those of just one other user may wait only because nodes put that user last.
   Duration least_wait(const std::string& user, size_t lane, Clock::time_point now = Clock::now()) const;
+  // With no wait below that.
+  std::vector<Outlook> outlook_of_new(const std::string& user, size_t lane, const cluster::Roster& roster,
+                                      Clock::time_point now = Clock::now()) const;
 
  private:
   struct Known {

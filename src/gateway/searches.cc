@@ -309,10 +309,9 @@ Admission::Ticket Searches::let_in(const std::string& user, uint64_t shape,
                                    const std::function<std::vector<Holders>()>& holders) {
   const Duration on_the_way = probation_.holds(context_.peers.self()) ? 0s : kHops * lag_.measure();
   context_.peers.health().excuse_silence(2 * on_the_way);
-  const size_t lane = lane_of(context_.forecast.work(user, shape));
-  const Duration least = paces_.least_wait(user, lane);
-  auto outlooks = paces_.outlook(lane, *context_.roster());
-  for (Paces::Outlook& outlook : outlooks) outlook.wait = std::max(outlook.wait, least) + on_the_way;
+  auto outlooks =
+      paces_.outlook_of_new(user, lane_of(context_.forecast.work(user, shape)), *context_.roster());
+  for (Paces::Outlook& outlook : outlooks) outlook.wait += on_the_way;
   return door_.let_in(user, outlooks, holders);
 }
 

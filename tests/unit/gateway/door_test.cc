@@ -22,7 +22,7 @@ class DoorTest : public testing::Test {
 
   Answer knock(const std::string& user, uint64_t shape = 1) {
     try {
-      const auto outlooks = paces.outlook(lane_of(forecast.work(user, shape)), roster, now);
+      const auto outlooks = paces.outlook_of_new(user, lane_of(forecast.work(user, shape)), roster, now);
       tickets.push_back(door.let_in(user, outlooks, [this] { return ++plans, holders; }));
       return kLetIn;
     } catch (const Overloaded&) {
@@ -118,6 +118,17 @@ TEST_F(DoorTest, ALoadThatHasComeSinceTheOthersSpokeIsTakenToBeTheirsToo) {
   for (NodeId node = 1; node < 6; ++node) hear(node, 0s);
   queue(20, 60ms);
   EXPECT_EQ(knock("analyst"), kOverloaded);
+}
+
+TEST_F(DoorTest, AWaitThatNoNodeSeesShutsOutSearchesThatAreNoCheaper) {
+  forecast.learn("someone", 1, 10ms);
+  forecast.learn("someone", 2, 1ms);
+  for (const char* user : {"one", "another"})
+    calls.push_back(paces.note_waiting(user, lane_of(10ms), now - 2s));
+  EXPECT_EQ(knock("first", 1), kOverloaded);
+  EXPECT_EQ(knock("second", 2), kLetIn);
+  calls.clear();
+  EXPECT_EQ(knock("third", 1), kLetIn);
 }
 
 TEST_F(DoorTest, AWaitThatNoNodeSeesCountsForSearchesThatAreNoCheaper) {
