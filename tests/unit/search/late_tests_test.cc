@@ -85,6 +85,25 @@ TEST(LateTests, ChangeNoPair) {
   EXPECT_GT(found, 1000);
 }
 
+// Partners seem rare, but each delayed event has five. So its pairs are found by a walk back.
+TEST(LateTests, AreMadeBeforeAWalkBack) {
+  constexpr int64_t kRows = 400'000;
+  std::vector<TestEvent> events = random_events({kRows, 1e6, 20000}, 1);
+  int64_t wanted = 0;
+  for (auto [row, event] : std::views::enumerate(events)) {
+    const int64_t place = row % 1000;
+    event.run = 1, event.time = row * 1'000'000, event.energy = place < 5 ? 1 : place == 5 ? 999 : 500;
+    wanted += place == 5 && double{event.x} + event.y < 20'000 ? 5 : 0;
+  }
+  TestSnapshot snapshot(runs_of(events), [] { return kRows; });
+  const Json search = {
+      {"prompt", "energy < 2"}, {"delayed", "x + y < 20 m and energy > 998"}, {"window", {0, 5'000'000}}};
+  EXPECT_EQ(
+      snapshot.search({{"search", search}, {"output", "count"}, {"skims", false}}, {.slice_rows = 100'000})
+          .report["count"],
+      wanted);
+}
+
 // Each member's size leaves two rows in a tile, and few of those have a partner.
 TEST(LateTests, SpareTheOtherColumnsOfMembersWithoutPartners) {
   constexpr int64_t kRows = 1'500'000;

@@ -103,6 +103,16 @@ TEST(Shadows, ChangeNoAnswerAndSpareMostRows) {
     };
     const Nanos shadow = snapshot.cache().index(snapshot.timeline()->segments[0].stored)->skims.shadow.length;
     if (shadow == 0) continue;
+    // The event that puts a prompt in its class may lie in a shadow.
+    Json of_class = {{"output", "count"}};
+    of_class["search"] = {
+        {"classes", {{"follower", {{"with", "3 < energy < 20"}, {"window", {-150'000, -1}}}}}},
+        {"prompt", "3 < energy < 20 and follower"},
+        {"window", {0, 1'000'000'000}},
+        {"vetoes", {{{"events", "flags & 1"}, {"around", "prompt"}, {"window", {-shadow, 0}}}}}};
+    const Json with_skims = snapshot.search(of_class).report;
+    of_class["skims"] = false;
+    EXPECT_EQ(with_skims, snapshot.search(of_class).report);
     Dice dice(seed);
     for (int turn = 0; turn < 300 && !HasFailure(); ++turn) {
       Json search = drawn_search(dice, shadow);
