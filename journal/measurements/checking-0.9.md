@@ -61,6 +61,28 @@ Of the waits that were looked at, ingest stalled for up to 6.7 s beside two slow
 
 The check had two flaws of its own. It expected the log in the order of the calls, which holds only for one writer. And it expected old segments to be counted before `finalise`.
 
+## The engine's last changes
+
+A second checker read the changes to the server and the client since `1f23bc50`, and found no wrong answer, loss or crash.
+
+**Against an earlier build.** 7,776 drawn searches ran on over 30 drawn detectors of 0.3 to 1.6 million rows, each in one to three segments. The detectors had showers, bursts, ties, events on each limit, NaN, infinities and huge coordinates.
+A build from before the engine's changes answered without skims. The new one had to give the same count, and then the same rows, cut flow or histogram: with skims, without, and on segments that the earlier build or `805c0b8c` had written. None differed.
+Searches that took the earlier build over 4 s were left out. Of the last 2,519, only 52 took a skim beyond shadows, so `Shadows` is the main test of those. No search had friends.
+
+**Long searches.** Twelve had all their work in one segment, and without a fault its three holders shared it. In eight a drawn node was killed or paused. All gave the pairs of a plain loop.
+
+**Planted mistakes.** 37 were put into the new proofs and kernels, one at a time. The tests that were tried caught 28.
+
+| Not caught | Now |
+|---|---|
+| A walk back takes a line's distance from the wrong member, or skips the late tests | Each has a test |
+| A walk in float32 skips a NaN that counts as close | A test |
+| A seek wraps round, over 2³² ns after a tile's start | A test |
+| A class takes a skim that lacks the pairs in shadows | A test |
+| The veto that covers the shadows takes such a skim itself | No test. The writer now keeps only members there, which no veto may take anyway |
+| A class with `events` of its own, or a cut on an unknown column, is taken to cover the shadows | No test. Other steps of the proof seem to refuse both |
+| Witnesses are held to their own mean gap | No test. That should cost only time |
+
 ## Old formats and the upgrade
 
 - All 143 tests of `tests/formats` passed. The fixtures that 0.8.0 had are byte for byte the same. The catalogs of formats 3 to 6 name 0.4.0, 0.5.0, 0.6.0 and 0.7.0, and that of `by_0.8.0-6` names 0.8.0. Those of formats 1 and 2 name no release.
