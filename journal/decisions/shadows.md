@@ -69,7 +69,10 @@ One segment each, in the rig, with 5 bytes of cache an entry. The builds ran in 
 | Standard, geometric mean in ns an entry | 0.48, 0.46, 0.46 | 0.27, 0.23, 0.23 |
 | Bi-Po | 2.3, 2.3, 2.1 | 1.2, 1.05, 1.03 |
 | Encoding, in ns an entry | 254, 198, 202 | 236, 202, 206 |
-| Bytes an entry | 39.4 | 40.4, of which about 0.8 came with the pairs of any size |
+| Bytes an entry | 39.4 | 40.4. It was 39.6 before long skims of any size got room of their own |
+
+On 20 more, drawn after the last change, standard searches fell 0 times of 960 in place of 66, and Bi-Po 14 of 160 in place of 42.
+The standard search cost 0.22 to 0.23 ns an entry in place of 0.44 to 0.50, and encoding 190 to 212 ns in place of 184 to 220. The disk took 41.3 bytes in place of 39.6.
 
 ## Whole nodes
 
