@@ -34,3 +34,35 @@ The peaks are far above what the client holds, since each thread's arena keeps w
 The client is now what limits it: its process took about 20 s of CPU for each GB, five times what it takes here. Other numbers of requests, and a reach of 2 GB, changed nothing. It was not profiled there.
 
 **Wrong guesses.** Counting the bytes of 500 sockets takes 20 ms, but leaving that out gained nothing here. Nor did removing a call that gave up the interpreter lock for each record, here or there.
+
+## The client's profile, as if on 500 holders
+
+The client listed each of 20 local nodes 25 times, so it had 500 connections and requests of 0.9 MB. All shared eight cores of a busy machine.
+**That did not reproduce the 20 s a GB.** It took 4.5 to 7, and 9 to 11 when each answer was held back for 0.3 to 1.6 s, as behind a full link.
+
+| Of 17 s of CPU for 2.5 GB, by `perf` and the threads' clocks; one run each | |
+|---|---|
+| The kernel, mostly switching threads | 35% |
+| The C library, half of it copies | 14% |
+| zlib's CRC | 13% |
+| The interpreter | 12% |
+| gRPC; TLS | 7%; 6% |
+| The same records from 20 holders, in a quarter as many requests | 8 s in all |
+| Connecting beforehand | 14 s in all |
+| With answers held back | 27 s in all, and 21 without counting the sockets' bytes. 3,700 pings of the next nodes took 1.3 s |
+
+A request that has waited for half a second counts the bytes of every socket. With 128 waiting, one count followed the other: 511 in 29 s. That was missed above, where no request waited so long.
+Now a transfer reuses a count for 0.4 ms a socket, and 0.2 s at most, which left 116. With few sockets that changes next to nothing.
+
+Each request also referred to itself, so its records stayed until Python's cycle collector ran. With the collector off the peak was 3.3 GB for 2.5 fetched, and is now 2.4. With it on, the mend gains nothing measurable.
+
+| Three turns each, with every checksum and the order checked | Before | After |
+|---|---|---|
+| 1.9 GB, answers held back: the client's CPU, s | 20.7, 18.8, 17.3 | 16.3, 13.9, 14.6 |
+| Its wall time, which the delays set, s | 23.6, 22.5, 22.7 | 22.4, 22.3, 22.6 |
+| 5.8 GB, not held back: the client's CPU, s | 31.9, 30.9, 26.5 | 31.5, 27.2, 27.8 |
+| Its wall time, s | 20.5, 19.8, 17.5 | 22.3, 17.3, 16.7 |
+| Its peak, GB | 3.5 to 3.7 | 3.5 to 3.6 |
+
+**So the peak is no lower, and the 43 s are not explained.** Of a peak of 2.3 GB, 1.3 were in use. Copying each answer into Arrow's pool made it 2.0, and leaving `mallopt` out 1.7 with a fifth more page faults. Each was run once, and neither was taken.
+A larger reach changed nothing on the 499 machines, so their cost was probably for each byte or second, not for each request. Only a profile there can tell.

@@ -325,7 +325,7 @@ class _Race(Generic[T]):
         first: Node | None,
         moved: Callable[[], float] = lambda: 0,
     ) -> None:
-        self._moved = moved
+        self._caller_moved = moved
         self._gateways = gateways
         self._resume = resume
         self._patience = patience
@@ -400,6 +400,10 @@ class _Race(Generic[T]):
 
     def nodes(self) -> list[Node]:
         return [attempt.call.node for attempt in self._tries.copy()]
+
+    def _moved(self) -> float:
+        """When the request last got on without a message."""
+        return self._caller_moved()
 
     def _look(self, now: float) -> float:
         """Sees what the tries do between messages, and returns when to look again."""
@@ -520,7 +524,6 @@ class _WatchedRace(_Race[T]):
 
     def __init__(self, *request: Any) -> None:
         super().__init__(*request)
-        self._moved = self._last_moved
         self._traffic: sockets.Traffic | None = None
         self._explained = sockets.explained()
         self._last_look = 0.0
@@ -532,7 +535,7 @@ class _WatchedRace(_Race[T]):
     def _since_progress(self, times: Iterable[float]) -> int:
         return sum(when > self._last_progress for when in times)
 
-    def _last_moved(self) -> float:
+    def _moved(self) -> float:
         if self._since_progress(self._wasted) > _IMMEDIATE_RETRIES:  # One that always fails late must end.
             return 0
         return max([self._moved_before, *(attempt.last_moved for attempt in self._tries)])
@@ -576,7 +579,7 @@ class _WatchedRace(_Race[T]):
         return Call(node, SLOW_PING_SECONDS) if self._slow_since < math.inf else super()._call(node)
 
     def _won(self, winner: _Try) -> None:
-        self._moved_before = self._last_moved()
+        self._moved_before = self._moved()
         super()._won(winner)
 
     def _failed(self, attempt: _Try, error: BaseException) -> None:
@@ -592,8 +595,6 @@ class _SharingRace(_Race[T]):
 
     def __init__(self, share: Share, *request: Any) -> None:
         super().__init__(*request)
-        moved = self._moved
-        self._moved = lambda: max(moved(), self._last_moved, self._last_held)
         self._share = share
         self._transfer = share.transfer
         self._crawls = False  # It stays so, since its tries keep their long pings.
@@ -612,6 +613,9 @@ class _SharingRace(_Race[T]):
             finally:
                 for scout in self._scouts:
                     scout.cancel()
+
+    def _moved(self) -> float:
+        return max(super()._moved(), self._last_moved, self._last_held)
 
     def _scout(self, now: float) -> None:
         """Pings the nodes that come next, or a second silent one would cost twice the wait again."""

@@ -17,6 +17,9 @@ SLOW_SECONDS = 3.5
 SLOW_PING_SECONDS = 300.0
 LEAST_BYTES_A_SECOND = 4096  # More than pings and heartbeats.
 _COPIES_COUNTED = 4  # A request that always fails late must end too.
+# Counting a socket's bytes takes 20 µs, so a count of many serves several requests. None gets the same twice.
+_COUNT_SECONDS_A_SOCKET = 0.0004
+_MOST_COUNT_SECONDS = 0.2
 
 
 class Transfer:
@@ -31,6 +34,7 @@ class Transfer:
         self.rate = math.inf  # In bytes a second, if the last large request was slow.
         self._width = self._widest = widest
         self._open: dict[Share, _Trying] = {}
+        self._count: tuple[float, sockets.Traffic] = (0, {})
         self._lock = threading.Lock()
 
     @property
@@ -69,6 +73,13 @@ class Transfer:
         with self._lock:
             return Counter(node for request in self._open.values() for node in request.nodes())
 
+    def traffic(self, now: float) -> tuple[float, sockets.Traffic]:
+        """A recent count of the process's bytes, after its time."""
+        then, traffic = count = self._count
+        if now - then >= min(len(traffic) * _COUNT_SECONDS_A_SOCKET, _MOST_COUNT_SECONDS):
+            self._count = count = now, sockets.traffic()
+        return count
+
     def slow_down(self, ping_seconds: float = SLOW_PING_SECONDS, silence: float = 0) -> None:
         with self._lock:
             self._width, self.ping_seconds = 1, max(self.ping_seconds, ping_seconds)
@@ -102,7 +113,8 @@ class Share:
         Flight tells of whole batches only, so the system is asked. It counts by connection, and other calls
         may use the same. So the count ends at a few times the request's size.
         """
-        before, self._last_look = self._last_look, (now, traffic := sockets.traffic())
+        now, traffic = self.transfer.traffic(now)
+        before, self._last_look = self._last_look, (now, traffic)
         if before is None or self._counted > _COPIES_COUNTED * self.size:
             return {}
         then, earlier = before

@@ -1,16 +1,21 @@
 """A large fetch asks the nodes that hold its records."""
 
+import gc
+import weakref
 from collections import Counter
 from dataclasses import replace
 
 import numpy as np
 import pyarrow as pa
 import pytest
-from corrow import fetch, holders
+from corrow import fetch, holders, sockets
 from corrow.config import Config
 from corrow.database import Database
+from corrow.transfer import Share, Transfer
+from corrow.wire import Node
 
 from tests.client.samples import events, record
+from tests.waiting import eventually
 
 RECORD_BYTES = 2000
 
@@ -26,6 +31,41 @@ def test_requests_to_500_holders_are_few_and_the_client_holds_little():
     assert max(rows[-1] - rows[0] for rows in requests) * 63_000 <= holders.REACH_BYTES
     assert len(requests) < len(lengths) / 12
     assert sum(map(len, requests[:8])) == 8
+
+
+@pytest.mark.parametrize(("connections", "most_counts"), [(8, 128), (500, 6)])
+def test_waiting_requests_share_counts_of_many_sockets_and_each_sees_its_bytes(
+    monkeypatch, connections, most_counts
+):
+    counted, node = [], Node("node:1", Config(["node:1"], "", ""))
+
+    def traffic():
+        counted.append(now)
+        return {((b"", 0), port): round(now * 1e6) for port in range(connections)}
+
+    monkeypatch.setattr(sockets, "traffic", traffic)
+    monkeypatch.setattr(sockets, "carried", lambda _, old, new: max(new.values()) - max(old.values()))
+    transfer = Transfer(64)
+    monkeypatch.setattr(transfer, "tries", lambda: Counter([node]))
+    shares, moved = [Share(transfer, place, 1 << 20) for place in range(64)], []
+    for look, share in enumerate(shares * 2):
+        now = 1 + look / 128
+        moved += share.moved([node], now).values()
+    assert moved == pytest.approx([500_000] * 64, abs=200_000 if connections > 8 else 1)
+    assert len(counted) <= most_counts
+
+
+def test_fetched_records_are_freed_without_the_cycle_collector(db):
+    addresses = db.load(events(1, 40, RECORD_BYTES)).search().table["prompt_address"]
+    patient = Database(db._config, db.dataset, 60)
+    patient.gateways.patience("fetch", least=60)
+    gc.disable()
+    try:
+        batches = [weakref.ref(batch) for batch in fetch.stored_batches(patient, addresses.combine_chunks())]
+        assert batches
+        eventually(lambda: all(batch() is None for batch in batches))
+    finally:
+        gc.enable()
 
 
 @pytest.mark.parametrize("data_fragments", [1, 7])
