@@ -48,6 +48,7 @@ An entry tells how things stood when it was written, and [the manual](../README.
 - [columns](decisions/columns.md): exact values by column, stored format 7.
 - [exact-skims](decisions/exact-skims.md): skims that hold exact values, and their proof.
 - [room-of-skims](decisions/room-of-skims.md): which skims of pairs get the room.
+- [shadows](decisions/shadows.md): short skims of the pairs that follow no muon, and where a standard search spends its time.
 - [reading-ahead](decisions/reading-ahead.md): what a node reads before any search.
 - [conversion](decisions/conversion.md): converting old segments while the cluster serves.
 - [format-fixture](decisions/format-fixture.md): keeping every stored format open.
