@@ -1,7 +1,7 @@
 # Checking 0.9.0
 
 By a checker who wrote none of the product, and changed none of it. All ran on one machine, whose load average was 50 to 180 on 32 cores.
-No run lost an acknowledged write or gave a wrong answer. Three bugs gave valid calls an error that is not retryable.
+No run lost an acknowledged write or gave a wrong answer. Three bugs gave valid calls an error that is not retryable. They are mended, and [the last run](#the-last-run) passed.
 
     ./dev run python -m tests.faults promises DIR
 
@@ -44,10 +44,26 @@ Each cell has the recorded calls and faults. Together they are 108,963 and 220. 
 | Restores, with publishing | 18,079; 18. **Failed:** both bugs of restores | 9,693; 8. **Failed:** `unpublish` | 5,670; 2. **No verdict** |
 | The upgrade from 0.8.0 | | 2,259; 19 | 3,284; 19 |
 
-So **the whole check has not yet passed in one run, and no trial has seen the mends of `5ddf9cb1`.**
-The last run shared its cores with a whole test run, at low priority and a load of 165, and took 19 minutes. In two trials the appends went on, but too slowly for the next 30 or 100 steps in 120 s. One had met no fault yet. The other's record has no wrong answer, and no audit. Their limits are unchanged.
+None of these had the mends of `5ddf9cb1`.
+The run on `cad6a4d6` shared its cores with a whole test run, at low priority and a load of 165, and took 19 minutes. In two trials the appends went on, but too slowly for the next 30 or 100 steps in 120 s. One had met no fault yet. The other's record has no wrong answer, and no audit. Their limits are unchanged.
 
 Of the waits that were looked at, ingest stalled for up to 6.7 s beside two slow disks, and 5.8 s beside a slow processor and link. That is longer than "appends go round a slow node" suggests, but the machine was starved too.
+
+### The last run
+
+**On `ebb5923d` the whole check passed**, at its first try, with the new seed 383201. It took under 9 minutes on 13 cores. The machine's load was 36 to 114, with a whole test run on other cores at its start.
+
+| Trial | Calls; faults | Violations |
+|---|---|---|
+| `together` | 11,437; 30 | 0 |
+| On 12 nodes, with coded records | 6,477; 12 | 0 |
+| A harsh detector | 2,923; 14 | 0 |
+| Large runs and lanes | 5,330; 12 | 0 |
+| Three restores, with publishing | 9,074; 8 | 0 |
+| The upgrade from 0.8.0, with 791,289 rows to convert | 2,173; 19 | 0 |
+
+Together they are 37,414 and 95. Its 15 tests of old formats passed too.
+Outside faults of the whole cluster, the slowest search took 8.2 s, beside two slow disks. Ingest stalled for up to 7.1 s, beside a slow link and a slow disk. Across a restore it stalled for up to 58 s.
 
 ## Finds
 
@@ -70,6 +86,8 @@ A build from before the engine's changes answered without skims. The new one had
 Searches that took the earlier build over 4 s were left out. Of the last 2,519, only 52 took a skim beyond shadows, so `Shadows` is the main test of those. No search had friends.
 
 **Long searches.** Twelve had all their work in one segment, and without a fault its three holders shared it. In eight a drawn node was killed or paused. All gave the pairs of a plain loop.
+
+**Against the reference.** Eight files of `tests/search` ran with eight new seeds, and no answer differed. Eight tests missed their least number of searches that find something, which is set for more seeds.
 
 **Planted mistakes.** 37 were put into the new proofs and kernels, one at a time. The tests that were tried caught 28.
 
