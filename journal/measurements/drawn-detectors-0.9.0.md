@@ -16,7 +16,7 @@
 
 A detector's figure is the median of its three runs.
 
-- **On 708691, the only detector with modules, every kind costs 1.9 to 5.2 times what it did.** Each takes 5 to 11 ns an entry, even single events, which suggests that no skim serves them. No profile was taken. Modules were the standard search's worst case last time too.
+- **On 708691, the only detector with modules, every kind costs 1.9 to 5.2 times what it did.** Each takes 5 to 11 ns an entry, even single events, which suggests that no skim serves them. No profile was taken. At `949aa80c` and 20 million entries, one run of three kinds still took 6 to 7 ns. Modules were the standard search's worst case last time too.
 - On the other five, the standard search costs 0.25 to 0.68 times what it did. It still gains only 0.9 and 1.0 on two of them.
 - Low thresholds are cheaper than in 0.8.0 on four detectors. On 764294 they take 23 ns an entry, the cost of all rows.
 - One run's Bi-Po searches on 102224 took 702 ms, and the other two runs' 37 and 44. The cause is unknown, and the median hides it.
