@@ -186,6 +186,7 @@ An entry tells how things stood when it was written, and [the manual](../README.
 ### One machine
 
 - [drawn-detectors-timed](measurements/drawn-detectors-timed.md): 0.9.0 on drawn detectors of 100 million entries.
+- [peers-0.9.0](measurements/peers-0.9.0.md): 0.9.0 beside DuckDB and Polars, and its other outputs.
 - [pipeline-timed](measurements/pipeline-timed.md): the pipeline beside 0.8.0.
 - [performance-0.8.0](measurements/performance-0.8.0.md): the figures of 0.8.0. **Superseded** by [drawn-detectors-timed](measurements/drawn-detectors-timed.md).
 - [timed-0.7.0](measurements/timed-0.7.0.md): 0.7.0 beside 0.6.2. **Never applied.**
