@@ -344,6 +344,12 @@ std::vector<SizeLadder> find_ladders(const RowSample& sample, std::span<const Va
   // A size that many rows lack, as of a muon's track or an outer detector's hits, is not what members are cut
   // on.
   std::ranges::stable_partition(ladders, &SizeLadder::is_in_most_rows);
+  // No sample can tell for sure, so the name decides where there is one.
+  std::ranges::stable_partition(ladders, [&](const SizeLadder& ladder) {
+    return std::ranges::any_of(ladder.sizes, [&](const SizeLadder::Size& size) {
+      return sample.segment.columns[size.column].field.name == "energy";
+    });
+  });
   return ladders;
 }
 

@@ -77,6 +77,25 @@ TEST(SkimsOfPairs, ServeASearchWithNoThresholds) {
   }
 }
 
+// An outer detector may trigger far more often than the inner one.
+TEST(SkimsOfPairs, GoByTheColumnThatIsNamedEnergy) {
+  Table table = events_in_cube(1000);
+  table.columns[3].field.name = "energy", table.columns[4].field.name = "outer_hits";
+  Dice dice(2);
+  for (size_t row = 0; row < table.rows; ++row) {
+    const bool is_outer = !dice.one_in(5);
+    table.columns[4].values<float>()[row] =
+        is_outer ? static_cast<float>(std::pow(dice.exponential(), 2)) : 0;
+    if (is_outer) table.columns[3].values<float>()[row] = 0;
+  }
+  auto main_column = [&] {
+    return find_ladders(RowSample(table), bounds_of(table, nullptr)).at(0).sizes[0].column;
+  };
+  EXPECT_EQ(main_column(), 3U);
+  table.columns[3].field.name = "size";
+  EXPECT_EQ(main_column(), 4U) << "Without the name, it is the size that most rows have";
+}
+
 // For a cut that passes NaN, each failed fit is close to all around it.
 TEST(SkimsOfPairs, WithFailedFitsLeaveTheLongestListItsRoom) {
   Table table = events_in_cube(1600);
