@@ -48,6 +48,7 @@ An entry tells how things stood when it was written, and [the manual](../README.
 - [columns](decisions/columns.md): exact values by column, stored format 7.
 - [exact-skims](decisions/exact-skims.md): skims that hold exact values, and their proof.
 - [room-of-skims](decisions/room-of-skims.md): which skims of pairs get the room.
+- [main-size](decisions/main-size.md): the column named `energy` is the one that skims of pairs go by.
 - [shadows](decisions/shadows.md): short skims of the pairs that follow no muon, and where a standard search spends its time.
 - [reading-ahead](decisions/reading-ahead.md): what a node reads before any search.
 - [conversion](decisions/conversion.md): converting old segments while the cluster serves.
@@ -185,16 +186,17 @@ An entry tells how things stood when it was written, and [the manual](../README.
 
 ### One machine
 
-- [drawn-detectors-timed](measurements/drawn-detectors-timed.md): 0.9.0 on drawn detectors of 100 million entries.
+- [drawn-detectors-0.9.0](measurements/drawn-detectors-0.9.0.md): 0.9.0 beside 0.8.0, on drawn detectors of 100 million entries.
+- [drawn-detectors-timed](measurements/drawn-detectors-timed.md): an earlier build, on six others. **Superseded** by [drawn-detectors-0.9.0](measurements/drawn-detectors-0.9.0.md).
 - [peers-0.9.0](measurements/peers-0.9.0.md): 0.9.0 beside DuckDB and Polars, and its other outputs.
 - [pipeline-timed](measurements/pipeline-timed.md): the pipeline beside 0.8.0.
-- [performance-0.8.0](measurements/performance-0.8.0.md): the figures of 0.8.0. **Superseded** by [drawn-detectors-timed](measurements/drawn-detectors-timed.md).
+- [performance-0.8.0](measurements/performance-0.8.0.md): the figures of 0.8.0. **Superseded** by [drawn-detectors-0.9.0](measurements/drawn-detectors-0.9.0.md).
 - [timed-0.7.0](measurements/timed-0.7.0.md): 0.7.0 beside 0.6.2. **Never applied.**
 - [index-timed](measurements/index-timed.md): the first skims of pairs beside 0.6.2. **Superseded** by [pipeline-timed](measurements/pipeline-timed.md).
 - [cost-of-0.6](measurements/cost-of-0.6.md): what the fixes of 0.6.0 cost.
-- [performance-0.5.0](measurements/performance-0.5.0.md): the figures of 0.5.0. **Partly superseded** by [drawn-detectors-timed](measurements/drawn-detectors-timed.md).
+- [performance-0.5.0](measurements/performance-0.5.0.md): the figures of 0.5.0. **Partly superseded** by [drawn-detectors-0.9.0](measurements/drawn-detectors-0.9.0.md).
 - [search-timings](measurements/search-timings.md): every timing of the search by sketches. **Superseded** by [pipeline-timed](measurements/pipeline-timed.md).
-- [performance-0.3.0](measurements/performance-0.3.0.md): the figures of 0.3.0, with DuckDB, Polars, fetches and ingest. **Partly superseded** by [drawn-detectors-timed](measurements/drawn-detectors-timed.md).
+- [performance-0.3.0](measurements/performance-0.3.0.md): the figures of 0.3.0, with DuckDB, Polars, fetches and ingest. **Partly superseded** by [drawn-detectors-0.9.0](measurements/drawn-detectors-0.9.0.md).
 - [baseline](measurements/baseline.md): the first commit that ran the main job.
 - [catalog-timed](measurements/catalog-timed.md): the catalog with relays, on 120 nodes.
 - [node-size](measurements/node-size.md): a node with ten years of catalog, and among 1,000 others.

@@ -163,4 +163,4 @@ The fourth reader's two are restored, and pass:
 - `test_disks_that_return_after_their_old_images...` has 20 s for the offer, the agreement and the dataset together.
 - The two tests of `Deal`, and the limits on a node's share, have three copies and short segments again. Two limits that 0.8.0 did not have keep their four copies of full segments. On the old data they fail: 23% of the segments leave home where 20% may, and with four segments a node the busiest has 1.32 shares where it may have 1.25.
 
-That reader made these three restorations, which only tighten, and nobody else has read them.
+That reader made these three restorations, which only tighten, and another has read their differences and agrees.
