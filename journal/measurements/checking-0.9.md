@@ -49,7 +49,7 @@ The run on `cad6a4d6` shared its cores with a whole test run, at low priority an
 
 Of the waits that were looked at, ingest stalled for up to 6.7 s beside two slow disks, and 5.8 s beside a slow processor and link. That is longer than "appends go round a slow node" suggests, but the machine was starved too.
 
-### The last run
+### The run that passed
 
 **On `ebb5923d` the whole check passed**, at its first try, with the new seed 383201. It took under 9 minutes on 13 cores. The machine's load was 36 to 114, with a whole test run on other cores at its start.
 
@@ -65,6 +65,13 @@ Of the waits that were looked at, ingest stalled for up to 6.7 s beside two slow
 Together they are 37,414 and 95. Its 15 tests of old formats passed too.
 Outside faults of the whole cluster, the slowest search took 8.2 s, beside two slow disks. Ingest stalled for up to 7.1 s, beside a slow link and a slow disk. Across a restore it stalled for up to 58 s.
 
+### Once more, after the last change
+
+After [the choice of the main size](../decisions/main-size.md) changed, the check ran again on `584726a0`, with the new seed 222664. **Five of its seven parts passed.** No promise was seen broken.
+
+- The trial on 12 nodes failed its own demand that some appends share a commit, since none did. It had no other violation, and is unchanged.
+- The restores gave no verdict. A reader passed a fetch to `pa.table`, which turns every error of a stream into `ArrowInvalid`. So a retryable error while the nodes started ended the recorder. It now reads that fetch by a loop.
+
 ## Finds
 
 | Bug | How it showed | State |
@@ -72,7 +79,7 @@ Outside faults of the whole cluster, the slowest search took 8.2 s, beside two s
 | [Two jobs of an import fenced each other](../bugs/imports-fence-each-other.md) on a live run, and every later import failed | In the first run, and then in 5 of 5 | Mended. Racing jobs have passed since |
 | In the first moments of a restore without a backup, a write with `raw_file` was told to finalise the upgrade, though its first try was saved | Once in 11 restores. A short test that knocks at every node did not hit it | Mended in `5ddf9cb1` |
 | An `unpublish` that was saved just before the catalog was lost failed on its own retry | 4 times in 11 restores | Mended in `5ddf9cb1` |
-| A result in parts asks `explain` with its `until`, which is refused | An export, with the parts made 250 times smaller. An export's pieces are too small for it at the real sizes | Reported. The trial now shrinks the pieces too |
+| A result in parts asks `explain` with its `until`, which is refused | An export, with the parts made 250 times smaller. An export's pieces are too small for it at the real sizes | Mended. The trial now shrinks the pieces too |
 | An export warns of a published version that is unpublished meanwhile, though it cites another dataset | In most runs | Mended |
 
 The check had two flaws of its own. It expected the log in the order of the calls, which holds only for one writer. And it expected old segments to be counted before `finalise`.

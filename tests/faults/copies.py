@@ -3,10 +3,9 @@
 import json
 from concurrent.futures import ThreadPoolExecutor
 
-import pyarrow as pa
-
 from tests import reference
 
+from . import publishers
 from .checker import ATOMIC, EVENT_ORDER, EXACT, RAW, Violation
 
 
@@ -31,7 +30,7 @@ def move_and_read(workload, rng, is_audit=False):
             with workload.record.call("read_copy", snapshot=original.id, tag=tag, **scope) as answer:
                 snapshot = copy.snapshot(tag)
                 rows = snapshot.search(**scope).table
-                raw = pa.table(copy.fetch(rows["prompt_address"]))["raw"]
+                raw = publishers.raw_of(copy.fetch(rows["prompt_address"]))
                 answer["table"] = workload.record.table(rows.append_column("raw", raw))
                 answer["runs"] = list(snapshot.runs.items())
 

@@ -10,6 +10,7 @@ import corrow
 import numpy as np
 import pyarrow as pa
 from corrow import published
+from corrow.fetch import SCHEMA
 
 from tests.declarations import STEADY
 
@@ -48,6 +49,11 @@ def publish_qualities(workload, rng):
         publisher.publish(path, digest(path.read_bytes()), off_times=times, off_runs=runs)
 
 
+def raw_of(records):
+    """By a loop, since `pa.table` turns every error of a stream into one of Arrow's."""
+    return pa.chunked_array([batch["raw"] for batch in records], SCHEMA.field("raw").type)
+
+
 def content_of(table):
     return digest(repr(table.select([*owners.COLUMNS, "raw"]).to_pydict()).encode())
 
@@ -78,7 +84,7 @@ def read_version(workload, db, name, version):
             cited = corrow.read_result(copy.url, db)
             again = cited.snapshot.search(**cited.search).table
             events = {name: again[f"prompt_{name}"] for name in owners.COLUMNS}
-            answer["content"] = content_of(pa.table(events | {"raw": pa.table(cited.fetch())["raw"]}))
+            answer["content"] = content_of(pa.table(events | {"raw": raw_of(cited.fetch())}))
         except corrow.InputError as error:
             answer["refusal"] = str(error)
 
