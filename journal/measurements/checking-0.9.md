@@ -70,7 +70,7 @@ Outside faults of the whole cluster, the slowest search took 8.2 s, beside two s
 After [the choice of the main size](../decisions/main-size.md) changed, the check ran again on `584726a0`, with the new seed 222664. **Five of its seven parts passed.** No promise was seen broken.
 
 - The trial on 12 nodes failed its own demand that some appends share a commit, since none did. It had no other violation, and is unchanged.
-- The restores gave no verdict. A reader passed a fetch to `pa.table`, which turns every error of a stream into `ArrowInvalid`. So a retryable error while the nodes started ended the recorder. It now reads that fetch by a loop.
+- The restores gave no verdict. A reader passed a fetch to `pa.table`, which turns every error of a stream into `ArrowInvalid`. So a retryable error while the nodes started ended the recorder. It now reads that fetch by a loop. A second reader found that this also excused refusals, wrong checksums and short answers, so those end the trial as before.
 
 ## Finds
 

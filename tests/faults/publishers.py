@@ -50,8 +50,16 @@ def publish_qualities(workload, rng):
 
 
 def raw_of(records):
-    """By a loop, since `pa.table` turns every error of a stream into one of Arrow's."""
-    return pa.chunked_array([batch["raw"] for batch in records], SCHEMA.field("raw").type)
+    """By a loop, since `pa.table` turns every error of a stream into one of Arrow's.
+
+    A cluster that is away is excused. A refusal, a wrong checksum or a short answer ends the trial.
+    """
+    try:
+        return pa.chunked_array([batch["raw"] for batch in records], SCHEMA.field("raw").type)
+    except corrow.Error as error:
+        is_away = isinstance(error, corrow.RetryableError)
+        assert is_away and "checksum" not in str(error) and "records missing" not in str(error), error
+        raise
 
 
 def content_of(table):
