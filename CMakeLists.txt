@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.30)
-project(corrow VERSION 0.9.0 LANGUAGES CXX)
+project(corrow VERSION 0.10.0 LANGUAGES CXX)
 
 option(CORROW_CORE_ONLY "Leave out everything that links gRPC, whose threads ThreadSanitizer can't see into" OFF)
 

@@ -2,6 +2,32 @@
 
 Each entry says how a bug showed, its cause and its fix. A prefix such as `c1` is its number in that round's list. [Known issues](../../docs/known-issues.md) has those that are open.
 
+## Mended in 0.10.0
+
+### Restores
+
+### Writes
+
+### Live time: tables and cuts
+
+### Live time: volumes, gaps and errors
+
+### Which event is which
+
+### Searches
+
+### The client
+
+### Files
+
+### Raw files in place
+
+### Rights
+
+### The second site
+
+### The suite
+
 ## In today's mechanisms
 
 ### Tests and the harness

@@ -18,7 +18,7 @@ os.environ.setdefault("grpc.openssl_cleanup_timeout", "1")
 # Arrow's filters and joins would warn of each buffer that lies unaligned, as it came from the network.
 os.environ.setdefault("ACERO_ALIGNMENT_HANDLING", "reallocate")
 
-__version__ = "0.9.0"
+__version__ = "0.10.0"
 __all__ = [
     "ConflictError",
     "Database",

@@ -6,7 +6,7 @@ namespace corrow {
 
 const Release& this_release() {
   static constexpr Release kRelease{
-      .name = CORROW_VERSION, .oldest = kLevel7, .level = kLevel8, .oldest_name = "0.8.0"};
+      .name = CORROW_VERSION, .oldest = kLevel8, .level = kLevel9, .oldest_name = "0.9.0"};
   return kRelease;
 }
 

@@ -15,6 +15,8 @@ using Level = uint8_t;
 inline constexpr Level kLevel7 = 7;
 // Of release 0.9.0, and stored format 7.
 inline constexpr Level kLevel8 = 8;
+// Of release 0.10.0, and stored format 8.
+inline constexpr Level kLevel9 = 9;
 
 struct Release {
   std::string_view name;

@@ -7,7 +7,7 @@ from contextlib import contextmanager
 
 from bench.harness.versions import built_checkout
 
-NAME, COMMIT = "0.8.0", "d7885fde"
+NAME, COMMIT = "0.9.0", "823a0d09"
 
 # It works until its input ends, and then checks its record.
 WORKLOAD = """
