@@ -11,7 +11,6 @@
 #include "base/rights.h"
 #include "base/threads.h"
 #include "catalog/restore.h"
-#include "membership/upgrade.h"
 
 namespace corrow {
 namespace {
@@ -199,7 +198,6 @@ void Users::add(const Json& request) {
   user.set_token_sha256(sha256(token));
   set_rights(user, request);
   catalog_.transact([&](Transaction& transaction) {
-    if (user.has_expires()) require_level(transaction.unguarded(), kLevel8, "an account that expires");
     auto old = transaction.get<proto::User>("user/" + name);
     if (old && old->SerializeAsString() == user.SerializeAsString()) return;
     if (old || name == kAdmin) fail(Fault::kConflict, "user '{}' exists already", name);
@@ -216,7 +214,6 @@ void Users::set(const Json& request) {
   const std::string name = request.at("name");
   if (name == kAdmin) fail(Fault::kInput, "the rights of 'admin' can't be changed");
   catalog_.transact([&](Transaction& transaction) {
-    require_level(transaction.unguarded(), kLevel8, "changing a user's rights");
     const auto user = user_named(transaction, name);
     const std::string account = account_of(*user);
     if (request.value("account", account) != account)

@@ -3,7 +3,6 @@
 #include "base/text.h"
 #include "catalog/node_keys.h"
 #include "membership/hold.h"
-#include "membership/upgrade.h"
 #include "repair/write_off.h"
 
 namespace corrow::cluster {
@@ -157,7 +156,6 @@ Duration length_of_hold(const Json& request) {
 void hold(Catalog& catalog, const Json& request) {
   const NodeId node = node_in(request);
   const Order order(catalog, request, "hold/" + std::to_string(node));
-  require_level(catalog.view(), kLevel8, "`hold`");
   order.carry_out([&](Transaction& transaction) {
     const Member member = member_of(transaction, node);
     if (order.undoes()) return release_node(transaction, node);

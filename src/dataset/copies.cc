@@ -7,7 +7,6 @@
 #include "friends/following.h"
 #include "load/copy.h"
 #include "load/late_checks.h"
-#include "membership/upgrade.h"
 #include "snapshots/expiry.h"
 #include "snapshots/request.h"
 #include "snapshots/write_limits.h"
@@ -175,7 +174,6 @@ Json arrange(Context& context, const pb::Author& author, const Json& request) {
       std::ranges::any_of(key, [](auto& name) { return name.size() > kMaxNameBytes; }))
     fail(Fault::kInput, "'key' must list columns");
   context.catalog.sync();
-  require_level(context.catalog.view(), kLevel8, "importing");
   if (has(request, "numbering") || has(request, "renumbered")) {
     state_numbering(context, dataset, request);
     return Json::object();

@@ -12,7 +12,7 @@ namespace corrow {
 namespace {
 
 constexpr std::string_view kActivity = "activity";
-// A gateway of 0.8.0 does not ask for that, and would show it to every user.
+// Release 0.9.0 describes its searches only if it is asked to.
 constexpr std::string_view kDescribed = "described";
 constexpr std::string_view kCancel = "cancel_search";
 constexpr std::string_view kWritersClock = "writers_clock";

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "membership/upgrade.h"
 #include "snapshots/request.h"
 
 namespace corrow {
@@ -36,14 +35,11 @@ class WithoutPointers : public Download {
 
 }  // namespace
 
-void guard_pointers(Api& api, Catalog& catalog) {
+void guard_pointers(Api& api) {
   for (const char* name : {"load", "reprocess", "append"}) {
     auto& run = api.uploads.at(name).run;
-    run = [&catalog, inner = run](const Caller& caller, const Json& request, const Upload& upload) {
-      if (dataset::flag_of(request, kPointers)) {
-        require_level(catalog.view(), kLevel8, "`raw_file`");
-        return inner(caller, request, upload);
-      }
+    run = [inner = run](const Caller& caller, const Json& request, const Upload& upload) {
+      if (dataset::flag_of(request, kPointers)) return inner(caller, request, upload);
       return inner(caller, request, [&] {
         std::optional<Batch> batch = upload();
         if (has_pointer(batch)) {

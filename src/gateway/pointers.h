@@ -1,7 +1,6 @@
 #pragma once
 
 #include "base/api.h"
-#include "catalog/catalog.h"
 
 namespace corrow {
 
@@ -11,6 +10,6 @@ inline constexpr std::string_view kPointerMark = "\x89\xd1RAW\x1a\xf7\x9c";
 
 // Lets pointers in and out only for requests that say `pointers`, so that no client takes one for a record,
 // or sends a record that would be taken for one.
-void guard_pointers(Api& api, Catalog& catalog);
+void guard_pointers(Api& api);
 
 }  // namespace corrow

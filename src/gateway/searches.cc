@@ -61,14 +61,6 @@ void refuse_idle_options(const Json& request) {
 }
 
 // Whether the search, or one of its sweep, has this key.
-bool gives(const Json& request, const char* key) {
-  const SpecEntry entry(request, "");
-  const auto has_it = [&](const Json& search) { return SpecEntry(search, "")[key].given(); };
-  const SpecEntry sweep = entry["sweep"];
-  return has_it(entry["search"].json()) ||
-         (sweep.json().is_array() && std::ranges::any_of(sweep.json(), has_it));
-}
-
 // It leaves out what differs between two tries at one search.
 uint64_t shape_of(const Json& request) {
   std::string text;
@@ -329,9 +321,6 @@ void Searches::add_operations(Api& api) {
 
 std::unique_ptr<Download> Searches::start(const Caller& caller, Json request) {
   refuse_idle_options(request);
-  if (gives(request, "quality")) require_level(catalog_.view(), kLevel8, "a search with `quality`");
-  if (gives(request, "delayed_scope"))
-    require_level(catalog_.view(), kLevel8, "a search for pairs with `good_runs`");
   const uint64_t shape = shape_of(request);
   const std::string output = request.value("output", "rows");
   Query query{.user = caller.user, .dataset = request.value("dataset", "main"), .shape = shape};
@@ -354,7 +343,6 @@ std::unique_ptr<Download> Searches::start(const Caller& caller, Json request) {
   ++searches_;
   resolve();
   const Stretch stretch = parse_stretch(request, timeline->rows());
-  if (is_inquiry(output)) require_level(query.level, kLevel8, std::format("`{}`", output));
   const Admission::Ticket ticket = admission_.admit(caller.user);
   if (!is_inquiry(output))
     return std::make_unique<Result>(*this, caller, std::move(query), std::move(timeline), std::move(request),

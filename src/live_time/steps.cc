@@ -18,9 +18,6 @@ std::unique_ptr<Output> any_output(const Plan& plan, std::span<const SearchSpec>
 Search plan_search(const Json& request, const std::shared_ptr<const Timeline>& timeline) {
   const std::string output = request.value("output", "");
   if (output == "why") return why_search(request, timeline);
-  // A gateway of release 0.8.0 asks by its own rules. It then turns to another node, or to itself.
-  if (output == "live_time" || output == "rates")
-    require_level(request.value(kLevelKey, kLevel8), kLevel8, "live time");
   return request.contains(kCensusKey) ? census_search(request, timeline)
                                       : Search(request, timeline, any_output);
 }

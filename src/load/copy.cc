@@ -3,15 +3,13 @@
 #include <charconv>
 
 #include "base/time_set.h"
-#include "membership/upgrade.h"
 #include "snapshots/request.h"
 
 namespace corrow::dataset {
 
-Copies::Copies(const CatalogView& view, const Json& request) {
+Copies::Copies(const CatalogView& /*view*/, const Json& request) {
   constexpr uint32_t kHighestVersion = 1'000'000'000;  // Leaves numbers for those that follow.
   if (!has(request, "copies")) return;
-  require_level(view, kLevel8, "importing");
   for (const Json& said : request["copies"].get_ref<const Json::array_t&>()) {
     const uint32_t version = number_of(said, "version");
     if (version == 0 || version > kHighestVersion)

@@ -97,7 +97,7 @@ void Node::add_operations(Api& api) {
   fetches_.add_operations(api);
   users_.add_operations(api);
   monitor_.add_operations(api);
-  guard_pointers(api, catalog_);
+  guard_pointers(api);
   // Until a recovery has ended, the catalog does not know all that a node holds.
   for (const char* action : {"drain", "write_off", "remove_node"}) {
     auto& run = api.actions.at(action).run;

@@ -10,7 +10,6 @@
 #include "catalog/restore.h"
 #include "friends/friend.h"
 #include "load/copy.h"
-#include "membership/upgrade.h"
 #include "snapshots/authors.h"
 #include "snapshots/bulk_read.h"
 #include "snapshots/events.h"
@@ -208,7 +207,6 @@ std::string addresses_in(const Context& context, std::span<const SegmentInfo> se
 Json publish(Context& context, Loads& loads, Snapshots& snapshots, const Caller& caller, const Json& request,
              const Upload& upload) {
   context.catalog.sync();
-  require_level(context.catalog.view(), kLevel8, "publishing");
   NewVersion version(context, snapshots, caller, request);
   return loads.store(caller, request, upload, nullptr, std::bind_front(&NewVersion::prepare, &version),
                      std::bind_front(&NewVersion::publish, &version));
@@ -217,7 +215,6 @@ Json publish(Context& context, Loads& loads, Snapshots& snapshots, const Caller&
 Json list_published(Context& context, const Caller& caller, const Json& request) {
   context.catalog.sync();
   require_recovered(context.catalog.view());
-  require_level(context.catalog.view(), kLevel8, "publishing");
   if (has(request, "pattern"))
     return {{"versions", versions_matching(context, caller, text_of(request, "pattern"))}};
   const std::string name = dataset_of(request);

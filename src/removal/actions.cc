@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "catalog/restore.h"
-#include "membership/upgrade.h"
 #include "snapshots/expiry.h"
 #include "snapshots/published.h"
 #include "snapshots/request.h"
@@ -329,7 +328,6 @@ Json unpublish(Context& context, const Caller& caller, const pb::Author& author,
       context, author, confirmed,
       [&](const CatalogView& view, const std::string& name, const RunTable& table,
           uint64_t seen) -> std::optional<Plan> {
-        require_level(view, kLevel8, "publishing");
         const auto has_it = [&](const RunTable& each) {
           return each.is_published && std::ranges::contains(each.closed, version, &RunTable::Entry::version);
         };

@@ -1,6 +1,5 @@
 #include "snapshots/old_segments.h"
 
-#include "membership/upgrade.h"
 
 namespace corrow::dataset {
 
@@ -35,7 +34,6 @@ uint64_t OldSegments::converted() {
 
 void OldSegments::visit(const CatalogView& view, std::string_view prefix,
                         const std::function<void(const Entry&)>& each) const {
-  if (!may_use(view, kLevel8)) return;
   const bool any_lost = has_write_offs(view);
   std::lock_guard lock(mutex_);
   for (auto at = entries_.lower_bound(prefix); at != entries_.end() && at->first.starts_with(prefix); ++at) {

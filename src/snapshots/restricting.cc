@@ -4,7 +4,6 @@
 #include "accounts/users.h"
 #include "base/rights.h"
 #include "catalog/restore.h"
-#include "membership/upgrade.h"
 #include "snapshots/request.h"
 
 namespace corrow::dataset {
@@ -37,7 +36,6 @@ void restrict_dataset(Context& context, const Caller& caller, const Json& reques
   const std::vector<std::string> names = texts_of(request, "readers");
   if (names.size() > kMostReaders) fail(Fault::kInput, "'readers' lists at most {} users", kMostReaders);
   context.catalog.sync();
-  require_level(context.catalog.view(), kLevel8, "restricting a dataset");
   if (!context.readers.may_read(context.catalog.view(), caller, dataset)) fail_as_hidden(caller, dataset);
   if (has(request, "readers")) require_known_packs(context.catalog.view(), dataset);
   context.catalog.transact([&](Transaction& transaction) {

@@ -17,7 +17,6 @@ constexpr size_t kMostRowsBytes = 1 << 30;
 constexpr char kBusyMark = 'B';
 constexpr char kIdleMark = 'I';
 constexpr size_t kUnusedBytes = 4;
-constexpr uint32_t kNotFor070 = 256;  // In a call's level: see worker.proto.
 
 proto::SliceCall to_message(const Query& query) {
   proto::SliceCall message;
@@ -25,7 +24,7 @@ proto::SliceCall to_message(const Query& query) {
   message.set_dataset(query.dataset);
   message.set_snapshot(query.snapshot);
   message.set_request(query.request);
-  message.set_level(query.level | kNotFor070);
+  message.set_level(query.level);
   message.set_is_after_070(true);
   message.set_shape(query.shape);
   message.set_search_id(query.id);
@@ -106,14 +105,11 @@ Bytes encode(const SliceCall& call) {
 SliceCall decode_call(const Bytes& bytes) {
   proto::SliceCall message;
   check(message.ParseFromString(bytes) && message.slices_size() % 3 == 0, "a slice call parses");
-  const uint32_t level = message.level() & ~kNotFor070;
+  const auto level = static_cast<Level>(message.level());
   if (!this_release().works_at(level))
     fail(Fault::kRetry, "release {} can't plan a search at level {}", this_release().name, level);
-  if (!message.is_after_070())
-    fail(Fault::kRetry, "release {} shares no search with release 0.7.0; upgrade that node",
-         this_release().name);
   SliceCall call{.query = {message.user(), message.dataset(), message.snapshot(), message.request(),
-                           static_cast<Level>(level), message.shape(), message.search_id()},
+                           level, message.shape(), message.search_id()},
                  .id = message.id(),
                  .began = Clock::now() - message.age_ns() * 1ns,
                  .long_running = message.long_running(),

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "membership/upgrade.h"
 #include "snapshots/events.h"
 #include "snapshots/write_limits.h"
 
@@ -73,17 +72,12 @@ size_t full_segment_rows(const Context& context, const Schema& schema) {
 
 std::vector<EncodedSegment> encode_segments(const Context& context, Table& events, size_t segment_rows,
                                             ThreadPool* helpers, Bytes room, Encoder* encoder) {
-  const bool is_upgraded = may_use(context.catalog.view(), kLevel8);
-  const std::function<Encoder> chosen = !is_upgraded ? encode_old_segment
-                                        : encoder    ? encoder
-                                                     : context.options.encode;
+  const std::function<Encoder> chosen = encoder ? encoder : context.options.encode;
   std::vector<EncodedSegment> segments;
   const auto encode = [&](Table& rows) {
     if (rows.columns.back().field.name != kAddress) rows.columns.push_back({bare_schema().back()});
     segments.push_back(
         chosen(rows, rows.rows > kRowsWorthSharing ? helpers : nullptr, std::exchange(room, {})));
-    // Or release 0.8.0 would give a friend's part a sketch.
-    if (!is_upgraded && encoder) segments.back().info.format = kSkimmedFormat;
   };
   if (events.rows <= segment_rows) {
     encode(events);

@@ -20,27 +20,13 @@ bool reads_near(const expr::Program& program) {
   return std::ranges::contains(program.inputs(), expr::Source::kNear, &expr::Input::source);
 }
 
-// Release 0.8.0 moved `dt` to the ticks of a clock that it took from the bins, or from rounded times.
-bool was_binned_by_ticks(const AxisSpec& axis, const Timeline& timeline) {
-  const auto is_time = [](const expr::Input& input) {
-    return input.source == expr::Source::kDt || input.name == "time";
-  };
-  if (!std::ranges::all_of(axis.of.inputs(), is_time)) return false;
-  const std::vector<double> widths = expr::widths_in_time(axis.of.root(), axis.edges);
-  return std::ranges::any_of(timeline.runs, &Timeline::Run::rounded) ||
-         (!widths.empty() && widths[0] < 1e9 && widths[0] != std::round(widths[0]));
-}
-
 class Axis {
  public:
   Axis(const AxisSpec& spec, const Plan& plan)
       : spec_(spec),
         program_(plan.compile(spec.of)),
         finder_(spec.edges.real),
-        doubted_(spec.bare && !spec.bare->meet_events(*plan.timeline)) {
-    if (plan.request.level < kLevel8 && was_binned_by_ticks(spec, *plan.timeline))
-      throw NeedsUpgrade("a histogram of times that were rounded, or whose bins are no whole nanoseconds,");
-  }
+        doubted_(spec.bare && !spec.bare->meet_events(*plan.timeline)) {}
 
   // The underflow, the bins and the overflow.
   size_t cells() const { return spec_.edges.bins() + 2; }

@@ -419,16 +419,6 @@ TEST(LiveTime, ReadsNoEventWhereFootersShowNoSilence) {
   }
 }
 
-TEST(LiveTime, IsLeftToTheNodesOfAGatewayThatHasOtherRules) {
-  const TestSnapshot snapshot(steady_run(), [] { return 1000; });
-  for (const char* output : {"live_time", "rates"})
-    EXPECT_THAT(([&] {
-                  plan_search({{"search", Json::object()}, {"output", output}, {kLevelKey, kLevel7}},
-                              snapshot.timeline());
-                }),
-                testing::Throws<NeedsUpgrade>());
-}
-
 TEST(LiveTime, RefusesWhatProbesCannotAnswer) {
   TestSnapshot snapshot(steady_run(), [] { return 1000; });
   const char* unbounded =

@@ -51,12 +51,6 @@ TEST(SliceCall, OneThatWasPlannedAtAnotherLevelIsRefused) {
     EXPECT_EQ(fault_of([&] { decode_call(at(level)); }), Fault::kRetry);
 }
 
-TEST(SliceCall, OneFromRelease070IsRefused) {
-  const Error error = error_of([] { decode_call("\x48\x07"); }).value();  // Just `level = 7`.
-  EXPECT_EQ(error.fault(), Fault::kRetry);
-  EXPECT_TRUE(std::string(error.what()).contains("release 0.7.0"));
-}
-
 TEST(SliceReply, RowsTravelPackedAndComeBackUnchanged) {
   for (const uint32_t rows : {1, 3, 20'000}) {
     const Table table = result_rows(rows);
