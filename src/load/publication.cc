@@ -110,8 +110,7 @@ Publication::Publication(Context& context, const Caller& caller, const LoadReque
     } else if (request.live) {
       declared = std::move(shares[index]);
     } else if (replaced && replaced->declared() && request.reprocess) {
-      InheritedTime kept =
-          inherit_recorded(recorded_of(view, old->id, *replaced), old->span, is_vouched(*replaced), run);
+      InheritedTime kept = inherit_recorded(recorded_of(view, old->id, *replaced), old->span, run);
       declared = std::move(kept.recorded);
       fits = kept.fits;
     }

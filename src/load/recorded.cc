@@ -58,8 +58,7 @@ std::vector<std::vector<Interval>> share_recorded(std::span<const Interval> decl
   return shares;
 }
 
-InheritedTime inherit_recorded(std::vector<Interval> declared, Interval span, bool is_vouched,
-                               const UploadedRun& run) {
+InheritedTime inherit_recorded(std::vector<Interval> declared, Interval span, const UploadedRun& run) {
   const Inherited found = run.compared.value_or(Inherited());
   const bool has_same_numbers = found.is_whole && !found.gains && !found.loses;
   const bool moved_alike = found.moves.size() == 1 && (has_same_numbers || !found.mismatch);
@@ -67,8 +66,7 @@ InheritedTime inherit_recorded(std::vector<Interval> declared, Interval span, bo
     return Interval{later_by(on.start, shift), later_by(on.end, shift)};
   };
   const Interval room = moved(span);
-  const bool is_beyond = run.events.start < room.start || room.end < run.events.end;
-  if (is_vouched ? is_beyond : !overlap(room, run.events)) {
+  if (run.events.start < room.start || room.end < run.events.end) {
     fail(
         Fault::kInput,
         "run {} would have events from {} to {} ns, beyond the time that it has recorded, from {} to {}. Say "

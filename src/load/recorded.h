@@ -21,8 +21,7 @@ struct InheritedTime {
 
 // What the replaced version `declared`, for the uploaded `run`. It stays as it is, or moves with the events
 // if all have moved by one amount. The version's `span` holds its events and its recorded time. Throws kInput
-// if the events then miss that, or if any lies beyond it and `live` has vouched for that version.
-InheritedTime inherit_recorded(std::vector<Interval> declared, Interval span, bool is_vouched,
-                               const UploadedRun& run);
+// if an event then lies beyond that span.
+InheritedTime inherit_recorded(std::vector<Interval> declared, Interval span, const UploadedRun& run);
 
 }  // namespace corrow::dataset

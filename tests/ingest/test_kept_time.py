@@ -49,19 +49,19 @@ def test_events_beyond_it_need_it_declared_again(db, times):
     assert db.runs()[0]["recorded"] == declared
 
 
-def test_a_live_run_may_gain_an_earlier_event_but_no_time(db):
-    run = db.open_run(1)
-    run.append(events(TIMES), until=LIVE[0][1])
-    run.close()
-    recorded = db.runs()[0]["recorded"]
-    with pytest.raises(corrow.InputError, match="--live START END"):
-        db.reprocess(events(TIMES[1:] + 1000 * SECOND))
-    for early in 1, 2:
-        snapshot = db.reprocess(events(np.r_[TIMES[0] - early, TIMES[1:]]), trust_numbers=True)
-        assert db.runs()[0]["recorded"] == recorded
-        for ask in snapshot.live_time, snapshot.rates:
-            with pytest.raises(corrow.InputError, match="outside the run's recorded time"):
-                ask(quality=STEADY)
+@pytest.mark.parametrize("history", ["recorded live", "lost an event"])
+def test_events_beyond_it_are_refused_whatever_the_runs_history(db, history):
+    if history == "recorded live":
+        with db.open_run(1) as run:
+            run.append(events(TIMES), until=LIVE[0][1])
+    else:
+        db.load(events(np.r_[TIMES, TIMES[-1] + 1]), live=LIVE)
+        db.reprocess(events(TIMES))
+    for times in np.r_[EPOCH - 1, TIMES[1:]], np.r_[TIMES[:-1], LIVE[0][1]]:
+        with pytest.raises(corrow.InputError, match="--live START END"):
+            db.reprocess(events(times), trust_numbers=True)
+    snapshot = db.reprocess(events(times), trust_numbers=True, live=[[EPOCH, LIVE[0][1] + 1]])
+    assert snapshot.rates(quality=STEADY)["rate"].to_pylist() == pytest.approx([200])
 
 
 def test_a_batch_that_is_sent_again_can_not_close_a_gap(db):
