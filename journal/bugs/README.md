@@ -12,6 +12,10 @@ Each entry says how a bug showed, its cause and its fix. A prefix such as `c1` i
 
 ### Live time: volumes, gaps and errors
 
+- [The advised `longest_gap` hid a busy part's trips](b27-one-gap-limit.md)
+- [An `off` entry that could never hold took nothing out](b30-entry-matches-nothing.md)
+- [A reprocessing could reach beyond the recorded time](b31-events-beyond-recorded-time.md)
+
 ### Which event is which
 
 ### Searches

@@ -1,47 +1,11 @@
 #include "live_time/alarm.h"
 
-#include <cmath>
-
 #include "expr/analysis.h"
 #include "expr/suggest.h"
 #include "search/spec/implication.h"
 
 namespace corrow {
 namespace {
-
-// Among many events, chance gives so long a gap once in 2e17. Among two, once in 600.
-constexpr double kMeanGaps = 40;
-// The longest gaps may be the outages themselves, so this many say nothing of the usual one.
-constexpr uint64_t kOddGaps = 10;
-
-// An outage must not count in the mean gap by which it is judged. This is at least the part of `on` that lies
-// in the longest silence.
-Nanos longest_silence(const Presence& presence, const TimeSet& on) {
-  auto on_in = [&](Interval times) { return total_time(common_times({&times, 1}, on)); };
-  const Nanos not_on = presence.last - presence.first - on_in({presence.first, presence.last});
-  return std::max({on_in({kAllTime.start, presence.first}), on_in({presence.last, kAllTime.end}),
-                   static_cast<Nanos>(presence.longest) - not_on});
-}
-
-// Of events that come at random, the gaps below the mean fill a quarter of the time. A burst shortens the
-// mean but fills next to no time, so it is the longer of the two that counts.
-double mean_gap(const Presence& presence, const TimeSet& on) {
-  if (presence.count == 1) return INFINITY;
-  const auto time = static_cast<double>(total_time(on) - longest_silence(presence, on));
-  auto least = [](size_t bits) { return std::ldexp(0.5, static_cast<int>(bits)); };
-  std::array<double, 65> filled{};  // By the gaps that have each number of bits.
-  uint64_t odd = kOddGaps;
-  for (size_t bits = filled.size() - 1; bits > 0; --bits) {
-    const uint64_t skipped = std::min(odd, presence.gaps[bits]);
-    odd -= skipped;
-    filled[bits] = static_cast<double>(presence.gaps[bits] - skipped) * 1.5 * least(bits);
-  }
-  const double mean = time / static_cast<double>(presence.count - 1);
-  double left = std::min(time, std::ranges::fold_left(filled, 0.0, std::plus())) / 4;
-  for (size_t bits = 1; bits < filled.size(); left -= filled[bits++])
-    if (filled[bits] > left) return std::max(mean, least(bits) * (1 + left / filled[bits]));
-  return mean;
-}
 
 // A refusal's lines must settle it at once, so if they are too many, each takes out a longer stretch.
 std::vector<Silence> few_that_cover(std::span<const Silence> silences) {
@@ -87,17 +51,18 @@ std::vector<Silence> that_matter(std::vector<Silence> silences, const Need& need
 struct Alarm::Listening {
   size_t column;
   std::optional<size_t> part;
-  Label label;
-  Heard* heard;
-  Nanos limit;
+  const Heard* heard;
+  bool has_least_limit;  // Its part's, and no longer one by its own mean gap.
 };
 
 std::string alarm_name(const Need& need) { return need.member ? need.name : need.name + ".events"; }
 
-Alarm::Alarm(const Detector& detector, const Timeline& timeline, TimeSet times, const Ask& ask)
+Alarm::Alarm(const Detector& detector, const Timeline& timeline, TimeSet times, std::vector<Nanos> limits,
+             const Ask& ask)
     : detector_(detector),
       timeline_(timeline),
       times_(std::move(times)),
+      limits_(std::move(limits)),
       ask_(ask),
       runs_(runs_with(timeline, times_)),
       recorded_(recorded_in(timeline, runs_)) {}
@@ -123,8 +88,9 @@ std::vector<Alarm::Listening> Alarm::listen(const CensusSpec& spec, std::vector<
       // Witnesses don't tell the mean gap. They are held to the least limit, unless chance would break that.
       if (const Nanos least = spec.columns[column].witnessed; least > 0)
         limit = static_cast<double>(limit / 2 < static_cast<double>(least) ? least : kMaxOffset);
-      all.push_back({column, part, label, &heard,
-                     std::max(static_cast<Nanos>(limit), detector_.quality->longest_gap.value())});
+      const Nanos of_part = part ? limits_[*part] : least_limit_;
+      heard.limit = std::max(static_cast<Nanos>(limit), of_part);
+      all.push_back({column, part, &heard, heard.limit == of_part});
     }
   }
   return all;
@@ -152,23 +118,9 @@ void Alarm::watch(std::span<const Need> needs, std::span<const size_t> which, co
     owners.resize(spec.columns.size(), watched_.size());
     watched_.push_back({needs[need].watched, std::vector<uint8_t>(detector_.labels.size())});
   }
-  const Nanos ignored = detector_.quality->longest_gap.value();
-  std::vector<Hearing> hearings = take_census(spec, runs_, ignored, request, timeline_, ask_);
+  std::vector<Hearing> hearings = take_census(spec, runs_, least_limit_, request, timeline_, ask_);
   const std::vector<Listening> all = listen(spec, hearings);
-
-  std::set<uint32_t> runs;
-  for (const Listening& each : all) {
-    for (const auto& [run, longest] : each.heard->longest) {
-      if (std::cmp_less_equal(longest, each.limit)) continue;
-      runs.insert(run);
-      uint64_t& listed_over = spec.columns[each.column].listed_over;
-      listed_over = std::min<uint64_t>(listed_over, each.limit);
-    }
-  }
-  std::vector<Hearing> listed =
-      take_census(spec, std::vector(std::from_range, runs), ignored, request, timeline_, ask_);
-  for (const Listening& each : all)
-    each.heard->within_runs = std::move(listed[each.column][each.label].within_runs);
+  list_long_gaps(spec, hearings, request, timeline_, ask_);
   for (size_t index = first; index < watched_.size(); ++index)
     add_silences(watched_[index],
                  std::vector(std::from_range, all | std::views::filter([&](const Listening& each) {
@@ -192,15 +144,13 @@ void Alarm::add_silences(Watched& watched, std::span<const Listening> all) const
   TimeSet unexplained = recorded_;
   for (const Listening& each : all) {
     const TimeSet open = each.part ? detector_.undeclared(unexplained, each.part) : of_whole;
-    const std::vector<Interval> found =
-        silences_of(*each.heard, open, common_times(open, times_), each.limit);
+    const std::vector<Interval> found = silences_of(*each.heard, open, common_times(open, times_));
     for (const Interval& times : found) watched.silences.push_back({each.part, times});
     if (!each.part) unexplained = times_without(recorded_, united(found));
   }
-  watched.is_steady =
-      watched.silences.empty() && (!detector_.has_parts() || all.size() > detector_.labels.size()) &&
-      std::ranges::all_of(
-          all, [&](const Listening& each) { return each.limit == detector_.quality->longest_gap; });
+  watched.is_steady = watched.silences.empty() &&
+                      (!detector_.has_parts() || all.size() > detector_.labels.size()) &&
+                      std::ranges::all_of(all, &Listening::has_least_limit);
 }
 
 // All the time of the pairs for which the veto has no event whatever.
@@ -230,8 +180,7 @@ void Alarm::require_none(const Plan& plan, const PairParts& pairs, const Json& r
     if (expr::can_fail(need.watched) && expr::can_pass(need.watched) &&
         !std::ranges::contains(named, need.name) && !std::ranges::contains(named, alarm_name(need)))
       which.push_back(index);
-  for (const Nanos witnessed : {detector_.quality->longest_gap.value(), Nanos{0}})
-    watch(needs, which, request, witnessed);
+  for (const Nanos witnessed : {least_limit_, Nanos{0}}) watch(needs, which, request, witnessed);
 
   std::string what;
   std::set<std::string> names;

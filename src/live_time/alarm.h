@@ -12,8 +12,10 @@ std::string alarm_name(const Need& need);
 // changes no number. It remembers what it has learnt, for the next search of a sweep.
 class Alarm {
  public:
-  // It judges `times`, which are recorded. Keeps references to the others.
-  Alarm(const Detector& detector, const Timeline& timeline, TimeSet times, const Ask& ask);
+  // It judges `times`, which are recorded. A gap within its part's limit is no silence: see gap_limits().
+  // Keeps references to the others.
+  Alarm(const Detector& detector, const Timeline& timeline, TimeSet times, std::vector<Nanos> limits,
+        const Ask& ask);
 
   const TimeSet& times() const { return times_; }
 
@@ -26,14 +28,14 @@ class Alarm {
     expr::Expression cut;
     std::vector<uint8_t> has_events;  // For each part.
     bool has_any = false;
-    // No part lacks them for over `longest_gap`, so none lacks those of a looser cut.
+    // No part lacks them for over its limit, so none lacks those of a looser cut.
     bool is_steady = false;
     std::vector<Silence> silences;
   };
   struct Listening;
 
   const Watched* find(const expr::Expression& cut) const;
-  // If `witnessed` is not 0, it is `longest_gap`, and only the cuts that some witnesses prove steady are
+  // If `witnessed` is not 0, it is the least limit, and only the cuts that some witnesses prove steady are
   // learnt.
   void watch(std::span<const Need> needs, std::span<const size_t> which, const Json& request,
              Nanos witnessed);
@@ -44,6 +46,8 @@ class Alarm {
   const Detector& detector_;
   const Timeline& timeline_;
   const TimeSet times_;
+  const std::vector<Nanos> limits_;
+  const Nanos least_limit_ = std::ranges::min(limits_);  // It holds for the whole detector.
   const Ask& ask_;
   const std::vector<uint32_t> runs_;
   const TimeSet recorded_;  // In the whole of those runs.

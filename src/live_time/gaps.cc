@@ -7,16 +7,20 @@ namespace corrow {
 Gaps::Gaps(const Detector& detector, const Timeline& timeline, TimeSet times, const Json& request,
            const Ask& ask)
     : detector_(detector), timeline_(timeline), times_(std::move(times)) {
-  const Nanos limit = detector.quality->longest_gap.value();
+  const Nanos longest_gap = detector.quality->longest_gap.value();
   const std::vector<uint32_t> runs = runs_with(timeline, times_);
-  const CensusSpec spec{{{std::nullopt, detector.names, static_cast<uint64_t>(limit)}}};
-  Hearing hearing = std::move(take_census(spec, runs, limit, request, timeline, ask).front());
-  labels_.assign_range(hearing | std::views::keys);
   const TimeSet recorded = recorded_in(timeline, runs);
+  const CensusSpec spec{{{.parts = detector.names}}};
+  Hearing hearing = std::move(take_census(spec, runs, longest_gap, request, timeline, ask).front());
+  labels_.assign_range(hearing | std::views::keys);
+  limits_ = gap_limits(detector, hearing, recorded);
+  if (const Nanos least = std::ranges::min(limits_); least < longest_gap)
+    hearing = std::move(take_census(spec, runs, least, request, timeline, ask).front());
+  for (const auto& [label, limit] : std::views::zip(detector.labels, limits_)) hearing[label].limit = limit;
+  list_long_gaps(spec, {&hearing, 1}, request, timeline, ask);
   for (size_t part = 0; part < detector.labels.size(); ++part) {
     const TimeSet open = detector.undeclared(recorded, part);
-    for (const Interval& each :
-         silences_of(hearing[detector.labels[part]], open, common_times(open, times_), limit))
+    for (const Interval& each : silences_of(hearing[detector.labels[part]], open, common_times(open, times_)))
       all_.push_back({part, each});
   }
 }
@@ -57,12 +61,14 @@ void Gaps::require_none(std::span<const Need> needs) const {
                         kMostListed, all_.size(), scan)
           : "";
   const auto& [part, times] = all_[0];
+  const Nanos limit = limits_[part.value()];
   fail(Fault::kInput,
-       "live time: {} has no event {}, which {} longer than `longest_gap`. {}If it was off, add the lines "
+       "live time: {} has no event {}, which {} longer than `longest_gap`{}. {}If it was off, add the lines "
        "below to `quality`. If it was live, add them with [[quiet]] for [[off]], or make `longest_gap` "
        "longer.\n{}",
        detector_.text_of(detector_.labels[part.value()]), when(times, timeline_),
-       times.end - times.start > detector_.quality->longest_gap ? "is" : "is part of a gap", others,
+       times.end - times.start > limit ? "is" : "is part of a gap",
+       limit < detector_.quality->longest_gap ? " allows so busy a part" : "", others,
        as_off(detector_, all_));
 }
 

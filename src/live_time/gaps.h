@@ -5,7 +5,7 @@
 
 namespace corrow {
 
-// The gaps of over `longest_gap` that a quality leaves open in some times. They are exact, and the same
+// The gaps over each part's limit that a quality leaves open in some times. They are exact, and the same
 // however the runs are cut into segments.
 class Gaps {
  public:
@@ -16,6 +16,8 @@ class Gaps {
   const TimeSet& times() const { return times_; }
   // By part, and then by time.
   const std::vector<Silence>& all() const { return all_; }
+  // See gap_limits().
+  const std::vector<Nanos>& limits() const { return limits_; }
   // Those that have events in these runs, listed or not.
   const std::vector<Label>& labels() const { return labels_; }
 
@@ -30,6 +32,7 @@ class Gaps {
   const TimeSet times_;
   std::vector<Silence> all_;
   std::vector<Label> labels_;
+  std::vector<Nanos> limits_;
 };
 
 // Throws kInput unless the search has a quality with a `longest_gap`.

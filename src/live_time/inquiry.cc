@@ -328,10 +328,10 @@ class Inquiry {
       gaps_.emplace(detector_.value(), *timeline_, std::move(times), request, ask_);
     gaps_->require_none(pairs.needs());
     // A shorter reach can hold no silence, and would bring in the whole of the next run.
-    const bool reaches_far =
-        std::max(plan.span().high, -plan.span().low) > plan.search().quality->longest_gap;
+    const bool reaches_far = std::max(plan.span().high, -plan.span().low) > std::ranges::min(gaps_->limits());
     const TimeSet& judged = reaches_far ? gaps_->times() : prompts;
-    if (!alarm_ || alarm_->times() != judged) alarm_.emplace(detector_.value(), *timeline_, judged, ask_);
+    if (!alarm_ || alarm_->times() != judged)
+      alarm_.emplace(detector_.value(), *timeline_, judged, gaps_->limits(), ask_);
     alarm_->require_none(plan, pairs, request);
   }
 

@@ -1,6 +1,7 @@
 #include "live_time/silences.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "search/pipeline/scan.h"
 #include "search/spec/quality.h"
@@ -10,11 +11,27 @@ namespace {
 
 constexpr size_t kMostGaps = 1 << 22;
 
+// The longest gaps may be the outages themselves, so this many say nothing of the usual one.
+constexpr uint64_t kOddGaps = 10;
+
+// An outage must not count in the mean gap by which it is judged. This is at least the part of `on` that lies
+// in the longest silence.
+Nanos longest_silence(const Presence& presence, const TimeSet& on) {
+  auto on_in = [&](Interval times) { return total_time(common_times({&times, 1}, on)); };
+  const Nanos not_on = presence.last - presence.first - on_in({presence.first, presence.last});
+  return std::max({on_in({kAllTime.start, presence.first}), on_in({presence.last, kAllTime.end}),
+                   static_cast<Nanos>(presence.longest) - not_on});
+}
+
 // Joins the rows of a census: first those of each run, and then the runs.
 class CensusReader {
  public:
-  CensusReader(const CensusSpec& spec, Nanos ignored)
-      : spec_(spec), ignored_(ignored), in_run_(spec.columns.size()), all_(spec.columns.size()) {}
+  CensusReader(const CensusSpec& spec, Nanos ignored, std::span<Hearing> known)
+      : spec_(spec),
+        ignored_(ignored),
+        known_(known),
+        in_run_(spec.columns.size()),
+        all_(spec.columns.size()) {}
 
   void add(const Table& rows) {
     if (rows.rows == 0) return;
@@ -22,10 +39,12 @@ class CensusReader {
       const auto run = in.get<uint32_t>();
       if (run != run_) end_run();
       run_ = run;
-      for (auto [column, presences] : std::views::zip(spec_.columns, in_run_)) {
-        const Presences later = get_presences(in, column.parts.size());
+      for (auto [index, column, presences] : std::views::zip(std::views::iota(0), spec_.columns, in_run_)) {
+        Presences later = get_presences(in, column.parts.size());
         require_few_parts(later ? presences.size() : SIZE_MAX, column);
-        for (const auto& [label, presence] : later.value()) {
+        for (auto& [label, presence] : later.value()) {
+          const Nanos limit = known_.empty() ? 0 : known_[index][label].limit;
+          std::erase_if(presence.listed, [&](Interval inside) { return inside.end - inside.start < limit; });
           presences.try_emplace(label, Presence{.listed_over = column.listed_over})
               .first->second.append(presence);
           gaps_ += presence.listed.size();
@@ -68,6 +87,7 @@ class CensusReader {
 
   const CensusSpec& spec_;
   const Nanos ignored_;
+  const std::span<Hearing> known_;
   uint32_t run_ = 0;
   size_t gaps_ = 0;
   std::vector<std::map<Label, Presence>> in_run_;
@@ -77,6 +97,26 @@ class CensusReader {
 bool is_longer(Interval times, Nanos limit) { return shifted(times.start, limit) < times.end; }
 
 }  // namespace
+
+// Of events that come at random, the gaps below the mean fill a quarter of the time. A burst shortens the
+// mean but fills next to no time, so it is the longer of the two that counts.
+double mean_gap(const Presence& presence, const TimeSet& on) {
+  if (presence.count == 1) return INFINITY;
+  const auto time = static_cast<double>(total_time(on) - longest_silence(presence, on));
+  auto least = [](size_t bits) { return std::ldexp(0.5, static_cast<int>(bits)); };
+  std::array<double, 65> filled{};  // By the gaps that have each number of bits.
+  uint64_t odd = kOddGaps;
+  for (size_t bits = filled.size() - 1; bits > 0; --bits) {
+    const uint64_t skipped = std::min(odd, presence.gaps[bits]);
+    odd -= skipped;
+    filled[bits] = static_cast<double>(presence.gaps[bits] - skipped) * 1.5 * least(bits);
+  }
+  const double mean = time / static_cast<double>(presence.count - 1);
+  double left = std::min(time, std::ranges::fold_left(filled, 0.0, std::plus())) / 4;
+  for (size_t bits = 1; bits < filled.size(); left -= filled[bits++])
+    if (filled[bits] > left) return std::max(mean, least(bits) * (1 + left / filled[bits]));
+  return mean;
+}
 
 std::vector<uint32_t> runs_with(const Timeline& timeline, const TimeSet& times) {
   std::vector<uint32_t> runs;
@@ -96,8 +136,9 @@ TimeSet recorded_in(const Timeline& timeline, std::span<const uint32_t> runs) {
 }
 
 std::vector<Hearing> take_census(const CensusSpec& spec, std::span<const uint32_t> runs, Nanos ignored,
-                                 const Json& request, const Timeline& timeline, const Ask& ask) {
-  CensusReader reader(spec, ignored);
+                                 const Json& request, const Timeline& timeline, const Ask& ask,
+                                 std::span<Hearing> known) {
+  CensusReader reader(spec, ignored, known);
   if (runs.empty() || spec.columns.empty()) return std::move(reader).finish();
   Json step{{kCensusKey, spec.json()}};
   for (const auto& [key, value] : request.items())
@@ -120,8 +161,43 @@ std::vector<Hearing> take_census(const CensusSpec& spec, std::span<const uint32_
   return std::move(reader).finish();
 }
 
-std::vector<Interval> silences_of(const Heard& heard, const TimeSet& open, const TimeSet& judged,
-                                  Nanos limit) {
+void list_long_gaps(CensusSpec spec, std::span<Hearing> hearings, const Json& request,
+                    const Timeline& timeline, const Ask& ask) {
+  std::set<uint32_t> runs;
+  for (auto [column, hearing] : std::views::zip(spec.columns, hearings))
+    for (const Heard& heard : hearing | std::views::values)
+      for (const auto& [run, longest] : heard.longest) {
+        if (std::cmp_less_equal(longest, heard.limit)) continue;
+        runs.insert(run);
+        column.listed_over = std::min<uint64_t>(column.listed_over, heard.limit);
+      }
+  std::vector<Hearing> listed =
+      take_census(spec, std::vector(std::from_range, runs), kMaxOffset, request, timeline, ask, hearings);
+  for (auto [hearing, again] : std::views::zip(hearings, listed))
+    for (auto& [label, heard] : again) hearing[label].within_runs = std::move(heard.within_runs);
+}
+
+// Halving keeps a limit the same in most scopes, so that what one scan has declared serves them all. No
+// declaration shortens a limit.
+std::vector<Nanos> gap_limits(const Detector& detector, Hearing& parts, const TimeSet& recorded) {
+  const Nanos longest_gap = detector.quality->longest_gap.value();
+  double mean_gaps = INFINITY;  // That `longest_gap` holds, in the quietest part that can keep to it.
+  for (const auto& [part, label] : std::views::enumerate(detector.labels)) {
+    const double own = static_cast<double>(longest_gap) * std::max<double>(parts[label].all.count, 1) /
+                       std::max<double>(total_time(detector.undeclared(recorded, part)), 1);
+    if (own > 1) mean_gaps = std::min(mean_gaps, own);
+  }
+  std::vector<Nanos> limits(detector.labels.size(), longest_gap);
+  for (auto [limit, label] : std::views::zip(limits, detector.labels)) {
+    if (limits.size() == 1 || parts[label].all.count == 0) continue;
+    const double least = std::max(mean_gaps, kMeanGaps) * std::max(mean_gap(parts[label].all, recorded), 1.0);
+    while (static_cast<double>(limit) >= 2 * least) limit /= 2;
+  }
+  return limits;
+}
+
+std::vector<Interval> silences_of(const Heard& heard, const TimeSet& open, const TimeSet& judged) {
+  const Nanos limit = heard.limit;
   std::vector<Interval> gaps{kAllTime};
   if (heard.all.count > 0) gaps = {{kAllTime.start, heard.all.first}, {heard.all.last, kAllTime.end}};
   gaps.append_range(heard.between_runs);

@@ -1,6 +1,5 @@
 #include "snapshots/old_segments.h"
 
-
 namespace corrow::dataset {
 
 OldSegments::OldSegments(Catalog& catalog, Duration lag)

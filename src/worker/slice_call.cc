@@ -108,8 +108,8 @@ SliceCall decode_call(const Bytes& bytes) {
   const auto level = static_cast<Level>(message.level());
   if (!this_release().works_at(level))
     fail(Fault::kRetry, "release {} can't plan a search at level {}", this_release().name, level);
-  SliceCall call{.query = {message.user(), message.dataset(), message.snapshot(), message.request(),
-                           level, message.shape(), message.search_id()},
+  SliceCall call{.query = {message.user(), message.dataset(), message.snapshot(), message.request(), level,
+                           message.shape(), message.search_id()},
                  .id = message.id(),
                  .began = Clock::now() - message.age_ns() * 1ns,
                  .long_running = message.long_running(),

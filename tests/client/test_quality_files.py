@@ -95,7 +95,11 @@ def test_a_long_list_of_mixed_entries_keeps_each_and_names_a_bad_one(snapshot):
         time, own, event = row["prompt_time"], row["prompt_Module"], row["prompt_event"]
         ends = [time, time + 1]
         forms = [ends, [ends], tuple(ends), np.array(ends), np.array([ends]), [*map(corrow.times.iso, ends)]]
-        idle = [{"times": ends, "Module": 3 - own}, {"times": ends, "runs": [2]}, {"runs": [2 + event]}]
+        idle = [
+            {"times": ends, "Module": 3 - own},
+            {"times": [time + 60 * SECOND, time + 61 * SECOND], "runs": [2]},
+            {"runs": [2 + event]},
+        ]
         entries.append(idle[event % 3])
         if event % 7:
             entries.append(

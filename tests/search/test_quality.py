@@ -52,7 +52,10 @@ def draw_entry(rng, times):
         "hall": int(rng.integers(2)),
     }
     chances = {"times": 0.8, "runs": 0.3, "module": 0.5, "hall": 0.3}
-    return {key: value for key, value in keys.items() if rng.random() < chances[key]} or {"runs": [4]}
+    entry = {key: value for key, value in keys.items() if rng.random() < chances[key]} or {"runs": [4]}
+    if {"times", "runs"} <= entry.keys():  # Times that miss all its runs are refused.
+        entry["runs"].append(int(1 + (edges[0, 0] - EPOCH) // RUN))
+    return entry
 
 
 def is_off(rows, member, off, margin):

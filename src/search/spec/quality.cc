@@ -1,6 +1,7 @@
 #include "search/spec/quality.h"
 
 #include <algorithm>
+#include <chrono>
 #include <format>
 #include <ranges>
 
@@ -93,6 +94,9 @@ Quality::Entry read_entry(const SpecEntry& entry, const Quality& quality) {
   Quality::Entry made{read_named_parts(entry, quality)};
   if (entry["runs"].given()) made.runs = read_run_set(entry["runs"]);
   if (entry["times"].given()) made.times = read_time_set(entry["times"]);
+  if (made.times.empty() && entry["times"].json() != "" && !entry["times"].json().empty())
+    entry["times"].refuse(
+        "this ends where it starts, so it holds no time. The end is the first time after it.");
   if (!made.parts && !made.runs && !entry["times"].given())
     entry.refuse("this needs `times`, `runs` or a part.");
   return made;
@@ -110,6 +114,18 @@ std::vector<Quality::Entry> read_entries(const SpecEntry& list, const Quality& q
           "counted for each part that they name, these are over the limit of {} intervals.", kMostOfParts));
   }
   return entries;
+}
+
+// Seconds of a run, or luminosity blocks, would count as nanoseconds of 1970.
+void refuse_times_of_1970(const TimeSet& times, const Timeline& timeline) {
+  constexpr Nanos kYear = std::chrono::nanoseconds(std::chrono::days(365)).count();
+  if (times.empty() || timeline.segments.empty() || timeline.segments.front().stored.first_time < kYear)
+    return;
+  if (const Nanos end = times.front().end; 0 < end && end < kYear)
+    fail(Fault::kInput,
+         "quality: times that end at {} ns lie in 1970, long before any event. Give nanoseconds of the "
+         "events' clock, or dates such as \"2026-01-31T12:00:00\", not times within a run.",
+         end);
 }
 
 expr::Cells counting(size_t count, int64_t step) {
@@ -168,14 +184,28 @@ PartTimes Quality::times_of(std::span<const Entry> entries, const Timeline& time
   const auto from_run = [&](Nanos number) {
     return std::ranges::lower_bound(spans, number, {}, &std::pair<Nanos, Interval>::first);
   };
+  const TimeSet of_any_run = united({std::from_range, spans | std::views::values});
+  const bool is_recording = !timeline.runs.empty() && timeline.runs.back().live;
   PartTimes made;
   for (const Entry& entry : entries) {
     refuse_coarse_ends(entry.times, "quality", timeline);
+    refuse_times_of_1970(entry.times, timeline);
     TimeSet times;
     if (entry.runs) {
       for (const auto& [first, end] : *entry.runs)
         times.append_range(std::ranges::subrange(from_run(first), from_run(end)) | std::views::values);
+      // A run that is yet to be loaded, or to end, may fill any time that no other run has.
+      const bool may_grow = std::cmp_less(times.size(), total_time(*entry.runs)) ||
+                            (is_recording && holds(*entry.runs, timeline.runs.back().number) &&
+                             !entry.times.empty() && entry.times.back().end > timeline.watermark);
       times = common_times(united(std::move(times)), entry.times);
+      if (times.empty() && !entry.times.empty() && !entry.runs->empty() &&
+          (!may_grow || times_without(entry.times, of_any_run).empty()))
+        fail(Fault::kInput,
+             "quality: an entry's times, from {} ns, lie outside its runs, from run {}, so it would take "
+             "nothing out. Give dates in UTC or nanoseconds of the events' clock, not times within the run. "
+             "Or leave out `runs`, if the times are right.",
+             entry.times.front().start, entry.runs->front().start);
     }
     const TimeSet& its = entry.runs ? times : entry.times;
     if (!entry.parts) {

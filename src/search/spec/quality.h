@@ -43,7 +43,8 @@ struct Quality {
   std::optional<size_t> part_with(std::span<const int64_t> values) const;
 
   // When `entries`, one of the three lists, hold. A run lasts from its first event or recorded time to its
-  // last. Throws kInput for a time that looks like a date in a coarser unit.
+  // last. Throws kInput for a time that looks like a date in a coarser unit, or an entry that can never
+  // hold.
   PartTimes times_of(std::span<const Entry> entries, const Timeline& timeline) const;
   // The cut on one event that fails it in the `own` times of its part.
   expr::Expression outside_own(const PartTimes& times) const;
