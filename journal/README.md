@@ -135,6 +135,7 @@ An entry tells how things stood when it was written, and [the manual](../README.
 ### Sharing and accounts
 
 - [publishing](decisions/publishing.md): published results, searches and tables.
+- [guarded-commits](decisions/guarded-commits.md): no commit lands under rights that were taken away.
 - [restrictions](decisions/restrictions.md): hiding a dataset.
 - [second-site](decisions/second-site.md): export and import.
 - [request-log](decisions/request-log.md): the log of requests, and monitoring.

@@ -32,8 +32,13 @@ class Comparison:
     # With a member in a run, or a part of the live run, that the other lacks: neither gained nor lost.
     only_later: pa.Table
     only_earlier: pa.Table
-    earlier: str  # That snapshot's id.
     origin: Origin  # Of the later result.
+    earlier_origin: Origin
+
+    @property
+    def earlier(self) -> str:
+        """That snapshot's id."""
+        return self.earlier_origin.snapshot
 
     @property
     def counts(self) -> str:
@@ -65,7 +70,8 @@ class Comparison:
                     f"a saved comparison has a column `{taken[0]}` of its own: "
                     "rename the search's quantity or near, or leave it out of `columns`"
                 )
-        save_table(path, pa.concat_tables(marked, promote_options="permissive"), self.origin)
+        table = pa.concat_tables(marked, promote_options="permissive")
+        save_table(path, table, self.origin.beside(self.earlier_origin))
 
 
 @dataclass(frozen=True)
@@ -110,8 +116,8 @@ def compare(
         unchanged=int((~differs).sum()),
         only_later=only_later,
         only_earlier=only_earlier,
-        earlier=earlier.origin.snapshot,
         origin=replace(later.origin, search=later.search | shown),
+        earlier_origin=earlier.origin,
     )
 
 

@@ -1,7 +1,6 @@
 """A connection to one dataset of a cluster."""
 
 from collections.abc import Iterable, Mapping, Sequence
-from contextlib import nullcontext
 from dataclasses import replace
 from functools import partial
 from numbers import Real
@@ -311,7 +310,7 @@ class Database(Connection):
         own, version = published.name_and_version(name)
         if version is None:
             raise InputError(f"name the version to unpublish, as in {own}@1")
-        with published.explaining_old_nodes(self), self.new_request(own) as request:
+        with self.new_request(own) as request:
             seen = self.read("revision", dataset=own, of_dataset=True).get("dataset_revision")
             self.action("unpublish", dataset=own, version=version, request=request, dataset_revision=seen)
 
@@ -403,8 +402,7 @@ class Database(Connection):
         given = rights.of_user(write=write, quota=quota, expires=expires)
         given = {key: value for key, value in given.items() if value not in (None, [])}
         token = new_token()
-        with published.explaining_old_nodes(self, "an expiry") if "expires" in given else nullcontext():
-            self.action("add_user", name=name, role=role, token=token, **given)
+        self.action("add_user", name=name, role=role, token=token, **given)
         return Config(self._all_nodes, token, self._config.authority)
 
     def set_user(
@@ -413,8 +411,7 @@ class Database(Connection):
         """Changes those of the rights of `add_user` that are given. None clears one. The token stays."""
         if not (given := rights.of_user(role=role, write=write, quota=quota, expires=expires)):
             raise InputError("name what is to change: role, write, quota or expires")
-        with published.explaining_old_nodes(self, "changing a user's rights"):
-            self.action("set_user", name=name, account=self._account_of(name), **given)
+        self.action("set_user", name=name, account=self._account_of(name), **given)
 
     def remove_user(self, name: str) -> None:
         self.action("remove_user", name=name, account=self._account_of(name))
@@ -425,8 +422,7 @@ class Database(Connection):
         It may come before the first write. Only they can write to it, too. None lifts the restriction.
         """
         listed = None if readers is None else rights.names(readers, "readers")
-        with published.explaining_old_nodes(self, "restricting a dataset"):
-            self.action("restrict", readers=listed)
+        self.action("restrict", readers=listed)
 
     def readers(self) -> list[str] | None:
         """Those that `restrict` was given, or None if the dataset has no restriction of its own."""

@@ -13,8 +13,8 @@ Change = Callable[[PathLike, str], Any]
 
 
 def is_url(name: object) -> bool:
-    """A `Path` makes one slash of the two."""
-    return isinstance(name, str | os.PathLike) and os.fspath(name).startswith(SCHEME[:-1])
+    """A `Path` makes one slash of the two, or none if nothing follows."""
+    return isinstance(name, str | os.PathLike) and os.fspath(name).partition("/")[0] == SCHEME.rstrip("/")
 
 
 def with_each_file(search: Mapping[str, Any], change: Change) -> dict[str, Any]:

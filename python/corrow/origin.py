@@ -6,6 +6,7 @@ from dataclasses import dataclass, fields, replace
 
 from corrow.copies import copied
 from corrow.errors import InputError
+from corrow.named_files import RECORD
 from corrow.wire import Json, encode
 
 ORIGIN_KEY = "corrow"
@@ -30,6 +31,8 @@ class Origin:
     earlier: Json | None = None
     # A checksum of the rows' runs and events: see `corrow.seal`.
     numbers: str | None = None
+    # Of a saved comparison: the `snapshots` and `published` versions that its other result came from.
+    compared_with: Json | None = None
 
     @property
     def members(self) -> list[str]:
@@ -44,9 +47,21 @@ class Origin:
 
     @property
     def snapshots(self) -> tuple[str, ...]:
-        """Its own and its friends', each as "DATASET@ID"."""
+        """All that its rows came from, each as "DATASET@ID": first its own, and then its friends'."""
         friends = [name for keys in _with_its_sweep(self.search) for name in keys.get("friends") or ()]
-        return tuple(dict.fromkeys([f"{self.dataset}@{self.snapshot}", *friends]))
+        others = (self.compared_with or {}).get("snapshots", ())
+        return tuple(dict.fromkeys([f"{self.dataset}@{self.snapshot}", *friends, *others]))
+
+    @property
+    def published(self) -> tuple[str, ...]:
+        """The URLs of all published versions whose content has gone into it."""
+        return versions_in(self.search, self.compared_with or {})
+
+    def beside(self, other: "Origin") -> "Origin":
+        """The origin of a table that also has rows of `other`."""
+        snapshots = [*dict.fromkeys([*self.snapshots[1:], *other.snapshots])]
+        published = [*dict.fromkeys([*self.published, *other.published])]
+        return replace(self, compared_with={"snapshots": snapshots, RECORD: published})
 
     def moved(self, snapshots: dict[str, str]) -> "Origin":
         """The same on another cluster, where its `snapshots` have these names."""
@@ -55,7 +70,9 @@ class Origin:
             if keys.get("friends"):
                 keys["friends"] = [snapshots[name] for name in keys["friends"]]
         dataset, snapshot = snapshots[self.snapshots[0]].split("@")
-        return replace(self, dataset=dataset, snapshot=snapshot, search=search)
+        other = self.compared_with
+        other = other and other | {"snapshots": [snapshots[name] for name in other["snapshots"]]}
+        return replace(self, dataset=dataset, snapshot=snapshot, search=search, compared_with=other)
 
     def to_repeat(self) -> Json:
         """A copy of the search, for any snapshot."""
@@ -96,6 +113,12 @@ class Origin:
 
     def __setstate__(self, state: Json) -> None:
         vars(self).update(_fields_in({"format": 1} | state))
+
+
+def versions_in(*searches: Json) -> tuple[str, ...]:
+    """The URLs of the published versions that these searches, or their sweeps, have read."""
+    parts = [keys for search in searches for keys in _with_its_sweep(search)]
+    return tuple(dict.fromkeys(url for keys in parts for url in keys.get(RECORD) or ()))
 
 
 def _fields_in(said: Json) -> Json:

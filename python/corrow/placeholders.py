@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any
 
 from corrow.digits import read_number
+from corrow.named_files import is_url
 from corrow.wire import Json
 
 # Keys whose text is no expression. Inside a table, only `by` is one.
@@ -57,7 +58,9 @@ def _filled(value: Any, point: Json, keys: tuple[Any, ...]) -> Any:
         text = _PLACEHOLDER.sub(lambda name: _put(name, point, plain), value)
         return value if text == value else text
     if isinstance(value, Path):
-        path = Path(*(_PLACEHOLDER.sub(lambda name: _put(name, point, True), part) for part in value.parts))
+        # A part that becomes an absolute path drops those before it, but no value may make a file of a URL.
+        parts = [str(value)] if is_url(value) else value.parts
+        path = Path(*(_PLACEHOLDER.sub(lambda name: _put(name, point, True), part) for part in parts))
         return value if path == value else path
     if isinstance(value, dict):
         items = list(value.values())

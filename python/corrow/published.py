@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 from corrow import saved
 from corrow.atomic import PathLike
 from corrow.connection import Connection
-from corrow.errors import ConflictError, DeniedError, InputError
+from corrow.errors import InputError
 from corrow.named_files import RECORD, SCHEME, files_in, is_url
 from corrow.search_file import read_search
 from corrow.wire import Json
@@ -29,7 +29,6 @@ SUFFIXES = {
 EVENTS = ("result", "table")
 _IN_WORDS = {"good_runs": "good-run list"}
 _NAME = re.compile(r"(?:corrow://?)?([A-Za-z0-9_.-]+)(?:@([0-9]{1,9}))?")
-_LEVEL = 8
 _ADDRESS_BYTES = 32
 
 _lock = Lock()
@@ -51,30 +50,13 @@ def name_and_version(text: object) -> tuple[str, int | None]:
     return match[1], int(match[2]) if match[2] else None
 
 
-@contextmanager
-def explaining_old_nodes(db: Connection, feature: str = "publishing") -> Iterator[None]:
-    """A node of an earlier release can only say that it lacks the operation."""
-    try:
-        yield
-    except InputError as error:
-        if isinstance(error, DeniedError):
-            raise
-        if db.gateways.read("status", {"counters": False}).get("upgrade", {}).get("level", _LEVEL) >= _LEVEL:
-            raise
-        raise ConflictError(
-            f"{feature} needs the upgrade to be finished; an administrator does that with "
-            "`corrow finalise 0.9.0`"
-        ) from None
-
-
 def listed(db: Connection, pattern: str) -> list[Json]:
     if isinstance(pattern, str) and "@" in pattern:
         found = _find(db, pattern, SUFFIXES)
-        return [{key: value for key, value in found.items() if key not in ("suffix", "id")}]
+        return [{key: value for key, value in found.items() if key not in ("suffix", "id", "uses")}]
     if not isinstance(pattern, str) or not re.fullmatch(r"[A-Za-z0-9_.*-]+", pattern.removeprefix(SCHEME)):
         raise InputError(f'give a name, in which * stands for any text, as in "ana.*"; not {pattern!r:.200}')
-    with explaining_old_nodes(db):
-        return list(db.read("published", pattern=pattern.removeprefix(SCHEME))["versions"])
+    return list(db.read("published", pattern=pattern.removeprefix(SCHEME))["versions"])
 
 
 def copy_of(db: Connection, url: PathLike, kinds: Collection[str] = SUFFIXES) -> Copy:
@@ -129,8 +111,7 @@ def refuse_local_files(search: Json, place: PathLike) -> None:
 
 def _find(db: Connection, url: PathLike, kinds: Collection[str]) -> Json:
     name, version = name_and_version(url)
-    with explaining_old_nodes(db):
-        found = db.read("published", dataset=name, version=version)
+    found = db.read("published", dataset=name, version=version)
     place, kind = _url_of(found), found["kind"]
     if found["suffix"] not in SUFFIXES.get(kind, ()):
         raise InputError(f"{place} is a {kind!r} in a {found['suffix']!r} file, which this client won't read")

@@ -14,7 +14,7 @@ from corrow.connection import Connection, for_log
 from corrow.errors import InputError
 from corrow.includes import Resolver
 from corrow.named_files import SCHEME, files_in, is_url
-from corrow.origin import Origin
+from corrow.origin import Origin, versions_in
 from corrow.pairs import Pairs
 from corrow.query import event_columns
 from corrow.search_file import read_search
@@ -33,6 +33,7 @@ class Content(NamedTuple):
     suffix: str
     data: bytes
     holds: tuple[str, ...] = ()
+    uses: tuple[str, ...] = ()  # The URLs of published versions that it is hidden with.
 
 
 def publish(db: Connection, name: str, what: Any, message: str | None) -> str:
@@ -46,13 +47,14 @@ def publish(db: Connection, name: str, what: Any, message: str | None) -> str:
 def upload(db: Connection, own: str, content: Content, more_keys: Json) -> str:
     request: Json = {"op": "publish", "dataset": own, "kind": content.kind, "suffix": content.suffix}
     request |= {"holds": content.holds, **more_keys}
+    if content.uses:
+        request["uses"] = [url.removeprefix(SCHEME) for url in content.uses]
     starts = range(0, len(content.data), _PIECE_BYTES)
 
     def pieces() -> Iterator[pa.RecordBatch]:
         return (pa.record_batch([[content.data[at : at + _PIECE_BYTES]]], _SCHEMA) for at in starts)
 
-    with published.explaining_old_nodes(db):
-        answer = loading.send(db, request, _SCHEMA, [Source(own, _SCHEMA, len(starts), pieces)], "pieces")
+    answer = loading.send(db, request, _SCHEMA, [Source(own, _SCHEMA, len(starts), pieces)], "pieces")
     return f"{own}@{answer['version']}"
 
 
@@ -62,8 +64,10 @@ def _content_of(db: Connection, what: Any) -> Content:
     if is_url(what):
         with published.brief_copy_of(db, what) as copy:
             if copy.kind == "result":
-                return _of_result(copy.path, saved.read_origin(copy.path))
-            return Content(copy.kind, copy.path.suffix, copy.path.read_bytes())  # Only its kind was checked.
+                content = _of_result(copy.path, saved.read_origin(copy.path))
+            else:  # Only its kind was checked.
+                content = Content(copy.kind, copy.path.suffix, copy.path.read_bytes())
+            return content._replace(uses=(*content.uses, copy.url))
     if not isinstance(what, str | os.PathLike):
         raise InputError(
             "publish a result, or the path of a search, quality, good-run list, table or saved result; "
@@ -75,9 +79,12 @@ def _content_of(db: Connection, what: Any) -> Content:
     if saved.names_its_origin(path):
         return _of_saved(db, path)
     kind, suffix = _kind_of(path)
-    if kind == "search" and files_in(search := read_search(path)):
-        return Content(kind, ".json", encode(_self_contained(db, search, path)))
-    return Content(kind, suffix, path.read_bytes())
+    if kind != "search":
+        return Content(kind, suffix, path.read_bytes())
+    if not files_in(search := read_search(path)):
+        return Content(kind, suffix, path.read_bytes(), uses=versions_in(search))
+    whole = _self_contained(db, search, path)
+    return Content(kind, ".json", encode(whole), uses=versions_in(whole))
 
 
 def _of_pairs(pairs: Pairs) -> Content:
@@ -100,7 +107,7 @@ def _of_saved(db: Connection, path: Path) -> Content:
 
 def _of_result(path: Path, origin: Origin) -> Content:
     published.refuse_local_files(origin.search, "the result")
-    return Content("result", path.suffix.lower(), path.read_bytes(), origin.snapshots)
+    return Content("result", path.suffix.lower(), path.read_bytes(), origin.snapshots, origin.published)
 
 
 def _kind_of(path: Path) -> tuple[str, str]:

@@ -4,6 +4,7 @@
 
 #include "base/hex.h"
 #include "catalog/restore.h"
+#include "catalog/rights_fence.h"
 
 namespace corrow {
 namespace {
@@ -47,6 +48,7 @@ void put_grant(Transaction& transaction, const std::string& key, proto::Grant gr
   grant.set_epoch(std::max(epoch_of(view), saved ? saved->epoch() : 0));
   grant.set_count(saved ? saved->count() + 1 : 1);
   transaction.put(key, std::move(grant));
+  raise_rights_fence(transaction);
 }
 
 std::vector<std::string> barred_to(const CatalogView& view, const Caller& caller) {
@@ -78,7 +80,9 @@ bool lacks_grant(const CatalogView& view, const std::string& line) {
 void grant_again(Transaction& transaction, const std::string& line) {
   auto [key, grant] = parse_line(line);
   const auto saved = transaction.get<proto::Grant>(key);
-  if (!saved || order_of(*saved) < order_of(grant)) transaction.put(key, std::move(grant));
+  if (saved && order_of(*saved) >= order_of(grant)) return;
+  transaction.put(key, std::move(grant));
+  raise_rights_fence(transaction);
 }
 
 }  // namespace corrow

@@ -11,6 +11,7 @@
 #include "base/rights.h"
 #include "base/threads.h"
 #include "catalog/restore.h"
+#include "catalog/rights_fence.h"
 
 namespace corrow {
 namespace {
@@ -105,6 +106,12 @@ std::shared_ptr<const proto::User> user_named(Transaction& transaction, const st
   return user;
 }
 
+void erase_user(Transaction& transaction, const proto::User& user) {
+  transaction.erase("user/" + user.name());
+  transaction.erase("token/" + user.token_sha256());
+  raise_rights_fence(transaction);
+}
+
 }  // namespace
 
 std::optional<Caller> find_admin(std::string_view token, std::string_view admin_token_sha256) {
@@ -128,6 +135,12 @@ std::vector<std::string> names_of(const CatalogView& view, const std::set<std::s
   return names;
 }
 
+bool was_ever_removed(const CatalogView& view, const std::string& name) {
+  const std::string prefix = std::format("{}{}/", kRemovals, name);
+  const auto next = view.from(prefix);
+  return !next.empty() && next.front()->key().starts_with(prefix);
+}
+
 std::vector<std::string> removals_in(const CatalogView& view) {
   std::vector<std::string> keys = grants_in(view);
   view.scan<proto::User>(kRemovals, [&](const std::string& key, const auto&) { keys.push_back(key); });
@@ -141,8 +154,7 @@ void remove_again(Transaction& transaction, const std::string& removal) {
   const std::string token_key = "token/" + removal.substr(removal.rfind('/') + 1);
   const auto user = transaction.get<proto::User>(token_key);
   if (!user || removal_key(*user) != removal) return;
-  transaction.erase("user/" + user->name());
-  transaction.erase(token_key);
+  erase_user(transaction, *user);
 }
 
 void recall_removal(Catalog& catalog, const std::string& removal) {
@@ -235,11 +247,9 @@ void Users::remove(const std::string& name, std::string account) {
     if (!user && account.empty()) fail(Fault::kInput, "there is no user '{}'", name);
     if (account.empty()) account = account_of(*user);
     if (!user || account_of(*user) != account) return;
-    transaction.erase("user/" + name);
-    transaction.erase("token/" + user->token_sha256());
+    erase_user(transaction, *user);
     transaction.put(removal_key(*user), proto::User());
   });
-  spread();
 }
 
 void Users::spread() {

@@ -18,6 +18,9 @@ std::set<std::string> accounts_of(Transaction& transaction, std::span<const std:
 // Of those that have not been removed.
 std::vector<std::string> names_of(const CatalogView& view, const std::set<std::string>& accounts);
 
+// Whether any account of that name was.
+bool was_ever_removed(const CatalogView& view, const std::string& name);
+
 // Names each user who was ever removed, in a way that gives away no token. It has the lines of
 // accounts/grants.h too, since those take rights away as well.
 std::vector<std::string> removals_in(const CatalogView& view);

@@ -4,7 +4,9 @@
 #include <condition_variable>
 #include <list>
 
+#include "base/mandate.h"
 #include "base/threads.h"
+#include "catalog/rights_fence.h"
 #include "catalog/urgent.h"
 
 namespace corrow {
@@ -194,6 +196,7 @@ Catalog::Proposal Catalog::propose(const std::function<void(Transaction&)>& body
   Transaction transaction(current);
   try {
     if (state_->precondition) state_->precondition(transaction);
+    if (Mandate::applies()) last_change_of_rights(transaction);
     body(transaction);
   } catch (const Error&) {
     return {.refusal = std::current_exception()};
@@ -235,6 +238,11 @@ void Catalog::transact(const std::function<void(Transaction&)>& body) {
       continue;
     }
     Proposal proposal = propose(body);
+    try {
+      if (!proposal.changes.empty()) Mandate::check();  // On a view no older than the proposal's guards.
+    } catch (const Error&) {
+      proposal = {.refusal = std::current_exception()};
+    }
     if (proposal.changes.empty()) {
       if (!synced) continue;
       if (proposal.refusal) std::rethrow_exception(proposal.refusal);

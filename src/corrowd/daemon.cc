@@ -188,7 +188,7 @@ Service Daemon::service() {
   Service service{.complete = node != nullptr};
   etcd_.add_operations(service.api);
   if (node) node->add_operations(service.api);
-  if (node) request_log_.add_operations(service.api, std::bind_front(&Daemon::retired, this));
+  if (node) request_log_.add_operations(service.api, *catalog_, std::bind_front(&Daemon::retired, this));
   service.api.actions["status"] = {
       Role::kRead, [this, node, kept_out = kept_out_](const Caller& caller, const Json& request) {
         Json answer = status(node, request.value("counters", true));

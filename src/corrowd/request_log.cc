@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "accounts/users.h"
 #include "base/broadcast.h"
 #include "base/text.h"
 #include "snapshots/request.h"
@@ -42,11 +43,12 @@ void RequestLog::serve() {
   });
 }
 
-void RequestLog::add_operations(Api& api, std::function<std::set<NodeId>()> retired) {
-  api.actions["requests"] = {Role::kRead,
-                             [this, retired = std::move(retired)](const Caller& caller, const Json& request) {
-                               return gather(caller, request, retired());
-                             }};
+void RequestLog::add_operations(Api& api, const Catalog& catalog, std::function<std::set<NodeId>()> retired) {
+  const auto run = [this, &catalog, retired = std::move(retired)](const Caller& caller, const Json& request) {
+    const bool is_name_reused = was_ever_removed(catalog.view(), caller.user);
+    return gather(caller, request, retired(), is_name_reused);
+  };
+  api.actions["requests"] = {Role::kRead, run};
   api.actions["requests"].hides_itself = true;
 }
 
@@ -96,7 +98,8 @@ Json RequestLog::own_page(const Json& question) const {
           {"kept_since", kept_since}};
 }
 
-Json RequestLog::gather(const Caller& caller, const Json& request, const std::set<NodeId>& retired) {
+Json RequestLog::gather(const Caller& caller, const Json& request, const std::set<NodeId>& retired,
+                        bool is_name_reused) {
   Json user = dataset::has(request, "user") ? Json(dataset::text_of(request, "user")) : Json();
   if (caller.role != Role::kAdmin) {
     if (!user.is_null() && user != caller.user)
@@ -133,7 +136,12 @@ Json RequestLog::gather(const Caller& caller, const Json& request, const std::se
     until = std::max(until, std::next(entries.rbegin(), kPageEntries)->first);
   Json listed = Json::array();
   for (auto entry = entries.upper_bound(until); entry != entries.end(); ++entry) {
-    if (caller.may_read(entry->second.value("dataset", ""))) listed.push_back(std::move(entry->second));
+    Json& line = entry->second;
+    // Release 0.9.0 logged only the user's name.
+    const bool is_own = line.contains("account") ? line["account"] == caller.account : !is_name_reused;
+    line.erase("account");
+    if (caller.role == Role::kAdmin || (is_own && caller.may_read(line.value("dataset", ""))))
+      listed.push_back(std::move(line));
   }
   const auto or_null = [](Nanos time) { return time > 0 ? Json(time) : Json(); };
   return {{"requests", std::move(listed)},

@@ -5,6 +5,7 @@
 #include "base/api.h"
 #include "base/directory.h"
 #include "base/transport.h"
+#include "catalog/catalog.h"
 #include "corrowd/kept_lines.h"
 
 namespace corrow {
@@ -21,7 +22,7 @@ class RequestLog {
   // Answers other nodes from now on. Close the transport before destroying this.
   void serve();
   // `retired` gives the nodes that no longer belong to the cluster.
-  void add_operations(Api& api, std::function<std::set<NodeId>()> retired);
+  void add_operations(Api& api, const Catalog& catalog, std::function<std::set<NodeId>()> retired);
 
   // `entry` starts with its `time` and `user`.
   void add(Kind kind, const Json& entry);
@@ -30,7 +31,8 @@ class RequestLog {
 
  private:
   Json own_page(const Json& question) const;
-  Json gather(const Caller& caller, const Json& request, const std::set<NodeId>& retired);
+  Json gather(const Caller& caller, const Json& request, const std::set<NodeId>& retired,
+              bool is_name_reused);
 
   Transport& transport_;
   const Directory& directory_;

@@ -93,6 +93,7 @@ class RequestWatch::Request {
     entry.get_ref<Json::object_t&>().reserve(kKeysOfEntry);  // Growing would copy all that it holds.
     entry["time"] = now;
     entry["user"] = caller_.user;
+    entry["account"] = caller_.account;
     entry["node"] = watch_.self_;
     entry["operation"] = operation_;
     entry["dataset"] = dataset_;
@@ -117,7 +118,7 @@ class RequestWatch::Request {
   }
 
  private:
-  static constexpr size_t kKeysOfEntry = 13;
+  static constexpr size_t kKeysOfEntry = 14;
 
   double cpu_seconds() const { return to_microseconds(cost_.cpu_seconds + own_cpu_.load() / 1.0s); }
 

@@ -170,7 +170,7 @@ void Datasets::add_operations(Api& api) {
       return expire(context, caller, author_of(context, caller, "expire", request), request);
     });
   });
-  removal("unpublish", &dataset::unpublish);
+  signed_change("unpublish", &dataset::unpublish);
   signed_change("arrange", &dataset::arrange);
   for (const char* name : {"untag", "delete", "expire", "unpublish", "arrange"})
     api.actions.at(name).needs = Role::kAdmin;
@@ -224,10 +224,6 @@ void Datasets::note_after(Api& api, const std::string& action) {
   auto& run = api.actions.at(action).run;
   run = [inner = run, &state = *state_](const Caller& caller, const Json& request) {
     Json answer = inner(caller, request);
-    if (pending_recovery(state.context.catalog.view())) {
-      state.memos.add_removed_users();
-      return answer;
-    }
     const std::set<std::string> datasets = dataset::datasets_in(state.context.catalog.view());
     for (const std::string& dataset : datasets) try_to_note_changes(state.context, dataset);
     state.memos.write();
@@ -235,10 +231,7 @@ void Datasets::note_after(Api& api, const std::string& action) {
   };
 }
 
-void Datasets::note_grants() {
-  if (!state_->memos.write())
-    fail(Fault::kRetry, "the rights are changed, but too few machines have noted that for a restore");
-}
+void Datasets::note_removals() { state_->memos.confirm_removals(); }
 
 bool Datasets::may_read(const Caller& caller, const std::string& dataset) const {
   return caller.role == Role::kAdmin ||

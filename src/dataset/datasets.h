@@ -30,8 +30,9 @@ class Datasets {
   // up.
   void note_after(Api& api, const std::string& action);
 
-  // Returns once the disks show every user's rights, and every restriction. Throws kRetry.
-  void note_grants();
+  // Returns once the disks show every removal of a user or node, all rights and every restriction. Throws
+  // kRetry.
+  void note_removals();
 
   // As Readers::may_read and require_records.
   bool may_read(const Caller& caller, const std::string& dataset) const;

@@ -29,7 +29,7 @@ Keys own_keys(const std::string& operation) {
       {"losses", {"snapshot", "run"}},
       {"tag", {"snapshot", "name", "message"}},
       {"untag", {"name", "message"}},
-      {"publish", {"kind", "suffix", "holds", "message", "copies"}},
+      {"publish", {"kind", "suffix", "holds", "uses", "message", "copies"}},
       {"published", {"pattern", "version", "addresses"}},
       {"unpublish", {"version", "dataset_revision"}},
       {"delete", {"runs", "all", "yes", "dataset_revision", "message"}},

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/text.h"
+#include "catalog/rights_fence.h"
 #include "writing/notes.h"
 
 namespace corrow::dataset {
@@ -100,11 +101,13 @@ void publish_offers(Context& context, Transaction& transaction, const std::strin
   for (const Queued& passed : std::span(queue.begin(), own) | std::views::take(kEnoughInCommit))
     withdraw_offer(transaction, passed.write);
   RunTable added{.revision = table->revision};
+  const Kv::Revision rights_changed = last_change_of_rights(transaction);
   size_t size = 0;
   for (auto next = own; next != queue.end() && size < kEnoughInCommit; ++next) {
     const pb::Offer& offer = *next->offer;
     withdraw_offer(transaction, next->write);
     size += kKeysOfLoad + offer.runs_size();
+    if (next->since < rights_changed) continue;  // Its load offers it again, if its user still may.
     const auto staging = transaction.get<pb::Staging>(key::staging(next->write));
     if (!staging || staging->state() != pb::Staging::OPEN || transaction.get<pb::Receipt>(offer.receipt()) ||
         !admits(transaction, *table, added, offer))

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/mandate.h"
 #include "load/offers.h"
 #include "load/recorded.h"
 #include "membership/upgrade.h"
@@ -369,8 +370,10 @@ Json Publication::publish(Staging& staging) {
     offered = false;
     place.wait(staging.record(runs, [&](Transaction& transaction) { offered = offer(transaction, write); }),
                caller_.gone);
-    if (caller_.gone())
+    if (caller_.gone()) {
+      const Mandate own = Mandate::of_node();
       context_.catalog.transact([&](Transaction& transaction) { withdraw_offer(transaction, write); });
+    }
     leads = is_offered(context_.catalog.view(), write);
     if (leads)
       transact([&](Transaction& transaction) {

@@ -6,7 +6,9 @@
 
 #include <atomic>
 #include <future>
+#include <ranges>
 
+#include "base/mandate.h"
 #include "base/overloaded.h"
 #include "base/rights.h"
 #include "base/text.h"
@@ -69,9 +71,11 @@ class Session {
     auto found = operations.find(name);
     if (found == operations.end()) {
       if (!service_->complete) fail(Fault::kRetry, "this node is starting");
-      fail(Fault::kInput, "there is no operation '{}' for this kind of call", name);
+      fail(Fault::kInput, "there is no operation '{}' for this kind of call; there are {}", name,
+           operations | std::views::keys);
     }
     claim_.emplace(name, found->second, request).authorise(caller_);
+    const Mandate mandate([this] { renew(); });
     // And again before any answer: the operation may have come to see a friend that this node did not know.
     try {
       auto answer = found->second.run(caller_, request, arguments...);

@@ -115,14 +115,20 @@ void Node::add_operations(Api& api) {
       return answer;
     };
   }
-  for (const char* action : {"drain", "write_off", "remove_node", "remove_user"})
-    datasets_.note_after(api, action);
-  for (const char* action : {"restrict", "set_user"}) {
+  for (const char* action : {"drain", "write_off", "remove_node"}) datasets_.note_after(api, action);
+  for (const char* action : {"remove_node", "remove_user", "restrict", "set_user"}) {
+    auto& run = api.actions.at(action).run;
+    run = [this, inner = run](const Caller& caller, const Json& request) {
+      Json answer = inner(caller, request);
+      datasets_.note_removals();
+      return answer;
+    };
+  }
+  for (const char* action : {"remove_user", "restrict", "set_user"}) {
     auto& run = api.actions.at(action).run;
     run = [this, inner = run](const Caller& caller, const Json& request) {
       Json answer = inner(caller, request);
       users_.spread();
-      datasets_.note_grants();
       return answer;
     };
   }

@@ -7,6 +7,7 @@
 
 #include "base/hex.h"
 #include "base/rights.h"
+#include "base/text.h"
 #include "catalog/restore.h"
 #include "friends/friend.h"
 #include "load/copy.h"
@@ -62,6 +63,13 @@ class NewVersion {
       pb::Tag::Hold& hold = *published_.add_holds();
       hold.set_dataset(dataset);
       hold.set_revision(SnapshotId::parse(id).value().revision);
+    }
+    const std::vector<std::string> uses = texts_of(request, "uses");
+    if (uses.size() > kMostHolds) fail(Fault::kInput, "'uses' lists at most {} versions", kMostHolds);
+    for (const std::string& text : uses) {
+      const SnapshotName used = SnapshotName::parse(text, "uses");
+      check_dataset_name(used.dataset);
+      published_.add_uses(std::format("{}@{}", used.dataset, leading_number<uint32_t>(used.snapshot)));
     }
     check_name(*context.tables.latest(context.catalog.view(), name_));
   }
@@ -239,6 +247,7 @@ Json list_published(Context& context, const Caller& caller, const Json& request)
     Json& holds = answer["holds"] = Json::array();
     for (const pb::Tag::Hold& hold : change_at(view, name, entry.changed)->published().holds())
       holds.push_back(hold.dataset());
+    answer["uses"] = std::vector(std::from_range, change_at(view, name, entry.changed)->published().uses());
     segments = segments_of(view, entry.id);
   }
   if (flag_of(request, "addresses")) answer["addresses"] = addresses_in(context, segments);

@@ -101,12 +101,14 @@ bool MemoWriter::write() const {
   return memo && salvage_.memos().spread(*memo);
 }
 
-void MemoWriter::add_removed_users() const {
-  cluster::Memo memo;
-  for (std::string& removal : removals_in(context_.catalog.view()))
-    memo.add_removed_users(std::move(removal));
-  if (!salvage_.memos().spread(memo))
-    fail(Fault::kRetry, "the user is removed, but too few machines have noted that for a restore");
+void MemoWriter::confirm_removals() const {
+  std::optional<cluster::Memo> memo = compose();
+  if (!memo) {  // A recovery still needs the memos that there are, so this one only adds to them.
+    memo.emplace();
+    for (std::string& removal : removals_in(context_.catalog.view()))
+      memo->add_removed_users(std::move(removal));
+  }
+  salvage_.memos().insist_on(*memo);
 }
 
 bool MemoWriter::write_timed() {

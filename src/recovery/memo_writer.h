@@ -15,8 +15,8 @@ class MemoWriter {
 
   // Of the catalog as this node now sees it. False if too few nodes keep it.
   bool write() const;
-  // For use during a recovery, which still needs the memos that there are. Throws kRetry.
-  void add_removed_users() const;
+  // Returns once the disks show every removal of a user or node, and all rights. Throws kRetry.
+  void confirm_removals() const;
   // Returns once the disks show which batches the dataset's live run has now, so that a recovery would keep
   // their snapshots' ids: by a memo, or else by a note. Throws kRetry.
   void confirm(const std::string& dataset) const;

@@ -108,6 +108,8 @@ using Holders = std::multimap<uint64_t, std::string>;
 
 Holders holders_of(Context& context, const Caller& caller, const CatalogView& view,
                    const std::string& dataset) {
+  // Release 0.9.0 let a tag or a result name a snapshot of a published name.
+  if (context.tables.latest(view, dataset)->is_published) return {};
   Holders held = published_holds(context.tables, view, dataset, [&](const std::string& name, uint64_t write) {
     return context.readers.may_read_write(view, caller, name, write);
   });
@@ -196,15 +198,11 @@ Plan plan_expiry(const CatalogView& view, const std::string& dataset, std::optio
 }
 
 // Nothing reads a name's earlier snapshots, so they expire at once, and the version's bytes are freed.
-Plan plan_unpublishing(const CatalogView& view, const std::string& name, const RunTable& table,
-                       const Holders& held, uint32_t version) {
+Plan plan_unpublishing(const std::string& name, const RunTable& table, uint32_t version) {
   const uint32_t run = published_version(name, table, version).id.run;
-  if (table.closed.size() == 1 && held.empty()) return plan_all(name, table, held, table.revision);
+  if (table.closed.size() == 1) return plan_all(name, table, {}, table.revision);
   Plan plan = plan_runs(name, table, {run}, table.revision);
-  pb::Expiry& expiry = *plan.removal.mutable_expiry();
-  expiry.set_before(table.revision + 1);
-  for (const uint64_t revision : std::set(std::from_range, held | std::views::keys))
-    if (!has_expired(view, name, revision)) expiry.add_spared(revision);
+  plan.removal.mutable_expiry()->set_before(table.revision + 1);
   return plan;
 }
 
@@ -320,20 +318,20 @@ Json expire(Context& context, const Caller& caller, const pb::Author& author, co
       });
 }
 
-Json unpublish(Context& context, const Caller& caller, const pb::Author& author, const Json& request) {
+Json unpublish(Context& context, const pb::Author& author, const Json& request) {
   const uint32_t version = number_of(request, "version");
   Json confirmed = request;
   confirmed["yes"] = true;
-  return carry_out(
-      context, author, confirmed,
-      [&](const CatalogView& view, const std::string& name, const RunTable& table,
-          uint64_t seen) -> std::optional<Plan> {
-        const auto has_it = [&](const RunTable& each) {
-          return each.is_published && std::ranges::contains(each.closed, version, &RunTable::Entry::version);
-        };
-        if (!has_it(table) && has_it(replay(view, name, {}, seen))) return std::nullopt;
-        return plan_unpublishing(view, name, table, holders_of(context, caller, view, name), version);
-      });
+  return carry_out(context, author, confirmed,
+                   [&](const CatalogView& view, const std::string& name, const RunTable& table,
+                       uint64_t seen) -> std::optional<Plan> {
+                     const auto has_it = [&](const RunTable& each) {
+                       return each.is_published &&
+                              std::ranges::contains(each.closed, version, &RunTable::Entry::version);
+                     };
+                     if (!has_it(table) && has_it(replay(view, name, {}, seen))) return std::nullopt;
+                     return plan_unpublishing(name, table, version);
+                   });
 }
 
 Json report_usage(Context& context, const Caller& caller, const Json& request) {

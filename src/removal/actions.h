@@ -10,7 +10,7 @@ namespace corrow::dataset {
 Json untag(Context& context, const pb::Author& author, const Json& request);
 Json delete_runs(Context& context, const Caller& caller, const pb::Author& author, const Json& request);
 Json expire(Context& context, const Caller& caller, const pb::Author& author, const Json& request);
-Json unpublish(Context& context, const Caller& caller, const pb::Author& author, const Json& request);
+Json unpublish(Context& context, const pb::Author& author, const Json& request);
 
 Json report_usage(Context& context, const Caller& caller, const Json& request);
 

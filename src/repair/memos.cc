@@ -16,6 +16,7 @@ constexpr std::string_view kKeepMethod = "storage.keep_memo";
 // The same, for one with only removed users. From release 0.8.0 on.
 constexpr std::string_view kKeepRemovalsMethod = "storage.keep_removals";
 constexpr Duration kKeepTimeout = 500ms;
+constexpr Duration kPatientTimeout = 5s;
 constexpr size_t kKeepers = 7;
 constexpr size_t kEnoughKeepers = 4;
 constexpr size_t kFewestKeepers = 3;
@@ -173,22 +174,32 @@ std::map<NodeId, uint64_t> Memos::keepers() const {
   return {std::from_range, nodes | std::views::take(kKeepers)};
 }
 
-bool Memos::spread(const Memo& memo) const {
-  const auto nodes = keepers();
+size_t Memos::send(const Memo& memo, const std::map<NodeId, uint64_t>& nodes, size_t enough,
+                   Duration timeout) const {
   const Bytes request = memo.SerializeAsString();
   Calls calls(context_.peers);
   for (const NodeId node : nodes | std::views::keys)
-    calls.start(node, node, memo.revision() != 0 ? kKeepMethod : kKeepRemovalsMethod, request, kKeepTimeout);
-  const size_t enough = std::clamp(nodes.size(), kFewestKeepers, kEnoughKeepers);
+    calls.start(node, node, memo.revision() != 0 ? kKeepMethod : kKeepRemovalsMethod, request, timeout);
   size_t synced = 0;
   for (size_t answered = 0; answered < nodes.size() && synced < enough;) {
-    for (const Calls::Answer& answer : calls.wait(kKeepTimeout)) {
+    for (const Calls::Answer& answer : calls.wait(timeout)) {
       ++answered;
       synced += answer.reply.has_value();
       if (!answer.reply) spdlog::debug("node {} keeps no memo: {}", answer.tag, answer.reply.error().what());
     }
   }
-  return synced >= enough;
+  return synced;
+}
+
+bool Memos::spread(const Memo& memo) const {
+  const auto nodes = keepers();
+  const size_t enough = std::clamp(nodes.size(), kFewestKeepers, kEnoughKeepers);
+  return send(memo, nodes, enough, kKeepTimeout) >= enough;
+}
+
+void Memos::insist_on(const Memo& memo) const {
+  if (!spread(memo) && send(memo, keepers(), kFewestKeepers, kPatientTimeout) < kFewestKeepers)
+    fail(Fault::kRetry, "the change is made, but too few machines have noted it for a restore");
 }
 
 }  // namespace corrow::cluster

@@ -28,9 +28,15 @@ class Memos {
   // Waits until four machines have synced it, or three if no more are up, but only briefly. False if too few
   // did. One with no revision only adds its removed users to the memo that each has.
   bool spread(const Memo& memo) const;
+  // The same for a memo that no note can stand in for. It waits for slow disks, and is then content with
+  // three machines, as a note would be. Throws kRetry.
+  void insist_on(const Memo& memo) const;
 
  private:
   Memo read(const std::string& folder) const;
+  // Returns how many of `nodes` have synced the memo, once `enough` have, or all have had their time.
+  size_t send(const Memo& memo, const std::map<NodeId, uint64_t>& nodes, size_t enough,
+              Duration timeout) const;
   void keep(const Bytes& request);
   void keep_removals(const Bytes& request);
   std::unique_lock<std::timed_mutex> take_turn();

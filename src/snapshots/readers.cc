@@ -80,19 +80,28 @@ const Readers::Past& Readers::past_of(const CatalogView& view, const std::string
     if (!change->has_published()) continue;
     std::set<std::string>& held = past.holds[write];
     held.insert_range(change->published().holds() | std::views::transform(&pb::Tag::Hold::dataset));
+    held.insert_range(change->published().uses());
+    past.writes[change->runs(0).version()] = write;
     past.sources.insert_range(held);
   }
   return past;
 }
 
 bool Readers::are_open(const CatalogView& view, const std::vector<std::string>& barred,
-                       std::set<std::string> datasets) {
-  for (std::vector unseen(std::from_range, datasets); !unseen.empty();) {
-    const std::string dataset = std::move(unseen.back());
+                       std::set<std::string> sources) {
+  for (std::vector unseen(std::from_range, sources); !unseen.empty();) {
+    const std::string source = std::move(unseen.back());
     unseen.pop_back();
+    const size_t mark = source.find('@');
+    const std::string dataset = source.substr(0, mark);
     if (is_among(barred, dataset)) return false;
-    for (const std::string& source : past_of(view, dataset).sources)
-      if (datasets.insert(source).second) unseen.push_back(source);
+    const Past& past = past_of(view, dataset);
+    const auto version = mark == std::string::npos
+                             ? past.writes.end()
+                             : past.writes.find(leading_number<uint32_t>(source.substr(mark + 1)));
+    for (const std::string& next :
+         version == past.writes.end() ? past.sources : past.holds.at(version->second))
+      if (sources.insert(next).second) unseen.push_back(next);
   }
   return true;
 }

@@ -28,8 +28,10 @@ class Readers {
   // What the changes of a dataset show, up to a revision.
   struct Past {
     uint64_t revision = 0;
-    std::set<std::string> sources;                    // What it has been a friend of, or has held.
-    std::map<uint64_t, std::set<std::string>> holds;  // Of each published version, by its write.
+    // What it has been a friend of, has held or has used: datasets, and published versions as NAME@VERSION.
+    std::set<std::string> sources;
+    std::map<uint64_t, std::set<std::string>> holds;  // The sources of each published version, by its write.
+    std::map<uint32_t, uint64_t> writes;              // Of each published version, by its number.
     std::set<uint64_t> volumes;                       // Of its packs, but for the latest of a live run.
     bool holds_events = false;  // It was last written to as a dataset, and not as a published name.
     uint64_t live_write = 0;    // Of the last run that was opened.
@@ -42,7 +44,7 @@ class Readers {
   // The caller of these two holds `mutex_`.
   const Past& past_of(const CatalogView& view, const std::string& dataset);
   bool are_open(const CatalogView& view, const std::vector<std::string>& barred,
-                std::set<std::string> datasets);
+                std::set<std::string> sources);
 
   std::set<ObjectId> packs_in_doubt(const CatalogView& view, const Caller& caller,
                                     std::span<const Address> records);

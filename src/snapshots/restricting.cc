@@ -31,14 +31,14 @@ void require_known_packs(const CatalogView& view, const std::string& dataset) {
 
 void restrict_dataset(Context& context, const Caller& caller, const Json& request) {
   const std::string dataset = dataset_of(request);
-  if (!request.contains("readers"))
-    fail(Fault::kInput, "the request lacks 'readers': a list, or null for all");
-  const std::vector<std::string> names = texts_of(request, "readers");
-  if (names.size() > kMostReaders) fail(Fault::kInput, "'readers' lists at most {} users", kMostReaders);
   context.catalog.sync();
-  if (!context.readers.may_read(context.catalog.view(), caller, dataset)) fail_as_hidden(caller, dataset);
-  if (has(request, "readers")) require_known_packs(context.catalog.view(), dataset);
   context.catalog.transact([&](Transaction& transaction) {
+    if (!context.readers.may_read(transaction.unguarded(), caller, dataset)) fail_as_hidden(caller, dataset);
+    if (!request.contains("readers"))
+      fail(Fault::kInput, "the request lacks 'readers': a list, or null for all");
+    const std::vector<std::string> names = texts_of(request, "readers");
+    if (names.size() > kMostReaders) fail(Fault::kInput, "'readers' lists at most {} users", kMostReaders);
+    if (has(request, "readers")) require_known_packs(transaction.unguarded(), dataset);
     proto::Grant grant;
     grant.set_restricts(has(request, "readers"));
     for (const std::string& account : accounts_of(transaction, names)) grant.add_readers(account);

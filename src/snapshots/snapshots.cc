@@ -24,6 +24,8 @@ void require_dataset(const std::string& dataset, const RunTable& table) {
   if (!table.exists()) {
     fail(Fault::kInput, "there is no dataset '{}'; its first load or open_run makes it", dataset);
   }
+  if (table.is_published)
+    fail(Fault::kInput, "'{0}' is a published name, and no dataset; read it as corrow://{0}", dataset);
 }
 
 void check_tag_name(const std::string& name) {
@@ -125,7 +127,9 @@ std::optional<Snapshot> Snapshots::find(const CatalogView& view, const std::stri
     id = SnapshotId::parse(tag ? tag->snapshot() : name);
   }
   if (!id || has_expired(view, dataset, id->revision)) return std::nullopt;
-  return timelines_.find(view, dataset, *id);
+  std::optional<Snapshot> found = timelines_.find(view, dataset, *id);
+  // A snapshot of a published name would give out versions that have since been unpublished.
+  return found && found->table->is_published ? std::nullopt : found;
 }
 
 // A search names its snapshot to hundreds of nodes just after the commit that made it. The commit is on its

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/mandate.h"
 #include "catalog/restore.h"
 #include "membership/upgrade.h"
 #include "volumes/label.h"
@@ -168,6 +169,7 @@ void note_snapshots(Context& context, const std::string& dataset) {
 }
 
 void keep_note(Context& context, const pb::Note& note, const Persistence& persistence) {
+  const Mandate own = Mandate::of_node();
   write_and_commit(
       context, [&] { return std::vector{write_note(context, note, persistence)}; },
       [](Transaction&) { return true; });
@@ -185,6 +187,7 @@ void note_changes(Context& context, const std::string& dataset, std::optional<ui
     return from.revision() < revision || (revision > 0U && !from.tags());
   };
   if (!owes(noted())) return;
+  const Mandate own = Mandate::of_node();
   std::lock_guard lock(context.noting);
   for (pb::Noted from = noted(); owes(from); from = noted()) {
     pb::Note note = describe_changes(context, dataset, from.revision() + 1, persistence);

@@ -75,6 +75,17 @@ def test_a_user_sees_only_their_own(db):
         other.requests(user=name)
 
 
+def test_a_new_account_sees_no_requests_of_an_earlier_one_of_its_name(db):
+    db.load({"run": [1], "event": [0], "time": [1_700_000_000 * 10**9]})
+    for _ in range(2):
+        with corrow.Database(db.add_user(db.dataset), db.dataset, 60) as student:
+            assert student.requests() == []
+            student.snapshot().count()
+            eventually(student.requests)
+        db.remove_user(db.dataset)
+    assert len(db.requests(user=db.dataset)) == 2
+
+
 def test_requests_in_a_dataset_are_hidden_while_it_is_restricted(db):
     db.load(make_run(1, 10))
     name, user = new_user(db)

@@ -71,10 +71,11 @@ class Model:
         self.scores[run] = self.step
 
     def search(self):
-        keys, runs = {}, sorted(self.runs)
+        keys, runs, sources = {}, sorted(self.runs), [self.db.dataset]
         if lists := self.published(list):
             name, listed = self.draw.choice(lists)
             keys["good_runs"], runs = f"corrow://{name}", [run for run in runs if run in listed]
+            sources.append(name.partition("@")[0])
         used = {self.standing[self.db][-1]}
         if has_friend := self.draw.random() < 0.5:
             keys["friends"] = [self.friend.dataset]
@@ -85,7 +86,7 @@ class Model:
             for run, event in each
         ]
         records = [b"%d %d %d" % (self.runs[run][1], run, event) for run, event in each]
-        datasets = frozenset([self.db.dataset, *keys.get("friends", ())])
+        datasets = frozenset([*sources, *keys.get("friends", ())])
         self.found.append(Found(self.db.snapshot().search(**keys), frozenset(used), rows, records, datasets))
         assert rows_of(self.found[-1].result) == rows
 

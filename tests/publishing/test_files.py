@@ -163,6 +163,19 @@ def naming(path):
     ]
 
 
+@pytest.mark.parametrize("key", ["good_runs", "prompt_good_runs"])
+@pytest.mark.parametrize("narrowing", [["--runs", "1"], ["--good-runs", "good.txt"]])
+def test_no_value_of_a_published_sweep_makes_a_file_of_a_url(db, snapshot, file, cli, key, narrowing):
+    private, options = (
+        file("private.txt", "1\n"),
+        [file(each, "1\n") if "." in each else each for each in narrowing],
+    )
+    search = {"prompt": "true", key: "corrow://{x}", "sweep": {"x": [str(private)]}}
+    content = publishing.Content("search", ".json", json.dumps(search).encode())
+    name = publishing.upload(db, f"{db.dataset}.scan", content, {})
+    assert "a published name has letters" in cli("sweep", f"corrow://{name}", *options, status=2).stderr
+
+
 def test_what_another_client_has_stored_leads_to_no_local_file(db, snapshot, dataset, file, monkeypatch):
     def store(*content):
         monkeypatch.setattr(publishing, "_content_of", lambda *_: publishing.Content(*content))

@@ -8,7 +8,7 @@ import corrow
 import numpy as np
 import pyarrow as pa
 import pytest
-from corrow import ConflictError, DeniedError, InputError
+from corrow import ConflictError, DeniedError, InputError, publishing
 from corrow.wire import Call, encode
 
 from tests.friends.events import CALIBRATE, PAIRS, events, scores
@@ -137,19 +137,44 @@ def test_a_name_is_either_published_or_a_dataset(db, snapshot, dataset, file):
     with pytest.raises(InputError, match="is a dataset"):
         snapshot.count(good_runs=f"corrow://{dataset}")
     db.publish(named.dataset, runs)
-    (run,) = named.runs()
+    before = named.log()
     for write in [
         lambda: named.load(events(1)),
-        lambda: named.reprocess(events(run["run"] % 1000)),
+        lambda: named.reprocess(events(1)),
         lambda: named.open_run(1),
         lambda: named.add_columns(scores(1, [0], psd=1.0), of=snapshot),
-        lambda: named.trim(run["run"], run["end"]),
+        lambda: named.trim(1, 0),
     ]:
         with pytest.raises(corrow.Error):
             write()
-    assert named.runs() == [run] and db.snapshot() == snapshot
+    assert named.log() == before and db.snapshot() == snapshot
     db.unpublish(f"{named.dataset}@1")
     assert named.load(events(1)).count() == 100
+
+
+def test_nothing_can_hold_or_read_a_published_name_as_a_dataset(db, snapshot, dataset, file):
+    named = db._for_dataset(f"{dataset}.good")
+    db.publish(named.dataset, file("good.txt", "1\n"))
+    (logged,) = (each["snapshot"] for each in named.read("log")["log"])
+    for name in "latest", logged:
+        cited = publishing.Content("result", ".arrow", b"1", holds=(f"{named.dataset}@{name}",))
+        for call in [
+            lambda name=name: named.snapshot(name),
+            lambda name=name: named.action("tag", snapshot=name, name="kept"),
+            lambda name=name: snapshot.count(friends=[f"{named.dataset}@{name}"]),
+            lambda cited=cited: publishing.upload(db, f"{dataset}.citing", cited, {}),
+        ]:
+            with pytest.raises(InputError, match="is a published name, and no dataset"):
+                call()
+
+
+def test_a_comparison_holds_both_its_snapshots(db, snapshot, dataset, tmp_path):
+    before = snapshot.search(**PAIRS)
+    later = db.reprocess(events(1, 50, raw=True), drop_events=True)
+    before.compare(later.search(**PAIRS)).save(path := tmp_path / "both.parquet")
+    name = db.publish(f"{dataset}.both", path)
+    assert name in db.expire(0, yes=True)["held_by"][0]
+    assert db.snapshot(snapshot.id).count() == 300
 
 
 @pytest.mark.parametrize(

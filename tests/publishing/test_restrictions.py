@@ -63,9 +63,10 @@ def test_every_call_is_refused_until_the_restriction_is_lifted(db, user, made):
         lambda: bob.reprocess(events(1, raw=True), dry_run=True),
     ]
     for name in db.dataset, made.friend.dataset, f"{db.dataset}.ibd":
+        of_events = () if name.endswith(".ibd") else ("snapshot", "runs", "tags")
         calls += [
             lambda action=action, name=name: bob.read(action, dataset=name)
-            for action in ("snapshot", "runs", "tags", "log", "usage", "readers")
+            for action in (*of_events, "log", "usage", "readers")
         ]
 
     db.restrict([ana.name])
@@ -124,6 +125,44 @@ def test_a_restricted_friend_hides_itself_and_the_results_that_use_it(db, user, 
         "a tag of a friend that is restricted",
         f"the published result {made.published} of user 'admin'",
     ]
+
+
+@pytest.mark.parametrize("is_earlier", [True, False])
+def test_a_comparison_is_hidden_with_either_side(db, user, made, tmp_path, is_earlier):
+    other = made.other.snapshot().search(**PAIRS)
+    blind = made.snapshot.search(**PAIRS, friends=[made.friend.dataset])
+    (blind.compare(other) if is_earlier else other.compare(blind)).save(path := tmp_path / "both.parquet")
+    corrow.read_result(path, db).filter([False] * len(corrow.read_result(path, db))).save(
+        tmp_path / "none.arrow"
+    )
+    names = [db.publish(f"{db.dataset}.both", each) for each in (path, tmp_path / "none.arrow")]
+    bob = user()
+    made.friend.restrict([])
+    for name in names:
+        with pytest.raises(DeniedError):
+            corrow.read_result(f"corrow://{name}", bob)
+
+
+def test_what_is_published_from_a_hidden_version_is_hidden(db, user, made, url, file):
+    scale = url("scale.csv", "run,scale\n2,1.2345\n")
+    result = made.other.snapshot().search(prompt="energy * scale > 0", tables={"scale": scale})
+    search = file("search.toml", f'prompt = "scale > 0"\n[tables]\nscale = "{scale}"\n')
+    names = [db.publish(f"{db.dataset}.made", each) for each in (result, search, scale)]
+    names.append(db.publish(f"{db.dataset}.twice", f"corrow://{names[1]}"))
+    bob = user()
+    assert all(bob.published(name) for name in names)
+    db._for_dataset(scale.removeprefix("corrow://")).restrict([])
+    for name in names:
+        with pytest.raises(DeniedError):
+            bob.published(name)
+
+
+def test_an_open_version_may_be_used_though_another_is_hidden(db, user, made):
+    name, bob = f"{db.dataset}.ibd", user("write")
+    opened = db.publish(name, made.other.snapshot().search(**PAIRS))
+    db.restrict([])
+    for _ in range(2):
+        assert bob.published(bob.publish(f"{db.dataset}.copy", f"corrow://{opened}"))
 
 
 def test_a_blind_sample_is_never_open(db, user):

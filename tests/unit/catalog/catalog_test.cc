@@ -5,6 +5,8 @@
 
 #include <thread>
 
+#include "base/mandate.h"
+#include "catalog/rights_fence.h"
 #include "support/memory_kv.h"
 
 namespace corrow {
@@ -35,6 +37,27 @@ TEST(Catalog, ACommitThatOnlyItsReplicaReportsIsMadeAgain) {
   Catalog catalog(store);
   put(catalog, "key", 1);
   EXPECT_NE(catalog.view().find("key"), nullptr);
+}
+
+TEST(Catalog, NoCommitLandsOnceItsMandateHasEnded) {
+  // The rights change while the commit is on its way.
+  struct Overtaken : MemoryKv {
+    std::optional<Revision> commit(const std::vector<Guard>& guards,
+                                   const std::vector<Change>& changes) override {
+      if (std::exchange(first, false)) MemoryKv::commit({}, {{kRightsFence, ""}, {"barred", ""}});
+      return MemoryKv::commit(guards, changes);
+    }
+    bool first = true;
+  } store;
+  Catalog catalog(store);
+  const Mandate mandate([&] {
+    if (catalog.view().find("barred")) fail(Fault::kDenied, "barred");
+  });
+  EXPECT_THAT([&] { put(catalog, "key", 1); }, testing::ThrowsMessage<Error>("barred"));
+  EXPECT_EQ(catalog.view().find("key"), nullptr);
+  const Mandate own = Mandate::of_node();
+  put(catalog, "note", 1);
+  EXPECT_NE(catalog.view().find("note"), nullptr);
 }
 
 TEST(Catalog, CountsEachIncrementOnceThroughConflictsAndLostCommits) {

@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "catalog/rights_fence.h"
 #include "repair/salvage.h"
 #include "support/eventually.h"
 #include "writer.h"
@@ -52,6 +53,14 @@ TEST_F(Offers, OneCommitPublishesThoseBehindButNoneFromBefore) {
   EXPECT_EQ(publish_from(3), (std::set<uint64_t>{1, 2, 3}));
   EXPECT_EQ(site[0].count_keys("staging/"), 1);
   EXPECT_EQ(site[0].count_keys("offer/"), 0) << "one that is passed over would start a second queue";
+}
+
+TEST_F(Offers, NoneFromBeforeAChangeOfRightsIsPublished) {
+  offer(1, 1, second(1));
+  offer(2, 2, second(2));
+  transact(raise_rights_fence);
+  offer(3, 3, second(3));
+  EXPECT_EQ(publish_from(1), (std::set<uint64_t>{3}));
 }
 
 TEST_F(Offers, ALoadThatIsPassedOverOffersAgain) {
