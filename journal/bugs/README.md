@@ -34,6 +34,8 @@ Each entry says how a bug showed, its cause and its fix. A prefix such as `c1` i
 
 ### The suite
 
+- [`SimulationOnSeveralDisks.KeepsThePromises` failed now and then under TSan](several-disks-under-tsan.md)
+
 ## In today's mechanisms
 
 ### Tests and the harness

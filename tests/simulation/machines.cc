@@ -6,10 +6,19 @@ namespace {
 constexpr double kCommitLoss = 0.1;
 constexpr double kMessageLoss = 0.01;
 
+// With several disks, each call on a file changes threads twice. Under TSan the upkeep alone then
+// fills the cores, and no write or search ends within its limit. So the nodes' times are stretched, by less
+// than the code is slowed.
+#if defined(__SANITIZE_THREAD__)
+constexpr int kStretchOnSeveralDisks = 4;
+#else
+constexpr int kStretchOnSeveralDisks = 1;
+#endif
+
 }  // namespace
 
 Machines::Machines(uint64_t seed, uint32_t segment_rows, bool coded, bool several_disks)
-    : seed_(seed), network_(seed) {
+    : seed_(seed), stretch_(several_disks ? kStretchOnSeveralDisks : 1), network_(seed) {
   options_.cores = 2;
   options_.cache_bytes = 16 << 10;
   options_.datasets.segment_rows = segment_rows;
@@ -20,12 +29,12 @@ Machines::Machines(uint64_t seed, uint32_t segment_rows, bool coded, bool severa
   set_coded(coded);
   storage.raw_parity_fragments = 2;
   // So short that repair, sweeping and scrubbing race with the clients.
-  storage.down_after = 200ms;
+  storage.down_after = 200ms * stretch_;
   if (several_disks) storage.disk_timeout = 1s;
-  storage.repair_delay = 100ms;
-  storage.sweep_grace = 300ms;
-  storage.scrub_pause = 200ms;
-  storage.rebalance_pause = 200ms;
+  storage.repair_delay = 100ms * stretch_;
+  storage.sweep_grace = 300ms * stretch_;
+  storage.scrub_pause = 200ms * stretch_;
+  storage.rebalance_pause = 200ms * stretch_;
   for (NodeId id = 0; id < kCount; ++id)
     addresses_.push_back({.id = id, .host = std::format("machine-{}", id)});
   for (NodeId id = 0; id < kCount; ++id) start(id);
@@ -90,7 +99,7 @@ void Machines::isolate(NodeId id, bool isolated) {
 void Machines::set_noisy(bool noisy) {
   noisy_ = noisy;
   network_.set_faults(noisy ? kMessageLoss : 0, noisy ? 5ms : 0ms);
-  network_.cap_timeouts(noisy ? 100ms : Duration::max());
+  network_.cap_timeouts(noisy ? 100ms * stretch_ : Duration::max());
   for (NodeId id = 0; id < kCount; ++id) {
     if (auto running = life(id)) running->link.lose_commits(noisy ? kCommitLoss : 0);
   }

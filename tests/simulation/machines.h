@@ -66,6 +66,7 @@ class Machines {
   void keep_disks(NodeId id, const Life& life);
 
   const uint64_t seed_;
+  const int stretch_;  // Of the nodes' times.
   NodeOptions options_;
   std::vector<NodeAddress> addresses_;
   MemoryKv store_;

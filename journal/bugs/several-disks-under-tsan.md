@@ -1,0 +1,24 @@
+# `SimulationOnSeveralDisks.KeepsThePromises` failed now and then under TSan
+
+**Found by** whole runs of the suite, and T4 of [an earlier list](tests-that-race.md). Clients gave up with "the call timed out or was cancelled", or "each write outlasted sweep_grace_seconds". No answer was wrong.
+
+**Cause.** The test is starved, and the system does not stall. The simulation's timers are the same in every build, and under TSan the upkeep that they drive fills the cores by itself.
+Alone on four cores it used 3.8, over 60% of that in pings, liveness and the loops of storage. With several disks, each call on a file also changes threads twice, so a put waits for a core many times.
+The harness then ends every call after 100 ms, whatever timeout the node asked for, so no retry can succeed. The means over 10 s of seed 11 were:
+
+| Cores for one run | A put's CPU | Its wall time | Puts over 100 ms | Searches' calls over 100 ms |
+|---|---|---|---|---|
+| 3.8 | 1.2 ms | 27 ms | 9 of 456 | 215 of 552 |
+| 1.3 | 2.3 ms | 171 ms | 100 of 101 | 157 of 183 |
+
+With 1.3 cores the clients got next to nothing done during the faults, and the test passed only because those ended within the clients' minute.
+
+**Fix.** Under TSan alone, this test's timers and its cap on calls are four times as long. Its seeds, faults, workload, assertions and the clients' patience are the same, and the other builds keep the old times.
+
+| Four runs on four cores of a busy machine | Passed | Each took |
+|---|---|---|
+| As it was | 3 of 8 | 63 to 133 s |
+| Most slow calls are spared the cap (tried first) | 2 of 4: writes still outlasted the grace of 300 ms | 98 s and more |
+| Times stretched | 12 of 12 seeds | 50 to 84 s |
+
+Setting more cores aside in ctest was rejected, since that does not hold on a machine that others use.
