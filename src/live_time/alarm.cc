@@ -45,6 +45,31 @@ std::vector<Silence> that_matter(std::vector<Silence> silences, const Need& need
   return silences;
 }
 
+// When no live probe needs the events, of those times in which they may be missing for that very reason.
+PartTimes times_unneeded(const Plan& plan, const Detector& detector, const PairParts& pairs,
+                         const Watch& need) {
+  using enum expr::Subject;
+  PartTimes unneeded;
+  if ((!need.table && !has_settings(need.watched)) || (!need.member && plan.search().shifts)) return unneeded;
+  const Nanos dt = plan.request.probes.dt.low, later = need.member == kDelayed ? dt : 0;
+  const expr::Subject place = plan.search().shifts ? need.member.value() : kPrompt;
+  auto shut = [&, reach = times_in_reach(plan)](const Fixed& fixed) {
+    return times_without(reach, prompts_for(probe_times(plan, place, {dt, dt}, fixed), {-later, -later}));
+  };
+  unneeded.all = shut({});
+  if (!pairs.lie_in_one() && !(pairs.is_by_part() && need.member == kPrompt)) return unneeded;
+  if (!need.member && !pairs.goes_by_part(need)) return unneeded;
+  unneeded.own.resize(detector.labels.size());
+  for (const size_t part : pairs.with_pairs({})) {
+    if (!need.member) {
+      const std::vector<uint8_t> looked_at = pairs.looked_at(need, part);
+      if (std::ranges::count(looked_at, 1) > looked_at[part]) return {unneeded.all};
+    }
+    unneeded.own[part] = shut(detector.fixed(pairs.fixed_inputs(), part));
+  }
+  return unneeded;
+}
+
 }  // namespace
 
 // To the events of one census column, in one part or in all.
@@ -67,9 +92,10 @@ Alarm::Alarm(const Detector& detector, const Timeline& timeline, TimeSet times, 
       runs_(runs_with(timeline, times_)),
       recorded_(recorded_in(timeline, runs_)) {}
 
-const Alarm::Watched* Alarm::find(const expr::Expression& cut) const {
-  const auto found =
-      std::ranges::find_if(watched_, [&](const Watched& each) { return is_same(each.cut, cut); });
+const Alarm::Watched* Alarm::find(const Asked& asked) const {
+  const auto found = std::ranges::find_if(watched_, [&](const Watched& each) {
+    return is_same(each.cut, asked.need.watched) && each.unneeded == asked.unneeded;
+  });
   return found == watched_.end() ? nullptr : &*found;
 }
 
@@ -97,26 +123,27 @@ std::vector<Alarm::Listening> Alarm::listen(const CensusSpec& spec, std::vector<
 }
 
 // One census gives the mean gaps. A second finds where the long ones lie, in the runs that have any.
-void Alarm::watch(std::span<const Need> needs, std::span<const size_t> which, const Json& request,
-                  Nanos witnessed) {
+void Alarm::watch(std::span<const Asked> all_asked, const Json& request, Nanos witnessed) {
   const size_t first = watched_.size();
   CensusSpec spec;
   std::vector<size_t> owners;  // For each column, its index in `watched_`.
-  for (const size_t need : which) {
-    if (find(needs[need].watched) != nullptr) continue;
+  for (const Asked& asked : all_asked) {
+    if (find(asked) != nullptr) continue;
+    const expr::Expression& cut = asked.need.watched;
     if (const auto stricter = std::ranges::find_if(watched_,
                                                    [&](const Watched& each) {
                                                      return each.is_steady &&
-                                                            implies(each.cut, {}, needs[need].watched, {});
+                                                            each.unneeded == asked.unneeded &&
+                                                            implies(each.cut, {}, cut, {});
                                                    });
         stricter != watched_.end()) {
-      watched_.push_back({needs[need].watched, stricter->has_events, true});
+      watched_.push_back({cut, asked.unneeded, stricter->has_events, true});
       continue;
     }
-    spec.columns.push_back({.need = need, .witnessed = witnessed});
+    spec.columns.push_back({.need = asked.index, .witnessed = witnessed});
     if (detector_.has_parts()) spec.columns.emplace_back(spec.columns.back()).parts = detector_.names;
     owners.resize(spec.columns.size(), watched_.size());
-    watched_.push_back({needs[need].watched, std::vector<uint8_t>(detector_.labels.size())});
+    watched_.push_back({cut, asked.unneeded, std::vector<uint8_t>(detector_.labels.size())});
   }
   std::vector<Hearing> hearings = take_census(spec, runs_, least_limit_, request, timeline_, ask_);
   const std::vector<Listening> all = listen(spec, hearings);
@@ -133,17 +160,21 @@ void Alarm::watch(std::span<const Need> needs, std::span<const size_t> which, co
 
 void Alarm::add_silences(Watched& watched, std::span<const Listening> all) const {
   // The whole detector is judged while nothing is declared of any part that has such events.
-  TimeSet of_whole = detector_.undeclared(recorded_, std::nullopt);
+  auto needed = [&](const TimeSet& times, std::optional<size_t> part) {
+    return times_without(detector_.undeclared(times, part),
+                         part ? watched.unneeded.of(*part) : watched.unneeded.all);
+  };
+  TimeSet of_whole = needed(recorded_, std::nullopt);
   for (const Listening& each : all) {
     watched.has_any = true;
     if (!each.part) continue;
     watched.has_events[*each.part] = 1;
-    of_whole = detector_.undeclared(of_whole, each.part);
+    of_whole = needed(of_whole, each.part);
   }
   if (all.empty()) return;
   TimeSet unexplained = recorded_;
   for (const Listening& each : all) {
-    const TimeSet open = each.part ? detector_.undeclared(unexplained, each.part) : of_whole;
+    const TimeSet open = each.part ? needed(unexplained, each.part) : of_whole;
     const std::vector<Interval> found = silences_of(*each.heard, open, common_times(open, times_));
     for (const Interval& times : found) watched.silences.push_back({each.part, times});
     if (!each.part) unexplained = times_without(recorded_, united(found));
@@ -154,8 +185,9 @@ void Alarm::add_silences(Watched& watched, std::span<const Listening> all) const
 }
 
 // All the time of the pairs for which the veto has no event whatever.
-std::vector<Silence> Alarm::without_any(const Need& need, const PairParts& pairs) const {
-  const Watched& watched = *find(need.watched);
+std::vector<Silence> Alarm::without_any(const Asked& asked, const PairParts& pairs) const {
+  const Need& need = asked.need;
+  const Watched& watched = *find(asked);
   const bool by_part = pairs.goes_by_part(need);
   if (watched.has_any && !by_part) return {};
   std::vector<Silence> silences;
@@ -165,7 +197,7 @@ std::vector<Silence> Alarm::without_any(const Need& need, const PairParts& pairs
         std::ranges::contains(std::views::zip_transform(std::logical_and(), looked_at, watched.has_events),
                               true))
       continue;
-    const TimeSet open = detector_.undeclared(times_, part);
+    const TimeSet open = times_without(detector_.undeclared(times_, part), asked.unneeded.of(part));
     if (open.empty()) continue;
     silences.push_back({by_part ? std::optional(part) : std::nullopt, {open.front().start, open.back().end}});
   }
@@ -173,23 +205,22 @@ std::vector<Silence> Alarm::without_any(const Need& need, const PairParts& pairs
 }
 
 void Alarm::require_none(const Plan& plan, const PairParts& pairs, const Json& request) {
-  const std::vector<Need>& needs = pairs.needs();
   const std::vector<std::string>& named = plan.search().efficiency;
-  std::vector<size_t> which;
-  for (const auto& [index, need] : std::views::enumerate(needs))
-    if (expr::can_fail(need.watched) && expr::can_pass(need.watched) &&
+  std::vector<Asked> all_asked;
+  for (const auto& [index, need] : std::views::enumerate(pairs.needs()))
+    if (!need.table && !need.is_named && expr::can_fail(need.watched) && expr::can_pass(need.watched) &&
         !std::ranges::contains(named, need.name) && !std::ranges::contains(named, alarm_name(need)))
-      which.push_back(index);
-  for (const Nanos witnessed : {least_limit_, Nanos{0}}) watch(needs, which, request, witnessed);
+      all_asked.emplace_back(index, need, times_unneeded(plan, detector_, pairs, need));
+  for (const Nanos witnessed : {least_limit_, Nanos{0}}) watch(all_asked, request, witnessed);
 
   std::string what;
   std::set<std::string> names;
   std::vector<Silence> all;
-  for (const size_t index : which) {
-    const Need& need = needs[index];
-    const std::vector<Silence> absent = need.is_of_veto ? without_any(need, pairs) : std::vector<Silence>();
+  for (const Asked& asked : all_asked) {
+    const Need& need = asked.need;
+    const std::vector<Silence> absent = need.is_of_veto ? without_any(asked, pairs) : std::vector<Silence>();
     const std::vector<Silence> own =
-        absent.empty() ? that_matter(find(need.watched)->silences, need, pairs) : absent;
+        absent.empty() ? that_matter(find(asked)->silences, need, pairs) : absent;
     if (own.empty()) continue;
     names.insert(alarm_name(need));
     all.append_range(own);
@@ -208,6 +239,49 @@ void Alarm::require_none(const Plan& plan, const PairParts& pairs, const Json& r
       "live time: {}. If such events truly come and go, give {}. If the detector could not see them, add the "
       "lines below to `quality`. If it could, add them with [[quiet]] for [[off]].\n{}",
       what, efficiency_with(plan.search().efficiency, names), as_off(detector_, few_that_cover(all)));
+}
+
+void require_members_in_odd_cells(const Plan& plan, const Detector& detector, const PairParts& pairs,
+                                  const TimeSet& times, const Json& request, const Ask& ask) {
+  using expr::Expression;
+  for (const auto& [index, need] : std::views::enumerate(pairs.needs())) {
+    if (!need.table) continue;
+    const TimeSet odd_somewhere = times_open(plan, need.odd_cell, times);
+    if (odd_somewhere.empty()) continue;
+    const Expression positive =
+        Expression::of(expr::Op::kLess, {Expression::of(expr::Number::of(0.0)), *need.table});
+    std::optional<PartTimes> unneeded;
+    std::vector<Silence> doubts;
+    for (const auto [part, is_allowed] : std::views::enumerate(detector.allows(need.cut))) {
+      auto open = [&](const Expression& cut, const TimeSet& among) {
+        return times_open(
+            plan, with_values(cut, detector.fixed(detector.inputs(expr::Subject::kEvent), part)), among);
+      };
+      TimeSet own = is_allowed ? open(need.odd_cell, detector.undeclared(odd_somewhere, part)) : TimeSet();
+      own = times_without(own, open(positive, own));
+      // A part in which the member can never pass is as one that a cut leaves out.
+      if (own.empty() || open(need.cut, times).empty()) continue;
+      if (!unneeded) unneeded = times_unneeded(plan, detector, pairs, need);
+      for (const Interval& each : times_without(own, unneeded->of(part))) doubts.push_back({part, each});
+    }
+    doubts = that_matter(std::move(doubts), need, pairs);
+    const Hearing seen = take_census(
+        {{{index, detector.names}}},
+        runs_with(*plan.timeline, united({std::from_range, doubts | std::views::transform(&Silence::times)})),
+        kMaxOffset, request, *plan.timeline, ask)[0];
+    std::erase_if(doubts,
+                  [&](const Silence& each) { return seen.contains(detector.labels[each.part.value()]); });
+    if (doubts.empty()) continue;
+    fail(
+        Fault::kInput,
+        "live time: the table {} is NaN, 0 or negative in {} {}, and no event shows that {} can pass then. "
+        "If "
+        "that time is to be left out, write NaN in the table, or add the lines below to `quality`. If it was "
+        "live, add them with [[quiet]] for [[off]].\n{}",
+        expr::quote(need.table->root().table->name),
+        detector.text_of(detector.labels[doubts[0].part.value()]), when(doubts[0].times, *plan.timeline),
+        expr::quote(need.name), as_off(detector, few_that_cover(doubts)));
+  }
 }
 
 }  // namespace corrow

@@ -26,6 +26,7 @@ class Alarm {
   // What is known of the events that pass one cut.
   struct Watched {
     expr::Expression cut;
+    PartTimes unneeded;
     std::vector<uint8_t> has_events;  // For each part.
     bool has_any = false;
     // No part lacks them for over its limit, so none lacks those of a looser cut.
@@ -34,14 +35,20 @@ class Alarm {
   };
   struct Listening;
 
-  const Watched* find(const expr::Expression& cut) const;
+  // A need, with its index among them all, and the times at which no live probe needs its events.
+  struct Asked {
+    size_t index;
+    const Watch& need;
+    PartTimes unneeded;
+  };
+
+  const Watched* find(const Asked& asked) const;
   // If `witnessed` is not 0, it is the least limit, and only the cuts that some witnesses prove steady are
   // learnt.
-  void watch(std::span<const Need> needs, std::span<const size_t> which, const Json& request,
-             Nanos witnessed);
+  void watch(std::span<const Asked> all_asked, const Json& request, Nanos witnessed);
   std::vector<Listening> listen(const CensusSpec& spec, std::vector<Hearing>& hearings) const;
   void add_silences(Watched& watched, std::span<const Listening> all) const;
-  std::vector<Silence> without_any(const Need& need, const PairParts& pairs) const;
+  std::vector<Silence> without_any(const Asked& asked, const PairParts& pairs) const;
 
   const Detector& detector_;
   const Timeline& timeline_;
@@ -53,5 +60,11 @@ class Alarm {
   const TimeSet recorded_;  // In the whole of those runs.
   std::vector<Watched> watched_;
 };
+
+// Where a table that scales or limits a member is NaN, 0 or negative, and no proof takes the time out, a
+// member must pass, or `quality` must declare the time. `plan` is that of `request`, and `times` are
+// recorded. Throws kInput.
+void require_members_in_odd_cells(const Plan& plan, const Detector& detector, const PairParts& pairs,
+                                  const TimeSet& times, const Json& request, const Ask& ask);
 
 }  // namespace corrow

@@ -256,14 +256,14 @@ Json CensusSpec::json() const {
 
 Search census_search(const Json& request, const std::shared_ptr<const Timeline>& timeline) {
   const SearchRequest whole = parse_search_request(request);
-  const std::vector<Need> needs = events_needed(whole.search);
+  const std::vector<Watch> needs = events_watched(whole.search);
   SearchRequest census{.search = {.runs = whole.search.runs}, .output = whole.output, .skims = whole.skims};
   CensusSpec spec;
   for (const Json& each : request[kCensusKey]) {
     spec.columns.push_back(
         {std::nullopt, each.at(1), each.at(2), each.size() > 3 ? each[3].get<Nanos>() : 0});
     if (each.at(0).is_null()) continue;
-    const Need& need = needs.at(each.at(0));
+    const Watch& need = needs.at(each.at(0));
     std::vector<LookSpec>& vetoes = census.search.vetoes;
     if (vetoes.empty() || !is_same(vetoes.back().events, need.watched))
       vetoes.push_back({.name = need.name, .events = need.watched});

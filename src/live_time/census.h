@@ -8,7 +8,7 @@ namespace corrow {
 
 struct CensusSpec {
   struct Column {
-    std::optional<size_t> need;         // The index among events_needed(), or nullopt for all events.
+    std::optional<size_t> need;         // The index among events_watched(), or nullopt for all events.
     std::vector<std::string> parts;     // The stored columns whose values make its labels.
     uint64_t listed_over = UINT64_MAX;  // Longer gaps are listed.
     Nanos witnessed = 0;  // Unless 0, any of a segment's events may stand for all, if they have no such gap.

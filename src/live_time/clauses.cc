@@ -5,8 +5,10 @@
 
 #include "expr/suggest.h"
 #include "live_time/advice.h"
+#include "live_time/live_cells.h"
 #include "live_time/times_where.h"
 #include "search/spec/implied_vetoes.h"
+#include "search/spec/table_values.h"
 
 namespace corrow {
 namespace {
@@ -31,22 +33,42 @@ std::string cause_of_change(const Expression& cut) {
     return moves_with(part.root(), "run") ? "run" : moves_with(part.root(), "time") ? "time" : "";
   };
   std::string name = clock_of(cut);
-  with_parts_replaced(cut, [&](const Expression& part) -> std::optional<Expression> {
-    if (part.root().op != Op::kLookup) return std::nullopt;
-    if (*clock_of(part) != '\0') name = part.root().table->name;
-    return part;
-  });
+  for (const Expression& lookup : lookups_in(cut))
+    if (*clock_of(lookup) != '\0') name = lookup.root().table->name;
   return name;
+}
+
+// Whether each test of `cut` that changes with the run or the time holds a calibrated value of one event
+// against a constant. Such a value is as good as a stored one, and the alarm hears what becomes of it.
+bool only_calibrates(const Expression& cut, const Detector& detector) {
+  return std::ranges::all_of(tests_in(cut), [&](const Expression& test) {
+    if (cause_of_change(test).empty()) return true;
+    bool by_parts_alone = true;
+    const std::vector<Input> measured =
+        with_parts_replaced(test, [&](const Expression& part) -> std::optional<Expression> {
+          if (part.root().op != Op::kLookup) return std::nullopt;
+          by_parts_alone &=
+              cause_of_change(part).empty() || std::ranges::all_of(part.inputs(), [&](const Input& input) {
+                return is_run_or_time(input) || detector.has(input.name);
+              });
+          return Expression();
+        }).inputs();
+    return by_parts_alone && measured.size() == 1 &&
+           !(test.uses(expr::Subject::kPrompt) && test.uses(expr::Subject::kDelayed)) &&
+           (measured[0].name == "energy" ||
+            (is_users_column(measured[0]) && !detector.has(measured[0].name))) &&
+           std::ranges::any_of(test.root().operands,
+                               [](const expr::NodePtr& side) { return Expression(side).inputs().empty(); });
+  });
 }
 
 class Sorter {
  public:
-  Sorter(const Plan& plan, const Detector& detector, const PairParts& pairs, const TimeSet& prompts)
-      : plan_(plan), search_(plan.search()), detector_(detector), pairs_(pairs), prompts_(prompts) {}
+  Sorter(const Plan& plan, const Detector& detector, const PairParts& pairs)
+      : plan_(plan), search_(plan.search()), detector_(detector), pairs_(pairs) {}
 
   SortedClauses sort() && {
-    for (const Clause& clause : clauses_of(search_.pair_cut(), search_.efficiency))
-      report(clause, take(clause));
+    for (const Clause& clause : clauses_of(search_.pair_cut(), search_.named)) report(clause, take(clause));
     for (const auto& [name, written] : search_.partial_vetoes)
       refuse(
           written, name,
@@ -54,9 +76,10 @@ class Sorter {
                       "a veto, move it into `vetoes`, where it holds for every pair",
                       expr::quote(name)));
     for (const Need& need : pairs_.needs()) {
-      if (need.member || need.is_of_veto) continue;
-      for (const Clause& clause : clauses_of(need.cut, search_.efficiency))
-        if (const std::string cause = cause_of_change(clause.cut); !cause.empty() && !clause.is_named)
+      if (need.member || need.is_of_veto || need.is_named) continue;
+      for (const Clause& clause : clauses_of(need.cut, search_.named))
+        if (const std::string cause = cause_of_change(clause.cut);
+            !cause.empty() && !clause.is_named && !only_calibrates(clause.cut, detector_))
           refuse(clause.written, cause, kMixed);
     }
     if (!names_.empty())
@@ -71,43 +94,37 @@ class Sorter {
       "out. If it shuts out bad times or parts, declare those as [[off]] in `quality`";
 
   void report(const Clause& clause, std::string_view taken_as) {
-    const Node& node = clause.cut.root();
-    const bool is_gap = (node.op == Op::kNot ? node.operands[0]->op == Op::kIsNan
-                                             : node.implicit && node.op != Op::kLessOrGreater) &&
-                        !clause.written.text().contains("isnan");
-    if (!clause.written.source || (is_gap && taken_as == "efficiency")) return;
+    if (!clause.written.source) return;
     const Json row{{"of", clause.written.source->place},
-                   {"clause", is_gap              ? std::format("not isnan({})", clause.written.text())
-                              : clause.is_negated ? std::format("not ({})", clause.written.text())
-                                                  : std::string(clause.written.text())},
+                   {"clause", clause.is_negated ? std::format("not ({})", clause.written.text())
+                                                : std::string(clause.written.text())},
                    {"taken_as", taken_as}};
     if (sorted_.report.empty() || sorted_.report.back() != row) sorted_.report.push_back(row);
   }
 
   std::string_view take(const Clause& clause) {
-    const Expression cut = with_fixed_columns(clause.cut, search_);
+    const Expression cut = has_settings(clause.cut) ? with_fixed_columns(clause.cut, search_) : clause.cut;
     const std::vector<Input> inputs = cut.inputs();
     const std::vector<Expression> tests = tests_in(cut);
     auto is_gate_given = [&](std::span<const Input> fixed) {
-      return std::ranges::all_of(tests, [&](const Expression& test) { return is_gate(test, clause, fixed); });
+      return std::ranges::all_of(tests, [&](const Expression& test) { return is_gate(test, fixed); });
     };
-    if (is_gate_given({})) return "gate";
+    const bool has_scores = may_limit_scores(clause.cut, search_);
+    if (is_gate_given({}) && has_scores && !clause.is_named) require_no_scores(clause);
+    if (is_gate_given({}) && !(has_scores && clause.is_named)) return "gate";
     // Where the run or the time decides one of its tests with the part, even a named clause may shut that
     // out.
     sorted_.gates_by_part |=
         std::ranges::any_of(inputs, is_run_or_time) &&
         std::ranges::any_of(inputs, [&](const Input& input) { return detector_.has(input.name); });
-    if (is_gate_given(pairs_.fixed_inputs())) return "gate";
+    if (is_gate_given(pairs_.fixed_inputs()) && !has_scores) return "gate";
     if (clause.is_named) return !clause.unnamed_looks.empty() && costs_time(cut) ? "gate" : "efficiency";
     if (std::ranges::all_of(inputs, [&](const Input& input) { return detector_.has(input.name); }))
       return "gate";
     if (std::ranges::any_of(tests, picks_events)) {
       refuse(clause.written, "event", "event numbers cover no known time. Select with `runs` or `times`");
     } else if (const std::string cause = cause_of_change(cut); !cause.empty()) {
-      const bool reads_dt = cut.uses(expr::Subject::kPrompt) && cut.uses(expr::Subject::kDelayed);
-      if (std::ranges::all_of(inputs, is_run_or_time) && !reads_dt)
-        return take_limit_by_time(clause, cut, cause);
-      refuse(clause.written, cause, kMixed);
+      if (!only_calibrates(cut, detector_)) refuse(clause.written, cause, kMixed);
     } else if (cut.uses(expr::Subject::kPrompt) && cut.uses(expr::Subject::kDelayed)) {
       // The alarm hears only what a member's own columns decide. A difference tells no time.
       for (const Input& input : inputs)
@@ -122,31 +139,33 @@ class Sorter {
     return is_of_probe ? "probe" : "efficiency";
   }
 
-  // A table by time may hold the detector's state, or the scores of single events. If the limit always holds,
-  // the two readings agree.
-  std::string_view take_limit_by_time(const Clause& clause, const Expression& cut, const std::string& table) {
-    const auto passing = times_where(cut, *plan_.timeline, prompts_, plan_.request.probes.dt.low);
-    if (passing == prompts_) return "gate";
+  // If the limit holds wherever its tables are positive, it says the same of the detector and of scores.
+  void require_no_scores(const Clause& clause) {
+    auto times_of = [&](const Expression& cut) {
+      return times_where(cut, *plan_.timeline, scope_, plan_.request.probes.dt.low);
+    };
+    std::vector in_doubt{clause.cut.negated()};
+    for (const Expression& lookup : lookups_in(clause.cut))
+      in_doubt.push_back(Expression::of(Op::kLess, {Expression::of(expr::Number::of(0.0)), lookup}));
+    if (times_of(Expression::all_of(in_doubt)) == TimeSet()) return;
     std::string cure = "write NaN in the cells that fail it";
-    if (passing && passing->size() <= kMostListed) {
+    if (const auto passing = times_of(clause.cut); passing && passing->size() <= kMostListed) {
       Json list = Json::array();
       for (const auto& [start, end] : *passing) list.push_back({start, end});
       cure = "give the search times=" + list.dump();
     }
     refuse(
-        clause.written, table,
+        clause.written, cause_of_change(clause.cut),
         "a limit on a table by time may select good times, or single events. If it selects times, " + cure);
-    return "";
   }
 
   bool costs_time(const Expression& cut) const {
-    const bool reads_a_veto = std::ranges::any_of(cut.inputs(), [&](const Input& input) {
-      return input.source != Source::kColumn &&
-             std::ranges::any_of(search_.vetoes, [&](const LookSpec& look) {
-               return input.name == look.name || input.name.starts_with(look.name + "_");
-             });
-    });
-    return reads_a_veto && std::ranges::none_of(search_.near, std::bind_front(passes_in_a_crowd, cut));
+    return std::ranges::any_of(search_.vetoes,
+                               [&](const LookSpec& veto) {
+                                 return std::ranges::find_first_of(veto.implied_by, cut.inputs()) !=
+                                        veto.implied_by.end();
+                               }) &&
+           std::ranges::none_of(search_.near, std::bind_front(passes_in_a_crowd, cut));
   }
 
   // Each has its own cure, since `efficiency` may be the wrong one for it.
@@ -163,7 +182,7 @@ class Sorter {
   const SearchSpec& search_;
   const Detector& detector_;
   const PairParts& pairs_;
-  const TimeSet& prompts_;
+  const TimeSet scope_ = LiveCells(plan_, {kAllTime}).times();
   SortedClauses sorted_;
   expr::Span first_;
   std::string why_;
@@ -172,9 +191,8 @@ class Sorter {
 
 }  // namespace
 
-SortedClauses sort_clauses(const Plan& plan, const Detector& detector, const PairParts& pairs,
-                           const TimeSet& prompts) {
-  return Sorter(plan, detector, pairs, prompts).sort();
+SortedClauses sort_clauses(const Plan& plan, const Detector& detector, const PairParts& pairs) {
+  return Sorter(plan, detector, pairs).sort();
 }
 
 }  // namespace corrow

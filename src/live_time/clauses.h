@@ -10,9 +10,8 @@ struct SortedClauses {
   bool gates_by_part = false;   // A gate differs from part to part.
 };
 
-// `prompts` are the times in scope that pass the gates. Throws kInput for the clauses that have no rule, all
+// Throws kInput for the clauses that have no rule, all
 // in one refusal, so that one option settles them.
-SortedClauses sort_clauses(const Plan& plan, const Detector& detector, const PairParts& pairs,
-                           const TimeSet& prompts);
+SortedClauses sort_clauses(const Plan& plan, const Detector& detector, const PairParts& pairs);
 
 }  // namespace corrow

@@ -5,8 +5,8 @@
 
 namespace corrow {
 
-// A run that a friend lacks would have live time and no count. Throws kInput if such a run has pairs without
-// the cuts on friends' columns. `plan` is that of `request`.
+// A run in which a friend's column has no value would have live time and no count. Throws kInput if such a
+// run has pairs without the cuts on friends' columns. `plan` is that of `request`.
 void require_friends_cover(const Plan& plan, Json request, const LiveCells& cells, const Ask& ask);
 
 }  // namespace corrow

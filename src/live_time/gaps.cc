@@ -29,7 +29,8 @@ void Gaps::require_listed(const Need& member) const {
   std::vector<Label> others = labels_;
   std::erase_if(others, [&](const Label& label) { return detector_.quality->part_with(label).has_value(); });
   if (others.empty()) return;
-  for (const auto& [label, is_allowed] : std::views::zip(others, detector_.allows(member.cut, others))) {
+  for (const auto& [label, is_allowed] :
+       std::views::zip(others, allowed_by(member.cut, *detector_.quality, others))) {
     if (const auto lacking = std::ranges::find(label, kNoValue); lacking != label.end()) {
       const std::string& column = detector_.names[lacking - label.begin()];
       if (expr::can_pass(member.cut, {{expr::Input::column(column), {.nan = true}}}))
@@ -47,9 +48,9 @@ void Gaps::require_listed(const Need& member) const {
   }
 }
 
-void Gaps::require_none(std::span<const Need> needs) const {
-  for (const Need& need : needs)
-    if (need.member) require_listed(need);
+void Gaps::require_none(std::span<const Watch> needs) const {
+  for (const Watch& need : needs)
+    if (need.member && !need.table) require_listed(need);
   if (all_.empty()) return;
   std::string scan =
       std::format(R"(corrow quality scan --longest-gap "{} ns")", detector_.quality->longest_gap.value());

@@ -22,7 +22,7 @@ class Gaps {
   const std::vector<Label>& labels() const { return labels_; }
 
   // Throws kInput if there is any, or if a member could lie in a part that is not listed.
-  void require_none(std::span<const Need> needs) const;
+  void require_none(std::span<const Watch> needs) const;
 
  private:
   void require_listed(const Need& member) const;

@@ -4,8 +4,10 @@
 #include <cmath>
 #include <ranges>
 
+#include "expr/estimate.h"
 #include "live_time/times_where.h"
 #include "search/spec/implied_vetoes.h"
+#include "search/spec/table_values.h"
 
 namespace corrow {
 namespace {
@@ -30,37 +32,110 @@ double slope_of(const Node& node, std::string_view column) {
              : 0;
 }
 
-bool has_table_by_time(const Node& node) {
-  if (node.op == Op::kLookup) return moves_with(node, "time");
-  return std::ranges::any_of(node.operands,
-                             [](const expr::NodePtr& each) { return has_table_by_time(*each); });
+// When a cut is open for a range of `dt`. Its edges stay or move with `dt`, and some show only at one end.
+std::optional<TimeSet> over_range(const Expression& cut, Offsets dt,
+                                  const std::function<std::optional<TimeSet>(Nanos dt)>& open_at) {
+  const auto [least, greatest] = std::minmax(dt.low, dt.high);
+  const auto first = open_at(least);
+  if (!first || least == greatest || std::ranges::none_of(cut.inputs(), [](const Input& input) {
+        return is_run_or_time(input) && input.subject == Subject::kDelayed;
+      }))
+    return first;
+  const auto last = open_at(greatest);
+  if (!last) return std::nullopt;
+  TimeSet open = prompts_for(*first, {dt.low - least, dt.high - least});
+  if (dt.low < dt.high) return common_times(open, *last);
+  open.append_range(*last);
+  return united(std::move(open));
 }
 
-// The recorded time of the runs in which that member of no pair could pass `cut`, whatever its columns.
-TimeSet runs_shut_out(const Timeline& timeline, const Expression& cut, Subject member) {
-  const std::vector own{Input::column("run", member)};
-  if (!std::ranges::contains(cut.inputs(), own.front())) return {};
-  const std::vector numbers(std::from_range, timeline.runs | std::views::transform(&Timeline::Run::number));
-  std::map<Input, std::vector<double>> stand_ins;  // For each part that the run decides.
-  const Expression rest = with_parts_replaced(cut, [&](const Expression& part) -> std::optional<Expression> {
-    if (part.inputs() != own) return std::nullopt;
-    const Input stand_in = Input::column(std::format("#{}", stand_ins.size()));
-    stand_ins[stand_in] = values_by_run(part, numbers);
-    return expression_of(stand_in);
+// Each score may be any number, but is NaN where its table is.
+Expression with_any_scores(const Expression& limit) {
+  size_t scores = 0;
+  return with_parts_replaced(limit, [&](const Expression& part) -> std::optional<Expression> {
+    if (part.root().op == Op::kIsNan) return part;
+    if (part.root().op != Op::kLookup) return std::nullopt;
+    return Expression::of(Op::kAdd,
+                          {expression_of(Input::column(std::format("#score {}", scores++))),
+                           Expression::of(Op::kMultiply, {part, Expression::of(expr::Number::of(0.0))})});
   });
-  TimeSet times;
-  expr::Assumptions assumed;
-  for (size_t run = 0; run < numbers.size(); ++run) {
-    for (const auto& [input, values] : stand_ins)
-      assumed[input] = std::isnan(values[run]) ? expr::ValueSet{.nan = true}
-                                               : expr::ValueSet::between(values[run], values[run]);
-    if (!expr::can_pass(rest, assumed))
-      for (const Interval& each : timeline.runs[run].recorded) extend(times, each);
-  }
-  return times;
 }
 
-// Where a probe in scope may lie, in either place.
+// A clause that is a gate is followed exactly. All others are judged together, by value.
+TimeSet times_passing(const Plan& plan, std::span<const Clause> clauses, Offsets dt, const Fixed& fixed) {
+  const SearchSpec& search = plan.search();
+  TimeSet times{kAllTime};
+  std::vector<Expression> others;
+  for (const Clause& clause : clauses) {
+    Expression cut =
+        clause.is_named && may_limit_scores(clause.cut, search) ? with_any_scores(clause.cut) : clause.cut;
+    if (expr::has_lookup(cut.root()) || has_settings(cut))
+      cut = with_values(with_fixed_columns(cut, search), fixed);
+    if (!has_settings(cut) ||
+        !std::ranges::all_of(tests_in(cut), [](const Expression& test) { return is_gate(test); })) {
+      others.push_back(cut);
+    } else if (const auto open = over_range(cut, dt, [&](Nanos one) {
+                 return times_where(
+                     cut, *plan.timeline,
+                     dt.low == dt.high ? common_times(times, times_in_reach(plan)) : times_in_reach(plan),
+                     one);
+               })) {
+      times = common_times(times, *open);
+    } else if (!clause.is_named) {
+      clause.written.refuse(std::format(
+          "live time: this cut on `time` changes too often, or in too tangled a way, to follow. List the "
+          "stretches that it selects in the search's `times`. Or if it is to cost no live time, give {}.",
+          efficiency_with(search.efficiency, {"time"})));
+    } else {
+      others.push_back(cut);
+    }
+  }
+  if (std::ranges::none_of(others, has_settings)) return times;
+  const Expression rest = Expression::all_of(others);
+  const TimeSet reach = times_in_reach(plan);
+  auto open_at = [&](Nanos one) {
+    return times_without({&kAllTime, 1}, times_without(reach, times_open(plan, rest, reach, one)));
+  };
+  return common_times(times, over_range(rest, dt, open_at).value());
+}
+
+}  // namespace
+
+bool moves_with(const Node& node, std::string_view column) { return slope_of(node, column) != 0; }
+
+bool has_table_by_time(const Expression& part) {
+  return std::ranges::any_of(lookups_in(part),
+                             [](const Expression& each) { return moves_with(each.root(), "time"); });
+}
+
+bool has_settings(const Expression& part) {
+  return std::ranges::contains(part.inputs(), "run", &Input::name) || moves_with(part.root(), "time") ||
+         std::ranges::any_of(lookups_in(part), [](const Expression& each) { return each.inputs().empty(); });
+}
+
+bool is_gate(const Expression& part, std::span<const Input> fixed) {
+  const std::vector<Input> inputs = part.inputs();
+  if (!std::ranges::all_of(inputs, [&](const Input& input) {
+        return is_run_or_time(input) || std::ranges::contains(fixed, input);
+      }))
+    return false;
+  // `dt` is measured, and so is what compares it with a table.
+  const auto times = std::ranges::count(inputs, "time", &Input::name);
+  return times == 0 || (moves_with(part.root(), "time") && (times == 1 || !has_table_by_time(part)));
+}
+
+bool may_limit_scores(const Expression& clause, const SearchSpec& search) {
+  auto is_of_clock = [](const Expression& cut) { return std::ranges::all_of(cut.inputs(), is_run_or_time); };
+  if (!is_of_clock(clause) || !has_table_by_time(clause)) return false;
+  std::set<const expr::Lookup*> calibrating;
+  for (const Expression& test : tests_in(search.pair_cut()))
+    for (const Expression& lookup : lookups_in(test))
+      if (!is_of_clock(test)) calibrating.insert(lookup.root().table.get());
+  return std::ranges::none_of(lookups_in(clause), [&](const Expression& each) {
+    return calibrating.contains(each.root().table.get());
+  });
+}
+
 TimeSet times_in_reach(const Plan& plan) {
   const Nanos reach = plan.span().high - std::min<Nanos>(plan.span().low, 0);
   TimeSet times;
@@ -70,72 +145,19 @@ TimeSet times_in_reach(const Plan& plan) {
   return times;
 }
 
-// Those of `times` at which the gate is open. Its edges stay or move with `dt`, and some show only at one
-// end.
-std::optional<TimeSet> times_open(const Plan& plan, const Expression& gate, const TimeSet& times,
-                                  Offsets dt) {
-  const auto [least, greatest] = std::minmax(dt.low, dt.high);
-  const TimeSet reach = times_in_reach(plan);
-  if (least == greatest || !gate.uses(Subject::kDelayed))
-    return times_where(gate, *plan.timeline, common_times(times, reach), least);
-  const auto first = times_where(gate, *plan.timeline, reach, least),
-             last = times_where(gate, *plan.timeline, reach, greatest);
-  if (!first || !last) return std::nullopt;
-  TimeSet open = prompts_for(*first, {dt.low - least, dt.high - least});
-  if (dt.low < dt.high) return common_times(times, common_times(open, *last));
-  open.append_range(*last);
-  return common_times(times, united(std::move(open)));
-}
-
-TimeSet times_passing(const Plan& plan, const Expression& cut, Offsets dt) {
-  TimeSet times{kAllTime};
-  for (const Clause& clause : clauses_of(cut, plan.search().efficiency)) {
-    if (std::ranges::none_of(clause.cut.inputs(), is_run_or_time)) continue;
-    const Expression gate = clause.cut.relaxed([&](const Expression& test) { return is_gate(test, clause); });
-    if (!gate.inputs().empty() && expr::can_fail(gate)) {
-      if (auto open = times_open(plan, gate, times, dt))
-        times = *std::move(open);
-      else if (!clause.is_named)
-        clause.written.refuse(std::format(
-            "live time: this cut on `time` changes too often, or in too tangled a way, to follow. List the "
-            "stretches that it selects in the search's `times`. Or if it is to cost no live time, give {}.",
-            efficiency_with(plan.search().efficiency, {"time"})));
-    }
-    if (clause.is_named && std::ranges::all_of(clause.cut.inputs(), is_run_or_time)) continue;
-    times = times_without(times, runs_shut_out(*plan.timeline, clause.cut, Subject::kPrompt));
-    times = times_without(
-        times, prompts_for(runs_shut_out(*plan.timeline, clause.cut, Subject::kDelayed), reversed(dt)));
+TimeSet times_open(const Plan& plan, const Expression& cut, const TimeSet& times, Nanos dt) {
+  // Each costs a pass over the cut. Knowing less can only lead to a refusal.
+  constexpr size_t kMostKnown = 128;
+  const Expression always =
+      Expression::all_of({cut.relaxed(std::not_fn(has_settings)), plan.search().window_cut()});
+  const expr::Estimator whole(cut);
+  expr::Assumptions known;
+  for (const Input& input : whole.inputs() | std::views::take(kMostKnown)) {
+    known[input] = expr::implied(always, input);
+    if (input.name == "energy" && plan.request.probes.no_negative_energy)
+      known[input] = intersect(known[input], expr::ValueSet::between(0, expr::kInfinity, true));
   }
-  return times;
-}
-
-Expression cut_in(const Plan& plan, Subject place) {
-  const SearchSpec& search = plan.search();
-  if (!search.shifts) return place == Subject::kPrompt ? search.pair_cut() : Expression();
-  if (place == Subject::kDelayed) return search.delayed.with_subject(Subject::kEvent, place);
-  for (const Clause& clause : clauses_of(search.where, search.efficiency))
-    if (std::ranges::contains(clause.cut.inputs(), Input::column("run", Subject::kDelayed)) &&
-        (std::ranges::any_of(tests_in(clause.cut),
-                             [&](const Expression& test) { return is_gate(test, clause); }) ||
-         !runs_shut_out(*plan.timeline, clause.cut, Subject::kDelayed).empty()))
-      fail(Fault::kInput,
-           "live time: with `shifts`, `where` can't use `delayed.run`. Put the cut on `run` in `delayed`.");
-  return Expression::all_of({search.prompt.with_subject(Subject::kEvent, place), search.where});
-}
-
-}  // namespace
-
-bool moves_with(const Node& node, std::string_view column) { return slope_of(node, column) != 0; }
-
-bool is_gate(const Expression& test, const Clause& clause, std::span<const Input> fixed) {
-  const Node& node = test.root();
-  const std::vector<Input> inputs = test.inputs();
-  if (!std::ranges::all_of(inputs, [&](const Input& input) {
-        return is_run_or_time(input) || std::ranges::contains(fixed, input);
-      }))
-    return false;
-  if (std::ranges::contains(inputs, "time", &Input::name) && !moves_with(node, "time")) return false;
-  return node.op == Op::kIsNan || !(clause.is_named ? expr::has_lookup(node) : has_table_by_time(node));
+  return times_possible(cut, known, *plan.timeline, times, dt);
 }
 
 Expression with_values(Expression cut, const Fixed& fixed) {
@@ -144,7 +166,25 @@ Expression with_values(Expression cut, const Fixed& fixed) {
 }
 
 TimeSet probe_times(const Plan& plan, Subject place, Offsets dt, const Fixed& fixed) {
-  return times_passing(plan, with_values(with_fixed_columns(cut_in(plan, place), plan.search()), fixed), dt);
+  const SearchSpec& search = plan.search();
+  if (!search.shifts)
+    return place == Subject::kPrompt
+               ? times_passing(plan, clauses_of(search.pair_cut(), search.named), dt, fixed)
+               : TimeSet{kAllTime};
+  const Expression own = place == Subject::kPrompt ? search.prompt : search.delayed;
+  std::vector clauses = clauses_of(own.with_subject(Subject::kEvent, place), search.named);
+  // In the prompt's place, a probe would have the prompt's run for both members.
+  std::vector<Clause> of_delayed;
+  for (const Clause& clause : clauses_of(search.where, search.named)) {
+    const bool reads_its_run =
+        std::ranges::contains(clause.cut.inputs(), Input::column("run", Subject::kDelayed));
+    if (reads_its_run || !has_settings(clause.cut)) of_delayed.push_back(clause);
+    if (!reads_its_run && place == Subject::kPrompt) clauses.push_back(clause);
+  }
+  if (times_passing(plan, of_delayed, dt, fixed) != TimeSet{kAllTime})
+    fail(Fault::kInput,
+         "live time: with `shifts`, `where` can't use `delayed.run`. Put the cut on `run` in `delayed`.");
+  return times_passing(plan, clauses, dt, fixed);
 }
 
 TimeSet gated_times(const Plan& plan, const Fixed& fixed) {

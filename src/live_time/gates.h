@@ -4,7 +4,7 @@
 #include "search/pipeline/plan.h"
 #include "search/spec/cut_parts.h"
 
-// A gate is a test that takes time out: the run or the time alone decides it.
+// The times that a search's cuts take out, because no pair could pass them then.
 namespace corrow {
 
 using Fixed = std::map<expr::Input, expr::Number>;
@@ -13,14 +13,25 @@ expr::Expression with_values(expr::Expression cut, const Fixed& fixed);
 // Whether `node` would change if every event's `column` rose by the same amount, as a difference would not.
 bool moves_with(const expr::Node& node, std::string_view column);
 
-// Whether it is a gate once the inputs that are `fixed` have their values. A limit on a table by time is
-// none, since that may hold the scores of single events. In a named clause only a table's NaN is.
-bool is_gate(const expr::Expression& test, const Clause& clause, std::span<const expr::Input> fixed = {});
+bool has_table_by_time(const expr::Expression& part);
+// Whether it reads the run, the time other than in a difference, or a table that nothing measured enters.
+bool has_settings(const expr::Expression& part);
+// Whether the run and the time decide it, once the inputs that are `fixed` have their values.
+bool is_gate(const expr::Expression& part, std::span<const expr::Input> fixed = {});
+// Whether the clause is a limit on a table by time that calibrates nothing in the search. Such a table may
+// hold the detector's state, or the scores of single events. If `efficiency` names it, only its NaN is a
+// gate.
+bool may_limit_scores(const expr::Expression& clause, const SearchSpec& search);
 
 // A range of `dt` stands for every value in it at once, and the same range reversed for any one of them. So
 // these are the prompt times whose delayed event lies in `times` for every `dt`, or for any.
 TimeSet prompts_for(TimeSet times, Offsets dt);
 inline Offsets reversed(Offsets dt) { return {dt.high, dt.low}; }
+
+// Where a probe in scope may lie, in either place.
+TimeSet times_in_reach(const Plan& plan);
+// Those of `times` at which `cut`, on the probe or on one event, may pass. See times_possible().
+TimeSet times_open(const Plan& plan, const expr::Expression& cut, const TimeSet& times, Nanos dt = 0);
 
 // The times at which a probe pair could pass the search's gates, in and around its scope. With shifts,
 // `delayed` is tested in the delayed event's place, and all other cuts in the prompt's. `fixed` is of the

@@ -129,10 +129,6 @@ Json changes_between(const Json& search, Json other) {
   return other;
 }
 
-Json keys_for(const PairParts::Needed& needed) {
-  return needed == PairParts::Needed() ? Json::object() : Json{{kNeededPartsKey, needed}};
-}
-
 // The pairs of one value of `by`, in one part or in all.
 struct Share {
   Question* live_time = nullptr;
@@ -160,6 +156,23 @@ Json empty_report(const Timeline& timeline) {
           {"runs_end", end_of_runs(timeline)},
           {"final_until", timeline.watermark},
           {"warnings", Json::array()}};
+}
+
+// A negative gain shuts its time out only if no energy is negative, so that is looked up, and not assumed.
+void note_sign_of_energies(Json& request, const Ask& ask) {
+  if (!SpecEntry(request, "")["search"]["tables"].given()) return;
+  try {
+    if (std::ranges::none_of(events_watched(parse_search_request(request).search), [](const Watch& each) {
+          return each.table && each.table->root().table->range.low < 0;
+        }))
+      return;
+    const Json count{{"output", "count"},
+                     {"search", {{"prompt", "energy < 0"}}},
+                     {kLevelKey, request.value(kLevelKey, this_release().level)}};
+    if (ask(count, nullptr)["count"] == 0) request[kNoNegativeEnergyKey] = true;
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kInput) throw;  // Some run has no `energy`, or the search will be refused.
+  }
 }
 
 class Inquiry {
@@ -242,7 +255,7 @@ class Inquiry {
     const PairParts pairs(detector, plan);
     require_known_names(plan, search);
     const LiveCells cells(plan, gated_times(plan));
-    const SortedClauses sorted = sort_clauses(plan, detector, pairs, cells.times());
+    const SortedClauses sorted = sort_clauses(plan, detector, pairs);
     require_parts_of_vetoes(plan, pairs, request, cells.times());
     if (needs_volume(plan.search())) const ProbeVolume checked(volume_of(plan.request));
     if (gives_rates_) require_friends_cover(plan, request, cells, ask_);
@@ -253,7 +266,7 @@ class Inquiry {
     std::vector<int64_t> values(by ? 0 : 1);
     if (pairs.is_by_part())
       for (const auto& [part, is_allowed] :
-           std::views::zip(detector.labels, detector.allows(pairs.needs()[0].cut, detector.labels))) {
+           std::views::zip(detector.labels, detector.allows(pairs.needs()[0].cut))) {
         if (is_allowed) values.push_back(part[0]);
       }
     else if (by)
@@ -303,8 +316,7 @@ class Inquiry {
       }
       std::vector<Share>& shares = asked.shares[value];
       auto add_share = [&](std::optional<size_t> part, bool is_summed) {
-        shares.push_back(share_of(search, changes, label, cuts, is_summed, pairs.needed(part, also, true),
-                                  pairs.needed(part, also, false)));
+        shares.push_back(share_of(search, changes, label, cuts, is_summed, pairs.needed(part)));
         if (is_summed) shares.back().part = detector.text_of(detector.labels[part.value()]);
         ask_for_error(shares.back(), cuts, part && pairs.lie_in_one());
       };
@@ -330,6 +342,8 @@ class Inquiry {
     // A shorter reach can hold no silence, and would bring in the whole of the next run.
     const bool reaches_far = std::max(plan.span().high, -plan.span().low) > std::ranges::min(gaps_->limits());
     const TimeSet& judged = reaches_far ? gaps_->times() : prompts;
+    require_members_in_odd_cells(plan, detector_.value(), pairs,
+                                 plan.search().shifts ? gaps_->times() : judged, request, ask_);
     if (!alarm_ || alarm_->times() != judged)
       alarm_.emplace(detector_.value(), *timeline_, judged, gaps_->limits(), ask_);
     alarm_->require_none(plan, pairs, request);
@@ -341,8 +355,7 @@ class Inquiry {
     for (const LookSpec& veto : plan.search().vetoes) {
       for (const expr::Input& input : veto.where.inputs()) {
         if (!probes_lack(input) || !is_users_column(input) ||
-            std::ranges::contains(pairs.fixed_inputs(), input) ||
-            (plan.search().window && !holds_equal(plan.search(), input.name)) ||
+            std::ranges::contains(pairs.fixed_inputs(), input) || !holds_equal(plan.search(), input.name) ||
             plan.compile(expression_of(input)).type() == Type::kFloat64)
           continue;
         CensusSpec spec{{{.parts = detector_.value().names}}};
@@ -377,11 +390,9 @@ class Inquiry {
     return any_reads(parse_search_request(unnamed).search);
   }
 
-  // `cuts` narrow the prompt to the share. If it `is_a_part`, the last does so to that. It needs some parts
-  // on `to_be_live`, and those but its own `to_count`.
+  // `cuts` narrow the prompt to the share. If it `is_a_part`, the last does so to that part.
   Share share_of(const SpecEntry& search, const Json& changes, std::string label,
-                 std::span<const std::string> cuts, bool is_a_part, const PairParts::Needed& to_be_live,
-                 const PairParts::Needed& to_count) {
+                 std::span<const std::string> cuts, bool is_a_part, const Json& needed_parts) {
     auto narrowed = [&](std::span<const std::string> more) {
       Json own = changes;
       if (!more.empty()) own["prompt"] = joined(search["prompt"], more);
@@ -389,15 +400,9 @@ class Inquiry {
     };
     for (const std::string& each : cuts) label += std::format("for {}: ", each);
     std::erase(label, '`');
-    Share share{&live_times_.add(keys_for(to_be_live), narrowed(cuts), label)};
-    Json keys = keys_for(to_count);
-    if (!gives_rates_ && !keys.empty())
-      warn(whole_,
-           "This leaves out the time in which any part that the search needs is off, but a count or a "
-           "histogram keeps the other parts' pairs then. Use `rates`, or declare that time off without "
-           "naming a part.");
-    keys["output"] = "rates";
-    if (gives_rates_ || is_a_part) share.counts = &counts_.add(keys, narrowed(cuts.last(is_a_part)), label);
+    Share share{&live_times_.add({{kNeededPartsKey, needed_parts}}, narrowed(cuts), label)};
+    if (gives_rates_ || is_a_part)
+      share.counts = &counts_.add({{"output", "rates"}}, narrowed(cuts.last(is_a_part)), label);
     return share;
   }
 
@@ -532,8 +537,9 @@ bool is_inquiry(std::string_view output) {
   return output == "live_time" || output == "rates" || is_listing(output);
 }
 
-Json inquire(const Json& request, const std::shared_ptr<const Timeline>& timeline, const Ask& ask,
+Json inquire(Json request, const std::shared_ptr<const Timeline>& timeline, const Ask& ask,
              const std::function<void(size_t)>& make_room) {
+  note_sign_of_energies(request, ask);
   if (!is_listing(request.value("output", ""))) return Inquiry(request, timeline, ask).answer(make_room);
   Json report = empty_report(*timeline);
   report.update(listing(request, timeline, ask));

@@ -19,7 +19,7 @@ bool is_inquiry(std::string_view output);
 //    time is its own.
 //
 // `make_room` is told how many rows the answer will have, before they are made. Returns the report.
-Json inquire(const Json& request, const std::shared_ptr<const Timeline>& timeline, const Ask& ask,
+Json inquire(Json request, const std::shared_ptr<const Timeline>& timeline, const Ask& ask,
              const std::function<void(size_t rows)>& make_room);
 
 }  // namespace corrow

@@ -190,7 +190,10 @@ class LiveTime : public Output {
   }
 
   void plan_trials() {
-    const auto& [prompt_off, delayed_off] = plan_.needed_off;
+    const SearchSpec& search = plan_.search();
+    const auto& [at_prompt, at_delayed] = plan_.request.probes.needed_parts;
+    prompt_off_ = prolonged(plan_.off.of_any(at_prompt), search.gap_margin);
+    const TimeSet delayed_off = prolonged(plan_.off.of_any(at_delayed), search.delayed_margin());
     const TimeSet recorded = recorded_time(*plan_.timeline);
     const TimeSet in_scope = times_without(delayed_scope(plan_.search(), *plan_.timeline), delayed_off);
     unrecorded_ = times_without(in_scope, recorded);
@@ -199,7 +202,7 @@ class LiveTime : public Output {
     const Offsets least{dt_.low, dt_.low};
     auto add = [&](Aim aim, Offsets of_gates) {
       const Offsets dt = all_slide_ ? least : of_gates;
-      trials_.push_back({aim, dt, times_without(probe_times(plan_, Subject::kPrompt, of_gates), prompt_off),
+      trials_.push_back({aim, dt, times_without(probe_times(plan_, Subject::kPrompt, of_gates), prompt_off_),
                          common_times(prompts_for(common_times(in_scope, recorded), dt),
                                       probe_times(plan_, Subject::kDelayed, dt))});
     };
@@ -328,8 +331,8 @@ class LiveTime : public Output {
 
   void step(RowRange rows, Interval owned, Reader& reader, Page& page) const {
     check_events_around(rows, reader);
-    refuse_unrecorded_prompts(reader, rows);
-    const TimeSet times = live_in(in_scope(owned), plan_.needed_off[0]);
+    refuse_unrecorded_prompts(reader, rows, prompt_off_);
+    const TimeSet times = live_in(in_scope(owned), prompt_off_);
     if (times.empty()) return;
     check_events_around(times, reader);
     refuse_unrecorded_delayed(reader, times, unrecorded_);
@@ -474,6 +477,7 @@ class LiveTime : public Output {
   std::vector<Trial> trials_;  // By their aim.
   bool all_slide_ = false;     // All vetoes go by the delayed event alone.
   TimeSet unrecorded_;  // Where no delayed event may lie, of the times that the search would take it from.
+  TimeSet prompt_off_;  // When a part is off that a prompt needs.
   DeadTime dead_time_;
   std::vector<const VetoPlan*> probed_needs_;  // Each comes with a veto that is probed.
   std::optional<ProbeVolume> volume_;

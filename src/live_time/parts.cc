@@ -5,7 +5,7 @@
 
 #include "expr/analysis.h"
 #include "expr/suggest.h"
-#include "search/spec/cut_parts.h"
+#include "search/spec/table_values.h"
 
 namespace corrow {
 namespace {
@@ -28,14 +28,6 @@ void require_columns(const Plan& plan, std::span<const std::string> names) {
   }
 }
 
-// What `cut` asks of these inputs alone.
-Expression cut_on(const Expression& cut, std::span<const Input> inputs) {
-  return cut.relaxed([&](const Expression& test) {
-    return std::ranges::all_of(test.inputs(),
-                               [&](const Input& input) { return std::ranges::contains(inputs, input); });
-  });
-}
-
 bool fails_on_nan(const Expression& cut, const Input& input) {
   expr::Assumptions known{{input, {.nan = true}}};
   for (const Input& derived :
@@ -45,46 +37,33 @@ bool fails_on_nan(const Expression& cut, const Input& input) {
 }
 
 // A cut on the pair, such as one on `distance`, asks at least that the event's columns in it are numbers.
-Expression watched_of(const Expression& cut, expr::Subject subject, const SearchSpec& search) {
-  const Expression unnamed = without_named(cut, search.efficiency);
-  std::vector all{own_cut(unnamed, subject).relaxed([](const Expression& test) {
-    return std::ranges::none_of(test.inputs(), is_run_or_time);
-  })};
-  for (const Input& input : unnamed.inputs()) {
-    const Input own = Input::column(input.name);
-    if (input == Input::column(input.name, subject) && !is_run_or_time(input) &&
-        fails_on_nan(unnamed, input) && !fails_on_nan(all[0], own))
-      all.push_back(Expression::of(expr::Op::kIsNan, {expression_of(own)}).negated());
-  }
+Expression watched_of(const Expression& cut, expr::Subject subject) {
+  std::vector<Expression> all;
+  for (const Clause& clause : clauses_of(own_cut(cut, subject), {}))
+    if (!std::ranges::all_of(clause.cut.inputs(), is_run_or_time) || has_table_by_time(clause.cut))
+      all.push_back(clause.cut);
+  const Expression own = Expression::all_of(all);
+  for (const Input& input : cut.inputs())
+    if (input == Input::column(input.name, subject) && !is_run_or_time(input) && fails_on_nan(cut, input) &&
+        !fails_on_nan(own, Input::column(input.name)))
+      all.push_back(Expression::of(expr::Op::kIsNan, {expression_of(Input::column(input.name))}).negated());
   return Expression::all_of(all);
 }
 
-// The operands of its `or`, or else itself.
-std::vector<Expression> alternatives_of(const Expression& cut) {
-  if (cut.root().op != expr::Op::kOr) return {cut};
-  std::vector<Expression> all;
-  for (const expr::NodePtr& operand : cut.root().operands)
-    all.append_range(alternatives_of(Expression(operand)));
-  return all;
-}
-
-// The cut, and then the same with one alternative in place of each `or`, since each may be a tagger of its
-// own.
-std::vector<Expression> taggers_in(const Expression& cut) {
-  constexpr size_t kMostAlternatives = 64;
-  std::vector all{cut};
-  std::vector<Expression> clauses = cut.conjuncts();
-  for (Expression& clause : clauses) {
-    const std::vector<Expression> alternatives = alternatives_of(clause);
-    if (alternatives.size() == 1 || alternatives.size() > kMostAlternatives) continue;
-    const Expression whole = clause;
-    for (const Expression& each : alternatives) {
-      clause = each;
-      all.push_back(Expression::all_of(clauses));
-    }
-    clause = whole;
-  }
-  return all;
+// The look-ups by which the tests that `keep` picks scale or limit what is measured. To a term of a sum, 0 or
+// a negative number is like any other.
+std::vector<Expression> scales_in(const Expression& cut, const std::function<bool(const Expression&)>& keep) {
+  std::vector tests = tests_in(cut);
+  std::erase_if(tests, [&](const Expression& test) {
+    return std::ranges::all_of(test.inputs(), is_run_or_time) || !keep(test);
+  });
+  std::set<const expr::Node*> terms;
+  return lookups_in(with_parts_replaced(Expression::all_of(tests), [&](const Expression& part) {
+    const expr::Node& node = part.root();
+    if (node.op == expr::Op::kAdd || node.op == expr::Op::kSubtract)
+      terms.insert({node.operands[0].get(), node.operands[1].get()});
+    return node.table && terms.erase(&node) > 0 ? std::optional(Expression()) : std::nullopt;
+  }));
 }
 
 }  // namespace
@@ -113,21 +92,6 @@ Fixed Detector::fixed(std::span<const Input> inputs, size_t part) const {
   return all;
 }
 
-std::vector<uint8_t> Detector::allows(const Expression& cut, std::span<const Label> some) const {
-  Schema schema;
-  for (const std::string& name : names) schema.push_back({name, Type::kInt64});
-  const expr::Program program(cut_on(cut, inputs(kEvent)), expr::Layout::of(schema));
-  std::vector<std::vector<int64_t>> columns(schema.size());
-  for (const Label& label : some)
-    for (auto [column, value] : std::views::zip(columns, label)) column.push_back(value);
-  std::vector<expr::Values> values;
-  for (const Input& input : program.inputs())
-    values.push_back({columns[std::ranges::find(names, input.name) - names.begin()].data()});
-  std::vector<uint8_t> allowed(some.size());
-  program.test(values, allowed);
-  return allowed;
-}
-
 TimeSet Detector::undeclared(const TimeSet& times, std::optional<size_t> part) const {
   TimeSet rest = times;
   for (const PartTimes* declared : {&off, &quiet}) {
@@ -151,55 +115,38 @@ std::string Detector::cut_for(size_t part) const {
   return cut;
 }
 
-bool holds_equal(const SearchSpec& search, const std::string& column) {
-  return std::ranges::any_of(search.where.conjuncts(), [&](const Expression& test) {
-    const expr::Node& node = test.root();
-    return node.op == expr::Op::kEqual && node.operands[0]->op == expr::Op::kInput &&
-           node.operands[1]->op == expr::Op::kInput &&
-           test.inputs() == std::vector{Input::column(column, kPrompt), Input::column(column, kDelayed)};
-  });
-}
-
-std::vector<Need> events_needed(const SearchSpec& search) {
-  const Expression pair_cut = search.pair_cut();
-  std::vector<Need> needs;
-  for (const auto& [member, name] : {std::pair{kPrompt, "prompt"}, {kDelayed, "delayed"}})
-    if (member == kPrompt || search.window)
-      needs.push_back({own_cut(pair_cut, member), name, member, false, watched_of(pair_cut, member, search)});
-
-  std::set read(std::from_range, without_named(pair_cut, search.efficiency).inputs());
-  std::set<std::string> of_vetoes;  // Their names, and the classes that they read.
-  auto add = [&](const std::string& name, const Expression& events, const Expression& where) {
-    const Expression cut = Expression::all_of({events, where});
-    const bool is_of_veto = of_vetoes.contains(name);
-    for (const Expression& each : is_of_veto ? taggers_in(cut) : std::vector{cut})
-      needs.push_back({each, name, std::nullopt, is_of_veto, watched_of(each, kEvent, search)});
-    for (const Input& input : cut.inputs()) {
-      read.insert(input);
-      if (is_of_veto && input.source == Source::kClass) of_vetoes.insert(input.name);
+std::vector<Watch> events_watched(const SearchSpec& search) {
+  const Expression cut = search.pair_cut(), zero = Expression::of(expr::Number::of(0.0));
+  std::vector<Watch> all;
+  for (const Need& need : events_needed(search))
+    all.push_back({need, watched_of(need.member ? cut : need.cut, need.member.value_or(kEvent))});
+  // No one member shows that a test on both can pass.
+  for (const bool is_on_both : {false, true}) {
+    for (const Expression& lookup : scales_in(cut, [&](const Expression& test) {
+           return (test.uses(kPrompt) && test.uses(kDelayed)) == is_on_both;
+         })) {
+      if (lookup.uses(kPrompt) == lookup.uses(kDelayed) ||
+          !std::ranges::all_of(lookup.inputs(),
+                               [](const Input& each) { return each.source == Source::kColumn; }))
+        continue;
+      const Watch member = all[lookup.uses(kDelayed)];
+      const Expression table = lookup.with_subject(member.member.value(), kEvent);
+      for (const Expression& odd :
+           {Expression::of(expr::Op::kIsNan, {table}), Expression::of(expr::Op::kEqual, {table, zero}),
+            Expression::of(expr::Op::kLess, {table, zero})})
+        all.push_back({member,
+                       is_on_both ? Expression::any_of({}) : Expression::all_of({member.watched, odd}), table,
+                       odd});
     }
-  };
-  for (const LookSpec& veto : search.vetoes) {
-    of_vetoes.insert(veto.name);
-    add(veto.name, veto.events, veto.where);
   }
-  for (const NearSpec& near : search.near)
-    if (std::ranges::any_of(read, [&](const Input& input) {
-          return input.source == Source::kNear && input.name.starts_with(near.look.name + "_");
-        }))
-      add(near.look.name, near.look.events, near.look.where);
-  for (const ClassSpec& each : search.classes | std::views::reverse)
-    if (std::ranges::any_of(read, [&](const Input& input) {
-          return input.source == Source::kClass && input.name == each.name;
-        }))
-      add(each.name, each.with, each.where.with_subject(kEvent, kPrompt).with_subject(kOther, kEvent));
-  return needs;
+  return all;
 }
 
 PairParts::PairParts(const Detector& detector, const Plan& plan)
-    : detector_(detector), search_(plan.search()), needs_(events_needed(search_)) {
-  auto is_shared = [&](const std::string& name) { return !search_.window || holds_equal(search_, name); };
-  lie_in_one_ = detector.has_parts() && std::ranges::all_of(detector.names, is_shared);
+    : detector_(detector),
+      search_(plan.search()),
+      needs_(events_watched(search_)),
+      lie_in_one_(pairs_lie_in_one_part(search_, *detector.quality)) {
   std::vector<std::string> split = lie_in_one_ ? detector.names : std::vector<std::string>();
   if (const auto& by = plan.request.by;
       by && is_users_column(by->root().input) && !by->root().input.name.empty()) {
@@ -208,7 +155,7 @@ PairParts::PairParts(const Detector& detector, const Plan& plan)
   }
   for (const std::string& name : split) {
     fixed_inputs_.push_back(Input::column(name, kPrompt));
-    if (is_shared(name))
+    if (holds_equal(search_, name))
       fixed_inputs_.append_range(std::array{Input::column(name, kDelayed), Input::column(name, kMember)});
   }
 }
@@ -217,8 +164,7 @@ std::vector<size_t> PairParts::with_pairs(const Expression& also) const {
   std::vector cuts{needs_[0].cut, also};
   if (lie_in_one_ && search_.window) cuts.push_back(needs_[1].cut);
   std::vector<size_t> parts;
-  for (const auto [part, is_allowed] :
-       std::views::enumerate(detector_.allows(Expression::all_of(cuts), detector_.labels)))
+  for (const auto [part, is_allowed] : std::views::enumerate(detector_.allows(Expression::all_of(cuts))))
     if (is_allowed) parts.push_back(part);
   return parts;
 }
@@ -229,32 +175,18 @@ bool PairParts::goes_by_part(const Need& need) const {
   });
 }
 
-std::vector<uint8_t> PairParts::looked_at(const Need& need, std::optional<size_t> part) const {
-  return detector_.allows(part ? with_values(need.cut, detector_.fixed(fixed_inputs_, *part)) : need.cut,
-                          detector_.labels);
+std::vector<uint8_t> PairParts::looked_at(const Need& need, size_t part) const {
+  return detector_.allows(with_values(need.cut, detector_.fixed(fixed_inputs_, part)));
 }
 
-PairParts::Needed PairParts::needed(std::optional<size_t> part, const Expression& also, bool with_own) const {
-  if (detector_.off.own.empty()) return {};
-  const std::vector<size_t> homes = part ? std::vector{*part} : with_pairs(also);
-  Needed needed;
-  for (const Need& need : needs_) {
-    std::vector<size_t> parts = homes;
-    if (need.member != kPrompt && !(need.member && lie_in_one_)) {
-      parts.clear();
-      for (const auto [other, is_looked_at] : std::views::enumerate(looked_at(need, part)))
-        if (is_looked_at) parts.push_back(other);
-    }
-    if (need.member != kDelayed) needed[0].insert_range(parts);
-    if (need.member != kPrompt) needed[1].insert_range(parts);
+std::array<std::set<uint32_t>, 2> PairParts::needed(std::optional<size_t> part) const {
+  auto parts = search_.needed_parts.of_all;
+  if (!part || !lie_in_one_ || detector_.off.own.empty()) return parts;
+  for (const auto& of_part = search_.needed_parts.of_part; std::set<uint32_t>& each : parts) {
+    if (!detector_.off.own[*part].empty()) each.insert(*part);
+    if (of_part.contains(*part)) each.insert_range(of_part.at(*part));
   }
-  if (!with_own && homes.size() == 1) {
-    needed[0].erase(homes[0]);
-    if (lie_in_one_) needed[1].erase(homes[0]);
-  }
-  for (std::set<size_t>& parts : needed)
-    std::erase_if(parts, [&](size_t each) { return detector_.off.own[each].empty(); });
-  return needed;
+  return parts;
 }
 
 }  // namespace corrow

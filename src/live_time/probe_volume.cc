@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "search/spec/cut_parts.h"
+#include "search/spec/table_values.h"
 
 namespace corrow {
 namespace {
@@ -99,7 +100,7 @@ Expression volume_of(const SearchRequest& request) {
     fail(Fault::kInput, "options.volume: this may use only x, y, z, r and rho.");
   const SearchSpec& search = request.search;
   std::vector<Expression> parts;
-  for (const Clause& clause : clauses_of(search.pair_cut(), search.efficiency)) {
+  for (const Clause& clause : clauses_of(with_tables_spelled_out(search.pair_cut()), search.named)) {
     if (std::ranges::none_of(clause.cut.inputs(), is_position)) continue;
     if (!clause.is_named) refuse_members_apart(clause.cut, search);
     if (!reads_place(clause.cut)) continue;

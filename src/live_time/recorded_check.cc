@@ -54,15 +54,14 @@ void require_known_ends(const Timeline& timeline, const TimeSet& times) {
        runs.size() > kMostNamed ? std::format(" and {} more", runs.size() - kMostNamed) : "");
 }
 
-void refuse_unrecorded_prompts(Reader& reader, RowRange rows) {
+void refuse_unrecorded_prompts(Reader& reader, RowRange rows, const TimeSet& off) {
   const Plan& plan = reader.plan();
   const Timeline::Segment& segment = plan.timeline->segments[plan.timeline->segment_of(rows.first)];
   const Timeline::Run& run = plan.timeline->runs[segment.run];
   const Interval span{segment.stored.first_time, segment.stored.last_time + 1};
   const TimeSet recorded = common_times({&span, 1}, run.recorded);
   refuse_any(reader, Plan::kPromptRole,
-             times_without(times_without(common_times({&span, 1}, plan.scope.times_in(run)), recorded),
-                           plan.needed_off[0]),
+             times_without(times_without(common_times({&span, 1}, plan.scope.times_in(run)), recorded), off),
              rows);
 }
 

@@ -14,8 +14,8 @@ TimeSet recorded_time(const Timeline& timeline);
 void require_known_ends(const Timeline& timeline, const TimeSet& times);
 
 // Throws kInput if one of `rows`, which lie in one segment, could be a prompt outside its run's recorded
-// time.
-void refuse_unrecorded_prompts(Reader& reader, RowRange rows);
+// time and `off`.
+void refuse_unrecorded_prompts(Reader& reader, RowRange rows, const TimeSet& off);
 
 // Throws kInput if a prompt in `prompts` could have a delayed event in `unrecorded`.
 void refuse_unrecorded_delayed(Reader& reader, const TimeSet& prompts, const TimeSet& unrecorded);

@@ -8,10 +8,15 @@
 #include <numeric>
 #include <ranges>
 
+#include "expr/estimate.h"
+#include "expr/function_ranges.h"
 #include "expr/lookup.h"
 #include "expr/program.h"
 #include "index/times.h"
+#include "live_time/gates.h"
 #include "live_time/run_starts.h"
+#include "search/spec/implication.h"
+#include "search/spec/table_values.h"
 
 namespace corrow {
 namespace {
@@ -58,13 +63,11 @@ class Pieces {
     return follow_one(whole, moving.front());
   }
 
-  TimeSet passing(const Expression& cut) const {
-    const std::vector starts(std::from_range, pieces_ | std::views::transform(&Interval::start));
-    TimeSet times;
-    for (const auto& [piece, passes] :
-         std::views::zip(pieces_, values_at({cut, expr::Layout::of(kWhen)}, starts)))
-      if (passes != 0) extend(times, piece);
-    return times;
+  const std::vector<Interval>& all() const { return pieces_; }
+  // On each piece, of a value that is constant there.
+  std::vector<double> values_of(const Expression& value) const {
+    return values_at<double>({value, expr::Layout::of(kWhen)},
+                             std::vector(std::from_range, pieces_ | std::views::transform(&Interval::start)));
   }
 
  private:
@@ -142,6 +145,17 @@ class Pieces {
     const Expression value(lookup.operands[index]);
     if (index < lookup.table->keys.size()) return cut_at_steps(value);
     const expr::Edges& edges = lookup.table->axes[index - lookup.table->keys.size()];
+    if (const expr::Input& input = value.root().input; input.name == "time") {
+      if (pieces_.size() + edges.bins() > kMostPieces) return false;
+      std::vector<Nanos> starts;
+      for (size_t edge = 0; edge <= edges.bins(); ++edge)
+        starts.push_back(static_cast<Nanos>(std::clamp<Wide>(
+            (edges.whole.empty() ? static_cast<Wide>(std::clamp(std::ceil(edges.real[edge]), -0x1p64, 0x1p64))
+                                 : edges.whole[edge]) -
+                later_by(input),
+            kAllTime.start, kAllTime.end)));
+      return cut_at(std::move(starts)), true;
+    }
     expr::Cells bins{std::vector<double>(edges.bins())};
     std::ranges::iota(bins.real, 0);
     const auto table = std::make_shared<expr::Lookup>("bins", std::vector<expr::Keys>(), std::vector{edges},
@@ -158,7 +172,7 @@ class Pieces {
     while (!firsts.empty()) {
       std::vector<Nanos> next_firsts, next_lasts;
       for (const auto [first, last, before, after] :
-           std::views::zip(firsts, lasts, values_at(program, firsts), values_at(program, lasts))) {
+           std::views::zip(firsts, lasts, bits_at(program, firsts), bits_at(program, lasts))) {
         if (before == after) continue;
         if (first + 1 == last) {
           steps.push_back(last);
@@ -184,15 +198,19 @@ class Pieces {
     }
   }
 
-  // For a probe whose prompt is at each of `prompts`. A float is given by its bits.
-  std::vector<Wide> values_at(const expr::Program& program, std::span<const Nanos> prompts) const {
+  Nanos later_by(const expr::Input& input) const {
+    return input.subject == expr::Subject::kDelayed ? dt_ : 0;
+  }
+
+  // For a probe whose prompt is at each of `prompts`.
+  template <class Value>
+  std::vector<Value> values_at(const expr::Program& program, std::span<const Nanos> prompts) const {
     std::array<std::vector<Nanos>, expr::kSubjects> times;
     std::array<std::vector<uint32_t>, expr::kSubjects> runs;
     std::vector<expr::Values> inputs;
     for (const expr::Input& input : program.inputs()) {
       const size_t subject = std::to_underlying(input.subject);
-      const Nanos later = input.subject == expr::Subject::kDelayed ? dt_ : 0;
-      auto own = prompts | std::views::transform([&](Nanos time) { return shifted(time, later); });
+      auto own = prompts | std::views::transform([&](Nanos time) { return shifted(time, later_by(input)); });
       if (input.name == "time") {
         times[subject].assign_range(own);
         inputs.push_back({times[subject].data()});
@@ -202,17 +220,17 @@ class Pieces {
         inputs.push_back({runs[subject].data()});
       }
     }
-    std::vector<Wide> values(prompts.size());
-    if (program.type() != Type::kFloat64) {
-      program.evaluate(inputs, values);
-      return values;
-    }
-    std::vector<double> reals(prompts.size());
-    program.evaluate(inputs, reals);
-    std::ranges::transform(reals, values.begin(), [](double real) {
-      return std::isnan(real) ? -1 : std::bit_cast<int64_t>(real + 0.0);
-    });
+    std::vector<Value> values(prompts.size());
+    program.evaluate(inputs, values);
     return values;
+  }
+
+  // The same exactly. A float is given by its bits.
+  std::vector<Wide> bits_at(const expr::Program& program, std::span<const Nanos> prompts) const {
+    if (program.type() != Type::kFloat64) return values_at<Wide>(program, prompts);
+    return {std::from_range, values_at<double>(program, prompts) | std::views::transform([](double real) {
+                               return std::isnan(real) ? -1 : std::bit_cast<int64_t>(real + 0.0);
+                             })};
   }
 
   const RunStarts runs_;
@@ -226,14 +244,52 @@ std::optional<TimeSet> times_where(const Expression& cut, const Timeline& timeli
                                    Nanos dt) {
   Pieces pieces(timeline, times, dt);
   if (pieces.follow(cut) != Pieces::kConstant) return std::nullopt;
-  return pieces.passing(cut);
+  TimeSet passing;
+  for (const auto& [piece, passes] : std::views::zip(pieces.all(), pieces.values_of(cut)))
+    if (passes != 0) extend(passing, piece);
+  return passing;
 }
 
-std::vector<double> values_by_run(const Expression& value, std::span<const uint32_t> runs) {
-  const expr::Program program(value, expr::Layout::of(kWhen));
-  std::vector<double> values(runs.size());
-  program.evaluate(std::vector(program.inputs().size(), expr::Values{runs.data()}), values);
-  return values;
+TimeSet times_possible(const Expression& cut, expr::Assumptions known, const Timeline& timeline,
+                       const TimeSet& times, Nanos dt) {
+  Pieces pieces(timeline, times, dt);
+  std::vector<Expression> settings;
+  auto stand_in = [](size_t setting) { return expr::Input::column(std::format("#{}", setting)); };
+  const Expression rest = with_parts_replaced(
+      with_maps_open(cut, known), [&](const Expression& part) -> std::optional<Expression> {
+        if (!has_settings(part)) return part;
+        if (!is_gate(part)) return std::nullopt;
+        const size_t index =
+            std::ranges::find_if(settings, std::bind_front(is_same, part)) - settings.begin();
+        if (index == settings.size() && pieces.follow(part) != Pieces::kConstant) return std::nullopt;
+        if (index == settings.size()) settings.push_back(part);
+        return expression_of(stand_in(index));
+      });
+
+  const expr::Estimator estimator(rest);
+  std::vector<expr::Estimate> inputs;
+  for (const expr::Input& input : estimator.inputs())
+    inputs.push_back(estimate(expression_of(input).root(), known));
+  std::vector<std::pair<size_t, std::vector<double>>> columns;  // Of each setting: its input, and its values.
+  for (const auto& [index, setting] : std::views::enumerate(settings))
+    columns.emplace_back(std::ranges::find(estimator.inputs(), stand_in(index)) - estimator.inputs().begin(),
+                         pieces.values_of(setting));
+  TimeSet possible;
+  for (const auto& [index, piece] : std::views::enumerate(pieces.all())) {
+    bool has_pole = false;
+    for (const auto& [input, values] : columns) {
+      const double value = values[index];
+      inputs[input] = std::isnan(value) ? expr::Estimate{expr::ValueSet().hull()}
+                                        : expr::Estimate{expr::widened({value, value}), false};
+      has_pole |= value == 0 || std::isinf(value);
+    }
+    if (!estimator([&](size_t input) { return inputs[input]; }).can_be(true)) continue;
+    for (const size_t input : columns | std::views::keys | std::views::take(has_pole ? columns.size() : 0))
+      known[estimator.inputs()[input]] =
+          inputs[input].nan ? expr::ValueSet{.nan = true} : expr::ValueSet{{inputs[input].range}};
+    if (!has_pole || may_pass(rest, known)) extend(possible, piece);
+  }
+  return possible;
 }
 
 }  // namespace corrow

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/time_set.h"
-#include "expr/expression.h"
+#include "expr/analysis.h"
 #include "index/timeline.h"
 
 namespace corrow {
@@ -12,7 +12,10 @@ namespace corrow {
 std::optional<TimeSet> times_where(const expr::Expression& cut, const Timeline& timeline,
                                    const TimeSet& times, Nanos dt);
 
-// For each of `runs`, the value of an expression that reads only the run.
-std::vector<double> values_by_run(const expr::Expression& value, std::span<const uint32_t> runs);
+// Those of `times` at which any cut may pass such a probe, whatever is measured within what is `known`. A
+// **setting** is a part of the cut that is_gate() and changes in steps, such as a table by run. Each stretch
+// is judged with the settings' values put in, and is left out only by a proof.
+TimeSet times_possible(const expr::Expression& cut, expr::Assumptions known, const Timeline& timeline,
+                       const TimeSet& times, Nanos dt);
 
 }  // namespace corrow

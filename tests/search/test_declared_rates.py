@@ -287,14 +287,13 @@ def test_delayed_events_may_not_fall_silent_where_shifts_take_them_from(db):
     assert rate_of(rates) == pytest.approx(90, rel=0.1)
 
 
-def test_live_time_warns_where_a_count_would_cover_more_time(db):
+def test_a_count_covers_no_more_time_than_a_rate(db):
     t = poisson(200, 0, 100)
     snapshot = load(db, t, 100, module=np.arange(len(t)) % 2)
     off = [{"times": nanoseconds([40, 70]), "module": 1}]
     search = {"window": [0, "1 ms"], "quality": STEADY | {"parts": {"module": [0, 1]}, "off": off}}
-    with pytest.warns(UserWarning, match="keeps the other parts' pairs"):
-        snapshot.live_time(**search)
-    assert snapshot.rates(**search)["count"][0].as_py() < snapshot.count(**search)
+    assert snapshot.live_time(**search)["live"].to_pylist() == pytest.approx([70 * SECOND])
+    assert snapshot.rates(**search)["count"][0].as_py() == snapshot.count(**search)
 
 
 def in_bunches(starts, lasts, rate):

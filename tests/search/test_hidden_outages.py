@@ -244,10 +244,10 @@ def test_the_event_that_ends_a_silence_is_not_counted(db):
     assert rates["rate"].to_pylist() == pytest.approx([10, 10, 20, 20], rel=0.01)
 
 
-def test_a_gain_that_leaves_a_run_without_pairs_is_refused(db):
+def test_a_gain_that_leaves_a_run_without_members_is_refused(db):
     search = PAIRS | {"delayed": "1.9 <= energy * gain <= 2.5"}
-    with pytest.raises(corrow.InputError, match=r'efficiency=\["gain"\]'):
-        load(db, WHOLE.events).rates(**search, tables={"gain": by_run({1: 1, 2: 2, 3: 1})})
+    with pytest.raises(corrow.InputError, match="`delayed` fall silent"):
+        load(db, WHOLE.events).rates(**search, tables={"gain": by_run({1: 1, 2: 1000, 3: 1})})
 
 
 def test_what_a_node_remembers_of_one_friend_is_not_taken_for_another(cluster, db, dataset):

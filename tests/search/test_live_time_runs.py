@@ -73,7 +73,7 @@ def test_a_table_leaves_out_its_bad_runs_or_times(snapshot, bad, cut, by):
 
 @pytest.mark.parametrize(
     ("cut", "bad"),
-    [("4 < energy / gain < 8", 0), ("not energy * gain < 4", 0), ("4 < energy * gain < 8", -1)],
+    [("4 < energy / gain < 8", 0), ("not energy * gain < 4", 0), ("4 < energy * gain < 8", -1), ("energy > 4 and abs(energy - 5 * gain) < 3", 0)],
 )
 @pytest.mark.parametrize("by", [{"by": "run", "runs": [1, 2, 3, 4]}, {"by": "time", "edges": EDGES}])
 def test_a_table_shuts_however_the_cut_uses_it(snapshot, cut, bad, by):
@@ -86,7 +86,6 @@ def test_a_table_shuts_however_the_cut_uses_it(snapshot, cut, bad, by):
     [
         "0.9 * peak <= energy <= 1.1 * peak",
         "abs(energy - peak) <= 0.1 * peak",
-        "energy > 0.7 and abs(energy - peak) < 0.3",
         "energy * (peak + 1e-6) > 1",
         "0.9 <= energy <= 1.1 and (run != 2 or energy > 3)",
         "0.9 <= energy <= 1.1 and energy > 3 * (run == 2)",

@@ -24,6 +24,7 @@ SEARCHES = [
     PAIRS | {"where": "prompt.module == delayed.module", "vetoes": [MUONS]},
     PAIRS | {"window": [0, 2 * MS], "shifts": ["0 s", "150 ms", "3 s", "11 s"]},
     PAIRS | {"classes": {"after": {"with": "energy > 9.9", "window": ["-9 ms", 0]}}, "delayed": "after"},
+    PAIRS | {"where": "prompt.module == delayed.module and prompt.hall == delayed.hall"},
 ]
 
 
@@ -58,11 +59,11 @@ def draw_entry(rng, times):
     return entry
 
 
-def is_off(rows, member, off, margin):
+def is_off(rows, member, off, margin, needs_all=False):
     time, found = rows[f"{member}_time"].to_numpy(), np.zeros(len(rows), bool)
     for entry in off:
         in_part = np.ones(len(rows), bool)
-        if entry.keys() & PARTS.keys():
+        if entry.keys() & PARTS.keys() and not needs_all:
             in_part &= np.logical_and.reduce(
                 [np.isin(rows[f"{member}_{name}"], entry.get(name, PARTS[name])) for name in PARTS]
             )
@@ -100,9 +101,10 @@ def test_no_member_lies_in_drawn_off_time(make_cluster, seed):
         search = search | {"gap_margin": int(rng.choice([0, 0, 40 * MS]))}
         search |= {"scope_of": "both"} if rng.random() < 0.3 else {}
         rows = snapshot.search(**search).table
-        bad = is_off(rows, "prompt", off, search["gap_margin"])
+        crosses = "window" in search and "hall" not in search.get("where", "")
+        bad = is_off(rows, "prompt", off, search["gap_margin"], crosses)
         if "window" in search:
-            bad |= is_off(rows, "delayed", off, search["gap_margin"] * ("scope_of" in search))
+            bad |= is_off(rows, "delayed", off, search["gap_margin"] * ("scope_of" in search), crosses)
         others = {name: [draw_entry(rng, times)] for name in ("quiet", "undecided")}
         print(json.dumps(search | {"off": off}))
         assert_every_output_has(
@@ -165,7 +167,8 @@ def test_so_does_a_pickled_one(snapshot, monkeypatch):
 def test_why_names_the_quality_and_the_list(db):
     events = {"time": EPOCH + np.arange(8) * SECOND, "run": [1] * 7 + [2], "event": range(8)}
     snapshot = db.load(events | {"module": [1, 1, 1, 1, 2, 1, 1, 1]}, live=[[EPOCH - RUN, EPOCH + RUN]])
-    off = [{"times": [EPOCH + SECOND, EPOCH + 2 * SECOND]}, {"module": 2}]
+    off = [{"times": [EPOCH + SECOND, EPOCH + 2 * SECOND]}]
+    off.append({"times": [EPOCH + 4 * SECOND, EPOCH + 4 * SECOND + 1], "module": 2})
     search = {"window": ["1 s", "1 s"], "good_runs": {"1": None}, "gap_margin": "1 ns"}
     why = snapshot.why(
         [[1, k] for k in range(7)], **search, quality={"parts": {"module": [1, 2]}, "off": off}
@@ -203,10 +206,6 @@ def test_a_list_may_have_a_million_intervals(snapshot):
     on = [(rows[f"{member}_time"].to_numpy() - EPOCH) % 40_000 >= 10_000 for member in ("prompt", "delayed")]
     off = {"times": np.c_[starts, starts + 10_000]}
     assert snapshot.count(**PAIRS, quality={"off": [off]}) == sum(on[0] & on[1])
-    on = [
-        each | (rows[f"{member}_module"].to_numpy() != 2)
-        for each, member in zip(on, ("prompt", "delayed"), strict=True)
-    ]
     quality = {"parts": {"module": [1, 2]}, "off": [off | {"module": 2}]}
     assert snapshot.count(**PAIRS, quality=quality) == sum(on[0] & on[1])
 

@@ -66,7 +66,7 @@ CHANGING = {
     "under shifts": SUM | {"tables": {"k": by_time(1, 99)}, "shifts": ["1 s"], "window": [0, "5 ms"]},
     "two tables": {
         "delayed": "kind == 1 and lo <= energy <= hi",
-        "tables": {"lo": by_time(1.9, 9), "hi": by_time(2.5, 0)},
+        "tables": {"lo": by_time(1.9, 9), "hi": by_time(2.5, 1)},
     },
     "a formula": {"delayed": f"kind == 1 and abs(energy - 2.2) < 0.3 - (time - {EPOCH} ns) // 300 s"},
     "on dt": {"where": "dt < prompt.k * 1 ns", "tables": {"k": by_time(2000, 10)}},

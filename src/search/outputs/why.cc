@@ -137,8 +137,9 @@ Steps steps_of(const SearchSpec& search, const Plan& whole, const Json& written,
 
   SearchSpec loose{.classes = search.classes, .tables = search.tables};
   const auto [prompt_part, delayed_part] = part_cuts(search, whole.off);
-  const Expression part_is_on = part_cuts({.quality = search.quality}, whole.off)[0];
-  for (const auto& [key, cut] : {std::pair{"quality", part_is_on}, {"gap_margin", prompt_part}})
+  const std::array parts_are_on =
+      part_cuts({.quality = search.quality, .needed_parts = search.needed_parts}, whole.off);
+  for (const auto& [key, cut] : {std::pair{"quality", parts_are_on[0]}, {"gap_margin", prompt_part}})
     if (!cut.passes_everything())
       tests.push_back({"prompt", key, cut.with_subject(Subject::kEvent, Subject::kPrompt)});
   for (const Expression& clause : written_clauses(search.prompt))
@@ -176,7 +177,7 @@ Steps steps_of(const SearchSpec& search, const Plan& whole, const Json& written,
       add("delayed", of_part, loose.delayed);
       for (Test& test : tests | std::views::drop(first)) test.clause = key;
     };
-    add_scope("quality", {.quality = search.quality}, part_is_on);
+    add_scope("quality", {.quality = search.quality}, parts_are_on[1]);
     add_scope("good_runs", {.delayed_scope = search.delayed_scope}, {});
     if (search.scope_of == SearchSpec::ScopeOf::kBoth) add_scope("scope_of", search, delayed_part);
   }

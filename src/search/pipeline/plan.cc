@@ -29,17 +29,6 @@ std::optional<std::array<size_t, 3>> find_position(const Schema& schema) {
   return columns;
 }
 
-std::array<TimeSet, 2> off_of_needed(const SearchRequest& request, const PartTimes& off) {
-  std::array<TimeSet, 2> all;
-  if (off.own.empty()) return all;
-  for (auto [times, parts] : std::views::zip(all, request.probes.needed_parts))
-    for (const uint32_t part : parts) times.append_range(off.own.at(part));
-  const SearchSpec& search = request.search;
-  return {prolonged(united(std::move(all[0])), search.gap_margin),
-          prolonged(united(std::move(all[1])),
-                    search.scope_of == SearchSpec::ScopeOf::kBoth ? search.gap_margin : 0)};
-}
-
 // Fills in the roles of a plan, and everything that refers to them.
 class Planner {
  public:
@@ -159,13 +148,7 @@ Plan::Plan(SearchRequest parsed, std::shared_ptr<const Timeline> snapshot, const
   position_columns = find_position(schema());
   if (variants.is_null()) check_names(*this);
   if (search().quality) off = search().quality->times_of(search().quality->off, *timeline);
-  needed_off = off_of_needed(request, off);
   if (request.output != SearchOutput::kLiveTime) keep_members_in_scope(request.search, off, *timeline);
-  for (auto [cut, times] :
-       std::views::zip(std::array{&request.search.prompt, &request.search.delayed}, needed_off))
-    if (request.output == SearchOutput::kRates && !times.empty() &&
-        (search().window || cut == &search().prompt))
-      *cut = Expression::all_of({*cut, time_lies_in(times).negated()});
   spell_out_equalities(request.search, schema());
   using enum SearchOutput;
   // Otherwise the search is read as it was written, or for more than its own answer.

@@ -109,8 +109,7 @@ struct Plan {
   std::shared_ptr<const Timeline> timeline;
   SearchRequest request;
   PromptScope scope;
-  PartTimes off;                      // By the search's quality, without margins.
-  std::array<TimeSet, 2> needed_off;  // When one of ProbeSpec::needed_parts is, with the `gap_margin`.
+  PartTimes off;  // By the search's quality, without margins.
   Picks picks;
   Needs needs;
   CommonSchema columns;

@@ -24,8 +24,7 @@ bool is_called(const Node& node, std::span<const std::string> names) {
   for (const std::string_view owner : {"prompt.", "delayed.", "other.", "member."})
     if (text.starts_with(owner)) text.remove_prefix(owner.size());
   return std::ranges::any_of(names, [&](const std::string& name) {
-    return name == text || name == node.input.name || (node.table && name == node.table->name) ||
-           (node.input.source == Source::kNear && node.input.name.starts_with(name + "_"));
+    return name == text || name == node.input.name || (node.table && name == node.table->name);
   });
 }
 

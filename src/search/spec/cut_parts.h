@@ -23,7 +23,7 @@ struct Clause {
   std::vector<expr::Input> unnamed_looks;
 };
 // Cuts that all hold just if `cut` does. Unlike conjuncts(), this also parts `not (a or b)`. `names` are of
-// columns, quantities, tables, classes or nears.
+// columns, quantities, tables, classes or the columns of nears.
 std::vector<Clause> clauses_of(const expr::Expression& cut, std::span<const std::string> names);
 // Those that read none of them, as one cut.
 expr::Expression without_named(const expr::Expression& cut, std::span<const std::string> names);

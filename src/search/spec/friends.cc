@@ -56,11 +56,11 @@ void drop_cuts_on(const SpecEntry& columns, SearchSpec& search) {
   for (const auto& [index, near] : std::views::enumerate(search.near)) {
     const bool finds_others = looks_at_it(near.look) || (near.closeness && is_open(*near.closeness));
     if (finds_others && search.every_third == static_cast<size_t>(index)) search.every_third.reset();
-    for (const char* own : {"_count", "_run", "_event"})
-      if (finds_others) open.emplace(expr::Source::kNear, near.look.name + own);
+    for (const std::string& name : near.columns())
+      if (finds_others) open.emplace(expr::Source::kNear, name);
     for (const auto* values : {&near.outputs, &near.sums})
       for (const auto& [name, value] : *values)
-        if (finds_others || is_open(value)) open.emplace(expr::Source::kNear, name);
+        if (is_open(value)) open.emplace(expr::Source::kNear, name);
   }
   std::erase_if(search.vetoes, looks_at_it);
   std::erase_if(search.tables, is_open);

@@ -136,8 +136,8 @@ class CutReader {
         open.push_back(&sight);
         continue;
       }
-      add(*veto, Use::kVeto, clause);
-      if (needs_one) add(sight.look, Use::kNeed, clause);
+      add(*veto, Use::kVeto, sight, clause);
+      if (needs_one) add(sight.look, Use::kNeed, sight, clause);
       vetoing_.emplace_back(&sight, clause.written);
       if (veto->from.offset != sight.look.from.offset) return;
       known_ = with(std::move(known_), sight.none);
@@ -182,10 +182,11 @@ class CutReader {
  private:
   using Use = LookSpec::Use;
 
-  void add(LookSpec look, Use use, const Clause& clause) {
+  void add(LookSpec look, Use use, const Sight& sight, const Clause& clause) {
     if (search_.vetoes.size() >= kMostVetoes)
       clause.written.refuse(std::format("live time: this is over the limit of {} vetoes.", kMostVetoes));
     look.use = use;
+    look.implied_by.assign_range(sight.none | std::views::keys);
     search_.vetoes.push_back(std::move(look));
   }
 
@@ -267,7 +268,7 @@ void spell_out_vetoes(SearchSpec& search) {
   const Expression cut = search.pair_cut();
   const Assumptions members = members_passing(cut);
   CutReader reader(search, members);
-  const std::vector<Clause> clauses = clauses_of(cut, search.efficiency);
+  const std::vector<Clause> clauses = clauses_of(cut, search.named);
   for (Clause clause : clauses) {
     if (clause.unnamed_looks.empty()) continue;
     // Under shifts such a veto would be refused, however little it costs.
@@ -306,10 +307,11 @@ bool probes_lack(const Input& input) {
 }
 
 Expression with_fixed_columns(Expression cut, const SearchSpec& search) {
-  const std::vector<Input> inputs = cut.inputs();
-  if (std::ranges::none_of(inputs, is_run_or_time)) return cut;
+  std::vector<Input> inputs = cut.inputs();
+  std::erase_if(inputs, [](const Input& input) { return !is_users_column(input) || !probes_lack(input); });
+  if (inputs.empty()) return cut;
   const Assumptions members = members_passing(search.pair_cut());
-  for (const Input& input : inputs | std::views::filter(is_users_column))
+  for (const Input& input : inputs)
     if (std::optional<expr::Number> value = only_value(input, members)) cut = cut.with_value(input, *value);
   return cut;
 }

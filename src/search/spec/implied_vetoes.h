@@ -19,7 +19,7 @@ bool passes_in_a_crowd(const expr::Expression& cut, const NearSpec& near);
 // Whether it is something of a pair that a probe does not have: anything but a time, a run or a position.
 bool probes_lack(const expr::Input& input);
 
-// A cut on the search's pairs, with a number for each column of the user's whose value the search fixes.
+// The same cut, with a number for each of the user's columns of a member whose value the search fixes.
 expr::Expression with_fixed_columns(expr::Expression cut, const SearchSpec& search);
 
 // The key of a request whose `by` is a class. The gateway sets it, unless a column has that name too.

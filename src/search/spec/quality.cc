@@ -137,6 +137,13 @@ expr::Cells counting(size_t count, int64_t step) {
 
 }  // namespace
 
+TimeSet PartTimes::of_any(std::span<const uint32_t> parts) const {
+  std::vector<Interval> times;
+  for (const uint32_t part : parts)
+    if (!own.empty()) times.append_range(own.at(part));
+  return united(std::move(times));
+}
+
 TimeSet PartTimes::of(size_t part) const {
   TimeSet both = all;
   if (own.empty()) return both;
@@ -286,9 +293,27 @@ std::shared_ptr<const Quality> read_quality(const SpecEntry& entry) {
 
 std::array<Expression, 2> part_cuts(const SearchSpec& search, const PartTimes& off) {
   if (off.own.empty()) return {};
-  const Expression prompt = search.quality->outside_own(prolonged(off, search.gap_margin));
-  const bool are_alike = search.gap_margin == 0 || search.scope_of == SearchSpec::ScopeOf::kBoth;
-  return {prompt, are_alike ? prompt : search.quality->outside_own(off)};
+  PartTimes own = off;
+  size_t intervals = 0;
+  for (const auto& [home, others] : search.needed_parts.of_part) {
+    std::set parts = others;
+    parts.insert(home);
+    own.own[home] = off.of_any(std::vector(std::from_range, parts));
+    if (intervals += own.own[home].size(); intervals > kMostOfParts)
+      fail(Fault::kInput,
+           "quality: in all, the pairs of each part need others that are off in over the limit of {} "
+           "intervals. "
+           "Declare those times off for all parts.",
+           kMostOfParts);
+  }
+  const Nanos margin = search.gap_margin, later = search.delayed_margin();
+  const Expression prompt = search.quality->outside_own(prolonged(own, margin));
+  std::array cuts{prompt, later == margin ? prompt : search.quality->outside_own(own)};
+  for (auto [cut, parts, after] :
+       std::views::zip(cuts, search.needed_parts.of_all, std::array{margin, later}))
+    if (const TimeSet times = off.of_any(std::vector(std::from_range, parts)); !times.empty())
+      cut = Expression::all_of({cut, time_lies_in(prolonged(times, after)).negated()});
+  return cuts;
 }
 
 void keep_members_in_scope(SearchSpec& search, const PartTimes& off, const Timeline& timeline) {

@@ -10,7 +10,9 @@ struct PartTimes {
   TimeSet all;
   std::vector<TimeSet> own;  // For each part; or empty, if no entry names one.
 
+  bool operator==(const PartTimes&) const = default;
   TimeSet of(size_t part) const;
+  TimeSet of_any(std::span<const uint32_t> parts) const;  // Without `all`.
 };
 
 struct Quality {
@@ -55,8 +57,8 @@ struct Quality {
 // Throws kInput.
 std::shared_ptr<const Quality> read_quality(const SpecEntry& entry);
 
-// The cuts on one event that a prompt, and a delayed event, must pass for its own part not to be off. `off`
-// is that of the search's quality.
+// The cuts on one event that a prompt, and a delayed event, must pass for its own part, and each of the
+// search's `needed_parts`, not to be off. `off` is that of the search's quality.
 std::array<expr::Expression, 2> part_cuts(const SearchSpec& search, const PartTimes& off);
 // Adds to the members' cuts all that prompt_scope() leaves of their scope: those, and delayed_scope().
 void keep_members_in_scope(SearchSpec& search, const PartTimes& off, const Timeline& timeline);

@@ -12,10 +12,10 @@
 #include "search/spec/implied_vetoes.h"
 #include "search/spec/look_sides.h"
 #include "search/spec/names.h"
+#include "search/spec/needed_parts.h"
 #include "search/spec/probe_dt.h"
 #include "search/spec/scope.h"
 #include "search/spec/shifts.h"
-#include "search/spec/table_gaps.h"
 #include "search/spec/variants.h"
 
 namespace corrow {
@@ -111,6 +111,27 @@ expr::Expression tests_of_values(const expr::Expression& prompt, const expr::Exp
   });
 }
 
+void refuse_own_times_in_where(const SearchSpec& search) {
+  auto reads_unshifted = [](const expr::Expression& cut, Subject spared) {
+    return std::ranges::any_of(
+        cut.inputs(), [&](const expr::Input& input) { return input.unshifted && input.subject != spared; });
+  };
+  if (reads_unshifted(search.where, Subject::kPrompt) ||
+      std::ranges::any_of(search.vetoes,
+                          [&](const LookSpec& veto) { return reads_unshifted(veto.where, Subject::kEvent); }))
+    fail(Fault::kInput,
+         "live time: with `shifts`, no `where` can use a member's class, quantity or table that depends on "
+         "`time`. Put that cut in `prompt` or `delayed`.");
+}
+
+// Whether release 0.9.0 may find another live time, or listen to other events.
+bool differs_at_level_8(const SearchSpec& search) {
+  return !search.tables.empty() || search.near.size() > 1 ||
+         std::ranges::any_of(search.efficiency, [](const std::string& name) {
+           return name != "prompt" && name != "delayed" && !name.ends_with(".events");
+         });
+}
+
 // Rewrites a search as it was read into the one that is planned.
 void complete(SearchSpec& search, const SearchRequest& request) {
   if (search.every_third) {  // A pair without a third event has no row.
@@ -120,9 +141,18 @@ void complete(SearchSpec& search, const SearchRequest& request) {
   }
   name_steps_apart(search);
   if (search.shifts) search.vetoes = in_both_places(search.vetoes);
-  if (request.output != SearchOutput::kLiveTime) return;
-  search.efficiency = request.search.efficiency;
-  spell_out_tables(search);
+  search.needed_parts = needed_parts(search, request.search.quality.get());
+  if (request.output != SearchOutput::kLiveTime) {
+    if (search.needed_parts != NeededParts())
+      require_level(request.level, kLevel9, "a search that needs a part which `quality` has off");
+    return;
+  }
+  search.named = search.efficiency = request.search.efficiency;
+  for (const NearSpec& near : search.near)
+    if (std::ranges::contains(search.efficiency, near.look.name)) search.named.append_range(near.columns());
+  if (differs_at_level_8(search))
+    require_level(request.level, kLevel9, "live time with `tables`, `efficiency` or several nears");
+  refuse_own_times_in_where(search);
   spell_out_vetoes(search);
 }
 
@@ -405,6 +435,7 @@ SearchRequest read_request(const Json& json, const SpecEntry& search, SearchRead
     request.search.efficiency.push_back(Position(search["position"]).inner(name.text()));
   drop_cuts_on(entry[kWithoutKey], request.search);
   if (entry[kNeededPartsKey].given()) entry[kNeededPartsKey].json().get_to(request.probes.needed_parts);
+  request.probes.no_negative_energy = entry[kNoNegativeEnergyKey].given();
   if (request.by && entry[kEveryValueKey].given())
     request.search.prompt = tests_of_values(request.search.prompt, *request.by);
   complete(request.search, request);
@@ -412,6 +443,14 @@ SearchRequest read_request(const Json& json, const SpecEntry& search, SearchRead
 }
 
 }  // namespace
+
+std::vector<std::string> NearSpec::columns() const {
+  std::vector names{look.name + "_count"};
+  if (pick == Pick::kAll) names.insert(names.end(), {look.name + "_run", look.name + "_event"});
+  for (const auto* values : {&outputs, &sums})
+    names.append_range(*values | std::views::transform(&NamedValue::name));
+  return names;
+}
 
 expr::Expression SearchSpec::pair_cut() const {
   return expr::Expression::all_of({prompt.with_subject(Subject::kEvent, Subject::kPrompt),

@@ -73,6 +73,7 @@ struct LookSpec {
   expr::Expression where;
   expr::Subject place = expr::Subject::kPrompt;  // In which it looks around a shifted pair: see shifts.h.
   Use use = Use::kVeto;
+  std::vector<expr::Input> implied_by;  // If it stands for a cut: the inputs of that class or near.
 };
 
 struct NamedValue {
@@ -89,6 +90,8 @@ struct NearSpec {
   std::optional<expr::Expression> closeness;  // Given kClosest, what is least for the event picked.
   std::vector<NamedValue> outputs;            // Of the event picked.
   std::vector<NamedValue> sums;               // Over all the events.
+
+  std::vector<std::string> columns() const;  // The names of all that a cut can read of it.
 };
 
 // What a near that picks all gives of each event, after its name and `_`.
@@ -118,6 +121,15 @@ struct BareEdges {
   // Whether their size, or the snapshot's times, show that they are no metres or seconds.
   bool meet_events(const Timeline& timeline) const;
   [[noreturn]] void refuse() const;
+};
+
+// Of the parts of `quality` that are ever off, those that must be on for a pair to count, and its time to be
+// live. So must each member's own part.
+struct NeededParts {
+  std::array<std::set<uint32_t>, 2>
+      of_all;  // By every pair: at the prompt's time, and at the delayed event's.
+  std::map<uint32_t, std::set<uint32_t>> of_part;  // By the pairs within one part, at both times.
+  bool operator==(const NeededParts&) const = default;
 };
 
 class Shifts;
@@ -153,6 +165,7 @@ struct SearchSpec {
   };
   std::shared_ptr<const DelayedScope> delayed_scope;
   std::shared_ptr<const Quality> quality;  // Null if it has none. No member lies in its `off` time.
+  NeededParts needed_parts;
 
   std::vector<std::string> columns;         // Of the rows: distinct, or empty for all.
   std::vector<NamedValue> defined;          // On kEvent. The rows have each for each member.
@@ -160,10 +173,12 @@ struct SearchSpec {
   std::vector<expr::Expression> tables;     // Each is a kLookup, on kEvent.
   std::vector<BareEdges> bare_edges;        // Of the tables.
   std::vector<std::string> warnings;
-  std::vector<std::string> efficiency;  // The option: what reads these names costs no live time.
+  std::vector<std::string> efficiency;  // The option, as it was given.
+  std::vector<std::string> named;       // The same, and the columns of the nears in it.
   // For live time: the classes and nears by which a cut drops some pairs and not others, each with that cut.
   std::vector<std::pair<std::string, expr::Span>> partial_vetoes;
 
+  Nanos delayed_margin() const { return scope_of == ScopeOf::kBoth ? gap_margin : 0; }
   // `prompt`, `delayed` and `where` as one cut on kPrompt, kDelayed and near outputs.
   expr::Expression pair_cut() const;
   // The same of `window`.
@@ -186,9 +201,9 @@ struct ProbeSpec {
   Offsets dt;  // What the search allows, or just what was asked for. The answer is that of the least.
   expr::Expression volume;             // Where they may lie, within the cuts on position.
   std::optional<uint64_t> scope_time;  // Recorded in the whole scope, if the request has only a part of that.
-  // The parts of `quality` that must be on at the prompt's time, and at the delayed event's. Other time is
-  // neither live nor counted in rates.
+  // The parts of `quality` that must be on at the prompt's time, and at the delayed event's, their own too.
   std::array<std::vector<uint32_t>, 2> needed_parts;
+  bool no_negative_energy = false;  // In any event of the snapshot.
 };
 
 // The intervals for which live time is wanted, in place of runs.
@@ -229,8 +244,9 @@ inline constexpr const char* kVariantsKey = "variants";
 inline constexpr const char* kLevelKey = "level";
 // The option, of a narrowed request only, that holds ProbeSpec::scope_time.
 inline constexpr const char* kScopeTimeKey = "scope_time";
-// The key that holds ProbeSpec::needed_parts, which the gateway sets.
+// The keys that hold those fields of ProbeSpec, which the gateway sets.
 inline constexpr const char* kNeededPartsKey = "needed_parts";
+inline constexpr const char* kNoNegativeEnergyKey = "no_negative_energy";
 // The key by which rates ask for all values of `by` that the prompt's cut leaves open, whatever else it
 // tests.
 inline constexpr const char* kEveryValueKey = "every_value";

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/mix.h"
+#include "search/spec/cut_parts.h"
 #include "search/spec/implication.h"
 #include "search/spec/reach.h"
 
@@ -87,8 +88,17 @@ bool is_plain_efficiency(const Expression& test) {
 }
 
 bool differ_only_in_efficiencies(const SearchSpec& a, const SearchSpec& b) {
+  // Beside a threshold by run, a plain limit on the same column can shut a run out.
+  std::set<expr::Input> beside_settings;
+  for (const Expression& clause : a.pair_cut().conjuncts())
+    if (expr::has_lookup(clause.root()) || std::ranges::any_of(clause.inputs(), is_run_or_time))
+      beside_settings.insert_range(clause.inputs());
+  auto is_free = [&](const Expression& test) {
+    return is_plain_efficiency(test) &&
+           !std::ranges::contains(beside_settings, test.inputs().front().name, &expr::Input::name);
+  };
   auto is_alike = [&](const Expression& one, const Expression& other) {
-    return is_same(one, other) || (is_plain_efficiency(one) && is_plain_efficiency(other)) ||
+    return is_same(one, other) || (is_free(one) && is_free(other)) ||
            are_equal(one, a.classes, other, b.classes);
   };
   return std::ranges::all_of(
@@ -118,7 +128,7 @@ uint64_t form_of(const SearchSpec& search, const Expression& bearing) {
 
 bool fits(const Variant& variant, const Expression& bearing, const Family& family) {
   const SearchSpec &search = variant.search, &first = family.variants.front();
-  if (search.every_third) return false;
+  if (search.every_third || search.needed_parts != first.needed_parts) return false;
   if (!std::ranges::equal(search.vetoes, first.vetoes, look_alike) || !have_same_classes(search, first))
     return false;
   if (family.request.output == SearchOutput::kLiveTime)

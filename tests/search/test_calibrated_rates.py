@@ -1,0 +1,153 @@
+"""Pairs come at exactly 10 Hz. No table, name of a near or friend's null makes that another rate."""
+
+import json
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from corrow import InputError
+
+from tests.declarations import always, settled
+
+from .random_events import EPOCH, SECOND, US
+
+NAN = float("nan")
+LIVE = [[EPOCH, EPOCH + 100 * SECOND], [EPOCH + 100 * SECOND, EPOCH + 200 * SECOND]]
+PLAIN = {"prompt": "3 < energy < 12", "delayed": "2 < energy < 2.5", "window": [0, "1 ms"]}
+PLAIN["quality"] = {"longest_gap": "2 s"}
+SCALED = PLAIN | {"prompt": "3 < e < 12", "delayed": "2 < e < 2.5", "define": {"e": "energy * k"}}
+MUON = {"events": "energy > 50", "window": ["prompt - 50 ms", "prompt"]}
+
+
+def drawn():
+    """Beside the pairs, noise comes at 200 Hz and muons at 10 Hz."""
+    rng = np.random.default_rng(0)
+    prompts = SECOND // 20 + np.arange(2000) * (SECOND // 10)
+    time = np.r_[prompts, prompts + 50 * US, rng.integers(200 * SECOND, size=42_000)]
+    events = {"time": EPOCH + time, "run": 1 + time // (100 * SECOND), "event": np.arange(len(time))}
+    events |= {"energy": np.repeat([4, 2.2, 0.2, 100], [2000, 2000, 40_000, 2000]), "module": 0 * time + 1}
+    return events | {axis: rng.uniform(-500, 500, len(time)) for axis in "xyz"}
+
+
+@pytest.fixture(scope="module")
+def snapshot(cluster):
+    return cluster.connect("calibrated-rates").load(drawn(), live=LIVE)
+
+
+def by_run(first, second):
+    return {"tables": {"k": {"by": "run", "values": {1: first, 2: second}}}}
+
+
+def by_time(*values):
+    edges = [EPOCH + 50 * SECOND * index for index in range(len(values) + 1)]
+    return {"tables": {"k": {"by": "time", "edges": edges, "values": list(values)}}}
+
+
+def by_time_and_radius(early):
+    edges = [[EPOCH, EPOCH + 50 * SECOND, EPOCH + 200 * SECOND], ["0 m", "0.3 m", "1 m"]]
+    return {"tables": {"k": {"by": ["time", "r"], "edges": edges, "values": [early, [1, 1]]}}}
+
+
+DIVIDED = {"define": {"e": "energy / k"}, "delayed": PLAIN["delayed"]} | by_run(1, 0)
+LIVE_SECONDS = {
+    "an ordinary scale": (by_run(1, 1.01), 200),
+    "an offset": (by_run(0, -0.1) | {"define": {"e": "energy + k"}}, 200),
+    "a fallback": (by_run(1, NAN) | {"define": {"e": "energy * where(isnan(k), 1, k)"}}, 200),
+    "a run that reads no table": (
+        by_run(1, NAN) | {"define": {"e": "where(run == 2, energy, energy * k)"}, "efficiency": ["k"]},
+        200,
+    ),
+    "NaN that passes": (PLAIN | by_time(1, 0) | {"prompt": "3 < energy < 12 and k != 0"}, 150),
+    "a named limit by run": (
+        by_run(1, 0.95) | {"prompt": "3 < e < 12 and k > 0.97", "efficiency": ["k"]},
+        100,
+    ),
+    "a named limit by time": (
+        by_time(1, 0.95, 1, 1) | {"prompt": "3 < e < 12 and k > 0.97", "efficiency": ["k"]},
+        150,
+    ),
+    "a map of NaN": (by_time_and_radius([NAN, NAN]) | {"efficiency": ["k"]}, 150),
+    "a map of 0": (by_time_and_radius([0, 0]) | {"efficiency": ["k"]}, 150),
+    "two clauses": (DIVIDED | {"prompt": "e > 3 and e < 12"}, 100),
+    "two cuts": (DIVIDED | {"prompt": "e > 3", "where": "prompt.e < 12"}, 100),
+}
+
+
+@pytest.mark.parametrize(("changes", "seconds"), LIVE_SECONDS.values(), ids=LIVE_SECONDS)
+def test_time_is_live_just_where_a_pair_can_pass(snapshot, changes, seconds):
+    [row] = snapshot.rates(**SCALED | changes, per="1 d").to_pylist()
+    assert (row["live"] / SECOND, row["rate"]) == pytest.approx((seconds, 10))
+
+
+def test_a_map_is_judged_by_the_cells_within_the_cuts(snapshot):
+    search = SCALED | by_time_and_radius([NAN, 1]) | {"prompt": "3 < e < 12 and r < 0.29 m"}
+    assert snapshot.live_time(**search, efficiency=["k"])["live"][0].as_py() == 50 * SECOND
+
+
+def test_a_negative_gain_on_negative_energies_is_live(db):
+    events = drawn()
+    events["energy"] *= 3 - 2 * events["run"]
+    rates = db.load(events, live=LIVE).rates(**SCALED | by_run(1, -1))
+    assert rates["rate"].to_pylist() == pytest.approx([10, 10])
+
+
+@pytest.mark.parametrize("named", [[], ["k"], ["e"], ["energy"]])
+def test_the_alarm_hears_calibrated_members_and_vetoes(cluster, named):
+    for above, vetoes in (1, []), (50, [MUON | {"events": "e > 50"}]):
+        events = drawn()
+        kept = (events["energy"] < above) | (abs(events["time"] - EPOCH - 45 * SECOND) > 25 * SECOND)
+        db = cluster.connect(f"calibrated-outage-{above}-{''.join(named)}")
+        snapshot = db.load({name: values[kept] for name, values in events.items()}, live=LIVE)
+        search = SCALED | by_run(1, 1.01) | {"vetoes": vetoes, "efficiency": named}
+        with pytest.raises(InputError, match="fall silent"):
+            snapshot.rates(**search)
+        rates, _ = settled(snapshot.rates, search, always)
+        assert rates["rate"].to_pylist() == pytest.approx([10, 10], rel=0.1)
+
+
+def test_under_shifts_the_delayed_events_gate_belongs_in_delayed(snapshot):
+    good = {"by": ["run", "module"], "values": {(1, 1): NAN, (2, 1): 1}}
+    search = PLAIN | {"tables": {"good": good}, "shifts": ["50 s"], "per": "1 d"}
+    search["quality"] = {"longest_gap": "2 s", "parts": {"module": [1]}}
+    same = "prompt.module == delayed.module"
+    with pytest.raises(InputError, match="with `shifts`, `where` can't use `delayed.run`"):
+        snapshot.rates(**search, where=f"{same} and not isnan(delayed.good)")
+    search["delayed"] += " and not isnan(good)"
+    assert snapshot.rates(**search, where=same)["rate"].to_pylist() == pytest.approx([10])
+
+
+def test_the_name_of_a_near_stands_for_no_other(snapshot):
+    def live(name, where, **more):
+        near = {"mu": {"events": "module == 2", "window": ["prompt - 1 s", "prompt"]}, name: MUON}
+        return snapshot.live_time(**PLAIN | more, near=near, where=f"{name}_count == 0{where}")["live"]
+
+    usual = live("fast", "")
+    assert live("mu_fast", " and mu_count < 30", efficiency=["mu"]) == usual
+    quality = {"longest_gap": "2 s", "parts": {"module": [1, 2]}, "off": [{"module": 2}]}
+    own = {key: f"{PLAIN[key]} and module == 1" for key in ("prompt", "delayed")}
+    of_one = MUON | {"events": "energy > 50 and module == 1"}
+    near = {"mu": {"events": "module == 2", "window": ["prompt - 1 s", "prompt"]}, "mu_fast": of_one}
+    search = PLAIN | own | {"quality": quality, "near": near, "where": "mu_fast_count == 0"}
+    assert snapshot.live_time(**search)["live"] == usual
+
+
+@pytest.mark.filterwarnings("ignore:A pair needs another event")
+@pytest.mark.parametrize("name", ["mu", "mu_tagged"])
+def test_a_tag_beside_a_veto_of_a_like_name_is_an_efficiency(snapshot, name):
+    tag = {"events": PLAIN["prompt"], "with": "energy > 50", "window": ["-100 ms", 0]}
+    search = {"prompt": name, "classes": {name: tag}, "vetoes": [MUON | {"name": "mu"}]}
+    clauses = json.loads(snapshot.live_time(**search, quality=PLAIN["quality"]).schema.metadata[b"clauses"])
+    assert {each["taken_as"] for each in clauses} == {"efficiency"}
+
+
+@pytest.mark.parametrize("cut", ["psd > 0.5", "not psd < 0.5"])
+def test_a_run_whose_scores_are_all_null_is_refused(db, snapshot, cut):
+    found = snapshot.search(prompt=PLAIN["prompt"]).table
+    runs, late = found["prompt_run"].to_numpy(), found["prompt_time"].to_numpy() > EPOCH + SECOND
+    psd = pa.array(np.ones(len(runs)), mask=(runs == 2) | ~late)
+    friend = db.add_columns(pa.table({"run": runs, "event": found["prompt_event"], "psd": psd}), of=snapshot)
+    search = PLAIN | {"prompt": f"{PLAIN['prompt']} and {cut}", "friends": [friend]}
+    for options in {"runs": [2]}, {"efficiency": ["psd", "prompt"]}:
+        with pytest.raises(InputError, match="no friend has 'psd' for any event of run 2,"):
+            snapshot.rates(**search, **options)
+    assert snapshot.rates(**search, runs=[1])["rate"].to_pylist() == pytest.approx([10], rel=0.02)
