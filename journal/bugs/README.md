@@ -10,6 +10,20 @@ Each entry says how a bug showed, its cause and its fix. A prefix such as `c1` i
 
 ### Live time: tables and cuts
 
+- [A count covered more time than its live time](b03-count-beyond-live-time.md)
+- [A table's fallback doubled a rate](b14-fallback-for-table.md)
+- [A cell of 0 also took out a table's NaN time](b15-zero-cell-gates-nan.md)
+- [A named table lost its gate](b16-named-table.md)
+- [A calibration switched the alarm off](b17-calibration-stops-alarm.md)
+- [A map's NaN hours stayed live](b18-map-of-nan.md)
+- [A gain of 0 stayed live in two clauses](b19-zero-gain-in-two-clauses.md)
+- [A gain of 0 stayed live across two cuts](b20-zero-gain-across-cuts.md)
+- [Negative energies doubled a rate](b21-negative-energies.md)
+- [Under shifts, a gate by module was tried at the wrong time](b22-shifted-gate-by-module.md)
+- [`efficiency` freed a near of a like name](b23-efficiency-frees-other-near.md)
+- [A near's name halved a live time](b24-name-of-a-near.md)
+- [A run of null scores had a rate of 0](b25-run-of-null-scores.md)
+
 ### Live time: volumes, gaps and errors
 
 - [The advised `longest_gap` hid a busy part's trips](b27-one-gap-limit.md)

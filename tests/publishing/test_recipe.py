@@ -29,7 +29,7 @@ def test_the_pairs_rate_and_records_stay_the_same(followed, tmp_path):
         with corrow.connect(tmp_path / f"{user}.toml") as db:
             cited = corrow.read_result("corrow://ana.ibd@1", db)
             assert cited.snapshot.search(**cited.search).table == cited.table
-            rates = cited.snapshot.rates(**cited.search, efficiency="scale").to_pylist()
+            rates = cited.snapshot.rates(**cited.search).to_pylist()
             return (
                 cited.table,
                 [row["rate"] for row in rates if row["live"]],

@@ -73,7 +73,12 @@ def test_a_table_leaves_out_its_bad_runs_or_times(snapshot, bad, cut, by):
 
 @pytest.mark.parametrize(
     ("cut", "bad"),
-    [("4 < energy / gain < 8", 0), ("not energy * gain < 4", 0), ("4 < energy * gain < 8", -1), ("energy > 4 and abs(energy - 5 * gain) < 3", 0)],
+    [
+        ("4 < energy / gain < 8", 0),
+        ("not energy * gain < 4", 0),
+        ("4 < energy * gain < 8", -1),
+        ("energy > 4 and abs(energy - 5 * gain) < 3", 0),
+    ],
 )
 @pytest.mark.parametrize("by", [{"by": "run", "runs": [1, 2, 3, 4]}, {"by": "time", "edges": EDGES}])
 def test_a_table_shuts_however_the_cut_uses_it(snapshot, cut, bad, by):
