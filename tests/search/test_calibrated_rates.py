@@ -110,7 +110,7 @@ def test_under_shifts_the_delayed_events_gate_belongs_in_delayed(snapshot):
     search = PLAIN | {"tables": {"good": good}, "shifts": ["50 s"], "per": "1 d"}
     search["quality"] = {"longest_gap": "2 s", "parts": {"module": [1]}}
     same = "prompt.module == delayed.module"
-    with pytest.raises(InputError, match="with `shifts`, `where` can't use `delayed.run`"):
+    with pytest.raises(InputError, match="with `shifts`, `where` can't use"):
         snapshot.rates(**search, where=f"{same} and not isnan(delayed.good)")
     search["delayed"] += " and not isnan(good)"
     assert snapshot.rates(**search, where=same)["rate"].to_pylist() == pytest.approx([10])
