@@ -11,8 +11,6 @@ import pytest
 from corrow.cli.status_report import report
 from corrow.wire import Call, encode
 
-from tests.counters import total
-from tests.extents import fragments
 from tests.friends.events import MS, PAIRS, START, events, scores
 from tests.waiting import eventually
 
@@ -60,20 +58,7 @@ def test_both_releases_work_on_a_search_with_nulls_and_friends(mixed):
             assert (slices() - before)[others].sum() > 0
 
 
-def test_no_pointer_is_stored_while_a_node_would_give_it_out_as_a_record(mixed):
-    table = pa.table(events(1, 1))
-    for name, value in {"raw_file": "site/a", "raw_offset": 0, "raw_length": 1, "raw_crc32": 0}.items():
-        table = table.append_column(name, pa.array([value]))
-    with mixed.cluster.connect() as db:
-        for node, said in (0, "corrow finalise"), (4, "takes no key `pointers`"):
-            with db.through(node) as one, pytest.raises(corrow.Error, match=said):
-                one.load(table)
-        result = db.load(table.drop_columns("raw_file").append_column("raw", [[b"kept"]])).search()
-        with db.through(4) as old:
-            assert pa.table(old.fetch(result.table["prompt_address"]))["raw"].to_pylist() == [b"kept"]
-
-
-def test_the_old_release_shows_nobody_the_text_of_anothers_search(mixed):
+def test_neither_release_shows_anybody_the_text_of_anothers_search(mixed):
     with mixed.cluster.connect() as db:
         db.load(events(1, 20_000))
         ana, bob = (corrow.Database(db.add_user(name, "read"), db.dataset, 60) for name in ["ana", "bob"])
@@ -86,16 +71,6 @@ def test_the_old_release_shows_nobody_the_text_of_anothers_search(mixed):
                     status = one.status()
                 assert [each["user"] for each in status["searches"]] == ["ana"]
                 assert (search["prompt"] in json.dumps(status)) == (viewer is ana)
-
-
-def test_no_histogram_mixes_stored_times_with_those_that_the_old_release_moves(mixed):
-    with mixed.cluster.connect() as db, db.through(0) as one:
-        db.load(events(1, COUNT))
-        search = {"window": ["0 ns", "1 h"], "prompt": "event == 0"}
-        axis = {"of": "dt", "range": ["0 ns", "25 ns"]}
-        assert one.snapshot().histogram(axis | {"bins": 5}, **search).sum(flow=True) == COUNT - 1
-        with pytest.raises(corrow.ConflictError, match="corrow finalise"):
-            one.snapshot().histogram(axis | {"bins": 16}, **search)
 
 
 @pytest.mark.parametrize(("first", "then"), [(0, 4), (4, 0)], ids=["from this release", "to it"])
@@ -112,7 +87,7 @@ def test_rows_resume_on_the_other_release(mixed, first, then):
     assert np.array_equal(numbers, np.repeat(np.arange(0, COUNT, 2), np.arange(COUNT)[::-2]))
 
 
-def test_either_release_reads_what_this_one_wrote_until_it_is_converted(old_program, tmp_path):
+def test_either_release_reads_what_this_one_wrote(old_program, tmp_path):
     count, program = 100_000, shutil.which("corrowd")
     sample, scored = range(0, count, 9973), range(0, count, 2)
 
@@ -128,9 +103,6 @@ def test_either_release_reads_what_this_one_wrote_until_it_is_converted(old_prog
         records = pa.Table.from_batches(db.fetch(rows["prompt_address"]))["raw"]
         assert records.to_pylist() == [b"record %d" % event for event in sample]
 
-    def objects():
-        return {(each.volume, each.object) for each in fragments(machines.cluster.folder) if not each.is_raw}
-
     with (
         faulty_cluster(tmp_path / "cluster", 5, program=old_program, segment_rows=count) as machines,
         machines.cluster.connect(timeout=PATIENCE) as db,
@@ -143,21 +115,14 @@ def test_either_release_reads_what_this_one_wrote_until_it_is_converted(old_prog
         check()
         move_all_to(old_program)
         check()
-        eventually(lambda: rows_left(db) == 0, PATIENCE)  # It has made its own sketch.
-        check()
         move_all_to(program)
         check()
-        assert rows_left(db) == 0
-
-        old = {(each.volume, each.object) for each in fragments(machines.cluster.folder) if each.size > 10**6}
         finalise(machines.cluster)
-        eventually(lambda: total(db, "rows_converted") >= count + len(scored) + count // 5, PATIENCE)
-        eventually(lambda: rows_left(db) == 0 and objects().isdisjoint(old), PATIENCE)
+        assert rows_left(db) == 0
         check()
 
 
 def draw_search(rng):
-    """Each key whose planning differs between the releases is in some."""
     keys = {
         "delayed": "1 < energy < 9",
         "where": "delayed.energy < prompt.energy + 5",
@@ -216,24 +181,24 @@ def test_both_releases_start_together_after_a_power_cut(mixed, old_program):
 
 
 @pytest.fixture
-def release_070(old_program, tmp_path):
-    """A stand-in: 0.8.0 has its level, so only the name need change."""
+def release_080(old_program, tmp_path):
+    """A stand-in, which has only its name."""
     program = tmp_path / "corrowd"
-    program.write_bytes(old_program.read_bytes().replace(b"0.8.0\0", b"0.7.0\0"))
+    program.write_bytes(old_program.read_bytes().replace(b"0.9.0\0", b"0.8.0\0"))
     program.chmod(0o755)
     return program
 
 
-def test_release_070_is_left_only_by_a_stop(release_070, tmp_path):
+def test_release_080_is_left_only_by_a_stop(release_080, tmp_path):
     with (
-        faulty_cluster(tmp_path / "cluster", 5, program=release_070) as machines,
+        faulty_cluster(tmp_path / "cluster", 5, program=release_080) as machines,
         machines.cluster.connect(timeout=PATIENCE) as db,
     ):
         load_one_event(machines.cluster)
         restart(machines[0], shutil.which("corrowd"))
-        eventually(lambda: "of release 0.7.0; go by way of 0.8.0" in machines[0].node.log.read_text())
+        eventually(lambda: "of release 0.8.0; go by way of 0.9.0" in machines[0].node.log.read_text())
         with db.through(4) as old:
-            assert [node["release"] for node in old.status()["nodes"]] == ["0.7.0"] * 5
+            assert [node["release"] for node in old.status()["nodes"]] == ["0.8.0"] * 5
 
         machines.cluster.down()
         for machine in machines:
@@ -242,6 +207,6 @@ def test_release_070_is_left_only_by_a_stop(release_070, tmp_path):
         machines.recover(PATIENCE)
         finalise(machines.cluster)
         assert f"Release: finalised at {NEW}\n" in report(db.status())
-        restart(machines[4], release_070)
-        eventually(lambda: db.status()["kept_out"] == [{"node": 4, "release": "0.7.0"}])
+        restart(machines[4], release_080)
+        eventually(lambda: db.status()["kept_out"] == [{"node": 4, "release": "0.8.0"}])
         assert db.snapshot().count() == 1

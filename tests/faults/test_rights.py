@@ -1,13 +1,14 @@
 """A change of rights holds for every later commit, and can be made beside any two faulty machines."""
 
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from itertools import count, takewhile
+from threading import Event
 
 import corrow
 import pytest
 from corrow.wire import Call, encode
 
-from tests.friends.events import events
+from tests.friends.events import START, events
 from tests.waiting import eventually
 
 from .machines import faulty_cluster
@@ -83,11 +84,18 @@ def test_rights_change_beside_a_dead_machine_and_a_slow_disk(machines):
         machines[1].control("sync_delay_ms", 700)
         eventually(lambda: db.status()["nodes"][0]["state"] != "up", PATIENCE)
 
-        def one_try(action, **keys):
-            db.load(events(next(runs)))  # So that no memo of an earlier try will do.
-            with suppress(corrow.RetryableError):
-                return Call(db.through(2).gateways.pick([])).action(action, encode(keys)) == {}
+        writer, done = db._for_dataset("recorded").open_run(1), Event()
 
-        runs = iter(range(1, 1000))
-        eventually(lambda: one_try("restrict", dataset="blind", readers=["ana"]), PATIENCE)
+        def record():
+            """Each batch makes a revision, so no memo of an earlier moment will do."""
+            for number in takewhile(lambda _: not done.is_set(), count()):
+                writer.append({"event": [number], "time": [START + number]}, until=START + number + 1)
+
+        with ThreadPoolExecutor(1) as pool:
+            recording = pool.submit(record)
+            try:
+                db.restrict(["ana"])
+            finally:
+                done.set()
+            recording.result()
         assert db.readers() == ["ana"]

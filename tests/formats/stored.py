@@ -5,6 +5,7 @@ import shutil
 import tarfile
 from contextlib import ExitStack, contextmanager
 from dataclasses import replace
+from unittest.mock import patch
 
 import corrow
 import pyarrow as pa
@@ -34,8 +35,8 @@ class Stored:
         self.contents = json.loads((folder / "contents.json").read_text())
 
     @contextmanager
-    def running(self, has_backup=True, **settings):
-        """On new ports, with new keys."""
+    def running(self, has_backup=True, converts=True, **settings):
+        """On new ports, with new keys. Unless it `converts` them, old segments stay as they are."""
         with ExitStack() as leaving, LocalCluster(self.folder) as cluster:
             disks = list(self.folder.glob("node-*"))
             for disk in disks:
@@ -46,7 +47,9 @@ class Stored:
                 write_toml(config, read_toml(config) | {"cluster": self.contents["cluster"]})
                 (node.folder / "stored").rename(node.data)
                 leaving.callback(shutil.rmtree, node.data)
-            catalog.restore(cluster, self.folder / "catalog.db" if has_backup else None)
+            program = shutil.which("corrowd" if converts else "corrowd_with_old_segments")
+            with patch("corrow.local.node.shutil.which", {"corrowd": program}.get):
+                catalog.restore(cluster, self.folder / "catalog.db" if has_backup else None)
             probes.agree(cluster)
             with cluster.connect() as db:
                 db.action("agree_to_restore", **db.status(counters=False)["restore"])

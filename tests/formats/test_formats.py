@@ -14,7 +14,7 @@ from tests.waiting import eventually
 
 pytestmark = pytest.mark.early
 ARCHIVES = sorted(Path(__file__).parent.glob("format-*.tar.xz"))
-LAST_RELEASE = Path(__file__).with_name("by_0.8.0-6.tar.xz")
+BY_080 = Path(__file__).with_name("by_0.8.0-6.tar.xz")
 ON_TIME = {
     "window": [0, "1 ms"],
     "vetoes": [{"events": "(flags & 1) != 0", "window": ["prompt - 50 ms", "prompt"]}],
@@ -30,9 +30,9 @@ SEARCH_BY_SKIM = {
 }
 
 
-@pytest.fixture(scope="module", params=[*ARCHIVES, LAST_RELEASE], ids=lambda path: path.name)
+@pytest.fixture(scope="module", params=[*ARCHIVES, BY_080], ids=lambda path: path.name)
 def stored(request, tmp_path_factory):
-    with Stored(request.param, tmp_path_factory.mktemp("stored")).running() as opened:
+    with Stored(request.param, tmp_path_factory.mktemp("stored")).running(converts=False) as opened:
         yield opened
 
 
@@ -125,7 +125,7 @@ def test_parity_rebuilds_the_records_and_writing_goes_on(archive, tmp_path):
         assert unfinished.load({"time": [1], "run": [1], "event": [1]}, set="time = time * 1 ns").count() == 1
 
 
-@pytest.mark.parametrize("archive", [*ARCHIVES[:-1], LAST_RELEASE], ids=lambda path: path.name)
+@pytest.mark.parametrize("archive", [*ARCHIVES, BY_080], ids=lambda path: path.name)
 def test_it_reaches_this_release_and_its_segments_are_converted(archive, tmp_path):
     with Stored(archive, tmp_path).running() as stored:
         db = stored.cluster.connect()
@@ -134,7 +134,7 @@ def test_it_reaches_this_release_and_its_segments_are_converted(archive, tmp_pat
         db.action("finalise", release=corrow.__version__)
         assert db.status()["upgrade"]["finalised"] == corrow.__version__
         eventually(lambda: db.status()["upgrade"]["to_convert"] == {"segments": 0, "rows": 0})
-        assert total(db, "rows_converted") > 0
+        assert (total(db, "rows_converted") > 0) == (stored.format < 7)
 
         for dataset in stored.contents["datasets"]:
             for snapshot, _, events in stored.snapshots(dataset):

@@ -5,7 +5,6 @@ import re
 from contextlib import ExitStack
 from pathlib import Path
 
-import corrow
 import pyarrow as pa
 import pytest
 from corrow import InputError
@@ -43,14 +42,14 @@ def test_values_come_back_and_more_can_be_added(stored):
 
 
 def test_parts_are_converted_and_a_friend_in_use_follows_them(tmp_path):
-    with Stored(ARCHIVE, tmp_path).running(sweep_grace_seconds=1, cache_bytes=1) as stored:
+    stored = Stored(ARCHIVE, tmp_path)
+    old = {each for each in fragments(tmp_path) if re.search(b"has\t0.*CRWS", each.read(), re.DOTALL)}
+    assert old
+    with stored.running(sweep_grace_seconds=1, cache_bytes=1):
         db = stored.cluster.connect("types")
         snapshot = db.snapshot()
         cuts = {"psd > 0": 4, "(ticks & 1) == 1": 3, "label < 0": 1}
         assert {cut: snapshot.count(prompt=cut, friends=["types.mine"]) for cut in cuts} == cuts
-        old = {each for each in fragments(tmp_path) if re.search(b"has\t0.*CRWS", each.read(), re.DOTALL)}
-        assert old
-        db.action("finalise", release=corrow.__version__)
         eventually(lambda: db.status()["upgrade"]["to_convert"]["segments"] == 0)
         eventually(lambda: old.isdisjoint(fragments(tmp_path)))
         assert {cut: snapshot.count(prompt=cut, friends=["types.mine"]) for cut in cuts} == cuts
