@@ -1,7 +1,9 @@
 """Small text files that people edit, with errors that name the file and the cause."""
 
 import json
+import re
 import tomllib
+import warnings
 from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
@@ -27,6 +29,8 @@ def read_toml(path: PathLike, number: Callable[[str], Any] = float) -> dict[str,
 
 
 def parse_toml(text: str, path: PathLike, number: Callable[[str], Any] = float) -> dict[str, Any]:
+    if re.fullmatch(r"[^#]*[0-9]", text[text.rfind("\n") + 1 :]):
+        warnings.warn(f"{path}: {CUT_SHORT}", stacklevel=2)
     try:
         return tomllib.loads(text, parse_float=number)
     except tomllib.TOMLDecodeError as error:

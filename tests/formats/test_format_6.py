@@ -37,7 +37,7 @@ def latest(stored, dataset):
 
 @pytest.mark.parametrize("has_backup", [True, False])
 def test_friends_deletions_and_late_batches_remain(tmp_path, has_backup):
-    with Stored(OWNERS, tmp_path).running(has_backup) as stored:
+    with Stored(OWNERS, tmp_path).running(has_backup, converts=False) as stored:
         connect = stored.cluster.connect
         connect().snapshot()  # It waits for the recovery.
         stored.check_snapshots()
@@ -77,7 +77,7 @@ def test_friends_deletions_and_late_batches_remain(tmp_path, has_backup):
 
 
 def test_an_owner_keeps_her_rights_and_her_quota(tmp_path):
-    with Stored(OWNERS, tmp_path).running() as stored:
+    with Stored(OWNERS, tmp_path).running(converts=False) as stored:
         own, table = stored.connect_as("ana", "ana.own"), stored.version("ana.own", 1, 1)
         assert own.load(table).runs == {1: 1, 3: 2}
         usage = own.usage()
@@ -95,7 +95,7 @@ def test_a_pack_of_tiny_records_names_their_events(tmp_path):
         if [each.volume, each.object] == stored.contents["datasets"]["burst"]["segment"]:
             each.erase()
     assert any(b"\xff" * 4 in each.read()[32:48] for each in fragments(tmp_path) if each.is_raw)  # Spread.
-    with stored.running():
+    with stored.running(converts=False):
         db, events = stored.cluster.connect("burst"), stored.version("burst", 1, 1)
         snapshot = db.snapshot()
         eventually(lambda: db.status()["redundancy"]["degraded_volumes"] == 1)

@@ -103,7 +103,7 @@ def test_parity_rebuilds_the_records_and_writing_goes_on(archive, tmp_path):
     for path in lost:
         path.unlink()
 
-    with stored.running():
+    with stored.running(converts=False):
         for dataset in ("types", "main"):
             snapshots = list(stored.snapshots(dataset))
             for snapshot, _, events in snapshots:

@@ -23,7 +23,7 @@ ARCHIVE = Path(__file__).with_name("friends-7.tar.xz")
 
 @pytest.fixture(scope="module")
 def stored(tmp_path_factory):
-    with Stored(ARCHIVE, tmp_path_factory.mktemp("old")).running() as own:
+    with Stored(ARCHIVE, tmp_path_factory.mktemp("old")).running(converts=False) as own:
         yield own
 
 

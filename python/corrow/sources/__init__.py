@@ -27,6 +27,7 @@ from corrow.sources.source import (
     Steps,
     WidenedError,
 )
+from corrow.sources.values import library_of
 
 __all__ = [
     "ReadOptions",
@@ -129,6 +130,8 @@ def _refuse_lost_nanoseconds(decimals: pa.Array) -> None:
 def _open(item: Any, options: ReadOptions) -> list[Source]:
     if not isinstance(item, str | os.PathLike):
         with _reading(f"the {type(item).__name__}"):
+            if library_of(item) == "h5py":
+                return [import_module("corrow.sources.hdf5").open_node(item, options)]
             return [memory.open_table(item, options)]
     path, part = _split(os.fspath(item))
     module = _module_of(path.suffix)
@@ -187,7 +190,11 @@ def _split(name: str) -> tuple[Path, str]:
 
 def _prepared(sources: Sequence[Source], index: int, options: ReadOptions) -> Source:
     source = sources[index]
-    at_first = source.remarks.units(), source.remarks.clock
+
+    def remarked() -> object:
+        return source.remarks.units(), source.remarks.clock, source.remarks.zone, source.remarks.origin
+
+    at_first = remarked()
 
     def batches() -> Iterator[pa.RecordBatch]:
         with _reading(source.name):
@@ -196,7 +203,7 @@ def _prepared(sources: Sequence[Source], index: int, options: ReadOptions) -> So
                     events = to_events(batch.slice(first, _MOST_ROWS), index, options, {})
                     for some in with_pointers(events, options):
                         yield from map(with_small_offsets, _pieces(some))
-        if at_first != (source.remarks.units(), source.remarks.clock):
+        if at_first != remarked():
             _check_meanings(sources, options)  # A comment may stand anywhere.
 
     with _reading(source.name):

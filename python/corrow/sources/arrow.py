@@ -12,9 +12,9 @@ import pyarrow.parquet as pq
 
 from corrow import workers
 from corrow.errors import InputError
-from corrow.sources.arrow_units import with_metadata
 from corrow.sources.faults import reading_column, reading_together
 from corrow.sources.joined import IPC_MAGIC, refuse_joined_ipc, refuse_joined_parquet
+from corrow.sources.metadata import with_metadata
 from corrow.sources.source import ReadOptions, Source, rows_per_batch
 
 _READ_BUFFER_BYTES = 1 << 20  # Without one, a whole column of a row group is read at once.
@@ -38,7 +38,9 @@ def _parquet(path: Path, options: ReadOptions) -> Source:
     ranges = _range_indexes(whole, lambda: metadata.num_rows)
     chosen = options.choose([*whole.names, *ranges])
     names = [name for name in chosen if name not in ranges]
-    schema = pa.schema((field for field in whole if field.name in names), whole.metadata)
+    notes = (metadata.metadata or {}) | (whole.metadata or {})  # A stored schema hides the footer's own keys.
+    notes.pop(b"ARROW:schema", None)
+    schema = pa.schema((field for field in whole if field.name in names), notes or None)
     int96 = [each.path for each in metadata.schema if each.physical_type == "INT96" and each.path in names]
     groups = [metadata.row_group(index) for index in range(metadata.num_row_groups)]
     step = rows_per_batch(sum(group.total_byte_size for group in groups), metadata.num_rows)

@@ -124,7 +124,7 @@ def _warning(path: Path) -> str:
     """Many finished files end so too, and nothing tells them apart. A compressed one has a checksum."""
     with path.open("rb") as file:
         file.seek(-1, os.SEEK_END)
-        if path.suffix.lower() in COMPRESSIONS or file.read() not in b"0123456789.":
+        if path.suffix.lower() in COMPRESSIONS or file.read() in b'\r\n"':
             return ""
     return CUT_SHORT
 

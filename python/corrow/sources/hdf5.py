@@ -3,8 +3,11 @@
 import re
 from collections import Counter
 from collections.abc import Callable, Iterator
-from functools import cache, reduce
+from contextlib import AbstractContextManager, nullcontext
+from dataclasses import replace
+from functools import cache, partial, reduce
 from pathlib import Path
+from typing import Any
 
 import pyarrow as pa
 
@@ -12,13 +15,12 @@ from corrow.errors import InputError
 from corrow.sources import hdf5_pandas
 from corrow.sources.faults import reading_column, try_each
 from corrow.sources.hdf5_file import Node, open_root_group, texts_in
-from corrow.sources.remarks import Remarks
+from corrow.sources.metadata import Metadata
+from corrow.sources.remarks import ORIGIN
 from corrow.sources.source import ReadOptions, Source, choose_parts, identifier, rows_per_batch, schema_of
 from corrow.sources.units import Stated
 
 _MOST_RAGGED_ROWS = 1024  # The first row says little about the size of the others.
-# Attributes for what times count from. NeXus has `offset` and `start`.
-_ORIGIN = "(?:time_?)?(?:offset|start|origin|epoch)(?:_?time)?|reference_time|t0"
 _ORIGIN_OF_ALL = "time_(?:offset|origin|epoch)|offset|epoch"  # A table's `start` may be that of its run.
 # PyTables, pandas and netCDF describe the columns' names and types there.
 _BOOKKEEPING = re.compile(
@@ -26,6 +28,7 @@ _BOOKKEEPING = re.compile(
 )
 # As netCDF and NeXus name them, each with the value that changes nothing.
 _PACKING = {"scale_factor": "1", "scaling_factor": "1", "add_offset": "0"}
+_ASTROPY = ".__table_column_meta__"  # After a table's name, that of its description.
 Contents = dict[str, Node | None]  # By path. None for what can't be opened.
 Read = Callable[[str], pa.Array]  # Some rows of the column with this name.
 
@@ -33,7 +36,7 @@ Read = Callable[[str], pa.Array]  # Some rows of the column with this name.
 def open_file(path: Path, part: str, options: ReadOptions) -> list[Source]:
     with open_root_group(path) as root:
         contents: Contents = dict([("", root), *_walk(root, "", [])])
-        sources = []
+        sources, notes = [], _groups_of_notes(contents)
         for where in _parts(contents, part):
             try:
                 node = _find(root, where)
@@ -43,8 +46,15 @@ def open_file(path: Path, part: str, options: ReadOptions) -> list[Source]:
                 if not hdf5_pandas.holds_table(node):
                     raise InputError(f"pandas saved /{where} in its fixed format: {hdf5_pandas.HOW_TO_SAVE}")
                 where = _joined(where, "table")
-            sources.append(_source(path, root, where, options))
-        return sources
+            sources.append(_source(partial(open_root_group, path), root, where, options, notes))
+        return [replace(source, name=f"{path}:{source.name}") for source in sources]
+
+
+def open_node(node: Any, options: ReadOptions) -> Source:
+    """A group or a table that h5py has open."""
+    root = Node(node.file["/"])
+    notes = _groups_of_notes(dict([("", root), *_walk(root, "", [])]))
+    return _source(lambda: nullcontext(root), root, node.name.strip("/"), options, notes)
 
 
 def _joined(group: str, name: str) -> str:
@@ -88,6 +98,7 @@ def _parts(contents: Contents, pattern: str) -> list[str]:
     # What can't be opened may be a table, or a column. Either way it must not be passed over.
     closed = [path for path, node in contents.items() if node is None]
     arrays = [path for path, node in contents.items() if node and node.rows is not None and not node.members]
+    arrays = [path for path in arrays if not path.endswith(_ASTROPY)]
     groups = {path.rpartition("/")[0] for path in (*arrays, *closed)}
     if pattern:
         chosen = choose_parts([*tables, *sorted(groups), *closed], pattern, "table")
@@ -107,7 +118,13 @@ def _distinct(paths: list[str], contents: Contents) -> list[str]:
     return list(first.values())
 
 
-def _source(path: Path, root: Node, where: str, options: ReadOptions) -> Source:
+def _source(
+    reopen: Callable[[], AbstractContextManager[Node]],
+    root: Node,
+    where: str,
+    options: ReadOptions,
+    notes: list[str],
+) -> Source:
     layout = _Group if _find(root, where).is_group else _Table
     columns = layout(root, where, options)
     rows = columns.rows
@@ -120,7 +137,7 @@ def _source(path: Path, root: Node, where: str, options: ReadOptions) -> Source:
     samples = {name: samples[name] for name in stated}
 
     def batches() -> Iterator[pa.RecordBatch]:
-        with open_root_group(path) as reopened:
+        with reopen() as reopened:
             columns = layout(reopened, where, options)
             if columns.rows != rows:
                 raise InputError("a file that it links to changed during the load: load it again")
@@ -131,28 +148,42 @@ def _source(path: Path, root: Node, where: str, options: ReadOptions) -> Source:
                         arrays[name] = read(name)
                 yield pa.record_batch(arrays)
 
-    stated = {identifier(name): own for name, own in stated.items()}
-    remarks = _remarks(root, where, [*samples] if layout is _Group else [])
+    metadata = _metadata(root, where, [*samples] if layout is _Group else [], notes)
+    said = metadata.stated()
+    for name, own in stated.items():
+        other = said.get(identifier(name), Stated())
+        said[identifier(name)] = Stated(own.unit or other.unit, own.origin or other.origin)
     return Source(
-        f"{path}:/{where}", schema_of(samples), rows, batches, unreadable | unread, "", remarks, stated
+        f"/{where}", schema_of(samples), rows, batches, unreadable | unread, "", metadata.remarks, said
     )
 
 
-def _remarks(root: Node, where: str, arrays: list[str]) -> Remarks:
-    """The attributes and texts of these arrays, their table and the groups above, but an array's unit."""
-    remarks, own = Remarks(), {_joined(where, name) for name in arrays}
+def _groups_of_notes(contents: Contents) -> list[str]:
+    """Those that hold no table and no array of numbers, and so may describe any of the file's tables."""
+    arrays = (path for path, node in contents.items() if node and node.rows is not None and not node.is_text)
+    of_data = {group for path in arrays for group in ("", *_above(path))}
+    return [path for path, node in contents.items() if node and node.is_group and path not in of_data]
+
+
+def _metadata(root: Node, where: str, arrays: list[str], notes: list[str]) -> Metadata:
+    """The attributes and texts of these arrays, their table, the groups above and the groups of notes."""
+    metadata, own = Metadata(), {_joined(where, name) for name in arrays}
     holders = ["", *_above(where), where, *(each for name in own for each in _above(name))]
-    for path in reversed([*dict.fromkeys(holders), *sorted(own)]):
+    for path in reversed([*dict.fromkeys([*notes, *holders]), *sorted(own)]):
         node = _find(root, path)
-        for name, text in (*node.attributes(), *node.single_texts()):
-            is_own = path in own and name.lower() in ("unit", "units")
-            if not (
-                is_own or _BOOKKEEPING.fullmatch(name) or (name == "info" and hdf5_pandas.is_frame(node))
-            ):
-                remarks.add_attribute(name, text)
-        if path not in own:
-            remarks.origin = remarks.origin or ", ".join(node.texts(_ORIGIN, ""))
-    return remarks
+        # Within a group of columns, an array of texts is a column.
+        has_columns = bool(arrays) and path in holders and len(path) >= len(where)
+        rows = _find(root, min(own)).rows if has_columns else None
+        for name, value in (*node.attributes(), *node.texts_within(but_of_length=rows)):
+            if _BOOKKEEPING.fullmatch(name) or (name == "info" and hdf5_pandas.is_frame(node)):
+                continue
+            if name.endswith(_ASTROPY) and _joined(path, name) != where + _ASTROPY:
+                continue
+            if path not in own:
+                metadata.add(name, value)
+            elif name.lower() not in ("unit", "units"):
+                metadata.add(name, value, column=path)
+    return metadata
 
 
 class _Table:
@@ -162,10 +193,12 @@ class _Table:
         self._group, self._table = _find(root, where.rpartition("/")[0]), _find(root, where)
         self.names = options.choose(self._table.members)
         self.rows = self._table.rows or 0
+        self._fill_is_meant = _fill_is_meant(options)
         self.most_rows = _MOST_RAGGED_ROWS if self._table.is_ragged else self.rows
 
     def reader(self, start: int, stop: int) -> Read:
-        read = self._table.read_table(self.names, start, stop)
+        meant = {name for name in self.names if identifier(name) in self._fill_is_meant}
+        read = self._table.read_table(self.names, start, stop, meant)
 
         def column(name: str) -> pa.Array:
             _refuse_packing(self._table)
@@ -177,7 +210,7 @@ class _Table:
 
     def stated(self, name: str) -> Stated:
         table, own, place = self._table, re.escape(name), self._table.members.index(name)
-        origin = table.texts(rf"{own}_(?:{_ORIGIN})", name) or table.texts(_ORIGIN_OF_ALL, name)
+        origin = table.texts(rf"{own}_(?:{ORIGIN})", name) or table.texts(_ORIGIN_OF_ALL, name)
         units = table.texts(rf"(?:{own}|FIELD_{place})_units?", name)
         return Stated.by_unit(", ".join(units), ", ".join(origin))
 
@@ -221,7 +254,7 @@ class _Group:
         units = [unit for key in ("units", "unit") for unit in texts_in(node.of_values(key), name) if unit]
         viewed = (text for key in ("offset", "start") for text in texts_in(node.of_values(key), name))
         is_timed = any(f"{each}_".startswith(f"{identifier(name)}_") for each in self._timed)
-        origin = (node.texts(_ORIGIN, name) or [*viewed]) if is_timed else []
+        origin = (node.texts(ORIGIN, name) or [*viewed]) if is_timed else []
         units = units or self._group.texts(rf"{re.escape(name)}_units?", name)
         return Stated.by_unit(", ".join(dict.fromkeys(units)), ", ".join(origin))
 

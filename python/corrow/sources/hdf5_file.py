@@ -1,7 +1,7 @@
 """The groups and datasets of an HDF5 file, through h5py, with the types that PyTables adds to HDF5's."""
 
 import re
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
@@ -20,6 +20,7 @@ from corrow.sources.values import from_numpy
 h5py = require("h5py", "hdf5")
 require("hdf5plugin", "hdf5")  # Importing it adds zstd, Blosc, LZ4 and other filters.
 h5t = h5py.h5t
+_MOST_LINES = 1 << 16  # More texts than these are data, and no description.
 
 
 @contextmanager
@@ -43,6 +44,7 @@ class Node:
         self._type = kind
         self.members = list(_members(self._type))  # Of a table's rows.
         self.is_ragged = kind is not None and bool(kind.detect_class(h5t.VLEN))
+        self.is_text = isinstance(kind, h5t.TypeStringID)
         self.identity = (Path(node.file.filename).resolve(), h5py.h5o.get_info(node.id).addr)
         self._sources: list[Any] | None = None  # Of a view, kept open from its first read.
 
@@ -76,20 +78,20 @@ class Node:
         name = next((name for name in self._node.attrs if re.fullmatch(pattern, name, re.I)), None)
         return texts_in(self._node.attrs[name], member) if name else []
 
-    def attributes(self) -> Iterator[tuple[str, str]]:
-        """Each one's name and any text in it. A record has that of all its members."""
+    def attributes(self) -> Iterator[tuple[str, str | bytes]]:
+        """Each one's name and value. A record has the texts of all its members."""
         for name in self._node.attrs:
             with suppress(OSError, TypeError):  # h5py has no type for some.
-                values = np.ravel(self._node.attrs[name])
-                members = values.dtype.names or [""] * (values.dtype.kind in "OSU")
-                yield name, ", ".join(text for member in members for text in texts_in(values, member))
+                yield name, _as_text(self._node.attrs[name])
 
-    def single_texts(self) -> Iterator[tuple[str, str]]:
-        """The name and value of each dataset in a group that holds just a text."""
+    def texts_within(self, but_of_length: int | None) -> Iterator[tuple[str, str | bytes]]:
+        """The name and value of each dataset in a group that holds a text, or the lines of one."""
         for name in self.names():
             with suppress(KeyError, RuntimeError):  # A link may lead nowhere.
-                if getattr(child := self._node[name], "shape", None) == () and child.dtype.kind in "OS":
-                    yield name, ", ".join(texts_in(child[()], ""))
+                if isinstance(child := self._node[name], h5py.Dataset) and child.shape is not None:
+                    is_text = isinstance(child.id.get_type(), h5t.TypeStringID) and child.size <= _MOST_LINES
+                    if is_text and child.shape[:1] != (but_of_length,):
+                        yield name, _as_text(child[()])
 
     def of_values(self, name: str) -> Any:
         """An attribute that says what the values mean. A view that has none goes by its sources'."""
@@ -110,12 +112,8 @@ class Node:
             raise InputError(f"it holds {'pickled Python objects' if atom == 'object' else 'text'}")
         values = self._read(*_layout(self._type), start, stop)
         marked = self._masked(values)
-        if (
-            not may_hold_fill
-            and values.dtype.kind in "iuf"
-            and isinstance(self._type, h5t.TypeIntegerID | h5t.TypeFloatID)
-        ):
-            self._refuse_fill(values, np.ma.getmaskarray(marked), start)
+        if not may_hold_fill:
+            self._refuse_fill(marked, self._type, start)
         return self._to_arrow(marked, self._type)
 
     def _masked(self, values: NDArray[Any], member: str = "") -> NDArray[Any]:
@@ -136,10 +134,20 @@ class Node:
         whole = [int(mark) for mark in given if float(mark).is_integer()]
         return np.array([mark for mark in whole if limits.min <= mark <= limits.max], dtype)
 
-    def _refuse_fill(self, values: NDArray[Any], missing: NDArray[np.bool_], start: int) -> None:
-        """Only whole chunks are known to be unwritten. The default fill, 0, can't be told from data."""
-        for fill in {each.fillvalue for each in (self._node, *self._opened_sources())} - {0}:
-            if len(rows := np.flatnonzero(((values == fill) & ~missing).all(tuple(range(1, values.ndim))))):
+    def _refuse_fill(self, values: NDArray[Any], kind: Any, start: int, *path: str) -> None:
+        """Only whole chunks are known to be unwritten. The default fill, 0, can't be told from data.
+
+        `path` leads to these values through the members of a record.
+        """
+        for name, member in _members(kind).items():
+            self._refuse_fill(values[name], member, start, *path, name)
+        number = kind.get_super() if isinstance(kind, h5t.TypeArrayID) else kind
+        if values.dtype.kind not in "iuf" or not isinstance(number, h5t.TypeIntegerID | h5t.TypeFloatID):
+            return
+        for dataset in (self._node, *self._opened_sources()):
+            fill = _fill_of(dataset, kind.dtype, path)
+            is_fill = np.ma.filled(values == fill, False).all(tuple(range(1, values.ndim)))
+            if fill.any() and len(rows := np.flatnonzero(is_fill)):
                 raise InputError(
                     f"row {start + rows[0]:,} has the array's fill value, {fill}, as if unwritten. "
                     "If that marks a missing value, name it in the attribute _FillValue; "
@@ -151,7 +159,9 @@ class Node:
             self._sources = require_written(self._node)
         return self._sources
 
-    def read_table(self, names: list[str], start: int, stop: int) -> Callable[[str], pa.Array]:
+    def read_table(
+        self, names: list[str], start: int, stop: int, may_hold_fill: Collection[str]
+    ) -> Callable[[str], pa.Array]:
         """Gives the rows of each of these members, or raises for one whose type can't be read."""
         members = _members(self._type)
         layouts, causes = try_each(names, lambda name: _layout(members[name]))
@@ -160,7 +170,10 @@ class Node:
         def column(name: str) -> pa.Array:
             if name in causes:
                 raise InputError(causes[name])
-            return self._to_arrow(self._masked(rows[name], name), members[name])
+            marked = self._masked(rows[name], name)
+            if name not in may_hold_fill:
+                self._refuse_fill(marked, members[name], start, name)
+            return self._to_arrow(marked, members[name])
 
         return column
 
@@ -200,11 +213,35 @@ class Node:
         return from_numpy(values)
 
 
+def _fill_of(dataset: Any, dtype: np.dtype[Any], path: tuple[str, ...]) -> NDArray[Any]:
+    """HDF5 matches members by name, so this reads no other member's."""
+    for name in reversed(path):
+        dtype = np.dtype([(name, dtype)])
+    fill, settings = np.zeros(1, dtype), dataset.id.get_create_plist()
+    if settings.fill_value_defined() == h5py.h5d.FILL_VALUE_USER_DEFINED and not dtype.subdtype:
+        settings.get_fill_value(fill)
+    for name in path:
+        fill = fill[name]
+    return np.asarray(fill[0])
+
+
 def texts_in(attribute: Any, member: str) -> list[str]:
     """Its values, split at commas."""
     values = [] if attribute is None else _for_member(attribute, member).tolist()
     texts = [each.decode(errors="replace") if isinstance(each, bytes) else str(each) for each in values]
     return [part.strip() for text in texts for part in text.split(",")]
+
+
+def _as_text(value: Any) -> str | bytes:
+    """Bytes stay as they are, since they may be a pickle."""
+    values = np.ravel([] if isinstance(value, h5py.Empty) else value)
+    if values.size == 1 and not values.dtype.names:
+        return one if isinstance(one := values.tolist()[0], bytes) else str(one)
+    members = values.dtype.names or [""] * (values.dtype.kind in "OSU")
+    lines = (each for member in members for each in _for_member(values, member).tolist())
+    return "\n".join(
+        each.decode(errors="replace") if isinstance(each, bytes) else str(each) for each in lines
+    )
 
 
 def _for_member(attribute: Any, member: str) -> NDArray[Any]:

@@ -33,7 +33,7 @@ def decoded(frame: Node, table: Node, name: str, stored: pa.Array) -> pa.Array:
     if str(table.attribute(f"{name}_meta")) == "category":
         categories = frame.child("meta").child(name).child("meta")
         listed = categories.child("table")
-        values = listed.read_table(["values"], 0, listed.rows or 0)("values")
+        values = listed.read_table(["values"], 0, listed.rows or 0, ["values"])("values")
         codes = stored.to_numpy()
         return decoded(categories, listed, "values", values).take(pa.array(codes, mask=codes < 0))
     kind = str(table.attribute(f"{name}_dtype") or table.attribute(f"{name}_kind"))

@@ -28,7 +28,7 @@ _ON_DATES = {"GPS time, as a date": "tai1970({} + 19 s)", "TAI, as a date": "tai
 def objection(sources: Sequence[Source], options: ReadOptions) -> tuple[int, InputError] | None:
     """The first source that could load as wrong numbers, and why."""
     files = [_File(source, index, options) for index, source in enumerate(sources)]
-    for check in _against_own_units, _against_remarks, _against_origins:
+    for check in _against_own_units, _against_remarks, _against_origins, _against_zones, _against_bytes:
         for index, file in enumerate(files):
             if error := check(file, files):
                 return index, error
@@ -50,7 +50,8 @@ def stated_of(source: Source) -> Iterator[tuple[str, str, Stated]]:
                 yield from parts(f"{name}_{index}", kind.value_type, stated)
         elif pa.types.is_temporal(kind) or re.search("string|binary", str(kind)):  # Text can only be dates.
             remark, is_date = f"{stated.unit} {stated.remark}".strip(), not pa.types.is_duration(kind)
-            yield name, Stated("ns", remark=remark, is_typed=True, is_date=is_date)
+            has_zone = bool(getattr(kind, "tz", None))
+            yield name, Stated("ns", remark=remark, is_typed=True, is_date=is_date, has_zone=has_zone)
         else:
             yield name, stated
 
@@ -167,8 +168,12 @@ def _doubt(use: Use, uses: Sequence[Use], target: str, file: _File, files: Seque
         and all(each.measure and each.measure[:2] not in given for each in named)
     ):
         return None
-    of_all = (each for other in files for each in _in_earnest(other.mentions(use.column, kind)))
-    return _in_earnest(named)[0] if any(each.is_foreign for each in of_all) else None
+    # Nanoseconds of Unix time overflow under any other unit, so the cluster would refuse that mistake.
+    if kind == "time" and not file.values[target].added:
+        of_all = (each for other in files for each in _in_earnest(other.mentions(use.column, kind)))
+        if not any(each.is_foreign for each in of_all):
+            return None
+    return _in_earnest(named)[0]
 
 
 def _in_earnest(mentions: Sequence[Mention]) -> list[Mention]:
@@ -208,7 +213,8 @@ def _by_source(values: list[str], files: Sequence[_File]) -> str:
 def _origin(file: _File, target: str) -> tuple[str, str]:
     """What its times count from, and the text that names a clock with leap seconds. Either may be empty."""
     used = [file.stated[use.column] for use in file.uses(target) if not use.is_tested]
-    may_inherit = target in dict(file.steps) and not any(each.is_typed for each in used)
+    may_be_meant = target in dict(file.steps) or origins.is_early(file.remarks.origin)
+    may_inherit = may_be_meant and not any(each.is_typed for each in used)
     said = [each.origin for each in used if each.origin] or [file.remarks.origin] * may_inherit
     origin = next((each for each in said if origins.date_of(each) != 0), "")
     texts = (text for each in used for text in (each.unit, each.origin, each.remark))
@@ -230,6 +236,34 @@ def _against_origins(file: _File, files: Sequence[_File]) -> InputError | None:
         if not is_named:
             return _origin_refusal(file, files, target)
     return None
+
+
+def _against_zones(file: _File, _: Sequence[_File]) -> InputError | None:
+    """A count has no zone, unless its own heading gives it one."""
+    for target in (each for each in ("time", "saved_time") if each in file.values):
+        for use in () if file.values[target].added else file.uses(target):
+            stated = file.stated[use.column]
+            zone = Remarks(use.column, stated.remark).zone or file.remarks.zone * stated.is_date
+            if zone and not use.is_tested and not stated.has_zone:
+                value = file.step(target) or "..."
+                value += " * 1 ns" * (use.is_plain and value.isidentifier() and not stated.is_date)
+                return InputError(
+                    f"it has {zone[:200]!r}, so the step that makes `{target}` must name its time zone.\n"
+                    f"  If it is local time, 8 hours ahead of UTC: --set '{target} = {value} - 8 h'\n"
+                    f"  If it is UTC, or each date has its offset: --set '{target} = 0 s + {value}'"
+                )
+    return None
+
+
+def _against_bytes(file: _File, _: Sequence[_File]) -> InputError | None:
+    causes = {
+        name: f"the file gives its unit as {unit!r}, and it must count bytes: convert it, and save it again"
+        for name in ("raw_offset", "raw_length")
+        if "raw_file" in file.stated
+        and (unit := file.stated.get(name, Stated()).unit)
+        and not re.fullmatch("B|(?i:bytes?|octets?)", unit)
+    }
+    return refusal(causes) if causes else None
 
 
 def _has_origin(added: frozenset[Fraction]) -> bool:

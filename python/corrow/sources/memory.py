@@ -10,16 +10,22 @@ import pyarrow as pa
 
 from corrow.errors import InputError
 from corrow.extras import require
-from corrow.sources.arrow_units import notes_of, with_metadata
 from corrow.sources.faults import try_each
+from corrow.sources.metadata import notes_of, with_metadata
 from corrow.sources.source import ReadOptions, Source
 from corrow.sources.values import library_of, to_arrow
 
 
 class _Frame(dict[str, Any]):
-    """A detached frame's columns."""
+    """A table's columns, apart from the table."""
 
-    notes: dict[str, str]
+    notes: dict[str, dict[str, str]]  # As `_notes` gives them.
+
+    @staticmethod
+    def of(columns: Mapping[Any, Any], events: Any) -> "_Frame":
+        frame = _Frame(columns)
+        frame.notes = _notes(events)
+        return frame
 
 
 def open_table(events: Any, options: ReadOptions) -> Source:
@@ -34,7 +40,10 @@ def open_table(events: Any, options: ReadOptions) -> Source:
         chosen = options.choose(names)
         _refuse_other_labels({name: columns[name] for name in chosen})
         arrays, unreadable = try_each(chosen, lambda name: to_arrow(columns[name]))
-        table = pa.table(arrays, metadata=_notes(events) or None)
+        notes = _notes(events)
+        table = pa.table(arrays)
+        fields = (field.with_metadata(notes.get(field.name, {})) for field in table.schema)
+        table = pa.table(table.columns, schema=pa.schema(fields, notes[""] or None))
     name = f"the {type(events).__name__}"
     return with_metadata(
         Source(name, table.schema, table.num_rows, lambda: iter(table.to_batches()), unreadable)
@@ -43,8 +52,11 @@ def open_table(events: Any, options: ReadOptions) -> Source:
 
 def drained(events: Any) -> Any:
     """The same events in a form that can be read twice, which an Arrow stream can't be."""
-    if isinstance(events, Mapping) and not isinstance(events, _Frame):
-        return {name: list(each) if isinstance(each, Iterator) else each for name, each in events.items()}
+    if library_of(events) == "h5py" or isinstance(events, _Frame):
+        return events
+    if isinstance(events, Mapping):
+        columns = {name: list(each) if isinstance(each, Iterator) else each for name, each in events.items()}
+        return _Frame.of(columns, events) if notes_of(events) else columns
     is_stream = hasattr(events, "__arrow_c_stream__") and not hasattr(events, "shape")
     if not is_stream:
         return events
@@ -60,8 +72,11 @@ def detached(value: Any) -> Any:
         return pa.chunked_array([*map(detached, value.chunks)], value.type)
     if isinstance(value, pa.Array):
         return pa.concat_arrays([value])
+    if library_of(value) == "h5py":
+        return value
     if isinstance(value, Mapping):
-        return {key: detached(item) for key, item in value.items()}
+        items = {key: detached(item) for key, item in value.items()}
+        return _Frame.of(items, value) if isinstance(value, _Frame) or notes_of(value) else items
     if isinstance(value, list | tuple):
         return [*map(detached, value)]
     if isinstance(value, bytearray | memoryview):
@@ -73,9 +88,7 @@ def detached(value: Any) -> Any:
         columns = _columns(value)
         if len(dict(columns)) < len(columns):
             return value
-        frame = _Frame(detached(dict(columns)))
-        frame.notes = _notes(value)
-        return frame
+        return _Frame.of(detached(dict(columns)), value)
     if library == "polars" and hasattr(value, "dtype"):
         return value if value.dtype.is_object() else detached(to_arrow(value))
     if library == "pandas" and hasattr(value, "array"):
@@ -87,10 +100,13 @@ def detached(value: Any) -> Any:
     return own
 
 
-def _notes(events: Any) -> dict[str, str]:
+def _notes(events: Any) -> dict[str, dict[str, str]]:
+    """Each column's metadata, and under "" the table's."""
     if isinstance(events, _Frame):
         return events.notes
-    return notes_of(getattr(events, "attrs", {})) if library_of(events) in ("pandas", "awkward") else {}
+    # The columns of a frame only repeat the frame's.
+    columns = _columns(events) if isinstance(events, Mapping) or library_of(events) == "awkward" else ()
+    return {name: notes_of(column) for name, column in columns} | {"": notes_of(events)}
 
 
 def _detached_series(values: Any) -> Any:

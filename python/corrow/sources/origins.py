@@ -42,5 +42,12 @@ def is_date(nanos: Fraction | int) -> bool:
     return 10**18 <= nanos < 2**63
 
 
+def is_early(origin: str) -> bool:
+    """Whether nanoseconds since then could pass for a date of Unix time, which the cluster would take."""
+    date = date_of(origin)
+    year = re.search(r"\b1[6-9]\d\d\b", origin)
+    return bool(year) if date is None else date != 0 and date < 10**18
+
+
 def quantity(nanos: int) -> str:
     return f"{nanos} ns" if nanos % times.SECOND else f"{nanos // times.SECOND} s"

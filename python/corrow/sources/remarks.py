@@ -4,6 +4,7 @@ import re
 import threading
 from typing import NamedTuple
 
+from corrow.sources import origins
 from corrow.sources.units import CLOCK, Measure, Stated, measure_of, name_and_unit
 
 _LATIN = "[A-Za-zµμÀ-ÖØ-öø-ɏ]+"  # Other scripts set no space before a unit.
@@ -19,6 +20,17 @@ _OF_NO_SIZE = {"time": r"ticks?|mjd|years?", "energy": r"ad[cu]s?|n?pe|p\.e|phot
 _EVERYDAY = re.compile(r"(?i)[shd]|us|mins?|hrs?|second|(minute|hour|day|week|year)s?")
 _CLOCK = re.compile(
     rf"(?<![A-Za-z])({CLOCK})(?![A-Za-z])|(?i:time[ _]?(?:sys|scale|standard)\w*) = (TT|TDB)\b"
+)
+# Attributes for what times count from. NeXus has `offset` and `start`.
+ORIGIN = "(?:time_?)?(?:offset|start|origin|epoch)(?:_?time)?|reference_time|time_zero|t0"
+_YEAR = r"(?:1[6-9]|20)\d\d"
+_DATE = rf"{_YEAR}(?:[-/]\d\d?[-/]\d\d?(?:[T ]\d\d?:[\d:.]*\d(?:Z|[-+]\d[\d:]*)?)?)?"
+_SINCE = re.compile(
+    rf"(?i)\b(?:since|epoch|origin)\b[ :=(]*(?:is |at |of )?({_DATE}|(?:[\w.,]+[ /-]){{1,2}}{_YEAR})\b"
+)
+_ZONE = re.compile(
+    r"(?i:\b(?:UTC|GMT) ?[-+] ?0?[1-9]|local[ _]?time|time[ _]?zone\W+(?!\W|UTC|GMT|Z\b|None|Etc/UTC|00|$))"
+    r"|(?<![A-Za-z])(?:CES?T|[ECMP][SD]T|[JKIB]ST|MSK)(?![A-Za-z])"
 )
 
 
@@ -47,7 +59,8 @@ class Remarks:
         self._mentions: dict[str, Mention] = {}
         self._lock = threading.Lock()
         self.clock = ""  # The first text that names one which counts leap seconds.
-        self.origin = ""  # From an attribute. It may only note when the run began.
+        self.zone = ""  # The first text that names a time zone other than UTC.
+        self._origins: dict[str, None] = {}
         for text in texts:
             self.add(text)
 
@@ -61,6 +74,13 @@ class Remarks:
         remarks._mentions[tick] = Mention(measure.kind, tick, measure, heading)
         return remarks
 
+    @property
+    def origin(self) -> str:
+        """What the file's times may count from. It may only note when the run began, unless it is early."""
+        with self._lock:
+            named = [each for each in self._origins if origins.date_of(each) != 0]
+        return next(filter(origins.is_early, named), named[0] if named else "")
+
     def add(self, text: str) -> None:
         with self._lock:
             for word in _WORD.findall(_GLUED.sub(" ", _PARTED.sub(r"\1", text))):
@@ -73,11 +93,18 @@ class Remarks:
                         self._mentions[word] = Mention(kind, word, None, text)
             if not self.clock and _CLOCK.search(_GLUED.sub(" ", text)):
                 self.clock = text
+            if not self.zone and _ZONE.search(text):
+                self.zone = text
+            self._origins |= dict.fromkeys(_SINCE.findall(text))
 
-    def add_attribute(self, name: str, value: str) -> None:
+    def add_attribute(self, name: str, value: str, is_of_column: bool = False) -> None:
+        origin = Stated.by_unit(value).origin if re.search("(?i)units?$", name) else ""
+        if not is_of_column and re.fullmatch(rf"(?i)(.*\.)?({ORIGIN})", name):
+            origin = value
+        if origin:
+            with self._lock:
+                self._origins[origin] = None
         self.add(f"{name} = {value}")
-        if re.search("(?i)units?$", name):
-            self.origin = self.origin or Stated.by_unit(value).origin
 
     def units(self, kind: str | None = None) -> list[Mention]:
         """Of that kind, or of any."""

@@ -2,9 +2,10 @@
 
 import re
 from collections import Counter, deque
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -14,7 +15,7 @@ from corrow.errors import InputError
 from corrow.extras import require
 from corrow.sources.faults import reading_column, reading_together, try_each
 from corrow.sources.joined import refuse_joined_root
-from corrow.sources.remarks import Remarks
+from corrow.sources.metadata import Metadata
 from corrow.sources.rntuple_pages import refuse_late_array, verify_pages
 from corrow.sources.source import ReadOptions, Source, choose_parts, rows_per_batch, schema_of
 from corrow.sources.values import from_awkward
@@ -23,6 +24,8 @@ _CLASSES = ["TTree", "TNtuple", "TNtupleD", "ROOT::RNTuple"]
 _FRIENDS = "friend_trees"  # They count as one column, which can only be skipped.
 _THREADS = 4  # Reading is mostly decompressing, which needs no lock of Python's.
 _MOST_BYTES_AHEAD = 256 << 20
+_TEXTS = ("TObjString", "TNamed", "TParameter<", "TMacro", "TList", "THashList", "TObjArray", "string")
+Texts = list[tuple[str, str]]
 
 
 def open_root(path: Path) -> Any:
@@ -35,15 +38,16 @@ def open_file(path: Path, part: str, options: ReadOptions) -> list[Source]:
         refuse_joined_root(path, file.file.fEND)
         found = file.keys(filter_classname=_CLASSES, cycle=False)
         trees = {name: file[name] for name in choose_parts(found, part, "TTree or RNTuple")}
+        texts = [*_texts_beside(file)]
         return [
-            _ntuple(path, name, tree, options)
+            _ntuple(path, name, tree, options, texts)
             if hasattr(tree, "cluster_summaries")
-            else _tree(path, name, file, options)
+            else _tree(path, name, file, options, texts)
             for name, tree in trees.items()
         ]
 
 
-def _tree(path: Path, tree_name: str, opened: Any, options: ReadOptions) -> Source:
+def _tree(path: Path, tree_name: str, opened: Any, options: ReadOptions, texts: Texts) -> Source:
     tree = opened[tree_name]
     rows = int(tree.num_entries)  # Geant4 writes its counts as floats.
     branches = _chosen_branches(tree, options)
@@ -66,8 +70,44 @@ def _tree(path: Path, tree_name: str, opened: Any, options: ReadOptions) -> Sour
                 yield from pa.table(list(threads.map(next, columns)), list(chosen)).to_batches()
 
     titles = (branch.title for branch in branches.values() if not _lists_its_leaves(branch))
-    remarks = Remarks(tree.title, *titles)
-    return Source(f"{path}:{tree_name}", schema_of(samples), rows, batches, unreadable, remarks=remarks)
+    source = Source(f"{path}:{tree_name}", schema_of(samples), rows, batches, unreadable)
+    return _described(source, [tree.title, *titles], texts)
+
+
+def _texts_beside(file: Any) -> Iterator[tuple[str, str]]:
+    """The name and content of each text in the file, also within lists."""
+
+    def texts(name: str, held: Any) -> Iterator[tuple[str, str]]:
+        if isinstance(held, str):
+            yield name, str(held)
+        elif isinstance(held, Sequence):
+            for each in held:
+                yield from texts(name, each)
+        elif getattr(held, "classname", "").startswith(_TEXTS):
+            own = held.member("fName", none_if_missing=True) or name
+            yield (
+                own,
+                str(
+                    held.member("fVal", none_if_missing=True)
+                    or held.member("fTitle", none_if_missing=True)
+                    or ""
+                ),
+            )
+            yield from texts(own, held.member("fLines", none_if_missing=True))
+
+    for path, kind in file.classnames(cycle=False).items():
+        if kind.startswith(_TEXTS):
+            with suppress(Exception):  # A list may hold any class, also one that uproot can't read.
+                yield from texts(path.rpartition("/")[2], file[path])
+
+
+def _described(source: Source, titles: list[str], texts: Texts) -> Source:
+    metadata = Metadata()
+    for title in titles:
+        metadata.remarks.add(title)
+    for name, text in texts:
+        metadata.add(name, text)
+    return replace(source, remarks=metadata.remarks, stated=metadata.stated())
 
 
 def _lists_its_leaves(branch: Any) -> bool:
@@ -128,7 +168,7 @@ def _steps(name: str, branch: Any, step: int) -> Iterator[pa.Array]:
         yield held
 
 
-def _ntuple(path: Path, ntuple_name: str, ntuple: Any, options: ReadOptions) -> Source:
+def _ntuple(path: Path, ntuple_name: str, ntuple: Any, options: ReadOptions, texts: Texts) -> Source:
     names = options.choose(ntuple.keys(recursive=False))
     rows = ntuple.num_entries
 
@@ -143,8 +183,8 @@ def _ntuple(path: Path, ntuple_name: str, ntuple: Any, options: ReadOptions) -> 
         for cluster in _clusters(path, ntuple_name, schema):
             yield from cluster.to_batches()
 
-    remarks = Remarks(ntuple.header.ntuple_description, *(each.field_desc for each in ntuple.field_records))
-    return Source(f"{path}:{ntuple_name}", schema, rows, batches, unreadable, remarks=remarks)
+    titles = [ntuple.header.ntuple_description, *(each.field_desc for each in ntuple.field_records)]
+    return _described(Source(f"{path}:{ntuple_name}", schema, rows, batches, unreadable), titles, texts)
 
 
 def _fields(ntuple: Any, names: list[str], start: int, stop: int) -> pa.Table:

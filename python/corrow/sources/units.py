@@ -47,6 +47,7 @@ class Stated:
     may_be_a_label: bool = False  # As in `z (min)`. Then it is a unit only towards a column of its kind.
     is_typed: bool = False  # A date or a duration, which a step sees in ns.
     is_date: bool = False
+    has_zone: bool = False  # A date whose type gives its time zone.
 
     @staticmethod
     def by_unit(text: str, origin: str = "") -> "Stated":
