@@ -168,6 +168,7 @@ An entry tells how things stood when it was written, and [the manual](../README.
 - [recovery](decisions/recovery.md): recovering a catalog from the disks.
 - [witnesses](decisions/witnesses.md): a node that is unheard is not absent.
 - [restores-always-ask](decisions/restores-always-ask.md): a restore always asks, and what comes later is salvage.
+- [bounded-recovery](decisions/bounded-recovery.md): nothing in a recovery outgrows a limit.
 - [restore-review](decisions/restore-review.md): nothing goes until an administrator agrees. **Partly superseded** by [restores-always-ask](decisions/restores-always-ask.md).
 - [one-history](decisions/one-history.md): a restore never mixes two histories. **Partly superseded** by [restores-always-ask](decisions/restores-always-ask.md).
 - [late-gaps](decisions/late-gaps.md): a late copy of a live run may have gaps.

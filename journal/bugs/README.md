@@ -6,6 +6,9 @@ Each entry says how a bug showed, its cause and its fix. A prefix such as `c1` i
 
 ### Restores
 
+[unfinished-epoch](unfinished-epoch.md), [recovery-of-many-datasets](recovery-of-many-datasets.md), [declare-lost-asks](declare-lost-asks.md), [lost-batches-recorded](lost-batches-recorded.md),
+[recovery-counts-machines](recovery-counts-machines.md), [restore-drops-removed-tags](restore-drops-removed-tags.md), [review-calls-freed-data-lost](review-calls-freed-data-lost.md), [hold-during-review](hold-during-review.md)
+
 ### Writes
 
 ### Live time: tables and cuts

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/mix.h"
+#include "catalog/long_reviews.h"
 
 namespace corrow {
 namespace {
@@ -54,6 +55,7 @@ void note_declaration(Transaction& transaction, uint64_t declaration) {
   restore.clear_progress();
   restore.clear_doubts_agreed();
   restore.clear_salt();
+  restore.clear_unreadable();
   restore.clear_unheard();
   restore.clear_passed();
   restore.clear_knows_disks();
@@ -88,6 +90,12 @@ void RestoreReview::add_operations(Api& api) {
                                        agree(request);
                                        return Json::object();
                                      }};
+  api.actions["unfold_review"] = {
+      Role::kAdmin, [this](const Caller&, const Json& request) {
+        const auto shown = request.at("doubts").get<std::vector<std::string>>();
+        catalog_.sync();
+        return Json{{"doubts", unfold_review(catalog_.view(), {shown.begin(), shown.end()})}};
+      }};
 }
 
 void RestoreReview::agree(const Json& request) {
@@ -151,12 +159,15 @@ Json RestoreReview::status(const std::vector<NodeId>& running) const {
   const std::string& progress = lineage->restore().progress();
   const Json recovery = {{"doubts", std::vector<std::string>(std::from_range, lineage->restore().doubts())},
                          {"files", name_of_offer(lineage->restore())}};
-  return {{"id", name_of(*lineage)},
-          {"users", users},
-          {"nodes", nodes},
-          {"doubts", late_doubts},
-          {"recovery", recovered ? Json() : recovery},
-          {"progress", recovered && !late ? Json() : Json(progress)}};
+  return {
+      {"id", name_of(*lineage)},
+      {"users", users},
+      {"nodes", nodes},
+      {"doubts", late_doubts},
+      {"folded", std::ranges::any_of(
+                     recovered ? lineage->restore().late_doubts() : lineage->restore().doubts(), is_folded)},
+      {"recovery", recovered ? Json() : recovery},
+      {"progress", recovered && !late ? Json() : Json(progress)}};
 }
 
 Json RestoreReview::files() const {
@@ -200,6 +211,11 @@ void edit_restore(Transaction& transaction, const std::function<bool(Lineage::Re
 uint32_t epoch_of(const CatalogView& view) {
   const auto lineage = view.get<Lineage>(kKey);
   return lineage ? lineage->epoch() : 0;
+}
+
+uint32_t epoch_of(Transaction& transaction) {
+  transaction.get<Lineage>(kKey);
+  return epoch_of(transaction.unguarded());
 }
 
 bool disk_awaits_review(const CatalogView& view, NodeId node) {

@@ -40,6 +40,8 @@ std::shared_ptr<const proto::Lineage> last_restore(const CatalogView& view);
 // Only for a restored catalog. It writes the copy that `edit` has changed if that returns true.
 void edit_restore(Transaction& transaction, const std::function<bool(proto::Lineage::Restore&)>& edit);
 uint32_t epoch_of(const CatalogView& view);
+// The transaction commits only in that epoch.
+uint32_t epoch_of(Transaction& transaction);
 
 // The node must delete no file.
 bool disk_awaits_review(const CatalogView& view, NodeId node);

@@ -68,7 +68,7 @@ struct Storage::State {
   // From the start, since a disk may hang while the node is checking it.
   std::jthread watch = run_periodically("disks", disk_options(options).period,
                                         [this](const std::stop_token&) { store.tick(); });
-  cluster::ClusterMap map{options.self.id, catalog, directory};
+  cluster::ClusterMap map{options.self.id, catalog, directory, options.unlisted()};
   cluster::Context context{options.self.id, random_id(), options, catalog, map, peers, store, counters};
   cluster::Membership membership{context};
   cluster::Inspector inspector{context};

@@ -53,14 +53,33 @@ std::vector<NodeAddress> read_nodes(const toml::table& shared) {
   return nodes;
 }
 
-// Without those that an operator has wiped and given up.
+// The nodes that an operator has wiped and given up, or has never installed.
+std::set<NodeId> read_unlisted(const toml::table& shared) {
+  std::set<NodeId> ids;
+  const toml::array* given = shared["unlisted"].as_array();
+  if (!shared.contains("unlisted") || (given && given->empty())) return ids;
+  for (const toml::node& entry : list(shared, "unlisted", toml::node_type::integer)) {
+    if (const auto id = entry.value<NodeId>()) ids.insert(*id);
+  }
+  return ids;
+}
+
 std::vector<NodeAddress> read_listed(const toml::table& shared) {
   std::vector<NodeAddress> nodes = read_nodes(shared);
-  const toml::array* given = shared["unlisted"].as_array();
-  if (!shared.contains("unlisted") || (given && given->empty())) return nodes;
-  for (const toml::node& id : list(shared, "unlisted", toml::node_type::integer))
-    std::erase_if(nodes, [&](const NodeAddress& node) { return id.value<NodeId>() == node.id; });
+  const std::set<NodeId> unlisted = read_unlisted(shared);
+  std::erase_if(nodes, [&](const NodeAddress& node) { return unlisted.contains(node.id); });
   return nodes;
+}
+
+// Reads the file again each time. While it is wrong, `ids` hold.
+std::function<std::set<NodeId>()> follow_unlisted(const std::filesystem::path& file, std::set<NodeId> ids) {
+  return [file, ids = std::move(ids)] {
+    try {
+      return read_unlisted(parse(file));
+    } catch (const Error&) {
+      return ids;
+    }
+  };
 }
 
 // Two spellings of a path give the same string.
@@ -112,7 +131,7 @@ Config read_config(const std::filesystem::path& file) {
   Config config{.listen = required<std::string>(own, "listen"), .metrics = own["metrics"].value_or("")};
   const toml::table shared = parse(path("nodes"));
   config.nodes = read_nodes(shared);
-  read_listed(shared);
+  config.node.storage.unlisted = follow_unlisted(path("nodes"), read_unlisted(shared));
   auto self = std::ranges::find(config.nodes, id, &NodeAddress::id);
   if (self == config.nodes.end()) fail(Fault::kInput, "{} does not list node {}", path("nodes").string(), id);
 

@@ -225,7 +225,7 @@ void Datasets::note_after(Api& api, const std::string& action) {
   run = [inner = run, &state = *state_](const Caller& caller, const Json& request) {
     Json answer = inner(caller, request);
     const std::set<std::string> datasets = dataset::datasets_in(state.context.catalog.view());
-    for (const std::string& dataset : datasets) try_to_note_changes(state.context, dataset);
+    try_to_note_changes(state.context, datasets);
     state.memos.write();
     return answer;
   };

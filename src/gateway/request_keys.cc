@@ -61,7 +61,8 @@ Keys own_keys(const std::string& operation) {
       {"finalise", {"release"}},
       {"declare_lost", {"nodes"}},
       // The status's `restore` may be sent back whole.
-      {"agree_to_restore", {"id", "users", "nodes", "files", "doubts", "recovery", "progress"}},
+      {"agree_to_restore", {"id", "users", "nodes", "files", "doubts", "folded", "recovery", "progress"}},
+      {"unfold_review", {"doubts"}},
       {"add_user", {"name", "role", "token", "write", "quota", "expires"}},
       {"set_user", {"name", "account", "role", "write", "quota", "expires"}},
       {"restrict", {"readers"}},

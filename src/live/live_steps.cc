@@ -32,7 +32,10 @@ Interval step_of(const LiveBatch& batch, const pb::Version& version) {
   const size_t saved_rows = watermark ? batch.rows_before(*watermark) : 0;
   Nanos start = saved_rows < batch.events.rows ? times_of(batch.events)[saved_rows] : batch.until;
   // A writer vouches for the time since its own last batch, but not for the time since another's.
-  if (watermark && !version.live().resumed()) start = *watermark;
+  // After a recovery, only `after` shows that the writer's last batch has not been lost.
+  const bool may_follow_a_loss =
+      !batch.after && version.live().has_recovered_until() && version.live().recovered_until() == watermark;
+  if (watermark && !version.live().resumed() && !may_follow_a_loss) start = *watermark;
   if (length_of({start, batch.until}) > kLongestImpliedStep) {
     fail(
         Fault::kInput,

@@ -99,7 +99,7 @@ void Node::add_operations(Api& api) {
   monitor_.add_operations(api);
   guard_pointers(api);
   // Until a recovery has ended, the catalog does not know all that a node holds.
-  for (const char* action : {"drain", "write_off", "remove_node"}) {
+  for (const char* action : {"drain", "hold", "write_off", "remove_node"}) {
     auto& run = api.actions.at(action).run;
     run = [this, inner = run](const Caller& caller, const Json& request) {
       catalog_.sync();
@@ -161,12 +161,17 @@ void Node::catch_up(Kv::Revision revision) {
   catalog_.wait_past(revision - 1, Clock::now() + kLongestCatchUp);
 }
 
-// A recovery may yet find data that has no copy to spare.
+// A recovery may yet find data that has no copy to spare. And a backup's volumes also count what has been
+// deleted since, so only a recovery that has replayed the disks can tell what is unreadable.
 Json Node::storage_status(const std::set<NodeId>& silent) const {
-  const bool recovering = pending_recovery(catalog_.view()) != nullptr;
+  const auto recovery = pending_recovery(catalog_.view());
   Json status = storage_.status(silent);
+  if (!recovery) return status;
+  const proto::Lineage::Restore& restore = recovery->restore();
   Json& tolerates = status["redundancy"]["tolerates"];
-  if (recovering) tolerates = std::min(tolerates.get<int>(), 0);
+  const bool is_unreadable =
+      restore.has_unreadable() ? restore.unreadable() : !restore.doubts().empty() && tolerates < 0;
+  tolerates = is_unreadable ? std::min(tolerates.get<int>(), -1) : 0;
   return status;
 }
 

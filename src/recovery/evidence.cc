@@ -63,7 +63,7 @@ void add_segments(Evidence& evidence, const pb::Note& note, ObjectId object) {
     RunState state{{run.write(), run.run()}, run.version()};
     if (note.has_segment()) {
       state.segments = {to_record(own_segment(note, object), note.segment().first_row())};
-      evidence.rewritten.push_back({note.dataset(), state});
+      evidence.rewritten.emplace(note.dataset(), state);
     }
     for (const pb::Segment& segment : run.segments()) {
       if (segment.first_row() < run.version().rows()) state.segments.push_back(segment);
@@ -88,6 +88,7 @@ void add_step(Era::Dataset& dataset, const pb::Note::Step& step) {
 
 void add_note(Era& era, const pb::Note& note, ObjectId object, const cluster::Findings& findings) {
   for (const pb::Note::Step& step : note.steps()) add_step(era.datasets[note.dataset()], step);
+  era.has_begun |= note.epoch() == 0 || note.has_restart() || note.has_claim() || note.has_batch();
   if (note.has_restart()) era.restarts.insert(note.restart().catalog());
   for (const auto& [dataset, revision] : note.restart().revisions())
     era.datasets[dataset].named.try_emplace(revision, 0);
@@ -112,6 +113,8 @@ void add_memo(Era& era, const cluster::Memo& memo) {
   pb::Reached reached;
   check(reached.ParseFromString(memo.datasets()), "a memo with a sound checksum can be parsed");
   const pb::Supplement supplement = supplement_of(memo);
+  era.has_begun = true;  // No memo is written during a recovery.
+  era.other_changes = supplement.other_changes();
   for (const auto& [name, revision] : reached.revisions()) {
     era.datasets[name].reached = revision;
     if (supplement.secrets().contains(name))
@@ -230,6 +233,12 @@ Evidence::Evidence(const cluster::Findings& findings, const Filter& wanted)
     eras.emplace_back(std::move(era)).epoch = epoch;
   }
   for (auto era = eras.begin(); era != eras.end(); ++era) inherit(*era, {era + 1, eras.end()});
+}
+
+const Era* Evidence::latest() const {
+  if (eras.empty()) return nullptr;
+  const auto begun = std::ranges::find_if(eras, &Era::has_begun);
+  return begun == eras.end() ? &eras.front() : &*begun;
 }
 
 std::vector<pb::Segment> Evidence::segments_for(VersionId id, const pb::Version& state) const {

@@ -52,6 +52,9 @@ struct Era {
   const RunEvidence& run(VersionId id) const;
 
   uint32_t epoch = 0;
+  // False if its recovery may have stopped among its first notes. No write was acknowledged in it then.
+  bool has_begun = false;
+  uint64_t other_changes = 0;  // By a memo: the noted changes of the datasets that have no `reached`.
   std::set<uint64_t>
       restarts;  // Several if two recoveries had this epoch, and no claim tells their notes apart.
   std::map<std::string, Dataset> datasets;
@@ -61,23 +64,22 @@ struct Era {
 
 // The notes and memos on the disks, sorted by what they are about.
 struct Evidence {
-  // A segment that was made from others, by compaction or conversion.
-  struct Rewritten {
-    std::string dataset;
-    RunState run;  // With just that segment.
-  };
   using Filter = std::function<bool(ObjectId note, uint32_t epoch)>;
 
   // The eras have only what is `wanted`.
   explicit Evidence(
       const cluster::Findings& findings, const Filter& wanted = [](ObjectId, uint32_t) { return true; });
 
+  // The era that a recovery replays: the latest that has begun. Null if the disks show none at all.
+  const Era* latest() const;
+
   // Those that any era has noted for the history of `state`, by their first rows.
   std::vector<pb::Segment> segments_for(VersionId id, const pb::Version& state) const;
 
   uint32_t level = 0;     // The highest of any note or memo.
   std::vector<Era> eras;  // The latest first.
-  std::vector<Rewritten> rewritten;
+  // By dataset: each segment that compaction or conversion has made from others, as a run with just that one.
+  std::multimap<std::string, RunState> rewritten;
   std::multimap<VersionId, RunState> noted;
 };
 

@@ -4,8 +4,8 @@
 #include <ranges>
 
 #include "catalog/restore.h"
+#include "recovery/evidence.h"
 #include "recovery/memo_writer.h"
-#include "recovery/reinstatement.h"
 #include "volumes/volume.h"
 #include "writing/notes.h"
 
@@ -14,6 +14,15 @@ namespace {
 
 uint32_t first_epoch_of(const proto::Lineage& lineage) {
   return lineage.restore().has_first_epoch() ? lineage.restore().first_epoch() : lineage.epoch();
+}
+
+// The dataset's tags and live run get a new note with its next write, or from the upkeep.
+void owe_note(Transaction& transaction, const std::string& dataset) {
+  const auto saved = transaction.get<pb::Noted>(key::noted(dataset));
+  if (!saved) return;
+  pb::Noted noted = *saved;
+  noted.clear_tags();
+  transaction.put(key::noted(dataset), std::move(noted));
 }
 
 }  // namespace
@@ -39,10 +48,16 @@ HiddenHistory::HiddenHistory(Context& context, const cluster::Findings& findings
     lineage.mutable_restore()->set_first_epoch(first_epoch_);
     lineage.set_epoch(epoch);
     put_recovery(transaction, std::move(lineage));
-    for (const std::string& dataset : datasets_in(view)) {
-      owe_note(transaction, dataset);  // No memo of a shared epoch counts.
-    }
   });
+  if (epoch_of(context.catalog.view()) == first_epoch_) return;
+  // No memo of a shared epoch counts.
+  const std::set<std::string> datasets = datasets_in(context.catalog.view());
+  for (const auto some : datasets | std::views::chunk(context.options.keys_in_recovery_commit)) {
+    context.catalog.transact([&](Transaction& transaction) {
+      precondition(transaction);
+      for (const std::string& dataset : some) owe_note(transaction, dataset);
+    });
+  }
 }
 
 bool HiddenHistory::is_older(ObjectId note, uint32_t epoch) const {

@@ -4,9 +4,9 @@
 #include <ranges>
 
 #include "base/mix.h"
+#include "catalog/long_reviews.h"
 #include "catalog/restore.h"
 #include "recovery/late_copy.h"
-#include "recovery/memo_writer.h"
 #include "recovery/tiling.h"
 #include "snapshots/snapshot_id.h"
 #include "snapshots/write_limits.h"
@@ -102,7 +102,8 @@ bool fits(Transaction& transaction, const RunTable& table, const pb::Change& cha
 // What neither the dataset nor those that were offered beside it have of one era's history.
 class Leftovers {
  public:
-  Leftovers(const LateReading& reading, const Era& era, std::string dataset);
+  // `runs` are those of the era that name the dataset.
+  Leftovers(const LateReading& reading, const Era& era, std::string dataset, const std::set<VersionId>& runs);
 
   // The doubt that offers those that are whole; empty if none is.
   std::string offer() const;
@@ -139,21 +140,26 @@ class Leftovers {
   std::optional<std::vector<std::string>> key_;
 };
 
-Leftovers::Leftovers(const LateReading& reading, const Era& era, std::string dataset)
+Leftovers::Leftovers(const LateReading& reading, const Era& era, std::string dataset,
+                     const std::set<VersionId>& runs)
     : reading_(reading), era_(era), dataset_(std::move(dataset)) {
   const std::string prefix = prefix_of_offers(dataset_);
-  const std::set<std::string> datasets = datasets_in(view());
+  std::set datasets{dataset_};
+  view().scan<pb::Head>(key::head(prefix), [&](const std::string& key, const auto&) {
+    datasets.insert(key.substr(key::kHeads.size()));
+  });
+  std::set<VersionId> own = runs;
   for (const std::string& name : datasets) {
-    if (name != dataset_ && !name.starts_with(prefix)) continue;
     view().scan<pb::Change>(key::changes(name), [&](const std::string&, const auto& change) {
-      for (const Entry& entry : change->runs()) kept_[entry.run()].insert(id_of(entry));
+      for (const Entry& entry : change->runs()) {
+        kept_[entry.run()].insert(id_of(entry));
+        if (era_.run(id_of(entry)).dataset.empty()) own.insert(id_of(entry));
+      }
     });
   }
-  for (const auto& [id, run] : era_.runs) {
-    const pb::Version* state = run.furthest();
-    if (state != nullptr && state->has_live() &&
-        (run.dataset.empty() ? kept_[id.run].contains(id) : run.dataset == dataset_))
-      add_batches(id, run);
+  for (const VersionId id : own) {
+    const pb::Version* state = era_.run(id).furthest();
+    if (state != nullptr && state->has_live()) add_batches(id, era_.run(id));
   }
   for (const auto& [revision, step] : own_.steps) {
     if (!has_secret(revision, step.change().secret())) add_step(step);
@@ -379,10 +385,11 @@ void Leftovers::keep() const {
 }
 
 std::vector<std::string> offer_leftovers(const LateReading& reading, const Era& era,
-                                         const std::string& dataset, const proto::Lineage::Restore& restore) {
+                                         const std::string& dataset, const std::set<VersionId>& runs,
+                                         const std::set<std::string>& agreed) {
   while (true) {
-    const Leftovers left(reading, era, dataset);
-    if (!std::ranges::contains(restore.doubts_agreed(), left.offer())) return left.doubts();
+    const Leftovers left(reading, era, dataset, runs);
+    if (!agreed.contains(left.offer())) return left.doubts();
     left.keep();
   }
 }
@@ -394,13 +401,17 @@ std::vector<std::string> offer_late_writes(Context& context, const cluster::Find
   const auto lineage = last_restore(context.catalog.view());
   const LateReading reading{context, findings, evidence, catalog,
                             lineage->restore().lacked_many() || !findings.is_complete()};
+  const std::set<std::string> agreed = agreed_lines(context.catalog.view());
   std::set<std::string> doubts;
   for (const Era& era : evidence.eras) {
-    std::set datasets(std::from_range, era.datasets | std::views::keys);
-    datasets.insert_range(era.runs | std::views::values | std::views::transform(&RunEvidence::dataset));
-    datasets.erase("");
-    for (const std::string& dataset : datasets)
-      doubts.insert_range(offer_leftovers(reading, era, dataset, lineage->restore()));
+    std::map<std::string, std::set<VersionId>> runs;  // By dataset.
+    for (const std::string& dataset : era.datasets | std::views::keys) runs.try_emplace(dataset);
+    for (const auto& [id, run] : era.runs) runs[run.dataset].insert(id);
+    runs.erase("");
+    for (const auto& [dataset, own] : runs) {
+      catalog.report(std::format("looking for further writes to dataset '{}'", dataset));
+      doubts.insert_range(offer_leftovers(reading, era, dataset, own, agreed));
+    }
     doubts.merge(doubts_about_tags(context.catalog.view(), era.tags));
   }
   return {std::from_range, doubts};

@@ -1,5 +1,7 @@
 #include "recovery/memo_writer.h"
 
+#include <algorithm>
+
 #include "accounts/users.h"
 #include "base/text.h"
 #include "catalog/node_keys.h"
@@ -37,6 +39,75 @@ Kv::Revision last_progress(Context& context, const std::string& dataset) {
   return last;
 }
 
+auto records_in(const CatalogView& view, std::string_view prefix) {
+  return view.from(prefix) |
+         std::views::take_while([prefix](const auto& record) { return record->key().starts_with(prefix); });
+}
+
+// Of the records under `prefix`: the `most` that have changed last, by the rest of their keys.
+std::set<std::string, std::less<>> last_changed(const CatalogView& view, std::string_view prefix,
+                                                size_t most) {
+  std::vector<const Record*> records;
+  for (const auto& record : records_in(view, prefix)) records.push_back(record.get());
+  const auto end = records.begin() + std::min(most, records.size());
+  std::ranges::nth_element(records, end, std::greater(), &Record::changed);
+  std::set<std::string, std::less<>> names;
+  for (auto at = records.begin(); at != end; ++at) names.emplace((*at)->key().substr(prefix.size()));
+  return names;
+}
+
+// Adds the dataset's live run. To a recovery, a run is live until its closing has a note.
+void add_live_runs(Context& context, const CatalogView& view, const std::string& dataset, uint64_t noted,
+                   pb::Reached& reached) {
+  const auto add_if_once_live = [&](VersionId id) {
+    const auto version = version_of(view, id);
+    if (!version->has_live()) return false;
+    pb::Note::Run& run = *reached.add_live();
+    run.set_write(id.write);
+    run.set_run(id.run);
+    (*run.mutable_version() = *version).clear_schema();
+    return true;
+  };
+  first_change(view, dataset, noted, [&](const pb::Change::Run& run) {
+    return run.has_span() && add_if_once_live({run.write(), run.run()});
+  });
+  if (const auto table = context.tables.latest(view, dataset); table->live) add_if_once_live(table->live->id);
+}
+
+// Every write costs a memo, so it names only the datasets that have changed last, and those with batches to
+// confirm. Of the others it has the number of changes, by which a recovery can still tell that it lacks some.
+void add_datasets(Context& context, const CatalogView& view, pb::Reached& reached,
+                  pb::Supplement& supplement) {
+  const auto named = last_changed(view, key::kHeads, context.options.names_in_memo);
+  std::set<std::string_view> appended_to;  // A live run is to be compacted from its first batch on.
+  for (const auto& job : records_in(view, key::kUntidy)) appended_to.insert(job->as<pb::Untidy>()->dataset());
+  for (const auto& head : records_in(view, key::kHeads)) {
+    const std::string dataset(head->key().substr(key::kHeads.size()));
+    const uint64_t noted = noted_revision(view, dataset);
+    const bool is_named = named.contains(dataset) ||
+                          (appended_to.contains(dataset) && context.tables.latest(view, dataset)->live);
+    if (is_named || noted < head->as<pb::Head>()->revision())
+      add_live_runs(context, view, dataset, noted, reached);
+    if (!is_named) {
+      supplement.set_other_changes(supplement.other_changes() + noted);
+      continue;
+    }
+    (*reached.mutable_revisions())[dataset] = noted;
+    if (const auto last = view.get<pb::Change>(key::change(dataset, noted)))
+      (*supplement.mutable_secrets())[dataset] = last->secret();
+  }
+}
+
+void add_tags(const CatalogView& view, size_t most, pb::Supplement& supplement) {
+  for (const std::string& path : last_changed(view, key::kTags, most)) {
+    const std::string dataset = path.substr(0, path.find('/'));
+    const auto tag = view.get<pb::Tag>(std::string(key::kTags) + path);
+    // A tag beyond the notes has not been acknowledged.
+    if (SnapshotId::parse(tag->snapshot()).value().revision <= noted_revision(view, dataset))
+      *supplement.add_tags() = named_tag(dataset, path.substr(dataset.size() + 1), *tag);
+  }
+}
+
 }  // namespace
 
 std::set<std::string> datasets_in(const CatalogView& view) {
@@ -64,34 +135,8 @@ std::optional<cluster::Memo> MemoWriter::compose() const {
   pb::Supplement supplement;
   supplement.set_level(level_in_force(view));
   for (const auto& [node, serial] : revoked_keys(view)) (*supplement.mutable_revoked_keys())[node] = serial;
-  for (const std::string& dataset : datasets_in(view)) {
-    const uint64_t noted = noted_revision(view, dataset);
-    (*reached.mutable_revisions())[dataset] = noted;
-    if (const auto last = view.get<pb::Change>(key::change(dataset, noted)))
-      (*supplement.mutable_secrets())[dataset] = last->secret();
-    pb::Note tagged;
-    describe_tags(view, dataset, tagged);
-    for (pb::Note::NamedTag& tag : *tagged.mutable_tags()) {
-      // A tag beyond the notes has not been acknowledged.
-      if (SnapshotId::parse(tag.snapshot()).value().revision <= noted)
-        *supplement.add_tags() = std::move(tag);
-    }
-    const auto add_if_once_live = [&](VersionId id) {
-      const auto version = version_of(view, id);
-      if (!version->has_live()) return false;
-      pb::Note::Run& run = *reached.add_live();
-      run.set_write(id.write);
-      run.set_run(id.run);
-      (*run.mutable_version() = *version).clear_schema();
-      return true;
-    };
-    // To a recovery, a run is live until its closing has a note.
-    first_change(view, dataset, noted, [&](const pb::Change::Run& run) {
-      return run.has_span() && add_if_once_live({run.write(), run.run()});
-    });
-    if (const auto table = context_.tables.latest(view, dataset); table->live)
-      add_if_once_live(table->live->id);
-  }
+  add_datasets(context_, view, reached, supplement);
+  add_tags(view, context_.options.names_in_memo, supplement);
   memo.set_datasets(reached.SerializeAsString() + supplement.SerializeAsString());
   return memo;
 }

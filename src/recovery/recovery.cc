@@ -8,6 +8,7 @@
 
 #include "accounts/users.h"
 #include "base/mix.h"
+#include "catalog/long_reviews.h"
 #include "catalog/node_keys.h"
 #include "catalog/restore.h"
 #include "membership/upgrade.h"
@@ -17,6 +18,7 @@
 #include "recovery/replay.h"
 #include "recovery/supplement.h"
 #include "recovery/unread_packs.h"
+#include "recovery/unreadable.h"
 #include "removal/release.h"
 #include "removal/unused.h"
 #include "repair/relink.h"
@@ -32,7 +34,7 @@ using Restore = proto::Lineage::Restore;
 constexpr int kShowDoubtsAfter = 6;
 // A recovery that waits leaves the disks alone for this many times as long as it took to list them.
 constexpr int kRest = 4;
-constexpr size_t kUsersAtOnce = 256;
+constexpr size_t kMostRunsNamed = 100;
 constexpr std::string_view kForked =
     "the disks hold two histories, since old images hid one restore from the next, and writes of the earlier "
     "one could take the place of the later one's; take away the disks for which those images stood in until "
@@ -65,10 +67,10 @@ std::vector<std::string> doubts_about_witnesses(const cluster::Findings& finding
     doubts.push_back(
         std::format("node {} has no disk in service at {}, so that one has not been read", node, folder));
   if (!findings.is_complete()) {
-    doubts.push_back(
-        std::format("nodes {} have disks that are unread or came back empty; that is more than two, so "
-                    "acknowledged writes may be missing without a trace, and `latest` may be an older state",
-                    findings.lacking()));
+    doubts.push_back(std::format(
+        "nodes {} have disks that are unread or came back empty; that is more than two machines, so "
+        "acknowledged writes may be missing without a trace, and `latest` may be an older state",
+        findings.lacking()));
   }
   return doubts;
 }
@@ -89,12 +91,36 @@ std::vector<std::string> doubts_about_freed_runs(Context& context, const std::se
       if (being_freed.contains(entry.id) || version_of(view, entry.id)->freed()) runs.insert(entry.id.run);
     }
     if (runs.empty()) continue;
-    doubts.push_back(
-        std::format("dataset '{}': another history has freed its runs {}; it could not be searched until you "
-                    "delete those",
-                    dataset, std::vector(std::from_range, runs)));
+    doubts.push_back(std::format(
+        "dataset '{}': another history has freed its runs {}{}; it could not be searched until you "
+        "delete those",
+        dataset, std::vector(std::from_range, runs | std::views::take(kMostRunsNamed)),
+        runs.size() > kMostRunsNamed ? std::format(" and {} more", runs.size() - kMostRunsNamed) : ""));
   }
   return doubts;
+}
+
+// A memo only counts the changes of the datasets that it does not name.
+std::vector<std::string> doubts_about_other_changes(const CatalogView& view, const Era& era) {
+  uint64_t found = 0;
+  for (const std::string& dataset : datasets_in(view)) {
+    if (!era.dataset(dataset).reached) found += latest_revision(view, dataset);
+  }
+  if (found >= era.other_changes) return {};
+  return {
+      std::format("at least {} changes are missing from the disks, as when more than two are old; they are "
+                  "of datasets that "
+                  "have not changed lately, which would be as listed here, or would not exist",
+                  era.other_changes - found)};
+}
+
+// By dataset.
+std::map<std::string, std::set<VersionId>> untidy_runs(const CatalogView& view) {
+  std::map<std::string, std::set<VersionId>> runs;
+  view.scan<pb::Untidy>(key::kUntidy, [&](const std::string&, const auto& job) {
+    runs[job->dataset()].insert({job->write(), job->run()});
+  });
+  return runs;
 }
 
 // Never 0. Repair does not change it, and nothing else writes or deletes during a recovery.
@@ -145,11 +171,8 @@ void note_unheard(Restore& restore, const cluster::Findings& findings) {
 }
 
 // Their files may lie on any node, so none deletes any until it has been reviewed again.
-void note_late_doubts(Restore& restore, std::vector<std::string> doubts) {
-  std::erase_if(doubts, [&](const std::string& doubt) {
-    return std::ranges::contains(restore.doubts_agreed(), doubt);
-  });
-  restore.mutable_late_doubts()->Assign(doubts.begin(), doubts.end());
+void note_late_doubts(Restore& restore, const ReviewLines& doubts) {
+  *restore.mutable_late_doubts() = doubts;
   if (doubts.empty()) return;
   restore.clear_all_nodes_agreed();
   restore.clear_nodes_agreed();
@@ -222,7 +245,8 @@ bool Recovery::hears_most(const cluster::Findings& findings) const {
 }
 
 void Recovery::remove_users_again(const cluster::Findings& findings) const {
-  for (const auto some : findings.removed_users | std::views::chunk(kUsersAtOnce)) {
+  for (const auto some :
+       findings.removed_users | std::views::chunk(context_.options.keys_in_recovery_commit)) {
     context_.catalog.transact([&](Transaction& transaction) {
       turn_.check(transaction);
       for (const std::string& removal : some) remove_again(transaction, removal);
@@ -272,9 +296,8 @@ void Recovery::attempt(const Progress& progress) {
   const Evidence evidence(findings);
   // The backup has taken what it wanted from the eras before its own.
   const Era of_backup{.epoch = epoch_of(context_.catalog.view())};
-  const Era& era = evidence.eras.empty() || evidence.eras.front().epoch < of_backup.epoch
-                       ? of_backup
-                       : evidence.eras.front();
+  const Era* latest = evidence.latest();
+  const Era& era = latest == nullptr || latest->epoch < of_backup.epoch ? of_backup : *latest;
   std::vector<std::string> doubts = unheard_;
   if (era.restarts.size() > 1) {
     doubts.emplace_back(kForked);
@@ -284,28 +307,50 @@ void Recovery::attempt(const Progress& progress) {
   std::set<std::string> datasets = datasets_in(context_.catalog.view());
   datasets.insert_range(era.datasets | std::views::keys);
   std::list<Replay> replays;
-  for (const std::string& dataset : datasets)
-    doubts.append_range(
-        replays.emplace_back(context_, findings, evidence, era, catalog, dataset).save_facts());
+  auto untidy = untidy_runs(context_.catalog.view());
+  for (const std::string& dataset : datasets) {
+    progress(std::format("replaying the datasets: {} of {}", replays.size(), datasets.size()));
+    Replay& replay = replays.emplace_back(context_, findings, evidence, era, catalog, dataset);
+    doubts.append_range(replay.save_facts(std::move(untidy[dataset])));
+  }
+  doubts.append_range(doubts_about_other_changes(context_.catalog.view(), era));
   catalog.put_tags(era.tags);
   doubts.append_range(doubts_about_tags(context_.catalog.view(), era.tags));
   doubts.append_range(doubts_about_freed_runs(context_, datasets));
-  std::vector<std::string> review;
-  for (const uint64_t seed = salt(); Replay& replay : replays) review.push_back(replay.propose(seed));
-  review.append_range(doubts);
-  // A declaration rolls nothing back, and is itself an administrator's word.
+  // A declaration rolls nothing back. It asks only if it has a doubt, or no machine to spare.
   const bool is_restore = !last_restore(context_.catalog.view())->restore().after_declaration();
+  if (!is_restore && findings.is_complete() && findings.machines_lacking() == cluster::Code().parity) {
+    doubts.push_back(std::format(
+        "nodes {} have disks that are unread or came back empty; if any other machine's disk is an "
+        "old image, the last writes may be missing without a trace",
+        findings.lacking()));
+  }
+  std::vector<std::string> review;
+  for (const uint64_t seed = salt(); Replay& replay : replays) {
+    progress(std::format("checking the last batches: {} of {} datasets", review.size(), replays.size()));
+    review.push_back(replay.propose(seed));
+  }
+  review.append_range(doubts);
   if (is_restore) review.emplace_back(kAsInBackup);
-  if ((is_restore || !doubts.empty()) && !may_go_on(review, doubts.empty() ? files : 0)) return;
-  for (Replay& replay : replays) replay.save_proposal();
+  if ((is_restore || !doubts.empty()) &&
+      !may_go_on(review, doubts.empty() ? files : 0, lacks_needed_objects(context_.catalog, findings)))
+    return;
+  for (const auto& [done, replay] : std::views::enumerate(replays)) {
+    progress(std::format("saving the last batches: {} of {} datasets", done, replays.size()));
+    replay.save_proposal();
+  }
   // The backup may count on objects that are gone. No file is deleted before these changes are noted anew.
   const std::vector<pb::Freeing> freeings = pending_freeings(context_.catalog.view());
-  for (const pb::Freeing& freeing : freeings)
+  for (const pb::Freeing& freeing : freeings) {
+    progress(std::format("freeing change {} of dataset '{}'", freeing.revision(), freeing.dataset()));
     release(context_, freeing, std::bind_front(&Reinstatement::transact, &catalog));
+  }
   const std::vector<std::string> late_doubts = offer_late_writes(context_, findings, evidence, catalog);
   keep_unread_packs(context_, salvage_, findings, catalog, progress);
   relink(late_doubts.empty());  // Only now is it known which of a stale copy's packs are wanted.
-  finish(catalog, findings, epoch_after(era.epoch, context_.options.own_clock()), late_doubts);
+  // Also beyond an era that has not begun, or its notes would count as this one's.
+  const uint32_t last_epoch = std::max(era.epoch, evidence.eras.empty() ? 0 : evidence.eras.front().epoch);
+  finish(catalog, findings, epoch_after(last_epoch, context_.options.own_clock()), late_doubts);
 }
 
 // Writes go on meanwhile. All that the catalog names becomes readable, if it is there, and the writes that it
@@ -346,8 +391,9 @@ void Recovery::hear_late_witnesses(const Progress& progress) {
   if (lineage->restore().late() <= lineage->restore().read_again() &&
       (!heard_all || !findings.is_complete())) {
     // With no disk more and some fewer, a doubt may only seem to have gone.
-    for (const std::string& doubt : lineage->restore().late_doubts()) {
-      if (!std::ranges::contains(doubts, doubt)) doubts.push_back(doubt);
+    const std::set<std::string> found(std::from_range, doubts);
+    for (std::string& doubt : unfold_review(context_.catalog.view(), lineage->restore().late_doubts())) {
+      if (!found.contains(doubt)) doubts.push_back(std::move(doubt));
     }
   }
   catalog.replace_lost_segments(evidence, listed_from, !doubts.empty());
@@ -356,8 +402,9 @@ void Recovery::hear_late_witnesses(const Progress& progress) {
   // The recovery's own notes may have left with the disks that stood in.
   const std::set<std::string> datasets = datasets_in(context_.catalog.view());
   if (heard_all) catalog.forget_lost_notes(notes, datasets);
-  for (const std::string& dataset : datasets) note_changes(context_, dataset);
+  catalog.note_all(datasets);
   hidden.disown();
+  const ReviewLines open = fold_open(doubts, unchanged);
   catalog.transact([&](Transaction& transaction) {
     edit_restore(transaction, [&](Restore& restore) {
       // Whatever this survey has missed is still owed. A disk that it has read early still needs its review.
@@ -366,12 +413,13 @@ void Recovery::hear_late_witnesses(const Progress& progress) {
       heard.erase(std::remove_if(heard.begin(), heard.end(),
                                  [&](uint64_t disk) { return !findings.disks.contains(disk); }),
                   heard.end());
-      note_late_doubts(restore, doubts);
+      note_late_doubts(restore, open);
       restore.clear_late();
       restore.clear_read_again();
       return true;
     });
   });
+  drop_old_reviews(context_.catalog, std::bind_front(&Turn::check_late, &turn_));
   spdlog::info("the disks that turned up after the recovery have been read");
 }
 
@@ -385,7 +433,8 @@ bool Recovery::has_witnesses(const cluster::Findings& findings) {
   if (std::exchange(unheard_, unheard) != unheard) {
     unheard_since_ = Clock::now();
     edit([](Restore& restore) {
-      const bool shown = !restore.doubts().empty();
+      const bool shown = !restore.doubts().empty() || restore.has_unreadable();
+      restore.clear_unreadable();
       restore.clear_doubts();
       restore.clear_files_offered();
       return shown;
@@ -406,37 +455,59 @@ uint64_t Recovery::salt() const {
 }
 
 // True if an administrator has agreed to each line. Otherwise it shows them all, and offers the `files`.
-bool Recovery::may_go_on(const std::vector<std::string>& review, uint64_t files) const {
+bool Recovery::may_go_on(const std::vector<std::string>& review, uint64_t files,
+                         std::optional<bool> unreadable) const {
+  const auto in_turn = std::bind_front(&Turn::check, &turn_);
+  const ReviewLines shown =
+      fold_review(context_.catalog, review, context_.options.review_page_bytes, in_turn);
   bool is_agreed = false;
-  edit([&](Restore& restore) {
-    const std::set<std::string_view> agreed(std::from_range, restore.doubts_agreed());
+  context_.catalog.transact([&](Transaction& transaction) {
+    turn_.check(transaction);
+    const std::set<std::string> agreed = agreed_lines(transaction.unguarded());
     is_agreed = std::ranges::all_of(review, [&](const std::string& line) { return agreed.contains(line); });
-    const bool is_news =
-        restore.files_offered() != files || (!is_agreed && !std::ranges::equal(review, restore.doubts()));
-    if (!is_agreed) restore.mutable_doubts()->Assign(review.begin(), review.end());
-    restore.set_files_offered(files);
-    return is_news;
+    edit_restore(transaction, [&](Restore& restore) {
+      const Bytes before = restore.SerializeAsString();
+      if (!is_agreed) *restore.mutable_doubts() = shown;
+      restore.set_files_offered(files);
+      if (unreadable) restore.set_unreadable(*unreadable);
+      return restore.SerializeAsString() != before;
+    });
   });
+  drop_old_reviews(context_.catalog, in_turn);
   return is_agreed;
 }
 
-// It notes all changes anew, so that the era needs no note of an earlier one. Those may be deleted.
+// What is to be shown of the doubts that nobody has agreed to.
+ReviewLines Recovery::fold_open(std::vector<std::string> doubts,
+                                const cluster::Salvage::Precondition& precondition) const {
+  const std::set<std::string> agreed = agreed_lines(context_.catalog.view());
+  std::erase_if(doubts, [&](const std::string& doubt) { return agreed.contains(doubt); });
+  return fold_review(context_.catalog, doubts, context_.options.review_page_bytes, precondition);
+}
+
+// It notes all changes anew, so that the era needs no note of an earlier one. Those may be deleted. The era
+// counts only from its last note on, that of the restart: until then a recovery replays the era before.
 void Recovery::finish(const Reinstatement& catalog, const cluster::Findings& findings, uint32_t epoch,
                       const std::vector<std::string>& late_doubts) {
+  const auto in_turn = std::bind_front(&Turn::check, &turn_);
   const std::set<std::string> datasets = datasets_in(context_.catalog.view());
   const std::set<ObjectId> notes = notes_in(context_.catalog.view());
   catalog.forget_lost_notes(notes, datasets);
-  salvage_.enter_absent(findings, std::bind_front(&Turn::check, &turn_));
+  salvage_.enter_absent(findings, in_turn);
   catalog.transact([&](Transaction& transaction) {
     proto::Lineage lineage = get_recovery(transaction);
     lineage.set_epoch(epoch);
     lineage.mutable_restore()->clear_doubts();
     lineage.mutable_restore()->set_progress("writing new notes");
     put_recovery(transaction, std::move(lineage));
-    for (const std::string& dataset : datasets) transaction.erase(key::noted(dataset));
   });
-  for (const std::string& dataset : datasets) note_changes(context_, dataset);
-  keep_note(context_, describe_restart(context_));
+  catalog.owe_all_notes(datasets);
+  catalog.note_all(datasets);
+  // The restart must not bear the epoch of a recovery that has taken over.
+  const pb::Note restart = describe_restart(context_);
+  catalog.transact([](Transaction&) {});
+  keep_note(context_, restart);
+  const ReviewLines open = fold_open(late_doubts, in_turn);
   edit([&](Restore& restore) {
     restore.set_recovered(true);
     if (!restore.doubts_agreed().empty()) {
@@ -449,7 +520,7 @@ void Recovery::finish(const Reinstatement& catalog, const cluster::Findings& fin
     restore.clear_files_agreed();
     note_unheard(restore, findings);
     if (!findings.is_complete()) restore.set_lacked_many(true);
-    note_late_doubts(restore, late_doubts);
+    note_late_doubts(restore, open);
     restore.set_knows_disks(true);
     restore.mutable_heard()->Assign(findings.disks.begin(), findings.disks.end());
     return true;

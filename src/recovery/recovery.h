@@ -1,6 +1,6 @@
 #pragma once
 
-#include "catalog.pb.h"
+#include "catalog/long_reviews.h"
 #include "recovery/evidence.h"
 #include "recovery/reinstatement.h"
 #include "recovery/turn.h"
@@ -27,7 +27,10 @@ class Recovery {
   void edit(const std::function<bool(proto::Lineage::Restore&)>& change) const;
   bool has_witnesses(const cluster::Findings& findings);
   uint64_t salt() const;
-  bool may_go_on(const std::vector<std::string>& review, uint64_t files = 0) const;
+  bool may_go_on(const std::vector<std::string>& review, uint64_t files = 0,
+                 std::optional<bool> unreadable = {}) const;
+  ReviewLines fold_open(std::vector<std::string> doubts,
+                        const cluster::Salvage::Precondition& precondition) const;
   void finish(const Reinstatement& catalog, const cluster::Findings& findings, uint32_t epoch,
               const std::vector<std::string>& late_doubts);
 

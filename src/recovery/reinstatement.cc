@@ -146,6 +146,21 @@ bool is_settled(const CatalogView& view, const pb::Note::NamedTag& tag) {
                : view.find(key::untagged(tag.dataset(), tag.name())) != nullptr;
 }
 
+// The tag's removal was replayed while the catalog lacked the tag, so the log does not have the tag either.
+bool is_removed_unseen(const CatalogView& view, const pb::Note::NamedTag& tag) {
+  const auto removed = view.read<pb::Tag>(key::untagged(tag.dataset(), tag.name()));
+  return removed && removed->snapshot().empty();
+}
+
+// Without its holds.
+pb::Tag tag_of(const pb::Note::NamedTag& named) {
+  pb::Tag tag;
+  tag.set_snapshot(named.snapshot());
+  *tag.mutable_author() = named.author();
+  tag.set_follows(named.follows());
+  return tag;
+}
+
 }  // namespace
 
 std::set<std::string> doubts_about_tags(const CatalogView& view, std::span<const pb::Note::NamedTag> tags) {
@@ -163,14 +178,6 @@ std::optional<RunState> saved_state(const CatalogView& view, VersionId id) {
   if (view.find(key::version(id)) == nullptr) return std::nullopt;
   const pb::Note::Run run = describe_run(view, id);
   return RunState{id, run.version(), {std::from_range, run.segments()}};
-}
-
-void owe_note(Transaction& transaction, const std::string& dataset) {
-  const auto saved = transaction.get<pb::Noted>(key::noted(dataset));
-  if (!saved) return;
-  pb::Noted noted = *saved;
-  noted.clear_tags();
-  transaction.put(key::noted(dataset), std::move(noted));
 }
 
 void put_step(Transaction& transaction, const std::string& dataset, const pb::Note::Step& step) {
@@ -428,7 +435,10 @@ void Reinstatement::put_tags(std::span<const pb::Note::NamedTag> tags) const {
   for (const pb::Note::NamedTag& named : tags) {
     const std::string key = key::tags(named.dataset()) + named.name();
     const std::string untagged = key::untagged(named.dataset(), named.name());
+    if (is_removed_unseen(context_.catalog.view(), named))
+      transact([&](Transaction& transaction) { transaction.put(untagged, tag_of(named)); });
     if (is_settled(context_.catalog.view(), named)) continue;
+    progress_(std::format("replaying the tag '{}' of dataset '{}'", named.name(), named.dataset()));
     const SnapshotId id = SnapshotId::parse(named.snapshot()).value();
     transact([&](Transaction& transaction) {
       const CatalogView& view = transaction.unguarded();
@@ -446,12 +456,24 @@ void Reinstatement::put_tags(std::span<const pb::Note::NamedTag> tags) const {
   }
 }
 
-void Reinstatement::forget_lost_notes(std::set<ObjectId> notes, const std::set<std::string>& datasets) const {
-  std::erase_if(notes, [&](ObjectId note) { return findings_.has(note); });
-  if (notes.empty()) return;
+void Reinstatement::owe_all_notes(const std::set<std::string>& datasets) const {
   Commits commits(*this, context_.options.keys_in_recovery_commit);
   for (const std::string& dataset : datasets)
     commits.add(1, 0, [&](Transaction& transaction) { transaction.erase(key::noted(dataset)); });
+  commits.flush();
+}
+
+void Reinstatement::note_all(const std::set<std::string>& datasets) const {
+  note_all_changes(context_, datasets, [&](size_t done) {
+    progress_(std::format("writing new notes: {} of {} datasets", done, datasets.size()));
+  });
+}
+
+void Reinstatement::forget_lost_notes(std::set<ObjectId> notes, const std::set<std::string>& datasets) const {
+  std::erase_if(notes, [&](ObjectId note) { return findings_.has(note); });
+  if (notes.empty()) return;
+  owe_all_notes(datasets);
+  Commits commits(*this, context_.options.keys_in_recovery_commit);
   for (const ObjectId& note : notes)
     commits.add(1, 0, [&](Transaction& transaction) { forget_object(transaction, note); });
   commits.flush();

@@ -14,9 +14,6 @@ using Progress = std::function<void(const std::string&)>;
 // Does nothing if the catalog has a change of that number. Its runs are saved.
 void put_step(Transaction& transaction, const std::string& dataset, const pb::Note::Step& step);
 
-// The dataset's tags and live run get a new note with its next write, or from the upkeep.
-void owe_note(Transaction& transaction, const std::string& dataset);
-
 // A doubt for each of them that the catalog lacks, and has not removed.
 std::set<std::string> doubts_about_tags(const CatalogView& view, std::span<const pb::Note::NamedTag> tags);
 
@@ -78,6 +75,11 @@ class Reinstatement {
   // comes with the step that opens or closes it: `freed_live` has its record for that revision.
   void put_steps(const std::string& dataset, std::span<const pb::Note::Step* const> steps,
                  const std::multimap<uint64_t, RunState>& freed_live) const;
+
+  // Every change of these datasets then needs a new note.
+  void owe_all_notes(const std::set<std::string>& datasets) const;
+  // Writes the notes that they need.
+  void note_all(const std::set<std::string>& datasets) const;
 
   // Those of the catalog's notes that the disks have not no longer count as committed, and every change needs
   // a new one. Some may be segments of late writes, which can be adopted again when their disks return.

@@ -171,6 +171,8 @@ void Replay::save_steps() {
       break;
     }
     secrets.push_back(step.change().secret());
+    catalog_.report(std::format("replaying dataset '{}': change {} of {}", dataset_, step.revision(),
+                                noted.rbegin()->first));
     if (gathered.runs.size() + gathered.freed.size() >= kRunsAtOnce) save();
   }
   save();
@@ -178,17 +180,13 @@ void Replay::save_steps() {
 
 // Runs may have been compacted or converted without any change of the table, also in the history of an
 // earlier restore.
-void Replay::save_compactions() {
-  std::set<VersionId> moved;
-  context_.catalog.view().scan<pb::Untidy>(key::kUntidy, [&](const std::string&, const auto& job) {
-    if (job->dataset() == dataset_) moved.insert({job->write(), job->run()});
-  });
+void Replay::save_compactions(std::set<VersionId> moved) {
   const auto is_found = [&](const SegmentInfo& segment) { return findings_.has(object_of(segment)); };
-  for (const auto& [dataset, run] : evidence_.rewritten) {
+  for (auto [at, end] = evidence_.rewritten.equal_range(dataset_); at != end; ++at) {
+    const VersionId id = at->second.id;
     const CatalogView view = context_.catalog.view();
-    if (dataset == dataset_ && view.find(key::version(run.id)) != nullptr &&
-        !std::ranges::all_of(segments_of(view, run.id), is_found))
-      moved.insert(run.id);
+    if (view.find(key::version(id)) != nullptr && !std::ranges::all_of(segments_of(view, id), is_found))
+      moved.insert(id);
   }
   std::vector<RunState> runs;
   for (const VersionId id : moved) {
@@ -207,8 +205,8 @@ void Replay::save_certain_batches() {
   catalog_.put_runs(dataset_, {&*live_, 1});
 }
 
-std::vector<std::string> Replay::save_facts() {
-  save_compactions();
+std::vector<std::string> Replay::save_facts(std::set<VersionId> untidy) {
+  save_compactions(std::move(untidy));
   save_steps();
   const auto table = context_.tables.latest(context_.catalog.view(), dataset_);
   if (const auto reached = era_.dataset(dataset_).reached; doubts_.empty() && reached > table->revision) {
@@ -254,9 +252,8 @@ std::string Replay::propose(uint64_t salt) {
 
 void Replay::save_proposal() {
   if (!live_) return;
-  // The writer's next batch must not vouch for the time of batches that were given up.
-  if (!findings_.is_complete() || !doubts_.empty() || has_rival(context_.catalog.view(), live_->id))
-    live_->version.mutable_live()->set_resumed(watermark_of(live_->version).has_value());
+  if (const auto watermark = watermark_of(live_->version))
+    live_->version.mutable_live()->set_recovered_until(*watermark);
   catalog_.put_runs(dataset_, {&*live_, 1});
 }
 

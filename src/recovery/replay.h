@@ -18,7 +18,8 @@ class Replay {
         dataset_(std::move(dataset)) {}
 
   // Saves all that is known to have been committed. Returns what would be given up, for a person to read.
-  std::vector<std::string> save_facts();
+  // `untidy` are the dataset's runs that the catalog has as yet to be compacted.
+  std::vector<std::string> save_facts(std::set<VersionId> untidy);
 
   // Then adds the live run's last batches, but saves none: a further disk may show that other tries were
   // committed. Returns what the dataset would be, for a person to read. The same `salt` gives the same id.
@@ -41,7 +42,7 @@ class Replay {
   bool has_rival(const CatalogView& view, VersionId id) const;
   std::optional<RunState> best_state(VersionId id);
   bool gather_runs(const pb::Note::Step& step, Gathered& gathered);
-  void save_compactions();
+  void save_compactions(std::set<VersionId> moved);
   void save_steps();
   void save_certain_batches();
 

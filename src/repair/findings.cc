@@ -39,6 +39,17 @@ std::set<NodeId> Findings::lacking() const {
   return nodes;
 }
 
-bool Findings::is_complete() const { return lacking().size() <= Code().parity; }
+size_t Findings::machines_lacking() const { return machines.count({std::from_range, lacking()}); }
+
+size_t Findings::all_machines() const {
+  std::vector<NodeId> nodes = present;
+  nodes.append_range(absent);
+  return machines.count(std::move(nodes));
+}
+
+bool Findings::is_complete() const {
+  const size_t count = machines_lacking();
+  return count == 0 || (count <= Code().parity && count < all_machines());
+}
 
 }  // namespace corrow::cluster

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "membership/machines.h"
 #include "volumes/number_set.h"
 #include "volumes/objects.h"
 
@@ -26,13 +27,17 @@ struct Findings {
 
   // Enough of its fragments were found.
   bool has(ObjectId object) const;
-  // The machines with a disk that was not read, or that came empty.
+  // The nodes with a disk that was not read, or that came empty.
   std::set<NodeId> lacking() const;
+  size_t machines_lacking() const;
+  // Those that have answered, and those that have not.
+  size_t all_machines() const;
   // So few are lacking that all that was acknowledged has been found.
   bool is_complete() const;
 
   Duration
       listing_time{};  // Of the median node that answered, so not the wait for one that hung or restarted.
+  Machines machines;
   std::vector<NodeId> present;
   std::vector<NodeId> absent;                       // They did not answer.
   std::set<std::pair<NodeId, std::string>> unread;  // The folders whose disks are out of service.

@@ -45,8 +45,8 @@ uint32_t commonest_object(const Findings::Volume& found) {
 // that is found is a spare.
 uint32_t parity_for(const StorageOptions& options, const Findings& findings, uint64_t id) {
   const Code code{options.raw_data_fragments, options.raw_parity_fragments};
-  const size_t machines = findings.present.size() + findings.absent.size();
-  return tier_of(id) == kRaw || (code.data > 1 && machines >= code.width() + 2) ? code.parity : Code().parity;
+  const bool codes = code.data > 1 && findings.all_machines() >= code.width() + 2;
+  return tier_of(id) == kRaw || codes ? code.parity : Code().parity;
 }
 
 // How far one node's listing has got. One that fails is asked again from there, for as long as the survey
@@ -258,9 +258,10 @@ Findings Salvage::survey(const std::function<void(size_t)>& progress) const {
   Findings findings;
   std::map<ObjectId, std::map<NodeId, DiskListing::Span>> unsent;
   std::map<NodeId, Lister> listers;
+  const std::set<NodeId> unlisted = context_.options.unlisted();
   const auto hear_of = [&](NodeId node) {
     const auto member = context_.catalog.view().get<Member>(member_key(node));
-    if (!member || !member->removed()) listers.try_emplace(node);
+    if (member ? !member->removed() : !unlisted.contains(node)) listers.try_emplace(node);
   };
   for (const NodeAddress& node : directory_.all()) hear_of(node.id);
 
@@ -287,6 +288,7 @@ Findings Salvage::survey(const std::function<void(size_t)>& progress) const {
       }
     }
   }
+  findings.machines = Machines(directory_.all());
   findings.listing_time = median_time(listers, start);
   for (const NodeId node : findings.memo.members()) listers.try_emplace(node);
   for (const auto& [node, lister] : listers) {

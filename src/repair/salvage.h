@@ -28,8 +28,9 @@ class Salvage {
   // Seals every volume. Those that a backup has as open may have no holder left to do it.
   void seal(const Precondition& precondition) const;
 
-  // Asks every node that the catalog, a memo or any node's list names, unless it has been removed. It often
-  // calls `progress` with the number of volumes so far, which may throw to end it.
+  // Asks every node that the catalog, a memo or any node's list names, unless it has been removed, or is
+  // unlisted and was never a member. It often calls `progress` with the number of volumes so far, which may
+  // throw to end it.
   Findings survey(const std::function<void(size_t)>& progress) const;
 
   // Removes again the nodes that were removed after the backup.

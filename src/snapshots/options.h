@@ -29,6 +29,10 @@ struct DatasetOptions {
   Duration abandon_after = 10min;
   // Roughly the most keys in one commit of a recovery: well within what the catalog takes.
   size_t keys_in_recovery_commit = 512;
+  // The most bytes of a review in one record.
+  size_t review_page_bytes = 64 << 10;
+  // A memo names so many of the latest tags, and of the datasets that have changed last.
+  size_t names_in_memo = 256;
   // How often a memo is kept of a catalog that changes.
   Duration memo_period = 5s;
   // Whether this node has room for writes that can wait.

@@ -4,8 +4,8 @@
 
 namespace corrow::cluster {
 
-ClusterMap::ClusterMap(NodeId self, Catalog& catalog, Directory& directory)
-    : self_(self), catalog_(catalog), directory_(directory) {
+ClusterMap::ClusterMap(NodeId self, Catalog& catalog, Directory& directory, std::set<NodeId> unlisted)
+    : self_(self), catalog_(catalog), directory_(directory), unlisted_(std::move(unlisted)) {
   const auto follow = [this](std::string_view prefix, std::function<void(const std::string&)> changed) {
     subscriptions_.push_back(catalog_.subscribe(std::string(prefix), std::move(changed)));
   };
@@ -62,7 +62,7 @@ std::shared_ptr<const Roster> ClusterMap::roster() {
   const CatalogView view = catalog_.view();
   for (const NodeAddress& address : addresses) {
     const auto member = view.get<Member>(member_key(address.id));
-    if (member && member->removed()) continue;
+    if (member ? member->removed() : unlisted_.contains(address.id)) continue;
     NodeState state = state_of(member.get(), view.get<Heartbeat>(alive_key(address.id)).get());
     const bool was_down = roster_->nodes.contains(address.id) && !(*roster_)[address.id].up;
     state.down_since = was_down ? (*roster_)[address.id].down_since : Clock::now();

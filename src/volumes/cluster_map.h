@@ -15,7 +15,8 @@ namespace corrow::cluster {
 // Safe to use from many threads.
 class ClusterMap {
  public:
-  ClusterMap(NodeId self, Catalog& catalog, Directory& directory);
+  // A node that is `unlisted` is in the roster only if it is a member.
+  ClusterMap(NodeId self, Catalog& catalog, Directory& directory, std::set<NodeId> unlisted);
 
   // Null if the catalog, which may lag, has none.
   VolumePtr volume(uint64_t id) const { return catalog_.view().read<Volume>(volume_key(id)); }
@@ -42,6 +43,7 @@ class ClusterMap {
   const NodeId self_;
   Catalog& catalog_;
   Directory& directory_;
+  const std::set<NodeId> unlisted_;
 
   mutable std::mutex holdings_mutex_;
   std::set<uint64_t> holdings_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <set>
 #include <string>
 
 #include "base/directory.h"
@@ -35,6 +36,8 @@ struct StorageOptions {
 
   // The catalog's voters, who also say which nodes are down. It must not wait. Without it, all nodes vote.
   std::function<std::vector<NodeId>()> voters;
+  // The nodes that the operator has named as wiped, or as never installed.
+  std::function<std::set<NodeId>()> unlisted = [] { return std::set<NodeId>(); };
   // Told at the start of each removal of a user that this node's memo shows, before a newer memo replaces it.
   std::function<void(const std::string&)> recall_removal = [](const std::string&) {};
   // Told again and again whether this node is draining.

@@ -6,6 +6,7 @@
 #include "catalog/restore.h"
 #include "membership/upgrade.h"
 #include "volumes/label.h"
+#include "writing/task_window.h"
 #include "writing/writing.h"
 
 namespace corrow::dataset {
@@ -13,6 +14,8 @@ namespace {
 
 // A long backlog goes in several notes, and so do the runs of a large change.
 constexpr size_t kNoteBytes = 4 << 20;
+constexpr size_t kNotesInCommit = 32;
+constexpr unsigned kParallelNotes = 8;
 
 // Nothing counts as noted after a write-off, which may have given up any note.
 pb::Noted noted_of(const CatalogView& view, const std::string& dataset) {
@@ -31,6 +34,13 @@ Bytes serialise(Context& context, pb::Note& note) {
   note.set_epoch(epoch_of(context.catalog.view()));
   note.set_level(level_in_force(context.catalog.view()));
   return note.SerializeAsString();
+}
+
+// The log shows it, and its own note may be of an epoch whose notes are deleted.
+void describe_removed_tag(const CatalogView& view, const std::string& dataset, const std::string& name,
+                          pb::Note& note) {
+  const auto tag = name.empty() ? nullptr : view.read<pb::Tag>(key::untagged(dataset, name));
+  if (tag && !tag->snapshot().empty()) *note.add_tags() = named_tag(dataset, name, *tag);
 }
 
 // Takes a view for each run, so that a large load holds up no one. Runs beyond one note's size are kept
@@ -52,6 +62,7 @@ pb::Note describe_changes(Context& context, const std::string& dataset, uint64_t
     step.set_revision(revision);
     step.set_parent(std::exchange(parent, change->secret()));
     *step.mutable_change() = *change;
+    describe_removed_tag(context.catalog.view(), dataset, change->removal().tag(), note);
     for (const pb::Change::Run& run : change->runs()) {
       if (run.version() == 0) continue;
       if (bytes - kept_bytes >= kNoteBytes) {
@@ -74,6 +85,62 @@ void describe_live_run(Context& context, const std::string& dataset, pb::Note& n
   if (!table->live) return;
   note.set_dataset(dataset);
   *note.add_runs() = describe_run(view, table->live->id);
+}
+
+bool owes(const pb::Noted& from, uint64_t revision) {
+  return from.revision() < revision || (revision > 0 && !from.tags());
+}
+
+// The next note of a dataset whose notes have got as far as `from`.
+class OwedNote {
+ public:
+  OwedNote(Context& context, const std::string& dataset, pb::Noted from, const Persistence& persistence = {})
+      : epoch_(epoch_of(context.catalog.view())), from_(std::move(from)) {
+    note_ = describe_changes(context, dataset, from_.revision() + 1, persistence);
+    if (from_.tags()) return;
+    describe_tags(context.catalog.view(), dataset, note_);
+    describe_live_run(context, dataset, note_);
+  }
+
+  const pb::Note& note() const { return note_; }
+
+  // For the transaction that commits the note. A note that another node has overtaken is committed too, since
+  // an uncommitted object costs a volume.
+  void record(Transaction& transaction) const {
+    pb::Noted next = noted_of(transaction.unguarded(), note_.dataset());
+    if (epoch_of(transaction) != epoch_ || next.write_off() != from_.write_off() ||
+        next.revision() < from_.revision())
+      return;
+    const Bytes before = next.SerializeAsString();
+    next.set_revision(std::max<uint64_t>(next.revision(), from_.revision() + note_.steps_size()));
+    next.set_tags(true);
+    // All who note at once would otherwise have to take turns at this key.
+    if (next.SerializeAsString() != before) transaction.put(key::noted(note_.dataset()), std::move(next));
+  }
+
+ private:
+  uint32_t epoch_;
+  pb::Noted from_;
+  pb::Note note_;
+};
+
+// Stores the notes side by side, and commits them together.
+void keep_together(Context& context, ThreadPool& pool, std::span<const OwedNote> notes) {
+  const auto write = [&] {
+    std::vector<ObjectId> objects;
+    TaskWindow window(pool, kParallelNotes);
+    for (const OwedNote& owed : notes) {
+      window.submit(
+          0, [&] { return write_note(context, owed.note()); },
+          [&](ObjectId object) { objects.push_back(object); });
+    }
+    window.drain();
+    return objects;
+  };
+  write_and_commit(context, write, [&](Transaction& transaction) {
+    for (const OwedNote& owed : notes) owed.record(transaction);
+    return true;
+  });
 }
 
 }  // namespace
@@ -183,37 +250,44 @@ void note_changes(Context& context, const std::string& dataset, std::optional<ui
                   const Persistence& persistence) {
   if (!revision) revision = latest_revision(context.catalog.view(), dataset);
   const auto noted = [&] { return noted_of(context.catalog.view(), dataset); };
-  const auto owes = [&](const pb::Noted& from) {
-    return from.revision() < revision || (revision > 0U && !from.tags());
-  };
-  if (!owes(noted())) return;
+  if (!owes(noted(), *revision)) return;
   const Mandate own = Mandate::of_node();
   std::lock_guard lock(context.noting);
-  for (pb::Noted from = noted(); owes(from); from = noted()) {
-    pb::Note note = describe_changes(context, dataset, from.revision() + 1, persistence);
-    if (!from.tags()) {
-      describe_tags(context.catalog.view(), dataset, note);
-      describe_live_run(context, dataset, note);
-    }
-    // A note that another node has overtaken is committed too, since an uncommitted object costs a volume.
+  for (pb::Noted from = noted(); owes(from, *revision); from = noted()) {
+    const OwedNote owed(context, dataset, from, persistence);
     write_and_commit(
-        context, [&] { return std::vector{write_note(context, note, persistence)}; },
+        context, [&] { return std::vector{write_note(context, owed.note(), persistence)}; },
         [&](Transaction& transaction) {
-          pb::Noted next = noted_of(transaction.unguarded(), dataset);
-          if (next.write_off() != from.write_off() || next.revision() < from.revision()) return true;
-          const Bytes before = next.SerializeAsString();
-          next.set_revision(std::max<uint64_t>(next.revision(), from.revision() + note.steps_size()));
-          next.set_tags(true);
-          // All who note at once would otherwise have to take turns at this key.
-          if (next.SerializeAsString() != before) transaction.put(key::noted(dataset), std::move(next));
+          owed.record(transaction);
           return true;
         });
   }
 }
 
-void try_to_note_changes(Context& context, const std::string& dataset) {
+void note_all_changes(Context& context, const std::set<std::string>& datasets,
+                      const std::function<void(size_t)>& progress) {
+  const Mandate own = Mandate::of_node();
+  ThreadPool pool(kParallelNotes);
+  size_t done = 0;
+  const size_t at_once = std::min(kNotesInCommit, context.options.keys_in_recovery_commit);
+  for (const auto some : datasets | std::views::chunk(at_once)) {
+    std::vector<OwedNote> notes;
+    for (const std::string& dataset : some) {
+      const uint64_t revision = latest_revision(context.catalog.view(), dataset);
+      const pb::Noted from = noted_of(context.catalog.view(), dataset);
+      if (owes(from, revision)) notes.emplace_back(context, dataset, from);
+    }
+    if (!notes.empty()) keep_together(context, pool, notes);
+    for (const std::string& dataset : some) {
+      note_changes(context, dataset);  // A long history takes further notes.
+      progress(++done);
+    }
+  }
+}
+
+void try_to_note_changes(Context& context, const std::set<std::string>& datasets) {
   try {
-    note_changes(context, dataset);
+    note_all_changes(context, datasets, [](size_t) {});
   } catch (const Error& error) {
     if (error.fault() != Fault::kRetry) throw;
     spdlog::warn("a change is in the catalog, but has no note on the disks: {}", error.what());
@@ -232,11 +306,13 @@ void NoteBacklog::upkeep() {
         behind_[place] = before.contains(place) ? before.at(place) : Clock::now();
     });
   }
+  std::set<std::string> overdue;
   for (auto& [place, since] : behind_) {
     if (Clock::now() - since < context_.patience()) continue;
     since = Clock::now();
-    try_to_note_changes(context_, place.first);
+    overdue.insert(place.first);
   }
+  try_to_note_changes(context_, overdue);
 }
 
 }  // namespace corrow::dataset

@@ -45,8 +45,11 @@ uint64_t noted_revision(const CatalogView& view, const std::string& dataset);
 // this node has seen. Cheap if they have. Throws kRetry.
 void note_changes(Context& context, const std::string& dataset, std::optional<uint64_t> revision = {},
                   const Persistence& persistence = {});
+// The same for many, which share their commits. `progress` hears how many are done, and may throw.
+void note_all_changes(Context& context, const std::set<std::string>& datasets,
+                      const std::function<void(size_t)>& progress);
 // The same, but it leaves to the backlog what can't be noted now.
-void try_to_note_changes(Context& context, const std::string& dataset);
+void try_to_note_changes(Context& context, const std::set<std::string>& datasets);
 
 // Notes the changes that their own nodes have not: those of older formats, those that were written off, and
 // those that a failure cut short.

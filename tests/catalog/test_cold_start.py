@@ -173,6 +173,7 @@ def test_nodes_that_ran_through_a_declaration_forget_the_commits_that_were_lost(
         voter = db.through(0)
         voter.action("declare_lost", nodes=[3, 4])
 
+        eventually(lambda: probes.has_agreed(voter, may_doubt=lambda doubt: True))
         voter.load(events(2))
         assert set(db.through(5).snapshot().runs) == {1, 2}
         assert set(db.through(5).users()) == {"admin"}
@@ -220,8 +221,9 @@ def test_two_machines_that_never_return_must_be_declared_lost(make_cluster):
     probes.commit(cluster, "after")
     assert probes.committed(cluster) == {"before", "after"}
     with cluster.connect() as db:
+        eventually(lambda: probes.has_agreed(db, may_doubt=lambda doubt: "{5, 6} have disks" in doubt))
         db.load(events(1))
-        assert db.status()["restore"] is None
+        assert not db.status()["restore"]["users"]
     assert any("recovered what the disks hold" in node.log.read_text() for node in cluster.nodes)
 
     cluster.start()  # They were not lost after all.

@@ -223,6 +223,29 @@ def test_no_account_of_the_backup_works_until_the_list_is_agreed(make_cluster, t
         enter("stays")
 
 
+def test_a_review_lists_each_of_many_datasets_and_calls_no_freed_data_lost(make_cluster, tmp_path):
+    cluster = make_cluster(5, sweep_grace_seconds=1)
+    names = [f"{'long' * 12}{number}" for number in range(440)]  # Their lines fill more than one record.
+    with cluster.connect() as db:
+        db.load(events(1))
+        freed = files(*cluster.nodes)
+        probes.command(cluster, "backup", tmp_path / "backup")
+        db.load(events(2))
+        db.delete([1], yes=True)
+        db.expire("0 s", yes=True)
+        for name in names:
+            db.action("open_run", dataset=name, run=1, writer="daq")
+        eventually(lambda: freed.keys() - files(*cluster.nodes).keys())
+    restore(cluster, tmp_path / "backup")
+    with cluster.connect() as db:
+        review = report(db, 60)
+        assert db.status()["restore"]["folded"]
+        assert re.findall(r"dataset '(.*)' is as of", review) == sorted([*names, "main"])
+        assert "unreadable" not in review
+        assert "complete" in agree_to(db, re.search(r"agree (\w+)$", review)[1], False, 60)
+        assert set(db.load(events(3)).runs) == {2, 3}
+
+
 def test_no_machine_is_retired_while_a_recovery_waits(make_cluster):
     cluster = make_cluster(5)
     cluster.configure(7)
@@ -238,6 +261,8 @@ def test_no_machine_is_retired_while_a_recovery_waits(make_cluster):
         for action in ("drain", "remove_node", "write_off"):
             with pytest.raises(corrow.RetryableError, match="recovering"):
                 db.action(action, **({} if action == "write_off" else {"node": 5}))
+        with pytest.raises(corrow.RetryableError, match="recovering"):
+            db.hold(5, "10 min")
 
 
 def test_a_node_that_missed_the_backup_and_the_review_gets_its_own(make_cluster, tmp_path):

@@ -71,7 +71,10 @@ def report(db: Database, timeout: float | None) -> str:
         return _NOTHING
     if review.doubts:
         heading, advice = _DURING_RECOVERY if review.restore["recovery"] else _AFTER_RECOVERY
-        sections = [heading, "\n".join(f"  - {doubt}" for doubt in review.doubts), advice]
+        lines = review.doubts
+        if review.restore.get("folded"):
+            lines = db.action("unfold_review", doubts=lines)["doubts"]
+        sections = [heading, "\n".join(f"  - {line}" for line in lines), advice]
     else:
         sections = ["The catalog was restored, and its recovery has ended. Writes go on."]
     if review.unreadable:

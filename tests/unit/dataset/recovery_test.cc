@@ -137,14 +137,27 @@ TEST(Recovery, DoubtsThreeMachinesThatAreEmptyOrAwayAlsoAfterAPowerCut) {
   }
 }
 
-TEST_P(RecoveryOnNodes, CommitsThatWereLostWithDeclaredVotersComeBackWithoutAReview) {
+TEST_P(RecoveryOnNodes, CommitsThatWereLostWithADeclaredVoterComeBackWithoutAReview) {
+  Site site(kOptions, GetParam());
+  const Story story(site);
+  const Answers answers(site, story.snapshots);
+  site.roll_back(story.backup);
+  site.start({1});
+  EXPECT_THAT(review_of(site), IsEmpty());
+  EXPECT_EQ(site[0].review.status({0, 3}), nullptr);
+  answers.expect_in(site, story.snapshots);
+}
+
+TEST_P(RecoveryOnNodes, WithTwoDeclaredVotersItAsksSinceOneOldDiskCouldHideAWrite) {
   Site site(kOptions, GetParam());
   const Story story(site);
   const Answers answers(site, story.snapshots);
   site.roll_back(story.backup);
   site.start({1, 2});
-  EXPECT_THAT(outcome(site), IsEmpty());
-  EXPECT_EQ(site[0].review.status({0, 3}), nullptr);
+  const auto doubts = outcome(site);
+  EXPECT_THAT(doubts, ElementsAre(HasSubstr("nodes {1, 2} have disks that are unread")));
+  EXPECT_THAT([&] { site[0].latest(); }, Fails(Fault::kRetry, "recovering"));
+  EXPECT_THAT(agree(site, doubts), IsEmpty());
   answers.expect_in(site, story.snapshots);
 }
 

@@ -307,6 +307,15 @@ class RecordingKv : public MemoryKv {
     for (const auto& [guards, changes] : commits_) MemoryKv::commit(guards, changes);
   }
 
+  void forget_commits() {
+    std::lock_guard lock(mutex_);
+    commits_.clear();
+  }
+  size_t most_guards() {
+    std::lock_guard lock(mutex_);
+    return std::ranges::max(commits_ | std::views::keys | std::views::transform(std::ranges::size));
+  }
+
   // In bytes of values, without the lists of missed and released objects, which depend on the machine's pace.
   size_t largest_commit() {
     std::lock_guard lock(mutex_);
