@@ -70,12 +70,6 @@ struct Removals {
   bool has_all = false;
 };
 
-// A load that was under way at the backup may have saved only a part.
-bool is_saved(const CatalogView& view, VersionId id) {
-  const auto staging = view.get<pb::Staging>(key::staging(id.write));
-  return view.find(key::version(id)) != nullptr && (!staging || staging->state() != pb::Staging::OPEN);
-}
-
 bool is_being_reclaimed(Transaction& transaction, const Entry& entry) {
   const auto staging = transaction.get<pb::Staging>(key::staging(entry.write()));
   return staging && staging->state() != pb::Staging::OPEN &&

@@ -494,6 +494,7 @@ void Recovery::finish(const Reinstatement& catalog, const cluster::Findings& fin
   const std::set<ObjectId> notes = notes_in(context_.catalog.view());
   catalog.forget_lost_notes(notes, datasets);
   salvage_.enter_absent(findings, in_turn);
+  salvage_.undo_excess_drains(findings, in_turn);
   catalog.transact([&](Transaction& transaction) {
     proto::Lineage lineage = get_recovery(transaction);
     lineage.set_epoch(epoch);

@@ -174,6 +174,11 @@ std::set<std::string> doubts_about_tags(const CatalogView& view, std::span<const
   return doubts;
 }
 
+bool is_saved(const CatalogView& view, VersionId id) {
+  const auto staging = view.get<pb::Staging>(key::staging(id.write));
+  return view.find(key::version(id)) != nullptr && (!staging || staging->state() != pb::Staging::OPEN);
+}
+
 std::optional<RunState> saved_state(const CatalogView& view, VersionId id) {
   if (view.find(key::version(id)) == nullptr) return std::nullopt;
   const pb::Note::Run run = describe_run(view, id);

@@ -5,6 +5,10 @@
 
 namespace corrow::dataset {
 
+// Whether the catalog has the version as it was committed. A write that was under way at the backup may have
+// left a draft of its record, and only some of its segments.
+bool is_saved(const CatalogView& view, VersionId id);
+
 // nullopt if the catalog has no such version.
 std::optional<RunState> saved_state(const CatalogView& view, VersionId id);
 

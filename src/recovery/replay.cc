@@ -80,7 +80,7 @@ bool Replay::gather_freed(uint64_t revision, const pb::Change::Run& entry, Gathe
 bool Replay::has_rival(const CatalogView& view, VersionId id) const {
   const auto saved = view.get<pb::Version>(key::version(id));
   const pb::Version* furthest = era_.run(id).furthest();
-  if (!saved || furthest == nullptr || leads_to(*furthest, *saved)) return false;
+  if (!is_saved(view, id) || furthest == nullptr || leads_to(*furthest, *saved)) return false;
   // A made-up appender hides the likeness from all states but one with the same tries.
   const auto follows_saved = [&](const pb::Version* state) { return leads_to(*saved, *state); };
   const auto closes_it = [&](const pb::Change::Run& run) { return id_of(run) == id && run.has_span(); };
@@ -97,7 +97,7 @@ std::optional<RunState> Replay::best_state(VersionId id) {
     const ObjectId object = object_of(from_record(segment));
     if (!is_released(view, object)) tiles.push_back({segment, findings_.has(object), saved});
   };
-  if (view.find(key::version(id)) != nullptr) {
+  if (is_saved(view, id)) {
     const pb::Note::Run saved = describe_run(view, id);
     best = saved.version();
     for (const pb::Segment& segment : saved.segments()) {

@@ -387,6 +387,31 @@ void Salvage::enter_absent(const Findings& findings, const Precondition& precond
   }
 }
 
+void Salvage::undo_excess_drains(const Findings& findings, const Precondition& precondition) const {
+  const auto has_answered = [&](NodeId node) { return std::ranges::binary_search(findings.present, node); };
+  std::vector<NodeId> staying;
+  std::vector<NodeId> drained;
+  context_.catalog.view().scan<Member>(kMemberPrefix, [&](std::string_view key, const auto& member) {
+    if (!member->removed())
+      (member->draining() ? drained : staying)
+          .push_back(leading_number<NodeId>(key.substr(kMemberPrefix.size())));
+  });
+  const Code copies;
+  if (findings.machines.count(staying) >= copies.width() + copies.parity &&
+      findings.machines.count({std::from_range, staying | std::views::filter(has_answered)}) >=
+          copies.width())
+    return;
+  for (const NodeId node : drained | std::views::filter(has_answered)) {
+    context_.catalog.transact([&](Transaction& transaction) {
+      precondition(transaction);
+      Member member = *transaction.get<Member>(member_key(node));
+      member.set_draining(false);
+      transaction.put(member_key(node), std::move(member));
+    });
+    spdlog::warn("node {} was drained in the backup, and stays, since too few other machines are left", node);
+  }
+}
+
 void Salvage::adopt(const Findings& findings, const std::set<ObjectId>& objects,
                     const Precondition& precondition) const {
   std::map<uint64_t, std::vector<uint32_t>> numbers;

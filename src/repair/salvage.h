@@ -42,6 +42,10 @@ class Salvage {
   // Makes members of the absent nodes that the backup lacks, so that they can be drained and removed.
   void enter_absent(const Findings& findings, const Precondition& precondition) const;
 
+  // The backup's drains, with the removals since, may leave too few machines to write to. It then undoes
+  // those of the nodes that have answered.
+  void undo_excess_drains(const Findings& findings, const Precondition& precondition) const;
+
   // Commits the objects, though their volumes are sealed or unknown. Nodes are noted to lack the fragments
   // that were not found on them, so repair follows.
   void adopt(const Findings& findings, const std::set<ObjectId>& objects,

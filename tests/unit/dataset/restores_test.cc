@@ -133,6 +133,43 @@ TEST(Restores, RemovedNodesAreNotAwaited) {
   }
 }
 
+TEST(Restores, TheBackupsDrainsAreUndoneIfLaterRemovalsLeaveTooFewMachines) {
+  for (const bool removes : {false, true}) {
+    Site site(kOptions, 6);
+    site[0].act("drain", {{"node", 0}});
+    const Kv::Listing backup = site.kv.list();
+    site[0].act("drain", {{"node", 0}, {"undo", true}});
+    if (removes) remove_node_5(site);
+    site[0].load(make_run(1, 20));
+    site.restore(backup);
+    site.start(removes ? std::set<NodeId>{3, 4, 5} : std::set<NodeId>());
+    agree_to_all_doubts(site);
+    EXPECT_EQ(site[0].catalog.view().get<cluster::Member>(cluster::member_key(0))->draining(), !removes);
+    site[1].load(make_run(2, 20));
+  }
+}
+
+// As that of an addition to a friend, which is written again whenever another job has come first.
+TEST(Restores, ADraftOfAVersionInTheBackupYieldsToItsNote) {
+  Site site;
+  site[0].load(make_run(1, 120));
+  ASSERT_TRUE(site.settle());
+  const Answers answers(site, {"latest"});
+  const VersionId id = id_of(change_at(site[0].catalog.view(), "main", 1)->runs(0));
+  pb::Version draft = *version_of(site[0].catalog.view(), id);
+  draft.clear_recorded();
+  Kv::Listing backup = site.kv.list();
+  std::erase_if(backup.entries, [](const Kv::Entry& entry) {
+    return entry.key == key::head("main") || entry.key == key::noted("main") ||
+           entry.key.starts_with(key::changes("main"));
+  });
+  backup.entries.push_back({key::version(id), draft.SerializeAsString()});
+  backup.entries.push_back({key::staging(id.write), pb::Staging().SerializeAsString()});
+  recover(site, backup);
+  ASSERT_TRUE(site.settle());
+  answers.expect_in(site, {"latest"});
+}
+
 // Whether node 5 is removed and locked out, once node 4 is back with the only memo that shows its removal.
 bool follows_a_late_removal(const std::set<NodeId>& away_from_the_restore) {
   Site site(kOptions, 6);
