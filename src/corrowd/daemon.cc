@@ -154,7 +154,7 @@ KeyOptions Daemon::key_options() {
           .stored = read_key_file(key_file_, config_.etcd.cluster_id),
           .keep = [this](const proto::KeyBook& book) {
             etcd_.set_retired(retired_nodes(book));
-            revoked_.set(revoked_serials(book));
+            if (revoked_.set(revoked_serials(book))) etcd_.end_connections();
             write_key_file(key_file_, config_.etcd.cluster_id, book);
           }};
 }

@@ -3,6 +3,9 @@
 #include <openssl/pem.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <utility>
+
 #include "base/error.h"
 #include "etcd/write_file.h"
 
@@ -87,7 +90,7 @@ RevocationList::RevocationList(std::filesystem::path file, const Credentials& cr
   try {
     text_ = text_of(file_);
     if (auto stored = read_list(text_, credentials)) {
-      serials_ = *std::move(stored);
+      filed_ = serials_ = *std::move(stored);
       return;
     }
     text_ = make_list({}, credentials);
@@ -104,13 +107,14 @@ bool RevocationList::has(const X509& certificate) const {
   return !serials_.empty() && serials_.contains(serial_of(certificate));
 }
 
-void RevocationList::set(const std::set<std::string>& serials) {
+bool RevocationList::set(const std::set<std::string>& serials) {
   if (serials != serials_ || text_.empty()) {
     text_ = make_list(serials, credentials_);
     const std::lock_guard lock(mutex_);
     serials_ = serials;
   }
   if (text_of(file_) != text_) etcd::write_file(file_, text_);
+  return !std::ranges::includes(std::exchange(filed_, serials), serials);
 }
 
 }  // namespace corrow

@@ -24,13 +24,14 @@ class RevocationList {
 
   bool has(const X509& certificate) const;
   // Also mends the file, without which etcd admits nobody. Throws if it can't be written. Call from one
-  // thread at a time.
-  void set(const std::set<std::string>& serials);
+  // thread at a time. True if the file now refuses a key that it did not before.
+  bool set(const std::set<std::string>& serials);
 
  private:
   const std::filesystem::path file_;
   const Credentials& credentials_;
-  std::string text_;  // What the file should hold.
+  std::string text_;             // What the file should hold.
+  std::set<std::string> filed_;  // What the file has refused.
   mutable std::mutex mutex_;
   std::set<std::string> serials_;
 };

@@ -320,6 +320,8 @@ void Etcd::set_leaving(bool leaving) { state_->member.set_leaving(leaving); }
 
 void Etcd::set_retired(std::set<NodeId> nodes) { state_->steward.set_retired(std::move(nodes)); }
 
+void Etcd::end_connections() { state_->member.end_connections(); }
+
 void Etcd::set_down(NodeId node, bool down) { state_->steward.set_down(node, down); }
 
 void Etcd::set_cores(NodeId node, unsigned cores) { state_->steward.set_cores(node, cores); }

@@ -43,6 +43,8 @@ class Etcd : public relay::Guide {
   void set_leaving(bool leaving);
   // Their members are stopped, and lose their seats as those of dead nodes do.
   void set_retired(std::set<NodeId> nodes);
+  // Call it once a key has been revoked. Those who may connect to this node's member do so again.
+  void end_connections();
   // The member of a node that is down, and does not answer, loses the lead.
   void set_down(NodeId node, bool down);
   // Seats move to the larger machines. 0 if the node has not said.

@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "base/json.h"
 #include "base/read_file.h"
+#include "etcd/connections.h"
 #include "etcd/database_file.h"
 #include "etcd/log_reader.h"
 #include "etcd/member_command.h"
@@ -188,6 +189,12 @@ void Member::mark_founded() {
   std::lock_guard lock(mutex_);
   founded_ = true;
   if (!fs::exists(marks_) || read_file(marks_, Fault::kRetry) != encode_marks()) save_marks();
+}
+
+void Member::end_connections() {
+  const NodeAddress self = directory_.find(options_.self).value();
+  std::lock_guard lock(mutex_);
+  if (process_) end_accepted_connections(process_->id(), {self.etcd_client_port, self.etcd_peer_port});
 }
 
 void Member::stop() {

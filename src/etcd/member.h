@@ -37,6 +37,8 @@ class Member {
   // Records that the catalog has worked, after which this node objects to founding it again. Writes
   // the marks anew if their file has been harmed.
   void mark_founded();
+  // etcd checks a caller's key only in the handshake, so this makes each caller show its key again.
+  void end_connections();
   void set_leaving(bool leaving) { leaving_ = leaving; }
 
  private:

@@ -154,9 +154,6 @@ def test_removing_a_dead_node_revokes_its_key_at_once(make_cluster):
     assert not any(ports_open_to(cluster, cluster.nodes[5]).values())
 
 
-@pytest.mark.xfail(
-    reason="etcd checks a key only in the handshake", raises=pytest.fail.Exception, strict=False
-)
 def test_a_removal_ends_the_connections_to_etcd_that_its_key_has_open(make_cluster):
     cluster = make_cluster(6, down_after_seconds=3)
     port = read_toml(cluster.folder / "nodes.toml")["node"][0]["etcd_client_port"]
@@ -171,6 +168,7 @@ def test_a_removal_ends_the_connections_to_etcd_that_its_key_has_open(make_clust
         remove_silent_last(cluster)
         with pytest.raises(OSError):
             ask()
+    probes.commit(cluster, "after")
 
 
 @pytest.mark.parametrize("command", ["drain", "remove-node"])
