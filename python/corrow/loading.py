@@ -24,7 +24,7 @@ from corrow.sources import (
     fit,
     open_events,
 )
-from corrow.sources.clocks import refuse_leap_second
+from corrow.sources.clocks import leap_seconds_in, refuse_leap_second
 from corrow.sources.faults import ColumnsError
 from corrow.sources.narrow_floats import with_widths
 from corrow.sources.null_columns import with_null_inputs_narrowed, with_nulls_retyped
@@ -66,7 +66,7 @@ def load_runs(
         "drop_events": consent(drop_events, "drop_events"),
         "trust_numbers": consent(trust_numbers, "trust_numbers"),
     }
-    request |= accepting(time_step) | for_log(message)
+    request |= accepting(time_step) | for_log(message) | leap_seconds_in(options.steps)
     if key is not None:
         request["key"] = names(key)
     if live is not None:

@@ -21,7 +21,7 @@ Keys own_keys(const std::string& operation) {
   static const Keys kOfLoads{"set",       "live",         "dry_run",     "expect_dates",  "survey",
                              "beside",    "drop_columns", "drop_events", "trust_numbers", "dataset_revision",
                              "time_step", "widened",      "key",         "message",       "pointers",
-                             "copies"};
+                             "copies",    "leap_seconds"};
   static const std::map<std::string, Keys> kKeys{
       {"snapshot", {"snapshot", "brief", "after"}},
       {"runs", {"snapshot", "brief", "taken_back", "changed_since"}},

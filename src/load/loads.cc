@@ -71,6 +71,18 @@ std::vector<UploadedRun> runs_beside(const Json& request) {
   return runs;
 }
 
+// Unix time lacks a leap second, so each pair across one would be a second closer than it was.
+void refuse_leap_seconds(const Json& request, std::span<const UploadedRun> runs) {
+  if (!has(request, "leap_seconds")) return;
+  for (const Nanos leap : request["leap_seconds"].get<std::vector<Nanos>>()) {
+    const auto spans_it = [&](const UploadedRun& run) {
+      return run.events.start < leap && leap < run.events.end;
+    };
+    if (const auto run = std::ranges::find_if(runs, spans_it); run != runs.end())
+      fail(Fault::kInput, "run {} has events on both sides of the leap second before {}", run->number, leap);
+  }
+}
+
 // Such a column stays as it is when two events of one time change places.
 void refuse_keys_from_rows(const Key& key, const expr::Derivation& derivation) {
   for (const std::string& name : key) {
@@ -205,6 +217,7 @@ Json Loads::run(const Caller& caller, const Json& request, const Upload& upload,
     for (const UploadedRun& run : uploaded.runs)
       refuse_undated_events(run.number, run.events.start, load.present.latest());
   }
+  refuse_leap_seconds(request, uploaded.runs);
   if (survey) return {{"runs", to_survey(uploaded.runs)}};
 
   Publication publication(context_, caller, load, *base, uploaded);

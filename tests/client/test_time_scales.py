@@ -80,7 +80,8 @@ def test_the_lead_is_that_of_each_events_own_date(db):
     leads |= {"2012-07-01": 16, "2016-12-31 23:59:59": 17, "2017-01-01": 18, "2026-01-01": 18}
     unix = [int(datetime.fromisoformat(date).replace(tzinfo=UTC).timestamp()) for date in leads]
     counts = [each - 315_964_800 + lead for each, lead in zip(unix, leads.values(), strict=True)]
-    found = loaded(db, {"sec": counts, "nsec": [7] * len(unix)}, "time = gps(sec * 1 s + nsec * 1 ns)")
+    events = {"sec": counts, "nsec": [7] * len(unix)}
+    found = loaded(db, events, "run = row", "time = gps(sec * 1 s + nsec * 1 ns)")
     assert found == [each * SECOND + 7 for each in unix]
 
 
@@ -109,5 +110,13 @@ def test_an_event_in_a_leap_second_is_refused(db, nanos):
     events = {"t": [leap * SECOND - 1, leap * SECOND + nanos, (leap + 1) * SECOND]}
     with pytest.raises(corrow.InputError, match="row 1 lies in a leap second"):
         loaded(db, events, "time = gps(t * 1 ns)")
-    del events["t"][1]
-    assert loaded(db, events, "time = gps(t * 1 ns)") == [1_483_228_800 * SECOND - 1, 1_483_228_800 * SECOND]
+
+
+def test_no_pair_is_a_leap_second_closer_than_it_was(db):
+    leap = (1_483_228_800 - 315_964_800 + 17) * SECOND
+    events = {"t": [leap - 100_000, leap + SECOND + 100_000]}
+    with pytest.raises(corrow.InputError, match="both sides of the leap second before 2017-01-01") as error:
+        loaded(db, events, "time = gps(t * 1 ns)")
+    cure = re.search("`([^`]+)X` for gps", str(error.value))[1]
+    first, second = loaded(db, events, f"time = {cure} t * 1 ns")
+    assert (first, second - first) == (1_483_228_800 * SECOND - 100_000, SECOND + 200_000)

@@ -1,6 +1,7 @@
 """Clocks that count leap seconds, as Unix time doesn't, and the steps that convert from them."""
 
 import re
+from collections.abc import Sequence
 from datetime import UTC, datetime
 
 from corrow.errors import InputError
@@ -30,18 +31,38 @@ def in_unix_time(target: str, value: str) -> list[str] | None:
             f"set `{target}`: a clock must enclose the whole of `time`, as in 'time = gps(t * 1 s - 40 ns)'"
         )
     epoch, behind = CLOCKS[found[1]]
-    starts = (datetime.strptime(month, "%Y-%m").replace(tzinfo=UTC) for month in ("1972-01", *_LEAPS))
-    leads = [
-        (int(start.timestamp()), lead - behind) for lead, start in enumerate(starts, 10) if lead >= behind
-    ]
+    leads = [(start, lead - behind) for lead, start in enumerate(_starts(), 10) if lead >= behind]
     ranges = [(start + lead, lead) for start, lead in leads]
     ranges += [(start - 1, _OUT_OF_RANGE) for start, _ in ranges[1:]]
     lead = by_ranges(target, [(f"{start} s", f"{lead} s") for start, lead in sorted(ranges)])
     return [f"{target} = {epoch} s + ({found[2]})", f"{target} = {target} - {lead}"]
 
 
+def _starts() -> list[int]:
+    """The Unix seconds from which each of TAI's leads has held."""
+    months = (datetime.strptime(month, "%Y-%m").replace(tzinfo=UTC) for month in ("1972-01", *_LEAPS))
+    return [int(month.timestamp()) for month in months]
+
+
+def leap_seconds_in(steps: Sequence[str]) -> dict[str, object]:
+    """The keys of a load whose `time` has the leap seconds taken out. Nodes of 0.9.0 pass over them."""
+    if not any(step.startswith("time = ") and f"{_OUT_OF_RANGE} s" in step for step in steps):
+        return {}
+    return {"leap_seconds": [start * 10**9 for start in _starts()[1:]], "ignorable": ["leap_seconds"]}
+
+
 def refuse_leap_second(error: InputError) -> None:
-    """If that is why the cluster refused a row."""
+    """If that is why the cluster refused a row or a run."""
+    if found := re.match(r"(run \d+ has events on both sides of the leap second before) (\d+)", str(error)):
+        start = int(found[2]) // 10**9
+        lead = 9 + _starts().index(start)
+        fixed = ", ".join(
+            f"`{epoch + behind - lead} s + X` for {clock}(X)" for clock, (epoch, behind) in CLOCKS.items()
+        )
+        raise InputError(
+            f"{found[1]} {datetime.fromtimestamp(start, UTC):%Y-%m-%d}, which Unix time lacks, so `dt` would "
+            f"be a second short there. Load this run by itself, on the clock as it stood before: {fixed}"
+        ) from None
     if found := re.match(r"(set `(\w+)`).* in (row [0-9,]*[0-9]).* int64.*\s+\2 - where\(\2 < ", str(error)):
         raise InputError(
             f"{found[1]}: {found[3]} lies in a leap second, which Unix time lacks: leave its events out"
