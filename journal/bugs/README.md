@@ -27,6 +27,7 @@ Each entry says how a bug showed, its cause and its fix. A prefix such as `c1` i
 - [`efficiency` freed a near of a like name](b23-efficiency-frees-other-near.md)
 - [A near's name halved a live time](b24-name-of-a-near.md)
 - [A run of null scores had a rate of 0](b25-run-of-null-scores.md)
+- [A dead tagger in a veto's sum went unnoticed](dead-tagger-in-a-sum.md)
 
 ### Live time: volumes, gaps and errors
 

@@ -43,5 +43,6 @@ No function of the events is right for both, and a refusal of both is what a sho
 A lower limit would refuse sound data, and whoever declared those gaps off would bias the rate upward. One outage under the limit costs at most 40 events.
 
 **Events that are only thinned.** Half the efficiency and half the source give the same events, and a change of the source is what a rate is to measure.
+The manual's own example was not of this kind, and is [mended](../bugs/dead-tagger-in-a-sum.md): when `top` dies in `top + side > 50`, its column shows that.
 
 **A member that one part lacks throughout.** A muon pool has no prompts, and neither has a module that gives only noise. In a sum over parts the two readings agree, since that part adds nothing either way. In a row of its own, 0 is its count over its time.

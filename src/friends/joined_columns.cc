@@ -13,10 +13,6 @@
 namespace corrow::dataset {
 namespace {
 
-bool has_column(const Schema& schema, std::string_view name) {
-  return std::ranges::contains(schema, name, &Field::name);
-}
-
 // What the parts of a friend's run were added to.
 struct AddedTo {
   const Friend* owner;
@@ -117,12 +113,6 @@ class JoinedColumns : public Joined {
         checked_numberings(context_, trial.friends[0].owner->of_dataset, run, [] {});
     for (const AddedTo& each : trial.friends) each.require(numberings, {trial.write, run});
     trial.friends.clear();
-  }
-
-  bool covers(const Timeline::Run& run, const std::string& column) const override {
-    const std::string name = position_.outer(column);
-    return std::ranges::any_of(parts_in(*owners_.at(name), run.number),
-                               [&](const Part& part) { return has_column(part.columns, name); });
   }
 
   std::unique_ptr<JoinedLayer> join(const Timeline::Run& run, LayerReader& stored,

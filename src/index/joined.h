@@ -42,9 +42,6 @@ class Joined {
   // Neither has anything to do.
   virtual bool admits_all() const = 0;
 
-  // Whether a column of nullable() has been added to any event of the run.
-  virtual bool covers(const Timeline::Run& run, const std::string& column) const = 0;
-
   // It keeps references to its arguments, and must not outlive this.
   virtual std::unique_ptr<JoinedLayer> join(const Timeline::Run& run, LayerReader& stored,
                                             SegmentCache& cache) const = 0;

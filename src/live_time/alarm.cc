@@ -230,7 +230,8 @@ void Alarm::require_none(const Plan& plan, const PairParts& pairs, const Json& r
                ? std::format("the events of {} fall silent in {} {}, which is over {} of their mean gaps",
                              expr::quote(need.name), place, when(own[0].times, timeline_), kMeanGaps)
                : std::format(
-                     "the veto {}, or one side of an `or` in it, has no event in {} in the runs in scope",
+                     "the veto {}, or one side of an `or` or a sum in it, has no event in {} in the runs in "
+                     "scope",
                      expr::quote(need.name), place);
   }
   if (all.empty()) return;

@@ -68,7 +68,13 @@ class Sorter {
       : plan_(plan), search_(plan.search()), detector_(detector), pairs_(pairs) {}
 
   SortedClauses sort() && {
-    for (const Clause& clause : clauses_of(search_.pair_cut(), search_.named)) report(clause, take(clause));
+    for (const Clause& clause : clauses_of(search_.pair_cut(), search_.named)) {
+      const std::string_view taken_as = take(clause);
+      report(clause, taken_as);
+      if (taken_as != "gate" && has_settings(clause.cut) && !may_limit_scores(clause.cut, search_) &&
+          times_open(plan_, clause.cut, scope_, plan_.request.probes.dt.low) != scope_)
+        report(clause, "gate");
+    }
     for (const auto& [name, written] : search_.partial_vetoes)
       refuse(
           written, name,
@@ -112,10 +118,9 @@ class Sorter {
     const bool has_scores = may_limit_scores(clause.cut, search_);
     if (is_gate_given({}) && has_scores && !clause.is_named) require_no_scores(clause);
     if (is_gate_given({}) && !(has_scores && clause.is_named)) return "gate";
-    // Where the run or the time decides one of its tests with the part, even a named clause may shut that
-    // out.
+    // With the part, the run or the time may shut a clause even if that is named, or shut it with another.
     sorted_.gates_by_part |=
-        std::ranges::any_of(inputs, is_run_or_time) &&
+        (has_settings(cut) || (expr::has_lookup(cut.root()) && has_settings(search_.pair_cut()))) &&
         std::ranges::any_of(inputs, [&](const Input& input) { return detector_.has(input.name); });
     if (is_gate_given(pairs_.fixed_inputs()) && !has_scores) return "gate";
     if (clause.is_named) return !clause.unnamed_looks.empty() && costs_time(cut) ? "gate" : "efficiency";

@@ -151,3 +151,9 @@ def test_a_run_whose_scores_are_all_null_is_refused(db, snapshot, cut):
         with pytest.raises(InputError, match="no friend has 'psd' for any event of run 2,"):
             snapshot.rates(**search, **options)
     assert snapshot.rates(**search, runs=[1])["rate"].to_pylist() == pytest.approx([10], rel=0.02)
+
+
+def test_a_calibration_that_takes_time_out_is_also_reported_as_a_gate(snapshot):
+    for second, taken_as in (1.01, {"efficiency"}), (NAN, {"efficiency", "gate"}):
+        clauses = json.loads(snapshot.live_time(**SCALED | by_run(1, second)).schema.metadata[b"clauses"])
+        assert {each["taken_as"] for each in clauses} == taken_as

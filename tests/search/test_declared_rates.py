@@ -240,12 +240,20 @@ def test_a_dead_tagger_is_asked_about(db, dead):
 
 @pytest.mark.parametrize("dead", [(0, 100), (40, 70)])
 @pytest.mark.parametrize(
-    "events", ["energy == 200 or energy == 300", "energy > 9 and (energy > 250 or energy < 201)"]
+    "events",
+    [
+        "energy == 200 or energy == 300",
+        "energy > 9 and (energy > 250 or energy < 201)",
+        "top + side > 50",
+        "max(top, 2 * side) >= 50",
+    ],
 )
 def test_so_is_one_of_two_taggers(db, dead, events):
     muons, others, signal = poisson(8, 0, 99.9), poisson(9, 0, 100), poisson(20, 0, 100)
     kinds = [signal, muons + 1e-4, muons[~within(muons, [dead])], others]
-    snapshot = load(db, np.concatenate(kinds), 100, energy=np.repeat([4, 4, 200, 300], [*map(len, kinds)]))
+    energy = np.repeat([4, 4, 200, 300], [*map(len, kinds)])
+    taggers = {"top": 99.0 * (energy == 200), "side": 99.0 * (energy == 300)}
+    snapshot = load(db, np.concatenate(kinds), 100, energy=energy, **taggers)
     search = {"prompt": "energy < 9", "vetoes": [{"events": events, "window": ["-1 ms", 0]}]}
     rates, _ = settled(snapshot.rates, search | {"quality": {"longest_gap": "2 s"}}, always)
     assert rate_of(rates) == pytest.approx(20 if dead[0] else np.nan, rel=0.07, nan_ok=True)

@@ -14,25 +14,25 @@ namespace {
 using expr::Expression, expr::Input, expr::Source;
 using enum expr::Subject;
 
+constexpr size_t kMostAlternatives = 64;
 constexpr size_t kMostNeeded = 1 << 22;  // Over all parts.
 
-// The operands of its `or`, or else itself.
-std::vector<Expression> alternatives_of(const Expression& cut) {
-  if (cut.root().op != expr::Op::kOr) return {cut};
+// The operands of a chain of `op`, or else itself.
+std::vector<Expression> operands_of(const Expression& whole, expr::Op op) {
+  if (whole.root().op != op) return {whole};
   std::vector<Expression> all;
-  for (const expr::NodePtr& operand : cut.root().operands)
-    all.append_range(alternatives_of(Expression(operand)));
+  for (const expr::NodePtr& operand : whole.root().operands)
+    all.append_range(operands_of(Expression(operand), op));
   return all;
 }
 
 // The cut, and then the same with one alternative in place of each `or`, since each may be a tagger of its
 // own.
 std::vector<Expression> taggers_in(const Expression& cut) {
-  constexpr size_t kMostAlternatives = 64;
   std::vector all{cut};
   std::vector<Expression> clauses = cut.conjuncts();
   for (Expression& clause : clauses) {
-    const std::vector<Expression> alternatives = alternatives_of(clause);
+    const std::vector<Expression> alternatives = operands_of(clause, expr::Op::kOr);
     if (alternatives.size() == 1 || alternatives.size() > kMostAlternatives) continue;
     const Expression whole = clause;
     for (const Expression& each : alternatives) {
@@ -40,6 +40,28 @@ std::vector<Expression> taggers_in(const Expression& cut) {
       all.push_back(Expression::all_of(clauses));
     }
     clause = whole;
+  }
+  return all;
+}
+
+// So may each term of a sum or a maximum that must be large, as in `top + side > 50`. Gives the cut on the
+// events to which it adds something, for each that reads columns of the user's.
+std::vector<Expression> summed_taggers_in(const Expression& cut) {
+  using enum expr::Op;
+  std::vector<Expression> all;
+  for (const Expression& clause : cut.conjuncts()) {
+    if (clause.root().op != kLess && clause.root().op != kLessEqual) continue;
+    const Expression large(clause.root().operands[1]);
+    std::vector terms = operands_of(large, large.root().op == kMax ? kMax : kAdd);
+    std::erase_if(terms, [](const Expression& term) {
+      return std::ranges::none_of(term.inputs(), [](const Input& input) {
+        return input.subject == kEvent && is_users_column(input);
+      });
+    });
+    if (terms.size() == 1 || terms.size() > kMostAlternatives) continue;
+    for (const Expression& term : terms)
+      all.push_back(Expression::all_of(
+          {cut, Expression::of(kLessOrGreater, {term, Expression::of(expr::Number::of(0.0))})}));
   }
   return all;
 }
@@ -64,6 +86,8 @@ std::vector<Need> events_needed(const SearchSpec& search) {
     const bool is_of_veto = of_vetoes.contains(name);
     for (const Expression& each : is_of_veto ? taggers_in(cut) : std::vector{cut})
       needs.push_back({each, name, std::nullopt, is_of_veto, is_named});
+    for (const Expression& each : is_of_veto ? summed_taggers_in(cut) : std::vector<Expression>())
+      needs.push_back({each, name, std::nullopt, true, is_named, true});
     for (const Input& input : cut.inputs()) {
       read.insert(input);
       if (!is_named) read_unnamed.insert(input);

@@ -14,6 +14,7 @@ struct Need {
   std::optional<expr::Subject> member;  // If they are one.
   bool is_of_veto = false;              // A veto looks for them, or a class that one reads.
   bool is_named = false;                // Only clauses that `efficiency` names read them.
+  bool is_of_term = false;              // They are those to which one term of a veto's sum adds something.
 };
 // The members come first. The order is the same on every node.
 std::vector<Need> events_needed(const SearchSpec& search);

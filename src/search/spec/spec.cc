@@ -127,6 +127,7 @@ void refuse_own_times_in_where(const SearchSpec& search) {
 // Whether release 0.9.0 may find another live time, or listen to other events.
 bool differs_at_level_8(const SearchSpec& search) {
   return !search.tables.empty() || search.near.size() > 1 ||
+         std::ranges::any_of(events_needed(search), &Need::is_of_term) ||
          std::ranges::any_of(search.efficiency, [](const std::string& name) {
            return name != "prompt" && name != "delayed" && !name.ends_with(".events");
          });
@@ -150,10 +151,10 @@ void complete(SearchSpec& search, const SearchRequest& request) {
   search.named = search.efficiency = request.search.efficiency;
   for (const NearSpec& near : search.near)
     if (std::ranges::contains(search.efficiency, near.look.name)) search.named.append_range(near.columns());
-  if (differs_at_level_8(search))
-    require_level(request.level, kLevel9, "live time with `tables`, `efficiency` or several nears");
   refuse_own_times_in_where(search);
   spell_out_vetoes(search);
+  if (request.level < kLevel9 && differs_at_level_8(search))
+    throw NeedsUpgrade("live time with `tables`, `efficiency`, several nears or a veto on a sum");
 }
 
 class SearchReader {
