@@ -11,6 +11,7 @@
 #include "catalog/long_reviews.h"
 #include "catalog/node_keys.h"
 #include "catalog/restore.h"
+#include "membership/hold.h"
 #include "membership/upgrade.h"
 #include "recovery/hidden_history.h"
 #include "recovery/late_writes.h"
@@ -500,6 +501,10 @@ void Recovery::finish(const Reinstatement& catalog, const cluster::Findings& fin
     lineage.set_epoch(epoch);
     lineage.mutable_restore()->clear_doubts();
     lineage.mutable_restore()->set_progress("writing new notes");
+    // The backup's hold may have been undone since, and would keep a repair waiting.
+    if (const auto held = cluster::held_node(transaction.unguarded());
+        held && !lineage.restore().after_declaration())
+      cluster::release_node(transaction, held->node);
     put_recovery(transaction, std::move(lineage));
   });
   catalog.owe_all_notes(datasets);

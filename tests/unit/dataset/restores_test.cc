@@ -1,6 +1,7 @@
 // Restores of a cluster that has changed since its backup, or that does so meanwhile.
 #include "base/plain.h"
 #include "catalog/node_keys.h"
+#include "membership/hold.h"
 #include "recovering.h"
 #include "repair/salvage.h"
 #include "snapshots/records.h"
@@ -147,6 +148,14 @@ TEST(Restores, TheBackupsDrainsAreUndoneIfLaterRemovalsLeaveTooFewMachines) {
     EXPECT_EQ(site[0].catalog.view().get<cluster::Member>(cluster::member_key(0))->draining(), !removes);
     site[1].load(make_run(2, 20));
   }
+}
+
+TEST(Restores, TheBackupsHoldDoesNotComeBack) {
+  Site site(kOptions, 5);
+  site[0].act("hold", {{"node", 4}, {"for", 1h / 1ns}});
+  ASSERT_TRUE(cluster::held_node(site[0].catalog.view()));
+  recover(site, site.kv.list());
+  EXPECT_FALSE(cluster::held_node(site[0].catalog.view()));
 }
 
 // As that of an addition to a friend, which is written again whenever another job has come first.

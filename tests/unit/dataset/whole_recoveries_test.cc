@@ -72,6 +72,9 @@ TEST_P(StoppedRecoveries, TheNextRestoreGivesEveryWrite) {
   const Kv::Listing backup = site.kv.list();
   site[0].reprocess(make_run(1, 4, 7), in("ana"));
   fill(site, "main");
+  // So that several stops fall between the first new note and the last.
+  for (const char* dataset : {"a", "b", "c", "d"})
+    site[0].act("open_run", in(dataset, Writer{site, 1}.identity()));
   const Json expected = state_of(site);
   site.stop();
   const std::vector images(std::from_range, site.disks | std::views::transform(&MemoryFileSystem::image));
