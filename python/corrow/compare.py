@@ -70,8 +70,7 @@ class Comparison:
                     f"a saved comparison has a column `{taken[0]}` of its own: "
                     "rename the search's quantity or near, or leave it out of `columns`"
                 )
-        table = pa.concat_tables(marked, promote_options="permissive")
-        save_table(path, table, self.origin.beside(self.earlier_origin))
+        save_table(path, _concatenated(marked), self.origin.beside(self.earlier_origin))
 
 
 @dataclass(frozen=True)
@@ -119,6 +118,23 @@ def compare(
         origin=replace(later.origin, search=later.search | shown),
         earlier_origin=earlier.origin,
     )
+
+
+def _concatenated(tables: list[pa.Table]) -> pa.Table:
+    """A column of several types gets one that holds all its values: a number's if any does, or else text."""
+    for name in {name for table in tables for name in table.column_names}:
+        owners = [at for at, table in enumerate(tables) if name in table.column_names]
+        if len({tables[at][name].type for at in owners}) == 1:
+            continue
+        columns = [tables[at][name] for at in owners]
+        columns = [each.cast(pa.uint8()) if each.type == pa.bool_() else each for each in columns]
+        try:
+            pa.concat_tables([pa.table({name: each}) for each in columns], promote_options="permissive")
+        except (pa.ArrowInvalid, pa.ArrowTypeError):
+            columns = [each.cast(pa.string()) for each in columns]
+        for at, column in zip(owners, columns, strict=True):
+            tables[at] = tables[at].set_column(tables[at].column_names.index(name), name, column)
+    return pa.concat_tables(tables, promote_options="permissive")
 
 
 def _refuse_renumbering(db: Connection, earlier: Pairs, later: Pairs, columns: list[str]) -> None:

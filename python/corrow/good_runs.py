@@ -51,14 +51,21 @@ class GoodRunLists:
         return restricted
 
     def kept(self, search: Json, restricted: Json) -> Json:
-        """For a result: the lists themselves, whose times hold only for this snapshot."""
+        """For a result: the search's own scope, and the lists apart from it, so that each can be replaced.
+
+        A list of the prompt's runs alone, as from `--runs`, becomes part of the scope.
+        """
         lists = self.named_in(search)
-        lists["prompt_good_runs"] = [each for each in lists["prompt_good_runs"] if each.times is not None]
+        of_prompt = lists["prompt_good_runs"]
+        lists["prompt_good_runs"] = [each for each in of_prompt if each.times is not None]
         if not any(lists.values()):
             return restricted
-        kept = {key: value for key, value in restricted.items() if key not in ("times", "delayed_scope")}
-        if search.get("times") is not None:
-            kept["times"] = copied(search["times"])
+        kept = {key: restricted[key] for key in restricted if key not in ("runs", "times", "delayed_scope")}
+        kept |= {key: copied(search[key]) for key in ("runs", "times") if search.get(key) is not None}
+        for each in (each for each in of_prompt if each.times is None):
+            if "runs" in kept:
+                kept["runs"] = _entries(kept["runs"])
+            kept = _within(kept, each.runs, each.run_names, None)
         for key, some in lists.items():
             if contents := [each.as_dict() for each in some]:
                 kept[key] = contents[0] if len(contents) == 1 else contents

@@ -9,12 +9,13 @@ from corrow.digits import read_number
 from corrow.named_files import is_url
 from corrow.wire import Json
 
-# Keys whose text is no expression. Inside a table, only `by` is one.
+# Keys whose text is no expression, but for the `_EXPRESSIONS_INSIDE`.
 _PLAIN_KEYS = (
     "good_runs",
+    "prompt_good_runs",
     "runs",
     "times",
-    "per",
+    "prompt_times",
     "columns",
     "tables",
     "friends",
@@ -23,6 +24,9 @@ _PLAIN_KEYS = (
     "quality",
     "include",
 )
+_EXPRESSIONS_INSIDE = {"tables": ("by", "edges"), "quality": ("longest_gap",)}
+_TAKE_DATES = ("edges", "range", "per")
+_DATE = re.compile(r"\s*(?:19|2[0-2])[0-9]{2}-[0-9]{2}-[0-9]{2}(?:[T ][0-9]{2}.*|\s*)")
 _MARK = "0value0"
 _PLACEHOLDER = re.compile(r"\{(\w+)\}")
 _NUMBER = re.compile(r"[-+]?(?:[0-9][\w.]*|\.[0-9]\w*)(?:(?<=[eE])[-+][0-9]+)?(?:\s+[^\W\d]+)?")
@@ -54,8 +58,9 @@ def _filled(value: Any, point: Json, keys: tuple[Any, ...]) -> Any:
     if isinstance(value, str):
         if value[1:-1] in point and value[0] + value[-1] == "{}":
             return _whole(point[value[1:-1]], keys)
-        plain = (keys[0] in _PLAIN_KEYS and keys[-1] != "by") or keys == ("vetoes", "name")
-        text = _PLACEHOLDER.sub(lambda name: _put(name, point, plain), value)
+        text = _PLACEHOLDER.sub(lambda name: _put(name, point, True), value)
+        if _is_expression(keys) and not (keys[-1] in _TAKE_DATES and _DATE.fullmatch(text)):
+            text = _PLACEHOLDER.sub(lambda name: _put(name, point, False), value)
         return value if text == value else text
     if isinstance(value, Path):
         # A part that becomes an absolute path drops those before it, but no value may make a file of a URL.
@@ -73,6 +78,14 @@ def _filled(value: Any, point: Json, keys: tuple[Any, ...]) -> Any:
     if all(new is old for new, old in zip(made, items, strict=True)):
         return value
     return dict(zip(value, made, strict=True)) if isinstance(value, dict) else made
+
+
+def _is_expression(keys: tuple[Any, ...]) -> bool:
+    """Of the text that these keys lead to."""
+    if keys[0] not in _PLAIN_KEYS:
+        return keys != ("vetoes", "name")
+    names_a_table = keys[0] == "tables" and len(keys) == 2
+    return keys[-1] in _EXPRESSIONS_INSIDE.get(keys[0], ()) and not names_a_table
 
 
 def _whole(value: Any, keys: tuple[Any, ...]) -> Any:

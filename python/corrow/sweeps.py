@@ -25,15 +25,18 @@ OUTPUTS = ("count", "cut_flow", "live_time", "rates", "histogram")
 _MOST_AT_ONCE = 1000  # The cluster's limit.
 _MOST_SEARCHES = 1_000_000  # That a search's `sweep` may stand for.
 _TOO_MUCH = "Split the sweep."
-_LOOKED_UP = ("good_runs", "tables", "friends", "quality", "include")  # These may name a file or a snapshot.
+_LISTS = ("good_runs", "prompt_good_runs")
+_LOOKED_UP = (*_LISTS, "tables", "friends", "quality", "include", "events")  # They name files or snapshots.
+_CHOOSE_THE_DATA = (*_LISTS, "runs", "times", "events", "quality", "friends")
 _DECIMAL = re.compile(r"-?[0-9]+(\.[0-9]+)?")
 _OF_A_REQUEST = ("skims", "friends", "position")  # All its searches share them.
-_SCOPE = ("good_runs", "prompt_good_runs", "ignore_remarks", "runs", "times")
+_SCOPE = (*_LISTS, "ignore_remarks", "runs", "times")
 
 
 def listed(searches: Any, shared: Json) -> list[Json]:
     """Each search whole. `searches` may also be one search that has `sweep`."""
     if isinstance(searches, Mapping):
+        _refuse_two_values(searches, shared, shared, "the search")
         searches = _expanded(dict(searches))
     if isinstance(searches, str | bytes) or not isinstance(searches, Iterable):
         raise InputError(f"a sweep takes a list of searches, not {searches!r}")
@@ -41,11 +44,21 @@ def listed(searches: Any, shared: Json) -> list[Json]:
     for search in searches:
         if not isinstance(search, Mapping):
             raise InputError(f"sweep[{len(whole)}]: a search is a dict of its keys, not {search!r}")
+        _refuse_two_values(search, shared, _CHOOSE_THE_DATA, f"sweep[{len(whole)}]")
         # A generator may yield one dict again and again, changed in place.
         whole.append({**shared, **(search if isinstance(searches, Sequence) else copied(dict(search)))})
         if isinstance(search.get("events"), Picked):
             whole[-1]["events"] = search["events"]
     return whole
+
+
+def _refuse_two_values(search: Mapping[str, Any], shared: Json, keys: Iterable[str], place: str) -> None:
+    for key in keys:
+        if shared.get(key) is not None and key in search and not _same(search[key], shared[key]):
+            raise InputError(
+                f"{place} has its own `{key}`, and another is given for all: put the one that is meant in "
+                f'the search, as by search | {{"{key}": ...}}, and leave the argument out'
+            )
 
 
 def _expanded(search: Json) -> list[Json]:
@@ -155,7 +168,8 @@ def with_content(search: Json, read: Callable[[Json], Json]) -> Json:
     rest = {key: value for key, value in search.items() if key != "sweep"}
     sweep = search["sweep"]
     if not isinstance(sweep, list):
-        if not _has_names({key: rest[key] for key in _LOOKED_UP if key in rest}, dict.fromkeys(sweep, "")):
+        read_keys = [*_LOOKED_UP, *(_SCOPE if any(rest.get(key) for key in _LISTS) else ())]
+        if not _has_names({key: rest[key] for key in read_keys if key in rest}, dict.fromkeys(sweep, "")):
             return read(rest) | {"sweep": {name: _as_run(name, values) for name, values in sweep.items()}}
         sweep = [filled(rest, dict(zip(sweep, point, strict=True))) for point in _points(sweep)]
     shared, changes = _factored([read(rest | own) for own in sweep])

@@ -39,11 +39,12 @@ def read_table(name: str, table: Json, event_columns: Callable[[], Collection[st
     path, column, decimal = rest.pop("file"), rest.get("column"), rest.get("decimal")
     if given := rest.keys() & {"values", "runs", "edges"}:
         raise InputError(f"{path}: the file gives the `{given.pop()}`, so leave that key out")
-    by = [rest["by"]] if isinstance(rest.get("by"), str) else list(rest.get("by") or ())
+    named = rest.pop("earlier_by", None) or rest.get("by") or ()
+    by = [named] if isinstance(named, str) else list(named)
     spelt = tuple(identifier(str(each)) for each in [name, *by, *([column] if column else [])])
     file = _opened(os.fspath(path), _digest(path), ReadOptions.of((), decimal=decimal).decimal, spelt)
     try:
-        layout = _Layout.of(file, name, by, column, event_columns)
+        layout = _Layout.of(file, name, by, not rest.get("by"), column, event_columns)
         content = _content(file, layout, rest.get("unit"))
         _check_units(file, layout, rest.get("unit"))
         if not consent(rest.get("standard_units", False), "standard_units"):
@@ -194,10 +195,14 @@ class _Layout:
         file: _File,
         name: str,
         by: list[str],
+        finds_keys: bool,
         column: str | None,
         event_columns: Callable[[], Collection[str]],
     ) -> "_Layout":
-        """A column that says what a row is for always counts, or one run's values would serve all."""
+        """A column that says what a row is for always counts, or one run's values would serve all.
+
+        If it `finds_keys`, the file may have more than `by`, and also fewer, unless some column is left over.
+        """
         names = list(file.headings())
 
         def is_of_events(axis: str) -> bool:
@@ -236,7 +241,7 @@ class _Layout:
                 axis: own
                 for axis, own in each.items()
                 if axis not in (name, value)
-                and ((not by and all(map(_has_known_unit, own))) or is_of_events(axis))
+                and ((finds_keys and all(map(_has_known_unit, own))) or is_of_events(axis))
             }
             for each in (bins, ranges)
         )
@@ -248,7 +253,7 @@ class _Layout:
         keys |= ranges
         taken = {each for own in (*keys.values(), *bins.values()) for each in own}
         others = [each for each in names if each not in taken and each != value]
-        for each in () if by else list(others):
+        for each in list(others) if finds_keys else ():
             axis = axes[each]
             if (
                 (axis == "event" or axis not in STANDARD)
@@ -257,6 +262,8 @@ class _Layout:
             ):
                 keys[axis] = each, each
                 others.remove(each)
+        if finds_keys and (keys or bins) and len(others) == (value is None):
+            by = [axis for axis in by if axis in keys | bins]
         lacking = [f"`{axis}`, nor `{axis}_low` and `{axis}_high`" for axis in by if axis not in keys | bins]
         lacking += [f"`{value}`"] if value and value not in names else []
         lacking += [] if by or keys or bins else ["`run`"]

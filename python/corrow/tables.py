@@ -45,11 +45,17 @@ def prepared(tables: Any, event_columns: EventColumns) -> tuple[Any, Any]:
 
 
 def with_files(tables: Json, files: Mapping[str, str]) -> Json:
-    """A table that gets a new file keeps its other keys, such as its unit."""
+    """A table that gets a new file keeps its other keys, such as its unit.
+
+    A `by` beside values describes those values, and may have come from an earlier file. So it becomes
+    `earlier_by`, which does not keep the new file from having keys of its own.
+    """
     changed = dict(tables)
     for name, file in files.items():
         old = tables[name] if isinstance(tables.get(name), dict) else {}
         old = old | ({"unit": old["file_unit"]} if "file_unit" in old else {})
+        if "by" in old and not isinstance(old.get("values", ""), str | os.PathLike):
+            old["earlier_by"] = old.pop("by")
         others = old.keys() - {"values", "runs", "edges", "file_unit"}
         changed[name] = {key: old[key] for key in others} | {"file": file}
     return changed

@@ -47,3 +47,18 @@ def test_other_text_stays_as_it_is():
 @pytest.mark.parametrize("key", ["friends", "events"])
 def test_names_of_tags_and_files_get_no_parentheses(key):
     assert sweeps.listed({key: "psd@{a}", "sweep": {"a": ["paper-2027"]}}, {}) == [{key: "psd@paper-2027"}]
+
+
+@pytest.mark.parametrize(
+    ("search", "value", "expected"),
+    [
+        (lambda text: {"tables": {"k": {"edges": [[f"-{text}", 9]]}}}, "2 m - 1 m", "(2 m - 1 m)"),
+        (lambda text: {"tables": {"k": {"edges": [f"{text} 12:00"]}}}, "2026-01-05", "2026-01-05"),
+        (lambda text: {"tables": {"edges": f"a/{text}"}}, "1-3", "1-3"),
+        (lambda text: {"per": f"2 * {text}"}, "1 h + 1 s", "(1 h + 1 s)"),
+        (lambda text: {"per": [[f"{text}-01", 0]]}, "2026-02", "2026-02"),
+        (lambda text: {"quality": {"longest_gap": f"2 * {text}"}}, "1 s + 1 ms", "(1 s + 1 ms)"),
+    ],
+)
+def test_limits_are_expressions_unless_they_are_dates(search, value, expected):
+    assert sweeps.listed(search("{a}") | {"sweep": {"a": [value]}}, {}) == [search(expected)]
