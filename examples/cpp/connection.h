@@ -88,12 +88,17 @@ class Connection {
   std::unique_ptr<flight::FlightClient> client_;
 };
 
+// Throws unless all that was printed has been written.
+inline void flush_output() {
+  if (!std::cout.flush()) throw std::runtime_error("can't write the output");
+}
+
 // Runs a program's body, and exits. An ordinary exit would tear OpenSSL down under gRPC's threads.
 template <class Body>
 [[noreturn]] void run_and_exit(Body body) noexcept {
   try {
     const arrow::Status status = body();
-    std::cout.flush();
+    flush_output();
     if (status.ok()) std::quick_exit(EXIT_SUCCESS);
     std::cerr << status.message() << '\n';
   } catch (const std::exception& error) {

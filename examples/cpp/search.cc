@@ -13,6 +13,7 @@ void print(const arrow::RecordBatch& pairs) {
   for (int64_t row = 0; row < pairs.num_rows(); ++row) {
     std::cout << runs.Value(row) << ' ' << events.Value(row) << ' ' << dts.Value(row) << '\n';
   }
+  flush_output();
 }
 
 arrow::Status search(const std::vector<std::string>& arguments) {

@@ -44,6 +44,11 @@ def test_the_writer_resumes_a_run_and_the_search_finds_its_pairs(db, cluster, da
     assert records[1:3] == [b"before the crash", b"waveform 2"]
     assert not db.runs()[0]["live"]
 
+    with open("/dev/full", "w") as full:
+        command = ["example_search", cluster.config, dataset, tmp_path / "search.toml"]
+        failed = subprocess.run(command, stdout=full, stderr=subprocess.PIPE, text=True)
+    assert (failed.returncode, failed.stderr) == (1, "can't write the output\n")
+
     (tmp_path / "search.toml").write_text(SEARCH_TOML.replace("energy > 3", "enregy > 3"))
     refused = run("example_search", cluster.config, dataset, tmp_path / "search.toml")
     assert refused.returncode == 1 and "enregy" in refused.stderr
