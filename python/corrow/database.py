@@ -3,7 +3,6 @@
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import replace
 from functools import partial
-from numbers import Real
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self, overload
 
@@ -123,7 +122,7 @@ class Database(Connection):
         """Yields a result whenever more pairs may have become final: each pair once, in order, without end.
 
         It starts now, or at `since`, so `since=result.final_until` resumes. It waits through failures, and
-        warns if a `trim` takes time back.
+        warns if a `trim` takes time back. The search's files and published names are read once, now.
         """
         return Watch(self, search, since)
 
@@ -150,7 +149,8 @@ class Database(Connection):
         """Batches of `address` and `raw`, verified, in the order asked. A null address gives a null."""
         from corrow.fetch import SCHEMA, as_addresses, fetch_batches
 
-        return Stream(partial(fetch_batches, self, as_addresses(addresses)), lambda: SCHEMA)
+        wanted = as_addresses(addresses)
+        return Stream.of_rows(lambda first: fetch_batches(self, wanted[first:]), SCHEMA)
 
     @overload
     def load(self, events: Any, *, dry_run: Literal[True], **options: Any) -> Json: ...
@@ -281,7 +281,7 @@ class Database(Connection):
 
         With `yes` they expire for good, and that is freed.
         """
-        if isinstance(older_than, Real) and not times.is_timedelta(older_than) and older_than != 0:
+        if times.lacks_unit(older_than) and older_than != 0:
             raise InputError(f'older_than needs a unit, as in "90 d"; not {older_than!r}')
         return removal.remove(
             self, "expire", yes, message, older_than=times.duration(older_than, "older_than")

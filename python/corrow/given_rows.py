@@ -2,9 +2,10 @@
 
 from array import array
 from bisect import bisect_left
+from copy import copy
 from hashlib import blake2b
 from itertools import accumulate
-from typing import Any
+from typing import Any, Self
 
 import pyarrow as pa
 
@@ -14,20 +15,26 @@ Row = tuple[Any, ...]  # It begins with its prompt's time.
 
 
 class GivenRows:
+    """It never changes."""
+
     def __init__(self, start: int) -> None:
         self._start = start  # Of the prompts that it knows.
         self._times, self._digests = array("q"), array("Q")
-        self._columns = {"prompt_time"}
+        self._columns = frozenset({"prompt_time"})
 
-    def replace(self, start: int, end: int, table: pa.Table) -> None:
+    def replaced(self, start: int, end: int, table: pa.Table) -> Self:
         """The table has all the rows in that span. They are of no use if a gap follows them."""
-        self._columns.update(table.column_names)
+        new = copy(self)
+        new._columns |= set(table.column_names)
         if end < self._start:
-            return
-        rows = digests(table)
-        self._start, own = min(self._start, start), self._between(start, end)
-        self._times[own] = array("q", (time for time, _ in rows))
-        self._digests[own] = array("Q", (digest for _, digest in rows))
+            return new
+        rows, own = digests(table), self._between(start, end)
+        new._start = min(self._start, start)
+        if rows or own.start < own.stop:
+            new._times, new._digests = self._times[:], self._digests[:]
+            new._times[own] = array("q", (time for time, _ in rows))
+            new._digests[own] = array("Q", (digest for _, digest in rows))
+        return new
 
     def between(self, start: int, end: int) -> list[Row] | None:
         """As `digests`. None if it does not know them all."""
@@ -43,11 +50,12 @@ class GivenRows:
         start = max(start, self._start)
         return Checksum(start, sum(self._digests[self._between(start, end)]) % 2**64)
 
-    def recognise(self, checksum: Checksum, end: int, rows: pa.Table) -> None:
-        """Takes the first few of the `rows` from its start to `end`, if just those have that checksum."""
+    def recognised(self, checksum: Checksum, end: int, rows: pa.Table) -> Self:
+        """With the first few of the `rows` from its start to `end`, if just those have that checksum."""
         totals = [total % 2**64 for total in accumulate((digest for _, digest in digests(rows)), initial=0)]
-        if checksum.total in totals:
-            self.replace(checksum.start, end, rows[: totals.index(checksum.total)])
+        if checksum.total not in totals:
+            return self
+        return self.replaced(checksum.start, end, rows[: totals.index(checksum.total)])
 
     def _between(self, start: int, end: int) -> slice:
         return slice(bisect_left(self._times, start), bisect_left(self._times, end))

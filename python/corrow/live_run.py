@@ -7,7 +7,7 @@ import time
 from collections import Counter, deque
 from concurrent.futures import Future, wait
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from itertools import count
 from statistics import median
@@ -83,6 +83,7 @@ class LiveRun:
         self._in_flight: deque[_InFlight] = deque()  # The oldest first.
         self._failure: BaseException | None = None  # The first, of a submitted batch.
         self._failed_until: float = math.inf  # The end of the earliest that failed.
+        self._dropped_ends: list[int] = []  # Of each `append` that has failed since a batch was last saved.
         self._last_until: int | None = None  # Of the batch that was acknowledged last.
         self._last_saved = 0.0  # By time.monotonic.
         self._transfer, self._places = Transfer(_MOST_IN_FLIGHT), count()
@@ -98,12 +99,19 @@ class LiveRun:
 
         `until` is later than every time in it, and nothing earlier may follow. A `since` later than the last
         `until` declares that the detector was off in between. Without it, the first batch of a resumed run
-        starts at its first new event.
+        starts at its first new event. If a batch fails, and the next has none of its events, its time is off.
         `set`, `time_step` and `standard_units` are as for `load`.
         """
-        self.flush()
-        batch = self._read(events, until, since, set, **options)
-        return self._send(batch, self.watermark, self._share(batch), lane=0)
+        batch = None
+        try:
+            self.flush()
+            batch = self._read(events, until, since, set, **options)
+            return self._save(batch, self.watermark, self._share(batch), lane=0)
+        except BaseException:
+            if since is not None or (batch.pieces if batch else events is not None):
+                with suppress(InputError):
+                    self._dropped_ends.append(times.instant(until, "until"))
+            raise
 
     def submit(
         self, events: Any, until: Any, *, since: Any = None, set: Steps = (), **options: Any
@@ -116,11 +124,27 @@ class LiveRun:
         if self._failure:
             raise self._failure
         try:
-            batch = self._read(events, until, since, set, **options)
-        except Exception as error:
+            return self._start(self._read(events, until, since, set, **options))
+        except BaseException as error:
+            interrupted = Error(
+                f"a submit was interrupted: open run {self.run} again, and go on from its watermark"
+            )
             with self._lock:
-                self._failure = self._failure or error
+                self._failure = self._failure or (error if isinstance(error, Exception) else interrupted)
             raise
+
+    def flush(self) -> None:
+        """Returns once every submitted batch is saved."""
+        self._wait_until(0, 0)
+
+    def close(self) -> None:
+        """Ends the run, once every submitted batch is saved."""
+        if not self._closed:
+            self.flush()
+            self._db.action("close_run", **self._names)
+            self._closed = True
+
+    def _start(self, batch: _Batch) -> Future[Snapshot]:
         share = self._share(batch)
         self._wait_until(_MOST_IN_FLIGHT - 1, _MOST_BYTES_IN_FLIGHT - share.size)
         ends = [self.watermark, *(earlier.until for earlier in self._in_flight)]
@@ -133,7 +157,7 @@ class LiveRun:
 
         def send() -> Snapshot:
             try:
-                return self._send(batch, after, share, lane)
+                return self._save(batch, after, share, lane)
             except BaseException as error:
                 with self._lock:
                     self._failure = self._failure or error
@@ -145,17 +169,6 @@ class LiveRun:
         if after is not None and batch.request["until"] <= after:
             self.flush()  # It moves no watermark, so the cluster would not hold back the next if it failed.
         return saved
-
-    def flush(self) -> None:
-        """Returns once every submitted batch is saved."""
-        self._wait_until(0, 0)
-
-    def close(self) -> None:
-        """Ends the run, once every submitted batch is saved."""
-        if not self._closed:
-            self.flush()
-            self._db.action("close_run", **self._names)
-            self._closed = True
 
     def _wait_until(self, most: int, most_bytes: int) -> None:
         flying = self._in_flight
@@ -196,6 +209,17 @@ class LiveRun:
     def _share(self, batch: _Batch) -> Share:
         return Share(self._transfer, next(self._places), sum(piece.nbytes for piece in batch.pieces))
 
+    def _save(self, batch: _Batch, after: int | None, share: Share, lane: int) -> Snapshot:
+        """A batch starts where a failed one ended, unless the cluster finds that it has earlier events."""
+        until = batch.request["until"]
+        ends = [end for end in self._dropped_ends if after is not None and after < end < until]
+        for since in dict.fromkeys([max(ends), min(ends)] if ends and "since" not in batch.request else ()):
+            with suppress(InputError):
+                return self._send(
+                    replace(batch, request=batch.request | {"since": since}), after, share, lane
+                )
+        return self._send(batch, after, share, lane)
+
     def _send(self, batch: _Batch, after: int | None, share: Share, lane: int) -> Snapshot:
         if "since" in batch.request and (batch.request["since"], after) == (self._last_until, self.watermark):
             after = self._last_until  # Where saved time is sent again, this shows that `since` means no gap.
@@ -235,7 +259,7 @@ class LiveRun:
                 raise conflict from None
         until = batch.request["until"]
         with self._lock:
-            self._last_until, self._last_saved = until, time.monotonic()
+            self._last_until, self._last_saved, self._dropped_ends = until, time.monotonic(), []
             self.watermark = until if self.watermark is None else max(self.watermark, until)
             if share.size < _BYTES_IN_LANE and self._pace.calls_for_a_move(began):
                 gateways.move_on()

@@ -76,8 +76,10 @@ class Pairs:
             from corrow.members import copy_of, rows_near
 
             state["table"] = copy_of(self.table)
+            has_all_times = self.origin.named == self.members  # A row has no time of a third event.
             state["_earlier_rows"] = [
-                rows_near(self.table, rows, self.origin.named) for rows in self._earlier_rows
+                rows_near(self.table, rows, self.members) if has_all_times else copy_of(rows)
+                for rows in self._earlier_rows
             ]
         return state
 

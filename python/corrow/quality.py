@@ -28,8 +28,17 @@ _KEPT_APART = 1000
 _BEYOND_MICROSECONDS = re.compile(r":[0-9]{2}\.[0-9]{6}0*[1-9]")
 
 
+class Prepared:
+    """A quality that is read and packed once, for many searches."""
+
+    def __init__(self, quality: Any) -> None:
+        self.content, self.packed = prepared(quality)
+
+
 def prepared(quality: Any) -> tuple[Json, Json]:
     """Its content, which must not be changed, and the same packed for a request."""
+    if isinstance(quality, Prepared):
+        return quality.content, quality.packed
     if isinstance(quality, str | os.PathLike):
         return _of_file(read_text(quality), os.fspath(quality))
     if not isinstance(quality, Mapping):
@@ -42,7 +51,7 @@ def is_json(path: PathLike, text: str = "") -> bool:
     return Path(path).suffix.lower() == ".json" or text.lstrip().startswith("{")
 
 
-@lru_cache(maxsize=2)  # A watch asks twice a second.
+@lru_cache(maxsize=2)  # A script names the same file in every search.
 def _of_file(text: str, path: str) -> tuple[Json, Json]:
     said = parse_json(text, path) if is_json(path, text) else parse_toml(text, path)
     if not isinstance(said, dict) or not said:

@@ -13,12 +13,14 @@ from corrow.copies import copied
 from corrow.errors import InputError
 from corrow.named_files import RECORD
 from corrow.progress import SearchProgress
+from corrow.streams import Position, Steps
 from corrow.wire import Json
 
 DEFAULT_MAX_ROWS = 100_000_000
 _COMPRESSION = "zstd"
 _SCOPE_HINTS = {
     "runs": "a range in `runs` skips the runs that the snapshot lacks",
+    "good_runs": "a range in `good_runs` skips the runs that the snapshot lacks",
     "times": "a number in `times` is nanoseconds since 1970",
 }
 
@@ -62,8 +64,14 @@ class Query:
 
     def batches(self, *, limited: bool, hints: bool = True) -> Generator[pa.RecordBatch, None, None]:
         """Yields the batches that have rows. If `limited`, fails rather than go past `max_rows`."""
-        rows = size = 0
-        stream = parts.messages(self._db.gateways, self._request)
+        with closing(self.steps(Position(), limited=limited, hints=hints)) as steps:
+            yield from (batch for batch, _ in steps if batch.num_rows)
+
+    def steps(self, start: Position, *, limited: bool, hints: bool = True) -> Steps:
+        """The same from `start` on, with the empty batches too."""
+        rows, size = start.rows, 0
+        request = self._request | ({"cursor": start.cursor} if start.cursor else {})
+        stream = parts.messages(self._db.gateways, request)
         with closing(stream), SearchProgress() as progress:
             for batch, metadata in stream:
                 self.schema = batch.schema
@@ -75,18 +83,18 @@ class Query:
                 if limited and rows > self._max_rows:
                     raise InputError(
                         f"the search finds more than max_rows = {self._max_rows:,} rows: "
-                        "tighten it, count them, or raise max_rows (--max-rows). stream() has no limit"
+                        "tighten it, count them, or raise max_rows (--max-rows). "
+                        "Without it, stream() and save() have no limit"
                     )
                 progress.reach(metadata.get("progress", 0), rows, metadata.get("step"))
-                if batch.num_rows:
-                    yield batch
+                yield batch, Position(rows, metadata.get("cursor"))
         if self._request["output"] == "rows":
             self.report["count"] = rows  # The cluster counts from the last cursor only.
         for warning in self.report.get("warnings", ()):
-            warnings.warn(warning, stacklevel=3)
+            warnings.warn(warning, stacklevel=5)
         causes = [hint for key, hint in _SCOPE_HINTS.items() if key in self.search]
         if hints and causes and _nothing_in_scope(self.report):
-            warnings.warn("; ".join(["no event is in scope", *causes]), stacklevel=3)
+            warnings.warn("; ".join(["no event is in scope", *causes]), stacklevel=5)
 
     def find_schema(self) -> pa.Schema:
         """An empty batch comes first, so this need not wait for the search."""

@@ -37,7 +37,9 @@ def named_in(
 
 def fetch_records(db: Connection, origin: Origin, members: Members, around: object) -> Stream:
     events = _events(db, origin, members, around)
-    return Stream(lambda: _labelled(events, fetch.fetch_batches(db, events["address"])), lambda: SCHEMA)
+    return Stream.of_rows(
+        lambda first: _labelled(events[first:], fetch.fetch_batches(db, events["address"][first:])), SCHEMA
+    )
 
 
 def fetch_with_rows(
@@ -52,16 +54,16 @@ def fetch_with_rows(
     fields = [pa.field(f"{member}_raw", pa.binary()) for member in origin.named]
     schema = pa.schema([*rows.schema, *fields], rows.schema.metadata)
 
-    def batches() -> Batches:
-        done, waiting = 0, pa.array([], pa.binary())
-        for batch in fetch.fetch_batches(db, addresses):
+    def batches(done: int) -> Batches:
+        waiting = pa.array([], pa.binary())
+        for batch in fetch.fetch_batches(db, addresses[done * count :]):
             waiting = pa.concat_arrays([waiting, batch["raw"]]) if len(waiting) else batch["raw"]
             whole = len(waiting) // count
             records = [waiting[member : whole * count : count] for member in range(count)]
             yield from pa.table([*rows.slice(done, whole).columns, *records], schema=schema).to_batches()
             done, waiting = done + whole, waiting[whole * count :]
 
-    return Stream(batches, lambda: schema)
+    return Stream.of_rows(batches, schema)
 
 
 def save_records(db: Connection, origin: Origin, members: Members, around: object, path: PathLike) -> int:

@@ -154,7 +154,7 @@ class Snapshot:
     def stream(self, /, **search: Any) -> Stream:
         """The same rows in batches, however many. Leaving the loop cancels the search."""
         query = self._query(search)
-        return Stream(partial(query.batches, limited="max_rows" in search), query.find_schema)
+        return Stream(partial(query.steps, limited=search.get("max_rows") is not None), query.find_schema)
 
     def save(self, path: PathLike, /, output: str = "rows", **search: Any) -> int:
         """Streams the result into a .parquet, .arrow, .root or .csv file, and returns the number of rows.
@@ -185,7 +185,7 @@ class Snapshot:
         query = self._query(search)
 
         def batches() -> Generator[pa.RecordBatch, None, None]:
-            yield from query.batches(limited=True)
+            yield from query.batches(limited=search.get("max_rows") is not None)
             yield no_rows(query.schema)
 
         with closing(batches()) as stream:
@@ -279,7 +279,8 @@ class Snapshot:
         """For each search in order, what the method that `output` names would give.
 
         Searches that differ only in cut values and window ends share their work. Other arguments, such as
-        `axes`, hold for all. `searches` may also be one search that has the key `sweep`.
+        `axes`, hold for each search that lacks the key. Two values for its scope, `quality` or `friends` are
+        refused. `searches` may also be one search that has the key `sweep`.
         """
         whole, reports = self._sweep(searches, output, shared)
         if output == "count":

@@ -5,7 +5,7 @@ import re
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import UTC, date, datetime, timedelta
 from fractions import Fraction
-from numbers import Integral
+from numbers import Integral, Real
 from typing import Any
 
 import pyarrow as pa
@@ -131,6 +131,11 @@ def signed_duration(value: Any, what: str) -> int:
 
 def is_timedelta(value: Any) -> bool:
     return isinstance(value, timedelta) or numpy_kind(value) == "m"
+
+
+def lacks_unit(value: Any) -> bool:
+    """Whether it is a bare number, as is a timedelta64 without a unit."""
+    return value.dtype.name == "timedelta64" if numpy_kind(value) == "m" else isinstance(value, Real)
 
 
 def is_time(value: Any) -> bool:

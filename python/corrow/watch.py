@@ -10,9 +10,10 @@ from typing import NamedTuple
 
 import pyarrow as pa
 
-from corrow import friends, times
+from corrow import friends, quality, times
 from corrow.changes import changed_runs, revision_of
 from corrow.connection import Connection
+from corrow.copies import copied
 from corrow.errors import ConflictError, InputError, RetryableError
 from corrow.given_rows import GivenRows, Row
 from corrow.marks import Checksum, Given, Mark
@@ -22,6 +23,31 @@ from corrow.spans import Span, intersection, united, without
 from corrow.wire import Json
 
 _POLL_SECONDS = 0.5
+
+
+class _Search(NamedTuple):
+    """What is watched. It holds the content of all files and published names, as they were at the start."""
+
+    keys: Json  # Its friends are named as they were given, so that they may grow.
+    reach: int  # How long after its prompt an event can matter.
+    looks_back: int  # How long before.
+
+    @staticmethod
+    def of(snapshot: Snapshot, given: Json) -> "_Search":
+        keys = snapshot.origin_of(given, "rows").to_repeat()
+        keys |= {key: copied(given[key]) for key in ("friends", "max_rows", "skims") if key in given}
+        if "quality" in keys:
+            keys["quality"] = quality.Prepared(keys["quality"])
+        report = snapshot.empty_report(keys)
+        return _Search(keys, report["runs_end"] - report["final_until"], report["looks_back"])
+
+
+class _Position(NamedTuple):
+    """All that a watch knows of how far it has come. No part of it is ever changed."""
+
+    since: Mark
+    given_rows: GivenRows
+    latest: "_Latest"
 
 
 class _Look(NamedTuple):
@@ -40,21 +66,24 @@ class _Found(NamedTuple):
 class Watch(Iterator[Result]):
     """Each result brings what has come so far up to the search's final pairs in a later snapshot.
 
-    Snapshots never change, so a search that fails is simply asked again, and no pair comes twice.
+    The position moves only after the last request of a look. So a look that fails or is interrupted leaves
+    no trace, and is simply made again.
     """
 
     def __init__(self, db: Connection, search: Json, since: object) -> None:
-        self._db, self._search = db, search
-        self._latest = _Latest(db)
+        latest = _Latest.of(db.read("snapshot", snapshot="latest", brief=True), db)
+        self._db, self._search = db, _Search.of(latest.snapshot, search)
         self._next_look = 0.0
-        pinned = friends.pinned(db, search)
-        report = self._latest.snapshot.empty_report(pinned)
-        self._reach: int = self._latest.end - report["final_until"]
-        self._looks_back: int = report["looks_back"]
-        # Pairs with an earlier prompt have come. `db.watch(since=...)` resumes there.
-        self.since = self._first_mark(since, pinned)
-        self._given_rows = GivenRows(self.since)
-        self._recall_rows(pinned)
+        pinned = friends.pinned(db, self._search.keys)
+        mark = _first_mark(db, latest, self._search.reach, since, pinned)
+        step = _Step(db, self._search, _Position(mark, GivenRows(mark), latest))
+        step.recall_rows(pinned)
+        self._position = step.position
+
+    @property
+    def since(self) -> Mark:
+        """Pairs with an earlier prompt have come. `db.watch(since=...)` resumes there."""
+        return self._position.since
 
     def __next__(self) -> Result:
         while True:
@@ -66,49 +95,70 @@ class Watch(Iterator[Result]):
             except RetryableError as error:
                 warnings.warn(f"the watch goes on, but is late: {error}", stacklevel=2)
 
-    def _first_mark(self, since: object, search: Json) -> Mark:
-        if isinstance(since, str) and "@" in since:
-            since = Mark.from_text(since)
-        if isinstance(since, Mark) and since.given.dataset == self._db.dataset:
-            known = {name.partition("@")[0]: name for name in since.given.friends}
-            names = [known.get(name.partition("@")[0], name) for name in search.get("friends") or ()]
-            return Mark.at(since, since.given._replace(friends=names))
-        latest = self._latest
-        start = latest.end - self._reach if since is None else times.instant(since, "since")
-        if since is not None and search.get("friends") and not times.is_date(since):
-            raise InputError(
-                "since: a number does not tell which of a friend's values have come. To resume, give a "
-                "result's `final_until`, or its `to_text()`. To start anew, with only the prompts from there "
-                f"on, give since={times.iso(start)!r}"
-            )
-        given = latest.given(search, start)
-        watermark = start + self._reach  # At the last look, if `since` is from one.
-        for back in latest.taken_back if since is not None else ():
-            if not back["start"] < watermark <= back["end"]:
-                continue
-            if watermark > latest.end or watermark == back["end"]:
-                return Mark.at(start, given._replace(snapshot=back["before"]))
-            warnings.warn(
-                f"`since` lies in time that was taken back to {times.iso(back['start'])}, as by a trim, and "
-                "recorded again. If it is older than that, the later pairs are void: watch from there",
-                stacklevel=4,
-            )
-        return Mark.at(start, given)
+    def _look(self) -> Result | None:
+        step = _Step(self._db, self._search, self._position)
+        result = step.look()
+        for text in step.warnings:  # `warn` would leave out one that it has given before.
+            warnings.warn_explicit(text, UserWarning, __file__, 0, __name__)
+        self._position = step.position
+        return result
 
-    def _recall_rows(self, search: Json) -> None:
+
+def _first_mark(db: Connection, latest: "_Latest", reach: int, since: object, search: Json) -> Mark:
+    if isinstance(since, str) and "@" in since:
+        since = Mark.from_text(since)
+    if isinstance(since, Mark) and since.given.dataset == db.dataset:
+        known = {name.partition("@")[0]: name for name in since.given.friends}
+        names = [known.get(name.partition("@")[0], name) for name in search.get("friends") or ()]
+        return Mark.at(since, since.given._replace(friends=names))
+    start = latest.end - reach if since is None else times.instant(since, "since")
+    if since is not None and search.get("friends") and not times.is_date(since):
+        raise InputError(
+            "since: a number does not tell which of a friend's values have come. To resume, give a "
+            "result's `final_until`, or its `to_text()`. To start anew, with only the prompts from there "
+            f"on, give since={times.iso(start)!r}"
+        )
+    given = latest.given(search, start)
+    watermark = start + reach  # At the last look, if `since` is from one.
+    for back in latest.taken_back if since is not None else ():
+        if not back["start"] < watermark <= back["end"]:
+            continue
+        if watermark > latest.end or watermark == back["end"]:
+            return Mark.at(start, given._replace(snapshot=back["before"]))
+        warnings.warn(
+            f"`since` lies in time that was taken back to {times.iso(back['start'])}, as by a trim, and "
+            "recorded again. If it is older than that, the later pairs are void: watch from there",
+            stacklevel=4,
+        )
+    return Mark.at(start, given)
+
+
+class _Step:
+    """Works out the `position` that follows another, and the `warnings` that go with it. It serves once."""
+
+    def __init__(self, db: Connection, search: _Search, start: _Position) -> None:
+        self._db = db
+        self._search, self._reach, self._looks_back = search
+        self.since, self._given_rows, self._latest = start
+        self.warnings: list[str] = []
+
+    @property
+    def position(self) -> _Position:
+        return _Position(self.since, self._given_rows, self._latest)
+
+    def recall_rows(self, search: Json) -> None:
         """The last that an earlier watch gave: from its snapshots, or else by their checksum."""
         given, end = self.since.given, int(self.since)
         if not given.rows or given.rows.start >= end:
             return
         span = given.rows.start, end
         if (old := self._earlier(given.snapshot, given.friends, span)) is not None:
-            self._given_rows.replace(*span, old)
+            self._given_rows = self._given_rows.replaced(*span, old)
         elif (now := self._earlier(self._latest.snapshot.id, search.get("friends"), span)) is not None:
-            self._given_rows.recognise(given.rows, end, now)
+            self._given_rows = self._given_rows.recognised(given.rows, end, now)
 
-    def _look(self) -> Result | None:
-        latest = self._latest
-        latest.update()
+    def look(self) -> Result | None:
+        latest = self._latest = self._latest.updated()
         trims = self._go_back()
         search = friends.pinned(self._db, self._search)
         values = list(self._new_values(search.get("friends") or ()))
@@ -150,10 +200,9 @@ class Watch(Iterator[Result]):
             found = self._find(look, again := united([*again, (void, since)], touching=True))
         owed = without(united([*self.since.given.owed, *again], touching=True), found.spans)
         if late := without(owed, list(self.since.given.owed)):
-            warnings.warn(
+            self.warnings.append(
                 f"the watch goes on, but is late: a friend does not fit a run, so new pairs from "
-                f"{times.iso(late[0][0])} to {times.iso(late[-1][1])} come once it does",
-                stacklevel=4,
+                f"{times.iso(late[0][0])} to {times.iso(late[-1][1])} come once it does"
             )
         if found.result is None:
             return None, owed
@@ -161,9 +210,9 @@ class Watch(Iterator[Result]):
         result = found.result if all(is_new) else found.result.filter(pa.array(is_new))
         if (most := look.search.get("max_rows")) is not None and len(result) > most:
             raise InputError(f"a look finds more than max_rows = {most:,} new rows")
-        self._given_rows.replace(since if void is None else void, 2**63, pa.table({}))
+        self._given_rows = self._given_rows.replaced(since if void is None else void, 2**63, pa.table({}))
         for span in found.spans if look.search.get("friends") else ():
-            self._given_rows.replace(*span, _within(found.timed, span))
+            self._given_rows = self._given_rows.replaced(*span, _within(found.timed, span))
         return result, owed
 
     def _find(self, look: _Look, again: list[Span]) -> _Found:
@@ -210,7 +259,7 @@ class Watch(Iterator[Result]):
         seen = revision_of(given.snapshot)
         starts = [back["start"] for back in self._latest.taken_back if back["revision"] > seen]
         if starts and min(starts) < self.since:
-            _warn_void("time was taken back to {}, as by a trim", min(starts))
+            self._warn_void("time was taken back to {}, as by a trim", min(starts))
         if starts:
             first = min(given.first, min(starts) - self._reach)
             self.since = Mark.at(min(self.since, *starts), given._replace(first=first))
@@ -318,7 +367,7 @@ class Watch(Iterator[Result]):
             if came is None:
                 if not look.has_trim:
                     self._refuse_if_expired(again[0][0])
-                _warn_void("the events from {} on may be others than those that came", span[0])
+                self._warn_void("the events from {} on may be others than those that came", span[0])
                 return is_new, span[0]
             before = Counter(came)
             void = min((row[0] for row in before - Counter(now)), default=None)
@@ -327,9 +376,17 @@ class Watch(Iterator[Result]):
                     is_new.append(before[row] <= 0)
                     before[row] -= 1
             if void is not None:
-                _warn_void("moved or trimmed times, or a friend's new values, changed a pair at {}", void)
+                self._warn_void(
+                    "moved or trimmed times, or a friend's new values, changed a pair at {}", void
+                )
                 return is_new, void
         return is_new, None
+
+    def _warn_void(self, cause: str, start: int) -> None:
+        self.warnings.append(
+            f"{cause.format(times.iso(start))}. The pairs from there on are void, "
+            "and the watch goes on from there"
+        )
 
     def _refuse_if_expired(self, start: int) -> None:
         given = self.since.given
@@ -345,7 +402,7 @@ class Watch(Iterator[Result]):
             ) from error
 
 
-class _Latest:
+class _Latest(NamedTuple):
     """The latest snapshot, its runs that have recorded any time, and when they `end`."""
 
     snapshot: Snapshot
@@ -353,34 +410,34 @@ class _Latest:
     runs: dict[int, Json]
     taken_back: list[Json]
     end: int
-    _newest: Json | None
-    _awaits_batch: bool
+    awaits_batch: bool
 
-    def __init__(self, db: Connection) -> None:
-        self._db = db
-        self._read_runs(db.read("snapshot", snapshot="latest", brief=True))
+    @staticmethod
+    def of(described: Json, db: Connection) -> "_Latest":
+        answer = db.read("runs", snapshot=described["id"], brief=True, taken_back=True)
+        runs = {run["run"]: run for run in answer["runs"] if run["end"] is not None}
+        return _Latest(
+            Snapshot(db, described),
+            described["revision"],
+            runs,
+            answer["taken_back"],
+            end=max((run["end"] for run in runs.values()), default=0),
+            awaits_batch=len(runs) < len(answer["runs"]),
+        )
 
-    def update(self) -> None:
-        latest = self._db.read("snapshot", snapshot="latest", brief=True, after=self.snapshot.id)
-        if latest["revision"] != self.revision or (self._awaits_batch and latest["id"] != self.snapshot.id):
-            self._read_runs(latest)
-        elif latest["id"] != self.snapshot.id:
-            self.snapshot, self.end = Snapshot(self._db, latest), latest["watermark"]
-            if self._newest:
-                self._newest["end"] = self.end
+    def updated(self) -> "_Latest":
+        db = self.snapshot.db
+        now = db.read("snapshot", snapshot="latest", brief=True, after=self.snapshot.id)
+        if now["id"] == self.snapshot.id and now["revision"] == self.revision:
+            return self
+        if now["revision"] != self.revision or self.awaits_batch:
+            return _Latest.of(now, db)
+        end = now["watermark"]
+        grown = {number: run | {"end": end} for number, run in self.runs.items() if run["end"] == self.end}
+        return self._replace(snapshot=Snapshot(db, now), runs=self.runs | grown, end=end)
 
     def given(self, search: Json, first: int) -> Given:
-        return Given(self._db.dataset, self.snapshot.id, search.get("friends") or (), first)
-
-    def _read_runs(self, latest: Json) -> None:
-        answer = self._db.read("runs", snapshot=latest["id"], brief=True, taken_back=True)
-        self.snapshot = Snapshot(self._db, latest)
-        self.revision = latest["revision"]
-        self.runs = {run["run"]: run for run in answer["runs"] if run["end"] is not None}
-        self.taken_back = answer["taken_back"]
-        self._newest = max(self.runs.values(), key=lambda run: run["end"], default=None)
-        self.end = self._newest["end"] if self._newest else 0
-        self._awaits_batch = len(self.runs) < len(answer["runs"])
+        return Given(self.snapshot.db.dataset, self.snapshot.id, search.get("friends") or (), first)
 
 
 def _with_times(search: Json) -> Json:
@@ -399,11 +456,3 @@ def _within(table: pa.Table, span: Span) -> pa.Table:
 def _rows(table: pa.Table, names: list[str]) -> list[Row]:
     columns = ([value if value == value else "NaN" for value in table[name].to_pylist()] for name in names)
     return list(zip(table["prompt_time"].to_pylist(), *columns, strict=True))
-
-
-def _warn_void(cause: str, start: int) -> None:
-    warnings.warn(
-        f"{cause.format(times.iso(start))}. The pairs from there on are void, "
-        "and the watch goes on from there",
-        stacklevel=6,
-    )

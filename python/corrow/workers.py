@@ -5,12 +5,14 @@ number of threads nor keep the program from exiting.
 """
 
 import atexit
+import math
 import os
 import threading
 import time
 from collections import deque
 from collections.abc import Callable, Generator, Iterable, Iterator
 from concurrent.futures import Future, wait
+from contextlib import contextmanager
 from queue import SimpleQueue
 from typing import TypeVar
 
@@ -19,13 +21,17 @@ _Inbox = SimpleQueue[Callable[[], None]]
 
 # Longer than a call can take to connect, given the channel options in wire.py.
 _EXIT_GRACE_SECONDS = 6.0
+# A library that reads ahead comes back for the next item sooner than this, unless it has enough.
+_READ_AHEAD_SECONDS = 0.25
 
+_borrowers: dict[int, float] = {}  # For each thread that reads what is `lent`: until when it may be at it.
 _busy: dict[_Inbox, Callable[[], None]] = {}  # With what interrupts each.
 _idle: list[_Inbox] = []
 _exiting = threading.Event()
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_busy.clear)
     os.register_at_fork(after_in_child=_idle.clear)
+    os.register_at_fork(after_in_child=_borrowers.clear)
 
 
 def spawn(task: Callable[[], None], interrupt: Callable[[], None] = lambda: None) -> None:
@@ -90,12 +96,38 @@ def read_ahead(items: Iterator[T]) -> Generator[T, None, None]:
         wait([coming])
 
 
+def lent(items: Generator[T, None, None]) -> Generator[T, None, None]:
+    """The same, for a library whose own threads may still be reading ahead when the program exits."""
+    try:
+        while True:
+            with _borrowing():
+                if _exiting.is_set():
+                    raise SystemExit
+                found = next(((item,) for item in items), ())
+            if not found:
+                return
+            yield found[0]
+    finally:
+        with _borrowing():
+            items.close()
+
+
+@contextmanager
+def _borrowing() -> Iterator[None]:
+    _borrowers[threading.get_ident()] = math.inf
+    try:
+        yield
+    finally:
+        _borrowers[threading.get_ident()] = time.monotonic() + _READ_AHEAD_SECONDS
+
+
 @atexit.register
 def _settle() -> None:
-    """A Flight call that returns into a finalized interpreter crashes it, so all must end before that."""
+    """A Flight call or a library's thread that enters a finalized interpreter crashes it, so all must end."""
     deadline = time.monotonic() + _EXIT_GRACE_SECONDS
     _exiting.set()
-    while _busy and time.monotonic() < deadline:
+    _borrowers.pop(threading.get_ident(), None)
+    while (now := time.monotonic()) < deadline and (_busy or now < max([0, *_borrowers.copy().values()])):
         for interrupt in _busy.copy().values():
             interrupt()
         time.sleep(0.002)

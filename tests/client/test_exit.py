@@ -118,6 +118,48 @@ next(rows)
     assert run_to_exit(body, cluster.config, dataset, handler) == ["3000"]
 
 
+def test_a_library_that_is_still_reading_ahead(cluster, db, dataset):
+    db.load(events(pairs=1000))
+    body = """
+import duckdb
+from corrow import fetch
+def slowly(*arguments, quickly=fetch.fetch_batches):
+    for batch in quickly(*arguments):
+        yield from [batch] * 2
+        for _ in range(10):
+            time.sleep(0.1)
+            yield batch
+fetch.fetch_batches = slowly
+records = db.fetch(db.snapshot().search().table["prompt_address"])
+assert len(duckdb.sql("select * from records limit 5").fetchall()) == 5
+"""
+    run_to_exit(body, cluster.config, dataset, lingers=1)
+
+
+def test_ctrl_c_ends_a_search_that_duckdb_waits_for(cluster, db, dataset):
+    db.load(events())
+    body = """
+import contextlib, duckdb
+from corrow import parts
+signal.signal(signal.SIGINT, signal.default_int_handler)
+rows = db.snapshot().stream()
+duckdb.sql("select * from rows")
+def without_rows(*arguments, messages=parts.messages):
+    empty = next(messages(*arguments))
+    os.kill(os.getpid(), signal.SIGINT)
+    for _ in range(300):
+        yield empty
+        time.sleep(0.1)
+    print("it was not ended", file=sys.stderr)
+parts.messages = without_rows
+with contextlib.suppress(KeyboardInterrupt):
+    with contextlib.suppress(RuntimeError, duckdb.Error):
+        duckdb.sql("select count(*) from rows").fetchall()
+    time.sleep(0)  # DuckDB may have left the signal to Python.
+"""
+    run_to_exit(body, cluster.config, dataset)
+
+
 def test_scripts_whose_connections_were_refused_do_not_crash_at_their_exit(cluster, tmp_path):
     """It is a race between threads, which one script in fifteen used to lose."""
     config = Config.read(cluster.config)

@@ -1,6 +1,7 @@
 """What an analyst does with a search and its result."""
 
 import json
+import pickle
 import sys
 from datetime import date, timedelta
 
@@ -164,6 +165,23 @@ def test_max_rows_is_an_error_and_stream_has_no_limit(snapshot, cli, tmp_path):
     assert pairs_of(pa.Table.from_batches(snapshot.stream(**SEARCH))) == expected_pairs()
     cli("search", "search.toml", "--max-rows", 9, "-o", "pairs.csv", status=2)
     assert [path.name for path in tmp_path.iterdir()] == ["search.toml"]
+
+
+def test_save_has_no_limit_of_its_own(snapshot, tmp_path, monkeypatch):
+    monkeypatch.setattr("corrow.query.DEFAULT_MAX_ROWS", 9)
+    assert snapshot.save(tmp_path / "pairs.parquet", **SEARCH) == 10
+    assert sum(map(len, snapshot.stream(**SEARCH, max_rows=None))) == 10
+
+
+def test_pickled_parts_share_records_beside_a_nears_column_named_time(db):
+    times = T0 + np.array([100, 200, 300, 400, 401, 250, 310, 420]) * MS
+    rows = {"run": [1] * 8, "event": np.arange(8), "time": times, "tag": [0, 1, 2, 3] * 2}
+    near = {"events": "event >= 4", "window": ["0 s", "1 s"], "where": "tag == prompt.tag", "pick": "all"}
+    near["columns"] = {"time": "dt(prompt)"}
+    result = db.load(rows | {"raw": [b"record"] * 8}).search(prompt="event < 4", near={"mu": near})
+    parts = [pickle.loads(pickle.dumps(result.part(index, 4))) for index in range(4)]
+    fetched = pa.concat_tables(pa.table(part.fetch("2 ms")) for part in parts)
+    assert sorted(fetched["event"].to_pylist()) == [*range(8)]
 
 
 def test_events_are_picked_by_run_and_number(snapshot):

@@ -4,6 +4,7 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import corrow
+import numpy as np
 import pyarrow as pa
 import pytest
 from corrow.database import Database
@@ -216,6 +217,7 @@ def test_bad_input_changes_nothing(db):
         (corrow.ConflictError, "is live", lambda: db.delete([1, 2], yes=True)),
         (corrow.ConflictError, "is live", lambda: db.delete(all=True, yes=True)),
         (corrow.InputError, "needs a unit", lambda: db.expire(90, yes=True)),
+        (corrow.InputError, "needs a unit", lambda: db.expire(np.timedelta64(90), yes=True)),
         (corrow.InputError, "a number and a unit", lambda: db.expire("90", yes=True)),
         (corrow.InputError, "not negative", lambda: db.expire("-1 d", yes=True)),
         (corrow.InputError, "older_than", lambda: db.action("expire", yes=True)),

@@ -283,3 +283,39 @@ def test_a_look_that_finds_further_appends_asks_no_voter(make_cluster):
         db.read("snapshot", after="yesterday")
     with pytest.raises(corrow.RetryableError):
         cluster.connect(timeout=1).through(0).read("snapshot", after=latest)
+
+
+def test_a_watch_keeps_the_files_that_it_began_with(db, tmp_path):
+    def write(is_later):
+        ahead, scale, last = ("10 s", 0, 0) if is_later else ("1 ms", 1, 9)
+        files = {
+            "vetoes.toml": f'[[vetoes]]\nevents = "energy > 50"\nwindow = ["prompt", "prompt + {ahead}"]\n',
+            "scale.csv": f"run,scale\n1,{scale}\n",
+            "good.txt": f"0-{last}\n",
+            "quality.toml": f"[[off]]\nruns = [{scale + 1}]\n",
+        }
+        for name, text in files.items():
+            (tmp_path / name).write_text(text)
+
+    write(is_later=False)
+    rows, run = events(pairs=6), db.open_run(1)
+    append(run, rows, 0, 9)
+    search = SEARCH | {"prompt": "energy * scale > 3", "tables": {"scale": tmp_path / "scale.csv"}}
+    search |= {"include": [tmp_path / "vetoes.toml"], "good_runs": tmp_path / "good.txt"}
+    watch = db.watch(**search, quality=tmp_path / "quality.toml")
+    write(is_later=True)
+    append(run, rows, 9, 18)
+    result = next(watch)
+    assert prompts([result]) == [9, 12, 15]
+    assert result.search["vetoes"][0]["window"][1] == "prompt + 1 ms"
+
+
+def test_a_watch_does_not_lag_by_an_outage_before_it(db):
+    rows = events(pairs=6).drop_columns("run")
+    db.open_run(1).append(rows[:1], until=T0 + 1)
+    with db.open_run(1) as run:
+        run.append(None, until=T0 + 30 * MS)
+    watch = db.watch(**SEARCH)
+    snapshot = append(db.open_run(2), rows, 9, 18)
+    result = next(watch)
+    assert (prompts([result]), result.final_until) == ([9, 12, 15], snapshot.final_until(**SEARCH))

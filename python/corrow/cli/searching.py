@@ -412,7 +412,10 @@ def _add_search(parser: argparse.ArgumentParser) -> None:
         "--quality", action=_Once, metavar="FILE", help="when the detector was off or quiet, in TOML or JSON"
     )
     parser.add_argument(
-        "--max-rows", type=int, metavar="N", help="fail beyond this many (default: 100 million)"
+        "--max-rows",
+        type=int,
+        metavar="N",
+        help="fail beyond this many (default: 100 million, or none with -o)",
     )
     parser.add_argument(
         "--no-skims",

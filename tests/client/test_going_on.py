@@ -1,0 +1,202 @@
+"""A call that fails at any request, and is continued, gives what an undisturbed one does."""
+
+import warnings
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+from itertools import count
+
+import corrow
+import numpy as np
+import pyarrow as pa
+import pytest
+from corrow import fetch, parts
+
+from tests.client.samples import MS, SEARCH, T0, events
+
+MANY = {"window": ["0 ns", "400 ms"]}  # Their 8 MB come in several batches.
+ERRORS = pytest.mark.parametrize("error", [corrow.RetryableError, KeyboardInterrupt])
+
+
+class Outage:
+    """Of a connection of its own. Each request's start, and each message that answers it, is one moment."""
+
+    def __init__(self, cluster, dataset, error):
+        self.db, self._error, self._moments = cluster.connect(dataset), error, count(1)
+        self._stream, self.db.gateways.stream = self.db.gateways.stream, self._failing
+        self.failures = 0
+
+    def after(self, moments):
+        self._moments = count(-moments)
+
+    def end(self):
+        self._moments = count(1)
+
+    def outlast(self, call):
+        """Fails the call at its first moment, then at its second, and so on, until it ends before that."""
+        for moments in count():
+            self.after(moments)
+            with suppress(self._error):
+                answer = call()
+                self.end()
+                return answer
+
+    def _failing(self, *arguments, **options):
+        self._pass_a_moment()
+        with closing(self._stream(*arguments, **options)) as messages:
+            for message in messages:
+                self._pass_a_moment()
+                yield message
+
+    def _pass_a_moment(self):
+        if next(self._moments) == 0:
+            self.failures += 1
+            raise self._error("an outage")
+
+
+STREAMS = {
+    "search": lambda snapshot: snapshot.stream(**MANY),
+    "records": lambda snapshot: snapshot.search(**SEARCH).fetch(),
+    "pairs": lambda snapshot: snapshot.search(**SEARCH).fetch(with_pairs=True),
+    "addresses": lambda snapshot: snapshot.db.fetch(snapshot.search().table["prompt_address"][::2]),
+}
+
+
+@ERRORS
+@pytest.mark.parametrize("kind", STREAMS)
+def test_a_stream_goes_on_from_any_failure(cluster, db, kind, error, monkeypatch):
+    monkeypatch.setattr(fetch, "_CHUNK_RECORDS", 151)  # So that batches end within a pair.
+    whole = pa.table(STREAMS[kind](db.load(events(pairs=300))))
+    outage, resumed = Outage(cluster, db.dataset, error), 0
+    for moments in count():
+        stream, batches = STREAMS[kind](outage.db.snapshot()), []
+        outage.after(moments)
+        with suppress(error):
+            batches.extend(stream)
+        outage.end()
+        resumed += 0 < sum(map(len, batches)) < len(whole)
+        assert pa.Table.from_batches([*batches, *stream]) == whole
+        if outage.failures == moments:
+            break
+    assert resumed
+
+
+def test_a_stream_goes_on_from_within_its_parts(cluster, db, monkeypatch):
+    monkeypatch.setattr(parts, "_PART_BYTES", 1 << 19)
+    monkeypatch.setattr(parts, "_LONG_STREAM_BYTES", 1 << 20)
+    monkeypatch.setattr(parts, "_STREAM_BYTES_A_SECOND", 1)
+    whole = pa.table(STREAMS["search"](db.load(events(pairs=300))))
+    outage = Outage(cluster, db.dataset, corrow.RetryableError)
+    stream, batches = STREAMS["search"](outage.db.snapshot()), []
+    outage.outlast(lambda: batches.extend(stream))
+    assert pa.Table.from_batches(batches) == whole
+
+
+def test_a_refused_stream_stays_refused_and_a_closed_one_closed(db):
+    snapshot = db.load(events())
+    stream = snapshot.stream(**SEARCH, max_rows=3)
+    for _ in range(2):
+        with pytest.raises(corrow.InputError, match="max_rows"):
+            list(stream)
+    stream.close()
+    assert list(stream) == []
+
+
+def test_threads_that_share_a_stream_get_each_row_once(db):
+    snapshot = db.load(events(pairs=300))
+    stream = STREAMS["search"](snapshot)
+    with ThreadPoolExecutor() as pool:
+        rows = sum(pool.map(lambda _: sum(map(len, stream)), range(3)))
+    assert rows == snapshot.count(**MANY)
+
+
+@ERRORS
+def test_a_watch_goes_on_from_any_failure(cluster, db, error):
+    rows, friend, run = events(pairs=9), cluster.connect(f"{db.dataset}.psd"), db.open_run(1)
+
+    def append(first, end):
+        run.append(rows[first:end], until=rows["time"][end].as_py())
+
+    def score(event, psd=1.0, expires=False):
+        friend.add_columns({"run": [1], "event": [event], "psd": [psd]}, of=db.dataset, replace=True)
+        if expires:
+            friend.expire(0, yes=True)
+
+    def look(watch, asking):
+        with warnings.catch_warnings(record=True, action="always") as said:
+            result = asking(watch._look)
+        found = result and (result.table["prompt_event"].to_pylist(), result.report["count"])
+        voids = [str(each.message) for each in said if each.category is UserWarning]
+        return found or ([], 0), voids, watch.since.to_text()
+
+    append(0, 6)
+    score(0)
+    outage = Outage(cluster, db.dataset, error)
+    search = SEARCH | {"prompt": "psd > 0.5", "friends": [friend.dataset]}
+    calm, troubled = (each.watch("2026-01-01", **search) for each in (db, outage.db))
+    for deeds, pairs, voids in [
+        (lambda: None, [0], 0),
+        (lambda: (append(6, 12), score(3, expires=True)), [3], 0),
+        (lambda: (append(12, 18), score(15)), [15], 0),
+        (lambda: (append(18, 24), score(3, psd=0.75)), [3, 15], 1),
+        (lambda: db.trim(1, T0 + 45 * MS), [], 1),
+    ]:
+        deeds()
+        expected = look(calm, lambda call: call())
+        assert (expected[0][0], len(expected[1])) == (pairs, voids)
+        assert look(troubled, outage.outlast) == expected
+    assert outage.failures > 30
+
+
+def second(number):
+    """Ten events, and their `until`."""
+    start = T0 + number * 1000 * MS
+    return {"event": 10 * number + np.arange(10), "time": start + np.arange(10) * 100 * MS}, start + 1000 * MS
+
+
+def events_and_seconds(db):
+    [row] = db.snapshot().rates(quality={"longest_gap": "5 s"}).to_pylist()
+    return row["count"], row["live"] / (1000 * MS)
+
+
+@pytest.mark.parametrize("place", ["_read", "_wait_until"])
+def test_no_batch_follows_an_interrupted_submit(db, place, monkeypatch):
+    def interrupt(*_):
+        raise KeyboardInterrupt
+
+    run = db.open_run(1)
+    saved = run.submit(*second(0))
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(run, place, interrupt)
+        run.submit(*second(1))
+    for call in lambda: run.submit(*second(2)), lambda: run.append(*second(2)), run.close:
+        with pytest.raises(corrow.Error, match="interrupted: open run 1 again"):
+            call()
+    saved.result()
+    assert events_and_seconds(db) == (10, 1)
+
+
+@ERRORS
+@pytest.mark.parametrize("then", ["again", "with the next", "never"])
+def test_the_time_of_a_failed_append_is_live_only_with_its_events(cluster, db, then, error):
+    outage, lost = Outage(cluster, db.dataset, error), 0
+    run = outage.db.open_run(1)
+    for moments in count():
+        first, failing, last = (second(3 * moments + each) for each in range(3))
+        run.append(*first)
+        outage.after(moments)
+        with suppress(error):
+            run.append(*failing)
+        outage.end()
+        is_saved = db.snapshot().watermark == failing[1]
+        if then == "again":
+            run.append(*failing)
+        elif then == "with the next":
+            last = pa.concat_tables([pa.table(failing[0]), pa.table(last[0])]), last[1]
+        else:
+            lost += not is_saved
+        run.append(*last)
+        seconds = 3 * (moments + 1) - lost
+        assert events_and_seconds(db) == (10 * seconds, seconds)
+        if outage.failures == moments:
+            break
+    assert moments > 1 and bool(lost) == (then == "never")
