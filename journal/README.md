@@ -127,6 +127,7 @@ An entry tells how things stood when it was written, and [the manual](../README.
 - [no-meaning-from-prose](decisions/no-meaning-from-prose.md): three rules replace reading a file's comments.
 - [units-by-rule](decisions/units-by-rule.md): units in comments, and the precision of times. **Partly superseded** by [no-meaning-from-prose](decisions/no-meaning-from-prose.md).
 - [client-failover](decisions/client-failover.md): going on through another node.
+- [one-position](decisions/one-position.md): how a watch or a stream goes on after a failure.
 - [client-speed](decisions/client-speed.md): the client's speed.
 - [fetch-speed](decisions/fetch-speed.md): a large fetch.
 - [fetching-from-holders](decisions/fetching-from-holders.md): a large fetch asks the nodes that hold its records.

@@ -41,6 +41,23 @@ Each entry says how a bug showed, its cause and its fix. A prefix such as `c1` i
 
 ### The client
 
+- [A watch lost a late pair in an outage](b42-watch-loses-late-pairs.md)
+- [A watch kept the reach of an old `include`](b43-watch-rereads-files.md)
+- [A second loop over a failed stream ended normally](b44-stream-ends-after-error.md)
+- [A dropped batch's time was live](b45-dropped-batch-is-live.md)
+- [Scripts aborted or hung at exit after DuckDB's `limit`](b46-exit-after-duckdb-limit.md)
+- [Ctrl-C under DuckDB did nothing](b47-ctrl-c-under-duckdb.md)
+- [`save` stopped at 100 million rows](b50-save-stops-at-limit.md)
+- [Pickled parts fetched a record twice](b52-pickled-parts.md)
+- [The C++ example exited with 0 on a full disk](b53-example-ignores-full-disk.md)
+- [A replaced good-run list still cut](replaced-good-run-list.md)
+- [A table's new file lost its key](new-table-file-loses-key.md)
+- [A sweep's value was torn apart in a table's edges](sweep-tears-value-in-edges.md)
+- [Two arguments did not mean what they said](arguments-silently-ignored.md)
+- [A watch lagged by an old outage](watch-lags-by-old-outage.md)
+- [A sweep and a comparison could not be saved](answered-but-not-saved.md)
+- [What `final_until` and a watch can't cover](n16-what-a-watch-cant-see.md)
+
 ### Files
 
 [units-that-readers-hid](units-that-readers-hid.md), [origins-and-zones-passed-over](origins-and-zones-passed-over.md), [fill-of-a-table](fill-of-a-table.md), [cut-after-a-separator](cut-after-a-separator.md), [pairs-across-a-leap-second](pairs-across-a-leap-second.md)
