@@ -171,8 +171,14 @@ class JobRun {
     return claimed;
   }
 
+  // Another holder may have failed since the job began.
+  bool is_pressing_now() const {
+    const VolumePtr volume = without_written_off(context_.map.volume(job_.volume));
+    return volume && is_pressing(*context_.map.roster(), *volume);
+  }
+
   void give_way() {
-    if (!job_.is_pressing) pacing_.courtesy.give_way(stop_);
+    if (!is_pressing_now()) pacing_.courtesy.give_way(stop_);
   }
 
   NumberSet copy(const NumberSet& objects) {
@@ -186,7 +192,8 @@ class JobRun {
         fail(Fault::kRetry, "it is no longer needed");
       }
     };
-    return SlotCopy(context_, reader_, job_.volume, job_.slot, pace, pacing_.takes_small_steps)
+    const auto in_small_steps = [this] { return pacing_.takes_small_steps && !is_pressing_now(); };
+    return SlotCopy(context_, reader_, job_.volume, job_.slot, pace, in_small_steps)
         .run(objects, job_.kind != Job::kMend);
   }
 

@@ -165,9 +165,8 @@ std::vector<Job> RepairPlanner::plan(const Roster& roster, const VolumeList& uns
   for (const auto& [id, volume] : unsettled) {
     std::optional<Job> job = job_for(roster, id, *volume, now);
     if (!job) continue;
-    const int tolerance = roster.tolerance(*volume);
-    job->is_pressing = tolerance <= 0;
-    by_tolerance.emplace(tolerance, *job);
+    job->is_pressing = is_pressing(roster, *volume);
+    by_tolerance.emplace(roster.tolerance(*volume), *job);
   }
   return {std::from_range, by_tolerance | std::views::values};
 }

@@ -20,9 +20,11 @@ struct Job {
   uint64_t volume;
   int slot;
   NodeId holder;
-  bool is_pressing = false;  // The volume can lose no more machines, so the job gives way to nothing.
+  bool is_pressing = false;  // When the job was planned.
 };
 
+// The volume can lose no more machines, so its repair gives way to nothing.
+inline bool is_pressing(const Roster& roster, const Volume& volume) { return roster.tolerance(volume) <= 0; }
 // Some node is copying the slot, and seems able to finish.
 bool has_able_heir(const Roster& roster, const Slot& slot);
 // Its holder wants rid of it.

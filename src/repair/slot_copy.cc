@@ -27,11 +27,11 @@ NumberSet SlotCopy::run(const NumberSet& objects, bool all_or_none) {
   const std::vector<uint32_t> numbers = numbers_in(objects);
   for (const auto some : std::span(numbers) | std::views::chunk(kObjectsAtOnce)) {
     const std::vector<Part> parts = measure(some);
-    const uint32_t step = step_bytes();
     std::deque<std::future<Step>> ahead;
     for (auto next = parts.begin();
          (next != parts.end() || !ahead.empty()) && (failed_.empty() || !all_or_none);) {
-      while (next != parts.end() && ahead.size() < (in_small_steps_ ? 1 : kStepsAtOnce)) {
+      while (next != parts.end() && ahead.size() < (in_small_steps_() ? 1 : kStepsAtOnce)) {
+        const uint32_t step = step_bytes();
         const auto first = next;
         for (size_t bytes = 0; next != parts.end() && bytes < step; ++next) bytes += next->range.length;
         ahead.push_back(
@@ -54,7 +54,7 @@ VolumePtr SlotCopy::volume() const {
 // A coded fragment is rebuilt from several times its bytes.
 uint32_t SlotCopy::step_bytes() const {
   static_assert(kSmallStepBytes / kMostFragments >= FragmentFile::kBlock);
-  return in_small_steps_ ? std::bit_floor(kSmallStepBytes / volume()->data_fragments()) : kStepBytes;
+  return in_small_steps_() ? std::bit_floor(kSmallStepBytes / volume()->data_fragments()) : kStepBytes;
 }
 
 // Cuts into parts the fragments that are not here already, as some are after an interrupted copy.

@@ -8,15 +8,16 @@ namespace corrow::cluster {
 // Puts one slot's fragments on this node's disk, copied from its holder or rebuilt from the other slots.
 class SlotCopy {
  public:
-  // `pace` is called with the bytes of each step, and may throw to end the work.
+  // `pace` is called with the bytes of each step, and may throw to end the work. `in_small_steps` is asked
+  // before each.
   SlotCopy(Context context, Reader& reader, uint64_t id, int slot, std::function<void(size_t)> pace,
-           bool in_small_steps = false)
+           std::function<bool()> in_small_steps)
       : context_(context),
         reader_(reader),
         id_(id),
         slot_(slot),
         pace_(std::move(pace)),
-        in_small_steps_(in_small_steps) {}
+        in_small_steps_(std::move(in_small_steps)) {}
 
   // Returns those of `objects` that are now whole and synced here; the rest were released or out of reach.
   // With `all_or_none` it ends early once one is out of reach.
@@ -47,7 +48,7 @@ class SlotCopy {
   const uint64_t id_;
   const int slot_;
   const std::function<void(size_t)> pace_;
-  const bool in_small_steps_;
+  const std::function<bool()> in_small_steps_;
   std::vector<uint32_t> whole_;
   std::set<uint32_t> failed_;
 };

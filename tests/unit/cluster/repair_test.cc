@@ -199,6 +199,24 @@ TEST(Repair, ARebuildWritesNoFasterThanItsRate) {
             1.0s * bytes / options.raw_data_fragments / options.repair_bytes_per_second - 100ms);
 }
 
+TEST(Repair, AJobUnderWayStopsGivingWayOnceItsVolumeCanLoseNoMore) {
+  constexpr Duration kStep = 5s;  // By the rate. Giving way after such a step would take as long again.
+  StorageOptions options = prompt_repair();
+  options.repair_bytes_per_second = 20'000;
+  TestCluster cluster(7, options);
+  Saved segment;
+  do segment = cluster.write_segment(0, kStep / 1s * options.repair_bytes_per_second);
+  while (cluster.commit(segment.object()) == Commit::kSealed);
+  for (const NodeId node : cluster.running()) ++cluster[node].counters["slice_calls_running"];
+  const auto holders = cluster.nodes_of(segment.address.volume);
+  cluster.destroy(holders[0]);
+  ASSERT_TRUE(eventually([&] { return cluster.total("repair_bytes_written") > 0; }));
+  const auto start = Clock::now();
+  cluster.destroy(holders[1]);
+  ASSERT_TRUE(eventually([&] { return cluster.nodes_of(segment.address.volume)[0] != holders[0]; }));
+  EXPECT_LT(Clock::now() - start, 2 * kStep - 500ms);
+}
+
 TEST(Repair, GivesWayToSearchesForLongerThanItsLastStepTookButNotForEver) {
   Counters counters;
   Courtesy courtesy(counters);
